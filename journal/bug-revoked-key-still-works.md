@@ -22,5 +22,7 @@ was revoked and its followers ended. A file that has lost `require_key` now coun
 
 **A slip in that.** An edit that turned `require_key` off and removed one of several keys revoked nothing until a restart. A file that
 still lists a key is not cut off before `require_key`, so its keys count (`TestAKeyIsRevokedByAnEditThatAlsoTurnsRequireKeyOff`). One
-that loses `require_key` and every key is still passed over, with a warning: it asks for a gateway that anyone may call, and until
-the restart that makes it so, following it would shut everybody out.
+that lost `require_key` and every key was still passed over, so that the revoked key was the only way in, as a later test of the clients showed. If such a
+file names `require_key` or a `sha256` anywhere, it is not cut off either, and revokes as a faulty one does
+(`TestTheLastKeyIsRevokedByAnEditThatAlsoTurnsRequireKeyOff`). A line that begins with `;` or `//` counts as a comment there. Only a file with no word of
+either is passed over, with a warning: it is byte for byte the first half of the old one.

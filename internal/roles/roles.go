@@ -72,23 +72,22 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 	}
 }
 
-// readKeys takes a file that has lost require_key and all keys for one that is still being written, which must revoke
-// no key. In a file that has a key, require_key would have come before it.
+// readKeys takes a file that has no word left of require_key or of any key for one that is still being written, which
+// must revoke no key. In a file that has a key, require_key would have come before it.
 func readKeys(dir string, required bool) ([]access.Key, error) {
 	settings, err := layout.ReadSettings(dir)
-	if err != nil {
-		// Likewise a faulty file that has neither.
-		text, _ := textfile.Read(layout.SettingsPath(dir))
-		if lower := strings.ToLower(string(text)); !required || strings.Contains(lower, "require_key") || strings.Contains(lower, "sha256") {
-			return nil, &access.Faulty{Err: err, Text: string(text)}
+	if err == nil {
+		clients := cmp.Or(settings.Clients, new(access.Settings))
+		if !required || clients.RequireKey || len(clients.Keys) > 0 {
+			return clients.Keys, nil
 		}
-		return nil, err
+		err = errors.New("the settings lack require_key, and turning that off takes a restart")
 	}
-	clients := cmp.Or(settings.Clients, new(access.Settings))
-	if required && !clients.RequireKey && len(clients.Keys) == 0 {
-		return nil, errors.New("the settings lack require_key, and turning that off takes a restart")
+	text, _ := textfile.Read(layout.SettingsPath(dir))
+	if lower := strings.ToLower(string(text)); !required || strings.Contains(lower, "require_key") || strings.Contains(lower, "sha256") {
+		return nil, &access.Faulty{Err: err, Text: string(text)}
 	}
-	return clients.Keys, nil
+	return nil, err
 }
 
 // RunIfChild runs a node and exits, if package localnet started this process. A program without daemon.Command, such

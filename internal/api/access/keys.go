@@ -50,8 +50,7 @@ func (f *Faulty) Error() string { return f.Err.Error() }
 func (g *Guard) revokeUnlisted(text string) (revoked int) {
 	listed := map[string]bool{}
 	for line := range strings.Lines(strings.ToLower(text)) {
-		line, _, _ = strings.Cut(line, "#")
-		for _, digest := range hexDigest.FindAllString(line, -1) {
+		for _, digest := range hexDigest.FindAllString(comment.ReplaceAllString(line, ""), -1) {
 			listed[digest] = true
 		}
 	}
@@ -65,7 +64,11 @@ func (g *Guard) revokeUnlisted(text string) (revoked int) {
 	return revoked
 }
 
-var hexDigest = regexp.MustCompile(`[0-9a-f]{64}`)
+var (
+	hexDigest = regexp.MustCompile(`[0-9a-f]{64}`)
+	// comment also has the marks of other languages, which make the text faulty but mean the same.
+	comment = regexp.MustCompile(`(#|^\s*(;|//)).*`)
+)
 
 // FollowKeys reads the keys again and again, until the context ends. While that fails it adds none. A Faulty text revokes
 // those that it lacks once it has been read twice, so that it is not the middle of an edit. Only one call may run.
