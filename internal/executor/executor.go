@@ -49,7 +49,7 @@ var (
 	ErrMigration  = resolve.ErrMigration
 	ErrUnfaithful = run.ErrUnfaithful
 	ErrOutvoted   = recovery.ErrOutvoted
-	ErrOtherLog   = run.ErrOtherLog
+	ErrOtherLog   = follower.ErrSecondLog
 	ErrReplaced   = fmt.Errorf("%w: the chain's owner has replaced this executor", wire.ErrRetired)
 )
 
@@ -58,7 +58,7 @@ const (
 	maxQueuedSlots = 512
 	// backlogSlots is how many final slots must wait for proposed ones to get no time.
 	backlogSlots = 4
-	// maxHeld is how many questions wait until the loaded state is checked. Older ones are dropped, and asked again.
+	// maxHeld is how many questions wait until the state is checked. Older ones are dropped, and asked again.
 	maxHeld = 64
 )
 
@@ -86,7 +86,8 @@ type executor struct {
 	reporter *run.Reporter
 	queries  *query.Service
 
-	held []func() // questions that wait for the lineage
+	held     []func() // questions that wait until the state is checked
+	restarts run.Restarts
 
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
 	through wire.Slot
@@ -164,7 +165,7 @@ func (e *executor) open(origin replica.Origin) {
 		e.lineage = run.NewLineage(e.Config, loaded)
 		e.runner = run.NewRunner(e.Config, e.program, e.inbox, e.clock, witness, e)
 		e.follower = follower.New(e.Config, follower.Options{
-			Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver,
+			Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver, Remedy: run.Remedy,
 			Show: func(p *wire.ProvenSlice) { e.ahead.Show(p) }, Drop: func(after wire.Slot) { e.ahead.Drop(after) },
 		})
 		e.reporter = run.NewReporter(e.Config, e.follower)
@@ -217,7 +218,9 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.ProvenSlice:
 		e.follower.Receive(from, m)
 	case *wire.Unfollow:
-		e.follower.Restarted(from)
+		if e.follower.Restarted(from); e.restarts.Hear(e.Network, from) {
+			e.follower.Recheck()
+		}
 	case *wire.ProposedSlice:
 		e.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:
@@ -225,8 +228,8 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 			e.Stop(err)
 			return
 		}
-		forRead := e.queries.TakeSlice(from, &m.ProvenSlice)
-		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forRead && !e.lineage.Asked(&m.ProvenSlice) {
+		forFollower, forRead := e.follower.Found(from, &m.ProvenSlice), e.queries.TakeSlice(from, &m.ProvenSlice)
+		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forFollower && !forRead && !e.lineage.Asked(&m.ProvenSlice) {
 			e.clock.Receive(from, &m.ProvenSlice)
 		}
 	case *wire.Hurry:
@@ -273,9 +276,12 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	}
 }
 
+// checked reports whether the state is taken to be of the log. Otherwise nothing may be run or told.
+func (e *executor) checked() bool { return e.lineage.Checked() && !e.follower.Doubted() }
+
 // whenChecked runs an event that may tell of the state, once that is known to be of the log.
 func (e *executor) whenChecked(event func()) {
-	if e.lineage.Checked() {
+	if e.checked() {
 		event()
 	} else {
 		e.held = append(e.held[max(len(e.held)+1-maxHeld, 0):], event)
@@ -362,7 +368,7 @@ func (e *executor) EndTurn() time.Time {
 	}
 	now := e.Now()
 	proofAt := e.lineage.EndTurn(now)
-	if !e.lineage.Checked() && !e.takeSnapshot() {
+	if e.follower.Doubted() || (!e.lineage.Checked() && !e.takeSnapshot()) {
 		e.steerFollower(now)
 		return proofAt
 	}
@@ -520,7 +526,7 @@ func (e *executor) steerFollower(now time.Time) {
 
 // answers reports whether new calls get their outcomes from this executor.
 func (e *executor) answers() bool {
-	return e.lineage.Checked() && !e.runner.Behind() && !e.runner.Stalled()
+	return e.checked() && !e.runner.Behind() && !e.runner.Stalled()
 }
 
 // Ready implements node.Core.

@@ -1,7 +1,6 @@
 package executor_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -234,19 +232,114 @@ func TestAnExecutorAnswersWhileTheLogStandsAtItsCheckpoint(t *testing.T) {
 	require.Equal(t, before, w.roots(n).Roots)
 }
 
+// announceStarts has the first few sequencers say what each does as it starts on a disk with data.
+func (w *world) announceStarts(count int) {
+	for _, id := range w.Network.Sequencers().Nodes[:count] {
+		w.Node(id).Send(&wire.Unfollow{}, w.Network.Executors(1).Nodes...)
+	}
+}
+
 func TestAnExecutorThatRunsThroughARestoreTellsNothingMore(t *testing.T) {
+	t.Parallel()
+	for name, goOn := range map[string]func(w *world, last, lost wire.Slot){
+		"the log goes on":      func(*world, wire.Slot, wire.Slot) {},
+		"the log stands still": func(w *world, _, _ wire.Slot) { w.log.halted = true },
+		"the log passes them, with its last slice in the same slot": func(w *world, last, lost wire.Slot) {
+			w.log.halted = true
+			w.log.cutUntil(last - 1)
+			w.submit(0, w.pay(1))
+			w.Run(10 * time.Millisecond)
+			w.log.cutUntil(lost + 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 1)
+			restore := w.log.backup()
+			w.loadAndSave()
+			last, lost := w.log.lastSlice[1], w.log.head()
+			restore()
+			goOn(w, last, lost)
+			w.announceStarts(w.Network.Sequencers().Size())
+			w.Run(10 * time.Millisecond)
+			w.heard = nil
+			for range 100 {
+				w.gateway(1).Send(&wire.AskRoots{Limit: 1}, w.Network.Executors(1).Nodes...)
+				w.Run(100 * time.Millisecond)
+			}
+			require.Zero(t, len(w.heard), "they tell of slots that the log lacks")
+			w.log.halted = false
+			w.Run(5 * time.Second)
+			for _, n := range w.executors() {
+				require.ErrorIs(t, n.Err, executor.ErrOtherLog)
+			}
+		})
+	}
+}
+
+func TestExecutorsGoOnWhenTheSequencersRestartWithTheirLog(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stands, archived, liars bool
+		within                  time.Duration
+	}{
+		"while the log stands":                {stands: true, within: 10 * time.Millisecond},
+		"the last slot seen cannot be had":    {archived: true, within: 1500 * time.Millisecond},
+		"only as many say so as may be lying": {stands: true, archived: true, liars: true, within: 10 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 2, 1)
+			w.loadAndSave()
+			if w.log.halted = c.stands; c.archived {
+				w.loseArchives(w.log.head())
+			}
+			sequencers := w.Network.Sequencers()
+			if w.log.cutUntil(w.log.head() + 2); c.liars {
+				w.announceStarts(sequencers.Faults())
+				w.announceStarts(sequencers.Faults())
+			} else {
+				w.announceStarts(sequencers.Size())
+			}
+			w.Run(c.within)
+			for _, n := range w.executors() {
+				require.True(t, n.Core.Ready())
+			}
+			w.log.halted = false
+			s := w.pay(1)
+			w.submit(0, s)
+			w.outcome(0, s)
+			w.requireSameRoots(1)
+		})
+	}
+}
+
+func TestAnExecutorThatMissedTheStartsRunsNothingOfTheSecondLog(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	restore := w.log.backup()
 	w.loadAndSave()
-	restore()
-	w.Run(500 * time.Millisecond)
-	w.heard = nil
-	w.gateway(1).Send(&wire.AskRoots{Limit: 1}, w.Network.Executors(1).Nodes...)
-	w.Run(100 * time.Millisecond)
-	var broken error
-	if len(w.heard) > 0 {
-		broken = errors.New("an executor tells of slots that the log lacks, until a probe shows it that")
+	last, lost := w.log.lastSlice[1], w.log.head()
+	for _, n := range w.executors() {
+		n.Isolated = true
 	}
-	knownbug.Shows(t, broken)
+	restore()
+	w.log.halted = true
+	w.Run(5 * time.Second)
+	for _, slot := range []wire.Slot{last, lost + 3} { // the slice after theirs names the slot of their last
+		w.log.cutUntil(slot - 1)
+		w.submit(0, w.pay(1))
+		w.Run(10 * time.Millisecond)
+		w.log.cutUntil(slot)
+	}
+	require.Equal(t, last, w.log.slots[lost+2][1].Slice.Prev)
+	for _, n := range w.executors() {
+		n.Isolated = false
+	}
+	w.heard, w.log.halted = nil, false
+	w.Run(5 * time.Second)
+	require.Zero(t, len(w.heard))
+	for _, n := range w.executors() {
+		require.ErrorIs(t, n.Err, executor.ErrOtherLog)
+	}
 }

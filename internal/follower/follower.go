@@ -5,7 +5,8 @@
 // lies, keeps it behind, or stays silent while something is due. It prefers those that are near.
 //
 // Before it delivers a slice, it teaches the node's Network the registry that the slice's header commits to. The
-// amendments come along with the first slice that needs them.
+// amendments come along with the first slice that needs them. It stops the node if the sequencers turn out to have a
+// second log (continuity.go).
 package follower
 
 import (
@@ -46,6 +47,9 @@ const (
 type Options struct {
 	Topic wire.ChainID
 	After wire.Slot // the caller has everything up to this slot
+	Mark  Mark      // of After, if the caller has it
+	// Remedy tells the operator what the node needs in order to follow a log that was restored from a backup.
+	Remedy string
 	// EverySlot asks for news of each slot, also if its slice is empty.
 	EverySlot bool
 	// Signed has each slice's signatures checked, so that they can be passed on. Otherwise MACs stand in for them.
@@ -63,6 +67,7 @@ type Options struct {
 type Follower struct {
 	nearness
 	hints
+	continuity
 	cfg    node.Config
 	opts   Options
 	pairs  *sig.Pairs
@@ -100,6 +105,9 @@ type Follower struct {
 // New starts following. The replicas of a chain begin with different sequencers.
 func New(cfg node.Config, opts Options) *Follower {
 	f := &Follower{cfg: cfg, opts: opts, pairs: sig.NewPairs(cfg.Key), head: opts.After, patience: minPatience}
+	if opts.Mark.Slot == opts.After {
+		f.mark = opts.Mark
+	}
 	f.source = (3*int(cfg.Self.Chain) + int(cfg.Self.Index)) % cfg.Network.Sequencers().Size()
 	f.subscribe()
 	return f
@@ -170,7 +178,8 @@ func (f *Follower) Pause(paused bool) {
 // Skip continues after a later slot, for a caller that got its state from elsewhere.
 func (f *Follower) Skip(after wire.Slot) {
 	f.withdraw(0)
-	f.head, f.time, f.headHash, f.currency = after, 0, sig.Hash{}, currency{}
+	f.endDoubt()
+	f.head, f.time, f.headHash, f.mark, f.currency = after, 0, sig.Hash{}, Mark{}, currency{}
 	f.subscribe()
 }
 
@@ -180,8 +189,7 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 		return
 	}
 	switch {
-	case f.contradicts(&p.Header) && f.proven(p):
-		f.cfg.Stop(ErrSecondLog)
+	case f.stopsAt(p):
 	case p.Header.Slot <= f.head:
 		if f.cfg.Now().Sub(f.time.Std()) > farBehind {
 			f.repeats.note()
@@ -204,7 +212,9 @@ func (f *Follower) verify(from wire.NodeID, p *wire.ProvenSlice) {
 	case errors.Is(err, wire.ErrNewerRules):
 		f.cfg.Stop(err)
 	case err == nil && f.proven(p):
-		f.accept(from, p)
+		if !f.stopsAt(p) { // it may have needed the amendments to be proven
+			f.accept(from, p)
+		}
 	case from == f.Source():
 		f.move()
 	}
@@ -216,6 +226,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	if f.expecting && f.wake > p.Header.Slot && gap > wire.IdleInterval*3/4 {
 		f.cfg.Send(&wire.Hurry{}, f.cfg.Network.Sequencers().Nodes...)
 	}
+	f.link(p, now)
 	f.settleHints(&p.Header)
 	f.inRow = p.Header.Slot == f.head+1
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
@@ -363,6 +374,7 @@ func (f *Follower) check() {
 	case now.Before(f.due()):
 	case f.probed:
 		f.hedge()
+		f.askNewest()
 	case f.expecting && f.inRow && !f.Wide(): // a probe of a dead source would double the wait
 		f.rival = &rival{f.source, f.leastAge}
 		f.move()

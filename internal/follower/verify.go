@@ -1,21 +1,6 @@
 package follower
 
-import (
-	"errors"
-
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
-)
-
-// ErrSecondLog stops a node that has the proofs of two logs, since it would join the state of one to the other.
-var ErrSecondLog = errors.New("the sequencers have finalized a slot that contradicts an earlier one, so most of them " +
-	"run on empty or old disks; start them on their own disks, and then this node")
-
-// contradicts reports whether a header cannot be of the same log as the last one delivered.
-func (f *Follower) contradicts(h *wire.BlockHeader) bool {
-	return f.headHash != sig.Hash{} &&
-		((h.Slot == f.head && h.Hash() != f.headHash) || (h.Slot == f.head+1 && h.Parent != f.headHash))
-}
+import "harborline.example/harborline/internal/wire"
 
 // proven reports whether a slice is its topic's in a final block.
 func (f *Follower) proven(p *wire.ProvenSlice) bool {

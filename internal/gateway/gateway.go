@@ -71,7 +71,7 @@ type Gateway struct {
 
 	follower    *follower.Follower // nil until the gateway has joined
 	joiners     wire.MemberSet     // the sequencers that have told us their newest slot
-	joinedAt    wire.Slot
+	joinedAt    follower.Mark
 	nextSeek    time.Time              // zero once it has joined
 	finalHeader atomic.Pointer[[]byte] // the view's header with its proof, encoded
 	lateness    lateness
@@ -128,8 +128,11 @@ func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 		g.NoteRegistry() // a forged slice may come with true amendments
 		return
 	}
-	if _, ok := m.(*wire.Unfollow); ok {
+	switch m := m.(type) {
+	case *wire.Unfollow:
 		g.follower.Restarted(from)
+	case *wire.FoundSlice:
+		g.follower.Found(from, &m.ProvenSlice)
 	}
 	g.batcher.Receive(from, m)
 	g.pending.Receive(from, m)
@@ -161,7 +164,7 @@ func (g *Gateway) EndTurn() time.Time {
 // noteCurrency counts the slot at which the gateway has just joined, of which its follower knows nothing.
 func (g *Gateway) noteCurrency(now time.Time) {
 	var until time.Time
-	if v := &g.view; v.Joined && (g.follower.Current() || (v.Header.Slot == g.joinedAt && v.Ready(now))) {
+	if v := &g.view; v.Joined && (g.follower.Current() || (v.Header.Slot == g.joinedAt.Slot && v.Ready(now))) {
 		until = v.Arrived.Add(follower.Lately(g.net.Params))
 	}
 	g.view.Currency.Set(until)
@@ -193,15 +196,17 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 	}
 	if p.Header.Slot > g.view.Header.Slot {
 		g.reach(p)
+		g.joinedAt = follower.MarkOf(p)
 	}
 	g.joiners.Add(sequencer)
 	if g.joiners.Count() <= g.net.Sequencers().Faults() {
 		return
 	}
 	g.follower = follower.New(g.cfg, follower.Options{
-		Topic: wire.Overview, After: g.view.Header.Slot, EverySlot: true, Signed: true, Deliver: g.deliver,
+		Topic: wire.Overview, After: g.joinedAt.Slot, Mark: g.joinedAt, EverySlot: true, Signed: true, Deliver: g.deliver,
+		Remedy: "start this gateway again",
 	})
-	g.view.Joined, g.joinedAt, g.nextSeek = true, g.view.Header.Slot, time.Time{}
+	g.view.Joined, g.nextSeek = true, time.Time{}
 	g.observe(&wire.ProvenSlice{Header: g.view.Header})
 }
 

@@ -91,6 +91,13 @@ func TestANewerIndexIsRefused(t *testing.T) {
 	require.ErrorIs(t, r.nodes[0].Start(), errNewerIndex)
 }
 
+func inVersion1(p checkpoint) []byte {
+	p.HeadTime, p.LastSlice, p.Archived, p.marks = 0, 0, 0, marks{}
+	old := codec.Encode(&p)
+	old[0] = 1
+	return old[:len(old)-7]
+}
+
 func TestAnIndexOfVersion1IsComparedWithItsFiles(t *testing.T) {
 	r, _ := newArchivingRig(t, 0)
 	x := r.core(0).index
@@ -102,11 +109,7 @@ func TestAnIndexOfVersion1IsComparedWithItsFiles(t *testing.T) {
 		u.writes.Set(batchKey(b.root), codec.Encode(&l))
 	}
 	require.NoError(t, u.commit())
-	p := x.checkpoint
-	p.Archived, p.marks = 0, marks{}
-	old := codec.Encode(&p)
-	old[0] = 1
-	r.setCheckpoint(0, old[:len(old)-5])
+	r.setCheckpoint(0, inVersion1(x.checkpoint))
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitWhole(5 * time.Second)
 	require.Zero(t, r.metric(0, "reindexes_total"))

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
@@ -32,6 +33,8 @@ type index struct {
 
 type checkpoint struct {
 	Head         wire.Slot        // each batch ordered up to here has a location or a debt
+	HeadTime     wire.Time        // zero if it is not known
+	LastSlice    wire.Slot        // up to Head
 	From         disklog.Position // each record before this is settled
 	End          disklog.Position // each location is before this
 	ScrubAt      disklog.Position
@@ -86,10 +89,20 @@ func (p *checkpoint) Code(c *codec.Coder) {
 		p.Unswept = true
 		return
 	}
+	codec.Uint(c, &p.HeadTime)
+	codec.Uint(c, &p.LastSlice)
 	codec.Uint(c, &p.Archived)
 	for _, mark := range []*bool{&p.Rebuilding, &p.Emptied, &p.Unswept, &p.Doubted} {
 		c.Bool(mark)
 	}
+}
+
+// mark tells the log that the index is of.
+func (p *checkpoint) mark() follower.Mark {
+	if p.HeadTime == 0 {
+		return follower.Mark{}
+	}
+	return follower.Mark{Slot: p.Head, Time: p.HeadTime, LastSlice: p.LastSlice}
 }
 
 func (l *location) Code(c *codec.Coder) {

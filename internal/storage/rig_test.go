@@ -145,7 +145,7 @@ func (r *rig) sequence(self *sim.Node, from wire.NodeID, m wire.Message) {
 		if m.Slot == 0 {
 			m.Slot = wire.Slot(len(r.slots))
 		}
-		if m.Slot > 0 {
+		if m.Slot > 0 && int(m.Slot) <= len(r.slots) {
 			self.Send(&wire.FoundSlice{ProvenSlice: *r.slots[m.Slot-1]}, from)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/wire"
 )
@@ -60,6 +61,7 @@ type round struct {
 	sure          bool // no batch that was signed before the start can still be ordered
 	impatient     bool // the scan of the log has waited long enough
 	head          wire.Slot
+	headMark      follower.Mark
 	from, scrubAt disklog.Position
 	emptied       disklog.Segment // to be deleted, if not zero
 	flush         bool
@@ -135,6 +137,9 @@ func (n *Node) settle() {
 	if n.room.Free() < 2*kv.MinRoomBytes { // the index would wait for room, and keep the node from stopping
 		return
 	}
+	if n.follower.Doubted() { // a second log may have ordered the intake's batches in slots that were never read
+		return
+	}
 	if k.broken {
 		n.replaceIndex()
 		return
@@ -195,10 +200,11 @@ func (n *Node) plan() *round {
 	r := &round{
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
 		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), sure: n.sure(),
+		headMark:  n.follower.Mark(),
 		impatient: !k.stalledAt.IsZero() && n.cfg.Now().Sub(k.stalledAt).Abs() > scanPatience,
 	}
 	if k.checkpoint.scanning() {
-		r.head = 0
+		r.head, r.headMark = 0, follower.Mark{}
 	}
 	for _, d := range k.ordered {
 		if b := n.adopt(d); b == nil || b.at == 0 {
@@ -290,6 +296,10 @@ func (r *round) enter(u *update) error {
 		u.checkpoint.Unswept, u.checkpoint.Doubted = true, true
 	}
 	u.checkpoint.Head, u.checkpoint.From, u.checkpoint.ScrubAt = r.head, r.from, r.scrubAt
+	u.checkpoint.HeadTime, u.checkpoint.LastSlice = r.headMark.Time, r.headMark.LastSlice
+	if r.sure && r.head != 0 { // the records of a log that was given up name later slots
+		u.checkpoint.Unclaimed = min(u.checkpoint.Unclaimed, r.head)
+	}
 	return u.commit()
 }
 

@@ -61,6 +61,12 @@ func (n *Node) marks() marks {
 // sure reports whether every batch that the node signed for before its start has been ordered, or has expired.
 func (n *Node) sure() bool { return n.standing.placed && n.follower.Head() >= n.standing.sure }
 
+// mayBeAhead reports whether the log could order a batch in a slot that the node has read, without the node's noticing.
+// That takes a restored log, and an index of a release that kept no mark.
+func (n *Node) mayBeAhead() bool {
+	return n.follower.Mark().Slot == 0 && n.standing.newest < n.follower.Head()
+}
+
 // seekPause is shorter than a tick, since sequencers that start at the same moment do not answer at once.
 const seekPause = 60 * time.Millisecond
 
@@ -76,7 +82,7 @@ func (n *Node) seekPlace(tries int) {
 
 // askNewest goes on until the follower has caught up, so that live batches are stored meanwhile.
 func (n *Node) askNewest() {
-	if s := &n.standing; !s.placed || n.follower.Head() < s.target {
+	if s := &n.standing; !s.placed || n.follower.Head() < s.target || n.mayBeAhead() {
 		ask := &wire.AskSlice{Topic: wire.Overview, Changes: n.cfg.Network.Registry().Changes}
 		n.cfg.Send(ask, n.cfg.Network.Sequencers().Nodes...)
 	}
@@ -86,6 +92,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	if from.Role != wire.RoleSequencer || p.Topic != wire.Overview {
 		return
 	}
+	isOld := n.follower.Found(from, p)
 	// Teaching also lets it store the batches of new chains while it catches up.
 	if p.Teach(n.cfg.Network) != nil || p.Verify(n.cfg.Network) != nil {
 		return
@@ -93,10 +100,12 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	s := &n.standing
 	s.newest = max(s.newest, p.Header.Slot)
 	if s.placed {
-		n.learnHeaders(p)
+		if n.learnHeaders(p); !s.signing {
+			n.judge()
+		}
 		return
 	}
-	if !slices.Contains(s.answered, from.Index) && !n.books.checkpoint.scanning() {
+	if !isOld && !slices.Contains(s.answered, from.Index) && !n.books.checkpoint.scanning() {
 		s.answered = append(s.answered, from.Index)
 	}
 	if len(s.answered) >= n.cfg.Network.Sequencers().Quorum {
@@ -152,7 +161,7 @@ func (n *Node) judge() {
 		s.rebuildTo = max(s.rebuildTo, s.target)
 	}
 	s.founding = s.founding && max(s.newest, head) <= n.cfg.Network.Params.BatchLife
-	caughtUp := s.placed && !behind
+	caughtUp := s.placed && !behind && !n.mayBeAhead()
 	if caughtUp && n.rebuilt() {
 		if s.warned {
 			n.cfg.Log.Info("the lost shards are rebuilt", "slot", s.rebuildTo)

@@ -18,6 +18,9 @@
 // Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go and
 // gateways.go.
 //
+// The checkpoint also marks the log that the index is of. A node that is ahead of a log which was restored from a backup
+// stops before it drops or settles anything by that log. So what it has signed for is there for a new index to find.
+//
 // A record that cannot be read becomes a debt, but its location and its file stay until a new copy is durable.
 //
 // Settled segments may move to an archive. The index stays on the disk, and its positions hold there too.
@@ -111,7 +114,8 @@ func Start(cfg node.Config) (node.Core, error) {
 	n.peers.loaded = max(n.books.checkpoint.Head, n.seatAdded())
 	n.recallMarks()
 	n.follower = follower.New(cfg, follower.Options{
-		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Deliver: n.deliver,
+		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Mark: n.books.checkpoint.mark(),
+		Deliver: n.deliver, Remedy: "remove the folder index in this node's data folder, and keep the rest",
 	})
 	n.pace()
 	n.judge()

@@ -92,6 +92,13 @@ func (n *Network) learnUpTo(proof *FinalHeader, list []Amendment) error {
 	return nil
 }
 
+// Excludes reports whether a header cannot be of the log whose registry n has learnt.
+func (n *Network) Excludes(h *BlockHeader) bool {
+	r := n.roster.Load()
+	return r.proof != nil && h.Registry != r.ref &&
+		(h.Registry.Changes == r.ref.Changes || (h.Registry.Changes < r.ref.Changes && h.Time > r.proof.Header.Time))
+}
+
 // Prove returns what Learn needs if it has so many amendments already. It returns nil if n has learnt no more.
 func (n *Network) Prove(known uint32) *ProvenRegistry {
 	r := n.roster.Load()

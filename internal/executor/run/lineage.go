@@ -1,34 +1,30 @@
 package run
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
 
-// ErrOtherLog is why an executor stops when the log lacks slots that it has run.
-var ErrOtherLog = errors.New("this executor's state is not of the log that the sequencers have")
+// Remedy is what a chain needs in order to follow a log that was restored from a backup.
+const Remedy = "start all of the chain's executors with empty data folders"
 
 const (
-	otherLogAdvice = "if they were restored from a backup, start all of the chain's executors with empty data folders, " +
-		"which gives up what came after it; otherwise start the sequencers on their own disks"
 	// The proof is asked for often while the executor waits for it, and seldom once it goes on without.
 	askSoon, askLater = 250 * time.Millisecond, 10 * time.Second
-	// proofPatience is how long a state that fits the log's slots waits for the proof.
-	proofPatience = time.Second
 	// noTime is the latest time of a chain that has had no slice. A migration sets it.
 	noTime wire.Time = 1
 )
 
-// Lineage checks that what an executor has run is of the log that it follows.
+// Lineage checks that the state which an executor has loaded is of the log that it follows.
 //
 // A chain's time is that of its last slice, and a log that goes on from a backup gives its slots other times. So a loaded
-// state is of the log if the log's last slice up to it has the chain's time. That slice is the proof. From then on, each
-// delivery must name the slice before it.
+// state is of the log if the log's last slice up to it has the chain's time. That slice is the proof. From then on, the
+// follower holds each slot to the one before.
 //
 // A quiet chain's last slice may be in archives that are down. But every later slot names its slot, and a state whose work
 // is all reported has had that slice between its last report and its own slot, a few slots on. A restored log that lacks
@@ -44,13 +40,7 @@ type Lineage struct {
 	lastSlice wire.Slot // up to the loaded state, or zero if that is not known
 	askedAt   time.Time
 	fitAt     time.Time // when the state was found to fit, or zero
-
-	// last is the slot of the last slice, if linked.
-	last   wire.Slot
-	linked bool
-	// No slot up to dated is later than time.
-	dated wire.Slot
-	time  wire.Time
+	delivered bool
 }
 
 type loadedState struct {
@@ -62,29 +52,22 @@ type loadedState struct {
 // NewLineage starts from the state that the disk had.
 func NewLineage(cfg node.Config, r *replica.Replica) *Lineage {
 	s := loadedState{slot: r.Last.Slot, confirmed: r.Chain.Confirmed(), time: r.Chain.Time(), settled: r.Chain.NextTimer() == 0}
-	// The report of the confirmed slot came in a later slice.
-	return &Lineage{cfg: cfg, loaded: s, checked: s.slot == 0, wanted: s.slot, dated: s.confirmed, time: s.time}
+	return &Lineage{cfg: cfg, loaded: s, checked: s.slot == 0, wanted: s.slot}
 }
 
 // Checked reports whether the loaded state is taken to be of the log. Until then nothing may be run or told.
 func (l *Lineage) Checked() bool { return l.checked }
 
 // Replaced says that the executor goes on from a snapshot. A quorum of peers has vouched for that, after their own checks.
-func (l *Lineage) Replaced() { l.checked, l.wanted, l.linked = true, 0, false }
+func (l *Lineage) Replaced() { l.checked, l.wanted = true, 0 }
 
 // Delivered takes each final slice.
-func (l *Lineage) Delivered(p *wire.ProvenSlice) (err error) {
-	if prev := p.Slice.Prev; !l.linked {
-		err = l.place(prev)
-	} else if prev != l.last {
-		err = otherLog("the chain's last slice was in slot %d, but the log has it in slot %d", l.last, prev)
+func (l *Lineage) Delivered(p *wire.ProvenSlice) error {
+	if l.delivered {
+		return nil
 	}
-	l.last, l.linked = p.Slice.Prev, true
-	if !p.Slice.Empty() {
-		l.last = p.Header.Slot
-	}
-	l.dated, l.time = p.Header.Slot, p.Header.Time
-	return err
+	l.delivered = true
+	return l.place(p.Slice.Prev)
 }
 
 // place takes the slot of the log's last slice up to the loaded state, or zero if it has none.
@@ -115,12 +98,12 @@ func (l *Lineage) Asked(p *wire.ProvenSlice) bool {
 func (l *Lineage) Found(from wire.NodeID, p *wire.ProvenSlice) error {
 	h := &p.Header
 	isWanted := l.wanted != 0 && h.Slot == l.wanted
-	tooLate := h.Slot <= l.dated && h.Time > l.time
+	tooLate := h.Slot <= l.loaded.confirmed && h.Time > l.loaded.time // that slot's report came in a later slice
 	switch {
 	case from.Role != wire.RoleSequencer || p.Topic != l.cfg.Self.Chain || (!isWanted && !tooLate):
 	case p.Verify(l.cfg.Network) != nil:
 	case tooLate:
-		return otherLog("the log's slot %d is newer than slot %d, which it had seen", h.Slot, l.dated)
+		return otherLog("the log's slot %d is newer than slot %d, which it had seen", h.Slot, l.loaded.confirmed)
 	case p.Slice.Empty():
 		return l.place(p.Slice.Prev)
 	case h.Time != l.loaded.time:
@@ -136,7 +119,7 @@ func (l *Lineage) EndTurn(now time.Time) time.Time {
 	if l.wanted == 0 {
 		return time.Time{}
 	}
-	if !l.checked && !l.fitAt.IsZero() && now.Sub(l.fitAt).Abs() >= proofPatience {
+	if !l.checked && !l.fitAt.IsZero() && now.Sub(l.fitAt).Abs() >= follower.ProofPatience {
 		l.cfg.Log.Info("no sequencer gives the chain's last slice, so the state is checked by its slot alone", "slot", l.wanted)
 		l.checked = true
 	}
@@ -153,5 +136,5 @@ func (l *Lineage) EndTurn(now time.Time) time.Time {
 }
 
 func otherLog(format string, args ...any) error {
-	return fmt.Errorf("%w: %s; %s", ErrOtherLog, fmt.Sprintf(format, args...), otherLogAdvice)
+	return follower.SecondLog(fmt.Sprintf(format, args...), Remedy)
 }

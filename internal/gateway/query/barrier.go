@@ -13,6 +13,9 @@ import (
 // that one, whose answer is at or past the slot's view. So a quorum of answers at or below a slot's view leaves no room
 // for a later slot that was final before they were asked. That holds within one committee, so a round counts only if
 // it began, and ends, in the epoch of the newest slot.
+//
+// For the same reason some answer is at or past the slot that the gateway had when it asked. If none is, the sequencers
+// have been restored from a backup that lacks that slot, and the round does not pass.
 type barrier struct {
 	*base
 	waiting []waiter // for the next round
@@ -29,6 +32,7 @@ type waiter func(floor wire.View, ok bool)
 type round struct {
 	request uint64
 	epoch   wire.Epoch
+	had     wire.View // that of the newest slot, when it was sent
 	lazy    bool
 	waiters []waiter
 	heard   wire.MemberSet
@@ -56,7 +60,7 @@ func (b *barrier) start(lazy bool) {
 
 func (b *barrier) open(r *round) {
 	b.request++
-	r.request, r.epoch = b.request, b.net.Epoch()
+	r.request, r.epoch, r.had = b.request, b.net.Epoch(), b.view.Header.View
 	b.rounds = append(b.rounds, r)
 	b.asked.Open(r.request, r, b.cfg.Now())
 }
@@ -94,7 +98,8 @@ func (b *barrier) receive(from uint8, tip *wire.Tip) {
 func (b *barrier) release() {
 	quorum, epoch, newest := b.net.Sequencers().Quorum, b.net.Epoch(), b.view.Header.View
 	passes := func(r *round) bool {
-		return r.epoch == epoch && newest.Epoch() == epoch && len(r.views) >= quorum && r.views[quorum-1] <= newest
+		return r.epoch == epoch && newest.Epoch() == epoch && len(r.views) >= quorum && r.views[quorum-1] <= newest &&
+			r.views[len(r.views)-1] >= r.had
 	}
 	count := len(b.rounds)
 	for count > 0 && !passes(b.rounds[count-1]) {

@@ -1,0 +1,131 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// runPastABackup has batches ordered before and after a backup, and returns once the log stands and the indexes have
+// all of it. The function takes the log back, without a word to any node.
+func (r *rig) runPastABackup() (restore func()) {
+	r.load(4 * slotEvery)
+	r.Run(2 * slotEvery)
+	slots, lastFull, sent := len(r.slots), r.lastFull, len(r.sent)
+	r.Run(10 * slotEvery)
+	r.load(slotEvery)
+	r.Run(4 * slotEvery)
+	r.stalled = true
+	r.Run(3 * flushEvery)
+	return func() {
+		r.slots, r.lastFull, r.sent, r.feeds = r.slots[:slots], lastFull, r.sent[:sent], map[wire.NodeID]*feed{}
+		r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+			if follow, ok := m.(*wire.Follow); ok && int(follow.After) > len(r.slots) {
+				return nil
+			}
+			return m
+		}
+	}
+}
+
+func TestANodeThatIsAheadOfARestoredLogStopsAndKeepsWhatItSignedFor(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ restarts, passed, sameLastSlice bool }{
+		"it starts while the log is behind":        {restarts: true},
+		"it starts once the log has passed it":     {restarts: true, passed: true},
+		"and that has its last slice in that slot": {restarts: true, passed: true, sameLastSlice: true},
+		"it runs on while the log is behind":       {},
+		"it runs on, and the log passes it":        {passed: true},
+		"and has its last slice in the same slot":  {passed: true, sameLastSlice: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, _ := newFrailRig(t)
+			n, restore := r.nodes[0], r.runPastABackup()
+			lost, lastSlice := len(r.slots), int(r.lastFull)
+			restore()
+
+			// While the log stands, nothing shows the restore.
+			b := r.send(r.seal(1234))
+			r.Run(slotEvery)
+			require.Len(t, b.receipts, 12)
+			for _, n := range r.nodes {
+				n.Isolated = true
+			}
+			if c.restarts {
+				n.Kill()
+			}
+			certified := r.certified
+			r.certified, r.stalled = nil, false
+			if c.sameLastSlice {
+				r.RunUntil(time.Minute, func() bool { return len(r.slots) == lastSlice-1 })
+			}
+			r.certified = certified
+			r.RunUntil(time.Minute, func() bool { return b.slot != 0 && (!c.passed || len(r.slots) > lost+2*batchLife) })
+			require.Equal(t, c.sameLastSlice, int(b.slot) == lastSlice)
+			r.stalled, n.Isolated = true, false
+			answers, pass := 0, r.Filter
+			r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message { // the slot that tells the logs apart is slow to come
+				if found, ok := m.(*wire.FoundSlice); ok && c.passed && int(found.Header.Slot) <= lost {
+					if answers++; answers <= 3*network.Sequencers().Size() {
+						return nil
+					}
+				}
+				return pass(from, to, m)
+			}
+			require.NoError(t, n.Start())
+			r.Run(3 * time.Second)
+			require.ErrorIs(t, n.Err, follower.ErrSecondLog)
+
+			require.NoError(t, n.Start())
+			r.Run(time.Second)
+			require.ErrorIs(t, n.Err, follower.ErrSecondLog, "starting it again changes nothing")
+			require.ErrorContains(t, n.Err, "remove the folder "+indexName)
+			require.NoError(t, n.Disk.FS.RemoveAll(sim.Dir+"/"+indexName))
+			require.NoError(t, n.Start())
+			r.stalled = false
+			r.awaitSigning(3*time.Second, 0)
+			r.Run(3 * flushEvery)
+			require.Zero(t, r.metric(0, "fetch_bytes_total"))
+			for _, b := range r.sent {
+				require.NotEmpty(t, r.ask(0, b).Shards)
+			}
+		})
+	}
+}
+
+func TestANodeWhoseIndexHasNoMarkSignsOnlyOnceTheLogIsAsFar(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	restore := r.runPastABackup()
+	lost := len(r.slots)
+	restore()
+	r.setCheckpoint(0, inVersion1(r.core(0).index.checkpoint))
+	require.NoError(t, r.nodes[0].Start())
+	r.Run(time.Second)
+	b := r.send(r.seal(1234), 0)
+	r.Run(time.Second)
+	require.Empty(t, b.receipts, "the batch could be ordered in a slot that it never reads")
+	r.stalled = false
+	r.RunUntil(time.Minute, func() bool { return len(r.slots) == lost })
+	r.awaitSigning(time.Second, 0)
+}
+
+// Until then it frees no room, and none of its peers can count on its word.
+func TestANewIndexDoesNotWaitForTheSlotsOfALogThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	r, _ := newFrailRig(t)
+	r.Run(10 * batchLife * slotEvery)
+	r.runPastABackup()()
+	r.nodes[0].Kill()
+	r.slots, r.lastFull, r.stalled = r.slots[:1], 0, false
+	require.NoError(t, r.nodes[0].Disk.FS.RemoveAll(sim.Dir+"/"+indexName))
+	require.NoError(t, r.nodes[0].Start())
+	r.Run(2 * windowLives * batchLife * slotEvery)
+	require.False(t, r.core(0).books.checkpoint.reindexing())
+}
