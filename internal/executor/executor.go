@@ -524,9 +524,9 @@ func (e *executor) steerFollower(now time.Time) {
 	f.Expect(timer != 0 || asked != 0 || e.missesNews || e.inbox.AwaitsOrder(now))
 }
 
-// answers reports whether new calls get their outcomes from this executor.
+// answers reports whether new calls get their outcomes from this executor. A doubt of the follower's ends once slots come.
 func (e *executor) answers() bool {
-	return e.checked() && !e.runner.Behind() && !e.runner.Stalled()
+	return e.lineage.Checked() && !e.runner.Behind() && !e.runner.Stalled()
 }
 
 // Ready implements node.Core.

@@ -302,9 +302,10 @@ func TestExecutorsGoOnWhenTheSequencersRestartWithTheirLog(t *testing.T) {
 				w.announceStarts(sequencers.Size())
 			}
 			w.Run(c.within)
-			for _, n := range w.executors() {
-				require.True(t, n.Core.Ready())
-			}
+			w.heard = nil
+			w.gateway(1).Send(&wire.AskRoots{}, w.Network.Executors(1).Nodes...)
+			w.Run(10 * time.Millisecond)
+			require.Len(t, w.heard, 3)
 			w.log.halted = false
 			s := w.pay(1)
 			w.submit(0, s)
