@@ -1,6 +1,8 @@
 package executor_test
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"maps"
 	"strings"
 	"syscall"
@@ -158,7 +160,7 @@ func TestAnExecutorGoesOnWhileItsWitnessFindsNoRoom(t *testing.T) {
 	for range 2 {
 		w.load(200*time.Millisecond, 5)
 		w.requireSameRoots(1)
-		require.NotContains(t, n.Disk.Files(), sim.Dir+"/answered")
+		require.Equal(t, []wire.Slot{w.log.lastSlice[1]}, notesInNames(t, n))
 		require.NoError(t, n.Err)
 		n.Kill()
 		require.NoError(t, n.Start())
@@ -167,4 +169,17 @@ func TestAnExecutorGoesOnWhileItsWitnessFindsNoRoom(t *testing.T) {
 	w.load(200*time.Millisecond, 5)
 	w.requireSameRoots(1)
 	require.Contains(t, n.Disk.Files(), sim.Dir+"/answered")
+}
+
+// notesInNames returns the slot that each witness file has in its name. None may be without one.
+func notesInNames(t *testing.T, n *sim.Node) (slots []wire.Slot) {
+	for _, path := range n.Disk.Files() {
+		if text, ok := strings.CutPrefix(path, sim.Dir+"/answered"); ok {
+			note, err := hex.DecodeString(strings.TrimPrefix(text, "."))
+			require.NoError(t, err)
+			require.Len(t, note, 1+8+32, path)
+			slots = append(slots, wire.Slot(binary.BigEndian.Uint64(note[1:])))
+		}
+	}
+	return slots
 }
