@@ -344,3 +344,64 @@ func TestAnExecutorThatMissedTheStartsRunsNothingOfTheSecondLog(t *testing.T) {
 		require.ErrorIs(t, n.Err, executor.ErrOtherLog)
 	}
 }
+
+// The log admits no report of a suspended chain, so its timers go on long after its last slice.
+func TestAChainWhoseReportsAreRefusedRestartsWhileItsLastSliceCannotBeHad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 1)
+	w.log.censored = 1
+	w.load(100*time.Millisecond, 2)
+	w.Run(time.Minute)
+	w.loseArchives(w.log.lastSlice[1])
+	for _, n := range w.executors() {
+		require.Greater(t, wire.Slot(w.metric(n, "saved_slot")), w.log.lastSlice[1])
+		n.Kill()
+		require.NoError(t, n.Start())
+	}
+	w.Run(1500 * time.Millisecond)
+	for _, n := range w.executors() {
+		require.True(t, n.Core.Ready())
+	}
+}
+
+func TestAChainWhoseReportsAreRefusedStopsIfTheLogLacksItsLastWork(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 1)
+	w.log.censored = 1
+	w.load(100*time.Millisecond, 2)
+	restore := w.log.backup()
+	w.load(100*time.Millisecond, 2)
+	w.Run(time.Minute)
+	n, lost := w.executor(1, 0), w.log.head()
+	n.Kill()
+	restore()
+	w.log.cutUntil(lost + 1)
+	w.loseArchives(lost)
+	require.NoError(t, n.Start())
+	w.Run(2 * time.Second)
+	require.ErrorIs(t, n.Err, executor.ErrOtherLog)
+}
+
+// It cannot tell sequencers that are down from restored ones that only the gateways reach.
+func TestARestartedExecutorTellsNothingBeforeASequencerAnswers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 1)
+	w.loadAndSave()
+	n := w.executor(1, 0)
+	n.Kill()
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role == wire.RoleSequencer {
+			return nil
+		}
+		return m
+	}
+	require.NoError(t, n.Start())
+	w.Run(10 * time.Second)
+	w.heard = nil
+	w.gateway(1).Send(&wire.AskRoots{Limit: 1}, n.ID)
+	w.Run(time.Second)
+	require.Empty(t, w.heard)
+	w.Filter = nil
+	w.Run(300 * time.Millisecond)
+	require.Len(t, w.heard, 1, "the question has waited")
+}

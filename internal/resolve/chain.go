@@ -284,6 +284,9 @@ func (c *Chain) Digest() sig.Hash { return c.digest }
 // Confirmed is the slot of the last own report that has come back in the log.
 func (c *Chain) Confirmed() wire.Slot { return c.confirmed }
 
+// LastWork is the latest slot with a batch.
+func (c *Chain) LastWork() wire.Slot { return c.lastWork }
+
 // Time is that of the latest non-empty slice.
 func (c *Chain) Time() wire.Time { return c.time }
 

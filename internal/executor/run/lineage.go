@@ -26,9 +26,9 @@ const (
 // state is of the log if the log's last slice up to it has the chain's time. That slice is the proof. From then on, the
 // follower holds each slot to the one before.
 //
-// A quiet chain's last slice may be in archives that are down. But every later slot names its slot, and a state whose work
-// is all reported has had that slice between its last report and its own slot, a few slots on. A restored log that lacks
-// the work has none there but by chance. So a state that fits goes on without the proof, and is held to it when it comes.
+// A quiet chain's last slice may be in archives that are down. But every later slot names its slot, and the state has had
+// that slice with its last work or report, or shortly after. A restored log that lacks the work has none there but by
+// chance. So a state that fits goes on without the proof, and is held to it when it comes.
 //
 // Only a final slot stops the executor. Silence, old answers and lies make it wait.
 type Lineage struct {
@@ -44,14 +44,17 @@ type Lineage struct {
 }
 
 type loadedState struct {
-	slot, confirmed wire.Slot
-	time            wire.Time
-	settled         bool // the log had a report of all its work
+	slot    wire.Slot
+	least   wire.Slot // that its last slice can have
+	time    wire.Time
+	settled bool // the log had a report of all its work
 }
 
 // NewLineage starts from the state that the disk had.
 func NewLineage(cfg node.Config, r *replica.Replica) *Lineage {
-	s := loadedState{slot: r.Last.Slot, confirmed: r.Chain.Confirmed(), time: r.Chain.Time(), settled: r.Chain.NextTimer() == 0}
+	// The report of the confirmed slot came in a later slice.
+	least := max(r.Chain.LastWork(), r.Chain.Confirmed()+1)
+	s := loadedState{slot: r.Last.Slot, least: least, time: r.Chain.Time(), settled: r.Chain.NextTimer() == 0}
 	return &Lineage{cfg: cfg, loaded: s, checked: s.slot == 0, wanted: s.slot}
 }
 
@@ -76,13 +79,14 @@ func (l *Lineage) place(slice wire.Slot) error {
 	case l.wanted == 0 || l.lastSlice != 0:
 	case slice == 0 && s.time <= noTime:
 		l.checked, l.wanted = true, 0
-	case slice <= s.confirmed:
+	case slice < s.least:
 		return otherLog("it has run slices that the log lacks, between the slots %d and %d", slice, s.slot)
 	default:
 		if l.lastSlice = slice; slice != l.wanted {
 			l.wanted, l.askedAt = slice, time.Time{}
 		}
-		if s.settled || slice == s.slot {
+		// A suspended chain never settles, but all verdicts on its work have come by the deadline.
+		if s.settled || slice == s.slot || slice <= s.least+l.cfg.Network.Params.Deadline {
 			l.fitAt = l.cfg.Now()
 		}
 	}
@@ -98,12 +102,12 @@ func (l *Lineage) Asked(p *wire.ProvenSlice) bool {
 func (l *Lineage) Found(from wire.NodeID, p *wire.ProvenSlice) error {
 	h := &p.Header
 	isWanted := l.wanted != 0 && h.Slot == l.wanted
-	tooLate := h.Slot <= l.loaded.confirmed && h.Time > l.loaded.time // that slot's report came in a later slice
+	tooLate := h.Slot < l.loaded.least && h.Time > l.loaded.time
 	switch {
 	case from.Role != wire.RoleSequencer || p.Topic != l.cfg.Self.Chain || (!isWanted && !tooLate):
 	case p.Verify(l.cfg.Network) != nil:
 	case tooLate:
-		return otherLog("the log's slot %d is newer than slot %d, which it had seen", h.Slot, l.loaded.confirmed)
+		return otherLog("the log's slot %d is newer than slot %d, which it had seen", h.Slot, l.loaded.least)
 	case p.Slice.Empty():
 		return l.place(p.Slice.Prev)
 	case h.Time != l.loaded.time:
