@@ -17,7 +17,6 @@ other times. Until the state is checked the executor runs nothing, is not ready,
 - If the slot fits and no sequencer gives the slice within a second, the executor goes on, and asks again every 10 s. It fits if it is
   the checkpoint's own, or lies between the checkpoint and the last report of a state with no work open.
 - A peer's snapshot replaces the state, and ends the check.
-- Each later delivery must name the slice before it, which catches executors that ran through the restore.
 - A slot that is dated after a later slot shows a restored log that is still behind. The clock's probes bring those.
 
 It stops with `ErrOtherLog`, and only on a final slot's proof.
@@ -34,13 +33,18 @@ probe's, so an executor that was behind could count as ready. Each of the three 
 | rebuilding unasked | it would erase the last copy of the lost outcomes, also when the sequencers were merely started on the wrong disks |
 
 **Cost.** A start takes up to two more round trips, or a second if the last slice is in archives that are down. An executor that starts while no
-sequencer answers serves no lookups, roots or snapshots until one does. One whose checkpoint was made by a timer with work still open, and whose
-last slice is in such archives, waits for an archive or a snapshot.
-
+sequencer answers serves no lookups, roots or snapshots until one does.
 **What it does not see.** If the restored log has a slice in the few slots that fit, and no sequencer can give it, the executor answers until
-one can. An executor that runs through the restore answers until a probe or a delivery shows it, and misses it if the new log passes its slot
-with a last slice in the same slot as the old one. A lost change of the registry alone is not noticed. Storage nodes have no such check.
+one can. Running executors, storage nodes and gateways are [checked by their followers](bug-nodes-ahead-of-a-restored-log.md), and so is the registry.
 
-**Tests.** `internal/executor/restored_log_test.go`, where `TestAnExecutorThatRunsThroughARestoreTellsNothingMore` is expected to fail.
+**Two regressions,** found by a test of this fix.
+
+- A suspended chain's executor waited for the archive. The log admits none of its reports, so its timers never end and it never fitted. A state now also
+  fits if the slice is within a deadline of its last work or report. A slice before its last work stops it, which the last report alone did not show.
+- A restarted executor answers no lookups while no sequencer is up. That stays. It cannot tell sequencers that are down from restored ones that only
+  the gateways reach, and a restore is when executors start with newer disks. A gateway's word does not help: one that has followed the log since before
+  the checkpoint may have been left running, and be cut off too. The questions wait, and are answered within 0.3 s of the first sequencer's return.
+
+**Tests.** `internal/executor/restored_log_test.go`.
 The stand-in sequencers of `TestSafetyAnHonestExecutorNeverSignsTheAbsenceOfACommittedID` finalized
 one slot with several times, which the check took for two logs. They give each slot one time, and answer with the slot that is asked for.
