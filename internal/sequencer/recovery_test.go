@@ -172,7 +172,9 @@ func TestWipedNodeWaitsForEveryPeerEvenAcrossRestarts(t *testing.T) {
 		c.gateway.cfg.Send(&wire.AskTip{}, wiped.ID)
 		c.Run(10 * ms)
 		require.Zero(t, c.metric(wiped, "signing"))
-		require.Empty(t, c.gateway.answers)
+		for _, m := range c.gateway.answers { // the gateway's follower asks for the newest slot by itself
+			require.IsType(t, new(wire.FoundSlice), m)
+		}
 	}
 	c.start(c.sequencers[1])
 	c.awaitReady()
