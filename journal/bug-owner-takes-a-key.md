@@ -16,4 +16,14 @@ owner has listed it since. `new-key` makes another key if an owner has listed th
 admins' change win would give one key two seats, while links and folders find a node's seat by its key. It would also let admins seat a key whose secret an
 owner really has. Neither was built.
 
+We looked again for a fix under version 3, and built none. All of this is reasoned:
+
+| option | why not |
+|---|---|
+| a new executor's key signs, in the entry or among the approvals | the log cannot tell this theft from an honest owner who lists `KEY@HOST:PORT` as both releases tell them to, so it would refuse those too |
+| the admins' change wins if the new key approves it | the node's machine must then sign each change, which is more work than making another key. And the key still has two seats |
+| keys of shared nodes come from a class that executors may not use | `keygen` does not know a key's role, and some keys that exist would fall in that class |
+
+Each refusal costs the owner one of its chain's 100 unaided changes, and shows who did it.
+
 **Test.** `TestAnOwnerWhoListsANodesKeysChangesNothingForIt`. `TestAnOwnerWhoLearnsANextKeyCannotGetItsChangeRefused` is expected to fail.

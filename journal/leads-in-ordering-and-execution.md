@@ -11,6 +11,11 @@ Reviews had left these as suspicions. "Read" means that we found the remedy in t
 | two emptied executors wait for a snapshot that no quorum can vouch for | one emptied and one down, with 40 MB of log at 12 Mbit/s | ready in 31 s, and in 29 s if such an offer never pauses the log for long. Left as it is. Small sections were not tried |
 | two liars hold the log for over 20 s | | [it shows](bug-two-liars-keep-the-lead.md) |
 | corrected clocks; a liar and an upgrade; two copies | | [each](bug-corrected-clocks-are-doubted.md) [of them](bug-one-executor-holds-up-an-upgrade.md) [shows](bug-two-copies-out-of-reach.md) |
+| emptied sequencers that joined in a stall let a stale read pass | two of four emptied, and a power cut | [it showed](bug-forgotten-slot-passes-the-barrier.md), and is fixed |
+| an old sequencer stays trusted across a hand-over | | [it showed](bug-old-disk-across-a-handover.md), and is fixed |
+| a power cut at a hand-over's first commit, after which one stays down, stops the log | six seeds in simulated time, in `TestAHandoverOutlivesAPowerCutAtItsFirstCommit` | the log went on in each |
+| asking for peers' clocks lets fast ones move the log | | [both ways of asking did](bug-fast-clocks-move-the-log.md), and are fixed |
+| a burst of `Roots`; no room for `running-ahead`; an IPv6 peer | | [each](bug-burst-of-roots.md) [of them](bug-no-room-for-the-mark.md) [showed](bug-peer-of-another-ip-version.md), and is fixed |
 
 ## Read
 
@@ -24,11 +29,18 @@ Reviews had left these as suspicions. "Read" means that we found the remedy in t
 | a failed history log is only warned of | `past.note` stops the node |
 | a passing error deletes an executor's checkpoints | a refusal ends the start, and a damaged store is set aside |
 | an executor's effort counts no fuel | `Step` adds it |
+| a blocked standard error freezes a node | the log is written beside the loop, and drops lines |
+| a sequencer answers one asker without limit | the transport [meters each peer](bug-one-peer-stops-the-log.md) |
+| a missing index of slots is taken for an empty log | a start makes it again from the segments |
 | outcomes signed ahead on a full disk have no note | they are not sent then |
 
-## Still so, by reading
+## Still so
 
-- An emptied sequencer that joined in a stall knows only the votes that its peers kept. A stale read needs more of them than the fault bound.
-- `fetchMissing` asks again after a fixed pause. A node that is far behind gets no blocks in those answers, and the others get only blocks that are not final.
-- A few calls of `Roots` at once use up an executor's places for them. The rest are dropped, and counted.
-- An executor cannot start if its disk has no room to create `running-ahead`. We met that in a test, after a power cut had lost the file.
+- **A line with little to spare.** A restarted sequencer's links lag by different amounts, so it asks for views and slots that are on their way. In simulated time, with seven
+  sequencers, it was in step within 4 s on 1.5 times the line that keeping up takes. On 1.1 and 1.2 times it stayed 20 to 500 slots behind for the 30 s that we watched, in one seed each.
+  Doubling the pause between unanswered questions mended 1.2 and not 1.1. We dropped that, since it slows the recovery of lost messages for a gain in pace.
+  `TestASequencerGetsBackInStepOnALineWithLittleToSpare` is expected to fail.
+- **A large registry** (read). A starting gateway or storage node asks every sequencer again and again, and each answer has all the amendments that it lacks. The first that arrives
+  ends that, so it costs time. A test of disks measured 8 s with 16 MB.
+- **A mended archive** (read). Its lost files stay in a sequencer's catalog, so each start reports them once more.
+- **A name with two addresses** (read). If the first never answers, a dial ends after 1 s, before Go tries the second.
