@@ -173,12 +173,17 @@ func (n *network) survives(takeAway func() (bringBack func())) {
 		require.NoError(n.t, node.Stop())
 		require.NoError(n.t, node.Start())
 	}
-	require.Eventually(n.t, func() bool { return sequencer.Ready(n.t.Context()) }, time.Minute, 20*time.Millisecond)
-	require.NoError(n.t, storage[3].Stop()) // so that every batch needs the receipt of the restarted one
+	// Every batch then needs the receipt of the restarted storage node, and the vote of the restarted sequencer.
+	others := []*localnet.Node{storage[3], n.of(wire.RoleSequencer)[3]}
+	for _, node := range others {
+		require.NoError(n.t, node.Stop())
+	}
 	n.transfer(transfers / 2)
-	require.False(n.t, storage[0].Ready(n.t.Context()), "it cannot tell what its archive has")
+	for _, node := range []*localnet.Node{storage[0], sequencer} {
+		require.False(n.t, node.Ready(n.t.Context()), "%s cannot tell what its archive has", node.Name)
+	}
 	bringBack()
-	n.start(storage[3])
+	n.start(others...)
 	n.awaitArchived()
 	require.GreaterOrEqual(n.t, int(n.audit(0).Batches), 2*transfers)
 }

@@ -168,6 +168,8 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		if left := g.Answering - len(unready); left < needed {
 			if g.Answering >= needed && c.Nodes[0].Role == wire.RoleStorage { // one that lacks shards may sign all the same
 				otherwise = "saved data is at risk, or " + otherwise
+			} else if g.Answering >= needed && c.Nodes[0].Role == wire.RoleSequencer && !v.logStands { // or old slots, and vote
+				otherwise = "old slots are at risk, or " + otherwise
 			}
 			v.fault("%s That leaves %d of the %d needed, so %s.", strings.Join(causes, " "), left, needed, otherwise)
 		} else if len(causes) > 0 && needed == 0 {

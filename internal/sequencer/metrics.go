@@ -10,7 +10,7 @@ type metrics struct {
 	slot, lagging, poolBytes, followers, unwrittenPages              prometheus.Gauge
 	batches, reports, slices, pageReads, fetchedSlots, repairedPages prometheus.Counter
 	scrubPasses, proposed                                            prometheus.Counter
-	diskFull                                                         prometheus.Gauge
+	diskFull, damagedPages                                           prometheus.Gauge
 	refused                                                          *prometheus.CounterVec
 	syncSeconds                                                      prometheus.Histogram
 }
@@ -30,6 +30,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		pageReads:      family.Counter("page_reads", "Pages of slots read from disk."),
 		fetchedSlots:   family.Counter("fetched_slots", "Slots taken from peers to catch up."),
 		repairedPages:  family.Counter("repaired_pages", "Damaged pages fetched again from peers."),
+		damagedPages:   family.Gauge("damaged_pages", "Pages that were found damaged or missing, and are not mended yet."),
 		scrubPasses:    family.Counter("scrub_passes", "Passes of the scrub over the pages on the disk."),
 		diskFull:       family.Gauge("disk_full", "1 while the node stays out of consensus for lack of room."),
 		refused:        family.CounterBy("reason", "refused", "Certificates, shares and requests that were dropped."),

@@ -21,13 +21,38 @@ const (
 // scrubber finds damaged pages before a reader does, and has them repaired. One pass goes round the pages on the
 // disk. Another takes those in archived segments that are known to be damaged, so a slow archive delays only that.
 type scrubber struct {
-	cfg     node.Config
-	store   *store
-	history *history
+	cfg      node.Config
+	store    *store
+	history  *history
+	archiver *disklog.Archiver
 
 	disk, archive      pass
 	restUntil          time.Time
 	suspects, checking []disklog.Stretch
+	// doubts says that some of those are news. The patrol also repeats what it has told before.
+	doubts bool
+}
+
+func newScrubber(cfg node.Config, store *store, history *history, room *disklog.Room) *scrubber {
+	s := &scrubber{cfg: cfg, store: store, history: history}
+	s.archiver = disklog.NewArchiver(cfg, store.file.log, room, s)
+	if cfg.Archiving.Archive == nil { // or else the patrol tells of segments that are nowhere
+		next := disklog.Segment(1)
+		for _, segment := range store.file.log.Segments() {
+			if segment > next {
+				s.suspects, s.doubts = append(s.suspects, disklog.Stretch{From: next.Start(), To: segment.Start()}), true
+			}
+			next = segment + 1
+		}
+	}
+	return s
+}
+
+// whole reports whether the node can be taken to hold every page: none is known to be lost, or is yet to be looked for
+// after a loss. An archive that gives no answer may be gone for good, so what lies there does not count.
+func (s *scrubber) whole() bool {
+	log := s.store.file.log
+	return !s.doubts && len(s.store.lacking) == 0 && (s.archiver.Vouches() || len(log.Segments()) == int(log.End().Segment()))
 }
 
 type pass struct {
@@ -40,6 +65,7 @@ func (s *scrubber) Movable(segment disklog.Segment) bool { return segment < s.st
 
 // Suspect implements disklog.Owner.
 func (s *scrubber) Suspect(damage []disklog.Stretch) {
+	s.doubts = s.doubts || !s.archiver.Vouches() // which news ends
 	if s.suspects = append(s.suspects, damage...); len(s.suspects) > maxSuspects {
 		s.suspects = []disklog.Stretch{{To: s.store.file.log.End()}}
 	}
@@ -47,29 +73,45 @@ func (s *scrubber) Suspect(damage []disklog.Stretch) {
 
 func (s *scrubber) tick() {
 	// No peer may have the page that is being asked for. If it is still damaged, its next reader asks again.
-	if s.store.search.found && s.history.mended != nil {
+	if p := s.history.mended; p != nil && (s.store.search.found || !s.store.lacking[p.number()]) {
 		s.history.repairing, s.history.mended = false, nil
 	}
 	s.store.search.found = false
+	s.store.retry()
 	log := s.store.file.log
 	if !s.cfg.Now().Before(s.restUntil) {
-		s.step(&s.disk, log.Reader, func(segment disklog.Segment) bool { return !log.Archived(segment) }, func() {
-			s.restUntil = s.cfg.Now().Add(disklog.ScrubPause)
-			s.store.metrics.scrubPasses.Inc()
+		s.step(&s.disk, log.Reader, func(segment disklog.Segment) bool { return !log.Archived(segment) }, func(ended bool) {
+			if ended {
+				s.restUntil = s.cfg.Now().Add(disklog.ScrubPause)
+				s.store.metrics.scrubPasses.Inc()
+			}
 		})
 	}
+	s.checkSuspects()
+}
+
+// checkSuspects does not rest between its steps, since the node may be unready until they end.
+func (s *scrubber) checkSuspects() {
 	if s.checking == nil {
 		s.checking, s.suspects = s.suspects, nil
 	}
-	if checking := s.checking; checking != nil {
-		s.step(&s.archive, log.WithArchive(),
-			func(segment disklog.Segment) bool {
-				return slices.ContainsFunc(checking, segment.Whole().Overlaps)
-			}, func() { s.checking = nil })
+	checking := s.checking
+	if checking == nil {
+		s.doubts = false
+		return
 	}
+	s.step(&s.archive, s.store.file.log.WithArchive(), func(segment disklog.Segment) bool {
+		return slices.ContainsFunc(checking, segment.Whole().Overlaps)
+	}, func(ended bool) {
+		if ended {
+			s.checking = nil
+		}
+		s.checkSuspects()
+	})
 }
 
-func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segment) bool, ended func()) {
+// step calls sound if it finds no fault.
+func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segment) bool, sound func(ended bool)) {
 	if p.busy || s.history.repairing {
 		return
 	}
@@ -80,10 +122,12 @@ func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segmen
 		switch p.busy, p.next = false, next; {
 		case errors.Is(err, errPageDamaged):
 			s.store.damaged(next) // the next step looks again
-		case err == nil && next >= end:
-			p.next = 0
-			ended()
-		case err != nil && !errors.Is(err, disklog.ErrUnreachable) && !errors.Is(err, disklog.ErrArchived):
+		case err == nil:
+			if next >= end {
+				p.next = 0
+			}
+			sound(next >= end)
+		case !errors.Is(err, disklog.ErrUnreachable) && !errors.Is(err, disklog.ErrArchived):
 			s.cfg.Log.Warn("reading stored slots failed; trying again", "error", err)
 		}
 	})

@@ -37,16 +37,17 @@ const signatureCost = 20 * time.Microsecond
 const reserveBytes = 64 << 20
 
 type sequencer struct {
-	cfg     node.Config
-	metrics *metrics
-	journal *journal
-	store   *store
-	room    *disklog.Room
-	pool    *pool.Pool
-	engine  *consensus.Engine
-	feed    *feed
-	history *history
-	relay   relay
+	cfg      node.Config
+	metrics  *metrics
+	journal  *journal
+	store    *store
+	room     *disklog.Room
+	pool     *pool.Pool
+	engine   *consensus.Engine
+	feed     *feed
+	history  *history
+	scrubber *scrubber
+	relay    relay
 
 	checks int  // of the pool's signatures, that are running
 	toShow bool // the log, the blocks past it or a follower's wishes have changed in this turn
@@ -71,8 +72,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		return nil, errors.Join(fmt.Errorf("opening the journal: %w", err), s.store.close())
 	}
 	s.room = disklog.WatchRoom(cfg, reserveBytes)
-	scrubber := &scrubber{cfg: cfg, store: s.store, history: s.history}
-	disklog.NewArchiver(cfg, s.store.file.log, s.room, scrubber)
+	s.scrubber = newScrubber(cfg, s.store, s.history, s.room)
 	node.Every(cfg, scrubEvery, func() {
 		if s.diskFull() {
 			s.metrics.diskFull.Set(1)
@@ -80,7 +80,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		} else {
 			s.metrics.diskFull.Set(0)
 		}
-		scrubber.tick()
+		s.scrubber.tick()
 		s.history.reread()
 	})
 	s.store.onDamage = s.history.repair
@@ -110,10 +110,11 @@ func (s *sequencer) EndTurn() time.Time {
 	return timing.Earliest(deadline, s.feed.endTurn(now), s.relay.endTurn(now))
 }
 
-// Ready reports whether the log can count on the node: it serves, slots reach it, and its disk answers.
+// Ready reports whether the log can count on the node: it serves, slots reach it, its disk answers, and it has all
+// the old slots.
 func (s *sequencer) Ready() bool {
 	current := s.cfg.Now().Sub(s.engine.Progressed()) < follower.Lately(s.cfg.Network.Params)
-	return s.serves() && current && !s.journal.writer.Stalled() && !s.store.stalled()
+	return s.serves() && current && !s.journal.writer.Stalled() && !s.store.stalled() && s.scrubber.whole()
 }
 
 // serves reports whether the node may call its last slot the newest. It does so while the log stands too, since nodes

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"harborline.example/harborline/internal/disklog"
@@ -46,9 +47,12 @@ type store struct {
 	listed    pageNumber       // how many the index had at the start, which is more if the last could not be read
 	newest    disklog.Position // of the last of those, which a start reads
 	cache     []*page          // the most recently used last
+	// lacking are the pages that were found damaged, and have been neither read nor written since.
+	lacking map[pageNumber]bool
 
 	disk, archive queue
 	search        search
+	retrying      bool
 	failure       error // of the read whose waiters are being called
 }
 
@@ -80,7 +84,7 @@ func openStore(cfg node.Config, m *metrics) (*store, error) {
 		return nil, err
 	}
 	s := &store{cfg: cfg, metrics: m, file: file, listed: pages, state: ledger.Genesis(cfg.Network)}
-	s.search.store = s
+	s.search.store, s.lacking = s, map[pageNumber]bool{}
 	s.disk = queue{from: file.log.Reader, limit: maxReads, waits: map[wire.NodeID]int{}}
 	s.archive = queue{from: file.log.WithArchive(), limit: maxArchiveReads, waits: map[wire.NodeID]int{}}
 	if err := s.resume(pages); err != nil {
@@ -130,8 +134,28 @@ func (s *store) stalled() bool { return s.stall.Stalled(s.cfg) }
 
 // damaged has a page that cannot be read got again, from peers or from the node's own segments.
 func (s *store) damaged(number pageNumber) {
+	s.lacking[number] = true
+	s.metrics.damagedPages.Set(float64(len(s.lacking)))
 	s.search.start(number)
 	s.onDamage(number)
+}
+
+// sound follows the reading or writing of a page.
+func (s *store) sound(number pageNumber) {
+	delete(s.lacking, number)
+	s.metrics.damagedPages.Set(float64(len(s.lacking)))
+}
+
+// retry reads the first page that is lacking, which either finds it sound or has it repaired.
+func (s *store) retry() {
+	if len(s.lacking) == 0 || s.retrying {
+		return
+	}
+	number := slices.Min(slices.Collect(maps.Keys(s.lacking)))
+	if !slices.ContainsFunc(s.unwritten, func(p *page) bool { return p.number() == number }) {
+		s.retrying = true
+		s.await(&s.disk, number, waiter{asker: s.cfg.Self, use: func(*page) { s.retrying = false }})
+	}
 }
 
 func (s *store) close() error { return s.file.close() }
@@ -182,6 +206,7 @@ func (s *store) write() {
 			}
 			s.cache = slices.Delete(s.cache, 0, min(max(len(s.cache)+1-recentPages, 0), 2))
 			s.remember(p)
+			s.sound(p.number())
 			s.onWritten(p.state.View)
 		}
 		s.write()
@@ -273,6 +298,7 @@ func (s *store) finishRead(q *queue, r *read, p *page, err error) {
 	case err == nil:
 		s.metrics.pageReads.Inc()
 		s.remember(p)
+		s.sound(r.number)
 	case errors.Is(err, errPageDamaged):
 		s.damaged(r.number)
 	case !archived && q == &s.disk && !disklog.IsShortage(err): // nothing that an archive does stops the node

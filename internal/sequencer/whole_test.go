@@ -1,0 +1,101 @@
+package sequencer_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (c *cluster) requireWholeLogs(t *testing.T) {
+	t.Helper()
+	for _, n := range c.sequencers {
+		require.Equal(t, c.gateway.sent, c.readAll(n, 2, c.gateway.follower.Head()))
+	}
+}
+
+func TestArchivesThatAreEmptiedInTurnAsEachNodeIsReadyLoseNoSlot(t *testing.T) {
+	c, all := archiving(t)
+	for i, n := range c.sequencers {
+		n.Kill()
+		clear(all[i].Files)
+		c.start(n)
+		c.awaitReady()
+	}
+	c.requireWholeLogs(t)
+}
+
+func TestSegmentsThatAreLostInTurnAsEachNodeIsReadyLoseNoSlot(t *testing.T) {
+	t.Parallel()
+	c := layOutCluster(t, 1, 4)
+	for _, n := range c.sequencers {
+		n.Archiving = node.Archiving{SegmentBytes: 4 << 10}
+	}
+	c.start(c.Nodes()...)
+	c.gateway.sending = true
+	c.Run(4 * time.Second)
+	c.gateway.sending = false
+	c.Run(time.Second)
+	for _, n := range c.sequencers {
+		n.Kill()
+		segments := slices.DeleteFunc(n.Disk.Files(), func(path string) bool { return !strings.Contains(path, "slots/0") })
+		slices.Sort(segments)
+		require.NoError(t, n.Disk.FS.Remove(segments[1]))
+		c.start(n)
+		c.awaitReady()
+	}
+	c.requireWholeLogs(t)
+}
+
+func TestASequencerThatLacksOldSlotsVotesButIsNeitherReadyNorFit(t *testing.T) {
+	c, all := archiving(t)
+	victim, files := c.sequencers[0], maps.Clone(all[0].Files)
+	requireUnready := func() {
+		t.Helper()
+		c.gateway.answers = nil
+		c.gateway.cfg.Send(&wire.AskFitness{Slot: 1}, victim.ID)
+		require.False(t, c.RunUntil(3*time.Second, victim.Core.Ready))
+		require.Equal(t, []wire.Message{&wire.Fitness{}}, c.gateway.answers)
+		require.Positive(t, c.slotsIn(time.Second))
+	}
+	victim.Kill()
+	all[0].Down = true
+	c.start(victim)
+	c.Run(time.Second)
+	c.sequencers[1].Kill()
+	requireUnready()
+
+	all[0].Down = false
+	clear(all[0].Files)
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, old := m.(*wire.History); old {
+			return nil
+		}
+		return m
+	}
+	requireUnready()
+	require.Positive(t, c.metric(victim, "damaged_pages"))
+
+	// No peer helps, but the files are back.
+	maps.Copy(all[0].Files, files)
+	c.awaitReady()
+	require.Zero(t, c.metric(victim, "damaged_pages"))
+}
+
+// The patrol goes on telling of the files that were lost.
+func TestASequencerStaysReadyOnceItsArchiveIsMended(t *testing.T) {
+	c, all := archiving(t)
+	victim := c.sequencers[0]
+	victim.Kill()
+	clear(all[0].Files)
+	c.start(victim)
+	c.awaitReady()
+	require.False(t, c.RunUntil(3*time.Minute, func() bool { return !victim.Core.Ready() }))
+}
