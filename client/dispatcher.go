@@ -17,8 +17,6 @@ const (
 	leastPatience, maxPatience = 400 * time.Millisecond, 10 * time.Second
 	patientTrips               = 8
 	slowBytesPerSecond         = 128 << 10
-	// leastBytesPerSecond is the slowest that a request may leave before another gateway is tried.
-	leastBytesPerSecond = 4 << 10
 	// leastSleep keeps the retries of a flood from waking the client one by one.
 	leastSleep = 5 * time.Millisecond
 )
@@ -168,7 +166,16 @@ func (d *dispatcher) patience(l *link) time.Duration {
 }
 
 func (d *dispatcher) patienceFor(r *request) time.Duration {
-	return (d.patience(r.link) + time.Duration(r.size)*time.Second/slowBytesPerSecond) << min(r.overdue, maxDoublings)
+	usual := d.patience(r.link) + time.Duration(r.size)*time.Second/slowBytesPerSecond
+	return d.shareOfTimeout(r, usual<<min(r.overdue, maxDoublings))
+}
+
+// shareOfTimeout bounds a wait at the first gateway, which leaves half of a short timeout to another.
+func (d *dispatcher) shareOfTimeout(r *request, wait time.Duration) time.Duration {
+	if r.overdue == 0 && len(d.fleet().links) > 1 {
+		return min(wait, (r.deadline-r.began)/2+r.link.slack)
+	}
+	return wait
 }
 
 // dispatch begins a new attempt where the failover has turned, or else at the best gateway from r.rank on.
@@ -194,7 +201,7 @@ func (d *dispatcher) move(r *request, now time.Duration) {
 // those that no other would serve better.
 func (d *dispatcher) leave(l *link, now time.Duration) {
 	for _, tag := range slices.Sorted(maps.Keys(l.attempts)) {
-		if r := l.attempts[tag]; !l.connected || r.betterOff(l, d.fleet().links, now) {
+		if r := l.attempts[tag]; !l.connected || (r.betterOff(l, d.fleet().links, now) && !d.awaitsDownload(r, now)) {
 			d.move(r, now)
 		}
 	}
@@ -317,14 +324,13 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 		d.schedule(r, d.outcomeDue(r))
 	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
 		d.schedule(r, r.began+d.patienceFor(r))
-	case r.link.downloading && (len(d.fleet().links) == 1 || now < r.began+maxPatience<<min(r.overdue, maxDoublings)):
-		// The answer to a resend at the same gateway could only come behind this reply.
-		d.schedule(r, now+d.patience(r.link))
+	case d.awaitsDownload(r, now):
+		d.schedule(r, now+leastPatience)
 	case d.awaitsUpload(r, now):
 		r.leavingAt = now
-		d.schedule(r, now+d.patience(r.link))
-	case r.leavingAt != 0 && now < r.leavingAt+2*d.patience(r.link): // its patience runs from when it had left
-		d.schedule(r, r.leavingAt+2*d.patience(r.link))
+		d.schedule(r, now+leastPatience)
+	case r.leavingAt != 0 && now < r.leavingAt+d.patienceFor(r): // its patience runs from when it had left
+		d.schedule(r, r.leavingAt+d.patienceFor(r))
 	case r.denialStands(now):
 		l := r.link
 		r.abandon()
@@ -337,13 +343,6 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	}
 }
 
-// awaitsUpload reports whether an attempt that its gateway has yet to read is to be left alone. A resend would queue
-// behind it at the same gateway, and at another may share its line.
-func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
-	longest := min(time.Duration(r.size)*time.Second/leastBytesPerSecond, maxPatience) << min(r.overdue, maxDoublings)
-	return r.link.readUpTo < r.sentAt && (len(d.fleet().links) == 1 || now < r.began+longest)
-}
-
 // probes reports whether a saved submission is to try another gateway before its outcome is due. One does so while its
 // gateway gives no outcomes at all. If it is answered there, the first counts as stalled, and the rest follow.
 func (d *dispatcher) probes(r *request, now time.Duration) bool {
@@ -353,14 +352,10 @@ func (d *dispatcher) probes(r *request, now time.Duration) bool {
 }
 
 // outcomeDue is how long a gateway that has saved a submission may keep it. What is saved is final within so many
-// slots. But the gateway may be unable to hear of that, so the first leaves half of a short timeout to another.
+// slots, but the gateway may be unable to hear of that.
 func (d *dispatcher) outcomeDue(r *request) time.Duration {
 	p := d.network.Params
-	wait := time.Duration(p.Deadline+p.ReportAge)*p.SlotInterval() + d.patienceFor(r)
-	if r.overdue == 0 && len(d.fleet().links) > 1 {
-		wait = min(wait, (r.deadline-r.began)/2+r.link.slack)
-	}
-	return r.began + wait
+	return r.began + d.shareOfTimeout(r, time.Duration(p.Deadline+p.ReportAge)*p.SlotInterval()+d.patienceFor(r))
 }
 
 // checkHealth judges each gateway, and leaves those that are in a worse condition than another.
@@ -372,7 +367,7 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 		progressed = max(progressed, l.progressed)
 	}
 	for _, l := range f.links {
-		l.judgeSilence()
+		l.judgeSilence(now)
 		l.judgeProgress(d.patience(l), progressed, now)
 		// A gateway that seems far may only have been busy.
 		if now >= l.nextPing && (l.expected() || l.far()) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -29,20 +30,20 @@ type link struct {
 
 	// The dispatcher's mutex guards the rest.
 	health
-	pauses       pauses
-	received     uint64        // by the socket, at the last check
-	downloading  bool          // a reply has begun to arrive and is not whole yet. It may be the answer to any attempt
-	readUpTo     time.Duration // the gateway has read all that was sent by then, as its last pong shows
-	hangUp       context.CancelCauseFunc
-	attempts     map[uint64]*request // by tag
-	kept         map[uint64]*request // by the tag of their kept attempts
-	nextProbe    time.Duration       // from when one of its saved submissions may be tried elsewhere early
-	submissions  int                 // among attempts
-	unsent       []uint64            // tags, some of which may have ended
-	held         []uint64            // tags that join unsent when the gateway next speaks
-	cancels      []uint64
-	calls        map[uint64]openCall
-	answersCalls bool // though its last stream has ended
+	pauses        pauses
+	received      uint64        // by the socket, at the last check
+	arrivingSince time.Duration // of a reply that is not whole yet, or zero. It may be the answer to any attempt
+	readUpTo      time.Duration // the gateway has read all that was sent by then, as its last pong shows
+	hangUp        context.CancelCauseFunc
+	attempts      map[uint64]*request // by tag
+	kept          map[uint64]*request // by the tag of their kept attempts
+	nextProbe     time.Duration       // from when one of its saved submissions may be tried elsewhere early
+	submissions   int                 // among attempts
+	unsent        []uint64            // tags, some of which may have ended
+	held          []uint64            // tags that join unsent when the gateway next speaks
+	cancels       []uint64
+	calls         map[uint64]openCall
+	answersCalls  bool // though its last stream has ended
 }
 
 // openCall is an attempt at a unary call that could go elsewhere.
@@ -118,13 +119,13 @@ func (l *link) expected() bool {
 }
 
 // judgeSilence is one check of whether the gateway speaks. A reply that is still arriving counts.
-func (l *link) judgeSilence() {
+func (l *link) judgeSilence(now time.Duration) {
 	socket := l.socket.Load()
 	switch {
 	case !l.expected():
 		l.quiet = 0
 	case socket != nil && socket.Received() != l.received:
-		l.received, l.downloading = socket.Received(), true
+		l.received, l.arrivingSince = socket.Received(), cmp.Or(l.arrivingSince, now)
 		l.hear()
 	case l.handling.Load():
 	case l.waitInVain(checkEvery) && socket != nil: // opening a stream has its own patience

@@ -76,9 +76,7 @@ func TestAnAnswerThatArrivesForLongIsNotLost(t *testing.T) {
 				_, err := c.Read(t.Context(), client.ReadOptions{}, client.Query{Chain: "chain-1", Name: "all"})
 				require.NoError(t, err)
 				require.Less(t, time.Since(began), wire.MaxAnswerBytes*byteTime+2*time.Second)
-				if len(gateways) == 1 {
-					require.EqualValues(t, 1, asked.Load())
-				}
+				require.LessOrEqual(t, int(asked.Load()), len(gateways), "answers may share a line")
 			})
 		}
 	}

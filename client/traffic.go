@@ -76,7 +76,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		}
 	}
 	if socket := l.socket.Load(); socket != nil {
-		l.received, l.downloading = socket.Received(), false
+		l.received, l.arrivingSince = socket.Received(), 0
 	}
 	l.hear()
 	l.connected = true
@@ -219,7 +219,7 @@ func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	now := d.lock()
 	defer d.unlock()
 	l.connected, l.failure, l.absence, l.answersCalls = false, why, unreachable(why), answersCalls
-	l.downloading = false
+	l.arrivingSince = 0
 	for _, r := range l.kept {
 		r.dropKept()
 	}

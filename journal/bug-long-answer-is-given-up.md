@@ -19,7 +19,12 @@ limit only moves the fault to a slower line.
 
 **A wrong guess** was to go on listening only where a reply had begun. On a slow line the first packet itself can come after the resend.
 
-**Cost.** The first gateway of a resent Go read is told to cancel it only when the read ends. In a browser such a read loses 11 s first. With several gateways on one slow line, their answers still share it.
+**Cost.** The first gateway of a resent Go read is told to cancel it only when the read ends. In a browser such a read loses 11 s first.
 
-**Tests.** `TestAnAnswerThatArrivesForLongIsNotLost` in `client`, and the first three of `clients/typescript/test/read.test.ts`. The browser's
+**With several gateways it still failed,** as a later test of the clients showed: each was asked, the answers shared the line, and none arrived in time. So while
+one reply has been arriving since before a read was overdue, with no gap of a second, no other gateway is asked, for up to half of the timeout. An answer of 40 s
+then took 40 s in Node and 41 s in Go. A browser, which cannot see that on its socket, took 67 s for one of 16 s. A gateway that drips bytes can hold a read for 45 s.
+Asking a second gateway after 10 s and a third at half time lost: the read still timed out.
+
+**Tests.** `TestAnAnswerThatArrivesForLongIsNotLost` in `client`, and the first four of `clients/typescript/test/read.test.ts`. The browser's
 path is tested with a socket that shows no bytes, and not in a browser.

@@ -17,8 +17,9 @@ export interface Life {
   onEnd(cancel: () => void): void;
   /** Notes that a piece of a reply has come. */
   progress?(): void;
-  /** The carrier sets this, if it can tell that the request has yet to reach its gateway. */
+  /** The carrier sets these, if it can tell that the request has yet to reach its gateway, or that a long answer is coming. */
   isLeaving?: () => boolean;
+  isArriving?: () => boolean;
 }
 
 export interface Ending {

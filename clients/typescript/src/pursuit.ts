@@ -23,6 +23,7 @@ export class Attempt implements Life {
   /** Its submission is not sent until the gateway has spoken. */
   held = false;
   isLeaving?: () => boolean;
+  isArriving?: () => boolean;
   /** Its answer is being verified from the log, which any other attempt would have to read too. */
   readsLog = false;
   #control: AbortController | undefined;
@@ -180,7 +181,7 @@ class Pursuit<T> {
       this.#retry(hung, fromAttempt(new Error(`${hung.gateway.url} took too long`)));
     } else if (now < this.#launchAt) {
       this.#arm(now);
-    } else if (!this.#hasNext(now) || (this.#impatient && (this.#isAtWork(now) || !this.#takeSecondAttempt(now)))) {
+    } else if (!this.#hasNext(now) || this.#isAtWork(now) || (this.#impatient && !this.#takeSecondAttempt(now))) {
       this.#schedule(this.plan.patienceMs, true);
     } else {
       this.#launch();
@@ -194,12 +195,17 @@ class Pursuit<T> {
     return this.#open.length === 0 || this.#taken || !!this.plan.following || !this.#failover?.isPast(next, now);
   }
 
-  /** Another attempt would share the line with one that reads the log, or whose bytes are still leaving. */
+  /**
+   * Another attempt would share the line with one that reads the log, or whose bytes are on their way. Those leave half
+   * of the request's time to the next gateway.
+   */
   #isAtWork(now: number): boolean {
-    const longestMs = Math.min((this.plan.bytes ?? 0) / leastBytesPerMs, maxPatienceMs) * 2 ** (this.#open.length - 1);
+    if (this.#open.some(({ readsLog }) => readsLog)) return true;
     const last = this.#open.at(-1);
-    if (last?.isLeaving?.() && !last.gateway.isSilent(now) && now < last.began + longestMs) return true;
-    return this.#open.some(({ readsLog }) => readsLog);
+    if (!last || now > (last.began + this.#endsAt) / 2) return false;
+    const inTime = now < last.began + (this.plan.bytes ?? 0) / leastBytesPerMs;
+    if (inTime && last.isLeaving?.() && !last.gateway.isSilent(now)) return true;
+    return this.#open.some((attempt) => attempt.isArriving?.());
   }
 
   /** Leaving gateways that are silent adds no load, so it costs nothing. */

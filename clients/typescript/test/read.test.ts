@@ -49,6 +49,14 @@ test("a read waits for an answer that is still arriving, and asks once", async (
   assert.equal(asked.length, 1);
 });
 
+test("an answer that is still arriving is not asked of other gateways, which may share a line", async (t) => {
+  const within = simulateTime(t);
+  const asked = slowSockets(t, 40_000, true);
+  const gateways = [1, 2, 3].map((port) => `http://127.0.0.1:${port}`);
+  await within(new Client(Network.parse(fake.genesis), { gateways }).read(fake.query), 41_000);
+  assert.equal(asked.length, 1);
+});
+
 test("a stream that gets no byte is given up", async (t) => {
   const within = simulateTime(t);
   slowSockets(t, Infinity, true);

@@ -69,6 +69,8 @@ export class Connection {
   #silent = 0;
   /** By the socket, at the last whole message or check. */
   #received: number | undefined;
+  /** By the socket, at the last whole message. */
+  #receivedWhole: number | undefined;
   #stopListening: (() => void) | undefined;
   #pingedAt = 0;
   #quietMs = 0;
@@ -124,6 +126,11 @@ export class Connection {
     return this.#pong < this.#ping && this.#pong <= tag && this.#listeners.has(tag);
   }
 
+  /** One reply has been arriving for longer than a gateway may be silent, and had bytes at the last check. */
+  get isArriving(): boolean {
+    return this.#quietMs > leastSilenceMs && this.#silent <= 1 && this.#socket.received?.() !== this.#receivedWhole;
+  }
+
   #flushSoon(): void {
     if (this.#flushDue) return;
     this.#flushDue = true;
@@ -175,7 +182,7 @@ export class Connection {
     this.#mostQuietMs = Math.max(this.#mostQuietMs, Math.min(this.#quietMs, checkEveryMs));
     this.#state = "open";
     this.#silent = this.#quietMs = 0;
-    this.#received = this.#socket.received?.();
+    this.#received = this.#receivedWhole = this.#socket.received?.();
     this.events.heard();
     this.#flush();
   }

@@ -50,7 +50,10 @@ export class Stream implements Carrier {
   }
 
   read(read: Read, life: Life): Promise<Answer> {
-    if (this.#cutShort.has(read)) return this.calls.read(read, life);
+    if (this.#cutShort.has(read)) {
+      life.isArriving = () => true;
+      return this.calls.read(read, life);
+    }
     const inbox = new Inbox<Answer>();
     this.#ask(read, life, inbox, (news) => {
       if (news.kind === "lost" && news.unseen) this.#cutShort.add(read);
@@ -79,6 +82,7 @@ export class Stream implements Carrier {
     }
     const tag = connection.ask(ask, listener);
     life.isLeaving = () => connection.isLeaving(tag);
+    if ("questions" in ask) life.isArriving = () => connection.isArriving;
     life.onEnd(() => {
       connection.cancel(tag);
       inbox.fail(over);

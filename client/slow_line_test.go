@@ -24,9 +24,27 @@ func TestASubmissionThatIsStillLeavingGetsItsAnswer(t *testing.T) {
 			began := time.Now()
 			mustCommit(t, c, s)
 			require.Less(t, time.Since(began), memo*byteTime+2*time.Second)
-			if time.Sleep(time.Minute); len(gateways) == 1 {
-				require.EqualValues(t, 1, gateways[0].received.Load())
+			time.Sleep(time.Minute)
+			var copies int64
+			for _, g := range gateways {
+				copies += g.received.Load()
 			}
+			require.EqualValues(t, 1, copies)
+		})
+	}
+}
+
+// A congested line has a long round trip, and so earns more patience than a short timeout has.
+func TestAGatewayWithALongRoundTripLeavesTimeForAnother(t *testing.T) {
+	for name, behaviours := range map[string][]behaviour{"the first": {swallows, commits}, "the second": {commits, swallows}} {
+		run(t, name, func(t *testing.T) {
+			gateways := newFakes(t, behaviours...)
+			for _, g := range gateways {
+				g.roundTrip = 150 * time.Millisecond
+			}
+			c := dial(t, gateways, client.Options{Timeout: 1500 * time.Millisecond})
+			time.Sleep(5 * time.Second)
+			mustCommit(t, c, build(t, "chain-1"))
 		})
 	}
 }

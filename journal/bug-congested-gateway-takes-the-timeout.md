@@ -1,0 +1,15 @@
+# The Go client spent its whole timeout at a congested gateway
+
+**Found by** a test of the clients. One of three gateways had a line of 8 KB/s. With a timeout of 5 s, 28% of small payments ended in `timeout`.
+
+**Cause.** Patience grows with a gateway's round trip and the recent time to commit, up to 10 s, and congestion raises both. Only the wait for a saved
+submission's outcome heeded the timeout.
+
+**Fix.** Any wait at the first gateway leaves half of the timeout to another. The same run then has no error, and its slowest payment takes 2.6 s.
+
+**A wrong guess,** the report's and ours, was that the wait for an arriving reply was the cause. Narrowing that to a read's long answer changed no figure. It is kept, since it
+would have been the next cause.
+
+**Left.** With the default timeout such a gateway's share of requests still takes 10 s. The client does not rank gateways by their present delay.
+
+**Test.** `TestAGatewayWithALongRoundTripLeavesTimeForAnother` in `client`.
