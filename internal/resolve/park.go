@@ -269,6 +269,24 @@ func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
 	return depends(takes, adds)
 }
 
+// marginBesideForecasts is marginOf, less the room that the sender's earlier legs which stand aside expect to need. The
+// calls in its line have to fit in the rest.
+func (c *call) marginBesideForecasts(t *touch) margin {
+	m, f := c.marginOf(t), c.chain.forecasts[forecastKey{c.item.signer, t.key}]
+	if f == nil || t.mode != Count || !c.chain.heedsForecasts(c.item) {
+		return m
+	}
+	earlier := f.byMode[Count].before(c.item)
+	if len(earlier) > maxOvertaken {
+		return margin{below: -1}
+	}
+	for _, e := range earlier {
+		use := e.item.expects(t.key)
+		m.spend(t, &use)
+	}
+	return m
+}
+
 // follow has an item wait for a leg that stands aside. On a contended chain it stands aside too, or its sender's
 // transactions would wait for that leg after all.
 func (c *Chain) follow(it, leg *item) {

@@ -94,7 +94,7 @@ func (c *Chain) waitForSender(it *item) bool {
 		c.wait(it, behind)
 		return true
 	}
-	if !c.rehearse(it) {
+	if c.forecastBefore(it); !c.rehearse(it) {
 		return true
 	}
 	at, _ := waiting.find(0, it)
@@ -131,7 +131,7 @@ func (c *call) dependency(earlier line) *item {
 	counts := c.usedOnlyCounters()
 	margins := make([]margin, len(c.touches))
 	for i := range c.touches {
-		margins[i] = c.marginOf(&c.touches[i])
+		margins[i] = c.marginBesideForecasts(&c.touches[i])
 	}
 	mayFail := slices.ContainsFunc(margins, margin.exhausted)
 	for _, e := range slices.Backward(earlier) {

@@ -1,0 +1,69 @@
+package resolve_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The first call stands aside, and the second waits in its sender's line. Either leaves room for the third, but not both.
+func TestALaterCallLeavesRoomForAllOfItsSendersEarlierOnes(t *testing.T) {
+	for _, change := range []op{take(0, 4), add(0, app.MaxCounter/5*2)} {
+		s := newStory(t)
+		s.bundle(2, 2, set(1, 1))
+		subs := []*submission{s.send(1, 1, legs{1: {change}, 2: nil}), s.tx(1, change, get(1))}
+		last := s.tx(1, change)
+		s.late(2, 4)
+		s.run(4)
+		require.Equal(t, map[string]int{"committed": 2}, s.endings(subs))
+		require.Equal(t, map[string]int{"failed": 1}, s.endings([]*submission{last}))
+	}
+}
+
+// One sender changes key 0 in every kind of call, some of which wait for strangers' keys. On a contended chain it sends
+// no transactions, which may overtake.
+func TestNoTakeFailsThatItsSendersEarlierCallsLeftRoomFor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		r, hot := rand.New(rand.NewPCG(seed, 0)), seed%3 == 0
+		s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = hot, []wire.ChainID{1, 2, 3, 4} })
+		var subs []*submission
+		for range 8 {
+			s.bundle(2, wire.ChainID(2+r.IntN(3)), set(1+r.IntN(3), 1))
+			ops := []op{take(0, 1+r.Uint64N(4))}
+			if r.IntN(4) == 0 {
+				ops[0].Do = "add"
+			}
+			if other := 1 + r.IntN(3); r.IntN(2) == 0 {
+				ops = append(ops, []op{get(other), set(other, 1), add(other, 1)}[r.IntN(3)])
+			}
+			if other := wire.ChainID(2 + r.IntN(3)); hot || r.IntN(3) > 0 {
+				subs = append(subs, s.send(1, []wire.ChainID{0, 1, other}[r.IntN(3)], legs{1: ops, other: nil}))
+			} else {
+				subs = append(subs, s.tx(1, ops...))
+			}
+			if r.IntN(4) == 0 {
+				s.late(wire.ChainID(1+r.IntN(4)), 2+r.IntN(3))
+			}
+		}
+		s.run(2 * longestWait)
+		count, history := uint64(firstCount), s.chains[1].history
+		for i, sub := range subs {
+			change, end := sub.scripts[1].Ops[0], history[slices.IndexFunc(history, func(f final) bool { return f.ID == sub.id })]
+			switch {
+			case end.Reason.Name == app.ErrInsufficient.Code:
+				require.Less(t, int64(count), int64(change.N), "seed %d, call %d", seed, i)
+			case end.Reason.Cause == wire.Committed && change.Do == "add":
+				count += change.N
+			case end.Reason.Cause == wire.Committed:
+				count -= change.N
+			}
+		}
+	}
+}
