@@ -199,6 +199,12 @@ func (it *item) largeWith(output int) int {
 	return max(it.inputBytes()+forecastBytes(it.forecast)+output-lightBytes, 0)
 }
 
+// recountLarge ends a slot for an item that changed. A restored chain counts it as it is then, so this one must too.
+func (c *Chain) recountLarge(it *item) {
+	large := it.largeWith(int(it.output))
+	c.largeBytes, it.large = c.largeBytes+large-it.large, large
+}
+
 // tooLarge reports whether an item would add to LargeCallBytes when that is reached.
 func (c *Chain) tooLarge(it *item, output int) bool {
 	return c.metersRuns() && it.largeWith(output) > it.large && c.reached(LargeCallBytes, c.largeBytes-it.large)

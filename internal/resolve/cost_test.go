@@ -263,3 +263,15 @@ func TestHarshSchedulesKeepThePromises(t *testing.T) {
 		require.NotZero(t, refusals[l], l)
 	}
 }
+
+func TestAForecastThatHasEndedCountsTowardNoLimit(t *testing.T) {
+	s := newHarshStory(t, wire.NewestRules)
+	s.cutOff = 2
+	s.send(1, 1, legs{1: {{Do: "survey"}}, 2: nil})
+	s.tx(1, add(0, 1))
+	s.run(1)
+	require.NotZero(t, s.first().Stats().LargeCallBytes)
+	s.run(int(s.params.Deadline - s.params.ReportAge + 1))
+	require.Equal(t, 1, s.first().Stats().OpenLegs)
+	require.Zero(t, s.first().Stats().LargeCallBytes)
+}

@@ -215,6 +215,7 @@ func (c *Chain) updateDigest() {
 			c.recycle(it)
 		} else {
 			c.itemHashes.set(it.position, c.hash(it))
+			c.recountLarge(it)
 		}
 	}
 	clear(c.dirty)

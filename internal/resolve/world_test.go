@@ -149,6 +149,9 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 	if !reflect.DeepEqual(view(out), view(want)) {
 		return nil, fmt.Errorf("slot %d: sparse stepping differs from dense:\n%+v\n%+v", in.Slot, want, out)
 	}
+	if err := c.dense.CheckRestorable(c.dense.state); err != nil {
+		return nil, err
+	}
 	for i, outcome := range out.Outcomes {
 		c.history = append(c.history, final{outcome, in.Slot, out.Gateways[i], out.Time})
 	}
