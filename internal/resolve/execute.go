@@ -74,6 +74,8 @@ func (c *Chain) try(it *item) {
 		c.refuse(it, it.refusal)
 	case it.effect.reason.Cause != wire.Committed:
 		c.refuse(it, it.effect.reason)
+	case it.passedInLine && c.claimsAreStale(it):
+		c.refuse(it, upgradedSincePassed)
 	case c.awaitsTurn(it):
 		c.park(it)
 	default:

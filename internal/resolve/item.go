@@ -72,12 +72,14 @@ type item struct {
 
 // marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.
 type marks struct {
-	spent       uint64 // the fuel of its own runs
-	output      uint64 // as outputOf counts it; in a group, the most of any order
-	late        legSet // those whose yes left the deciding leg no turn
-	postponed   bool   // its last run was too large for what was left of a slot
-	overtaken   bool   // it holds keys, and a later call of its sender has taken effect
-	forecasting certainty
+	spent        uint64 // the fuel of its own runs
+	output       uint64 // as outputOf counts it; in a group, the most of any order
+	late         legSet // those whose yes left the deciding leg no turn
+	postponed    bool   // its last run was too large for what was left of a slot
+	overtaken    bool   // it holds keys, and a later call of its sender has taken effect
+	passedInLine bool   // a later call of its sender has gone ahead on the strength of its claims
+	claimedIn    uint64 // the version of the application that made its last claims, plus one
+	forecasting  certainty
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }

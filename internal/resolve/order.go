@@ -25,6 +25,10 @@ var reportMissed = wire.Reason{
 	Cause: wire.Conflict, Detail: "its verdict missed the log, and running it again could undo later calls of its sender",
 }
 
+var upgradedSincePassed = wire.Reason{
+	Cause: wire.Conflict, Detail: "the application changed after a later call of its sender had gone ahead",
+}
+
 // sharesSigner reports whether a key has a holder, other than the item, with the item's signer.
 func (k *cell) sharesSigner(it *item) bool {
 	return slices.ContainsFunc(k.holders, func(e lineEntry) bool { return e.item != it && e.item.signer == it.signer })
@@ -83,7 +87,7 @@ func (c *Chain) verdictAgain(it *item, stackLost bool) wire.Reason {
 	switch said := it.effect.reason; {
 	case !c.keepsLegsInOrder():
 		return wire.Reason{}
-	case it.overtaken:
+	case it.overtaken, said.Cause == wire.Committed && it.ran.version != c.cfg.App.Version(): // it could use other keys
 		return reportMissed
 	case said.Cause == wire.Committed || said.Cause.Retryable():
 		return said

@@ -50,7 +50,9 @@ func (s *standing) hashStanding(c *codec.Coder) {
 // returns false.
 func (c *Chain) rehearse(it *item) bool {
 	result := c.invoke(it, c.setting(), call{sees: rehearsedState})
-	it.dropClaims()
+	if it.dropClaims(); c.keepsLegsInOrder() {
+		it.claimedIn = uint64(c.cfg.App.Version()) + 1
+	}
 	switch run := &c.call; {
 	case run.overspent():
 		c.refuse(it, c.busy(HeavyCalls))
@@ -72,6 +74,11 @@ func (c *Chain) rehearse(it *item) bool {
 
 func (it *item) dropClaims() {
 	it.standing, it.effect.touches = standing{}, it.effect.touches[:0]
+}
+
+// claimsAreStale reports whether the application has changed since an item's last rehearsal, so that it may use any key.
+func (c *Chain) claimsAreStale(it *item) bool {
+	return c.keepsLegsInOrder() && it.claimedIn != uint64(c.cfg.App.Version())+1
 }
 
 // countsOn reports whether a waiting item is known to use a key only as a counter.
@@ -101,10 +108,20 @@ func (c *Chain) waitForSender(it *item) bool {
 	earlier := c.call.dependency(waiting[:at])
 	if earlier == nil {
 		it.dropClaims()
+		c.passInLine(waiting[:at])
 		return false
 	}
 	c.waitBehind(it, earlier)
 	return true
+}
+
+func (c *Chain) passInLine(earlier line) {
+	for _, e := range earlier {
+		if !e.item.passedInLine && c.keepsLegsInOrder() {
+			e.item.passedInLine = true
+			c.markDirty(e.item)
+		}
+	}
 }
 
 // waitBehind sets aside an item that has just been rehearsed, unless it has waited too long.
@@ -136,7 +153,7 @@ func (c *call) dependency(earlier line) *item {
 	mayFail := slices.ContainsFunc(margins, margin.exhausted)
 	for _, e := range slices.Backward(earlier) {
 		other := e.item
-		if other.scope == claimsAll || (other.scope == claimsState && (!counts || mayFail)) {
+		if other.scope == claimsAll || c.chain.claimsAreStale(other) || (other.scope == claimsState && (!counts || mayFail)) {
 			return other
 		}
 		for i := range other.effect.touches {

@@ -191,6 +191,8 @@ func (m *itemMarks) Code(c *codec.Coder) {
 	codec.Uint(c, &m.late)
 	c.Bool(&m.postponed)
 	c.Bool(&m.overtaken)
+	c.Bool(&m.passedInLine)
+	codec.Uint(c, &m.claimedIn)
 	if codec.Uint(c, &m.forecasting); m.forecasting != noForecast {
 		codec.List(c, &m.forecast, maxStored)
 		codec.Uints(c, &m.passed, maxPassed+1)
