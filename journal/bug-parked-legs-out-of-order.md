@@ -20,12 +20,26 @@ A later leg that waits on a contended chain stands aside as well. In its sender'
 |---|---|
 | let the later leg go, and abort the earlier | a busy sender's bundles on one book would abort with no fault |
 | forecast at parking, and again at each change | a restored replica cannot see a change of its configuration, and each deciding leg on an exchange would run twice |
-| let others join a group past a waiter whose own signer holds the key | aborts fell only from 3.8% to 2.5%, in the worst of eight seeds |
 
-**Cost.** In that test the p99 of cross trades is 19 slots for 14, and that of orders on held books 7 for 6. With seven other seeds of its traffic,
-four had cross trades that aborted as `conflict`. The worst had 3.8%, and none before the fix. That model has no gateway to pace them. The likely cause is
-that its bundles may have another signer on each exchange, which the chain with the book cannot see.
+**Cross trades still aborted,** with 8 of 12 seeds of that test's traffic, and up to 6% of them. The guess was that a deciding leg waited on the other exchange, where its
+bundle may have another signer. A trace showed no such wait at all. The hottest book is at about 85% of what its groups carry, and many of its rounds had only one to three legs. A leg that got the
+book woke its sender's next call, in the middle of the waiting legs' turn. That call found the book held, and waited for it, which closed the group to all who came next.
+
+So as a round begins, legs that have waited pass a call that must sit the round out anyway (`mayJoin`), and the chain's draining does not stop them either. No call passes one of its own sender.
+
+| in the model, for each slot's waiting legs to pass | seeds with aborts | most aborts of about 1,300 | p99 in slots, the worst seed |
+|---|---|---|---|
+| nothing | 8 of 12 | 93 | 39 |
+| transactions | 27 of 40 | 138 | 47 |
+| deciding legs too | 2 of 40 | 8 | 34 |
+| and draining | 1 of 40 | 8 | 34 |
+| and a holder's next leg (**kept**) | 2 of 48 | 1 | 21 |
+| release 450da15, which keeps no order | 0 of 40 | 0 | 21 |
+
+Letting a leg that waits behind a transaction stand aside did not help, and would have given up some order.
+
+**Cost.** One sender gets one leg a round through a book, so a run of hers can still outlast a leg's wait. That model has no gateway to pace them.
 While a chain is down, a bundle that conflicts on a contended chain with its sender's earlier one for the dead chain aborts after 30 slots.
 A call that was ordered under version 2 may have overtaken, as it could then.
 
-**Tests.** `internal/resolve/aside_test.go` has each case. `checkSenderOrder` judges the legs of contended chains in all random schedules.
+**Tests.** `internal/resolve/aside_test.go` has each case, and `TestCrossTradesKeepUpWithOtherTraffic` two of those seeds. `checkSenderOrder` judges the legs of contended chains in all random schedules.

@@ -117,3 +117,25 @@ func TestALaterParkedLegHoldsUpNoEarlierBundle(t *testing.T) {
 		s.expect(second, wire.Committed, 3)
 	}
 }
+
+// The first leg to get the book wakes a later call of its sender, which has to sit that round out.
+func TestACallThatMustWaitForARoundLeavesItsPlacesToOthers(t *testing.T) {
+	for name, later := range map[string]func(*story){
+		"a deciding leg": func(s *story) { s.send(1, 1, legs{1: {set(0, 3)}, 3: nil}) },
+		"a second leg":   func(s *story) { s.bundle(1, 3, set(0, 3)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, contended)
+			s.bundle(9, 2, set(0, 1))
+			s.tx(8, get(0)) // which closes the first round
+			s.bundle(1, 3, set(0, 2))
+			later(s)
+			others := []*submission{s.bundle(2, 3, set(0, 4)), s.bundle(3, 3, set(0, 5))}
+			s.late(2, 3)
+			s.run(2)
+			for _, other := range others {
+				s.expect(other, wire.Committed, 5)
+			}
+		})
+	}
+}

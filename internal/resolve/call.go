@@ -88,6 +88,7 @@ type call struct {
 	touches       []touch
 	passed        *cell // a counter that the call read, set or found short ahead of its holders
 	short, full   *cell // a counter that it could not take from, or add to
+	unforeseen    *cell // one of those, if the change went beyond the item's forecast
 	readTime      bool
 	partial       bool // as in app.Result
 	sawHeld       bool // a rehearsal read or set a key whose holders exclude that
@@ -224,10 +225,14 @@ func (c *call) Change(key string, delta int64) *app.Error {
 		if c.sees == tentativeState && -delta <= count+t.cell.gains && c.chain.failsAheadOfGains() {
 			c.passed = t.cell
 		}
-		c.short = t.cell
+		if c.short = t.cell; delta-c.item.expects(key).dip < -t.delta {
+			c.unforeseen = t.cell
+		}
 		return app.ErrInsufficient
 	case delta > app.MaxCounter-(count+others.losses):
-		c.full = t.cell
+		if c.full = t.cell; delta-c.item.expects(key).peak > -t.delta {
+			c.unforeseen = t.cell
+		}
 		return app.ErrOverflow
 	case -delta > count+others.dips, delta > app.MaxCounter-(count+others.peaks):
 		c.block(t.cell, Count)

@@ -146,13 +146,8 @@ func (c *Chain) run(it *item) {
 		if !c.takesHolds(it) || onlyCounters || !k.excludes(wanted) || !c.share(it, k) {
 			c.waitForKey(it, blocked, k, wanted)
 		}
-	case result.Err != nil && it.isLeg():
-		c.refuse(it, reasonOf(result.Err))
 	case result.Err != nil:
-		for i, t := range host.touches { // it changes nothing, but its refusal may rest on any of these
-			host.touches[i] = touch{key: t.key, cell: t.cell, mode: Read}
-		}
-		c.accept(it, effect{reason: reasonOf(result.Err), touches: host.touches})
+		c.fail(it, effect{reason: reasonOf(result.Err), touches: host.touches})
 	case host.passed != nil && host.unfit() != nil:
 		c.waitForKey(it, blocked, host.unfit(), Exclusive)
 	case c.overfills(host):
@@ -163,6 +158,21 @@ func (c *Chain) run(it *item) {
 		if !c.metersRuns() || it.stage >= voted { // one that has to wait writes nothing yet
 			c.occupy(weight - lightWeight)
 		}
+	}
+}
+
+// fail takes the effect of a run that the application refused. It changes nothing, but may rest on any key that it used.
+func (c *Chain) fail(it *item, e effect) {
+	for i, t := range e.touches {
+		e.touches[i] = touch{key: t.key, cell: t.cell, mode: Read}
+	}
+	if c.heedsForecasts(it) {
+		c.passForecasts(it, &e)
+	}
+	if it.isLeg() {
+		c.refuse(it, e.reason)
+	} else {
+		c.accept(it, e)
 	}
 }
 
@@ -255,6 +265,7 @@ func (c *Chain) prepare(it *item, e effect, output int) {
 // announce gives out the provisional result, and a leg's verdict.
 func (c *Chain) announce(it *item) {
 	e := &it.effect
+	it.announcedIn = c.slot
 	c.announced = append(c.announced, Provisional{
 		Provisional: wire.Provisional{ID: it.id, Reason: e.reason, Result: e.result}, Gateway: it.gateway,
 	})

@@ -67,3 +67,28 @@ func TestNoTakeFailsThatItsSendersEarlierCallsLeftRoomFor(t *testing.T) {
 		}
 	}
 }
+
+// The leg's forecast fails at key 1, which holds 10 until a stranger changes it, and so misses the change of key 0.
+func TestALegThatOutrunsItsForecastLosesNoRoomToALaterCall(t *testing.T) {
+	const half = app.MaxCounter / 2
+	for _, c := range []struct{ leg, later op }{
+		{take(0, 6), take(0, 6)}, {add(0, half), add(0, half)}, {add(0, 6), take(0, firstCount+6)},
+	} {
+		s := newStory(t)
+		s.tx(2, add(1, 1))
+		leg := s.send(1, 1, legs{1: {get(1), c.leg}, 2: nil})
+		s.tx(1, c.later)
+		s.tx(2, add(1, 1))
+		s.run(3)
+		s.expect(leg, wire.Conflict, 3)
+	}
+}
+
+func TestALegThatAStrangerLeftShortStillFails(t *testing.T) {
+	s := newStory(t)
+	leg := s.send(1, 1, legs{1: {get(1), take(0, 6)}, 2: nil})
+	s.tx(1, take(0, 1))
+	s.tx(2, take(0, 6))
+	s.run(3)
+	s.expect(leg, wire.Failed, 3)
+}

@@ -59,15 +59,16 @@ type item struct {
 	marks
 
 	// Nothing below is part of the chain's state.
-	call    *app.Decoded
-	turn    turn // while it is ready
-	room    room
-	kept    bool // it has outlived its first try, and is in Chain.items
-	listed  bool // it is in Chain.unforecast, or its forecast in Chain.forecasts
-	dirty   bool
-	size    int      // its part of Chain.backlogBytes
-	large   int      // and of Chain.largeBytes
-	logHash sig.Hash // of what the log said, once it is needed
+	call        *app.Decoded
+	announcedIn wire.Slot // only to tell whether that was in this slot
+	turn        turn      // while it is ready
+	room        room
+	kept        bool // it has outlived its first try, and is in Chain.items
+	listed      bool // it is in Chain.unforecast, or its forecast in Chain.forecasts
+	dirty       bool
+	size        int      // its part of Chain.backlogBytes
+	large       int      // and of Chain.largeBytes
+	logHash     sig.Hash // of what the log said, once it is needed
 }
 
 // marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.

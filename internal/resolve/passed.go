@@ -40,7 +40,7 @@ func (c *Chain) uncertainBefore(it *item) *item {
 	return legs[at-1].item
 }
 
-// passForecasts follows an effect that is stacked or committed.
+// passForecasts follows an effect that is stacked or committed, or the reads of a run that failed.
 func (c *Chain) passForecasts(it *item, e *effect) {
 	if earlier := c.uncertainBefore(it); earlier != nil {
 		for i := range e.touches {
@@ -60,14 +60,18 @@ func (c *Chain) handOnPassed(it *item) {
 	c.uncertain.remove(it.signer, it)
 }
 
-// meetsLaterCall reports whether a leg's run has left its forecast for a key that a later call has used. A certain
-// forecast has no list, and only an upgrade of the application makes a run that succeeds leave it. Any key counts then.
+// meetsLaterCall reports whether a leg's run has left its forecast for a key that a later call has used, or has failed
+// for room in a counter that it did not forecast, and that such a call changed. A certain forecast has no list, and only an
+// upgrade of the application makes a run leave it like that. Any key counts then.
 func (c *call) meetsLaterCall(failed bool) bool {
 	it := c.item
-	if it.forecasting == noForecast || (it.forecasting == certain && failed) {
+	if it.forecasting == noForecast || (it.forecasting == certain && failed && c.unforeseen == nil) {
 		return false
 	}
 	conflicts := map[use]bool{}
+	if failed && c.unforeseen != nil {
+		conflicts[useOf(c.unforeseen.key, Count)] = true
+	}
 	for _, t := range c.touches {
 		forecast := it.expects(t.key).mode
 		for mode := Read; mode <= Exclusive && forecast != t.mode && forecast != Exclusive; mode++ {

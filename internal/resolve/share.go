@@ -68,7 +68,8 @@ func (t *trial) widen(m *member, use *touch) {
 
 // share prepares a leg next to the holders that block it on a key, or returns false and changes nothing.
 func (c *Chain) share(it *item, k *cell) bool {
-	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !k.open(it) || c.draining() || c.tooLongToTry(it) {
+	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !c.mayJoin(it, k) || c.tooLongToTry(it) ||
+		(c.draining() && !c.roundBegins(it, k)) {
 		return false
 	}
 	if c.keepsLegsInOrder() && k.sharesSigner(it) { // which spares the trial
@@ -125,8 +126,22 @@ func (c *Chain) forgetTrial(t *trial) {
 	}
 }
 
-// open reports whether a key's holders may be joined. Once a call that holds nothing waits, their round is its last.
-func (k *cell) open(it *item) bool { return len(k.waiters) == k.rivals && !k.waiters.hasOlder(it) }
+// mayJoin reports whether a leg may join a key's holders. Once a call that holds nothing waits, their round is its last,
+// and no leg passes an older one. But as a round begins, a call that has to sit it out anyway must not leave it nearly
+// empty: one that holds nothing, or a leg whose signer is among the holders.
+func (c *Chain) mayJoin(it *item, k *cell) bool {
+	if len(k.waiters) == k.rivals && !k.waiters.hasOlder(it) {
+		return true
+	}
+	return c.roundBegins(it, k) &&
+		!slices.ContainsFunc(k.waiters.before(it), func(e lineEntry) bool { return e.item.rival && !k.sharesSigner(e.item) })
+}
+
+// roundBegins reports whether a leg has waited on a contended chain, and a key's holders have got it only in this slot.
+func (c *Chain) roundBegins(it *item, k *cell) bool {
+	return c.cfg.Contended && c.keepsLegsInOrder() && it.place.Slot < c.slot && len(k.holders) > 0 && k.mode == Exclusive &&
+		!slices.ContainsFunc(k.holders, func(e lineEntry) bool { return e.item.announcedIn != c.slot })
+}
 
 func (t *trial) enlist(it *item, in setting) {
 	if earlier := t.trials[it]; earlier != nil { // its holds are about to change
@@ -175,7 +190,7 @@ func (t *trial) fits() bool {
 			if i < len(m.effect.touches) { // what it had is reserved already
 				wide.dip, wide.peak = wide.dip-m.effect.touches[i].dip, wide.peak-m.effect.touches[i].peak
 			}
-			if !k.open(t.newcomer) || (k.excludes(wide.mode) && slices.ContainsFunc(k.holders, t.isStranger)) {
+			if !t.mayJoin(t.newcomer, k) || (k.excludes(wide.mode) && slices.ContainsFunc(k.holders, t.isStranger)) {
 				return false
 			}
 			if wide.mode != Count || wide.dip == wide.peak {

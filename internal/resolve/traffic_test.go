@@ -246,6 +246,21 @@ func TestCrossTradesLeaveRoomForPlainOrders(t *testing.T) {
 	require.Empty(t, kinds["other bundles"].aborted)
 }
 
+// With these seeds, rounds of the hottest book once began nearly empty, and up to 6% of the cross trades aborted.
+func TestCrossTradesKeepUpWithOtherTraffic(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{3, 11} {
+		config := crossTraffic()
+		config.Seed = seed
+		for kind, w := range play(t, config, 300) {
+			require.Empty(t, w.aborted, kind)
+		}
+	}
+}
+
 // BenchmarkTraffic steps all 40 chains through one slot. Its times leave out making the slot and applying it.
 func BenchmarkTraffic(b *testing.B) {
 	exchange := peakTraffic()
