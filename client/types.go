@@ -172,7 +172,7 @@ type (
 	//		Patience Slot
 	//		// Heartbeat (C): a chain with unreported work reports in every slot that is a multiple of this.
 	//		Heartbeat Slot
-	//		// BatchLife is how far ahead of the newest slot a gateway sets a batch's last slot.
+	//		// BatchLife is how far past the slot that orders a batch its last slot may be.
 	//		BatchLife Slot
 	//		// SlotMicros is the least time between slots.
 	//		SlotMicros uint32
@@ -238,7 +238,7 @@ type (
 	//		Patience Slot
 	//		// Heartbeat (C): a chain with unreported work reports in every slot that is a multiple of this.
 	//		Heartbeat Slot
-	//		// BatchLife is how far ahead of the newest slot a gateway sets a batch's last slot.
+	//		// BatchLife is how far past the slot that orders a batch its last slot may be.
 	//		BatchLife Slot
 	//		// SlotMicros is the least time between slots.
 	//		SlotMicros uint32

@@ -15,11 +15,8 @@ a lane until its batch expires. The 1,000 slots for everyone: with slow slots th
 
 **A wrong guess.** A silent gateway was first waited out for all 1,000 slots. The simulator's lying gateway is mute, and kept nodes unready for too long. Only a liar needs the second half.
 
-**What remains.** A lying gateway can hide a batch that it has given to no other live node. To lose it, more disks than the group can bear must be emptied within 1,000
-slots, each after the gateway has given that node alone the batch. The redundancy figure of an emptied node waits that out. To close it, a receipt would have to name its disk, and
-the log would have to order each change of disk, as it does a change of key.
+**What remains.** See [the lying gateway](bug-gateway-hides-a-receipt.md).
 
-**Cost.** While a gateway of the registry is down, a storage node is ready 531 slots after its start: 8.5 s by default. With slots of 50 ms, regions and a mute gateway that comes close to the simulator's 20 s. Two new messages.
+**Cost.** While a gateway of the registry is down, a storage node is ready 531 slots after its start: 8.5 s by default. Two new messages.
 
-**Tests.** `TestANodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered` in `internal/storage`, and `internal/gateway/receipts_test.go`. `TestAnEmptiedNodeIsNotReadyWhileALyingGatewayHidesItsReceipt` shows what
-remains, and is expected to fail.
+**Tests.** `TestANodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered` in `internal/storage`, and `internal/gateway/receipts_test.go`.

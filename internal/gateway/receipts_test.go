@@ -10,7 +10,20 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// outliveBatches runs for a batch's life, which a storage node that has lost its disk waits out.
+func (w *world) outliveBatches() {
+	w.Run(time.Duration(w.Network.Params.BatchLife) * w.Network.Params.SlotInterval())
+}
+
 func TestAStorageNodeIsNotReadyWhileAGatewayHoldsAReceiptThatItHasLost(t *testing.T) {
+	restartBesideAnOpenBatch(t, true)
+}
+
+func TestARestartedStorageNodeIsReadyOnceTheGatewaysBatchesAreOrdered(t *testing.T) {
+	restartBesideAnOpenBatch(t, false)
+}
+
+func restartBesideAnOpenBatch(t *testing.T, loses bool) {
 	w := newWorld(t)
 	w.commits(time.Second, w.send(add(1)))
 	n := w.Node(w.Network.Storage().Nodes[0])
@@ -27,10 +40,17 @@ func TestAStorageNodeIsNotReadyWhileAGatewayHoldsAReceiptThatItHasLost(t *testin
 	open := w.send(add(1))
 	w.Run(100 * time.Millisecond)
 	storesOnlyAt(nil)
-	n.Rewind(old)
+	if loses {
+		n.Rewind(old)
+	} else {
+		n.Crash()
+	}
 	require.NoError(t, n.Start())
 	require.False(t, w.RunUntil(time.Second, n.Core.Ready))
 	w.Filter = nil
 	w.commits(3*time.Second, open)
+	if loses {
+		w.outliveBatches()
+	}
 	require.True(t, w.RunUntil(2*time.Second, n.Core.Ready))
 }

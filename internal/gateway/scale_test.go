@@ -39,6 +39,7 @@ func TestAStorageGroupKeepsItsGatewaysBatchesAlone(t *testing.T) {
 	wiped := w.Node(w.Network.Group(1).Nodes[2])
 	wiped.Wipe()
 	require.NoError(t, wiped.Start())
+	w.outliveBatches()
 	w.awaitReady()
 
 	w.isolate(w.Network.Group(0), true)

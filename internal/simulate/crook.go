@@ -140,7 +140,7 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 	n := c.registry
 	header := wire.BatchHeader{
 		Lane:     wire.Lane{Gateway: c.machine.ID.Index, Nonce: c.Rand.Uint64N(64)},
-		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.CodingFor(c.machine.ID.Index),
+		LastSlot: c.witness.head + wire.GrantedLife(n.Params), Coding: n.CodingFor(c.machine.ID.Index),
 		StorageEpoch: n.StorageEpoch(),
 	}
 	stores := dispersal.Seal(&header, list)

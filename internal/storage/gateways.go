@@ -22,7 +22,7 @@ type gateway struct {
 
 // awaitedGateways returns those that may still have a receipt from before the start ordered.
 func (n *Node) awaitedGateways() (awaited []wire.NodeID) {
-	network, s, life := n.cfg.Network, &n.standing, n.cfg.Network.Params.BatchLife
+	network, s, life := n.cfg.Network, &n.standing, wire.GrantedLife(n.cfg.Network.Params)
 	// Only a gateway that lies gives its batches a longer life, and that one can as well deny them.
 	if s.placed && n.follower.Head() >= min(s.sure, s.target+life+life/leadShare) {
 		return nil

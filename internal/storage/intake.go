@@ -24,10 +24,11 @@ const (
 
 // intake is the batches that are not settled.
 type intake struct {
-	recent map[sig.Hash]*batch
-	inLog  []*batch               // in the log's order; a superset of recent
-	fresh  []*batch               // the gateways' batches of this turn
-	shares [wire.MaxMembers]share // by gateway
+	recent  map[sig.Hash]*batch
+	inLog   []*batch               // in the log's order; a superset of recent
+	fresh   []*batch               // the gateways' batches of this turn
+	shares  [wire.MaxMembers]share // by gateway
+	horizon horizon
 }
 
 func newIntake() intake {
@@ -42,6 +43,8 @@ type batch struct {
 	at      disklog.Position // zero until the record is durable
 	asked   bool             // its gateway waits for a receipt
 	receipt *wire.Receipt    // or nil; it must not leave the node while at is zero
+
+	postponed bool // it is among those beyond the horizon
 }
 
 func (b *batch) location() location { return location{b.at, b.contents} }
@@ -110,7 +113,7 @@ func (n *Node) store(from wire.NodeID, m *wire.Store) {
 func gatewayID(index uint8) wire.NodeID { return wire.NodeID{Role: wire.RoleGateway, Index: index} }
 
 func (n *Node) admit(h *wire.BatchHeader) wire.StorageCause {
-	share, newest := n.intake.shares[h.Lane.Gateway], max(n.follower.Head(), n.standing.newest)
+	share, newest := n.intake.shares[h.Lane.Gateway], n.newest()
 	ahead := h.LastSlot > newest+windowLives*n.cfg.Network.Params.BatchLife
 	if ahead { // an idle node is not told of empty slots
 		n.follower.Wake(n.follower.Head() + 1)
@@ -173,6 +176,8 @@ func (n *Node) answer(b *batch) {
 		}
 	case !n.standing.signing:
 		n.refuse(gateway, b.Root, wire.StorageCatchingUp)
+	case b.LastSlot > n.horizonAt(n.newest()):
+		n.postpone(b)
 	default:
 		b.asked = false
 		to := []wire.NodeID{gateway}

@@ -12,7 +12,7 @@ import (
 // standing.sure. It is so much sooner if the batches that enough of the others held at that time are decided,
 // since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
 // way to the others, and of which only its gateway can tell (gateways.go). A gateway may lie, so a node that knows of a
-// loss is ready only once the batches of every live peer are decided too, and does not vouch before standing.sure.
+// loss is ready only once all that it may have signed for has expired (horizon.go), and does not vouch before standing.sure.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
 const peerSilence = 3 * time.Second
@@ -53,20 +53,8 @@ func (n *Node) accounted() bool {
 
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
 
-// cleared reports whether no live peer holds an open batch for which this node may have lost a receipt.
-func (n *Node) cleared() bool {
-	if !n.standing.emptied {
-		return true
-	}
-	heardAll := n.ticks > int(peerSilence/tickEvery) // that are alive
-	for i := range n.cfg.Network.Group(n.group).Size() {
-		p := &n.peers.all[i]
-		if i != int(n.position) && !n.decided(p) && (!heardAll || n.alive(p)) {
-			return false
-		}
-	}
-	return true
-}
+// cleared reports whether the log can no longer order a receipt that the node knows it may have lost.
+func (n *Node) cleared() bool { return !n.standing.emptied || n.outlived() }
 
 func (n *Node) hearsQuorum() bool {
 	return 1+n.countPeers(n.alive) >= n.cfg.Network.Group(n.group).Quorum
@@ -88,7 +76,7 @@ func (n *Node) seekAccount() {
 	s := &n.standing
 	if accounted := n.accounted(); !accounted || s.emptied || !n.released() {
 		n.askGateways()
-		if !accounted || !n.cleared() {
+		if !accounted {
 			n.tellHoldings()
 		}
 		if s.placed && n.follower.Head() >= s.target {
@@ -141,7 +129,7 @@ func (n *Node) holdings() *wire.Holdings {
 func (n *Node) tellHoldings() {
 	h, nodes := n.holdings(), n.cfg.Network.Group(n.group).Nodes
 	n.peers.all[n.position] = peer{vouches: h.Vouches, complete: h.Complete, heard: n.cfg.Now()}
-	if h.Asks = !n.accounted() || !n.cleared(); h.Asks {
+	if h.Asks = !n.accounted(); h.Asks {
 		n.cfg.Send(h, nodes...)
 	} else {
 		n.cfg.SendLazy(h, nodes...)

@@ -183,7 +183,7 @@ func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
 	for i, n := range r.nodes {
 		n.Wipe()
 		require.NoError(t, n.Start())
-		r.awaitReady(time.Second, i)
+		r.awaitRebuilt(time.Second, i)
 	}
 	r.Run(5 * time.Second)
 	for i := range r.nodes {

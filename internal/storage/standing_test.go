@@ -209,7 +209,7 @@ func TestAnEmptiedNodeIsReadySoonButCountsOnlyOnceItsOldReceiptsHaveExpired(t *t
 	r.nodes[0].Wipe()
 	require.NoError(t, r.nodes[0].Start())
 	sure := len(r.slots) + windowLives*batchLife
-	r.awaitReady(time.Second, 0)
+	r.awaitRebuilt(time.Second, 0)
 	r.Run(time.Second)
 	require.False(t, r.fit(1))
 	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.redundancy() == 12 }))

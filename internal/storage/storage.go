@@ -15,8 +15,8 @@
 // any of this, so all nodes can restart at once. If the others cannot supply what it lacks, it signs all the same,
 // so that a lost batch stops only its own chains.
 //
-// Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go and
-// gateways.go.
+// Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go,
+// gateways.go and horizon.go.
 //
 // The checkpoint also marks the log that the index is of. A node that is ahead of a log which was restored from a backup
 // stops before it drops or settles anything by that log. So what it has signed for is there for a new index to find.
@@ -190,6 +190,7 @@ func (n *Node) EndTurn() time.Time {
 	gatherUntil := n.gathering.endTurn(now, n.cfg.Network.Params.IntervalOf(n.repairs.pace.gap.Mean(), false))
 	n.writer.Pause(!gatherUntil.IsZero())
 	n.signAhead()
+	n.reviewHorizon()
 	return timing.Earliest(gatherUntil, n.tickAt.Add(tickSlack))
 }
 

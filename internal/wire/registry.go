@@ -37,7 +37,7 @@ type Params struct {
 	Patience Slot `json:"patience_slots"`
 	// Heartbeat (C): a chain with unreported work reports in every slot that is a multiple of this.
 	Heartbeat Slot `json:"heartbeat_slots"`
-	// BatchLife is how far ahead of the newest slot a gateway sets a batch's last slot.
+	// BatchLife is how far past the slot that orders a batch its last slot may be.
 	BatchLife Slot `json:"batch_life_slots"`
 	// SlotMicros is the least time between slots.
 	SlotMicros uint32 `json:"slot_micros"`
@@ -69,6 +69,13 @@ func (p Params) WithInterval(micros uint32) Params {
 
 func (p *Params) slotCounts() []*Slot {
 	return []*Slot{&p.Deadline, &p.ReportAge, &p.Patience, &p.Heartbeat, &p.BatchLife}
+}
+
+// GrantedLife is how far ahead of the newest slot a gateway sets a batch's last slot. A storage node may have to wait
+// that long after a start, so slow slots make it no longer than the default, while a batch still has time to land.
+func GrantedLife(p Params) Slot {
+	usual := DefaultParams()
+	return min(p.BatchLife, max(p.ReportAge, usual.BatchLife*Slot(usual.SlotMicros)/Slot(p.SlotMicros)))
 }
 
 // IdleInterval is the time between slots while nothing is open or pending.

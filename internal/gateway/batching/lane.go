@@ -123,11 +123,12 @@ func (b *Batcher) enter(s *Submission) {
 
 func (b *Batcher) seal(l *lane, due time.Time) {
 	n, slot := b.cfg.Network, b.view.Header.Slot
-	if len(l.pending) == 0 && l.next > 0 && slot+n.Params.BatchLife/2 > l.knownUntil {
+	life := wire.GrantedLife(n.Params)
+	if len(l.pending) == 0 && l.next > 0 && slot+life/2 > l.knownUntil {
 		b.renew(l) // the sequencers may forget the lane before this batch reaches them
 	}
 	header := wire.BatchHeader{
-		Lane: l.id, Sequence: l.next, LastSlot: slot + n.Params.BatchLife,
+		Lane: l.id, Sequence: l.next, LastSlot: slot + life,
 		Coding: n.CodingFor(b.cfg.Self.Index), StorageEpoch: n.StorageEpoch(),
 	}
 	sealed := &batch{header: header, list: l.open, due: due, sealed: b.cfg.Now()}
