@@ -122,3 +122,23 @@ func TestAThrottledArchiveIsNoDamage(t *testing.T) {
 	require.False(t, k.RunUntil(30*time.Minute, func() bool { return !k.archiver.Vouches() }))
 	require.Empty(t, k.suspects)
 }
+
+func TestTheLossOfAFileThatHadOneBadRecordIsReported(t *testing.T) {
+	k := restartedWithout(t, 150, -1)
+	k.pinned = true
+	k.write("ABCD")
+	path := k.node.Disk.Files()[0]
+	data := k.node.Disk.ReadFile(path)
+	data[100] ^= 1
+	k.node.Disk.WriteFile(path, data)
+	k.pinned = false
+	k.Run(20 * time.Second)
+	damaged := slices.Compact(k.suspects)
+	require.Len(t, damaged, 1)
+
+	k.suspects = nil
+	delete(k.archive.Files, slices.Sorted(maps.Keys(k.archive.Files))[damaged[0]-1])
+	k.Run(11 * time.Second)
+	require.Equal(t, damaged, k.suspects)
+	require.EqualValues(t, 1, k.alarms())
+}

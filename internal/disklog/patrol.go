@@ -37,7 +37,8 @@ type patrol struct {
 	answered     bool      // a probe, since the start
 	warned       bool      // of the present silence
 	probed, read Segment   // the last of each round
-	known        map[Segment]bool
+	// known has the segments with damage: true once the owner has been told to suspect all of one.
+	known map[Segment]bool
 	// unlisted is what the survey found, and relistAt the segment from which its entries are looked for next.
 	unlisted []Stretch
 	relistAt Segment
@@ -242,8 +243,9 @@ func (p *patrol) report(damage []Stretch) (news bool) {
 	count := 0
 	for _, stretch := range damage {
 		for segment := range stretch.Segments() {
-			if !p.known[segment] {
-				p.known[segment] = true
+			was, known := p.known[segment]
+			whole := was || (stretch.From <= segment.Start() && segment.end() <= stretch.To)
+			if p.known[segment], news = whole, news || !known || whole != was; !known {
 				count++
 			}
 		}
@@ -252,8 +254,10 @@ func (p *patrol) report(damage []Stretch) (news bool) {
 		p.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes",
 			"segment", damage[0].From.Segment(), "segments", count)
 		p.damaged.Add(float64(count))
+	}
+	if news {
 		p.census.demand()
 	}
 	p.owner.Suspect(damage)
-	return count > 0
+	return news
 }
