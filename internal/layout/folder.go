@@ -120,7 +120,7 @@ func (f *Folder) claimData() error {
 	path := filepath.Join(dir, ownerFile)
 	self := owner{dataVersion, f.Network.ID, f.Network.Name(f.Self)}
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(text) == 0) {
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && !json.Valid(text)) { // it is torn or rotten
 		text, _ = json.Marshal(self)
 		if err := durable.MkdirAll(durable.OS, dir, 0o700); err != nil {
 			return err
@@ -133,7 +133,7 @@ func (f *Folder) claimData() error {
 	}
 	switch {
 	case err != nil:
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w; if the data beside it is this node's, delete it", path, err)
 	case found.Version > dataVersion:
 		return fmt.Errorf("%s has format %d, newer than this program's %d: upgrade it", dir, found.Version, dataVersion)
 	case found.Network != self.Network:

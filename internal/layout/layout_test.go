@@ -137,6 +137,16 @@ func TestAFolderThatIsNotTheNodesOwnIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(layout.DataDir(own), "owner.json"), []byte(`{"version":2}`), 0o600))
 	_, err = layout.Open(own)
 	require.ErrorContains(t, err, "newer than this program")
+
+	for _, rotten := range []string{"\x00\x00\x00\x00", `{"version":1,"network":"a`} {
+		require.NoError(t, os.WriteFile(filepath.Join(layout.DataDir(own), "owner.json"), []byte(rotten), 0o600))
+		folder, err = layout.Open(own)
+		require.NoError(t, err)
+		require.NoError(t, folder.Close())
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(layout.DataDir(own), "owner.json"), []byte(`{"network":"?"}`), 0o600))
+	_, err = layout.Open(own)
+	require.ErrorContains(t, err, "delete it")
 }
 
 func TestANodeMakesItsOwnKey(t *testing.T) {
