@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -214,4 +215,22 @@ func TestAnEmptiedNodeIsReadySoonButCountsOnlyOnceItsOldReceiptsHaveExpired(t *t
 	require.False(t, r.fit(1))
 	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.redundancy() == 12 }))
 	require.GreaterOrEqual(t, len(r.slots), sure)
+}
+
+// As when the folder that init made is copied over a used one.
+func TestTheMarkOfANewDiskDoesNotEndARebuild(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(time.Second)
+	r.nodes[0].Wipe()
+	r.cutRepair()
+	require.NoError(t, r.nodes[0].Start())
+	r.Run(time.Second)
+	r.nodes[0].Crash()
+	r.nodes[0].Disk.WriteFile(sim.Dir+"/"+node.NewDiskMark, nil)
+	require.NoError(t, r.nodes[0].Start())
+	require.False(t, r.RunUntil(10*time.Second, r.core(0).Ready))
+	r.Filter = nil
+	r.awaitReady(10*time.Second, 0)
+	r.readBack(0, 1, 2, 3)
 }
