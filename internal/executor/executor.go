@@ -59,7 +59,8 @@ const (
 	// backlogSlots is how many final slots must wait for proposed ones to get no time.
 	backlogSlots = 4
 	// maxHeld is how many questions wait until the state is checked. Older ones are dropped, and asked again.
-	maxHeld = 64
+	// So is one about more than maxHeldIDs.
+	maxHeld, maxHeldIDs = 64, 4096
 )
 
 type executor struct {
@@ -88,6 +89,7 @@ type executor struct {
 
 	held     []func() // questions that wait until the state is checked
 	restarts run.Restarts
+	joined   [wire.MaxMembers]wire.Time // by gateway
 
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
 	through wire.Slot
@@ -258,8 +260,28 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 		e.Send(&wire.Fitness{Request: m.Request, Fit: e.answers()}, from) // it needs no checkpoints or history for that
 	case *wire.AskVersions:
 		e.Send(e.program.Versions(m.Request, e.Network.Chain(e.Self.Chain)), from)
+	case *wire.Joined:
+		e.joined[from.Index] = m.Time
 	default:
-		e.whenChecked(func() { e.queries.Receive(from, m) })
+		if wire.AsksOfThePast(m) && e.predates(from) {
+			e.follower.Wake(e.follower.Head() + 1)
+			e.missesNews = true
+		}
+		e.answer(from, m)
+	}
+}
+
+// predates reports whether the executor has had no slot since a gateway joined, and so may be of a log that was given up.
+// One with slots to run is in touch with the sequencers.
+func (e *executor) predates(gateway wire.NodeID) bool {
+	return e.follower.Mark().Time < e.joined[gateway.Index] && e.inbox.Len() == 0
+}
+
+func (e *executor) answer(gateway wire.NodeID, question wire.Message) {
+	if e.checked() && (!wire.AsksOfThePast(question) || !e.predates(gateway)) {
+		e.queries.Receive(gateway, question)
+	} else if ask, ok := question.(*wire.AskOutcomes); !ok || len(ask.IDs) <= maxHeldIDs {
+		e.hold(func() { e.answer(gateway, question) })
 	}
 }
 
@@ -284,9 +306,11 @@ func (e *executor) whenChecked(event func()) {
 	if e.checked() {
 		event()
 	} else {
-		e.held = append(e.held[max(len(e.held)+1-maxHeld, 0):], event)
+		e.hold(event)
 	}
 }
+
+func (e *executor) hold(event func()) { e.held = append(e.held[max(len(e.held)+1-maxHeld, 0):], event) }
 
 func (e *executor) takeOver(from wire.NodeID) {
 	e.duty.TakeOver(from.Role.String())
@@ -372,10 +396,11 @@ func (e *executor) EndTurn() time.Time {
 		e.steerFollower(now)
 		return proofAt
 	}
-	for _, event := range e.held {
+	held := e.held
+	e.held = nil
+	for _, event := range held {
 		event()
 	}
-	e.held = nil
 	e.duty.Review(now)
 	e.followDuty()
 	if e.mayRunAhead() {

@@ -84,6 +84,7 @@ func New(cfg node.Config) (*Gateway, error) {
 		return nil, fmt.Errorf("%s is not a gateway's seat", cfg.Network.Name(cfg.Self))
 	}
 	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), nextSeek: cfg.Now()}
+	cfg.Env = joinTeller{cfg.Env, g}
 	g.view.Interval = g.net.Params.SlotInterval()
 	g.verifier = quorum.NewVerifier(cfg.Env)
 	g.history = recent.New(cfg.Now)

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -87,4 +89,65 @@ func TestANodeThatKnowsALostChangeOfTheRegistryStops(t *testing.T) {
 	require.ErrorIs(t, w.gatewayNode(0).Err, follower.ErrSecondLog)
 	require.ErrorContains(t, w.gatewayNode(0).Err, "file named registry")
 	require.NoError(t, w.gatewayNode(1).Err)
+}
+
+// loseACommit takes the log back to before a commit, while no sequencer reaches the nodes of the roles that run on.
+func (w *world) loseACommit(runOn ...wire.Role) *wire.Submission {
+	restore, s := w.backUp(), w.sign(time.Minute, add(1))
+	w.commits(time.Second, w.submit(0, s))
+	w.Run(4 * time.Second)
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role == wire.RoleSequencer && slices.Contains(runOn, to.ID.Role) {
+			return nil
+		}
+		return m
+	}
+	restore(slices.DeleteFunc([]wire.Role{wire.RoleSequencer, wire.RoleStorage, wire.RoleGateway}, func(r wire.Role) bool {
+		return slices.Contains(runOn, r)
+	})...)
+	w.Run(2 * time.Second)
+	return s
+}
+
+func (w *world) findsOutcome(s *wire.Submission) bool {
+	reply, _ := ask(w, 0, func(g *gateway.Gateway, done func(*gateway.LookupReply, *refusal.Error)) {
+		g.Lookup("", s.Header.ID(), 1, done)
+	})
+	return reply != nil && reply.Outcome != nil
+}
+
+func TestExecutorsThatAreCutOffThroughARestoreTellANewGatewayNothing(t *testing.T) {
+	w := newWorld(t)
+	s := w.loseACommit(wire.RoleExecutor)
+	_, no := w.read(0, gateway.ReadRequest{}, 1)
+	require.NotNil(t, no)
+	require.False(t, w.findsOutcome(s))
+	resent := w.submit(0, s)
+	w.Run(5 * time.Second)
+	require.NotEqual(t, gateway.Final, resent.last().Stage)
+}
+
+func TestExecutorsThatAreCutOffAnswerAGatewayThatJoinedBefore(t *testing.T) {
+	w := newWorld(t)
+	s := w.sign(time.Minute, add(1))
+	w.commits(time.Second, w.submit(0, s))
+	w.Run(time.Second)
+	w.gatewayNode(0).Kill()
+	require.NoError(t, w.gatewayNode(0).Start())
+	w.awaitReady()
+	began := w.Elapsed()
+	require.True(t, w.findsOutcome(s))
+	require.Less(t, w.Elapsed()-began, 20*time.Millisecond, "idle executors ask for the slot that they lack")
+	w.isolate(w.Network.Sequencers(), true)
+	w.Run(time.Minute)
+	require.True(t, w.findsOutcome(s))
+}
+
+func TestAGatewayThatIsCutOffWithItsExecutorsTellsNoLostOutcome(t *testing.T) {
+	w := newWorld(t)
+	var broken error
+	if w.findsOutcome(w.loseACommit(wire.RoleExecutor, wire.RoleGateway)) {
+		broken = errors.New("to them the restore looks like sequencers that are down, and lookups go on")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -11,7 +11,7 @@ import (
 var executionMessages = kinds{
 	40: of[Push], 41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved],
 	44: of[AskReads], 45: of[Answers], 46: of[AskRoots], 47: of[Roots], 39: of[TakeOver],
-	37: of[AskVersions], 38: of[Versions],
+	37: of[AskVersions], 38: of[Versions], 36: of[Joined],
 }
 
 // Push hands an executor a section before it is ordered, so that it need not be fetched. It is only a hint: the
@@ -34,6 +34,24 @@ func (p *Push) Large() bool { return p.Entries >= 16 || len(p.Section) >= 64<<10
 
 // TakeOver tells a standby that a primary's results or reports are missing. Gateways and executors send it.
 type TakeOver struct{}
+
+// Joined is the time of the slot from which a gateway has followed the log. An executor that knows of no slot as late may
+// have been cut off while the log was restored from a backup, so it must hear from the sequencers before it answers.
+type Joined struct{ Time Time }
+
+// Code implements codec.Value.
+func (j *Joined) Code(c *codec.Coder) { codec.Uint(c, &j.Time) }
+
+// AsksOfThePast reports whether Joined goes ahead of a message. A read needs none, since it states its slot's time.
+func AsksOfThePast(m Message) bool {
+	switch m := m.(type) {
+	case *AskOutcomes, *AskSpan, *AskListing:
+		return true
+	case *AskRoots:
+		return m.Limit > 0
+	}
+	return false
+}
 
 // PushLife is how long an executor keeps a push for its slot.
 const PushLife = 3 * time.Second
