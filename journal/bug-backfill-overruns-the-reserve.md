@@ -8,8 +8,7 @@
 
 **Fix.** Each step of a backfill, a salvage or a replay looks at the room again before the next begins.
 
-**What remains.** Lost segments that are larger than the 128 MiB that may be borrowed still wait for room. To delete them first would destroy what may be the only copy.
-`TestLostSegmentsThatAreLargerThanTheRoomAreReplaced` shows that, and is expected to fail.
+Lost segments that are larger than the 128 MiB that may be borrowed then waited for room, which has [its own fix](bug-lost-history-larger-than-the-room.md).
 
 **Cost.** Two system calls for each step.
 

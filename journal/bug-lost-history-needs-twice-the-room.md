@@ -17,6 +17,6 @@ lie would need no room, but the index could then not tell an old entry from a ne
 
 **Cost.** On a full disk each lost segment is read once more, and checkpoints may have only 128 MiB. A segment counts as
 replaced only when every slot from its lowest to its highest is. So more than 128 MiB of segments that mix new slots with
-backfilled ones, or that are damaged, can still wait for room.
+backfilled ones, or that are damaged, need [another way](bug-lost-history-larger-than-the-room.md).
 
 **Tests.** `TestLostSegmentsGoAsTheirRecordsComeAgain`, `TestLostSegmentsAreReplacedOnADiskThatIsDownToItsReserve`.

@@ -1,7 +1,6 @@
 package executor_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -80,23 +78,59 @@ func TestABackfillStopsAtTheReserve(t *testing.T) {
 	w.awaitHistory(n)
 }
 
+// loseIndexOnAFullDisk returns an executor with less room than filling a gap may borrow, and whether its lost segment is there.
+func (w *world) loseIndexOnAFullDisk() (n *sim.Node, kept func() bool) {
+	n = w.longHistory()
+	require.NoError(w.t, n.Core.Close())
+	n.Kill()
+	require.NoError(w.t, n.Disk.FS.RemoveAll(sim.Dir+"/history-index"))
+	files := n.Disk.Files()
+	lost := files[slices.IndexFunc(files, func(path string) bool { return strings.Contains(path, "/history/0") })]
+	require.NoError(w.t, n.Start())
+	w.fillsUp(n, 127<<20)
+	return n, func() bool { return slices.Contains(n.Disk.Files(), lost) }
+}
+
 func TestLostSegmentsThatAreLargerThanTheRoomAreReplaced(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 22, 1)
-	n := w.longHistory()
-	require.NoError(t, n.Core.Close())
-	n.Kill()
-	require.NoError(t, n.Disk.FS.RemoveAll(sim.Dir+"/history-index"))
-	files := n.Disk.Files()
-	lost := files[slices.IndexFunc(files, func(path string) bool { return strings.Contains(path, "/history/0") })]
-	require.NoError(t, n.Start())
-	w.fillsUp(n, 127<<20)
-	w.Run(time.Minute)
-	var broken error
-	if _, err := n.Disk.FS.Stat(lost); err == nil && w.metric(n, "history_missing_slots") > 0 {
-		broken = errors.New("the gap waits for room, and the lost segment that takes it waits for the gap")
+	n, kept := w.loseIndexOnAFullDisk()
+	require.True(t, w.RunUntil(time.Minute, func() bool { return !kept() }))
+	require.Positive(t, w.metric(n, "history_missing_slots"))
+	w.Filter = nil
+	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 500 << 20, TotalBytes: 1 << 30}) // what the segment took
+	w.awaitHistory(n)
+	w.requireSameRoots(1)
+}
+
+func TestLostSegmentsStayUntilThePeersHaveShownAllTheirRecords(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*wire.Records){
+		"they lack the oldest":   func(m *wire.Records) { m.Data = nil },
+		"the oldest is not true": func(m *wire.Records) { m.Data = slices.Clone(m.Data); m.Data[len(m.Data)-1] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 22, 1)
+			_, kept := w.loseIndexOnAFullDisk()
+			pass, spoilt := w.Filter, 0
+			w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+				m = pass(from, to, m)
+				if records, ok := m.(*wire.Records); ok && len(records.Data) > 0 {
+					if r, _, _ := history.DecodeRecord(records.Data); r.Before.Time == 0 {
+						spoil(records)
+						spoilt++
+					}
+				}
+				return m
+			}
+			w.Run(time.Minute)
+			require.Positive(t, spoilt)
+			require.True(t, kept())
+			w.Filter = pass
+			require.True(t, w.RunUntil(20*time.Second, func() bool { return !kept() }))
+		})
 	}
-	knownbug.Shows(t, broken)
 }
 
 func TestAStoreThatWasSetAsideMakesRoomForTheNewOne(t *testing.T) {

@@ -85,7 +85,7 @@ func (s *Store) forget(end Mark) error {
 
 // dropLost deletes the lost segments that are on the disk.
 func (s *Store) dropLost() error {
-	for _, segment := range s.lostOnDisk() {
+	for _, segment := range s.LostOnDisk() {
 		if err := s.log.Drop(segment); err != nil {
 			return err
 		}

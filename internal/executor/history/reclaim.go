@@ -19,16 +19,32 @@ type Reclaim struct {
 func (s *Store) NewReclaim() *Reclaim { return &Reclaim{store: s, spans: map[disklog.Segment]Gap{}} }
 
 // Reclaimable reports whether filling the gaps would free room on the disk. It does not block.
-func (s *Store) Reclaimable() bool { return len(s.lostOnDisk()) > 0 }
+func (s *Store) Reclaimable() bool { return len(s.LostOnDisk()) > 0 }
 
-func (s *Store) lostOnDisk() []disklog.Segment {
+// LostOnDisk lists the segments on the disk that the store has stopped using. It does not block.
+func (s *Store) LostOnDisk() []disklog.Segment {
 	st := s.current()
 	return slices.DeleteFunc(s.log.Segments(), func(segment disklog.Segment) bool { return st.counts(entry{at: segment.Start()}) })
 }
 
+// Drop deletes those of some segments that are lost and on the disk, whether or not the store has their records again.
+func (s *Store) Drop(segments []disklog.Segment) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for _, segment := range s.LostOnDisk() {
+		if !slices.Contains(segments, segment) {
+			continue
+		}
+		if err := s.log.Drop(segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Step reads one segment at most. It returns false at the end of a round, and the next call starts a new one.
 func (r *Reclaim) Step() (more bool, err error) {
-	for _, segment := range r.store.lostOnDisk() {
+	for _, segment := range r.store.LostOnDisk() {
 		if segment <= r.passed {
 			continue
 		}

@@ -103,9 +103,9 @@ func TestLostSegmentsGoAsTheirRecordsComeAgain(t *testing.T) {
 			more, err = r.Step()
 			require.NoError(t, err)
 		}
-		return len(s.lostOnDisk())
+		return len(s.LostOnDisk())
 	}
-	all := len(s.lostOnDisk())
+	all := len(s.LostOnDisk())
 	require.NoError(t, add(s, c.run(100, 200)))
 	failing = true
 	require.Equal(t, all, left(), "what cannot be read stays")

@@ -5,7 +5,7 @@
 // finds them by slot, by id and by account, so memory does not grow with history.
 //
 // A store knows exactly which slots it lacks (Coverage). What it finds damaged becomes such a gap, so it never takes
-// a lost outcome for one that did not happen. It deletes no record before it has it again, and a Salvage finds those in gaps.
+// a lost outcome for one that did not happen. Unless told to, it deletes no record before it has it again, and a Salvage finds those in gaps.
 // It believes the records that it is given.
 //
 // A store is safe for concurrent use. Its methods block, unless they say otherwise.

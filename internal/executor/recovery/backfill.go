@@ -61,6 +61,7 @@ type backfill struct {
 
 	reclaim     *history.Reclaim // nil until it is needed
 	reclaimedAt time.Time
+	sparing     *sparing // nil unless it lacks room
 
 	replay      *replay
 	replayedTo  wire.Slot // no replay has asked for a later slot
@@ -87,8 +88,8 @@ func (b *backfill) fill() {
 	}
 	b.metrics.missingSlots.Set(float64(missing))
 	if missing == 0 {
-		b.upTo, b.failures = (history.Mark{}), 0
-		b.salvage, b.salvageRest, b.reclaim = nil, 0, nil
+		b.upTo, b.failures, b.past.spared = (history.Mark{}), 0, false
+		b.salvage, b.salvageRest, b.reclaim, b.sparing = nil, 0, nil, nil
 		if b.replay != nil {
 			b.replay.stop()
 		}
@@ -100,6 +101,10 @@ func (b *backfill) fill() {
 		b.stepReclaim()
 	case b.past.lacksRoom():
 		b.failures = 2 * committee(b.cfg).Size() // so that nothing waits for the peers
+		b.stepSparing(gaps)
+	case b.sparing != nil:
+		b.sparing, b.export, b.failures = nil, nil, 0
+		b.fill()
 	case b.upTo.Slot != gaps[len(gaps)-1].Until:
 		b.findGapsEnd()
 	case b.peersMayHelp() || (committee(b.cfg).Size() > 1 && b.cfg.Now().Sub(b.restedAt) >= backfillRest):
@@ -141,7 +146,7 @@ func (b *backfill) askRecords() {
 	if b.peer == b.cfg.Self.Index {
 		b.nextPeer()
 	}
-	asked := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.export)), Length: uint32(b.length)}
+	asked := &wire.AskRecords{Until: b.target().Slot, Offset: uint64(len(b.export)), Length: uint32(b.length)}
 	b.asked, b.askedAt = asked, b.cfg.Now()
 	if asked.Offset == 0 {
 		b.beganAt = b.askedAt
@@ -202,9 +207,13 @@ func (b *backfill) takeRecords(from wire.NodeID, m *wire.Records) {
 		return
 	}
 	export, upTo := b.export, b.upTo
+	if b.export = nil; b.sparing != nil {
+		b.spareBy(export)
+		return
+	}
 	var run history.Run
 	var refused, unwritten error
-	b.export, b.working = nil, true
+	b.working = true
 	p.room.Work(func() {
 		run, refused = history.CheckExport(export, upTo)
 		if refused == nil {

@@ -30,6 +30,7 @@ type past struct {
 	room     *disklog.Room
 	rebuilds prometheus.Counter
 	merging  bool
+	spared   bool                  // lost segments were deleted ahead of the records that replace them
 	failure  atomic.Pointer[error] // of the log, which then takes nothing more
 }
 
@@ -67,7 +68,9 @@ func (p *past) start() {
 
 // lacksRoom reports whether filling gaps must wait. Records that replace lost segments may borrow half of the reserve,
 // since they free as much as they take.
-func (p *past) lacksRoom() bool { return p.room.Full() && (p.room.Spent() || !p.store.Reclaimable()) }
+func (p *past) lacksRoom() bool {
+	return p.room.Full() && (p.room.Spent() || (!p.spared && !p.store.Reclaimable()))
+}
 
 // note takes the error of anything that was done with the store. It is safe in a Work.
 func (p *past) note(err error) {
