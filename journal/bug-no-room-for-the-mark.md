@@ -10,3 +10,7 @@ again once there is room.
 **Cost.** That process writes the mark by system calls, which were measured earlier at 15 µs each. A start still fails if not even an empty file can be made.
 
 **Test.** `TestAnExecutorStartsWithNoRoomForItsMarkAndRunsAheadOnceThereIs`.
+
+**A disk without inodes** could not even create the file, and still stopped the start, as a test of restores showed on real processes. The executor now runs
+nothing ahead until it can, and tries every 3 s. `signed-ahead` and `answered` are created at their first note, for which outcomes wait
+(`TestAnExecutorStartsWithoutRoomForItsSmallFiles`).

@@ -22,6 +22,8 @@ A storage index keeps the mark too. A node stops at a proven slot that cannot be
 - An executor also asks once more sequencers have started than may lie, so it is silent before the second log has a slot.
 - A storage node may sign before it knows. It drops nothing until then, and a new index finds those batches. An index of a release has no mark,
   so that node signs only once the log is as far as it is.
+- Executors that no sequencer reaches hear of nothing. So a gateway says when it joined, ahead of each question about the past, and an executor
+  that has no slot as late waits for one. Without that, a new gateway took a lost outcome from them (on simulated links).
 - A barrier passes only if some sequencer has voted as far as the gateway has read. Within the fault bound one always has.
 - A slot that lacks a change of the registry that the node knows, and is dated after it, stops the node too.
 
@@ -34,13 +36,14 @@ A storage index keeps the mark too. A node stops at a proven slot that cannot be
 
 **A wrong guess.** An executor in doubt was not ready at first. The simulator showed that as a lapse after each restart of the sequencers.
 
-**Cost.** One round trip for an executor after f + 1 sequencers have started or it was cut off, or about a second if its slot is in archives that are down.
+**Cost.** A message of 9 bytes with each question about the past, and a round trip for a new gateway's first one to an idle chain. One round trip for an executor after f + 1 sequencers have started or it was cut off, or about a second if its slot is in archives that are down.
 If the log stands and no sequencer that is up has its slot, it waits for one. In five runs of `blackout-small` on four cores, recovery took
 1.25 to 1.54 s, and 1.28 to 1.44 s before. `rolling-restart-small` needs none, as before.
 
 **Left.**
 
-- Executors that were left running, and that reach a gateway but no sequencer, tell lost outcomes until they reach one.
+- A gateway and a chain's executors that were all left running, and that no sequencer reaches, tell lost outcomes until one does. To them it
+  is the same as sequencers that are down, so only a lease would help. `TestAGatewayThatIsCutOffWithItsExecutorsTellsNoLostOutcome` is expected to fail.
 - If the last slices agree by chance and no sequencer gives the marked slot within a second, a node goes on until one does.
 - A gateway that was left running may offer a certificate whose shards were lost when storage was restored. The log takes it only if it is the first
   of its lane and the backup is under 500 slots old. That chain would then wait for good (reasoned, not seen).

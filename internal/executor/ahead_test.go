@@ -1,10 +1,14 @@
 package executor_test
 
 import (
+	"fmt"
 	"runtime"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
@@ -265,4 +269,42 @@ func TestAProposedSliceThatIsTooLargeIsNotKept(t *testing.T) {
 	slice.Reports = nil
 	w.forge(w.head(), slice, w.Now())
 	require.Len(t, w.verdicts(), 1)
+}
+
+// A power cut can lose files that a full disk then has no room for.
+func TestAnExecutorStartsWithoutRoomForItsSmallFiles(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"running-ahead", "signed-ahead", "answered"} {
+		for _, refused := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileWriteAt} {
+			t.Run(fmt.Sprint(name, refused), func(t *testing.T) {
+				t.Parallel()
+				w, path := newShownWorld(t, node.AlwaysAhead), sim.Dir+"/"+name
+				w.n.Kill()
+				require.NoError(t, w.n.Disk.FS.Remove(path))
+				refusedOnce := false
+				w.n.DiskFault = func(op errorfs.Op) error {
+					if op.Kind == refused && op.Path == path {
+						refusedOnce = true
+						return syscall.ENOSPC
+					}
+					return nil
+				}
+				require.NoError(t, w.n.Start())
+				w.log.halted = false
+				s := w.load(100*time.Millisecond, 3)[0]
+				w.Run(time.Second)
+				require.NoError(t, w.n.Err)
+				hasNote := name != "answered" || refused != errorfs.OpOpen
+				by := w.outcomes[outcomeKey{0, 1, s.Header.ID()}].by
+				require.Equal(t, hasNote, slices.ContainsFunc(by, func(e wire.Endorsement) bool { return e.Index == w.n.ID.Index }))
+				require.True(t, refusedOnce || name == "signed-ahead")
+
+				w.n.DiskFault = nil
+				w.follow()
+				w.forge(w.head(), w.slice(w.pay(1, 2)), w.Now())
+				require.Len(t, w.shares, 1, "it runs ahead again")
+				require.Contains(t, w.n.Disk.Files(), sim.Dir+"/answered")
+			})
+		}
+	}
 }

@@ -201,6 +201,7 @@ func (e *executor) chores() {
 		chain := e.runner.Replica().Chain
 		e.room.Review(chain.StateUsage(), chain.Stats().IDs)
 	})
+	e.guard.Chores()
 	if e.runner.Stalled() {
 		e.Log.Warn("the disk has not taken the note of what is answered, so outcomes wait")
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -24,7 +25,9 @@ var errStuck = errors.New("the slot did not end")
 // Guard keeps a proposed call that never returns, or that ends the process, from doing so again. Go cannot end a call,
 // so a watchdog restarts the executor. A mark on the disk tells the next process which slot was running.
 type Guard struct {
-	slate    *kv.Slate
+	cfg      node.Config
+	slate    *kv.Slate // nil until there is room for it, and nothing runs ahead meanwhile
+	opening  bool
 	watchdog node.Watchdog
 	until    wire.Slot // no slot runs ahead before this one is final
 	mark     [markBytes]byte
@@ -33,24 +36,48 @@ type Guard struct {
 
 // OpenGuard reads the disk, so it belongs in a Work.
 func OpenGuard(cfg node.Config) (*Guard, error) {
-	slate, mark, err := kv.OpenSlate(cfg.FS, cfg.FS.PathJoin(cfg.Dir, markName), markBytes)
-	if err != nil {
-		return nil, err
-	}
-	g := &Guard{slate: slate, watchdog: cfg.Watchdog}
-	if g.signed, err = openSignedBlocks(cfg); err != nil {
-		return nil, errors.Join(err, slate.Close())
-	}
+	g := &Guard{cfg: cfg, watchdog: cfg.Watchdog}
 	if g.watchdog == nil {
 		g.watchdog = func(step func()) { step() }
 	}
-	if slot := binary.BigEndian.Uint64(mark); slot == ^binary.BigEndian.Uint64(mark[8:]) {
-		g.until = wire.Slot(slot) + cautionSlots
+	var err error
+	if g.signed, err = openSignedBlocks(cfg); err != nil {
+		return nil, err
+	}
+	if g.slate, g.until, err = openMark(cfg); err != nil && !disklog.IsFull(err) {
+		return nil, errors.Join(err, g.Close())
 	}
 	return g, nil
 }
 
-func (g *Guard) allows(final wire.Slot) bool { return final >= g.until }
+func openMark(cfg node.Config) (slate *kv.Slate, until wire.Slot, err error) {
+	slate, mark, err := kv.OpenSlate(cfg.FS, cfg.FS.PathJoin(cfg.Dir, markName), markBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	if slot := binary.BigEndian.Uint64(mark); slot == ^binary.BigEndian.Uint64(mark[8:]) {
+		until = wire.Slot(slot) + cautionSlots
+	}
+	return slate, until, nil
+}
+
+// Chores tries again to create a mark that found no room.
+func (g *Guard) Chores() {
+	if g.slate != nil || g.opening {
+		return
+	}
+	var slate *kv.Slate
+	var until wire.Slot
+	var err error
+	g.opening = true
+	g.cfg.Work(func() { slate, until, err = openMark(g.cfg) }, func() {
+		if g.slate, g.until, g.opening = slate, until, false; err != nil && !disklog.IsShortage(err) {
+			g.cfg.Stop(err)
+		}
+	})
+}
+
+func (g *Guard) allows(final wire.Slot) bool { return g.slate != nil && final >= g.until }
 
 // run runs a proposed slot's step while the mark names it.
 func (g *Guard) run(slot wire.Slot, step func() error) error {
@@ -69,4 +96,9 @@ func (g *Guard) write(slot, check uint64) error {
 }
 
 // Close closes the files.
-func (g *Guard) Close() error { return errors.Join(g.slate.Close(), g.signed.notes.Close()) }
+func (g *Guard) Close() (err error) {
+	if g.slate != nil {
+		err = g.slate.Close()
+	}
+	return errors.Join(err, g.signed.notes.Close())
+}

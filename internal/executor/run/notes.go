@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"os"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,26 +19,50 @@ const checksumBytes = 8
 
 // Notes is a file of short records at fixed places, each followed by its checksum. Its methods use the disk, so they
 // belong in a Work.
-type Notes struct{ file vfs.File }
+type Notes struct {
+	fs   vfs.FS
+	path string
+	file vfs.File // nil until there is room to create it
+}
 
-// OpenNotes opens or creates a file.
+// OpenNotes opens or creates a file. If the disk has no room for a new one, each Write tries again.
 func OpenNotes(fs vfs.FS, path string) (*Notes, error) {
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	n := &Notes{fs: fs, path: path}
+	err := n.open()
+	if disklog.IsFull(err) {
+		if _, statErr := fs.Stat(path); errors.Is(statErr, os.ErrNotExist) {
+			return n, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	dir, err := fs.OpenDir(fs.PathDir(path))
+	return n, nil
+}
+
+func (n *Notes) open() error {
+	file, err := n.fs.OpenReadWrite(n.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	dir, err := n.fs.OpenDir(n.fs.PathDir(n.path))
 	if err == nil {
 		err = errors.Join(dir.Sync(), dir.Close())
 	}
 	if err != nil && !disklog.IsFull(err) {
-		return nil, errors.Join(err, file.Close())
+		return errors.Join(err, file.Close())
 	}
-	return &Notes{file}, nil
+	n.file = file
+	return nil
 }
+
+func (n *Notes) exists() bool { return n.file != nil }
 
 // Read returns the note of a size at an offset, or nil if none was written there whole.
 func (n *Notes) Read(offset, size int) ([]byte, error) {
+	if !n.exists() {
+		return nil, nil
+	}
 	b := make([]byte, size+checksumBytes)
 	if _, err := n.file.ReadAt(b, int64(offset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -50,12 +75,22 @@ func (n *Notes) Read(offset, size int) ([]byte, error) {
 
 // Write may append to the note. On a file system that copies on write, even replacing one needs room.
 func (n *Notes) Write(offset int, note []byte) error {
+	if !n.exists() {
+		if err := n.open(); err != nil {
+			return err
+		}
+	}
 	_, err := n.file.WriteAt(binary.BigEndian.AppendUint64(note, xxhash.Sum64(note)), int64(offset))
 	return err
 }
 
-// Sync makes what was written outlast a power cut.
+// Sync makes what was written or read outlast a power cut.
 func (n *Notes) Sync() error { return n.file.SyncData() }
 
 // Close closes the file.
-func (n *Notes) Close() error { return n.file.Close() }
+func (n *Notes) Close() error {
+	if !n.exists() {
+		return nil
+	}
+	return n.file.Close()
+}

@@ -100,7 +100,7 @@ func (w *Witness) note(slot wire.Slot, digest sig.Hash) error {
 	if err == nil {
 		err = w.notes.Sync()
 	}
-	if disklog.IsFull(err) {
+	if disklog.IsFull(err) && w.notes.exists() {
 		return w.noteInName(b)
 	} else if err != nil {
 		return err
