@@ -7,7 +7,7 @@
 **Fix.** The file opens without them. Each proposed slot writes the mark before it runs, and is left to the replica if that fails. So the executor runs ahead
 again once there is room.
 
-**Cost.** That process writes the mark by system calls, which were measured earlier at 15 µs each. A start still fails if not even an empty file can be made.
+**Cost.** That process writes the mark by system calls, which were measured earlier at 15 µs each.
 
 **Test.** `TestAnExecutorStartsWithNoRoomForItsMarkAndRunsAheadOnceThereIs`.
 

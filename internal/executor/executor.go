@@ -198,8 +198,7 @@ func (e *executor) install(r *replica.Replica) {
 func (e *executor) chores() {
 	e.runner.WhenFree(func() {
 		e.keeper.Chores()
-		chain := e.runner.Replica().Chain
-		e.room.Review(chain.StateUsage(), chain.Stats().IDs)
+		e.room.Review(e.runner.Replica().Chain, e.follower.Time())
 	})
 	e.guard.Chores()
 	if e.runner.Stalled() {

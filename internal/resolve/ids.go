@@ -169,6 +169,15 @@ func (s *idSet) restore(chunks []IDChunk) error {
 	return nil
 }
 
+// IDsPast counts the remembered ids that expire in a later second than a time.
+func (c *Chain) IDsPast(t wire.Time) (count int) {
+	first, _ := c.ids.search(secondOf(t) + 1)
+	for _, b := range c.ids.buckets[first:] {
+		count += b.len() + b.inherited
+	}
+	return count
+}
+
 // IDs returns all remembered ids without copying them. Later steps do not change the chunks.
 func (c *Chain) IDs() []IDChunk {
 	chunks := make([]IDChunk, 0, len(c.ids.buckets))

@@ -11,7 +11,7 @@ import (
 var executionMessages = kinds{
 	40: of[Push], 41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved],
 	44: of[AskReads], 45: of[Answers], 46: of[AskRoots], 47: of[Roots], 39: of[TakeOver],
-	37: of[AskVersions], 38: of[Versions], 36: of[Joined],
+	37: of[AskVersions], 38: of[Versions], 36: of[Joined], 35: of[IDsFull],
 }
 
 // Push hands an executor a section before it is ordered, so that it need not be fetched. It is only a hint: the
@@ -52,6 +52,15 @@ func AsksOfThePast(m Message) bool {
 	}
 	return false
 }
+
+// IDsFull tells gateways that an executor has memory only for further ids that expire within ShortLife. It holds for IDsFullFor.
+type IDsFull struct{}
+
+// ShortLife covers the clients' default expiry, and a clock that is somewhat ahead.
+const ShortLife, IDsFullFor = 70 * time.Second, 10 * time.Second
+
+// Code implements codec.Value.
+func (*IDsFull) Code(*codec.Coder) {}
 
 // PushLife is how long an executor keeps a push for its slot.
 const PushLife = 3 * time.Second

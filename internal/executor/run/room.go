@@ -17,16 +17,22 @@ const (
 	// memoryBeside for its queues and unresolved work.
 	memoryPerState, memoryBeside = 2, 1 << 30
 	// Of that, idRoom is for remembered ids. Further ones need memory of their own.
-	idRoom    = 256 << 20
-	warnEvery = 10 * time.Minute
+	idRoom = 256 << 20
+	// mostCallsPerSecond is what a chain's limits are sized for. The room for its short-lived ids is always kept, and for those
+	// that come before gateways have heard that it is full. So is that for fewLongIDs, such as bundles that people sign in turn.
+	mostCallsPerSecond = 100_000
+	keptIDs            = (int(wire.ShortLife/time.Second) + 10) * mostCallsPerSecond
+	fewLongIDs         = 50_000
+	warnEvery          = 10 * time.Minute
 )
 
-// Room warns of a state that nears its limit, and of a limit that the machine's memory would not hold.
+// Room warns of a state that nears its limit, and of a limit that the machine's memory would not hold. It has
+// gateways hold back long-lived ids before those outgrow the memory.
 type Room struct {
 	cfg                  node.Config
 	bytes, limit, needed prometheus.Gauge
 	reviewedLimit        uint64
-	warnedAt             time.Time
+	warnedAt, idsFullAt  time.Time
 }
 
 // NewRoom returns a Room that has reviewed nothing.
@@ -45,11 +51,30 @@ func neededMemory(stateLimit uint64, ids int) uint64 {
 	return memoryPerState*stateLimit + memoryBeside + uint64(max(ids*resolve.MemoryPerID-idRoom, 0))
 }
 
-// Review is called every few seconds.
-func (r *Room) Review(told wire.StateUsage, ids int) {
-	usage := r.cfg.Network.StateUsageOf(r.cfg.Self.Chain, told)
+// fullOfIDs reports whether the memory has room only for short-lived ids. Of the ids, long do not expire within that life.
+func fullOfIDs(memory, stateLimit uint64, ids, long int) bool {
+	return long > fewLongIDs && neededMemory(stateLimit, ids+keptIDs) > max(memory, neededMemory(stateLimit, 0))
+}
+
+// reviewIDs goes by the log's time, since the chain's own stands still while it gets nothing.
+func (r *Room) reviewIDs(chain *resolve.Chain, stateLimit uint64, logTime wire.Time) {
+	ids, now := chain.IDsPast(logTime), r.cfg.Now()
+	if !fullOfIDs(r.cfg.Memory, stateLimit, ids, chain.IDsPast(logTime.Add(wire.ShortLife))) {
+		return
+	}
+	r.cfg.Send(&wire.IDsFull{}, r.cfg.Network.Gateways().Nodes...)
+	if now.Sub(r.idsFullAt).Abs() >= warnEvery {
+		r.idsFullAt = now
+		r.cfg.Log.Warn("remembered ids fill this executor's memory, so gateways may refuse a far expiry; add memory", "ids", ids)
+	}
+}
+
+// Review is called every 3 s.
+func (r *Room) Review(chain *resolve.Chain, logTime wire.Time) {
+	usage := r.cfg.Network.StateUsageOf(r.cfg.Self.Chain, chain.StateUsage())
 	usage.Limit = cmp.Or(usage.Limit, wire.DefaultStateLimitFor(usage.Bytes)) // what the first call will set
-	needed := neededMemory(usage.Limit, ids)
+	r.reviewIDs(chain, usage.Limit, max(logTime, chain.Time()))
+	needed := neededMemory(usage.Limit, chain.Stats().IDs)
 	r.bytes.Set(float64(usage.Bytes))
 	r.limit.Set(float64(usage.Limit))
 	r.needed.Set(float64(needed))

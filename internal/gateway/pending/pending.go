@@ -67,6 +67,7 @@ type Table struct {
 
 	admitted uint64 // flights so far
 
+	fullIDs  fullIDs
 	holds    *admission.Holds[*flight]
 	outcomes *outcomes
 	toFinal  timing.Estimate // from saved
@@ -80,7 +81,7 @@ type metrics struct{ saved, finished, polls prometheus.Counter }
 // New returns an empty table.
 func New(cfg Config) *Table {
 	family := metric.Of(cfg.Metrics, "gateway")
-	t := &Table{cfg: cfg, byID: map[wire.ID]*flight{}, order: order{}, metrics: metrics{
+	t := &Table{cfg: cfg, byID: map[wire.ID]*flight{}, order: order{}, fullIDs: fullIDs{}, metrics: metrics{
 		saved:    family.Counter("saved", "Submissions ordered."),
 		finished: family.Counter("final", "Submissions followed to their outcomes."),
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
@@ -106,6 +107,8 @@ func (t *Table) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Results:
 		t.provisional(from.Chain, m.Provisional)
 		t.outcomes.receive(from, m)
+	case *wire.IDsFull:
+		t.fullIDs.hear(from, t.cfg.Now())
 	case *wire.Unresolved:
 		for i := range m.IDs {
 			t.unresolved(from, &m.IDs[i])
@@ -216,6 +219,9 @@ func (t *Table) admit(f *flight, now time.Time) {
 		stop = nil
 	}
 	no := stop
+	if no == nil {
+		no = t.tooLongLived(f, now)
+	}
 	if no == nil {
 		no = t.cfg.Admission.Admit(f.claims, !expired, now)
 	}
