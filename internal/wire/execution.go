@@ -57,7 +57,10 @@ func AsksOfThePast(m Message) bool {
 type IDsFull struct{}
 
 // ShortLife covers the clients' default expiry, and a clock that is somewhat ahead.
-const ShortLife, IDsFullFor = 70 * time.Second, 10 * time.Second
+const ShortLife = 70 * time.Second
+
+// IDsFullFor outlasts two of those messages that are lost.
+const IDsFullFor = 10 * time.Second
 
 // Code implements codec.Value.
 func (*IDsFull) Code(*codec.Coder) {}
