@@ -32,8 +32,7 @@ so a third of 1,000 cannot be served by any gateway.
 **Cost.** One key's burst of n takes about log2(n/128) more round trips, after a calm second. One that waits for a chain that is then
 flagged is refused, where it would have waited in the log.
 
-**Left open.** A flood with many keys still fills an open window before anything is late. In one run of eight on those cores, such a chain
-served 4% of what came in the next 4 s.
+A flood with many keys has [its own file](bug-burst-from-many-keys-fills-a-window.md).
 
 **Tests.** `TestOneSendersLumpDoesNotShutItsNeighboursOut`, where 598 of 937 calls were refused without the limit, and
 `TestANarrowedWindowHasRoomBesideASenderThatOverfillsIt`, in `internal/gateway/admission`.

@@ -20,6 +20,9 @@ import (
 // that: they gather on the loud chain while their other chain pauses, and its verdicts come at once.
 func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 	w := newLoud(t)
+	for _, a := range w.sendMany(600, call{chain: late, method: "unknown"}, add(1)) { // so the gateway lets a burst through
+		w.await(time.Second, a)
+	}
 	w.isolate(w.Network.Executors(1), true)
 	burst := w.sendMany(2600, add(late), add(1))
 	w.Run(300 * time.Millisecond)

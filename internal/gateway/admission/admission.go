@@ -10,8 +10,8 @@
 // narrows to what leaves it within a target delay (window.go). The gateway's also narrows while its lines are full
 // (lines.go). Callers share each window equally (shares.go).
 //
-// Before all that, a bundle that may hold a hot key waits for its turn (holds.go), and a sender's burst waits until its
-// chain has shown that it can run so much (ramps.go).
+// Before all that, a bundle that may hold a hot key waits for its turn (holds.go), and a burst waits until its chain has
+// shown that it can run so much, whether it is one sender's (ramps.go) or has many keys (bursts.go).
 package admission
 
 import (
@@ -94,10 +94,13 @@ type Control struct {
 	gate         gate
 	window       window
 	unsavedBytes int
-	moved        time.Time // when something was last saved, or nothing was unsaved
-	chains       []*chain  // by wire.ChainID, so the first is nil
-	ramps        []*ramp   // of all chains, oldest first
-	ramped       shares    // what waits in them
+	moved        time.Time      // when something was last saved, or nothing was unsaved
+	chains       []*chain       // by wire.ChainID, so the first is nil
+	ramps        []*ramp        // of all chains, oldest first
+	watched      []*ramp        // those whose first waiter may wait for nothing but them
+	bursts       []*burst       // of all chains, oldest first
+	inBursts     map[Caller]int // the cost that waits in them
+	ramped       shares         // what waits in ramps
 	quotas       ledger.Quotas
 	quoted       *wire.Network // the registry that quotas last followed
 }
@@ -106,7 +109,7 @@ type Control struct {
 func New(n *wire.Network, gateway uint8, v *view.View) *Control {
 	c := &Control{
 		net: n, self: gateway, view: v, window: newWindow(gatewayWindow), chains: []*chain{nil},
-		ramped: newShares(), quotas: ledger.NewQuotas(n), quoted: n.Clone(),
+		ramped: newShares(), inBursts: map[Caller]int{}, quotas: ledger.NewQuotas(n), quoted: n.Clone(),
 	}
 	c.gate.intake.Store(MaxUnsaved)
 	c.NoteRegistry()
@@ -148,9 +151,11 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	for i, chain := range c.chains[1:] {
 		_, flagged := slices.BinarySearch(p.Header.Lagging, wire.ChainID(i+1))
 		chain.window.base, chain.window.before = base, c.window.delay.Mean()
+		chain.trial.advance(&chain.window, chain.answered, c.view.RoundTrip, now)
 		chain.advance(slot, now, flagged, bounds)
 	}
 	c.forgetRamps(now)
+	c.reviewBursts(now)
 }
 
 // Closed returns the refusal of all submissions that arrived at a time, if there is one.
@@ -209,11 +214,7 @@ func (c *Control) judge(claim Claim, batched bool, now time.Time) *refusal.Error
 		chain.refused++
 		return errSender
 	case callerFull:
-		chain.refused++
-		if chain.lagged {
-			return chain.errLagging
-		}
-		return chain.errFull
+		return chain.refuseCaller()
 	case fits:
 	}
 	switch verdict := c.window.judge(claim.atGateway(), now); {

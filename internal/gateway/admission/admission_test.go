@@ -39,10 +39,10 @@ type model struct {
 }
 
 type job struct {
-	from           *source
-	claims         []Claim
-	arrived, saved time.Time
-	slot           wire.Slot
+	from                    *source
+	claims                  []Claim
+	offered, arrived, saved time.Time
+	slot                    wire.Slot
 }
 
 // source offers transactions in each slot.
@@ -51,9 +51,10 @@ type source struct {
 	caller                Caller
 	key                   uint64 // zero for a new one each time
 
-	served  int
-	longest time.Duration
-	refused map[refusal.Code]int
+	served       int
+	longest      time.Duration // from its admission
+	longestInAll time.Duration // with the wait before that
+	refused      map[refusal.Code]int
 }
 
 func newModel(gateways int) *model {
@@ -71,7 +72,7 @@ func newModel(gateways int) *model {
 // run starts the sources' counts afresh.
 func (m *model) run(d time.Duration, sources ...*source) {
 	for _, s := range sources {
-		s.served, s.longest, s.refused = 0, 0, map[refusal.Code]int{}
+		s.served, s.longest, s.longestInAll, s.refused = 0, 0, 0, map[refusal.Code]int{}
 	}
 	for range d / slot {
 		for _, s := range sources {
@@ -98,7 +99,7 @@ func (m *model) offer(s *source) {
 	if no == nil {
 		no = c.Stop(1)
 	}
-	j, waits := job{from: s, claims: claims}, false
+	j, waits := job{from: s, claims: claims, offered: m.now}, false
 	if no == nil {
 		waits, no = c.Wait(j, claims, 0, m.now)
 	}
@@ -125,6 +126,7 @@ func (m *model) nextSlot() {
 		m.saved = m.saved[1:]
 		m.gateways[j.from.gateway].Finished(j.claims[0], j.saved, m.now)
 		j.from.served, j.from.longest = j.from.served+1, max(j.from.longest, m.now.Sub(j.arrived))
+		j.from.longestInAll = max(j.from.longestInAll, m.now.Sub(j.offered))
 	}
 	if m.ran = m.view.Header.Slot; len(m.saved) > 0 {
 		m.ran = m.saved[0].slot - 1
@@ -237,7 +239,7 @@ func TestAFloodsFirstWaitsAreUnderASecondWhateverTheCapacity(t *testing.T) {
 			m.run(time.Second, &source{count: capacity / 2})
 			m.run(5*time.Second, flood)
 			require.NotEmpty(t, flood.refused)
-			require.Less(t, flood.longest, time.Second, "a %s with %d a slot", slow, capacity)
+			require.Less(t, flood.longestInAll, time.Second, "a %s with %d a slot", slow, capacity)
 		}
 	}
 }

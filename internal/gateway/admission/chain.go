@@ -15,6 +15,8 @@ type chain struct {
 	unsavedBytes int
 	unrun        []unrun
 	ramps        map[uint64]*ramp // by sender
+	bursts       map[Caller]*burst
+	trial        trial
 
 	work  []wire.Slot // that gave it sections which no admitted report covers, ascending
 	ran   wire.Slot   // reports cover all up to here
@@ -45,7 +47,8 @@ func newChain(name string) *chain {
 	full := refusal.New(refusal.Overloaded, "the chain has all the work that it can take")
 	lagging := refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed").On(name)
 	return &chain{
-		window: newWindow(chainWindow), ramps: map[uint64]*ramp{},
+		window: newWindow(chainWindow), ramps: map[uint64]*ramp{}, bursts: map[Caller]*burst{},
+		trial:   trial{first: firstBurst},
 		errFull: full.On(name).After(retryAfter), errQuota: errQuota.On(name),
 		errLagging: lagging.After(retryAfter), errStuck: lagging.After(2 * retryAfter),
 		errSuspended: refusal.New(refusal.ChainSuspended, "the admins of the network have suspended the chain").On(name),
@@ -99,9 +102,18 @@ func (c *chain) finish(claim Claim, saved, now time.Time) {
 	c.answered = true
 	c.window.remove(charge)
 	c.window.passed(charge.cost, now.Sub(saved), now)
+	c.trial.finished(&c.window, now.Sub(saved))
 	if r := c.ramps[claim.sender]; r != nil {
 		r.finished(now.Sub(saved), now)
 	}
+}
+
+// refuseCaller counts and returns the refusal of a caller who has its share.
+func (c *chain) refuseCaller() *refusal.Error {
+	if c.refused++; c.lagged {
+		return c.errLagging
+	}
+	return c.errFull
 }
 
 // advance ends a slot, after its calls of ordered and reported.
@@ -113,7 +125,7 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	if c.answered {
 		c.moved = slot
 	}
-	c.flagged, c.answered = flagged, false
+	c.flagged, c.answered, c.window.heldBack = flagged, false, len(c.bursts) > 0
 	c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > bounds.still)
 	c.lagged = c.lag > bounds.healthy || (c.lagged && c.window.narrowed > 0)
 	if c.stuck { // its window empties only because it gets nothing

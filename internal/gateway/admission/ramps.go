@@ -29,6 +29,7 @@ type ramp struct {
 	slowed  time.Time // when its work last waited longer than that
 	waiters []*ramped // oldest first
 	waiting int       // their cost
+	watched bool
 
 	atKey    int          // the sender's bundles that have left this line, and wait in Holds
 	keyChain wire.ChainID // their HeldChain
@@ -61,16 +62,25 @@ type ramped struct {
 	held       wire.ChainID
 	ramps      []*ramp // by claim
 	since      time.Time
+
+	inBurst    bool // its senders have little in flight, and it takes a turn in its caller's burst on each chain
+	turns      int  // that it has had
+	awaitsTurn bool // it is among a burst's heads
 }
 
 func (w *ramped) whole() charge {
 	return charge{w.claims[0].caller, w.claims[0].sender, costOfAll(w.claims)}
 }
 
-// due reports whether it heads all its lines, and all are open.
+// heads reports whether it is first in all its lines.
+func (w *ramped) heads() bool {
+	return !slices.ContainsFunc(w.ramps, func(r *ramp) bool { return r.waiters[0] != w })
+}
+
+// due reports whether all its lines are open.
 func (w *ramped) due() bool {
 	for i, r := range w.ramps {
-		if r.waiters[0] != w || r.behindHolds(w.held) || !r.opensFor(w.claims[i].atChain()) {
+		if r.behindHolds(w.held) || !r.opensFor(w.claims[i].atChain()) {
 			return false
 		}
 	}
@@ -98,16 +108,31 @@ func (r *ramp) finished(delay time.Duration, now time.Time) {
 	r.limit = max(min(r.limit, float64(2*r.most)), firstFlight)
 }
 
-// Wait reports whether a submission has to wait for its sender's earlier ones. If so it is either refused, or kept
-// until Release. held is its HeldChain.
+// holdsBack reports whether a submission with this HeldChain has to wait because of its sender's own earlier ones.
+func (r *ramp) holdsBack(caller Caller, held wire.ChainID) bool {
+	n := len(r.waiters)
+	return r.behindHolds(held) || r.full(caller) || n > 0 && (!r.waiters[n-1].inBurst || r.held()+n >= int(r.limit))
+}
+
+// Wait reports whether a submission has to wait, for its sender's earlier ones or in its caller's burst. If so it is either
+// refused, or kept until Release. held is its HeldChain.
 func (c *Control) Wait(submission any, claims []Claim, held wire.ChainID, now time.Time) (waits bool, _ *refusal.Error) {
 	var w *ramped
 	for _, claim := range claims {
-		if r := c.rampOf(claim, now); r != nil && (len(r.waiters) > 0 || r.behindHolds(held) || r.full(claim.caller)) {
+		if r := c.rampOf(claim, now); r != nil && r.holdsBack(claim.caller, held) {
 			if w = (&ramped{submission: submission, claims: claims, held: held, since: now}); !c.hasRoom(r, w, claim.atChain(), now) {
 				r.chain.window.refuse(claim.caller, now)
 				r.chain.refused++
 				return true, errSender
+			}
+		}
+	}
+	for i := 0; i < len(claims) && (w == nil || w.inBurst); i++ {
+		chain := c.chains[claims[i].chain]
+		if r := chain.ramps[claims[i].sender]; (r != nil && len(r.waiters) > 0) || chain.queues(claims[i].caller) {
+			w = &ramped{submission: submission, claims: claims, held: held, since: now, inBurst: true}
+			if no := c.joinBurst(w, claims[i], now); no != nil {
+				return true, no
 			}
 		}
 	}
@@ -117,9 +142,19 @@ func (c *Control) Wait(submission any, claims []Claim, held wire.ChainID, now ti
 	for _, claim := range claims {
 		r := c.startRamp(claim)
 		r.waiters, r.waiting, w.ramps = append(r.waiters, w), r.waiting+claim.atChain().cost, append(w.ramps, r)
+		c.watch(r)
 	}
-	c.ramped.add(w.whole())
+	if c.ramped.add(w.whole()); w.inBurst {
+		c.enterBursts(w)
+	}
 	return true, nil
+}
+
+// watch has Release look at a line.
+func (c *Control) watch(r *ramp) {
+	if !r.watched {
+		r.watched, c.watched = true, append(c.watched, r)
+	}
 }
 
 // rampOf returns nil for a sender that has little in flight, and nothing waiting.
@@ -154,30 +189,58 @@ func (c *Control) hasRoom(r *ramp, w *ramped, leg charge, now time.Time) bool {
 		len(r.waiters) >= int(r.limit) && now.Sub(r.slowed).Abs() < calmAfter {
 		return false
 	}
-	return window.members[r.sender].cost+r.waiting+leg.cost <= window.limit()*memberFactor/(memberFactor+1) &&
-		c.ramped.judge(w.whole(), maxRamped) == fits && c.ramped.held < 2*maxRamped
+	return window.members[r.sender].cost+r.waiting+leg.cost <= window.limit()*memberFactor/(memberFactor+1) && c.mayWait(w)
+}
+
+// mayWait bounds all that waits.
+func (c *Control) mayWait(w *ramped) bool {
+	return c.ramped.judge(w.whole(), maxRamped) == fits && c.ramped.held < 2*maxRamped
 }
 
 // Release hands back the submissions whose wait is over. The function must offer each to Admit, or refuse it.
 func (c *Control) Release(now time.Time, release func(submission any)) {
-	var moved []*ramp // lines that have a new head
-	for _, first := range c.ramps {
-		for moved = append(moved, first); len(moved) > 0; {
-			next := moved[len(moved)-1]
-			if moved = moved[:len(moved)-1]; len(next.waiters) == 0 || !next.waiters[0].due() {
-				continue
-			}
-			w := next.waiters[0]
-			for i, r := range w.ramps {
-				r.waiters[0], r.waiters, r.waiting = nil, r.waiters[1:], r.waiting-w.claims[i].atChain().cost
-			}
-			c.ramped.remove(w.whole())
-			release(w.submission)
-			for _, r := range w.ramps {
-				r.most, r.needed = max(r.most, r.held()), now
-			}
-			moved = append(moved, w.ramps...)
+	for _, b := range c.bursts {
+		for w := b.next(now); w != nil; w = b.next(now) {
+			c.releaseFrom(w.ramps[0], now, release)
 		}
+	}
+	for _, r := range c.watched {
+		c.releaseFrom(r, now, release)
+	}
+	c.watched = slices.DeleteFunc(c.watched, func(r *ramp) bool {
+		r.watched = len(r.waiters) > 0 && !r.waiters[0].awaitsTurn
+		return !r.watched
+	})
+}
+
+// releaseFrom serves a line, and those that get a new head by that.
+func (c *Control) releaseFrom(first *ramp, now time.Time, release func(submission any)) {
+	for moved := []*ramp{first}; len(moved) > 0; {
+		next := moved[len(moved)-1]
+		if moved = moved[:len(moved)-1]; len(next.waiters) == 0 {
+			continue
+		}
+		w := next.waiters[0]
+		if w.awaitsTurn || !w.heads() || !c.passBursts(w) {
+			continue
+		}
+		if !w.due() {
+			c.watch(next)
+			continue
+		}
+		for i, r := range w.ramps {
+			r.waiters[0], r.waiters, r.waiting = nil, r.waiters[1:], r.waiting-w.claims[i].atChain().cost
+		}
+		if c.ramped.remove(w.whole()); w.inBurst {
+			c.leaveBursts(w)
+		}
+		release(w.submission)
+		for _, r := range w.ramps {
+			if r.most = max(r.most, r.held()); !w.inBurst {
+				r.needed = now
+			}
+		}
+		moved = append(moved, w.ramps...)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -95,19 +94,6 @@ func TestLateWorkFarApartIsNoQueue(t *testing.T) {
 	burst := &source{count: 1000}
 	m.run(slot, burst)
 	require.Empty(t, burst.refused)
-}
-
-// Only a sender starts small, and keys are free.
-func TestALumpWithManyKeysDoesNotShutAnotherCallerOut(t *testing.T) {
-	m, neighbour := newModel(1), &source{count: 1, caller: 1}
-	m.runs = 10
-	m.run(slot, &source{count: 6000})
-	m.run(15*time.Second, neighbour)
-	var broken error
-	if len(neighbour.refused) > 0 {
-		broken = fmt.Errorf("another caller got %v, and waited up to %v", neighbour.refused, neighbour.longest)
-	}
-	knownbug.Shows(t, broken)
 }
 
 // The bundle waits for its sender's burst on chain 1. Her later call on chain 2 might spend what the bundle needs there.

@@ -15,7 +15,7 @@ type charge struct {
 // the caller has left, so one that floods always leaves room for the others. A limit can fall below what that
 // member holds, so the others together may always hold as much as it does.
 type shares struct {
-	held int
+	held, legs int
 	// backlog is what the stage gets done in the time that work now takes.
 	backlog int
 	// Invariant: each map's costs are positive, and sum to held.
@@ -89,7 +89,7 @@ func (s *shares) room(caller Caller, limit int) int {
 }
 
 func (s *shares) add(c charge) {
-	s.held += c.cost
+	s.held, s.legs = s.held+c.cost, s.legs+1
 	s.callers[c.caller] += c.cost
 	member := s.members[c.member]
 	s.members[c.member] = holding{member.cost + c.cost, member.legs + 1}
@@ -104,7 +104,7 @@ func (s *shares) remove(c charge) {
 	default:
 		s.members[c.member] = holding{member.cost - c.cost, member.legs - 1}
 	}
-	s.held -= c.cost
+	s.held, s.legs = s.held-c.cost, s.legs-1
 	if s.callers[c.caller] -= c.cost; s.callers[c.caller] == 0 {
 		delete(s.callers, c.caller)
 		delete(s.refused, c.caller)

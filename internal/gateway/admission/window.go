@@ -25,6 +25,12 @@ type window struct {
 	floor  time.Duration // the least delay of the sample before
 	busy   sample        // since the delay has been growing; zero while it is not
 
+	// heldBack says that bursts wait for this chain. Its delay then does not grow, though it may be at its capacity.
+	heldBack bool
+	// starved is when most of its work was last held back, for a chain that had no queue. What leaves of that time shows
+	// neither the demand nor the capacity.
+	starved time.Time
+
 	lines ceiling // only the gateway's window has one
 
 	foreseen int       // bounds an open window that has a queue, or is zero
@@ -55,6 +61,11 @@ func (w *window) limit() int {
 func (w *window) openLimit() int {
 	return min(max(int(w.rate*(w.before+w.base+openWait).Seconds()), w.leastOpen), w.mostOpen)
 }
+
+// longestWait is the time of the work that a window holds while its delay grows.
+func (w *window) longestWait() time.Duration { return w.before + w.base + w.lateBy + queueTarget }
+
+func (w *window) prompt(delay time.Duration) bool { return delay <= w.base+queueTarget/2 }
 
 // narrowLimit lets even a lone sender, which gets less than all of it, fill the delay without a queue.
 func (w *window) narrowLimit() float64 {
@@ -113,6 +124,7 @@ func (w *window) passed(cost int, delay time.Duration, now time.Time) {
 	switch rate := float64(s.cost) / span.Seconds(); {
 	case s.least > late:
 		w.narrow(rate, s.least, now)
+	case w.queued && !now.Add(-delay).After(w.cut): // its delay is of a longer queue than is held now
 	case w.queued:
 		// Work leaves in clumps, which would give each gateway another rate by chance. The delay is the same for all.
 		w.rate += (float64(w.held+cost)/(w.before+w.delay.Mean()).Seconds() - w.rate) / 2
@@ -133,8 +145,8 @@ func (w *window) resume(now time.Time) {
 //
 // It narrows nothing: the work of a gateway that has failed comes in one lump too, and should lose only its excess.
 func (w *window) foresee(cost int, delay time.Duration, now time.Time) {
-	b := &w.busy
-	if w.narrowed > 0 || delay <= max(w.base, w.floor)+leastQueue {
+	b, queues := &w.busy, delay > max(w.base, w.floor)+leastQueue || (w.heldBack && !w.prompt(delay))
+	if w.narrowed > 0 || !queues || now.Sub(w.starved).Abs() < delay {
 		*b, w.foreseen = sample{}, 0
 		return
 	}
@@ -144,7 +156,7 @@ func (w *window) foresee(cost int, delay time.Duration, now time.Time) {
 	b.cost += cost
 	if span := now.Sub(b.since); span >= sampleSpan/2 {
 		rate := max(float64(b.cost)/span.Seconds(), w.rate) // a stage that has only paused can do what it did before
-		w.foreseen = max(int(rate*(w.before+w.base+w.lateBy+queueTarget).Seconds()), w.least)
+		w.foreseen = max(int(rate*w.longestWait().Seconds()), w.least)
 	}
 }
 

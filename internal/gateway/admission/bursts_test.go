@@ -1,0 +1,121 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestALumpWithManyKeysDoesNotShutAnotherCallerOut(t *testing.T) {
+	m, lump := newModel(2), &source{count: 6000}
+	m.runs = 10
+	neighbours := []*source{{count: 1, caller: 1}, {count: 1, caller: 1, gateway: 1}}
+	m.run(slot, lump)
+	m.run(15*time.Second, neighbours...)
+	require.Empty(t, neighbours[0].refused)
+	for _, s := range neighbours {
+		require.Greater(t, s.served, 15*perSecond*95/100, "another gateway sheds a little while the first queue drains")
+		require.Less(t, s.longestInAll, time.Second)
+	}
+	require.Equal(t, lump.count, lump.served, "a burst waits, and is not refused")
+}
+
+func TestACallerThatGoesOnAfterItsLumpIsServedAndItsBacklogEnds(t *testing.T) {
+	m, after := newModel(1), &source{count: 16}
+	m.runs = 10
+	m.run(slot, &source{count: 3000})
+	m.run(4*time.Second, after)
+	require.Less(t, after.refused[refusal.ChainLagging]+after.refused[refusal.Overloaded], 16*4*perSecond*4/5)
+	m.run(12*time.Second, &source{count: 16})
+	require.Zero(t, m.gateways[0].ramped.held)
+	m.run(time.Second, after)
+	require.Less(t, after.longestInAll, 500*time.Millisecond)
+}
+
+func TestAQuickChainTakesALumpInAFewRoundTrips(t *testing.T) {
+	m, lump := newModel(1), &source{count: 12_000}
+	m.run(slot, lump)
+	m.run(time.Second)
+	require.Equal(t, lump.count, lump.served)
+	require.LessOrEqual(t, lump.longestInAll, 8*slot)
+}
+
+func TestSteadyWorkDoesNotWaitInAHiccup(t *testing.T) {
+	m, s := newModel(1), &source{count: 100}
+	m.run(3*time.Second, s)
+	for _, stage := range []*int{&m.saves, &m.runs} {
+		*stage = 0
+		for range 25 {
+			m.run(slot, s)
+			require.Zero(t, m.gateways[0].ramped.held)
+		}
+		*stage = plenty
+		m.run(2*time.Second, s)
+	}
+}
+
+func TestABurstForADeadChainEnds(t *testing.T) {
+	m := newModel(1)
+	m.runs = 0
+	m.run(slot, &source{count: 1000})
+	require.Equal(t, 1000-firstBurst, m.gateways[0].ramped.held)
+	m.run(2 * time.Second)
+	require.Zero(t, m.gateways[0].ramped.held)
+}
+
+// Two callers send transactions and bundles, from many light senders and a heavy one.
+func TestBurstsKeepEachSendersOrderAndLeaveNothingBehind(t *testing.T) {
+	for seed := range uint64(20) {
+		m, random := newModel(1), rand.New(rand.NewPCG(seed, 0))
+		c, taken := m.gateways[0], 0
+		type numbered struct {
+			number int
+			claims []Claim
+		}
+		var flying [][]Claim
+		newest := map[uint64]int{}
+		admit := func(submission any) {
+			s := submission.(numbered)
+			for _, claim := range s.claims {
+				require.Less(t, newest[claim.Sender()], s.number)
+				newest[claim.Sender()] = s.number
+			}
+			require.Nil(t, c.Admit(s.claims, true, m.now))
+			flying, taken = append(flying, s.claims), taken+1
+		}
+		const count = 5000
+		for number := 1; taken < count; {
+			for n := random.IntN(1000); n > 0 && number <= count; n, number = n-1, number+1 {
+				s, caller := numbered{number: number}, CallerOf(random.IntN(2))
+				for _, chain := range [][]wire.ChainID{{1}, {2}, {1, 2}, {2, 1}}[random.IntN(4)] {
+					key := sig.PublicKey{byte(max(random.IntN(120)-20, 0))}
+					s.claims = append(s.claims, NewClaim(caller, &key, chain, 100))
+				}
+				waits, no := c.Wait(s, s.claims, 0, m.now)
+				if require.Nil(t, no); !waits {
+					admit(s)
+				}
+			}
+			before, done := taken+len(flying), (len(flying)+1)/2
+			for _, claims := range flying[:done] {
+				c.Withdraw(claims)
+			}
+			flying = flying[done:]
+			c.Release(m.now, admit)
+			c.Release(m.now, admit)
+			require.True(t, number <= count || done > 0 || taken+len(flying) > before || taken == count, "nothing moves")
+		}
+		for _, claims := range flying {
+			c.Withdraw(claims)
+		}
+		m.run(2 * calmAfter)
+		require.Zero(t, c.ramped.held)
+		require.Zero(t, len(c.ramps)+len(c.watched)+len(c.bursts)+len(c.inBursts)+len(c.chains[1].bursts))
+	}
+}
