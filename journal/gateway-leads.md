@@ -13,9 +13,7 @@ The two tests ran on two cores beside busy loops.
 window takes 12,000 legs before any is late. So the chain was given over 6 s of work, and all that came in the 4 s that the test measures
 was shed. The chain was not idle: it ran 543 calls in the last second that was counted.
 
-That is not fixed. The cure is that a caller starts small, as a sender does. That changes how every large client's bursts are taken, and
-needs the benchmark. We also tried counting only from when the backlog has run. Seven cases of eight then served 29 to 57%, and one 7.8%, in
-which the whole network stood for seconds. That would hide the burst and not allow the whole share, so the test is unchanged.
+[It is fixed](bug-burst-from-many-keys-fills-a-window.md), and the test is unchanged.
 
 The silent chain's one known failure was the harness's: it kept the last error of any code, and an `expired` names no chain. It keeps the
 awaited one. Such expiries came in 3 of the 7 runs, which then take over a minute. By reading, a client that has left a silent gateway
@@ -44,9 +42,3 @@ pursues its submission until it is proven to have expired.
 | `--timeout` at the largest duration overflows | mended |
 | bytes that never decode use up the shared intake | true: see [its file](bug-garbage-takes-the-intake.md) |
 | a gateway starts with `require_key` and no key | meant: it refuses everybody and warns, and revoking the last key must not keep it from starting |
-
-## Open: a lying chain and an account's pages in the explorer
-
-A page ends where the first chain's listing does, so that it leaves nothing out. Passing over a chain that lists nothing would not help: it
-can as well list a page of invented outcomes each time. No single order over all chains withstands that. It takes pages for one chain, as
-`harborline history` has. `TestAChainsEmptyStretchesHideNoOthersOutcomes` is expected to fail.

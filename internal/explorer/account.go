@@ -40,7 +40,8 @@ type readingRow struct {
 }
 
 // account asks each chain those of its queries that take an account and nothing else, and for a page of its history.
-func (e *explorer) account(ctx context.Context, key sig.PublicKey, before mark) (*account, error) {
+// That is of all chains, unless only names one.
+func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, before mark) (*account, error) {
 	status, err := e.source.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return nil, err
@@ -54,7 +55,11 @@ func (e *explorer) account(ctx context.Context, key sig.PublicKey, before mark) 
 	for i, chain := range chains { // each apart, so that one that fails takes nothing from the others
 		asking.Go(func() { rows[i], errs[i] = e.readings(ctx, key, chain, shown.Slot) })
 	}
-	shown.History = e.history(ctx, key, chains, before)
+	listed := chains
+	if only != "" {
+		listed = []chainVersion{{name: only}}
+	}
+	shown.History = e.history(ctx, key, listed, before)
 	asking.Wait()
 	for i, chain := range chains {
 		if shown.Readings = append(shown.Readings, rows[i]...); errs[i] != nil {

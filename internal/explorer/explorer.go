@@ -9,6 +9,7 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"net/http"
 	"strconv"
@@ -76,12 +77,16 @@ func Mount(mux *http.ServeMux, network *wire.Network, source Source, limited fun
 	}))
 	handle("/explorer/accounts/{hex}", func(w http.ResponseWriter, r *http.Request) {
 		before, err := parseMark(r.URL.Query().Get("before"))
+		only := r.URL.Query().Get("chain")
+		if _, known := network.ChainNamed(only); only != "" && !known {
+			err = errors.New("no chain has that name")
+		}
 		if err != nil {
 			write(w, newAnswer(nil, connect.NewError(connect.CodeInvalidArgument, err)))
 			return
 		}
-		e.search("account "+before.String()+" ", func(ctx context.Context, key sig.Hash) (any, error) {
-			return e.account(ctx, sig.PublicKey(key), before)
+		e.search("account "+only+" "+before.String()+" ", func(ctx context.Context, key sig.Hash) (any, error) {
+			return e.account(ctx, sig.PublicKey(key), only, before)
 		})(w, r)
 	})
 }

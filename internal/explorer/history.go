@@ -21,6 +21,10 @@ type history struct {
 	Rows []historyRow `json:"rows"`
 	// Older is the mark from which the next page goes on, if there may be one.
 	Older string `json:"older,omitempty"`
+	// Further has the next outcome of each chain that has none in Rows, so that no chain can keep another's out of sight.
+	Further []historyRow `json:"further,omitempty"`
+	// Chains lists those that have outcomes here, or may have older ones. Each has pages of its own.
+	Chains []string `json:"chains,omitempty"`
 	// Silent lists the chains that did not answer.
 	Silent []string `json:"silent,omitempty"`
 }
@@ -105,6 +109,9 @@ func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []
 			if l := &reply.Listing.Statement; l.More && (mark{l.Next, chain}).compare(end) > 0 {
 				end = mark{l.Next, chain}
 			}
+			if len(outcomes) > 0 || reply.Listing.Statement.More {
+				shown.Chains = append(shown.Chains, c.name)
+			}
 			for i := range outcomes {
 				shown.Rows = append(shown.Rows, e.historyRow(account, chain, &outcomes[i]))
 			}
@@ -112,10 +119,20 @@ func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []
 	}
 	asking.Wait()
 	slices.Sort(shown.Silent)
-	slices.SortFunc(shown.Rows, func(a, b historyRow) int { return b.mark.compare(a.mark) })
-	shown.Rows = slices.DeleteFunc(shown.Rows, func(r historyRow) bool { return r.mark.compare(end) < 0 })
-	if len(shown.Rows) > accountRows {
-		shown.Rows, end = shown.Rows[:accountRows], shown.Rows[accountRows-1].mark
+	slices.Sort(shown.Chains)
+	all, seen := shown.Rows, map[string]bool{}
+	slices.SortFunc(all, func(a, b historyRow) int { return b.mark.compare(a.mark) })
+	if len(all) > accountRows && all[accountRows].mark.compare(end) >= 0 {
+		end = all[accountRows-1].mark
+	}
+	shown.Rows = nil
+	for i, row := range all {
+		if i < accountRows && row.mark.compare(end) >= 0 {
+			shown.Rows = append(shown.Rows, row)
+		} else if !seen[row.Chain] {
+			shown.Further = append(shown.Further, row)
+		}
+		seen[row.Chain] = true
 	}
 	if end != (mark{}) {
 		shown.Older = end.String()
@@ -124,7 +141,7 @@ func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []
 }
 
 // inRange reports whether a chain's page lies where it was asked for. One that claims later slots, or ends where it
-// began, would keep all other chains' outcomes off every page.
+// began, would keep the pages of all chains from moving on.
 func inRange(l *wire.Listing, outcomes []wire.Listed) bool {
 	outside := func(p wire.Position) bool {
 		return p.Slot > l.Newest || (l.Cursor.Slot != 0 && p.Compare(l.Cursor) >= 0)

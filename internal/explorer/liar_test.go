@@ -2,7 +2,6 @@ package explorer
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -145,7 +143,7 @@ func TestOneChainTakesNothingOfAnothersFromAnAccountsPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), computeLife)
 		defer cancel()
-		shown, err := newBesideALiar().explorer().account(ctx, sig.PublicKey{1}, mark{})
+		shown, err := newBesideALiar().explorer().account(ctx, sig.PublicKey{1}, "", mark{})
 		require.NoError(t, err)
 		require.Equal(t, []readingRow{{Chain: "chain-2", Query: "balance", Final: "7"}}, shown.Readings)
 		require.Equal(t, []string{"chain-1"}, shown.Skipped)
@@ -154,14 +152,34 @@ func TestOneChainTakesNothingOfAnothersFromAnAccountsPage(t *testing.T) {
 	})
 }
 
-// An honest chain too may find nothing in a stretch, and a page ends where the first chain's does.
-func TestAChainsEmptyStretchesHideNoOthersOutcomes(t *testing.T) {
+// inventing has chain 1 fill each page with outcomes of the newest slot.
+type inventing struct{ *besideALiar }
+
+func (b inventing) Listing(ctx context.Context, chain wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
+	reply, err := b.besideALiar.Listing(ctx, chain, wanted)
+	for i := uint32(0); chain == 1 && i < wanted.Limit; i++ {
+		at := wire.Position{Slot: 9, Index: 1000 - i}
+		reply.Data, reply.Listing.Statement.Next = codec.Append(reply.Data, &wire.Listed{Position: at}), at
+	}
+	return reply, err
+}
+
+// An honest chain too may do either, so the page cannot go without it.
+func TestAChainThatEndsEachPageHidesNoOthersOutcomes(t *testing.T) {
 	b := newBesideALiar()
 	b.stretchEnd = 9
-	page := b.explorer().history(t.Context(), sig.PublicKey{1}, []chainVersion{{name: "chain-1"}, {name: "chain-2"}}, mark{})
-	var broken error
-	if len(page.Rows) == 0 {
-		broken = errors.New("the page is empty, and chain 1 can do the same to each older one")
+	for name, source := range map[string]Source{"with empty stretches": b, "with invented outcomes": inventing{b}} {
+		synctest.Test(t, func(t *testing.T) {
+			e := &explorer{network: network, source: source}
+			shown, err := e.account(t.Context(), sig.PublicKey{1}, "", mark{})
+			require.NoError(t, err)
+			require.Len(t, shown.History.Further, 1, name)
+			require.Equal(t, "chain-2", shown.History.Further[0].Chain, name)
+			require.Equal(t, []string{"chain-1", "chain-2"}, shown.History.Chains, name)
+
+			alone, err := e.account(t.Context(), sig.PublicKey{1}, "chain-2", mark{})
+			require.NoError(t, err)
+			require.Equal(t, history{Rows: shown.History.Further, Chains: []string{"chain-2"}}, alone.History, name)
+		})
 	}
-	knownbug.Shows(t, broken)
 }

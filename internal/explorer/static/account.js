@@ -2,21 +2,22 @@ import { h } from "./dom.js";
 import { historyPanel } from "./history.js";
 import { empty, json, number, panel, table, tag } from "./parts.js";
 
-export function accountPage(account, before, { slot, readings, skipped, history }) {
+export function accountPage(account, part, { slot, readings, skipped, history }) {
   const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
     h("b", chain),
     h("code", query),
     [json(final), provisional && h("div.unsettled", tag("provisional", "provisional"), json(provisional))],
   ]);
+  const unknown = !history.rows && !history.further && !part.only && !part.before;
   return h(
     "div.stack",
     h(
       "div.heading",
       h("h1", "Account"),
       h("p.mono", account),
-      !history.rows && !before && h("p.dim", "If you meant a submission: no chain that answers has ordered this id."),
+      unknown && h("p.dim", "If you meant a submission: no chain that answers has ordered this id."),
     ),
-    h("div.history", historyPanel(account, before, history)),
+    h("div.history", historyPanel(account, part, history)),
     panel(
       "On each chain",
       rows.length > 0 && `final, all after slot ${number(slot)}`,

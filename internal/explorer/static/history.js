@@ -25,19 +25,31 @@ function row(account, { id, chain, slot, time_ms, signer, method, abort, events,
   ];
 }
 
-/** Before is the mark at which this page starts, unless it is the newest. */
-export function historyPanel(account, before, { rows, older, silent }) {
-  const path = `#/account/${account}`;
+/** Only names the page's one chain, if it has not all. Before is the mark at which it starts, unless it is the newest. */
+export function historyPanel(account, { only, before }, { rows, older, further, chains, silent }) {
+  const pathOf = (chain) => `#/account/${account}${chain ? `@${chain}` : ""}`;
+  const path = pathOf(only);
+  const list = (outcomes) =>
+    table(
+      ["When", "Chain", "Signed", "Call", "Events", "Id"],
+      outcomes.map((outcome) => row(account, outcome)),
+    );
+  const nothing = `It has signed nothing${only ? " there" : ""}, and no event names it.`;
   return panel(
-    "History",
+    only ? `History on ${only}` : "History",
     "final, newest first",
-    rows?.length > 0
-      ? table(
-          ["When", "Chain", "Signed", "Call", "Events", "Id"],
-          rows.map((outcome) => row(account, outcome)),
-        )
-      : empty(before || older ? "Nothing in this stretch." : "It has signed nothing, and no event names it."),
+    rows?.length > 0 ? list(rows) : empty(before || older || silent ? "Nothing in this stretch." : nothing),
+    further && [empty("Further back, the next outcome of each other chain:"), list(further)],
     silent && empty(`Left out, since they did not answer: ${silent.join(", ")}.`),
+    only
+      ? h("p.empty", h("a", { href: pathOf() }, "All chains"))
+      : older &&
+          chains?.length > 1 &&
+          h(
+            "p.empty",
+            "One chain alone:",
+            chains.map((chain) => [" ", h("a", { href: pathOf(chain) }, chain)]),
+          ),
     (before || older) &&
       h(
         "nav.pages",

@@ -14,12 +14,12 @@ const [page, connection, network, search] = ["page", "connection", "network", "s
 
 /** Says what to fetch, and what to do with it. Show returns whether the page may still change. */
 function route() {
-  const [, kind, hex, before] =
-    /^#\/(search|submission|account)\/([0-9a-f]{64})(?:\/([\d.-]+))?$/.exec(location.hash) ?? [];
+  const [, kind, hex, only = "", before = ""] =
+    /^#\/(search|submission|account)\/([0-9a-f]{64})(?:@([\w-]+))?(?:\/([\d.-]+))?$/.exec(location.hash) ?? [];
   if (!kind) return { path: "overview", show: showOverview };
   if (kind === "account") {
-    const path = `accounts/${hex}${before ? `?before=${before}` : ""}`;
-    return { path, show: (data) => draw(accountPage(hex, before, data), false) };
+    const path = `accounts/${hex}${only || before ? `?chain=${only}&before=${before}` : ""}`;
+    return { path, show: (data) => draw(accountPage(hex, { only, before }, data), false) };
   }
   const show = (data) => {
     if (kind === "submission") return draw(submissionPage(hex, data), data.found && !isSettled(data));

@@ -84,7 +84,13 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
     const from = `by ${alice.account.slice(0, 10)}`;
     await shows("tr", new RegExp(`${new Date().getFullYear()}.*points${from}transfer.*this account, "amount": 112`));
     assert.equal(await page.locator("tr", { hasText: from }).count(), 20);
+    await shows("tr", /cardsby this account<img/); // though other chains fill the page
+    await page.getByRole("link", { name: "points", exact: true }).click();
+    await shows("main", /History on points/);
+    assert.equal(await page.locator("tr", { hasText: from }).count(), 12);
+    await page.getByRole("link", { name: "All chains" }).click();
     await page.getByRole("link", { name: "Older" }).click();
+    await shows("a", /Newest/);
     await shows("tr", /cardsby this account<img.*aborted unknown_/);
     assert.equal(await page.locator("tr", { hasText: from }).count(), 4);
     assert.equal(
