@@ -317,7 +317,7 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	case r.link == nil:
 		d.dispatch(r, now)
 	case d.probes(r, now):
-		r.link.nextProbe = now + d.patienceFor(r)
+		*r.link.probeTurn(r) = now + d.patienceFor(r)
 		r.overdue++
 		d.move(r, now)
 	case r.saved && now < d.outcomeDue(r):
@@ -344,11 +344,13 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 }
 
 // probes reports whether a saved submission is to try another gateway before its outcome is due. One does so while its
-// gateway gives no outcomes at all. If it is answered there, the first counts as stalled, and the rest follow.
+// gateway gives no outcomes of one of its chains. If it is answered there, the first counts as stalled, and the rest follow.
 func (d *dispatcher) probes(r *request, now time.Duration) bool {
-	l := r.link
-	return r.saved && r.overdue == 0 && len(d.fleet().links) > 1 && l.progressed < r.began && now >= l.nextProbe &&
-		now >= r.began+d.patienceFor(r) && d.budget.spend(overdue, now)
+	if !r.saved || r.overdue > 0 || len(d.fleet().links) == 1 || now < r.began+d.patienceFor(r) {
+		return false
+	}
+	turn := r.link.probeTurn(r)
+	return turn != nil && now >= *turn && d.budget.spend(overdue, now)
 }
 
 // outcomeDue is how long a gateway that has saved a submission may keep it. What is saved is final within so many
@@ -369,6 +371,7 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 	for _, l := range f.links {
 		l.judgeSilence(now)
 		l.judgeProgress(d.patience(l), progressed, now)
+		l.judgeHearing(now)
 		// A gateway that seems far may only have been busy.
 		if now >= l.nextPing && (l.expected() || l.far()) {
 			wake(l.woken)

@@ -38,9 +38,11 @@ type link struct {
 	attempts      map[uint64]*request // by tag
 	kept          map[uint64]*request // by the tag of their kept attempts
 	nextProbe     time.Duration       // from when one of its saved submissions may be tried elsewhere early
-	submissions   int                 // among attempts
-	unsent        []uint64            // tags, some of which may have ended
-	held          []uint64            // tags that join unsent when the gateway next speaks
+	hearings      map[ChainID]*hearing
+	outrun        []ChainID // those whose hearings are to be judged
+	submissions   int       // among attempts
+	unsent        []uint64  // tags, some of which may have ended
+	held          []uint64  // tags that join unsent when the gateway next speaks
 	cancels       []uint64
 	calls         map[uint64]openCall
 	answersCalls  bool // though its last stream has ended
@@ -56,6 +58,7 @@ func newLink(ctx context.Context, index int, e *endpoint) *link {
 	l := &link{
 		index: index, endpoint: e, woken: make(chan struct{}, 1), tried: make(chan struct{}),
 		attempts: map[uint64]*request{}, kept: map[uint64]*request{}, calls: map[uint64]openCall{},
+		hearings: map[ChainID]*hearing{},
 	}
 	l.ctx, l.retire = context.WithCancel(ctx)
 	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways

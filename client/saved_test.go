@@ -1,16 +1,16 @@
 package client_test
 
 import (
-	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -73,28 +73,45 @@ func TestTheGatewayThatSavedASubmissionIsHeardUntilTheTimeout(t *testing.T) {
 	})
 }
 
-func TestAGatewayThatOnlySavesForOneOfItsChainsIsLeftSoon(t *testing.T) {
-	var took time.Duration
-	synctest.Test(t, func(t *testing.T) {
-		deafToChainOne := func(m *frame.Reply, tag uint64, s *wire.Submission) {
-			if s.Header.LastChain() == 1 {
-				savesAndNoMore(m, tag, s)
-			} else {
-				commits(m, tag, s)
-			}
-		}
-		c := dial(t, newFakes(t, deafToChainOne, commits), client.Options{})
-		began, wait := time.Now(), sendAll(t, c, 20, "chain-1")
-		for range 10 {
-			time.Sleep(100 * time.Millisecond)
-			require.NoError(t, sendAll(t, c, 1, "chain-5")()) // which has the same usual gateway
-		}
-		require.NoError(t, wait())
-		took = time.Since(began)
-	})
-	var broken error
-	if took > 2*time.Second {
-		broken = fmt.Errorf("the outcomes took %v beside a sound gateway", took)
+func deafToChainOne(m *frame.Reply, tag uint64, s *wire.Submission) {
+	if s.Header.LastChain() == 1 {
+		savesAndNoMore(m, tag, s)
+	} else {
+		commits(m, tag, s)
 	}
-	knownbug.Shows(t, broken)
+}
+
+// Chain 5 has the same usual gateway as chain 1.
+func TestAGatewayThatOnlySavesForOneOfItsChainsIsLeftSoon(t *testing.T) {
+	for _, every := range []int{1, 3, 7, 30} { // tenths of a second between chain 1's submissions
+		synctest.Test(t, func(t *testing.T) {
+			c := dial(t, newFakes(t, deafToChainOne, commits), client.Options{})
+			var waiting sync.WaitGroup
+			for i := range 100 {
+				if i%every == 0 {
+					began, wait := time.Now(), sendAll(t, c, 3, "chain-1")
+					waiting.Go(func() {
+						assert.NoError(t, wait())
+						assert.Less(t, time.Since(began), time.Second, "one in %d", every)
+					})
+				}
+				time.Sleep(100 * time.Millisecond)
+				require.NoError(t, sendAll(t, c, 1, "chain-5")())
+			}
+			waiting.Wait()
+		})
+	}
+}
+
+func TestAChainThatNoGatewayHearsCostsFewResendsAndMovesNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, deafToChainOne, deafToChainOne)
+		c := dial(t, gateways, client.Options{})
+		for range 30 {
+			sendAll(t, c, 10, "chain-1")
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(t, sendAll(t, c, 1, "chain-5")())
+		}
+		require.LessOrEqual(t, int(gateways[1].received.Load()), 8)
+	})
 }

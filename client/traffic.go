@@ -158,6 +158,9 @@ func (d *dispatcher) conclude(l *link, verdicts []verdict) {
 		if r.outcome, r.snapshot = v.outcome, v.snapshot; v.snapshot == nil {
 			l.progress(now)
 		}
+		if v.outcome != nil {
+			l.noteOutcome(r, now)
+		}
 		if v.outcome == nil && v.snapshot == nil {
 			d.finish(r, errExpired())
 		} else {

@@ -33,7 +33,7 @@ drains, one new submission may join for each two that leave, or the caller's oth
 | code | cases that passed |
 |---|---|
 | before | 8 of 10 |
-| after | STARVED |
+| after | 10 of 10 |
 
 On four cores, the traffic of `peak.toml` at 1,200 a second had no refusal and a p99 of 440 ms before, and 445 ms after. Two chains with 5,000 a second
 from a cold start had no refusal either, and a p99 of 299 to 546 ms before, and 223 to 394 ms after, in three runs each. The full peak was not run.

@@ -22,13 +22,16 @@ The TypeScript client does not have the fault, by reading: it tries a second gat
 | rejected | why |
 |---|---|
 | move every saved submission after a short wait | all bundles of a chain that is down would be sent twice, and use up the budget for resends |
-| probe while the gateway serves other chains | one probe's outcome would not move the rest, since health is kept for a gateway and not for each chain |
+| avoid the gateway only for the chain that it cannot hear | the choice of a gateway would need a health for each pair, for a fault that is rare and costs little as it is |
 
 **Cost.** While a client's only chain is down, it resends two or three submissions a second. With a timeout under about 10 s, a
 submission that waits for half of it is sent once more, within the budget for resends.
 
-**Left.** A gateway that gives a client other chains' outcomes meanwhile still keeps those of the chain that it cannot hear for up to 5 s.
-`TestAGatewayThatOnlySavesForOneOfItsChainsIsLeftSoon` is expected to fail.
+**A gateway that served other chains meanwhile** still kept the one that it could not hear for 5 s, since any outcome counted as progress. The client
+now notes when a gateway last gave each chain's word, and probes for each chain that is quiet. If another gateway answers the probe, and the first has still
+said nothing of that chain 120 ms later while others wait there, it counts as stalled. The wait is then under a second. Each chain that is down now costs its two or three
+resends a second beside healthy ones too. The TypeScript client judges each submission by itself, and a test now shows that it waits 0.8 s.
 
-**Tests.** `TestAGatewayThatOnlySavesIsLeftSoon`, `TestTheGatewayThatSavedASubmissionIsHeardUntilTheTimeout`,
+**Tests.** `TestAGatewayThatOnlySavesIsLeftSoon`, `TestAGatewayThatOnlySavesForOneOfItsChainsIsLeftSoon`,
+`TestAChainThatNoGatewayHearsCostsFewResendsAndMovesNoOther`, `TestTheGatewayThatSavedASubmissionIsHeardUntilTheTimeout`,
 `TestASavedSubmissionTriesAnotherGatewayWithinAShortTimeout`, `TestAShortTimeoutResendsASavedSubmissionOnce`.

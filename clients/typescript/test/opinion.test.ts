@@ -60,3 +60,24 @@ test("a refusal stands beside several frozen gateways, whose attempts overlap", 
   });
   await rejectsWith(within(ending, 25_000), "chain_suspended", "declined");
 });
+
+test("a gateway that only saves for one chain is passed soon, though it serves others", async (t) => {
+  const [deaf, sound] = [new Gateway("deaf", fake.network, {}), new Gateway("sound", fake.network, {})];
+  const [within, budget] = [simulateTime(t), new RetryBudget()];
+  const submit = (heard: boolean) =>
+    pursue({
+      gateways: [deaf, sound],
+      attempt: (attempt) => {
+        attempt.heard();
+        return heard || attempt.gateway === sound ? sleep(10).then(() => attempt.gateway.url) : never();
+      },
+      ...{ submission: { copies: 1 }, network: fake.network, budget },
+      ...{ patienceMs: 400, retryForMs: 3_000, timeoutMs: 90_000, signal: undefined },
+    });
+  const unheard = Promise.all(Array.from({ length: 20 }, () => submit(false)));
+  const others = async () => {
+    for (let i = 0; i < 70; i++) assert.equal(await submit(true), "deaf");
+  };
+  const [answers] = await within(Promise.all([unheard, others()]), 1_000);
+  assert.deepEqual(new Set(answers), new Set(["sound"]));
+});
