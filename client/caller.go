@@ -74,8 +74,10 @@ func (c *caller) pursue(ctx context.Context, r route, f *failover, try func(cont
 			return ctx.Err()
 		case c.ctx.Err() != nil:
 			return errClosed()
-		case e.Code == CodeUnverified && c.registry.grows(limited, l, had):
-			continue // the answer may have been signed by keys that were not known yet
+		case e.Code == CodeUnverified:
+			if e = c.registry.explain(limited, l, had, e); e == nil {
+				continue
+			}
 		}
 		wait, last := c.dispatcher.afterCall(l, r, f, e)
 		if last != nil {

@@ -209,10 +209,16 @@ func (r *registry) keepUp(ctx context.Context, l *link, changes uint32) error {
 	return err
 }
 
-// grows asks a gateway, and reports whether the registry then has more amendments than it had.
-func (r *registry) grows(ctx context.Context, l *link, had uint32) bool {
-	_ = r.refreshWithin(ctx, l, registryPatience) // the gateway is in doubt already
-	return r.network.Registry().Changes > had
+// explain asks a gateway for its registry after an answer that did not verify. It returns nil if the registry then has more
+// amendments than it had, since the answer may have been signed by keys that were not known yet.
+func (r *registry) explain(ctx context.Context, l *link, had uint32, doubt *Error) *Error {
+	switch err := r.refreshWithin(ctx, l, registryPatience); {
+	case CodeOf(err) == CodeOutdated:
+		return &Error{Code: CodeOutdated, Message: wire.ErrNewerRules.Error()}
+	case r.network.Registry().Changes > had:
+		return nil
+	}
+	return doubt
 }
 
 // ChangeRegistry sends a change, and returns the slot that admitted it, verified. It is in force from the next.
