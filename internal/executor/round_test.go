@@ -84,3 +84,46 @@ func TestSlotsRunBesideAQueryWhichSeesNoneOfThem(t *testing.T) {
 		require.Equal(t, slot.Root, answer.Reading.Root)
 	}
 }
+
+// A view costs a probe for each later slot, so a query of an old one can take a second within its fuel.
+func TestASlowQueryOfAnOldSlotIsAnsweredAndDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	w, slow := newWorld(t, 3, 1), coins(0)
+	n := w.executor(1, 0)
+	audit := func(slot wire.Slot) wire.Answer {
+		read := wire.Read{Request: uint64(slot), Slot: slot, Question: wire.Question{Query: "audit", Args: []byte(`{}`)}}
+		return ask[*wire.Answers](w, n, &wire.AskReads{Reads: []wire.Read{read}}).Answers[0]
+	}
+	var meanwhile func() // as above, the query runs the events itself
+	app.Query(slow, "audit", "", func(*app.View, payment) (app.None, error) {
+		if run := meanwhile; run != nil {
+			meanwhile = nil
+			run()
+		}
+		return app.None{}, nil
+	})
+	n.Kill()
+	w.apps[n.ID] = slow
+	require.NoError(t, n.Start())
+	w.Run(time.Second)
+	old := w.log.head()
+	for w.log.head() < old+300 {
+		tx := w.sign("pay", payment{0, 1, 1}, 1)
+		w.submit(0, tx)
+		w.Run(50 * time.Millisecond)
+	}
+
+	var fresh wire.Answer
+	var took time.Duration
+	meanwhile = func() {
+		w.Run(500 * time.Millisecond)
+		began := w.Now()
+		fresh = audit(w.log.head())
+		took, w.heard = w.Now().Sub(began), nil
+	}
+	late := audit(old)
+	require.Equal(t, []wire.ReadStatus{wire.ReadServed, wire.ReadServed}, []wire.ReadStatus{late.Status, fresh.Status})
+	require.Equal(t, old, late.Reading.Slot)
+	require.Greater(t, fresh.Reading.Slot, old)
+	require.Less(t, took, 100*time.Millisecond)
+}

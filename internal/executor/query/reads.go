@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
@@ -181,14 +182,26 @@ func (s *reads) startRounds(now time.Time) (deadline time.Time) {
 	slices.SortStableFunc(s.callers, func(a, b *caller) int { return a.until.Compare(b.until) })
 	unresolved := s.replica.Unresolved()
 	holds := func(r *read) bool { return r.Provisional && unresolved }
+	old := func(r *read) bool { return s.age(r) > recentSlots }
 	if s.mayHold() && slices.ContainsFunc(s.callers, func(c *caller) bool { return slices.ContainsFunc(c.due, holds) }) {
 		few := len(s.open) <= briefReads // and not worth a second Work
-		deadline = s.startRound(holding, now, func(r *read) bool { return few || holds(r) })
+		deadline = s.startRound(holding, now, func(r *read) bool { return (few && !old(r)) || holds(r) })
 	}
 	if s.rounds[viewing] == nil {
-		deadline = timing.Earliest(deadline, s.startRound(viewing, now, func(r *read) bool { return !holds(r) }))
+		deadline = timing.Earliest(deadline, s.startRound(viewing, now, func(r *read) bool { return !holds(r) && !old(r) }))
+	}
+	if s.rounds[lookingBack] == nil {
+		deadline = timing.Earliest(deadline, s.startRound(lookingBack, now, old))
 	}
 	return deadline
+}
+
+// age is by how many slots a read's view is behind the state.
+func (s *reads) age(r *read) wire.Slot {
+	if r.Provisional || !s.replica.Keeps(r.Slot) {
+		return 0
+	}
+	return s.replica.Ran() - min(r.Slot, s.replica.Ran())
 }
 
 func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadline time.Time) {
@@ -215,7 +228,11 @@ func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadl
 		return deadline
 	}
 	r := &round{
-		kind: k, queries: queries, began: now, checkAt: now.Add(roundTime), brief: light && len(queries) <= briefReads,
+		kind: k, queries: queries, began: now, checkAt: now.Add(roundTime), stuckAfter: stuckAfter,
+		brief: light && len(queries) <= briefReads && k != lookingBack,
+	}
+	for i := 0; i < len(queries) && k == lookingBack; i++ {
+		r.stuckAfter = max(r.stuckAfter, stuckAfter+stuckPerSlot*time.Duration(min(s.age(queries[i].asked), state.ViewSlots)))
 	}
 	s.rounds[k] = r
 	s.Work(r.run, func() { s.endRound(r) })
@@ -248,7 +265,7 @@ func (s *reads) watchRound(r *round, now time.Time) (deadline time.Time) {
 		return r.checkAt
 	}
 	if r.brief = false; !r.stop() {
-		r.checkAt = now.Add(stuckAfter)
+		r.checkAt = now.Add(r.stuckAfter)
 		return r.checkAt
 	}
 	s.Log.Warn("a query has not returned, so those of its name are refused until it does", "query", r.culprit)

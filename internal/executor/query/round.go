@@ -21,6 +21,8 @@ const (
 	queryCost, fuelCost, byteCost = 3 * time.Microsecond, time.Nanosecond, 8 * time.Nanosecond
 	// stuckAfter is many times what a query takes that uses up its fuel.
 	stuckAfter = 100 * time.Millisecond
+	// A view probes each later slot, which takes such a query up to 1 ms for each. Past recentSlots it gets time for that.
+	recentSlots, stuckPerSlot = 32, 4 * time.Millisecond
 )
 
 // query is a read with the state that it sees, or with its refusal.
@@ -41,6 +43,8 @@ const (
 	holding kind = iota
 	// A viewing round reads only views, and slots run beside it.
 	viewing
+	// A round that looks back is a viewing one for older slots. It may take far longer, so other reads do not wait for it.
+	lookingBack
 	kinds
 )
 
@@ -53,6 +57,7 @@ type round struct {
 	kind           kind
 	queries        []query
 	began, checkAt time.Time
+	stuckAfter     time.Duration
 	brief          bool
 	culprit        string
 
