@@ -17,6 +17,15 @@ same flood all 20 payments commit.
 - A payment whose sender is the deciding leg, as a pool's is. It has no yes to show, and queues with the false claims.
 - A payment that needs more than the flood frees in one slot, since claims refill the rest.
 
+**A second attempt** at the first of those. The claim lasts only because its paying leg decides, and so never runs. We had a deciding leg that lacks its turn
+after 10 slots run at once, and say no if it failed. The test then passed, but the change was dropped for two reasons, both staged:
+
+- One more bundle defeats it. It credits the claimant without funds, beside the same silent chain, so the early run has to wait, and the funded bundle aborts as before.
+- An honest bundle whose other chain was 12 slots late failed as `insufficient`, though it had its funds by its turn.
+
+By argument, having the escrow's leg wait for all other legs that do not decide would deadlock a withdrawal from a pool, which takes from two escrows. A cure
+needs a new kind of verdict, by which the holder asks the deciding chain to give up.
+
 **Cost.** A small leg that is not yet confirmed elsewhere can wait behind a large one that is.
 
 **Tests.** `TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut` in `internal/resolve`. `TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut` is expected to fail.

@@ -22,5 +22,9 @@ only the timed run showed it. Its largest chains now give each account less, whi
 **Left.** A chain that was registered earlier with more than that is as it was. Its value exists and cannot be capped afterwards, and both other options lost above.
 `TestAFullBalanceBlocksNoMarketOfAnOlderChain` is expected to fail.
 
+**A second attempt** gave calls an `Add` that may find no room, reads the balance only then, and leaves the amount in the position. The test passed, but the
+market stayed blocked. The filler only has to send the same payment in a bundle with a silent chain: whether the `Add` fits is then open, and the order waited for all 200 slots.
+By argument, dropped orders could also take a position's cash past 64 bits, so it would need a table of claims and a call to collect them. It was dropped.
+
 **Test.** `TestNoNewChainHasEnoughValueToFillABalance`. `TestValueIsConservedAtTheLimits` keeps its amounts, by a genesis under
 version 2.
