@@ -128,7 +128,7 @@ func (n *Node) Kill() { n.end(syscall.SIGKILL) }
 // Stop asks the node to stop, and kills it if that takes too long.
 func (n *Node) Stop() error {
 	defer time.AfterFunc(stopTimeout, n.Kill).Stop()
-	if p := n.end(syscall.SIGTERM, syscall.SIGCONT); p != nil && p.err != nil {
+	if p := n.end(syscall.SIGTERM, syscall.SIGCONT); p != nil && p.err != nil && !n.endedForGood() {
 		return n.exitError(p)
 	}
 	return nil

@@ -53,3 +53,12 @@ func TestARunFailsIfNoNodeStarts(t *testing.T) {
 	net := scripted(t, "echo in use; exit 1", "echo in use; exit 1")
 	require.ErrorContains(t, net.Run(t.Context(), io.Discard, func() {}), "in use")
 }
+
+func TestANodeThatRetiresAsItIsStoppedHasStoppedCleanly(t *testing.T) {
+	for status, clean := range map[string]bool{"3": true, "1": false} {
+		net := scripted(t, "trap 'exit "+status+"' TERM; echo started; while :; do sleep 0.05; done")
+		require.NoError(t, net.Start())
+		require.Eventually(t, func() bool { return starts(net.Nodes[0]) == 2 }, time.Minute, 10*time.Millisecond)
+		require.Equal(t, clean, net.Stop() == nil)
+	}
+}
