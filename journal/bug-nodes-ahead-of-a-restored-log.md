@@ -34,7 +34,8 @@ A storage index keeps the mark too. A node stops at a proven slot that cannot be
 | a lease on answers | no lookups while the log stands |
 | doubt at any one start | one liar could hold every executor |
 
-**A wrong guess.** An executor in doubt was not ready at first. The simulator showed that as a lapse after each restart of the sequencers.
+**Wrong guesses.** For a lost change of the registry we first said to remove the files outside `data`. On real processes the sequencers had stored it
+inside too. An executor in doubt was not ready at first. The simulator showed that as a lapse after each restart of the sequencers.
 
 **Cost.** A message of 9 bytes with each question about the past, and a round trip for a new gateway's first one to an idle chain. One round trip for an executor after f + 1 sequencers have started or it was cut off, or about a second if its slot is in archives that are down.
 If the log stands and no sequencer that is up has its slot, it waits for one. In five runs of `blackout-small` on four cores, recovery took

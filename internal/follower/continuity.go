@@ -139,7 +139,8 @@ func (f *Follower) stopsAt(p *wire.ProvenSlice) bool {
 	switch {
 	case f.cfg.Network.Excludes(h):
 		sign = "their slot %d lacks a change of the registry that it knows"
-		remedy = "stop all nodes, remove every file named " + wire.RegistryFile + " that is outside a data folder, and " + remedy
+		remedy = "stop all nodes, replace every file named " + wire.RegistryFile + ", also in sequencers' data folders, " +
+			"with one from the backup, or remove them if that has none, and " + remedy
 	case !f.mark.excludes(p) && !f.wanted.excludes(p) && !f.forks(h):
 		return false
 	}
