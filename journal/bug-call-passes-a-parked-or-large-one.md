@@ -31,6 +31,8 @@ still take one that is dated far ahead. If that is by over 2 s, later ones do no
 **A wrong guess.** We took the parked ones to be in the order of arrival. Each lane checks signatures by itself, so they are not, and a mixed
 stream moved one step a slot, with waits of 3.5 s. They are sorted now, and its longest wait is under 150 ms.
 
+**On processes** one sender sent 600 numbered calls at once, some of 100 KB. With release 450da15 none ran in its turn, and now all do.
+
 **Cost.** A large submission waits until its sender's earlier small ones are saved, about a slot, and so does the first small one after a run of
 large ones. Each leg takes one more entry in a map until it is saved. A sender's submissions on other chains wait behind her bundle that is over a lowered quota.
 

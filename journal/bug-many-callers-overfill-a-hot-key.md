@@ -19,7 +19,23 @@ wait, and shrinks while they end late. They take turns in it, those that have ne
 
 **Cost.** While others overfill a hot key, a new caller's first four bundles wait for a place, though they go first. So do those of a caller that has been idle for 40 slots.
 
-**Left open.** Gateways do not share the limit, so with more than four the first bundles can still overfill a key. So can callers that have just proven themselves on free keys, as
-`TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort` shows. A gateway sees no keys, so to stop that it would have to pace all callers together, which lost above.
+**Callers that had proven themselves on free keys** could still overfill a hot one, since each went back to the shared limit only after a late outcome of its
+own. Now, once eight of them have an overdue bundle and no recent prompt commit, all without such a commit go back. Their bundles in flight count there, and the limit
+starts again at 24. At first we left the limit as it was. It had grown on the free keys, and 11 to 48 bundles still aborted at 1,000 a second.
 
-**Tests.** `TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort` and `TestManyNewCallersOfFreeKeysAreAllServed` in `internal/gateway`.
+In simulation, 200 such callers turned to one key and sent it 1,200 bundles:
+
+| a second | `busy` before | after | refused before | after |
+|---|---|---|---|---|
+| 500 | 0 | 0 | 0 | 34 |
+| 1,000 | 167 | 0 | 220 | 401 |
+| 1,428 | 267 | 68 | 248 | 485 |
+| 2,000 | 416 | 93 | 150 | 506 |
+
+A caller of free keys that sends under one bundle in 0.1 s goes back with them, and is then treated as a new one.
+
+**Left open.** Gateways do not share the limit, so with more than four the first bundles can still overfill a key. So can callers that turn to it at over 1,000 a second, as
+`TestCallersThatTurnToAHotKeyAllAtOnceDoNotAbort` shows: more than its 96 places are on their way before any could be late. A gateway sees no keys, so to stop that it would have
+to hold all callers of free keys to that rate.
+
+**Tests.** `TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort`, `TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort` and `TestManyNewCallersOfFreeKeysAreAllServed` in `internal/gateway`.

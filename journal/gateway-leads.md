@@ -25,7 +25,10 @@ pursues its submission until it is proven to have expired.
   Their slowest bundles take 752 and 782 ms against a limit of 800. So any change to the cores can move it past the limit, which would
   explain a failure that went away with no named fix. It does not fail by chance.
 - **Saved submissions get no outcome while their chain is far behind.** In the starved runs above a chain was up to 16 s behind, and no
-  submission ended in `timeout`. We tried nothing more.
+  submission ended in `timeout`. We then held a chain 75 s behind on processes, past its submissions' expiry: frozen, killed and wiped, or
+  running slow calls; and frozen, killed or slow while one of two gateways was restarted. Three Go clients sent transactions and bundles, through either gateway or
+  both. In each of the six runs every saved one, of 730 or more, had its outcome within about a second of the chain being ready, and the chain's count matched the commits.
+  A client whose `Timeout` ends first gets `timeout`, as the manual says.
 - **Looking up aborted bundles is slow.** Each needs its header, and so a section from storage, and the Go client read 8 sections at once.
   Across regions such a read takes about three round trips of 80 ms, which gives the 30 a second that were seen. That is arithmetic, and
   was not measured. The client reads 16 at once and keeps 16,384. Many more would take its share of a gateway's memory, at 4 MiB each.

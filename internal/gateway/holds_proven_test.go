@@ -1,21 +1,23 @@
 package gateway_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"harborline.example/harborline/internal/gateway"
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
-func TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort(t *testing.T) {
+// turnToAHotKey has 200 callers prove themselves on free keys and then trade, while a busy neighbour stays with free keys.
+// It returns how many trades were saved, and then aborted.
+func turnToAHotKey(t *testing.T, every time.Duration) (aborted int) {
 	skipIfShort(t)
 	w := newHoldingWorld(t, shippedSlots)
-	var trades []*attempt
+	var trades, neighbours []*attempt
 	for i := range 1600 {
 		w.caller, w.sender = fmt.Sprint(i%200), sig.NewKey(sig.Seed{3, byte(i % 200)})
 		if i < 1200 {
@@ -23,13 +25,32 @@ func TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort(t *testing.T) {
 		} else {
 			trades = append(trades, w.holding("trade"))
 		}
-		w.Run(time.Millisecond)
-	}
-	var broken error
-	for _, a := range trades {
-		if u := w.await(5*time.Second, a); u.Stage != gateway.Refused && u.Outcomes[0].Outcome.Reason.Cause != wire.Committed {
-			broken = errors.New("a valid bundle was saved, and then aborted for lack of room at its key")
+		if w.caller, w.sender = "neighbour", bob; i%10 == 0 {
+			neighbours = append(neighbours, w.holding("add"))
 		}
+		w.Run(every)
+	}
+	require.Less(t, w.longestWait(neighbours[len(neighbours)/2:]), 100*time.Millisecond)
+	w.Run(3 * time.Second)
+	saved, _ := split(trades)
+	require.Greater(t, len(saved), len(trades)/3)
+	for _, a := range saved {
+		if w.await(0, a).Outcomes[0].Outcome.Reason.Cause != wire.Committed {
+			aborted++
+		}
+	}
+	return aborted
+}
+
+func TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort(t *testing.T) {
+	require.Zero(t, turnToAHotKey(t, time.Millisecond))
+}
+
+// More are sent than the key has places for, before the first could be late.
+func TestCallersThatTurnToAHotKeyAllAtOnceDoNotAbort(t *testing.T) {
+	var broken error
+	if aborted := turnToAHotKey(t, time.Millisecond/2); aborted > 0 {
+		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for lack of room at their key", aborted)
 	}
 	knownbug.Shows(t, broken)
 }

@@ -30,6 +30,8 @@ const (
 	firstPool = 24
 	// A caller leaves the pool with so many prompt commits in a row.
 	provenAfter = firstHolds
+	// With recallAt callers overdue, all that have no recent prompt commit return to it.
+	recallAt = 8
 	// maxHoldsQueued is the cost that may wait, for all chains together.
 	maxHoldsQueued = 8192
 )
@@ -71,6 +73,7 @@ type holdQueue[B comparable] struct {
 	pool   *holdPool // its chain's
 	pooled bool      // its bundles need room in the pool
 	prompt int       // its commits in a row that were not late
+	proven wire.Slot // when it last had one
 	turn   uint64    // when it last had one in the pool, if it has been late; else zero
 }
 
@@ -192,8 +195,9 @@ func (h *Holds[B]) take(q *holdQueue[B]) B {
 
 // NoteSlot forgets the bundles that have been in flight for so long that they cannot be waiting for a key. A chain that
 // is down then holds up no others. It forgets a queue that has been idle for as long.
-func (h *Holds[B]) NoteSlot(slot wire.Slot) {
+func (h *Holds[B]) NoteSlot(slot wire.Slot, roundTrip time.Duration) {
 	h.slot = slot
+	h.recall(promptSlots(h.net.Params, roundTrip))
 	old := func(since wire.Slot) bool { return slot > since+2*h.net.Params.Patience }
 	for key, q := range h.queues {
 		for bundle, flight := range q.flying {
@@ -207,16 +211,47 @@ func (h *Holds[B]) NoteSlot(slot wire.Slot) {
 	}
 }
 
+func promptSlots(p wire.Params, roundTrip time.Duration) wire.Slot {
+	return p.Patience/3 + wire.Slot(2*roundTrip/p.SlotInterval())
+}
+
+// recall returns callers to the pool if many that have left it have nothing but overdue bundles to show. They may all have
+// turned to a hot key, and would overfill it before each had had a late outcome.
+func (h *Holds[B]) recall(prompt wire.Slot) {
+	doubted := func(q *holdQueue[B]) bool { return !q.pooled && h.slot > q.proven+prompt }
+	overdue := map[*holdPool]int{}
+	for _, q := range h.queues {
+		for _, flight := range q.flying {
+			if doubted(q) && h.slot > flight.since+prompt {
+				overdue[q.pool]++
+				break
+			}
+		}
+	}
+	for _, q := range h.queues {
+		if overdue[q.pool] < recallAt || !doubted(q) {
+			continue
+		}
+		q.pooled, q.prompt, q.pool.limit = true, 0, min(q.pool.limit, firstPool)
+		for bundle, flight := range q.flying {
+			if !flight.pooled {
+				q.flying[bundle] = holdFlight{flight.since, true}
+				q.pool.flying++
+			}
+		}
+	}
+}
+
 // Resolved takes the number of slots from a bundle's place to its outcome, and its cause. Only a commit shows room.
 func (h *Holds[B]) Resolved(chain wire.ChainID, claims []Claim, slots wire.Slot, cause wire.Cause, roundTrip time.Duration) {
 	q, p := h.use(chain, claims), h.net.Params
-	late := slots > p.Patience/3+wire.Slot(2*roundTrip/p.SlotInterval())
+	late := slots > promptSlots(p, roundTrip)
 	crowded := cause == wire.Busy || cause == wire.Conflict || (late && cause == wire.Committed)
 	if q.pooled {
 		q.pool.learn(crowded, cause)
 	}
 	if cause == wire.Committed && !crowded {
-		if q.prompt++; q.prompt >= provenAfter {
+		if q.prompt, q.proven = q.prompt+1, h.slot; q.prompt >= provenAfter {
 			q.pooled, q.turn = false, 0
 		}
 	}

@@ -45,6 +45,6 @@ func TestOthersFullQueuesRefuseNoBundleThatNeedNotWait(t *testing.T) {
 	require.Contains(t, served, 0)
 
 	h.Serve(now.Add(openWait), func(int, *refusal.Error) {})
-	h.NoteSlot(2*h.net.Params.Patience + 1)
+	h.NoteSlot(2*h.net.Params.Patience+1, 0)
 	require.Zero(t, len(h.queues)+len(h.waiting)+h.queued.held, "nothing is kept of callers that have gone")
 }

@@ -120,7 +120,7 @@ func (t *Table) Receive(from wire.NodeID, m wire.Message) {
 func (t *Table) NoteSlot() {
 	t.logTime.Store(uint64(t.cfg.View.Header.Time))
 	t.outcomes.release()
-	t.holds.NoteSlot(t.cfg.View.Header.Slot)
+	t.holds.NoteSlot(t.cfg.View.Header.Slot, t.cfg.View.RoundTrip)
 	t.unpark(t.cfg.Now())
 }
 
