@@ -12,4 +12,7 @@ signs `signedArgs` only while they decode to `args`, so a changed draft is signe
 **Options that lost.** Rounding in Go would change the ids of drafts with a fixed expiry. A `WeakMap` from the `Date` would not outlast a
 copy. Carrying the whole old submission in the draft would let a draft show one thing and sign another.
 
-**Tests.** The first three of `clients/typescript/test/draft.test.ts`.
+**Numbers such as `1e20`** were missed, as a later test of the clients found. `toDraft` kept their bytes, but `build` compared the arguments
+by writing them, which refuses such a number. The comparison now takes any finite number. Changed arguments are refused as before.
+
+**Tests.** The first four of `clients/typescript/test/draft.test.ts`.

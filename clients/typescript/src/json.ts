@@ -76,12 +76,21 @@ export function parseArguments(data: Uint8Array): unknown {
  * value that would lose its contents, such as a Map or a Set.
  */
 export function stringifyJson(value: unknown): string {
+  return stringifyWith(value, isExact);
+}
+
+/** Reports whether two values have the same JSON. It takes any number that parseJson gives, such as 1e20. */
+export function isSameJson(a: unknown, b: unknown): boolean {
+  return stringifyWith({ value: a }, Number.isFinite) === stringifyWith({ value: b }, Number.isFinite);
+}
+
+function stringifyWith(value: unknown, takes: (n: number) => boolean): string {
   const json = JSON.stringify(value, function (this: Record<string, unknown>, name, item: unknown) {
     const original = this[name]; // a Buffer has been through its toJSON already
     if (isBytes(original)) return base64Encode(original);
     const lost = lostInJson(original, item, Array.isArray(this));
     if (lost) throw new Error(`JSON cannot hold ${lost}`);
-    if (typeof item === "number" && !isExact(item)) throw new Error(`${item} is not exact: use a bigint past 2^53`);
+    if (typeof item === "number" && !takes(item)) throw new Error(`${item} is not exact: use a bigint past 2^53`);
     return typeof item === "bigint" ? `${marker}${item}` : item;
   });
   return json.replace(marked, "$1");

@@ -6,7 +6,7 @@ import { decode, encode, fromUtf8, Reader, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
 import { checkingInput, HarborlineError } from "./errors.js";
 import { isRepeatable, unbuilt } from "./fate.js";
-import { parseArguments, stringifyJson, toJsonBytes } from "./json.js";
+import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
 import type { Chain, Network } from "./network.js";
 import * as wire from "./wire.js";
 
@@ -269,8 +269,7 @@ function shownArgs(signedArgs: Uint8Array): Pick<Leg, "args" | "signedArgs"> {
 }
 
 function argsOf({ args, signedArgs }: Leg): Uint8Array {
-  const unchanged = signedArgs && stringifyJson({ args: parseArguments(signedArgs) }) === stringifyJson({ args });
-  return unchanged ? signedArgs : toJsonBytes(args);
+  return signedArgs && isSameJson(parseArguments(signedArgs), args) ? signedArgs : toJsonBytes(args);
 }
 
 function timeOf(ms: number, micros = 0): bigint {

@@ -27,6 +27,18 @@ test("the draft of arguments that another client wrote builds to their id", () =
   }
 });
 
+test("the draft of a number that build refuses builds to its id, until the arguments are changed", () => {
+  for (const args of ['{"a":1e20}', "[-1E+17]", "1.5e16"]) {
+    const other = withArgs(args);
+    assert.equal(rebuilt(other).id, other.id, args);
+  }
+  const draft = withArgs('{"a":1e20}').toDraft();
+  const changed = (args: unknown) =>
+    Submission.build(network, { ...draft, legs: draft.legs.map((leg) => ({ ...leg, args })) }, key);
+  assert.deepEqual(changed({ a: 2 }).body.legs[0]?.args, toUtf8('{"a":2}'));
+  assert.throws(() => changed({ a: 2e20 }), { code: "malformed" });
+});
+
 test("arguments that are changed in a draft are signed as changed", () => {
   const draft = withArgs('{"amount": 1}').toDraft();
   const legs = draft.legs.map((leg) => ({ ...leg, args: { amount: 2 } }));
