@@ -150,6 +150,7 @@ type fakeGateway struct {
 	lookup      *signedOutcome
 	openAt      *pb.Place // is what Lookup says instead
 	fetched     *pb.FetchResponse
+	log         *fakeLog // if set, it answers Lookup, Slices and Fetch
 	// refusal is asked at each Lookup and Fetch for an error to give.
 	refusal func() error
 }
@@ -224,8 +225,10 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 	return m
 }
 
-func (g *fakeGateway) Lookup(ctx context.Context, _ *pb.LookupRequest) (*pb.LookupResponse, error) {
-	if err := g.refusal(); err != nil {
+func (g *fakeGateway) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.LookupResponse, error) {
+	if g.log != nil {
+		return g.log.lookup(req), nil
+	} else if err := g.refusal(); err != nil {
 		return nil, err
 	} else if g.openAt != nil {
 		return &pb.LookupResponse{Progress: &pb.Progress{Place: g.openAt}}, nil
@@ -235,7 +238,10 @@ func (g *fakeGateway) Lookup(ctx context.Context, _ *pb.LookupRequest) (*pb.Look
 	}}}}, g.thawed(ctx)
 }
 
-func (g *fakeGateway) Fetch(context.Context, *pb.FetchRequest) (*pb.FetchResponse, error) {
+func (g *fakeGateway) Fetch(_ context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
+	if g.log != nil {
+		return g.log.fetch(req)
+	}
 	return g.fetched, g.refusal()
 }
 

@@ -105,7 +105,13 @@ func (v *verifier) checkOpen(ctx context.Context, l *link, id ID, chain ChainID,
 func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, error) {
 	own := said.Legs[0]
 	chain, _ := c.network.ChainNamed(own.Chain)
-	section, err := logReader{ctx, c.verifier.log}.Section(chain, own.Place)
+	timeout := c.dispatcher.options.Timeout
+	reading, cancel := context.WithTimeoutCause(ctx, timeout, errReadTooLong)
+	defer cancel()
+	section, err := c.verifier.log.reader(reading).Section(chain, own.Place)
+	if err != nil && errors.Is(context.Cause(reading), errReadTooLong) {
+		return nil, c.verifier.log.tooLong(timeout)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -121,16 +127,31 @@ func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, e
 	return c.ending(ctx, id, &found.Header)
 }
 
-// ending asks how the submission with this header ended on all its chains.
+var errReadTooLong = errors.New("the time for reading the log is up")
+
+// ending asks how the submission with this header ended on all its chains. Reading the log is no part of a gateway's
+// time to answer, and has all of Timeout.
 func (c *Client) ending(ctx context.Context, id ID, header *wire.Header) (*Outcome, error) {
-	req := &pb.LookupRequest{Header: codec.Encode(header)}
-	return call(ctx, c.caller, c.routeTo(header.LastChain()), func(ctx context.Context, l *link) (*Outcome, error) {
-		reply, err := l.unary.Lookup(ctx, req)
+	req, timeout := &pb.LookupRequest{Header: codec.Encode(header)}, c.dispatcher.options.Timeout
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	reading, cancel := context.WithTimeoutCause(ctx, timeout, errReadTooLong)
+	defer cancel()
+	outcome, err := call(ctx, c.caller, c.routeTo(header.LastChain()), func(asking context.Context, l *link) (*Outcome, error) {
+		reply, err := l.unary.Lookup(asking, req)
 		if err != nil {
 			return nil, err
 		}
-		return c.verifier.verifyProgress(ctx, l, proof.SubjectOf(c.network, id, header), reply.GetProgress())
+		outcome, err := c.verifier.verifyProgress(reading, l, proof.SubjectOf(c.network, id, header), reply.GetProgress())
+		if err != nil && errors.Is(context.Cause(reading), errReadTooLong) {
+			stop(c.verifier.log.tooLong(timeout))
+		}
+		return outcome, err
 	})
+	if own, ok := errors.AsType[*Error](context.Cause(ctx)); ok && err != nil && errors.Is(context.Cause(reading), errReadTooLong) {
+		return nil, own
+	}
+	return outcome, err
 }
 
 func (v *verifier) verifyProgress(ctx context.Context, l *link, s proof.Subject, p *pb.Progress) (*Outcome, error) {

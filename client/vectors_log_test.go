@@ -28,8 +28,8 @@ type vectorLog struct {
 	section []byte
 }
 
-func (l *vectorLog) Sections(_ wire.ChainID, places []wire.Place) ([][]byte, error) {
-	return slices.Repeat([][]byte{l.section}, len(places)), nil
+func (l *vectorLog) Sections(_ wire.ChainID, batches []judging.Batch) ([][]byte, error) {
+	return slices.Repeat([][]byte{l.section}, len(batches)), nil
 }
 
 func (l *vectorLog) Page(chain wire.ChainID, slot wire.Slot) (page *judging.Page, err error) {

@@ -152,6 +152,10 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	for i := 0; r == nil && i < len(chains); i++ {
 		chains[i], r = s.parseChain(req.GetChains()[i])
 	}
+	var more []wire.Place
+	if r == nil {
+		more, r = parseMore(req)
+	}
 	if lease := meterOf(ctx).lease; r == nil && !req.GetSlotOnly() {
 		if r = lease.Take(wire.MaxBatchBytes); r == nil {
 			defer lease.Free(wire.MaxBatchBytes) // the reply is charged next
@@ -172,9 +176,11 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	shown, byChain := &pb.FetchResponse{ProvenSlice: codec.Encode(reply.Slice)}, sections.Sections{}
 	for _, section := range reply.Sections {
 		byChain[section.Chain] = section.Data
-		one := &pb.Section{Chain: s.chainName(section.Chain), Data: section.Data}
-		if shown.Sections = append(shown.Sections, one); section.Data == nil {
-			one.InvalidProof = codec.Encode(&wire.ShardAnswer{Shards: section.Proof})
+		shown.Sections = append(shown.Sections, s.showSection(section))
+	}
+	if len(more) > 0 {
+		if shown.More, err = s.fetchMore(ctx, chains[0], more); err != nil {
+			return nil, err
 		}
 	}
 	if req.GetId() != "" {

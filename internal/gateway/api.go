@@ -40,6 +40,7 @@ type (
 	ReadReply      = query.ReadReply
 	LookupReply    = query.LookupReply
 	FetchReply     = query.FetchReply
+	MoreReply      = query.MoreReply
 	Section        = query.Section
 	SpanRequest    = query.SpanRequest
 	SpanReply      = query.SpanReply

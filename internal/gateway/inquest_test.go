@@ -42,10 +42,10 @@ func (w *world) Page(chain wire.ChainID, slot wire.Slot) (*proof.Page, error) {
 }
 
 // Sections implements proof.Log.
-func (w *world) Sections(chain wire.ChainID, places []wire.Place) (sections [][]byte, _ error) {
-	for _, place := range places {
+func (w *world) Sections(chain wire.ChainID, batches []proof.Batch) (sections [][]byte, _ error) {
+	for _, b := range batches {
 		reply, no := ask(w, 1, func(g *gateway.Gateway, done func(*gateway.FetchReply, *refusal.Error)) {
-			g.Fetch("", place, []wire.ChainID{chain}, done)
+			g.Fetch("", b.Place(), []wire.ChainID{chain}, done)
 		})
 		if no != nil {
 			return nil, no

@@ -22,6 +22,7 @@ func TestATimeoutIsDueToTheChainWhoseYesLeftTheDeciderNoTurn(t *testing.T) {
 			subject: Subject{Chains: []wire.ChainID{1, 2}, Decider: 1},
 			votes:   []vote{{Verdict: &wire.Verdict{Place: testPlace}, chain: 2, slot: c.yes}},
 		}
-		require.Equal(t, c.culprit, q.abort(batch{testPlace, new(wire.BlockHeader)}).Culprit, c)
+		at := Batch{new(wire.OrderedBatch), &wire.ProvenSlice{Header: wire.BlockHeader{Slot: testPlace.Slot}}}
+		require.Equal(t, c.culprit, q.AbortAt(at).Culprit, c)
 	}
 }

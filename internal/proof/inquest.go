@@ -43,7 +43,7 @@ func SubjectOf(n *wire.Network, id wire.ID, h *wire.Header) Subject {
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
 //
 // That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
-// the chain's earlier sections show.
+// the chain's earlier sections show. A gateway always looks for it, and a client as first.go says.
 type Inquest struct {
 	n       *wire.Network
 	subject Subject
@@ -53,19 +53,12 @@ type Inquest struct {
 	floor    wire.Slot         // the slices up to this slot are not needed
 	last     *wire.BlockHeader // the newest that was read
 	lastWork wire.Slot         // the last slot up to the expiry with a section for the chain
-	atCopy   *wire.BlockHeader
-	earlier  []batch // the chain's, in the period of validity and before the proof's copy, newest first
+	atCopy   *Batch
 	votes    []vote
-}
 
-// batch is a place at which the chain has a section.
-type batch struct {
-	place wire.Place
-	slot  *wire.BlockHeader
+	doubts  func(wire.Place) bool // picks the places that are kept in earlier; nil for none
+	earlier []Batch               // in the period of validity and before the proof's copy, newest first
 }
-
-// sectionsAtOnce is how many are asked of a Log in one call.
-const sectionsAtOnce = 32
 
 // NewInquest fails if the proof cannot hold, whatever the log has.
 func NewInquest(n *wire.Network, s Subject, p wire.LogProof) (*Inquest, error) {
@@ -83,31 +76,26 @@ func (q *Inquest) Next() wire.Slot { return q.next }
 
 // Read takes a page of the proof's chain. It ignores one that does not cover Next.
 func (q *Inquest) Read(page *Page) {
-	if !page.covers(q.proof.Chain, q.next) {
+	if !page.Covers(q.proof.Chain, q.next) {
 		return
 	}
 	if q.last == nil {
 		q.last = new(page.newest().Header)
-	}
-	for i := range page.Found.Slices {
-		p := &page.Found.Slices[i]
-		if len(p.Slice.Batches) > 0 && p.Header.Time <= q.subject.Expiry && p.Header.Time >= q.subject.From {
-			q.lastWork = max(q.lastWork, p.Header.Slot)
-			for _, b := range slices.Backward(p.Slice.Batches) {
-				if place := (wire.Place{Slot: p.Header.Slot, Batch: b.Index}); q.PassesOver(place) {
-					q.earlier = append(q.earlier, batch{place, &p.Header})
-				}
-			}
-		}
-		if p.Header.Slot == q.proof.Copy.Slot {
-			q.atCopy = new(p.Header)
-		}
 	}
 	for _, v := range page.votes[q.subject.ID] {
 		if v.slot > v.Place.Slot && v.slot-v.Place.Slot <= q.n.Params.Deadline &&
 			slices.Equal(v.Chains, q.subject.Chains) && slices.Contains(v.Chains, v.chain) {
 			v.Verdict = &wire.Verdict{Place: v.Place, Reason: q.subject.Amounts.Judge(v.chain, v.Verdict)}
 			q.votes = append(q.votes, v)
+		}
+	}
+	for b := range page.Batches(q.subject) {
+		place := b.Place()
+		q.lastWork = max(q.lastWork, place.Slot)
+		if place == q.proof.Copy {
+			q.atCopy = new(b)
+		} else if q.doubts != nil && place.Slot <= q.next && q.PassesOver(place) && q.doubts(place) { // pages may overlap
+			q.earlier = append(q.earlier, b)
 		}
 	}
 	if q.next = page.oldest().Slice.Prev; q.next <= q.floor || page.oldest().Header.Time <= q.subject.From {
@@ -142,23 +130,12 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 		if q.last.Time <= q.subject.Expiry || (q.lastWork != 0 && q.proof.Until < q.lastWork+q.n.Params.Deadline) {
 			return word, ErrEarly
 		}
-	case q.atCopy == nil || !HasCopy(q.n, q.subject, q.proof.Chain, q.atCopy, section):
+	case q.atCopy == nil || !HasCopy(q.n, q.subject, q.proof.Chain, &q.atCopy.Slice.Header, section):
 		return word, ErrNoCopy
 	default:
-		word.Abort = q.abort(batch{q.proof.Copy, q.atCopy})
+		word.Abort = q.AbortAt(*q.atCopy)
 	}
 	return word, nil
-}
-
-// FirstNamed returns the earliest place that a verdict names, or zero. The chains know the bundle by its first copy, so
-// a proof of that one gives their reason. Only a proof shows that the place is true.
-func (q *Inquest) FirstNamed() (first wire.Place) {
-	for _, v := range q.votes {
-		if first.Slot == 0 || ComparePlaces(v.Place, first) < 0 {
-			first = v.Place
-		}
-	}
-	return first
 }
 
 // ComparePlaces gives the log's order.
@@ -179,53 +156,6 @@ func (q *Inquest) keepFirstVotes() {
 		voted[voter{v.Place, v.chain}] = true
 		return again
 	})
-}
-
-// run reads all that the proof needs, and concludes. It gives the ending of the chain's first copy, whichever the proof
-// names. A proof that holds reaches past the deadline of each copy that it passes over, so their verdicts have been read.
-func (q *Inquest) run(log Log) (Word, error) {
-	var section []byte
-	if q.proof.Copy.Slot != 0 {
-		sections, err := log.Sections(q.proof.Chain, []wire.Place{q.proof.Copy})
-		if err != nil {
-			return Word{}, err
-		}
-		section = sections[0]
-	}
-	if err := q.readAll(log); err != nil {
-		return Word{}, err
-	}
-	word, err := q.Conclude(section)
-	if err != nil {
-		return word, err
-	}
-	first, err := q.earlierCopy(log)
-	if first != nil {
-		word.Abort = q.abort(*first)
-	}
-	return word, err
-}
-
-// earlierCopy returns the first copy that the proof passes over, or nil.
-func (q *Inquest) earlierCopy(log Log) (*batch, error) {
-	for len(q.earlier) > 0 {
-		rest := max(len(q.earlier)-sectionsAtOnce, 0)
-		oldest, places := q.earlier[rest:], []wire.Place(nil)
-		for _, b := range oldest {
-			places = append(places, b.place)
-		}
-		sections, err := log.Sections(q.proof.Chain, places)
-		if err != nil {
-			return nil, err
-		}
-		for i, b := range slices.Backward(oldest) {
-			if HasCopy(q.n, q.subject, q.proof.Chain, b.slot, sections[i]) {
-				return &b, nil
-			}
-		}
-		q.earlier = q.earlier[:rest]
-	}
-	return nil, nil
 }
 
 func (q *Inquest) readAll(log Log) error {
@@ -259,11 +189,12 @@ type expiry struct{ wire.Time }
 
 func (e *expiry) Code(c *codec.Coder) { codec.Uint(c, &e.Time) }
 
-// abort says how a copy ended, as its chains would.
-func (q *Inquest) abort(at batch) *Abort {
-	place, chains := at.place, q.subject.Chains
+// AbortAt says how a copy ended, as its chains would. The proof must hold, and name the copy or pass over it. It then reaches
+// past the copy's deadline, so its verdicts have been read.
+func (q *Inquest) AbortAt(at Batch) *Abort {
+	place, chains := at.Place(), q.subject.Chains
 	for _, chain := range chains {
-		if slices.Contains(at.slot.Lagging, chain) {
+		if slices.Contains(at.Slice.Header.Lagging, chain) {
 			return &Abort{Place: place, Slot: place.Slot, Reason: wire.Reason{Cause: wire.Lagging}, Culprit: chain}
 		}
 	}

@@ -144,8 +144,8 @@ func (j *Judge) otherWords(s Subject, c Claim, e *Ending) error {
 type Log interface {
 	// Page returns one that covers a chain's slot.
 	Page(wire.ChainID, wire.Slot) (*Page, error)
-	// Sections returns a chain's section at each place, or nil for one that is invalid.
-	Sections(wire.ChainID, []wire.Place) ([][]byte, error)
+	// Sections returns a chain's section of each batch, or nil for one that is invalid.
+	Sections(wire.ChainID, []Batch) ([][]byte, error)
 }
 
 // Chains returns those of the subject.
@@ -160,7 +160,7 @@ func (e *Ending) Settle(log Log) (*Abort, error) {
 		return nil, e.settleCommit(log)
 	}
 	for _, q := range e.inquests {
-		word, err := q.run(log)
+		word, err := q.run(log, e.Legs)
 		if err != nil {
 			return nil, err
 		}

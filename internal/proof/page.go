@@ -2,6 +2,7 @@ package proof
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"harborline.example/harborline/internal/wire"
@@ -24,7 +25,7 @@ type vote struct {
 // VerifyPage checks that slices are a chain's, are final, leave none out, and cover a slot.
 func VerifyPage(n *wire.Network, chain wire.ChainID, slot wire.Slot, found *wire.FoundSlices) (*Page, error) {
 	page := &Page{Found: found, votes: map[wire.ID][]vote{}}
-	if len(found.Slices) == 0 || !page.covers(chain, slot) {
+	if len(found.Slices) == 0 || !page.Covers(chain, slot) {
 		return nil, errors.New("the slices are of another chain, or of other slots")
 	}
 	for i := range found.Slices {
@@ -58,10 +59,54 @@ func (page *Page) index(p *wire.ProvenSlice) {
 	}
 }
 
+// Batch is one in which a chain has a section. It points into a page.
+type Batch struct {
+	*wire.OrderedBatch
+	Slice *wire.ProvenSlice
+}
+
+// Place is the batch's in the log.
+func (b Batch) Place() wire.Place { return wire.Place{Slot: b.Slice.Header.Slot, Batch: b.Index} }
+
+// Bytes is the length of the chain's section.
+func (b Batch) Bytes() (bytes int) {
+	for _, ref := range b.Header.Sections {
+		bytes += int(ref.Length)
+	}
+	return bytes
+}
+
+// Batches yields those from a submission's period of validity, newest first.
+func (page *Page) Batches(s Subject) iter.Seq[Batch] {
+	return func(yield func(Batch) bool) {
+		for i := range page.Found.Slices {
+			p := &page.Found.Slices[i]
+			for j := range slices.Backward(p.Slice.Batches) {
+				if p.Header.Time >= s.From && p.Header.Time <= s.Expiry && !yield(Batch{&p.Slice.Batches[j], p}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// BatchAt returns the batch at a place, if the page has it.
+func (page *Page) BatchAt(place wire.Place) (Batch, bool) {
+	for i := range page.Found.Slices {
+		if p := &page.Found.Slices[i]; p.Header.Slot == place.Slot {
+			if j := slices.IndexFunc(p.Slice.Batches, func(b wire.OrderedBatch) bool { return b.Index == place.Batch }); j >= 0 {
+				return Batch{&p.Slice.Batches[j], p}, true
+			}
+		}
+	}
+	return Batch{}, false
+}
+
 func (page *Page) newest() *wire.ProvenSlice { return &page.Found.Slices[0] }
 func (page *Page) oldest() *wire.ProvenSlice { return &page.Found.Slices[len(page.Found.Slices)-1] }
 
-func (page *Page) covers(chain wire.ChainID, slot wire.Slot) bool {
+// Covers reports whether the page has all that a slot showed a chain.
+func (page *Page) Covers(chain wire.ChainID, slot wire.Slot) bool {
 	return page.newest().Topic == chain && page.oldest().Slice.Prev < slot && slot <= page.newest().Header.Slot
 }
 
@@ -75,7 +120,7 @@ type Pages struct{ kept []*Page }
 // Find returns a page that covers a chain's slot, or nil.
 func (c *Pages) Find(chain wire.ChainID, slot wire.Slot) *Page {
 	for i, page := range slices.Backward(c.kept) {
-		if page.covers(chain, slot) {
+		if page.Covers(chain, slot) {
 			c.kept = append(slices.Delete(c.kept, i, i+1), page)
 			return page
 		}

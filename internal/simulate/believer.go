@@ -103,16 +103,18 @@ func (b *believer) ending(from account, s *submission, chains []wire.ChainID, u 
 	return e, nil
 }
 
-// hear judges how a submission is said to have ended. done is not called for as long as the log cannot be read.
-func (b *believer) hear(from account, s *submission, u *gateway.Update, done func(error)) {
+// hear judges how a submission is said to have ended. done gets the abort that a client finds, if any. It is not called for
+// as long as the log cannot be read.
+func (b *believer) hear(from account, s *submission, u *gateway.Update, done func(*proof.Abort, error)) {
 	e, err := b.ending(from, s, s.Header.Chains(), u)
 	if err != nil {
-		done(err)
+		done(nil, err)
 		return
 	}
 	var settle func()
 	settle = func() {
-		if _, err = e.Settle(b.logReader); errors.Is(err, errNotFetched) {
+		abort, err := e.Settle(b.logReader)
+		if errors.Is(err, errNotFetched) {
 			b.After(100*ms, settle)
 			return
 		}
@@ -122,7 +124,7 @@ func (b *believer) hear(from account, s *submission, u *gateway.Update, done fun
 				s.absent = append(s.absent, absence.Statement.Chain)
 			}
 		}
-		done(err)
+		done(abort, err)
 	}
 	settle()
 }

@@ -2,12 +2,14 @@ package simulate
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -116,8 +118,11 @@ func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 			c.Provisional = min(c.Provisional, r.Elapsed())
 		}
 	case gateway.Final, gateway.Expired:
-		r.client.hear(from, s, &u, func(err error) {
+		r.client.hear(from, s, &u, func(abort *proof.Abort, err error) {
 			if r.client.expects(from, err, s.Header.Chains(), fmt.Sprint("ending of submission ", s.plan.Number)); err == nil {
+				// A caller over plain HTTP has only the gateway's summary.
+				r.holds(trueAnswers, reflect.DeepEqual(abort, u.Abort), "a gateway sums up submission %d as %+v, and a client as %+v",
+					s.plan.Number, u.Abort, abort)
 				r.conclude(s, c, &u)
 			}
 		})

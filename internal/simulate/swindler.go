@@ -127,7 +127,7 @@ func (w *swindler) falseEnding(s *submission) {
 		}
 	}
 	w.saw("lie/swindler")
-	victim.hear(shown, s, &u, func(err error) {
+	victim.hear(shown, s, &u, func(_ *proof.Abort, err error) {
 		if err == nil {
 			w.saw("path/swindler was believed")
 		}

@@ -13,6 +13,12 @@ type LogProof struct {
 	Until Slot
 }
 
+// Beside its first place, one fetch gives up to so many of a chain's sections, of so many bytes together.
+const (
+	MaxMoreSections  = 127
+	MoreSectionBytes = 64 << 10
+)
+
 // A FoundSlices has at most MaxFoundSlices, and takes no further one once it has FoundSlicesBytes.
 const (
 	MaxFoundSlices   = 64

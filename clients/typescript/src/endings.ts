@@ -1,12 +1,13 @@
 // Gets the proof of how a submission ended, reading the log where a chain is silent.
 
+import { readingAhead } from "./ahead.js";
 import type { Outcome } from "./answers.js";
 import type { Attempt, Caller } from "./caller.js";
 import { type Ending, endingOf } from "./carrier.js";
 import { encode } from "./codec.js";
 import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
 import { expired } from "./fate.js";
-import { fetchSections, LogReader } from "./log.js";
+import { fetchSections, LogReader, patiently } from "./log.js";
 import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
 import type { Log } from "./proof/inquest.js";
@@ -26,13 +27,12 @@ export class Endings {
   async verify(attempt: Attempt, subject: Subject, { claim, finalHeader }: Ending): Promise<Outcome | undefined> {
     const settle = await this.caller.judged(attempt, finalHeader, (judge) => verifyEnding(judge, subject, claim));
     const read = <T>(part: () => Promise<T>) => {
-      attempt.signal.throwIfAborted();
       attempt.readsLog = true;
-      return part();
+      return patiently(attempt.signal, part);
     };
     const log: Log = {
-      page: (chain, slot) => read(() => this.#log.page(chain, slot)),
-      section: (chain, place) => read(() => this.#log.section(chain, place)),
+      page: readingAhead(this.caller.network, (chain, slot) => read(() => this.#log.page(chain, slot))),
+      sections: (chain, batches) => read(() => this.#log.sections(chain, batches)),
     };
     return settle(log).catch((cause: unknown) => {
       if (!(cause instanceof HarborlineError)) throw unverified(attempt.gateway.url, cause);

@@ -2,16 +2,23 @@
 
 import type { Place } from "./answers.js";
 import type { Attempt, Caller } from "./caller.js";
-import { fromAttempt, HarborlineError } from "./errors.js";
+import { fromAttempt, HarborlineError, must } from "./errors.js";
+import { isFinal } from "./failover.js";
+import { backoffMs, isShed, maxBackoffMs } from "./overload.js";
 import type { Log } from "./proof/inquest.js";
-import { covers, type Page, verifyPage } from "./proof/page.js";
-import { type Sections, verifySections } from "./proof/saved.js";
+import { type Batch, covers, type Page, runsOf, verifyPage } from "./proof/page.js";
+import { proveSections, type Sections, verifySections } from "./proof/saved.js";
 
 const readsAtOnce = 8;
 /** They hold several deadlines of a few chains. */
 const keptPages = 48;
 const keptSections = 16_384;
 const keptSectionBytes = 32 << 20;
+/** What one call may ask for. */
+const [sectionsInACall, sectionBytesInACall] = [128, 64 << 10];
+
+const toRequest = ({ slot, batch }: Place) => ({ slot: BigInt(slot), batch });
+const keyOf = (chain: number, { slot, batch }: Place) => `${chain} ${slot} ${batch}`;
 
 /** Asks one gateway for the sections of these chains at a place, or for all if there are none. */
 export async function fetchSections(
@@ -20,7 +27,7 @@ export async function fetchSections(
   place: Place,
   chains: string[],
 ): Promise<Sections> {
-  const request = { place: { slot: BigInt(place.slot), batch: place.batch }, chains };
+  const request = { place: toRequest(place), chains };
   const reply = await attempt.gateway.rpc.fetch(request, { signal: attempt.signal });
   return caller.verified(attempt, () => verifySections(caller.network, place, chains, reply));
 }
@@ -28,9 +35,9 @@ export async function fetchSections(
 export class LogReader implements Log {
   /** The one that was used least lately comes first. */
   readonly #pages = new Set<Page>();
-  readonly #sections = new Map<string, Sections>();
+  readonly #sections = new Map<string, Promise<Sections>>();
   #sectionBytes = 0;
-  readonly #reading = new Map<string, Promise<unknown>>();
+  readonly #comingPages = new Map<string, Promise<Page>>();
   /** Each read waits for the last of one of these queues, since that may bring what it needs. */
   readonly #queues = Array.from({ length: readsAtOnce }, (): Promise<unknown> => Promise.resolve());
 
@@ -48,43 +55,113 @@ export class LogReader implements Log {
       const page = [...this.#pages].findLast((kept) => covers(kept, chain, slot));
       return page && keep(page);
     };
-    return this.#once(`page ${chain} ${slot}`, chain, find, async (attempt) => {
-      const request = { chain: network.chain(chain).name, slot: BigInt(slot) };
+    const key = `${chain} ${slot}`;
+    const had = find() ?? this.#comingPages.get(key);
+    if (had) return Promise.resolve(had);
+    const request = { chain: network.chain(chain).name, slot: BigInt(slot) };
+    const ask = async (attempt: Attempt) => {
       const { provenSlices } = await attempt.gateway.rpc.slices(request, { signal: attempt.signal });
       return keep(await this.caller.verified(attempt, () => verifyPage(network, chain, slot, provenSlices)));
-    });
+    };
+    const coming = this.#inTurn(async () => find() ?? this.#ask(chain, ask)).finally(() =>
+      this.#comingPages.delete(key),
+    );
+    this.#comingPages.set(key, coming);
+    return coming;
   }
 
+  /** Gives one at a place that no page need list. */
   section(chain: number, place: Place): Promise<Sections> {
-    const key = `section ${chain} ${place.slot} ${place.batch}`;
-    const find = () => this.#sections.get(key);
-    return this.#once(key, chain, find, async (attempt) => {
-      const sections = await fetchSections(this.caller, attempt, place, [this.caller.network.chain(chain).name]);
-      if (this.#sections.size >= keptSections || this.#sectionBytes > keptSectionBytes) {
-        this.#sections.clear();
-        this.#sectionBytes = 0;
-      }
-      this.#sections.set(key, sections);
-      this.#sectionBytes += sections.byChain.get(chain)?.length ?? 0;
-      return sections;
-    });
+    return this.#sections.get(keyOf(chain, place)) ?? this.#keep(chain, place, this.#fetchOne(chain, place));
   }
 
-  /** Returns what find has, or else asks the gateways, once for all who want the same. */
-  async #once<T>(
-    key: string,
-    chain: number,
-    find: () => T | undefined,
-    ask: (attempt: Attempt) => Promise<T>,
-  ): Promise<T> {
-    const had = find() ?? (this.#reading.get(key) as Promise<T> | undefined);
-    if (had) return had;
-    const read = () => this.caller.call(chain, {}, (attempt) => ask(attempt).catch(blameGateway));
-    const reading = Promise.resolve(this.#queues.shift()).then(() => find() ?? read());
-    const done = () => this.#reading.delete(key);
-    this.#reading.set(key, reading);
-    this.#queues.push(reading.then(done, done));
+  /** One call brings many small ones. What it leaves out is asked for one by one, so no gateway can make the rest wait in line. */
+  sections(chain: number, batches: Batch[]): Promise<Sections[]> {
+    const reads = new Map(batches.map((batch) => [batch, this.#sections.get(keyOf(chain, batch.place))]));
+    const unasked = batches.filter((batch) => !reads.get(batch));
+    for (const run of runsOf(unasked, sectionsInACall, sectionBytesInACall)) {
+      const coming = this.#fetch(chain, run[0].place, run.slice(1));
+      for (const [i, batch] of run.entries()) {
+        const read = coming.then((found) => found[i] ?? this.#fetchOne(chain, batch.place));
+        reads.set(batch, this.#keep(chain, batch.place, read));
+      }
+    }
+    return Promise.all([...reads.values()].filter((read) => read !== undefined));
+  }
+
+  #keep(chain: number, place: Place, read: Promise<Sections>): Promise<Sections> {
+    if (this.#sections.size >= keptSections || this.#sectionBytes > keptSectionBytes) {
+      this.#sections.clear();
+      this.#sectionBytes = 0;
+    }
+    this.#sections.set(keyOf(chain, place), read);
+    read.then(
+      ({ byChain }) => (this.#sectionBytes += byChain.get(chain)?.length ?? 0),
+      () => this.#sections.delete(keyOf(chain, place)),
+    );
+    return read;
+  }
+
+  async #fetchOne(chain: number, place: Place): Promise<Sections> {
+    return (await this.#fetch(chain, place, []))[0];
+  }
+
+  #fetch(chain: number, place: Place, more: Batch[]): Promise<[Sections, ...Sections[]]> {
+    const { network } = this.caller;
+    const chains = [network.chain(chain).name];
+    const request = { place: toRequest(place), chains, more: more.map(({ place }) => toRequest(place)) };
+    const ask = async (attempt: Attempt) => {
+      const reply = await attempt.gateway.rpc.fetch(request, { signal: attempt.signal });
+      return this.caller.verified(attempt, async (): Promise<[Sections, ...Sections[]]> => [
+        await verifySections(network, place, chains, reply),
+        ...reply.more.map((given, i) => {
+          must(more[i], "it returned more sections than were asked for");
+          return proveSections(network, more[i], chains, [given]);
+        }),
+      ]);
+    };
+    return this.#inTurn(() => this.#ask(chain, ask));
+  }
+
+  #inTurn<T>(read: () => Promise<T>): Promise<T> {
+    const reading = Promise.resolve(this.#queues.shift()).then(read);
+    this.#queues.push(reading.catch(() => undefined));
     return reading;
+  }
+
+  /** Asks the gateways. It throws LogShed if they had no room, and none refused for good. */
+  async #ask<T>(chain: number, ask: (attempt: Attempt) => Promise<T>): Promise<T> {
+    const errors: HarborlineError[] = [];
+    const note = (cause: unknown) => {
+      errors.push(fromAttempt(cause));
+      return blameGateway(cause);
+    };
+    try {
+      return await this.caller.call(chain, {}, (attempt) => ask(attempt).catch(note));
+    } catch (error) {
+      const shed = errors.findLast(isShed);
+      throw shed && !errors.some((e) => isFinal(e) && e.code !== "unverified") ? new LogShed(shed) : error;
+    }
+  }
+}
+
+class LogShed extends HarborlineError {
+  constructor(cause: HarborlineError) {
+    const retryAfterMs = backoffMs(0, maxBackoffMs);
+    super("unavailable", `the log cannot be read: ${cause.message}`, { retryAfterMs, cause });
+  }
+}
+
+/** Repeats a read while it is shed. Giving up would begin the whole reading again, and add to the load. */
+export async function patiently<T>(signal: AbortSignal, read: () => Promise<T>): Promise<T> {
+  for (;;) {
+    signal.throwIfAborted();
+    try {
+      return await read();
+    } catch (error) {
+      if (!(error instanceof LogShed)) throw error;
+      await new Promise((resolve) => setTimeout(resolve, error.retryAfterMs));
+    }
   }
 }
 

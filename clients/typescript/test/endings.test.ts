@@ -93,7 +93,8 @@ function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?
   };
   const asked: number[] = [];
   const methods: fake.Methods = {
-    fetch: ({ place }) => ({
+    fetch: ({ place, more }) => ({
+      more: more.map(({ slot }) => ({ data: sectionOf(Number(slot)) })),
       provenSlice: encode(wire.provenSlice, { ...sliceOf(Number(place?.slot)), topic: 0 }),
       sections: [{ data: sectionOf(Number(place?.slot)) }],
     }),
@@ -287,7 +288,8 @@ test("the ending is the first copy's, whichever a gateway or a chain shows", asy
   const s = bundle(200);
   const slots: Record<number, Slot> = { 70: { copy: "badly signed" }, 80: { copy: "true" }, 100: { copy: "true" } };
   const lies: fake.Progress[] = [
-    { outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] },
+    { outcomes: [abortOn(3, s, busy, 1, 80)], logProofs: [byCopy(100)] },
+    { outcomes: [abortOn(3, s, busy, 1, 100)], logProofs: [byCopy(80)] },
     { stage: Stage.EXPIRED, signedAbsences: [absenceOn(3, s)], logProofs: [byExpiry(201)] },
   ];
   for (const lie of lies) {
@@ -296,17 +298,88 @@ test("the ending is the first copy's, whichever a gateway or a chain shows", asy
   }
 });
 
-/** A client whose log has 24 sections before the bundle's copy, and takes 10 s for each. */
+/** 48 slots before the bundle's copy have a section, and each call takes so long. */
+function farLog(s: Submission, signedSlot: number, tripMs: number, admit = () => {}, more: Record<number, Slot> = {}) {
+  const slots = Array.from({ length: 48 }, (_, i) => [52 + i, { copy: "badly signed" }] as const);
+  const { fetch, slices } = logOf(s, { ...Object.fromEntries(slots), 100: { copy: "true" }, ...more });
+  const claim = saying({ outcomes: [abortOn(3, s, busy, 1, signedSlot)], logProofs: [byCopy(100)] });
+  const [fetched, claims] = [[] as number[][], [] as unknown[]];
+  const methods: fake.Methods = {
+    async *follow(request, context) {
+      claims.push(request);
+      yield* (claim.follow ?? assert.fail())(request, context);
+    },
+    async slices(request, context) {
+      admit();
+      await sleep(tripMs);
+      return (slices ?? assert.fail())(request, context);
+    },
+    async fetch(request, context) {
+      admit();
+      fetched.push([request.place, ...request.more].map((place) => Number(place?.slot)));
+      await sleep(tripMs);
+      return (fetch ?? assert.fail())(request, context);
+    },
+  };
+  return { client: fake.dialAll([methods]), fetched, claims };
+}
+
+test("where a chain agrees with the gateway, only the earlier places that a verdict names are read", async () => {
+  const s = bundle();
+  const plain = farLog(s, 100, 0);
+  assert.equal((await plain.client.submit(s)).place.slot, 100);
+  assert.deepEqual(plain.fetched, [[100]]);
+  const named = farLog(s, 100, 0, undefined, { 70: { copy: "true" }, 71: { votes: [[1, yes, 70]] } });
+  assert.equal((await named.client.submit(s)).place.slot, 70);
+  assert.deepEqual(named.fetched, [[100], [70]]);
+});
+
+test("a long reading takes few round trips", async (t) => {
+  const within = simulateTime(t);
+  const s = bundle();
+  const { client, fetched } = farLog(s, 101, 1_000, undefined, { 90: { copy: "true" } });
+  assert.equal((await within(client.submit(s), 18_000)).place.slot, 90);
+  assert.equal(fetched.length, 2);
+});
+
+test("a reading waits for a quota, and does not begin again", async (t) => {
+  const within = simulateTime(t);
+  const s = bundle();
+  let [calls, closedUntil] = [0, 0];
+  const admit = () => {
+    if (++calls === 5) closedUntil = performance.now() + 20_000;
+    if (performance.now() >= closedUntil) return;
+    const value = { code: "over_quota", message: "too fast", retryAfterMs: 50 };
+    throw new ConnectError("too fast", Code.ResourceExhausted, {}, [{ desc: RefusalSchema, value }]);
+  };
+  const { client, claims } = farLog(s, 100, 0, admit);
+  assert.equal((await within(client.submit(s), 25_000)).place.slot, 100);
+  assert.equal(claims.length, 1);
+});
+
+test("a further section that is not the one that was ordered is refused", async () => {
+  const s = bundle();
+  const log = logOf(s, { 60: { copy: "badly signed" }, 80: { copy: "true" }, 100: { copy: "true" } });
+  const hiding: fake.Methods = {
+    ...log,
+    ...saying({ outcomes: [abortOn(3, s, busy, 1, 80)], logProofs: [byCopy(100)] }),
+    fetch: (request, context) =>
+      (log.fetch ?? assert.fail())({ ...request, more: request.more.map((at) => ({ ...at, slot: 60n })) }, context),
+  };
+  await assert.rejects(fake.dial(hiding).submit(s), { code: "unverified", message: /not the one that was ordered/ });
+});
+
+/** A client whose log has 24 sections before the bundle's copy, and takes 10 s for each. No chain agrees to that copy. */
 function slowLog(s: Submission, fetched: number[]): Client {
   const slots = Array.from({ length: 24 }, (_, i) => [60 + i, { copy: "badly signed" }] as const);
   const { fetch, slices } = logOf(s, { ...Object.fromEntries(slots), 100: { copy: "true" } });
-  const claim = saying({ outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] });
+  const claim = saying({ outcomes: [abortOn(3, s, busy, 1, 101)], logProofs: [byCopy(100)] });
   const methods: fake.Methods = {
     slices,
     async fetch(request, context) {
       fetched.push(Number(request.place?.slot));
       await sleep(10_000);
-      return (fetch ?? assert.fail())(request, context);
+      return (fetch ?? assert.fail())({ ...request, more: [] }, context);
     },
     async *follow(request, context) {
       fetched.push(0);
@@ -319,7 +392,7 @@ function slowLog(s: Submission, fetched: number[]): Client {
 test("a long reading of the log is waited for, and not begun again", async (t) => {
   const within = simulateTime(t);
   const [s, fetched] = [bundle(), [] as number[]];
-  const { reason } = await within(slowLog(s, fetched).submit(s), 45_000);
+  const { reason } = await within(slowLog(s, fetched).submit(s), 55_000);
   assert.equal(reason.cause, "timeout");
   assert.equal(new Set(fetched).size, fetched.length);
 });

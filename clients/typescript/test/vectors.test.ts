@@ -101,11 +101,15 @@ const proofs = (list: Proof[]) =>
 const log: Log = {
   page: (chain, slot) =>
     Promise.any(vectors.log_proofs.pages.map((page) => verifyPage(network, chain, slot, hexToBytes(page)))),
-  section: (_, at) =>
-    verifySections(network, at, [], {
-      provenSlice: hexToBytes(vectors.log_proofs.overview),
-      sections: [{ data: hexToBytes(vectors.log_proofs.section), invalidProof: new Uint8Array() }],
-    }),
+  sections: (_, batches) =>
+    Promise.all(
+      batches.map(({ place }) =>
+        verifySections(network, place, [], {
+          provenSlice: hexToBytes(vectors.log_proofs.overview),
+          sections: [{ data: hexToBytes(vectors.log_proofs.section), invalidProof: new Uint8Array() }],
+        }),
+      ),
+    ),
 };
 const ending = async (of: Submission, claim: Partial<Claim>, by = judge) =>
   (await verifyEnding(by, of, { outcomes: [], signedAbsences: [], logProofs: [], ...claim }))(log);

@@ -27,7 +27,6 @@ type suspect struct {
 	tried   []wire.LogProof // and found not to show an abort
 	doubted []wire.LogProof // of commits that a chain has signed, and that the log does not show
 	commit  *logCommit      // once the log has proven it
-	found   wire.Place      // a copy that reading the log turned up
 	lapsed  wire.Slot       // the first that was seen past the expiry
 	dueAt   time.Time       // when the next proof may be tried; zero until there is one
 	reading bool
@@ -122,8 +121,6 @@ func (t *Table) judged(f *suspect, c *query.Case, proven query.Proven, err error
 		f.commit, f.dueAt = &logCommit{p.Copy, proven.Slot}, t.cfg.Now().Add(resultWait)
 	case err != nil:
 		f.tried = append(f.tried, p)
-	case proven.Copy.Slot != 0 && f.found.Slot == 0: // that copy gives the true ending, so it is tried first
-		f.found = proven.Copy
 	default:
 		f.legOn(p.Chain).fromLog = &logWord{proven.Proof, proven.Word}
 		t.conclude(f.flight, t.cfg.Now())
@@ -143,10 +140,6 @@ func (f *suspect) notePlaces() {
 func (f *suspect) nextCase(newest *wire.BlockHeader, n *wire.Network) (c query.Case, ok bool) {
 	if !f.allYes {
 		c.Proof, ok = f.nextProof(newest, n)
-		// A gateway orders all legs together, so one chain's first copy is the others', and one that got none speaks for all.
-		c.First = f.found.Slot != 0 || slices.ContainsFunc(f.legs, func(l leg) bool {
-			return l.shows(c.Proof.Copy) || (c.Proof.Copy.Slot == 0 && l.absent())
-		})
 	}
 	for i, l := range f.legs {
 		place := f.named[i].place
@@ -193,7 +186,6 @@ func (f *suspect) proofFor(chain wire.ChainID, newest *wire.BlockHeader, n *wire
 			offer(wire.LogProof{Chain: chain, Copy: place, Until: place.Slot + params.Deadline})
 		}
 	}
-	offerCopy(f.found)
 	offerCopy(f.place)
 	ordered := ok
 	for _, named := range f.named {

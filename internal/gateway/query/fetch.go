@@ -39,7 +39,7 @@ type fetch struct {
 	slotOnly bool
 	done     func(*FetchReply, *refusal.Error)
 
-	reply   FetchReply
+	reply   FetchReply // its Slice may be set from the start, to one of the only chain's
 	unask   ask.Cancel // the slice
 	free    func()     // gives back a caller's room; nil if it has none
 	wants   []*retrieval.Want
@@ -110,6 +110,11 @@ func (s *fetches) start(f *fetch) ask.Cancel {
 		return refuse(s.base, f.done, no)
 	}
 	s.open.Open(f, struct{}{}, s.cfg.Now())
+	if f.reply.Slice != nil {
+		f.unask = ask.NothingToCancel
+		s.rebuild(f)
+		return func() { s.close(f) }
+	}
 	f.unask = s.slices.get(wire.Overview, f.place.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
 		if f.reply.Slice = p; f.slotOnly {
 			s.finish(f, nil)

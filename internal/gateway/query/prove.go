@@ -1,8 +1,10 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/proof"
@@ -19,24 +21,19 @@ type Case struct {
 	Proof   wire.LogProof
 	// Commit is set if the proof is to show a commit at its copy, and otherwise it is to show that there is none.
 	Commit bool
-	// First says that the chain had no copy before the proof's, or none at all if the proof has none. Without it, and
-	// without a verdict that tells, all the chain's earlier sections in the period of validity are read.
-	First bool
 	// Wanted is asked before each step. Once it is false, the trial ends with ErrLater.
 	Wanted func() bool
 }
 
 // Proven is what the log says in place of a chain.
 type Proven struct {
-	Proof wire.LogProof // the case's, or a shorter one if that rests on an expiry of long ago
+	Proof wire.LogProof // the case's, or a shorter one: of an earlier copy, or of an expiry of long ago
 	Slot  wire.Slot     // of a commit
 	Word  proof.Word    // otherwise
-	// Copy is set if the log shows a copy that the proof passes over. The bundle has aborted there, and must not be
-	// called expired, or timed out at a later place.
-	Copy wire.Place
 }
 
-// Prove reads the log to find out whether a proof holds.
+// Prove reads the log to find out whether a proof holds. If it shows no commit, the word is that of the chain's first copy. No
+// chain's word shortens the search for that, since clients rely on it where a chain agrees.
 func (s *Service) Prove(c Case, done func(Proven, error)) {
 	t := &trial{Service: s, Case: c, done: done}
 	params := s.net.Params
@@ -52,6 +49,7 @@ type trial struct {
 	*Service
 	Case
 	inquest *proof.Inquest
+	first   *proof.Batch // the earliest copy so far that the proof passes over
 	done    func(Proven, error)
 }
 
@@ -132,51 +130,47 @@ func (t *trial) read(data []byte) {
 		t.done(proven, err)
 		return
 	}
-	proven.Word, err = t.inquest.Conclude(data)
-	named := t.inquest.FirstNamed()
-	if named.Slot != 0 && t.inquest.PassesOver(named) {
-		proven.Copy = named
-	}
-	if err != nil || t.First || proven.Copy.Slot != 0 || (named.Slot != 0 && named == t.Proof.Copy) {
+	if proven.Word, err = t.inquest.Conclude(data); err != nil {
 		t.done(proven, err)
-	} else if t.Proof.Copy.Slot != 0 {
-		t.seek(t.Proof.Copy.Slot, nil, proven)
-	} else {
-		t.seek(t.Proof.Until, nil, proven)
+		return
 	}
+	t.seek(cmp.Or(t.Proof.Copy.Slot, t.Proof.Until), nil, proven)
 }
 
-// seek looks for the chain's first copy: at some places, and then in its slices from a slot back. It goes from the
-// newest to the oldest, so that it holds only one page's places at a time.
-func (t *trial) seek(slot wire.Slot, places []wire.Place, proven Proven) {
-	switch {
-	case len(places) > 0:
-		count := min(len(places), sectionsAtOnce)
-		t.lookAt(places[:count], &proven, func() { t.seek(slot, places[count:], proven) })
-	case slot == 0:
-		t.done(proven, nil)
-	default:
+// seek looks for the chain's first copy: in some batches, and then in its slices from a slot back. It goes from the
+// newest to the oldest, so that it holds only a few pages at a time.
+func (t *trial) seek(slot wire.Slot, batches []proof.Batch, proven Proven) {
+	switch count := proof.FitAtOnce(batches); {
+	case count < len(batches) || (count > 0 && slot == 0):
+		t.lookAt(batches[:count], func() { t.seek(slot, slices.Clone(batches[count:]), proven) })
+	case slot != 0:
 		t.page(slot, func(page *proof.Page) {
-			for place := range placesOf(page, t.Subject) {
-				if t.inquest.PassesOver(place) {
-					places = append(places, place)
+			for b := range page.Batches(t.Subject) {
+				if t.inquest.PassesOver(b.Place()) && t.sections.skims.mayHold(sectionKey{t.Proof.Chain, b.Place()}, t.Subject.ID) {
+					batches = append(batches, b)
 				}
 			}
-			t.seek(slotBefore(page, t.Subject), places, proven)
+			t.seek(slotBefore(page, t.Subject), batches, proven)
 		})
+	default:
+		if t.first != nil {
+			proven.Proof.Copy, proven.Word.Abort = t.first.Place(), t.inquest.AbortAt(*t.first)
+			proven.Proof.Until = proven.Proof.Copy.Slot + t.net.Params.Deadline
+		}
+		t.done(proven, nil)
 	}
 }
 
 // lookAt reads some sections at once, and notes the earliest copy in them. It goes on with next, or ends the trial.
-func (t *trial) lookAt(places []wire.Place, proven *Proven, next func()) {
-	missing, unread := len(places), false
-	for _, place := range places {
-		t.sections.get(t.Proof.Chain, place, func(found *section) {
+func (t *trial) lookAt(batches []proof.Batch, next func()) {
+	missing, unread := len(batches), false
+	for _, b := range batches {
+		t.sections.getListed(b, func(found *section) {
 			if found == nil {
 				unread = true
 			} else if found.has(t.net, t.Proof.Chain, t.Subject) &&
-				(proven.Copy.Slot == 0 || proof.ComparePlaces(place, proven.Copy) < 0) {
-				proven.Copy = place
+				(t.first == nil || proof.ComparePlaces(b.Place(), t.first.Place()) < 0) {
+				t.first = &b
 			}
 			switch missing--; {
 			case missing > 0:

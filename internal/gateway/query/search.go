@@ -1,7 +1,6 @@
 package query
 
 import (
-	"iter"
 	"slices"
 
 	"harborline.example/harborline/internal/proof"
@@ -15,21 +14,6 @@ const (
 	// maxSearched bounds the sections that are read by one call of FindSaved.
 	maxSearched = 256
 )
-
-// placesOf yields a page's batches from a submission's period of validity, newest first.
-func placesOf(page *proof.Page, subject proof.Subject) iter.Seq[wire.Place] {
-	return func(yield func(wire.Place) bool) {
-		for i := range page.Found.Slices {
-			p := &page.Found.Slices[i]
-			for _, batch := range slices.Backward(p.Slice.Batches) {
-				if p.Header.Time >= subject.From && p.Header.Time <= subject.Expiry &&
-					!yield(wire.Place{Slot: p.Header.Slot, Batch: batch.Index}) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // slotBefore is the chain's last slot before a page, or zero if that is before a submission's period of validity.
 func slotBefore(page *proof.Page, subject proof.Subject) wire.Slot {
@@ -139,7 +123,10 @@ func (f *search) gather(slot wire.Slot, places []wire.Place) {
 		if page == nil {
 			f.unread = ErrLater
 		} else {
-			places, next = slices.AppendSeq(places, placesOf(page, f.subject)), slotBefore(page, f.subject)
+			for b := range page.Batches(f.subject) {
+				places = append(places, b.Place())
+			}
+			next = slotBefore(page, f.subject)
 		}
 		f.gather(next, places[:min(len(places), maxSearched)])
 	})

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// sectionsAtOnce bounds the fetches that the gateway makes for itself.
-	sectionsAtOnce = 16
+	// These bound the fetches that the gateway makes for itself. A section of unknown length counts as a whole batch.
+	sectionsAtOnce, sectionBytesAtOnce = 1024, 16 * wire.MaxBatchBytes
 	// What is kept of the sections that were read last.
 	keptSections, keptSectionBytes = 1024, 32 << 20
 )
@@ -35,12 +35,20 @@ func (p *section) has(n *wire.Network, chain wire.ChainID, s proof.Subject) bool
 // sections reads each section once for all the bundles in it.
 type sections struct {
 	fetches *fetches
+	skims   skims
 
 	kept    map[sectionKey]*section
 	byAge   []sectionKey
 	bytes   int
 	callers map[sectionKey][]func(*section)
-	waiting []sectionKey // not being fetched yet
+	waiting []wanted // not being fetched yet
+	coming  int      // bytes that are being fetched
+}
+
+type wanted struct {
+	sectionKey
+	slice *wire.ProvenSlice // that lists it, or nil
+	bytes int
 }
 
 func newSections(f *fetches) *sections {
@@ -49,23 +57,33 @@ func newSections(f *fetches) *sections {
 
 // get calls done with a section, or with nil if it cannot be had now.
 func (s *sections) get(chain wire.ChainID, place wire.Place, done func(*section)) {
-	key := sectionKey{chain, place}
+	s.want(wanted{sectionKey{chain, place}, nil, wire.MaxBatchBytes}, done)
+}
+
+// getListed is get for a section that a page lists, so that no sequencer need be asked.
+func (s *sections) getListed(b proof.Batch, done func(*section)) {
+	s.want(wanted{sectionKey{b.Slice.Topic, b.Place()}, b.Slice, b.Bytes()}, done)
+}
+
+func (s *sections) want(w wanted, done func(*section)) {
+	key := w.sectionKey
 	if found := s.kept[key]; found != nil {
 		done(found)
 		return
 	}
 	if s.callers[key] = append(s.callers[key], done); len(s.callers[key]) == 1 {
-		s.waiting = append(s.waiting, key)
+		s.waiting = append(s.waiting, w)
 		s.advance()
 	}
 }
 
 func (s *sections) advance() {
-	for len(s.waiting) > 0 && len(s.callers)-len(s.waiting) < sectionsAtOnce {
-		key := s.waiting[0]
-		s.waiting = slices.Delete(s.waiting, 0, 1)
-		f := &fetch{place: key.place, chains: []wire.ChainID{key.chain}}
+	for len(s.waiting) > 0 && len(s.callers)-len(s.waiting) < sectionsAtOnce && s.coming < sectionBytesAtOnce {
+		w, key := s.waiting[0], s.waiting[0].sectionKey
+		s.waiting, s.coming = slices.Delete(s.waiting, 0, 1), s.coming+w.bytes
+		f := &fetch{place: key.place, chains: []wire.ChainID{key.chain}, reply: FetchReply{Slice: w.slice}}
 		f.done = func(reply *FetchReply, no *refusal.Error) {
+			s.coming -= w.bytes
 			var found *section
 			if no == nil || no.Code == refusal.NotFound {
 				found = s.keep(key, reply)
@@ -86,9 +104,14 @@ func (s *sections) keep(key sectionKey, reply *FetchReply) *section {
 	if reply != nil {
 		found.slot, found.data = new(reply.Slice.Header), reply.Sections[0].Data
 	}
+	var bundles []wire.ID
 	for _, entry := range wire.Entries(found.data) {
-		found.ids[entry.Header.ID()] = true
+		id := entry.Header.ID()
+		if found.ids[id] = true; len(entry.Header.Legs) > 1 {
+			bundles = append(bundles, id)
+		}
 	}
+	s.skims.add(key, bundles)
 	s.kept[key] = found
 	s.byAge, s.bytes = append(s.byAge, key), s.bytes+len(found.data)
 	for len(s.byAge) > keptSections || s.bytes > keptSectionBytes {

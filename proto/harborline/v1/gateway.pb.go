@@ -1889,7 +1889,9 @@ type FetchRequest struct {
 	// If set, also put this submission together from those sections.
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// Return the overview of the place's slot and no sections. The slot need not have a batch.
-	SlotOnly      bool `protobuf:"varint,4,opt,name=slot_only,json=slotOnly,proto3" json:"slot_only,omitempty"`
+	SlotOnly bool `protobuf:"varint,4,opt,name=slot_only,json=slotOnly,proto3" json:"slot_only,omitempty"`
+	// Up to 127 further places, in the log's order, at which the one chain that is named has a section.
+	More          []*Place `protobuf:"bytes,5,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1950,6 +1952,13 @@ func (x *FetchRequest) GetSlotOnly() bool {
 		return x.SlotOnly
 	}
 	return false
+}
+
+func (x *FetchRequest) GetMore() []*Place {
+	if x != nil {
+		return x.More
+	}
+	return nil
 }
 
 type Section struct {
@@ -2020,7 +2029,9 @@ type FetchResponse struct {
 	ProvenSlice []byte     `protobuf:"bytes,1,opt,name=proven_slice,json=provenSlice,proto3" json:"proven_slice,omitempty"`
 	Sections    []*Section `protobuf:"bytes,2,rep,name=sections,proto3" json:"sections,omitempty"`
 	// Canonical, if an id was given.
-	Submission    []byte `protobuf:"bytes,3,opt,name=submission,proto3" json:"submission,omitempty"`
+	Submission []byte `protobuf:"bytes,3,opt,name=submission,proto3" json:"submission,omitempty"`
+	// The sections at the first places of `more`: as many as fit in 64 KiB and in four pages of Slices, by which they are verified.
+	More          []*Section `protobuf:"bytes,4,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,6 +2083,13 @@ func (x *FetchResponse) GetSections() []*Section {
 func (x *FetchResponse) GetSubmission() []byte {
 	if x != nil {
 		return x.Submission
+	}
+	return nil
+}
+
+func (x *FetchResponse) GetMore() []*Section {
+	if x != nil {
+		return x.More
 	}
 	return nil
 }
@@ -3690,22 +3708,24 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04slot\x18\x04 \x01(\x04R\x04slot\x12%\n" +
 	"\x0esigned_listing\x18\x05 \x01(\fR\rsignedListing\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12!\n" +
-	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\x7f\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xa9\x01\n" +
 	"\fFetchRequest\x12*\n" +
 	"\x05place\x18\x01 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x16\n" +
 	"\x06chains\x18\x02 \x03(\tR\x06chains\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1b\n" +
-	"\tslot_only\x18\x04 \x01(\bR\bslotOnly\"X\n" +
+	"\tslot_only\x18\x04 \x01(\bR\bslotOnly\x12(\n" +
+	"\x04more\x18\x05 \x03(\v2\x14.harborline.v1.PlaceR\x04more\"X\n" +
 	"\aSection\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rinvalid_proof\x18\x03 \x01(\fR\finvalidProof\"\x86\x01\n" +
+	"\rinvalid_proof\x18\x03 \x01(\fR\finvalidProof\"\xb2\x01\n" +
 	"\rFetchResponse\x12!\n" +
 	"\fproven_slice\x18\x01 \x01(\fR\vprovenSlice\x122\n" +
 	"\bsections\x18\x02 \x03(\v2\x16.harborline.v1.SectionR\bsections\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x03 \x01(\fR\n" +
-	"submission\"9\n" +
+	"submission\x12*\n" +
+	"\x04more\x18\x04 \x03(\v2\x16.harborline.v1.SectionR\x04more\"9\n" +
 	"\rSlicesRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\"5\n" +
@@ -3929,59 +3949,61 @@ var file_harborline_v1_gateway_proto_depIdxs = []int32{
 	40, // 26: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
 	40, // 27: harborline.v1.HistoryResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
 	3,  // 28: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
-	26, // 29: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
-	31, // 30: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
-	32, // 31: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
-	50, // 32: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	35, // 33: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
-	36, // 34: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	50, // 35: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
-	2,  // 36: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
-	41, // 37: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	42, // 38: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	43, // 39: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	44, // 40: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	45, // 41: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	46, // 42: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	47, // 43: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	48, // 44: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 45: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 46: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	49, // 47: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 48: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	50, // 49: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
-	18, // 50: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 51: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	9,  // 52: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
-	9,  // 53: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
-	2,  // 54: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	11, // 55: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	13, // 56: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	38, // 57: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	15, // 58: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	18, // 59: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	21, // 60: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	23, // 61: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
-	25, // 62: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	28, // 63: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
-	30, // 64: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	34, // 65: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	12, // 66: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	14, // 67: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	39, // 68: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	16, // 69: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	20, // 70: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	22, // 71: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	24, // 72: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
-	27, // 73: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	29, // 74: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
-	33, // 75: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	37, // 76: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	66, // [66:77] is the sub-list for method output_type
-	55, // [55:66] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	3,  // 29: harborline.v1.FetchRequest.more:type_name -> harborline.v1.Place
+	26, // 30: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
+	26, // 31: harborline.v1.FetchResponse.more:type_name -> harborline.v1.Section
+	31, // 32: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
+	32, // 33: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
+	50, // 34: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	35, // 35: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
+	36, // 36: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
+	50, // 37: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
+	2,  // 38: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
+	41, // 39: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	42, // 40: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	43, // 41: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	44, // 42: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	45, // 43: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	46, // 44: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	47, // 45: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	48, // 46: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 47: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 48: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	49, // 49: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 50: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	50, // 51: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
+	18, // 52: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 53: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	9,  // 54: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
+	9,  // 55: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
+	2,  // 56: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	11, // 57: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	13, // 58: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	38, // 59: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	15, // 60: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	18, // 61: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	21, // 62: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	23, // 63: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
+	25, // 64: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	28, // 65: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
+	30, // 66: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	34, // 67: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	12, // 68: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	14, // 69: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	39, // 70: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	16, // 71: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	20, // 72: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	22, // 73: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	24, // 74: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
+	27, // 75: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	29, // 76: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
+	33, // 77: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	37, // 78: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	68, // [68:79] is the sub-list for method output_type
+	57, // [57:68] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }

@@ -8,7 +8,8 @@
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
 //
 // That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
-// the chain's earlier sections show.
+// the chain's earlier sections show. An honest gateway names that copy, and an honest chain signs no later one. So if they
+// agree, both would have to lie, and only the earlier places that a verdict names are read.
 
 import type { Ending, Place } from "../answers.js";
 import { toUtf8 } from "../codec.js";
@@ -16,7 +17,7 @@ import { must } from "../errors.js";
 import type { Network } from "../network.js";
 import * as wire from "../wire.js";
 import type { Judge } from "./judge.js";
-import type { Page, Vote } from "./page.js";
+import { type Batch, type Page, runsOf, type Vote } from "./page.js";
 import { gives, type Sections } from "./saved.js";
 import { showReason } from "./show.js";
 
@@ -33,18 +34,12 @@ export interface LogProof {
 export interface Log {
   /** Returns one that covers a chain's slot. */
   page(chain: number, slot: number): Promise<Page>;
-  section(chain: number, place: Place): Promise<Sections>;
+  sections(chain: number, batches: Batch[]): Promise<Sections[]>;
 }
 
 export type Abort = Pick<Ending, "place" | "slot" | "reason" | "culprit">;
 
-/** A place at which the chain has a section, and its slot's header. */
-interface Batch {
-  place: Place;
-  block: wire.BlockHeader;
-}
-
-const sectionsAtOnce = 32;
+const [sectionsAtOnce, sectionBytesAtOnce] = [512, 2 << 20];
 
 const early = "the bundle may still commit after the slots of the proof";
 
@@ -72,21 +67,23 @@ async function readBack(network: Network, header: wire.Header, { chain, copy, un
 
   const seen: Vote[] = [];
   let newest: wire.BlockHeader | undefined;
-  let atCopy: wire.BlockHeader | undefined;
+  let atCopy: Batch | undefined;
   const earlier: Batch[] = []; // in the period of validity, and before the proof's copy
   let lastWork = 0; // the last slot in the period of validity with a section for the chain
   for (let next = until; next > floor;) {
     const page = await log.page(chain, next);
+    const unread = next; // pages may overlap
     next = page.after;
     for (const { header: block, batches } of page.slots) {
       newest ??= block;
       if (block.time <= from) next = 0;
       if (batches.length === 0 || block.time < from || block.time > header.expiry) continue;
       lastWork = Math.max(lastWork, block.slot);
-      if (block.slot === copy?.slot) atCopy = block;
-      for (const batch of batches) {
-        const place = { slot: block.slot, batch };
-        if (!copy || comparePlaces(place, copy) < 0) earlier.push({ place, block });
+      for (const { index, header } of batches) {
+        const place = { slot: block.slot, batch: index };
+        const order = copy ? comparePlaces(place, copy) : -1;
+        if (order === 0) atCopy = { place, block, header };
+        if (order < 0 && block.slot <= unread) earlier.push({ place, block, header });
       }
     }
     for (const vote of page.votes.get(id) ?? []) {
@@ -122,13 +119,15 @@ export async function commitSlot(network: Network, header: wire.Header, proof: L
 
 /**
  * Throws unless the log bears out a checked proof that there was no commit. It returns how the chain's first copy ended,
- * whichever the proof names. A proof that holds reaches past the deadline of each copy that it passes over.
+ * whichever the proof names. A proof that holds reaches past the deadline of each copy that it passes over. signed has the
+ * places of the other chains' aborts.
  */
 export async function inquest(
   network: Network,
   header: wire.Header,
   proof: LogProof,
   log: Log,
+  signed: Place[],
 ): Promise<Abort | undefined> {
   const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => chain)];
   const deadline = network.genesis.params.deadline_slots;
@@ -140,23 +139,25 @@ export async function inquest(
     must(agreed.size < chains.length, "the log has a yes from each of the bundle's chains");
     yeses.set(keyOf(verdict), agreed);
   }
-  const hasCopy = async (place: Place) => gives(network, await log.section(chain, place), id);
+  const firstOf = (batches: Batch[]) => firstCopy(network, log, chain, id, batches);
   if (copy) {
-    must(atCopy && (await hasCopy(copy)), "the chain was not given the bundle at the place of the proof");
+    must(atCopy && (await firstOf([atCopy])), "the chain was not given the bundle at the place of the proof");
   } else {
     must(newest && newest.time > header.expiry && (lastWork === 0 || proof.until >= lastWork + deadline), early);
   }
-  const first = (await firstOf(earlier, hasCopy)) ?? (copy && atCopy && { place: copy, block: atCopy });
+  const agreed = copy && signed.some((place) => comparePlaces(place, copy) === 0);
+  const named = new Set(votes.map(({ verdict }) => keyOf(verdict)));
+  const first = (await firstOf(earlier.filter(({ place }) => !agreed || named.has(keyOf(place))))) ?? atCopy;
   return first && abortAt(network, header, first, votes);
 }
 
 /** Reads batches from the oldest on, until one has a copy. */
-async function firstOf(batches: Batch[], hasCopy: (place: Place) => Promise<boolean>): Promise<Batch | undefined> {
+async function firstCopy(network: Network, log: Log, chain: number, id: string, batches: Batch[]) {
   batches.sort((a, b) => comparePlaces(a.place, b.place));
-  for (let at = 0; at < batches.length; at += sectionsAtOnce) {
-    const some = batches.slice(at, at + sectionsAtOnce);
-    const found = (await Promise.all(some.map(({ place }) => hasCopy(place)))).indexOf(true);
-    if (found >= 0) return some[found];
+  for (const run of runsOf(batches, sectionsAtOnce, sectionBytesAtOnce)) {
+    for (const [i, sections] of (await log.sections(chain, run)).entries()) {
+      if (await gives(network, sections, id)) return run[i];
+    }
   }
   return undefined;
 }

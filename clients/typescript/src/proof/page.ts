@@ -1,3 +1,4 @@
+import type { Place } from "../answers.js";
 import { decode, type Decoded } from "../codec.js";
 import { merkleHolds } from "../crypto.js";
 import { must } from "../errors.js";
@@ -6,6 +7,31 @@ import * as wire from "../wire.js";
 import { RegistryBehind } from "./judge.js";
 
 type ProvenSlice = Decoded<typeof wire.provenSlice>;
+export type BatchHeader = ProvenSlice["slice"]["batches"][number]["header"];
+
+/** One in which a chain has a section. Its header lists that section alone. */
+export interface Batch {
+  place: Place;
+  block: wire.BlockHeader;
+  header: BatchHeader;
+}
+
+/** Splits batches into runs that stay within a count and, unless they have just one, within so many bytes of sections. */
+export function* runsOf(batches: Batch[], count: number, bytes: number): Generator<[Batch, ...Batch[]]> {
+  let run: [Batch, ...Batch[]] | undefined;
+  let used = 0;
+  for (const batch of batches) {
+    const length = batch.header.sections[0]?.length ?? 0;
+    if (run && run.length < count && used + length <= bytes) {
+      run.push(batch);
+      used += length;
+      continue;
+    }
+    if (run) yield run;
+    [run, used] = [[batch], length];
+  }
+  if (run) yield run;
+}
 
 /** A verdict in the log: which chain gave it, and in which slot it was ordered. */
 export interface Vote {
@@ -20,7 +46,7 @@ export interface Page {
   after: number;
   until: number;
   /** Newest first: the slot until, and each earlier one that had anything for the chain, with its batches. */
-  slots: { header: wire.BlockHeader; batches: number[] }[];
+  slots: { header: wire.BlockHeader; batches: { index: number; header: BatchHeader }[] }[];
   /** By id. Those of one slot are in the log's order. */
   votes: Map<string, Vote[]>;
 }
@@ -45,7 +71,7 @@ export async function verifyPage(network: Network, chain: number, slot: number, 
   for (const [i, { header, topic, slice }] of slices.entries()) {
     must(topic === chain, "a slice is of another chain");
     must(header.slot === (slices[i - 1]?.slice.prev ?? until), "a slice is left out");
-    page.slots.push({ header, batches: slice.batches.map(({ index }) => index) });
+    page.slots.push({ header, batches: slice.batches });
     for (const report of slice.reports) {
       for (const verdict of report.verdicts) {
         const votes = page.votes.get(verdict.id) ?? [];

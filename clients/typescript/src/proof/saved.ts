@@ -7,7 +7,7 @@ import { provesInvalid, sectionRoot } from "./erasure.js";
 import { must } from "../errors.js";
 import type { Network } from "../network.js";
 import { checkHeader, checkSigner, Submission } from "../submission.js";
-import { verifySlice } from "./page.js";
+import { type Batch, verifySlice } from "./page.js";
 import * as wire from "../wire.js";
 
 /** The sections of one batch. */
@@ -18,6 +18,11 @@ export interface Sections {
   byChain: Map<number, Uint8Array>;
 }
 
+interface GivenSection {
+  data: Uint8Array;
+  invalidProof: Uint8Array;
+}
+
 /**
  * Returns the valid sections of these chains, or of all if there are none, that a final slot lists at the place. Each
  * of the others must be proven invalid, so that a gateway can withhold none.
@@ -26,7 +31,7 @@ export async function verifySections(
   network: Network,
   place: Place,
   chains: string[],
-  reply: { provenSlice: Uint8Array; sections: { data: Uint8Array; invalidProof: Uint8Array }[] },
+  reply: { provenSlice: Uint8Array; sections: GivenSection[] },
 ): Promise<Sections> {
   const proven = decode(wire.provenSlice, reply.provenSlice);
   await verifySlice(network, proven);
@@ -34,12 +39,17 @@ export async function verifySections(
   must(topic === 0, "the slice is not the slot's overview"); // a chain's slice lists only its own sections
   const batch = slice.batches.find(({ index }) => index === place.batch);
   must(batch && header.slot === place.slot, "the slice does not have the place");
+  return proveSections(network, { place, block: header, header: batch.header }, chains, reply.sections);
+}
+
+/** Is verifySections for a batch that is known to be final. */
+export function proveSections(network: Network, batch: Batch, chains: string[], all: GivenSection[]): Sections {
   const wanted = batch.header.sections.filter(
     ({ chain }) => chains.length === 0 || chains.includes(network.chain(chain).name),
   );
-  const sections: Sections = { slot: place.slot, time: header.time, byChain: new Map() };
+  const sections: Sections = { slot: batch.place.slot, time: batch.block.time, byChain: new Map() };
   for (const [i, ordered] of wanted.entries()) {
-    const [given, { name }] = [reply.sections[i], network.chain(ordered.chain)];
+    const [given, { name }] = [all[i], network.chain(ordered.chain)];
     must(given, `the section of ${name} is withheld`);
     if (given.data.length === 0) {
       const { shards } = decode(wire.shardAnswer, given.invalidProof);

@@ -1,0 +1,179 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// The gateway of a fakeLog shows a bundle's copy at shownSlot, and its pages have slicesInAPage.
+const shownSlot, slicesInAPage = 400, 8
+
+// fakeLog has a section of chain 1, which is silent, in every slot. Chain 3 has signed that the bundle timed out.
+type fakeLog struct {
+	s           *client.Submission
+	entries     [2][]byte
+	other       []byte
+	time        wire.Time
+	first       wire.Slot // has the bundle too
+	signed      wire.Slot // is where chain 3 says it was, and has its leg
+	trip        time.Duration
+	stingy      bool // it gives no further sections
+	hides       bool // the first copy, among those
+	closedUntil time.Time
+
+	endings, fetches, sections atomic.Int64
+}
+
+func newFakeLog(t *testing.T, first, signed wire.Slot) *fakeLog {
+	s := build(t, "chain-1", "chain-3")
+	return &fakeLog{
+		s: s, entries: [2][]byte{bodyOf(t, s).AppendEntry(nil, 0), bodyOf(t, s).AppendEntry(nil, 1)},
+		other: bodyOf(t, build(t, "chain-1")).AppendEntry(nil, 0), time: wire.TimeOf(time.Now()),
+		first: first, signed: signed, trip: 400 * time.Millisecond,
+	}
+}
+
+func (l *fakeLog) lookUp(t *testing.T) (*client.Outcome, time.Duration, error) {
+	gateways := newFakes(t, swallows, swallows)
+	gateways[0].log, gateways[1].log = l, l
+	began := time.Now()
+	outcome, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), l.s.ID(), "chain-3")
+	return outcome, time.Since(began), err
+}
+
+func (l *fakeLog) section(chain wire.ChainID, slot wire.Slot) []byte {
+	if chain == 3 {
+		return l.entries[1]
+	} else if slot == l.first || slot == shownSlot {
+		return l.entries[0]
+	}
+	return l.other
+}
+
+// slice lists a chain's section, and is the same for the overview and for chain 1.
+func (l *fakeLog) slice(topic, chain wire.ChainID, slot wire.Slot) *wire.ProvenSlice {
+	coding, data := network.CodingFor(0), l.section(chain, slot)
+	ref := wire.SectionRef{Chain: chain, Length: uint32(len(data)), Root: dispersal.SectionRoot(coding, data)}
+	p := &wire.ProvenSlice{Topic: topic, Slice: wire.Slice{
+		Prev: slot - 1, Batches: []wire.OrderedBatch{{Header: wire.BatchHeader{Coding: coding, Sections: []wire.SectionRef{ref}}}},
+	}}
+	tree := merkle.New([]sig.Hash{p.Slice.Digest(), p.Slice.Digest()})
+	p.Header = wire.BlockHeader{Slot: slot, View: wire.View(slot), Time: l.time, Topics: 2, Slices: tree.Root()}
+	ballot := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}
+	p.Proof, p.Finality.Votes = tree.Proof(int(topic)), endorse(network.Sequencers(), ballot.Digest(network))
+	return p
+}
+
+func (l *fakeLog) lookup(req *pb.LookupRequest) *pb.LookupResponse {
+	until := shownSlot + network.Params.Deadline
+	own := prove(3, until, wire.Outcome{
+		ID: l.s.ID(), Place: wire.Place{Slot: l.signed}, Reason: wire.Reason{Cause: wire.TimedOut}, Culprit: 1,
+	})
+	p := &pb.Progress{FinalHeader: codec.Encode(finalHeader(network, until, time.Now())), Outcomes: []*pb.Outcome{{
+		ProvenOutcome: codec.Encode(&own.ProvenOutcome), SignedAttestation: codec.Encode(&own.attestation),
+	}}}
+	if len(req.GetHeader()) > 0 {
+		l.endings.Add(1)
+		p.LogProofs = []*pb.LogProof{{ChainId: 1, Copy: &pb.Place{Slot: shownSlot}, UntilSlot: uint64(until)}}
+	}
+	return &pb.LookupResponse{Progress: p}
+}
+
+func (g *fakeGateway) Slices(_ context.Context, req *pb.SlicesRequest) (*pb.SlicesResponse, error) {
+	l, found := g.log, new(wire.FoundSlices)
+	if l == nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, nil)
+	}
+	if time.Sleep(l.trip); req.GetSlot() < shownSlot && time.Now().Before(l.closedUntil) {
+		no := connect.NewError(connect.CodeResourceExhausted, errors.New("too fast"))
+		detail, err := connect.NewErrorDetail(&pb.Refusal{Code: string(client.CodeOverQuota), Message: "too fast", RetryAfterMs: 50})
+		no.AddDetail(detail)
+		return nil, errors.Join(err, no)
+	}
+	for slot := wire.Slot(req.GetSlot()); slot > 0 && len(found.Slices) < slicesInAPage; slot-- {
+		found.Slices = append(found.Slices, *l.slice(1, 1, slot))
+	}
+	return &pb.SlicesResponse{ProvenSlices: codec.Encode(found)}, nil
+}
+
+func (l *fakeLog) fetch(req *pb.FetchRequest) (*pb.FetchResponse, error) {
+	time.Sleep(l.trip)
+	chain, _ := network.ChainNamed(req.GetChains()[0])
+	slot := wire.Slot(req.GetPlace().GetSlot())
+	reply := &pb.FetchResponse{
+		ProvenSlice: codec.Encode(l.slice(wire.Overview, chain, slot)), Sections: []*pb.Section{{Data: l.section(chain, slot)}},
+	}
+	for _, at := range req.GetMore() {
+		if l.hides {
+			reply.More = append(reply.More, &pb.Section{Data: l.other})
+		} else if !l.stingy {
+			reply.More = append(reply.More, &pb.Section{Data: l.section(chain, wire.Slot(at.GetSlot()))})
+		}
+	}
+	if chain == 1 {
+		l.fetches.Add(1)
+		l.sections.Add(int64(1 + len(reply.More)))
+	}
+	return reply, nil
+}
+
+func TestReadingASilentChainsPast(t *testing.T) {
+	run(t, "a copy that the other chain has signed needs no search", func(t *testing.T) {
+		l := newFakeLog(t, 0, shownSlot)
+		outcome, took, err := l.lookUp(t)
+		require.NoError(t, err)
+		require.EqualValues(t, shownSlot, outcome.Place.Slot)
+		require.EqualValues(t, 1, l.sections.Load())
+		require.Less(t, took, 30*l.trip, "for over 70 pages")
+	})
+	run(t, "any other is searched past, in few calls", func(t *testing.T) {
+		l := newFakeLog(t, 390, 390)
+		outcome, _, err := l.lookUp(t)
+		require.NoError(t, err)
+		require.EqualValues(t, 390, outcome.Place.Slot)
+		require.Less(t, l.fetches.Load(), int64(10))
+	})
+	run(t, "a gateway that gives one section a call, and a reading that outlasts its time to answer", func(t *testing.T) {
+		l := newFakeLog(t, 390, 399)
+		l.stingy, l.trip = true, time.Second
+		outcome, took, err := l.lookUp(t)
+		require.NoError(t, err)
+		require.EqualValues(t, 390, outcome.Place.Slot)
+		require.Greater(t, took, 30*time.Second)
+		require.EqualValues(t, 1, l.endings.Load())
+	})
+	run(t, "a gateway cannot hide a copy among the further sections", func(t *testing.T) {
+		l := newFakeLog(t, 390, 399)
+		l.hides = true
+		_, _, err := l.lookUp(t)
+		requireError(t, err, client.CodeUnverified, false)
+	})
+	run(t, "a quota is waited for", func(t *testing.T) {
+		l := newFakeLog(t, 0, shownSlot)
+		l.closedUntil = time.Now().Add(time.Minute)
+		_, _, err := l.lookUp(t)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, l.endings.Load())
+	})
+	run(t, "and is named once the time is up", func(t *testing.T) {
+		l := newFakeLog(t, 0, shownSlot)
+		l.closedUntil = time.Now().Add(time.Hour)
+		_, _, err := l.lookUp(t)
+		requireError(t, err, client.CodeTimeout, false)
+		require.ErrorContains(t, err, "over_quota")
+	})
+}
