@@ -7,6 +7,7 @@ Reviews had left these as suspicions. Those that have a file of their own are le
 | suspicion | what we did | result |
 |---|---|---|
 | an audit of an older slot is taken for a loop | timed 10,000 reads of a view | [it shows](bug-old-view-taken-for-a-loop.md) |
+| a waiting call leaves its claims for a counter that a later call has changed | a script whose key depends on what it reads | [it shows](bug-stray-call-overwrites-a-later-add.md) |
 | lying chains fill a block's room for reports | gave a leader's pool two full reports of 1.5 MB from each of two chains, and an honest one, in each order of turns | the honest one was in the next block each time, since chains take turns. What such verdicts add to an abort's proof was not timed |
 | a full state refuses calls that only pay out | cancelled an order of an account with no balance left | `state_full`, as documented: the refund makes a key. Nothing is lost, but the order can trade until the owner raises the limit. By reading, `collect`, `cash_out`, a `settle` of a round that is not full, and a mark that closes out can wait in the same way |
 
@@ -28,5 +29,4 @@ Letting calls that shrink an entry pass the limit would not close the last: whoe
 
 - A visit of a migration can fail on a value that a user has grown to near its limit. The owner then repairs the program.
 - A raw key of a version without the bank, stored before the chain ever had one, becomes the bank's if no table declares its name.
-- A waiting call's trial run is the measure of its funds. If it needs more by its turn, its sender's later `Take` may have used them.
 - The recipe for a deadline stores whole seconds, so its hour can be up to a second short.

@@ -133,6 +133,7 @@ func (c *Chain) record(it *item, reason wire.Reason, culprit wire.ChainID) {
 }
 
 func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.ChainID) {
+	c.endForecast(it)
 	outcome := wire.Outcome{ID: it.id, Place: it.place, Reason: reason, Culprit: culprit}
 	if reason.Cause == wire.Committed {
 		outcome.Culprit, outcome.Result, outcome.Events = 0, e.result, e.events

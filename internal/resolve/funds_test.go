@@ -92,3 +92,31 @@ func TestALegThatAStrangerLeftShortStillFails(t *testing.T) {
 	s.run(3)
 	s.expect(leg, wire.Failed, 3)
 }
+
+// The first call waits for key 0. With 9 there it would set key 1, but a stranger leaves 2, and then it sets key 2.
+func TestAWaitingCallTakesNoCounterThatALaterCallHasChanged(t *testing.T) {
+	for changed, want := range map[int]wire.Cause{2: wire.Conflict, 3: wire.Committed} {
+		s := newStory(t)
+		s.bundle(2, 2, set(0, 9))
+		s.tx(3, set(0, 2))
+		earlier, later := s.tx(1, op{"hop", 0, 4}), s.tx(1, add(changed, 1))
+		s.run(1)
+		require.NoError(t, s.chains[1].restore(s.slot))
+		s.run(1)
+		s.expect(later, wire.Committed, 1)
+		s.expect(earlier, want, 2)
+		require.EqualValues(t, firstCount+1, s.count(changed))
+	}
+}
+
+// The leg reads 9 from key 0, and so sets key 1. After the other bundle it would set key 2.
+func TestAHolderTakesNoCounterThatALaterCallHasChanged(t *testing.T) {
+	s := newStory(t)
+	leg := s.bundle(1, 2, op{"hop", 0, 4})
+	s.tx(1, add(2, 1))
+	s.bundle(2, 3, set(0, 2))
+	s.late(2, 4)
+	s.run(4)
+	s.expect(leg, wire.Committed, 5)
+	require.EqualValues(t, firstCount+1, s.count(2))
+}

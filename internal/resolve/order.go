@@ -59,13 +59,28 @@ func countsOnly(touches []touch) bool {
 // overtake notes that a call takes effect ahead of its sender's earlier legs. Their holds and forecasts
 // show that it does not depend on them, but only for as long as they keep to those keys.
 func (c *Chain) overtake(it *item, e *effect) {
+	if len(c.straying) > 0 && c.keepsLegsInOrder() {
+		c.passHolders(it, e)
+	}
 	if len(c.uncertain) > 0 && c.heedsForecasts(it) {
 		c.passForecasts(it, e)
 	}
-	if len(c.straying) == 0 || !c.keepsLegsInOrder() || countsOnly(e.touches) {
-		return
+}
+
+// passHolders marks them as overtaken. A call that only counts is common, so it merely has the latest of them watched.
+func (c *Chain) passHolders(it *item, e *effect) {
+	watched := 0
+	if countsOnly(e.touches) {
+		if !c.heedsForecasts(it) {
+			return
+		}
+		holders := c.straying[it.signer].before(it)
+		watched = min(len(holders), maxOvertaken)
+		for _, holder := range holders[len(holders)-watched:] {
+			c.watchStrays(holder.item)
+		}
 	}
-	for c.straying[it.signer].hasOlder(it) {
+	for len(c.straying[it.signer].before(it)) > watched {
 		earlier := c.straying[it.signer][0].item
 		c.straying.remove(it.signer, earlier)
 		earlier.overtaken = true

@@ -112,18 +112,23 @@ func (c *Chain) makeForecast(it *item) wire.Reason {
 	if run.overspent() {
 		return c.busy(HeavyCalls)
 	}
-	forecast := make([]touch, len(run.touches))
-	for i, t := range run.touches {
-		forecast[i] = touch{key: t.key, mode: t.mode, dip: t.dip, peak: t.peak}
-	}
+	forecast := forecastOf(run.touches)
 	if c.tooLarge(it, forecastBytes(forecast)) {
 		return c.busy(LargeCallBytes)
 	}
-	slices.SortFunc(forecast, func(a, b touch) int { return cmp.Compare(a.key, b.key) })
 	if it.forecast, it.forecasting = forecast, uncertain; result.Err == nil && run.usedOnlyCounters() && it.amounts == nil {
 		it.forecasting = certain
 	}
 	return wire.Reason{}
+}
+
+func forecastOf(touches []touch) []touch {
+	forecast := make([]touch, len(touches))
+	for i, t := range touches {
+		forecast[i] = touch{key: t.key, mode: t.mode, dip: t.dip, peak: t.peak}
+	}
+	slices.SortFunc(forecast, func(a, b touch) int { return cmp.Compare(a.key, b.key) })
+	return forecast
 }
 
 func forecastBytes(forecast []touch) (size int) {

@@ -9,7 +9,8 @@ import (
 
 // A leg that stood aside may need other keys at its turn than it forecast. That is harmless unless a later call of its sender has
 // used one of them meanwhile. So each call that takes effect leaves its uses with the latest of its sender's earlier
-// legs whose forecast is uncertain. A leg has been passed by its own list, and by those of all later ones.
+// legs whose forecast is uncertain. A leg has been passed by its own list, and by those of all later ones. A call that waits
+// in line or holds keys is guarded in the same way, once it is passed.
 
 var strayed = wire.Reason{
 	Cause: wire.Conflict, Detail: "by its turn it needed a key that a later call of its sender had used",
@@ -26,6 +27,28 @@ func useOf(key string, mode Mode) use { return use(crc32.ChecksumIEEE([]byte(key
 func (it *item) notePassed(u use) {
 	if at, found := slices.BinarySearch(it.passed, u); !found && len(it.passed) <= maxPassed {
 		it.passed = slices.Insert(it.passed, at, u)
+	}
+}
+
+// watchStrays makes a forecast of the claims or holds of a call that a later one passes, so that it is guarded alike.
+func (c *Chain) watchStrays(it *item) {
+	if it.forecasting == noForecast {
+		it.forecast, it.forecasting = forecastOf(it.effect.touches), uncertain
+		c.indexForecast(it)
+		c.markDirty(it)
+	}
+}
+
+// narrowForecast drops what a waiting call no longer claims, since nothing keeps later calls from that.
+func (c *Chain) narrowForecast(it *item) {
+	before := len(it.forecast)
+	it.forecast = slices.DeleteFunc(it.forecast, func(t touch) bool {
+		return !slices.ContainsFunc(it.effect.touches, func(claim touch) bool {
+			return claim.key == t.key && (claim.mode == Exclusive || (claim.mode == t.mode && claim.dip <= t.dip && claim.peak >= t.peak))
+		})
+	})
+	if len(it.forecast) < before {
+		c.markDirty(it)
 	}
 }
 

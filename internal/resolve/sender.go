@@ -108,7 +108,9 @@ func (c *Chain) waitForSender(it *item) bool {
 	earlier := c.call.dependency(waiting[:at])
 	if earlier == nil {
 		it.dropClaims()
-		c.passInLine(waiting[:at])
+		if c.keepsLegsInOrder() {
+			c.passInLine(waiting[:at])
+		}
 		return false
 	}
 	c.waitBehind(it, earlier)
@@ -117,9 +119,13 @@ func (c *Chain) waitForSender(it *item) bool {
 
 func (c *Chain) passInLine(earlier line) {
 	for _, e := range earlier {
-		if !e.item.passedInLine && c.keepsLegsInOrder() {
+		if !e.item.passedInLine {
 			e.item.passedInLine = true
 			c.markDirty(e.item)
+		}
+		if e.item.scope == claimsState {
+			c.watchStrays(e.item)
+			c.narrowForecast(e.item)
 		}
 	}
 }
