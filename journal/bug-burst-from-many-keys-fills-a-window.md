@@ -24,6 +24,8 @@ drains, one new submission may join for each two that leave, or the caller's oth
 
 - That the windows could be left alone. They took the rate of work that was being held back for a capacity, and refused a steady 4,000 a second
   while saving took 550 ms. They now foresee nothing from a time in which most work waited for a chain without a queue.
+- That all in a chain's window is in front of new work. Transactions that the chain has run, and that wait for a held key, used up the limit, and held back
+  their caller's unrelated work. What a report covers no longer counts.
 - That a neighbour's refusals at the start of a flood came from the new limit. While a first backlog drained, a narrowed window divided the short queue
   that it held by the long delay of the old one, and so took the chain for a quarter slower than it was. The old code passed by the timing of its samples. It
   now skips such samples, and no neighbour is refused at any of 99 capacities.

@@ -200,6 +200,7 @@ func (c *Control) Admit(claims []Claim, batched bool, now time.Time) *refusal.Er
 		chain := c.chains[claim.chain]
 		chain.window.add(claim.atChain())
 		chain.admitted++
+		chain.trial.unrun++
 	}
 	return nil
 }
@@ -273,6 +274,7 @@ func (c *Control) Unpark(claims []Claim, now time.Time) bool {
 func (c *Control) WithdrawParked(claims []Claim) {
 	for _, claim := range claims {
 		c.chains[claim.chain].window.remove(claim.atChain())
+		c.chains[claim.chain].trial.unrun--
 	}
 }
 
@@ -286,6 +288,7 @@ func (c *Control) Saved(claims []Claim, arrived, now time.Time) {
 	}
 	for _, claim := range claims {
 		c.leaveGateway(claim)
+		c.chains[claim.chain].trial.ordered(c.view.Header.Slot)
 	}
 	c.window.passed(costOfAll(claims), now.Sub(arrived), now)
 	c.moved = now

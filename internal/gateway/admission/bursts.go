@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 )
 
 // Keys are free, so a burst need not come from one sender. An open window takes it all, but what the chain has not been
@@ -26,8 +27,31 @@ type trial struct {
 	shown float64 // legs
 	faded time.Time
 
+	// The legs that no report covers yet. Others in the window have been run, and wait for a key, in front of nobody.
+	unrun int
+	saved []savedLegs // those of them that are in the log, oldest first
+
 	flown   int           // legs of the present flight that have finished
 	slowest time.Duration // of those
+}
+
+type savedLegs struct {
+	slot wire.Slot
+	legs int
+}
+
+// ordered takes a leg of the newest slot.
+func (t *trial) ordered(slot wire.Slot) {
+	if n := len(t.saved); n == 0 || t.saved[n-1].slot != slot {
+		t.saved = append(t.saved, savedLegs{slot: slot})
+	}
+	t.saved[len(t.saved)-1].legs++
+}
+
+func (t *trial) reported(covered wire.Slot) {
+	for ; len(t.saved) > 0 && t.saved[0].slot <= covered; t.saved = t.saved[1:] {
+		t.unrun -= t.saved[0].legs
+	}
 }
 
 func (t *trial) limit() int { return max(t.first, int(t.shown)) }
@@ -58,7 +82,8 @@ func (t *trial) advance(w *window, answered bool, roundTrip time.Duration, now t
 
 // untried reports whether the caller has its share of all that the chain has been tried with, and the window would take more.
 func (c *chain) untried(caller Caller) bool {
-	w, legs := &c.window, c.trial.limit()
+	w := &c.window
+	legs := c.trial.limit() + max(w.legs-c.trial.unrun, 0)
 	if w.legs < legs {
 		return false
 	}

@@ -119,3 +119,20 @@ func TestBurstsKeepEachSendersOrderAndLeaveNothingBehind(t *testing.T) {
 		require.Zero(t, len(c.ramps)+len(c.watched)+len(c.bursts)+len(c.inBursts)+len(c.chains[1].bursts))
 	}
 }
+
+// The chain has run them, and they wait there for a key that a dead chain's bundle holds.
+func TestTransactionsThatWaitForAKeyHoldBackNoOthers(t *testing.T) {
+	m, others := newModel(1), &source{count: 2}
+	c := m.gateways[0]
+	for i := range 200 {
+		for j := range 5 {
+			claims := []Claim{NewClaim(others.caller, &sig.PublicKey{byte(i), byte(j), 31: 1}, 1, 100)}
+			waits, _ := c.Wait(nil, claims, 0, m.now)
+			require.False(t, waits, "after %d slots", i)
+			require.Nil(t, c.Admit(claims, true, m.now))
+			c.Saved(claims, m.now, m.now)
+		}
+		m.run(slot, others)
+		require.Empty(t, others.refused)
+	}
+}

@@ -83,6 +83,7 @@ func (c *chain) ordered(slot wire.Slot, params wire.Params) {
 // reported notes that a slot admitted the chain's report on all its work up to covered.
 func (c *chain) reported(slot, covered wire.Slot, now time.Time) {
 	c.ran = max(c.ran, covered)
+	c.trial.reported(covered)
 	if done, _ := slices.BinarySearch(c.work, covered+1); done > 0 {
 		c.work, c.moved = slices.Delete(c.work, 0, done), slot
 	}
