@@ -18,7 +18,7 @@
 
 In the second way there is evidence: a quorum has voted for a time that is so far ahead of this clock. A **ceiling** goes on at full speed from
 100 ms before the time of an accepted block, and peers raise the floor no further. So their word can keep a lead, and never adds to it. The ceiling comes down when the
-clock catches up with the log, or when the peers side with the clock. The file `clock` keeps it across a restart, in a third field that older files lack.
+log goes on without its lead, or when the peers side with the clock. The file `clock` keeps it across a restart, in a third field that older files lack.
 
 | rejected (reasoned) | why |
 |---|---|
@@ -26,8 +26,8 @@ clock catches up with the log, or when the peers side with the clock. The file `
 | cap the ceiling by each new block, as the floor is | a block that is fetched late would lower it for good |
 | after a boot, allow twice the log's lead | a slow clock and fast ones short of a quorum would still move the log |
 
-**Cost.** A quorum that needs a slow clock waits for it if it has done so since the first slot, or since that machine booted. The node cannot know how long the
-log has stood. It also cannot follow a clock of its own that goes on losing time while it is needed. A log that is ahead writes `clock` about three times a second, unsynced.
+**Cost.** A quorum that needs a slow clock waits for it if it has done so since the first slot, and at first also after
+[a restart or a boot](bug-clock-set-back-while-down.md). It also cannot follow a clock of its own that goes on losing time while it is needed. A log that is ahead writes `clock` about three times a second, unsynced.
 
 **Tests.** `TestFastClocksShortOfAQuorumDoNotMoveTheLog`, `TestFalseReadingsDoNotPushTheLogOnBitByBit` and
 `TestFastClocksShortOfAQuorumDoNotRestoreALeadThatTheLogHasLost`. With only the first way undone, all three still failed. On real processes,

@@ -17,11 +17,10 @@ of a quorum have all read. If the log is ahead of them too, that raises nothing.
 | vote by a floor at full speed | lying leaders could keep a log's lead for ever, and a restart would still leave the floor behind |
 | take the word of f + 1 peers, or take it at any time | one fast clock and the liars could then move a sound log ahead |
 
-**Open: a clock that was needed from the first slot, or from its machine's boot.** In the simulator, with one of four down and a clock 1 s behind,
+**Open: a clock that was needed from the first slot.** In the simulator, with one of four down and a clock 1 s behind,
 the log makes 1 slot a second in place of 100. With an hour, the slots bear the slow clock's time. We let such a node follow its peers, and
 [undid that](bug-fast-clocks-move-the-log.md): it sees just what a right clock sees beside fast ones. The pace returns when the clock is set, or another
 sequencer is back.
 
 **Tests.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock` and `TestAClockThatIsOnlyALittleSlowKeepsUpWhileItIsNeeded`. Expected to fail:
-`TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot`, `TestTheLogKeepsItsPaceWhenANeededSequencerBootsWithASlowClock` and
-`TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks`.
+`TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot` and `TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks`.

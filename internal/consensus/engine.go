@@ -135,8 +135,8 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 		e.onViews(from, m)
 	case *wire.AskClock:
 		e.onAskClock(from)
-	case *wire.Clock:
-		e.onClock(from, m)
+	case *wire.ClockReading:
+		e.onClockReading(from, m)
 	}
 }
 
@@ -148,7 +148,7 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 		e.fetch.lacking = false
 		e.takeHandover()
 		e.commitFinalized()
-		e.pace.clock.tick(now, e.Final().Time)
+		e.pace.clock.tick(now, e.Final().Slot, e.Final().Time)
 		e.askClocks(now)
 		e.tryFallback(now)
 		e.runView(now)

@@ -17,6 +17,9 @@ const (
 	smallStep = ClockMargin / 2
 	// A block that is dated droppedLead past a new slot has most likely been dropped, and no longer holds the floor up.
 	droppedLead = time.Second
+	// The ceiling goes by the blocks of the last one or two eras, of so many slots each. One block would not do, since the
+	// first after an outage may be dated before it, or by a slow clock.
+	eraSlots = 64
 	// clockFile, in the data folder, keeps a steadyClock for as long as the machine stays up. So it is never synced.
 	clockFile = "clock"
 )
@@ -31,7 +34,7 @@ const (
 // After the machine has booted there is only the wall clock to go by, so the log can get ahead all the same. The clock then
 // reads its floor, which goes on from the log's time more slowly than the machine's clock, until that has caught up. The
 // floor is only ever raised by an accepted block, or up to the ceiling, which goes on from such a block's time at full speed.
-// So it takes a quorum to get the log further ahead of this machine's clock than it has been.
+// So it takes a quorum to get the log further ahead of the true time than it has lately been.
 type steadyClock struct {
 	cfg     node.Config
 	metrics *metrics
@@ -39,8 +42,7 @@ type steadyClock struct {
 	booted time.Time     // when the uptime was zero, by this clock; zero before the first tick
 	uptime time.Duration // at the last tick
 
-	saved     time.Time     // booted, as in the file
-	savedLead time.Duration // of the ceiling, as in the file
+	saved, savedCeiling time.Time // booted and ceiling, as in the file
 
 	step      time.Duration // of the wall clock, while it is not followed
 	steppedAt time.Duration // the uptime then
@@ -48,7 +50,12 @@ type steadyClock struct {
 	newest  wire.Time // of the accepted blocks
 	floor   time.Time
 	floorAt time.Time // when the floor was that, by Env.Now
-	ceiling time.Time // at an uptime of zero
+	told    wire.Time // what peers' clocks have last read
+	toldAt  time.Time // by Env.Now
+
+	ceiling    time.Time // at an uptime of zero
+	era        wire.Slot // of the last slot
+	eraCeiling time.Time // what this era alone gives
 
 	at, reading time.Time // the last tick, by Env.Now and by this clock
 	own         time.Time // the reading without the floor
@@ -63,10 +70,11 @@ func (c *steadyClock) time(moment time.Time) wire.Time {
 // moment converts to a moment of Env.Now.
 func (c *steadyClock) moment(t wire.Time) time.Time { return c.at.Add(t.Std().Sub(c.reading)) }
 
-// tick reads the machine's clocks. last is the time of the last slot.
-func (c *steadyClock) tick(now time.Time, last wire.Time) {
+// tick reads the machine's clocks. It takes the last slot and its time.
+func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) {
 	m := c.cfg.Clocks()
 	if c.booted.IsZero() {
+		c.era = slot / eraSlots
 		c.restore(m, last)
 	}
 	steady := c.booted.Add(m.Uptime)
@@ -94,13 +102,14 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 		}
 		c.metrics.clockLead.Set(c.reading.Sub(last.Std()).Seconds())
 	}
-	c.accepted(last)
-	if !c.onFloor() {
-		c.lowerCeiling(c.own)
+	// Peers' clocks go on between their answers. A floor that did not would hold up each vote by a different time.
+	if since := now.Sub(c.toldAt); since >= 0 && since < 2*askClocksEvery {
+		c.raiseFloor(c.told.Add(since), now)
 	}
-	lead := max(c.ceiling.Sub(c.booted), 0)
-	if c.booted.Sub(c.saved).Abs() > smallStep || (lead-c.savedLead).Abs() > smallStep {
-		c.saved, c.savedLead = c.booted, lead
+	c.accepted(last)
+	c.enterEra(slot / eraSlots)
+	if c.booted.Sub(c.saved).Abs() > smallStep || c.ceiling.Sub(c.savedCeiling).Abs() > smallStep {
+		c.saved, c.savedCeiling = c.booted, c.ceiling
 		if err := c.save(m.Boot); err != nil {
 			c.cfg.Log.Warn("cannot keep the clock, so the next start will trust the machine's", "error", err)
 		}
@@ -118,7 +127,7 @@ func (c *steadyClock) accepted(t wire.Time) {
 		floor = earliest(latest(floor, t.Std().Add(-ClockMargin)), t.Std())
 		c.newest, c.floor, c.floorAt = t, floor, c.at
 		// Without the margin, each block could be later than the ceiling, and would raise it for the next.
-		c.ceiling = latest(c.ceiling, t.Std().Add(-ClockMargin-c.uptime))
+		c.raiseCeiling(t.Add(-ClockMargin), c.uptime)
 	}
 	c.reading = latest(c.reading, floor)
 }
@@ -128,12 +137,42 @@ func (c *steadyClock) onFloor() bool { return c.reading.After(c.own) }
 
 // raiseFloor takes a time that peers' clocks have read, as far as the ceiling allows.
 func (c *steadyClock) raiseFloor(t wire.Time, now time.Time) {
-	to := earliest(t.Std(), c.ceiling.Add(c.uptime+now.Sub(c.at)))
+	to := min(t, c.ceilingAt(c.uptime+now.Sub(c.at))).Std()
 	c.floor, c.floorAt = latest(c.floor.Add(wire.Slewed(now.Sub(c.floorAt))), to), now
 }
 
+// ceilingAt returns the ceiling at an uptime, or zero if no block has given one.
+func (c *steadyClock) ceilingAt(uptime time.Duration) wire.Time {
+	return wire.Time(max(c.ceiling.Add(uptime).UnixMicro(), 0))
+}
+
+// raiseCeiling takes a time that the ceiling may have had at an uptime.
+func (c *steadyClock) raiseCeiling(t wire.Time, uptime time.Duration) {
+	c.eraCeiling = latest(c.eraCeiling, t.Std().Add(-uptime))
+	c.ceiling = latest(c.ceiling, c.eraCeiling)
+}
+
 // lowerCeiling holds the ceiling to a reading of the last tick.
-func (c *steadyClock) lowerCeiling(to time.Time) { c.ceiling = earliest(c.ceiling, to.Add(-c.uptime)) }
+func (c *steadyClock) lowerCeiling(to time.Time) {
+	c.ceiling = earliest(c.ceiling, to.Add(-c.uptime))
+	c.eraCeiling = earliest(c.eraCeiling, c.ceiling)
+}
+
+// enterEra forgets a lead that the log has gone on without. On the floor that would feed on itself: leaders date their
+// blocks back for a vote that comes late.
+func (c *steadyClock) enterEra(era wire.Slot) {
+	if era == c.era {
+		return
+	}
+	newest := c.newest.Std().Add(-ClockMargin - c.uptime)
+	if era > c.era+1 {
+		c.eraCeiling = newest
+	}
+	if !c.onFloor() {
+		c.ceiling = earliest(c.ceiling, c.eraCeiling)
+	}
+	c.era, c.eraCeiling = era, newest
+}
 
 // span is at least how long this clock takes to advance by d. A sequencer whose clock alone is behind waits that much
 // longer for a leader, which does no harm.
@@ -153,15 +192,13 @@ func (c *steadyClock) restore(m node.Clocks, last wire.Time) {
 	}
 	defer file.Close()
 	var boot string
-	var booted wire.Time
-	// A file that is cut short does not match the boot, or has less of a lead.
-	if n, _ := fmt.Fscan(io.LimitReader(file, 256), &booted, &boot, &c.savedLead); n < 2 || boot != m.Boot {
-		c.savedLead = 0
+	var booted, ceiling wire.Time
+	// A file that is cut short does not match the boot, or has a ceiling that is long past.
+	if n, _ := fmt.Fscan(io.LimitReader(file, 256), &booted, &boot, &ceiling); n < 2 || boot != m.Boot {
 		return
 	}
-	if c.savedLead > 0 {
-		c.ceiling = booted.Std().Add(c.savedLead)
-	}
+	c.raiseCeiling(ceiling, 0)
+	c.savedCeiling = c.ceiling
 	// A step while the node was down may have come right after the last slot.
 	c.step, c.steppedAt = c.booted.Sub(booted.Std()), min(last.Std().Sub(booted.Std()), m.Uptime)
 	c.booted, c.saved = booted.Std(), booted.Std()
@@ -175,6 +212,6 @@ func (c *steadyClock) save(boot string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(file, int64(wire.TimeOf(c.booted)), boot, int64(c.savedLead))
+	_, err = fmt.Fprintln(file, int64(wire.TimeOf(c.booted)), boot, int64(c.ceilingAt(0)))
 	return errors.Join(err, file.Close())
 }

@@ -115,8 +115,10 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 		})
 	case r.verdict != accepted:
 	case c.state.Time > e.pace.clock.time(now.Add(ClockMargin+maxTimeout)):
-		r.verdict = rejected
-	case e.pace.timely(view, r, now):
+		r.verdict, e.witnesses.tooEarly = rejected, true
+	case !e.pace.timely(view, r, now):
+		e.witnesses.tooEarly = true
+	default:
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 		e.backed = c.hash
 		e.host.Backing()

@@ -1,65 +1,80 @@
 package consensus
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
 )
 
-// askClocksEvery lets the floor fall behind the peers' clocks by a third of ClockMargin.
+// askClocksEvery is the time between questions. An answer counts for twice as long.
 const askClocksEvery = 250 * time.Millisecond
 
 // witnesses tells a slow clock from a log that is ahead. Either way this node reads its floor, which runs slowly so that a
 // log loses its lead. But if only this clock is wrong, the others' blocks would then get further and further ahead of it,
 // and a quorum that needs its vote would come to a stop.
 //
-// So while the floor is in use the node asks its peers for their clocks, without their floors. It raises the floor to a
-// time that the rest of a quorum have all read. Those are more than may lie, but their clocks may all be fast, and with this
-// node they would be a quorum. So their word only keeps a lead that a quorum has given the log, and never adds to it.
+// So while the floor is in use the node asks its peers for their clocks, without their floors. It also asks when a block is
+// too early for it, since a log that has stood for long is behind a slow clock too. It raises the floor to a time that the
+// rest of a quorum have all read. Those are more than may lie, but their clocks may all be fast, and with this node they
+// would be a quorum. So their word counts only up to the ceiling.
+//
+// A machine that has booted cannot know how long the log has stood. So the node also takes a ceiling that the rest of a
+// quorum all have. One of them is correct, and its ceiling owes nothing to its wall clock.
 type witnesses struct {
 	askedAt  time.Time
-	readings map[uint8]wire.Time // since then
+	readings map[uint8]wire.ClockReading // since then
+	tooEarly bool                        // a block has been, since then
 }
 
-// agreed returns the latest time that the rest of a quorum have all read, if so many have answered.
-func (w *witnesses) agreed(committee *wire.Committee) (wire.Time, bool) {
-	rest := max(committee.Quorum-1, 1)
-	if len(w.readings) < rest {
-		return 0, false
+// agreed returns the latest time and the latest ceiling that the rest of a quorum have all reached, if so many have answered.
+func (w *witnesses) agreed(committee *wire.Committee) (t, ceiling wire.Time, ok bool) {
+	spare := len(w.readings) - max(committee.Quorum-1, 1)
+	if spare < 0 {
+		return 0, 0, false
 	}
-	times := slices.Sorted(maps.Values(w.readings))
-	return times[len(times)-rest], true
+	var times, ceilings []wire.Time
+	for _, r := range w.readings {
+		times, ceilings = append(times, r.Time), append(ceilings, r.Ceiling)
+	}
+	slices.Sort(times)
+	slices.Sort(ceilings)
+	return times[spare], ceilings[spare], true
 }
 
 func (e *Engine) askClocks(now time.Time) {
 	w, clock := &e.witnesses, &e.pace.clock
-	if clock.onFloor() && e.reached(now, w.askedAt.Add(askClocksEvery)) {
-		// If they are nearer to this machine's clock than to the floor, the log is ahead, and the lead that it has lost stays
-		// lost. That is judged once all have had time to answer, so that a liar gains nothing by being first.
-		t, ok := w.agreed(e.committee)
-		if theirs := t.Std().Add(now.Sub(w.askedAt)); ok && theirs.Sub(clock.own) < clock.reading.Sub(theirs) {
+	if (clock.onFloor() || w.tooEarly) && e.reached(now, w.askedAt.Add(askClocksEvery)) {
+		// If they are nearer to this machine's clock than to the floor or ceiling, the log is ahead, and the lead that it has
+		// lost stays lost. That is judged once all have had time to answer, so that a liar gains nothing by being first.
+		t, _, ok := w.agreed(e.committee)
+		theirs, ahead := t.Std().Add(now.Sub(w.askedAt)), latest(clock.reading, clock.ceilingAt(clock.uptime).Std())
+		if ok && theirs.Sub(clock.own) < ahead.Sub(theirs) {
 			clock.lowerCeiling(clock.reading)
 		}
-		w.askedAt, w.readings, e.again = now, map[uint8]wire.Time{}, true
+		*w, e.again = witnesses{askedAt: now, readings: map[uint8]wire.ClockReading{}}, true
 		e.cfg.Send(&wire.AskClock{}, e.committee.Nodes...)
 	}
 }
 
 func (e *Engine) onAskClock(from wire.NodeID) {
 	if c := &e.pace.clock; !c.own.IsZero() {
-		e.cfg.Send(&wire.Clock{Time: wire.TimeOf(c.own.Add(e.cfg.Now().Sub(c.at)))}, from)
+		since := e.cfg.Now().Sub(c.at)
+		e.cfg.Send(&wire.ClockReading{
+			Slot: e.Final().Slot, Time: wire.TimeOf(c.own.Add(since)), Ceiling: c.ceilingAt(c.uptime + since),
+		}, from)
 	}
 }
 
-func (e *Engine) onClock(from wire.NodeID, m *wire.Clock) {
-	w := &e.witnesses
-	if w.readings == nil || !e.pace.clock.onFloor() {
+func (e *Engine) onClockReading(from wire.NodeID, m *wire.ClockReading) {
+	w, clock, slot := &e.witnesses, &e.pace.clock, e.Final().Slot
+	// Whichever of the two is far behind may have the ceiling of a lead that the log has lost since.
+	if w.readings == nil || max(slot, m.Slot)-min(slot, m.Slot) > eraSlots {
 		return
 	}
-	w.readings[from.Index] = m.Time
-	if t, ok := w.agreed(e.committee); ok {
-		e.pace.clock.raiseFloor(t, e.cfg.Now())
+	w.readings[from.Index] = *m
+	if t, ceiling, ok := w.agreed(e.committee); ok {
+		clock.raiseCeiling(ceiling, e.cfg.Clocks().Uptime)
+		clock.told, clock.toldAt = t, e.cfg.Now()
 	}
 }

@@ -44,7 +44,7 @@ func TestFastClocksShortOfAQuorumDoNotMoveTheLog(t *testing.T) {
 			},
 			"right clocks do not answer": func(c *cluster, _ []*sim.Node) {
 				c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
-					if _, tells := m.(*wire.Clock); tells && from.Jump == 0 {
+					if _, tells := m.(*wire.ClockReading); tells && from.Jump == 0 {
 						return nil
 					}
 					return m
@@ -75,9 +75,13 @@ func TestFalseReadingsDoNotPushTheLogOnBitByBit(t *testing.T) {
 	c.gateway.sending = true
 	c.bootAs(c.sequencers[0], time.Hour)
 	c.bootAs(c.sequencers[1], time.Hour)
-	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if _, tells := m.(*wire.Clock); tells && from.Jump > 0 && to.ID.Role == wire.RoleSequencer {
-			return &wire.Clock{Time: wire.TimeOf(c.Now().Add(max(c.logAhead(), 0) + 200*ms))}
+	c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if r, tells := m.(*wire.ClockReading); tells && from.Jump > 0 {
+			lie := *r
+			if lie.Time = wire.TimeOf(c.Now().Add(max(c.logAhead(), 0) + 200*ms)); from == c.sequencers[0] {
+				lie.Ceiling = lie.Time // only one of four may lie, and no clock moves a ceiling
+			}
+			return &lie
 		}
 		return m
 	}
@@ -96,4 +100,38 @@ func TestFastClocksShortOfAQuorumDoNotRestoreALeadThatTheLogHasLost(t *testing.T
 	c.bootAs(c.sequencers[0], time.Hour)
 	c.bootAs(c.sequencers[1], time.Hour)
 	c.requireNoFurtherAhead(t, lead)
+}
+
+// Clocks that stay fast were right by the log once, and one of them may have missed how it lost its lead.
+func TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.bootWith(10 * time.Minute)
+	c.sequencers[0].Kill()
+	c.bootAs(c.sequencers[2], 0)
+	c.bootAs(c.sequencers[3], 0)
+	c.Run(8 * time.Second)
+	lead := c.logAhead()
+	require.Less(t, lead, 10*time.Minute-time.Second)
+	c.start(c.sequencers[0])
+	c.requireNoFurtherAhead(t, lead+100*ms)
+}
+
+func TestFastClocksShortOfAQuorumDoNotMoveALogThatHasStood(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*sim.Node){"kill": (*sim.Node).Kill, "power cut": (*sim.Node).Crash} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 4)
+			c.bootAs(c.sequencers[0], time.Hour)
+			c.bootAs(c.sequencers[1], time.Hour)
+			c.sequencers[2].Kill()
+			end(c.sequencers[3])
+			c.Run(20 * time.Second)
+			c.sequencers[3].Jump = -10 * time.Second
+			c.start(c.sequencers[3])
+			c.requireNoFurtherAhead(t, 100*ms)
+		})
+	}
 }

@@ -59,20 +59,6 @@ func TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot(t *testing.T) {
 	knownbug.Shows(t, c.slowPace())
 }
 
-// It cannot know how long the log has stood, but by the word of too few.
-func TestTheLogKeepsItsPaceWhenANeededSequencerBootsWithASlowClock(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 4)
-	c.gateway.sending = true
-	c.sequencers[1].Kill()
-	c.Run(time.Second)
-	c.sequencers[0].Crash()
-	c.Run(time.Second)
-	c.bootAs(c.sequencers[0], -time.Hour)
-	c.Run(3 * time.Second)
-	knownbug.Shows(t, c.slowPace())
-}
-
 func (c *cluster) slowPace() error {
 	if slots := c.slotsIn(time.Second); slots <= 80 {
 		return fmt.Errorf("%d slots in a second", slots)

@@ -9,6 +9,7 @@ import (
 var consensusMessages = kinds{
 	60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
 	66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts], 72: of[HeldBack], 75: of[AskClock],
+	76: of[ClockReading],
 }
 
 // Limits of the messages between sequencers.
@@ -79,8 +80,16 @@ type Vote struct {
 // HeldBack tells a leader that a vote waits for its block's time.
 type HeldBack struct{ View View }
 
-// AskClock asks a peer for a Clock with its own machine's time.
+// AskClock asks a peer for a ClockReading.
 type AskClock struct{}
+
+// ClockReading answers AskClock.
+type ClockReading struct {
+	Slot Slot // the sender's last
+	Time Time // by its machine's clock
+	// Ceiling is the time of a recent block, carried on by the machine's uptime. A wrong clock does not move it.
+	Ceiling Time
+}
 
 // VoteMACs goes ahead of a vote to finalize. It has the ballot's MAC for each node, in the order of Network.Nodes.
 type VoteMACs struct {
@@ -195,6 +204,13 @@ func (h *HeldBack) Code(c *codec.Coder) { codec.Uint(c, &h.View) }
 
 // Code implements codec.Value.
 func (*AskClock) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (r *ClockReading) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Slot)
+	codec.Uint(c, &r.Time)
+	codec.Uint(c, &r.Ceiling)
+}
 
 // Code implements codec.Value.
 func (v *VoteMACs) Code(c *codec.Coder) {
