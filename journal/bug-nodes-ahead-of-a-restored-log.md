@@ -46,8 +46,7 @@ If the log stands and no sequencer that is up has its slot, it waits for one. In
 - A gateway and a chain's executors that were all left running, and that no sequencer reaches, tell lost outcomes until one does. To them it
   is the same as sequencers that are down, so only a lease would help. `TestAGatewayThatIsCutOffWithItsExecutorsTellsNoLostOutcome` is expected to fail.
 - If the last slices agree by chance and no sequencer gives the marked slot within a second, a node goes on until one does.
-- A gateway that was left running may offer a certificate whose shards were lost when storage was restored. The log takes it only if it is the first
-  of its lane and the backup is under 500 slots old. That chain would then wait for good (reasoned, not seen).
+- [A certificate whose shards were lost](bug-restored-log-orders-lost-shards.md) has a file of its own.
 
 **Tests.** `restored_test.go` in `storage` and `gateway`, and `executor/restored_log_test.go`. Each part of the fix was taken out in turn, and a test failed.
 `TestAnExecutorThatRunsThroughARestoreTellsNothingMore` restored its stand-in sequencers without a start, which no real one can do. They announce it,

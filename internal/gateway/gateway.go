@@ -95,7 +95,7 @@ func New(cfg node.Config) (*Gateway, error) {
 		Batch: func(s *batching.Submission) { g.batcher.Add(s) }, Closed: g.closed, Confirm: g.Confirm,
 		Refused: g.metrics.refused,
 	})
-	g.batcher = batching.New(cfg, &g.view, g.verifier, g.pending, func() []wire.NodeID { return g.follower.Leaders() })
+	g.batcher = batching.New(cfg, &g.view, g.verifier, g.pending, func() *follower.Follower { return g.follower })
 	g.admins = admin.New(cfg, &g.view, func() int { return g.pending.Counts().Submissions }, g.Barrier, g.metrics.refused)
 	g.NoteRegistry()
 	return g, nil

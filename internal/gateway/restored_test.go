@@ -57,6 +57,39 @@ func TestAGatewayThatIsLeftRunningThroughARestoreStops(t *testing.T) {
 	}
 }
 
+func TestARestoredLogOrdersNoBatchWhoseShardsWereLost(t *testing.T) {
+	for name, c := range map[string]struct{ down, deaf time.Duration }{
+		"at once":                         {},
+		"after a pause":                   {down: 2 * time.Second},
+		"the gateway misses their starts": {down: 2 * time.Second, deaf: time.Second},
+		"the log passes the gateway":      {down: 2 * time.Second, deaf: 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			restore := w.backUp()
+			w.Run(time.Second)
+			w.isolate(w.Network.Sequencers(), true)
+			w.send(add(1))
+			w.Run(c.down + 30*time.Millisecond)
+			w.isolate(w.Network.Sequencers(), false)
+			heardAt := w.Elapsed() + c.deaf
+			w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+				if to.ID.Role == wire.RoleGateway && w.Elapsed() < heardAt {
+					return nil
+				}
+				return m
+			}
+			restore(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor)
+			w.Run(c.deaf + 4*time.Second)
+			require.ErrorIs(t, w.gatewayNode(0).Err, follower.ErrSecondLog)
+			require.NoError(t, w.gatewayNode(0).Start())
+			w.Run(time.Second)
+			w.commits(5*time.Second, w.send(add(1)))
+			w.requireTotal(0, 1, 1)
+		})
+	}
+}
+
 func TestNoFinalReadIsOfSlotsThatARestoreHasTakenBack(t *testing.T) {
 	w := newWorld(t)
 	restore := w.backUp()

@@ -3,10 +3,12 @@
 package batching
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
@@ -52,7 +54,7 @@ type Batcher struct {
 	view     *view.View
 	verifier *quorum.Verifier
 	owner    Owner
-	leaders  func() []wire.NodeID
+	log      func() *follower.Follower
 	metrics  metrics
 
 	lanes    [2]*lane // small, large
@@ -62,6 +64,9 @@ type Batcher struct {
 	group         uint8                      // of storage
 	links         []storageLink              // by position in the group
 	sequencerFull [wire.MaxMembers]time.Time // when each last refused a certificate for lack of room
+
+	started  []wire.NodeID // the sequencers that have, since the newest slot
+	withheld bool          // a certificate waits for the log to go on
 
 	recipients [2][]wire.NodeID // scratch
 
@@ -74,11 +79,11 @@ type metrics struct {
 	resentStores, resentCertificates, stuckLanes prometheus.Counter
 }
 
-// New returns an idle batcher. Leaders names the sequencers to which a new certificate goes.
-func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, leaders func() []wire.NodeID) *Batcher {
+// New returns an idle batcher. Log returns the gateway's follower, once it has joined.
+func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, log func() *follower.Follower) *Batcher {
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &Batcher{
-		cfg: cfg, view: v, verifier: verifier, owner: owner, leaders: leaders, storing: map[sig.Hash]*batch{},
+		cfg: cfg, view: v, verifier: verifier, owner: owner, log: log, storing: map[sig.Hash]*batch{},
 		schedule: schedule{
 			every: wire.Slot(max(cfg.BatchSlots, 1)), interval: cfg.Network.Params.SlotInterval(),
 			offsets: map[uint8]time.Duration{},
@@ -138,8 +143,8 @@ func (b *Batcher) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskOpen:
 		b.tellOpen(from, m)
 	case *wire.Unfollow:
-		if from.Role == wire.RoleSequencer {
-			b.offerFirst(from)
+		if from.Role == wire.RoleSequencer && !slices.Contains(b.started, from) {
+			b.started = append(b.started, from)
 		}
 	case *wire.Clock:
 		if from.Role == wire.RoleSequencer {
@@ -168,6 +173,7 @@ func (b *Batcher) Observe(p *wire.ProvenSlice) {
 		b.startOverIfStuck(l)
 		b.widenOffers(l, p.Header.Slot)
 	}
+	b.offerFirst()
 }
 
 // EndTurn checks, seals and resends what is due.
@@ -175,6 +181,7 @@ func (b *Batcher) EndTurn(now time.Time) (deadline time.Time) {
 	for _, l := range b.lanes {
 		deadline = timing.Earliest(deadline, b.advance(l, now))
 	}
+	b.offerWithheld()
 	if timing.Due(b.nextResend, now) {
 		b.nextResend = time.Time{}
 		b.resend(now)

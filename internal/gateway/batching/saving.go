@@ -8,7 +8,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// This file takes a coded batch to storage, and its certificate to the sequencers.
+// This file takes a coded batch to storage, and resends what is lost. Its certificate leaves through offers.go.
 
 // storageLink is what we know of the way to one storage node.
 type storageLink struct {
@@ -163,7 +163,7 @@ func (b *Batcher) certify(batch *batch, receipts []wire.Endorsement) {
 	}
 	took := batch.certified.Sub(batch.sealed)
 	observeUnlessOutage(&b.toCertify, took)
-	leaders := b.leaders()
+	leaders := b.log().Leaders()
 	b.offer(batch, leaders)
 	if len(leaders) < b.cfg.Network.Sequencers().Size() {
 		batch.widenAt = b.view.Header.Slot + wire.Slot(len(leaders)) - 1
@@ -181,31 +181,6 @@ func (b *Batcher) endStoring(batch *batch) {
 		batch.coded.stores = nil
 		codedPool.Put(batch.coded)
 		batch.coded = nil
-	}
-}
-
-func (b *Batcher) offer(batch *batch, to []wire.NodeID) {
-	b.cfg.Send(batch.certificate, to...)
-	batch.offeredAt, batch.offers = b.cfg.Now(), batch.offers+1
-}
-
-// offerFirst gives a sequencer that has just started each lane's next certificate. The rest follow once slots come.
-func (b *Batcher) offerFirst(sequencer wire.NodeID) {
-	for _, l := range b.lanes {
-		if len(l.pending) > 0 && l.pending[0].certificate != nil {
-			b.cfg.Send(l.pending[0].certificate, sequencer)
-		}
-	}
-}
-
-// widenOffers gives all sequencers the certificates that have only one of their leaders left. While one is missing, its
-// successors pass their leaders too, so each would otherwise wait for a resend or a rotation.
-func (b *Batcher) widenOffers(l *lane, slot wire.Slot) {
-	for _, batch := range l.pending {
-		if batch.widenAt != 0 && slot >= batch.widenAt {
-			batch.widenAt = 0
-			b.cfg.Send(batch.certificate, b.cfg.Network.Sequencers().Nodes...)
-		}
 	}
 }
 
