@@ -22,6 +22,16 @@ f + 1 executors, a gateway refuses that chain's submissions that expire over 70 
 **Cost.** On such executors one caller can make all far expiries wait, until they are near. More memory ends that.
 
 **Left.** A gateway that lies can ignore the executors, within its quota. So can a chain that runs over 100,000 calls a second.
+`TestALyingGatewayAddsNoLongLivedIDsToAChainThatIsFull` is expected to fail. We looked for a small fix (reasoned, none built):
+
+| rejected | why |
+|---|---|
+| an executor skips what it has no memory for | replicas with different memory would differ |
+| sequencers hold back a gateway's batches on `IDsFull` | they see bytes, and no expiries. One honest caller would then stop the chain for all |
+| abort a far expiry past a count in the rules | its id must still be remembered, or a later copy would get a second outcome |
+| a lower quota | it bounds bytes. One that keeps the smallest entries under 18,000 a second is far below the honest load |
+
+A sound fix needs a rule under which an entry in the log does not use up its id, and so a change to what both clients take as proof.
 
 **Tests.** `TestIDsOfOneSecondComeInSmallChunks` in `resolve`, `TestAChainThatIsFullOfIDsGetsOnlyShortLivedOnes` in `gateway`, and `executor/run/room_test.go`.
 There `TestIDsOfTheLongestLifetimeNeedNoFurtherMemory` asked for 60 million ids to take no memory. It now asks that of as many as a model of

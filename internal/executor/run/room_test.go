@@ -1,6 +1,7 @@
 package run
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
@@ -52,14 +54,20 @@ func TestIDsOfTheLongestLifetimeNeedNoFurtherMemory(t *testing.T) {
 	require.GreaterOrEqual(t, mostIDs(4<<30, longest), longest*mostCallsPerSecond, "an executor with the memory refuses none")
 }
 
-func TestGatewaysHearOfTooManyIDsUntilThoseAreShortLived(t *testing.T) {
-	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
+// crowdedChain remembers three million ids, which expire in 600 s.
+func crowdedChain(t *testing.T, w *sim.World) *resolve.Chain {
 	now := wire.TimeOf(w.Now())
 	ids := make([]byte, 16*3_000_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(ids)
 	rules := resolve.ConfigFor(w.Network, 1, 0, app.New("empty", 1))
 	chain, err := resolve.Restore(rules, 0, resolve.New(rules).Snapshot(), []resolve.IDChunk{{Second: uint64(now/1e6) + 600, IDs: ids}})
 	require.NoError(t, err)
+	return chain
+}
+
+func TestGatewaysHearOfTooManyIDsUntilThoseAreShortLived(t *testing.T) {
+	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
+	chain, now := crowdedChain(t, w), wire.TimeOf(w.Now())
 
 	heard := 0
 	require.NoError(t, w.Add(w.Network.Gateways().Nodes[0], func(node.Config) (node.Core, error) {
@@ -76,4 +84,25 @@ func TestGatewaysHearOfTooManyIDsUntilThoseAreShortLived(t *testing.T) {
 		w.Run(time.Second)
 		require.Equal(t, 1, heard)
 	}
+}
+
+// Only gateways act on IDsFull. One that lies goes on ordering far expiries, and nothing after it holds them back.
+func TestALyingGatewayAddsNoLongLivedIDsToAChainThatIsFull(t *testing.T) {
+	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
+	chain, now := crowdedChain(t, w), wire.TimeOf(w.Now())
+	long := chain.IDsPast(now.Add(wire.ShortLife))
+	require.True(t, fullOfIDs(0, 0, chain.IDsPast(now), long))
+
+	entry := &wire.Entry{Header: wire.Header{Expiry: now.Add(590 * time.Second), Legs: []wire.LegRef{{Chain: 1}}}}
+	entries := make([]resolve.Entry, 200)
+	for i := range entries {
+		entries[i] = resolve.Entry{ID: wire.ID{byte(i), 1}, Entry: entry}
+	}
+	_, err := chain.Step(resolve.Map{}, resolve.Input{Slot: 1, Time: now, Batches: []resolve.Batch{{Entries: entries}}})
+	require.NoError(t, err)
+	var broken error
+	if more := chain.IDsPast(now.Add(wire.ShortLife)) - long; more > 0 {
+		broken = fmt.Errorf("a chain with room only for short-lived ids took all %d long-lived ones", more)
+	}
+	knownbug.Shows(t, broken)
 }
