@@ -21,10 +21,11 @@ func TestADroppedBlockFromTheFutureDoesNotKeepTheClockThere(t *testing.T) {
 	}).Start())
 	ahead := func() time.Duration { return c.time(w.Now()).Std().Sub(w.Now()) }
 
-	c.tick(w.Now(), wire.TimeOf(w.Now()))
+	c.tick(w.Now(), 1, wire.TimeOf(w.Now()))
 	c.accepted(wire.TimeOf(w.Now().Add(8 * time.Hour)))
 	require.Greater(t, ahead(), 7*time.Hour)
 	w.Run(time.Second)
-	c.tick(w.Now(), wire.TimeOf(w.Now()))
+	c.tick(w.Now(), 2, wire.TimeOf(w.Now()))
 	require.Less(t, ahead().Abs(), ClockMargin)
+	require.LessOrEqual(t, c.ceilingAt(c.uptime), wire.TimeOf(w.Now()), "fast clocks could take it there again")
 }

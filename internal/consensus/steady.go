@@ -99,6 +99,7 @@ func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) {
 		c.last = last
 		if c.newest > last.Add(droppedLead) { // if that block still stands, its child's view raises the floor again
 			c.newest, c.floor = 0, time.Time{}
+			c.lowerCeiling(latest(c.own, last.Std()))
 		}
 		c.metrics.clockLead.Set(c.reading.Sub(last.Std()).Seconds())
 	}
