@@ -66,6 +66,8 @@ export interface Outcome {
   slot: number;
   cause: string;
   code?: string;
+  /** Only of a conflict. */
+  detail?: string;
   culprit?: string;
   result?: unknown;
   events?: unknown[];

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { DETAILS } from "../src/checks/conflicts.js";
 import { checks, judge, passes, report } from "../src/checks/judge.js";
-import type { Outcome, Recording, Sent } from "../src/record.js";
+import type { Leg, Outcome, Recording, Sent } from "../src/record.js";
 import { must } from "../src/util.js";
 import { soundRecord } from "./sound.js";
 
@@ -270,23 +271,73 @@ test("a leg may fail for a deciding leg that is not final yet, and for nothing e
   );
 });
 
-test("a conflict comes before the patience only if the histories allow one of the manual's two reasons", () => {
-  const status = (id: string, culprit: string, change: (r: Recording) => unknown = () => undefined) => {
-    const record = soundRecord();
-    Object.assign(outcome(record, "payments", id), { cause: "conflict", culprit });
-    change(record);
-    return statusOf(record, "aborts_have_their_cause");
-  };
-  const noRecentReport = (r: Recording) => (must(r.setup[0]).reportAge = 5);
-  const laterCall = (r: Recording) => {
-    for (const chain of ["payments", "exchange"]) outcome(r, chain, "unheld").place = { slot: 31, batch: 0 };
-  };
-  assert.equal(status("unfilled", "payments"), "VIOLATED", "the chain's reports have just been taken");
-  assert.equal(status("unfilled", "payments", noRecentReport), "holds");
-  assert.equal(status("overdrawn", "payments", noRecentReport), "VIOLATED", "a transaction has no verdict");
-  assert.equal(status("unfilled", "exchange"), "VIOLATED", "its sender has no later call");
-  assert.equal(status("unfilled", "exchange", laterCall), "holds");
-  assert.equal(status("unfilled", "payments", laterCall), "VIOLATED", "a leg that does not decide");
+/** The status of a record in which a submission ends early as a conflict. */
+function conflict(id: string, culprit: string, detail: string, ...changes: ((r: Recording) => unknown)[]) {
+  const record = structuredClone(soundRecord());
+  Object.assign(outcome(record, culprit, id), { cause: "conflict", culprit, detail });
+  for (const change of changes) change(record);
+  return statusOf(record, "aborts_have_their_cause");
+}
+const noRecentReport = (r: Recording) => (must(r.setup[0]).reportAge = 5);
+/** Orders a submission in another slot. */
+const placed = (id: string, slot: number) => (r: Recording) => {
+  for (const own of r.span.flatMap(({ outcomes }) => outcomes)) if (own.id === id) own.place = { slot, batch: 0 };
+};
+const calls = (id: string, chain: string, change: Partial<Leg>) => (r: Recording) =>
+  Object.assign(must(must(r.sent.find((sent) => sent.id === id)).legs.find((leg) => leg.chain === chain)), change);
+const migratedIn = (slot: number) => (r: Recording) => (faultNamed(r, "migration").versionSlot = slot);
+
+test("no history excuses an early conflict that claims a wait, or names no reason", () => {
+  const excuses = [noRecentReport, placed("unheld", 31)];
+  for (const detail of [
+    "it waited too long for an earlier call of its sender",
+    "it waited too long for a key that another bundle holds",
+    "",
+  ]) {
+    for (const chain of ["payments", "exchange"]) {
+      assert.equal(conflict("unfilled", chain, detail, ...excuses), "VIOLATED", detail);
+    }
+  }
+});
+
+test("an early conflict for a missed report is a bundle's, whose chain had no report taken meanwhile", () => {
+  const { missedReport } = DETAILS;
+  assert.equal(conflict("unfilled", "payments", missedReport, noRecentReport), "holds");
+  assert.equal(conflict("unfilled", "payments", missedReport), "VIOLATED", "its reports have just been taken");
+  assert.equal(conflict("unfilled", "exchange", missedReport, placed("unheld", 31)), "VIOLATED", "another reason");
+  assert.equal(conflict("overdrawn", "payments", missedReport, noRecentReport), "VIOLATED", "it has no verdict");
+});
+
+test("an early conflict for a further key needs a later call of its sender that may have used one", () => {
+  const { furtherKey } = DETAILS;
+  for (const [id, chain, later, slot] of [
+    ["unfilled", "exchange", "unheld", 31], // it decides
+    ["unheld", "exchange", "stranded", 41], // a contended chain's, which does not
+    ["unfilled", "payments", "unheld", 31],
+  ] as const) {
+    const status = (...changes: ((r: Recording) => unknown)[]) => conflict(id, chain, furtherKey, ...changes);
+    assert.equal(status(placed(later, slot)), "holds");
+    assert.equal(status(noRecentReport), "VIOLATED", "no later call");
+    assert.equal(status(placed(later, slot), calls(later, chain, { signer: "ben" })), "VIOLATED", "another's call");
+  }
+  const put = (key: number, count: number) => calls("shrunk", "guest", { args: { key, count, size: 1 } });
+  const status = (...changes: ((r: Recording) => unknown)[]) =>
+    conflict("overfull", "guest", furtherKey, placed("shrunk", 51), ...changes);
+  assert.equal(status(put(2, 1)), "holds");
+  assert.equal(status(put(3, 1024)), "VIOLATED", "other keys");
+  assert.equal(status(put(3, 1025)), "holds");
+  assert.equal(status(put(3, 1), migratedIn(51)), "holds");
+  assert.equal(status(calls("shrunk", "guest", { method: "mint", args: { amount: 1 } })), "VIOLATED", "only counters");
+});
+
+test("an early conflict for an upgrade needs one of its chain while it was open, and a later call of its sender", () => {
+  const { upgrade } = DETAILS;
+  assert.equal(conflict("overfull", "guest", upgrade, placed("shrunk", 51), migratedIn(51)), "holds");
+  assert.equal(conflict("overfull", "guest", upgrade, migratedIn(51)), "VIOLATED", "no later call");
+  for (const slot of [50, 52]) {
+    assert.equal(conflict("overfull", "guest", upgrade, placed("shrunk", 51), migratedIn(slot)), "VIOLATED");
+  }
+  assert.equal(conflict("unfilled", "exchange", upgrade, placed("unheld", 31), migratedIn(31)), "VIOLATED");
 });
 
 test("only a transaction may overtake its sender's bundle, and only on a contended chain", () => {

@@ -1,35 +1,12 @@
 // The chains' histories and roots, against each other.
 import { isDeepStrictEqual } from "node:util";
 import { onlyCounts } from "../model/bank.js";
-import type { Outcome } from "../record.js";
 import { groupBy, must } from "../util.js";
-import { type Check, committed, comparePlaces, type Evidence, type Story } from "./evidence.js";
+import { needsNoWait } from "./conflicts.js";
+import { type Check, committed } from "./evidence.js";
 
 /** Room for a gateway to prove an abort, and for a user to ask again. */
 const ANSWER_SLOTS = 150;
-
-/**
- * Whether the manual has a reason for a bundle's conflict that needs no wait. There are two: a leg that decides, or
- * is a contended chain's, needs a key that a later call of its sender has used; or the chain's report has missed the log.
- */
-function needsNoWait(evidence: Evidence, story: Story, { culprit = "", place, slot }: Outcome): boolean {
-  const signerOf = (id: string) => evidence.story(id)?.legs.find(({ chain }) => chain === culprit)?.signer;
-  const others = (evidence.histories.get(culprit)?.outcomes ?? []).filter(({ id }) => id !== story.id);
-  const followed = others.some(
-    (other) =>
-      comparePlaces(other.place, place) >= 0 && other.place.slot <= slot && signerOf(other.id) === signerOf(story.id),
-  );
-  // A report is missed when it is as old as the report age, and the log takes no later one of its chain before that.
-  const reporting = others.some(
-    (other) =>
-      other.place.slot > slot - evidence.setup.reportAge &&
-      other.slot < place.slot &&
-      committed(other) &&
-      (evidence.story(other.id)?.legs.length ?? 0) > 1,
-  );
-  const aside = culprit === story.decider || evidence.setup.chains.some((c) => c.name === culprit && c.contended);
-  return story.legs.length > 1 && ((aside && followed) || !reporting);
-}
 
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
 

@@ -57,7 +57,7 @@ export interface RawOutcome {
   chain?: string;
   place?: RawPlace;
   slot?: string;
-  reason?: { cause?: string; code?: string };
+  reason?: { cause?: string; code?: string; detail?: string };
   culprit?: string;
   result?: unknown;
   events?: unknown[];
@@ -97,6 +97,7 @@ export function outcomeOf(raw: RawOutcome): Outcome {
     slot: slotOf(slot),
     cause,
     code: reason?.code,
+    detail: cause === "conflict" ? reason?.detail : undefined,
     culprit,
     result,
     events,
