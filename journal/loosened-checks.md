@@ -38,16 +38,31 @@ The test of old networks skipped "goes on" if the machine's clock was behind the
 
 | check | it passed | it passes |
 |---|---|---|
-| an early `conflict` | on the executor's own detail text | if the leg decides or is a contended chain's and its signer has a later call there, or no commit shows that the chain's reports were being taken |
+| an early `conflict` | on the executor's own detail text | if its detail is one of the manual's three, and the histories allow for just that reason. See below |
 | `abort_inferred` | until the whole upgrade had ended | in a call that began before its own gateway's old process ended |
 | `migrating` | on the guest at any slot, and on an exchange for a deadline past its first answer | from the switch until the chain's first answer |
-| a block of retired sequencers | for ever after any hand-over | while the gateway has yet to learn of the hand-over |
-| signatures of replaced executors | for ever after | if the gateway first got the question or submission before it learnt of the change |
+| a block of retired sequencers | for ever after any hand-over | if the gateway had yet to learn of the hand-over: for an ending, when the turn began that sent it |
+| signatures of replaced executors | for ever after | for an ending, if the gateway knew other executors when the turn began that sent it. For a read or lookup, when it got the question |
 | any refused answer in a storm of over a minute | always | only a stale header |
 | a commit by the log | as unknown | as a commit, with the silent chains' own outcomes from the end of the run |
 
-A wrong guess: we first excused replaced executors only while the gateway lacked the change. That failed 9 of 800 seeds, since a
-gateway can gather signatures, learn of the change, and then answer. The client asks again.
+A wrong guess: we once excused replaced executors in any ending, if its gateway had first got the submission before the change (396450d), even in an
+earlier life. We took it that a gateway may gather signatures, learn of the change, and then answer. That was [a fault](bug-outcome-told-with-a-replaced-key.md).
+
+### An early `conflict`
+
+5bb444f took the histories in place of the detail, and so was partly looser than before: any text passed, even "waited too long", if some reason was possible. A later call
+on unrelated keys was reason enough, and 55f5182 gave that excuse to more legs, without a test. The checker now needs both, for the same reason:
+
+| detail | history |
+|---|---|
+| a missed report | it is a bundle, and no commit shows that the chain's reports were being taken |
+| a further key | a later call of its signer on that chain may share a key with it; or those calls name over 1,024; or there is such a call, and an upgrade while it was open |
+| an upgrade | one of that chain while it was open, and a later call of its signer |
+
+Since 5c0a072 any passed call can end for a further key, so the check no longer asks that it be a deciding or contended chain's leg. The manual lacked that, and the details.
+
+Still loose: two calls of a signer that both move funds count as sharing a key, since either may use her balance. Whether that lacked room depends on holds, which no record shows.
 
 ## A sender's order
 

@@ -30,13 +30,19 @@ func newBeliever(r *run) *believer {
 type account struct {
 	registry    *wire.Network // which it proves if asked
 	finalHeader []byte
-	asked       wire.RegistryRef // the gateway's, when the question reached it
+	// The gateway's registry when it took the executors' signatures, at the earliest, and when it made the answer.
+	gathered, answered *wire.Network
 }
 
 // accountOf is called with a question, and its result with each answer.
 func accountOf(m *machine, g *gateway.Gateway) func() account {
-	asked := m.learnt.Registry()
-	return func() account { return account{m.learnt, g.FinalHeader(), asked} }
+	asked := m.learnt.Clone()
+	return func() account { return account{m.learnt, g.FinalHeader(), asked, m.learnt} }
+}
+
+// accountOfUpdate is called with an update. That was made in the turn at whose end it comes, of words that held then.
+func accountOfUpdate(m *machine, g *gateway.Gateway) account {
+	return account{m.learnt, g.FinalHeader(), m.beforeTurn, m.beforeTurn}
 }
 
 func (b *believer) judge(from account) (*proof.Judge, error) {
@@ -48,15 +54,13 @@ func (b *believer) judge(from account) (*proof.Judge, error) {
 	return b.verifier.Judge(from.finalHeader, b.Now().Add(b.later))
 }
 
-// expects fails the run if an honest gateway's answer did not hold, unless it may just have been too old: the
-// gateway has yet to hear of a hand-over that the client knows, or executors were replaced after it was asked, or its header
-// is stale. The client then asks again.
+// expects fails the run if an honest gateway's answer did not hold, unless it may just have been too old: the gateway had
+// yet to hear of a hand-over or of new executors that the client knows, or its header is stale. The client then asks again.
 func (b *believer) expects(from account, err error, chains []wire.ChainID, what string) {
-	handedOver := errors.Is(err, wire.ErrRetiredBlock) && from.registry.Epoch() < b.network.Epoch()
-	replaced := errors.Is(err, wire.ErrNoQuorum) && from.asked.Changes < b.network.Registry().Changes &&
-		slices.ContainsFunc(chains, func(chain wire.ChainID) bool {
-			return !slices.Equal(b.network.Chain(chain).Executors, b.Network.Chain(chain).Executors)
-		})
+	handedOver := errors.Is(err, wire.ErrRetiredBlock) && from.answered.Epoch() < b.network.Epoch()
+	replaced := errors.Is(err, wire.ErrNoQuorum) && slices.ContainsFunc(chains, func(chain wire.ChainID) bool {
+		return !slices.Equal(b.network.Chain(chain).Executors, from.gathered.Chain(chain).Executors)
+	})
 	_, stale := errors.AsType[*proof.StaleError](err)
 	if replaced || handedOver || (stale && (b.clocksSetBack || (b.Elapsed() > proof.MaxAge && !b.calm()))) {
 		b.saw("path/outdated answer")

@@ -56,10 +56,6 @@ func (r *run) try(s *submission, c *call) {
 	c.tries, c.shed = c.tries+1, false
 	hangUp, wait := r.Chance(0.5), 200*ms+r.Upto(time.Second)
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
-		from := accountOf(m, g)
-		if _, asked := s.firstAsked[m]; !asked {
-			s.firstAsked[m] = from().asked
-		}
 		var stage gateway.Stage
 		hear := func(u gateway.Update) {
 			inTurn := u.ID == s.id && u.Stage > stage && !stage.Last()
@@ -69,9 +65,7 @@ func (r *run) try(s *submission, c *call) {
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
 			stage = u.Stage
-			told := from()
-			told.asked = s.firstAsked[m]
-			r.hear(told, s, c, u)
+			r.hear(accountOfUpdate(m, g), s, c, u)
 		}
 		session := g.Open("", func(updates []gateway.Update) {
 			for _, u := range updates {

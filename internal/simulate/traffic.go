@@ -25,9 +25,6 @@ type submission struct {
 	absent  []wire.ChainID // the chains that a client believed never to have given it a place
 	proven  *proof.Leg     // the last outcome on an honest chain that a client believed
 
-	// firstAsked is each gateway's registry when it first got the submission. A resend joins what it has gathered since.
-	firstAsked map[*machine]wire.RegistryRef
-
 	// What a lying gateway did with it: ordered a copy, or one in which not all legs were sound and together.
 	replayed, mangled bool
 	// sound lists the chains for which a lying gateway made a well-formed entry.
@@ -201,7 +198,7 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 		body.Legs, body.Header.Legs = append(body.Legs, leg),
 			append(body.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
 	}
-	signed := &submission{Submission: body, id: body.Header.ID(), plan: plan, firstAsked: map[*machine]wire.RegistryRef{}}
+	signed := &submission{Submission: body, id: body.Header.ID(), plan: plan}
 	for i, leg := range plan.Legs {
 		body.Legs[i].Signature = s.users[leg.User].Sign(signed.id)
 	}

@@ -134,7 +134,7 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 		}
 		held.attestations++
 	}
-	if a.collector == nil || a.collector.Committee() != o.cfg.Network.Executors(from.Chain) {
+	if a.collector == nil || o.signersReplaced(a) {
 		o.collect(a)
 	}
 	// An executor repeats itself when it answers a copy or a question, which may be newer than our delivery.
@@ -149,10 +149,19 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	}
 }
 
+// signersReplaced reports whether an attestation's signatures are of executors that have changed since. A poll gets new ones.
+func (o *outcomes) signersReplaced(a *attested) bool {
+	return a.collector.Committee() != o.cfg.Network.Executors(a.statement.Chain)
+}
+
 // collect begins to gather an attestation's signatures, or begins again because its executors have changed.
 func (o *outcomes) collect(a *attested) {
 	a.signed = nil
+	executors := o.cfg.Network.Executors(a.statement.Chain)
 	a.collector = o.verifier.CollectStatement(o.cfg.Network, &a.statement, func(signatures []wire.TreeSignature) {
+		if a.collector.Committee() != executors { // it has begun again
+			return
+		}
 		a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
 		a.replicas.quickest = a.opener
 		if a.renewals == 0 {
@@ -184,7 +193,7 @@ func (o *outcomes) advance(a *attested) {
 			o.open(a)
 			continue
 		}
-		if a.signed == nil || !o.confirm(a.signed) {
+		if a.signed == nil || o.signersReplaced(a) || !o.confirm(a.signed) {
 			return
 		}
 		list := make([]update.ChainOutcome, len(a.proven))

@@ -1,0 +1,40 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The gateway has an outcome's signatures before their slot, and learns on its way there that a signer is replaced.
+func TestAnOutcomeThatWaitedForItsSlotIsNotToldWithAReplacedKey(t *testing.T) {
+	w := newChanging(t)
+	w.register(stepping(1))
+	w.commits(time.Second, w.submit(1, w.sign(time.Minute, add(late))))
+	learn, behind, deaf := w.Filter, w.Network.Gateways().Nodes[1], true
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m.(type) {
+		case *wire.ProvenSlice, *wire.FoundSlice:
+			if deaf && to.ID == behind {
+				return nil
+			}
+		}
+		return learn(from, to, m)
+	}
+	a := w.submit(1, w.sign(time.Minute, add(late)))
+	w.Run(50 * time.Millisecond)
+	w.revise(func(c *wire.Chain) { c.Executors[0].Key = sig.NewKey(sig.Seed{0, 3}).Public() })
+	w.on(1, func(g *gateway.Gateway) {
+		known := w.Node(behind).Learnt()
+		require.NoError(t, known.Learn(w.Network.Prove(known.Registry().Changes)))
+		g.NoteRegistry()
+	})
+	deaf = false
+	w.commits(5*time.Second, a)
+}
