@@ -14,7 +14,7 @@ import (
 // Tables are variables of a package, and belong to no one Application. A program also has those of the packages that it
 // imports only for their types. So where two packages declare one name, the name's keys belong to the package that runs
 // in the application: one that declares some of its calls. If both do, they belong to Harborline's own, whose
-// tables never yield, and keep their keys once the chain has run a version with them.
+// tables never yield, and keep their keys if the chain changes to a version without them.
 
 // ErrNameTaken fails a call that uses a key of another package's table raw or through a table of the same name.
 var ErrNameTaken = NewError("name_taken", "another package's table has this name")
@@ -100,8 +100,11 @@ func (d *declaration) allRivals() []*declaration {
 }
 
 // ownsName reports whether a declaration has the better right to its name in a program, after the chain's earlier versions.
+// A higher version may take a public table over.
 func (d *declaration) ownsName(p *program, earlier []*Application) bool {
-	return p.runs[d.pkg] || (d.bundled && slices.ContainsFunc(earlier, func(a *Application) bool { return a.runs[d.pkg] }))
+	return p.runs[d.pkg] || (d.bundled && slices.ContainsFunc(earlier, func(a *Application) bool {
+		return a.runs[d.pkg] && (!d.public || a.Version() > p.description.Version)
+	}))
 }
 
 // yieldsTo returns the first matching rival that has the better right to the name, or nil.

@@ -10,9 +10,10 @@ final at once, and the payment overwrote it.
 | the later call comes after the upgrade | claims name their version. Those of another claim everything |
 | it went ahead before the upgrade | the earlier call is marked, and aborts as `conflict` if it is tried in another version |
 | a prepared leg's report is missed, and it would run again in another version | it aborts as `conflict` |
+| a leg that only counted is parked, and in the new version fails on what a later call wrote. A test of the fix found this | a failure outside its forecast is `conflict` too, after an upgrade |
 
 **What lost.** Dropping all claims in the upgrade's slot covers only the first case. Comparing the new run with the old claims would abort less, but each try replaces them.
 
 **Cost.** At an upgrade, those calls abort although the new version may use the same keys. They can be sent again.
 
-**Tests.** `TestACallThatWaitsAcrossAnUpgradeOverwritesNoLaterOne`, `TestALegWhoseReportIsMissedAcrossAnUpgradeOverwritesNoLaterCall`.
+**Tests.** `TestALegThatIsParkedAcrossAnUpgradeFailsOnNoLaterCallsWrite`, `TestACallThatWaitsAcrossAnUpgradeOverwritesNoLaterOne`, `TestALegWhoseReportIsMissedAcrossAnUpgradeOverwritesNoLaterCall`.

@@ -47,14 +47,17 @@ named. They could be two versions of the author's tables.
 | how it showed | cause | fix, under version 3 |
 |---|---|---|
 | `ctx.Add(deals.Key(4), 500)` added to the bank's escrow. So did the same bytes with no table, on a new chain too | only tables were guarded | raw access fails for a key that a running bundled table could have. Tables no longer go through the raw methods, and only the exchange's own calls use its raw keys |
-| a chain went back to a version without the bank and stored deals, which its third version's bank took for escrow | a name was taken only while the bank ran | it is taken once the chain has run a version with the bank, which the registry tells |
+| a chain went back to a version without the bank and stored deals, which its third version's bank took for escrow | a name was taken only while the bank ran | it stays taken when the chain leaves a version with the bank, which the registry tells |
 
 `bank.Balances.Key` is public, so a raw balance passes unless a running package has a `balance` of its own. Nothing tells it from the same bytes made by hand.
 Marking the string that `Key` returns lost, since programs store and compare such strings. Having the third version migrate lost too: by then nothing tells the deals
 from the bank's own entries. That still holds for a chain that went back before version 3 of the rules. An executor now stops if its program lacks a version that
-the chain has run, as it could not tell which names that took.
+the chain has left, as it could not tell which names that took.
+
+At first every earlier version counted. A test of the fix showed what that did to a chain of 450da15 whose second version had left the bank, and kept the money in a `balance` of its own: at the
+switch all its calls failed. So only a change under version 3 counts, and a higher version may take over `balance`, which is public.
 
 **Tests.** `TestAnAuthorsTableCannotReachTheBanksKeys`, `TestANewChainIsRefusedATableWithTheNameOfOneOfItsBanks`,
 `TestAPackageThatIsImportedForItsTypesTakesNoName`, `TestOnlyAnOlderChainStartsWithANameThatIsTaken`,
 `TestARawKeyCannotReachTheBanksKeys`, `TestARawKeyOfAnAuthorsOwnBalancesMakesNoMoney`, `TestTheBankKeepsItsKeysWhenAChainGoesBack`,
-`TestAProgramNeedsTheVersionsThatItsChainHasRun`.
+`TestOnlyAHigherVersionTakesTheBanksBalancesOver`, `TestAProgramNeedsTheVersionsThatItsChainHasLeft`.

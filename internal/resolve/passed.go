@@ -88,7 +88,8 @@ func (c *Chain) handOnPassed(it *item) {
 // upgrade of the application makes a run leave it like that. Any key counts then.
 func (c *call) meetsLaterCall(failed bool) bool {
 	it := c.item
-	if it.forecasting == noForecast || (it.forecasting == certain && failed && c.unforeseen == nil) {
+	upgraded := c.chain.cfg.Upgraded > it.place.Slot
+	if it.forecasting == noForecast || (it.forecasting == certain && failed && !upgraded) {
 		return false
 	}
 	conflicts := map[use]bool{}

@@ -29,7 +29,7 @@ type Config struct {
 	Chain      wire.ChainID
 	App        *app.Application   // under the slot's rules
 	Versions   []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
-	Earlier    []*app.Application // those that the chain ran before App; only version 3 of the rules needs them
+	Earlier    []*app.Application // those that the chain has left under version 3 of the rules, whose names stay taken
 	Upgraded   wire.Slot          // in which the chain changed to App's version, or 0 if it started with it
 	Returned   bool               // that change was to a version no higher than one that the chain had run before
 	Repaired   wire.Slot          // in which a repair begins, or 0

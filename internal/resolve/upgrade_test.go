@@ -10,17 +10,20 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// upgrade changes chain 1 to a version in which a call that starts with a Take also sets key 1 to 1.
+// upgrade changes chain 1 to a version in which a call that starts with a Take also sets key 1 to 1, and one that
+// starts with an Add reads it.
 func (s *story) upgrade() {
 	second := app.New("scripted", 2)
 	app.Call(second, "run", "", func(ctx *app.Context, s script) (app.None, error) {
 		if s.Ops[0].Do == "take" {
 			s.Ops = append(s.Ops, set(1, 1))
+		} else if s.Ops[0].Do == "add" {
+			s.Ops = append(s.Ops, get(1))
 		}
 		_, err := s.run(contextMachine{ctx, map[uint64]app.Amount{}})
 		return app.None{}, err
 	})
-	s.chains[1].configure(func(c *resolve.Config) { c.App = second })
+	s.chains[1].configure(func(c *resolve.Config) { c.App, c.Upgraded = second, s.slot+1 })
 }
 
 func TestACallThatWaitsAcrossAnUpgradeOverwritesNoLaterOne(t *testing.T) {
@@ -56,4 +59,14 @@ func TestALegWhoseReportIsMissedAcrossAnUpgradeOverwritesNoLaterCall(t *testing.
 	s.run(2)
 	s.expect(earlier, wire.Conflict, 2+s.params.ReportAge)
 	require.EqualValues(t, 2, s.count(1))
+}
+
+func TestALegThatIsParkedAcrossAnUpgradeFailsOnNoLaterCallsWrite(t *testing.T) {
+	s := newStory(t)
+	earlier := s.send(1, 1, legs{1: {add(0, 1)}, 2: nil})
+	s.tx(1, set(1, 10)) // at which a read fails
+	s.run(1)
+	s.upgrade()
+	s.run(2)
+	s.expect(earlier, wire.Conflict, 3)
 }

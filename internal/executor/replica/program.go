@@ -48,8 +48,8 @@ func (p Program) Lacks(chain *wire.Chain, version uint32, when string) error {
 		ErrVersion, chain.Name, chain.App, version, when, has)
 }
 
-// Require returns what is in force on a chain in a slot. If the program lacks that version, its App is nil. From
-// version 3 of the rules on it needs the chain's earlier versions too, whose names stay taken.
+// Require returns what is in force on a chain in a slot. If the program lacks that version, its App is nil. It
+// also needs the versions that the chain has left under version 3 of the rules, whose names stay taken.
 func (p Program) Require(n *wire.Network, id wire.ChainID, slot wire.Slot) (resolve.Config, error) {
 	chain := n.ChainAt(id, slot)
 	rules := resolve.ConfigFor(n, id, slot, p.Find(chain, chain.VersionAt(slot)))
@@ -57,11 +57,11 @@ func (p Program) Require(n *wire.Network, id wire.ChainID, slot wire.Slot) (reso
 	if rules.App == nil {
 		return rules, p.Lacks(chain, chain.VersionAt(slot), fmt.Sprintf("from slot %d", rules.Upgraded))
 	}
-	if !rules.App.Rules().Since3() {
-		return rules, nil
-	}
 	for _, u := range chain.UpgradesUpTo(slot) {
 		version := chain.VersionAt(u.Slot - 1)
+		if !n.RulesAt(u.Slot).Since3() {
+			continue
+		}
 		earlier := p.Find(chain, version)
 		if earlier == nil {
 			rules.App = nil
