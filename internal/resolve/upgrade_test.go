@@ -15,9 +15,10 @@ import (
 func (s *story) upgrade() {
 	second := app.New("scripted", 2)
 	app.Call(second, "run", "", func(ctx *app.Context, s script) (app.None, error) {
-		if s.Ops[0].Do == "take" {
+		switch s.Ops[0].Do {
+		case "take":
 			s.Ops = append(s.Ops, set(1, 1))
-		} else if s.Ops[0].Do == "add" {
+		case "add":
 			s.Ops = append(s.Ops, get(1))
 		}
 		_, err := s.run(contextMachine{ctx, map[uint64]app.Amount{}})
