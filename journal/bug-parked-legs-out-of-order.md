@@ -38,6 +38,9 @@ So as a round begins, legs that have waited pass a call that must sit the round 
 
 Letting a leg that waits behind a transaction stand aside did not help, and would have given up some order.
 
+On processes, on four cores of a busy machine, `cross-trades.toml` ran with 50,000 users, small submissions, and the same 400 a slot in slots of 200 ms. In two runs each, this code and 450da15
+committed every valid bundle, with p99s of 1,869 and 1,086 ms against 1,052 and 1,016. At twice that pace the cores were full, and in one run this code refused 115 submissions as overloaded, and 450da15 none.
+
 **Cost.** One sender gets one leg a round through a book, so a run of hers can still outlast a leg's wait. That model has no gateway to pace them.
 While a chain is down, a bundle that conflicts on a contended chain with its sender's earlier one for the dead chain aborts after 30 slots.
 A call that was ordered under version 2 may have overtaken, as it could then.
