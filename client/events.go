@@ -61,7 +61,7 @@ type ChainOutcome struct {
 func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
-		f := &follower{verifier: c.verifier, dispatcher: c.dispatcher, chain: id, next: from, yield: yield}
+		f := &follower{verifier: c.verifier, registry: c.registry, dispatcher: c.dispatcher, chain: id, next: from, yield: yield}
 		f.failover = following()
 		if err == nil && from == 0 {
 			f.next, err = c.findStart(ctx)
@@ -81,6 +81,7 @@ func following() failover { return failover{distrustful: true, persistent: true}
 // follower is one run of Events.
 type follower struct {
 	verifier   *verifier
+	registry   *registry
 	dispatcher *dispatcher
 	failover   failover
 	stalls     int // gateways in a row that gave no span in time
@@ -118,9 +119,9 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		}
 		wait.timer.Stop()
 		spent += wait.waited()
-		span, err := f.take(stream.Msg())
+		span, err := f.takeLate(ctx, l, stream.Msg())
 		if _, stale := errors.AsType[*proof.StaleError](err); stale {
-			return unreachable(err) // the span has waited for a slow loop, or the log stands
+			return unreachable(err) // the log stands, or the gateway is cut off
 		} else if err != nil {
 			return unverified(l, err)
 		}
@@ -142,6 +143,24 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		f.stalls++
 	}
 	return fromCall(errors.Join(errors.New("the stream ended"), stream.Err()))
+}
+
+// takeLate is take, with a new final header if the span's own has aged on a slow line or behind a slow loop. The same span
+// would age again if it were sent again.
+func (f *follower) takeLate(ctx context.Context, l *link, reply *pb.WatchResponse) (*Span, error) {
+	span, err := f.take(reply)
+	if _, stale := errors.AsType[*proof.StaleError](err); !stale {
+		return span, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, downloadPatience) // it shares the line with the next span
+	defer cancel()
+	news, failure := f.registry.learn(ctx, l)
+	if failure != nil {
+		return nil, err
+	} else if _, failure = f.verifier.judge(news.GetFinalHeader()); failure != nil {
+		return nil, err
+	}
+	return f.take(reply)
 }
 
 // take verifies the next span and moves past it. It returns nil while a slot is incomplete, since callers resume by slot.

@@ -163,6 +163,10 @@ func TestAFollowerGoesOn(t *testing.T) {
 		g := &logGateway{padding: 400_000, byteTime: 100 * time.Microsecond}
 		followUntil(t, dialLogs(t, g), 990, 992, 5*time.Minute, func() {})
 	})
+	run(t, "on a link on which a span's header gets too old", func(t *testing.T) {
+		g := &logGateway{padding: 400_000, byteTime: 200 * time.Microsecond}
+		followUntil(t, dialLogs(t, g), 990, 992, 6*time.Minute, func() {})
+	})
 }
 
 func TestAnIdleClientKeepsUpWithALogThatIsAhead(t *testing.T) {

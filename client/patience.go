@@ -42,6 +42,9 @@ func (w *spanWait) start() {
 
 func (w *spanWait) waited() time.Duration { return time.Since(*w.began.Load()) }
 
+// notedBytes is the most that one read waits for. A read of a chunked body returns only once it is full, or the chunk ends.
+const notedBytes = 4 << 10
+
 // notingBody tells a spanWait of a reply's bytes.
 type notingBody struct {
 	io.ReadCloser
@@ -49,7 +52,7 @@ type notingBody struct {
 }
 
 func (b notingBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p[:min(len(p), notedBytes)])
 	if n > 0 {
 		b.arriving.Store(true)
 	}

@@ -1,7 +1,7 @@
 # A lying chain made an honest gateway call an abort expired
 
 **Found by** the simulator, during work on storage. A bundle had aborted as `lagging` on an honest chain, which was then silent. The other
-chain lied, and the gateway said `expired`. The seed no longer gives that run, so the tests below stage it.
+chain lied, and the gateway said `expired`. That was seed 10406, on 67899ab with a change to storage. It passes there with this fix.
 
 **Cause.** The gateway did not look for the silent chain's first copy if another chain had signed an absence or an abort at the copy, or if a
 verdict named it. Each of those is one chain's word. A verdict that named a false earlier place also ended the search.

@@ -2,13 +2,11 @@ package api
 
 import (
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 // allowBrowsers lets pages of any origin call the API. That is safe because a browser adds neither a
@@ -64,41 +62,3 @@ func (s *service) limitCalls(next http.Handler) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
-
-// limitTransfers ends a call whose client stalls in the middle of a request or a reply. The server's own timeouts
-// cannot, since they would also cut off calls that wait for the network.
-func limitTransfers(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		control := http.NewResponseController(w)
-		stream := r.ProtoMajor > 1 && r.URL.Path == harborlinev1connect.GatewayServiceStreamProcedure
-		if !stream && r.ContentLength != 0 {
-			_ = control.SetReadDeadline(time.Now().Add(transferTimeout)) // a broken connection fails the read
-		}
-		w.Header().Set("X-Accel-Buffering", "no") // or nginx holds a Watch's messages back
-		next.ServeHTTP(&timedWriter{ResponseWriter: w, control: control}, r)
-	})
-}
-
-// timedWriter has a deadline from each reply's first write until its flush. It drops the errors of a broken
-// connection, which the next write returns.
-type timedWriter struct {
-	http.ResponseWriter
-	control *http.ResponseController
-	armed   bool
-}
-
-func (w *timedWriter) Write(p []byte) (int, error) {
-	if !w.armed {
-		w.armed = true
-		_ = w.control.SetWriteDeadline(time.Now().Add(transferTimeout))
-	}
-	return w.ResponseWriter.Write(p)
-}
-
-func (w *timedWriter) Flush() {
-	_ = w.control.Flush()
-	w.armed = false
-	_ = w.control.SetWriteDeadline(time.Time{})
-}
-
-func (w *timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -33,7 +33,7 @@ const (
 	maxRequestBytes = frame.MaxRequestBytes
 	// maxStreams bounds the calls in progress that are streams or Watches.
 	maxStreams = 1024
-	// transferTimeout is how long a client may take to send a single request, or to take one reply.
+	// transferTimeout is how long a client may take over a handshake, and over a request before frame.Extend adds to that.
 	transferTimeout = 10 * time.Second
 	// windowBytes is the most that http.HTTP2Config allows. One connection can send 50 MB/s over a round trip of 80 ms.
 	windowBytes = 4<<20 - 1
@@ -163,7 +163,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 1024, MaxReadFrameSize: frameBytes,
 			MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes,
-			SendPingTimeout: 15 * time.Second, WriteByteTimeout: transferTimeout,
+			SendPingTimeout: 15 * time.Second, PingTimeout: frame.MaxStall, WriteByteTimeout: frame.MaxStall,
 		},
 	}
 	server.Protocols.SetHTTP1(true)

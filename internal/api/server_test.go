@@ -92,6 +92,8 @@ func TestBadRequests(t *testing.T) {
 		{"Fetch", `{}`, "malformed"},
 		{"Fetch", `{"place": {"slot": 1, "batch": 65536}}`, "malformed"},
 		{"Fetch", `{"place": {"slot": 1}, "chains": ["nope"]}`, "unknown_chain"},
+		{"Fetch", `{"place": {"slot": 1}, "more": [{"slot": 2}]}`, "malformed"},
+		{"Fetch", `{"place": {"slot": 1}, "chains": ["chain-1"], "more": [{}` + strings.Repeat(",{}", 127) + `]}`, "malformed"},
 		{"Roots", `{"chain": "nope"}`, "unknown_chain"},
 		{"History", `{"chain": "chain-1", "acount": "` + id + `"}`, "malformed"},
 		{"Read", `{"exactly": 5, "queries": [{"chain": "chain-1"}]}`, "malformed"},

@@ -94,9 +94,17 @@ export class Follower {
         wait.arriving = false;
         if (signedSpan.length === 0) continue;
         spentMs += wait.stop();
-        const span = await caller.judged(source, finalHeader, async (judge) =>
-          cursor.take(await verifySpan(judge, chain.id, signedSpan, data)),
-        );
+        const take = (header: Uint8Array) =>
+          caller.judged(source, header, async (judge) =>
+            cursor.take(await verifySpan(judge, chain.id, signedSpan, data)),
+          );
+        // Its header may have aged on a slow line or behind a slow loop, and would again if the span were sent again.
+        const span = await take(finalHeader).catch(async (error: unknown) => {
+          if (!isStale(error)) throw error;
+          const header = await this.#newestHeader(gateway).catch(() => undefined);
+          if (!header?.length) throw error;
+          return take(header);
+        });
         this.#failover.progress();
         this.#stalls = 0;
         if (span) yield span;
@@ -109,8 +117,8 @@ export class Follower {
       }
       return new Error("the stream ended");
     } catch (error) {
-      // A span is too old if it has waited for a slow loop, or if the log stands. Neither is a forgery.
-      return error instanceof HarborlineError && error.cause instanceof Stale ? new Error(error.cause.message) : error;
+      // The log stands, or the gateway is cut off. Neither is a forgery.
+      return isStale(error) ? new Error(error.cause.message) : error;
     } finally {
       if (wait.cutShort) this.#cuts++;
       else if (wait.signal.aborted) this.#stalls++;
@@ -119,7 +127,22 @@ export class Follower {
       wait.hangUp();
     }
   }
+
+  /** Its answer shares the line with the next span. */
+  async #newestHeader(gateway: Gateway): Promise<Uint8Array> {
+    const wait = new ReplyWait(downloadPatienceMs, downloadPatienceMs);
+    this.signal?.addEventListener("abort", wait.hangUp);
+    try {
+      return await this.caller.registry.learn(gateway, wait.signal);
+    } finally {
+      this.signal?.removeEventListener("abort", wait.hangUp);
+      wait.stop();
+    }
+  }
 }
+
+const isStale = (error: unknown): error is HarborlineError & { cause: Stale } =>
+  error instanceof HarborlineError && error.cause instanceof Stale;
 
 function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {

@@ -222,3 +222,9 @@ test("no more than 32 MiB of a reply are read", async (t) => {
   await rejectsWith(client.roots("chain-1", 1, 1), "unavailable");
   assert.ok(mebibytes <= 36, `it read ${mebibytes} MiB`);
 });
+
+test("a follower takes a span whose header has aged on the way", async (t) => {
+  const within = simulateTime(t);
+  const aged = following({ cutOff: 70_000 }).watch;
+  await within(follow(fake.dialAll([{ ...following(), watch: aged }]), 900, 905), 10_000);
+});

@@ -7,6 +7,9 @@ import (
 	"harborline.example/harborline/internal/socket"
 )
 
+// unsentBytes is what the kernel may hold beside the bytes on their way. With its megabytes, a slow reader would seem stalled.
+const unsentBytes = 128 << 10
+
 // Listen returns a listener that closes at once the connections for which there is no room.
 func (g *Guard) Listen(inner net.Listener) net.Listener { return &listener{inner, g} }
 
@@ -22,6 +25,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if a := l.guard.connect(conn.RemoteAddr().String()); a != nil {
+			socket.LimitUnsent(conn, unsentBytes)
 			return &countedConn{socket.Quiet(conn), sync.OnceFunc(func() { l.guard.disconnect(a) })}, nil
 		}
 		conn.Close()

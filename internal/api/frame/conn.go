@@ -12,8 +12,8 @@ import (
 const (
 	// firstStep is the room that is first made for a message, and the size of a connection's read buffer.
 	firstStep = 32 << 10
-	// chunkBytes is how much of a transfer counts as progress. So a thin link is not taken for a stalled one.
-	chunkBytes = 128 << 10
+	// largestStep is the most room that is made for a message before its bytes have come.
+	largestStep = 128 << 10
 )
 
 // bufferedConn lets a message take one system call each way. The library's own buffers are fixed at 4 KiB.
@@ -21,7 +21,8 @@ type bufferedConn struct {
 	net.Conn
 	in       *bufio.Reader
 	received atomic.Uint64
-	stall    time.Duration // zero for no deadlines
+	stall    time.Duration             // how long a message has before any more of it has come; zero for no deadlines
+	due      atomic.Pointer[time.Time] // of the message that is being read, if one is
 
 	mu  sync.Mutex
 	out *[]byte // set while writes are gathered
@@ -33,20 +34,25 @@ func newBufferedConn(conn net.Conn) *bufferedConn {
 
 func (c *bufferedConn) Read(p []byte) (int, error) {
 	n, err := c.in.Read(p)
+	if due := c.due.Load(); due != nil && !due.IsZero() {
+		c.expectBy(Extend(*due, n))
+	}
 	c.received.Add(uint64(n))
 	return n, err
 }
 
-// expectBytes sets the deadline for reading a chunk, or clears it.
-func (c *bufferedConn) expectBytes(soon bool) {
-	if c.stall == 0 {
-		return
+// expectMessage starts the deadline for reading the rest of a message, or clears it.
+func (c *bufferedConn) expectMessage(soon bool) {
+	if c.stall > 0 && soon {
+		c.expectBy(time.Now().Add(c.stall))
+	} else if c.stall > 0 {
+		c.expectBy(time.Time{})
 	}
-	var deadline time.Time
-	if soon {
-		deadline = time.Now().Add(c.stall)
-	}
-	_ = c.SetReadDeadline(deadline) // a broken connection fails the read
+}
+
+func (c *bufferedConn) expectBy(due time.Time) {
+	c.due.Store(&due)
+	_ = c.SetReadDeadline(due) // a broken connection fails the read
 }
 
 // together gathers what write writes, and sends it in chunks.
@@ -78,13 +84,15 @@ func (c *bufferedConn) Write(p []byte) (int, error) {
 }
 
 func (c *bufferedConn) writeChunks(p []byte) error {
-	for chunk := range slices.Chunk(p, chunkBytes) {
+	due := time.Now().Add(MaxStall)
+	for chunk := range slices.Chunk(p, ChunkBytes) {
 		if c.stall > 0 {
-			_ = c.SetWriteDeadline(time.Now().Add(c.stall)) // a broken connection fails the write
+			_ = c.SetWriteDeadline(due) // a broken connection fails the write
 		}
 		if _, err := c.Conn.Write(chunk); err != nil {
 			return err
 		}
+		due = Extend(due, len(chunk))
 	}
 	return nil
 }

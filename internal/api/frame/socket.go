@@ -99,7 +99,8 @@ func Offer(r *http.Request) (offered bool, apiKey string) {
 }
 
 // Accept upgrades a request, or answers it with an error. Pages of any origin may connect, since a browser adds neither
-// a signature nor an API key by itself. A transfer that makes no progress for the time given breaks the socket.
+// a signature nor an API key by itself. A message that falls behind Extend breaks the socket. One that is received starts
+// with the time given, and one that is sent with MaxStall. Zero sets no limits.
 func Accept(w http.ResponseWriter, r *http.Request, stall time.Duration) (*Socket, error) {
 	h := &hijacker{ResponseWriter: w}
 	ws, err := websocket.Accept(h, r, &websocket.AcceptOptions{Subprotocols: []string{Protocol}, InsecureSkipVerify: true})
@@ -144,15 +145,15 @@ func (s *Socket) Receive(limit int, grow func(bytes int) error, use func(message
 	}
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
+	s.conn.expectMessage(true)
 	for *buffer = (*buffer)[:0]; err == nil; {
 		size := len(*buffer)
-		step := min(max(size, firstStep), chunkBytes, limit+1-size)
+		step := min(max(size, firstStep), largestStep, limit+1-size)
 		if grow != nil {
 			if err := grow(step); err != nil {
 				return err
 			}
 		}
-		s.conn.expectBytes(true)
 		*buffer = slices.Grow(*buffer, step)
 		var n int
 		for n < step && err == nil {
@@ -164,7 +165,7 @@ func (s *Socket) Receive(limit int, grow func(bytes int) error, use func(message
 			return ErrTooLarge
 		}
 	}
-	s.conn.expectBytes(false)
+	s.conn.expectMessage(false)
 	if err != io.EOF { //nolint:errorlint // a wrapped one is the end of the connection, and not of the message
 		return err
 	}

@@ -1,0 +1,21 @@
+package frame
+
+import "time"
+
+const (
+	// MaxStall is the longest that a transfer may seem to stand still. Buffers on the way take a reply in large steps.
+	MaxStall = time.Minute
+	// leastBytesPerSecond is what a transfer must keep up. It bounds how long a message of any size is held.
+	leastBytesPerSecond = 2 << 10
+	// ChunkBytes is how much of a reply is written under one deadline.
+	ChunkBytes = 64 << 10
+)
+
+// Extend returns a transfer's deadline once so many more bytes have passed.
+func Extend(deadline time.Time, bytes int) time.Time {
+	earned := deadline.Add(time.Duration(bytes) * time.Second / leastBytesPerSecond)
+	if latest := time.Now().Add(MaxStall); latest.Before(earned) {
+		return latest
+	}
+	return earned
+}
