@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,7 @@ type request struct {
 	finished bool
 	overdue  int // attempts that were given up as too slow
 	deadline time.Duration
+	wantedBy atomic.Int64 // the deadline of its context, if any, on the same clock
 	entry
 
 	// What it ended with.

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // This file says when an overdue attempt is left alone, because its bytes are still on their way. A resend would queue
 // behind them at the same gateway, and at another may share their line.
@@ -11,24 +14,31 @@ const (
 	longestGap          = time.Second
 )
 
+const longReadBytes = 4 << 10
+
 // awaitsUpload is for a request that its gateway has yet to read.
 func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
 	longest := min(time.Duration(r.size)*time.Second/leastBytesPerSecond, r.longestTransfer())
 	return r.link.readUpTo < r.sentAt && (len(d.fleet().links) == 1 || now < r.began+longest)
 }
 
-// awaitsDownload is for a reply that is arriving. Beside other gateways, only one that may be a read's long answer
-// counts, and not a backlog of short ones.
+// awaitsDownload is for a reply that is arriving. Beside other gateways it must be a read's own long answer, as far as
+// can be told, and not a backlog. Only a long read, whose answer is long too, waits behind others.
 func (d *dispatcher) awaitsDownload(r *request, now time.Duration) bool {
 	if len(d.fleet().links) == 1 {
 		return r.link.arrivingSince != 0
 	}
 	arriving := func(a attempt) bool {
 		l := a.link
-		return l != nil && l.arrivingSince != 0 && l.arrivingSince <= a.began+d.patience(l) && l.quiet < longestGap
+		if l == nil || l.arrivedAt == 0 || now-l.arrivedAt > longestGap {
+			return false
+		}
+		return r.size >= longReadBytes || (a.began <= l.arrivingSince && l.arrivingSince <= a.began+d.patience(l))
 	}
 	return r.read != nil && (arriving(r.attempt) || arriving(r.kept)) && now < r.began+r.longestTransfer()
 }
 
 // longestTransfer leaves half of the request's time to the next gateway.
-func (r *request) longestTransfer() time.Duration { return (r.deadline - r.began) / 2 }
+func (r *request) longestTransfer() time.Duration {
+	return (min(r.deadline, cmp.Or(time.Duration(r.wantedBy.Load()), r.deadline)) - r.began) / 2
+}

@@ -1,12 +1,19 @@
 package client_test
 
 import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestASubmissionThatIsStillLeavingGetsItsAnswer(t *testing.T) {
@@ -47,4 +54,63 @@ func TestAGatewayWithALongRoundTripLeavesTimeForAnother(t *testing.T) {
 			mustCommit(t, c, build(t, "chain-1"))
 		})
 	}
+}
+
+// onSlowLines returns a client of two gateways, which answer the query "long" with so many bytes, and a count of their readings.
+func onSlowLines(t *testing.T, byteTime time.Duration, size int) (*client.Client, *atomic.Int64) {
+	gateways, asked := newFakes(t, commits, commits), new(atomic.Int64)
+	for _, g := range gateways {
+		g.server.byteTime = byteTime
+		g.editReading = func(_ int, r *wire.SignedReading) {
+			asked.Add(1)
+			if (&wire.Question{Query: "long", Args: []byte("{}")}).Digest() == r.Statement.Question {
+				r.Statement.Result = make([]byte, size)
+			}
+			*r = *signReading(r.Statement)
+		}
+	}
+	c := dial(t, gateways, client.Options{})
+	time.Sleep(5 * time.Second)
+	return c, asked
+}
+
+func readWithin(t *testing.T, c *client.Client, limit time.Duration, name string, queries int) error {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	_, err := c.Read(ctx, client.ReadOptions{}, slices.Repeat([]client.Query{{Chain: "chain-1", Name: name}}, queries)...)
+	return err
+}
+
+func TestAShortReadDoesNotWaitBehindAnEarlierAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := onSlowLines(t, 60*time.Microsecond, wire.MaxAnswerBytes)
+		require.Error(t, readWithin(t, c, 300*time.Millisecond, "long", 1))
+		for range 15 {
+			began := time.Now()
+			require.NoError(t, readWithin(t, c, time.Hour, "short", 1))
+			require.Less(t, time.Since(began), 2*time.Second)
+		}
+	})
+}
+
+func TestALongAnswerLeavesHalfOfAContextsTimeToAnotherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, asked := onSlowLines(t, 60*time.Microsecond, wire.MaxAnswerBytes)
+		require.Error(t, readWithin(t, c, 10*time.Second, "long", 1))
+		require.GreaterOrEqual(t, asked.Load(), int64(2))
+	})
+}
+
+func TestLongReadsThatQueueOnOneLineAreNotAskedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, queries = 6, 128
+		c, asked := onSlowLines(t, 20*time.Microsecond, 2<<10)
+		var calls sync.WaitGroup
+		for range reads {
+			calls.Go(func() { assert.NoError(t, readWithin(t, c, time.Hour, "long", queries)) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		calls.Wait()
+		require.EqualValues(t, reads*queries, asked.Load())
+	})
 }

@@ -112,6 +112,9 @@ func wait[T any](ctx context.Context, c *Client, start func(done func(*T, error)
 	if err != nil {
 		return nil, err
 	}
+	if deadline, limited := ctx.Deadline(); limited {
+		r.wantedBy.Store(int64(deadline.Sub(c.dispatcher.born)))
+	}
 	select {
 	case err = <-ended:
 	case <-ctx.Done():

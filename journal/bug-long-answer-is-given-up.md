@@ -26,5 +26,9 @@ one reply has been arriving since before a read was overdue, with no gap of a se
 then took 40 s in Node and 41 s in Go. A browser, which cannot see that on its socket, took 67 s for one of 16 s. A gateway that drips bytes can hold a read for 45 s.
 Asking a second gateway after 10 s and a third at half time lost: the read still timed out.
 
-**Tests.** `TestAnAnswerThatArrivesForLongIsNotLost` in `client`, and the first four of `clients/typescript/test/read.test.ts`. The browser's
+**That took any reply for the read's own,** as a review of it showed: reads of one balance waited 45 s behind the dead answer of another. And long reads that queued behind
+each other were still asked again. A reply does not say whose it is until it is whole. So a short read waits only for one that began after it was sent, and a read of 4 KiB or more
+for any. In Go the half is also that of the context's deadline. A long read at a congested gateway can still wait that long beside good ones.
+
+**Tests.** `TestAnAnswerThatArrivesForLongIsNotLost` in `client`, the tests of `client/slow_line_test.go`, and the first five of `clients/typescript/test/read.test.ts`. The browser's
 path is tested with a socket that shows no bytes, and not in a browser.

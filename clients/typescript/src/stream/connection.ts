@@ -71,6 +71,8 @@ export class Connection {
   #received: number | undefined;
   /** By the socket, at the last whole message. */
   #receivedWhole: number | undefined;
+  /** When the last long reply that was slow to arrive became whole. */
+  #arrivedAt = -Infinity;
   #stopListening: (() => void) | undefined;
   #pingedAt = 0;
   #quietMs = 0;
@@ -126,9 +128,24 @@ export class Connection {
     return this.#pong < this.#ping && this.#pong <= tag && this.#listeners.has(tag);
   }
 
+  /**
+   * Returns what tells whether the answer to a read that is asked now is on its way. A reply that has begun is another's,
+   * and only a long read, whose answer is long too, waits behind others.
+   */
+  watchArrival(read: frames.Read): () => boolean {
+    if (sizeOf(read) >= longFrameBytes)
+      return () => this.#isArriving || performance.now() < this.#arrivedAt + checkEveryMs;
+    const earlier = this.#hasPart ? this.#receivedWhole : undefined;
+    return () => this.#isArriving && this.#receivedWhole !== earlier;
+  }
+
+  get #hasPart(): boolean {
+    return this.#state === "open" && this.#socket.received?.() !== this.#receivedWhole;
+  }
+
   /** One reply has been arriving for longer than a gateway may be silent, and had bytes at the last check. */
-  get isArriving(): boolean {
-    return this.#quietMs > leastSilenceMs && this.#silent <= 1 && this.#socket.received?.() !== this.#receivedWhole;
+  get #isArriving(): boolean {
+    return this.#quietMs > leastSilenceMs && this.#silent <= 1 && this.#hasPart;
   }
 
   #flushSoon(): void {
@@ -165,6 +182,7 @@ export class Connection {
 
   #receive(message: Uint8Array): void {
     if (this.#state === "closed") return;
+    if (this.#isArriving && message.length >= longFrameBytes) this.#arrivedAt = performance.now();
     try {
       const reply = decode(frames.reply, message);
       this.#deliver(reply);
