@@ -12,5 +12,5 @@ We ran the seeds from 81,000,000 to 81,009,499, with hashes for signatures, on b
 | 81,009,038 at 64ed895 | `progress_returns`: a storage node not ready in 20 s | It waited out a batch's life for a lying gateway. The log was 8 h ahead, some sequencers had restarted, and the log made about 4 slots a second. We take that for [the doubt of corrected clocks](bug-corrected-clocks-are-doubted.md). With more patience the run passed |
 | 81,008,567 at 64ed895 | `true_answers`: a client refused an honest gateway's ending | The gateway had proven it by outcomes signed ahead, and learnt of a hand-over later in the same turn, before the update left. The client rightly refuses that proof, as it does one that a hand-over overtakes on the way. The check excused only the latter |
 
-The last is now excused, for that one turn. We left the gateway: a hand-over can overtake an update just as well once it has left the core, and the client asks again
+The second and fifth [are fixed](bug-saved-resend-is-paced.md). The last is now excused, for that one turn. We left the gateway: a hand-over can overtake an update just as well once it has left the core, and the client asks again
 in both cases. The third, fourth and sixth are left as they are, and so are their checks. A larger margin for the fourth would shorten every such wait, and only one of the whole report age cannot be missed.

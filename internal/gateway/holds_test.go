@@ -122,3 +122,27 @@ func TestOneSignersBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.
 		require.Equal(t, refusal.Overloaded, no.Code)
 	}
 }
+
+func TestTheResendOfASavedBundleIsAnsweredThoughItGetsNoTurn(t *testing.T) {
+	w := newHoldingWorld(t)
+	trade := func() *wire.Submission { return w.decidedBy(2, call{chain: 1, method: "trade"}, add(2)) }
+	var saved []*wire.Submission
+	for i := range 10 {
+		w.sender = sig.NewKey(sig.Seed{2, byte(i)})
+		saved = append(saved, trade())
+		w.commits(time.Second, w.submit(1, saved[i]))
+	}
+	w.sender = sig.NewKey(sig.Seed{1})
+	var flood, resent []*attempt
+	for i := range 1200 {
+		flood = append(flood, w.submit(0, trade()))
+		if i%10 == 0 && i >= 1100 {
+			resent = append(resent, w.submit(0, saved[len(resent)]))
+		}
+		w.Run(time.Millisecond)
+	}
+	w.commits(1200*time.Millisecond, resent...)
+	w.Run(time.Second)
+	_, refused := split(flood[1100:])
+	require.Greater(t, len(refused), 50, "what was never saved is refused")
+}

@@ -31,6 +31,7 @@ import (
 type Log interface {
 	Prove(c query.Case, done func(query.Proven, error))
 	FindSaved(caller string, s proof.Subject, lagging wire.ChainID, asked []wire.ChainID, done func(wire.Place, error)) bool
+	AskSaved(caller string, s proof.Subject, chain wire.ChainID, done func(wire.Place, error)) bool
 	Lookup(caller string, id wire.ID, chain wire.ChainID, done func(*query.LookupReply, *refusal.Error)) ask.Cancel
 	Outcome(update.ChainOutcome)
 }
@@ -199,7 +200,7 @@ func (t *Table) serveQueued(now time.Time) (served bool) {
 		case f.over:
 			t.holds.Leave(f, f.held, f.claims)
 		case no != nil:
-			t.refuse(f, no)
+			t.refuseUnlessSaved(f, no)
 		default:
 			f.queued = now.Sub(f.arrived)
 			t.admit(f, now)
@@ -285,6 +286,23 @@ func (t *Table) recall(f *flight, no *refusal.Error) {
 	})
 	if !started {
 		t.refuse(f, admission.ErrOverloaded.On(no.Chain))
+	}
+}
+
+// refuseUnlessSaved is for a bundle that has waited too long for its turn at a hot key. One that was saved before needs no turn.
+func (t *Table) refuseUnlessSaved(f *flight, no *refusal.Error) {
+	held := f.held
+	f.dropBytes()
+	f.held, f.passive = 0, true
+	started := t.cfg.Log.AskSaved(f.claims[0].Caller().String(), f.subject(), held, func(place wire.Place, _ error) {
+		if place.Slot != 0 {
+			t.adopt(f, place)
+		} else if !f.over {
+			t.refuse(f, no)
+		}
+	})
+	if !started {
+		t.refuse(f, no)
 	}
 }
 

@@ -30,15 +30,27 @@ func slotBefore(page *proof.Page, subject proof.Subject) wire.Slot {
 func (s *Service) FindSaved(
 	caller string, subject proof.Subject, lagging wire.ChainID, askChains []wire.ChainID, done func(wire.Place, error),
 ) bool {
-	if !s.searches.Take(lagging, caller) {
+	return s.findSaved(caller, subject, lagging, askChains, true, done)
+}
+
+// AskSaved is FindSaved for chains that all run. It asks each, and reads only at a place that one names. The search counts
+// against one of them.
+func (s *Service) AskSaved(caller string, subject proof.Subject, chain wire.ChainID, done func(wire.Place, error)) bool {
+	return s.findSaved(caller, subject, chain, subject.Chains, false, done)
+}
+
+func (s *Service) findSaved(
+	caller string, subject proof.Subject, first wire.ChainID, askChains []wire.ChainID, searchLog bool, done func(wire.Place, error),
+) bool {
+	if !s.searches.Take(first, caller) {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(subject.Chains), func(chain wire.ChainID) bool { return chain == lagging })
+	others := slices.DeleteFunc(slices.Clone(subject.Chains), func(chain wire.ChainID) bool { return chain == first })
 	f := &search{
-		pages: s.pages, sections: s.sections, subject: subject, chains: append([]wire.ChainID{lagging}, others...),
-		searchLog: true, pending: 1 + len(askChains),
+		pages: s.pages, sections: s.sections, subject: subject, chains: append([]wire.ChainID{first}, others...),
+		searchLog: searchLog, pending: 1 + len(askChains),
 		done: func(place wire.Place, err error) {
-			s.searches.Free(lagging, caller)
+			s.searches.Free(first, caller)
 			done(place, err)
 		},
 	}
