@@ -39,3 +39,26 @@ large ones. Each leg takes one more entry in a map until it is saved. A sender's
 **Not covered.** A refused submission loses its place, and two gateways know nothing of each other's order.
 
 **Tests.** `internal/gateway/order_test.go`. Four of its six failed before; the others hold what must not wait or be dropped.
+
+## Two ways that were left
+
+**Found by** a review of that fix, on processes (the figures are the reviewer's).
+
+**A resend.** The Go client cancels an attempt after 400 ms and sends it again. A slot in between dropped the parked submission, which nobody
+watched, and the later ones went ahead: 5 of 10 pairs. Now a parked one that has a place in the order stays without a watcher. One that is over a
+quota, or whose batch was abandoned, stays only if a later one follows it (no test of its own).
+
+**An outage.** The first slot after about one outage in six had a time from before it. Plain calls then seemed dated over 2 s ahead, were
+left out of the order, and joined it behind later ones. Now one is left out at once only if the gateway's clock agrees. Otherwise it
+loses its place if a slot that comes a second later still finds it not valid. Trusting the gateway's clock alone lost: a fast one would let a
+submission hold up others for over 2 s.
+
+**Cost.** An early submission runs even if its client has hung up. At a gateway with a fast clock, one that is dated far ahead holds up its sender's
+later ones for about a second.
+
+**Still open.** A bundle that waits for a hot key loses its place when it is resent. No fix was tried: it must stay without a watcher, and its
+copy must join it before any signature is checked. It shows only if other bundles wait behind it. By reading, two more remain: a gateway that
+gets only old slots for over a second, and an over-quota or abandoned submission that is dropped between a cancel and its copy, with nothing behind it yet.
+
+**Tests.** `TestAnEarlySubmissionKeepsItsPlaceWhenItIsResent` and `TestCallsKeepTheirOrderJustAfterAnOutage` failed before.
+`TestAFastClockLetsNoSubmissionHoldUpOthersForLong` holds the limit of 2 s. `TestABundleThatWaitsForAHotKeyKeepsItsPlaceWhenItIsResent` is expected to fail.

@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -125,4 +128,92 @@ func TestSubmissionsOverALoweredQuotaKeepTheirOrder(t *testing.T) {
 	}
 	held = false
 	w.commitInOrder(30*time.Second, sent...)
+}
+
+// A client cancels an overdue attempt and sends it again. Slots come in between.
+func TestAnEarlySubmissionKeepsItsPlaceWhenItIsResent(t *testing.T) {
+	for name, followed := range map[string]bool{"later one sent before the cancel": true, "after it": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.sender = ann
+			s := w.sign(w.Network.Params.Lifetime()+900*time.Millisecond, add(1))
+			first := w.submit(0, s)
+			var later *attempt
+			if followed {
+				later = w.send(add(1))
+			}
+			w.Run(400 * time.Millisecond)
+			w.on(0, func(*gateway.Gateway) { first.cancel() })
+			w.stream(100*time.Millisecond, 10*time.Millisecond, add(2))
+			if !followed {
+				later = w.send(add(1))
+			}
+			w.commitInOrder(2*time.Second, w.submit(0, s), later)
+			w.requireTotal(0, 1, 2)
+		})
+	}
+}
+
+// The outage begins at each step of a slot's agreement, so in some cases the first slot after it has a time from before it.
+func TestCallsKeepTheirOrderJustAfterAnOutage(t *testing.T) {
+	for step := range 12 {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			w := newWorld(t)
+			w.submit(1, w.sign(time.Minute, add(2)))
+			w.Run(time.Duration(step) * 500 * time.Microsecond)
+			w.isolate(w.Network.Sequencers(), true)
+			w.Run(5 * time.Second)
+			heard, gate := false, w.Node(w.Network.Gateways().Nodes[0])
+			w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.ProvenSlice); ok && to == gate {
+					heard = true
+				}
+				return m
+			}
+			w.isolate(w.Network.Sequencers(), false)
+			require.True(t, w.RunUntil(10*time.Second, func() bool { return heard }))
+			w.sender = ann
+			var sent []*attempt
+			for range 400 {
+				sent = append(sent, w.submit(0, w.sign(w.Network.Params.Lifetime()-2*time.Second, add(1))))
+				w.Run(50 * time.Microsecond)
+			}
+			w.commitInOrder(5*time.Second, sent...)
+		})
+	}
+}
+
+// Only the log shows that the first is dated far ahead.
+func TestAFastClockLetsNoSubmissionHoldUpOthersForLong(t *testing.T) {
+	w := newWorld(t)
+	w.Node(w.Network.Gateways().Nodes[0]).Skew = 500 * time.Millisecond
+	w.Run(time.Second)
+	w.sender = ann
+	dated := w.validIn(2400*time.Millisecond, 2400*time.Millisecond, add(1))
+	w.commits(2*time.Second, w.send(add(1)))
+	w.commits(5*time.Second, dated)
+}
+
+func TestABundleThatWaitsForAHotKeyKeepsItsPlaceWhenItIsResent(t *testing.T) {
+	w := newHoldingWorld(t)
+	crowd := func() {
+		for i := range 40 {
+			w.sender = sig.NewKey(sig.Seed{3, byte(i)})
+			w.holding("trade")
+		}
+		w.sender = ann
+	}
+	crowd()
+	s := w.decidedBy(2, call{chain: 1, method: "trade"}, add(2))
+	first, later := w.submit(0, s), w.send(add(2))
+	crowd()
+	w.on(0, func(*gateway.Gateway) { first.cancel() })
+	w.Run(2 * w.Network.Params.SlotInterval())
+	again := w.submit(0, s)
+	w.commits(2*time.Second, again, later)
+	var broken error
+	if later.last().Place.Slot < again.last().Place.Slot {
+		broken = errors.New("a call passed its sender's bundle, which was resent while it waited for a hot key")
+	}
+	knownbug.Shows(t, broken)
 }

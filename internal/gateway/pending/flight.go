@@ -27,7 +27,7 @@ type flight struct {
 	batched   bool // the batcher has it, or it is parked
 	inOrder   bool // it is linked to its senders' other unsaved flights
 	entered   bool // it is checked, and in a lane
-	behind    bool // it was parked only for its senders' earlier flights
+	overQuota bool // it was parked for a lowered quota
 	passive   bool // it is never to be batched, and has only a header's facts
 	listed    bool // in the table, by its id
 	over      bool // it has had its last update, or nobody is left to tell
@@ -35,7 +35,8 @@ type flight struct {
 	holds     holding
 	orderedIn wire.Slot // by this gateway
 	orderedAt time.Time
-	lastLarge *flight // itself if it is large, or else a large one that it follows into that lane
+	doubted   time.Time // when it was admitted, if the newest slot then made it seem dated ahead
+	lastLarge *flight   // itself if it is large, or else a large one that it follows into that lane
 
 	stage    update.Stage // the last one told
 	place    wire.Place

@@ -48,11 +48,34 @@ func (o order) remove(f *flight) {
 	}
 }
 
-// datedAhead reports whether a flight is so far from valid that its senders' later ones are not to wait for it. Only a
-// gateway whose clock is ahead of the log takes such a one.
-func (t *Table) datedAhead(f *flight, now time.Time) bool {
-	v := t.cfg.View
-	return f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+mostHoldUp)
+// followed reports whether a later flight of one of its senders is unsaved.
+func (f *flight) followed() bool {
+	for i := range f.legs {
+		if f.legs[i].after != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// takePlace puts an admitted flight in the order, unless both the log and the gateway's clock say that it is dated too far
+// ahead to wait for. One slot cannot say so alone: the first after an outage may have a time from before it.
+func (t *Table) takePlace(f *flight, now time.Time) {
+	if v := t.cfg.View; f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+mostHoldUp) {
+		if f.validFrom.Std().After(now.Add(mostHoldUp)) {
+			return
+		}
+		f.doubted = now
+	}
+	t.order.add(f)
+}
+
+// reviewPlace takes a doubted flight out of the order if a much later slot still finds it not valid. Then the gateway's
+// clock is ahead of the log.
+func (t *Table) reviewPlace(f *flight, now time.Time) {
+	if !f.doubted.IsZero() && now.Sub(f.doubted) >= mostHoldUp/2 && f.validFrom > t.cfg.View.Header.Time {
+		t.order.remove(f)
+	}
 }
 
 // chooseLane gives a flight its lane, and reports whether it would pass none of its senders' earlier ones there. A small

@@ -21,7 +21,6 @@ func (t *Table) enterOrPark(f *flight) bool {
 	if f.entered = t.chooseLane(f); !f.entered {
 		t.park(f)
 	}
-	f.behind = !f.entered
 	return f.entered
 }
 
@@ -37,8 +36,9 @@ func (t *Table) unpark(now time.Time) {
 	// Each lane checks by itself, so a flight can be parked before the one that it waits for.
 	slices.SortFunc(t.parked, func(a, b *flight) int { return cmp.Compare(a.number, b.number) })
 	t.parked = slices.DeleteFunc(t.parked, func(f *flight) bool {
+		t.reviewPlace(f, now)
 		keep := t.stillWanted
-		if f.behind && !f.over { // its client may count on it without watching, as on any that went straight into a batch
+		if f.inOrder && (!f.overQuota || f.followed()) { // a resend must find it in its place
 			keep = t.stillLive
 		}
 		if !keep(f) {
@@ -47,7 +47,7 @@ func (t *Table) unpark(now time.Time) {
 		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
 			return false
 		}
-		f.holds, f.queued, f.entered, f.behind = unsaved, now.Sub(f.arrived), true, false
+		f.holds, f.queued, f.entered, f.overQuota = unsaved, now.Sub(f.arrived), true, false
 		t.cfg.Batch(&f.Submission)
 		return true
 	})

@@ -230,9 +230,7 @@ func (t *Table) admit(f *flight, now time.Time) {
 	case no == nil:
 		t.admitted++
 		f.holds, f.batched, f.number = unsaved, true, t.admitted
-		if !t.datedAhead(f, now) {
-			t.order.add(f)
-		}
+		t.takePlace(f, now)
 		t.cfg.Batch(&f.Submission)
 	case first != nil: // following that costs nothing
 		t.join(first, f)
@@ -378,8 +376,13 @@ func (t *Table) unbatch(f *flight) {
 // Abandoned implements batching.Owner.
 func (t *Table) Abandoned(s *batching.Submission) bool {
 	f := s.Handle.(*flight)
-	again := t.stillWanted(f)
+	keep := t.stillWanted
+	if f.followed() { // a resend must find it in its place
+		keep = t.stillLive
+	}
+	again := keep(f)
 	if again && t.cfg.Admission.OverQuota(f.claims) { // the quota has fallen since it was taken
+		f.overQuota = true
 		t.park(f)
 		return false
 	}
