@@ -134,7 +134,7 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	slot, params := p.Header.Slot, c.net.Params
 	for i := range p.Slice.Batches {
 		header := &p.Slice.Batches[i].Header
-		sealed := header.LastSlot - min(header.LastSlot, params.BatchLife)
+		sealed := header.LastSlot - min(header.LastSlot, wire.GrantedLife(params))
 		c.quotas.Charge(c.net, p.Header.Time, header, sealed) // never less than the sequencers do
 		for _, section := range header.Sections {
 			c.chains[section.Chain].ordered(slot, params)
