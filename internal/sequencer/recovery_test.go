@@ -166,12 +166,20 @@ func TestWipedNodeWaitsForEveryPeerEvenAcrossRestarts(t *testing.T) {
 	wiped.Wipe()
 	c.sequencers[1].Kill()
 	c.sequencers[2].Kill()
+	served := 0
+	c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if _, found := m.(*wire.FoundSlice); found && from == wiped {
+			served++
+		}
+		return m
+	}
 	for range 2 {
 		c.restart(wiped)
 		c.Run(2 * time.Second)
 		c.gateway.cfg.Send(&wire.AskTip{}, wiped.ID)
 		c.Run(10 * ms)
 		require.Zero(t, c.metric(wiped, "signing"))
+		require.Zero(t, served, "slices that the wiped node has served")
 		for _, m := range c.gateway.answers { // the gateway's follower asks for the newest slot by itself
 			require.IsType(t, new(wire.FoundSlice), m)
 		}
