@@ -25,3 +25,17 @@ for good if no sequencer has some page, which a successor could not get past eit
 
 **Tests.** `internal/sequencer/whole_test.go`, and `TestHistoryOutlivesTheLossOfEveryExecutorsArchive`. `TestANetworkOnAFolder` and its twin on a bucket required a sequencer to be ready
 without its archive, which is this bug. They now stop another, so that every slot needs its vote.
+
+## With the index lost too
+
+**Found by** a review of storage, on real processes. A sequencer that had lost every other archived file and `index.v1` was ready after about a second, with 2 of 35 pages repaired
+(the reviewer's figures). Done to each in turn, that lost old slots for good.
+
+**Cause.** The look through suspect segments chose pages by their index entries. A lost entry names no suspect segment, so the look ended without its page.
+
+**Fix.** Every pass also reads each page whose entry lies outside the log. Wanting only segment 0 lost, since it misses garbled entries. An entry that is wrong but points into
+another, sound segment of the log is still found only when that segment or page is read.
+
+**Cost.** Such a node is unready until it has every page: 25 s in the reviewer's run.
+
+**Test.** `TestASequencerThatLostArchivedFilesAndItsIndexIsReadyOnlyOnceItHasEveryPage`, with the index deleted, zeroed and garbled.

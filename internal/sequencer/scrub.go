@@ -133,8 +133,8 @@ func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segmen
 	})
 }
 
-// scrub checks the pages from one up to another that lie in wanted segments. It stops at its budget or at an
-// error, and returns the page that it has come to.
+// scrub checks the pages from one up to another that lie in wanted segments, or may, since their entries are lost.
+// It stops at its budget or at an error, and returns the page that it has come to.
 func (f *pageFile) scrub(
 	from disklog.Reader, next, end pageNumber, wanted func(disklog.Segment) bool,
 ) (pageNumber, error) {
@@ -147,7 +147,7 @@ func (f *pageFile) scrub(
 		if i == 0 || at.Segment() != positions[i-1].Segment() {
 			want = wanted(at.Segment())
 		}
-		if want {
+		if want || !f.inLog(at) {
 			_, records, err := f.records(from, next, 1+pageSlots)
 			if err != nil {
 				return next, err

@@ -32,6 +32,31 @@ func TestArchivesThatAreEmptiedInTurnAsEachNodeIsReadyLoseNoSlot(t *testing.T) {
 	c.requireWholeLogs(t)
 }
 
+func TestASequencerThatLostArchivedFilesAndItsIndexIsReadyOnlyOnceItHasEveryPage(t *testing.T) {
+	for name, filler := range map[string]string{"deleted": "", "zeroed": "\x00", "garbled": "\xa7"} {
+		t.Run(name, func(t *testing.T) {
+			c, all := archiving(t)
+			victim := c.sequencers[0]
+			victim.Kill()
+			for i, file := range slices.Sorted(maps.Keys(all[0].Files)) {
+				if i%2 == 1 {
+					delete(all[0].Files, file)
+				}
+			}
+			victim.Disk.WriteFile(indexPath, []byte(strings.Repeat(filler, len(victim.Disk.ReadFile(indexPath)))))
+			if filler == "" {
+				require.NoError(t, victim.Disk.FS.Remove(indexPath))
+			}
+			c.start(victim)
+			require.True(t, c.RunUntil(time.Minute, victim.Core.Ready))
+			for _, peer := range c.sequencers[1:] {
+				peer.Kill()
+			}
+			require.Equal(t, c.gateway.sent, c.readAll(victim, 2, c.gateway.follower.Head()))
+		})
+	}
+}
+
 func TestSegmentsThatAreLostInTurnAsEachNodeIsReadyLoseNoSlot(t *testing.T) {
 	t.Parallel()
 	c := layOutCluster(t, 1, 4)
