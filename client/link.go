@@ -33,7 +33,6 @@ type link struct {
 	pauses        pauses
 	received      uint64        // by the socket, at the last check
 	arrivingSince time.Duration // of a reply that is not whole yet, or zero. It may be the answer to any attempt
-	arrivedAt     time.Duration // when bytes of such a reply last came
 	readUpTo      time.Duration // the gateway has read all that was sent by then, as its last pong shows
 	hangUp        context.CancelCauseFunc
 	attempts      map[uint64]*request // by tag
@@ -130,7 +129,6 @@ func (l *link) judgeSilence(now time.Duration) {
 		l.quiet = 0
 	case socket != nil && socket.Received() != l.received:
 		l.received, l.arrivingSince = socket.Received(), cmp.Or(l.arrivingSince, now)
-		l.arrivedAt = now
 		l.hear()
 	case l.handling.Load():
 	case l.waitInVain(checkEvery) && socket != nil: // opening a stream has its own patience

@@ -14,8 +14,6 @@ const (
 	longestGap          = time.Second
 )
 
-const longReadBytes = 4 << 10
-
 // awaitsUpload is for a request that its gateway has yet to read.
 func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
 	longest := min(time.Duration(r.size)*time.Second/leastBytesPerSecond, r.longestTransfer())
@@ -23,17 +21,14 @@ func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
 }
 
 // awaitsDownload is for a reply that is arriving. Beside other gateways it must be a read's own long answer, as far as
-// can be told, and not a backlog. Only a long read, whose answer is long too, waits behind others.
+// can be told, and not a backlog.
 func (d *dispatcher) awaitsDownload(r *request, now time.Duration) bool {
 	if len(d.fleet().links) == 1 {
 		return r.link.arrivingSince != 0
 	}
 	arriving := func(a attempt) bool {
 		l := a.link
-		if l == nil || l.arrivedAt == 0 || now-l.arrivedAt > longestGap {
-			return false
-		}
-		return r.size >= longReadBytes || (a.began <= l.arrivingSince && l.arrivingSince <= a.began+d.patience(l))
+		return l != nil && a.began <= l.arrivingSince && l.arrivingSince <= a.began+d.patience(l) && l.quiet < longestGap
 	}
 	return r.read != nil && (arriving(r.attempt) || arriving(r.kept)) && now < r.began+r.longestTransfer()
 }

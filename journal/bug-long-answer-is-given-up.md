@@ -27,8 +27,12 @@ then took 40 s in Node and 41 s in Go. A browser, which cannot see that on its s
 Asking a second gateway after 10 s and a third at half time lost: the read still timed out.
 
 **That took any reply for the read's own,** as a review of it showed: reads of one balance waited 45 s behind the dead answer of another. And long reads that queued behind
-each other were still asked again. A reply does not say whose it is until it is whole. So a short read waits only for one that began after it was sent, and a read of 4 KiB or more
-for any. In Go the half is also that of the context's deadline. A long read at a congested gateway can still wait that long beside good ones.
+each other were still asked again. A reply does not say whose it is until it is whole. So a read waits only for one that began after it was sent. In Go the half is also that of the
+context's deadline.
+
+**Left open.** Long reads that queue behind each other on one line are still asked again, and can time out. Letting a read of 4 KiB or more wait behind any reply was built, and undone:
+on real processes 8 of 13 Go clients still timed out, and at a congested gateway such reads waited 45 s beside good ones (a review's figures).
+`TestLongReadsThatQueueOnOneLineAreNotAskedAgain` is expected to fail.
 
 **Tests.** `TestAnAnswerThatArrivesForLongIsNotLost` in `client`, the tests of `client/slow_line_test.go`, and the first five of `clients/typescript/test/read.test.ts`. The browser's
 path is tested with a socket that shows no bytes, and not in a browser.

@@ -18,3 +18,17 @@ slot's note, which is the one new step for every executor in every slot. It stay
 a final outcome. On a disk with slow syncs, outcomes wait for one more of them.
 
 The first attempt at this run did not start at all: see [the full balance](bug-full-balance-blocks-a-market.md).
+
+## Again, after the later fixes
+
+The same method, at "Follow a saved bundle's resend, and do not pace it". Again every valid submission committed, and no check was broken.
+
+| | 450da15 | with the fixes |
+|---|---|---|
+| bundle p99, ms | 134.4, 79.9, 76.1 | 90.0, 90.3, 89.9 |
+| bundle p50 | 59.6, 54.3, 52.3 | 58.6, 59.4, 58.5 |
+| the host's processor time for the whole run, s | 1,339, 1,179, 1,109 | 1,412, 1,419, 1,403 |
+| cores of all nodes, with half of the generator's | 14.9, 13.8, 12.8 | 16.8, 17.1, 16.9 |
+
+In the old code's first run the cores waited 126 s for the host, and in the others at most 13 s. The median p99 is 13% higher. We did not look for which fix adds the 6 ms since the first set.
+The last row is half of a sum that counted each node twice, and the generator once.

@@ -30,3 +30,6 @@ Letting calls that shrink an entry pass the limit would not close the last: whoe
 - A visit of a migration can fail on a value that a user has grown to near its limit. The owner then repairs the program.
 - A raw key of a version without the bank, stored before the chain ever had one, becomes the bank's if no table declares its name.
 - The recipe for a deadline stores whole seconds, so its hour can be up to a second short.
+
+A review of the guard for passed calls left two more, on real processes. On a contended chain with `holds_for`, a later `Take` can still make its sender's waiting transaction fail as
+`insufficient`, where the manual excepts only bundles. No fix was tried. And a waiting transaction that strays aborts as `conflict` after over 1,024 later `Add`s to other keys, as the manual says.

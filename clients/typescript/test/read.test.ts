@@ -57,26 +57,20 @@ test("an answer that is still arriving is not asked of other gateways, which may
   assert.equal(asked.length, 1);
 });
 
-test("a short read does not wait behind an earlier answer, and a long one does", async (t) => {
+test("a read does not wait behind an earlier answer", async (t) => {
   const within = simulateTime(t);
   const asked = slowSockets(t, 40_000, true);
-  for (const [queries, again] of [
-    [1, true],
-    [100, false],
-  ] as const) {
-    const gateways = [1, 2].map((port) => `http://127.0.0.1:${port}`);
-    const client = new Client(Network.parse(fake.genesis), { gateways });
-    const read = (count: number, ms: number) => {
-      const stop = new AbortController();
-      setTimeout(() => stop.abort(), ms);
-      const reading = client.read(Array.from({ length: count }, () => fake.query).flat(), { signal: stop.signal });
-      return assert.rejects(within(reading, ms + 100));
-    };
-    for (let sent = 0; sent < gateways.length; sent++) await read(1, 300); // a gateway that seems silent is avoided
-    asked.length = 0;
-    await read(queries, 2_000);
-    assert.equal(asked.length > 1, again);
-  }
+  const gateways = [1, 2].map((port) => `http://127.0.0.1:${port}`);
+  const client = new Client(Network.parse(fake.genesis), { gateways });
+  const read = (ms: number) => {
+    const stop = new AbortController();
+    setTimeout(() => stop.abort(), ms);
+    return assert.rejects(within(client.read(fake.query, { signal: stop.signal }), ms + 100));
+  };
+  for (let sent = 0; sent < gateways.length; sent++) await read(300); // a gateway that seems silent is avoided
+  asked.length = 0;
+  await read(2_000);
+  assert.equal(asked.length, gateways.length);
 });
 
 test("a stream that gets no byte is given up", async (t) => {

@@ -71,8 +71,6 @@ export class Connection {
   #received: number | undefined;
   /** By the socket, at the last whole message. */
   #receivedWhole: number | undefined;
-  /** When the last long reply that was slow to arrive became whole. */
-  #arrivedAt = -Infinity;
   #stopListening: (() => void) | undefined;
   #pingedAt = 0;
   #quietMs = 0;
@@ -128,13 +126,8 @@ export class Connection {
     return this.#pong < this.#ping && this.#pong <= tag && this.#listeners.has(tag);
   }
 
-  /**
-   * Returns what tells whether the answer to a read that is asked now is on its way. A reply that has begun is another's,
-   * and only a long read, whose answer is long too, waits behind others.
-   */
-  watchArrival(read: frames.Read): () => boolean {
-    if (sizeOf(read) >= longFrameBytes)
-      return () => this.#isArriving || performance.now() < this.#arrivedAt + checkEveryMs;
+  /** Returns what tells whether the answer to a read that is asked now is on its way. A reply that has begun is another's. */
+  watchArrival(): () => boolean {
     const earlier = this.#hasPart ? this.#receivedWhole : undefined;
     return () => this.#isArriving && this.#receivedWhole !== earlier;
   }
@@ -182,7 +175,6 @@ export class Connection {
 
   #receive(message: Uint8Array): void {
     if (this.#state === "closed") return;
-    if (this.#isArriving && message.length >= longFrameBytes) this.#arrivedAt = performance.now();
     try {
       const reply = decode(frames.reply, message);
       this.#deliver(reply);

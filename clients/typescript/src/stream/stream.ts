@@ -82,7 +82,7 @@ export class Stream implements Carrier {
     }
     const tag = connection.ask(ask, listener);
     life.isLeaving = () => connection.isLeaving(tag);
-    if ("questions" in ask) life.isArriving = connection.watchArrival(ask);
+    if ("questions" in ask) life.isArriving = connection.watchArrival();
     life.onEnd(() => {
       connection.cancel(tag);
       inbox.fail(over);
