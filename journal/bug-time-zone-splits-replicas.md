@@ -32,5 +32,4 @@ its hosts, as it always did.
 
 **Tests.** `TestNoResultDependsOnTheHostsTimeZone`, `TestATimeInArgumentsIsNeverInTheHostsZone`, `TestCallsRunInUTCWhateverTheHostsZone`.
 
-**What this fix let in,** as a later review showed. The program catches SIGTERM before it starts again in UTC, and the new start forgets one that came in between: 5 of 5 that were sent
-16 to 20 ms after the start, and 0 of 12 at 450da15 (that review's figures). No fix was tried, and there is no test. The lead is to stop catching, and look at the context, before the `exec`.
+**What this fix let in:** [a lost signal](bug-restart-in-utc-loses-a-signal.md).

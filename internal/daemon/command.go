@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -25,8 +26,11 @@ func Command(roles Roles) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cmd.SilenceUsage = true
-			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
-			defer stop()
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			signals := &stopper{cancel: cancel}
+			signals.catch()
+			defer func() { signals.release() }()
 			signal.Ignore(syscall.SIGPIPE) // or Go would end the node at its next line of log once their reader has gone
 			if supervised {
 				go func() {
@@ -40,7 +44,7 @@ func Command(roles Roles) *cobra.Command {
 			}
 			log := slog.New(slog.NewTextHandler(newLossyWriter(os.Stderr), options))
 			for {
-				if err := Run(ctx, args[0], log, prometheus.NewRegistry(), roles); !errors.Is(err, errNextKey) {
+				if err := Run(ctx, args[0], log, prometheus.NewRegistry(), signals.uncaught(ctx, roles)); !errors.Is(err, errNextKey) {
 					return err
 				}
 			}

@@ -37,7 +37,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	}
 
 	role, err := roles(folder, log)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if role.Start, err = withArchive(ctx, folder, role.Start); err != nil {
