@@ -19,7 +19,7 @@ Letting calls that shrink an entry pass the limit would not close the last: whoe
 |---|---|
 | waiting deciding legs keep their decoded arguments | `keep` drops them past 1 KiB, and shorter ones were decoded within `decodedRoom` |
 | waiters on `payments` are decoded again at each wake; a heavy leg pays for each try | [every run is metered](bug-unmetered-runs.md), and a leg that waits pays for no writes |
-| a slot rewrites much of the state, or passes what a client gathers | `outcome_bytes` and `large_call_bytes` bound all but 1 KiB a call, and a client gathers 1 GiB |
+| a slot rewrites much of the state, or passes what a client gathers | `outcome_bytes` and `large_call_bytes` bound all but 1 KiB a call, and a client gathers 1 GiB. But [deletes were outside that](bug-deletes-copy-the-state.md) |
 | `settle` of a full round on a full state | the round that it deletes has room for each player's balance |
 | the layout guard refuses a migration's repair | only one that changes a table's type. Earlier visits must do what they did anyway, so the failing entry goes to a further table |
 | a leg's no is listed after the credit that would have covered it | an abort has no place in the serial order |

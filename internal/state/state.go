@@ -98,8 +98,10 @@ func (s *State) Apply(slot uint64, changes Changes) {
 			prefetched--
 			hash := s.table.hash(key)
 			at, old := s.table.find(hash, key)
-			place(u.cells, cell{uint32(hash), ref(len(before) + 1)})
-			before = before.Add(key, old.value())
+			if len(before) <= maxUndoBytes { // a longer undo is dropped below, and deletes can make one of the whole state
+				place(u.cells, cell{uint32(hash), ref(len(before) + 1)})
+				before = before.Add(key, old.value())
+			}
 			s.table.put(hash, at, old, key, value)
 		}
 		u.before, s.scratch = s.befores.Clone(before), before

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,27 @@ func TestAViewStaysTheSameWhileSlotsAreApplied(t *testing.T) {
 		apply(slot)
 	}
 	readers.Wait()
+}
+
+func TestASlotThatDeletesMuchKeepsNoCopyOfIt(t *testing.T) {
+	const keys = 3 * maxUndoBytes / MaxValueBytes
+	s, value := New(NewTable(), 0), bytes.Repeat([]byte{1}, MaxValueBytes)
+	var deletes Changes
+	for key := range uint64(keys) {
+		s.Apply(key+1, Changes{}.Add(numbered(key), value))
+		deletes = deletes.Add(numbered(key), nil)
+	}
+	s.Apply(keys+1, deletes)
+	assert.Less(t, cap(s.scratch), maxUndoBytes*3/2)
+	_, kept := s.At(keys)
+	assert.False(t, kept)
+
+	s.Apply(keys+2, Changes{}.Add(numbered(keys-1), value))
+	view, kept := s.At(keys + 1)
+	assert.True(t, kept)
+	for key := range uint64(keys) {
+		assert.Nil(t, view.Get(numbered(key)))
+	}
 }
 
 // BenchmarkOldView reads a busy chain's state of 64 slots ago.
