@@ -151,6 +151,7 @@ type fakeGateway struct {
 	openAt      *pb.Place // is what Lookup says instead
 	fetched     *pb.FetchResponse
 	log         *fakeLog // if set, it answers Lookup, Slices and Fetch
+	logDelay    time.Duration
 	// refusal is asked at each Lookup and Fetch for an error to give.
 	refusal func() error
 }
@@ -240,6 +241,7 @@ func (g *fakeGateway) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lo
 
 func (g *fakeGateway) Fetch(_ context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
 	if g.log != nil {
+		time.Sleep(g.logDelay)
 		return g.log.fetch(req)
 	}
 	return g.fetched, g.refusal()

@@ -15,16 +15,20 @@ import (
 const (
 	// logReadsAtOnce bounds the calls for pages and sections.
 	logReadsAtOnce = 16
-	// logPatience is how long one gateway may take over either.
+	// logPatience is how long one gateway may take over either, before another is asked too.
 	logPatience = 2 * time.Second
+	// longestLogCall bounds a call whose reply keeps arriving, as Timeout does.
+	longestLogCall = time.Hour
 )
 
 // logCache shares what is read of the log among all the bundles that need it.
 type logCache struct {
-	network   *Network
-	caller    *caller
-	pageReads singleflight.Group
-	turns     chan struct{}
+	network    *Network
+	caller     *caller
+	pageReads  singleflight.Group
+	turns      chan struct{}
+	doubling   chan struct{} // is held by the one read that has two calls open, since their answers may share a line
+	unfinished proof.Unfinished
 
 	mu       sync.Mutex
 	pages    proof.Pages
@@ -35,7 +39,25 @@ type logCache struct {
 }
 
 func newLogCache(n *Network, c *caller) *logCache {
-	return &logCache{network: n, caller: c, turns: make(chan struct{}, logReadsAtOnce), sections: map[sectionKey]*sectionRead{}}
+	return &logCache{
+		network: n, caller: c, turns: make(chan struct{}, logReadsAtOnce), doubling: make(chan struct{}, 1),
+		sections: map[sectionKey]*sectionRead{},
+	}
+}
+
+// settle reads what an ending needs of the log, from where an earlier call has left off.
+func (c *logCache) settle(ctx context.Context, e *proof.Ending) (*proof.Abort, error) {
+	if !e.NeedsLog() {
+		return e.Settle(nil)
+	}
+	c.unfinished.Resume(e, time.Now())
+	abort, err := e.Settle(c.reader(ctx))
+	if _, unread := errors.AsType[*Error](err); unread || (err != nil && ctx.Err() != nil) {
+		c.unfinished.Keep(e, time.Now())
+	} else {
+		c.unfinished.Forget(e)
+	}
+	return abort, err
 }
 
 // logReader is a proof.Log, for one ending.
@@ -58,16 +80,58 @@ type logShed struct{ wait time.Duration }
 
 func (logShed) Error() string { return "the gateways have no room for a read of the log" }
 
-// askForLog calls the gateways in turn for a part of the log. It passes no refusal on, which would seem to be about the submission.
+// askForLog gets a part of the log. A slow call stays open, since the line may be what is slow. But no gateway is to keep the
+// log from the client, so meanwhile the others are given a short time each.
 func askForLog[T any](cache *logCache, slot Slot, try unaryCall[T]) (T, error) {
+	ctx, cancel := context.WithCancel(cache.caller.ctx)
+	defer cancel()
+	d := cache.caller.dispatcher
+	links := d.fleet().links
+	home := int(slot / wire.MaxFoundSlices % Slot(len(links)))
+	other := make(chan T, 1)
+	go func() {
+		for len(links) > 1 && cache.awaitDoubling(ctx, d.allowFor(links[home], logPatience)) {
+			value, err := askInTurn(ctx, cache, links[(home+1)%len(links)], logPatience, try)
+			if <-cache.doubling; err == nil {
+				other <- value
+				cancel()
+				return
+			}
+		}
+	}()
+	value, err := askInTurn(ctx, cache, links[home], longestLogCall, try)
+	if len(other) > 0 {
+		return <-other, nil
+	}
+	return value, err
+}
+
+// awaitDoubling takes doubling after a delay, unless ctx ends first.
+func (c *logCache) awaitDoubling(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+		return false
+	}
+	select {
+	case c.doubling <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// askInTurn calls one gateway after another. It passes no refusal on, which would seem to be about the submission.
+func askInTurn[T any](ctx context.Context, cache *logCache, home *link, patience time.Duration, try unaryCall[T]) (T, error) {
 	c := cache.caller
-	links := c.dispatcher.fleet().links
-	home := links[slot/wire.MaxFoundSlices%Slot(len(links))]
 	var shed *Error
 	denied := false
-	// No gateway is to keep the log from the client, by a refusal or a delay.
-	value, err := callWithin(c.ctx, c, route{home: home}, &failover{distrustful: true}, logPatience,
+	value, err := callWithin(ctx, c, route{home: home}, &failover{distrustful: true}, patience,
 		func(ctx context.Context, l *link) (T, error) {
+			ctx, hangUp := context.WithCancel(ctx)
+			defer hangUp()
+			ctx, wait := newSpanWait(ctx, hangUp, c.dispatcher.allowFor(l, callPatience), patience)
+			defer wait.timer.Stop()
 			value, e := try.at(ctx, l)
 			switch {
 			case e == nil:
@@ -82,7 +146,7 @@ func askForLog[T any](cache *logCache, slot Slot, try unaryCall[T]) (T, error) {
 			}
 			return value, newError(CodeUnavailable, "the log cannot be read: %v", e).after(e.RetryAfter)
 		})
-	if err != nil && shed != nil && !denied && c.ctx.Err() == nil {
+	if err != nil && shed != nil && !denied && ctx.Err() == nil {
 		return value, logShed{backoff(maxDoublings, min(shed.RetryAfter, maxRetryAfter))}
 	}
 	return value, err

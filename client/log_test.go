@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -83,7 +84,8 @@ func (l *fakeLog) lookup(req *pb.LookupRequest) *pb.LookupResponse {
 	own := prove(3, until, wire.Outcome{
 		ID: l.s.ID(), Place: wire.Place{Slot: l.signed}, Reason: wire.Reason{Cause: wire.TimedOut}, Culprit: 1,
 	})
-	p := &pb.Progress{FinalHeader: codec.Encode(finalHeader(network, until, time.Now())), Outcomes: []*pb.Outcome{{
+	newest := until + wire.Slot(time.Since(l.time.Std())/time.Second)
+	p := &pb.Progress{FinalHeader: codec.Encode(finalHeader(network, newest, time.Now())), Outcomes: []*pb.Outcome{{
 		ProvenOutcome: codec.Encode(&own.ProvenOutcome), SignedAttestation: codec.Encode(&own.attestation),
 	}}}
 	if len(req.GetHeader()) > 0 {
@@ -98,7 +100,7 @@ func (g *fakeGateway) Slices(_ context.Context, req *pb.SlicesRequest) (*pb.Slic
 	if l == nil {
 		return nil, connect.NewError(connect.CodeUnimplemented, nil)
 	}
-	if time.Sleep(l.trip); req.GetSlot() < shownSlot && time.Now().Before(l.closedUntil) {
+	if time.Sleep(l.trip + g.logDelay); req.GetSlot() < shownSlot && time.Now().Before(l.closedUntil) {
 		no := connect.NewError(connect.CodeResourceExhausted, errors.New("too fast"))
 		detail, err := connect.NewErrorDetail(&pb.Refusal{Code: string(client.CodeOverQuota), Message: "too fast", RetryAfterMs: 50})
 		no.AddDetail(detail)
@@ -132,15 +134,20 @@ func (l *fakeLog) fetch(req *pb.FetchRequest) (*pb.FetchResponse, error) {
 }
 
 func TestReadingASilentChainsPast(t *testing.T) {
-	run(t, "a copy that the other chain has signed needs no search", func(t *testing.T) {
+	run(t, "a gateway and a chain together cannot show a later copy", func(t *testing.T) {
+		outcome, _, err := newFakeLog(t, 390, shownSlot).lookUp(t)
+		require.NoError(t, err)
+		require.EqualValues(t, 390, outcome.Place.Slot)
+	})
+	run(t, "each section is read once, in few round trips", func(t *testing.T) {
 		l := newFakeLog(t, 0, shownSlot)
 		outcome, took, err := l.lookUp(t)
 		require.NoError(t, err)
 		require.EqualValues(t, shownSlot, outcome.Place.Slot)
-		require.EqualValues(t, 1, l.sections.Load())
+		require.EqualValues(t, shownSlot, l.sections.Load())
 		require.Less(t, took, 30*l.trip, "for over 70 pages")
 	})
-	run(t, "any other is searched past, in few calls", func(t *testing.T) {
+	run(t, "a later copy is searched past, in few calls", func(t *testing.T) {
 		l := newFakeLog(t, 390, 390)
 		outcome, _, err := l.lookUp(t)
 		require.NoError(t, err)
@@ -176,4 +183,49 @@ func TestReadingASilentChainsPast(t *testing.T) {
 		requireError(t, err, client.CodeTimeout, false)
 		require.ErrorContains(t, err, "over_quota")
 	})
+}
+
+func TestReadingASilentChainsPastOnAThinLine(t *testing.T) {
+	// lookUp asks until there is an outcome. Both gateways are behind one line of 16 KiB a second.
+	lookUp := func(t *testing.T, timeout time.Duration, tries int) *fakeLog {
+		l, line := newFakeLog(t, 390, 399), &sharedLine{byteTime: time.Second / (16 << 10)}
+		l.trip, l.other = 0, bytes.Repeat(l.other, 8)
+		gateways := newFakes(t, swallows, swallows)
+		for _, g := range gateways {
+			g.log, g.server.line = l, line
+		}
+		c := dial(t, gateways, client.Options{})
+		for try := 1; ; try++ {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			outcome, err := c.Lookup(ctx, l.s.ID(), "chain-3")
+			if cancel(); err == nil || try == tries {
+				require.NoError(t, err)
+				require.EqualValues(t, 390, outcome.Place.Slot)
+				return l
+			}
+		}
+	}
+	run(t, "calls that share it are not given up, and few are repeated", func(t *testing.T) {
+		require.Less(t, lookUp(t, time.Hour, 1).sections.Load(), int64(shownSlot*3/2))
+	})
+	run(t, "a reading that ran out of time goes on where it was", func(t *testing.T) {
+		lookUp(t, 5*time.Second, 20)
+	})
+}
+
+func TestASlowGatewayCannotKeepTheLogFromAClient(t *testing.T) {
+	for name, slow := range map[string]func(*fakeGateway){
+		"it hangs": func(g *fakeGateway) { g.logDelay = time.Minute },
+		"it drips": func(g *fakeGateway) { g.server.line = &sharedLine{byteTime: time.Second / (4 << 10)} },
+	} {
+		run(t, name, func(t *testing.T) {
+			l, gateways := newFakeLog(t, 390, 399), newFakes(t, swallows, swallows)
+			l.trip, gateways[0].log, gateways[1].log = 50*time.Millisecond, l, l
+			slow(gateways[1])
+			began := time.Now()
+			_, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), l.s.ID(), "chain-3")
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), 30*time.Second)
+		})
+	}
 }

@@ -22,6 +22,23 @@ type pipeServer struct {
 	kill     func()
 	// byteTime, if not zero, is how long each byte takes either way. It is set before a client connects.
 	byteTime time.Duration
+	// line, if set, carries all that the server sends. It is set before a client connects.
+	line *sharedLine
+}
+
+// sharedLine carries one packet at a time, of any of its connections.
+type sharedLine struct {
+	byteTime time.Duration
+	mu       sync.Mutex
+	freeAt   time.Time
+}
+
+func (l *sharedLine) carry(bytes int) {
+	l.mu.Lock()
+	wait := max(time.Until(l.freeAt), 0) + time.Duration(bytes)*l.byteTime
+	l.freeAt = time.Now().Add(wait)
+	l.mu.Unlock()
+	time.Sleep(wait)
 }
 
 var (
@@ -54,7 +71,7 @@ func dialPipe(_ context.Context, _, address string) (net.Conn, error) {
 	select {
 	case s.accepted <- far:
 		context.AfterFunc(s.ctx, func() { far.Close() })
-		return slowConn{near, s.byteTime}, nil
+		return slowConn{near, s.byteTime, s.line}, nil
 	case <-s.ctx.Done():
 		return nil, errors.New("connection refused")
 	}
@@ -75,13 +92,16 @@ func (s *pipeServer) Addr() net.Addr { return new(net.TCPAddr) }
 type slowConn struct {
 	net.Conn
 	byteTime time.Duration
+	line     *sharedLine
 }
 
 const packetBytes = 1500
 
 func (c slowConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(len(p), packetBytes)])
-	time.Sleep(time.Duration(n) * c.byteTime)
+	if time.Sleep(time.Duration(n) * c.byteTime); c.line != nil {
+		c.line.carry(n)
+	}
 	return n, err
 }
 

@@ -55,7 +55,7 @@ func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Ti
 	if e.Committed && !e.NeedsLog() {
 		return outcome, nil
 	}
-	abort, err := e.Settle(v.log.reader(ctx))
+	abort, err := v.log.settle(ctx, e)
 	if e.Committed && err == nil {
 		for i, chain := range e.Chains() {
 			if name := n.Chain(chain).Name; i == len(outcome.Legs) || outcome.Legs[i].Chain != name {

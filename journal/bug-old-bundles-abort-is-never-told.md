@@ -25,8 +25,9 @@ expiry, since a lying gateway can order one leg alone.
 **Cost.** A lying gateway and a lying chain together can show a later copy's abort, if no chain voted on the first. They still cannot deny a commit.
 If a lying gateway has ordered one leg alone, the client may give the ending that the live chain has signed, where the silent one has an earlier place.
 Without a chain's word, a client still takes all the bytes of the silent chain's sections, which a thin line may not carry within `Timeout`.
+The shortcut [was undone](bug-a-gateway-and-a-chain-show-a-later-copy.md), and [a reading now goes on](bug-thin-line-never-carries-the-log.md) in the next call.
 
 **Wrong guess.** That pages never overlap. One that was asked for ahead can, and its sections were read twice.
 
 **Tests.** `TestReadingASilentChainsPast`, `TestFetchMoreGivesTheFirstSectionsThatAreListedAndFit`, and in `clients/typescript/test/endings.test.ts`
-"where a chain agrees with the gateway" and the next three.
+"a long reading takes few round trips" and the next two.

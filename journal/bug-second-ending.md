@@ -25,8 +25,8 @@ first copy that they find. The verdicts on it are among those that the proof has
 a signed one that has the same reason.
 
 Refusing a proof that passes over a copy lost: an honest gateway that a chain has misled would never give another. Skipping the
-search when a second chain signs the same place lost too, since that chain may be the liar. It is
-[done now](bug-old-bundles-abort-is-never-told.md) that [no chain can mislead the gateway](bug-a-chain-stops-the-search.md).
+search when a second chain signs the same place lost too, since that chain may be the liar. It was
+[done for a while](bug-a-gateway-and-a-chain-show-a-later-copy.md), and undone.
 
 That costs a client about 2 s of the silent chain's sections once in an outage, shared among its bundles. For a bundle that was
 built long before it was sent, or has no start time, it is all the sections since then, and the abort is told that much later.

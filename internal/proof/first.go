@@ -1,13 +1,11 @@
 package proof
 
-import (
-	"slices"
+import "slices"
 
-	"harborline.example/harborline/internal/wire"
-)
+const sectionsAtOnce = 512
 
 // FitAtOnce returns how many of the first batches a search reads in one step.
-func FitAtOnce(batches []Batch) int { return Fit(batches, 512, 2<<20) }
+func FitAtOnce(batches []Batch) int { return Fit(batches, sectionsAtOnce, 2<<20) }
 
 // Fit returns how many of the first batches stay within a count, and within so many bytes of sections. The first always does.
 func Fit(batches []Batch, count, bytes int) int {
@@ -20,15 +18,9 @@ func Fit(batches []Batch, count, bytes int) int {
 }
 
 // run reads all that the proof needs, and concludes. It gives the ending of the chain's first copy, whichever the proof
-// names. signed has the aborts of the bundle's other chains.
-//
-// An honest gateway names the first copy, and an honest chain signs no later one. So if they agree, both would have to lie, and
-// only the earlier places that a verdict names are read. Otherwise all the chain's earlier sections are.
-func (q *Inquest) run(log Log, signed []Leg) (Word, error) {
-	agreed := q.proof.Copy.Slot != 0 && slices.ContainsFunc(signed, func(l Leg) bool { return l.Outcome.Place == q.proof.Copy })
-	q.doubts = func(place wire.Place) bool {
-		return !agreed || slices.ContainsFunc(q.votes, func(v vote) bool { return v.Place == place })
-	}
+// names. No other chain's word spares the search, since it may lie with the gateway. If the log fails, another run goes on from there.
+func (q *Inquest) run(log Log) (Word, error) {
+	q.searches = true
 	if err := q.readAll(log); err != nil {
 		return Word{}, err
 	}
@@ -41,31 +33,30 @@ func (q *Inquest) run(log Log, signed []Leg) (Word, error) {
 		section = sections[0]
 	}
 	word, err := q.Conclude(section)
-	if err != nil {
-		return word, err
+	for err == nil && len(q.earlier) > 0 {
+		err = q.searchOldest(log)
 	}
-	first, err := q.earlierCopy(log)
-	if first != nil {
-		word.Abort = q.AbortAt(*first)
+	if q.first != nil {
+		word.Abort = q.AbortAt(*q.first)
 	}
 	return word, err
 }
 
-// earlierCopy returns the first copy at a doubted place, or nil.
-func (q *Inquest) earlierCopy(log Log) (*Batch, error) {
-	slices.Reverse(q.earlier)
-	for rest := q.earlier; len(rest) > 0; {
-		oldest := rest[:FitAtOnce(rest)]
-		sections, err := log.Sections(q.proof.Chain, oldest)
-		if err != nil {
-			return nil, err
-		}
-		for i, b := range oldest {
-			if HasCopy(q.n, q.subject, q.proof.Chain, &b.Slice.Header, sections[i]) {
-				return &b, nil
-			}
-		}
-		rest = rest[len(oldest):]
+// searchOldest takes some of the oldest batches out of earlier, or all if one of them has a copy.
+func (q *Inquest) searchOldest(log Log) error {
+	oldest := slices.Clone(q.earlier[max(len(q.earlier)-sectionsAtOnce, 0):])
+	slices.Reverse(oldest)
+	oldest = oldest[:FitAtOnce(oldest)]
+	sections, err := log.Sections(q.proof.Chain, oldest)
+	if err != nil {
+		return err
 	}
-	return nil, nil
+	for i, b := range oldest {
+		if HasCopy(q.n, q.subject, q.proof.Chain, &b.Slice.Header, sections[i]) {
+			q.first, q.earlier = &b, nil
+			return nil
+		}
+	}
+	q.earlier = q.earlier[:len(q.earlier)-len(oldest)]
+	return nil
 }

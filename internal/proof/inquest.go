@@ -43,7 +43,7 @@ func SubjectOf(n *wire.Network, id wire.ID, h *wire.Header) Subject {
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
 //
 // That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
-// the chain's earlier sections show. A gateway always looks for it, and a client as first.go says.
+// the chain's earlier sections show. Gateways and clients both look for it.
 type Inquest struct {
 	n       *wire.Network
 	subject Subject
@@ -56,8 +56,9 @@ type Inquest struct {
 	atCopy   *Batch
 	votes    []vote
 
-	doubts  func(wire.Place) bool // picks the places that are kept in earlier; nil for none
-	earlier []Batch               // in the period of validity and before the proof's copy, newest first
+	searches bool    // for an earlier copy
+	earlier  []Batch // in the period of validity, before the proof's copy and not searched yet, newest first
+	first    *Batch  // the earlier copy that was found
 }
 
 // NewInquest fails if the proof cannot hold, whatever the log has.
@@ -94,7 +95,7 @@ func (q *Inquest) Read(page *Page) {
 		q.lastWork = max(q.lastWork, place.Slot)
 		if place == q.proof.Copy {
 			q.atCopy = new(b)
-		} else if q.doubts != nil && place.Slot <= q.next && q.PassesOver(place) && q.doubts(place) { // pages may overlap
+		} else if q.searches && place.Slot <= q.next && q.PassesOver(place) { // pages may overlap
 			q.earlier = append(q.earlier, b)
 		}
 	}

@@ -160,7 +160,7 @@ func (e *Ending) Settle(log Log) (*Abort, error) {
 		return nil, e.settleCommit(log)
 	}
 	for _, q := range e.inquests {
-		word, err := q.run(log, e.Legs)
+		word, err := q.run(log)
 		if err != nil {
 			return nil, err
 		}

@@ -10,14 +10,16 @@ import { expired } from "./fate.js";
 import { fetchSections, LogReader, patiently } from "./log.js";
 import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
-import type { Log } from "./proof/inquest.js";
+import type { Log, Reading } from "./proof/inquest.js";
 import { gather, gives } from "./proof/saved.js";
+import { Unfinished } from "./unfinished.js";
 import * as wire from "./wire.js";
 
 type Leg = Outcome["legs"][number];
 
 export class Endings {
   readonly #log: LogReader;
+  readonly #unfinished = new Unfinished();
 
   constructor(private readonly caller: Caller) {
     this.#log = new LogReader(caller);
@@ -30,16 +32,28 @@ export class Endings {
       attempt.readsLog = true;
       return patiently(attempt.signal, part);
     };
+    const readings = new Map<string, Reading>();
     const log: Log = {
       page: readingAhead(this.caller.network, (chain, slot) => read(() => this.#log.page(chain, slot))),
       sections: (chain, batches) => read(() => this.#log.sections(chain, batches)),
+      resume: (key, fresh) => {
+        if (readings.size === 0) attempt.signal.addEventListener("abort", () => this.#unfinished.keep(readings));
+        const reading = this.#unfinished.find(key) ?? fresh;
+        readings.set(key, reading);
+        return reading;
+      },
     };
-    return settle(log).catch((cause: unknown) => {
-      if (!(cause instanceof HarborlineError)) throw unverified(attempt.gateway.url, cause);
+    const outcome = await settle(log).catch((cause: unknown) => {
+      if (!(cause instanceof HarborlineError)) {
+        if (!attempt.isOver) this.#unfinished.forget(readings);
+        throw unverified(attempt.gateway.url, cause);
+      }
       if (!cause.retryable) throw new HarborlineError(cause.code, cause.message, { cause });
       // The log could not be read, which says nothing of the claim.
       throw new HarborlineError("unavailable", cause.message, { retryAfterMs: 20, cause });
     });
+    this.#unfinished.forget(readings);
+    return outcome;
   }
 
   /**

@@ -9,7 +9,9 @@ import type { Log } from "./proof/inquest.js";
 import { type Batch, covers, type Page, runsOf, verifyPage } from "./proof/page.js";
 import { proveSections, type Sections, verifySections } from "./proof/saved.js";
 
-const readsAtOnce = 8;
+const readsAtOnce = 16;
+/** A reply that has paused for so long is not arriving. */
+const longestGapMs = 1_000;
 /** They hold several deadlines of a few chains. */
 const keptPages = 48;
 const keptSections = 16_384;
@@ -40,6 +42,9 @@ export class LogReader implements Log {
   readonly #comingPages = new Map<string, Promise<Page>>();
   /** Each read waits for the last of one of these queues, since that may bring what it needs. */
   readonly #queues = Array.from({ length: readsAtOnce }, (): Promise<unknown> => Promise.resolve());
+  readonly #attempts = new Set<Attempt>();
+  /** The one read that may ask further gateways while replies arrive, since their answers may share a line. */
+  #doubling: unknown;
 
   constructor(private readonly caller: Caller) {}
 
@@ -136,12 +141,26 @@ export class LogReader implements Log {
       errors.push(fromAttempt(cause));
       return blameGateway(cause);
     };
+    const begin = (attempt: Attempt) => {
+      this.#attempts.add(attempt);
+      attempt.isArriving = () => this.#isLineBusy() && (this.#doubling ??= ask) !== ask;
+      return ask(attempt)
+        .catch(note)
+        .finally(() => this.#attempts.delete(attempt));
+    };
     try {
-      return await this.caller.call(chain, {}, (attempt) => ask(attempt).catch(note));
+      return await this.caller.call(chain, {}, begin);
     } catch (error) {
       const shed = errors.findLast(isShed);
       throw shed && !errors.some((e) => isFinal(e) && e.code !== "unverified") ? new LogShed(shed) : error;
+    } finally {
+      if (this.#doubling === ask) this.#doubling = undefined;
     }
+  }
+
+  #isLineBusy(): boolean {
+    const since = performance.now() - longestGapMs;
+    return [...this.#attempts].some(({ began, activeAt }) => activeAt > Math.max(began, since));
   }
 }
 

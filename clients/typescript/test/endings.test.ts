@@ -3,12 +3,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Code, ConnectError } from "@connectrpc/connect";
+import { Code, ConnectError, createConnectRouter } from "@connectrpc/connect";
+import { createFetchHandler } from "@connectrpc/connect/protocol";
 
 import { decode, encode, toUtf8 } from "../src/codec.js";
 import { merkleClimb } from "../src/crypto.js";
-import { RefusalSchema, Stage } from "../src/gen/harborline/v1/gateway_pb.js";
-import { Client, Key, Submission } from "../src/index.js";
+import { GatewayService, RefusalSchema, Stage } from "../src/gen/harborline/v1/gateway_pb.js";
+import { Client, Key, Network, Submission } from "../src/index.js";
 import { sectionRoot } from "../src/proof/erasure.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
@@ -288,6 +289,7 @@ test("the ending is the first copy's, whichever a gateway or a chain shows", asy
   const s = bundle(200);
   const slots: Record<number, Slot> = { 70: { copy: "badly signed" }, 80: { copy: "true" }, 100: { copy: "true" } };
   const lies: fake.Progress[] = [
+    { outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] },
     { outcomes: [abortOn(3, s, busy, 1, 80)], logProofs: [byCopy(100)] },
     { outcomes: [abortOn(3, s, busy, 1, 100)], logProofs: [byCopy(80)] },
     { stage: Stage.EXPIRED, signedAbsences: [absenceOn(3, s)], logProofs: [byExpiry(201)] },
@@ -324,14 +326,72 @@ function farLog(s: Submission, signedSlot: number, tripMs: number, admit = () =>
   return { client: fake.dialAll([methods]), fetched, claims };
 }
 
-test("where a chain agrees with the gateway, only the earlier places that a verdict names are read", async () => {
+test("each earlier section is read once, also where a chain agrees with the gateway", async () => {
   const s = bundle();
   const plain = farLog(s, 100, 0);
   assert.equal((await plain.client.submit(s)).place.slot, 100);
-  assert.deepEqual(plain.fetched, [[100]]);
+  assert.deepEqual(plain.fetched, [[100], Array.from({ length: 48 }, (_, i) => 52 + i)]);
   const named = farLog(s, 100, 0, undefined, { 70: { copy: "true" }, 71: { votes: [[1, yes, 70]] } });
   assert.equal((await named.client.submit(s)).place.slot, 70);
-  assert.deepEqual(named.fetched, [[100], [70]]);
+});
+
+test("a reading that ran out of time goes on where it was", async (t) => {
+  const within = simulateTime(t);
+  const s = bundle();
+  const slots = Array.from({ length: 240 }, (_, i) => [60 + i, { copy: i === 230 ? "true" : "badly signed" }] as const);
+  const { fetch, slices } = logOf(s, { ...Object.fromEntries(slots), 300: { copy: "true" } });
+  let freeAt = 0; // of a line that carries two pages a second
+  const methods: fake.Methods = {
+    ...saying({ outcomes: [abortOn(3, s, busy, 1, 300)], logProofs: [byCopy(300)] }),
+    fetch,
+    async slices(request, context) {
+      freeAt = Math.max(freeAt, Date.now()) + 500;
+      await sleep(freeAt - Date.now());
+      return (slices ?? assert.fail())(request, context);
+    },
+  };
+  const client = fake.dialAll([methods], { timeoutMs: 28_000 });
+  for (let tries = 0; tries < 2; tries++) await assert.rejects(within(client.submit(s), 29_000), { code: "timeout" });
+  assert.equal((await within(client.submit(s), 29_000)).place.slot, 290);
+});
+
+test("calls for the log that share a thin line are seldom asked of another gateway", async (t) => {
+  const within = simulateTime(t);
+  const s = bundle();
+  const slots = Array.from({ length: 32 }, (_, i) => [60 + i, { copy: "badly signed" }] as const);
+  const { fetch = assert.fail(), slices } = logOf(s, { ...Object.fromEntries(slots), 100: { copy: "true" } });
+  const [finalHeader, outcomes] = [fake.finalHeader(present), [abortOn(1, s, busy, 1)]];
+  const whole = { outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] };
+  let [fetches, freeAt] = [0, 0];
+  const { handlers } = createConnectRouter().service(GatewayService, {
+    slices,
+    lookup: ({ header }) => ({ progress: { finalHeader, ...(header.length > 0 ? whole : { outcomes }) } }),
+    fetch(request, context) {
+      fetches++;
+      return fetch({ ...request, more: [] }, context);
+    },
+  });
+  t.mock.method(globalThis, "fetch", async (url: string, init: RequestInit) => {
+    const handler = handlers.find(({ requestPath }) => url.endsWith(requestPath));
+    if (!handler) return new Response(null, { status: 404 });
+    const reply = await createFetchHandler(handler)(new Request(url, init));
+    if (!url.endsWith("Fetch")) return reply;
+    let rest = new Uint8Array(await reply.arrayBuffer());
+    const pull = async (out: ReadableStreamDefaultController) => {
+      freeAt = Math.max(freeAt, Date.now()) + 20;
+      await sleep(freeAt - Date.now());
+      out.enqueue(rest.subarray(0, 32));
+      if ((rest = rest.subarray(32)).length === 0) out.close();
+    };
+    return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), reply);
+  });
+  const gateways = [1, 2, 3].map((port) => `http://127.0.0.1:${port}`);
+  const { place } = await within(
+    new Client(Network.parse(fake.genesis), { gateways }).lookup(s.id, ["chain-1"]),
+    90_000,
+  );
+  assert.equal(place.slot, 100);
+  assert.ok(fetches < 50, `${fetches} calls for 33 sections`);
 });
 
 test("a long reading takes few round trips", async (t) => {
@@ -369,11 +429,11 @@ test("a further section that is not the one that was ordered is refused", async 
   await assert.rejects(fake.dial(hiding).submit(s), { code: "unverified", message: /not the one that was ordered/ });
 });
 
-/** A client whose log has 24 sections before the bundle's copy, and takes 10 s for each. No chain agrees to that copy. */
+/** A client whose log has 24 sections before the bundle's copy, and takes 10 s for each. */
 function slowLog(s: Submission, fetched: number[]): Client {
   const slots = Array.from({ length: 24 }, (_, i) => [60 + i, { copy: "badly signed" }] as const);
   const { fetch, slices } = logOf(s, { ...Object.fromEntries(slots), 100: { copy: "true" } });
-  const claim = saying({ outcomes: [abortOn(3, s, busy, 1, 101)], logProofs: [byCopy(100)] });
+  const claim = saying({ outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] });
   const methods: fake.Methods = {
     slices,
     async fetch(request, context) {
@@ -392,7 +452,7 @@ function slowLog(s: Submission, fetched: number[]): Client {
 test("a long reading of the log is waited for, and not begun again", async (t) => {
   const within = simulateTime(t);
   const [s, fetched] = [bundle(), [] as number[]];
-  const { reason } = await within(slowLog(s, fetched).submit(s), 55_000);
+  const { reason } = await within(slowLog(s, fetched).submit(s), 45_000);
   assert.equal(reason.cause, "timeout");
   assert.equal(new Set(fetched).size, fetched.length);
 });

@@ -71,13 +71,7 @@ export async function verifyEnding(judge: Judge, { id, header }: Subject, claim:
   return async (log) => {
     const words = [...signed];
     for (const proof of logProofs) {
-      const abort = await inquest(
-        network,
-        header,
-        proof,
-        log,
-        legs.map(({ place }) => place),
-      );
+      const abort = await inquest(network, header, proof, log);
       words.push({ chain: network.chain(proof.chain).name, abort, fromLog: true });
     }
     const abort = abortOf(words.sort(inOrder));

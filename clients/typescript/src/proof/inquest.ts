@@ -8,8 +8,7 @@
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
 //
 // That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
-// the chain's earlier sections show. An honest gateway names that copy, and an honest chain signs no later one. So if they
-// agree, both would have to lie, and only the earlier places that a verdict names are read.
+// the chain's earlier sections show. No other chain's word spares that search, since it may lie with the gateway.
 
 import type { Ending, Place } from "../answers.js";
 import { toUtf8 } from "../codec.js";
@@ -35,6 +34,23 @@ export interface Log {
   /** Returns one that covers a chain's slot. */
   page(chain: number, slot: number): Promise<Page>;
   sections(chain: number, batches: Batch[]): Promise<Sections[]>;
+  /** Returns the reading with this key that an earlier call has begun, or else the new one. */
+  resume?(key: string, fresh: Reading): Reading;
+}
+
+/** How far the check of a proof has come. Several calls may take it further at once. */
+export interface Reading {
+  /** The slot that the next page must cover. */
+  next: number;
+  seen: Vote[];
+  newest?: wire.BlockHeader;
+  atCopy?: Batch;
+  /** The last slot in the period of validity with a section for the chain. */
+  lastWork: number;
+  /** In the period of validity, before the proof's copy, and not searched yet. */
+  earlier: Batch[];
+  /** The earlier copy that was found. */
+  first?: Batch;
 }
 
 export type Abort = Pick<Ending, "place" | "slot" | "reason" | "culprit">;
@@ -65,24 +81,23 @@ async function readBack(network: Network, header: wire.Header, { chain, copy, un
   const earliest = network.lifetimeBefore(header.expiry);
   const from = header.notBefore > earliest ? header.notBefore : earliest;
 
-  const seen: Vote[] = [];
-  let newest: wire.BlockHeader | undefined;
-  let atCopy: Batch | undefined;
-  const earlier: Batch[] = []; // in the period of validity, and before the proof's copy
-  let lastWork = 0; // the last slot in the period of validity with a section for the chain
-  for (let next = until; next > floor;) {
-    const page = await log.page(chain, next);
-    const unread = next; // pages may overlap
-    next = page.after;
+  const fresh: Reading = { next: until, seen: [], lastWork: 0, earlier: [] };
+  const reading = log.resume?.([id, chain, copy && keyOf(copy), until, floor].join(), fresh) ?? fresh;
+  const { seen, earlier } = reading;
+  while (reading.next > floor) {
+    const unread = reading.next; // pages may overlap
+    const page = await log.page(chain, unread);
+    if (reading.next !== unread) continue;
+    reading.next = page.after;
     for (const { header: block, batches } of page.slots) {
-      newest ??= block;
-      if (block.time <= from) next = 0;
+      reading.newest ??= block;
+      if (block.time <= from) reading.next = 0;
       if (batches.length === 0 || block.time < from || block.time > header.expiry) continue;
-      lastWork = Math.max(lastWork, block.slot);
+      reading.lastWork = Math.max(reading.lastWork, block.slot);
       for (const { index, header } of batches) {
         const place = { slot: block.slot, batch: index };
         const order = copy ? comparePlaces(place, copy) : -1;
-        if (order === 0) atCopy = { place, block, header };
+        if (order === 0) reading.atCopy = { place, block, header };
         if (order < 0 && block.slot <= unread) earlier.push({ place, block, header });
       }
     }
@@ -100,7 +115,7 @@ async function readBack(network: Network, header: wire.Header, { chain, copy, un
     const voter = `${keyOf(vote.verdict)} ${vote.chain}`;
     if (!first.has(voter)) first.set(voter, vote);
   }
-  return { votes: [...first.values()], newest, atCopy, lastWork, earlier };
+  return { votes: [...first.values()], reading };
 }
 
 /**
@@ -119,20 +134,19 @@ export async function commitSlot(network: Network, header: wire.Header, proof: L
 
 /**
  * Throws unless the log bears out a checked proof that there was no commit. It returns how the chain's first copy ended,
- * whichever the proof names. A proof that holds reaches past the deadline of each copy that it passes over. signed has the
- * places of the other chains' aborts.
+ * whichever the proof names. A proof that holds reaches past the deadline of each copy that it passes over.
  */
 export async function inquest(
   network: Network,
   header: wire.Header,
   proof: LogProof,
   log: Log,
-  signed: Place[],
 ): Promise<Abort | undefined> {
   const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => chain)];
   const deadline = network.genesis.params.deadline_slots;
   const { chain, copy } = proof;
-  const { votes, newest, atCopy, lastWork, earlier } = await readBack(network, header, proof, log);
+  const { votes, reading } = await readBack(network, header, proof, log);
+  const { newest, atCopy, lastWork, earlier } = reading;
   const yeses = new Map<string, Set<number>>();
   for (const { verdict, chain } of votes.filter(({ verdict }) => verdict.reason.cause === 0)) {
     const agreed = (yeses.get(keyOf(verdict)) ?? new Set()).add(chain);
@@ -145,19 +159,22 @@ export async function inquest(
   } else {
     must(newest && newest.time > header.expiry && (lastWork === 0 || proof.until >= lastWork + deadline), early);
   }
-  const agreed = copy && signed.some((place) => comparePlaces(place, copy) === 0);
-  const named = new Set(votes.map(({ verdict }) => keyOf(verdict)));
-  const first = (await firstOf(earlier.filter(({ place }) => !agreed || named.has(keyOf(place))))) ?? atCopy;
+  earlier.sort((a, b) => comparePlaces(a.place, b.place));
+  while (earlier.length > 0) {
+    const [oldest = []] = runsOf(earlier, sectionsAtOnce, sectionBytesAtOnce);
+    const found = await firstOf(oldest);
+    if (earlier[0] !== oldest[0]) continue;
+    reading.first = found;
+    earlier.splice(0, found ? earlier.length : oldest.length);
+  }
+  const first = reading.first ?? atCopy;
   return first && abortAt(network, header, first, votes);
 }
 
-/** Reads batches from the oldest on, until one has a copy. */
+/** Returns the first of the batches that has a copy. */
 async function firstCopy(network: Network, log: Log, chain: number, id: string, batches: Batch[]) {
-  batches.sort((a, b) => comparePlaces(a.place, b.place));
-  for (const run of runsOf(batches, sectionsAtOnce, sectionBytesAtOnce)) {
-    for (const [i, sections] of (await log.sections(chain, run)).entries()) {
-      if (await gives(network, sections, id)) return run[i];
-    }
+  for (const [i, sections] of (await log.sections(chain, batches)).entries()) {
+    if (await gives(network, sections, id)) return batches[i];
   }
   return undefined;
 }
