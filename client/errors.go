@@ -73,7 +73,8 @@ type Error struct {
 	Retryable  bool
 	RetryAfter time.Duration
 
-	staleFor time.Duration // how long to ask again, if the answer was only too old
+	staleFor      time.Duration // how long to ask again, if the answer was only too old
+	needsRegistry bool          // the answer cannot be judged without amendments that are not known
 	// Chain is the chain that the error is due to, if any.
 	Chain string
 }
@@ -144,6 +145,7 @@ func unreachable(cause error) *Error {
 
 func unverified(l *link, cause error) *Error {
 	e := newError(CodeUnverified, "the answer of gateway %d does not hold: %v", l.index, cause)
+	e.needsRegistry = errors.Is(cause, proof.ErrRegistryBehind) || errors.Is(cause, wire.ErrEpoch)
 	if stale, ok := errors.AsType[*proof.StaleError](cause); ok { // all clocks may have been set, and slots follow soon
 		e.staleFor = wire.StepDoubt(stale.Age) + maxBackoff
 	}

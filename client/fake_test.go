@@ -234,7 +234,7 @@ func (g *fakeGateway) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lo
 	} else if g.openAt != nil {
 		return &pb.LookupResponse{Progress: &pb.Progress{Place: g.openAt}}, nil
 	}
-	return &pb.LookupResponse{Progress: &pb.Progress{FinalHeader: present(), Outcomes: []*pb.Outcome{{
+	return &pb.LookupResponse{Progress: &pb.Progress{FinalHeader: g.header(), Outcomes: []*pb.Outcome{{
 		ProvenOutcome: codec.Encode(&g.lookup.ProvenOutcome), SignedAttestation: codec.Encode(&g.lookup.attestation),
 	}}}}, g.thawed(ctx)
 }

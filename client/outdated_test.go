@@ -3,6 +3,7 @@ package client_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,5 +27,48 @@ func TestAnAnswerThatDoesNotVerifyUnderNewerRulesIsOutdated(t *testing.T) {
 		fakes[0].lookup.attestation.Signatures = nil
 		_, err := dial(t, fakes, client.Options{}).Lookup(t.Context(), wire.ID{7}, "chain-1")
 		require.Equal(t, client.CodeOutdated, client.CodeOf(err), err)
+	})
+}
+
+// An upgrade amends the registry while gateways restart.
+func TestAGatewayThatBreaksBeforeItShowsItsRegistryHasNotLied(t *testing.T) {
+	lookUp := func(t *testing.T, breaks bool) error {
+		g := newFakes(t, commits)[0]
+		g.lookup = prove(1, finalSlot, wire.Outcome{ID: wire.ID{7}})
+		g.header = func() []byte {
+			header := finalHeader(network, finalSlot, time.Now())
+			header.Header.Registry.Changes = 1
+			return codec.Encode(header)
+		}
+		g.registry = func() *pb.RegistryResponse {
+			if breaks {
+				g.server.kill()
+				settle()
+			}
+			return new(pb.RegistryResponse)
+		}
+		c := dial(t, []*fakeGateway{g}, client.Options{RetryFor: -1})
+		_, err := c.Lookup(t.Context(), wire.ID{7}, "chain-1")
+		return err
+	}
+	run(t, "it breaks", func(t *testing.T) {
+		requireError(t, lookUp(t, true), client.CodeUnavailable, false)
+	})
+	run(t, "it shows one that lacks the change", func(t *testing.T) {
+		requireError(t, lookUp(t, false), client.CodeUnverified, false)
+	})
+}
+
+// The log stands during a slow upgrade, and a provisional answer has nothing to verify.
+func TestAProvisionalReadOfALogThatStandsIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fakes, stood := newFakes(t, commits), present()
+		fakes[0].header = func() []byte { return stood }
+		time.Sleep(2 * time.Minute)
+		c := dial(t, fakes, client.Options{})
+		_, err := c.Read(t.Context(), client.ReadOptions{Provisional: true}, client.Query{Chain: "chain-1", Name: "balance"})
+		requireError(t, err, client.CodeUnavailable, false)
+		require.ErrorContains(t, err, "the network has stopped")
+		require.False(t, c.Distrusts(0))
 	})
 }

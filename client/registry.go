@@ -217,6 +217,8 @@ func (r *registry) explain(ctx context.Context, l *link, had uint32, doubt *Erro
 		return &Error{Code: CodeOutdated, Message: wire.ErrNewerRules.Error()}
 	case r.network.Registry().Changes > had:
 		return nil
+	case err != nil && doubt.needsRegistry: // a gateway that broke before it could show its registry has not lied
+		return unreachable(err)
 	}
 	return doubt
 }

@@ -179,6 +179,10 @@ func (d *dispatcher) reject(l *link, r *request, forgery error, now time.Duratio
 		return
 	}
 	e := unverified(l, forgery)
+	if staleFor := e.staleFor; staleFor > 0 && r.read != nil && r.read.Provisional { // it claims no proof
+		e = unreachable(forgery)
+		e.staleFor = staleFor
+	}
 	if l.blame(e, now); r.link == l {
 		r.abandon()
 		d.retry(r, l, e, now)

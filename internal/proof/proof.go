@@ -23,6 +23,9 @@ const MaxAge = time.Minute
 // ErrNotFinal says that a statement speaks of a slot that is not known to be final.
 var ErrNotFinal = errors.New("it speaks of a slot that is not final")
 
+// ErrRegistryBehind says that a final header has amendments that the network has not learnt.
+var ErrRegistryBehind = errors.New("it has not proven the registry of its final header")
+
 // StaleError says that a slot is older than MaxAge.
 type StaleError struct{ Age time.Duration }
 
@@ -64,7 +67,7 @@ func (v *Verifier) Judge(finalHeader []byte, now time.Time) (*Judge, error) {
 	}
 	if final.Header.Slot > v.Newest() {
 		if final.Header.Registry.Changes > v.network.Registry().Changes {
-			return nil, errors.New("it has not proven the registry of its final header")
+			return nil, ErrRegistryBehind
 		}
 		if err := final.Finality.Verify(v.network, &final.Header); err != nil {
 			return nil, fmt.Errorf("its final header: %w", err)
