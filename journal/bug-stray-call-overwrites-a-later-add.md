@@ -12,6 +12,6 @@ the first key had changed, and it set the counter: the `Add` was lost. A prepare
 
 **What lost.** Having every call that counts wait for all that could stray: a transfer would wait for its sender's order. Marking such holders as overtaken: they could join few groups, and would abort at each missed report.
 
-**Cost.** A call that only counts looks at up to 128 of its sender's holders. On a contended chain transactions leave no trace, as before.
+**Cost.** A call that only counts looks at up to 128 of its sender's holders. On a contended chain transactions leave a trace only [with transactions](bug-contended-take-passes-a-waiting-transaction.md).
 
 **Tests.** `TestAWaitingCallTakesNoCounterThatALaterCallHasChanged`, `TestAHolderTakesNoCounterThatALaterCallHasChanged`. `checkSenderOrder` now compares the keys that all commits really used, unless the chain is contended.

@@ -30,7 +30,7 @@ type Chain struct {
 	senders      lines[app.Account] // the waiting calls of each
 	straying     lines[app.Account] // the holders of each that may stray, and are not overtaken
 	unforecast   lines[app.Account] // the legs of each that stand aside, and have no forecast
-	uncertain    lines[app.Account] // the legs of each whose forecast is so
+	uncertain    lines[kind]        // the calls of each whose forecast is so
 	followers    lines[uint64]      // by position: the calls that wait behind it
 	routes       lines[route]       // the legs on each that stand aside with a forecast, and would take holds
 	forecasts    map[forecastKey]*forecasts
@@ -100,7 +100,7 @@ func New(cfg Config) *Chain {
 	c := &Chain{
 		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(),
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
-		uncertain: lines[app.Account]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*trial{},
+		uncertain: lines[kind]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*trial{},
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
 	}
 	c.updateDigest()

@@ -126,7 +126,9 @@ func (c *Chain) deferLeg(it *item) {
 }
 
 func (c *Chain) run(it *item) {
-	c.forecastBefore(it)
+	if c.heedsLegs(it) {
+		c.forecastBefore(it)
+	}
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
 	result, host := c.invoke(it, c.setting(), call{onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
 	switch earlier := host.asideBefore(result.Err != nil); {
@@ -166,9 +168,7 @@ func (c *Chain) fail(it *item, e effect) {
 	for i, t := range e.touches {
 		e.touches[i] = touch{key: t.key, cell: t.cell, mode: Read}
 	}
-	if c.heedsForecasts(it) {
-		c.passForecasts(it, &e)
-	}
+	c.passForecasts(it, &e)
 	if it.isLeg() {
 		c.refuse(it, e.reason)
 	} else {

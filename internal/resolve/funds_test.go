@@ -14,57 +14,139 @@ import (
 
 // The first call stands aside, and the second waits in its sender's line. Either leaves room for the third, but not both.
 func TestALaterCallLeavesRoomForAllOfItsSendersEarlierOnes(t *testing.T) {
-	for _, change := range []op{take(0, 4), add(0, app.MaxCounter/5*2)} {
-		s := newStory(t)
-		s.bundle(2, 2, set(1, 1))
-		subs := []*submission{s.send(1, 1, legs{1: {change}, 2: nil}), s.tx(1, change, get(1))}
-		last := s.tx(1, change)
-		s.late(2, 4)
-		s.run(4)
-		require.Equal(t, map[string]int{"committed": 2}, s.endings(subs))
-		require.Equal(t, map[string]int{"failed": 1}, s.endings([]*submission{last}))
+	for _, kind := range []func(*resolve.Config){func(*resolve.Config) {}, contended} {
+		for _, change := range []op{take(0, 4), add(0, app.MaxCounter/5*2)} {
+			s := newStory(t, kind)
+			s.bundle(2, 2, set(1, 1))
+			subs := []*submission{s.send(1, 1, legs{1: {change}, 3: nil}), s.tx(1, change, get(1))}
+			last := s.tx(1, change)
+			s.late(2, 4)
+			s.run(4)
+			require.Equal(t, map[string]int{"committed": 2}, s.endings(subs))
+			require.Equal(t, map[string]int{"failed": 1}, s.endings([]*submission{last}))
+		}
 	}
 }
 
-// One sender changes key 0 in every kind of call, some of which wait for strangers' keys. On a contended chain it sends
-// no transactions, which may overtake.
+// The first call waits for a price, which is 1 in its rehearsal and 7 by its turn.
+func TestAWaitingTransactionThatComesToNeedMoreLosesNoFundsToALaterOne(t *testing.T) {
+	for _, kind := range []func(*resolve.Config){func(*resolve.Config) {}, contended} {
+		s := newStory(t, kind)
+		s.bundle(2, 2, set(1, 1))
+		s.tx(3, set(1, 7))
+		earlier, later := s.tx(1, get(1), op{Do: "pay"}), s.tx(1, take(0, 4))
+		s.run(1)
+		require.NoError(t, s.chains[1].restore(s.slot))
+		s.run(1)
+		s.expect(later, wire.Committed, 1)
+		s.expect(earlier, wire.Conflict, 2)
+	}
+}
+
+// Both of the first two calls are watched for further keys. The leg comes to set key 2, to which the transaction has added.
+func TestOnAContendedChainATransactionAbortsNoLegThatItOvertakes(t *testing.T) {
+	s := newStory(t, contended)
+	s.bundle(2, 2, set(3, 1))
+	leg := s.send(1, 1, legs{1: {{"hop", 0, 4}}, 3: nil})
+	waiting, later := s.tx(1, get(3)), s.tx(1, add(2, 1))
+	s.tx(3, set(0, 2))
+	s.late(2, 5)
+	s.run(4)
+	s.expect(later, wire.Committed, 1)
+	require.Equal(t, map[string]int{"committed": 2}, s.endings([]*submission{leg, waiting}))
+}
+
+// sendChanges has one sender change key 0 in every kind of call, some of which wait for strangers' keys.
+func (s *story) sendChanges(r *rand.Rand, onlyLegs bool) (subs []*submission) {
+	for range 8 {
+		s.bundle(2, wire.ChainID(2+r.IntN(3)), set(1+r.IntN(3), 1))
+		ops := []op{take(0, 1+r.Uint64N(4))}
+		if r.IntN(4) == 0 {
+			ops[0].Do = "add"
+		}
+		if other := 1 + r.IntN(3); r.IntN(2) == 0 {
+			ops = append(ops, []op{get(other), set(other, 1), add(other, 1)}[r.IntN(3)])
+		}
+		if other := wire.ChainID(2 + r.IntN(3)); onlyLegs || r.IntN(3) > 0 {
+			subs = append(subs, s.send(1, []wire.ChainID{0, 1, other}[r.IntN(3)], legs{1: ops, other: nil}))
+		} else {
+			subs = append(subs, s.tx(1, ops...))
+		}
+		if r.IntN(4) == 0 {
+			s.late(wire.ChainID(1+r.IntN(4)), 2+r.IntN(3))
+		}
+	}
+	s.run(2 * longestWait)
+	return subs
+}
+
+// requireRoomInOrder requires that a Take fails only if the calls before it left too little. Where transactions may overtake
+// legs, a leg may also fail once a later transaction has taken first, and a transaction may lack what a leg had yet to add.
+func (s *story) requireRoomInOrder(subs []*submission, seed uint64) {
+	c := s.chains[1]
+	ended := func(sub *submission) int {
+		return slices.IndexFunc(c.history, func(f final) bool { return f.ID == sub.id })
+	}
+	overtook := func(tx, leg int) bool {
+		return c.config.Contended && tx > leg && len(subs[tx].scripts) == 1 && len(subs[leg].scripts) > 1 &&
+			ended(subs[tx]) < ended(subs[leg])
+	}
+	for i, sub := range subs {
+		if c.history[ended(sub)].Reason.Name != app.ErrInsufficient.Code {
+			continue
+		}
+		count, excused := int64(firstCount), false
+		for j, other := range subs {
+			switch change := other.scripts[1].Ops[0]; {
+			case c.history[ended(other)].Reason.Cause != wire.Committed:
+			case change.Do == "add" && j < i && !overtook(i, j):
+				count += int64(change.N)
+			case change.Do == "take" && j < i:
+				count -= int64(change.N)
+			case change.Do == "take" && overtook(j, i):
+				excused = true
+			}
+		}
+		require.True(s.t, excused || count < int64(sub.scripts[1].Ops[0].N), "seed %d, call %d", seed, i)
+	}
+}
+
+// On a contended chain the sender has no transactions, so nothing may overtake.
 func TestNoTakeFailsThatItsSendersEarlierCallsLeftRoomFor(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(200) {
-		r, hot := rand.New(rand.NewPCG(seed, 0)), seed%3 == 0
+		hot := seed%3 == 0
 		s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = hot, []wire.ChainID{1, 2, 3, 4} })
+		s.requireRoomInOrder(s.sendChanges(rand.New(rand.NewPCG(seed, 0)), hot), seed)
+	}
+}
+
+func TestOnAContendedChainOnlyALegLosesRoomAndOnlyToATransaction(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		s := newStory(t, contended)
+		s.requireRoomInOrder(s.sendChanges(rand.New(rand.NewPCG(seed, 0)), false), seed)
+	}
+}
+
+// A stranger holds key 1, so the sender's transactions that read it wait, among deciding legs that wait for their turn.
+func TestOnAContendedChainNoTransactionLosesRoomToALaterOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		r, s := rand.New(rand.NewPCG(seed, 0)), newStory(t, contended)
+		s.bundle(2, 2, set(1, 1))
 		var subs []*submission
-		for range 8 {
-			s.bundle(2, wire.ChainID(2+r.IntN(3)), set(1+r.IntN(3), 1))
-			ops := []op{take(0, 1+r.Uint64N(4))}
-			if r.IntN(4) == 0 {
-				ops[0].Do = "add"
-			}
-			if other := 1 + r.IntN(3); r.IntN(2) == 0 {
-				ops = append(ops, []op{get(other), set(other, 1), add(other, 1)}[r.IntN(3)])
-			}
-			if other := wire.ChainID(2 + r.IntN(3)); hot || r.IntN(3) > 0 {
-				subs = append(subs, s.send(1, []wire.ChainID{0, 1, other}[r.IntN(3)], legs{1: ops, other: nil}))
+		for range 5 {
+			ops := []op{take(0, 1+r.Uint64N(4)), get(1)}[:1+r.IntN(2)]
+			if r.IntN(3) == 0 {
+				subs = append(subs, s.send(1, 1, legs{1: ops, 3: nil}))
 			} else {
 				subs = append(subs, s.tx(1, ops...))
 			}
-			if r.IntN(4) == 0 {
-				s.late(wire.ChainID(1+r.IntN(4)), 2+r.IntN(3))
-			}
 		}
-		s.run(2 * longestWait)
-		count, history := uint64(firstCount), s.chains[1].history
-		for i, sub := range subs {
-			change, end := sub.scripts[1].Ops[0], history[slices.IndexFunc(history, func(f final) bool { return f.ID == sub.id })]
-			switch {
-			case end.Reason.Name == app.ErrInsufficient.Code:
-				require.Less(t, int64(count), int64(change.N), "seed %d, call %d", seed, i)
-			case end.Reason.Cause == wire.Committed && change.Do == "add":
-				count += change.N
-			case end.Reason.Cause == wire.Committed:
-				count -= change.N
-			}
-		}
+		s.late(2, 2+r.IntN(4))
+		s.run(10)
+		s.requireRoomInOrder(subs, seed)
 	}
 }
 

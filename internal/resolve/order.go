@@ -15,11 +15,18 @@ import (
 //	it is stacked                           the later call is stacked on it
 //	it has said no                          it never runs again
 //
-// The one exception is a transaction on a contended chain, which may overtake a leg that stands aside (heedsForecasts).
+// The one exception is a transaction on a contended chain, which may overtake a leg that stands aside (heedsLegs).
 
 // keepsLegsInOrder reports whether all that holds for legs. Before version 3, a deciding leg left its sender's line
 // until its turn, a group took no account of signers, and a leg that had said no could run again.
 func (c *Chain) keepsLegsInOrder() bool { return c.cfg.App.Rules().Since3() }
+
+// heedsLegs is false for a transaction on a contended chain, which neither waits for a leg's forecast nor counts against a leg
+// that strays. A busy sender's orders would otherwise wait several rounds for each of its bundles, and a silent counterpart
+// would stop them all. It gives no way past an earlier transaction, which must find room after those legs too.
+func (c *Chain) heedsLegs(it *item) bool {
+	return c.keepsLegsInOrder() && (it.isLeg() || !c.cfg.Contended)
+}
 
 var reportMissed = wire.Reason{
 	Cause: wire.Conflict, Detail: "its verdict missed the log, and running it again could undo later calls of its sender",
@@ -62,16 +69,14 @@ func (c *Chain) overtake(it *item, e *effect) {
 	if len(c.straying) > 0 && c.keepsLegsInOrder() {
 		c.passHolders(it, e)
 	}
-	if len(c.uncertain) > 0 && c.heedsForecasts(it) {
-		c.passForecasts(it, e)
-	}
+	c.passForecasts(it, e)
 }
 
 // passHolders marks them as overtaken. A call that only counts is common, so it merely has the latest of them watched.
 func (c *Chain) passHolders(it *item, e *effect) {
 	watched := 0
 	if countsOnly(e.touches) {
-		if !c.heedsForecasts(it) {
+		if !c.heedsLegs(it) {
 			return
 		}
 		holders := c.straying[it.signer].before(it)

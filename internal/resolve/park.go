@@ -59,12 +59,6 @@ func (it *item) standsAside() bool {
 		!it.refused() && it.effect.reason.Cause == wire.Committed
 }
 
-// heedsForecasts is false for a transaction on a contended chain. A busy sender's orders would otherwise wait several
-// rounds for each of its bundles, and a silent counterpart would stop them all.
-func (c *Chain) heedsForecasts(it *item) bool {
-	return c.keepsLegsInOrder() && (it.isLeg() || !c.cfg.Contended)
-}
-
 // park sets a deciding leg aside until its turn. Once that has passed, it only waits for the deadline.
 func (c *Chain) park(it *item) {
 	if c.standAside(it, parked); c.missedItsTurn(it) {
@@ -85,14 +79,14 @@ const (
 	certain              // it only adds and takes, in the version of the application that made the forecast
 )
 
-// forecastBefore gives a forecast to each leg that an item must not overtake.
-func (c *Chain) forecastBefore(it *item) {
-	for len(c.unforecast) > 0 && c.heedsForecasts(it) && c.unforecast[it.signer].hasOlder(it) {
+// forecastBefore gives a forecast to each of its sender's earlier legs that stand aside, and reports whether any had to run.
+func (c *Chain) forecastBefore(it *item) (ran bool) {
+	for len(c.unforecast) > 0 && c.keepsLegsInOrder() && c.unforecast[it.signer].hasOlder(it) {
 		leg := c.unforecast[it.signer][0].item
 		if c.unlist(leg); c.missedItsTurn(leg) {
 			continue
 		}
-		if leg.effect.reason = c.makeForecast(leg); leg.effect.reason.Cause != wire.Committed {
+		if leg.effect.reason, ran = c.makeForecast(leg), true; leg.effect.reason.Cause != wire.Committed {
 			if leg.stage != ready {
 				c.wake(leg) // to say no
 			}
@@ -104,6 +98,7 @@ func (c *Chain) forecastBefore(it *item) {
 			c.setTimer(leg, c.endOfWait(leg))
 		}
 	}
+	return ran
 }
 
 // makeForecast returns the reason why the leg cannot have one, or zero.
@@ -149,7 +144,7 @@ func (it *item) expects(key string) touch {
 
 func (c *Chain) indexForecast(it *item) {
 	if it.forecasting == uncertain {
-		c.uncertain.add(it.signer, it)
+		c.uncertain.add(it.kind(), it)
 	}
 }
 
@@ -218,7 +213,7 @@ func (c *Chain) endForecast(it *item) {
 
 // asideBefore returns the latest of its sender's earlier legs that stand aside and that a run depends on, or nil.
 func (c *call) asideBefore(failed bool) (latest *item) {
-	if len(c.chain.forecasts) == 0 || !c.chain.heedsForecasts(c.item) {
+	if len(c.chain.forecasts) == 0 || !c.chain.heedsLegs(c.item) {
 		return nil
 	}
 	latest = c.aheadOnRoute()
@@ -275,10 +270,10 @@ func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
 }
 
 // marginBesideForecasts is marginOf, less the room that the sender's earlier legs which stand aside expect to need. The
-// calls in its line have to fit in the rest.
+// calls in its line have to fit in the rest, even if this one may overtake those legs.
 func (c *call) marginBesideForecasts(t *touch) margin {
 	m, f := c.marginOf(t), c.chain.forecasts[forecastKey{c.item.signer, t.key}]
-	if f == nil || t.mode != Count || !c.chain.heedsForecasts(c.item) {
+	if f == nil || t.mode != Count {
 		return m
 	}
 	earlier := f.byMode[Count].before(c.item)

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -18,6 +19,14 @@ var strayed = wire.Reason{
 
 // maxPassed bounds a leg's list, and what a run is compared with. Past it, any key outside the forecast counts as used.
 const maxPassed = 1024
+
+// kind is one sender's legs, or its transactions. Each has its own lists, since not every call counts against a leg.
+type kind struct {
+	signer app.Account
+	legs   bool
+}
+
+func (it *item) kind() kind { return kind{it.signer, it.isLeg()} }
 
 // use stands for a key and a mode. Two keys that share one can only abort a bundle of their own sender.
 type use uint32
@@ -52,35 +61,41 @@ func (c *Chain) narrowForecast(it *item) {
 	}
 }
 
-// uncertainBefore returns the leg that keeps an item's uses, marked as changed, or nil.
-func (c *Chain) uncertainBefore(it *item) *item {
-	legs := c.uncertain[it.signer]
-	if !legs.hasOlder(it) {
+// uncertainBefore returns the call of a kind that keeps an item's uses, marked as changed, or nil.
+func (c *Chain) uncertainBefore(it *item, of kind) *item {
+	earlier := c.uncertain[of].before(it)
+	if len(earlier) == 0 {
 		return nil
 	}
-	at, _ := legs.find(0, it)
-	c.markDirty(legs[at-1].item)
-	return legs[at-1].item
+	latest := earlier[len(earlier)-1].item
+	c.markDirty(latest)
+	return latest
 }
 
 // passForecasts follows an effect that is stacked or committed, or the reads of a run that failed.
 func (c *Chain) passForecasts(it *item, e *effect) {
-	if earlier := c.uncertainBefore(it); earlier != nil {
-		for i := range e.touches {
+	if len(c.uncertain) == 0 {
+		return
+	}
+	pass := func(earlier *item) {
+		for i := 0; earlier != nil && i < len(e.touches); i++ {
 			earlier.notePassed(useOf(e.touches[i].key, e.touches[i].mode))
 		}
+	}
+	if pass(c.uncertainBefore(it, kind{signer: it.signer})); c.heedsLegs(it) {
+		pass(c.uncertainBefore(it, kind{signer: it.signer, legs: true}))
 	}
 }
 
 // handOnPassed takes a leg out of the uncertain ones.
 func (c *Chain) handOnPassed(it *item) {
-	if earlier := c.uncertainBefore(it); earlier != nil {
+	if earlier := c.uncertainBefore(it, it.kind()); earlier != nil {
 		for _, u := range it.passed {
 			earlier.notePassed(u)
 		}
 	}
 	it.passed = nil
-	c.uncertain.remove(it.signer, it)
+	c.uncertain.remove(it.kind(), it)
 }
 
 // meetsLaterCall reports whether a leg's run has left its forecast for a key that a later call has used, or has failed
@@ -107,7 +122,7 @@ func (c *call) meetsLaterCall(failed bool) bool {
 	if len(conflicts) == 0 || it.forecasting == certain {
 		return len(conflicts) > 0
 	}
-	legs, compared := c.chain.uncertain[it.signer], 0
+	legs, compared := c.chain.uncertain[it.kind()], 0
 	at, _ := legs.find(0, it)
 	for _, e := range legs[at:] {
 		if compared += len(e.item.passed); compared > maxPassed ||

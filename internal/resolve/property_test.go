@@ -431,7 +431,7 @@ func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.M
 			}
 			later := s.all[ahead.ID]
 			others, othersCount := later.scripts[c.config.Chain].uses()
-			if conflict(modes, others) || (!c.config.Contended && conflict(used[f.ID], used[ahead.ID])) ||
+			if conflict(modes, others) || ((!c.config.Contended || !isLeg) && conflict(used[f.ID], used[ahead.ID])) ||
 				(!onlyCounters && !othersCount && (!isLeg || conflict(used[f.ID], used[ahead.ID]))) {
 				return fmt.Errorf("%+v overtook %+v: %+v and %+v", later.scripts, sub.scripts, ahead, f)
 			}

@@ -74,6 +74,8 @@ func (s script) run(m machine) (seen []uint64, err error) {
 			return m.Add(key, o.N)
 		case "take":
 			return m.Take(key, o.N)
+		case "pay": // how much it takes depends on what it read
+			return m.Take(key, last)
 		case "send":
 			return m.Send(wire.ChainID(o.Key), []byte{byte(o.N)})
 		case "receive":

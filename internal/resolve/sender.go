@@ -101,11 +101,17 @@ func (c *Chain) waitForSender(it *item) bool {
 		c.wait(it, behind)
 		return true
 	}
-	if c.forecastBefore(it); !c.rehearse(it) {
+	if c.heedsLegs(it) {
+		c.forecastBefore(it)
+	}
+	if !c.rehearse(it) {
 		return true
 	}
 	at, _ := waiting.find(0, it)
 	earlier := c.call.dependency(waiting[:at])
+	if earlier == nil && c.forecastBefore(it) { // a call that heeds no legs needs their forecasts only to pass the line
+		return c.waitForSender(it)
+	}
 	if earlier == nil {
 		it.dropClaims()
 		if c.keepsLegsInOrder() {
