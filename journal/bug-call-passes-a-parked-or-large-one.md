@@ -56,9 +56,7 @@ submission hold up others for over 2 s.
 **Cost.** An early submission runs even if its client has hung up. At a gateway with a fast clock, one that is dated far ahead holds up its sender's
 later ones for about a second.
 
-**Still open.** A bundle that waits for a hot key loses its place when it is resent. No fix was tried: it must stay without a watcher, and its
-copy must join it before any signature is checked. It shows only if other bundles wait behind it. By reading, two more remain: a gateway that
-gets only old slots for over a second, and an over-quota or abandoned submission that is dropped between a cancel and its copy, with nothing behind it yet.
+A bundle that waits for a hot key, and two more ways, were [fixed later](bug-resend-loses-its-place.md).
 
 **Tests.** `TestAnEarlySubmissionKeepsItsPlaceWhenItIsResent` and `TestCallsKeepTheirOrderJustAfterAnOutage` failed before.
-`TestAFastClockLetsNoSubmissionHoldUpOthersForLong` holds the limit of 2 s. `TestABundleThatWaitsForAHotKeyKeepsItsPlaceWhenItIsResent` is expected to fail.
+`TestAFastClockLetsNoSubmissionHoldUpOthersForLong` holds the limit of 2 s.

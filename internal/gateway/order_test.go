@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -194,26 +192,169 @@ func TestAFastClockLetsNoSubmissionHoldUpOthersForLong(t *testing.T) {
 	w.commits(5*time.Second, dated)
 }
 
-func TestABundleThatWaitsForAHotKeyKeepsItsPlaceWhenItIsResent(t *testing.T) {
-	w := newHoldingWorld(t)
-	crowd := func() {
-		for i := range 40 {
-			w.sender = sig.NewKey(sig.Seed{3, byte(i)})
-			w.holding("trade")
+// crowd puts so many strangers' bundles in the queue for the hot key.
+func (w *world) crowd(bundles int) {
+	for i := range bundles {
+		w.sender = sig.NewKey(sig.Seed{3, byte(i)})
+		w.holding("trade")
+	}
+	w.sender = ann
+}
+
+func (w *world) hangUp(attempts ...*attempt) {
+	w.on(0, func(*gateway.Gateway) {
+		for _, a := range attempts {
+			a.cancel()
 		}
-		w.sender = ann
+	})
+}
+
+func (w *world) trade() *wire.Submission {
+	return w.decidedBy(2, call{chain: 1, method: "trade"}, add(2))
+}
+
+func TestABundleThatWaitsForAHotKeyKeepsItsPlaceWhenItIsResent(t *testing.T) {
+	for name, ahead := range map[string]int{"at the key": 0, "still behind its sender's earlier call": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := newHoldingWorld(t)
+			w.crowd(40)
+			for range ahead {
+				w.holding("trade")
+				w.send(add(2))
+			}
+			s := w.trade()
+			first, later := w.submit(0, s), w.send(add(2))
+			w.crowd(40)
+			w.hangUp(first)
+			w.Run(2 * w.Network.Params.SlotInterval())
+			w.commitInOrder(2*time.Second, w.submit(0, s), later)
+			w.Run(time.Second)
+			require.InDelta(t, 82+2*ahead, w.metric("saved_total"), 0, "the copy took no turn of its own")
+		})
 	}
-	crowd()
-	s := w.decidedBy(2, call{chain: 1, method: "trade"}, add(2))
-	first, later := w.submit(0, s), w.send(add(2))
-	crowd()
-	w.on(0, func(*gateway.Gateway) { first.cancel() })
-	w.Run(2 * w.Network.Params.SlotInterval())
-	again := w.submit(0, s)
-	w.commits(2*time.Second, again, later)
-	var broken error
-	if later.last().Place.Slot < again.last().Place.Slot {
-		broken = errors.New("a call passed its sender's bundle, which was resent while it waited for a hot key")
+}
+
+// If the copy waited by itself, it would outlast the flood, and follow the later call with no word of that.
+func TestAResendHearsThatItsBundleHasLostItsPlace(t *testing.T) {
+	w := newHoldingWorld(t)
+	for range 2000 {
+		w.holding("trade")
 	}
-	knownbug.Shows(t, broken)
+	s := w.trade()
+	first := w.submit(0, s)
+	w.Run(400 * time.Millisecond)
+	w.hangUp(first)
+	u := w.await(2*time.Second, w.submit(0, s))
+	require.Equal(t, gateway.Refused, u.Stage)
+	require.Equal(t, refusal.Overloaded, u.Refusal.Code)
+}
+
+func TestAForgeryThatWaitsForAHotKeyDoesNotTakeTheTrueBundleWithIt(t *testing.T) {
+	w := newHoldingWorld(t)
+	w.crowd(40)
+	s := w.trade()
+	s.Legs[1].Signature[0] ^= 1
+	forged := w.submit(0, s)
+	s.Legs[1].Signature[0] ^= 1
+	w.commits(time.Second, w.submit(0, s))
+	require.Equal(t, refusal.BadSignature, w.await(0, forged).Refusal.Code)
+}
+
+func TestBundlesWhoseCallerHasHungUpDoNotOverfillAHotKey(t *testing.T) {
+	w := newHoldingWorld(t, shippedSlots)
+	var flood, others []*attempt
+	for range 2000 {
+		flood = append(flood, w.holding("trade"))
+	}
+	w.hangUp(flood...)
+	w.caller, w.sender = "another", bob
+	for range 15 {
+		others = append(others, w.holding("trade"))
+		w.Run(100 * time.Millisecond)
+	}
+	w.commits(time.Second, others...)
+	w.Run(time.Second)
+	require.Less(t, w.metric("saved_total"), 15.0+60, "the key serves one signer once in two slots")
+	require.Zero(t, w.metric("in_flight"))
+}
+
+func TestABundleWhoseCallerHasHungUpIsNotFollowedForLong(t *testing.T) {
+	w := newHoldingWorld(t)
+	w.isolate(w.Network.Executors(2), true)
+	w.hangUp(w.holding("trade"))
+	w.stream(3*time.Duration(w.Network.Params.Patience)*w.Network.Params.SlotInterval(), time.Millisecond, add(1))
+	w.Run(500 * time.Millisecond)
+	require.Zero(t, w.metric("in_flight"))
+}
+
+// The first batch expires between a cancel and the copy, when nothing is behind its submissions yet.
+func TestASubmissionWhoseBatchExpiresKeepsItsPlaceWhenItIsResent(t *testing.T) {
+	for name, quota := range map[string]uint64{"within its quota": 100 << 20, "over a lowered one": 50_000} {
+		t.Run(name, func(t *testing.T) {
+			w := newChanging(t)
+			learn, held := w.Filter, true
+			w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Store); ok && held && from == w.secondGateway() {
+					return nil
+				}
+				return learn(from, to, m)
+			}
+			for range 10 {
+				w.submit(1, w.sign(9*time.Minute, call{1, "add", 20_000}))
+			}
+			w.sender = ann
+			s := w.sign(9*time.Minute, add(1), add(2))
+			first := w.submit(1, s)
+			chain := *w.Network.Chain(1)
+			chain.Quota = quota
+			slot, no := w.propose(wire.Change{Revision: w.Network.Revision(1) + 1, Chain: chain}, admin)
+			require.Nil(t, no)
+			w.on(1, func(*gateway.Gateway) { first.cancel() })
+			for w.sender = bob; w.status().Slot <= slot+w.Network.Params.BatchLife; {
+				w.stream(time.Second, 100*time.Millisecond, add(2))
+			}
+			held, w.sender = false, ann
+			w.Run(time.Second)
+			later := w.submit(1, w.sign(time.Minute, add(2)))
+			w.Run(10 * time.Second)
+			w.commitInOrder(30*time.Second, w.submit(1, s), later)
+		})
+	}
+}
+
+// The gateway joins at a slot that is 6 s old, and for 2 s more gets only the slots that followed that. By those the
+// first call is not valid yet, and the second is.
+func TestCallsKeepTheirOrderWhileSlotsAreStale(t *testing.T) {
+	w := newWorld(t)
+	gate, found := w.Node(w.Network.Gateways().Nodes[0]), map[*sim.Node]wire.Message{}
+	const lag = 6 * time.Second
+	var stale bool
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m.(type) {
+		case *wire.FoundSlice:
+			if to == gate && stale {
+				return found[from]
+			} else if to == gate {
+				found[from] = m
+			}
+		case *wire.ProvenSlice:
+			if to == gate && stale {
+				return nil
+			} else if to == gate {
+				w.After(lag, func() { gate.Do(func() { gate.Core.Receive(from.ID, m) }) })
+			}
+		}
+		return m
+	}
+	for _, wait := range []time.Duration{lag, 100 * time.Millisecond} {
+		gate.Crash()
+		require.NoError(t, gate.Start())
+		w.Run(wait)
+		stale = true
+	}
+	w.sender = ann
+	first, later := w.submit(0, w.sign(w.Network.Params.Lifetime()-time.Second, add(1))), w.send(add(1))
+	w.Run(2 * time.Second)
+	stale = false
+	w.commitInOrder(10*time.Second, first, later)
 }

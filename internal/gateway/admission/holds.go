@@ -198,18 +198,20 @@ func (h *Holds[B]) take(q *holdQueue[B]) B {
 func (h *Holds[B]) NoteSlot(slot wire.Slot, roundTrip time.Duration) {
 	h.slot = slot
 	h.recall(promptSlots(h.net.Params, roundTrip))
-	old := func(since wire.Slot) bool { return slot > since+2*h.net.Params.Patience }
 	for key, q := range h.queues {
 		for bundle, flight := range q.flying {
-			if old(flight.since) {
+			if h.Outlived(flight.since) {
 				q.land(bundle)
 			}
 		}
-		if len(q.flying)+len(q.waiters) == 0 && old(q.used) {
+		if len(q.flying)+len(q.waiters) == 0 && h.Outlived(q.used) {
 			delete(h.queues, key)
 		}
 	}
 }
+
+// Outlived reports whether NoteSlot has forgotten what began in a slot.
+func (h *Holds[B]) Outlived(since wire.Slot) bool { return h.slot > since+2*h.net.Params.Patience }
 
 func promptSlots(p wire.Params, roundTrip time.Duration) wire.Slot {
 	return p.Patience/3 + wire.Slot(2*roundTrip/p.SlotInterval())

@@ -23,11 +23,11 @@ type flight struct {
 	legs              []leg
 	claims            []admission.Claim
 
-	ramped    bool // it waits for its sender's earlier submissions
+	waits     bool // for its sender's earlier submissions, or for a hot key
 	batched   bool // the batcher has it, or it is parked
 	inOrder   bool // it is linked to its senders' other unsaved flights
 	entered   bool // it is checked, and in a lane
-	overQuota bool // it was parked for a lowered quota
+	doubted   bool // the newest slot made it seem dated ahead when it was admitted, and no barrier is out for that
 	passive   bool // it is never to be batched, and has only a header's facts
 	listed    bool // in the table, by its id
 	over      bool // it has had its last update, or nobody is left to tell
@@ -35,7 +35,7 @@ type flight struct {
 	holds     holding
 	orderedIn wire.Slot // by this gateway
 	orderedAt time.Time
-	doubted   time.Time // when it was admitted, if the newest slot then made it seem dated ahead
+	keptUntil wire.Time // if it was doubted: the log's time from which it has a place only if it is valid
 	lastLarge *flight   // itself if it is large, or else a large one that it follows into that lane
 
 	stage    update.Stage // the last one told

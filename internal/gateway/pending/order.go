@@ -48,16 +48,6 @@ func (o order) remove(f *flight) {
 	}
 }
 
-// followed reports whether a later flight of one of its senders is unsaved.
-func (f *flight) followed() bool {
-	for i := range f.legs {
-		if f.legs[i].after != nil {
-			return true
-		}
-	}
-	return false
-}
-
 // takePlace puts an admitted flight in the order, unless both the log and the gateway's clock say that it is dated too far
 // ahead to wait for. One slot cannot say so alone: the first after an outage may have a time from before it.
 func (t *Table) takePlace(f *flight, now time.Time) {
@@ -65,15 +55,24 @@ func (t *Table) takePlace(f *flight, now time.Time) {
 		if f.validFrom.Std().After(now.Add(mostHoldUp)) {
 			return
 		}
-		f.doubted = now
+		f.doubted = true
 	}
 	t.order.add(f)
 }
 
-// reviewPlace takes a doubted flight out of the order if a much later slot still finds it not valid. Then the gateway's
-// clock is ahead of the log.
-func (t *Table) reviewPlace(f *flight, now time.Time) {
-	if !f.doubted.IsZero() && now.Sub(f.doubted) >= mostHoldUp/2 && f.validFrom > t.cfg.View.Header.Time {
+// reviewPlace takes a doubted flight out of the order if a slot that is much later than the log's end still finds it not
+// valid. Then the gateway's clock is ahead of the log. Only a barrier shows that end: a slot that comes late may be an old one.
+func (t *Table) reviewPlace(f *flight) {
+	switch v := t.cfg.View; {
+	case f.validFrom <= v.Header.Time:
+	case f.doubted:
+		f.doubted = false
+		t.cfg.Log.Barrier(func(passed bool) {
+			if f.doubted = !passed; passed {
+				f.keptUntil = v.Header.Time.Add(mostHoldUp / 2)
+			}
+		})
+	case f.keptUntil != 0 && v.Header.Time >= f.keptUntil:
 		t.order.remove(f)
 	}
 }

@@ -36,18 +36,13 @@ func (t *Table) unpark(now time.Time) {
 	// Each lane checks by itself, so a flight can be parked before the one that it waits for.
 	slices.SortFunc(t.parked, func(a, b *flight) int { return cmp.Compare(a.number, b.number) })
 	t.parked = slices.DeleteFunc(t.parked, func(f *flight) bool {
-		t.reviewPlace(f, now)
-		keep := t.stillWanted
-		if f.inOrder && (!f.overQuota || f.followed()) { // a resend must find it in its place
-			keep = t.stillLive
-		}
-		if !keep(f) {
+		if t.reviewPlace(f); !t.stillWanted(f) {
 			return true
 		}
 		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
 			return false
 		}
-		f.holds, f.queued, f.entered, f.overQuota = unsaved, now.Sub(f.arrived), true, false
+		f.holds, f.queued, f.entered = unsaved, now.Sub(f.arrived), true
 		t.cfg.Batch(&f.Submission)
 		return true
 	})

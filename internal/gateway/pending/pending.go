@@ -1,6 +1,6 @@
 // Package pending follows submissions from a client's session to their last update.
 //
-// It refuses a submission only before that is in a batch. After that it keeps trying for as long as anyone watches. An
+// It refuses a submission only before that is in a batch. After that it keeps trying until the submission expires. An
 // id takes effect once however often it is ordered, so trying again is always safe.
 package pending
 
@@ -34,6 +34,7 @@ type Log interface {
 	AskSaved(caller string, s proof.Subject, chain wire.ChainID, done func(wire.Place, error)) bool
 	Lookup(caller string, id wire.ID, chain wire.ChainID, done func(*query.LookupReply, *refusal.Error)) ask.Cancel
 	Outcome(update.ChainOutcome)
+	Barrier(done func(passed bool))
 }
 
 // Config is what a Table needs.
@@ -60,11 +61,13 @@ type Table struct {
 	metrics metrics
 	logTime atomic.Uint64 // of the newest slot, for Check
 
-	byID   map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
-	tags   *ask.Budget[admission.Caller] // the open ones of all sessions
-	order  order
-	parked []*flight
-	told   []*Session // those with updates in this turn
+	byID    map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
+	tags    *ask.Budget[admission.Caller] // the open ones of all sessions
+	waiting waiting
+	order   order
+	parked  []*flight
+	unheard []*flight  // saved with no watcher, and followed only since they have a turn at a hot key; oldest first
+	told    []*Session // those with updates in this turn
 
 	admitted uint64 // flights so far
 
@@ -82,7 +85,7 @@ type metrics struct{ saved, finished, polls prometheus.Counter }
 // New returns an empty table.
 func New(cfg Config) *Table {
 	family := metric.Of(cfg.Metrics, "gateway")
-	t := &Table{cfg: cfg, byID: map[wire.ID]*flight{}, order: order{}, fullIDs: fullIDs{}, metrics: metrics{
+	t := &Table{cfg: cfg, byID: map[wire.ID]*flight{}, waiting: waiting{}, order: order{}, fullIDs: fullIDs{}, metrics: metrics{
 		saved:    family.Counter("saved", "Submissions ordered."),
 		finished: family.Counter("final", "Submissions followed to their outcomes."),
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
@@ -122,6 +125,10 @@ func (t *Table) NoteSlot() {
 	t.logTime.Store(uint64(t.cfg.View.Header.Time))
 	t.outcomes.release()
 	t.holds.NoteSlot(t.cfg.View.Header.Slot, t.cfg.View.RoundTrip)
+	for len(t.unheard) > 0 && t.holds.Outlived(t.unheard[0].orderedIn) {
+		t.dropIfUnwatched(t.unheard[0])
+		t.unheard[0], t.unheard = nil, t.unheard[1:]
+	}
 	t.unpark(t.cfg.Now())
 }
 
@@ -150,13 +157,16 @@ func (t *Table) Deliver() {
 
 // queue has a submission wait if its sender has much in flight, and then if it may hold a hot key. It admits any other at once.
 func (t *Table) queue(f *flight, now time.Time) {
-	var no *refusal.Error
-	if t.needsBatch(f) {
-		f.ramped, no = t.cfg.Admission.Wait(f, f.claims, f.held, now)
-	}
-	if no != nil {
+	if !t.needsBatch(f) {
+		t.queueForKey(f, now)
+	} else if first := t.waiting.original(f); first != nil {
+		first.Provisional = first.Provisional || f.Provisional
+		t.join(first, f)
+	} else if waits, no := t.cfg.Admission.Wait(f, f.claims, f.held, now); no != nil {
 		t.refuse(f, no)
-	} else if !f.ramped {
+	} else if waits {
+		t.waiting.add(f)
+	} else {
 		t.queueForKey(f, now)
 	}
 }
@@ -175,6 +185,7 @@ func (t *Table) queueForKey(f *flight, now time.Time) {
 		t.refuse(f, no)
 	} else {
 		t.cfg.Admission.Detain(f.claims, f.held)
+		t.waiting.add(f)
 	}
 }
 
@@ -189,22 +200,22 @@ func (t *Table) ServeQueued(now time.Time) {
 func (t *Table) serveQueued(now time.Time) (served bool) {
 	t.cfg.Admission.Release(now, func(submission any) {
 		f := submission.(*flight)
-		f.ramped, f.queued = false, now.Sub(f.arrived)
+		t.waiting.remove(f)
+		f.queued = now.Sub(f.arrived)
 		t.queueForKey(f, now)
 		t.dropIfUnwatched(f)
 	})
 	t.holds.Serve(now, func(f *flight, no *refusal.Error) {
 		served = true
 		t.cfg.Admission.Discharge(f.claims)
-		switch {
-		case f.over:
-			t.holds.Leave(f, f.held, f.claims)
-		case no != nil:
-			t.refuseUnlessSaved(f, no)
-		default:
+		t.waiting.remove(f)
+		if no == nil {
 			f.queued = now.Sub(f.arrived)
 			t.admit(f, now)
+		} else if len(f.watchers) > 0 {
+			t.refuseUnlessSaved(f, no)
 		}
+		t.dropIfUnwatched(f)
 	})
 	return served
 }
@@ -376,22 +387,18 @@ func (t *Table) unbatch(f *flight) {
 // Abandoned implements batching.Owner.
 func (t *Table) Abandoned(s *batching.Submission) bool {
 	f := s.Handle.(*flight)
-	keep := t.stillWanted
-	if f.followed() { // a resend must find it in its place
-		keep = t.stillLive
-	}
-	again := keep(f)
+	again := t.stillWanted(f)
 	if again && t.cfg.Admission.OverQuota(f.claims) { // the quota has fallen since it was taken
-		f.overQuota = true
 		t.park(f)
 		return false
 	}
 	return again && t.enterOrPark(f)
 }
 
-// stillWanted is stillLive for a flight that is in no batch, and ends one that nobody watches.
+// stillWanted is stillLive for a flight that is in no batch, and ends one that nobody watches, unless it has a place in its
+// senders' order. A resend must find it there.
 func (t *Table) stillWanted(f *flight) bool {
-	if len(f.watchers) > 0 {
+	if len(f.watchers) > 0 || f.inOrder {
 		return t.stillLive(f)
 	}
 	t.unbatch(f)
@@ -421,8 +428,11 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 		}
 		t.order.remove(f)
 		f.dropBytes()
-		t.saved(f, o.Place, o.Saved)
-		t.dropIfUnwatched(f)
+		if t.saved(f, o.Place, o.Saved); f.held != 0 && len(f.watchers) == 0 {
+			t.unheard = append(t.unheard, f)
+		} else {
+			t.dropIfUnwatched(f)
+		}
 		waiting = append(waiting, f)
 	}
 	t.pollLater(waiting, 0, o.Saved)
@@ -483,7 +493,7 @@ func (t *Table) unwatch(w watch) {
 // dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become
 // a copy.
 func (t *Table) dropIfUnwatched(f *flight) {
-	if len(f.watchers) == 0 && !f.batched && !f.ramped {
+	if len(f.watchers) == 0 && !f.batched && !f.waits {
 		t.end(f)
 	}
 }
