@@ -92,15 +92,28 @@ func (m *market) pageKey(id uint64) string {
 	return string(binary.AppendUvarint(append(append(make([]byte, 0, 16), "page/"...), m.ID), id))
 }
 
-// pageRoom holds a page with one order too many, as it is before it splits.
-type pageRoom [(pageOrders + 1) * restingBytes]byte
+// From version 3 of the rules on, an order that rests has its page padded: as many zeros follow the orders as they have
+// bytes. A cancel then frees as much as a new key for its owner's balance takes, so a full state does not refuse it.
+// Nothing else pads a page, or a full state would refuse that.
 
-func (m *market) load(state *app.View, side Side, index int, room *pageRoom) page {
-	return state.AppendValue(room[:0], m.pageKey(m.Pages[side].id(index)))
+// pageRoom holds a padded page, or one with an order too many, as it is before it splits.
+type pageRoom [2 * pageOrders * restingBytes]byte
+
+// load returns a page without its padding.
+func (m *market) load(state *app.View, side Side, index int, room *pageRoom) (p page, padded bool) {
+	p = state.AppendValue(room[:0], m.pageKey(m.Pages[side].id(index)))
+	if len(p) > 0 && p.price(p.count()-1) == 0 {
+		return p[:len(p)/2], true
+	}
+	return p, false
 }
 
 // store writes a page back, or drops it from the market if it is empty.
-func (m *market) store(ctx *app.Context, side Side, index int, p page) {
+func (m *market) store(ctx *app.Context, side Side, index int, p page, padded bool) {
+	if padded {
+		var room pageRoom
+		p = room[:2*copy(room[:], p)]
+	}
 	ctx.Set(m.pageKey(m.Pages[side].id(index)), p)
 	if len(p) == 0 {
 		m.Pages[side] = slices.Concat(m.Pages[side][:index*entryBytes], m.Pages[side][(index+1)*entryBytes:])
@@ -114,7 +127,7 @@ func (m *market) addPage(ctx *app.Context, side Side, index int, p page) {
 	bound := side.rank(p.price(p.count() - 1))
 	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, m.NextPage), uint32(bound))
 	m.Pages[side] = slices.Concat(m.Pages[side][:index*entryBytes], entry, m.Pages[side][index*entryBytes:])
-	m.store(ctx, side, index, p)
+	m.store(ctx, side, index, p, ctx.Since3())
 	m.save(ctx)
 }
 
@@ -128,7 +141,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 	}
 	rank := side.rank(o.price)
 	index := m.Pages[side].from(rank + 1)
-	p := m.load(&ctx.View, side, index, new(pageRoom))
+	p, _ := m.load(&ctx.View, side, index, new(pageRoom))
 	p = p.insert(sort.Search(p.count(), func(i int) bool { return side.rank(p.price(i)) > rank }), o)
 	if p.count() > pageOrders {
 		if m.Pages[side].count() == maxPages {
@@ -140,7 +153,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 		m.addPage(ctx, side, index, p[:half])
 		index, p = index+1, p[half:]
 	}
-	m.store(ctx, side, index, p)
+	m.store(ctx, side, index, p, ctx.Since3())
 	return true, takeMargin(ctx, o.owner, o.margin*o.size)
 }
 
@@ -148,7 +161,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 // instead would let anyone close a market by filling it with bad prices.
 func (m *market) evict(ctx *app.Context, side Side, index int) (bool, error) {
 	for worst := m.Pages[side].count() - 1; worst > index; worst-- {
-		p := m.load(&ctx.View, side, worst, new(pageRoom))
+		p, _ := m.load(&ctx.View, side, worst, new(pageRoom))
 		if p.hasOrderOf(m.Operator) {
 			continue
 		}
@@ -157,7 +170,7 @@ func (m *market) evict(ctx *app.Context, side Side, index int) (bool, error) {
 				return false, err
 			}
 		}
-		m.store(ctx, side, worst, nil)
+		m.store(ctx, side, worst, nil, false)
 		return true, nil
 	}
 	return false, nil
@@ -171,13 +184,13 @@ func (o resting) refund(ctx *app.Context) error {
 func (m *market) withdraw(ctx *app.Context, side Side, price int64, id uint64) (int64, error) {
 	pages, rank := m.Pages[side], side.rank(price)
 	for index := pages.from(rank); index < pages.count(); index++ {
-		p := m.load(&ctx.View, side, index, new(pageRoom))
+		p, padded := m.load(&ctx.View, side, index, new(pageRoom))
 		for i := range p.count() {
 			if p.price(i) != price {
 				continue
 			}
 			if o := p.at(i); o.id == id && o.owner == ctx.Signer() {
-				m.store(ctx, side, index, p.remove(i))
+				m.store(ctx, side, index, p.remove(i), padded)
 				return o.size, o.refund(ctx)
 			}
 		}

@@ -130,7 +130,8 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 	side := o.Side.opposite()
 	wants := func() bool { return placed.Filled < o.Size && matches < MaxMatches }
 	for wants() && len(m.Pages[side]) > 0 {
-		p, before := m.load(&ctx.View, side, 0, new(pageRoom)), matches
+		p, padded := m.load(&ctx.View, side, 0, new(pageRoom))
+		before := matches
 		for wants() && len(p) > 0 && side.rank(p.price(0)) <= side.rank(o.Price) {
 			maker := p.at(0)
 			lots, err := m.fill(ctx, side, maker, min(maker.size, o.Size-placed.Filled))
@@ -147,7 +148,7 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 			}
 		}
 		if matches > before {
-			m.store(ctx, side, 0, p)
+			m.store(ctx, side, 0, p, padded)
 		}
 		if len(p) > 0 {
 			break

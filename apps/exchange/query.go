@@ -57,7 +57,7 @@ func showBook(view *app.View, d Depth) (Book, error) {
 func (m *market) levels(view *app.View, side Side, depth int) []Level {
 	levels := []Level{}
 	for index := range m.Pages[side].count() {
-		p := m.load(view, side, index, new(pageRoom))
+		p, _ := m.load(view, side, index, new(pageRoom))
 		for i := range p.count() {
 			o := p.at(i)
 			if len(levels) == 0 || levels[len(levels)-1].Price != o.price {
@@ -108,10 +108,14 @@ func auditSide(view *app.View, place uint64, into *bank.Tally) {
 	m, _ := loadMarket(view, uint8(place/2)) // there are two places for each market
 	side := Buy + Side(place%2)
 	for index := range m.Pages[side].count() {
-		p, margin := m.load(view, side, index, new(pageRoom)), int64(0)
+		p, padded := m.load(view, side, index, new(pageRoom))
+		margin, stored := int64(0), len(p)
+		if padded {
+			stored *= 2
+		}
 		for i := range p.count() {
 			margin += p.at(i).margin * p.at(i).size
 		}
-		into.Count(margin, len(p)+entryBytes) // with its entry in the market
+		into.Count(margin, stored+entryBytes) // with its entry in the market
 	}
 }
