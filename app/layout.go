@@ -33,6 +33,15 @@ func Layouts(versions ...*Application) (layouts []Layout) {
 	return layouts
 }
 
+// TakenIn reports whether a package of Harborline's own has the table's name in a version, on a chain that has left the
+// earlier ones.
+func (l Layout) TakenIn(version *Application, earlier []*Application) bool {
+	l.TakenBy = ""
+	return slices.ContainsFunc(closeDeclarations(), func(d *declaration) bool {
+		return d.Layout == l && d.yieldsTo(version.program, earlier, func(rival *declaration) bool { return rival.bundled }) != nil
+	})
+}
+
 // takenBy judges the first version in which a bundled package has the name. If that is not the chain's first, the table may
 // be an earlier one's, and cannot be renamed. That version must then visit its entries, unless none can be the rival's.
 func (d *declaration) takenBy(versions []*Application) string {

@@ -44,7 +44,11 @@ func Chain(versions ...*app.Application) Roles {
 				folder.Dir, folder.Network.Name(folder.Self))
 		}
 		layouts, network, chain := app.Layouts(versions...), folder.Network, folder.Self.Chain
-		if err := guardNames(layouts, network.RulesAt(network.Registered(chain)), log); err != nil {
+		taken, registered := layouts, network.RulesAt(network.Registered(chain))
+		if !registered.Since3() {
+			taken = stillTaken(layouts, versions, network, chain)
+		}
+		if err := guardNames(taken, registered, log); err != nil {
 			return Role{}, err
 		}
 		err := guardTables(folder.Dir, layouts, upgradedUnchecked(network, chain), log)

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -48,6 +50,19 @@ func guardNames(layouts []app.Layout, registered wire.Rules, log *slog.Logger) e
 		return nil
 	}
 	return err
+}
+
+// stillTaken leaves out the tables whose names are free in the version that a chain last changes to, and in all higher ones.
+func stillTaken(layouts []app.Layout, versions replica.Program, network *wire.Network, chain wire.ChainID) []app.Layout {
+	last, err := versions.Require(network, chain, math.MaxInt64)
+	if err != nil { // the executor says so when it needs that version
+		return layouts
+	}
+	return slices.DeleteFunc(slices.Clone(layouts), func(l app.Layout) bool {
+		return !slices.ContainsFunc(versions, func(a *app.Application) bool {
+			return a.Version() >= last.App.Version() && l.TakenIn(a, last.Earlier)
+		})
+	})
 }
 
 func checkNames(layouts []app.Layout) error {
