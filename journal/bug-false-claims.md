@@ -26,6 +26,13 @@ after 10 slots run at once, and say no if it failed. The test then passed, but t
 By argument, having the escrow's leg wait for all other legs that do not decide would deadlock a withdrawal from a pool, which takes from two escrows. A cure
 needs a new kind of verdict, by which the holder asks the deciding chain to give up.
 
+**A third attempt** answered both reasons. In a bundle of three or more chains, a deciding leg that lacks its turn after 20 slots runs once, and says a retryable
+`conflict` unless that run succeeds without waiting. The funded bundle then committed, also beside the unfunded credit. It was dropped for what three staged cases showed:
+
+- The run holds nothing, so one coin backs any number of claims. Nine claims of 1 on an escrow of 9, with 1 on the paying chain, kept the funded bundle out as before.
+- So did a claim whose deciding chain was the silent one, with a leg of 1 on the paying chain.
+- An honest bundle whose funds were 25 slots late aborted, and commits today.
+
 **Cost.** A small leg that is not yet confirmed elsewhere can wait behind a large one that is.
 
 **Tests.** `TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut` in `internal/resolve`. `TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut` is expected to fail.

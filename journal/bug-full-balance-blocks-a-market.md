@@ -26,5 +26,7 @@ only the timed run showed it. Its largest chains now give each account less, whi
 market stayed blocked. The filler only has to send the same payment in a bundle with a silent chain: whether the `Add` fits is then open, and the order waited for all 200 slots.
 By argument, dropped orders could also take a position's cash past 64 bits, so it would need a table of claims and a call to collect them. It was dropped.
 
+Paying makers only into their positions was weighed and not built. It needs that same table and call for refunds, and would change what every fill pays.
+
 **Test.** `TestNoNewChainHasEnoughValueToFillABalance`. `TestValueIsConservedAtTheLimits` keeps its amounts, by a genesis under
 version 2.
