@@ -33,9 +33,23 @@ without its archive, which is this bug. They now stop another, so that every slo
 
 **Cause.** The look through suspect segments chose pages by their index entries. A lost entry names no suspect segment, so the look ended without its page.
 
-**Fix.** Every pass also reads each page whose entry lies outside the log. Wanting only segment 0 lost, since it misses garbled entries. An entry that is wrong but points into
-another, sound segment of the log is still found only when that segment or page is read.
+**Fix.** Every pass also reads each page whose entry lies outside the log. Wanting only segment 0 lost, since it misses garbled entries.
 
 **Cost.** Such a node is unready until it has every page: 25 s in the reviewer's run.
 
 **Test.** `TestASequencerThatLostArchivedFilesAndItsIndexIsReadyOnlyOnceItHasEveryPage`, with the index deleted, zeroed and garbled.
+
+## With a wrong entry that points into a sound segment
+
+**Found by** reading the fix above, and then shown in simulated time. With one archived file lost, and its page's entry pointing into another, the node was ready with no page repaired.
+
+**Cause.** The look still believed any entry that lay within the log.
+
+**Fix.** Pages follow each other through the segments. So entries that hide all of a segment's pages must go back, or skip a segment, somewhere. A pass reads the pages on both sides of
+each such break. One damaged page is enough, since its repair reads both its neighbours.
+
+**What lost (reasoned).** Reading every page after a loss, or two in each segment: a large archive would keep the node unready for hours or days. A checksum in each entry changes a released format.
+
+**Cost.** A repair also breaks the order, so each later look through suspect segments reads up to four more pages for each repaired stretch.
+
+**Test.** `TestAWrongEntryThatPointsIntoASoundSegmentHidesNoLostPage`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
@@ -59,6 +60,25 @@ func (f *pageFile) enter(number pageNumber, at disklog.Position) error {
 
 // inLog reports whether a position can be that of a page. One from a ruined sector hardly ever can.
 func (f *pageFile) inLog(at disklog.Position) bool { return at.Segment() > 0 && at < f.log.End() }
+
+// judgedPositions is positions, and says which may be wrong. Pages follow each other through the segments, so entries that
+// hide a segment's pages must break that order somewhere. Both sides of a break are in doubt, also where a repair made it.
+func (f *pageFile) judgedPositions(first pageNumber, count int) (_ []disklog.Position, doubtful []bool, _ error) {
+	before := min(first, 1)
+	around, err := f.positions(first-before, int(before)+count+1)
+	if err != nil {
+		return nil, nil, err
+	}
+	if first == 0 {
+		around = slices.Insert(around, 0, 0)
+	}
+	follows := func(a, b disklog.Position) bool { return a < b && b.Segment() <= a.Segment()+1 }
+	for i, at := range around[1 : 1+count] {
+		next := around[i+2] // zero after the last page
+		doubtful = append(doubtful, !f.inLog(at) || !follows(around[i], at) || (next != 0 && !follows(at, next)))
+	}
+	return around[1 : 1+count], doubtful, nil
+}
 
 // reindex reads a stretch of the log, and enters each whole page whose entry does not lead to a copy of it. The entry
 // of the damaged page is known not to. It reports whether it has changed any.

@@ -127,18 +127,18 @@ func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segmen
 				p.next = 0
 			}
 			sound(next >= end)
-		case !errors.Is(err, disklog.ErrUnreachable) && !errors.Is(err, disklog.ErrArchived):
+		case !errors.Is(err, disklog.ErrUnreachable):
 			s.cfg.Log.Warn("reading stored slots failed; trying again", "error", err)
 		}
 	})
 }
 
-// scrub checks the pages from one up to another that lie in wanted segments, or may, since their entries are lost.
+// scrub checks the pages from one up to another that lie in wanted segments, or may, since their entries are in doubt.
 // It stops at its budget or at an error, and returns the page that it has come to.
 func (f *pageFile) scrub(
 	from disklog.Reader, next, end pageNumber, wanted func(disklog.Segment) bool,
 ) (pageNumber, error) {
-	positions, err := f.positions(next, int(end-next))
+	positions, doubtful, err := f.judgedPositions(next, int(end-next))
 	if err != nil {
 		return next, err
 	}
@@ -147,9 +147,9 @@ func (f *pageFile) scrub(
 		if i == 0 || at.Segment() != positions[i-1].Segment() {
 			want = wanted(at.Segment())
 		}
-		if want || !f.inLog(at) {
+		if want || doubtful[i] {
 			_, records, err := f.records(from, next, 1+pageSlots)
-			if err != nil {
+			if err != nil && !errors.Is(err, disklog.ErrArchived) { // that is for the archive's pass
 				return next, err
 			}
 			for _, record := range records {

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -49,6 +51,35 @@ func TestASequencerThatLostArchivedFilesAndItsIndexIsReadyOnlyOnceItHasEveryPage
 			}
 			c.start(victim)
 			require.True(t, c.RunUntil(time.Minute, victim.Core.Ready))
+			for _, peer := range c.sequencers[1:] {
+				peer.Kill()
+			}
+			require.Equal(t, c.gateway.sent, c.readAll(victim, 2, c.gateway.follower.Head()))
+		})
+	}
+}
+
+func TestAWrongEntryThatPointsIntoASoundSegmentHidesNoLostPage(t *testing.T) {
+	for name, wrong := range map[string]func(first, before, after disklog.Position) disklog.Position{
+		"far away":               func(first, _, _ disklog.Position) disklog.Position { return first },
+		"behind the page before": func(_, before, _ disklog.Position) disklog.Position { return before + 1 },
+		"within the next page":   func(_, _, after disklog.Position) disklog.Position { return after + 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, all := archiving(t)
+			victim := c.sequencers[0]
+			victim.Kill()
+			const lost = 4
+			index := victim.Disk.ReadFile(indexPath)
+			entry := func(page int) disklog.Position { return disklog.Position(binary.LittleEndian.Uint64(index[8*page:])) }
+			require.Less(t, entry(lost-1).Segment(), entry(lost).Segment())
+			require.Less(t, entry(lost).Segment(), entry(lost+1).Segment())
+			delete(all[0].Files, slices.Sorted(maps.Keys(all[0].Files))[entry(lost).Segment()-1])
+			binary.LittleEndian.PutUint64(index[8*lost:], uint64(wrong(entry(0), entry(lost-1), entry(lost+1))))
+			victim.Disk.WriteFile(indexPath, index)
+			c.start(victim)
+			require.True(t, c.RunUntil(time.Minute, victim.Core.Ready))
+			require.EqualValues(t, 1, c.metric(victim, "repaired_pages_total"))
 			for _, peer := range c.sequencers[1:] {
 				peer.Kill()
 			}
