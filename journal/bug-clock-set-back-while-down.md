@@ -35,6 +35,4 @@ ahead stands still, it has not lost its lead by that: one clock fewer than a quo
 **Tests.** `TestTheLogKeepsItsTimeWhenANeededClockIsSetBackWhileItsSequencerIsDown` and `TestTheLogKeepsItsPaceWhenANeededSequencerBootsWithASlowClock`.
 Against the opposite mistake: `TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost` and `TestFastClocksShortOfAQuorumDoNotMoveALogThatHasStood`.
 
-**What this fix let in,** as a review of it showed on real processes (its figures). An idle log was 20 s ahead, three of four clocks were put right, and the lead fell to 16.1 s.
-When a second sequencer booted fast, it went back to 19.6 to 20 s, and no further. The likely cause is that peers raise again a ceiling that was just lowered. No fix was tried, and
-there is no test. The fix stays, since the bug that it mends stopped all payments for good.
+This fix [let a lost lead come back](bug-peers-restore-a-lost-lead.md).

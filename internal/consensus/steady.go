@@ -56,6 +56,8 @@ type steadyClock struct {
 	ceiling    time.Time // at an uptime of zero
 	era        wire.Slot // of the last slot
 	eraCeiling time.Time // what this era alone gives
+	// lostLead says that the log has lost some of a lead since the machine booted. Peers' ceilings may still have it.
+	lostLead bool
 
 	at, reading time.Time // the last tick, by Env.Now and by this clock
 	own         time.Time // the reading without the floor
@@ -159,6 +161,13 @@ func (c *steadyClock) lowerCeiling(to time.Time) {
 	c.eraCeiling = earliest(c.eraCeiling, c.ceiling)
 }
 
+// loseLead gives up what the ceiling is ahead of this clock's reading.
+func (c *steadyClock) loseLead() {
+	before := c.ceiling
+	c.lowerCeiling(c.reading)
+	c.lostLead = c.lostLead || c.ceiling.Before(before)
+}
+
 // enterEra forgets a lead that the log has gone on without. On the floor that would feed on itself: leaders date their
 // blocks back for a vote that comes late.
 func (c *steadyClock) enterEra(era wire.Slot) {
@@ -193,11 +202,13 @@ func (c *steadyClock) restore(m node.Clocks, last wire.Time) {
 	}
 	defer file.Close()
 	var boot string
+	var lostLead bool
 	var booted, ceiling wire.Time
 	// A file that is cut short does not match the boot, or has a ceiling that is long past.
-	if n, _ := fmt.Fscan(io.LimitReader(file, 256), &booted, &boot, &ceiling); n < 2 || boot != m.Boot {
+	if n, _ := fmt.Fscan(io.LimitReader(file, 256), &booted, &boot, &ceiling, &lostLead); n < 2 || boot != m.Boot {
 		return
 	}
+	c.lostLead = lostLead
 	c.raiseCeiling(ceiling, 0)
 	c.savedCeiling = c.ceiling
 	// A step while the node was down may have come right after the last slot.
@@ -213,6 +224,6 @@ func (c *steadyClock) save(boot string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(file, int64(wire.TimeOf(c.booted)), boot, int64(c.ceilingAt(0)))
+	_, err = fmt.Fprintln(file, int64(wire.TimeOf(c.booted)), boot, int64(c.ceilingAt(0)), c.lostLead)
 	return errors.Join(err, file.Close())
 }

@@ -20,7 +20,8 @@ const askClocksEvery = 250 * time.Millisecond
 // would be a quorum. So their word counts only up to the ceiling.
 //
 // A machine that has booted cannot know how long the log has stood. So the node also takes a ceiling that the rest of a
-// quorum all have. One of them is correct, and its ceiling owes nothing to its wall clock.
+// quorum all have. One of them is correct, and its ceiling owes nothing to its wall clock. But it may be that of a lead
+// which the log has just lost, so a node that has seen such a loss goes by its own ceiling alone.
 type witnesses struct {
 	askedAt  time.Time
 	readings map[uint8]wire.ClockReading // since then
@@ -50,7 +51,7 @@ func (e *Engine) askClocks(now time.Time) {
 		t, _, ok := w.agreed(e.committee)
 		theirs, ahead := t.Std().Add(now.Sub(w.askedAt)), latest(clock.reading, clock.ceilingAt(clock.uptime).Std())
 		if ok && theirs.Sub(clock.own) < ahead.Sub(theirs) {
-			clock.lowerCeiling(clock.reading)
+			clock.loseLead()
 		}
 		*w, e.again = witnesses{askedAt: now, readings: map[uint8]wire.ClockReading{}}, true
 		e.cfg.Send(&wire.AskClock{}, e.committee.Nodes...)
@@ -74,7 +75,9 @@ func (e *Engine) onClockReading(from wire.NodeID, m *wire.ClockReading) {
 	}
 	w.readings[from.Index] = *m
 	if t, ceiling, ok := w.agreed(e.committee); ok {
-		clock.raiseCeiling(ceiling, e.cfg.Clocks().Uptime)
+		if !clock.lostLead {
+			clock.raiseCeiling(ceiling, e.cfg.Clocks().Uptime)
+		}
 		clock.told, clock.toldAt = t, e.cfg.Now()
 	}
 }

@@ -118,6 +118,56 @@ func TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost(t *testing.T) {
 	c.requireNoFurtherAhead(t, lead+100*ms)
 }
 
+// idleLogThatLosesItsLead has four sequencers that booted 20 s ahead. The first stays so, and the last two are put right.
+func idleLogThatLosesItsLead(t *testing.T, second func(*cluster, *sim.Node)) *cluster {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.bootWith(20 * time.Second)
+	second(c, c.sequencers[1])
+	for _, n := range c.sequencers[2:] {
+		c.Run(70 * ms) // so that they do not ask for clocks at the same moments
+		c.bootAs(n, 0)
+	}
+	c.await(time.Minute, "the log to lose some of its lead", func() bool { return c.logAhead() < 18*time.Second })
+	return c
+}
+
+// greatestLead runs for a while.
+func (c *cluster) greatestLead(d time.Duration) time.Duration {
+	lead := c.logAhead()
+	for range d / (10 * ms) {
+		c.Run(10 * ms)
+		lead = max(lead, c.logAhead())
+	}
+	return lead
+}
+
+// An idle log makes few slots, so a clock that stays fast has the ceiling of the old lead for long.
+func TestPeersCeilingsDoNotRestoreALeadThatAnIdleLogHasLost(t *testing.T) {
+	putRight := func(c *cluster, n *sim.Node) { c.bootAs(n, 0) }
+	kill := func(_ *cluster, n *sim.Node) { n.Kill() }
+	for name, stage := range map[string]struct{ before, after func(*cluster, *sim.Node) }{
+		"a second boots fast": {putRight, func(c *cluster, n *sim.Node) {
+			n.Crash()
+			n.Jump = time.Hour
+			c.start(n)
+		}},
+		"a second comes back": {kill, func(c *cluster, n *sim.Node) { c.start(n) }},
+		"a second comes back, and a right one restarts": {kill, func(c *cluster, n *sim.Node) {
+			c.sequencers[2].Kill()
+			c.start(n, c.sequencers[2])
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := idleLogThatLosesItsLead(t, stage.before)
+			lead, head := c.greatestLead(time.Second), c.gateway.follower.Head()
+			stage.after(c, c.sequencers[1])
+			require.LessOrEqual(t, c.greatestLead(10*time.Second), lead+100*ms)
+			require.Greater(t, c.gateway.follower.Head(), head+10)
+		})
+	}
+}
+
 func TestFastClocksShortOfAQuorumDoNotMoveALogThatHasStood(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(*sim.Node){"kill": (*sim.Node).Kill, "power cut": (*sim.Node).Crash} {

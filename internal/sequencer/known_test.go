@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sim"
 )
 
 // Gateways refuse slots that are hours old, so nothing commits until the log has the right time.
@@ -43,6 +44,21 @@ func TestOneOfTwoCopiesOfASequencerStops(t *testing.T) {
 	var broken error
 	if first.Up() && second.Up() && c.metric(first, "signing")+c.metric(second, "signing") == 2 {
 		broken = errors.New("two processes sign with one key")
+	}
+	knownbug.Shows(t, broken)
+}
+
+// The one that boots sees just what a slow clock sees after an outage, which must take its peers' ceiling.
+func TestAMachineThatBootsDoesNotRestoreALeadThatTheLogHasLost(t *testing.T) {
+	c := idleLogThatLosesItsLead(t, func(_ *cluster, n *sim.Node) { n.Kill() })
+	lead := c.greatestLead(time.Second)
+	c.sequencers[2].Crash()
+	c.start(c.sequencers[1], c.sequencers[2])
+	later := c.greatestLead(10 * time.Second)
+	require.Less(t, later, 20*time.Second+100*ms)
+	var broken error
+	if later > lead+100*ms {
+		broken = fmt.Errorf("the lead went from %v back to %v", lead, later)
 	}
 	knownbug.Shows(t, broken)
 }
