@@ -17,10 +17,33 @@ of a quorum have all read. If the log is ahead of them too, that raises nothing.
 | vote by a floor at full speed | lying leaders could keep a log's lead for ever, and a restart would still leave the floor behind |
 | take the word of f + 1 peers, or take it at any time | one fast clock and the liars could then move a sound log ahead |
 
-**Open: a clock that was needed from the first slot.** In the simulator, with one of four down and a clock 1 s behind,
-the log makes 1 slot a second in place of 100. With an hour, the slots bear the slow clock's time. We let such a node follow its peers, and
-[undid that](bug-fast-clocks-move-the-log.md): it sees just what a right clock sees beside fast ones. The pace returns when the clock is set, or another
-sequencer is back.
+**Tests.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock` and `TestAClockThatIsOnlyALittleSlowKeepsUpWhileItIsNeeded`.
 
-**Tests.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock` and `TestAClockThatIsOnlyALittleSlowKeepsUpWhileItIsNeeded`. Expected to fail:
-`TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot` and `TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks`.
+## Slow clocks that cannot follow their peers (partly open)
+
+**How it showed.** In simulated time the log made 0 to 20 slots a second in place of 100, if its quorum needed two slow clocks, one that was slow from the first slot, or one whose machine
+booted in the same outage as another. We had let such a node follow its peers, and [undid that](bug-fast-clocks-move-the-log.md): it sees just what a right clock sees beside fast ones.
+
+**Cause.** The log's time cannot pass what a quorum reads. Leaders dated their blocks later all the same, so each vote waited out the difference, or never came.
+
+**Fix.** The pace need not depend on the clocks: the rules only want a slot to be an interval after its parent. `AskClock` has the asker's time, and the answer says how far the peer is behind it.
+A leader dates its blocks back by what the rest of a quorum need. The rule for votes is as it was, so fast clocks gain nothing. A liar counts only while the quorum needs its vote, when it could
+already keep all blocks but its own out. A node asks too when a peer's question has a far time, since a slow one no longer sees early blocks, and must still learn its peers' ceiling.
+
+The first table rejects dating back as the only remedy. It now comes second: a node that can follow its peers does, and the log keeps the right time.
+
+| rejected | why |
+|---|---|
+| work the difference out from the answer's time (reasoned) | an answer that was held up, as by a pause, would date blocks back by that delay |
+| date back only past 300 ms | two clocks that were 200 ms slow left 33 slots a second |
+| date back to 50 ms ahead of the quorum | floors lose time between questions, votes waited, and 60 slots a second were left |
+
+**Result.** 100 slots a second, and 86 while floors sink towards two slow clocks, after about 2 s at a third of that.
+
+**Cost.** Both messages have a new field; no release has either. While clocks are over 100 ms apart, all sequencers may ask four times a second. Slots are as old as the slow clock makes them, as before.
+
+**Left.** The log has the slow clock's time. Past 3 s gateways are not ready, until the clock is set or another sequencer is back. No rule can mend that and keep fast clocks out, as the table in
+[the other entry](bug-fast-clocks-move-the-log.md) shows.
+
+**Tests.** `TestTheLogKeepsItsPaceByTheSlowClocksThatItNeeds`, which takes in the two that were expected to fail. Against the opposite mistakes: `TestTheLogTakesTheRightTimeOnceItNeedsNoSlowClock` and
+`TestALiarThatIsNotNeededDoesNotDateTheLogBack`. `TestTheLogKeepsItsTimeWhenItNeedsSlowClocksThatNothingCorrects` is expected to fail.

@@ -8,7 +8,8 @@ import (
 
 // A leader whose clock is fast would hold up each of its views, and the ones that follow it, until a quorum's clocks
 // had caught up. So a voter says when it holds back its vote, and if the quorum then was late, the leader dates its
-// next blocks back by as much.
+// next blocks back by as much. Clocks that are further apart ask each other (witness.go), and a leader dates its blocks
+// by the latest time that a quorum reads. No vote comes any sooner for that, so fast clocks gain nothing.
 const (
 	// ClockMargin is how far ahead of its own clock a sequencer lets a block's time be. It holds back its vote for
 	// a later one.
@@ -30,6 +31,18 @@ func (l lead) at(now time.Time) time.Duration {
 		return l.by
 	}
 	return 0
+}
+
+// datesBack is how far behind its clock this node dates its blocks.
+func (p *pacemaker) datesBack(now time.Time) time.Duration { return max(p.lead.at(now), p.behind) }
+
+// span is at least how long a quorum's clocks take to advance by d, since some may go by their floors. A sequencer whose
+// clock alone is off waits that much longer for a leader, which does no harm.
+func (p *pacemaker) span(d time.Duration) time.Duration {
+	if p.clock.onFloor() || p.behind > 0 {
+		return d + d/4
+	}
+	return d
 }
 
 // timely reports whether a block's time has come, and otherwise tells its leader.

@@ -134,7 +134,7 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Views:
 		e.onViews(from, m)
 	case *wire.AskClock:
-		e.onAskClock(from)
+		e.onAskClock(from, m)
 	case *wire.ClockReading:
 		e.onClockReading(from, m)
 	}

@@ -74,7 +74,7 @@ func (p *pacemaker) interval() time.Duration {
 // the pool holds.
 func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Time) wire.Time {
 	p.clock.accepted(parent.state.Time)
-	pause, lead := p.interval(), p.lead.at(now)
+	pause, lead := p.interval(), p.datesBack(now)
 	at := parent.state.Time.Add(pause)
 	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
 	// Far apart, each move of the lead makes a block late. It then keeps the phase, by which gateways seal.
@@ -94,13 +94,13 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 		p.urgentSince, pause = time.Time{}, max(wire.IdleInterval, pause)
 	}
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
-	r.due, r.pause = latest(parent.seen.Add(p.clock.span(pause)), p.entered, p.urgentSince), pause
+	r.due, r.pause = latest(parent.seen.Add(p.span(pause)), p.entered, p.urgentSince), pause
 	return at
 }
 
 // proposes reports whether the moment has come for this node's block, which is scheduled.
 func (p *pacemaker) proposes(r *round, parent *candidate, now time.Time) bool {
-	due := earliest(p.clock.moment(parent.state.Time).Add(r.pause+p.lead.at(now)), r.due)
+	due := earliest(p.clock.moment(parent.state.Time).Add(r.pause+p.datesBack(now)), r.due)
 	return p.reached(now, due) && p.graceOver(parent, due, now)
 }
 
@@ -115,7 +115,7 @@ func (p *pacemaker) tellClock(block *wire.Block) {
 	}
 	if len(gateways) > 0 {
 		now := p.cfg.Now()
-		p.cfg.Send(&wire.Clock{Time: max(block.Header.Time, p.clock.time(now.Add(-p.lead.at(now))))}, gateways...)
+		p.cfg.Send(&wire.Clock{Time: max(block.Header.Time, p.clock.time(now.Add(-p.datesBack(now))))}, gateways...)
 	}
 }
 

@@ -31,6 +31,7 @@ type pacemaker struct {
 	leaders leaders
 	terms   terms
 	lead    lead
+	behind  time.Duration // how far back a block must be dated for a quorum's clocks, by their last answers
 	grace   grace
 
 	measuredAt    time.Time // the distance between the sequencers

@@ -184,15 +184,6 @@ func (c *steadyClock) enterEra(era wire.Slot) {
 	c.era, c.eraCeiling = era, newest
 }
 
-// span is at least how long this clock takes to advance by d. A sequencer whose clock alone is behind waits that much
-// longer for a leader, which does no harm.
-func (c *steadyClock) span(d time.Duration) time.Duration {
-	if c.onFloor() {
-		return d + d/4
-	}
-	return d
-}
-
 // restore goes on with the clock of an earlier run, if the machine has been up since.
 func (c *steadyClock) restore(m node.Clocks, last wire.Time) {
 	c.booted, c.last = m.Wall.Add(-m.Uptime), last

@@ -115,9 +115,9 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 		})
 	case r.verdict != accepted:
 	case c.state.Time > e.pace.clock.time(now.Add(ClockMargin+maxTimeout)):
-		r.verdict, e.witnesses.tooEarly = rejected, true
+		r.verdict, e.witnesses.disagree = rejected, true
 	case !e.pace.timely(view, r, now):
-		e.witnesses.tooEarly = true
+		e.witnesses.disagree = true
 	default:
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 		e.backed = c.hash
@@ -141,6 +141,6 @@ func (e *Engine) watch(r *round, now time.Time) {
 
 func (e *Engine) onHeldBack(m *wire.HeldBack) {
 	if r := e.rounds[m.View]; r != nil && r.leader == e.cfg.Self.Index {
-		r.heldBack = true
+		r.heldBack, e.witnesses.disagree = true, true
 	}
 }

@@ -7,8 +7,12 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// askClocksEvery is the time between questions. An answer counts for twice as long.
-const askClocksEvery = 250 * time.Millisecond
+const (
+	// askClocksEvery is the time between questions. An answer counts for twice as long.
+	askClocksEvery = 250 * time.Millisecond
+	// maxBehind keeps a false answer from overflowing a time.
+	maxBehind = 10 * 365 * 24 * time.Hour
+)
 
 // witnesses tells a slow clock from a log that is ahead. Either way this node reads its floor, which runs slowly so that a
 // log loses its lead. But if only this clock is wrong, the others' blocks would then get further and further ahead of it,
@@ -25,7 +29,7 @@ const askClocksEvery = 250 * time.Millisecond
 type witnesses struct {
 	askedAt  time.Time
 	readings map[uint8]wire.ClockReading // since then
-	tooEarly bool                        // a block has been, since then
+	disagree bool                        // since then, a vote has been held back, or a peer has asked with a far time
 }
 
 // agreed returns the latest time and the latest ceiling that the rest of a quorum have all reached, if so many have answered.
@@ -43,9 +47,25 @@ func (w *witnesses) agreed(committee *wire.Committee) (t, ceiling wire.Time, ok 
 	return times[spare], ceilings[spare], true
 }
 
+// behind returns how far back this node must date a block for the rest of a quorum to vote at once.
+// A question that is delayed only makes it less. Liars count only where the quorum needs their votes.
+func (w *witnesses) behind(committee *wire.Committee) time.Duration {
+	var micros []uint64
+	for _, r := range w.readings {
+		micros = append(micros, min(r.BehindMicros, uint64(maxBehind.Microseconds())))
+	}
+	slices.Sort(micros)
+	if rest := committee.Quorum - 1; rest > 0 && len(micros) >= rest {
+		if by := time.Duration(micros[rest-1]) * time.Microsecond; by > ClockMargin {
+			return min(by, 2*(by-ClockMargin)) // a floor at its ceiling is about a margin behind, and needs next to nothing
+		}
+	}
+	return 0
+}
+
 func (e *Engine) askClocks(now time.Time) {
 	w, clock := &e.witnesses, &e.pace.clock
-	if (clock.onFloor() || w.tooEarly) && e.reached(now, w.askedAt.Add(askClocksEvery)) {
+	if (clock.onFloor() || w.disagree || e.pace.behind > 0) && e.reached(now, w.askedAt.Add(askClocksEvery)) {
 		// If they are nearer to this machine's clock than to the floor or ceiling, the log is ahead, and the lead that it has
 		// lost stays lost. That is judged once all have had time to answer, so that a liar gains nothing by being first.
 		t, _, ok := w.agreed(e.committee)
@@ -53,16 +73,19 @@ func (e *Engine) askClocks(now time.Time) {
 		if ok && theirs.Sub(clock.own) < ahead.Sub(theirs) {
 			clock.loseLead()
 		}
+		e.pace.behind = w.behind(e.committee)
 		*w, e.again = witnesses{askedAt: now, readings: map[uint8]wire.ClockReading{}}, true
-		e.cfg.Send(&wire.AskClock{}, e.committee.Nodes...)
+		e.cfg.Send(&wire.AskClock{Time: clock.time(now)}, e.committee.Nodes...)
 	}
 }
 
-func (e *Engine) onAskClock(from wire.NodeID) {
+func (e *Engine) onAskClock(from wire.NodeID, m *wire.AskClock) {
 	if c := &e.pace.clock; !c.own.IsZero() {
-		since := e.cfg.Now().Sub(c.at)
+		since, reading := e.cfg.Now().Sub(c.at), c.time(e.cfg.Now())
+		e.witnesses.disagree = e.witnesses.disagree || m.Time.Std().Sub(reading.Std()).Abs() > maxLead
 		e.cfg.Send(&wire.ClockReading{
 			Slot: e.Final().Slot, Time: wire.TimeOf(c.own.Add(since)), Ceiling: c.ceilingAt(c.uptime + since),
+			BehindMicros: uint64(m.Time - min(m.Time, reading)),
 		}, from)
 	}
 }

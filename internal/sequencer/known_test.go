@@ -63,34 +63,15 @@ func TestAMachineThatBootsDoesNotRestoreALeadThatTheLogHasLost(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-// The slow one sees just what a right clock sees beside two fast ones, which it must not follow.
-func TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot(t *testing.T) {
-	t.Parallel()
-	c := layOutCluster(t, 1, 4)
-	c.sequencers[0].Skew = -time.Second
-	c.start(c.Nodes()...)
-	c.sequencers[1].Kill()
-	c.gateway.sending = true
-	c.Run(3 * time.Second)
-	knownbug.Shows(t, c.slowPace())
-}
-
-func (c *cluster) slowPace() error {
-	if slots := c.slotsIn(time.Second); slots <= 80 {
-		return fmt.Errorf("%d slots in a second", slots)
-	}
-	return nil
-}
-
-func TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks(t *testing.T) {
-	t.Parallel()
-	c := layOutCluster(t, 1, 7)
-	c.sequencers[0].Skew, c.sequencers[1].Skew = -time.Second, -time.Second
-	c.start(c.Nodes()...)
-	c.sequencers[2].Kill()
-	c.gateway.sending = true
-	c.Run(3 * time.Second)
-	knownbug.Shows(t, c.slowPace())
+// The slow ones see just what right clocks see beside fast ones, which they must not follow. Gateways refuse slots that old.
+func TestTheLogKeepsItsTimeWhenItNeedsSlowClocksThatNothingCorrects(t *testing.T) {
+	forSlowClocks(t, time.Hour, func(t *testing.T, c *cluster) {
+		var broken error
+		if behind := -c.logAhead(); behind > 500*ms {
+			broken = fmt.Errorf("slots are dated %v ago", behind)
+		}
+		knownbug.Shows(t, broken)
+	})
 }
 
 // Its links lag by different amounts, so it asks for what is still on its way, and the answers use up the room to spare.

@@ -1,12 +1,14 @@
 package sequencer_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock(t *testing.T) {
@@ -49,7 +51,7 @@ func TestTheLogKeepsItsPaceWhenANeededSequencerBootsWithASlowClock(t *testing.T)
 	c.Run(time.Second)
 	c.bootAs(c.sequencers[0], -time.Hour)
 	c.Run(3 * time.Second)
-	require.NoError(t, c.slowPace())
+	require.Greater(t, c.slotsIn(time.Second), 80)
 	c.requireTime(t, 0)
 }
 
@@ -87,4 +89,99 @@ func TestTheLogKeepsItsTimeWhenANeededClockIsSetBackWhileItsSequencerIsDown(t *t
 			})
 		}
 	}
+}
+
+// forSlowClocks stages each way in which a quorum needs clocks that are slow by so much, and cannot follow their peers.
+// Sequencer 2 is down in each.
+func forSlowClocks(t *testing.T, by time.Duration, check func(*testing.T, *cluster)) {
+	t.Parallel()
+	fromTheFirstSlot := func(size, slow int) func(*testing.T) *cluster {
+		return func(t *testing.T) *cluster {
+			c := layOutCluster(t, 1, size)
+			for _, n := range c.sequencers[:slow] {
+				n.Skew = -by
+			}
+			c.start(c.Nodes()...)
+			c.sequencers[2].Kill()
+			return c
+		}
+	}
+	for name, stage := range map[string]func(*testing.T) *cluster{
+		"one from the first slot": fromTheFirstSlot(4, 1),
+		"two from the first slot": fromTheFirstSlot(7, 2),
+		"two that boot": func(t *testing.T) *cluster {
+			c := newCluster(t, 1, 4)
+			c.bootAs(c.sequencers[0], -by)
+			c.bootAs(c.sequencers[1], -by)
+			c.sequencers[2].Kill()
+			c.Run(6 * time.Second)
+			return c
+		},
+		"one that boots in the same outage as another": func(t *testing.T) *cluster {
+			c := newCluster(t, 1, 4)
+			for _, n := range c.sequencers[:3] {
+				n.Crash()
+			}
+			c.sequencers[0].Jump = -by
+			c.Run(10 * time.Second)
+			c.start(c.sequencers[:2]...)
+			return c
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := stage(t)
+			c.gateway.sending = true
+			c.Run(3 * time.Second)
+			check(t, c)
+		})
+	}
+}
+
+func TestTheLogKeepsItsPaceByTheSlowClocksThatItNeeds(t *testing.T) {
+	for _, by := range []time.Duration{time.Second, time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			forSlowClocks(t, by, func(t *testing.T, c *cluster) {
+				require.Greater(t, c.slotsIn(time.Second), 80)
+				require.Less(t, -c.logAhead(), by+100*ms)
+				require.Less(t, c.logAhead(), 100*ms)
+			})
+		})
+	}
+}
+
+func TestTheLogTakesTheRightTimeOnceItNeedsNoSlowClock(t *testing.T) {
+	t.Parallel()
+	c := layOutCluster(t, 1, 4)
+	c.sequencers[0].Skew = -time.Hour
+	c.start(c.Nodes()...)
+	c.sequencers[2].Kill()
+	c.gateway.sending = true
+	c.Run(2 * time.Second)
+	c.start(c.sequencers[2])
+	c.Run(time.Second)
+	c.requireTime(t, 0)
+}
+
+func TestALiarThatIsNotNeededDoesNotDateTheLogBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	lies := 0
+	c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if from != c.sequencers[0] {
+			return m
+		}
+		switch m := m.(type) {
+		case *wire.AskClock:
+			return &wire.AskClock{}
+		case *wire.ClockReading:
+			lies++
+			return &wire.ClockReading{Slot: m.Slot, BehindMicros: math.MaxUint64}
+		}
+		return m
+	}
+	c.bootAs(c.sequencers[0], -time.Hour) // so that it asks
+	c.requireTime(t, 0)
+	require.Positive(t, lies)
 }

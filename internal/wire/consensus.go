@@ -81,7 +81,9 @@ type Vote struct {
 type HeldBack struct{ View View }
 
 // AskClock asks a peer for a ClockReading.
-type AskClock struct{}
+type AskClock struct {
+	Time Time // by which the sender judges blocks
+}
 
 // ClockReading answers AskClock.
 type ClockReading struct {
@@ -89,6 +91,8 @@ type ClockReading struct {
 	Time Time // by its machine's clock
 	// Ceiling is the time of a recent block, carried on by the machine's uptime. A wrong clock does not move it.
 	Ceiling Time
+	// BehindMicros is how far the time by which the sender judges blocks was behind that of the question.
+	BehindMicros uint64
 }
 
 // VoteMACs goes ahead of a vote to finalize. It has the ballot's MAC for each node, in the order of Network.Nodes.
@@ -203,13 +207,14 @@ func (v *Vote) Code(c *codec.Coder) {
 func (h *HeldBack) Code(c *codec.Coder) { codec.Uint(c, &h.View) }
 
 // Code implements codec.Value.
-func (*AskClock) Code(*codec.Coder) {}
+func (a *AskClock) Code(c *codec.Coder) { codec.Uint(c, &a.Time) }
 
 // Code implements codec.Value.
 func (r *ClockReading) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Slot)
 	codec.Uint(c, &r.Time)
 	codec.Uint(c, &r.Ceiling)
+	codec.Uint(c, &r.BehindMicros)
 }
 
 // Code implements codec.Value.
