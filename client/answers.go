@@ -129,6 +129,8 @@ type NodeStatus struct {
 	Answering bool
 	Unready   bool // it answers, but does not do its job: it is catching up, or its disk is full
 	Outdated  bool // it runs an older release than the gateway, so the two have no link
+	// ArchiveFault says that it is unready since its archive is unchecked or silent, or has lost what it still lacks.
+	ArchiveFault bool
 }
 
 // ChainStatus is how well a chain keeps up.

@@ -133,6 +133,7 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 	for _, node := range reply.GetNodes() {
 		s.Nodes = append(s.Nodes, NodeStatus{
 			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
+			ArchiveFault: node.GetArchiveFault(),
 		})
 	}
 	return s, nil

@@ -244,7 +244,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	}
 	for _, node := range status.Nodes {
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
-			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready,
+			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready, ArchiveFault: node.ArchiveFault,
 			Outdated: s.outdated(node.Node),
 		})
 	}

@@ -116,12 +116,15 @@ var symptomCodes = []client.Code{
 	client.CodeExpiryTooFar,
 }
 
-const unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied, full or hung disk, or peers that cannot reach them."
+const (
+	unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied, full or hung disk, or peers that cannot reach them."
+	archiveWords = "Not ready: %s. Their archives have not answered a check, or have lost files that are yet to be rebuilt from peers."
+)
 
 // diagnose goes by the gateway that is furthest on. A silent one has a nil status; if all have, so is the result.
 func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 	var best *client.Status
-	answering, ready := map[string]bool{}, map[string]bool{}
+	answering, ready, archiveFault := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, s := range statuses {
 		if s != nil && (best == nil || s.Slot > best.Slot) {
 			best = s
@@ -136,6 +139,7 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 			for _, node := range s.Nodes {
 				answering[node.Name] = answering[node.Name] || node.Answering
 				ready[node.Name] = ready[node.Name] || (node.Answering && !node.Unready)
+				archiveFault[node.Name] = archiveFault[node.Name] || node.ArchiveFault
 			}
 		}
 	}
@@ -150,10 +154,12 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		v.checkClocks(n, statuses, best)
 	}
 	count := func(name string, c *wire.Committee, needed int, otherwise string) groupView {
-		var silent, unready, causes []string
+		var silent, unready, byArchive, causes []string
 		for _, node := range c.Held() {
 			if name := n.Name(node); !answering[name] {
 				silent = append(silent, name)
+			} else if !ready[name] && archiveFault[name] {
+				byArchive = append(byArchive, name)
 			} else if !ready[name] && (node.Role != wire.RoleStorage || !v.logStands) { // none is ready then
 				unready = append(unready, name)
 			}
@@ -164,8 +170,11 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		if len(unready) > 0 {
 			causes = append(causes, fmt.Sprintf(unreadyWords, someOf(unready)))
 		}
+		if len(byArchive) > 0 {
+			causes = append(causes, fmt.Sprintf(archiveWords, someOf(byArchive)))
+		}
 		g := groupView{name, len(c.Held()) - len(silent), len(c.Held()), needed}
-		if left := g.Answering - len(unready); left < needed {
+		if left := g.Answering - len(unready) - len(byArchive); left < needed {
 			if g.Answering >= needed && c.Nodes[0].Role == wire.RoleStorage { // one that lacks shards may sign all the same
 				otherwise = "saved data is at risk, or " + otherwise
 			} else if g.Answering >= needed && c.Nodes[0].Role == wire.RoleSequencer && !v.logStands { // or old slots, and vote

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,6 +18,7 @@ func TestStatusTellsNodesThatAnswerFromThoseThatWork(t *testing.T) {
 		w.Run(2 * time.Second)
 		for _, node := range w.status().Nodes {
 			if require.True(t, node.Answering, node); node.Unready {
+				require.False(t, node.ArchiveFault, node)
 				nodes = append(nodes, node.Node)
 			}
 		}
@@ -31,4 +34,38 @@ func TestStatusTellsNodesThatAnswerFromThoseThatWork(t *testing.T) {
 		require.NoError(t, w.Node(id).Start())
 	}
 	require.Equal(t, emptied, unready())
+}
+
+func TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt(t *testing.T) {
+	w := newWorld(t)
+	ids := []wire.NodeID{w.Network.Sequencers().Nodes[0], w.Network.Storage().Nodes[0]}
+	archives := []*sim.Archive{sim.NewArchive(), sim.NewArchive()}
+	restart := func(down bool) {
+		for i, id := range ids {
+			n := w.Node(id)
+			n.Kill()
+			archives[i].Down, n.Archiving = down, node.Archiving{Archive: archives[i], SegmentBytes: 4 << 10}
+			require.NoError(t, n.Start())
+		}
+	}
+	blamed := func() (nodes []wire.NodeID) {
+		w.Run(3 * time.Second)
+		for _, n := range w.status().Nodes {
+			if require.Equal(t, n.Unready, n.ArchiveFault, n); n.ArchiveFault {
+				nodes = append(nodes, n.Node)
+			}
+		}
+		return nodes
+	}
+	restart(false)
+	for len(archives[0].Files) == 0 || len(archives[1].Files) == 0 {
+		require.Less(t, w.Elapsed(), time.Minute, "nothing is archived")
+		w.commits(5*time.Second, w.send(add(1), add(2)))
+		w.Run(500 * time.Millisecond)
+	}
+	require.Empty(t, blamed())
+	restart(true)
+	require.Equal(t, ids, blamed())
+	archives[0].Down, archives[1].Down = false, false
+	require.Empty(t, blamed())
 }

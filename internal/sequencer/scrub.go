@@ -50,9 +50,16 @@ func newScrubber(cfg node.Config, store *store, history *history, room *disklog.
 
 // whole reports whether the node can be taken to hold every page: none is known to be lost, or is yet to be looked for
 // after a loss. An archive that gives no answer may be gone for good, so what lies there does not count.
-func (s *scrubber) whole() bool {
+func (s *scrubber) whole() bool { return !s.doubts && len(s.store.lacking) == 0 && s.archiveHolds() }
+
+func (s *scrubber) archiveHolds() bool {
 	log := s.store.file.log
-	return !s.doubts && len(s.store.lacking) == 0 && (s.archiver.Vouches() || len(log.Segments()) == int(log.End().Segment()))
+	return s.archiver.Vouches() || len(log.Segments()) == int(log.End().Segment())
+}
+
+// archiveFault reports whether it is for the archive that the node is not whole.
+func (s *scrubber) archiveFault() bool {
+	return s.cfg.Archiving.Archive != nil && (s.doubts || s.store.lacksArchived || !s.archiveHolds())
 }
 
 type pass struct {

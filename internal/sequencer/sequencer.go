@@ -178,7 +178,8 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskSlices:
 		s.feed.findSlices(from, m)
 	case *wire.AskFitness:
-		s.cfg.Send(&wire.Fitness{Request: m.Request, Fit: s.Ready() && s.engine.Final().Slot >= m.Slot}, from)
+		fit := s.Ready() && s.engine.Final().Slot >= m.Slot
+		s.cfg.Send(&wire.Fitness{Request: m.Request, Fit: fit, ArchiveFault: s.scrubber.archiveFault()}, from)
 	case *wire.AskTip:
 		if view, known := s.engine.Tip(); known {
 			s.cfg.Send(&wire.Tip{Request: m.Request, View: view}, from)

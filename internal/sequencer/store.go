@@ -48,7 +48,8 @@ type store struct {
 	newest    disklog.Position // of the last of those, which a start reads
 	cache     []*page          // the most recently used last
 	// lacking are the pages that were found damaged, and have been neither read nor written since.
-	lacking map[pageNumber]bool
+	lacking       map[pageNumber]bool
+	lacksArchived bool // one was in the archive, since none last lacked
 
 	disk, archive queue
 	search        search
@@ -143,6 +144,7 @@ func (s *store) damaged(number pageNumber) {
 // sound follows the reading or writing of a page.
 func (s *store) sound(number pageNumber) {
 	delete(s.lacking, number)
+	s.lacksArchived = s.lacksArchived && len(s.lacking) > 0
 	s.metrics.damagedPages.Set(float64(len(s.lacking)))
 }
 
@@ -300,6 +302,7 @@ func (s *store) finishRead(q *queue, r *read, p *page, err error) {
 		s.remember(p)
 		s.sound(r.number)
 	case errors.Is(err, errPageDamaged):
+		s.lacksArchived = s.lacksArchived || q == &s.archive
 		s.damaged(r.number)
 	case !archived && q == &s.disk && !disklog.IsShortage(err): // nothing that an archive does stops the node
 		s.cfg.Stop(fmt.Errorf("reading slots: %w", err))

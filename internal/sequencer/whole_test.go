@@ -118,7 +118,7 @@ func TestASequencerThatLacksOldSlotsVotesButIsNeitherReadyNorFit(t *testing.T) {
 		c.gateway.answers = nil
 		c.gateway.cfg.Send(&wire.AskFitness{Slot: 1}, victim.ID)
 		require.False(t, c.RunUntil(3*time.Second, victim.Core.Ready))
-		require.Equal(t, []wire.Message{&wire.Fitness{}}, c.gateway.answers)
+		require.Equal(t, []wire.Message{&wire.Fitness{ArchiveFault: true}}, c.gateway.answers)
 		require.Positive(t, c.slotsIn(time.Second))
 	}
 	victim.Kill()

@@ -37,6 +37,11 @@ type archived struct {
 	at   disklog.Position
 }
 
+// archiveFault reports whether the archive keeps the node from being ready.
+func (n *Node) archiveFault() bool {
+	return n.cfg.Archiving.Archive != nil && (!n.archiveHolds() || n.doubtsLocations() || n.owesUnread())
+}
+
 // Movable implements disklog.Owner. A new index reads a segment before it leaves, unless the room is needed.
 func (n *Node) Movable(segment disklog.Segment) bool {
 	u, p := &n.upkeep, &n.books.checkpoint

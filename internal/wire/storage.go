@@ -133,6 +133,8 @@ type AskFitness struct {
 type Fitness struct {
 	Request uint64
 	Fit     bool
+	// ArchiveFault says that the node is not ready, since its archive is unchecked or silent, or has lost what it still lacks.
+	ArchiveFault bool
 }
 
 // Code implements codec.Value.
@@ -156,6 +158,7 @@ func (a *AskFitness) Code(c *codec.Coder) {
 func (f *Fitness) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Request)
 	c.Bool(&f.Fit)
+	c.Bool(&f.ArchiveFault)
 }
 
 // Code implements codec.Value.

@@ -50,7 +50,7 @@ func New(
 	s.waiting = metric.Of(cfg.Metrics, "gateway").Gauge("probes", "Callers waiting for roots or the status.").Set
 	s.probe = probe{
 		cfg: cfg, view: v, inFlight: inFlight, heard: map[wire.NodeID]time.Time{}, usages: map[wire.NodeID]usage{},
-		unready: map[wire.NodeID]bool{},
+		unready: map[wire.NodeID]*wire.Fitness{},
 	}
 	s.changes = ask.NewTable(ask.Policy[uint64, *change]{
 		Send: s.tryChange, Pause: func(int) time.Duration { return changePause },
@@ -68,7 +68,7 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Fitness:
 		if m.Request == probeRequest {
-			s.probe.hearFitness(from, m.Fit)
+			s.probe.hearFitness(from, m)
 		} else if c := s.changes.Get(m.Request); c != nil && c.fitness != nil && m.Fit {
 			c.fitness.hear(from)
 		}

@@ -48,9 +48,10 @@ type ChainStatus struct {
 
 // NodeStatus says whether a node answers.
 type NodeStatus struct {
-	Node      wire.NodeID
-	Answering bool
-	Unready   bool // it answers, but says that it does not do its job
+	Node         wire.NodeID
+	Answering    bool
+	Unready      bool // it answers, but says that it does not do its job
+	ArchiveFault bool // it gives its archive as a cause of that
 }
 
 // probe knows which nodes answer.
@@ -60,7 +61,7 @@ type probe struct {
 	inFlight func() int
 
 	heard       map[wire.NodeID]time.Time
-	unready     map[wire.NodeID]bool
+	unready     map[wire.NodeID]*wire.Fitness // the last answers of those that are not fit
 	usages      map[wire.NodeID]usage
 	began, ends time.Time            // of the last probe; ends is zero once it has
 	silent      map[wire.NodeID]bool // those that it waits for
@@ -99,7 +100,7 @@ func (p *probe) begin(now time.Time) {
 		switch newest := p.view.Header.Slot; {
 		case id.Role == wire.RoleSequencer:
 			ask.Slot = newest - min(newest, probeSlack)
-		case id.Role == wire.RoleExecutor && !p.lacksUsage(id) && now.Sub(p.heard[id]) < probeEvery/2 && !p.unready[id]:
+		case id.Role == wire.RoleExecutor && !p.lacksUsage(id) && now.Sub(p.heard[id]) < probeEvery/2 && p.unready[id] == nil:
 			continue
 		}
 		p.silent[id] = true
@@ -111,8 +112,11 @@ func (p *probe) begin(now time.Time) {
 
 func (p *probe) hear(from wire.NodeID) { p.heard[from] = p.cfg.Now() }
 
-func (p *probe) hearFitness(from wire.NodeID, fit bool) {
-	if p.unready[from] = !fit; !p.lacksUsage(from) {
+func (p *probe) hearFitness(from wire.NodeID, m *wire.Fitness) {
+	if p.unready[from] = m; m.Fit {
+		delete(p.unready, from)
+	}
+	if !p.lacksUsage(from) {
 		delete(p.silent, from)
 	}
 }
@@ -158,7 +162,8 @@ func (p *probe) status() *Status {
 	}
 	for _, id := range p.watched() {
 		answering := now.Sub(p.heard[id]) < answeringFor
-		status.Nodes = append(status.Nodes, NodeStatus{id, answering, answering && p.unready[id]})
+		unready := answering && p.unready[id] != nil
+		status.Nodes = append(status.Nodes, NodeStatus{id, answering, unready, unready && p.unready[id].ArchiveFault})
 	}
 	return status
 }

@@ -2576,7 +2576,9 @@ type NodeStatus struct {
 	// It runs an older release than the gateway, so the two have no link.
 	Outdated bool `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// It answers, but does not do its job: it is catching up, or its disk is full.
-	Unready       bool `protobuf:"varint,4,opt,name=unready,proto3" json:"unready,omitempty"`
+	Unready bool `protobuf:"varint,4,opt,name=unready,proto3" json:"unready,omitempty"`
+	// It is unready since its archive is unchecked or silent, or has lost what it still lacks.
+	ArchiveFault  bool `protobuf:"varint,5,opt,name=archive_fault,json=archiveFault,proto3" json:"archive_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2635,6 +2637,13 @@ func (x *NodeStatus) GetOutdated() bool {
 func (x *NodeStatus) GetUnready() bool {
 	if x != nil {
 		return x.Unready
+	}
+	return false
+}
+
+func (x *NodeStatus) GetArchiveFault() bool {
+	if x != nil {
+		return x.ArchiveFault
 	}
 	return false
 }
@@ -3757,13 +3766,14 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\x01R\x04shed\x12\x1f\n" +
 	"\vstate_bytes\x18\x05 \x01(\x04R\n" +
 	"stateBytes\x12*\n" +
-	"\x11state_limit_bytes\x18\x06 \x01(\x04R\x0fstateLimitBytes\"t\n" +
+	"\x11state_limit_bytes\x18\x06 \x01(\x04R\x0fstateLimitBytes\"\x99\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tanswering\x18\x02 \x01(\bR\tanswering\x12\x1a\n" +
 	"\boutdated\x18\x03 \x01(\bR\boutdated\x12\x18\n" +
-	"\aunready\x18\x04 \x01(\bR\aunready\"\x90\x03\n" +
+	"\aunready\x18\x04 \x01(\bR\aunready\x12#\n" +
+	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\"\x90\x03\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
