@@ -118,6 +118,9 @@ func (g *Gateway) NoteRegistry() {
 // Receive implements node.Core. Each part picks its own messages.
 func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 	g.admins.Receive(from, m)
+	if started, ok := m.(*wire.Started); ok {
+		g.batcher.NoteStart(from, started)
+	}
 	if !g.view.Joined {
 		if found, ok := m.(*wire.FoundSlice); ok && from.Role == wire.RoleSequencer {
 			g.join(from.Index, &found.ProvenSlice)

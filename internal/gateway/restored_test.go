@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -86,6 +87,70 @@ func TestARestoredLogOrdersNoBatchWhoseShardsWereLost(t *testing.T) {
 			w.Run(time.Second)
 			w.commits(5*time.Second, w.send(add(1)))
 			w.requireTotal(0, 1, 1)
+		})
+	}
+}
+
+func TestACertificateFromBeforeARestoreStallsNoChain(t *testing.T) {
+	for name, lose := range map[string]func(w *world, restore func()){
+		"its gateway was frozen, and wakes to lost slots": func(w *world, restore func()) {
+			w.gatewayNode(0).Pause()
+			w.Run(time.Second)
+			w.gatewayNode(0).Isolated = true // a frozen process takes no new link
+			restore()
+			w.Run(time.Second)
+			w.gatewayNode(0).Isolated = false
+			w.gatewayNode(0).Resume()
+		},
+		"its gateway has read no lost slot": func(_ *world, restore func()) { restore() },
+	} {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", a copy arrives late: ", late), func(t *testing.T) {
+				w := newWorld(t)
+				restore := w.backUp()
+				var held wire.Message
+				w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+					if _, is := m.(*wire.Certificate); is {
+						held = m
+						return nil
+					}
+					return m
+				}
+				w.send(add(1))
+				require.True(t, w.RunUntil(time.Second, func() bool { return held != nil }))
+				lose(w, func() {
+					w.Filter = nil
+					restore(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor)
+					if late {
+						w.gatewayNode(0).Send(held, w.Network.Sequencers().Nodes...)
+					}
+				})
+				w.Run(4 * time.Second)
+				w.gatewayNode(0).Kill()
+				require.NoError(t, w.gatewayNode(0).Start())
+				w.Run(time.Second)
+				w.commits(5*time.Second, w.send(add(1)))
+			})
+		}
+	}
+}
+
+func TestABatchThatWasCertifiedBeforeABlackoutIsOrderedSoonAfter(t *testing.T) {
+	for name, lost := range map[string]bool{"at once": false, "the gateway misses their starts": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			for _, id := range w.Network.Sequencers().Nodes {
+				w.Node(id).Crash()
+			}
+			waiting := w.stream(100*time.Millisecond, 25*time.Millisecond, add(1))
+			w.gatewayNode(0).Isolated = lost
+			for _, id := range w.Network.Sequencers().Nodes {
+				require.NoError(t, w.Node(id).Start())
+			}
+			w.Run(10 * time.Millisecond)
+			w.gatewayNode(0).Isolated = false
+			w.commits(2*time.Second, waiting...)
+			require.Zero(t, w.metric("stuck_lanes_total"))
 		})
 	}
 }

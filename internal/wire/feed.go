@@ -11,7 +11,7 @@ var feedMessages = kinds{
 	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
 	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange],
 	17: of[Clock], 18: of[Announcement], 19: of[Hurry], 11: of[AskSlices], 12: of[FoundSlices],
-	13: of[ProposedSlice],
+	13: of[ProposedSlice], 14: of[Started],
 }
 
 // FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
@@ -43,6 +43,10 @@ type ProposedSlice struct{ ProvenSlice }
 
 // Unfollow ends the sender's subscription. A sequencer sends it when it starts, to end any from before.
 type Unfollow struct{}
+
+// Started tells a gateway the number that a sequencer drew at its start. It is sent then, to a gateway that asks for the
+// newest slot, and in answer to a Certificate with another number.
+type Started struct{ Start uint64 }
 
 // Hurry says that the sender waits for a slot by its number, as for a deadline, and that slots come at the idle pace.
 // From a sequencer to an executor, it says that the log waits for the chain's report.
@@ -96,6 +100,9 @@ func (*Unfollow) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
 func (*Hurry) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (s *Started) Code(c *codec.Coder) { codec.Uint(c, &s.Start) }
 
 // Code implements codec.Value.
 func (k *Clock) Code(c *codec.Coder) { codec.Uint(c, &k.Time) }

@@ -3,7 +3,6 @@
 package batching
 
 import (
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,8 +64,7 @@ type Batcher struct {
 	links         []storageLink              // by position in the group
 	sequencerFull [wire.MaxMembers]time.Time // when each last refused a certificate for lack of room
 
-	started  []wire.NodeID // the sequencers that have, since the newest slot
-	withheld bool          // a certificate waits for the log to go on
+	starts []uint64 // by sequencer. Batches share it, so it is replaced and never changed
 
 	recipients [2][]wire.NodeID // scratch
 
@@ -84,6 +82,7 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, 
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &Batcher{
 		cfg: cfg, view: v, verifier: verifier, owner: owner, log: log, storing: map[sig.Hash]*batch{},
+		starts: make([]uint64, cfg.Network.Sequencers().Size()),
 		schedule: schedule{
 			every: wire.Slot(max(cfg.BatchSlots, 1)), interval: cfg.Network.Params.SlotInterval(),
 			offsets: map[uint8]time.Duration{},
@@ -142,10 +141,6 @@ func (b *Batcher) Receive(from wire.NodeID, m wire.Message) {
 		b.refused(from, m)
 	case *wire.AskOpen:
 		b.tellOpen(from, m)
-	case *wire.Unfollow:
-		if from.Role == wire.RoleSequencer && !slices.Contains(b.started, from) {
-			b.started = append(b.started, from)
-		}
 	case *wire.Clock:
 		if from.Role == wire.RoleSequencer {
 			b.clocked(from, m.Time)
@@ -171,9 +166,9 @@ func (b *Batcher) Observe(p *wire.ProvenSlice) {
 			}
 		}
 		b.startOverIfStuck(l)
+		b.storeAgainIfOutdated(l)
 		b.widenOffers(l, p.Header.Slot)
 	}
-	b.offerFirst()
 }
 
 // EndTurn checks, seals and resends what is due.
@@ -181,7 +176,6 @@ func (b *Batcher) EndTurn(now time.Time) (deadline time.Time) {
 	for _, l := range b.lanes {
 		deadline = timing.Earliest(deadline, b.advance(l, now))
 	}
-	b.offerWithheld()
 	if timing.Due(b.nextResend, now) {
 		b.nextResend = time.Time{}
 		b.resend(now)

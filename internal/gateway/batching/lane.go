@@ -37,7 +37,9 @@ type batch struct {
 	gone   bool // ordered, or given up
 
 	due, sealed time.Time
+	coding      bool
 	coded       *coded      // until it is certified
+	starts      []uint64    // of the sequencers, when it was dispersed
 	storedAt    []time.Time // when each storage node was last sent its shards
 	receipts    *quorum.Collector
 	macs        []sig.MACs // that came with each node's receipt
@@ -135,11 +137,19 @@ func (b *Batcher) seal(l *lane, due time.Time) {
 	b.metrics.batchBytes.Observe(float64(l.openBytes))
 	l.next, l.pending = l.next+1, append(l.pending, sealed)
 
-	list := detach(l.open)
+	l.open, l.openBytes = make([]*Submission, 0, len(l.open)+len(l.open)/4), 0
+	b.store(sealed)
+}
+
+// store codes a batch, and then disperses it. Doing so again gives the same root.
+func (b *Batcher) store(batch *batch) {
+	n, header, list := b.cfg.Network, batch.header, detach(batch.list)
+	header.Sections, batch.coding = nil, true
 	c := codedPool.Get().(*coded)
 	c.parts = append(c.parts[:0], make([]part, n.ChainCount()+1)...)
-	cost := time.Duration(l.openBytes) * byteCost
-	for _, s := range l.open {
+	var cost time.Duration
+	for _, s := range batch.list {
+		cost += time.Duration(s.Size) * byteCost
 		for j, leg := range s.Legs {
 			p := &c.parts[leg.Chain]
 			if p.entries == 0 {
@@ -149,11 +159,10 @@ func (b *Batcher) seal(l *lane, due time.Time) {
 			p.provisional = p.provisional || s.Provisional
 		}
 	}
-	l.open, l.openBytes = make([]*Submission, 0, len(list)+len(list)/4), 0
 	b.cfg.Compute(cost, func() { c.code(&header, list) }, func() {
-		if !sealed.gone && header.StorageEpoch == n.StorageEpoch() {
-			sealed.header, sealed.coded = header, c
-			b.disperse(sealed)
+		if !batch.gone && header.StorageEpoch == n.StorageEpoch() {
+			batch.header, batch.coding, batch.coded = header, false, c
+			b.disperse(batch)
 		}
 	})
 }

@@ -1,61 +1,42 @@
 package batching
 
-import (
-	"slices"
+import "harborline.example/harborline/internal/wire"
 
-	"harborline.example/harborline/internal/wire"
-)
+// A network that is restored from a backup has lost the shards that a certificate vouches for. Were that ordered, its chains
+// would wait for good. A restore starts every sequencer, so each takes only receipts that were asked for after its start.
 
-// A network that is restored from a backup has lost the shards that a certificate vouches for, and would order it all the same.
-// Its chains would then wait for good. So after a silence of the log, or to a sequencer that has started, no certificate goes
-// until a slot has come. One of a second log stops the gateway.
-
-// logGoesOn reports whether a slot has just come, and is known to be of the log that the gateway has read.
-func (b *Batcher) logGoesOn() bool {
-	silence := b.cfg.Now().Sub(b.view.Arrived).Abs()
-	return silence < 2*max(wire.IdleInterval, b.view.Interval)+b.view.RoundTrip && !b.log().Doubted()
+// NoteStart takes a Started from any node.
+func (b *Batcher) NoteStart(from wire.NodeID, m *wire.Started) {
+	if i := int(from.Index); from.Role == wire.RoleSequencer && (i >= len(b.starts) || b.starts[i] != m.Start) {
+		starts := make([]uint64, max(len(b.starts), i+1))
+		copy(starts, b.starts)
+		starts[i] = m.Start
+		b.starts = starts
+	}
 }
 
-func (b *Batcher) sendCertificate(batch *batch, to ...wire.NodeID) {
-	if !b.logGoesOn() {
-		b.withheld = true
-		return
+// storeAgainIfOutdated follows a slot, so a gateway of a lost log has stopped by then. It gets new receipts for the
+// certificates that more sequencers refuse than may fail. The old ones stay on offer to the rest meanwhile.
+func (b *Batcher) storeAgainIfOutdated(l *lane) {
+	for _, batch := range l.pending {
+		if batch.certificate == nil || batch.coding || batch.coded != nil {
+			continue
+		}
+		refusing := 0
+		for i, start := range b.starts {
+			if i >= len(batch.starts) || batch.starts[i] != start {
+				refusing++
+			}
+		}
+		if refusing > b.cfg.Network.Sequencers().Faults() {
+			b.store(batch)
+		}
 	}
-	if len(b.started) > 0 {
-		to = slices.DeleteFunc(slices.Clone(to), func(id wire.NodeID) bool { return slices.Contains(b.started, id) })
-	}
-	b.cfg.Send(batch.certificate, to...)
 }
 
 func (b *Batcher) offer(batch *batch, to []wire.NodeID) {
-	b.sendCertificate(batch, to...)
+	b.cfg.Send(batch.certificate, to...)
 	batch.offeredAt, batch.offers = b.cfg.Now(), batch.offers+1
-}
-
-// offerFirst follows a slot. It gives the sequencers that started before it each lane's next certificate. The rest are resent.
-func (b *Batcher) offerFirst() {
-	started := b.started
-	b.started = nil
-	for _, l := range b.lanes {
-		if len(started) > 0 && len(l.pending) > 0 && l.pending[0].certificate != nil {
-			b.sendCertificate(l.pending[0], started...)
-		}
-	}
-}
-
-// offerWithheld sends the oldest certificates as soon as the log goes on.
-func (b *Batcher) offerWithheld() {
-	if !b.withheld || !b.logGoesOn() {
-		return
-	}
-	b.withheld = false
-	for _, l := range b.lanes {
-		for _, batch := range l.pending[:min(len(l.pending), resendCertificates)] {
-			if batch.certificate != nil {
-				b.offer(batch, b.cfg.Network.Sequencers().Nodes)
-			}
-		}
-	}
 }
 
 // widenOffers gives all sequencers the certificates that have only one of their leaders left. While one is missing, its
@@ -64,7 +45,7 @@ func (b *Batcher) widenOffers(l *lane, slot wire.Slot) {
 	for _, batch := range l.pending {
 		if batch.widenAt != 0 && slot >= batch.widenAt {
 			batch.widenAt = 0
-			b.sendCertificate(batch, b.cfg.Network.Sequencers().Nodes...)
+			b.cfg.Send(batch.certificate, b.cfg.Network.Sequencers().Nodes...)
 		}
 	}
 }

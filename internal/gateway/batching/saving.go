@@ -8,7 +8,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// This file takes a coded batch to storage, and resends what is lost. Its certificate leaves through offers.go.
+// This file takes a coded batch to storage, and resends what is lost.
 
 // storageLink is what we know of the way to one storage node.
 type storageLink struct {
@@ -20,7 +20,7 @@ type storageLink struct {
 
 func (b *Batcher) disperse(batch *batch) {
 	n, storage, now := b.cfg.Network, b.storage(), b.cfg.Now()
-	batch.root = batch.header.Root()
+	batch.root, batch.starts = batch.header.Root(), b.starts
 	b.storing[batch.root] = batch
 	batch.receipts = b.verifier.Collect(storage, wire.ReceiptDigest(n, batch.root),
 		func(receipts []wire.Endorsement) { b.certify(batch, receipts) })
@@ -154,7 +154,7 @@ func (b *Batcher) certify(batch *batch, receipts []wire.Endorsement) {
 		return
 	}
 	batch.certified = b.cfg.Now()
-	batch.certificate = &wire.Certificate{Header: batch.header, Receipts: receipts}
+	batch.certificate = &wire.Certificate{Header: batch.header, Receipts: receipts, Starts: batch.starts}
 	if !b.view.Wide { // far apart, the sequencers have had the MACs with the relayed receipts
 		batch.certificate.MACs = make([]sig.MACs, len(receipts))
 		for i, receipt := range receipts {
