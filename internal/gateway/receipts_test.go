@@ -10,7 +10,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// outliveBatches runs for a batch's life, which a storage node that has lost its disk waits out.
+// outliveBatches runs for a batch's life, which a storage node waits out after a start.
 func (w *world) outliveBatches() {
 	w.Run(time.Duration(w.Network.Params.BatchLife) * w.Network.Params.SlotInterval())
 }
@@ -19,7 +19,7 @@ func TestAStorageNodeIsNotReadyWhileAGatewayHoldsAReceiptThatItHasLost(t *testin
 	restartBesideAnOpenBatch(t, true)
 }
 
-func TestARestartedStorageNodeIsReadyOnceTheGatewaysBatchesAreOrdered(t *testing.T) {
+func TestARestartedStorageNodeIsReadyOnceItsOldReceiptsHaveExpired(t *testing.T) {
 	restartBesideAnOpenBatch(t, false)
 }
 
@@ -49,8 +49,6 @@ func restartBesideAnOpenBatch(t *testing.T, loses bool) {
 	require.False(t, w.RunUntil(time.Second, n.Core.Ready))
 	w.Filter = nil
 	w.commits(3*time.Second, open)
-	if loses {
-		w.outliveBatches()
-	}
+	w.outliveBatches()
 	require.True(t, w.RunUntil(2*time.Second, n.Core.Ready))
 }

@@ -22,7 +22,7 @@ func newArchivingRig(t *testing.T, keep int64) (r *rig, all archives) {
 	r = newRig(t, 1)
 	for _, n := range r.nodes {
 		all = append(all, sim.NewArchive())
-		n.Kill()
+		n.Rewind(sim.NewDisk())
 		n.Archiving = node.Archiving{Archive: all[len(all)-1], SegmentBytes: 8 << 10, KeepBytes: keep}
 		require.NoError(t, n.Start())
 	}

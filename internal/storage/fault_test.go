@@ -69,7 +69,7 @@ func TestAPassingErrorLeavesTheIndexAlone(t *testing.T) {
 	require.NoError(t, err)
 	index.refusal = nil
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitReady(2*time.Second, 0)
+	r.awaitStarted(2*time.Second, 0)
 	require.Zero(t, r.metric(0, "repaired_batches_total"))
 	r.readBack(0, 1, 2, 3)
 }

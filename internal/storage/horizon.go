@@ -7,8 +7,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A lying gateway can keep a receipt to itself until its batch expires, so a node that has lost its disk waits out all
-// that it may have signed for. The horizon keeps that short: the node signs only for batches that expire within about one
+// A lying gateway can keep a receipt to itself until its batch expires, and an old disk need not show any loss. So after
+// a start a node waits out all that it may have signed for.
+// The horizon keeps that short: the node signs only for batches that expire within about one
 // life of the newest slot that it knows. It stores later ones, and signs once it has learnt of a later slot.
 
 const (

@@ -13,9 +13,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// awaitRebuilt requires that nodes which have just started on empty disks sign within a limit, and are ready within a tick
-// of when their old receipts have expired.
-func (r *rig) awaitRebuilt(limit time.Duration, nodes ...int) {
+// awaitStarted requires that nodes which have just started sign within a limit, and are ready within a tick of
+// when their old receipts have expired.
+func (r *rig) awaitStarted(limit time.Duration, nodes ...int) {
 	expired := r.Elapsed() + (batchLife+leastLead+batchLife/leadShare)*slotEvery
 	r.awaitSigning(limit, nodes...)
 	r.awaitReady(expired+tickEvery-r.Elapsed(), nodes...)
@@ -63,7 +63,7 @@ func TestAnEmptiedNodeIsNotReadyWhileALyingGatewayHidesItsReceipt(t *testing.T) 
 			last := r.hideReceipts()
 			lose(r.nodes[0], old)
 			require.NoError(t, r.nodes[0].Start())
-			r.awaitRebuilt(time.Second, 0)
+			r.awaitStarted(time.Second, 0)
 			require.GreaterOrEqual(t, wire.Slot(len(r.slots)), last)
 		})
 	}
@@ -74,15 +74,33 @@ func TestADiskThatLacksOnlyAHiddenBatchIsNotReady(t *testing.T) {
 	r := newRig(t, 1)
 	r.load(time.Second)
 	old := r.nodes[0].Backup()
+	require.NoError(t, r.outlivesHiddenReceipts(old))
+}
+
+func TestAFirstFolderThatLacksOnlyAHiddenBatchIsNotReady(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.Run((batchLife + 1) * slotEvery)
+	require.NoError(t, r.outlivesHiddenReceipts(sim.NewDisk()))
+}
+
+func TestAFirstFolderThatLacksOnlyAHiddenBatchIsNotReadyInANewNetwork(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.Run(batchLife / 2 * slotEvery)
+	knownbug.Shows(t, r.outlivesHiddenReceipts(sim.NewDisk()))
+}
+
+// outlivesHiddenReceipts sets the first node back to a disk, after it has given receipts that a gateway hides.
+func (r *rig) outlivesHiddenReceipts(old *sim.Disk) error {
 	last := r.hideReceipts()
 	r.nodes[0].Rewind(old)
-	require.NoError(t, r.nodes[0].Start())
-	r.awaitReady(2*windowLives*batchLife*slotEvery, 0)
-	var broken error
+	require.NoError(r.t, r.nodes[0].Start())
+	require.True(r.t, r.RunUntil(2*windowLives*batchLife*slotEvery, func() bool { return r.core(0).Ready() || r.core(0).vouches() }))
 	if wire.Slot(len(r.slots)) < last {
-		broken = errors.New("the node is ready, and a lying gateway can still use its receipt for a shard that is gone")
+		return errors.New("the node is ready or counts, and a lying gateway can still use its receipt for a shard that is gone")
 	}
-	knownbug.Shows(t, broken)
+	return nil
 }
 
 func TestABatchBeyondTheHorizonIsSignedOnceTheLogComesNear(t *testing.T) {

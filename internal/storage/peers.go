@@ -11,8 +11,9 @@ import (
 // After each start it is therefore unaccounted until their fate is known. That is so once the log has passed
 // standing.sure. It is so much sooner if the batches that enough of the others held at that time are decided,
 // since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
-// way to the others, and of which only its gateway can tell (gateways.go). A gateway may lie, so a node that knows of a
-// loss is ready only once all that it may have signed for has expired (horizon.go), and does not vouch before standing.sure.
+// way to the others, and of which only its gateway can tell (gateways.go). A gateway may lie, so a node is
+// ready only once all that it may have signed for has expired (horizon.go), except at its first start.
+// One that knows of a loss does not vouch before standing.sure.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
 const peerSilence = 3 * time.Second
@@ -53,8 +54,8 @@ func (n *Node) accounted() bool {
 
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
 
-// cleared reports whether the log can no longer order a receipt that the node knows it may have lost.
-func (n *Node) cleared() bool { return !n.standing.emptied || n.outlived() }
+// cleared reports whether the log can no longer order a receipt that the node may have lost.
+func (n *Node) cleared() bool { return n.outlived() || (n.standing.first && !n.standing.emptied) }
 
 func (n *Node) hearsQuorum() bool {
 	return 1+n.countPeers(n.alive) >= n.cfg.Network.Group(n.group).Quorum
@@ -74,7 +75,8 @@ func (n *Node) countPeers(picks func(*peer) bool) (count int) {
 // seekAccount asks for all that the node needs in order to know the fate of its old receipts.
 func (n *Node) seekAccount() {
 	s := &n.standing
-	if accounted := n.accounted(); !accounted || s.emptied || !n.released() {
+	waits := s.emptied || !n.cleared()
+	if accounted := n.accounted(); !accounted || waits || !n.released() {
 		n.askGateways()
 		if !accounted {
 			n.tellHoldings()
@@ -82,7 +84,7 @@ func (n *Node) seekAccount() {
 		if s.placed && n.follower.Head() >= s.target {
 			n.follower.Wake(n.follower.Head() + 1)
 			// At the idle pace it could take minutes.
-			if s.emptied || n.ticks > 2*ticksPerSecond || (n.ticks > 1 && !n.released()) {
+			if waits || n.ticks > 2*ticksPerSecond || (n.ticks > 1 && !n.released()) {
 				n.cfg.Send(&wire.Hurry{}, n.cfg.Network.Sequencers().Nodes...)
 			}
 		}

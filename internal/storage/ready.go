@@ -31,7 +31,7 @@ func (n *Node) Ready() bool {
 // yet to be ordered.
 func (n *Node) vouches() bool {
 	return n.accounted() && !n.standing.emptied && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
-		n.released() && n.archiveHolds() && !n.doubtsLocations()
+		n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations()
 }
 
 // fit answers AskFitness.

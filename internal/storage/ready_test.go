@@ -124,7 +124,7 @@ func TestAsManyEmptiedNodesAsTheGroupCanBearAreSoonReady(t *testing.T) {
 		n.Wipe()
 		require.NoError(t, n.Start())
 	}
-	r.awaitRebuilt(batchLife*slotEvery, span(0, 5)...)
+	r.awaitStarted(batchLife*slotEvery, span(0, 5)...)
 	r.readBack(0, 1, 2, 3)
 }
 
@@ -136,4 +136,18 @@ func (r *rig) cutShards() {
 		}
 		return m
 	}
+}
+
+// Such a node does not wait out its receipts, since it cannot tell this start from its first.
+func TestAFirstFolderInANewNetworkIsNotReadyWhileAGatewayHasAnOpenBatch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.Run(200 * time.Millisecond)
+	b := r.send(r.seal(1000), 0)
+	r.Run(100 * time.Millisecond)
+	require.Len(t, b.receipts, 1)
+	r.nodes[0].Rewind(sim.NewDisk())
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(2*batchLife*slotEvery, 0)
+	require.GreaterOrEqual(t, wire.Slot(len(r.slots)), b.stores[0].Header.LastSlot)
 }

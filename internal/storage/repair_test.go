@@ -70,7 +70,7 @@ func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
 	for name, c := range map[string]struct {
 		cut   func(*rig)
 		await func(*rig, time.Duration, ...int)
-	}{"no peers": {(*rig).cutRepair, (*rig).awaitSigning}, "no shards": {(*rig).cutShards, (*rig).awaitReady}} {
+	}{"no peers": {(*rig).cutRepair, (*rig).awaitSigning}, "no shards": {(*rig).cutShards, (*rig).awaitStarted}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
 			r.load(500 * time.Millisecond)
@@ -149,7 +149,7 @@ func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
 	require.Equal(t, len(stuck), r.metric(0, "missed_batches"))
 	r.nodes[0].Crash()
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitReady(100*time.Millisecond, 0)
+	r.awaitStarted(100*time.Millisecond, 0)
 	r.Filter = nil
 	r.Run(2 * time.Second)
 	require.Zero(t, r.metric(0, "missed_batches"))
@@ -183,7 +183,7 @@ func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
 	for i, n := range r.nodes {
 		n.Wipe()
 		require.NoError(t, n.Start())
-		r.awaitRebuilt(time.Second, i)
+		r.awaitStarted(time.Second, i)
 	}
 	r.Run(5 * time.Second)
 	for i := range r.nodes {

@@ -25,6 +25,9 @@ type standing struct {
 	emptied bool
 	// founding lets a new disk sign before it is placed, while all that it has seen says that the network is new too.
 	founding bool
+	// first says that this looks like the node's first start: its disk is new, and its key has had the seat for less than
+	// a batch's life.
+	first bool
 	// gaveUp says that the other nodes cannot supply what it lacks for now.
 	gaveUp  bool
 	warned  bool // of the rebuild
@@ -113,6 +116,8 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 		if !n.cfg.Network.EverUsed(n.group) { // so it has signed nothing
 			s.sure = s.newest
 		}
+		life := n.cfg.Network.Params.BatchLife
+		s.first = s.first && (s.newest <= life || !n.heldSeatAt(s.newest-life))
 		n.follower.Wake(s.target)
 		n.judge()
 	}

@@ -91,15 +91,15 @@ func TestAnEmptiedNodeDoesNotCountWhileTheLogStandsButSigns(t *testing.T) {
 	require.True(t, r.RunUntil(15*time.Second, func() bool { return r.redundancy() == 12 && r.core(0).Ready() }))
 }
 
-func TestARestartedNodeIsSoonReady(t *testing.T) {
+func TestARestartedNodeSignsSoonAndIsReadyOnceItsOldReceiptsHaveExpired(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.awaitReady(time.Second, span(0, 12)...)
 	r.load(2 * time.Second)
 	r.nodes[0].Crash()
 	require.NoError(t, r.nodes[0].Start())
-	r.load(time.Second)
-	require.True(t, r.core(0).Ready())
+	r.awaitStarted(time.Second, 0)
+	require.True(t, r.fit(1))
 }
 
 func TestANodeOnItsFirstDiskIsNotReadyInAnOldNetwork(t *testing.T) {
@@ -203,14 +203,14 @@ func TestAnAddedSeatIsJudgedByItsOwnBatches(t *testing.T) {
 }
 
 // Its peers cannot tell of a batch that only it has signed for so far.
-func TestAnEmptiedNodeIsReadySoonButCountsOnlyOnceItsOldReceiptsHaveExpired(t *testing.T) {
+func TestAnEmptiedNodeIsReadyAfterOneLifeOfABatchAndCountsAfterTwo(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.load(2 * time.Second)
 	r.nodes[0].Wipe()
 	require.NoError(t, r.nodes[0].Start())
 	sure := len(r.slots) + windowLives*batchLife
-	r.awaitRebuilt(time.Second, 0)
+	r.awaitStarted(time.Second, 0)
 	r.Run(time.Second)
 	require.False(t, r.fit(1))
 	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.redundancy() == 12 }))

@@ -136,8 +136,8 @@ func (n *Node) heldSeatAt(slot wire.Slot) bool {
 }
 
 // open restores the node, and removes the mark of a new disk once the index has what follows from it. Such a disk may
-// be a copy from before the node's first start, so the mark only spares it the wait of an emptied one, and lets a new
-// network begin at once.
+// be a copy from before the node's first start, so the mark only spares a node that is new to its seat the wait for old
+// receipts, and lets a new network begin at once.
 func (n *Node) open() error {
 	mark := n.cfg.FS.PathJoin(n.cfg.Dir, node.NewDiskMark)
 	if _, err := n.cfg.FS.Stat(mark); errors.Is(err, fs.ErrNotExist) {
@@ -149,7 +149,8 @@ func (n *Node) open() error {
 	if err := n.restore(marks{Rebuilding: !founder}); err != nil {
 		return err
 	}
-	n.standing.founding = founder && n.index.checkpoint.Head == 0 && n.log.End() == 0
+	n.standing.first = n.index.checkpoint.Head == 0 && n.log.End() == 0
+	n.standing.founding = founder && n.standing.first
 	return errors.Join(n.cfg.FS.Remove(mark), durable.SyncDir(n.cfg.FS, n.cfg.Dir))
 }
 

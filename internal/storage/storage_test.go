@@ -76,8 +76,7 @@ func TestWhatWasSignedSurvivesAPowerCutOfAllNodes(t *testing.T) {
 			require.Len(t, r.ask(int(e.Index), last).Shards, 1)
 		}
 	}
-	r.Run(2 * time.Second)
-	r.awaitReady(100*time.Millisecond, span(0, 12)...)
+	r.awaitStarted(0, span(0, 12)...)
 	r.readBack(span(8, 12)...)
 }
 
