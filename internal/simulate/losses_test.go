@@ -155,6 +155,16 @@ func TestWipesInTurnWhileOrderingStandsLoseNothing(t *testing.T) {
 	for _, m := range s.gateways { // which would store the batch again
 		m.Kill()
 	}
+	s.weather.add(&link{
+		name: "gateways deny their batches", drops: true, hits: func(from, to *sim.Node, m wire.Message) bool {
+			ask, is := m.(*wire.AskOpen)
+			if is {
+				denial := &wire.OpenBatches{Request: ask.Request}
+				s.After(0, func() { from.Deliver(to.ID, denial) })
+			}
+			return is
+		},
+	})
 	s.inTurn(t, (*machine).Wipe)
 	release()
 	for _, deliver := range held { // the batch has expired by now, or else it must be there
