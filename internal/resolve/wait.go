@@ -81,8 +81,12 @@ func (c *Chain) longestWait(it *item) wire.Slot {
 	}
 	p := c.cfg.Params
 	longest := p.Patience + (p.Patience+1)/2
-	if lastTurn := p.Deadline - p.ReportAge; c.holdsAlone(it) && lastTurn > longest+p.Patience {
-		return lastTurn - p.Patience // after that, the deciding leg might miss its turn
+	toReport := p.Patience // before the deciding leg's last turn
+	if c.cfg.App.Rules().Since3() {
+		toReport = max(toReport, p.ReportAge/4)
+	}
+	if lastTurn := p.Deadline - p.ReportAge; c.holdsAlone(it) && lastTurn > longest+toReport {
+		return lastTurn - toReport
 	}
 	return longest
 }

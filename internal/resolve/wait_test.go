@@ -164,3 +164,27 @@ func TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+// The key comes free in slot 201, and the leg's report then takes five slots.
+func TestALongWaitLeavesItsReportTimeThoughThePatienceIsShort(t *testing.T) {
+	causes := map[wire.Cause]int{}
+	for waits := 95; waits <= 120; waits++ {
+		s := newStory(t, limit(resolve.LegsPerGroup, 1), func(c *resolve.Config) { c.Params.Patience = 2 })
+		s.cutOff = 2
+		s.bundle(1, 2, set(0, 1))
+		s.run(200 - waits)
+		late := s.send(2, 3, legs{1: {set(0, 2)}, 3: nil})
+		s.run(waits + 1)
+		slow := s.mail
+		s.mail = nil
+		s.run(4)
+		s.mail = append(s.mail, slow...)
+		s.run(200)
+		for _, f := range s.chains[1].history {
+			if f.ID == late.id {
+				causes[f.Reason.Cause]++
+			}
+		}
+	}
+	require.Equal(t, map[wire.Cause]int{wire.Committed: 6, wire.Conflict: 20}, causes)
+}
