@@ -21,13 +21,11 @@ was 500 slots however slow they were.
 **Not reproduced.** [Two seeds](loosened-checks.md) had once missed the 20 s with a restarted node. Before this fix we ran all 998 of the first 40,000 seeds that have regions and a life
 of 240 slots or more, and none did. Their waits were up to 17 s, and are now about 9 s at the slots' least interval.
 
-**What remains.** An old disk that lacks only hidden batches shows no loss, and looks like any restart. To lose a batch so, more disks than the group can bear must be set back within 531 slots,
-each to a copy that has every ordered batch which it signed for, while a gateway lies. Every start would have to wait those 9 s, which the tests of restarts forbid. Peers could remember how far
-the node's log went, but hear that only once a second, and not from a node that is cut off. What closes it is a receipt that names the node's start, and so another certificate.
+**What remains.** See [the old disk that shows no loss](bug-old-disk-hides-a-receipt.md).
 
 **Cost.** An emptied node, or one with a new index, is ready 9 s after its start at the earliest. It signs as soon as before. A node that reaches no sequencer stops signing after 31 slots, and not 500.
 With slots slower than 16 ms, a batch that is not ordered is batched again after fewer slots.
 
-**Tests.** `internal/storage/horizon_test.go`, in which `TestADiskThatLacksOnlyAHiddenBatchIsNotReady` shows what remains, and is expected to fail; `TestSlowSlotsGiveABatchNoLongerLife`.
+**Tests.** `internal/storage/horizon_test.go`; `TestSlowSlotsGiveABatchNoLongerLife`.
 Seven tests required an emptied node to be ready sooner, which is this bug. Five in `internal/storage` hold its signing, which needs the rebuild, to the same limits, and three of
 those its readiness to the slot. Two in `internal/gateway` first wait out a batch's life, and a new one keeps the old limit for a plain restart.

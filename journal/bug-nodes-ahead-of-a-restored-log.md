@@ -43,10 +43,22 @@ If the log stands and no sequencer that is up has its slot, it waits for one. In
 
 **Left.**
 
-- A gateway and a chain's executors that were all left running, and that no sequencer reaches, tell lost outcomes until one does. To them it
-  is the same as sequencers that are down, so only a lease would help. `TestAGatewayThatIsCutOffWithItsExecutorsTellsNoLostOutcome` is expected to fail.
+- A gateway and a chain's executors that were all left running, and that no sequencer reaches, tell lost outcomes until one does. No fix
+  keeps lookups going while sequencers are down (see below). `TestAGatewayThatIsCutOffWithItsExecutorsTellsNoLostOutcome` is expected to fail.
 - If the last slices agree by chance and no sequencer gives the marked slot within a second, a node goes on until one does.
 - [A certificate whose shards were lost](bug-restored-log-orders-lost-shards.md) has a file of its own.
+
+**Why the cut-off nodes cannot know.** Take two runs that are the same until a gateway and a chain's executors lose all other nodes. In one the rest stay down, and in the other they are
+restored. The cut-off nodes get the same messages at the same times in both, so they answer alike. In the first run the outcome is true and owed, which
+`TestExecutorsThatAreCutOffAnswerAGatewayThatJoinedBefore` requires after a minute. So they tell it in the second.
+
+| way out | why not |
+|---|---|
+| a lease, or a barrier for each answer | it gives up those answers in every outage of three sequencers, which is within the fault model, for a restore that is past it and skipped its first step. Any lease also outlasts a quicker restore |
+| the restore waits for the nodes' leases | sequencers cannot tell a restore from a blackout, so every blackout would last as long |
+| the word of restarted storage nodes | it helps only if they reach the gateway, and a blackout looks the same |
+
+The signatures on a lost outcome stay valid in any case. Verifying clients have a lease of their own: they refuse a gateway whose newest header is over a minute old (`proof.MaxAge`).
 
 **Tests.** `restored_test.go` in `storage` and `gateway`, and `executor/restored_log_test.go`. Each part of the fix was taken out in turn, and a test failed.
 `TestAnExecutorThatRunsThroughARestoreTellsNothingMore` restored its stand-in sequencers without a start, which no real one can do. They announce it,

@@ -26,4 +26,4 @@ unbounded, and a peer that is a little behind lists ordered ones. Two positions 
 **Cost.** An emptied node counts no sooner than 1,000 slots after its start: 16 s by default, and longer with slower slots. `Holdings` has more fields.
 
 **Tests.** `TestANodeThatLostAnUnorderedBatchDoesNotCountUntilItsFateIsKnown` and `TestAnEmptiedNodeDoesNotCountWhileTheLogStandsButSigns` in
-`internal/storage`. `TestARestartedNodeIsSoonReady` and `TestAnEmptiedNodeIsReadySoonButCountsOnlyOnceItsOldReceiptsHaveExpired` bound the cost.
+`internal/storage`. `TestAnEmptiedNodeIsReadyAfterOneLifeOfABatchAndCountsAfterTwo` bounds the cost.

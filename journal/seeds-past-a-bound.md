@@ -13,4 +13,6 @@ We ran the seeds from 81,000,000 to 81,009,499, with hashes for signatures, on b
 | 81,008,567 at 64ed895 | `true_answers`: a client refused an honest gateway's ending | The gateway had proven it by outcomes signed ahead, and learnt of a hand-over later in the same turn, before the update left. The client rightly refuses that proof, as it does one that a hand-over overtakes on the way. The check excused only the latter |
 
 The second and fifth [are fixed](bug-saved-resend-is-paced.md). The last is now excused, for that one turn. We left the gateway: a hand-over can overtake an update just as well once it has left the core, and the client asks again
-in both cases. The third, fourth and sixth are left as they are, and so are their checks. A larger margin for the fourth would shorten every such wait, and only one of the whole report age cannot be missed.
+in both cases.
+
+The third passes on its build with [the horizon](bug-gateway-hides-a-receipt.md) applied, which halves that wait. The fourth [is fixed](bug-short-patience-times-out-a-bundle.md).
