@@ -8,18 +8,27 @@ The gateways stopped, as they should, but no payment committed afterwards. The m
 **Cause.** A gateway offered its certificates all through a silence, and at once to a sequencer that had started. The restored log takes one that is next in its lane, if the
 backup is under 500 slots old. Its receipts are valid, though storage no longer has the shards.
 
-**Fix.** `batching/offers.go`. No certificate leaves once the log has been silent for two idle slots, or while the follower doubts it. None goes to a
-sequencer that has started since the last slot. The next slot either stops the gateway, or sends them. The log needs no certificate to go on.
+**A first fix** had the gateway hold its certificates back after a silence of the log, and from a sequencer that had started, until the next slot. In simulated time a
+chain still stalled in three ways: a frozen gateway woke to slots of the lost log, a certificate was still on its way, or the gateway had read no lost slot and so had no
+reason to stop. The gateway cannot know when its message will arrive, so the sequencer has to judge.
+
+**Fix.** A restore starts every sequencer, after storage is set back. So receipts that were asked for after a sequencer's start are good.
+
+- A sequencer draws a number at its start, and tells the gateways (`Started`). A certificate has the numbers that its gateway knew when it sent the shards.
+- A sequencer refuses a certificate with another number than its own, and answers with that.
+- If more than f would refuse one, the gateway stores the same batch again after the next slot (`batching/offers.go`). The first fix is gone.
 
 | rejected (reasoned) | why |
 |---|---|
-| only wait after hearing of starts | a resend can be there first, and the gateway can miss them |
 | sequencers refuse a batch that was sealed after their last slot | the restored log soon gets there |
-| a certificate names a block of its log | that leaves no gap, but changes a released message, and a sequencer that is behind cannot judge it |
+| a certificate names a block of its log | a sequencer that is behind cannot judge it, and the block may be in the backup while the shards are not |
+| batching the submissions again in a new lane | the old batch may still be ordered, after its submissions were refused or taken for expired |
 
-**Cost.** After a silence of half a second, waiting batches are not in the first slot (reasoned).
+**Cost.** About 66 bytes in each certificate with 7 sequencers, and a new message, both within version 3 of the links. After more than f sequencers have started, waiting batches are
+stored once more, and miss the first slot. A sequencer that has started orders no batch that was stored before, and leaves it to the next leader.
 
-**Left** (reasoned). A certificate still gets through if restored sequencers listen while one that was sent in the first half second of the silence is on its way or waits for
-its link. So it does if a gateway that was frozen wakes to slots of the lost log, with a batch that they do not order.
+**Left** (reasoned). A restore is past the fault model, and this fix is for honest gateways: one that lies can name the new numbers. A receipt names no start, so
+those of lost disks still count if the network delays them until the gateway has heard the restored sequencers and stores the batch again. The shards are then on their way to the restored nodes too.
 
-**Test.** `TestARestoredLogOrdersNoBatchWhoseShardsWereLost`, whose four cases all fail without the fix.
+**Tests.** `TestACertificateFromBeforeARestoreStallsNoChain`, whose four cases all fail with the first fix alone, `TestARestoredLogOrdersNoBatchWhoseShardsWereLost`, and
+`TestABatchThatWasCertifiedBeforeABlackoutIsOrderedSoonAfter`.
