@@ -9,10 +9,11 @@ We ran the seeds from 81,000,000 to 81,009,499, with hashes for signatures, on b
 | 81,005,012 at 67899ab | `progress_returns`: a storage node not ready in 20 s | It had lost its disk, and waited out two lives of a batch, here 552 slots, which is the manual's bound. The log was ahead of the clocks, and made about 15 slots a second at first. With more patience it was ready near slot 600, and the run passed |
 | 81,001,240 at 9f86046 | `drops_abort_nothing`: a bundle timed out | Its leg waited for keys for as long as it may, 118 slots, and then said yes. That leaves `Patience` for its report to land before the deciding leg's last turn. This seed's is 2 slots, and reports took more. The bundle aborted on both chains, as `timeout` where a slot more of waiting would have given `conflict` |
 | 81,008,307 at 64ed895 | `progress_returns`: no answer in 20 s | As in the second, though no chain lies: a backlog of conflicting bundles drained slowly, and one sender was refused for 17 s. What it sent was a resend of a bundle that had long been saved. With more patience all ended, the last after 27 s |
-| 81,009,038 at 64ed895 | `progress_returns`: a storage node not ready in 20 s | It waited out a batch's life for a lying gateway. The log was 8 h ahead, some sequencers had restarted, and the log made about 4 slots a second. We take that for [the doubt of corrected clocks](bug-corrected-clocks-are-doubted.md). With more patience the run passed |
+| 81,009,038 at 64ed895 | `progress_returns`: a storage node not ready in 20 s | It waited out a batch's life for a lying gateway, at 2 to 4 slots a second. The log was 8 h ahead. Three sequencers had booted and read the slower floor, while two still doubted the step back. The blocks of those two got a second ahead, and their views timed out |
 | 81,008,567 at 64ed895 | `true_answers`: a client refused an honest gateway's ending | The gateway had proven it by outcomes signed ahead, and learnt of a hand-over later in the same turn, before the update left. The client rightly refuses that proof, as it does one that a hand-over overtakes on the way. The check excused only the latter |
 
 The second and fifth [are fixed](bug-saved-resend-is-paced.md). The last is now excused, for that one turn. We left the gateway: a hand-over can overtake an update just as well once it has left the core, and the client asks again
 in both cases.
 
 The third passes on its build with [the horizon](bug-gateway-hides-a-receipt.md) applied, which halves that wait. The fourth [is fixed](bug-short-patience-times-out-a-bundle.md).
+The sixth passes on its build with the consensus of a810b943, whose leaders date blocks by the time that a quorum reads.

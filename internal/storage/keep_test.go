@@ -54,7 +54,10 @@ func (r *rig) changeIndex(i int, change func(*update)) {
 
 func (r *rig) awaitWhole(limit time.Duration) {
 	r.Run(peerSilence)
-	require.True(r.t, r.RunUntil(limit, func() bool { return r.redundancy() == len(r.nodes) }), "redundancy is not whole")
+	for end := r.Elapsed() + limit; r.redundancy() != len(r.nodes); { // too costly to ask after each event
+		require.Less(r.t, r.Elapsed(), end, "redundancy is not whole")
+		r.Run(min(slotEvery, end-r.Elapsed()))
+	}
 }
 
 func TestAnUnreadableFileCostsOnlyItsOwnBatches(t *testing.T) {
