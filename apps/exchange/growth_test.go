@@ -2,12 +2,14 @@ package exchange
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -76,4 +78,15 @@ func TestAPageFromBeforeTheSwitchGetsItsRoomFromANewOrderAlone(t *testing.T) {
 	delete(s.state, bank.Balances.Key(alice))
 	_, growth = s.call(wire.NewestRules, alice, CallCancel, bid.Ticket)
 	require.LessOrEqual(t, growth, 0)
+}
+
+func TestNoCancelOfAnOrderFromBeforeTheSwitchGrowsTheState(t *testing.T) {
+	s, bid := newScale(t, 2), limit(Buy, 995, 1)
+	s.call(2, alice, CallOrder, bid)
+	delete(s.state, bank.Balances.Key(alice))
+	var broken error
+	if _, growth := s.call(wire.NewestRules, alice, CallCancel, bid.Ticket); growth > 0 {
+		broken = errors.New("the refund made a key that is larger than the order was")
+	}
+	knownbug.Shows(t, broken)
 }
