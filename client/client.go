@@ -99,6 +99,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c := &Client{network: n, options: options}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
+	c.dispatcher.brief.start = func(l, first *link, r *request) { c.running.Go(func() { c.callBriefly(l, first, r) }) }
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
 	c.verifier = &verifier{Verifier: proof.NewVerifier(n), network: n, log: newLogCache(n, c.caller)}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -38,9 +39,11 @@ type dispatcher struct {
 	pendingBytes int
 	lastTag      uint64
 	budget       retryBudget
+	brief        briefCalls
 	ended        []*request      // whose last callback is due when mu is released
 	latency      timing.Estimate // from sending an attempt to its commit
 	span         time.Duration   // the median round trip to the gateways, which stands for that between the nodes
+	quickest     time.Duration   // the shortest present round trip to a sound gateway, or zero
 	nextStep     time.Duration   // zero for never
 	nextCheck    time.Duration   // of the gateways' health; zero while none is expected to speak
 }
@@ -159,15 +162,23 @@ func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
 	d.expectSpeech(now)
 }
 
-// patience is how long a gateway may take over a small request.
+// patience is how long a gateway may take over a small request. It allows for its distance, and for a queue that all share.
 func (d *dispatcher) patience(l *link) time.Duration {
-	usual := max(leastPatience+patientTrips*max(l.roundTrip.Mean(), d.span), 4*d.latency.Mean())
+	trip := l.roundTrip.Mean()
+	if d.quickest != 0 && len(d.fleet().links) > 1 {
+		trip = min(trip, l.leastTrip+d.quickest)
+	}
+	usual := max(leastPatience+patientTrips*max(trip, d.span), 4*d.latency.Mean())
 	return min(usual, maxPatience) + l.slack
 }
 
 func (d *dispatcher) patienceFor(r *request) time.Duration {
-	usual := d.patience(r.link) + time.Duration(r.size)*time.Second/slowBytesPerSecond
+	usual := d.patience(r.link) + r.uploadTime()
 	return d.shareOfTimeout(r, usual<<min(r.overdue, maxDoublings))
+}
+
+func (r *request) uploadTime() time.Duration {
+	return time.Duration(r.size) * time.Second / slowBytesPerSecond
 }
 
 // shareOfTimeout bounds a wait at the first gateway, which leaves half of a short timeout to another.
@@ -325,7 +336,8 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
 		d.schedule(r, r.began+d.patienceFor(r))
 	case d.awaitsDownload(r, now):
-		d.schedule(r, now+leastPatience)
+		d.askBriefly(r, now)
+		d.schedule(r, now+leastSilence)
 	case d.awaitsUpload(r, now):
 		r.leavingAt = now
 		d.schedule(r, now+leastPatience)
@@ -364,16 +376,23 @@ func (d *dispatcher) outcomeDue(r *request) time.Duration {
 func (d *dispatcher) checkHealth(now time.Duration) {
 	f := d.fleet()
 	d.nextCheck = 0
-	var progressed time.Duration
+	var progressed, slowest time.Duration
+	d.quickest = 0
 	for _, l := range f.links {
 		progressed = max(progressed, l.progressed)
+		if trip := l.roundTrip.Mean(); l.trips > 0 && l.condition(now) == sound {
+			d.quickest = min(cmp.Or(d.quickest, trip), trip)
+		}
+		if l.expected() {
+			slowest = max(slowest, l.roundTrip.Mean()-l.leastTrip)
+		}
 	}
 	for _, l := range f.links {
 		l.judgeSilence(now)
 		l.judgeProgress(d.patience(l), progressed, now)
 		l.judgeHearing(now)
-		// A gateway that seems far may only have been busy.
-		if now >= l.nextPing && (l.expected() || l.far()) {
+		// A gateway that seems far may only have been busy. An idle one may share another's queue.
+		if now >= l.nextPing && (l.expected() || l.far() || slowest > leastSilence) {
 			wake(l.woken)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -109,8 +108,8 @@ func (t keyedTransport) Do(r *http.Request) (*http.Response, error) {
 		r.Header.Set("Authorization", "Bearer "+key)
 	}
 	reply, err := t.transport.RoundTrip(r)
-	if arriving, ok := r.Context().Value(arrivingKey{}).(*atomic.Bool); ok && err == nil {
-		reply.Body = notingBody{reply.Body, arriving}
+	if note, ok := r.Context().Value(arrivingKey{}).(func(int)); ok && err == nil {
+		reply.Body = notingBody{reply.Body, note}
 	}
 	return reply, err
 }

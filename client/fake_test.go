@@ -139,6 +139,7 @@ type fakeGateway struct {
 	resent    atomic.Int64 // those that said so
 	frames    atomic.Int64
 	frozen    atomic.Bool
+	lag       atomic.Int64 // the time that replies spend in a queue, while heartbeats keep coming
 
 	// These are set before a client connects.
 	roundTrip   time.Duration
@@ -181,7 +182,11 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 				var req frame.Request
 				err := errors.Join(g.thawed(ctx), codec.Decode(bytes.Clone(message), &req))
 				time.Sleep(g.roundTrip)
-				replies <- g.answer(&req)
+				if reply, lag := g.answer(&req), time.Duration(g.lag.Load()); lag > 0 {
+					time.AfterFunc(lag, func() { replies <- reply })
+				} else {
+					replies <- reply
+				}
 				return err
 			})
 		}
@@ -224,6 +229,22 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 		m.Answers = append(m.Answers, answer)
 	}
 	return m
+}
+
+func (g *fakeGateway) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
+	var read frame.Read
+	for _, query := range req.GetQueries() {
+		chain, _ := network.ChainNamed(query.GetChain())
+		asked := wire.Question{Query: query.GetName(), Args: query.GetRawArgs()}
+		read.Questions = append(read.Questions, frame.Question{Chain: chain, Question: asked})
+	}
+	answer := g.answer(&frame.Request{Reads: []frame.Read{read}})
+	time.Sleep(time.Duration(g.lag.Load()))
+	reply := &pb.ReadResponse{FinalHeader: answer.FinalHeader}
+	for _, reading := range answer.Answers[0].Readings {
+		reply.Readings = append(reply.Readings, &pb.Reading{SignedReading: reading})
+	}
+	return reply, g.thawed(ctx)
 }
 
 func (g *fakeGateway) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.LookupResponse, error) {

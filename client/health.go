@@ -15,7 +15,9 @@ const (
 	leastSilence = 120 * time.Millisecond
 	// reconnectAfter is the further silence after which a connection is replaced, since TCP's own retries grow slow.
 	reconnectAfter = 3 * time.Second
-	pingEvery      = 200 * time.Millisecond
+	// reconnectMidway replaces it during a reply, which would be lost. A full line that drops packets makes long gaps.
+	reconnectMidway = 10 * time.Second
+	pingEvery       = 200 * time.Millisecond
 	// longestTrip bounds a sample of the round trip, and so what a gateway gains by holding a pong back.
 	longestTrip = 2 * time.Second
 	// forgeryPenalty is how long a gateway is avoided after an answer that failed verification.
@@ -106,10 +108,10 @@ func (h *health) measure(trip time.Duration) {
 }
 
 // waitInVain notes a time in which the gateway should have spoken, and reports whether to replace the connection.
-func (h *health) waitInVain(d time.Duration) (hopeless bool) {
+func (h *health) waitInVain(d, longest time.Duration) (hopeless bool) {
 	h.quiet += d
 	h.isSilent = h.quiet > h.silenceLimit()
-	return h.quiet > reconnectAfter+h.silenceLimit()
+	return h.quiet > longest+h.silenceLimit()
 }
 
 func (h *health) progress(now time.Duration) {

@@ -123,7 +123,10 @@ func (l *link) expected() bool {
 
 // judgeSilence is one check of whether the gateway speaks. A reply that is still arriving counts.
 func (l *link) judgeSilence(now time.Duration) {
-	socket := l.socket.Load()
+	socket, longest := l.socket.Load(), reconnectAfter
+	if l.arrivingSince != 0 {
+		longest = reconnectMidway
+	}
 	switch {
 	case !l.expected():
 		l.quiet = 0
@@ -131,7 +134,7 @@ func (l *link) judgeSilence(now time.Duration) {
 		l.received, l.arrivingSince = socket.Received(), cmp.Or(l.arrivingSince, now)
 		l.hear()
 	case l.handling.Load():
-	case l.waitInVain(checkEvery) && socket != nil: // opening a stream has its own patience
+	case l.waitInVain(checkEvery, longest) && socket != nil: // opening a stream has its own patience
 		l.hangUp(errSilent)
 	}
 }

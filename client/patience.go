@@ -18,6 +18,11 @@ type spanWait struct {
 
 type arrivingKey struct{}
 
+// onBytes returns a context whose calls tell of each piece of a reply.
+func onBytes(ctx context.Context, note func(bytes int)) context.Context {
+	return context.WithValue(ctx, arrivingKey{}, note)
+}
+
 // newSpanWait returns the context for the call, which it ends with hangUp.
 func newSpanWait(ctx context.Context, hangUp func(), limit, longest time.Duration) (context.Context, *spanWait) {
 	w := &spanWait{limit: limit, longest: longest}
@@ -32,7 +37,7 @@ func newSpanWait(ctx context.Context, hangUp func(), limit, longest time.Duratio
 		hangUp()
 	})
 	w.start()
-	return context.WithValue(ctx, arrivingKey{}, &w.arriving), w
+	return onBytes(ctx, func(int) { w.arriving.Store(true) }), w
 }
 
 func (w *spanWait) start() {
@@ -45,16 +50,16 @@ func (w *spanWait) waited() time.Duration { return time.Since(*w.began.Load()) }
 // notedBytes is the most that one read waits for. A read of a chunked body returns only once it is full, or the chunk ends.
 const notedBytes = 4 << 10
 
-// notingBody tells a spanWait of a reply's bytes.
+// notingBody tells of a reply's bytes.
 type notingBody struct {
 	io.ReadCloser
-	arriving *atomic.Bool
+	note func(bytes int)
 }
 
 func (b notingBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p[:min(len(p), notedBytes)])
 	if n > 0 {
-		b.arriving.Store(true)
+		b.note(n)
 	}
 	return n, err
 }

@@ -16,8 +16,9 @@ const maxReadBytes, maxQueries = 1 << 20, 1024
 // read is what a request for a Snapshot asks, and what the answer is held to.
 type read struct {
 	proof.Read
-	frame frame.Read // but for its tag
-	done  func(*Snapshot, error)
+	frame  frame.Read // but for its tag
+	done   func(*Snapshot, error)
+	called []*link // briefly. The dispatcher's mutex guards it
 }
 
 // Read asks one or several chains at one slot.

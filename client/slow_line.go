@@ -14,6 +14,9 @@ const (
 	longestGap          = time.Second
 )
 
+// The answer to longRead queries or more is long whatever they ask, since each reading has its signatures.
+const longRead = 64
+
 // awaitsUpload is for a request that its gateway has yet to read.
 func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
 	longest := min(time.Duration(r.size)*time.Second/leastBytesPerSecond, r.longestTransfer())
@@ -21,7 +24,7 @@ func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
 }
 
 // awaitsDownload is for a reply that is arriving. Beside other gateways it must be a read's own long answer, as far as
-// can be told, and not a backlog.
+// can be told, and not a backlog. A long read waits in any case, since a full line hides whose bytes it carries, and for how long.
 func (d *dispatcher) awaitsDownload(r *request, now time.Duration) bool {
 	if len(d.fleet().links) == 1 {
 		return r.link.arrivingSince != 0
@@ -30,7 +33,8 @@ func (d *dispatcher) awaitsDownload(r *request, now time.Duration) bool {
 		l := a.link
 		return l != nil && a.began <= l.arrivingSince && l.arrivingSince <= a.began+d.patience(l) && l.quiet < longestGap
 	}
-	return r.read != nil && (arriving(r.attempt) || arriving(r.kept)) && now < r.began+r.longestTransfer()
+	return r.read != nil && now < r.began+r.longestTransfer() &&
+		((len(r.read.Questions) >= longRead && r.sent()) || arriving(r.attempt) || arriving(r.kept))
 }
 
 // longestTransfer leaves half of the request's time to the next gateway.

@@ -103,20 +103,124 @@ func TestALongAnswerLeavesHalfOfAContextsTimeToAnotherGateway(t *testing.T) {
 	})
 }
 
-func TestLongReadsThatQueueOnOneLineAreNotAskedAgain(t *testing.T) {
+// behindLines returns a client of two gateways, each behind a line or none. An answer has so many bytes for each query.
+func behindLines(t *testing.T, size int, lines ...*sharedLine) (*client.Client, []*fakeGateway) {
+	gateways := newFakes(t, commits, commits)
+	for i, g := range gateways {
+		g.server.line = lines[i]
+		g.editReading = func(_ int, r *wire.SignedReading) {
+			r.Statement.Result = make([]byte, size)
+			*r = *signReading(r.Statement)
+		}
+	}
+	c := dial(t, gateways, client.Options{})
+	time.Sleep(5 * time.Second)
+	return c, gateways
+}
+
+// readTogether returns how long so many reads take, each of so many queries.
+func readTogether(t *testing.T, c *client.Client, reads, queries int) time.Duration {
+	began := time.Now()
+	var calls sync.WaitGroup
+	for range reads {
+		calls.Go(func() { assert.NoError(t, readWithin(t, c, time.Hour, "long", queries)) })
+		time.Sleep(100 * time.Millisecond)
+	}
+	calls.Wait()
+	return time.Since(began)
+}
+
+// The first two cases have 1.5 MB of answers, which a thin line carries in 30 s.
+func TestLongAnswersOnThinLines(t *testing.T) {
+	thin := func() *sharedLine { return &sharedLine{byteTime: 20 * time.Microsecond} }
+	run(t, "reads that queue on one line to all gateways take little more than their bytes", func(t *testing.T) {
+		line := thin()
+		c, _ := behindLines(t, 1700, line, line)
+		require.Less(t, readTogether(t, c, 6, 128), 38*time.Second)
+	})
+	run(t, "so does one read", func(t *testing.T) {
+		line := thin()
+		c, _ := behindLines(t, 6*2000, line, line)
+		require.Less(t, readTogether(t, c, 1, 128), 38*time.Second)
+	})
+	for name, queries := range map[string]int{"many queries": 128, "one query": 1} {
+		for congested := range 2 {
+			run(t, "a congested gateway is passed by, with "+name, func(t *testing.T) {
+				lines := make([]*sharedLine, 2)
+				lines[congested] = thin()
+				c, _ := behindLines(t, wire.MaxAnswerBytes/queries, lines...)
+				require.Less(t, readTogether(t, c, 6, queries), 3*time.Second)
+			})
+		}
+	}
+	run(t, "also if the other needs some seconds", func(t *testing.T) {
+		congested := thin()
+		c, _ := behindLines(t, 1700, congested, thin())
+		congested.mu.Lock()
+		congested.byteTime *= 7 // only now, or the gateway would count as far
+		congested.mu.Unlock()
+		require.Less(t, readTogether(t, c, 2, 128), 14*time.Second)
+	})
+	run(t, "also by many reads, if the other is far", func(t *testing.T) {
+		c, gateways := behindLines(t, 4000, thin(), nil)
+		gateways[1].lag.Store(int64(time.Second))
+		require.Less(t, readTogether(t, c, 24, 64), 9*time.Second)
+	})
+	run(t, "so is one that freezes, though the other is slow too", func(t *testing.T) {
+		c, gateways := behindLines(t, 1700, thin(), thin())
+		gateways[0].frozen.Store(true)
+		require.Less(t, readTogether(t, c, 1, 128), 12*time.Second)
+	})
+}
+
+func TestLongAnswersToFewQueriesShareAThinLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const reads, queries = 6, 128
-		c, asked := onSlowLines(t, 20*time.Microsecond, 2<<10)
+		line := &sharedLine{byteTime: 20 * time.Microsecond}
+		c, _ := behindLines(t, wire.MaxAnswerBytes, line, line)
+		errs := make([]error, 6)
 		var calls sync.WaitGroup
-		for range reads {
-			calls.Go(func() { assert.NoError(t, readWithin(t, c, time.Hour, "long", queries)) })
+		for i := range errs {
+			calls.Go(func() {
+				if errs[i] = readWithin(t, c, time.Hour, "long", 1); errs[i] != nil {
+					assert.Equal(t, client.CodeTimeout, client.CodeOf(errs[i]))
+				}
+			})
 			time.Sleep(100 * time.Millisecond)
 		}
 		calls.Wait()
-		var broken error
-		if asked.Load() > reads*queries {
-			broken = errors.New("a read whose answer waited behind another's was asked again, and the answers share the line")
+		knownbug.Shows(t, errors.Join(errs...)) // the line carries them in 31 s, unless those that queue are asked for again
+	})
+}
+
+func TestASubmissionDoesNotWaitOutACongestedGateway(t *testing.T) {
+	submit := func(t *testing.T, lags ...time.Duration) (slowest time.Duration, copies int64) {
+		gateways := newFakes(t, commits, commits)
+		c := dial(t, gateways, client.Options{})
+		time.Sleep(5 * time.Second)
+		for i, lag := range lags {
+			gateways[i].lag.Store(int64(lag))
 		}
-		knownbug.Shows(t, broken)
+		var calls sync.WaitGroup
+		var mu sync.Mutex
+		for range 40 {
+			calls.Go(func() {
+				began := time.Now()
+				mustCommit(t, c, build(t, "chain-1"))
+				mu.Lock()
+				defer mu.Unlock()
+				slowest = max(slowest, time.Since(began))
+			})
+			time.Sleep(time.Second)
+		}
+		calls.Wait()
+		return slowest, gateways[0].received.Load() + gateways[1].received.Load()
+	}
+	run(t, "while another is well", func(t *testing.T) {
+		slowest, _ := submit(t, 8*time.Second)
+		require.Less(t, slowest, 2*time.Second)
+	})
+	run(t, "but is seldom resent if all are congested", func(t *testing.T) {
+		_, copies := submit(t, 3*time.Second, 3*time.Second)
+		require.Less(t, copies, int64(60))
 	})
 }

@@ -14,7 +14,8 @@ gateway that gives one section a call costs a round more than before. TypeScript
 **Options that lost.** Reading only the places that a verdict names: a dead chain casts none. Fetching the proof's copy together with the earlier sections saves
 that round too, but lets a false proof begin a search.
 
-**Cost.** Every abort for which the log speaks needs the silent chain's sections since the bundle's start: about 2 s of them for a bundle that is sent at once.
+**Cost.** Every abort for which the log speaks needs the silent chain's sections since the bundle's start: about 2 s of them for a bundle that is sent at once. On processes, with
+a bundle 16 s old on a chain that had taken 1,500 calls, Go told the abort after 4.3 s. On a line of 40 KB/s it took 74 s, and 24 with the shortcut.
 
 **Tests.** "a gateway and a chain together cannot show a later copy" in `TestReadingASilentChainsPast`, and the first case of "the ending is the first copy's". The two tests that
 required the search to be skipped now require each section to be read exactly once.

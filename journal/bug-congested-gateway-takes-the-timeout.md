@@ -10,6 +10,8 @@ submission's outcome heeded the timeout.
 **A wrong guess,** the report's and ours, was that the wait for an arriving reply was the cause. Narrowing that to a read's long answer changed no figure. It is kept, since it
 would have been the next cause.
 
-**Left.** With the default timeout such a gateway's share of requests still takes 10 s. The client does not rank gateways by their present delay.
+**With the default timeout** such a gateway's requests still took up to 10 s, since its own queue earned it patience. Patience now allows for a gateway's distance, and for the
+shortest present round trip to any sound one. While one has a queue the idle ones are pinged too, so a queue on the client's own line still counts. In simulated time, beside a queue of 8 s, the slowest
+submission takes under 2 s. With 3 s at both gateways, 40 submissions make 48 copies, and made 47. Ranking gateways by their delay was not tried: it would move a sender between them.
 
-**Test.** `TestAGatewayWithALongRoundTripLeavesTimeForAnother` in `client`.
+**Tests.** `TestAGatewayWithALongRoundTripLeavesTimeForAnother` and `TestASubmissionDoesNotWaitOutACongestedGateway` in `client`.

@@ -32,7 +32,7 @@ context's deadline.
 
 **Left open.** Long reads that queue behind each other on one line are still asked again, and can time out. Letting a read of 4 KiB or more wait behind any reply was built, and undone:
 on real processes 8 of 13 Go clients still timed out, and at a congested gateway such reads waited 45 s beside good ones (a review's figures).
-`TestLongReadsThatQueueOnOneLineAreNotAskedAgain` is expected to fail.
+[Brief calls](bug-long-reads-on-a-slow-line.md) came next.
 
 **Tests.** `TestAnAnswerThatArrivesForLongIsNotLost` in `client`, the tests of `client/slow_line_test.go`, and the first five of `clients/typescript/test/read.test.ts`. The browser's
 path is tested with a socket that shows no bytes, and not in a browser.

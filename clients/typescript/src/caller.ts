@@ -2,6 +2,7 @@
 
 import { platform } from "#platform";
 
+import { BriefCalls } from "./brief.js";
 import { defaultLifetimeMs, isLogAhead, noteFinalTime } from "./clock.js";
 import { fromAttempt, HarborlineError, unverified } from "./errors.js";
 import { turnedAway } from "./fate.js";
@@ -34,6 +35,7 @@ export class Caller {
   readonly registry: Registry;
   readonly #verifier: Verifier;
   readonly #budget = new RetryBudget();
+  readonly #briefCalls = new BriefCalls();
   #known: Gateway[] = [];
   /** How many changes the registry had when the gateways were listed. */
   #listedAt = -1;
@@ -125,6 +127,7 @@ export class Caller {
         bytes,
         network: this.network,
         budget: this.#budget,
+        briefCalls: this.#briefCalls,
         patienceMs,
         retryForMs,
         timeoutMs,

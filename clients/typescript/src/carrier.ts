@@ -20,6 +20,10 @@ export interface Life {
   /** The carrier sets these, if it can tell that the request has yet to reach its gateway, or that a long answer is coming. */
   isLeaving?: () => boolean;
   isArriving?: () => boolean;
+  /** The carrier sets this for a read on a stream. It gives the bytes that the stream has brought, if that shows them. */
+  streamed?: () => number | undefined;
+  /** The read is to be a call, which can be broken off. */
+  readonly isBrief?: boolean;
 }
 
 export interface Ending {

@@ -1,12 +1,14 @@
 // One request's way to its answer. An attempt that is overdue, or whose gateway falls silent, stays open while the next
 // gateway is tried. The first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
+import type { BriefCalls } from "./brief.js";
 import type { Life } from "./carrier.js";
 import { fromAttempt, HarborlineError } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
 import { accountOf, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
+import { leastSilenceMs } from "./stream/connection.js";
 import { onBytes } from "./transport.js";
 
 /** Ends an attempt that has had no byte for so long. Its connection may hang for good, so a new one is made. */
@@ -14,6 +16,8 @@ const attemptLifeMs = 15_000;
 const maxPatienceMs = 10_000;
 /** The slowest that a request may leave before another gateway is tried. */
 const leastBytesPerMs = 4;
+/** What a brief call allows for its request. */
+const slowBytesPerMs = 128;
 
 /** A request's time at one gateway. */
 export class Attempt implements Life {
@@ -24,6 +28,10 @@ export class Attempt implements Life {
   held = false;
   isLeaving?: () => boolean;
   isArriving?: () => boolean;
+  streamed?: () => number | undefined;
+  isBrief = false;
+  /** The bytes that its calls have brought. */
+  received = 0;
   /** Its answer is being verified from the log, which any other attempt would have to read too. */
   readsLog = false;
   #control: AbortController | undefined;
@@ -49,7 +57,10 @@ export class Attempt implements Life {
   get signal(): AbortSignal {
     if (!this.#control) {
       this.#control = new AbortController();
-      onBytes(this.#control.signal, () => this.progress());
+      onBytes(this.#control.signal, (bytes) => {
+        this.received += bytes;
+        this.progress();
+      });
     }
     if (this.#over) this.#control.abort();
     return this.#control.signal;
@@ -98,6 +109,8 @@ export interface Plan<T> {
   bytes?: number;
   network: { changes: number };
   budget: RetryBudget;
+  /** Without it a read makes none. */
+  briefCalls?: BriefCalls;
   patienceMs: number;
   retryForMs: number;
   timeoutMs: number;
@@ -129,6 +142,8 @@ class Pursuit<T> {
   /** A gateway has said that the submission is saved. */
   #taken = false;
   readonly #isResend: boolean;
+  /** A read's brief calls, of which only the last may be open. */
+  #called?: Attempt[];
 
   constructor(
     private readonly plan: Plan<T>,
@@ -181,7 +196,9 @@ class Pursuit<T> {
       this.#retry(hung, fromAttempt(new Error(`${hung.gateway.url} took too long`)));
     } else if (now < this.#launchAt) {
       this.#arm(now);
-    } else if (!this.#hasNext(now) || this.#isAtWork(now) || (this.#impatient && !this.#takeSecondAttempt(now))) {
+    } else if (this.#hasNext(now) && this.#isAtWork(now)) {
+      this.#schedule(this.#askBriefly(now) ? leastSilenceMs : this.plan.patienceMs, true);
+    } else if (!this.#hasNext(now) || (this.#impatient && !this.#takeSecondAttempt(now))) {
       this.#schedule(this.plan.patienceMs, true);
     } else {
       this.#launch();
@@ -206,6 +223,26 @@ class Pursuit<T> {
     const inTime = now < last.began + (this.plan.bytes ?? 0) / leastBytesPerMs;
     if (inTime && last.isLeaving?.() && !last.gateway.isSilent(now)) return true;
     return this.#open.some((attempt) => attempt.isArriving?.());
+  }
+
+  /** Begins a brief call for a read, if it is time for one. It asks each gateway once, and reports whether one is left. */
+  #askBriefly(now: number): boolean {
+    const { briefCalls, traffic, network, bytes = 0 } = this.plan;
+    const first = this.#open.find(({ streamed }) => streamed);
+    if (!first || !briefCalls || traffic?.kind !== "reads") return false;
+    const called = (this.#called ??= []);
+    const gateway = this.#idle.find((idle) => !called.some((call) => call.gateway === idle));
+    if (!gateway || !briefCalls.isDue(now) || gateway.pauses.find(traffic, now)) return !!gateway;
+    const ignore = () => undefined;
+    const call = new Attempt(gateway, network.changes, ignore, this.#giveUp, ignore);
+    called.push(call);
+    // Anything but an answer that holds leaves the read as it is.
+    briefCalls.make(call, first, bytes / slowBytesPerMs, this.plan.attempt).then((value) => {
+      if (this.#open.length === 0) return;
+      this.#open.push(call);
+      this.#succeed(call, value);
+    }, ignore);
+    return true;
   }
 
   /** Leaving gateways that are silent adds no load, so it costs nothing. */
@@ -331,5 +368,6 @@ class Pursuit<T> {
     clearTimeout(this.#timer);
     this.plan.signal?.removeEventListener("abort", this.#abort);
     for (const attempt of this.#open.splice(0)) attempt.end();
+    this.#called?.at(-1)?.end();
   }
 }

@@ -15,10 +15,10 @@ export const keyInTheClear = (url: string) => ({
   message: `${url} has no TLS, so the API key is not sent to it`,
 });
 
-const listeners = new WeakMap<AbortSignal, () => void>();
+const listeners = new WeakMap<AbortSignal, (bytes: number) => void>();
 
 /** Has the default transport tell of each piece of a reply, for the calls that take this signal. */
-export function onBytes(signal: AbortSignal, listener: () => void): void {
+export function onBytes(signal: AbortSignal, listener: (bytes: number) => void): void {
   listeners.set(signal, listener);
 }
 
@@ -72,7 +72,7 @@ class Reply {
         hangUp();
         throw new Error(`the reply has over ${maxReplyBytes} bytes`);
       } else {
-        if (this.caller) listeners.get(this.caller)?.();
+        if (this.caller) listeners.get(this.caller)?.(value.length);
         out.enqueue(value);
       }
     };

@@ -2,14 +2,16 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
 import { platform } from "#platform";
+import { create, toBinary } from "@bufbuild/protobuf";
 
 import { decode } from "../src/codec.js";
+import { ReadResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, Network, Submission, Key } from "../src/index.js";
 import { Stream } from "../src/stream/stream.js";
 import * as frames from "../src/stream/frames.js";
 import { replyWith } from "./bridge.js";
 import * as fake from "./fake.js";
-import { simulateTime } from "./time.js";
+import { simulateTime, sleep } from "./time.js";
 
 /** Puts a gateway behind every socket, whose answer to a read arrives for so long. Returns the reads that it got. */
 function slowSockets(t: TestContext, answerMs: number, showsBytes: boolean): frames.Read[] {
@@ -35,6 +37,7 @@ function slowSockets(t: TestContext, answerMs: number, showsBytes: boolean): fra
     };
   };
   t.mock.method(platform, "connect", connect);
+  t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("it takes no calls")));
   return asked;
 }
 
@@ -71,6 +74,92 @@ test("a read does not wait behind an earlier answer", async (t) => {
   asked.length = 0;
   await read(2_000);
   assert.equal(asked.length, gateways.length);
+});
+
+/** Carries one packet of 1,000 bytes at a time, for any of its connections. */
+function line(packetMs: number) {
+  let freeAt = 0;
+  return () => sleep((freeAt = Math.max(freeAt, Date.now()) + packetMs) - Date.now());
+}
+
+/** Returns how long reads take together, with each gateway behind a line. Every answer counts as 250 packets. */
+async function readTogether(t: TestContext, lines: (() => Promise<unknown>)[], reads: number, queries: number) {
+  const [within, packets] = [simulateTime(t), 250];
+  const lineOf = (url: string) => lines[Number(/gateway-(\d)/.exec(url)?.[1])] ?? assert.fail();
+  const [finalHeader, readings] = [
+    fake.finalHeader(9),
+    Array<Uint8Array>(queries).fill(fake.readingAt(9).signedReading),
+  ];
+  const connect: typeof platform.connect = (url, _protocols, events) => {
+    let [received, queue] = [0, Promise.resolve()];
+    const send = (reply: Uint8Array, count: number) => {
+      queue = queue.then(async () => {
+        for (let i = 0; i < count; i++, received += 1_000) await lineOf(url)();
+        events.received(reply);
+      });
+    };
+    setTimeout(() => events.opened(), 1);
+    return {
+      send(message) {
+        const { ping, reads } = decode(frames.request, message);
+        if (ping) send(replyWith({ pong: ping }), 1);
+        for (const { tag } of reads) send(replyWith({ answers: [{ tag, readings }], finalHeader }), packets);
+      },
+      backlog: () => 0,
+      received: () => received,
+      close: () => undefined,
+    };
+  };
+  t.mock.method(platform, "connect", connect);
+  t.mock.method(globalThis, "fetch", (url: string) => {
+    if (!url.endsWith("/Read")) return Promise.resolve(new Response(null, { status: 404 }));
+    const answer = { finalHeader, readings: readings.map((signedReading) => ({ signedReading })) };
+    const padded = { ...answer, readings: answer.readings.map((r) => ({ ...r, root: "0".repeat(250_000 / queries) })) };
+    const bytes = toBinary(ReadResponseSchema, create(ReadResponseSchema, padded));
+    let sent = 0;
+    const pull = async (out: ReadableStreamDefaultController) => {
+      await lineOf(url)();
+      out.enqueue(bytes.subarray((sent * bytes.length) / packets, (++sent * bytes.length) / packets));
+      if (sent === packets) out.close();
+    };
+    const headers = { "content-type": "application/proto" };
+    return Promise.resolve(new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), { headers }));
+  });
+  const client = new Client(Network.parse(fake.genesis), { gateways: lines.map((_, i) => `http://gateway-${i}.test`) });
+  const began = Date.now();
+  const read = async (i: number) => {
+    await sleep(100 * i);
+    return client.read(Array.from({ length: queries }, () => fake.query).flat());
+  };
+  await within(Promise.all(Array.from({ length: reads }, (_, i) => read(i))), 100_000);
+  return Date.now() - began;
+}
+
+const takesUnder = (limitMs: number, tookMs: number) => assert.ok(tookMs < limitMs, `it took ${tookMs} ms`);
+const free = () => Promise.resolve();
+
+test("long reads that queue on one line to all gateways take little more than their bytes", async (t) => {
+  const shared = line(20);
+  takesUnder(38_000, await readTogether(t, [shared, shared, shared], 6, 64));
+});
+
+test("one long read on a line to all gateways takes little more than its bytes", async (t) => {
+  const shared = line(120);
+  takesUnder(38_000, await readTogether(t, [shared, shared, shared], 1, 64));
+});
+
+for (const queries of [1, 64]) {
+  test(`a congested gateway is passed by, with reads of ${queries}`, async (t) => {
+    takesUnder(4_000, await readTogether(t, [line(120), free], 6, queries));
+  });
+}
+
+test("a congested gateway is passed by, also if the other needs some seconds", async (t) => {
+  takesUnder(14_000, await readTogether(t, [line(150), line(20)], 2, 64));
+});
+
+test("a congested gateway is passed by, also by many reads", async (t) => {
+  takesUnder(14_000, await readTogether(t, [line(150), () => sleep(10)], 12, 64));
 });
 
 test("a stream that gets no byte is given up", async (t) => {

@@ -132,6 +132,10 @@ export class Connection {
     return () => this.#isArriving && this.#receivedWhole !== earlier;
   }
 
+  get received(): number | undefined {
+    return this.#socket.received?.();
+  }
+
   get #hasPart(): boolean {
     return this.#state === "open" && this.#socket.received?.() !== this.#receivedWhole;
   }

@@ -50,7 +50,7 @@ export class Stream implements Carrier {
   }
 
   read(read: Read, life: Life): Promise<Answer> {
-    if (this.#cutShort.has(read)) {
+    if (life.isBrief || this.#cutShort.has(read)) {
       life.isArriving = () => true;
       return this.calls.read(read, life);
     }
@@ -82,7 +82,11 @@ export class Stream implements Carrier {
     }
     const tag = connection.ask(ask, listener);
     life.isLeaving = () => connection.isLeaving(tag);
-    if ("questions" in ask) life.isArriving = connection.watchArrival();
+    if ("questions" in ask) {
+      // A full line hides whose bytes it carries, and for how long.
+      life.isArriving = ask.questions.length >= longRead ? () => true : connection.watchArrival();
+      life.streamed = () => connection.received;
+    }
     life.onEnd(() => {
       connection.cancel(tag);
       inbox.fail(over);
@@ -115,6 +119,8 @@ export class Stream implements Carrier {
   }
 }
 
+/** The answer to so many queries or more is long whatever they ask, since each reading has its signatures. */
+const longRead = 64;
 /** A connection that has lasted this long is replaced at once. */
 const steadyAfterMs = 3_000;
 const over = new Error("the attempt is over");
