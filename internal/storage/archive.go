@@ -107,12 +107,12 @@ func (n *Node) traceSuspects() {
 // replace makes a debt of a batch that could not be read, unless it has a newer record. It returns the debt's slot, or
 // zero, and whether the debt is new.
 func (u *update) replace(a archived) (slot wire.Slot, isNew bool) {
-	l := new(location)
-	if !u.read(batchKey(a.root), l) || l.At != a.at {
+	l := u.location(a.root)
+	if l.At != a.at {
 		return 0, false
 	}
 	if l.Slot == 0 { // it must not pay for what the overview will tell of
-		u.writes.Delete(batchKey(a.root))
+		u.unplace(a.root)
 		return 0, false
 	}
 	return l.Slot, u.owe(debt{slot: l.Slot, root: a.root})

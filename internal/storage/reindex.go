@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
@@ -51,7 +50,7 @@ func (n *Node) scanLog(u *update, impatient bool) (stalled error) {
 	p := &u.checkpoint
 	s := n.newStep(p.ScanAt, p.ScanEnd, upkeepStepBytes)
 	stalled = s.read(n.log.WithArchive(), func(e disklog.Entry, l label) error {
-		u.writes.Set(batchKey(l.Root), codec.Encode(&location{e.At, contents{Extents: l.Extents}}))
+		u.place(l.Root, location{e.At, contents{Extents: l.Extents}})
 		u.usage(e.At).Dead += uint64(l.bytes())
 		p.End, p.Unclaimed = max(p.End, e.At+1), max(p.Unclaimed, l.LastSlot, l.Slot)
 		return nil

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/timing"
 )
@@ -121,7 +120,7 @@ func (n *Node) search() {
 
 // recover enters a record as unclaimed, unless its batch has a location by now.
 func (u *update) recover(f located) {
-	if !u.read(batchKey(f.root), new(location)) {
-		u.writes.Set(batchKey(f.root), codec.Encode(&f.location))
+	if u.location(f.root).At == 0 {
+		u.place(f.root, f.location)
 	}
 }

@@ -270,10 +270,10 @@ func (n *Node) run(r *round) (err error) {
 
 func (r *round) enter(u *update) error {
 	for _, d := range r.debts {
-		if l := new(location); !u.read(batchKey(d.root), l) {
+		if l := u.location(d.root); l.At == 0 {
 			u.owe(d)
 		} else if l.Slot == 0 {
-			u.claim(d, *l)
+			u.claim(d, l)
 		}
 	}
 	for _, a := range r.unread {

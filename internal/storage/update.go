@@ -17,12 +17,14 @@ import (
 const headedSections = 8192
 
 // update is one atomic change of the index, which stays as it was unless commit succeeds. It keeps its first error.
+// The store does not show its writes, so it keeps beside them all that it may read again.
 type update struct {
 	*index
 	checkpoint checkpoint
 	writes     kv.Batch
 	usages     map[disklog.Segment]*usage
-	owed       map[string]bool // by key: the debts that this update has made or paid
+	owed       map[string]bool       // by key: the debts that this update has made or paid
+	placed     map[sig.Hash]location // by root: the locations that it has set, or removed if zero
 	err        error
 }
 
@@ -37,7 +39,7 @@ func (d damage) covers(at disklog.Position) bool { return d.from <= at && at < d
 func (x *index) begin() *update {
 	return &update{
 		index: x, checkpoint: x.checkpoint, writes: x.store.NewBatch(), usages: map[disklog.Segment]*usage{},
-		owed: map[string]bool{},
+		owed: map[string]bool{}, placed: map[sig.Hash]location{},
 	}
 }
 
@@ -45,6 +47,25 @@ func (u *update) read(key []byte, v codec.Value) bool {
 	found, err := u.get(key, v)
 	u.err = cmp.Or(u.err, err)
 	return found
+}
+
+// location returns a zero one if the batch has none.
+func (u *update) location(root sig.Hash) location {
+	l, changed := u.placed[root]
+	if !changed {
+		u.read(batchKey(root), &l)
+	}
+	return l
+}
+
+func (u *update) place(root sig.Hash, l location) {
+	u.placed[root] = l
+	u.writes.Set(batchKey(root), codec.Encode(&l))
+}
+
+func (u *update) unplace(root sig.Hash) {
+	u.placed[root] = location{}
+	u.writes.Delete(batchKey(root))
 }
 
 func (u *update) usage(at disklog.Position) *usage {
@@ -89,7 +110,7 @@ func (u *update) pay(d debt) {
 
 // hold enters an ordered batch, which pays its debt if it has one.
 func (u *update) hold(root sig.Hash, l location) {
-	u.writes.Set(batchKey(root), codec.Encode(&l))
+	u.place(root, l)
 	u.usage(l.At).Live += uint64(l.bytes())
 	u.checkpoint.End = max(u.checkpoint.End, l.At+1)
 	u.pay(debt{slot: l.Slot, root: root, lost: true})
@@ -99,14 +120,15 @@ func (u *update) hold(root sig.Hash, l location) {
 // lose turns the batches in damaged stretches into debts, and returns the number of new ones. They keep their
 // locations, since the bytes may be readable later, unless those are past the log's end, where other records will go.
 //
-// Damage of unknown content costs a pass over the whole index, which spares every batch a second entry by position.
+// Damage of unknown content costs a pass over the whole index, which spares every batch a second entry by position. That
+// sees only the store, so this must be an update's first change.
 func (u *update) lose(damages []damage, end disklog.Position) (count int) {
 	check := func(root sig.Hash, l location) {
 		if !slices.ContainsFunc(damages, func(d damage) bool { return d.covers(l.At) }) {
 			return
 		}
 		if l.At >= end || l.Slot == 0 { // an unclaimed record must not pay for what the overview will tell of
-			u.writes.Delete(batchKey(root))
+			u.unplace(root)
 		}
 		u.usage(l.At).Damaged = true
 		if l.Slot != 0 && u.owe(debt{slot: l.Slot, root: root, lost: l.Signed}) {
@@ -122,8 +144,8 @@ func (u *update) lose(damages []damage, end disklog.Position) (count int) {
 		return count
 	}
 	for _, d := range damages {
-		if l := new(location); u.read(batchKey(*d.root), l) {
-			check(*d.root, *l)
+		if l := u.location(*d.root); l.At != 0 {
+			check(*d.root, l)
 		}
 	}
 	return count
