@@ -112,9 +112,15 @@ func TestLostArchivesInTurnLoseNothing(t *testing.T) {
 	t.Parallel()
 	s := newTurns(3)
 	s.fill(t)
+	var repairsAt time.Duration // past the wait that follows any start, which would hide a node that is ready too soon
+	s.weather.add(&link{name: "slow repair", drops: true, hits: func(_, to *sim.Node, m wire.Message) bool {
+		_, shards := m.(*wire.Shards)
+		return shards && to.ID.Role == wire.RoleStorage && s.Elapsed() < repairsAt
+	}})
 	s.inTurn(t, func(m *machine) {
 		m.Kill()
 		clear(s.archives[m].Files)
+		repairsAt = s.Elapsed() + 8*time.Second
 	})
 	s.end(t)
 }
