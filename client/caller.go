@@ -44,7 +44,11 @@ func callWithin[T any](
 		if f.persistent { // it outlasts Timeout
 			limit = d.options.Timeout
 		}
-		if !f.lastResort(len(d.fleet().links)) || f.distrustful { // the last resort may be on a slow link
+		last := f.lastResort(len(d.fleet().links))
+		if !last && !f.persistent && patience < longestLogCall { // beside such a call, the others are asked meanwhile
+			limit = halfOf(ctx, limit)
+		}
+		if !last || f.distrustful { // the last resort may be on a slow link
 			limit = min(limit, d.allowFor(l, patience)<<min(f.retries, maxDoublings))
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
@@ -57,6 +61,14 @@ func callWithin[T any](
 		return e
 	})
 	return value, err
+}
+
+// halfOf leaves the next gateway half of the time that is left, also by the context's deadline.
+func halfOf(ctx context.Context, left time.Duration) time.Duration {
+	if deadline, limited := ctx.Deadline(); limited {
+		left = min(left, time.Until(deadline))
+	}
+	return left / 2
 }
 
 // pursue makes attempts until one returns nil, or the failover gives up.

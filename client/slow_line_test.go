@@ -58,6 +58,28 @@ func TestAGatewayWithALongRoundTripLeavesTimeForAnother(t *testing.T) {
 	}
 }
 
+// A gateway that is cut off from the other nodes keeps its heartbeat, and gives up a call only after 10 s.
+func TestACallLeavesHalfOfItsTimeToAnotherGateway(t *testing.T) {
+	for name, limits := range map[string]struct{ timeout, context time.Duration }{
+		"of Timeout": {5 * time.Second, time.Hour}, "of a context": {0, 5 * time.Second},
+	} {
+		run(t, name, func(t *testing.T) {
+			gateways := newFakes(t, commits, commits)
+			for _, g := range gateways {
+				g.lookup = prove(1, finalSlot, wire.Outcome{ID: wire.ID{7}})
+			}
+			gateways[0].refusal = func() error {
+				time.Sleep(10 * time.Second)
+				return errors.New("too few executors answer")
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), limits.context)
+			defer cancel()
+			_, err := dial(t, gateways, client.Options{Timeout: limits.timeout}).Lookup(ctx, wire.ID{7}, "chain-1")
+			require.NoError(t, err)
+		})
+	}
+}
+
 // onSlowLines returns a client of two gateways, which answer the query "long" with so many bytes, and a count of their readings.
 func onSlowLines(t *testing.T, byteTime time.Duration, size int) (*client.Client, *atomic.Int64) {
 	gateways, asked := newFakes(t, commits, commits), new(atomic.Int64)
