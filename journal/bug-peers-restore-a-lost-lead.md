@@ -19,7 +19,8 @@ machine boots. The file `clock` keeps that in a fourth field.
 
 **Wrong guess.** The first staging put three clocks right at one moment, and showed nothing: nodes that ask at the same moment all answer with a ceiling that was just lowered.
 
-**Cost.** Such a node does not catch up on an outage by its peers' word, but its own uptime covers that.
+**Cost.** Such a node does not catch up on an outage by its peers' word, but its own uptime covers that. Two slow clocks that have taken the log back together look the same as
+a lost lead. So where they once caught up when a right one came back, they now keep the log behind for as long as the quorum needs one of them (reasoned).
 
 **Left.** A right clock whose machine boots has seen no loss. If the rest of its quorum all stayed fast, and one of them missed the loss, it takes their ceiling. It sees just what a slow
 clock sees after a boot. The log regains at most what it lost in 128 slots, and never more than it had.

@@ -38,7 +38,8 @@ The first table rejects dating back as the only remedy. It now comes second: a n
 | date back only past 300 ms | two clocks that were 200 ms slow left 33 slots a second |
 | date back to 50 ms ahead of the quorum | floors lose time between questions, votes waited, and 60 slots a second were left |
 
-**Result.** 100 slots a second, and 86 while floors sink towards two slow clocks, after about 2 s at a third of that.
+**Result.** 100 slots a second, and 86 while floors sink towards two slow clocks, after about 2 s at a third of that. On processes, with a clock that booted 2 s slow in the same outage as
+another, a payment from the command line took about 1.05 s in place of 3.8 s.
 
 **Cost.** Both messages have a new field; no release has either. While clocks are over 100 ms apart, all sequencers may ask four times a second. Slots are as old as the slow clock makes them, as before.
 

@@ -39,6 +39,7 @@ Reviews had left these as suspicions. "Read" means that we found the remedy in t
 - **A line with little to spare.** A restarted sequencer's links lag by different amounts, so it asks for views and slots that are on their way. In simulated time, with seven
   sequencers, it was in step within 4 s on 1.5 times the line that keeping up takes. On 1.1 and 1.2 times it stayed 20 to 500 slots behind for the 30 s that we watched, in one seed each.
   Doubling the pause between unanswered questions mended 1.2 and not 1.1. We dropped that, since it slows the recovery of lost messages for a gain in pace.
+  Putting off questions while slots still arrive changed nothing. On 1.1 times, history and views take two to three times the room to spare, beside all the proposals and votes.
   `TestASequencerGetsBackInStepOnALineWithLittleToSpare` is expected to fail.
 - **A large registry** (read). A starting gateway or storage node asks every sequencer again and again, and each answer has all the amendments that it lacks. The first that arrives
   ends that, so it costs time. A test of disks measured 8 s with 16 MB.
