@@ -155,6 +155,9 @@ func (c *Chain) run(it *item) {
 	case c.overfills(host):
 		c.refuse(it, c.stateFull())
 	default:
+		if it.forecasting != noForecast {
+			c.squeeze(it, host.touches)
+		}
 		weight := host.weight
 		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches, values: result.Values})
 		if !c.metersRuns() || it.stage >= voted { // one that has to wait writes nothing yet

@@ -43,6 +43,50 @@ func TestAWaitingTransactionThatComesToNeedMoreLosesNoFundsToALaterOne(t *testin
 	}
 }
 
+// The first call waits for a price, which is 1 in its rehearsal and 4 by its turn. The last fits beside the claims of the
+// first two, but the first then takes what was left for the second.
+func TestAMiddleCallLosesNoFundsToALaterOneWhenTheFirstTakesMore(t *testing.T) {
+	for _, kind := range []func(*resolve.Config){func(*resolve.Config) {}, contended} {
+		s := newStory(t, kind)
+		s.bundle(2, 2, set(1, 1))
+		s.tx(3, set(1, 4))
+		first, middle, last := s.tx(1, get(1), op{Do: "pay"}), s.tx(1, take(0, 3), get(1)), s.tx(1, take(0, 5))
+		s.run(2)
+		s.expect(last, wire.Committed, 1)
+		s.expect(first, wire.Committed, 2)
+		s.expect(middle, wire.Conflict, 2)
+	}
+}
+
+// Some calls pay a price that a stranger changes after their rehearsals. Their N is what it comes to.
+func TestNoCallLosesRoomToALaterOneWhenPricesMove(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{1903, 2065, 4598} // in these the middle call is passed while it stands aside, and then joins the line
+	for seed := range uint64(300) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		r := rand.New(rand.NewPCG(seed, 0))
+		s, price := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = seed%2 == 0, []wire.ChainID{1, 2, 3, 4} }), 1+r.Uint64N(5)
+		s.bundle(2, 2, set(1, 1))
+		s.tx(3, set(1, price))
+		var subs []*submission
+		for range 3 + r.IntN(3) {
+			plain := take(0, 1+r.Uint64N(4))
+			ops := [][]op{{get(1), {"pay", 0, price}}, {plain, get(1)}, {plain}}[r.IntN(3)]
+			if r.IntN(2) == 0 {
+				subs = append(subs, s.send(1, []wire.ChainID{0, 1, 3}[r.IntN(3)], legs{1: ops, 3: nil}))
+			} else {
+				subs = append(subs, s.tx(1, ops...))
+			}
+		}
+		s.late(wire.ChainID(2+r.IntN(2)), 2+r.IntN(4))
+		require.NoError(t, s.chains[1].restore(s.slot))
+		s.run(longestWait)
+		s.requireRoomInOrder(subs, seed)
+	}
+}
+
 // Both of the first two calls are watched for further keys. The leg comes to set key 2, to which the transaction has added.
 func TestOnAContendedChainATransactionAbortsNoLegThatItOvertakes(t *testing.T) {
 	s := newStory(t, contended)
@@ -91,23 +135,27 @@ func (s *story) requireRoomInOrder(subs []*submission, seed uint64) {
 		return c.config.Contended && tx > leg && len(subs[tx].scripts) == 1 && len(subs[leg].scripts) > 1 &&
 			ended(subs[tx]) < ended(subs[leg])
 	}
+	changeOf := func(sub *submission) op {
+		ops := sub.scripts[1].Ops
+		return ops[slices.IndexFunc(ops, func(o op) bool { return o.Key == 0 })]
+	}
 	for i, sub := range subs {
 		if c.history[ended(sub)].Reason.Name != app.ErrInsufficient.Code {
 			continue
 		}
 		count, excused := int64(firstCount), false
 		for j, other := range subs {
-			switch change := other.scripts[1].Ops[0]; {
+			switch change := changeOf(other); {
 			case c.history[ended(other)].Reason.Cause != wire.Committed:
 			case change.Do == "add" && j < i && !overtook(i, j):
 				count += int64(change.N)
-			case change.Do == "take" && j < i:
+			case change.Do != "add" && j < i:
 				count -= int64(change.N)
-			case change.Do == "take" && overtook(j, i):
+			case change.Do != "add" && overtook(j, i):
 				excused = true
 			}
 		}
-		require.True(s.t, excused || count < int64(sub.scripts[1].Ops[0].N), "seed %d, call %d", seed, i)
+		require.True(s.t, excused || count < int64(changeOf(sub).N), "seed %d, call %d", seed, i)
 	}
 }
 

@@ -98,11 +98,49 @@ func (c *Chain) handOnPassed(it *item) {
 	c.uncertain.remove(it.kind(), it)
 }
 
+// squeeze follows a run that succeeds. A later call that went ahead left room for the forecasts alone, so what the run uses
+// beyond its own comes out of the room of the calls in between. Lack of room is then not their own failure.
+func (c *Chain) squeeze(it *item, touches []touch) {
+	mark := func(later *item) {
+		later.squeezed = true
+		c.markDirty(later)
+	}
+	for i := range touches {
+		t := &touches[i]
+		if forecast := it.expects(t.key); t.mode != Count || (t.dip >= forecast.dip && t.peak <= forecast.peak) {
+			continue
+		}
+		for _, e := range c.senders[it.signer] {
+			later := e.item
+			passed := later.passedInLine || later.forecasting != noForecast // it may have stood aside before
+			if passed && e.position > it.position && !later.squeezed && (later.scope == claimsAll || later.countsOn(t.key)) {
+				mark(later)
+			}
+		}
+		if f := c.forecasts[forecastKey{it.signer, t.key}]; f != nil {
+			marked := 0 // legs join at the back, so a long run of marked ones ends the search
+			for _, e := range slices.Backward(f.byMode[Count]) {
+				if e.position <= it.position || marked == maxOvertaken {
+					break
+				} else if e.item.squeezed {
+					marked++
+				} else {
+					mark(e.item)
+				}
+			}
+		}
+	}
+}
+
 // meetsLaterCall reports whether a leg's run has left its forecast for a key that a later call has used, or has failed
 // for room in a counter that it did not forecast, and that such a call changed. A certain forecast has no list, and only an
-// upgrade of the application makes a run leave it like that. Any key counts then.
+// upgrade of the application makes a run leave it like that. Any key counts then. So does any
+// lack of room, for a call that is squeezed.
 func (c *call) meetsLaterCall(failed bool) bool {
 	it := c.item
+	if failed && it.squeezed && (c.short != nil || c.full != nil) {
+		return true
+	}
 	upgraded := c.chain.cfg.Upgraded > it.place.Slot
 	if it.forecasting == noForecast || (it.forecasting == certain && failed && !upgraded) {
 		return false

@@ -101,6 +101,7 @@ func (c *Chain) share(it *item, k *cell) bool {
 	}
 	c.leaveLine(it)
 	for _, m := range t.legs {
+		c.squeeze(m.item, m.touches)
 		m.shared, m.ran, m.effect, c.trials[m.item] = true, m.setting, effect{touches: t.holdsOf(m)}, t
 		m.output = uint64(m.most)
 		c.keep(m.item, voted)

@@ -192,6 +192,7 @@ func (m *itemMarks) Code(c *codec.Coder) {
 	c.Bool(&m.postponed)
 	c.Bool(&m.overtaken)
 	c.Bool(&m.passedInLine)
+	c.Bool(&m.squeezed)
 	codec.Uint(c, &m.claimedIn)
 	if codec.Uint(c, &m.forecasting); m.forecasting != noForecast {
 		codec.List(c, &m.forecast, maxStored)
