@@ -61,7 +61,8 @@ func TestAGatewayThatIsCutOffGivesNoFinalRefusal(t *testing.T) {
 
 	w.secondGateway().Isolated = false
 	w.Run(5 * time.Second)
-	require.Equal(t, refusal.ExpiryTooFar, w.await(time.Second, w.submit(1, tooFar)).Refusal.Code)
+	roundTrip := 2 * (w.Conditions.Delay + w.Conditions.Jitter) // sooner, it cannot know that it is not cut off again
+	require.Equal(t, refusal.ExpiryTooFar, w.await(roundTrip, w.submit(1, tooFar)).Refusal.Code)
 	w.commits(time.Second, w.submit(1, w.sign(time.Minute, add(2), add(late))))
 }
 
@@ -216,4 +217,25 @@ func TestARefusalThatWaitsForItsProofCanBeCancelled(t *testing.T) {
 	})
 	w.Run(time.Second)
 	require.Empty(t, a.updates)
+}
+
+func TestRefusalsWaitForNoSlotAndShareTheirQuestions(t *testing.T) {
+	w := newWorld(t)
+	rounds, interval := map[uint64]bool{}, w.Network.Params.SlotInterval()
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskTip); ok && from == w.secondGateway() {
+			rounds[ask.Request] = true
+		}
+		return m
+	}
+	const slots, perSlot = 10, 32
+	var attempts []*attempt
+	for i := range slots * perSlot {
+		attempts = append(attempts, w.submit(1, w.sign(time.Hour, add(1))))
+		w.Run(interval / perSlot)
+		if i >= perSlot/2 {
+			require.Equal(t, refusal.ExpiryTooFar, w.await(0, attempts[i-perSlot/2]).Refusal.Code)
+		}
+	}
+	require.LessOrEqual(t, len(rounds), 4*slots+1)
 }

@@ -62,11 +62,7 @@ func TestBadSubmissionsHarmNoOther(t *testing.T) {
 		attempts = append(attempts, w.submitBytes(0, c.raw), w.send(add(1)))
 	}
 	for i, c := range cases {
-		limit := w.Network.Params.SlotInterval()
-		if c.want == refusal.UnknownChain || c.want == refusal.ExpiryTooFar { // the sequencers are asked first
-			limit *= 2
-		}
-		no := w.await(limit, attempts[2*i]).Refusal
+		no := w.await(w.Network.Params.SlotInterval(), attempts[2*i]).Refusal
 		require.Equal(t, c.want, no.Code, "case %d", i)
 		require.False(t, no.Retryable())
 	}

@@ -45,7 +45,16 @@ func mostIDs(memory uint64, life int) (most int) {
 	return most
 }
 
+// A chain takes all the ids that the log gives it, so this is what a gateway that lies can make it remember.
 func TestIDsOfTheLongestLifetimeNeedNoFurtherMemory(t *testing.T) {
+	var broken error
+	if more := neededMemory(0, int(wire.DefaultParams().LifetimeSeconds)*mostCallsPerSecond) - neededMemory(0, 0); more > 0 {
+		broken = fmt.Errorf("remembered ids need %d MiB beyond twice the state's limit and 1 GiB", more>>20)
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestIDsThatHonestGatewaysLetInNeedNoFurtherMemory(t *testing.T) {
 	longest := int(wire.DefaultParams().LifetimeSeconds)
 	for _, life := range []int{71, 75, 80, 90, 100, 120, 150, 200, 300, longest} {
 		require.Equal(t, neededMemory(0, 0), neededMemory(0, mostIDs(0, life)), "with a lifetime of %d s", life)

@@ -2,8 +2,10 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -18,11 +20,17 @@ import (
 // have been restored from a backup that lacks that slot, and the round does not pass.
 type barrier struct {
 	*base
-	waiting []waiter // for the next round
+	waiting []waiter // for the next round, which leaves with the reads
 	rounds  []*round // oldest first
 	asked   *ask.Table[uint64, *round]
 	request uint64
+
+	prompt   []waiter  // for a round of their own, which waits for no slot
+	prompted time.Time // when the last such round began
 }
+
+// promptRounds is how many such rounds may begin in a slot's time, so that a flood of waiters costs the sequencers little.
+const promptRounds = 4
 
 // waiter is told of a view at or below the newest slot's. Any slot of the newest epoch that is not below that view is
 // as new as all that were final when it began to wait. If too few sequencers answer, ok is false.
@@ -57,6 +65,30 @@ func (b *barrier) start(lazy bool) {
 		b.waiting = nil
 	}
 }
+
+// holdPromptly is hold for a waiter that has no question to send beside the round.
+func (b *barrier) holdPromptly(w waiter) { b.prompt = append(b.prompt, w) }
+
+func (b *barrier) nextPrompt() time.Time {
+	if len(b.prompt) == 0 {
+		return time.Time{}
+	}
+	now, gap := b.cfg.Now(), b.view.Interval/promptRounds
+	if now.Sub(b.prompted).Abs() >= gap {
+		return now
+	}
+	return b.prompted.Add(gap)
+}
+
+func (b *barrier) EndTurn(now time.Time) {
+	if timing.Due(b.nextPrompt(), b.cfg.Now()) {
+		b.open(&round{waiters: b.prompt})
+		b.prompt, b.prompted = nil, now
+	}
+	b.asked.EndTurn(now)
+}
+
+func (b *barrier) Deadline() time.Time { return timing.Earliest(b.nextPrompt(), b.asked.Deadline()) }
 
 func (b *barrier) open(r *round) {
 	b.request++

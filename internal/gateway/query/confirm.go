@@ -4,6 +4,7 @@ import (
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 )
 
 // maxUnconfirmed bounds the refusals that wait for the barrier: a slot's worth at four million a second. One that finds
@@ -23,7 +24,7 @@ func (b *base) Confirm(no *refusal.Error, holds func() bool, done func(*refusal.
 		return ask.NothingToCancel
 	}
 	b.unconfirmed++
-	b.afterBarrier(func(passed bool) {
+	b.afterBarrier(func(_ wire.View, passed bool) {
 		switch b.unconfirmed--; {
 		case done == nil:
 		case passed && holds():

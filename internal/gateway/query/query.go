@@ -90,7 +90,7 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &base{cfg: cfg, net: cfg.Network, view: v, refused: refused, lastWork: map[wire.ChainID]wire.Slot{}}
 	s := &Service{base: b, pace: &pace{view: v}, barrier: newBarrier(b), slices: newPastSlices(b)}
-	b.afterBarrier = s.Barrier
+	b.afterBarrier = s.barrier.holdPromptly
 	s.searches = ask.NewBudget[string](maxSearches)
 	executors := newPreference(b)
 	s.reads = newReads(b, s.barrier, s.slices, newReadings(b, verifier, executors), family)
@@ -101,7 +101,7 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(
 	s.fetches = newFetches(b, s.slices)
 	s.sections = newSections(s.fetches)
 	s.parts = []part{
-		s.barrier.asked, s.reads, s.lookups, s.spans.asked, s.listings.asked, s.pages.asked, s.fetches.open, s.slices.asked,
+		s.barrier, s.reads, s.lookups, s.spans.asked, s.listings.asked, s.pages.asked, s.fetches.open, s.slices.asked,
 	}
 	s.levels = []level{
 		{family.Gauge("questions", "Questions of unfinished reads.").Set, s.reads.budget.Total},
@@ -211,7 +211,7 @@ type base struct {
 	view    *view.View
 	refused func(*refusal.Error)
 
-	afterBarrier func(done func(passed bool))
+	afterBarrier func(waiter)
 	unconfirmed  int // calls of Confirm that wait for it
 
 	joined   wire.Slot                  // the gateway has seen nothing up to here
