@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -312,4 +313,24 @@ func TestTheLogProvesAnExpiryThatIsLongAgoButFewSlicesBack(t *testing.T) {
 	abort, err := w.settle(s, u)
 	require.NoError(t, err)
 	require.Nil(t, abort)
+}
+
+// On saturated cores each message waits for its receiver's turn, and a proof takes many in a row.
+func TestAnAbortIsProvenWithinASecondOfTheDeadlineThoughAnswersAreSlow(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) { g.Params = wire.DefaultParams() })
+	w.commits(time.Second, w.stream(3*time.Second, 16*time.Millisecond, add(1), add(2))...)
+	w.isolate(w.Network.Executors(2), true)
+	s := w.fresh(time.Minute, add(1), add(2))
+	a := w.submit(1, s)
+	place := w.savedAt(a)
+	w.Distance = func(from, _ *sim.Node) time.Duration {
+		if from == w.secondGateway() {
+			return 250 * time.Millisecond
+		}
+		return 0
+	}
+	w.runToSlot(place.Slot + w.Network.Params.Deadline)
+	u := w.await(time.Second, a)
+	w.Distance = nil
+	w.requireAbort(s, u, wire.TimedOut, 2)
 }

@@ -23,6 +23,7 @@ type inquests struct {
 type suspect struct {
 	*flight
 	named   []namedPlace    // for each leg
+	ahead   []bool          // for each leg: its chain's past has been read before the deadline
 	unread  []wire.Place    // where the log could not be read; a named one waits for all else that can be tried
 	tried   []wire.LogProof // and found not to show an abort
 	doubted []wire.LogProof // of commits that a chain has signed, and that the log does not show
@@ -49,7 +50,8 @@ type logCommit struct {
 // suspect watches a flight from now on. A transaction has no verdicts, so the log cannot speak for it.
 func (t *Table) suspect(f *flight) {
 	if in := &t.inquests; !f.suspected && f.bundle() {
-		f.suspected, in.suspects = true, append(in.suspects, &suspect{flight: f, named: make([]namedPlace, len(f.legs))})
+		s := &suspect{flight: f, named: make([]namedPlace, len(f.legs)), ahead: make([]bool, len(f.legs))}
+		f.suspected, in.suspects = true, append(in.suspects, s)
 		in.next = timing.Earliest(in.next, t.cfg.Now().Add(reviewEvery))
 	}
 }
@@ -82,6 +84,7 @@ func (t *Table) review(now time.Time, asked *questions) {
 		case !ok:
 		case f.reading || c.Proof.Until > newest.Slot: // the next proof's deadline must not wait for a slow read
 			t.hurry(now)
+			t.readAhead(f)
 		case f.dueAt.IsZero(): // its chains have a last moment in which to give their own word
 			f.dueAt = now.Add(2 * max(reviewEvery, t.cfg.View.RoundTrip))
 			for _, l := range f.legs {
@@ -93,6 +96,23 @@ func (t *Table) review(now time.Time, asked *questions) {
 			f.reading = true
 			c.Subject, c.Wanted = f.subject(), func() bool { return !f.over }
 			t.cfg.Log.Prove(c, func(proven query.Proven, err error) { t.judged(f, &c, proven, err) })
+		}
+	}
+}
+
+// readAhead has the log read for each chain that stands still, once half the wait for a copy's deadline is over. A proof
+// takes many answers in a row, and all but the last can be had before then.
+func (t *Table) readAhead(f *suspect) {
+	v := t.cfg.View
+	for i, l := range f.legs {
+		if f.ahead[i] || !l.silent() || !v.Chains[l.chain].Stuck {
+			continue
+		}
+		p, ok := f.proofFor(l.chain, &v.Header, t.cfg.Network)
+		if now := v.Header.Slot; ok && p.Copy.Slot != 0 && p.Until > now && p.Until-now <= now-p.Copy.Slot {
+			f.ahead[i] = true
+			c := query.Case{Subject: f.subject(), Proof: p, Wanted: func() bool { return !f.over }}
+			t.cfg.Log.Prove(c, func(query.Proven, error) {})
 		}
 	}
 }

@@ -34,8 +34,11 @@ type Proven struct {
 
 // Prove reads the log to find out whether a proof holds. If it shows no commit, the word is that of the chain's first copy. No
 // chain's word shortens the search for that, since clients rely on it where a chain agrees.
+//
+// A proof whose last slot is not final yet fails with proof.ErrEarly. But all that is there to read for it has then been read and
+// kept, so that a second trial at that slot is quick.
 func (s *Service) Prove(c Case, done func(Proven, error)) {
-	t := &trial{Service: s, Case: c, done: done}
+	t := &trial{Service: s, Case: c, done: done, early: c.Proof.Until > s.newest()}
 	params := s.net.Params
 	if c.Proof.Copy.Slot == 0 && s.view.Header.Time > c.Subject.Expiry.Add(2*params.SlotInterval()*time.Duration(params.Deadline)) {
 		t.shorten(0, 1<<(bits.Len64(uint64(c.Proof.Until))-1))
@@ -48,6 +51,7 @@ func (s *Service) Prove(c Case, done func(Proven, error)) {
 type trial struct {
 	*Service
 	Case
+	early   bool
 	inquest *proof.Inquest
 	first   *proof.Batch // the earliest copy so far that the proof passes over
 	done    func(Proven, error)
@@ -87,6 +91,8 @@ func (t *trial) begin() {
 	switch t.inquest, err = open(t.net, t.Subject, t.Proof); {
 	case err != nil:
 		t.done(Proven{}, err)
+	case t.early:
+		t.seek(t.newest(), nil, Proven{})
 	case t.Commit || t.Proof.Copy.Slot == 0:
 		t.read(nil)
 	default:
@@ -152,6 +158,8 @@ func (t *trial) seek(slot wire.Slot, batches []proof.Batch, proven Proven) {
 			}
 			t.seek(slotBefore(page, t.Subject), batches, proven)
 		})
+	case t.early: // the copy comes last, so that no other section takes its room
+		t.sections.get(t.Proof.Chain, t.Proof.Copy, func(*section) { t.done(Proven{}, proof.ErrEarly) })
 	default:
 		if t.first != nil {
 			proven.Proof.Copy, proven.Word.Abort = t.first.Place(), t.inquest.AbortAt(*t.first)
