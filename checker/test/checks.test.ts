@@ -340,6 +340,15 @@ test("an early conflict for an upgrade needs one of its chain while it was open,
   assert.equal(conflict("unfilled", "exchange", upgrade, placed("unheld", 31), migratedIn(31)), "VIOLATED");
 });
 
+test("the old rules have no early conflict, and the switch from them is no upgrade of an application", () => {
+  const { missedReport, furtherKey, upgrade } = DETAILS;
+  const switchedIn = (slot: number) => (r: Recording) => (faultNamed(r, "upgrade").versionSlot = slot);
+  assert.equal(conflict("unfilled", "payments", missedReport, noRecentReport, switchedIn(45)), "VIOLATED");
+  assert.equal(conflict("unfilled", "exchange", furtherKey, placed("unheld", 31), switchedIn(45)), "VIOLATED");
+  assert.equal(conflict("unfilled", "exchange", furtherKey, placed("unheld", 31), switchedIn(31)), "holds");
+  assert.equal(conflict("unfilled", "exchange", upgrade, placed("unheld", 31), switchedIn(31)), "VIOLATED");
+});
+
 test("only a transaction may overtake its sender's bundle, and only on a contended chain", () => {
   const status = (contended: boolean, legs: number) => {
     const record = structuredClone(soundRecord());
