@@ -43,8 +43,6 @@ type Node struct {
 	Congested func(peer wire.NodeID) bool
 	// Archiving is given to the core when it starts.
 	Archiving node.Archiving
-	// AfterTurn, if set, is called when a turn has ended.
-	AfterTurn func()
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
 

@@ -72,9 +72,6 @@ func (l *life) endTurn() {
 		return
 	}
 	w, deadline := l.node.world, l.node.Core.EndTurn()
-	if l.node.AfterTurn != nil {
-		l.node.AfterTurn()
-	}
 	if deadline.IsZero() || deadline.After(l.Now()) {
 		l.overdue = 0
 	} else if l.overdue++; l.overdue > mostOverdueTurns {

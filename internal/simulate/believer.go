@@ -30,19 +30,18 @@ func newBeliever(r *run) *believer {
 type account struct {
 	registry    *wire.Network // which it proves if asked
 	finalHeader []byte
-	// The gateway's registry when it took the executors' signatures, at the earliest, and when it made the answer.
-	gathered, answered *wire.Network
+	gathered    *wire.Network // its registry when it took the executors' signatures, at the earliest
 }
 
 // accountOf is called with a question, and its result with each answer.
 func accountOf(m *machine, g *gateway.Gateway) func() account {
 	asked := m.learnt.Clone()
-	return func() account { return account{m.learnt, g.FinalHeader(), asked, m.learnt} }
+	return func() account { return account{m.learnt, g.FinalHeader(), asked} }
 }
 
-// accountOfUpdate is called with an update. That was made in the turn at whose end it comes, of words that held then.
+// accountOfUpdate is called with an update. All its words must hold by what the gateway knows now.
 func accountOfUpdate(m *machine, g *gateway.Gateway) account {
-	return account{m.learnt, g.FinalHeader(), m.beforeTurn, m.beforeTurn}
+	return account{m.learnt, g.FinalHeader(), m.learnt}
 }
 
 func (b *believer) judge(from account) (*proof.Judge, error) {
@@ -57,7 +56,7 @@ func (b *believer) judge(from account) (*proof.Judge, error) {
 // expects fails the run if an honest gateway's answer did not hold, unless it may just have been too old: the gateway had
 // yet to hear of a hand-over or of new executors that the client knows, or its header is stale. The client then asks again.
 func (b *believer) expects(from account, err error, chains []wire.ChainID, what string) {
-	handedOver := errors.Is(err, wire.ErrRetiredBlock) && from.answered.Epoch() < b.network.Epoch()
+	handedOver := errors.Is(err, wire.ErrRetiredBlock) && from.registry.Epoch() < b.network.Epoch()
 	replaced := errors.Is(err, wire.ErrNoQuorum) && slices.ContainsFunc(chains, func(chain wire.ChainID) bool {
 		return !slices.Equal(b.network.Chain(chain).Executors, from.gathered.Chain(chain).Executors)
 	})

@@ -40,8 +40,6 @@ type machine struct {
 	liar *liar // nil if it is honest
 	// learnt is the registry of its latest start.
 	learnt *wire.Network
-	// beforeTurn is what that was when its present turn began.
-	beforeTurn *wire.Network
 	// lives has the metrics of each start.
 	lives     []*prometheus.Registry
 	startedAt time.Duration
@@ -178,16 +176,11 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 	}
 	m.Node = r.Add(id, func(cfg node.Config) (node.Core, error) {
 		m.lives, m.diskFailed = append(m.lives, m.Metrics), false
-		m.learnt, m.beforeTurn = cfg.Network, cfg.Network.Clone()
+		m.learnt = cfg.Network
 		m.startedAt, m.wasReady = r.Elapsed(), false
 		r.holds(progressReturns, len(m.lives) <= maxLives, "%s has started %d times", m, len(m.lives))
 		return start(cfg)
 	})
-	m.AfterTurn = func() {
-		if m.beforeTurn.Registry().Changes != m.learnt.Registry().Changes {
-			m.beforeTurn = m.learnt.Clone()
-		}
-	}
 	m.Archiving.SegmentBytes = segmentBytes
 	r.machines, r.byNode[m.Node] = append(r.machines, m), m
 	if l == nil {

@@ -48,13 +48,50 @@ func (l *leg) forgetRetired(n *wire.Network) {
 	}
 }
 
-// resolved takes proven outcomes of one chain. Flights keep pointers into the list.
+// words is what a turn has brought that may end flights. Only its end decides, since any event can retire their signers.
+type words struct {
+	outcomes []signedOutcomes
+	flights  []*flight // that have a new word of another kind
+}
+
+// signedOutcomes are under one attestation. Flights keep pointers into the list.
+type signedOutcomes struct {
+	list    []update.ChainOutcome
+	signers *wire.Committee
+}
+
+// resolved takes proven outcomes of one chain.
 func (t *Table) resolved(list []update.ChainOutcome) {
-	now, chain := t.cfg.Now(), list[0].Attestation.Statement.Chain
-	signers := t.cfg.Network.Executors(chain)
+	for i := range list {
+		t.cfg.Log.Outcome(list[i])
+	}
+	t.words.outcomes = append(t.words.outcomes, signedOutcomes{list, t.cfg.Network.Executors(list[0].Attestation.Statement.Chain)})
+}
+
+// heard follows a flight's absence, or word from the log.
+func (t *Table) heard(f *flight) { t.words.flights = append(t.words.flights, f) }
+
+// decide ends the flights that the turn's words allow.
+func (t *Table) decide(now time.Time) {
+	all := t.words
+	t.words = words{}
+	for _, o := range all.outcomes {
+		t.takeOutcomes(o.list, o.signers, now)
+	}
+	for _, f := range all.flights {
+		if !f.over {
+			t.conclude(f, now)
+		}
+	}
+}
+
+func (t *Table) takeOutcomes(list []update.ChainOutcome, signers *wire.Committee, now time.Time) {
+	chain := list[0].Attestation.Statement.Chain
+	if signers != t.cfg.Network.Executors(chain) || list[0].Attestation.Retired(t.cfg.Network) { // a poll gets them again
+		return
+	}
 	for i := range list {
 		o := &list[i]
-		t.cfg.Log.Outcome(*o)
 		f := t.byID[o.Outcome.ID]
 		if f == nil {
 			continue

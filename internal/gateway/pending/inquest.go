@@ -143,7 +143,7 @@ func (t *Table) judged(f *suspect, c *query.Case, proven query.Proven, err error
 		f.tried = append(f.tried, p)
 	default:
 		f.legOn(p.Chain).fromLog = &logWord{proven.Proof, proven.Word}
-		t.conclude(f.flight, t.cfg.Now())
+		t.heard(f.flight)
 	}
 }
 

@@ -74,6 +74,7 @@ type Table struct {
 	fullIDs  fullIDs
 	holds    *admission.Holds[*flight]
 	outcomes *outcomes
+	words    words
 	toFinal  timing.Estimate // from saved
 	polls    polls
 	inquests inquests
@@ -148,6 +149,7 @@ func (t *Table) Deadline() time.Time {
 
 // Deliver gives each session its updates of this turn.
 func (t *Table) Deliver() {
+	t.decide(t.cfg.Now())
 	for _, s := range t.told {
 		s.flush()
 	}
@@ -191,6 +193,7 @@ func (t *Table) queueForKey(f *flight, now time.Time) {
 
 // ServeQueued admits the submissions whose turn has come. It comes before the batcher's end of the turn.
 func (t *Table) ServeQueued(now time.Time) {
+	t.decide(now) // what ends makes room
 	for again := true; again; {
 		again = t.serveQueued(now)
 	}

@@ -154,9 +154,7 @@ func (t *Table) newAbsence(f *flight, chain wire.ChainID) *absence {
 	statement, a := wire.AbsenceOf(n, chain, f.ID, f.expiry), new(absence)
 	a.StatementCollector = t.cfg.Verifier.CollectStatement(n, &statement, func(signatures []wire.TreeSignature) {
 		a.signed = &wire.SignedAbsence{Statement: statement, Signatures: signatures}
-		if !f.over {
-			t.conclude(f, t.cfg.Now())
-		}
+		t.heard(f)
 	})
 	return a
 }
