@@ -182,11 +182,12 @@ func (c *Control) startRamp(claim Claim) *ramp {
 }
 
 // hasRoom lets a sender have as much waiting as it could have in the window, unless it goes on sending though the wait
-// is long: its oldest waiter is overdue, or the chain is at its capacity and a whole flight waits.
+// is long: its oldest waiter is overdue, or the chain is at its capacity and half a flight waits. The limit swings up to
+// about twice queueTarget of work, so a whole flight before a whole flight would take over a second.
 func (c *Control) hasRoom(r *ramp, w *ramped, leg charge, now time.Time) bool {
 	window := &r.chain.window
 	if len(r.waiters) > 0 && now.Sub(r.waiters[0].since) > window.before+window.base+openWait ||
-		len(r.waiters) >= int(r.limit) && now.Sub(r.slowed).Abs() < calmAfter {
+		len(r.waiters) >= int(r.limit)/2 && now.Sub(r.slowed).Abs() < calmAfter {
 		return false
 	}
 	return window.members[r.sender].cost+r.waiting+leg.cost <= window.limit()*memberFactor/(memberFactor+1) && c.mayWait(w)
