@@ -94,13 +94,13 @@ type Control struct {
 	gate         gate
 	window       window
 	unsavedBytes int
-	moved        time.Time      // when something was last saved, or nothing was unsaved
-	chains       []*chain       // by wire.ChainID, so the first is nil
-	ramps        []*ramp        // of all chains, oldest first
-	watched      []*ramp        // those whose first waiter may wait for nothing but them
-	bursts       []*burst       // of all chains, oldest first
-	inBursts     map[Caller]int // the cost that waits in them
-	ramped       shares         // what waits in ramps
+	moved        time.Time // when something was last saved, or nothing was unsaved
+	chains       []*chain  // by wire.ChainID, so the first is nil
+	ramps        []*ramp   // of all chains, oldest first
+	watched      []*ramp   // those whose first waiter may wait for nothing but them
+	bursts       []*burst  // of all chains, oldest first
+	inBursts     map[Caller]backlog
+	ramped       shares // what waits in ramps
 	quotas       ledger.Quotas
 	quoted       *wire.Network // the registry that quotas last followed
 }
@@ -109,7 +109,7 @@ type Control struct {
 func New(n *wire.Network, gateway uint8, v *view.View) *Control {
 	c := &Control{
 		net: n, self: gateway, view: v, window: newWindow(gatewayWindow), chains: []*chain{nil},
-		ramped: newShares(), inBursts: map[Caller]int{}, quotas: ledger.NewQuotas(n), quoted: n.Clone(),
+		ramped: newShares(), inBursts: map[Caller]backlog{}, quotas: ledger.NewQuotas(n), quoted: n.Clone(),
 	}
 	c.gate.intake.Store(MaxUnsaved)
 	c.NoteRegistry()
@@ -151,6 +151,9 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	for i, chain := range c.chains[1:] {
 		_, flagged := slices.BinarySearch(p.Header.Lagging, wire.ChainID(i+1))
 		chain.window.base, chain.window.before = base, c.window.delay.Mean()
+		if chain.window.allowance = 0; !chain.lagged {
+			chain.window.allowance = max(chain.window.before-base, 0)
+		}
 		chain.trial.advance(&chain.window, chain.answered, c.view.RoundTrip, now)
 		chain.advance(slot, now, flagged, bounds)
 	}

@@ -61,7 +61,7 @@ func (t *trial) limit() int { return max(t.first, int(t.shown)) }
 // that takes a whole flight, since the first of any flight are prompt.
 func (t *trial) finished(w *window, delay time.Duration) {
 	worth := func(delay time.Duration) float64 { return float64(w.base+w.lateBy) / float64(max(delay, 1)) }
-	t.shown += min(worth(delay), 1)
+	t.shown += min(worth(delay-w.allowance), 1)
 	t.flown, t.slowest = t.flown+1, max(t.slowest, delay)
 	if w.heldBack && t.flown < firstBurst {
 		return
@@ -75,7 +75,7 @@ func (t *trial) finished(w *window, delay time.Duration) {
 // advance is called for each slot. Nothing fades while work is held up, since that may be the log's doing.
 func (t *trial) advance(w *window, answered bool, roundTrip time.Duration, now time.Time) {
 	if answered || w.held == 0 {
-		t.shown *= math.Exp(-float64(min(now.Sub(t.faded).Abs(), openWait)) / float64(w.longestWait()))
+		t.shown *= math.Exp(-float64(min(now.Sub(t.faded).Abs(), openWait)) / float64(w.longestWait()+w.allowance))
 	}
 	t.first, t.faded = firstBurst+int(firstBurst*roundTrip/burstTrip), now
 }
@@ -102,10 +102,31 @@ type burst struct {
 	credit int
 }
 
+// backlog is what waits in all of a caller's bursts.
+type backlog struct {
+	cost    int
+	longest *burst // as of the last that joined any
+	member  uint64 // that burst's, in the gateway's window
+}
+
+// gatewayHasRoom reports whether the gateway's window could take a leg, and all that waits in its caller's bursts. As in the
+// window itself, the caller's other chains may together have as much as its heaviest.
+func (c *Control) gatewayHasRoom(claim Claim) bool {
+	w, all, leg := &c.window, c.inBursts[claim.caller], claim.atGateway()
+	if leg.cost += all.cost; leg.cost <= w.room(claim.caller, w.limit()) || w.outweighed(leg) {
+		return true
+	}
+	if w.members[leg.member].cost > 0 {
+		w.noteHeavy(leg)
+	}
+	return all.longest != nil && all.member != leg.member &&
+		w.callers[claim.caller]+leg.cost <= 2*(all.longest.waiting+w.members[all.member].cost)
+}
+
 // overdue reports whether its wait is long, and is the chain's doing. A window that sees few outcomes is slow to tell.
 func (b *burst) overdue(now time.Time) bool {
 	w := &b.chain.window
-	return len(b.heads) > 0 && now.Sub(b.heads[0].since) > w.before+w.base+openWait && !w.prompt(w.delay.Mean())
+	return len(b.heads) > 0 && now.Sub(b.heads[0].since) > w.before+w.base+openWait && !w.prompt(w.delay.Mean()-w.allowance)
 }
 
 // queues reports whether a leg has to join its caller's burst. None begins while the window goes by a queue that it has measured.
@@ -126,7 +147,7 @@ func (c *Control) joinBurst(w *ramped, claim Claim, now time.Time) *refusal.Erro
 		all.cost += b.waiting
 	}
 	switch {
-	case c.inBursts[claim.caller]+cost > c.window.room(claim.caller, c.window.limit()):
+	case !c.gatewayHasRoom(claim):
 		c.window.refuse(claim.caller, now)
 		return chain.errFull
 	case !c.mayWait(w):
@@ -184,10 +205,15 @@ func (b *burst) next(now time.Time) *ramped {
 
 // enterBursts takes a submission that begins to wait.
 func (c *Control) enterBursts(w *ramped) {
+	all := c.inBursts[w.claims[0].caller]
 	for _, claim := range w.claims {
-		c.burstOf(claim).waiting += claim.atChain().cost
+		b := c.burstOf(claim)
+		if b.waiting += claim.atChain().cost; all.longest == nil || b.waiting > all.longest.waiting {
+			all.longest, all.member = b, claim.atGateway().member
+		}
 	}
-	if c.inBursts[w.claims[0].caller] += costOfAll(w.claims); w.heads() {
+	all.cost += costOfAll(w.claims)
+	if c.inBursts[w.claims[0].caller] = all; w.heads() {
 		c.passBursts(w)
 	}
 }
@@ -199,7 +225,9 @@ func (c *Control) leaveBursts(w *ramped) {
 		b.waiting, b.credit = b.waiting-cost, min(b.credit+cost, max(firstBurst, 2*cost))
 	}
 	caller := w.claims[0].caller
-	if c.inBursts[caller] -= costOfAll(w.claims); c.inBursts[caller] == 0 {
+	all := c.inBursts[caller]
+	all.cost -= costOfAll(w.claims)
+	if c.inBursts[caller] = all; all.cost == 0 {
 		delete(c.inBursts, caller)
 	}
 }

@@ -47,7 +47,8 @@ func (c *Control) EndTurn(now time.Time) {
 	for caller, held := range c.window.callers {
 		if held >= limit/gatedDivisor {
 			rooms[caller] = new(atomic.Int64)
-			rooms[caller].Store(int64(max(c.window.room(caller, limit), 0)))
+			// The gate knows no chains. So it lets in what a flood for one chain leaves, also when the limit has fallen below that flood.
+			rooms[caller].Store(int64(max(c.window.room(caller, limit), limit/len(c.window.callers)/(memberFactor+1))))
 		}
 	}
 	c.gate.rooms.Store(&rooms)

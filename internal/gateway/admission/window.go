@@ -18,6 +18,9 @@ type window struct {
 	shares
 	// base is the stage's delay without a queue. Work also counts for the time before, until it reaches the stage.
 	base, before time.Duration
+	// allowance is how much longer than base it takes to save, while a chain keeps up with the log. So much of the chain's delay
+	// is the network's too, and no reason to refuse its work. But only a flight that is prompt without it shows room for more.
+	allowance time.Duration
 
 	delay  timing.Estimate
 	rate   float64 // the cost that leaves in a second
@@ -108,7 +111,7 @@ func (w *window) passed(cost int, delay time.Duration, now time.Time) {
 	}
 	w.foresee(cost, delay, now)
 	w.backlog = int(w.rate * (w.before + delay).Seconds())
-	s, late := &w.sample, w.base+w.lateBy
+	s, late := &w.sample, w.base+w.allowance+w.lateBy
 	if w.queued { // that much is meant
 		late += queueTarget
 	}
@@ -131,7 +134,7 @@ func (w *window) passed(cost int, delay time.Duration, now time.Time) {
 	default:
 		w.rate += max((rate-w.rate)/2, (rate-w.rate)/4) // a window that follows every dip causes the next one
 	}
-	w.queued = w.narrowed > 0 && s.least > w.base+queueTarget/2 && w.crowded(now)
+	w.queued = w.narrowed > 0 && !w.prompt(s.least-w.allowance) && w.crowded(now)
 	w.floor, *s = s.least, sample{since: now, least: delay}
 }
 
@@ -145,7 +148,8 @@ func (w *window) resume(now time.Time) {
 //
 // It narrows nothing: the work of a gateway that has failed comes in one lump too, and should lose only its excess.
 func (w *window) foresee(cost int, delay time.Duration, now time.Time) {
-	b, queues := &w.busy, delay > max(w.base, w.floor)+leastQueue || (w.heldBack && !w.prompt(delay))
+	own := delay - w.allowance
+	b, queues := &w.busy, own > max(w.base, w.floor-w.allowance)+leastQueue || (w.heldBack && !w.prompt(own))
 	if w.narrowed > 0 || !queues || now.Sub(w.starved).Abs() < delay {
 		*b, w.foreseen = sample{}, 0
 		return
