@@ -25,7 +25,8 @@ time or the suspension has changed meanwhile, the answer is `unavailable`, and t
 **Cost.** While the log stands, a wrong chain's name gets `unavailable`. A change takes one more round trip, and is `unavailable` after 3 s without a
 quorum of sequencers.
 
-A true refusal of those three kinds takes up to a slot and a round trip to the sequencers. All that wait share one round.
+A true refusal of those three kinds takes a round trip to the sequencers, and up to a quarter of a slot, since all that wait share at most four rounds a slot.
+At first its round left with the next slot's reads, and `TestBadSubmissionsHarmNoOther` was given a second slot for that. It has one again, beside `TestRefusalsWaitForNoSlotAndShareTheirQuestions`.
 
 **Tests,** in `internal/gateway`: `TestAGatewayThatIsCutOffGivesNoFinalRefusal`, `TestAGatewayThatHasJustBeenCutOffGivesNoFinalRefusal`,
 `TestAGatewayThatHasMissedAResumptionDoesNotCallTheChainSuspended`, `TestAGatewayThatGoesDeafDoesNotCallTheNodesUnfit` and

@@ -34,5 +34,5 @@ f + 1 executors, a gateway refuses that chain's submissions that expire over 70 
 A sound fix needs a rule under which an entry in the log does not use up its id, and so a change to what both clients take as proof.
 
 **Tests.** `TestIDsOfOneSecondComeInSmallChunks` in `resolve`, `TestAChainThatIsFullOfIDsGetsOnlyShortLivedOnes` in `gateway`, and `executor/run/room_test.go`.
-There `TestIDsOfTheLongestLifetimeNeedNoFurtherMemory` asked for 60 million ids to take no memory. It now asks that of as many as a model of
-the gateways lets in, at the same rate and for ten lifetimes.
+There `TestIDsOfTheLongestLifetimeNeedNoFurtherMemory` asks for 60 million ids to take no further memory, and is expected to fail.
+`TestIDsThatHonestGatewaysLetInNeedNoFurtherMemory` asks that of as many as a model of the gateways lets in, at the same rate and for ten lifetimes.

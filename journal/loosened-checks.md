@@ -41,13 +41,27 @@ The test of old networks skipped "goes on" if the machine's clock was behind the
 | an early `conflict` | on the executor's own detail text | if its detail is one of the manual's three, and the histories allow for just that reason. See below |
 | `abort_inferred` | until the whole upgrade had ended | in a call that began before its own gateway's old process ended |
 | `migrating` | on the guest at any slot, and on an exchange for a deadline past its first answer | from the switch until the chain's first answer |
-| a block of retired sequencers | for ever after any hand-over | if the gateway had yet to learn of the hand-over: for an ending, when the turn began that sent it |
-| signatures of replaced executors | for ever after | for an ending, if the gateway knew other executors when the turn began that sent it. For a read or lookup, when it got the question |
+| a block of retired sequencers | for ever after any hand-over | if the gateway had yet to learn of the hand-over when it sent the answer |
+| signatures of replaced executors | for ever after | for an ending, if the gateway knew other executors when it sent it. For a read or lookup, when it got the question |
 | any refused answer in a storm of over a minute | always | only a stale header |
 | a commit by the log | as unknown | as a commit, with the silent chains' own outcomes from the end of the run |
 
 A wrong guess: we once excused replaced executors in any ending, if its gateway had first got the submission before the change (396450d), even in an
 earlier life. We took it that a gateway may gather signatures, learn of the change, and then answer. That was [a fault](bug-outcome-told-with-a-replaced-key.md).
+
+### Loosened when a fix failed them
+
+| check, and the commit that loosened it | today |
+|---|---|
+| `TestBadSubmissionsHarmNoOther`, two slots for one, e39d38b | one slot again. The refusal's barrier [waited for a slot](bug-gateway-behind-refuses-for-good.md) |
+| `TestAGatewayThatIsCutOffGivesNoFinalRefusal`, 1 s for none, e39d38b | one round trip, 1 ms. See below |
+| `TestIDsOfTheLongestLifetimeNeedNoFurtherMemory`, only honest gateways, 9a7c75c | as it was, and expected to fail as it was: [the fault is open](bug-remembered-ids.md). The model of honest gateways has a name of its own |
+| a hand-over in the turn of an ending, 696a9d2 | no excuse, nor for replaced executors. [The gateway is fixed](bug-outcome-told-with-a-replaced-key.md) |
+| `TestAProgramNeedsTheVersionsThatItsChainHasRun`, replaced in 97fc4c8 | back word for word, and it passes. It has a network of version 3 alone. Its successor stays for those that were upgraded |
+
+The wait of none was wrong by the manual. It was for the test's last step, a true `expiry_too_far` after the gateway is back. The manual allows that code only once the
+sequencers have shown that the gateway has the newest slot. One that answers in no time cannot tell that it has not just been cut off again, which
+`TestAGatewayThatHasJustBeenCutOffGivesNoFinalRefusal` forbids. The steps in which it is cut off were never loosened.
 
 ### An early `conflict`
 
@@ -59,6 +73,9 @@ on unrelated keys was reason enough, and 55f5182 gave that excuse to more legs, 
 | a missed report | it is a bundle, and no commit shows that the chain's reports were being taken |
 | a further key | a later call of its signer on that chain may share a key with it; or those calls name over 1,024; or there is such a call, and an upgrade while it was open |
 | an upgrade | one of that chain while it was open, and a later call of its signer |
+
+The checker of 450da15 allowed none. All three came with version 3 of the rules, and the manual lists them. So none passes in a slot of older rules, and the switch
+of the rules, which had passed for an upgrade of the application, does not.
 
 Since 5c0a072 any passed call can end for a further key, so the check no longer asks that it be a deciding or contended chain's leg. The manual lacked that, and the details.
 

@@ -12,8 +12,7 @@ We ran the seeds from 81,000,000 to 81,009,499, with hashes for signatures, on b
 | 81,009,038 at 64ed895 | `progress_returns`: a storage node not ready in 20 s | It waited out a batch's life for a lying gateway, at 2 to 4 slots a second. The log was 8 h ahead. Three sequencers had booted and read the slower floor, while two still doubted the step back. The blocks of those two got a second ahead, and their views timed out |
 | 81,008,567 at 64ed895 | `true_answers`: a client refused an honest gateway's ending | The gateway had proven it by outcomes signed ahead, and learnt of a hand-over later in the same turn, before the update left. The client rightly refuses that proof, as it does one that a hand-over overtakes on the way. The check excused only the latter |
 
-The second and fifth [are fixed](bug-saved-resend-is-paced.md). The last is now excused, for that one turn. We left the gateway: a hand-over can overtake an update just as well once it has left the core, and the client asks again
-in both cases.
+The second and fifth [are fixed](bug-saved-resend-is-paced.md). So [is the last](bug-outcome-told-with-a-replaced-key.md).
 
 The third passes on its build with [the horizon](bug-gateway-hides-a-receipt.md) applied, which halves that wait. The fourth [is fixed](bug-short-patience-times-out-a-bundle.md).
 The sixth passes on its build with the consensus of a810b943, whose leaders date blocks by the time that a quorum reads.
