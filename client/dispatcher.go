@@ -37,6 +37,7 @@ type dispatcher struct {
 	closed       bool
 	pending      schedule
 	pendingBytes int
+	lines        map[lineKey]*line
 	lastTag      uint64
 	budget       retryBudget
 	brief        briefCalls
@@ -50,7 +51,7 @@ type dispatcher struct {
 
 func newDispatcher(n *Network, options *Options) *dispatcher {
 	d := &dispatcher{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1)}
-	d.budget.spent = map[cause]float64{}
+	d.budget.spent, d.lines = map[cause]float64{}, map[lineKey]*line{}
 	d.current.Store(new(fleet))
 	return d
 }
@@ -84,14 +85,29 @@ func (d *dispatcher) admit(r *request) *Error {
 		return newError(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
 	}
 	r.deadline = now + min(d.options.Timeout, math.MaxInt64-now)
-	if l, rank := d.fleet().choose(r.route, 0, now); l == nil {
+	d.join(r)
+	l, rank := d.fleet().choose(r.route, 0, now)
+	lead, ok := r.lead()
+	if l != nil && lead != nil {
+		l, rank = lead, d.fleet().rankOf(r.route, lead)
+	}
+	if l == nil {
 		d.schedule(r, now)
-	} else if e := l.pauses.stopping(r, now); e == nil {
-		d.attach(r, l, rank, now)
-	} else if wait, last := d.afterFailure(l, &r.failover, d.prospects(r.route, true), e, now); last == nil {
+	} else if e := l.pauses.stopping(r, now); e != nil {
+		wait, last := d.afterFailure(l, &r.failover, d.prospects(r.route, true), e, now)
+		if last != nil {
+			d.leaveLines(r, now)
+			return new(*last)
+		}
+		r.stall()
 		d.schedule(r, now+wait)
+	} else if ok && !r.stalled() {
+		d.attach(r, l, rank, now)
+	} else if e := r.refusalAhead(); e == nil || (e.RetryAfter <= d.options.RetryFor && d.budget.spend(d.causeOf(e), now)) {
+		d.waitBehind(r, now)
 	} else {
-		return new(*last)
+		d.leaveLines(r, now)
+		return new(*e)
 	}
 	d.pendingBytes += r.size
 	return nil
@@ -114,18 +130,18 @@ func (d *dispatcher) wouldRefuse(r route, chains []ChainID) *Error {
 
 // cancel ends a request with an error, unless it has ended.
 func (d *dispatcher) cancel(r *request, err error) {
-	d.lock()
+	now := d.lock()
 	defer d.unlock()
 	if !r.finished {
-		d.finish(r, err)
+		d.finish(r, err, now)
 	}
 }
 
 func (d *dispatcher) close() {
-	d.lock()
+	now := d.lock()
 	defer d.unlock()
 	for d.closed = true; len(d.pending) > 0; {
-		d.fail(d.pending[len(d.pending)-1], errClosed())
+		d.fail(d.pending[len(d.pending)-1], errClosed(), now)
 	}
 }
 
@@ -158,6 +174,8 @@ func (d *dispatcher) newTag() uint64 {
 func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
 	r.attempt, r.rank = attempt{link: l, tag: d.newTag(), began: now, known: d.network.Registry().Changes}, rank
 	l.add(r)
+	r.noteAttempt()
+	d.wakeNext(r, now)
 	d.schedule(r, now+d.patienceFor(r))
 	d.expectSpeech(now)
 }
@@ -189,15 +207,21 @@ func (d *dispatcher) shareOfTimeout(r *request, wait time.Duration) time.Duratio
 	return wait
 }
 
-// dispatch begins a new attempt where the failover has turned, or else at the best gateway from r.rank on.
+// dispatch begins a new attempt where the failover has turned, or else at the best gateway from r.rank on, as far as
+// the request's lines allow.
 func (d *dispatcher) dispatch(r *request, now time.Duration) {
-	if l := r.hop; l != nil {
-		r.hop = nil
-		d.attach(r, l, r.rank, now)
-	} else if l, rank := d.fleet().choose(r.route, r.rank, now); l != nil {
-		d.attach(r, l, rank, now)
-	} else {
+	l, rank := r.hop, r.rank
+	if l == nil {
+		l, rank = d.fleet().choose(r.route, r.rank, now)
+	}
+	if r.behind = false; l == nil {
+		d.wakeNext(r, now) // the outage is theirs too
 		d.retry(r, nil, d.fleet().choice(r.route, 0).absence, now)
+	} else if to := d.keepOrder(r, l, now); to != nil {
+		if r.hop = nil; to != l {
+			rank = d.fleet().rankOf(r.route, to)
+		}
+		d.attach(r, to, rank, now)
 	}
 }
 
@@ -212,7 +236,7 @@ func (d *dispatcher) move(r *request, now time.Duration) {
 // those that no other would serve better.
 func (d *dispatcher) leave(l *link, now time.Duration) {
 	for _, tag := range slices.Sorted(maps.Keys(l.attempts)) {
-		if r := l.attempts[tag]; !l.connected || (r.betterOff(l, d.fleet().links, now) && !d.awaitsDownload(r, now)) {
+		if r := l.attempts[tag]; !l.connected || (r.betterOff(l, d.fleet().links, now) && !r.followsOne() && !d.awaitsDownload(r, now)) {
 			d.move(r, now)
 		}
 	}
@@ -232,6 +256,7 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 		// This machine's clock may be ahead. The submission waits for its time, and later ones allow for the lead.
 		noteLogTime(d.network, r.submission.body.Header.NotBefore.Add(-e.RetryAfter))
 		r.rank++ // the gateway's clock may be the wrong one
+		d.leaveLines(r, now)
 		d.schedule(r, now+min(e.RetryAfter, maxBackoff))
 		return
 	}
@@ -241,6 +266,7 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 	if e.Code == CodeOutcomeUnknown {
 		r.expose()
 	}
+	r.noteRefusal(e)
 	l.blame(e, now)
 	d.retry(r, l, e, now)
 }
@@ -249,7 +275,7 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 func (d *dispatcher) retry(r *request, l *link, e *Error, now time.Duration) {
 	switch wait, last := d.afterFailure(l, &r.failover, d.prospects(r.route, true), e, now); {
 	case last != nil:
-		d.fail(r, last)
+		d.fail(r, last, now)
 	case wait == 0:
 		d.dispatch(r, now)
 	default:
@@ -285,17 +311,18 @@ func (d *dispatcher) causeOf(e *Error) cause {
 }
 
 // fail ends a request with a copy of an error, which says whether any of its attempts may be ordered.
-func (d *dispatcher) fail(r *request, e *Error) {
+func (d *dispatcher) fail(r *request, e *Error, now time.Duration) {
 	r.abandon()
 	own := *e
 	if r.submission != nil && !r.exposed() {
 		r.submission.markTurnedAway(&own)
 	}
-	d.finish(r, &own)
+	d.finish(r, &own, now)
 }
 
-func (d *dispatcher) finish(r *request, err error) {
+func (d *dispatcher) finish(r *request, err error, now time.Duration) {
 	r.abandon()
+	d.leaveLines(r, now)
 	r.dropKept()
 	r.finished, r.err = true, err
 	d.pendingBytes -= r.size
@@ -324,7 +351,7 @@ func (d *dispatcher) step() (sleep time.Duration, busy bool) {
 func (d *dispatcher) revisit(r *request, now time.Duration) {
 	switch {
 	case now >= r.deadline:
-		d.fail(r, newError(CodeTimeout, "no answer within %v", d.options.Timeout).after(firstBackoff))
+		d.fail(r, newError(CodeTimeout, "no answer within %v", d.options.Timeout).after(firstBackoff), now)
 	case r.link == nil:
 		d.dispatch(r, now)
 	case d.probes(r, now):
@@ -347,7 +374,7 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 		l := r.link
 		r.abandon()
 		d.retry(r, l, unreachable(errSilent), now)
-	case d.budget.spend(overdue, now):
+	case !r.followsOne() && d.budget.spend(overdue, now):
 		r.overdue++
 		d.move(r, now)
 	default:

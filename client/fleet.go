@@ -103,7 +103,7 @@ func (d *dispatcher) rehome() {
 	}
 }
 
-// routeFor keeps each sender at one of a chain's usual gateways, so that its calls stay in order. It deals the chains
+// routeFor keeps each sender at one of a chain's usual gateways. It deals the chains
 // that were registered later out in turn.
 //
 // One of the first chains can be all of a gateway's load. So if that is lost, its senders do not all move to the same one.
@@ -130,6 +130,16 @@ func (f *fleet) choice(r route, rank int) *link {
 		return links[home]
 	}
 	return links[(home+1+(r.step+rank)%(n-1))%n]
+}
+
+// rankOf is the reverse of choice, or zero for a gateway that has left.
+func (f *fleet) rankOf(r route, l *link) int {
+	for rank := range f.links {
+		if f.choice(r, rank) == l {
+			return rank
+		}
+	}
+	return 0
 }
 
 // choose returns the route's first gateway in the best condition, counting from a rank. It returns nil if none is

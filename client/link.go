@@ -72,7 +72,7 @@ func (l *link) add(r *request) {
 	if len(l.unsent) == 0 {
 		wake(l.woken)
 	}
-	if l.attempts[r.tag] = r; r.submission != nil && !r.exposed() && r.refusedForGood() {
+	if l.attempts[r.tag] = r; (r.submission != nil && !r.exposed() && r.refusedForGood()) || (len(l.held) > 0 && r.followsOne()) {
 		// A copy in the socket of a frozen gateway would leave the fate of a refused submission open.
 		l.held, l.nextPing = append(l.held, r.tag), 0
 	} else {

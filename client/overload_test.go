@@ -147,7 +147,10 @@ func TestRetriesHaveABudget(t *testing.T) {
 func TestOneChainsRetriesLeaveAnothersBudgetAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateways := newFakes(t, crowded(client.CodeChainLagging, "chain-1", time.Second))
-		c, s := dial(t, gateways, client.Options{}), build(t, "chain-1")
+		c := dial(t, gateways, client.Options{})
+		// The flood is bob's, or alice's later submissions would wait behind it.
+		s, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-1", Method: "call"}}}, bob)
+		require.NoError(t, err)
 		for range 2 * 4096 {
 			_ = c.Send(s, client.Watch{}) // half are refused
 		}

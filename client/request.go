@@ -22,6 +22,9 @@ type request struct {
 	attempt
 	kept attempt // one that stepAside has left, and that may yet bring the ending or the answer
 	failover
+	turn
+	blocks   bool // its caller waits for its end
+	placed   bool // its caller has chosen its gateway
 	resend   bool // the submission was sent in an earlier call
 	finished bool
 	overdue  int // attempts that were given up as too slow
@@ -58,7 +61,10 @@ func (a *attempt) sent() bool { return a.sentAt != 0 }
 // The methods down to dropKept are called with the dispatcher's mutex held.
 
 // expose notes that an attempt may be ordered. The submission is then pursued until its timeout.
-func (r *request) expose() { r.persistent = r.submission != nil }
+func (r *request) expose() {
+	r.persistent = r.submission != nil
+	r.noteExposure()
+}
 
 func (r *request) exposed() bool { return r.persistent }
 

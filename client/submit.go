@@ -21,7 +21,8 @@ type Watch struct {
 // SendOption adjusts one call.
 type SendOption struct{ gateway int }
 
-// Via sends through the gateway at this position in the registry, for as long as that gateway works.
+// Via sends through the gateway at this position in the registry, for as long as that gateway works. Such a submission
+// keeps no order with others.
 func Via(gateway int) SendOption { return SendOption{gateway: gateway} }
 
 // UsualGateway is the gateway that s goes to while all are well.
@@ -55,34 +56,37 @@ func (c *Client) via(options []SendOption) (*link, error) {
 }
 
 // Send starts a submission and returns at once. If it returns an error, nothing was sent and w is not called.
-// The same submission may be sent several times, even at once.
+// The same submission may be sent several times, even at once. Those of one signer on a chain are saved in the order of
+// these calls, and one that a later one has passed ends with its refusal.
 func (c *Client) Send(s *Submission, w Watch, options ...SendOption) error {
-	_, err := c.send(s, w, options)
+	_, err := c.send(&request{submission: s, watch: w}, options)
 	return err
 }
 
-func (c *Client) send(s *Submission, w Watch, options []SendOption) (*request, error) {
+func (c *Client) send(r *request, options []SendOption) (*request, error) {
+	s := r.submission
 	s.calls.Add(1)
-	r, err := c.start(s, w, options)
+	r, err := c.start(r, options)
 	if e, ok := errors.AsType[*Error](err); ok {
 		s.markTurnedAway(e)
 	}
 	return r, err
 }
 
-func (c *Client) start(s *Submission, w Watch, options []SendOption) (*request, error) {
+func (c *Client) start(r *request, options []SendOption) (*request, error) {
+	s := r.submission
 	if s.network.ID != c.network.ID {
 		return nil, newError(CodeWrongNetwork, "the submission was built for another network")
 	}
 	if missing := s.Unsigned(); len(missing) > 0 {
 		return nil, newError(CodeBadSignature, "%s has not signed", missing[0])
 	}
-	r := &request{submission: s, watch: w, size: len(s.encoded), route: c.routeOf(s), resend: s.sent.Load()}
+	r.size, r.route, r.resend = len(s.encoded), c.routeOf(s), s.sent.Load()
 	chosen, err := c.via(options)
 	if err != nil {
 		return nil, err
 	} else if chosen != nil {
-		r.home = chosen
+		r.home, r.placed = chosen, true
 	}
 	r.chains = r.chainRoom[:0]
 	for _, leg := range s.body.Header.Legs {
@@ -97,7 +101,7 @@ func (c *Client) start(s *Submission, w Watch, options []SendOption) (*request, 
 // Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.
 func (c *Client) Submit(ctx context.Context, s *Submission, options ...SendOption) (*Outcome, error) {
 	return wait(ctx, c, func(done func(*Outcome, error)) (*request, error) {
-		return c.send(s, Watch{Final: done}, options)
+		return c.send(&request{submission: s, watch: Watch{Final: done}, blocks: true}, options)
 	})
 }
 

@@ -40,6 +40,10 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 			d.refuse(r, e, now)
 			continue
 		}
+		if !r.inTurn() {
+			d.takeBack(r, now)
+			continue
+		}
 		r.sentAt, size = now, size+r.size+itemBytes
 		if r.read != nil {
 			f.Reads = append(f.Reads, r.read.frame)
@@ -87,6 +91,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 			if to.saved = append(to.saved, r); r != nil {
 				r.saved, r.taken = true, true
 				r.expose()
+				d.leaveLines(r, now)
 			}
 		}
 	}
@@ -160,11 +165,12 @@ func (d *dispatcher) conclude(l *link, verdicts []verdict) {
 		}
 		if v.outcome != nil {
 			l.noteOutcome(r, now)
+			r.expose()
 		}
 		if v.outcome == nil && v.snapshot == nil {
-			d.finish(r, errExpired())
+			d.finish(r, errExpired(), now)
 		} else {
-			d.finish(r, nil)
+			d.finish(r, nil, now)
 		}
 	}
 	if commits > 0 {

@@ -1,0 +1,274 @@
+package client
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// A gateway saves one signer's submissions on a chain in the order in which it gets them. So the client keeps those that
+// are not yet saved in a line, and gives a gateway none of them before the earlier ones. One that a gateway has refused
+// goes again only if no later one can have passed it.
+//
+// All of this runs with the dispatcher's mutex held.
+
+type lineKey struct {
+	signer PublicKey
+	chain  ChainID
+}
+
+type line struct {
+	key  lineKey
+	last *spot
+	// lastOpen is at or after the last spot whose request has an attempt.
+	lastOpen *spot
+	// lastExposed is the number of the last request that may be ordered, which may have left the line.
+	lastExposed uint64
+	// stalled keeps new requests back, from when one has to wait until the last has gone.
+	stalled bool
+	// refusal is the last that a request may be retried after, until one is saved.
+	refusal *Error
+	// begun counts the attempts since the last refusal.
+	begun uint
+}
+
+// firstBurst is how many requests of a line go at once after a refusal. It doubles at each step, so that a gateway that is
+// still full gets few.
+const firstBurst = 4
+
+// spot is a request's place in one line.
+type spot struct {
+	request    *request
+	line       *line
+	prev, next *spot
+}
+
+// turn is a request's part in the lines.
+type turn struct {
+	number uint64 // rises along each line
+	spots  []spot // one for each leg, or none once it has left
+	behind bool   // it is due, and waits for earlier ones
+	// setback is the refusal that has cost it its place at a gateway.
+	setback *Error
+}
+
+// lineKeys yields the lines of a submission.
+func (s *Submission) lineKeys(yield func(int, lineKey) bool) {
+	for i, leg := range s.body.Header.Legs {
+		if !yield(i, lineKey{s.body.Legs[i].Signer, leg.Chain}) {
+			return
+		}
+	}
+}
+
+// join puts a submission at the end of its lines. A call that blocks starts none, since its caller sends nothing after it.
+func (d *dispatcher) join(r *request) {
+	if r.submission == nil || r.placed {
+		return
+	}
+	wanted := !r.blocks
+	for _, key := range r.submission.lineKeys {
+		wanted = wanted || d.lines[key] != nil
+	}
+	if !wanted {
+		return
+	}
+	r.number, r.spots = d.newTag(), make([]spot, len(r.chains))
+	for i, key := range r.submission.lineKeys {
+		l := d.lines[key]
+		if l == nil {
+			l = &line{key: key}
+			d.lines[key] = l
+		}
+		s := &r.spots[i]
+		if *s = (spot{request: r, line: l, prev: l.last}); l.last != nil {
+			l.last.next = s
+		}
+		l.last = s
+	}
+}
+
+// leaveLines is for a request that later ones need no longer wait for.
+func (d *dispatcher) leaveLines(r *request, now time.Duration) {
+	d.wakeNext(r, now)
+	for i := range r.spots {
+		s, l := &r.spots[i], r.spots[i].line
+		if s.prev != nil {
+			s.prev.next = s.next
+		}
+		if s.next != nil {
+			s.next.prev = s.prev
+		} else if l.last = s.prev; l.last == nil {
+			delete(d.lines, l.key)
+		}
+		if l.lastOpen == s {
+			l.lastOpen = s.prev
+		}
+		if r.exposed() {
+			l.refusal = nil
+		}
+	}
+	r.turn = turn{}
+}
+
+// wakeNext has the requests after r see whether they should go, or follow it.
+func (d *dispatcher) wakeNext(r *request, now time.Duration) {
+	for i := range r.spots {
+		s, due := r.spots[i].next, now
+		if s == nil || !s.request.behind && !s.request.awaitsOther(r.link) {
+			continue
+		}
+		if l := s.line; r.link != nil && l.refusal != nil && l.begun >= firstBurst && bits.OnesCount(l.begun) == 1 {
+			due += leastSleep
+		}
+		d.schedule(s.request, due)
+	}
+}
+
+// awaitsOther reports whether r waits for the answer of another gateway than l.
+func (r *request) awaitsOther(l *link) bool {
+	return l != nil && r.link != nil && r.link != l && r.stopReading == nil
+}
+
+// waitBehind holds a request that has no attempt until an earlier one moves, or its patience with refusals ends.
+func (d *dispatcher) waitBehind(r *request, now time.Duration) {
+	r.behind = true
+	r.stall()
+	if end := d.retriesEnd(r); now < end {
+		d.schedule(r, end)
+	} else {
+		d.schedule(r, now+maxBackoff)
+	}
+}
+
+func (d *dispatcher) retriesEnd(r *request) time.Duration {
+	return r.deadline - max(d.options.Timeout-max(d.options.RetryFor, 0), 0)
+}
+
+// refusalAhead returns the refusal that holds up the requests before this one, or nil.
+func (t *turn) refusalAhead() *Error {
+	for i := range t.spots {
+		if s := &t.spots[i]; s.prev != nil && s.line.refusal != nil {
+			return s.line.refusal
+		}
+	}
+	return nil
+}
+
+// noteRefusal follows the end of an attempt by one.
+func (r *request) noteRefusal(e *Error) {
+	if r.stall(); e.final() {
+		return
+	}
+	for i := range r.spots {
+		r.spots[i].line.refusal, r.spots[i].line.begun = e, 0
+	}
+	if !r.exposed() {
+		r.setback = e
+	}
+}
+
+func (t *turn) stall() {
+	for i := range t.spots {
+		t.spots[i].line.stalled = true
+	}
+}
+
+func (t *turn) stalled() bool {
+	return slices.ContainsFunc(t.spots, func(s spot) bool { return s.prev != nil && s.line.stalled })
+}
+
+// noteAttempt follows the start of one.
+func (t *turn) noteAttempt() {
+	t.behind, t.setback = false, nil
+	for i := range t.spots {
+		s, l := &t.spots[i], t.spots[i].line
+		if l.lastOpen == nil || l.lastOpen.request.number < t.number {
+			l.lastOpen = s
+		}
+		l.stalled = l.stalled && s != l.last
+		l.begun++
+	}
+}
+
+func (t *turn) noteExposure() {
+	for i := range t.spots {
+		l := t.spots[i].line
+		l.lastExposed = max(l.lastExposed, t.number)
+	}
+}
+
+// lead returns the gateway that has the requests just before this one, or nil if there are none. It reports false
+// unless one gateway has them all.
+func (t *turn) lead() (at *link, ok bool) {
+	for i := range t.spots {
+		if s := t.spots[i].prev; s != nil {
+			l := s.request.link
+			if l == nil || !l.connected || (at != nil && l != at) {
+				return nil, false
+			}
+			at = l
+		}
+	}
+	return at, true
+}
+
+// inTurn reports whether r's gateway gets the requests just before it first.
+func (r *request) inTurn() bool {
+	return !slices.ContainsFunc(r.spots, func(s spot) bool {
+		return s.prev != nil && (s.prev.request.link != r.link || s.prev.request.tag > r.tag)
+	})
+}
+
+// followsOne reports whether r's gateway also has a request just before it, which is to leave first.
+func (r *request) followsOne() bool {
+	return slices.ContainsFunc(r.spots, func(s spot) bool { return s.prev != nil && s.prev.request.link == r.link })
+}
+
+// passed reports whether a later request may be ordered.
+func (t *turn) passed() bool {
+	return slices.ContainsFunc(t.spots, func(s spot) bool { return s.line.lastExposed > t.number })
+}
+
+// mayBePassed reports whether a later request has an attempt.
+func (t *turn) mayBePassed() bool {
+	return slices.ContainsFunc(t.spots, func(s spot) bool {
+		l := s.line
+		for l.lastOpen != nil && l.lastOpen.request.link == nil {
+			l.lastOpen = l.lastOpen.prev
+		}
+		return l.lastOpen != nil && l.lastOpen.request.number > t.number
+	})
+}
+
+// takeBack ends an unsent attempt that is no longer in turn. The refusal of the request before it is its own too.
+func (d *dispatcher) takeBack(r *request, now time.Duration) {
+	if e := r.refusalAhead(); e != nil && !r.exposed() {
+		d.refuse(r, e, now)
+	} else {
+		r.release()
+		d.schedule(r, now)
+	}
+}
+
+// keepOrder decides where a request goes that would otherwise go to l. It returns nil if it has ended it, or has it wait.
+func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
+	lead, ok := r.lead()
+	switch {
+	case r.setback != nil && r.passed():
+		last := *r.setback
+		last.Message += "; it was not sent again, since a later submission of its signer has gone ahead"
+		d.fail(r, &last, now)
+	case !ok && !r.exposed() && r.refusalAhead() != nil && now >= d.retriesEnd(r):
+		d.fail(r, r.refusalAhead(), now)
+	case !ok || (lead != nil && r.hop != nil && r.hop != lead):
+		d.waitBehind(r, now)
+	case r.setback != nil && r.mayBePassed():
+		d.schedule(r, now+leastSleep)
+	case lead != nil:
+		return lead
+	default:
+		return l
+	}
+	return nil
+}

@@ -1,0 +1,254 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/wire"
+)
+
+// sender sends alice's submissions from one goroutine, and keeps the order in which the gateways first save them.
+type sender struct {
+	*testing.T
+	open sync.WaitGroup
+
+	mu    sync.Mutex
+	sent  []*client.Submission
+	saved []client.ID
+	errs  map[client.ID]error
+}
+
+func newSender(t *testing.T) *sender { return &sender{T: t, errs: map[client.ID]error{}} }
+
+func (s *sender) saves(m *frame.Reply, tag uint64, submission *wire.Submission) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if id := submission.Header.ID(); !slices.Contains(s.saved, id) {
+		s.saved = append(s.saved, id)
+	}
+	commits(m, tag, submission)
+}
+
+// refusing refuses the submissions for which now reports true, and saves the others.
+func (s *sender) refusing(code client.Code, now func() bool) behaviour {
+	return func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+		if now() {
+			refuses(code, 50*time.Millisecond)(m, tag, submission)
+		} else {
+			s.saves(m, tag, submission)
+		}
+	}
+}
+
+func (s *sender) send(c *client.Client, chains ...string) *client.Submission {
+	submission := build(s, chains...)
+	s.sent = append(s.sent, submission)
+	s.open.Add(1)
+	require.NoError(s, c.Send(submission, client.Watch{Final: func(_ *client.Outcome, err error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err != nil {
+			s.errs[submission.ID()] = err
+		}
+		s.open.Done()
+	}}))
+	return submission
+}
+
+// disorder waits for all ends. It returns an error if two submissions of one chain were saved out of order.
+func (s *sender) disorder() error {
+	s.open.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	newest := map[wire.ChainID]int{}
+	for _, id := range s.saved {
+		number := slices.IndexFunc(s.sent, func(sent *client.Submission) bool { return sent.ID() == id })
+		for _, chain := range bodyOf(s, s.sent[number]).Header.Chains() {
+			if number < newest[chain] {
+				return fmt.Errorf("number %d was saved after %d", number, newest[chain])
+			}
+			newest[chain] = number
+		}
+	}
+	return nil
+}
+
+func (s *sender) requireAllInOrder() {
+	require.NoError(s, s.disorder())
+	require.Empty(s, s.errs)
+}
+
+func first(count int64) func() bool {
+	var seen atomic.Int64
+	return func() bool { return seen.Add(1) <= count }
+}
+
+func TestATransactionDoesNotPassItsSignersBundleThroughAnotherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, s.saves, s.saves)
+		gateways[1].roundTrip = 10 * time.Millisecond
+		c := dial(t, gateways, client.Options{})
+		require.Equal(t, 1, c.UsualGateway(s.send(c, "chain-1", "chain-2")))
+		require.Equal(t, 0, c.UsualGateway(s.send(c, "chain-1")))
+		s.requireAllInOrder()
+
+		mustCommit(t, c, build(t, "chain-1"))
+		require.EqualValues(t, 1, gateways[0].received.Load(), "with none unsaved, the usual gateway has the next")
+	})
+}
+
+func TestRetriesKeepASignersOrder(t *testing.T) {
+	for _, code := range []client.Code{client.CodeChainLagging, client.CodeOverloaded, client.CodeUnavailable} {
+		t.Run(string(code), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, until := newSender(t), time.Now().Add(time.Second+time.Millisecond)
+				paused := s.refusing(code, func() bool { return time.Now().Before(until) })
+				c := dial(t, newFakes(t, paused, paused), client.Options{})
+				for range 60 {
+					s.send(c, "chain-1")
+					time.Sleep(30 * time.Millisecond)
+				}
+				s.requireAllInOrder()
+			})
+		})
+	}
+}
+
+func TestThoseBehindALastingRefusalEndWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, refuses(client.CodeUnavailable, 50*time.Millisecond))
+		gateways[0].roundTrip = 80 * time.Millisecond
+		c := dial(t, gateways, client.Options{})
+		for range 500 {
+			s.send(c, "chain-1")
+			time.Sleep(time.Millisecond)
+		}
+		began := time.Now()
+		s.open.Wait()
+		require.Less(t, time.Since(began), 6*time.Second, "RetryFor and a backoff, for all together")
+		for _, sent := range s.sent {
+			requireDeclined(t, s.errs[sent.ID()], client.CodeUnavailable)
+		}
+	})
+}
+
+func TestAnOverdueSubmissionDoesNotPassEarlierOnesThroughAnotherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, swallows, s.saves)
+		c := dial(t, gateways, client.Options{})
+		for range 400 {
+			s.send(c, "chain-1")
+		}
+		s.requireAllInOrder()
+	})
+}
+
+func TestARefusedSubmissionIsNotSentAgainBehindALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, s.refusing(client.CodeSenderOverload, first(1)))
+		gateways[0].roundTrip = 10 * time.Millisecond
+		c := dial(t, gateways, client.Options{})
+		refused := s.send(c, "chain-1")
+		s.send(c, "chain-1")
+		require.NoError(t, s.disorder())
+		require.Len(t, s.errs, 1)
+		requireDeclined(t, s.errs[refused.ID()], client.CodeSenderOverload)
+		require.ErrorContains(t, s.errs[refused.ID()], "a later submission of its signer has gone ahead")
+	})
+}
+
+func TestCallsThatBlockAreRetriedWhateverHasPassedThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		c := dial(t, newFakes(t, s.refusing(client.CodeSenderOverload, first(5))), client.Options{})
+		for range 10 {
+			s.open.Go(func() { mustCommit(t, c, build(t, "chain-1")) })
+		}
+		s.open.Wait()
+	})
+}
+
+func TestASubmissionWaitsForNoOtherSignerOrChainNorForOneThatIsNotValidYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, refuses(client.CodeNotYetValid, 30*time.Second))
+		c := dial(t, gateways, client.Options{})
+		require.NoError(t, c.Send(build(t, "chain-1"), client.Watch{}))
+		time.Sleep(10 * time.Millisecond)
+		gateways[0].set(refuses(client.CodeSenderOverload, 2*time.Second))
+		require.NoError(t, c.Send(build(t, "chain-3"), client.Watch{}))
+		time.Sleep(10 * time.Millisecond)
+
+		gateways[0].set(commits)
+		began := time.Now()
+		bobs, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-3", Method: "call"}}}, bob)
+		require.NoError(t, err)
+		mustCommit(t, c, bobs)
+		mustCommit(t, c, build(t, "chain-1"))
+		require.Less(t, time.Since(began), 50*time.Millisecond)
+	})
+}
+
+// A gateway that is frozen saves what it was sent once it thaws.
+func TestRandomRefusalsOrPausesKeepASignersOrder(t *testing.T) {
+	codes := []client.Code{client.CodeChainLagging, client.CodeOverloaded, client.CodeUnavailable, client.CodeSenderOverload}
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			s, random := newSender(t), rand.New(rand.NewPCG(seed, 0))
+			var faulty [2]atomic.Bool
+			gateways := newFakes(t, s.saves, s.saves)
+			for i, g := range gateways {
+				if g.roundTrip = time.Duration(random.IntN(4)) * time.Millisecond; seed%2 == 0 {
+					g.set(s.refusing(codes[random.IntN(len(codes))], faulty[i].Load))
+				}
+			}
+			c := dial(t, gateways, client.Options{})
+			for i := range 100 {
+				if at := random.IntN(2); random.IntN(10) == 0 && i < 90 {
+					fault := []*atomic.Bool{&faulty[at], &gateways[at].frozen}[seed%2]
+					fault.Store(true)
+					time.AfterFunc(time.Duration(random.IntN(600))*time.Millisecond, func() { fault.Store(false) })
+				}
+				chains := []string{"chain-1", "chain-2", "chain-3"}
+				random.Shuffle(len(chains), func(i, j int) { chains[i], chains[j] = chains[j], chains[i] })
+				s.send(c, chains[:1+random.IntN(2)]...)
+				time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+			}
+			require.NoError(t, s.disorder(), "seed %d", seed)
+			for id, err := range s.errs {
+				require.ErrorContains(t, err, "gone ahead", "seed %d", seed)
+				require.NotContains(t, s.saved, id)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+// The first has no answer from one gateway, so the client must pursue it, and the other gateway refuses it alone.
+func TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, swallows, s.refusing(client.CodeSenderOverload, first(1)))
+		gateways[1].roundTrip = 10 * time.Millisecond
+		c := dial(t, gateways, client.Options{})
+		s.send(c, "chain-1")
+		s.send(c, "chain-1")
+		broken := s.disorder()
+		require.Empty(t, s.errs)
+		knownbug.Shows(t, broken)
+	})
+}

@@ -1,0 +1,39 @@
+# The clients reordered one sender's calls
+
+**Found by** a test of the core and a test of the clients, each by itself.
+
+**How it showed.** One goroutine sent dependent calls without waiting, all were told "committed", and the last to run was not the last sent. These are those tests' figures:
+
+| trigger | result |
+|---|---|
+| none: a bundle and then a transaction, with three gateways | the bundle overwrote the transaction in 37 of 60 pairs |
+| none: 4,000 calls at once from TypeScript, with two gateways | some 2,500 ran after a later one |
+| executors paused for 1 s; for 3 s | 9 of 30; 47 of 70 |
+
+**Cause.** Chains and gateways keep a sender's order, but the client took each request to its end alone. It chose a gateway by the request's chains, tried
+another when that request was overdue, and retried a refusal after a random wait. The program saw none of it.
+
+**Fix.** `client/line.go` keeps a signer's unsaved submissions on each chain in a line.
+
+- A gateway gets none before the earlier ones. So a later one goes where they are, moves only after them, and waits while they are at two gateways or at none.
+  Whichever gateway saves a submission first has then been given the earlier ones, and no copy needs withdrawing.
+- One that was refused goes again once the later ones have been refused too. If a later one may be ordered, it ends with its refusal.
+- Waiting behind a refusal takes from the budget of retries, and ends with `RetryFor`. After a refusal a line goes in bursts that double from four.
+
+| rejected | why |
+|---|---|
+| send each only when the last is saved | exact, but one key could then send some 25 a second (reasoned), and a program that sends thousands would time out |
+| a submission names the one before it, and the gateway refuses it if that was refused | exact, but it changes the stream's frames, and every stage of the gateway that can refuse late |
+| route by signer alone | it mends only the first trigger, and gives up the routing by chain that keeps sections few |
+
+**Wrong guesses.** At first those that waited in a line paid nothing, and all went at once when its head did. Two existing tests of floods showed
+that: the gateway was offered 19,653 where 6,428 are allowed, and twice the budget waited.
+
+**Cost.** A retryable refusal reaches the program where it was once retried out of order: 6 of 1,000 calls with executors paused for 0.7 s. A signer's calls on one chain wait
+while her bundle with that chain is retried for another's sake. Go's `Submit` starts no line, so a program that only blocks is as before.
+
+**Left open.** A submission that one gateway never answered may be ordered, so it is pursued. If the next gateway refuses it and takes a later one, it is
+saved after that one. Only the second option above closes that. `TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace` is expected to fail.
+
+**Tests.** `client/line_test.go`. The flood in `TestOneChainsRetriesLeaveAnothersBudgetAlone` is now another signer's, since the same signer's later
+submissions wait behind it.
