@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -27,7 +28,8 @@ const (
 	dataDir          = "data"
 	ownerFile        = "owner.json" // in dataDir
 
-	dataVersion = 1
+	// dataVersion goes up with any format in dataDir, so that older programs refuse the folder.
+	dataVersion = 2
 )
 
 // DataDir is where the node with this folder writes.
@@ -121,11 +123,10 @@ func (f *Folder) claimData() error {
 	self := owner{dataVersion, f.Network.ID, f.Network.Name(f.Self)}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !json.Valid(text)) { // it is torn or rotten
-		text, _ = json.Marshal(self)
 		if err := durable.MkdirAll(durable.OS, dir, 0o700); err != nil {
 			return err
 		}
-		return durable.WriteFile(path, text, 0o644)
+		return self.write(path)
 	}
 	var found owner
 	if err == nil {
@@ -142,6 +143,16 @@ func (f *Folder) claimData() error {
 	case found.Node != self.Node:
 		return fmt.Errorf("%s belongs to %s, but the key is that of %s: restore the right key, or move the data away",
 			dir, found.Node, self.Node)
+	case found.Version < dataVersion:
+		// A node must start on a full disk. Its next start then tries again.
+		if err := self.write(path); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
 	}
 	return nil
+}
+
+func (o owner) write(path string) error {
+	text, _ := json.Marshal(o)
+	return durable.WriteFile(path, text, 0o644)
 }

@@ -1,6 +1,7 @@
 package layout_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -134,7 +135,21 @@ func TestAFolderThatIsNotTheNodesOwnIsRefused(t *testing.T) {
 		_, err = layout.Open(taker)
 		require.ErrorContains(t, err, want)
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(layout.DataDir(own), "owner.json"), []byte(`{"version":2}`), 0o600))
+
+	// The releases before refuse any version above 1.
+	path := filepath.Join(layout.DataDir(own), "owner.json")
+	current, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(current), `"version":2`)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(current, []byte(`"version":2`), []byte(`"version":1`), 1), 0o600))
+	folder, err = layout.Open(own)
+	require.NoError(t, err)
+	require.NoError(t, folder.Close())
+	raised, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, current, raised)
+
+	require.NoError(t, os.WriteFile(path, []byte(`{"version":3}`), 0o600))
 	_, err = layout.Open(own)
 	require.ErrorContains(t, err, "newer than this program")
 
