@@ -43,5 +43,4 @@ Reviews had left these as suspicions. "Read" means that we found the remedy in t
   `TestASequencerGetsBackInStepOnALineWithLittleToSpare` is expected to fail.
 - **A large registry** (read). A starting gateway or storage node asks every sequencer again and again, and each answer has all the amendments that it lacks. The first that arrives
   ends that, so it costs time. A test of disks measured 8 s with 16 MB.
-- **A mended archive** (read). Its lost files stay in a sequencer's catalog, so each start reports them once more.
 - **A name with two addresses** (read). If the first never answers, a dial ends after 1 s, before Go tries the second.

@@ -33,7 +33,6 @@ Reviews had left these as suspicions. "Read" means that we found the remedy in t
 
 None of these loses data or gives a wrong answer, and none was staged.
 
-- A file that the archive has lost stays in the catalog after its records were fetched again. So each start reports it once more, and checks the index for it.
 - A storage node that lacks a large registry asks every sequencer for all of it, up to 16 times a second, until the first answer has come. That costs time on a slow line.
 - On a frozen file system `io_submit` may block outside Go's scheduler, and so stop the whole process until the thaw. The node then counts as down.
 - An executor that is outvoted, or unfaithful to its earlier answers, exits with 1, so a supervisor starts it again. It counts as the one that may lie.

@@ -26,10 +26,11 @@ const (
 // patrol looks for segments that the archive has lost or damaged. It compares the archive's list with the catalog
 // (census.go), probes one file after another, and reads each whole in turn.
 type patrol struct {
-	cfg     node.Config
-	log     *Log
-	owner   Owner
-	damaged prometheus.Counter
+	cfg      node.Config
+	log      *Log
+	owner    Owner
+	damaged  prometheus.Counter
+	reported *reported
 
 	census       census
 	trials       []*trial
@@ -46,6 +47,7 @@ type patrol struct {
 
 func startPatrol(cfg node.Config, log *Log, owner Owner, damaged prometheus.Counter) *patrol {
 	p := &patrol{cfg: cfg, log: log, owner: owner, damaged: damaged, known: map[Segment]bool{}}
+	p.reported = loadReported(cfg, log.segments.dir)
 	// Starting anywhere, a node that often restarts still comes to every segment.
 	p.read = Segment(cfg.Rand().Uint32N(uint32(p.last()) + 1))
 	p.probed = p.read
@@ -205,7 +207,9 @@ func (p *patrol) readNext() {
 		if p.noteUnlisted(unlisted); err == nil && len(damage) == 0 {
 			delete(p.known, segment)
 			s.badFiles.Delete(segment)
+			p.reported.remove(segment)
 		}
+		p.reported.save()
 		if p.report(damage) {
 			p.readNext()
 		} else {
@@ -234,8 +238,8 @@ func (p *patrol) nextUnlisted() Segment {
 	return 0
 }
 
-// report tells the owner of damage. If that is news, it also raises the alarm and demands a census, since files are seldom lost
-// alone.
+// report tells the owner of damage, and raises the alarm once for each segment. If it is news since the start, it also demands
+// a census, since files are seldom lost alone.
 func (p *patrol) report(damage []Stretch) (news bool) {
 	if len(damage) == 0 {
 		return false
@@ -245,7 +249,7 @@ func (p *patrol) report(damage []Stretch) (news bool) {
 		for segment := range stretch.Segments() {
 			was, known := p.known[segment]
 			whole := was || (stretch.From <= segment.Start() && segment.end() <= stretch.To)
-			if p.known[segment], news = whole, news || !known || whole != was; !known {
+			if p.known[segment], news = whole, news || !known || whole != was; p.reported.add(segment) {
 				count++
 			}
 		}
@@ -254,6 +258,7 @@ func (p *patrol) report(damage []Stretch) (news bool) {
 		p.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes",
 			"segment", damage[0].From.Segment(), "segments", count)
 		p.damaged.Add(float64(count))
+		p.reported.save()
 	}
 	if news {
 		p.census.demand()

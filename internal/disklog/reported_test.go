@@ -1,0 +1,50 @@
+package disklog_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/disklog"
+)
+
+func (k *keeper) restart() {
+	k.Run(time.Second)
+	k.node.Kill()
+	k.suspects = nil
+	k.start()
+	k.Run(time.Second)
+}
+
+func TestALostFileRaisesOneAlarmHoweverOftenTheNodeStarts(t *testing.T) {
+	k := restartedWithout(t, 20, 4)
+	require.EqualValues(t, 1, k.alarms())
+	k.restart()
+	require.Zero(t, k.alarms())
+	require.Equal(t, []disklog.Segment{5}, k.suspects, "the owner may not have its records yet")
+
+	delete(k.archive.Files, slices.Sorted(maps.Keys(k.archive.Files))[10])
+	k.restart()
+	require.EqualValues(t, 1, k.alarms())
+
+	k.zero(dir + "/archived-reported.v1")
+	k.restart()
+	require.EqualValues(t, 2, k.alarms(), "a damaged record hides none")
+}
+
+func TestAFileThatCameBackRaisesTheAlarmWhenItIsLostAgain(t *testing.T) {
+	k := restartedWithout(t, 2, -1)
+	name := slices.Sorted(maps.Keys(k.archive.Files))[0]
+	data := k.archive.Files[name]
+	for range 2 {
+		delete(k.archive.Files, name)
+		k.restart()
+		require.EqualValues(t, 1, k.alarms())
+		k.archive.Files[name] = data
+		k.restart()
+		k.Run(3 * time.Minute)
+	}
+}
