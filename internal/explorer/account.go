@@ -55,11 +55,12 @@ func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, 
 	for i, chain := range chains { // each apart, so that one that fails takes nothing from the others
 		asking.Go(func() { rows[i], errs[i] = e.readings(ctx, key, chain, shown.Slot) })
 	}
-	listed := chains
 	if only != "" {
-		listed = []chainVersion{{name: only}}
+		shown.History = e.history(ctx, key, []chainVersion{{name: only}}, before)
+	} else {
+		shown.History = e.history(ctx, key, chains, before)
+		shown.History.Silent = append(shown.History.Silent, skipped...)
 	}
-	shown.History = e.history(ctx, key, listed, before)
 	asking.Wait()
 	for i, chain := range chains {
 		if shown.Readings = append(shown.Readings, rows[i]...); errs[i] != nil {

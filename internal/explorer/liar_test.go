@@ -152,6 +152,30 @@ func TestOneChainTakesNothingOfAnothersFromAnAccountsPage(t *testing.T) {
 	})
 }
 
+// behind has a status in which chain 2 lags.
+type behind struct{ Source }
+
+func (s behind) Status(ctx context.Context, req *pb.StatusRequest) (*pb.StatusResponse, error) {
+	status, err := s.Source.Status(ctx, req)
+	status.GetChains()[1].Lagging = true
+	return status, err
+}
+
+func TestAnAccountsHistoryNamesTheChainsThatWereNotAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesideALiar()
+		b.stretchEnd = 9
+		e := &explorer{network: network, source: behind{b}}
+		shown, err := e.account(t.Context(), sig.PublicKey{1}, "", mark{})
+		require.NoError(t, err)
+		require.Equal(t, []string{"chain-2"}, shown.History.Silent)
+
+		shown, err = e.account(t.Context(), sig.PublicKey{1}, "chain-1", mark{})
+		require.NoError(t, err)
+		require.Empty(t, shown.History.Silent)
+	})
+}
+
 // inventing has chain 1 fill each page with outcomes of the newest slot.
 type inventing struct{ *besideALiar }
 

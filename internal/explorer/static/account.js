@@ -23,7 +23,7 @@ export function accountPage(account, part, { slot, readings, skipped, history })
       rows.length > 0 && `final, all after slot ${number(slot)}`,
       rows.length > 0
         ? table(["Chain", "Query", "Answer"], rows)
-        : empty("No chain has a query that takes just an account."),
+        : empty(`No ${skipped ? "chain that answers" : "chain"} has a query that takes just an account.`),
       skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
     ),
   );
