@@ -74,20 +74,20 @@ func TestAPassingErrorLeavesTheIndexAlone(t *testing.T) {
 	r.readBack(0, 1, 2, 3)
 }
 
-// setCheckpoint replaces the bytes of a running node's checkpoint, and stops the node.
-func (r *rig) setCheckpoint(i int, value []byte) {
-	store := r.core(i).index.store
+// setCheckpoint replaces the bytes of the first node's checkpoint, and stops that node.
+func (r *rig) setCheckpoint(value []byte) {
+	store := r.core(0).index.store
 	writes := store.NewBatch()
 	writes.Set([]byte{checkpointKey}, value)
 	require.NoError(r.t, writes.Commit())
 	require.NoError(r.t, store.Flush())
-	r.nodes[i].Kill()
+	r.nodes[0].Kill()
 }
 
 func TestANewerIndexIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
-	r.setCheckpoint(0, []byte{indexVersion + 1})
+	r.setCheckpoint([]byte{indexVersion + 1})
 	require.ErrorIs(t, r.nodes[0].Start(), errNewerIndex)
 }
 
@@ -109,7 +109,7 @@ func TestAnIndexOfVersion1IsComparedWithItsFiles(t *testing.T) {
 		u.writes.Set(batchKey(b.root), codec.Encode(&l))
 	}
 	require.NoError(t, u.commit())
-	r.setCheckpoint(0, inVersion1(x.checkpoint))
+	r.setCheckpoint(inVersion1(x.checkpoint))
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitWhole(5 * time.Second)
 	require.Zero(t, r.metric(0, "reindexes_total"))

@@ -105,7 +105,7 @@ func TestANodeWhoseIndexHasNoMarkSignsOnlyOnceTheLogIsAsFar(t *testing.T) {
 	restore := r.runPastABackup()
 	lost := len(r.slots)
 	restore()
-	r.setCheckpoint(0, inVersion1(r.core(0).index.checkpoint))
+	r.setCheckpoint(inVersion1(r.core(0).index.checkpoint))
 	require.NoError(t, r.nodes[0].Start())
 	r.Run(time.Second)
 	b := r.send(r.seal(1234), 0)
@@ -128,4 +128,24 @@ func TestANewIndexDoesNotWaitForTheSlotsOfALogThatWasGivenUp(t *testing.T) {
 	require.NoError(t, r.nodes[0].Start())
 	r.Run(2 * windowLives * batchLife * slotEvery)
 	require.False(t, r.core(0).books.checkpoint.reindexing())
+}
+
+func TestAnIndexOfAReleaseThatHasReadTheSwitchOfTheRulesIsOfAnotherLog(t *testing.T) {
+	t.Parallel()
+	const head = 50
+	old := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Version = 2 })
+	for switched, want := range map[wire.Slot]error{10: follower.ErrSecondLog, head: follower.ErrSecondLog, head + 1: nil} {
+		r := &rig{World: sim.NewWorld(1, old), t: t}
+		n := r.Add(old.Storage().Nodes[0], Start)
+		require.NoError(t, n.Start())
+		r.nodes = []*sim.Node{n}
+		r.setCheckpoint(inVersion1(checkpoint{Head: head}))
+		n.Network = old.Amended(wire.Amendment{Slot: switched, Change: wire.Change{Rules: wire.NewestRules}})
+		for range 2 { // starting it again changes nothing
+			require.NoError(t, n.Start())
+			r.Run(2 * flushEvery)
+			require.ErrorIs(t, n.Err, want, "the switch is in slot %d", switched)
+			n.Kill()
+		}
+	}
 }

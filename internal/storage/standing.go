@@ -23,6 +23,8 @@ type standing struct {
 	unreadTo wire.Slot
 	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to sure.
 	emptied bool
+	// unmarked is the head of an index that a release has left without a mark of its log, or zero.
+	unmarked wire.Slot
 	// founding lets a new disk sign before it is placed, while all that it has seen says that the network is new too.
 	founding bool
 	// first says that this looks like the node's first start: its disk is new, and its key has had the seat for less than
@@ -39,6 +41,9 @@ func (n *Node) recallMarks() {
 	s, p := &n.standing, &n.books.checkpoint
 	if p.Rebuilding || s.founding {
 		s.rebuildTo = 1 // and so up to the newest slot, once that is known
+	}
+	if p.HeadTime == 0 && p.Head > n.seatAdded() {
+		s.unmarked = p.Head
 	}
 	if p.Lost > 0 {
 		n.foundLoss(p.Head)
@@ -68,6 +73,13 @@ func (n *Node) sure() bool { return n.standing.placed && n.follower.Head() >= n.
 // That takes a restored log, and an index of a release that kept no mark.
 func (n *Node) mayBeAhead() bool {
 	return n.follower.Mark().Slot == 0 && n.standing.newest < n.follower.Head()
+}
+
+// ofLostLog reports whether an index without a mark has read the slot that switched to version 3 of the rules. No release
+// that wrote such an index could, so it read that slot in another log.
+func (n *Node) ofLostLog() bool {
+	network, head := n.cfg.Network, n.standing.unmarked
+	return head != 0 && !network.RulesAt(0).Since3() && network.RulesAt(head+1).Since3()
 }
 
 // seekPause is shorter than a tick, since sequencers that start at the same moment do not answer at once.

@@ -48,6 +48,8 @@ const (
 	ticksPerSecond = int(time.Second / tickEvery)
 	// zeroAhead speeds up the syncs of groups up to 64 KB, which is a third of a slot at the peak.
 	zeroAhead = 512 << 10
+	// remedy lets a node follow a log that was restored from a backup.
+	remedy = "remove the folder index in this node's data folder, and keep the rest"
 )
 
 // Node is a storage node's core.
@@ -115,7 +117,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	n.recallMarks()
 	n.follower = follower.New(cfg, follower.Options{
 		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Mark: n.books.checkpoint.mark(),
-		Deliver: n.deliver, Remedy: "remove the folder index in this node's data folder, and keep the rest",
+		Deliver: n.deliver, Remedy: remedy,
 	})
 	n.pace()
 	n.judge()
@@ -204,6 +206,10 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) tick() {
+	if n.ofLostLog() {
+		n.cfg.Stop(follower.SecondLog("an older release has read slots that they ordered under newer rules", remedy))
+		return
+	}
 	n.ticks++
 	copy(n.heads[1:], n.heads[:])
 	n.heads[0] = n.follower.Head()
