@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/harborline/internal/wire"
@@ -168,10 +169,14 @@ func (c *Chain) run(it *item) {
 
 // fail takes the effect of a run that the application refused. It changes nothing, but may rest on any key that it used.
 func (c *Chain) fail(it *item, e effect) {
+	c.passHolders(it, &e)
 	for i, t := range e.touches {
 		e.touches[i] = touch{key: t.key, cell: t.cell, mode: Read}
 	}
 	c.passForecasts(it, &e)
+	if k := cmp.Or(c.call.short, c.call.full); k != nil {
+		c.noteLack(it, k)
+	}
 	if it.isLeg() {
 		c.refuse(it, e.reason)
 	} else {
@@ -260,6 +265,7 @@ func (c *Chain) prepare(it *item, e effect, output int) {
 	it.ran = c.setting()
 	it.ran.note(&c.call)
 	c.leaveLine(it)
+	c.narrowToHolds(it)
 	c.keep(it, voted)
 	c.takeHolds(it)
 	c.announce(it)

@@ -58,12 +58,47 @@ func TestAMiddleCallLosesNoFundsToALaterOneWhenTheFirstTakesMore(t *testing.T) {
 	}
 }
 
-// Some calls pay a price that a stranger changes after their rehearsals. Their N is what it comes to.
+// The leg's forecast takes 1 from key 0. By its turn a stranger has changed key 1, and it adds 5.
+func TestATakeWaitsForALegThatMayYetAddToItsCounter(t *testing.T) {
+	for _, kind := range []func(*resolve.Config){func(*resolve.Config) {}, contended} {
+		s := newStory(t, kind)
+		s.tx(2, set(1, 1))
+		subs := []*submission{s.send(1, 1, legs{1: {get(1), {Do: "trade"}}, 2: nil}), s.bundle(1, 3, take(0, firstCount+5))}
+		s.tx(2, set(1, 5))
+		s.run(6)
+		require.Equal(t, map[string]int{"committed": 2}, s.endings(subs))
+	}
+}
+
+// With the most of its amount the leg would take more than it adds.
+func TestATakeWaitsForALegWhoseOpenAmountMayLeaveMore(t *testing.T) {
+	s := newStory(t)
+	s.sendOpen(1, 1, 0, 20, op{takeAmount, 0, 0}, add(0, 16))
+	later := s.tx(1, take(0, firstCount+1))
+	s.run(3)
+	s.expect(later, wire.Committed, 3)
+}
+
+// The holder takes 1 from key 0. After the stranger's bundle it would add 5, for lack of which the later call has failed.
+func TestAHolderComesToAddNothingThatALaterCallHasLacked(t *testing.T) {
+	s := newStory(t)
+	s.tx(2, set(1, 1))
+	leg, later := s.bundle(1, 2, get(1), op{Do: "trade"}), s.tx(1, take(0, firstCount+5))
+	s.bundle(2, 3, set(1, 5))
+	s.late(2, 4)
+	s.run(4)
+	s.expect(later, wire.Failed, 1)
+	s.expect(leg, wire.Committed, 5)
+	require.EqualValues(t, firstCount-1, s.count(0))
+}
+
+// Some calls pay or earn a price that a stranger changes after their rehearsals. Their N is what it comes to.
 func TestNoCallLosesRoomToALaterOneWhenPricesMove(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{1903, 2065, 4598} // in these the middle call is passed while it stands aside, and then joins the line
+	const firstTrades = 1 << 20
 	for seed := range uint64(300) {
-		seeds = append(seeds, seed)
+		seeds = append(seeds, seed, firstTrades+seed)
 	}
 	for _, seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -74,6 +109,9 @@ func TestNoCallLosesRoomToALaterOneWhenPricesMove(t *testing.T) {
 		for range 3 + r.IntN(3) {
 			plain := take(0, 1+r.Uint64N(4))
 			ops := [][]op{{get(1), {"pay", 0, price}}, {plain, get(1)}, {plain}}[r.IntN(3)]
+			if seed >= firstTrades && r.IntN(3) == 0 {
+				ops = [][]op{{get(1), {"trade", 0, price}}, {take(0, firstCount+r.Uint64N(3))}}[r.IntN(2)]
+			}
 			if r.IntN(2) == 0 {
 				subs = append(subs, s.send(1, []wire.ChainID{0, 1, 3}[r.IntN(3)], legs{1: ops, 3: nil}))
 			} else {
@@ -137,7 +175,11 @@ func (s *story) requireRoomInOrder(subs []*submission, seed uint64) {
 	}
 	changeOf := func(sub *submission) op {
 		ops := sub.scripts[1].Ops
-		return ops[slices.IndexFunc(ops, func(o op) bool { return o.Key == 0 })]
+		change := ops[slices.IndexFunc(ops, func(o op) bool { return o.Key == 0 })]
+		if change.Do == "trade" && change.N > 1 {
+			return add(0, change.N)
+		}
+		return change
 	}
 	for i, sub := range subs {
 		if c.history[ended(sub)].Reason.Name != app.ErrInsufficient.Code {

@@ -66,14 +66,15 @@ func countsOnly(touches []touch) bool {
 // overtake notes that a call takes effect ahead of its sender's earlier legs. Their holds and forecasts
 // show that it does not depend on them, but only for as long as they keep to those keys.
 func (c *Chain) overtake(it *item, e *effect) {
-	if len(c.straying) > 0 && c.keepsLegsInOrder() {
-		c.passHolders(it, e)
-	}
+	c.passHolders(it, e)
 	c.passForecasts(it, e)
 }
 
 // passHolders marks them as overtaken. A call that only counts is common, so it merely has the latest of them watched.
 func (c *Chain) passHolders(it *item, e *effect) {
+	if len(c.straying) == 0 || !c.keepsLegsInOrder() {
+		return
+	}
 	watched := 0
 	if countsOnly(e.touches) {
 		if !c.heedsLegs(it) {

@@ -101,6 +101,42 @@ func TestAnOvertakenLegKeepsToItsKeys(t *testing.T) {
 	})
 }
 
+// The leg reads 9 from key 0, and so sets key 1. With 2 there it would set key 2, for whose 10 the later call has failed.
+func TestALegThatAFailedCallHasOvertakenKeepsToItsKeys(t *testing.T) {
+	for _, failing := range []op{get(2), take(2, 11)} {
+		s := newStory(t)
+		s.tx(2, set(2, 10))
+		leg, later := s.bundle(1, 2, op{"hop", 0, 4}), s.tx(1, failing)
+		s.bundle(2, 3, set(0, 2))
+		s.late(2, 4)
+		s.run(4)
+		s.expect(later, wire.Failed, 1)
+		s.expect(leg, wire.Committed, 5)
+		require.EqualValues(t, 10, s.count(2))
+	}
+}
+
+// The leg's forecast sets key 2, but it comes to hold key 3. A later call adds to key 2, and then a stranger's bundle would
+// have the leg set that after all.
+func TestAHolderDoesNotGoBackToAKeyOfItsOldForecast(t *testing.T) {
+	s := newStory(t, contended, limit(resolve.LegsPerGroup, 2))
+	s.bundle(2, 2, set(1, 2))
+	s.tx(3, set(1, 3))
+	leg := s.bundle(1, 3, op{"hop", 1, 4})
+	s.bundle(1, 4, add(0, 1)) // which has it make that forecast
+	s.run(1)
+	kept := s.keepBack(3)
+	s.run(1)
+	later := s.bundle(1, 4, add(2, 1))
+	s.run(2)
+	s.bundle(4, 2, set(1, 2))
+	s.run(3)
+	s.mail = append(s.mail, kept...)
+	s.run(4)
+	require.Equal(t, map[string]int{"committed": 2}, s.endings([]*submission{leg, later}))
+	require.EqualValues(t, firstCount+1, s.count(2))
+}
+
 func TestATakeDoesNotFailAfterTheCreditThatCoversIt(t *testing.T) {
 	s := newStory(t)
 	subs := aTakeAndALaterCredit(s)

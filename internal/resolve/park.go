@@ -134,12 +134,14 @@ func forecastBytes(forecast []touch) (size int) {
 }
 
 // expects returns a leg's forecast of a key, whose mode is zero if it has none.
-func (it *item) expects(key string) touch {
-	at, found := slices.BinarySearchFunc(it.forecast, key, func(t touch, key string) int { return cmp.Compare(t.key, key) })
+func (it *item) expects(key string) touch { return useIn(it.forecast, key) }
+
+func useIn(forecast []touch, key string) touch {
+	at, found := slices.BinarySearchFunc(forecast, key, func(t touch, key string) int { return cmp.Compare(t.key, key) })
 	if !found {
 		return touch{}
 	}
-	return it.forecast[at]
+	return forecast[at]
 }
 
 func (c *Chain) indexForecast(it *item) {
@@ -248,6 +250,9 @@ func (c *call) aheadOnRoute() *item {
 
 // mayLackRoom reports whether a run's change of a counter depends on those that earlier legs forecast.
 func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
+	if failed && (t.cell == c.short || t.cell == c.full) && c.followsUncertain(f) {
+		return true
+	}
 	m := c.marginOf(t)
 	depends := func(takes, adds wideSum) bool {
 		return (t.dip < 0 && takes.any() && takes.exceeds(m.below)) || (t.peak > 0 && adds.any() && adds.exceeds(m.above)) ||
@@ -267,6 +272,15 @@ func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
 		adds.add(use.peak, 1)
 	}
 	return depends(takes, adds)
+}
+
+// followsUncertain reports whether an earlier leg counts on a key by amounts that only its turn will tell.
+func (c *call) followsUncertain(f *forecasts) bool {
+	if !c.chain.uncertain[kind{signer: c.item.signer, legs: true}].hasOlder(c.item) {
+		return false
+	}
+	earlier := f.byMode[Count].before(c.item)
+	return len(earlier) > maxOvertaken || slices.ContainsFunc(earlier, func(e lineEntry) bool { return e.item.forecasting == uncertain })
 }
 
 // marginBesideForecasts is marginOf, less the room that the sender's earlier legs which stand aside expect to need. The

@@ -31,6 +31,9 @@ func (it *item) kind() kind { return kind{it.signer, it.isLeg()} }
 // use stands for a key and a mode. Two keys that share one can only abort a bundle of their own sender.
 type use uint32
 
+// lackedRoom is the mode of a use that failed for lack of room in a counter.
+const lackedRoom Mode = 0
+
 func useOf(key string, mode Mode) use { return use(crc32.ChecksumIEEE([]byte(key))<<2) | use(mode) }
 
 func (it *item) notePassed(u use) {
@@ -48,17 +51,40 @@ func (c *Chain) watchStrays(it *item) {
 	}
 }
 
-// narrowForecast drops what a waiting call no longer claims, since nothing keeps later calls from that.
+// narrowForecast drops what a call no longer claims or holds, since nothing keeps later calls from that.
 func (c *Chain) narrowForecast(it *item) {
 	before := len(it.forecast)
+	if before == 0 {
+		return
+	}
+	claims := forecastOf(it.effect.touches)
 	it.forecast = slices.DeleteFunc(it.forecast, func(t touch) bool {
-		return !slices.ContainsFunc(it.effect.touches, func(claim touch) bool {
-			return claim.key == t.key && (claim.mode == Exclusive || (claim.mode == t.mode && claim.dip <= t.dip && claim.peak >= t.peak))
-		})
+		claim := useIn(claims, t.key)
+		return claim.mode != Exclusive && (claim.mode != t.mode || claim.dip > t.dip || claim.peak < t.peak)
 	})
 	if len(it.forecast) < before {
 		c.markDirty(it)
 	}
+}
+
+// narrowToHolds follows a leg's yes. A forecast must not change while it is listed.
+func (c *Chain) narrowToHolds(it *item) {
+	c.unlist(it)
+	c.narrowForecast(it)
+}
+
+// noteLack follows a run that has failed for lack of room in a counter. Its sender's holders of that must not come to make
+// the room after all. That goes for overtaken ones too, which keep to their keys but not to their amounts.
+func (c *Chain) noteLack(it *item, k *cell) {
+	if c.heedsLegs(it) {
+		holders := k.holders.before(it)
+		for _, e := range holders[max(len(holders)-maxOvertaken, 0):] {
+			if e.item.signer == it.signer && e.item.overtaken {
+				c.watchStrays(e.item)
+			}
+		}
+	}
+	c.passForecasts(it, &effect{touches: []touch{{key: k.key, mode: lackedRoom}}})
 }
 
 // uncertainBefore returns the call of a kind that keeps an item's uses, marked as changed, or nil.
@@ -132,10 +158,13 @@ func (c *Chain) squeeze(it *item, touches []touch) {
 	}
 }
 
-// meetsLaterCall reports whether a leg's run has left its forecast for a key that a later call has used, or has failed
-// for room in a counter that it did not forecast, and that such a call changed. A certain forecast has no list, and only an
-// upgrade of the application makes a run leave it like that. Any key counts then. So does any
-// lack of room, for a call that is squeezed.
+// meetsLaterCall reports whether a run
+//
+//   - has left its forecast for a key that a later call has used,
+//   - has gone past it in a counter where such a call lacked room, or
+//   - has failed for room that it did not forecast, in a counter that such a call changed; if it is squeezed, for any room.
+//
+// A certain forecast has no list, and only an upgrade of the application makes a run leave it. Any key counts then.
 func (c *call) meetsLaterCall(failed bool) bool {
 	it := c.item
 	if failed && it.squeezed && (c.short != nil || c.full != nil) {
@@ -150,7 +179,11 @@ func (c *call) meetsLaterCall(failed bool) bool {
 		conflicts[useOf(c.unforeseen.key, Count)] = true
 	}
 	for _, t := range c.touches {
-		forecast := it.expects(t.key).mode
+		expected := it.expects(t.key)
+		forecast := expected.mode
+		if !failed && it.forecasting == uncertain && (t.delta > expected.peak || t.delta < expected.dip) {
+			conflicts[useOf(t.key, lackedRoom)] = true
+		}
 		for mode := Read; mode <= Exclusive && forecast != t.mode && forecast != Exclusive; mode++ {
 			if mode != t.mode || mode == Exclusive {
 				conflicts[useOf(t.key, mode)] = true

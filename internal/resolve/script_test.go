@@ -76,6 +76,11 @@ func (s script) run(m machine) (seen []uint64, err error) {
 			return m.Take(key, o.N)
 		case "pay": // how much it takes depends on what it read
 			return m.Take(key, last)
+		case "trade": // and so does whether it takes or adds
+			if last > 1 {
+				return m.Add(key, last)
+			}
+			return m.Take(key, 1)
 		case "send":
 			return m.Send(wire.ChainID(o.Key), []byte{byte(o.N)})
 		case "receive":

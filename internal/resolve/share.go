@@ -104,6 +104,7 @@ func (c *Chain) share(it *item, k *cell) bool {
 		c.squeeze(m.item, m.touches)
 		m.shared, m.ran, m.effect, c.trials[m.item] = true, m.setting, effect{touches: t.holdsOf(m)}, t
 		m.output = uint64(m.most)
+		c.narrowToHolds(m.item)
 		c.keep(m.item, voted)
 		c.takeHolds(m.item)
 	}
