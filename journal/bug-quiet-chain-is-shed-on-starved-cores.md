@@ -1,4 +1,4 @@
-# On starved cores a quiet chain's work was refused beside a slow chain's flood
+# On starved cores a quiet chain's work was refused beside a slow chain's flood (partly open)
 
 **Found by** `TestASlowChainShedsOnlyItsExcess`, which failed once in CI at a load of 90.
 
@@ -20,7 +20,12 @@ failed in 2 of 6 cases. Only a flight that is prompt without the allowance shows
 
 **Cost.** While saving is slow, a slow chain that has not yet fallen behind in the log is shed later. In those runs it had committed up to 7,700 calls by the end, against 5,400.
 
-**Left.** A gateway that gets no turn for a second refuses what has waited that long, whoever sent it. And beside 32 busy loops, or 24 that crowd on one core, the network can stay
+**Left.** Beside 18 busy loops a core, 2 of 14 cases still failed. We did not run the old code there, so the fix may have a part in either.
+
+- In one the bystander lost 1,499 calls as `overloaded`. A gateway that gets no turn for a second refuses what has waited that long, whoever sent it.
+- In the other the slow chain's share was 3.2%, where 3.3% is asked. The old code missed that share once too, beside 24 loops on two cores.
+
+The gate also still refused 79 calls in one case that passed, and we did not trace whose. And beside 32 busy loops, or 24 that crowd on one core, the network can stay
 `unavailable` for the test's whole minute. We saw that once before any change, and once with the wrong guess, and did not find why.
 
 **Tests.** `TestAChainThatKeepsUpWithASlowLogIsNotShed` and `TestAFloodForOneChainLeavesItsCallerRoomForAnother`, in `internal/gateway/admission`.

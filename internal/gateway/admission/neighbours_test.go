@@ -47,7 +47,7 @@ func TestAFloodForOneChainLeavesItsCallerRoomForAnother(t *testing.T) {
 			}
 			for range 3000 {
 				c.EndTurn(m.now)
-				m.hand(2, 2)
+				_ = m.hand(2, 2)
 			}
 			require.LessOrEqual(t, c.window.held+c.ramped.held, 2*3000, "but no more than the flood has")
 		})
