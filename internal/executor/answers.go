@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"cmp"
+
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/query"
 	"harborline.example/harborline/internal/executor/recovery"
@@ -31,7 +33,10 @@ func (a answerable) rulesAt(slot wire.Slot) resolve.Config {
 
 func (a answerable) FinalState(slot wire.Slot) query.State {
 	view, _ := a.ViewAt(slot)
-	return query.State{Rules: a.rulesAt(slot), State: replica.Reader(view)}
+	rules := a.rulesAt(slot)
+	return query.State{
+		Rules: rules, State: replica.Reader(view), Size: view, Limit: cmp.Or(rules.StateLimit, a.Summary().DefaultStateLimit),
+	}
 }
 
 func (a answerable) Keeps(slot wire.Slot) bool {

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -100,4 +101,30 @@ func TestAnExecutorWarnsOfItsLimitAndItsMemoryAndRefusesAlikeAfterARestart(t *te
 	w.Run(3 * time.Second)
 	require.Equal(t, w.roots(w.executor(1, 1)).State, w.roots(w.executor(1, 0)).State)
 	require.True(t, w.executor(1, 0).Up())
+}
+
+// Each slot is judged by its own size, so that executors that have run further give the same answer.
+func TestADryRunFailsWhereTheStateIsFull(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	n := w.executor(1, 0)
+	w.Run(choresAndMore)
+	change := wire.Change{Revision: 1, Chain: *w.Network.Chain(1)}
+	change.Chain.StateLimit = uint64(w.metric(n, "state_bytes") * (accounts + 1.5) / accounts) // room for one more account
+	w.log.amend(change)
+	w.Run(time.Second)
+	last := w.sign("pay", payment{0, accounts, 1}, 1)
+	w.submit(0, last)
+	filled := w.outcome(0, last).attestation.Slot
+	try := func(slot wire.Slot, to uint32) string {
+		call, _ := json.Marshal(payment{0, to, 1})
+		args, _ := json.Marshal(app.Trial{Call: "pay", Args: call})
+		read := wire.Read{Slot: slot, Question: wire.Question{Query: app.TryQuery, Args: args}}
+		var tried app.Tried
+		require.NoError(t, json.Unmarshal(ask[*wire.Answers](w, n, &wire.AskReads{Reads: []wire.Read{read}}).Answers[0].Reading.Result, &tried))
+		return tried.Code
+	}
+	require.Equal(t, wire.StateFull.String(), try(filled, accounts+1))
+	require.Empty(t, try(filled, 1), "it makes no key")
+	require.Empty(t, try(filled-1, accounts+1), "there was room")
 }

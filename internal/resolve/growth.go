@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 
 	"harborline.example/harborline/app"
@@ -38,8 +39,14 @@ func (g *growth) inForce() bool { return g.defaultLimit != 0 }
 
 // SetStateSize tells a new or restored chain the number of keys in its final state, and their bytes with the values.
 func (c *Chain) SetStateSize(keys, bytes int) {
-	c.keys.stateBytes = int64(bytes) + wire.StateBytesPerKey*int64(keys)
+	c.keys.stateBytes = StateSize(keys, bytes)
 }
+
+// StateSize is what the limit counts for so many keys, and their bytes with the values.
+func StateSize(keys, bytes int) int64 { return int64(bytes) + wire.StateBytesPerKey*int64(keys) }
+
+// DefaultStateLimit is the limit while the registry states none. It is zero until there is any, and then never changes.
+func (c *Chain) DefaultStateLimit() uint64 { return c.growth.defaultLimit }
 
 // StateUsage is the size of final state, and its limit.
 func (c *Chain) StateUsage() wire.StateUsage {
@@ -77,13 +84,42 @@ func (c *Chain) overfills(run *call) bool {
 			grows += stateBytes(t.key, t.apply(before, &c.slabs.counters)) - stateBytes(t.key, before)
 		}
 	}
-	return grows > 0 && usage.Bytes+uint64(grows) > usage.Limit
+	return overgrows(usage, grows)
+}
+
+func overgrows(usage wire.StateUsage, by int64) bool {
+	return by > 0 && usage.Bytes+uint64(by) > usage.Limit
 }
 
 func (c *Chain) stateFull() wire.Reason {
 	c.counts.StateFull++
+	return pastLimit(c.StateUsage().Limit)
+}
+
+func pastLimit(limit uint64) wire.Reason {
 	return wire.Reason{Cause: wire.StateFull, Detail: fmt.Sprintf(
-		"the call would take the chain's state past its limit of %d bytes, which its owner can raise", c.StateUsage().Limit)}
+		"the call would take the chain's state past its limit of %d bytes, which its owner can raise", limit)}
+}
+
+// Bounded is a State that knows its size and limit. A zero limit bounds nothing.
+type Bounded interface{ Usage() wire.StateUsage }
+
+// boundTrial fails an encoded app.Tried that has succeeded, if its writes would overfill the state.
+func boundTrial(result []byte, run *Overlay, usage wire.StateUsage) []byte {
+	if usage.Limit == 0 || usage.Bytes+app.MaxFuel <= usage.Limit {
+		return result
+	}
+	var grows int64
+	for _, w := range run.writes {
+		grows += stateBytes(w.Key, w.Value) - stateBytes(w.Key, run.base.Get(w.Key))
+	}
+	var tried app.Tried
+	if !overgrows(usage, grows) || json.Unmarshal(result, &tried) != nil || tried.Code != "" {
+		return result
+	}
+	tried.Code, tried.Detail, tried.Result, tried.Events = wire.StateFull.String(), pastLimit(usage.Limit).Detail, nil, nil
+	result, _ = json.Marshal(tried) // it has just been decoded
+	return result
 }
 
 // onlyLight reports whether heavy calls have had their share for now.

@@ -80,7 +80,11 @@ func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wir
 		return nil, reasonOf(refusal)
 	}
 	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
-	result := cfg.App.DecodeQuery(q.Query, q.Args).Run(NewOverlay(state), in)
+	run := NewOverlay(state)
+	result := cfg.App.DecodeQuery(q.Query, q.Args).Run(run, in)
+	if bounded, ok := state.(Bounded); ok && q.Query == app.TryQuery && result.Err == nil {
+		result.Value = boundTrial(result.Value, run, bounded.Usage())
+	}
 	return result.Value, reasonOf(result.Err)
 }
 

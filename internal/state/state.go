@@ -44,6 +44,8 @@ type undo struct {
 	slot   uint64
 	before Changes
 	cells  []cell // index before, by offset plus one
+
+	keys, bytes int // of the table, before the slot
 }
 
 func (u *undo) size() int { return len(u.before) + 8*len(u.cells) }
@@ -89,7 +91,7 @@ func (s *State) Apply(slot uint64, changes Changes) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if count := changes.count(); count > 0 {
-		u, before := undo{slot: slot, cells: s.cells.Make(cellsFor(count))}, s.scratch[:0]
+		u, before := undo{slot: slot, cells: s.cells.Make(cellsFor(count)), keys: s.table.Len(), bytes: s.table.Bytes()}, s.scratch[:0]
 		ahead, prefetched := changes, 0
 		for key, value := range changes.All() {
 			if prefetched == 0 && count >= coldChanges {
@@ -125,14 +127,28 @@ type View struct {
 // At returns the state after a slot that has been applied, or false if that is no longer kept. It never waits.
 func (s *State) At(slot uint64) (View, bool) { return View{s, slot}, slot >= s.oldest.Load() }
 
+func (v View) laterUndos() []undo {
+	undos := v.state.undos
+	return undos[sort.Search(len(undos), func(i int) bool { return undos[i].slot > v.slot }):]
+}
+
+// Size is the table's Len and Bytes after the slot.
+func (v View) Size() (keys, bytes int) {
+	v.state.writing.RLock()
+	defer v.state.writing.RUnlock()
+	if later := v.laterUndos(); len(later) > 0 {
+		return later[0].keys, later[0].bytes
+	}
+	return v.state.table.Len(), v.state.table.Bytes()
+}
+
 // Get returns a key's value, or nil. The bytes never change. It costs one probe for each later slot that wrote anything.
 func (v View) Get(key []byte) []byte {
 	s := v.state
 	s.writing.RLock()
 	defer s.writing.RUnlock()
 	hash := s.table.hash(key)
-	first := sort.Search(len(s.undos), func(i int) bool { return s.undos[i].slot > v.slot })
-	for group := range slices.Chunk(s.undos[first:], prefetchKeys) {
+	for group := range slices.Chunk(v.laterUndos(), prefetchKeys) {
 		prefetchUndos(group, uint32(hash))
 		for i := range group {
 			if value, ok := group[i].find(uint32(hash), key); ok {

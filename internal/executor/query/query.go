@@ -71,6 +71,8 @@ type Replica interface {
 type State struct {
 	Rules resolve.Config // without an application if the program lacks it
 	resolve.State
+	Size  interface{ Size() (keys, bytes int) } // nil for provisional state
+	Limit uint64                                // on that
 }
 
 // Outbox signs all statements of a turn at once, and then sends the messages that hold them.

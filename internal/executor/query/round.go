@@ -86,6 +86,15 @@ func (r *round) Get(key string) []byte {
 	return value
 }
 
+// Usage implements resolve.Bounded for the running query.
+func (r *round) Usage() wire.StateUsage {
+	s := &r.running.state
+	if s.Size == nil {
+		return wire.StateUsage{}
+	}
+	return wire.StateUsage{Bytes: uint64(resolve.StateSize(s.Size.Size())), Limit: s.Limit}
+}
+
 // stop keeps further queries from starting. If the same one is running as at the last call, it cuts that off.
 func (r *round) stop() (cutOff bool) {
 	r.mu.Lock()

@@ -31,6 +31,8 @@ type Summary struct {
 	Unresolved bool
 	Keys       int
 	Effort     uint64
+	// DefaultStateLimit is as in resolve.Chain.
+	DefaultStateLimit uint64
 }
 
 // Summary describes the replica.
@@ -40,7 +42,7 @@ func (r *Runner) summarize() {
 	chain := r.replica.Chain
 	r.summary = Summary{
 		Time: chain.Time(), Confirmed: chain.Confirmed(), Unresolved: chain.Unresolved(),
-		Keys: r.replica.State.Table().Len(), Effort: r.replica.Effort,
+		Keys: r.replica.State.Table().Len(), Effort: r.replica.Effort, DefaultStateLimit: chain.DefaultStateLimit(),
 	}
 }
 
