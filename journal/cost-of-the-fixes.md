@@ -32,3 +32,17 @@ The same method, at "Follow a saved bundle's resend, and do not pace it". Again 
 
 In the old code's first run the cores waited 126 s for the host, and in the others at most 13 s. The median p99 is 13% higher. We did not look for which fix adds the 6 ms since the first set.
 The last row is half of a sum that counted each node twice, and the generator once.
+
+## A third time
+
+The same method, at "Describe the waits for amounts that move, and a dry run on a full state". Every valid submission committed, and no check was broken.
+
+| | 450da15 | with the fixes |
+|---|---|---|
+| bundle p99, ms | 79.7, 78.4, 76.7 | 90.1, 88.6, 92.1 |
+| bundle p50 | 53.4, 52.9, 52.6 | 57.5, 57.0, 57.7 |
+| cores of all nodes | 12.5, 12.1, 11.9 | 15.5, 15.3, 15.5 |
+| of those, executors | 7.0, 6.7, 6.7 | 9.7, 9.6, 9.7 |
+
+The host was calm in all six. The median p99 is 15% higher than the release's, and as in the second set. So the fixes since then, the clients' lines among them, cost nothing
+that this load shows.
