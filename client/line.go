@@ -134,6 +134,9 @@ func (r *request) awaitsOther(l *link) bool {
 func (d *dispatcher) waitBehind(r *request, now time.Duration) {
 	r.behind = true
 	r.stall()
+	if r.retries == 0 && r.refusalAhead() != nil { // this counts as its first wait
+		r.retries, r.firstWait = 1, now
+	}
 	if end := d.retriesEnd(r); now < end {
 		d.schedule(r, end)
 	} else {

@@ -145,6 +145,23 @@ func TestThoseBehindALastingRefusalEndWithIt(t *testing.T) {
 	})
 }
 
+func TestWaitingBehindARefusalCountsTowardRetryFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, refuses(client.CodeSenderOverload, 2*time.Second))
+		c := dial(t, gateways, client.Options{})
+		s.send(c, "chain-1")
+		time.Sleep(10 * time.Millisecond)
+		began := time.Now()
+		s.send(c, "chain-1")
+		time.Sleep(time.Millisecond)
+		gateways[0].set(refuses(client.CodeSenderOverload, 50*time.Millisecond))
+		s.open.Wait()
+		require.Len(t, s.errs, 2)
+		require.Less(t, time.Since(began), 4500*time.Millisecond, "RetryFor and a backoff")
+	})
+}
+
 func TestAnOverdueSubmissionDoesNotPassEarlierOnesThroughAnotherGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)
