@@ -101,7 +101,8 @@ type follower struct {
 func (f *follower) follow(ctx context.Context, l *link) *Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	limit := f.dispatcher.allowFor(l, spanPatience) << min(f.stalls, maxDoublings/2)
+	usual := f.dispatcher.allowFor(l, spanPatience)
+	limit := usual << min(f.stalls, maxDoublings/2)
 	ctx, wait := newSpanWait(ctx, cancel, limit, downloadPatience<<min(f.cuts, 2*maxDoublings))
 	defer wait.timer.Stop()
 	stream, err := l.watcher.Watch(ctx, &pb.WatchRequest{
@@ -118,7 +119,8 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 			continue
 		}
 		wait.timer.Stop()
-		spent += wait.waited()
+		waited := wait.waited()
+		spent += waited
 		span, err := f.takeLate(ctx, l, stream.Msg())
 		if _, stale := errors.AsType[*proof.StaleError](err); stale {
 			return unreachable(err) // the log stands, or the gateway is cut off
@@ -135,7 +137,7 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		} else if spent > catchUpPatience && len(f.dispatcher.fleet().links) > 1 {
 			return unreachable(errors.New("its spans do not catch up"))
 		}
-		wait.start()
+		wait.start(min(limit, max(usual, 2*waited))) // what earlier stalls have added lasts only while spans need it
 	}
 	if wait.cutShort.Load() {
 		f.cuts++

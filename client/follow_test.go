@@ -29,6 +29,7 @@ type logGateway struct {
 	lead       time.Duration // of the log's clock
 	away       time.Duration // it refuses all calls for so long
 	mute       time.Duration // it has no span for so long
+	deafFrom   time.Duration // if not zero, it has no span from then on
 	drip       time.Duration // it waits so long before each span
 	padding    int           // bytes that are added to each span
 	byteTime   time.Duration // of its link
@@ -69,7 +70,7 @@ func (g *logGateway) Watch(ctx context.Context, req *pb.WatchRequest, out *conne
 		time.Sleep(g.drip)
 		newest, header := g.head()
 		reply := new(pb.WatchResponse)
-		if next > newest || time.Since(g.born) < g.mute {
+		if next > newest || time.Since(g.born) < g.mute || (g.deafFrom > 0 && time.Since(g.born) >= g.deafFrom) {
 			time.Sleep(time.Second / 2)
 		} else {
 			reply = spanAt(1, next)
@@ -159,6 +160,13 @@ func TestAFollowerGoesOn(t *testing.T) {
 		c := dialLogs(t, &logGateway{drip: 2500 * time.Millisecond}, &logGateway{})
 		followUntil(t, c, 990, 1020, 30*time.Second, func() {})
 	})
+	for deaf := range 2 {
+		run(t, "soon after a gateway goes deaf, also if an outage had made it patient", func(t *testing.T) {
+			gateways := []*logGateway{{mute: 30 * time.Second}, {mute: 30 * time.Second}}
+			gateways[deaf].deafFrom = 40 * time.Second
+			followUntil(t, dialLogs(t, gateways...), 1000, 1041, 45*time.Second, func() {})
+		})
+	}
 	run(t, "on a link that takes 40 s for a span", func(t *testing.T) {
 		g := &logGateway{padding: 400_000, byteTime: 100 * time.Microsecond}
 		followUntil(t, dialLogs(t, g), 990, 992, 5*time.Minute, func() {})

@@ -36,13 +36,14 @@ func newSpanWait(ctx context.Context, hangUp func(), limit, longest time.Duratio
 		}
 		hangUp()
 	})
-	w.start()
+	w.start(limit)
 	return onBytes(ctx, func(int) { w.arriving.Store(true) }), w
 }
 
-func (w *spanWait) start() {
+// start begins the wait for a span, with its first look after so long.
+func (w *spanWait) start(limit time.Duration) {
 	w.began.Store(new(time.Now()))
-	w.timer.Reset(w.limit)
+	w.timer.Reset(limit)
 }
 
 func (w *spanWait) waited() time.Duration { return time.Since(*w.began.Load()) }

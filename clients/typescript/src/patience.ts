@@ -20,9 +20,10 @@ export class ReplyWait {
     this.start();
   }
 
-  start(): void {
+  /** Begins the wait for a message. It may be shorter than the limit, but no longer. */
+  start(ms = Infinity): void {
     this.#began = performance.now();
-    this.#timer = setTimeout(() => this.#look(), this.limitMs);
+    this.#timer = setTimeout(() => this.#look(), Math.min(ms, this.limitMs));
   }
 
   /** Returns how long it has waited. */

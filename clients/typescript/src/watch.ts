@@ -93,7 +93,8 @@ export class Follower {
       for await (const { finalHeader, signedSpan, data } of gateway.rpc.watch(request, { signal: wait.signal })) {
         wait.arriving = false;
         if (signedSpan.length === 0) continue;
-        spentMs += wait.stop();
+        const waitedMs = wait.stop();
+        spentMs += waitedMs;
         const take = (header: Uint8Array) =>
           caller.judged(source, header, async (judge) =>
             cursor.take(await verifySpan(judge, chain.id, signedSpan, data)),
@@ -113,7 +114,7 @@ export class Follower {
         else if (spentMs > catchUpPatienceMs && caller.gatewaysFor({ chain: 0 }).length > 1) {
           return new Error("its spans do not catch up");
         }
-        wait.start();
+        wait.start(Math.max(spanPatienceMs, 2 * waitedMs)); // what earlier stalls have added lasts only while spans need it
       }
       return new Error("the stream ended");
     } catch (error) {

@@ -21,9 +21,10 @@ function spanAt(slot: number, finalHeader: Uint8Array) {
 
 /**
  * A gateway of a log that has slot 1,000 now, and gains one each second. It may have heard nothing since cutOff before
- * now, refuse all calls for away, have no span for mute, or wait for drip before each. The log's clock is lead ahead.
+ * now, refuse all calls for away, have no span for mute or from deafFrom on, or wait for drip before each. The log's clock is lead ahead.
  */
-function following({ cutOff = 0, away = 0, mute = 0, drip = 0, lead = 0 } = {}): fake.Methods & fake.RegistryMethods {
+function following({ cutOff = 0, away = 0, mute = 0, deafFrom = Infinity, drip = 0, lead = 0 } = {}): fake.Methods &
+  fake.RegistryMethods {
   const born = Date.now();
   const head = () => {
     if (Date.now() - born < away) throw refusing("unavailable 100");
@@ -39,7 +40,8 @@ function following({ cutOff = 0, away = 0, mute = 0, drip = 0, lead = 0 } = {}):
         await sleep(drip);
         signal.throwIfAborted();
         const { slot, finalHeader } = next <= sent.slot && drip === 0 ? sent : head();
-        if (next <= slot && Date.now() - born >= mute) yield spanAt(Number(next++), finalHeader);
+        if (next <= slot && Date.now() - born >= mute && Date.now() - born < deafFrom)
+          yield spanAt(Number(next++), finalHeader);
         else yield await sleep(500).then(() => ({}));
       }
     },
@@ -106,6 +108,14 @@ test("a follower goes on beside a gateway that asks for a day's wait", async (t)
 test("a follower leaves a gateway that drips spans", async (t) => {
   const within = simulateTime(t);
   await within(follow(fake.dialAll([following({ drip: 2_500 }), following()]), 990, 1020), 30_000);
+});
+
+test("a follower soon leaves a gateway that goes deaf, also if an outage had made it patient", async (t) => {
+  const within = simulateTime(t);
+  for (const deaf of [0, 1]) {
+    const gateways = [0, 1].map((i) => following({ mute: 30_000, deafFrom: i === deaf ? 40_000 : Infinity }));
+    await within(follow(fake.dialAll(gateways), 1000, 1041), 45_000);
+  }
 });
 
 test("a follower turns to a gateway that was added since it began", async (t) => {
