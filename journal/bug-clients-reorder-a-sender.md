@@ -35,5 +35,9 @@ while her bundle with that chain is retried for another's sake. Go's `Submit` st
 **Left open.** A submission that one gateway never answered may be ordered, so it is pursued. If the next gateway refuses it and takes a later one, it is
 saved after that one. Only the second option above closes that. `TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace` is expected to fail.
 
-**Tests.** `client/line_test.go`. The flood in `TestOneChainsRetriesLeaveAnothersBudgetAlone` is now another signer's, since the same signer's later
+**TypeScript** has the same rules in `src/line.ts`, with two differences. Every call joins a line, since none blocks, so a program whose users share a key can now get such a refusal too. And after a
+refusal only the first in line goes until one is saved, which costs a round trip and needs no bursts. A `transport` of the program's makes a call for each submission, and keeps no order. The 4,000 calls now run in order, in three
+runs of three. At first one that had waited behind a refusal got all of `retryForMs` again when it came to be first, which a test showed now and then.
+
+**Tests.** `client/line_test.go`, and `clients/typescript/test/line.test.ts`, whose last test asserts that the open case still shows. The flood in `TestOneChainsRetriesLeaveAnothersBudgetAlone` is now another signer's, since the same signer's later
 submissions wait behind it.

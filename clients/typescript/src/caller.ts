@@ -7,6 +7,7 @@ import { defaultLifetimeMs, isLogAhead, noteFinalTime } from "./clock.js";
 import { fromAttempt, HarborlineError, unverified } from "./errors.js";
 import { turnedAway } from "./fate.js";
 import { byPreference, Gateway, type Route } from "./gateways.js";
+import { Lines, type Member } from "./line.js";
 import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
 import { RetryBudget, type Traffic } from "./overload.js";
@@ -35,6 +36,7 @@ export class Caller {
   readonly registry: Registry;
   readonly #verifier: Verifier;
   readonly #budget = new RetryBudget();
+  readonly #lines = new Lines();
   readonly #briefCalls = new BriefCalls();
   #known: Gateway[] = [];
   /** How many changes the registry had when the gateways were listed. */
@@ -122,6 +124,9 @@ export class Caller {
         gateways,
         attempt: ask,
         submission,
+        // A transport of the program's makes a call for each, and those arrive in any order.
+        join:
+          submission && !this.options.transport ? (member: Member) => this.#lines.join(submission, member) : undefined,
         traffic,
         following,
         bytes,

@@ -58,6 +58,12 @@ export class Failover {
     return [...this.#words.values()].some(isFinal);
   }
 
+  /** Reports whether a gateway has refused for good, or with soFar whether it has failed at all. */
+  hasFailed(gateway: Gateway, soFar: boolean): boolean {
+    const word = this.#words.get(gateway);
+    return word !== undefined && (soFar || isFinal(word));
+  }
+
   next(gateway: Gateway, error: HarborlineError, prospects: Prospects): Move {
     const { gateways, busy = [], distrustful = false, persistent, taken = false, retryForMs } = prospects;
     if (error.code === "outdated") return { last: error }; // which is proven

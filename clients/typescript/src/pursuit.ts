@@ -7,6 +7,7 @@ import { fromAttempt, HarborlineError } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
+import type { Member, Turn } from "./line.js";
 import { accountOf, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
 import { leastSilenceMs } from "./stream/connection.js";
 import { onBytes } from "./transport.js";
@@ -18,6 +19,8 @@ const maxPatienceMs = 10_000;
 const leastBytesPerMs = 4;
 /** What a brief call allows for its request. */
 const slowBytesPerMs = 128;
+/** How often a refused submission looks whether its signer's later ones have been answered. */
+const passedCheckMs = 5;
 
 /** A request's time at one gateway. */
 export class Attempt implements Life {
@@ -101,6 +104,8 @@ export interface Plan<T> {
   attempt: (attempt: Attempt) => Promise<T>;
   /** A submission that may be ordered already is pursued until the timeout, and not just for retryForMs. */
   submission?: { copies: number } | undefined;
+  /** Puts a submission in line behind its signer's earlier ones. */
+  join?: ((member: Member) => Turn) | undefined;
   /** Set for a submission or a read. */
   traffic?: Traffic | undefined;
   /** Set for a follower's call, which only a refusal by every gateway ends before the timeout. */
@@ -121,7 +126,12 @@ export function pursue<T>(plan: Plan<T>): Promise<T> {
   return new Promise((resolve, reject) => new Pursuit(plan, resolve, reject).start());
 }
 
-class Pursuit<T> {
+/** Each request that ends with a refusal marks its own copy. */
+function copyOf({ code, message, retryAfterMs, chain }: HarborlineError, more = ""): HarborlineError {
+  return new HarborlineError(code, message + more, { retryAfterMs, chain });
+}
+
+class Pursuit<T> implements Member {
   /** The gateways that have no open attempt, in the order in which they are to be tried. */
   readonly #idle: Gateway[];
   /** Oldest first. */
@@ -144,6 +154,15 @@ class Pursuit<T> {
   readonly #isResend: boolean;
   /** A read's brief calls, of which only the last may be open. */
   #called?: Attempt[];
+  #turn: Turn | undefined;
+  /** An attempt is due, and waits for earlier submissions. */
+  #behind = false;
+  /** When it first waited behind a refusal. */
+  #heldUpAt?: number;
+  /** The next attempt is to ask a gateway that has not been asked. */
+  #hops = false;
+  /** The refusal that has cost it its place at a gateway. */
+  #setback: HarborlineError | undefined;
 
   constructor(
     private readonly plan: Plan<T>,
@@ -159,13 +178,70 @@ class Pursuit<T> {
     const { signal } = this.plan;
     signal?.throwIfAborted();
     signal?.addEventListener("abort", this.#abort);
-    this.#launch();
+    this.#turn = this.plan.join?.(this);
+    const refusal = this.#turn?.refusalAhead;
+    if (refusal && !this.#takeRetry(refusal, performance.now())) this.#fail(copyOf(refusal));
+    else if (this.#hasTurn(performance.now())) this.#launch();
+  }
+
+  openAt(): Gateway[] {
+    return this.#open.filter(({ held }) => !held).map(({ gateway }) => gateway);
+  }
+
+  nudge(): void {
+    if (!this.#behind) return;
+    queueMicrotask(() => {
+      if (!this.#behind) return;
+      this.#launchAt = 0;
+      this.#wake();
+    });
+  }
+
+  /** Puts first the gateway that keeps the signer's order. If there is none, it has the request wait, or ends it. */
+  #hasTurn(now: number): boolean {
+    const turn = this.#turn;
+    if (!turn) return true;
+    const setback = this.#exposed || this.#open.length > 0 ? undefined : this.#setback;
+    if (setback && turn.isPassed) {
+      this.#fail(copyOf(setback, "; it was not sent again, since a later submission of its signer has gone ahead"));
+      return false;
+    }
+    if (!turn.isFirst) {
+      const refusal = turn.refusalAhead;
+      const usable = (lead: Gateway) => this.#idle.includes(lead) && !this.#failover?.hasFailed(lead, this.#hops);
+      const lead = refusal ? undefined : turn.leads.find(usable);
+      if (!lead) {
+        if (refusal) this.#heldUpAt ??= now;
+        const leftMs = refusal ? this.#retryForMs(now) : 0;
+        if (refusal && leftMs <= 0 && !this.#exposed && this.#open.length === 0) {
+          this.#fail(copyOf(refusal));
+        } else {
+          this.#schedule(leftMs > 0 ? leftMs : maxBackoffMs, this.#impatient);
+          this.#behind = true;
+        }
+        return false;
+      }
+      this.#prefer(lead);
+    }
+    if (!setback || !turn.mayBePassed) return true;
+    this.#schedule(passedCheckMs, this.#impatient);
+    return false;
+  }
+
+  /** A wait behind another's refusal counts as its own retries. */
+  #retryForMs(now: number): number {
+    return this.plan.retryForMs - (now - (this.#heldUpAt ?? now));
+  }
+
+  #prefer(gateway: Gateway): void {
+    this.#idle.unshift(...this.#idle.splice(this.#idle.indexOf(gateway), 1));
   }
 
   #schedule(ms: number, impatient = false): void {
     const now = performance.now();
     this.#launchAt = now + ms;
     this.#impatient = impatient;
+    this.#behind = false;
     this.#arm(now);
   }
 
@@ -198,10 +274,11 @@ class Pursuit<T> {
       this.#arm(now);
     } else if (this.#hasNext(now) && this.#isAtWork(now)) {
       this.#schedule(this.#askBriefly(now) ? leastSilenceMs : this.plan.patienceMs, true);
-    } else if (!this.#hasNext(now) || (this.#impatient && !this.#takeSecondAttempt(now))) {
+    } else if (!this.#hasNext(now)) {
       this.#schedule(this.plan.patienceMs, true);
-    } else {
-      this.#launch();
+    } else if (this.#hasTurn(now)) {
+      if (this.#impatient && !this.#takeSecondAttempt(now)) this.#schedule(this.plan.patienceMs, true);
+      else this.#launch();
     }
   }
 
@@ -261,6 +338,8 @@ class Pursuit<T> {
     const heard = () => {
       if (this.#open.includes(attempt) && !told) this.#schedule(2 * patienceMs, true);
       this.#exposed = this.#taken = told = true;
+      this.#turn?.noteExposure();
+      this.#turn?.leave(true);
     };
     const silent = () => {
       if (traffic && this.#open.at(-1) === attempt && this.#idle.length > 0) this.#schedule(0, true);
@@ -273,6 +352,7 @@ class Pursuit<T> {
       this.#retry(attempt, paused);
       return;
     }
+    this.#turn?.noteAttempt();
     this.#begin(attempt).then(
       (value) => this.#succeed(attempt, value),
       (cause: unknown) => {
@@ -292,6 +372,7 @@ class Pursuit<T> {
     return attempt.gateway.carrier.probe(attempt).then(() => {
       if (attempt.isOver) throw new Error("the attempt is over");
       attempt.held = false;
+      this.#turn?.noteAttempt();
       return this.plan.attempt(attempt);
     });
   }
@@ -320,13 +401,17 @@ class Pursuit<T> {
     attempt.end();
     this.#exposed ||= !error.declined && !attempt.held;
     this.#lastError = error;
+    if (this.#exposed) this.#turn?.noteExposure();
     if (error.code === "not_yet_valid" && error.retryable && performance.now() + error.retryAfterMs < this.#endsAt) {
       this.#idle.push(gateway); // last, since its clock may be the wrong one
+      this.#turn?.leave();
       this.#schedule(Math.min(error.retryAfterMs, maxBackoffMs));
       return;
     }
     gateway.blame(error);
-    const { gateways, submission, following = false, retryForMs } = this.plan;
+    if (!isFinal(error)) this.#turn?.noteRefusal((this.#setback = error));
+    const { gateways, submission, following = false } = this.plan;
+    const retryForMs = this.#retryForMs(performance.now());
     const busy = this.#open.map(({ gateway }) => gateway);
     const persistent = following || (submission !== undefined && this.#exposed);
     const prospects = { gateways, busy, distrustful: following, persistent, taken: this.#taken, retryForMs };
@@ -339,7 +424,8 @@ class Pursuit<T> {
     } else if (move.waitMs > 0 && !persistent && busy.length === 0 && !this.#takeRetry(error, performance.now())) {
       this.#fail(error);
     } else {
-      if (move.to) this.#idle.unshift(...this.#idle.splice(this.#idle.indexOf(move.to), 1));
+      if (move.to) this.#prefer(move.to);
+      this.#hops = move.waitMs === 0;
       this.#schedule(move.waitMs);
     }
   }
@@ -366,6 +452,9 @@ class Pursuit<T> {
 
   #end(): void {
     clearTimeout(this.#timer);
+    this.#behind = false;
+    if (this.openAt().length > 0) this.#turn?.noteExposure();
+    this.#turn?.leave();
     this.plan.signal?.removeEventListener("abort", this.#abort);
     for (const attempt of this.#open.splice(0)) attempt.end();
     this.#called?.at(-1)?.end();

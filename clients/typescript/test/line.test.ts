@@ -1,0 +1,229 @@
+// One signer's submissions on a chain are saved in the order of the calls.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+
+import { platform } from "#platform";
+
+import { decode } from "../src/codec.js";
+import { Client, type HarborlineError, Key, Network, Submission } from "../src/index.js";
+import * as frames from "../src/stream/frames.js";
+import * as wire from "../src/wire.js";
+import { replyWith } from "./bridge.js";
+import * as fake from "./fake.js";
+import { simulateTime, sleep } from "./time.js";
+
+interface Gateway {
+  /** Returns the code with which to refuse a submission, or "swallow". Otherwise it is saved. */
+  treat?: () => string | undefined;
+  tripMs?: number;
+  retryAfterMs?: number;
+  frozen?: boolean;
+  /** Breaks its stream. */
+  cut?: () => void;
+}
+
+const [alice, bob] = [Key.fromSeed("01".repeat(32)), Key.fromSeed("02".repeat(32))];
+
+/** Sends without waiting, and keeps the order in which the gateways first save. Of two, chain 2 has the first and chain 3 the second. */
+function sender(t: TestContext, ...gateways: Gateway[]) {
+  const within = simulateTime(t);
+  const [sent, saved, ends] = [[] as Submission[], new Set<string>(), [] as Promise<unknown>[]];
+  const [errors, received] = [new Map<string, HarborlineError>(), gateways.map(() => 0)];
+  const connect: typeof platform.connect = (url, _protocols, events) => {
+    const index = Number(/gateway-(\d)/.exec(url)?.[1]);
+    const gateway = gateways[index] ?? assert.fail();
+    const inbox: [dueAt: number, frames.Request][] = [];
+    const answer = ({ ping, submits }: frames.Request) => {
+      const reply: Pick<frames.Reply, "pong" | "saved" | "refused"> = { pong: ping, saved: [], refused: [] };
+      for (const { tag, submission } of submits) {
+        received[index] = (received[index] ?? 0) + 1;
+        const code = gateway.treat?.();
+        if (!code) {
+          saved.add(wire.header.digest(decode(wire.submission, submission).header));
+          reply.saved.push({ place: fake.place, tags: [tag] });
+        } else if (code !== "swallow") {
+          const refusal = { code, message: code, chain: "", retryAfterMs: gateway.retryAfterMs ?? 50 };
+          reply.refused.push({ refusal, tags: [tag] });
+        }
+      }
+      events.received(replyWith(reply));
+    };
+    const work = setInterval(() => {
+      if (gateway.frozen) return;
+      while (inbox[0] && inbox[0][0] <= Date.now()) answer((inbox.shift() ?? assert.fail())[1]);
+      events.received(replyWith({}));
+    }, 10);
+    gateway.cut = () => events.closed("it was cut");
+    setTimeout(() => events.opened(), 1);
+    return {
+      send: (message) => void inbox.push([Date.now() + (gateway.tripMs ?? 0), decode(frames.request, message)]),
+      backlog: () => 0,
+      close: () => clearInterval(work),
+    };
+  };
+  t.mock.method(platform, "connect", connect);
+  t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("it takes no calls")));
+  const client = new Client(Network.parse(fake.genesis), {
+    gateways: gateways.map((_, i) => `http://gateway-${i}.test`),
+  });
+
+  const send = (chains: number[], key = alice) => {
+    const submission = client.build({ legs: chains.map((id) => ({ chain: `chain-${id}`, method: "pay" })) }, key);
+    assert.ok(submission.encoded); // signed now, since other threads do not keep the simulated time
+    const end = client.save(submission).catch((error: unknown) => errors.set(submission.id, error as HarborlineError));
+    sent.push(submission);
+    ends.push(end);
+    return { id: submission.id, end };
+  };
+  /** Waits for all ends, and says if two submissions of one chain were saved out of order. */
+  const disorder = async (withinMs = 20_000) => {
+    await within(Promise.all(ends), withinMs);
+    const newest = new Map<string, number>();
+    for (const id of saved) {
+      const number = sent.findIndex((submission) => submission.id === id);
+      for (const chain of sent[number]?.chains ?? []) {
+        if (number < (newest.get(chain) ?? 0)) return `number ${number} was saved after ${newest.get(chain)}`;
+        newest.set(chain, number);
+      }
+    }
+    return undefined;
+  };
+  const allInOrder = async (withinMs?: number) => {
+    assert.equal(await disorder(withinMs), undefined);
+    assert.deepEqual([...errors.values()], []);
+  };
+  return {
+    send,
+    disorder,
+    allInOrder,
+    within,
+    pass: (ms: number) => within(sleep(ms), ms + 20),
+    errors,
+    saved,
+    received,
+  };
+}
+
+const refusingFirst = (count: number, code: string) => () => (count-- > 0 ? code : undefined);
+const swallows = { treat: () => "swallow" };
+
+test("a transaction does not pass its signer's bundle through another gateway", async (t) => {
+  const s = sender(t, {}, { tripMs: 30 });
+  s.send([2, 3]);
+  s.send([2]);
+  await s.allInOrder();
+  assert.deepEqual(s.received, [0, 2]);
+});
+
+for (const code of ["chain_lagging", "overloaded", "unavailable"]) {
+  test(`retries after ${code} keep a signer's order`, async (t) => {
+    let paused = true;
+    const treat = () => (paused ? code : undefined);
+    const s = sender(t, { treat }, { treat });
+    setTimeout(() => (paused = false), 1_005);
+    for (let i = 0; i < 60; i++, await s.pass(30)) s.send([2]);
+    await s.allInOrder();
+  });
+}
+
+for (const jitter of [0, 0.2, 0.4, 0.6, 0.8]) {
+  test(`those behind a lasting refusal end with it, with a jitter of ${jitter}`, async (t) => {
+    t.mock.method(Math, "random", () => jitter);
+    const s = sender(t, { treat: () => "unavailable", tripMs: 80 });
+    for (let i = 0; i < 200; i++) {
+      s.send([2]);
+      if (i % 5 === 0) await s.pass(10);
+    }
+    await s.disorder(6_000);
+    assert.equal(s.errors.size, 200);
+    for (const { code, refused, declined } of s.errors.values())
+      assert.deepEqual([code, refused || declined], ["unavailable", true]);
+  });
+}
+
+test("an overdue submission does not pass earlier ones through another gateway", async (t) => {
+  const s = sender(t, swallows, {});
+  for (let i = 0; i < 400; i++) {
+    s.send([2]);
+    if (i % 10 === 0) await s.pass(10);
+  }
+  await s.allInOrder();
+});
+
+test("a broken stream's submissions go on in order, and together", async (t) => {
+  const first: Gateway = { ...swallows };
+  const s = sender(t, first, { tripMs: 50 });
+  for (let i = 0; i < 100; i++) s.send(i % 2 ? [2, 3] : [2]);
+  await s.pass(100);
+  first.cut?.();
+  await s.allInOrder(500);
+});
+
+test("a refused submission is not sent again behind a later one", async (t) => {
+  const s = sender(t, { treat: refusingFirst(1, "sender_overload"), tripMs: 10 });
+  const { id } = s.send([2]);
+  s.send([2]);
+  assert.equal(await s.disorder(), undefined);
+  assert.deepEqual([...s.errors.keys()], [id]);
+  const { code, declined, message } = s.errors.get(id) ?? assert.fail();
+  assert.deepEqual([code, declined], ["sender_overload", true]);
+  assert.match(message, /a later submission of its signer has gone ahead/);
+});
+
+test("one that is refused for good holds up no later one", async (t) => {
+  let count = 0;
+  const s = sender(t, { treat: () => (++count === 2 ? "malformed" : undefined) }, { treat: () => "malformed" });
+  const [, bad] = [s.send([2]), s.send([2]), s.send([2])];
+  assert.equal(await s.disorder(500), undefined);
+  assert.deepEqual(
+    [...s.errors].map(([id, { code }]) => [id, code]),
+    [[bad.id, "malformed"]],
+  );
+});
+
+test("a submission waits for no other signer or chain, nor for one that is not valid yet", async (t) => {
+  const gateway: Gateway = { treat: () => "not_yet_valid", retryAfterMs: 30_000 };
+  const s = sender(t, gateway);
+  s.send([2]);
+  await s.pass(50);
+  Object.assign(gateway, { treat: () => "sender_overload", retryAfterMs: 2_000 });
+  s.send([3]);
+  await s.pass(50);
+  gateway.treat = undefined;
+  await s.within(Promise.all([s.send([3], bob).end, s.send([2]).end]), 50);
+  assert.deepEqual([s.saved.size, s.errors.size], [2, 0]);
+});
+
+for (let seed = 1; seed <= 16; seed++) {
+  test(`random ${seed % 2 ? "pauses" : "refusals"} keep a signer's order, seed ${seed}`, async (t) => {
+    let state = seed * 7_919;
+    const random = (below: number) => (state = (state * 48_271) % 2_147_483_647) % below;
+    const codes = ["chain_lagging", "overloaded", "unavailable", "sender_overload"];
+    const gateways: Gateway[] = [0, 1].map(() => ({ tripMs: 10 * random(3) }));
+    const s = sender(t, ...gateways);
+    for (let i = 0; i < 60; i++, await s.pass(10 * random(3))) {
+      const [gateway = {}, code] = [gateways[random(2)], codes[random(codes.length)]];
+      if (random(10) === 0 && i < 54) {
+        Object.assign(gateway, seed % 2 ? { frozen: true } : { treat: () => code });
+        setTimeout(() => Object.assign(gateway, { frozen: false, treat: undefined }), random(600));
+      }
+      const chain = random(3);
+      s.send([chain + 1, ((chain + 1 + random(2)) % 3) + 1].slice(0, 1 + random(2)));
+    }
+    assert.equal(await s.disorder(), undefined);
+    for (const [id, { message }] of s.errors) {
+      assert.match(message, /gone ahead/);
+      assert.ok(!s.saved.has(id));
+    }
+  });
+}
+
+// The first has no answer from one gateway, so the client must pursue it, and the other gateway refuses it alone.
+test("known issue: a submission that is refused after a failover loses its place", async (t) => {
+  const s = sender(t, swallows, { treat: refusingFirst(1, "sender_overload"), tripMs: 10 });
+  s.send([2]);
+  s.send([2]);
+  assert.equal(await s.disorder(), "number 0 was saved after 1", "if it is gone, assert the order and mend the README");
+  assert.equal(s.errors.size, 0);
+});
