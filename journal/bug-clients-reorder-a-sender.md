@@ -27,7 +27,8 @@ another when that request was overdue, and retried a refusal after a random wait
 | route by signer alone | it mends only the first trigger, and gives up the routing by chain that keeps sections few |
 
 **Wrong guesses.** At first those that waited in a line paid nothing, and all went at once when its head did. Two existing tests of floods showed
-that: the gateway was offered 19,653 where 6,428 are allowed, and twice the budget waited.
+that: the gateway was offered 19,653 where 6,428 are allowed, and twice the budget waited. In both clients, one that had waited behind a refusal then got all its
+time for retries again when it came to be first. A TypeScript test showed that now and then. Go's test is `TestWaitingBehindARefusalCountsTowardRetryFor`.
 
 **Cost.** A retryable refusal reaches the program where it was once retried out of order: 6 of 1,000 calls with executors paused for 0.7 s. A signer's calls on one chain wait
 while her bundle with that chain is retried for another's sake. Go's `Submit` starts no line, so a program that only blocks is as before.
@@ -37,7 +38,7 @@ saved after that one. Only the second option above closes that. `TestASubmission
 
 **TypeScript** has the same rules in `src/line.ts`, with two differences. Every call joins a line, since none blocks, so a program whose users share a key can now get such a refusal too. And after a
 refusal only the first in line goes until one is saved, which costs a round trip and needs no bursts. A `transport` of the program's makes a call for each submission, and keeps no order. The 4,000 calls now run in order, in three
-runs of three. At first one that had waited behind a refusal got all of `retryForMs` again when it came to be first, which a test showed now and then.
+runs of three.
 
 **Tests.** `client/line_test.go`, and `clients/typescript/test/line.test.ts`, whose last test asserts that the open case still shows. The flood in `TestOneChainsRetriesLeaveAnothersBudgetAlone` is now another signer's, since the same signer's later
 submissions wait behind it.
