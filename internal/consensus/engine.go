@@ -86,7 +86,7 @@ type Engine struct {
 	pace     pacemaker
 	join     joining
 	founding founding
-	// proven is the number of epochs whose hand-over has been taken from the registry, or was not needed.
+	// proven is the number of epochs whose hand-over has been taken from the registry.
 	proven    wire.Epoch
 	nonces    []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
 	fetch     fetching

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/wire"
@@ -51,20 +52,33 @@ func (e *Engine) seat() {
 	e.seated = e.committee.Members[e.cfg.Self.Index].Key == e.cfg.Key.Public()
 }
 
+// lacksHandover reports whether the registry proves a hand-over that the node's log, which has begun, has not come to.
+func (e *Engine) lacksHandover() bool { return !e.unbegun() && e.cfg.Network.Epoch() > e.epoch() }
+
+// awaitHandover says why a joining node waits, once no peer has brought it further for a while.
+func (e *Engine) awaitHandover(now time.Time) {
+	if !e.join.warned && e.reached(now, e.join.progressed.Add(maxTimeout)) {
+		e.join.warned = true
+		e.cfg.Log.Warn("the registry has a change of sequencers that is in the log of none that answers: start those that have it; " +
+			"or, to give up what came after a backup, " + wire.ForgetChanges)
+	}
+}
+
 // takeHandover finalizes the epoch's hand-over by the proof in the registry, if the node has learnt that from outside
 // consensus. The committee may be unable to finalize it again: a retired key signs no more, and nobody hears it.
 //
-// A node that knows of no other decision waits for one. The registry outlives a disk, and must not pass for the log.
+// The registry outlives a disk, and must not pass for the log: a finalization reaches every journal, and the log would
+// wait for its slots for good. So only a node that holds the block takes it. Its voters do, and the others ask them.
 func (e *Engine) takeHandover() {
-	if e.unbegun() || e.cfg.Network.Epoch() <= e.epoch() || e.proven > e.epoch() {
+	if !e.lacksHandover() || e.proven > e.epoch() {
+		return
+	}
+	later := e.cfg.Network.Amendments()[e.Final().Registry().Registry().Changes:]
+	at := slices.IndexFunc(later, func(a wire.Amendment) bool { return a.Handover != nil })
+	if at < 0 || e.blocks[later[at].Handover.Header.Hash()] == nil {
 		return
 	}
 	e.proven = e.epoch() + 1
-	later := e.cfg.Network.Amendments()[e.Final().Registry().Registry().Changes:]
-	at := slices.IndexFunc(later, func(a wire.Amendment) bool { return a.Handover != nil })
-	if at < 0 {
-		return
-	}
 	proof := later[at].Handover
 	for _, header := range proof.Finality.Descendants { // fillers, whose bodies are empty
 		e.hold(&wire.Block{Header: header})

@@ -28,6 +28,7 @@ type joining struct {
 	trusted           bool // the journal is neither empty, damaged nor shown to be old
 	damaged           bool
 	unread            bool // some of the damage is bytes that the disk has refused, and may yet give
+	warned            bool // of a hand-over that no peer has
 	answers           []answer
 	// remembers is the floor at the start. Past it, the journal of a current disk has every vote of this key.
 	remembers wire.View
@@ -132,6 +133,10 @@ func (e *Engine) forgot(b wire.Ballot) bool {
 
 func (e *Engine) tryFallback(now time.Time) {
 	if e.join.signing {
+		return
+	}
+	if e.lacksHandover() { // its epoch is over, so votes could only make a second log
+		e.awaitHandover(now)
 		return
 	}
 	var counts [answeredBlank + 1]int

@@ -139,8 +139,7 @@ func (f *Follower) stopsAt(p *wire.ProvenSlice) bool {
 	switch {
 	case f.cfg.Network.Excludes(h):
 		sign = "their slot %d lacks a change of the registry that it knows"
-		remedy = "stop all nodes, replace every file named " + wire.RegistryFile + ", also in sequencers' data folders, " +
-			"with one from the backup, or remove them if that has none, and " + remedy
+		remedy = wire.ForgetChanges + ", and " + remedy
 	case !f.mark.excludes(p) && !f.wanted.excludes(p) && !f.forks(h):
 		return false
 	}

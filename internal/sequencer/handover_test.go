@@ -1,11 +1,14 @@
 package sequencer_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
 	"harborline.example/harborline/internal/sig"
@@ -133,4 +136,71 @@ func TestAHandoverOutlivesAPowerCutAtItsFirstCommit(t *testing.T) {
 		c.await(5*time.Second, "the three to sign", func() bool { return c.signers(c.sequencers[1:]...) == 3 })
 		c.awaitProgress(5 * time.Second)
 	}
+}
+
+// restoredBeforeAHandover has sequencers whose disks are from before one, and returns the registry that has it. None runs.
+func restoredBeforeAHandover(t *testing.T) (*cluster, *wire.Network) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	old := slices.Clone(c.sequencers)
+	var backups []*sim.Disk
+	for _, n := range old {
+		n.Kill()
+	}
+	for _, n := range old {
+		backups = append(backups, n.Backup())
+	}
+	c.start(old...)
+	c.awaitReady()
+	c.Run(time.Second)
+	known := c.handOver()
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	for i, n := range old {
+		n.Rewind(backups[i])
+	}
+	c.sequencers = old
+	clear(c.votes)
+	clear(c.slots)
+	return c, known
+}
+
+// requireLogAfterTheRemedy takes the newer registry from all.
+func (c *cluster) requireLogAfterTheRemedy() {
+	for _, n := range c.sequencers {
+		n.Kill()
+		n.Network = c.Network
+		require.NoError(c.t, n.Disk.FS.RemoveAll(registryPath))
+	}
+	c.start(c.sequencers...)
+	c.awaitReady()
+	slot := c.metric(c.sequencers[0], "slot")
+	c.Run(time.Second)
+	require.Greater(c.t, c.metric(c.sequencers[0], "slot"), slot)
+}
+
+func TestARestoredSequencerThatKnowsOfALostHandoverStopsAlone(t *testing.T) {
+	c, known := restoredBeforeAHandover(t)
+	c.sequencers[0].Network = known
+	c.start(c.sequencers...)
+	c.Run(5 * time.Second)
+	require.ErrorIs(t, c.sequencers[0].Err, follower.ErrSecondLog)
+	require.ErrorContains(t, c.sequencers[0].Err, wire.ForgetChanges)
+	require.Equal(t, 3, c.signers(c.sequencers[1:]...))
+	c.requireLogAfterTheRemedy()
+}
+
+func TestRestoredSequencersThatAllKnowOfALostHandoverWaitAndSayWhy(t *testing.T) {
+	c, known := restoredBeforeAHandover(t)
+	for _, n := range c.sequencers[:3] {
+		n.Network = known
+	}
+	var log strings.Builder
+	c.Log = &log
+	c.start(c.sequencers[:3]...)
+	c.Run(6 * time.Second)
+	require.Zero(t, c.signers(c.sequencers[:3]...))
+	require.Equal(t, 3, strings.Count(log.String(), wire.ForgetChanges))
+	c.requireLogAfterTheRemedy()
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -24,9 +25,13 @@ func newRegistryFile(cfg node.Config) *registryFile {
 }
 
 // learn teaches the node's network the registry of a slot, so that it can prove each hand-over. The state is that
-// after the slot, or a later one.
+// after the slot, or a later one. It fails if the network has learnt the registry of another log.
 func learn(n *wire.Network, entry *ledger.Entry, state *ledger.State) error {
 	header := &entry.Block.Header
+	if n.Excludes(header) {
+		sign := fmt.Sprintf("their slot %d lacks a change of the registry that it knows", header.Slot)
+		return follower.SecondLog(sign, wire.ForgetChanges)
+	}
 	if header.Registry.Changes <= n.Registry().Changes {
 		return nil
 	}

@@ -111,6 +111,10 @@ func (n *Network) Prove(known uint32) *ProvenRegistry {
 // RegistryFile is the name of a file that holds what Saved returns.
 const RegistryFile = "registry"
 
+// ForgetChanges tells an operator how nodes unlearn the changes that a restore has lost.
+const ForgetChanges = "stop all nodes, replace every file named " + RegistryFile + ", also in sequencers' data folders, " +
+	"with one from the backup, or remove them if that has none"
+
 const savedVersion = 1
 
 func (p *ProvenRegistry) codeSaved(c *codec.Coder) {
