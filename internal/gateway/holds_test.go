@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -145,4 +146,54 @@ func TestTheResendOfASavedBundleIsAnsweredThoughItGetsNoTurn(t *testing.T) {
 	w.Run(time.Second)
 	_, refused := split(flood[1100:])
 	require.Greater(t, len(refused), 50, "what was never saved is refused")
+}
+
+// Submit cancels its tag at the stage that its caller waits for.
+func TestACallerThatWaitsOnlyForSavedDoesNotOverfillAHotKey(t *testing.T) {
+	w := newHoldingWorld(t, shippedSlots)
+	var watched, others []*attempt
+	left := 0
+	for i := range 400 {
+		w.caller, w.sender = "flood", ann
+		watched = append(watched, w.holding("trade"))
+		if i%40 == 39 {
+			w.caller, w.sender = "another", bob
+			others = append(others, w.holding("trade"))
+		}
+		w.Run(5 * time.Millisecond)
+		watched = slices.DeleteFunc(watched, func(a *attempt) bool {
+			if a.last().Stage != gateway.Saved {
+				return false
+			}
+			w.hangUp(a)
+			left++
+			return true
+		})
+	}
+	w.commits(time.Second, others...)
+	w.Run(2 * time.Second)
+	require.Greater(t, left, 20)
+	w.requireTotal(0, 2, int(w.metric("saved_total")))
+	require.Zero(t, w.metric("in_flight"))
+}
+
+func TestABundleWhoseCallerLeavesOnceItIsSavedIsNotFollowedForLong(t *testing.T) {
+	turn := 3 * wire.DefaultParams().Patience
+	for name, watchedFor := range map[string]wire.Slot{"during its turn": 0, "after it": turn} {
+		t.Run(name, func(t *testing.T) {
+			w := newHoldingWorld(t)
+			w.isolate(w.Network.Executors(2), true)
+			a := w.holding("trade")
+			require.True(t, w.RunUntil(time.Second, func() bool { return a.last().Stage == gateway.Saved }))
+			slots := func(n wire.Slot) {
+				w.stream(time.Duration(n)*w.Network.Params.SlotInterval(), time.Millisecond, add(1))
+			}
+			slots(watchedFor)
+			w.hangUp(a)
+			slots(turn - watchedFor)
+			w.Run(100 * time.Millisecond)
+			require.Zero(t, w.metric("in_flight"))
+			require.False(t, a.last().Stage.Last())
+		})
+	}
 }

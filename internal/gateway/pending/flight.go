@@ -25,6 +25,7 @@ type flight struct {
 
 	waits     bool // for its sender's earlier submissions, or for a hot key
 	batched   bool // the batcher has it, or it is parked
+	atKey     bool // it was ordered in its turn at a hot key, and so lately that the turn may still last
 	inOrder   bool // it is linked to its senders' other unsaved flights
 	entered   bool // it is checked, and in a lane
 	doubted   bool // the newest slot made it seem dated ahead when it was admitted, and no barrier is out for that

@@ -66,7 +66,7 @@ type Table struct {
 	waiting waiting
 	order   order
 	parked  []*flight
-	unheard []*flight  // saved with no watcher, and followed only since they have a turn at a hot key; oldest first
+	atKey   []*flight  // those that are marked so, oldest first
 	told    []*Session // those with updates in this turn
 
 	admitted uint64 // flights so far
@@ -126,9 +126,10 @@ func (t *Table) NoteSlot() {
 	t.logTime.Store(uint64(t.cfg.View.Header.Time))
 	t.outcomes.release()
 	t.holds.NoteSlot(t.cfg.View.Header.Slot, t.cfg.View.RoundTrip)
-	for len(t.unheard) > 0 && t.holds.Outlived(t.unheard[0].orderedIn) {
-		t.dropIfUnwatched(t.unheard[0])
-		t.unheard[0], t.unheard = nil, t.unheard[1:]
+	for len(t.atKey) > 0 && t.holds.Outlived(t.atKey[0].orderedIn) {
+		t.atKey[0].atKey = false
+		t.dropIfUnwatched(t.atKey[0])
+		t.atKey[0], t.atKey = nil, t.atKey[1:]
 	}
 	t.unpark(t.cfg.Now())
 }
@@ -431,11 +432,11 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 		}
 		t.order.remove(f)
 		f.dropBytes()
-		if t.saved(f, o.Place, o.Saved); f.held != 0 && len(f.watchers) == 0 {
-			t.unheard = append(t.unheard, f)
-		} else {
-			t.dropIfUnwatched(f)
+		if f.atKey = f.held != 0; f.atKey {
+			t.atKey = append(t.atKey, f)
 		}
+		t.saved(f, o.Place, o.Saved)
+		t.dropIfUnwatched(f)
 		waiting = append(waiting, f)
 	}
 	t.pollLater(waiting, 0, o.Saved)
@@ -494,9 +495,9 @@ func (t *Table) unwatch(w watch) {
 }
 
 // dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become
-// a copy.
+// a copy. It also keeps one that is at a hot key, since its outcome ends its turn and sets its caller's pace.
 func (t *Table) dropIfUnwatched(f *flight) {
-	if len(f.watchers) == 0 && !f.batched && !f.waits {
+	if len(f.watchers) == 0 && !f.batched && !f.waits && !f.atKey {
 		t.end(f)
 	}
 }
