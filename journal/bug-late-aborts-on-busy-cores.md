@@ -24,4 +24,6 @@ slices, and the shards of the earlier sections. On busy cores each waits for its
 **Left.** A client still reads its own proof only after the ending has come, which took the rest of the time above. A gateway that first hears of the bundle at
 the deadline reads it all then, and so does one whose mute chain goes on reporting.
 
-**Test.** `TestAnAbortIsProvenWithinASecondOfTheDeadlineThoughAnswersAreSlow`.
+**Tests.** `TestAnAbortIsProvenWithinASecondOfTheDeadlineThoughAnswersAreSlow` holds the gateway's part.
+`TestAClientVerifiesAnAbortWithinASecondOfTheDeadlineThoughAnswersAreSlow` is expected to fail: at 250 ms an answer, the ending comes after 0.5 s, and six
+reads in a row take 1.5 s more. It counts the reads of package `proof`, and runs no client library. A fix that has clients read ahead must also change its reader.

@@ -29,3 +29,5 @@ The gate also still refused 79 calls in one case that passed, and we did not tra
 `unavailable` for the test's whole minute. We saw that once before any change, and once with the wrong guess, and did not find why.
 
 **Tests.** `TestAChainThatKeepsUpWithASlowLogIsNotShed` and `TestAFloodForOneChainLeavesItsCallerRoomForAnother`, in `internal/gateway/admission`.
+`TestAFloodThatStarvesAGatewayGetsNoOtherChainsWorkRefused` is expected to fail. It stages the late turn by a pause of 10 ms for each submission that has come:
+a bystander commits behind 90, and is refused behind 110. The slow chain's share and the gate's refusals have no such test.

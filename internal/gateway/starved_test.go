@@ -1,0 +1,114 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// arrive is send as the API does it: the submission is checked at once, and then waits for the gateway's next turn.
+func (w *world) arrive(caller string, calls ...call) *attempt {
+	a, gate := &attempt{known: w.Network}, w.Node(w.Network.Gateways().Nodes[0])
+	session := gate.Core.(*gateway.Gateway).Open(caller, func(updates []gateway.Update) { a.updates = append(a.updates, updates...) })
+	submit, refused := session.Check(w.Now(), []gateway.Submission{{Bytes: codec.Encode(w.sign(time.Minute, calls...))}})
+	require.Empty(w.t, refused)
+	gate.Do(submit)
+	return a
+}
+
+// On starved cores a turn is late by the work that has come for it.
+func TestAFloodThatStarvesAGatewayGetsNoOtherChainsWorkRefused(t *testing.T) {
+	w := newWorld(t)
+	behind := func(flood int) *attempt {
+		gate := w.Node(w.Network.Gateways().Nodes[0])
+		gate.Pause()
+		for range flood {
+			w.arrive("flood", add(1))
+		}
+		bystander := w.arrive("bystander", add(2))
+		w.Run(time.Duration(flood+1) * 10 * time.Millisecond)
+		gate.Resume()
+		w.Run(2 * time.Second)
+		return bystander
+	}
+	w.commits(0, behind(0), behind(90))
+
+	var broken error
+	if a := behind(110); a.last().Stage == gateway.Refused {
+		require.Equal(t, refusal.Overloaded, a.last().Refusal.Code)
+		broken = fmt.Errorf("another caller's one call for another chain was refused: %w", a.last().Refusal)
+	} else {
+		w.commits(0, a)
+	}
+	knownbug.Shows(t, broken)
+}
+
+// countedLog counts the calls that a client makes one after another. Like the Go client, it keeps its pages, and gets
+// many sections in one call.
+type countedLog struct {
+	*world
+	pages proof.Pages
+	calls int
+}
+
+func (l *countedLog) Page(chain wire.ChainID, slot wire.Slot) (*proof.Page, error) {
+	if page := l.pages.Find(chain, slot); page != nil {
+		return page, nil
+	}
+	l.calls++
+	page, err := l.world.Page(chain, slot)
+	if err == nil {
+		l.pages.Add(page)
+	}
+	return page, err
+}
+
+func (l *countedLog) Sections(chain wire.ChainID, batches []proof.Batch) ([][]byte, error) {
+	l.calls++
+	return l.world.Sections(chain, batches)
+}
+
+// The gateway has read ahead, and is in time. A client begins to read only when it has the ending.
+func TestAClientVerifiesAnAbortWithinASecondOfTheDeadlineThoughAnswersAreSlow(t *testing.T) {
+	const trip = 250 * time.Millisecond
+	w := newWorld(t, func(g *wire.Genesis) { g.Params = wire.DefaultParams() })
+	w.commits(time.Second, w.stream(3*time.Second, 16*time.Millisecond, add(1), add(2))...)
+	w.isolate(w.Network.Executors(2), true)
+	s := w.fresh(time.Minute, add(1), add(2))
+	a := w.submit(1, s)
+	place := w.savedAt(a)
+	w.Distance = func(from, _ *sim.Node) time.Duration {
+		if from == w.secondGateway() {
+			return trip
+		}
+		return 0
+	}
+	w.runToSlot(place.Slot + w.Network.Params.Deadline)
+	deadline := w.Elapsed()
+	u := w.await(time.Second, a)
+	told := w.Elapsed() - deadline
+	w.Distance = nil
+
+	ending, err := w.ending(s, u)
+	require.NoError(t, err)
+	log := &countedLog{world: w}
+	abort, err := ending.Settle(log)
+	require.NoError(t, err)
+	require.Equal(t, wire.TimedOut, abort.Reason.Cause)
+
+	var broken error
+	if took := told + time.Duration(log.calls)*trip; took > time.Second {
+		broken = fmt.Errorf("the abort was told %v after the deadline, and verified after %v, by %d calls in a row", told, took, log.calls)
+	}
+	knownbug.Shows(t, broken)
+}
