@@ -99,10 +99,12 @@ func (d *dispatcher) admit(r *request) *Error {
 			d.leaveLines(r, now)
 			return new(*last)
 		}
-		r.stall()
+		d.noteRefusal(r, e, now)
 		d.schedule(r, now+wait)
 	} else if ok && !r.stalled() {
 		d.attach(r, l, rank, now)
+	} else if before, _ := d.obstacle(r); before != nil {
+		d.schedule(r, now)
 	} else if e := r.refusalAhead(); e == nil || (e.RetryAfter <= d.options.RetryFor && d.budget.spend(d.causeOf(e), now)) {
 		d.waitBehind(r, now)
 	} else {
@@ -266,7 +268,7 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 	if e.Code == CodeOutcomeUnknown {
 		r.expose()
 	}
-	r.noteRefusal(e)
+	d.noteRefusal(r, e, now)
 	l.blame(e, now)
 	d.retry(r, l, e, now)
 }

@@ -22,11 +22,11 @@ type line struct {
 	last *spot
 	// lastOpen is at or after the last spot whose request has an attempt.
 	lastOpen *spot
-	// lastExposed is the number of the last request that may be ordered, which may have left the line.
-	lastExposed uint64
+	// These number the last request that may be ordered, and the last that was saved. They may have left the line.
+	lastExposed, lastSaved uint64
 	// stalled keeps new requests back, from when one has to wait until the last has gone.
 	stalled bool
-	// refusal is the last that a request may be retried after, until one is saved.
+	// refusal is the last that a request may be retried after and that names no other chain, until one is saved.
 	refusal *Error
 	// begun counts the attempts since the last refusal.
 	begun uint
@@ -104,8 +104,8 @@ func (d *dispatcher) leaveLines(r *request, now time.Duration) {
 		if l.lastOpen == s {
 			l.lastOpen = s.prev
 		}
-		if r.exposed() {
-			l.refusal = nil
+		if r.taken || r.outcome != nil {
+			l.refusal, l.lastSaved = nil, max(l.lastSaved, r.number)
 		}
 	}
 	r.turn = turn{}
@@ -137,11 +137,11 @@ func (d *dispatcher) waitBehind(r *request, now time.Duration) {
 	if r.retries == 0 && r.refusalAhead() != nil { // this counts as its first wait
 		r.retries, r.firstWait = 1, now
 	}
+	due := now + leastPatience // a refusal further ahead does not wake it
 	if end := d.retriesEnd(r); now < end {
-		d.schedule(r, end)
-	} else {
-		d.schedule(r, now+maxBackoff)
+		due = min(due, end)
 	}
+	d.schedule(r, due)
 }
 
 func (d *dispatcher) retriesEnd(r *request) time.Duration {
@@ -159,16 +159,41 @@ func (t *turn) refusalAhead() *Error {
 }
 
 // noteRefusal follows the end of an attempt by one.
-func (r *request) noteRefusal(e *Error) {
+func (d *dispatcher) noteRefusal(r *request, e *Error, now time.Duration) {
 	if r.stall(); e.final() {
 		return
 	}
+	named := d.causeOf(e).chain
 	for i := range r.spots {
-		r.spots[i].line.refusal, r.spots[i].line.begun = e, 0
+		if l := r.spots[i].line; l.key.chain == named || !slices.Contains(r.chains, named) {
+			l.refusal, l.begun = e, 0
+		}
 	}
-	if !r.exposed() {
-		r.setback = e
+	r.setback = e
+	d.wakeNext(r, now)
+}
+
+// obstacle returns a request just before r that waits because of a chain which r does not name, and that chain's refusal.
+func (d *dispatcher) obstacle(r *request) (*request, *Error) {
+	for i := range r.spots {
+		before := r.spots[i].prev
+		if before == nil || before.request.link != nil {
+			continue
+		}
+		for _, s := range before.request.spots {
+			if l := s.line; l.refusal != nil && d.causeOf(l.refusal).chain == l.key.chain && !slices.Contains(r.chains, l.key.chain) {
+				return before.request, l.refusal
+			}
+		}
 	}
+	return nil, nil
+}
+
+// giveWay ends a refused request that could now be saved only after a later one.
+func (d *dispatcher) giveWay(r *request, refusal *Error, now time.Duration) {
+	last := *refusal
+	last.Message += "; it was not sent again, since a later submission of its signer has gone ahead"
+	d.fail(r, &last, now)
 }
 
 func (t *turn) stall() {
@@ -228,9 +253,11 @@ func (r *request) followsOne() bool {
 	return slices.ContainsFunc(r.spots, func(s spot) bool { return s.prev != nil && s.prev.request.link == r.link })
 }
 
-// passed reports whether a later request may be ordered.
-func (t *turn) passed() bool {
-	return slices.ContainsFunc(t.spots, func(s spot) bool { return s.line.lastExposed > t.number })
+// passed reports whether a later request may be ordered. For one that may be ordered itself, the later one must be saved.
+func (r *request) passed() bool {
+	return slices.ContainsFunc(r.spots, func(s spot) bool {
+		return s.line.lastSaved > r.number || (s.line.lastExposed > r.number && !r.exposed())
+	})
 }
 
 // mayBePassed reports whether a later request has an attempt.
@@ -254,17 +281,23 @@ func (d *dispatcher) takeBack(r *request, now time.Duration) {
 	}
 }
 
+func (r *request) refusedForGoodBy(l *link) bool {
+	w := r.wordOf(l, prospects{})
+	return w != nil && w.final()
+}
+
 // keepOrder decides where a request goes that would otherwise go to l. It returns nil if it has ended it, or has it wait.
 func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
+	for before, refusal := d.obstacle(r); before != nil; before, refusal = d.obstacle(r) {
+		d.giveWay(before, refusal, now)
+	}
 	lead, ok := r.lead()
 	switch {
 	case r.setback != nil && r.passed():
-		last := *r.setback
-		last.Message += "; it was not sent again, since a later submission of its signer has gone ahead"
-		d.fail(r, &last, now)
+		d.giveWay(r, r.setback, now)
 	case !ok && !r.exposed() && r.refusalAhead() != nil && now >= d.retriesEnd(r):
 		d.fail(r, r.refusalAhead(), now)
-	case !ok || (lead != nil && r.hop != nil && r.hop != lead):
+	case !ok || (lead != nil && r.refusedForGoodBy(lead)):
 		d.waitBehind(r, now)
 	case r.setback != nil && r.mayBePassed():
 		d.schedule(r, now+leastSleep)

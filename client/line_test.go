@@ -15,6 +15,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -51,9 +52,13 @@ func (s *sender) refusing(code client.Code, now func() bool) behaviour {
 	}
 }
 
-func (s *sender) send(c *client.Client, chains ...string) *client.Submission {
-	submission := build(s, chains...)
+func (s *sender) note(submission *client.Submission) *client.Submission {
 	s.sent = append(s.sent, submission)
+	return submission
+}
+
+func (s *sender) send(c *client.Client, chains ...string) *client.Submission {
+	submission := s.note(build(s, chains...))
 	s.open.Add(1)
 	require.NoError(s, c.Send(submission, client.Watch{Final: func(_ *client.Outcome, err error) {
 		s.mu.Lock()
@@ -255,13 +260,113 @@ func TestRandomRefusalsOrPausesKeepASignersOrder(t *testing.T) {
 	}
 }
 
-// The first has no answer from one gateway, so the client must pursue it, and the other gateway refuses it alone.
-func TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace(t *testing.T) {
+// The first has no answer from one gateway, so it may be ordered, and the other gateway refuses it alone.
+func TestASubmissionThatIsRefusedAfterAFailoverIsNotSavedBehindALaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)
 		gateways := newFakes(t, swallows, s.refusing(client.CodeSenderOverload, first(1)))
 		gateways[1].roundTrip = 10 * time.Millisecond
 		c := dial(t, gateways, client.Options{})
+		refused := s.send(c, "chain-1")
+		s.send(c, "chain-1")
+		require.NoError(t, s.disorder())
+		require.Len(t, s.errs, 1)
+		requireError(t, s.errs[refused.ID()], client.CodeSenderOverload, false)
+	})
+}
+
+func TestBundlesWithALaggingChainHoldUpNoCallOnTheirOtherChain(t *testing.T) {
+	for name, before := range map[string]time.Duration{"refused at once": 0, "refused after a resend": 2 * time.Second} {
+		run(t, name, func(t *testing.T) {
+			s := newSender(t)
+			var late frame.Reply // the refusals of what the gateway has held
+			gateways := newFakes(t, swallows)
+			gateways[0].unasked = make(chan *frame.Reply, 1)
+			c := dial(t, gateways, client.Options{})
+			lagging := func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+				if submission.Header.LegOn(3) < 0 {
+					s.saves(m, tag, submission)
+					return
+				}
+				refuses(client.CodeChainLagging, 500*time.Millisecond)(m, tag, submission)
+				m.Refused[len(m.Refused)-1].Refusal.Chain = "chain-3"
+			}
+			if gateways[0].set(lagging); before > 0 {
+				gateways[0].set(func(_ *frame.Reply, tag uint64, submission *wire.Submission) { lagging(&late, tag, submission) })
+			}
+			for range 20 {
+				s.send(c, "chain-1", "chain-3")
+			}
+			time.Sleep(before)
+			synctest.Wait()
+			gateways[0].set(lagging)
+			gateways[0].unasked <- &late
+			time.Sleep(before)
+			for range 20 {
+				s.send(c, "chain-1", "chain-3")
+				time.Sleep(20 * time.Millisecond)
+				began := time.Now()
+				mustCommit(t, c, s.note(build(t, "chain-1")))
+				require.Less(t, time.Since(began), 50*time.Millisecond)
+			}
+			gateways[0].set(s.saves)
+			require.NoError(t, s.disorder())
+			require.Len(t, s.errs, 40)
+			for _, err := range s.errs {
+				require.Equal(t, client.CodeChainLagging, client.CodeOf(err))
+			}
+		})
+	}
+}
+
+func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, s.saves, s.saves, s.saves, s.saves)
+		for _, g := range gateways {
+			g.roundTrip = 10 * time.Millisecond
+		}
+		options := client.Options{URLs: map[int]string{}}
+		for i, g := range gateways {
+			options.URLs[i] = g.server.url
+		}
+		four := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 4, Chains: 9, Executors: 3})
+		c, err := client.New(four, options.Dialling(dialPipe))
+		require.NoError(t, err)
+		defer c.Close()
+		var all []*client.Submission
+		for i := range 200 {
+			legs := []client.Leg{{Chain: "chain-1", Method: "call"}, {Chain: fmt.Sprint("chain-", 2+i%7), Method: "call"}}
+			submission, err := client.Build(four, client.Draft{Legs: legs[:1+i%2]}, alice)
+			require.NoError(t, err)
+			all = append(all, submission)
+		}
+		for i, g := range gateways { // the fakes can prove no outcome of this network
+			g.set(func(m *frame.Reply, tag uint64, _ *wire.Submission) {
+				m.Saved = append(m.Saved, frame.Saved{Place: place, Tags: []uint64{tag}})
+			})
+			if i == c.UsualGateway(all[0]) {
+				g.set(refuses(client.CodeUnavailable, time.Second))
+			}
+		}
+		var saved atomic.Int64
+		for _, submission := range all {
+			require.NoError(t, c.Send(submission, client.Watch{Saved: func(client.Place) { saved.Add(1) }}))
+		}
+		time.Sleep(300 * time.Millisecond)
+		require.EqualValues(t, len(all), saved.Load())
+	})
+}
+
+// The gateway refuses the first, which the client never hears, and saves the second.
+func TestASubmissionWhoseRefusalIsLostKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, unheard := newSender(t), first(1)
+		c := dial(t, newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			if !unheard() {
+				s.saves(m, tag, submission)
+			}
+		}), client.Options{})
 		s.send(c, "chain-1")
 		s.send(c, "chain-1")
 		broken := s.disorder()

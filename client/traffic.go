@@ -165,7 +165,6 @@ func (d *dispatcher) conclude(l *link, verdicts []verdict) {
 		}
 		if v.outcome != nil {
 			l.noteOutcome(r, now)
-			r.expose()
 		}
 		if v.outcome == nil && v.snapshot == nil {
 			d.finish(r, errExpired(), now)

@@ -30,15 +30,23 @@ another when that request was overdue, and retried a refusal after a random wait
 that: the gateway was offered 19,653 where 6,428 are allowed, and twice the budget waited. In both clients, one that had waited behind a refusal then got all its
 time for retries again when it came to be first. A TypeScript test showed that now and then. Go's test is `TestWaitingBehindARefusalCountsTowardRetryFor`.
 
-**Cost.** A retryable refusal reaches the program where it was once retried out of order: 6 of 1,000 calls with executors paused for 0.7 s. A signer's calls on one chain wait
-while her bundle with that chain is retried for another's sake. Go's `Submit` starts no line, so a program that only blocks is as before.
+**Cost.** A retryable refusal reaches the program where it was once retried out of order: 6 of 1,000 calls with executors paused for 0.7 s. A bundle that one chain refuses is not
+retried once its signer sends a call to its other chain. Go's `Submit` starts no line, so a program that only blocks is as before.
 
-**Left open.** A submission that one gateway never answered may be ordered, so it is pursued. If the next gateway refuses it and takes a later one, it is
-saved after that one. Only the second option above closes that. `TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace` is expected to fail.
+**What the first version let in,** as a test of it showed on processes, with that test's figures:
+
+| case | cause | now |
+|---|---|---|
+| with one chain paused, 4,412 of a signer's 6,000 payments on a healthy chain failed | they waited behind her bundles with the paused chain, which were pursued for 90 s | such a bundle ends, and they go on |
+| some 100 bundles committed after later payments | the gateway had held them until they were overdue. Once resent they might be ordered, so they were pursued past any refusal. We had listed that as needing a gateway's fault | one that is refused ends once a later one is saved, with neither flag |
+| with four gateways, of which one refused, 4,000 took 67 s and 960 expired | each chose the next gateway by its own route, and so waited until the one before was saved | it follows, unless that gateway has refused it for good |
+
+**Left open.** If a refusal is never heard, the client cannot tell that submission from one that was saved, and must pursue it. It is then saved after a later one that
+the gateway took. Only the second option above closes that. `TestASubmissionWhoseRefusalIsLostKeepsItsPlace` is expected to fail.
 
 **TypeScript** has the same rules in `src/line.ts`, with two differences. Every call joins a line, since none blocks, so a program whose users share a key can now get such a refusal too. And after a
 refusal only the first in line goes until one is saved, which costs a round trip and needs no bursts. A `transport` of the program's makes a call for each submission, and keeps no order. The 4,000 calls now run in order, in three
 runs of three.
 
-**Tests.** `client/line_test.go`, and `clients/typescript/test/line.test.ts`, whose last test asserts that the open case still shows. The flood in `TestOneChainsRetriesLeaveAnothersBudgetAlone` is now another signer's, since the same signer's later
+**Tests.** `client/line_test.go`, and `clients/typescript/test/line.test.ts`. The flood in `TestOneChainsRetriesLeaveAnothersBudgetAlone` is now another signer's, since the same signer's later
 submissions wait behind it.
