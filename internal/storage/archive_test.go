@@ -86,7 +86,7 @@ func TestABadArchiveCostsOnlyTime(t *testing.T) {
 			r.nodes[0].Crash()
 			require.NoError(t, r.nodes[0].Start())
 			r.awaitSigning(time.Second, 0)
-			require.False(t, r.RunUntil(time.Second, r.core(0).Ready), "it cannot read what it has signed for")
+			require.False(t, r.RunUntil(5*time.Second, r.core(0).Ready), "it cannot read what it has signed for")
 
 			for _, a := range all {
 				set(a, false)
