@@ -9,6 +9,9 @@ the counter behind `DataDamaged`, whose runbook says to change the disk if it co
 
 **Fix.** `archived-reported.v1` lists the segments that have raised the alarm. The owner is still told to suspect them at each start, so no data rests on that file.
 
+**A wrong guess.** At first a segment left the list only when it was read whole, which comes to one a minute. A test of the fix started a node once with its archive away, and
+later lost five files with no alarm. A probe that finds a lost file now takes it off.
+
 | rejected | why |
 |---|---|
 | drop the segment from the catalog once it is mended | each of three owners would have to say when nothing points into it, and a mistake there loses data |
@@ -16,4 +19,4 @@ the counter behind `DataDamaged`, whose runbook says to change the disk if it co
 
 **Cost.** A start still probes those files, and takes a second census. A node that is killed before the alarm is scraped does not raise it again; its log has it.
 
-**Tests.** `TestALostFileRaisesOneAlarmHoweverOftenTheNodeStarts`. `TestAFileThatCameBackRaisesTheAlarmWhenItIsLostAgain` guards the fix, and passed before it.
+**Tests.** `TestALostFileRaisesOneAlarmHoweverOftenTheNodeStarts`, `TestFilesThatWereAwayForOneStartRaiseTheAlarmWhenTheyAreLost`. `TestAFileThatCameBackRaisesTheAlarmWhenItIsLostAgain` guards the fix, and passed before it.

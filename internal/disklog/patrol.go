@@ -159,10 +159,13 @@ func (p *patrol) noteProbes(probed []Segment, failures []error) (open []Segment,
 			if !p.known[segment] {
 				damage = appendStretch(damage, segment.Whole())
 			}
+		case failure == nil && !p.known[segment]:
+			p.reported.found(segment)
 		case failure != nil && !errors.Is(failure, ErrGone):
 			open, err = append(open, segment), failure
 		}
 	}
+	p.reported.save()
 	p.report(damage)
 	return open, err
 }
@@ -249,7 +252,7 @@ func (p *patrol) report(damage []Stretch) (news bool) {
 		for segment := range stretch.Segments() {
 			was, known := p.known[segment]
 			whole := was || (stretch.From <= segment.Start() && segment.end() <= stretch.To)
-			if p.known[segment], news = whole, news || !known || whole != was; p.reported.add(segment) {
+			if p.known[segment], news = whole, news || !known || whole != was; p.reported.add(segment, whole) {
 				count++
 			}
 		}

@@ -48,3 +48,17 @@ func TestAFileThatCameBackRaisesTheAlarmWhenItIsLostAgain(t *testing.T) {
 		k.Run(3 * time.Minute)
 	}
 }
+
+func TestFilesThatWereAwayForOneStartRaiseTheAlarmWhenTheyAreLost(t *testing.T) {
+	k := restartedWithout(t, 20, -1)
+	files := k.archive.Files
+	k.archive.Files = map[string][]byte{}
+	k.restart()
+	require.EqualValues(t, 20, k.alarms())
+	k.archive.Files = files
+	k.restart()
+	k.Run(11 * time.Second)
+	delete(files, slices.Sorted(maps.Keys(files))[10])
+	k.restart()
+	require.EqualValues(t, 1, k.alarms())
+}
