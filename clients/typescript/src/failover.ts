@@ -58,10 +58,9 @@ export class Failover {
     return [...this.#words.values()].some(isFinal);
   }
 
-  /** Reports whether a gateway has refused for good, or with soFar whether it has failed at all. */
-  hasFailed(gateway: Gateway, soFar: boolean): boolean {
+  isRefusedForGoodBy(gateway: Gateway): boolean {
     const word = this.#words.get(gateway);
-    return word !== undefined && (soFar || isFinal(word));
+    return word !== undefined && isFinal(word);
   }
 
   next(gateway: Gateway, error: HarborlineError, prospects: Prospects): Move {

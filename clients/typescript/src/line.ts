@@ -11,22 +11,28 @@ export interface Member {
   openAt(): Gateway[];
   /** Says that the one before it has moved. */
   nudge(): void;
+  /** Ends it with a refusal, since it could now be saved only after a later one. */
+  giveWay(refusal: HarborlineError): void;
 }
 
 interface Line {
   key: string;
+  chain: string;
   last?: Spot | undefined;
-  /** At or after the last spot that is open at a gateway. */
-  lastOpen?: Spot | undefined;
-  /** The number of the last request that may be ordered, which may have left the line. */
+  /** At or after the last spot that is open at each gateway. */
+  lastOpen: Map<Gateway, Spot | undefined>;
+  /** These number the last request that may be ordered, and the last that was saved. They may have left the line. */
   lastExposed: number;
-  /** The last that a request may be retried after. Until one is saved, only the first in line goes. */
+  lastSaved: number;
+  /** The last that may be retried and names no other chain. Until one is saved, only the first in line goes. */
   refusal?: HarborlineError | undefined;
 }
 
 interface Spot {
   line: Line;
   member: Member;
+  /** The lines of all its legs. */
+  lines: Line[];
   number: number;
   prev?: Spot | undefined;
   next?: Spot | undefined;
@@ -39,10 +45,12 @@ export class Lines {
   /** Puts a submission at the end of a line for each leg. */
   join({ chains, signers }: { chains: readonly string[]; signers: readonly string[] }, member: Member): Turn {
     const number = ++this.#lastNumber;
+    const lines: Line[] = [];
     const spots = chains.map((chain, i) => {
       const key = `${chain} ${signers[i]}`;
-      const line = this.#lines.get(key) ?? { key, lastExposed: 0 };
-      const spot: Spot = { line, member, number, prev: line.last };
+      const line: Line = this.#lines.get(key) ?? { key, chain, lastOpen: new Map(), lastExposed: 0, lastSaved: 0 };
+      const spot: Spot = { line, member, lines, number, prev: line.last };
+      lines.push(line);
       if (line.last) line.last.next = spot;
       else this.#lines.set(key, line);
       return (line.last = spot);
@@ -72,12 +80,20 @@ export class Turn {
     return this.spots.some(({ line, number }) => line.lastExposed > number);
   }
 
-  /** A later request is open at a gateway. */
+  /** A later request is saved. */
+  get isSurelyPassed(): boolean {
+    return this.spots.some(({ line, number }) => line.lastSaved > number);
+  }
+
+  /** A later request is open at a gateway that does not have this one. */
   get mayBePassed(): boolean {
-    return this.spots.some(({ line, number }) => {
-      while (line.lastOpen?.member.openAt().length === 0) line.lastOpen = line.lastOpen.prev;
-      return (line.lastOpen?.number ?? 0) > number;
-    });
+    return this.spots.some(({ line: { lastOpen }, member, number }) =>
+      [...lastOpen].some(([gateway, last]) => {
+        while (last && !last.member.openAt().includes(gateway)) last = last.prev;
+        lastOpen.set(gateway, last);
+        return (last?.number ?? 0) > number && !member.openAt().includes(gateway);
+      }),
+    );
   }
 
   /** Those that have all the requests just before this one, the one that got them last first. */
@@ -86,15 +102,36 @@ export class Turn {
     return first.filter((gateway) => others.every((open) => open.includes(gateway))).reverse();
   }
 
-  noteAttempt(): void {
+  /** Ends the requests just before this one that wait because of a chain which this one does not name. */
+  clearWay(): void {
     for (const spot of this.spots) {
-      if ((spot.line.lastOpen?.number ?? 0) < spot.number) spot.line.lastOpen = spot;
-      spot.next?.member.nudge();
+      const isObstacle = ({ chain, refusal }: Line) =>
+        refusal?.chain === chain && !spot.lines.some((own) => own.chain === chain);
+      while (spot.prev) {
+        const { member, lines } = spot.prev;
+        const refusal = lines.find(isObstacle)?.refusal;
+        if (!refusal || member.openAt().length > 0) break;
+        member.giveWay(refusal);
+      }
     }
   }
 
+  nudgeNext(): void {
+    for (const { next } of this.spots) next?.member.nudge();
+  }
+
+  noteAttempt(gateway: Gateway): void {
+    for (const spot of this.spots) {
+      const { lastOpen } = spot.line;
+      if ((lastOpen.get(gateway)?.number ?? 0) < spot.number) lastOpen.set(gateway, spot);
+    }
+    this.nudgeNext();
+  }
+
   noteRefusal(refusal: HarborlineError): void {
-    for (const { line } of this.spots) line.refusal = refusal;
+    const named = this.spots.filter(({ line }) => line.chain === refusal.chain);
+    for (const { line } of named.length > 0 ? named : this.spots) line.refusal = refusal;
+    this.nudgeNext();
   }
 
   noteExposure(): void {
@@ -108,8 +145,11 @@ export class Turn {
       if (prev) prev.next = next;
       if (next) next.prev = prev;
       else if (!(line.last = prev)) this.lines.delete(line.key);
-      if (line.lastOpen === spot) line.lastOpen = prev;
-      if (saved) line.refusal = undefined;
+      for (const [gateway, last] of line.lastOpen) if (last === spot) line.lastOpen.set(gateway, prev);
+      if (saved) {
+        line.refusal = undefined;
+        line.lastSaved = Math.max(line.lastSaved, spot.number);
+      }
       next?.member.nudge();
     }
     this.spots = [];

@@ -3,7 +3,7 @@
 
 import type { BriefCalls } from "./brief.js";
 import type { Life } from "./carrier.js";
-import { fromAttempt, HarborlineError } from "./errors.js";
+import { fromAttempt, HarborlineError, Unsent } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
@@ -159,8 +159,6 @@ class Pursuit<T> implements Member {
   #behind = false;
   /** When it first waited behind a refusal. */
   #heldUpAt?: number;
-  /** The next attempt is to ask a gateway that has not been asked. */
-  #hops = false;
   /** The refusal that has cost it its place at a gateway. */
   #setback: HarborlineError | undefined;
 
@@ -179,6 +177,7 @@ class Pursuit<T> implements Member {
     signal?.throwIfAborted();
     signal?.addEventListener("abort", this.#abort);
     this.#turn = this.plan.join?.(this);
+    this.#turn?.clearWay();
     const refusal = this.#turn?.refusalAhead;
     if (refusal && !this.#takeRetry(refusal, performance.now())) this.#fail(copyOf(refusal));
     else if (this.#hasTurn(performance.now())) this.#launch();
@@ -197,21 +196,29 @@ class Pursuit<T> implements Member {
     });
   }
 
+  giveWay(refusal: HarborlineError): void {
+    this.#fail(copyOf(refusal, "; it was not sent again, since a later submission of its signer has gone ahead"));
+  }
+
   /** Puts first the gateway that keeps the signer's order. If there is none, it has the request wait, or ends it. */
   #hasTurn(now: number): boolean {
     const turn = this.#turn;
     if (!turn) return true;
-    const setback = this.#exposed || this.#open.length > 0 ? undefined : this.#setback;
-    if (setback && turn.isPassed) {
-      this.#fail(copyOf(setback, "; it was not sent again, since a later submission of its signer has gone ahead"));
+    const setback = this.#setback;
+    if (setback && (this.#exposed || this.#open.length > 0 ? turn.isSurelyPassed : turn.isPassed)) {
+      this.giveWay(setback);
       return false;
     }
+    turn.clearWay();
     if (!turn.isFirst) {
       const refusal = turn.refusalAhead;
-      const usable = (lead: Gateway) => this.#idle.includes(lead) && !this.#failover?.hasFailed(lead, this.#hops);
+      const usable = (lead: Gateway) => this.#idle.includes(lead) && !this.#failover?.isRefusedForGoodBy(lead);
       const lead = refusal ? undefined : turn.leads.find(usable);
       if (!lead) {
-        if (refusal) this.#heldUpAt ??= now;
+        if (refusal && this.#heldUpAt === undefined) {
+          this.#heldUpAt = now;
+          turn.nudgeNext(); // which may not name the refusal's chain
+        }
         const leftMs = refusal ? this.#retryForMs(now) : 0;
         if (refusal && leftMs <= 0 && !this.#exposed && this.#open.length === 0) {
           this.#fail(copyOf(refusal));
@@ -352,7 +359,7 @@ class Pursuit<T> implements Member {
       this.#retry(attempt, paused);
       return;
     }
-    this.#turn?.noteAttempt();
+    this.#turn?.noteAttempt(gateway);
     this.#begin(attempt).then(
       (value) => this.#succeed(attempt, value),
       (cause: unknown) => {
@@ -372,7 +379,7 @@ class Pursuit<T> implements Member {
     return attempt.gateway.carrier.probe(attempt).then(() => {
       if (attempt.isOver) throw new Error("the attempt is over");
       attempt.held = false;
-      this.#turn?.noteAttempt();
+      this.#turn?.noteAttempt(attempt.gateway);
       return this.plan.attempt(attempt);
     });
   }
@@ -391,6 +398,8 @@ class Pursuit<T> implements Member {
     for (const outrun of this.#open.slice(0, at)) outrun.gateway.avoid();
     winner.gateway.hear();
     this.plan.budget.noteAnswer();
+    this.#turn?.noteExposure();
+    this.#turn?.leave(true);
     this.#end();
     this.resolve(value);
   }
@@ -409,7 +418,11 @@ class Pursuit<T> implements Member {
       return;
     }
     gateway.blame(error);
-    if (!isFinal(error)) this.#turn?.noteRefusal((this.#setback = error));
+    if (!isFinal(error)) {
+      this.#turn?.noteRefusal(error);
+      // What may be ordered is given up only on a gateway's word, and never for a broken connection.
+      if (!this.#exposed || (error.declined && !(error instanceof Unsent))) this.#setback = error;
+    }
     const { gateways, submission, following = false } = this.plan;
     const retryForMs = this.#retryForMs(performance.now());
     const busy = this.#open.map(({ gateway }) => gateway);
@@ -425,7 +438,6 @@ class Pursuit<T> implements Member {
       this.#fail(error);
     } else {
       if (move.to) this.#prefer(move.to);
-      this.#hops = move.waitMs === 0;
       this.#schedule(move.waitMs);
     }
   }

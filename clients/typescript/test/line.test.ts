@@ -15,7 +15,9 @@ import { simulateTime, sleep } from "./time.js";
 
 interface Gateway {
   /** Returns the code with which to refuse a submission, or "swallow". Otherwise it is saved. */
-  treat?: () => string | undefined;
+  treat?: (chains: number[]) => string | undefined;
+  /** The chain that its refusals name. */
+  blames?: string;
   tripMs?: number;
   retryAfterMs?: number;
   frozen?: boolean;
@@ -38,12 +40,18 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
       const reply: Pick<frames.Reply, "pong" | "saved" | "refused"> = { pong: ping, saved: [], refused: [] };
       for (const { tag, submission } of submits) {
         received[index] = (received[index] ?? 0) + 1;
-        const code = gateway.treat?.();
+        const { header } = decode(wire.submission, submission);
+        const code = gateway.treat?.(header.legs.map(({ chain }) => chain));
         if (!code) {
-          saved.add(wire.header.digest(decode(wire.submission, submission).header));
+          saved.add(wire.header.digest(header));
           reply.saved.push({ place: fake.place, tags: [tag] });
         } else if (code !== "swallow") {
-          const refusal = { code, message: code, chain: "", retryAfterMs: gateway.retryAfterMs ?? 50 };
+          const refusal = {
+            code,
+            message: code,
+            chain: gateway.blames ?? "",
+            retryAfterMs: gateway.retryAfterMs ?? 50,
+          };
           reply.refused.push({ refusal, tags: [tag] });
         }
       }
@@ -219,11 +227,74 @@ for (let seed = 1; seed <= 16; seed++) {
   });
 }
 
-// The first has no answer from one gateway, so the client must pursue it, and the other gateway refuses it alone.
-test("known issue: a submission that is refused after a failover loses its place", async (t) => {
-  const s = sender(t, swallows, { treat: refusingFirst(1, "sender_overload"), tripMs: 10 });
+// The first has no answer from one gateway, so it may be ordered, and the other gateway refuses it alone.
+for (const broken of [false, true]) {
+  test(`one that is refused after leaving a ${broken ? "broken" : "deaf"} stream is not saved behind a later one`, async (t) => {
+    const first: Gateway = { ...swallows };
+    let count = 0;
+    const at = broken ? 2 : 1;
+    const s = sender(t, first, { treat: () => (++count === at ? "sender_overload" : undefined), tripMs: 100 });
+    if (broken) s.send([2]); // after a break the first goes alone
+    const { id } = s.send([2]);
+    s.send([2]);
+    await s.pass(50);
+    if (broken) first.cut?.();
+    assert.equal(await s.disorder(), undefined);
+    assert.deepEqual([...s.errors.keys()], [id]);
+    const { code, refused, declined } = s.errors.get(id) ?? assert.fail();
+    assert.deepEqual([code, refused, declined, s.received[1]], ["sender_overload", false, false, at + 1]);
+  });
+}
+
+test("those that are all refused after a failover go again, though a deaf gateway still has them", async (t) => {
+  const s = sender(t, swallows, { treat: refusingFirst(2, "sender_overload"), tripMs: 100 });
   s.send([2]);
   s.send([2]);
-  assert.equal(await s.disorder(), "number 0 was saved after 1", "if it is gone, assert the order and mend the README");
-  assert.equal(s.errors.size, 0);
+  await s.allInOrder(4_000);
+});
+
+const lagging = (chains: number[]) => (chains.includes(3) ? "chain_lagging" : undefined);
+
+for (const resent of [false, true]) {
+  test(`bundles with a lagging chain hold up no call on their other chain${resent ? ", after a resend" : ""}`, async (t) => {
+    const gateway: Gateway = { treat: resent ? swallows.treat : lagging, blames: "chain-3", retryAfterMs: 500 };
+    const s = sender(t, gateway);
+    for (let i = 0; i < 20; i++) s.send([2, 3]);
+    await s.pass(50);
+    gateway.treat = lagging;
+    if (resent) gateway.cut?.();
+    await s.pass(300);
+    for (let i = 0; i < 20; i++) {
+      s.send([2, 3]);
+      await s.pass(20);
+      await s.within(s.send([2]).end, 50);
+    }
+    gateway.treat = undefined;
+    assert.equal(await s.disorder(), undefined);
+    assert.deepEqual([s.saved.size, s.errors.size], [20, 40]);
+    for (const { code, chain } of s.errors.values()) assert.deepEqual([code, chain], ["chain_lagging", "chain-3"]);
+    const open = [...s.errors.values()].filter(({ refused, declined }) => !refused && !declined);
+    assert.equal(open.length, resent ? 20 : 0);
+  });
+}
+
+test("a call that already waits goes on once a chain that it does not name holds up the one before it", async (t) => {
+  const gateway: Gateway = { treat: lagging, blames: "chain-3", retryAfterMs: 2_000, tripMs: 50 };
+  const s = sender(t, { ...gateway, tripMs: 100 }, gateway);
+  s.send([2]);
+  s.send([3]);
+  s.send([1, 2, 3]); // waits, since the two before it are at different gateways
+  s.send([1, 3]);
+  const { id, end } = s.send([1]);
+  await s.within(end, 300);
+  assert.ok(s.saved.has(id));
+});
+
+test("a refused submission follows the one before it, though its own failover chose another gateway", async (t) => {
+  let count = 0;
+  const treat = () => (++count <= 2 ? "sender_overload" : count <= 20 ? "unavailable" : undefined);
+  const s = sender(t, { treat, tripMs: 50 }, { tripMs: 50 });
+  for (let i = 0; i < 20; i++) s.send([2]);
+  await s.allInOrder(500);
+  assert.deepEqual(s.received, [40, 0]);
 });
