@@ -298,3 +298,15 @@ test("a refused submission follows the one before it, though its own failover ch
   await s.allInOrder(500);
   assert.deepEqual(s.received, [40, 0]);
 });
+
+// The client cannot tell the first from one that was saved, so it must pursue it.
+test("known issue: a submission whose refusal is lost loses its place", async (t) => {
+  const gateway: Gateway = { treat: refusingFirst(1, "swallow") };
+  const s = sender(t, gateway);
+  s.send([2]);
+  s.send([2]);
+  await s.pass(50);
+  gateway.cut?.();
+  assert.equal(await s.disorder(), "number 0 was saved after 1", "if it is gone, assert the order and mend the README");
+  assert.equal(s.errors.size, 0);
+});
