@@ -1,6 +1,6 @@
 # A later Take used up the funds of a middle call, when the first took more than it had claimed
 
-**Found by** a test of the clients, on processes: once in 35,000 random calls (the tester's figure), and then staged.
+**Found by** a test of the clients, on processes: once in 35,000 random calls (that test's figure), and then staged.
 
 **How it showed.** Ann had 76. Her first call waited, and its rehearsal took nothing from that counter. Her second took 30 and waited behind it. Her third took 46,
 which fitted, and committed. The first then took 30 and succeeded, and the second failed for good as `insufficient`.
