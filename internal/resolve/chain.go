@@ -31,6 +31,8 @@ type Chain struct {
 	straying     lines[app.Account] // the holders of each that may stray, and are not overtaken
 	unforecast   lines[app.Account] // the legs of each that stand aside, and have no forecast
 	uncertain    lines[kind]        // the calls of each whose forecast is so
+	passed       lines[kind]        // those of them that have a list of later calls' uses
+	squeezable   lines[app.Account] // the waiting calls of each that are so
 	followers    lines[uint64]      // by position: the calls that wait behind it
 	routes       lines[route]       // the legs on each that stand aside with a forecast, and would take holds
 	forecasts    map[forecastKey]*forecasts
@@ -102,6 +104,7 @@ func New(cfg Config) *Chain {
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
 		uncertain: lines[kind]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*trial{},
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
+		passed: lines[kind]{}, squeezable: lines[app.Account]{},
 	}
 	c.updateDigest()
 	return c

@@ -233,6 +233,15 @@ func (l line) before(it *item) line {
 	return l[:at]
 }
 
+// after returns the entries that are younger than an item.
+func (l line) after(it *item) line {
+	at, found := l.find(0, it)
+	if found {
+		at++
+	}
+	return l[at:]
+}
+
 func (l line) hasOlder(it *item) bool   { return len(l) > 0 && l[0].position < it.position }
 func (l line) hasYounger(it *item) bool { return len(l) > 0 && l[len(l)-1].position > it.position }
 

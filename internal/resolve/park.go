@@ -29,6 +29,7 @@ type route struct {
 // forecasts has the legs that stand aside and expect to use a key.
 type forecasts struct {
 	byMode      [Exclusive + 1]line
+	squeezable  line // those that count on it, and are not squeezed
 	takes, adds wideSum
 }
 
@@ -148,6 +149,9 @@ func (c *Chain) indexForecast(it *item) {
 	if it.forecasting == uncertain {
 		c.uncertain.add(it.kind(), it)
 	}
+	if len(it.passed) > 0 {
+		c.passed.add(it.kind(), it)
+	}
 }
 
 // relist follows each try. A leg that is woken stays listed until then, so no call passes it in between.
@@ -196,6 +200,11 @@ func (c *Chain) countForecast(it *item, sign int64) {
 		}
 		f.takes.add(-t.dip, sign)
 		f.adds.add(t.peak, sign)
+		if sign < 0 {
+			f.squeezable.remove(it)
+		} else if t.mode == Count && !it.squeezed {
+			f.squeezable.add(it)
+		}
 		if sign > 0 {
 			f.byMode[t.mode].add(it)
 		} else if f.byMode[t.mode].remove(it); len(f.byMode[Read])+len(f.byMode[Count])+len(f.byMode[Exclusive]) == 0 {

@@ -36,7 +36,10 @@ const lackedRoom Mode = 0
 
 func useOf(key string, mode Mode) use { return use(crc32.ChecksumIEEE([]byte(key))<<2) | use(mode) }
 
-func (it *item) notePassed(u use) {
+func (c *Chain) notePassed(it *item, u use) {
+	if len(it.passed) == 0 {
+		c.passed.add(it.kind(), it)
+	}
 	if at, found := slices.BinarySearch(it.passed, u); !found && len(it.passed) <= maxPassed {
 		it.passed = slices.Insert(it.passed, at, u)
 	}
@@ -105,7 +108,7 @@ func (c *Chain) passForecasts(it *item, e *effect) {
 	}
 	pass := func(earlier *item) {
 		for i := 0; earlier != nil && i < len(e.touches); i++ {
-			earlier.notePassed(useOf(e.touches[i].key, e.touches[i].mode))
+			c.notePassed(earlier, useOf(e.touches[i].key, e.touches[i].mode))
 		}
 	}
 	if pass(c.uncertainBefore(it, kind{signer: it.signer})); c.heedsLegs(it) {
@@ -117,45 +120,69 @@ func (c *Chain) passForecasts(it *item, e *effect) {
 func (c *Chain) handOnPassed(it *item) {
 	if earlier := c.uncertainBefore(it, it.kind()); earlier != nil {
 		for _, u := range it.passed {
-			earlier.notePassed(u)
+			c.notePassed(earlier, u)
 		}
 	}
 	it.passed = nil
+	c.passed.remove(it.kind(), it)
 	c.uncertain.remove(it.kind(), it)
 }
 
 // squeeze follows a run that succeeds. A later call that went ahead left room for the forecasts alone, so what the run uses
 // beyond its own comes out of the room of the calls in between. Lack of room is then not their own failure.
 func (c *Chain) squeeze(it *item, touches []touch) {
-	mark := func(later *item) {
-		later.squeezed = true
-		c.markDirty(later)
-	}
+	var exceeded map[string]bool
 	for i := range touches {
 		t := &touches[i]
 		if forecast := it.expects(t.key); t.mode != Count || (t.dip >= forecast.dip && t.peak <= forecast.peak) {
 			continue
 		}
-		for _, e := range c.senders[it.signer] {
-			later := e.item
-			passed := later.passedInLine || later.forecasting != noForecast // it may have stood aside before
-			if passed && e.position > it.position && !later.squeezed && (later.scope == claimsAll || later.countsOn(t.key)) {
-				mark(later)
-			}
+		for f := c.forecasts[forecastKey{it.signer, t.key}]; f != nil && f.squeezable.hasYounger(it); {
+			c.markSqueezed(f.squeezable[len(f.squeezable)-1].item)
 		}
-		if f := c.forecasts[forecastKey{it.signer, t.key}]; f != nil {
-			marked := 0 // legs join at the back, so a long run of marked ones ends the search
-			for _, e := range slices.Backward(f.byMode[Count]) {
-				if e.position <= it.position || marked == maxOvertaken {
-					break
-				} else if e.item.squeezed {
-					marked++
-				} else {
-					mark(e.item)
-				}
-			}
+		if exceeded == nil {
+			exceeded = map[string]bool{}
+		}
+		exceeded[t.key] = true
+	}
+	if exceeded != nil {
+		c.squeezeLine(it, exceeded)
+	}
+}
+
+// squeezeLine marks the later waiting calls that count on one of some keys. Past maxPassed claims, it marks all the rest.
+func (c *Chain) squeezeLine(it *item, keys map[string]bool) {
+	var squeezed []*item
+	compared := 0
+	for _, e := range c.squeezable[it.signer].after(it) {
+		claims := e.item.effect.touches
+		compared += max(len(claims), 1)
+		if compared > maxPassed || e.item.scope == claimsAll || slices.ContainsFunc(claims, func(t touch) bool {
+			c.counts.Compared++
+			return t.mode == Count && keys[t.key]
+		}) {
+			squeezed = append(squeezed, e.item)
 		}
 	}
+	for _, later := range slices.Backward(squeezed) {
+		c.markSqueezed(later)
+	}
+}
+
+// markSqueezed takes a call out of every line that squeeze searches, so that it is marked only once.
+func (c *Chain) markSqueezed(it *item) {
+	c.counts.Compared++
+	it.squeezed = true
+	c.markDirty(it)
+	c.squeezable.remove(it.signer, it)
+	for i := 0; it.listed && i < len(it.forecast); i++ {
+		c.forecasts[forecastKey{it.signer, it.forecast[i].key}].squeezable.remove(it)
+	}
+}
+
+// isSqueezable reports whether a waiting call is yet to be marked, and may have been passed: in its line, or while it stood aside.
+func (it *item) isSqueezable() bool {
+	return !it.squeezed && (it.passedInLine || it.forecasting != noForecast)
 }
 
 // meetsLaterCall reports whether a run
@@ -193,9 +220,10 @@ func (c *call) meetsLaterCall(failed bool) bool {
 	if len(conflicts) == 0 || it.forecasting == certain {
 		return len(conflicts) > 0
 	}
-	legs, compared := c.chain.uncertain[it.kind()], 0
+	legs, compared := c.chain.passed[it.kind()], 0
 	at, _ := legs.find(0, it)
 	for _, e := range legs[at:] {
+		c.chain.counts.Compared++
 		if compared += len(e.item.passed); compared > maxPassed ||
 			slices.ContainsFunc(e.item.passed, func(u use) bool { return conflicts[u] }) {
 			return true

@@ -126,6 +126,9 @@ func (c *Chain) waitForSender(it *item) bool {
 func (c *Chain) passInLine(earlier line) {
 	for _, e := range earlier {
 		if !e.item.passedInLine {
+			if !e.item.squeezed && !e.item.isSqueezable() {
+				c.squeezable.add(e.item.signer, e.item)
+			}
 			e.item.passedInLine = true
 			c.markDirty(e.item)
 		}
@@ -220,6 +223,9 @@ func (c *Chain) joinLine(it *item) {
 	it.inLine = true
 	c.waiting++
 	c.senders.add(it.signer, it)
+	if it.isSqueezable() {
+		c.squeezable.add(it.signer, it)
+	}
 }
 
 // leaveLine wakes the sender's calls that are behind this one. Its oldest waiting call is behind no other.
@@ -230,6 +236,7 @@ func (c *Chain) leaveLine(it *item) {
 	it.inLine = false
 	c.waiting--
 	c.senders.remove(it.signer, it)
+	c.squeezable.remove(it.signer, it)
 	rest := c.senders[it.signer]
 	if len(rest) > 0 && rest[0].item.stage == behind {
 		c.wake(rest[0].item)
