@@ -84,6 +84,7 @@ type call struct {
 	onlyLight     bool // it ends once it has written much
 	weight        int  // of its writes
 	fuel, maxFuel int  // what it has burnt, and may
+	compared      int  // the forecasts of earlier legs that it has looked at
 	item          *item
 	touches       []touch
 	passed        *cell // a counter that the call read, set or found short ahead of its holders

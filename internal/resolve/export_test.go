@@ -16,7 +16,7 @@ var forOneSlot = map[reflect.Type][]string{
 		"hasher", "extended", "slabs", "guesser", "counts", "giveUp", "counterparts",
 	},
 	reflect.TypeFor[migration](): {"left"},
-	reflect.TypeFor[item]():      {"call", "turn", "announcedIn", "room", "logHash"},
+	reflect.TypeFor[item]():      {"call", "turn", "announcedIn", "room", "logHash", "narrowed"},
 	reflect.TypeFor[effect]():    {"values"},
 	reflect.TypeFor[touch]():     {"cell"},
 	reflect.TypeFor[cell]():      {"hash", "next", "final", "loaded", "loose", "run", "at"},

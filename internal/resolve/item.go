@@ -65,6 +65,7 @@ type item struct {
 	room        room
 	kept        bool // it has outlived its first try, and is in Chain.items
 	listed      bool // it is in Chain.unforecast, or its forecast in Chain.forecasts
+	narrowed    bool // its forecast is within its present claims, so to narrow it again would change nothing
 	dirty       bool
 	size        int      // its part of Chain.backlogBytes
 	large       int      // and of Chain.largeBytes

@@ -270,8 +270,8 @@ func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
 	if !depends(f.takes, f.adds) {
 		return false
 	}
-	earlier := f.byMode[Count].before(c.item)
-	if len(earlier) > maxOvertaken {
+	earlier, few := c.countingBefore(f)
+	if !few {
 		return true
 	}
 	var takes, adds wideSum // the sums above include later legs
@@ -281,6 +281,18 @@ func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
 		adds.add(use.peak, 1)
 	}
 	return depends(takes, adds)
+}
+
+// countingBefore returns the earlier legs that expect to count on a key, unless they are too many to compare with a run: for
+// this key, or together with those of its other keys.
+func (c *call) countingBefore(f *forecasts) (earlier line, few bool) {
+	earlier = f.byMode[Count].before(c.item)
+	if len(earlier) > maxOvertaken || c.compared+len(earlier) > maxOvertaken*maxClaims {
+		return nil, false
+	}
+	c.compared += len(earlier)
+	c.chain.counts.Compared += uint64(len(earlier))
+	return earlier, true
 }
 
 // followsUncertain reports whether an earlier leg counts on a key by amounts that only its turn will tell.
@@ -299,8 +311,8 @@ func (c *call) marginBesideForecasts(t *touch) margin {
 	if f == nil || t.mode != Count {
 		return m
 	}
-	earlier := f.byMode[Count].before(c.item)
-	if len(earlier) > maxOvertaken {
+	earlier, few := c.countingBefore(f)
+	if !few {
 		return margin{below: -1}
 	}
 	for _, e := range earlier {

@@ -60,6 +60,7 @@ func (c *Chain) narrowForecast(it *item) {
 	if before == 0 {
 		return
 	}
+	c.counts.Compared += uint64(before)
 	claims := forecastOf(it.effect.touches)
 	it.forecast = slices.DeleteFunc(it.forecast, func(t touch) bool {
 		claim := useIn(claims, t.key)

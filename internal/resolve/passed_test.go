@@ -67,3 +67,39 @@ func TestALegIsSqueezedHoweverManyLaterOnesAlreadyAre(t *testing.T) {
 	s.expect(last, wire.Committed, 1)
 	require.Equal(t, map[string]int{"conflict": 1}, s.endings([]*submission{middle}))
 }
+
+func TestAWaitingCallIsNarrowedOnceHoweverManyPassIt(t *testing.T) {
+	const waiting = 20
+	s := newStory(t)
+	s.cutOff = 2
+	s.bundle(2, 2, set(1, 1))
+	for i := range waiting {
+		s.tx(1, get(1), add(100+i, 1))
+	}
+	var subs []*submission
+	for range 50 {
+		subs = append(subs, s.tx(1, add(0, 1)))
+	}
+	s.run(1)
+	require.Equal(t, map[string]int{"committed": 50}, s.endings(subs))
+	require.EqualValues(t, 2*waiting, s.first().Stats().Compared)
+}
+
+// The last call passes a waiting one, and shares all its counters with 128 legs that stand aside.
+func TestARunWithManyCountersIsComparedWithABoundedNumberOfForecasts(t *testing.T) {
+	s := newStory(t, contended)
+	s.cutOff = 2
+	s.bundle(2, 2, add(5, 100))
+	var ops []op
+	for i := range 100 {
+		ops = append(ops, add(100+i, 1))
+	}
+	for range 128 {
+		s.send(1, 1, legs{1: ops, 2: nil})
+	}
+	s.tx(1, take(5, 50))
+	last := s.tx(1, ops...)
+	s.run(1)
+	s.expect(last, wire.Committed, 1)
+	require.EqualValues(t, 128*32, s.first().Stats().Compared)
+}

@@ -177,7 +177,7 @@ type Stats struct {
 	IDs            int
 
 	Runs                uint64 // of calls, repeats included
-	Compared            uint64 // calls and claims that were looked at since a run left its forecast
+	Compared            uint64 // calls, claims and forecasts looked at to keep a sender's order, besides its line
 	Rollbacks           uint64
 	Conflicts           uint64             // calls that waited too long for a key
 	StateFull, TooHeavy uint64             // calls refused for what they write

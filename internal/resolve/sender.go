@@ -73,7 +73,7 @@ func (c *Chain) rehearse(it *item) bool {
 }
 
 func (it *item) dropClaims() {
-	it.standing, it.effect.touches = standing{}, it.effect.touches[:0]
+	it.standing, it.effect.touches, it.narrowed = standing{}, it.effect.touches[:0], false
 }
 
 // claimsAreStale reports whether the application has changed since an item's last rehearsal, so that it may use any key.
@@ -132,7 +132,8 @@ func (c *Chain) passInLine(earlier line) {
 			e.item.passedInLine = true
 			c.markDirty(e.item)
 		}
-		if e.item.scope == claimsState {
+		if e.item.scope == claimsState && !e.item.narrowed {
+			e.item.narrowed = true
 			c.watchStrays(e.item)
 			c.narrowForecast(e.item)
 		}
