@@ -180,6 +180,7 @@ func (c *Chain) rollBack() {
 		if it.stage == voted {
 			no = c.verdictAgain(it, stackLost)
 		}
+		c.loseRoom(it)
 		it.effect, it.stackedAt, it.ran, it.shared = effect{reason: no}, 0, setting{}, false
 		it.overtaken, it.output = false, 0
 		c.wake(it)

@@ -80,7 +80,7 @@ type marks struct {
 	postponed    bool   // its last run was too large for what was left of a slot
 	overtaken    bool   // it holds keys, and a later call of its sender has taken effect
 	passedInLine bool   // a later call of its sender has gone ahead on the strength of its claims
-	squeezed     bool   // an earlier call of its sender has since used more of a counter than it forecast
+	squeezed     bool   // another call may have used the room in a counter that later calls of its sender left for it
 	claimedIn    uint64 // the version of the application that made its last claims, plus one
 	forecasting  certainty
 }

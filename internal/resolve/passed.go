@@ -170,6 +170,14 @@ func (c *Chain) squeezeLine(it *item, keys map[string]bool) {
 	}
 }
 
+// loseRoom follows a missed report. A call that runs again gives up the room that its sender's later calls left for it, and
+// any call that runs before it may take that. Nothing tells whether a holder that only counts has been passed.
+func (c *Chain) loseRoom(it *item) {
+	if held := it.stage == voted && it.effect.reason.Cause == wire.Committed; c.keepsLegsInOrder() && (held || it.isSqueezable()) {
+		c.markSqueezed(it)
+	}
+}
+
 // markSqueezed takes a call out of every line that squeeze searches, so that it is marked only once.
 func (c *Chain) markSqueezed(it *item) {
 	c.counts.Compared++
@@ -181,7 +189,7 @@ func (c *Chain) markSqueezed(it *item) {
 	}
 }
 
-// isSqueezable reports whether a waiting call is yet to be marked, and may have been passed: in its line, or while it stood aside.
+// isSqueezable reports whether a call is yet to be marked, and may have been passed: in its line, or while it stood aside.
 func (it *item) isSqueezable() bool {
 	return !it.squeezed && (it.passedInLine || it.forecasting != noForecast)
 }

@@ -103,3 +103,21 @@ func TestARunWithManyCountersIsComparedWithABoundedNumberOfForecasts(t *testing.
 	s.expect(last, wire.Committed, 1)
 	require.EqualValues(t, 128*32, s.first().Stats().Compared)
 }
+
+// Of 9, two legs hold 1 and 3, and a transaction takes the rest. When their report misses the log, the first comes to pay 4.
+func TestALegLosesNoFundsToALaterCallWhenItsReportIsMissed(t *testing.T) {
+	for _, payer := range []byte{1, 3} {
+		s := newStory(t)
+		s.tx(2, set(1, 1))
+		s.cutOff = 1
+		s.send(4, 0, legs{1: {set(2, 1)}, 3: {take(0, 100)}})
+		s.tx(2, add(2, 1), set(1, 4)) // it waits for the bundle above, and then for the payer
+		subs := []*submission{s.bundle(payer, 2, get(1), op{Do: "pay"}), s.bundle(1, 2, take(0, 3)), s.tx(1, take(0, 5))}
+		s.late(3, int(s.params.ReportAge)-2)
+		s.run(2)
+		s.cutOff = 0
+		s.run(10)
+		require.Equal(t, map[string]int{"conflict": 1}, s.endings(subs[1:2]), "payer %d", payer)
+		require.Equal(t, map[string]int{"committed": 2, "conflict": 1}, s.endings(subs))
+	}
+}
