@@ -33,6 +33,6 @@ ahead stands still, it has not lost its lead by that: one clock fewer than a quo
 **Left.** If the slow machine and one of the rest of its quorum both boot while the log stands, the log stays behind by the outage until the clock is set or another sequencer is back.
 
 **Tests.** `TestTheLogKeepsItsTimeWhenANeededClockIsSetBackWhileItsSequencerIsDown` and `TestTheLogKeepsItsPaceWhenANeededSequencerBootsWithASlowClock`.
-Against the opposite mistake: `TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost` (now [expected to fail](bug-pauses-sink-the-log.md)) and `TestFastClocksShortOfAQuorumDoNotMoveALogThatHasStood`.
+Against the opposite mistake: `TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost` and `TestFastClocksShortOfAQuorumDoNotMoveALogThatHasStood`.
 
 This fix [let a lost lead come back](bug-peers-restore-a-lost-lead.md).

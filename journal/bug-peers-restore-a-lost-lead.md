@@ -8,7 +8,7 @@
 **Cause.** A node lowered its ceiling four times a second, and each time took it back from its peers' answers. A clock that stays fast keeps the old ceiling for up to 128 slots, which
 is 32 s in an idle log. The right ones passed it to each other. Two clocks that stayed fast, one of them down for a few seconds, did the same without that.
 
-**Fix.** Peers' ceilings are for a node that cannot know how long the log has stood. One that has seen the log lose some lead, with a quorum of clocks behind it, has a ceiling of its own, and takes no other until its
+**Fix.** Peers' ceilings are for a node that cannot know how long the log has stood. One that has seen the log lose some lead has a ceiling of its own, and takes no other until its
 machine boots. The file `clock` keeps that in a fourth field.
 
 | rejected (reasoned) | why |
@@ -20,10 +20,9 @@ machine boots. The file `clock` keeps that in a fourth field.
 **Wrong guess.** The first staging put three clocks right at one moment, and showed nothing: nodes that ask at the same moment all answer with a ceiling that was just lowered.
 
 **Cost.** Such a node does not catch up on an outage by its peers' word, but its own uptime covers that. Two slow clocks that have taken the log back together look the same as
-a lost lead. So where they once caught up when a right one came back, they now keep the log behind for as long as the quorum needs one of them (reasoned).
+a lost lead. So where they once caught up when a right one came back, they now keep the log behind for as long as the quorum needs one of them, as [a test of this fix showed](bug-pauses-sink-the-log.md).
 
-**Left.** As first written, this fix [kept a log behind for good](bug-pauses-sink-the-log.md), so it now holds only where a quorum of clocks showed the log to be ahead. Two fast clocks
-of four, one of them away for a while, still give the log back what it lost meanwhile: 11.8 s went back to 19.7 s after a minute, in simulated time. It never gets more than it had.
+**Left.** A right clock whose machine boots has seen no loss. If the rest of its quorum all stayed fast, and one of them missed the loss, it takes their ceiling. It sees just what a slow
+clock sees after a boot. The log never regains more than it had.
 
-**Tests.** `TestPeersCeilingsDoNotRestoreALeadThatAnIdleLogHasLost`. `TestAFastClockThatComesBackDoesNotRestoreALeadThatTheLogHasLost` and
-`TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost` are expected to fail.
+**Tests.** `TestPeersCeilingsDoNotRestoreALeadThatAnIdleLogHasLost`. `TestAMachineThatBootsDoesNotRestoreALeadThatTheLogHasLost` is expected to fail.

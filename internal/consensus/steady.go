@@ -56,7 +56,7 @@ type steadyClock struct {
 	ceiling    time.Time // at an uptime of zero
 	era        wire.Slot // of the last slot
 	eraCeiling time.Time // what this era alone gives
-	// lostLead says that, by a quorum of clocks, the log has lost a lead since the machine booted. Peers' ceilings may still have it.
+	// lostLead says that the log has lost some of a lead since the machine booted. Peers' ceilings may still have it.
 	lostLead bool
 
 	at, reading time.Time // the last tick, by Env.Now and by this clock
@@ -162,10 +162,10 @@ func (c *steadyClock) lowerCeiling(to time.Time) {
 }
 
 // loseLead gives up what the ceiling is ahead of this clock's reading.
-func (c *steadyClock) loseLead(byQuorum bool) {
+func (c *steadyClock) loseLead() {
 	before := c.ceiling
 	c.lowerCeiling(c.reading)
-	c.lostLead = c.lostLead || byQuorum && c.ceiling.Before(before)
+	c.lostLead = c.lostLead || c.ceiling.Before(before)
 }
 
 // enterEra forgets a lead that the log has gone on without. On the floor that would feed on itself: leaders date their

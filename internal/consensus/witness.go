@@ -25,8 +25,7 @@ const (
 //
 // A machine that has booted cannot know how long the log has stood. So the node also takes a ceiling that the rest of a
 // quorum all have. One of them is correct, and its ceiling owes nothing to its wall clock. But it may be that of a lead
-// which the log has just lost, so a node goes by its own ceiling alone once a quorum of clocks has shown the log to be ahead.
-// Fewer may be slow clocks, beside which the log must regain the time that it lost while a right one was away.
+// which the log has just lost, so a node that has seen such a loss goes by its own ceiling alone.
 type witnesses struct {
 	askedAt  time.Time
 	readings map[uint8]wire.ClockReading // since then
@@ -48,17 +47,6 @@ func (w *witnesses) agreed(committee *wire.Committee) (t, ceiling wire.Time, ok 
 	return times[spare], ceilings[spare], true
 }
 
-// quorumReads reports whether the times of the rest of a quorum all pass a test.
-func (w *witnesses) quorumReads(committee *wire.Committee, test func(wire.Time) bool) bool {
-	n := 1
-	for _, r := range w.readings {
-		if test(r.Time) {
-			n++
-		}
-	}
-	return n >= committee.Quorum
-}
-
 // behind returns how far back this node must date a block for the rest of a quorum to vote at once.
 // A question that is delayed only makes it less. Liars count only where the quorum needs their votes.
 func (w *witnesses) behind(committee *wire.Committee) time.Duration {
@@ -78,15 +66,12 @@ func (w *witnesses) behind(committee *wire.Committee) time.Duration {
 func (e *Engine) askClocks(now time.Time) {
 	w, clock := &e.witnesses, &e.pace.clock
 	if (clock.onFloor() || w.disagree || e.pace.behind > 0) && e.reached(now, w.askedAt.Add(askClocksEvery)) {
-		// If they are nearer to this machine's clock than to the floor or ceiling, the log seems ahead, and the ceiling
-		// comes down. That is judged once all have had time to answer, so that a liar gains nothing by being first.
-		ahead := latest(clock.reading, clock.ceilingAt(clock.uptime).Std())
-		nearer := func(t wire.Time) bool {
-			theirs := t.Std().Add(now.Sub(w.askedAt))
-			return theirs.Sub(clock.own) < ahead.Sub(theirs)
-		}
-		if t, _, ok := w.agreed(e.committee); ok && nearer(t) {
-			clock.loseLead(w.quorumReads(e.committee, nearer))
+		// If they are nearer to this machine's clock than to the floor or ceiling, the log is ahead, and the lead that it has
+		// lost stays lost. That is judged once all have had time to answer, so that a liar gains nothing by being first.
+		t, _, ok := w.agreed(e.committee)
+		theirs, ahead := t.Std().Add(now.Sub(w.askedAt)), latest(clock.reading, clock.ceilingAt(clock.uptime).Std())
+		if ok && theirs.Sub(clock.own) < ahead.Sub(theirs) {
+			clock.loseLead()
 		}
 		e.pace.behind = w.behind(e.committee)
 		*w, e.again = witnesses{askedAt: now, readings: map[uint8]wire.ClockReading{}}, true

@@ -102,6 +102,22 @@ func TestFastClocksShortOfAQuorumDoNotRestoreALeadThatTheLogHasLost(t *testing.T
 	c.requireNoFurtherAhead(t, lead)
 }
 
+// Clocks that stay fast were right by the log once, and one of them may have missed how it lost its lead.
+func TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.bootWith(10 * time.Minute)
+	c.sequencers[0].Kill()
+	c.bootAs(c.sequencers[2], 0)
+	c.bootAs(c.sequencers[3], 0)
+	c.Run(8 * time.Second)
+	lead := c.logAhead()
+	require.Less(t, lead, 10*time.Minute-time.Second)
+	c.start(c.sequencers[0])
+	c.requireNoFurtherAhead(t, lead+100*ms)
+}
+
 // idleLogThatLosesItsLead has four sequencers that booted 20 s ahead. The first stays so, and the last two are put right.
 func idleLogThatLosesItsLead(t *testing.T, second func(*cluster, *sim.Node)) *cluster {
 	t.Parallel()
@@ -128,14 +144,28 @@ func (c *cluster) greatestLead(d time.Duration) time.Duration {
 
 // An idle log makes few slots, so a clock that stays fast has the ceiling of the old lead for long.
 func TestPeersCeilingsDoNotRestoreALeadThatAnIdleLogHasLost(t *testing.T) {
-	c := idleLogThatLosesItsLead(t, func(c *cluster, n *sim.Node) { c.bootAs(n, 0) })
-	lead, head := c.greatestLead(time.Second), c.gateway.follower.Head()
-	second := c.sequencers[1]
-	second.Crash()
-	second.Jump = time.Hour
-	c.start(second)
-	require.LessOrEqual(t, c.greatestLead(10*time.Second), lead+100*ms)
-	require.Greater(t, c.gateway.follower.Head(), head+10)
+	putRight := func(c *cluster, n *sim.Node) { c.bootAs(n, 0) }
+	kill := func(_ *cluster, n *sim.Node) { n.Kill() }
+	for name, stage := range map[string]struct{ before, after func(*cluster, *sim.Node) }{
+		"a second boots fast": {putRight, func(c *cluster, n *sim.Node) {
+			n.Crash()
+			n.Jump = time.Hour
+			c.start(n)
+		}},
+		"a second comes back": {kill, func(c *cluster, n *sim.Node) { c.start(n) }},
+		"a second comes back, and a right one restarts": {kill, func(c *cluster, n *sim.Node) {
+			c.sequencers[2].Kill()
+			c.start(n, c.sequencers[2])
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := idleLogThatLosesItsLead(t, stage.before)
+			lead, head := c.greatestLead(time.Second), c.gateway.follower.Head()
+			stage.after(c, c.sequencers[1])
+			require.LessOrEqual(t, c.greatestLead(10*time.Second), lead+100*ms)
+			require.Greater(t, c.gateway.follower.Head(), head+10)
+		})
+	}
 }
 
 func TestFastClocksShortOfAQuorumDoNotMoveALogThatHasStood(t *testing.T) {

@@ -48,34 +48,14 @@ func TestOneOfTwoCopiesOfASequencerStops(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-func TestPausesBesideTwoSlowClocksDoNotAddUp(t *testing.T) {
-	c := busyLogWithTwoSlowClocks(t, 4)
-	first, later := c.lagAfterPauses(1), c.lagAfterPauses(5)
-	require.Less(t, later, 300*ms)
-	var broken error
-	if later > first+25*ms {
-		broken = fmt.Errorf("the log was %v behind after one pause, and %v after six", first, later)
-	}
-	knownbug.Shows(t, broken)
-}
-
-// Clocks that stay fast were right by the log once, and one of them may have missed how it lost its lead.
-func TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 4)
-	c.gateway.sending = true
-	c.bootWith(10 * time.Minute)
-	c.sequencers[0].Kill()
-	c.bootAs(c.sequencers[2], 0)
-	c.Run(70 * ms) // so that they do not ask for clocks at the same moments
-	c.bootAs(c.sequencers[3], 0)
-	c.Run(8 * time.Second)
-	lead, head := c.logAhead(), c.gateway.follower.Head()
-	require.Less(t, lead, 10*time.Minute-time.Second)
-	c.start(c.sequencers[0])
-	later := c.greatestLead(3 * time.Second)
-	require.Less(t, later, 10*time.Minute+100*ms)
-	require.Greater(t, c.gateway.follower.Head(), head)
+// The one that boots sees just what a slow clock sees after an outage, which must take its peers' ceiling.
+func TestAMachineThatBootsDoesNotRestoreALeadThatTheLogHasLost(t *testing.T) {
+	c := idleLogThatLosesItsLead(t, func(_ *cluster, n *sim.Node) { n.Kill() })
+	lead := c.greatestLead(time.Second)
+	c.sequencers[2].Crash()
+	c.start(c.sequencers[1], c.sequencers[2])
+	later := c.greatestLead(10 * time.Second)
+	require.Less(t, later, 20*time.Second+100*ms)
 	var broken error
 	if later > lead+100*ms {
 		broken = fmt.Errorf("the lead went from %v back to %v", lead, later)
@@ -83,29 +63,41 @@ func TestClocksThatStayFastDoNotRestoreALeadThatTheLogHasLost(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-// The right clocks see just what two slow ones see when a right one is back, and those must take their peers' ceiling.
-func TestAFastClockThatComesBackDoesNotRestoreALeadThatTheLogHasLost(t *testing.T) {
+// busyLogWithTwoSlowClocks has the right time, and needs each right clock to keep it.
+func busyLogWithTwoSlowClocks(t *testing.T, size int) *cluster {
 	t.Parallel()
-	for name, end := range map[string]func(*sim.Node){
-		"alone":                    nil,
-		"and a right one restarts": (*sim.Node).Kill,
-		"and a right one boots":    (*sim.Node).Crash,
-	} {
+	c := newCluster(t, 1, size)
+	c.bootAs(c.sequencers[0], -10*time.Second)
+	c.Run(70 * ms) // so that they do not ask for clocks at the same moments
+	c.bootAs(c.sequencers[1], -10*time.Second)
+	for _, n := range c.sequencers[c.Network.Sequencers().Quorum+1:] {
+		n.Kill()
+	}
+	c.gateway.sending = true
+	return c
+}
+
+// lagAfterPauses pauses a right clock's sequencer so many times, and returns how far the log's time is then behind.
+func (c *cluster) lagAfterPauses(times int) time.Duration {
+	for range times {
+		c.sequencers[2].Pause()
+		c.Run(3 * time.Second)
+		c.sequencers[2].Resume()
+		c.Run(2 * time.Second)
+	}
+	return -c.greatestLead(200 * ms)
+}
+
+// The slow ones see just what two right clocks see when a fast one is back, which must not restore a lost lead.
+func TestTheLogRegainsItsTimeBesideTwoSlowClocksWhenARightOneIsBack(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"of four": 4, "of seven, with one down": 7} {
 		t.Run(name, func(t *testing.T) {
-			c := idleLogThatLosesItsLead(t, func(_ *cluster, n *sim.Node) { n.Kill() })
-			lead, head := c.greatestLead(time.Second), c.gateway.follower.Head()
-			back := []*sim.Node{c.sequencers[1]}
-			if end != nil {
-				end(c.sequencers[2])
-				back = append(back, c.sequencers[2])
-			}
-			c.start(back...)
-			later := c.greatestLead(10 * time.Second)
-			require.Less(t, later, 20*time.Second+100*ms)
-			require.Greater(t, c.gateway.follower.Head(), head+10)
+			lag := busyLogWithTwoSlowClocks(t, size).lagAfterPauses(2)
+			require.Greater(t, lag, -100*ms)
 			var broken error
-			if later > lead+100*ms {
-				broken = fmt.Errorf("the lead went from %v back to %v", lead, later)
+			if lag >= 100*ms {
+				broken = fmt.Errorf("the log stays %v behind", lag)
 			}
 			knownbug.Shows(t, broken)
 		})
