@@ -169,7 +169,9 @@ func (d *dispatcher) noteRefusal(r *request, e *Error, now time.Duration) {
 			l.refusal, l.begun = e, 0
 		}
 	}
-	r.setback = e
+	if !r.exposed() || (named != 0 && len(r.chains) > 1) {
+		r.setback = e
+	}
 	d.wakeNext(r, now)
 }
 
@@ -253,10 +255,16 @@ func (r *request) followsOne() bool {
 	return slices.ContainsFunc(r.spots, func(s spot) bool { return s.prev != nil && s.prev.request.link == r.link })
 }
 
-// passed reports whether a later request may be ordered. For one that may be ordered itself, the later one must be saved.
-func (r *request) passed() bool {
+// passed reports whether a request with a setback has a later one that may be ordered. One that may be ordered itself has most
+// likely been saved before that, unless a chain has refused it which the later one need not name.
+func (d *dispatcher) passed(r *request) bool {
+	named := d.causeOf(r.setback).chain
 	return slices.ContainsFunc(r.spots, func(s spot) bool {
-		return s.line.lastSaved > r.number || (s.line.lastExposed > r.number && !r.exposed())
+		l := s.line
+		if r.exposed() {
+			return l.lastSaved > r.number && named != 0 && l.key.chain != named
+		}
+		return max(l.lastSaved, l.lastExposed) > r.number
 	})
 }
 
@@ -281,9 +289,10 @@ func (d *dispatcher) takeBack(r *request, now time.Duration) {
 	}
 }
 
-func (r *request) refusedForGoodBy(l *link) bool {
+// shuns reports whether a gateway has refused r for good, or has refused it and another is to be asked.
+func (r *request) shuns(l *link) bool {
 	w := r.wordOf(l, prospects{})
-	return w != nil && w.final()
+	return w != nil && (w.final() || (r.hop != nil && r.hop != l))
 }
 
 // keepOrder decides where a request goes that would otherwise go to l. It returns nil if it has ended it, or has it wait.
@@ -293,11 +302,11 @@ func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	}
 	lead, ok := r.lead()
 	switch {
-	case r.setback != nil && r.passed():
+	case r.setback != nil && d.passed(r):
 		d.giveWay(r, r.setback, now)
 	case !ok && !r.exposed() && r.refusalAhead() != nil && now >= d.retriesEnd(r):
 		d.fail(r, r.refusalAhead(), now)
-	case !ok || (lead != nil && r.refusedForGoodBy(lead)):
+	case !ok || (lead != nil && r.shuns(lead)):
 		d.waitBehind(r, now)
 	case r.setback != nil && r.mayBePassed():
 		d.schedule(r, now+leastSleep)

@@ -260,18 +260,52 @@ func TestRandomRefusalsOrPausesKeepASignersOrder(t *testing.T) {
 	}
 }
 
-// The first has no answer from one gateway, so it may be ordered, and the other gateway refuses it alone.
-func TestASubmissionThatIsRefusedAfterAFailoverIsNotSavedBehindALaterOne(t *testing.T) {
+// The first gateway has saved both, and its word of the first is lost. The other refuses the resend for a while.
+func TestASubmissionThatMayBeOrderedIsPursuedThoughALaterOneIsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, unheard := newSender(t), first(1)
+		gateways := newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			if unheard() {
+				m = new(frame.Reply)
+			}
+			s.saves(m, tag, submission)
+		}, s.refusing(client.CodeUnavailable, first(1)))
+		c := dial(t, gateways, client.Options{})
+		s.send(c, "chain-1")
+		s.send(c, "chain-1")
+		s.requireAllInOrder()
+	})
+}
+
+func TestARefusedSubmissionDoesNotGoStraightBackToFollowAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, held := newSender(t), first(1)
+		gateways := newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			if !held() {
+				refuses(client.CodeUnavailable, time.Second)(m, tag, submission)
+			}
+		}, s.saves)
+		gateways[0].roundTrip = time.Millisecond
+		c := dial(t, gateways, client.Options{})
+		s.send(c, "chain-1")
+		s.send(c, "chain-1")
+		s.requireAllInOrder()
+		require.EqualValues(t, 2, gateways[0].received.Load())
+	})
+}
+
+// The first has no answer from one gateway, so the client must pursue it, and the other gateway refuses it alone.
+func TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)
 		gateways := newFakes(t, swallows, s.refusing(client.CodeSenderOverload, first(1)))
 		gateways[1].roundTrip = 10 * time.Millisecond
 		c := dial(t, gateways, client.Options{})
-		refused := s.send(c, "chain-1")
 		s.send(c, "chain-1")
-		require.NoError(t, s.disorder())
-		require.Len(t, s.errs, 1)
-		requireError(t, s.errs[refused.ID()], client.CodeSenderOverload, false)
+		s.send(c, "chain-1")
+		broken := s.disorder()
+		require.Empty(t, s.errs)
+		knownbug.Shows(t, broken)
 	})
 }
 

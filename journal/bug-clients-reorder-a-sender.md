@@ -38,11 +38,15 @@ retried once its signer sends a call to its other chain. Go's `Submit` starts no
 | case | cause | now |
 |---|---|---|
 | with one chain paused, 4,412 of a signer's 6,000 payments on a healthy chain failed | they waited behind her bundles with the paused chain, which were pursued for 90 s | such a bundle ends, and they go on |
-| some 100 bundles committed after later payments | the gateway had held them until they were overdue. Once resent they might be ordered, so they were pursued past any refusal. We had listed that as needing a gateway's fault | one that is refused ends once a later one is saved, with neither flag |
+| some 100 bundles committed after later payments | the gateway had held them until they were overdue. Once resent they might be ordered, so they were pursued past any refusal. We had listed that as needing a gateway's fault | such a bundle ends once a later call on its other chain is saved, with neither flag |
 | with four gateways, of which one refused, 4,000 took 67 s and 960 expired | each chose the next gateway by its own route, and so waited until the one before was saved | it follows, unless that gateway has refused it for good |
 
-**Left open.** If a refusal is never heard, the client cannot tell that submission from one that was saved, and must pursue it. It is then saved after a later one that
-the gateway took. Only the second option above closes that. `TestASubmissionWhoseRefusalIsLostKeepsItsPlace` is expected to fail.
+**And the second.** It ended any submission that might be ordered, once it was refused and a later one was saved. But mostly the first gateway had saved both, and only the resend was refused. With
+sequencers paused for 5 s, 3,517 of 6,000 payments that had committed were told a retryable refusal (that test's figure). Now only a refusal for another chain's sake ends one. It also sent a
+refused one straight back to the gateway that still had the one before it, 205 times in a test.
+
+**Left open.** So a submission that a gateway never answered is pursued. If a gateway refuses it, heard or not, and takes a later one, it is saved after that one. Only the second option above closes
+that. `TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace` and `TestASubmissionWhoseRefusalIsLostKeepsItsPlace` are expected to fail.
 
 **TypeScript** has the same rules in `src/line.ts`, with two differences. Every call joins a line, since none blocks, so a program whose users share a key can now get such a refusal too. And after a
 refusal only the first in line goes until one is saved, which costs a round trip and needs no bursts. A `transport` of the program's makes a call for each submission, and keeps no order. The 4,000 calls now run in order, in three

@@ -80,9 +80,12 @@ export class Turn {
     return this.spots.some(({ line, number }) => line.lastExposed > number);
   }
 
-  /** A later request is saved. */
-  get isSurelyPassed(): boolean {
-    return this.spots.some(({ line, number }) => line.lastSaved > number);
+  /**
+   * A later request is saved that need not name the refusal's chain. Short of that, one that may be ordered has most likely
+   * been saved before the later one.
+   */
+  isSurelyPassed({ chain }: HarborlineError): boolean {
+    return !!chain && this.spots.some(({ line, number }) => line.lastSaved > number && line.chain !== chain);
   }
 
   /** A later request is open at a gateway that does not have this one. */

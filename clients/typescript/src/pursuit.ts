@@ -205,7 +205,7 @@ class Pursuit<T> implements Member {
     const turn = this.#turn;
     if (!turn) return true;
     const setback = this.#setback;
-    if (setback && (this.#exposed || this.#open.length > 0 ? turn.isSurelyPassed : turn.isPassed)) {
+    if (setback && (this.#exposed || this.#open.length > 0 ? turn.isSurelyPassed(setback) : turn.isPassed)) {
       this.giveWay(setback);
       return false;
     }
