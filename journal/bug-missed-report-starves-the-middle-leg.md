@@ -15,3 +15,6 @@ ran again and paid a fee that had risen to 4, and the second failed for good as 
 **Cost.** Such a leg says `conflict` even if no later call had gone ahead, and `insufficient` only at its retry.
 
 **Test.** `TestALegLosesNoFundsToALaterCallWhenItsReportIsMissed` fails without the fix. It covers prepared legs; no test stages the stacked call.
+
+**A gap in that fix,** found by its review. On a contended chain a transaction gives a holder no forecast, so the holder's second run marked nobody, and a waiting
+transaction failed for good. A marked call now marks the later ones even without a forecast. `TestAWaitingTransactionLosesNoFundsWhenALegsReportIsMissed` fails without that.

@@ -156,7 +156,7 @@ func (c *Chain) run(it *item) {
 	case c.overfills(host):
 		c.refuse(it, c.stateFull())
 	default:
-		if it.forecasting != noForecast {
+		if it.forecasting != noForecast || it.squeezed { // a holder that runs again may have no forecast
 			c.squeeze(it, host.touches)
 		}
 		weight := host.weight

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -119,5 +120,25 @@ func TestALegLosesNoFundsToALaterCallWhenItsReportIsMissed(t *testing.T) {
 		s.run(10)
 		require.Equal(t, map[string]int{"conflict": 1}, s.endings(subs[1:2]), "payer %d", payer)
 		require.Equal(t, map[string]int{"committed": 2, "conflict": 1}, s.endings(subs))
+	}
+}
+
+// Of 9, her leg holds 1, her transaction waits with 3, and her later one takes 5. The leg's report is missed, and it comes to pay 4.
+func TestAWaitingTransactionLosesNoFundsWhenALegsReportIsMissed(t *testing.T) {
+	for _, hot := range []bool{false, true} {
+		s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = hot, []wire.ChainID{1, 2, 3, 4} })
+		s.tx(2, set(1, 1))
+		s.cutOff = 1
+		s.send(4, 0, legs{1: {set(2, 1)}, 3: {take(0, 100)}})
+		s.tx(2, add(2, 1), set(1, 4))
+		s.bundle(1, 2, get(1), op{Do: "pay"})
+		s.bundle(5, 2, set(3, 1))
+		middle, last := s.tx(1, take(0, 3), get(3)), s.tx(1, take(0, 5))
+		s.late(3, int(s.params.ReportAge)-2)
+		s.run(2)
+		s.cutOff = 0
+		s.run(10)
+		require.Equal(t, map[string]int{"committed": 1}, s.endings([]*submission{last}), "contended: %t", hot)
+		require.Equal(t, map[string]int{"conflict": 1}, s.endings([]*submission{middle}), "contended: %t", hot)
 	}
 }
