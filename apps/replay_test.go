@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
@@ -24,20 +25,38 @@ import (
 
 // The digests were recorded with the code of 450da15. Roots depend on all that they cover, so they never change.
 func TestReleasedRulesKeepTheirDigests(t *testing.T) {
-	for name, want := range map[string]string{
+	requireDigests(t, [][]wire.Rules{{1}, {2}, {1, 2}}, map[string]string{
 		"payments": "e711a1a51a128096e44d9f1b",
 		"exchange": "23d2f0c44051af91267b48c9",
 		"cards":    "c11e1b188b9d2546f78a4f81",
 		"library":  "75d19b57c1f371a479eccc95",
-	} {
+	})
+}
+
+// Version 3 of the rules is frozen: a change to these needs a further version.
+func TestThirdRulesKeepTheirDigests(t *testing.T) {
+	requireDigests(t, [][]wire.Rules{{3}, {2, 3}, {1, 3}}, map[string]string{
+		"payments": "806c8be222abdb3be1fa96f8",
+		"exchange": "4b8d6dbebab8534cfa78fe35",
+		"cards":    "d949b1ce6ca3dab523064f15",
+		"library":  "b62308bf557917eadba984e6",
+	})
+}
+
+// requireDigests runs each application through each history of the rules.
+func requireDigests(t *testing.T, histories [][]wire.Rules, digests map[string]string) {
+	for name, want := range digests {
 		digest := sha256.New()
-		for seed, phases := range [][]wire.Rules{{1}, {2}, {1, 2}} {
+		for seed, phases := range histories {
 			for _, balance := range []uint64{funds, app.MaxCounter - exchange.OperatorFunds} {
+				if phases[0].Since3() && balance != funds {
+					continue // a new bank may not start so full
+				}
 				r := &recording{t: t, Rand: rand.New(rand.NewPCG(uint64(seed), balance)), digest: digest}
 				r.run(name, phases, balance)
 			}
 		}
-		require.Equal(t, want, fmt.Sprintf("%x", digest.Sum(nil)[:12]), name)
+		assert.Equal(t, want, fmt.Sprintf("%x", digest.Sum(nil)[:12]), name)
 	}
 }
 

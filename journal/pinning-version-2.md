@@ -14,3 +14,8 @@ file several times larger.
 
 All fixes share one version 3, so that users upgrade once. The links' version went up with it. Otherwise three or four
 upgraded sequencers of seven would stop the log while every node said that it was ready.
+
+## Version 3
+
+It is held in the same way, by `TestThirdRulesKeepTheirDigests` in `internal/resolve` and in `apps`, also across a switch from each earlier version. Tests of the rules found bugs until
+minutes before we recorded those, so the digests hold what version 3 does, and not that it is right. No stopped network of it is stored yet, since the formats beside the rules may change until it is released.
