@@ -16,3 +16,13 @@ The second and fifth [are fixed](bug-saved-resend-is-paced.md). So [is the last]
 
 The third passes on its build with [the horizon](bug-gateway-hides-a-receipt.md) applied, which halves that wait. The fourth [is fixed](bug-short-patience-times-out-a-bundle.md).
 The sixth passes on its build with the consensus of a810b943, whose leaders date blocks by the time that a quorum reads.
+
+## Later sweeps
+
+20,000 seeds from 92,000,000 all passed at 571740e9. Of 5,000 from 93,000,000 at 2226ef90, two broke a check on progress, and none lost data or gave a wrong answer. Neither has been traced, and we
+do not know whether the changes between those commits caused them.
+
+| seed | check | what we saw |
+|---|---|---|
+| 93,002,971 | `progress_returns`: no answer in 20 s | a bundle that was never saved, with 20 of its 31 tries refused, beside two lying executors and a lying gateway. The run had 393 `overloaded` refusals |
+| 93,004,640 | `only_a_hint`: an executor stopped being ready | only dropped blocks, across regions, with running ahead off |

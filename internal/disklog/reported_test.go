@@ -1,6 +1,7 @@
 package disklog_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/knownbug"
 )
 
 func (k *keeper) restart() {
@@ -61,4 +63,24 @@ func TestFilesThatWereAwayForOneStartRaiseTheAlarmWhenTheyAreLost(t *testing.T) 
 	delete(files, slices.Sorted(maps.Keys(files))[10])
 	k.restart()
 	require.EqualValues(t, 1, k.alarms())
+}
+
+func TestFilesThatWerePutBackWhileTheNodeRanRaiseTheAlarmWhenTheyAreLost(t *testing.T) {
+	k := restartedWithout(t, 20, -1)
+	files := k.archive.Files
+	k.archive.Files = map[string][]byte{}
+	k.restart()
+	k.archive.Files = files
+	k.Run(30 * time.Second)
+	k.node.Kill()
+	delete(files, slices.Sorted(maps.Keys(files))[10])
+	k.suspects = nil
+	k.start()
+	k.Run(time.Second)
+	require.Equal(t, []disklog.Segment{11}, k.suspects)
+	var broken error
+	if k.alarms() == 0 {
+		broken = errors.New("the loss raised no alarm")
+	}
+	knownbug.Shows(t, broken)
 }
