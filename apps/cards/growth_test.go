@@ -2,43 +2,97 @@ package cards
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
 
-// A chain whose state is full refuses any call that would grow it. Each player stakes all that they have, so that
-// their bond comes back to a new key.
-func TestNoRevealGrowsTheState(t *testing.T) {
-	players := newRoom(t, wire.NewestRules).players
-	genesis, err := (&bank.Genesis{Accounts: players, Balance: TurnCost}).Encode()
+// scale runs calls, and measures the state as its limit does. A full state refuses any call that would grow it.
+// Each player has the cost of one turn, so that what comes back after it makes a new key.
+type scale struct {
+	t       *testing.T
+	players []app.Account
+	state   resolve.Map
+	now     wire.Time
+}
+
+func newScale(t *testing.T) *scale {
+	s := &scale{t: t, players: newRoom(t, wire.NewestRules).players, state: resolve.Map{}}
+	genesis, err := (&bank.Genesis{Accounts: s.players, Balance: TurnCost}).Encode()
 	require.NoError(t, err)
 	writes, err := resolve.Genesis(application, 1, genesis)
 	require.NoError(t, err)
-	state := resolve.Map{}
-	state.Apply(writes)
-	call := func(player app.Account, method string, args any) (size int) {
-		data, _ := json.Marshal(args)
-		host := resolve.NewOverlay(state)
-		require.Nil(t, application.DecodeCall(method, data).Run(host, app.Invocation{Chain: 1, Signer: player}).Err)
-		state.Apply(host.Writes())
-		for key, value := range state {
-			size += len(key) + len(value) + wire.StateBytesPerKey
-		}
-		return size
+	s.state.Apply(writes)
+	return s
+}
+
+func (s *scale) size() (size int) {
+	for key, value := range s.state {
+		size += len(key) + len(value) + wire.StateBytesPerKey
 	}
-	var size int
+	return size
+}
+
+func (s *scale) call(player app.Account, method string, args any) (growth int) {
+	data, err := json.Marshal(args)
+	require.NoError(s.t, err)
+	host, before := resolve.NewOverlay(s.state), s.size()
+	require.Nil(s.t, application.DecodeCall(method, data).Run(host, app.Invocation{Chain: 1, Time: s.now, Signer: player}).Err)
+	s.state.Apply(host.Writes())
+	return s.size() - before
+}
+
+func (s *scale) takeTurns(players []app.Account) {
 	for _, player := range players {
-		size = call(player, CallMove, Move{Commitment: Commit(player, Bytes32(player)), BuyIn: TurnCost})
+		s.call(player, CallMove, Move{Commitment: Commit(player, Bytes32(player)), BuyIn: TurnCost})
 	}
-	for _, player := range players {
-		after := call(player, CallReveal, Revelation{RoundID{Round: 1}, Bytes32(player)})
-		require.LessOrEqual(t, after, size)
-		size = after
+}
+
+func TestNoRevealGrowsTheState(t *testing.T) {
+	s := newScale(t)
+	s.takeTurns(s.players)
+	for _, player := range s.players {
+		require.LessOrEqual(t, s.call(player, CallReveal, Revelation{RoundID{Round: 1}, Bytes32(player)}), 0)
+	}
+}
+
+func TestSettlingAFullRoundDoesNotGrowTheState(t *testing.T) {
+	s := newScale(t)
+	s.takeTurns(s.players)
+	s.now = s.now.Add(RevealTime)
+	require.LessOrEqual(t, s.call(s.players[0], CallSettle, RoundID{Round: 1}), 0)
+}
+
+func TestNoOtherPayoutGrowsTheState(t *testing.T) {
+	for name, payOut := range map[string]func(*scale) (growth int){
+		"some of a seat's chips": func(s *scale) int {
+			s.call(s.players[0], CallBuyIn, BuyIn{Amount: TurnCost})
+			return s.call(s.players[0], CallCashOut, BuyIn{Amount: 1})
+		},
+		"all of them, from a pot that has more": func(s *scale) int {
+			s.takeTurns(s.players[1:2])
+			s.call(s.players[0], CallBuyIn, BuyIn{Amount: TurnCost})
+			return s.call(s.players[0], CallCashOut, BuyIn{Amount: TurnCost})
+		},
+		"the refund of a round that did not fill": func(s *scale) int {
+			s.takeTurns(s.players[:TurnsPerRound-1])
+			s.now = s.now.Add(FillTime)
+			return s.call(s.players[0], CallSettle, RoundID{Round: 1})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var broken error
+			if growth := payOut(newScale(t)); growth > 0 {
+				broken = fmt.Errorf("new keys for balances grew the state by %d bytes", growth)
+			}
+			knownbug.Shows(t, broken)
+		})
 	}
 }

@@ -90,3 +90,30 @@ func TestNoCancelOfAnOrderFromBeforeTheSwitchGrowsTheState(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+func TestCollectingDoesNotGrowTheState(t *testing.T) {
+	s, _ := closeOut(t)
+	delete(s.state, bank.Balances.Key(alice))
+	result, growth := s.call(wire.NewestRules, alice, CallCollect, InMarket{})
+	require.JSONEq(t, `{"amount": 2000}`, result)
+	require.LessOrEqual(t, growth, 0)
+}
+
+func TestAMarkThatClosesOutAMarketDoesNotGrowTheState(t *testing.T) {
+	var broken error
+	if _, growth := closeOut(t); growth > 0 {
+		broken = errors.New("the price of the close-out made a key")
+	}
+	knownbug.Shows(t, broken)
+}
+
+// closeOut returns the growth by a mark that passes the stop of bob's position.
+func closeOut(t *testing.T) (_ *scale, growth int) {
+	s := newScale(t, wire.NewestRules)
+	s.call(wire.NewestRules, alice, CallOrder, limit(Buy, 1000, 10))
+	s.call(wire.NewestRules, bob, CallOrder, limit(Sell, 1000, 10))
+	_, growth = s.call(wire.NewestRules, operator, CallSetMark, Mark{Price: 1100})
+	require.Zero(t, growth)
+	_, growth = s.call(wire.NewestRules, operator, CallSetMark, Mark{Price: 1101})
+	return s, growth
+}

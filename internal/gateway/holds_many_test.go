@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 // holdFromManyCallers sends a bundle each millisecond for 3 s, from callers in turn, each with its own key.
@@ -43,4 +46,41 @@ func TestManyNewCallersOfFreeKeysAreAllServed(t *testing.T) {
 	skipIfShort(t)
 	w := newHoldingWorld(t, shippedSlots)
 	w.commits(200*time.Millisecond, w.holdFromManyCallers(3000, "add", func(int) {})...)
+}
+
+// beginAtGateways has 30 new callers at each gateway trade at once. It returns how many were saved, and then aborted as busy.
+func beginAtGateways(t *testing.T, gateways int) (busy int) {
+	shape := sim.SmallShape
+	shape.Gateways = gateways
+	w := newHoldingWorld(t, shippedSlots, func(g *wire.Genesis) {
+		sim.NewNetwork(shape, func(wide *wire.Genesis) { g.Gateways = wide.Gateways })
+	})
+	var trades []*attempt
+	for i := range 30 * gateways {
+		w.caller, w.sender = fmt.Sprint(i), sig.NewKey(sig.Seed{3, byte(i)})
+		trades = append(trades, w.submit(i%gateways, w.decidedBy(2, call{chain: 1, method: "trade"}, add(2))))
+	}
+	w.Run(3 * time.Second)
+	saved, _ := split(trades)
+	require.Greater(t, len(saved), len(trades)/2)
+	for _, a := range saved {
+		if cause := w.await(0, a).Outcomes[0].Outcome.Reason.Cause; cause != wire.Committed {
+			require.Equal(t, wire.Busy, cause)
+			busy++
+		}
+	}
+	return busy
+}
+
+func TestCallersThatBeginAtFourGatewaysAtOnceDoNotAbort(t *testing.T) {
+	require.Zero(t, beginAtGateways(t, 4))
+}
+
+// Each gateway lets in a quarter of the key's places.
+func TestCallersThatBeginAtFiveGatewaysAtOnceDoNotAbort(t *testing.T) {
+	var broken error
+	if busy := beginAtGateways(t, 5); busy > 0 {
+		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for lack of room at their key", busy)
+	}
+	knownbug.Shows(t, broken)
 }

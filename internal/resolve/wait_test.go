@@ -151,6 +151,44 @@ func TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut(t *testing.T) {
 	s.expect(funded, wire.Committed, 24)
 }
 
+// One payment has no yes to show, and the other needs more than the flood frees in a slot.
+func TestAFloodOfSmallFalseClaimsKeepsNoOtherPaymentOut(t *testing.T) {
+	const sentAt = 33
+	for name, c := range map[string]struct {
+		claims  int // in a slot
+		decider wire.ChainID
+		amount  uint64
+	}{"whose paying chain decides": {8, 2, 2}, "that needs the whole counter": {16, 0, firstCount}} {
+		t.Run(name, func(t *testing.T) {
+			ending := func(claims int) map[string]int {
+				s := newStory(t)
+				flood := func(claims int) {
+					for range claims {
+						s.send(byte(1+s.made%200), 2, legs{1: {take(0, 1)}, 2: {take(0, 100)}})
+					}
+					s.run(1)
+				}
+				flood(claims / 4) // so that the claims do not all end in one slot
+				for s.slot < sentAt {
+					flood(claims)
+				}
+				funded := []*submission{s.send(0, c.decider, legs{1: {take(0, c.amount)}, 2: nil})}
+				for s.endings(funded)["open"] > 0 && s.slot < sentAt+s.params.Deadline {
+					flood(claims)
+				}
+				return s.endings(funded)
+			}
+			require.Equal(t, map[string]int{"committed": 1}, ending(0))
+			var broken error
+			if got := ending(c.claims); got["committed"] == 0 {
+				require.Equal(t, map[string]int{"conflict": 1}, got)
+				broken = errors.New("claims without funds took the counter in turn until the funded bundle gave up")
+			}
+			knownbug.Shows(t, broken)
+		})
+	}
+}
+
 func TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut(t *testing.T) {
 	s := newStory(t)
 	s.cutOff = 3
