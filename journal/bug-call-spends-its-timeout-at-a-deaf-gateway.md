@@ -16,4 +16,4 @@ beside the first, as TypeScript does, needs every kind of call to be safe to run
 
 **Left.** With the default timeout each call still waits the 10 s after which a deaf gateway gives up, and is then answered by the next.
 
-**Test.** `TestACallLeavesHalfOfItsTimeToAnotherGateway`.
+**Test.** `TestACallLeavesHalfOfItsTimeToAnotherGateway`. `TestALookupDoesNotWaitOutAGatewayThatIsCutOff` is expected to fail.

@@ -22,4 +22,5 @@ Following that at once leaves the log in the future for 64 h, and expires all th
 
 So the wait is the price of the guard. It lengthens an outage that the wrong clocks had begun. Booting a quorum ends it at once.
 
-**Test.** `TestTheLogTakesTheRightTimeSoonAfterAllClocksBootedBehind` is expected to fail.
+**Test.** `TestTheLogTakesTheRightTimeSoonAfterAllClocksBootedBehind` is expected to fail. So is `TestWorkResumesSoonAfterTheSequencersClocksAreSetRight`, where two of
+four that boot behind are enough.

@@ -1,7 +1,7 @@
 # A key without funds made an untrusted chain's payments abort
 
 **Found by** a test that followed up leads. With 2,500 in a chain's escrow, 1,000 false claims of 99 a second made 14 to 18 of the owner's 20
-payments abort (the tester's figures). So did one claim on all of it, in a bundle with a third chain that was down.
+payments abort (that test's figures). So did one claim on all of it, in a bundle with a third chain that was down.
 
 **Cause.** A receiving leg takes from the escrow before the sending leg has run, and holds that until its bundle ends. [Claims](claims.md) has
 what was tried before.
@@ -35,4 +35,5 @@ needs a new kind of verdict, by which the holder asks the deciding chain to give
 
 **Cost.** A small leg that is not yet confirmed elsewhere can wait behind a large one that is.
 
-**Tests.** `TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut` in `internal/resolve`. `TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut` is expected to fail.
+**Tests.** `TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut` in `internal/resolve`. `TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut` and
+`TestAFloodOfSmallFalseClaimsKeepsNoOtherPaymentOut` are expected to fail. There a payment of the whole counter aborts under 16 claims a slot. Under 8 it committed, some 20 slots late.

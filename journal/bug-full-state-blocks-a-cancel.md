@@ -17,6 +17,8 @@ A cancel or a trade keeps a page padded or not, as it was: padding an older page
 
 **Cost.** Pages are twice as long: at most 18 MB more for an exchange, and twice the fuel to read or write one. In `BenchmarkPath/orders` an order allocated 2,960 bytes in place of 2,600.
 Its time was within a busy machine's noise: 14.5 and 17.4 µs of CPU, against 14.7 and 16.2.
+The padding also counts toward the 1 KiB from which a call is large (by reading). A page of nine orders passes that by itself, where a full one of 16 did not. So orders and
+cancels use up `outcome_bytes` and `large_call_bytes` sooner.
 
 **Left.** A page from before the switch has no room until an order next rests in it. `TestNoCancelOfAnOrderFromBeforeTheSwitchGrowsTheState` is expected to fail.
 

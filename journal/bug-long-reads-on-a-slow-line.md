@@ -27,7 +27,8 @@ start changes the path that works. Letting every read wait would put many short 
 **Cost.** On a shared line the calls add up to a third to the bytes. A long read leaves a frozen gateway after a second or so, and not 120 ms. In a browser, whose socket shows no bytes, a call
 gets no more than its first 2 s. That path was not run.
 
-**Left open.** Reads of few queries whose long answers queue are still asked again: `TestLongAnswersToFewQueriesShareAThinLine` is expected to fail. Any read is still resent after half of its timeout.
+**Left open.** Reads of few queries whose long answers queue are still asked again: `TestLongAnswersToFewQueriesShareAThinLine` is expected to fail. Any read is still resent after half of its timeout,
+as `TestAnAnswerThatTakesOverHalfOfTheTimeoutArrives` shows.
 
 **Tests.** `TestLongAnswersOnThinLines`, and the tests that use `readTogether` in `clients/typescript/test/read.test.ts`. They replace an expected failure that counted how often a read was asked.
 They bound the time on a shared line, since a brief call asks again by design.

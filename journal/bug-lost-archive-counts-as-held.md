@@ -24,9 +24,9 @@ and `TestAnIndexOfVersion1IsComparedWithItsFiles` in `internal/storage`.
 of 103 files. All were ready with whole redundancy, and saved payments were lost. The stride was rounded down, so the oldest files were
 in no sample. It now runs from the newest to the oldest (`TestAStartChecksTheOldestArchivedFileToo`).
 
-**Open,** each with a test in `sample_test.go` that is expected to fail. No fix has been tried for them.
+**Three more** were left at first. [A census](bug-archive-was-only-sampled.md) has since fixed the first two, and [the third is fixed](bug-throttled-archive-counts-as-damaged.md) too.
 
-| what | what to try |
+| what | what we meant to try |
 |---|---|
 | A loss that lies between two samples counts as held until the patrol comes to it | list the archive at a start, and compare names and sizes with the catalog |
 | Readiness waits for 64 reads in a row: 54 and 62 s with a bucket that takes 1 s, by that test's measure | the same listing |

@@ -34,7 +34,8 @@ In simulation, 200 such callers turned to one key and sent it 1,200 bundles:
 
 A caller of free keys that sends under one bundle in 0.1 s goes back with them, and is then treated as a new one.
 
-**Left open.** Gateways do not share the limit, so with more than four the first bundles can still overfill a key. So can callers that turn to it at over 1,000 a second, as
+**Left open.** Gateways do not share the limit, so with more than four the first bundles can still overfill a key: in `TestCallersThatBeginAtFiveGatewaysAtOnceDoNotAbort`, which is expected to
+fail, 12 of 150 abort, and at four gateways none does. So can callers that turn to it at over 1,000 a second, as
 `TestCallersThatTurnToAHotKeyAllAtOnceDoNotAbort` shows: more than its 96 places are on their way before any could be late. A gateway sees no keys, so to stop that it would have
 to hold all callers of free keys to that rate.
 

@@ -14,6 +14,6 @@ claims are checked side by side, since a liar can name a slot that takes seconds
 
 **Cost.** Two reads for each chain, not two in all. A chain that does not answer makes the page take 3 s.
 
-**Left open.** A lying chain can still fill an account's history with outcomes or empty stretches of its own, so that others' come on later pages.
+A lying chain could still fill an account's history, so that others' outcomes came on later pages. [That has its own file](bug-chain-crowds-others-off-an-accounts-pages.md).
 
 **Tests.** `TestOneChainTakesNothingOfAnothersFromAnAccountsPage` and `TestAChainThatClaimsEveryIDHidesNone` in `internal/explorer`.

@@ -40,5 +40,5 @@ A flood with many keys has [its own file](bug-burst-from-many-keys-fills-a-windo
 **A slip in the first fix.** A test of it, with no fault, found that a bundle waited only in the line of the chain where its sender
 had a burst. Her later call on the bundle's other chain passed it, and spent its funds. A submission that waits now stands in the
 line of each of its legs, and a bundle for a hot key waits for its sender before it takes its turn.
-`TestNoCallPassesItsSendersWaitingBundleOnAnotherChain` shows it. A bundle that then waits for its hot key can still be passed, as in
-450da15: `TestATransactionDoesNotPassItsSendersBundleForAHotKey` is expected to fail.
+`TestNoCallPassesItsSendersWaitingBundleOnAnotherChain` shows it. A bundle that then waits for its hot key could still be passed, as in
+450da15. [That is fixed too](bug-call-passes-a-bundle-in-the-gateway.md).

@@ -3,7 +3,7 @@
 **Found by** a test of the disk fixes, which made the storage nodes' reads of both catalogs give EIO for 4 s.
 
 **How it showed.** With a bucket's key that may not list, 60 of 60 saved payments could not be fetched, also after a
-restart (the tester's figures). The fault came with the second copy of the catalog, and was never released.
+restart (that test's figures). The fault came with the second copy of the catalog, and was never released.
 
 **Cause.** A read that the disk refused returned zeros, like one past the end. The next move merged those zeros with its
 own entry, and wrote the block from its start to both copies.

@@ -3,7 +3,7 @@
 **Found by** tests of the clients.
 
 **How it showed.** After some 40 s a `watch` ignored its signal and its own timeout. One gateway's 400 KB of gzip took the
-client to 2 GB (the tester's figure). A reply that needed 20 s was given up at 15.
+client to 2 GB (that test's figure). A reply that needed 20 s was given up at 15.
 
 **Cause.** With `redirect: "error"`, Node 20 loses the way from an abort to the connection at a garbage collection. Nothing
 counted the bytes of a body, for a limit or as progress.
@@ -17,4 +17,4 @@ timeout, as Go does: a hung connection would then never be replaced.
 
 **Cost.** One more stream for each call, not measured. A program's own `transport` gets none of this.
 
-**Tests.** The last four tests of `follow.test.ts`.
+**Tests.** In `follow.test.ts`, those in which a span or a reply takes 40 s, "a follower hangs up" and "no more than 32 MiB of a reply are read".

@@ -1,7 +1,7 @@
 # Calls were run thousands of times, and nothing counted it
 
 **Found by** a test of applications, and one of execution. 16 bundles with 250 KB of white space stopped `cards` for 145 s. 96 long
-transactions that waited for claims stopped `payments` for 49 s (both figures are the testers').
+transactions that waited for claims stopped `payments` for 49 s (both figures are those tests').
 
 **Cause.** A group's trial charged a flat 2,048 for decoding a call of any length. A waiting call was run and rehearsed whenever any holder
 of its key ended, for nothing. So were runs at a commit and after a missed report. And only writes that succeeded were paced, so a call

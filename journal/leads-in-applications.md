@@ -9,7 +9,7 @@ Reviews had left these as suspicions. Those that have a file of their own are le
 | an audit of an older slot is taken for a loop | timed 10,000 reads of a view | [it shows](bug-old-view-taken-for-a-loop.md) |
 | a waiting call leaves its claims for a counter that a later call has changed | a script whose key depends on what it reads | [it shows](bug-stray-call-overwrites-a-later-add.md) |
 | lying chains fill a block's room for reports | gave a leader's pool two full reports of 1.5 MB from each of two chains, and an honest one, in each order of turns | the honest one was in the next block each time, since chains take turns. What such verdicts add to an abort's proof was not timed |
-| a full state refuses calls that only pay out | cancelled an order of an account with no balance left | `state_full`, as documented: the refund makes a key. Nothing is lost, but the order can trade until the owner raises the limit. By reading, `collect`, `cash_out`, a `settle` of a round that is not full, and a mark that closes out can wait in the same way |
+| a full state refuses calls that only pay out | cancelled an order of an account with no balance left | `state_full`, as documented: the refund makes a key. Nothing is lost, but the order can trade until the owner raises the limit. That is [fixed for new orders](bug-full-state-blocks-a-cancel.md). [Some other calls](bug-full-state-blocks-a-payout.md) wait in the same way |
 
 Letting calls that shrink an entry pass the limit would not close the last: whoever fills the state can use up any such allowance too.
 
@@ -31,5 +31,5 @@ Letting calls that shrink an entry pass the limit would not close the last: whoe
 - A raw key of a version without the bank, stored before the chain ever had one, becomes the bank's if no table declares its name.
 - The recipe for a deadline stores whole seconds, so its hour can be up to a second short.
 
-A review of the guard for passed calls left two more, on real processes. On a contended chain with `holds_for`, a later `Take` can still make its sender's waiting transaction fail as
-`insufficient`, where the manual excepts only bundles. No fix was tried. And a waiting transaction that strays aborts as `conflict` after over 1,024 later `Add`s to other keys, as the manual says.
+A review of the guard for passed calls left two more, on real processes. On a contended chain with `holds_for`, a later `Take` could make its sender's waiting transaction fail as
+`insufficient`, where the manual excepts only bundles. [That is fixed](bug-contended-take-passes-a-waiting-transaction.md). And a waiting transaction that strays aborts as `conflict` after over 1,024 later `Add`s to other keys, as the manual says.

@@ -15,7 +15,9 @@ against the manual, by somebody who wrote none of them. A check follows the manu
 | `refused_no_effect`, df8382e | an expired submission has no outcome, bundle or not |
 | the benchmark's lookups, c3ac9fa | one patience for all, but for those of aborted bundles. See below |
 | the checker's model of an upgraded exchange, 5d0163c | went with [its fault](bug-upgraded-market-closes-out.md) |
-| isolation, 4852c05 and f15d0fa; a flood's first waits, 079abf8 and 6032c08 | not judged here |
+| isolation's bystanders, 4852c05 | still loose: they resend on `unavailable` for a minute, so a neighbour that takes the gateway down for less would pass. On starved cores the network [can stay unavailable](bug-quiet-chain-is-shed-on-starved-cores.md), and we did not find why |
+| isolation's shares, f15d0fa | a flooder's neighbours need two thirds again, with [their fault](bug-one-sender-crowds-out-its-chain.md) fixed. A slow chain still needs a third only with `-timed`, and in simulated time |
+| a flood's first waits, 079abf8 and 6032c08 | still 0.9 s, and not 450 ms. The manual says that an open window holds about a second of work, so that a burst waits and is not refused |
 
 Looking up an aborted bundle reads storage, and ran at about 30 a second across regions ([an earlier figure](regions.md)). We did not
 look for the cause. The manual promises no rate, so each such lookup keeps a minute of its own.
