@@ -139,6 +139,32 @@ func TestAChainThatClaimsEveryIDHidesNone(t *testing.T) {
 	})
 }
 
+// unreadable has storage that does not answer.
+type unreadable struct{ Source }
+
+func (unreadable) Fetch(ctx context.Context, _ *pb.FetchRequest) (*pb.FetchResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAnIDWhoseBatchCannotBeReadIsNotDenied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesideALiar(2)
+		show := func(source Source) *submission {
+			ctx, cancel := context.WithTimeout(t.Context(), computeLife)
+			defer cancel()
+			shown, err := (&explorer{network: network, source: source}).submission(ctx, b.saved.Header.ID())
+			require.NoError(t, err)
+			return shown
+		}
+		b.words = map[string]*pb.Progress{"chain-2": word(wire.Committed)}
+		require.Equal(t, &submission{Silent: []string{"chain-1"}, Unread: []string{"chain-2"}}, show(unreadable{b}))
+
+		b.words = map[string]*pb.Progress{"chain-1": {Place: &pb.Place{Slot: 1}}}
+		require.Empty(t, show(b).Unread, "storage shows that this claim is false")
+	})
+}
+
 func TestOneChainTakesNothingOfAnothersFromAnAccountsPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), computeLife)

@@ -20,7 +20,8 @@ type lookups struct {
 	replies  chan lookupReply
 	open     int
 	progress map[wire.ChainID]*pb.Progress // nil for a chain that has answered without it
-	silent   []string
+	// silent and unread are as in submission.
+	silent, unread []string
 }
 
 type lookupReply struct {
@@ -31,7 +32,9 @@ type lookupReply struct {
 }
 
 func (e *explorer) lookUp(ctx context.Context, id wire.ID, chains []wire.ChainID) *lookups {
-	l := &lookups{make(chan lookupReply, len(chains)), len(chains), map[wire.ChainID]*pb.Progress{}, nil}
+	l := &lookups{
+		replies: make(chan lookupReply, len(chains)), open: len(chains), progress: map[wire.ChainID]*pb.Progress{},
+	}
 	for _, chain := range chains {
 		go func() {
 			name := e.chainName(chain)
@@ -68,6 +71,7 @@ func (l *lookups) await(chains []wire.ChainID) {
 type savedLeg struct {
 	chain wire.ChainID
 	found *sections.Found // nil if that is nothing
+	err   error           // why it is nil
 }
 
 // firstSaved waits for a chain that knows the id, and whose word storage bears out. Any chain can claim any id.
@@ -81,15 +85,19 @@ func (e *explorer) firstSaved(ctx context.Context, id wire.ID, l *lookups) saved
 			if l.take(r); r.progress != nil {
 				fetching++
 				go func() {
-					found, _ := e.fetch(ctx, id, r.progress.GetPlace(), []wire.ChainID{r.chain})
-					fetched <- savedLeg{r.chain, found}
+					found, err := e.fetch(ctx, id, r.progress.GetPlace(), []wire.ChainID{r.chain})
+					fetched <- savedLeg{r.chain, found, err}
 				}()
 			}
 		case leg := <-fetched:
 			if fetching--; leg.found != nil {
 				return leg
 			}
-			l.silent = append(l.silent, e.chainName(leg.chain))
+			if name := e.chainName(leg.chain); connect.CodeOf(leg.err) == connect.CodeNotFound {
+				l.silent = append(l.silent, name)
+			} else {
+				l.unread = append(l.unread, name)
+			}
 		}
 	}
 	return savedLeg{}

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"harborline.example/harborline/internal/api/sections"
@@ -24,12 +25,17 @@ const (
 	maxShownBytes = 2 << 10
 )
 
+var errMisplaced = connect.NewError(connect.CodeNotFound,
+	errors.New("the batch does not hold the submission that its chain's executors place there"))
+
 // submission is what the page of a transaction or a bundle shows.
 type submission struct {
 	Found bool `json:"found"`
-	// Silent lists the chains that did not say whether they know the id, or whose place for it storage did not
-	// bear out, if it was not found.
+	// Silent lists the chains that did not say whether they know the id, or whose place for it storage shows to
+	// be false, if it was not found.
 	Silent []string `json:"silent,omitempty"`
+	// Unread lists the chains that give the id a place which could not be read from storage, if it was not found.
+	Unread []string `json:"unread,omitempty"`
 
 	Place *pb.Place `json:"place,omitempty"`
 	// Slot, Millis, Reason and Culprit are set once it is known to be final on all its chains.
@@ -100,7 +106,7 @@ func (e *explorer) submission(ctx context.Context, id wire.ID) (*submission, err
 	asked := e.lookUp(ctx, id, chains)
 	first := e.firstSaved(ctx, id, asked)
 	if first.found == nil {
-		return &submission{Silent: asked.silent}, nil
+		return &submission{Silent: asked.silent, Unread: asked.unread}, nil
 	}
 	found := first.found
 	shown.Found, shown.Place = true, asked.progress[first.chain].GetPlace()
@@ -172,7 +178,7 @@ func (e *explorer) fetch(
 	if found := fetched.Under(e.network.RulesAt(wire.Slot(place.GetSlot()))).Find(e.network, id); found != nil {
 		return found, nil
 	}
-	return nil, errors.New("the batch does not hold the submission that its chain's executors place there")
+	return nil, errMisplaced
 }
 
 func (e *explorer) describe(shown *submission, found *sections.Found, progress map[wire.ChainID]*pb.Progress) {

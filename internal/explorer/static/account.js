@@ -1,6 +1,6 @@
 import { h } from "./dom.js";
 import { historyPanel } from "./history.js";
-import { empty, json, number, panel, table, tag } from "./parts.js";
+import { empty, hexLink, json, number, panel, table, tag } from "./parts.js";
 
 export function accountPage(account, part, { slot, readings, skipped, history }) {
   const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
@@ -15,7 +15,7 @@ export function accountPage(account, part, { slot, readings, skipped, history })
       "div.heading",
       h("h1", "Account"),
       h("p.mono", account),
-      unknown && h("p.dim", "If you meant a submission: no chain that answers has ordered this id."),
+      unknown && h("p.dim", "If you meant a submission: ", hexLink("submission", account)),
     ),
     h("div.history", historyPanel(account, part, history)),
     panel(

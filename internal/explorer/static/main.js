@@ -22,9 +22,9 @@ function route() {
     return { path, show: (data) => draw(accountPage(hex, { only, before }, data), false) };
   }
   const show = (data) => {
-    if (kind === "submission") return draw(submissionPage(hex, data), data.found && !isSettled(data));
+    if (kind === "submission") return draw(submissionPage(hex, data), !isSettled(data));
     // Ids and accounts look alike, so what no chain knows as an id is taken for an account.
-    location.replace(`#/${data.found ? "submission" : "account"}/${hex}`);
+    location.replace(`#/${data.found || data.unread ? "submission" : "account"}/${hex}`);
     return false;
   };
   return { path: `submissions/${hex}`, show };

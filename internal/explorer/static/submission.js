@@ -13,12 +13,21 @@ const causes = {
 };
 
 /** Reports whether there is nothing left to wait for. A chain that lacks its leg never gives an outcome. */
-export const isSettled = ({ legs, reason }) => Boolean(reason) && legs.every((leg) => leg.outcome || !leg.call);
+export const isSettled = ({ found, silent, unread, legs, reason }) =>
+  found ? Boolean(reason) && legs.every((leg) => leg.outcome || !leg.call) : !silent && !unread;
 
 export function submissionPage(id, data) {
   if (!data.found) {
     const silent = data.silent ? ` These did not answer: ${data.silent.join(", ")}.` : "";
-    return h("div.stack", heading("Submission", id), empty(`No chain that answers has ordered this id.${silent}`));
+    const known = data.unread
+      ? `By the word of ${data.unread.join(", ")} this id is ordered, but its batch cannot be read from storage yet.`
+      : "No chain that answers has ordered this id.";
+    return h(
+      "div.stack",
+      heading("Submission", id),
+      empty(known + silent),
+      empty(["If you meant an account: ", hexLink("account", id)]),
+    );
   }
   const { legs, place, reason, messages, amounts, timing } = data;
   const committed = reason?.cause === "committed";

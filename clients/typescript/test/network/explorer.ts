@@ -102,6 +102,16 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   });
 
+  browse("does not deny an id whose batch cannot be read, and shows it once it can", async (page, shows) => {
+    const { id } = await client.submit(client.build(payTwice(alice, 2, 3), alice));
+    const json = { found: false, unread: ["payments"] };
+    await page.route(`**/explorer/submissions/${id}`, (route) => route.fulfill({ json }));
+    await search(page, id);
+    await shows(".empty", /^By the word of payments this id is ordered/);
+    await page.unrouteAll();
+    await shows(".banner", /took effect on/);
+  });
+
   browse("marks what is provisional while a chain is down", async (page, shows) => {
     const [shop, executors] = [Key.generate(), pidsOf("points")];
     assert.equal(executors.length, 3);
