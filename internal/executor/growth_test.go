@@ -1,7 +1,6 @@
 package executor_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -116,14 +115,7 @@ func TestADryRunFailsWhereTheStateIsFull(t *testing.T) {
 	last := w.sign("pay", payment{0, accounts, 1}, 1)
 	w.submit(0, last)
 	filled := w.outcome(0, last).attestation.Slot
-	try := func(slot wire.Slot, to uint32) string {
-		call, _ := json.Marshal(payment{0, to, 1})
-		args, _ := json.Marshal(app.Trial{Call: "pay", Args: call})
-		read := wire.Read{Slot: slot, Question: wire.Question{Query: app.TryQuery, Args: args}}
-		var tried app.Tried
-		require.NoError(t, json.Unmarshal(ask[*wire.Answers](w, n, &wire.AskReads{Reads: []wire.Read{read}}).Answers[0].Reading.Result, &tried))
-		return tried.Code
-	}
+	try := func(slot wire.Slot, to uint32) string { return w.tryToPay(n, slot, to) }
 	require.Equal(t, wire.StateFull.String(), try(filled, accounts+1))
 	require.Empty(t, try(filled, 1), "it makes no key")
 	require.Empty(t, try(filled-1, accounts+1), "there was room")

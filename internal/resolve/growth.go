@@ -2,7 +2,6 @@ package resolve
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 
 	"harborline.example/harborline/app"
@@ -113,13 +112,10 @@ func boundTrial(result []byte, run *Overlay, usage wire.StateUsage) []byte {
 	for _, w := range run.writes {
 		grows += stateBytes(w.Key, w.Value) - stateBytes(w.Key, run.base.Get(w.Key))
 	}
-	var tried app.Tried
-	if !overgrows(usage, grows) || json.Unmarshal(result, &tried) != nil || tried.Code != "" {
+	if !overgrows(usage, grows) {
 		return result
 	}
-	tried.Code, tried.Detail, tried.Result, tried.Events = wire.StateFull.String(), pastLimit(usage.Limit).Detail, nil, nil
-	result, _ = json.Marshal(tried) // it has just been decoded
-	return result
+	return failTrial(result, wire.StateFull.String(), pastLimit(usage.Limit).Detail)
 }
 
 // onlyLight reports whether heavy calls have had their share for now.

@@ -1,7 +1,10 @@
 package resolve
 
 import (
+	"encoding/json"
+
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -76,16 +79,31 @@ func Genesis(application *app.Application, chain wire.ChainID, data []byte) ([]W
 
 // Query answers a question from a final or provisional state, whose chain's time is now. It touches no Chain.
 func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wire.Reason) {
-	if refusal := migrationRefusal(cfg, state, q.Query); refusal != nil {
-		return nil, reasonOf(refusal)
+	if migrating := migrationRefusal(cfg, state, q.Query); migrating != nil {
+		return nil, reasonOf(migrating)
 	}
 	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
 	run := NewOverlay(state)
 	result := cfg.App.DecodeQuery(q.Query, q.Args).Run(run, in)
-	if bounded, ok := state.(Bounded); ok && q.Query == app.TryQuery && result.Err == nil {
-		result.Value = boundTrial(result.Value, run, bounded.Usage())
+	if q.Query == app.TryQuery && result.Err == nil {
+		if cfg.Suspended {
+			result.Value = failTrial(result.Value, string(refusal.ChainSuspended), "the admins have suspended the chain")
+		} else if bounded, ok := state.(Bounded); ok {
+			result.Value = boundTrial(result.Value, run, bounded.Usage())
+		}
 	}
 	return result.Value, reasonOf(result.Err)
+}
+
+// failTrial fails an encoded app.Tried, unless it has failed by itself.
+func failTrial(result []byte, code, detail string) []byte {
+	var tried app.Tried
+	if json.Unmarshal(result, &tried) != nil || tried.Code != "" {
+		return result
+	}
+	tried.Code, tried.Detail, tried.Result, tried.Events = code, detail, nil, nil
+	result, _ = json.Marshal(tried) // it has just been decoded
+	return result
 }
 
 // Provisional is final state as it would be if all that has run were to commit, but for the legs whose effects are not
