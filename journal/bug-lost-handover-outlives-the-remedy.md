@@ -23,6 +23,6 @@ had. Nor did a sequencer, unlike a follower, compare new slots with the registry
 **Cost.** None found. Journals that already hold the lost finalization need the restore done again.
 
 **Left.** The same test once started the successor, which is not in the backup, beside the restored nodes. Others stopped and blamed their disks, until it and the `registry` files were removed. The manual now says
-to leave it out. We did not stage that.
+to leave it out. That has [its own entry](bug-successor-stops-a-restored-network.md).
 
 **Tests.** `TestARestoredSequencerThatKnowsOfALostHandoverStopsAlone` and `TestRestoredSequencersThatAllKnowOfALostHandoverWaitAndSayWhy`.

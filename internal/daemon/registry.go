@@ -123,10 +123,19 @@ func (w *seatWatch) pause() time.Duration {
 func (w *seatWatch) ask(ctx context.Context) error {
 	w.asked = time.Now()
 	w.inVain++
-	slot, err := refresh(ctx, w.known, w.nextGateway())
-	w.slot = max(w.slot, slot)
-	w.host.Teach(w.known)
+	told := w.known.Clone()
+	slot, err := refresh(ctx, told, w.nextGateway())
+	w.take(told, slot)
+	w.host.Teach(told)
 	return err
+}
+
+// take keeps what a gateway has proven, unless it is of another log. The folder's file would stop the node's next start.
+func (w *seatWatch) take(told *wire.Network, slot wire.Slot) {
+	if !w.folder.Network.RulesOut(told) {
+		w.known.Adopt(told)
+		w.slot = max(w.slot, slot)
+	}
 }
 
 // nextGateway takes them in turn, since any may be down, retired or lying. A gateway can learn nothing from itself.

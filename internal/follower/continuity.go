@@ -175,4 +175,5 @@ func (f *Follower) link(p *wire.ProvenSlice, now time.Time) {
 		f.fitAt = now
 	}
 	f.mark = MarkOf(p)
+	f.cfg.Network.NoteSlot(&p.Header)
 }

@@ -42,10 +42,10 @@ type RegistryKeeper interface {
 	NoteRegistry()
 }
 
-// Teach gives a core's network the registry of another, if that knows of later changes of members. It must be called
-// during an event.
+// Teach gives a core's network the registry of another, if that knows of later changes of members, and the log that the
+// core has read does not rule them out. It must be called during an event.
 func Teach(core Core, own, known *wire.Network) {
-	if known.LineupRevision() > own.LineupRevision() {
+	if known.LineupRevision() > own.LineupRevision() && !own.RulesOut(known) {
 		own.Adopt(known)
 		if keeper, ok := core.(RegistryKeeper); ok {
 			keeper.NoteRegistry()

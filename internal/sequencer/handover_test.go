@@ -204,3 +204,25 @@ func TestRestoredSequencersThatAllKnowOfALostHandoverWaitAndSayWhy(t *testing.T)
 	require.Equal(t, 3, strings.Count(log.String(), wire.ForgetChanges))
 	c.requireLogAfterTheRemedy()
 }
+
+// The successor, which is not in the backup, introduces itself to every node with the lost hand-over.
+func TestALostHandoverDoesNotStopARestoredLogThatHasGoneOn(t *testing.T) {
+	c, known := restoredBeforeAHandover(t)
+	c.start(c.sequencers...)
+	c.awaitReady()
+	executor := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *sim.Node) bool { return n.ID.Role == wire.RoleExecutor })]
+	c.start(executor)
+	c.Run(4 * time.Second)
+	c.sequencers[0].Kill()
+	c.start(c.sequencers[0]) // its disk is evidence enough
+	all := append(slices.Clone(c.sequencers), executor)
+	for _, n := range all {
+		n.Do(func() { node.Teach(n.Core, n.Learnt(), known) })
+	}
+	c.Run(4 * time.Second)
+	for _, n := range all {
+		require.NoError(t, n.Err, n.ID)
+		require.Zero(t, n.Learnt().Epoch(), n.ID)
+	}
+	require.Equal(t, 4, c.signers(c.sequencers...))
+}

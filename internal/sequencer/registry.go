@@ -32,6 +32,7 @@ func learn(n *wire.Network, entry *ledger.Entry, state *ledger.State) error {
 		sign := fmt.Sprintf("their slot %d lacks a change of the registry that it knows", header.Slot)
 		return follower.SecondLog(sign, wire.ForgetChanges)
 	}
+	n.NoteSlot(header)
 	if header.Registry.Changes <= n.Registry().Changes {
 		return nil
 	}

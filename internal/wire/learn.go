@@ -99,6 +99,18 @@ func (n *Network) Excludes(h *BlockHeader) bool {
 		(h.Registry.Changes == r.ref.Changes || (h.Registry.Changes < r.ref.Changes && h.Time > r.proof.Header.Time))
 }
 
+// NoteSlot takes the header of the last final slot that n's holder has read.
+func (n *Network) NoteSlot(h *BlockHeader) {
+	n.read.Store(&BlockHeader{Time: h.Time, Registry: h.Registry})
+}
+
+// RulesOut reports whether another registry cannot be of the log that n's holder has read. Changes that a restore has lost
+// keep their proof, which anyone may show.
+func (n *Network) RulesOut(other *Network) bool {
+	h := n.read.Load()
+	return h != nil && other.Excludes(h)
+}
+
 // Prove returns what Learn needs if it has so many amendments already. It returns nil if n has learnt no more.
 func (n *Network) Prove(known uint32) *ProvenRegistry {
 	r := n.roster.Load()
