@@ -72,7 +72,10 @@ func watchCommand() *cobra.Command {
 			}
 		}
 		in.note(resumeHint, from)
-		return nil
+		if count != 0 || until != 0 {
+			return in.ctx.Err()
+		}
+		return nil // an interruption is the only end of this watch
 	})
 	cmd.Flags().Uint64Var(&from, "from-slot", 0, "start at this slot (default: the next)")
 	cmd.Flags().Uint64Var(&until, "until-slot", 0, "stop after this slot")

@@ -25,15 +25,21 @@ func (i interrupter) Write(p []byte) (int, error) {
 
 // watchUntil runs a watch until its context ends, and returns the slot from which it says to go on.
 func (u *user) watchUntil(ctx context.Context, out io.Writer, args ...string) (from client.Slot) {
-	var notes bytes.Buffer
+	exit, notes := watch(ctx, out, args...)
+	require.Zero(u, exit, notes)
+	_, err := fmt.Sscanf(strings.TrimSpace(notes), resumeHint, &from)
+	require.NoError(u, err, notes)
+	return from
+}
+
+func watch(ctx context.Context, out io.Writer, args ...string) (exit int, notes string) {
+	var written bytes.Buffer
 	root := &cobra.Command{Use: "harborline"}
 	root.AddCommand(Commands()...)
 	root.SetOut(out)
-	root.SetErr(&notes)
-	require.Zero(u, Execute(ctx, root, append([]string{"watch"}, args...)), notes.String())
-	_, err := fmt.Sscanf(strings.TrimSpace(notes.String()), resumeHint, &from)
-	require.NoError(u, err, notes.String())
-	return from
+	root.SetErr(&written)
+	exit = Execute(ctx, root, append([]string{"watch"}, args...))
+	return exit, written.String()
 }
 
 // requireWatchResumesAfter is given the slot of a chain's only outcome so far.
@@ -49,5 +55,17 @@ func TestAWatchThatHasShownNothingNamesItsFirstSlot(t *testing.T) {
 		ctx, interrupt := context.WithCancel(t.Context())
 		u := userOf(t, &oneSlotGateway{watch: func(http.ResponseWriter, *http.Request) { interrupt() }})
 		require.Equal(t, want, u.watchUntil(ctx, io.Discard, strings.Fields("chain-1 "+from)...))
+	}
+}
+
+func TestAWatchThatIsInterruptedBeforeItsEndFails(t *testing.T) {
+	for _, end := range []string{"--count=1", "--until-slot=20"} {
+		ctx, interrupt := context.WithCancel(t.Context())
+		userOf(t, &oneSlotGateway{watch: func(http.ResponseWriter, *http.Request) { interrupt() }})
+		var out bytes.Buffer
+		exit, notes := watch(ctx, &out, "chain-1", end, "--json")
+		require.Equal(t, exitFailed, exit, end)
+		require.Contains(t, out.String(), `"code":"interrupted"`)
+		require.Contains(t, notes, fmt.Sprintf(resumeHint, 10))
 	}
 }
