@@ -82,6 +82,9 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	if l.holds(logRules, err == nil, "slot %d: %v", slot, err); err != nil {
 		return
 	}
+	if slot > 1 {
+		l.witness.longestPause = max(l.witness.longestPause, next.Time.Std().Sub(l.state.Time.Std()))
+	}
 	l.state = next
 	l.noteValues(block)
 	for _, rival := range l.undecided[slot] {

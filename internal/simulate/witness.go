@@ -20,7 +20,7 @@ type witness struct {
 	head, lastBatch wire.Slot // the newest final slot that any node was sent, and the newest with a batch
 	headers         map[wire.Slot]wire.BlockHeader
 	fastestClock    time.Duration // of any sequencer, ever
-	longestPause    time.Duration // between slots
+	longestPause    time.Duration // between final slots, in whatever order they were sent
 
 	facts    map[fact]sig.Hash
 	votes    map[vote]sig.Hash
@@ -232,7 +232,6 @@ func (w *witness) newSlot(h *wire.BlockHeader) {
 	w.holds(logRules, ahead <= w.fastestClock+consensus.ClockMargin, "slot %d is dated %v ahead", h.Slot, ahead)
 	if parent, known := w.headers[h.Slot-1]; known {
 		w.holds(logRules, h.Parent == parent.Hash() && h.Time > parent.Time, "slot %d does not follow the last", h.Slot)
-		w.longestPause = max(w.longestPause, h.Time.Std().Sub(parent.Time.Std()))
 		if h.View > parent.View+1 {
 			w.saw("path/leader skipped")
 		}
