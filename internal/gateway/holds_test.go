@@ -12,6 +12,7 @@ import (
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -196,4 +197,40 @@ func TestABundleWhoseCallerLeavesOnceItIsSavedIsNotFollowedForLong(t *testing.T)
 			require.False(t, a.last().Stage.Last())
 		})
 	}
+}
+
+// newSlowReportsWorld has reports that take over a third of the patience to reach the log.
+func newSlowReportsWorld(t *testing.T) *world {
+	w := newHoldingWorld(t, shippedSlots)
+	w.Distance = func(from, to *sim.Node) time.Duration {
+		if from.ID.Role == wire.RoleExecutor && to.ID.Role == wire.RoleSequencer {
+			return 80 * time.Millisecond
+		}
+		return 0
+	}
+	return w
+}
+
+func TestSlowReportsAreNotTakenForAHotKey(t *testing.T) {
+	w := newSlowReportsWorld(t)
+	var attempts []*attempt
+	for range 200 {
+		attempts = append(attempts, w.holding("add"))
+		w.Run(10 * time.Millisecond)
+	}
+	w.commits(2*time.Second, attempts...)
+}
+
+func TestSlowReportsHideNoHotKey(t *testing.T) {
+	w := newSlowReportsWorld(t)
+	var flood []*attempt
+	for range 400 {
+		flood = append(flood, w.holding("trade"))
+		w.Run(10 * time.Millisecond)
+	}
+	w.Run(2 * time.Second)
+	served, refused := split(flood)
+	w.commits(0, served...)
+	require.Greater(t, len(served), 20)
+	require.NotEmpty(t, refused)
 }
