@@ -22,12 +22,11 @@ failed in 2 of 6 cases. Only a flight that is prompt without the allowance shows
 
 **Left.** Beside 18 busy loops a core, 2 of 14 cases still failed. We did not run the old code there, so the fix may have a part in either.
 
-- In one the bystander lost 1,499 calls as `overloaded`. A gateway that gets no turn for a second refuses what has waited that long, whoever sent it.
+- In one the bystander lost 1,499 calls as `overloaded`. A gateway that got no turn for a second refused what had waited that long, whoever sent it. That [is fixed](bug-late-turn-refuses-all-chains.md).
 - In the other the slow chain's share was 3.2%, where 3.3% is asked. The old code missed that share once too, beside 24 loops on two cores.
 
 The gate also still refused 79 calls in one case that passed, and we did not trace whose. And beside 32 busy loops, or 24 that crowd on one core, the network can stay
 `unavailable` for the test's whole minute. We saw that once before any change, and once with the wrong guess, and did not find why.
 
 **Tests.** `TestAChainThatKeepsUpWithASlowLogIsNotShed` and `TestAFloodForOneChainLeavesItsCallerRoomForAnother`, in `internal/gateway/admission`.
-`TestAFloodThatStarvesAGatewayGetsNoOtherChainsWorkRefused` is expected to fail. It stages the late turn by a pause of 10 ms for each submission that has come:
-a bystander commits behind 90, and is refused behind 110. The slow chain's share and the gate's refusals have no such test.
+The slow chain's share has no test in simulated time.

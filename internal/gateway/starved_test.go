@@ -41,16 +41,28 @@ func TestAFloodThatStarvesAGatewayGetsNoOtherChainsWorkRefused(t *testing.T) {
 		w.Run(2 * time.Second)
 		return bystander
 	}
-	w.commits(0, behind(0), behind(90))
+	w.commits(0, behind(0), behind(90), behind(110))
+}
 
-	var broken error
-	if a := behind(110); a.last().Stage == gateway.Refused {
-		require.Equal(t, refusal.Overloaded, a.last().Refusal.Code)
-		broken = fmt.Errorf("another caller's one call for another chain was refused: %w", a.last().Refusal)
-	} else {
-		w.commits(0, a)
+// The flood and the bystander are one caller, as two programs on one machine are.
+func TestAStarvedGatewayShedsALateFloodAndNotTheChainBesideIt(t *testing.T) {
+	w := newWorld(t)
+	gate := w.Node(w.Network.Gateways().Nodes[0])
+	gate.Pause()
+	var flood, bystanders []*attempt
+	for range 100 {
+		flood = append(flood, w.arrive("", call{chain: 1, method: "add", memo: 64 << 10}))
+		bystanders = append(bystanders, w.arrive("", add(2)))
 	}
-	knownbug.Shows(t, broken)
+	w.Run(1100 * time.Millisecond)
+	gate.Resume()
+	w.commits(2*time.Second, bystanders...)
+	served, refused := split(flood)
+	w.commits(2*time.Second, served...)
+	require.Greater(t, len(refused), len(served))
+	for _, no := range refused {
+		require.Equal(t, refusal.Overloaded, no.Code)
+	}
 }
 
 // countedLog counts the calls that a client makes one after another. Like the Go client, it keeps its pages, and gets

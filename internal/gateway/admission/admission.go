@@ -161,12 +161,15 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	c.reviewBursts(now)
 }
 
-// Closed returns the refusal of all submissions that arrived at a time, if there is one.
-func (c *Control) Closed(arrived, now time.Time) *refusal.Error {
+// Closed returns the refusal of a submission that has had to wait for its first turn, if there is one.
+//
+// A late turn shows that the gateway is busy, but not with whose work. So it costs only those that have much in its window.
+func (c *Control) Closed(claims []Claim, arrived, now time.Time) *refusal.Error {
+	heavy := func(claim Claim) bool { return c.window.hasShareOf(claim.atGateway(), gatewayWindow.least) }
 	switch {
 	case c.stalled(now):
 		return errStalled
-	case now.Sub(arrived) > c.window.wait():
+	case now.Sub(arrived) > c.window.wait() && slices.ContainsFunc(claims, heavy):
 		return ErrOverloaded
 	}
 	return nil

@@ -92,7 +92,7 @@ func (m *model) offer(s *source) {
 		binary.LittleEndian.PutUint64(key[:], m.keys)
 	}
 	c, claims := m.gateways[s.gateway], []Claim{NewClaim(s.caller, &key, 1, s.bytes)}
-	no := c.Closed(m.now, m.now)
+	no := c.Closed(nil, m.now, m.now)
 	if no == nil && !c.MayEnter(s.caller, s.bytes) {
 		no = ErrOverloaded
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -67,4 +68,23 @@ func TestAChainThatKeepsUpWithASlowLogIsNotShed(t *testing.T) {
 	}
 	require.Empty(t, s.refused)
 	require.LessOrEqual(t, s.longestInAll, 3*gap)
+}
+
+// On starved cores a turn is long, and the gate knows no chains.
+func TestAFloodInOneLongTurnDoesNotShutTheGateToAnotherChain(t *testing.T) {
+	m := newModel(1)
+	c := m.gateways[0]
+	c.chains[1].trial.shown, c.window.narrowed = 3000, float64(gatewayWindow.least)
+	require.Nil(t, m.hand(1300, 1))
+	c.EndTurn(m.now)
+	require.NotNil(t, m.hand(1000, 1))
+	require.Nil(t, c.judge(NewClaim(0, &sig.PublicKey{}, 2, 100), true, m.now), "the windows have room")
+	var broken error
+	if no := m.hand(1, 2); no != nil {
+		require.Same(t, ErrOverloaded, no)
+		broken = no
+	}
+	c.EndTurn(m.now)
+	require.Nil(t, m.hand(1, 2), "the next turn opens it")
+	knownbug.Shows(t, broken)
 }

@@ -61,6 +61,11 @@ func (s *shares) judge(c charge, limit int) verdict {
 	return callerFull
 }
 
+// hasShareOf reports whether a charge's member holds an equal share of a cost, or more.
+func (s *shares) hasShareOf(c charge, cost int) bool {
+	return s.members[c.member].cost*len(s.members) >= cost
+}
+
 // outweighed reports whether another member holds at least half of what the caller would.
 func (s *shares) outweighed(c charge) bool {
 	heaviest, known := s.heaviest[c.caller]

@@ -151,9 +151,9 @@ func (s *Session) submit(arrived time.Time, list []tagged, doubts []doubt) {
 		s.refuseLater(d)
 	}
 	t, now := s.table, s.table.cfg.Now()
-	closed := cmp.Or(t.cfg.Closed(now), t.cfg.Admission.Closed(arrived, now))
+	closed := t.cfg.Closed(now)
 	for _, one := range list {
-		if no := s.openTag(one.tag, closed); no != nil {
+		if no := s.openTag(one.tag, cmp.Or(closed, t.cfg.Admission.Closed(one.flight.claims, arrived, now))); no != nil {
 			t.cfg.Refused(no)
 			s.put(&update.Update{Tag: one.tag, ID: one.flight.ID, Stage: update.Refused, Refusal: no})
 			continue
