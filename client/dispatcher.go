@@ -101,11 +101,12 @@ func (d *dispatcher) admit(r *request) *Error {
 		}
 		d.noteRefusal(r, e, now)
 		d.schedule(r, now+wait)
-	} else if ok && !r.stalled() {
+	} else if ok && r.seekRoom() && !r.stalled() {
 		d.attach(r, l, rank, now)
 	} else if before, _ := d.obstacle(r); before != nil {
 		d.schedule(r, now)
 	} else if e := r.refusalAhead(); e == nil || (e.RetryAfter <= d.options.RetryFor && d.budget.spend(d.causeOf(e), now)) {
+		r.unpaid = e == nil
 		d.waitBehind(r, now)
 	} else {
 		d.leaveLines(r, now)
@@ -277,10 +278,12 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 func (d *dispatcher) retry(r *request, l *link, e *Error, now time.Duration) {
 	switch wait, last := d.afterFailure(l, &r.failover, d.prospects(r.route, true), e, now); {
 	case last != nil:
+		d.chargeQueue(r, e, now)
 		d.fail(r, last, now)
 	case wait == 0:
 		d.dispatch(r, now)
 	default:
+		d.chargeQueue(r, e, now)
 		d.schedule(r, now+wait)
 	}
 }

@@ -22,6 +22,9 @@ type line struct {
 	last *spot
 	// lastOpen is at or after the last spot whose request has an attempt.
 	lastOpen *spot
+	// sent counts the requests that have had an attempt. They are its first, and waiting is the next, if it waits for room.
+	sent    int
+	waiting *request
 	// These number the last request that may be ordered, and the last that was saved. They may have left the line.
 	lastExposed, lastSaved uint64
 	// stalled keeps new requests back, from when one has to wait until the last has gone.
@@ -31,6 +34,10 @@ type line struct {
 	// begun counts the attempts since the last refusal.
 	begun uint
 }
+
+// maxSent is the most of a line that is sent and not yet saved. A gateway refuses some of a longer burst and takes later
+// ones, and those that it has refused have then lost their place.
+const maxSent = 1024
 
 // firstBurst is how many requests of a line go at once after a refusal. It doubles at each step, so that a gateway that is
 // still full gets few.
@@ -47,6 +54,8 @@ type spot struct {
 type turn struct {
 	number uint64 // rises along each line
 	spots  []spot // one for each leg, or none once it has left
+	counts bool   // among those that its lines have sent
+	unpaid bool   // it has waited from the start, and has taken nothing from the budget of retries
 	behind bool   // it is due, and waits for earlier ones
 	// setback is the refusal that has cost it its place at a gateway.
 	setback *Error
@@ -104,6 +113,12 @@ func (d *dispatcher) leaveLines(r *request, now time.Duration) {
 		if l.lastOpen == s {
 			l.lastOpen = s.prev
 		}
+		if r.counts {
+			if l.sent--; l.waiting != nil && l.waiting.behind {
+				d.schedule(l.waiting, now)
+			}
+			l.waiting = nil
+		}
 		if r.taken || r.outcome != nil {
 			l.refusal, l.lastSaved = nil, max(l.lastSaved, r.number)
 		}
@@ -138,14 +153,18 @@ func (d *dispatcher) waitBehind(r *request, now time.Duration) {
 		r.retries, r.firstWait = 1, now
 	}
 	due := now + leastPatience // a refusal further ahead does not wake it
-	if end := d.retriesEnd(r); now < end {
+	if end := d.retriesEnd(r, now); r.retries > 0 && now < end {
 		due = min(due, end)
 	}
 	d.schedule(r, due)
 }
 
-func (d *dispatcher) retriesEnd(r *request) time.Duration {
-	return r.deadline - max(d.options.Timeout-max(d.options.RetryFor, 0), 0)
+// retriesEnd counts from the first wait because of a refusal, so a wait for room takes nothing from RetryFor.
+func (d *dispatcher) retriesEnd(r *request, now time.Duration) time.Duration {
+	if r.retries > 0 {
+		now = r.firstWait
+	}
+	return now + min(max(d.options.RetryFor, 0), r.deadline-now)
 }
 
 // refusalAhead returns the refusal that holds up the requests before this one, or nil.
@@ -173,6 +192,21 @@ func (d *dispatcher) noteRefusal(r *request, e *Error, now time.Duration) {
 		r.setback = e
 	}
 	d.wakeNext(r, now)
+}
+
+// chargeQueue has those that wait just behind r pay for its refusal, which they would have met too, or end with it. To wait
+// is all that sender_overload asks of them.
+func (d *dispatcher) chargeQueue(r *request, e *Error, now time.Duration) {
+	if e.Code == CodeSenderOverload || (!e.shed() && !e.ofGateway()) {
+		return
+	}
+	for i := range r.spots {
+		for s := r.spots[i].next; s != nil && s.line.refusal == e && s.request.unpaid; s = s.next {
+			if s.request.unpaid = false; !d.budget.spend(d.causeOf(e), now) {
+				d.fail(s.request, e, now)
+			}
+		}
+	}
 }
 
 // obstacle returns a request just before r that waits because of a chain which r does not name, and that chain's refusal.
@@ -218,7 +252,22 @@ func (t *turn) noteAttempt() {
 		}
 		l.stalled = l.stalled && s != l.last
 		l.begun++
+		if !t.counts {
+			l.sent++
+		}
 	}
+	t.counts, t.unpaid = true, false
+}
+
+// seekRoom reports whether r's lines have room for it. If one has none, r is woken when a request leaves that.
+func (r *request) seekRoom() bool {
+	for i := range r.spots {
+		if l := r.spots[i].line; !r.counts && l.sent >= maxSent {
+			l.waiting = r
+			return false
+		}
+	}
+	return true
 }
 
 func (t *turn) noteExposure() {
@@ -301,10 +350,11 @@ func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 		d.giveWay(before, refusal, now)
 	}
 	lead, ok := r.lead()
+	ok = ok && r.seekRoom()
 	switch {
 	case r.setback != nil && d.passed(r):
 		d.giveWay(r, r.setback, now)
-	case !ok && !r.exposed() && r.refusalAhead() != nil && now >= d.retriesEnd(r):
+	case !ok && !r.exposed() && r.refusalAhead() != nil && now >= d.retriesEnd(r, now):
 		d.fail(r, r.refusalAhead(), now)
 	case !ok || (lead != nil && r.shuns(lead)):
 		d.waitBehind(r, now)

@@ -194,6 +194,57 @@ func TestARefusedSubmissionIsNotSentAgainBehindALaterOne(t *testing.T) {
 	})
 }
 
+// holdingFew reports true of a submission that finds 1,200 others that came at the same moment. Some room then comes free.
+func holdingFew() func() bool {
+	var at time.Time
+	var held int
+	return func() bool {
+		if now := time.Now(); now.After(at) {
+			at, held = now, 0
+		}
+		if held++; held <= 1200 {
+			return false
+		}
+		held -= 100
+		return true
+	}
+}
+
+func TestABurstThatNoGatewayWouldHoldIsSavedWholeAndInOrder(t *testing.T) {
+	for name, failover := range map[string]bool{"at its gateway": false, "after a failover": true} {
+		run(t, name, func(t *testing.T) {
+			s := newSender(t)
+			gateways := newFakes(t, s.refusing(client.CodeSenderOverload, holdingFew()), s.refusing(client.CodeSenderOverload, holdingFew()))
+			for _, g := range gateways {
+				g.lag.Store(int64(10 * time.Millisecond))
+			}
+			if failover {
+				gateways[0].set(swallows)
+			}
+			c := dial(t, gateways, client.Options{})
+			for range 1500 {
+				s.send(c, "chain-1")
+			}
+			s.requireAllInOrder()
+		})
+	}
+}
+
+func TestAWaitForRoomTakesNothingFromRetryFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, until := newSender(t), time.Now().Add(2100*time.Millisecond)
+		gateways := newFakes(t, s.refusing(client.CodeUnavailable, func() bool { return time.Now().Before(until) }))
+		gateways[0].frozen.Store(true)
+		c := dial(t, gateways, client.Options{RetryFor: time.Second})
+		for range 1100 {
+			s.send(c, "chain-1")
+		}
+		time.Sleep(1900 * time.Millisecond)
+		gateways[0].frozen.Store(false)
+		s.requireAllInOrder()
+	})
+}
+
 func TestCallsThatBlockAreRetriedWhateverHasPassedThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)

@@ -5,6 +5,12 @@
 import type { HarborlineError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 
+/**
+ * The most of a line that is sent and not yet saved. A gateway refuses some of a longer burst and takes later ones, and
+ * those that it has refused have then lost their place.
+ */
+const maxSent = 1024;
+
 /** A request in a line. */
 export interface Member {
   /** Those that have been given it, and have yet to answer. */
@@ -21,6 +27,10 @@ interface Line {
   last?: Spot | undefined;
   /** At or after the last spot that is open at each gateway. */
   lastOpen: Map<Gateway, Spot | undefined>;
+  /** How many of its requests have had an attempt. They are its first. */
+  sent: number;
+  /** The one after those, if it waits for room. */
+  waiting?: Member | undefined;
   /** These number the last request that may be ordered, and the last that was saved. They may have left the line. */
   lastExposed: number;
   lastSaved: number;
@@ -34,6 +44,7 @@ interface Spot {
   /** The lines of all its legs. */
   lines: Line[];
   number: number;
+  isSent?: boolean;
   prev?: Spot | undefined;
   next?: Spot | undefined;
 }
@@ -48,7 +59,14 @@ export class Lines {
     const lines: Line[] = [];
     const spots = chains.map((chain, i) => {
       const key = `${chain} ${signers[i]}`;
-      const line: Line = this.#lines.get(key) ?? { key, chain, lastOpen: new Map(), lastExposed: 0, lastSaved: 0 };
+      const line: Line = this.#lines.get(key) ?? {
+        key,
+        chain,
+        lastOpen: new Map(),
+        sent: 0,
+        lastExposed: 0,
+        lastSaved: 0,
+      };
       const spot: Spot = { line, member, lines, number, prev: line.last };
       lines.push(line);
       if (line.last) line.last.next = spot;
@@ -105,6 +123,13 @@ export class Turn {
     return first.filter((gateway) => others.every((open) => open.includes(gateway))).reverse();
   }
 
+  /** Reports whether its lines have room for it. If one has none, it is nudged when a request leaves that. */
+  seekRoom(): boolean {
+    const full = this.spots.find(({ line, isSent }) => !isSent && line.sent >= maxSent);
+    if (full) full.line.waiting = full.member;
+    return !full;
+  }
+
   /** Ends the requests just before this one that wait because of a chain which this one does not name. */
   clearWay(): void {
     for (const spot of this.spots) {
@@ -127,6 +152,8 @@ export class Turn {
     for (const spot of this.spots) {
       const { lastOpen } = spot.line;
       if ((lastOpen.get(gateway)?.number ?? 0) < spot.number) lastOpen.set(gateway, spot);
+      if (!spot.isSent) spot.line.sent++;
+      spot.isSent = true;
     }
     this.nudgeNext();
   }
@@ -152,6 +179,11 @@ export class Turn {
       if (saved) {
         line.refusal = undefined;
         line.lastSaved = Math.max(line.lastSaved, spot.number);
+      }
+      if (spot.isSent) {
+        line.sent--;
+        line.waiting?.nudge();
+        line.waiting = undefined;
       }
       next?.member.nudge();
     }

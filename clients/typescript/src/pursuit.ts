@@ -214,7 +214,7 @@ class Pursuit<T> implements Member {
       const refusal = turn.refusalAhead;
       const usable = (lead: Gateway) => this.#idle.includes(lead) && !this.#failover?.isRefusedForGoodBy(lead);
       const lead = refusal ? undefined : turn.leads.find(usable);
-      if (!lead) {
+      if (!lead || !turn.seekRoom()) {
         if (refusal && this.#heldUpAt === undefined) {
           this.#heldUpAt = now;
           turn.nudgeNext(); // which may not name the refusal's chain

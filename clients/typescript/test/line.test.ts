@@ -179,6 +179,29 @@ test("a refused submission is not sent again behind a later one", async (t) => {
   assert.match(message, /a later submission of its signer has gone ahead/);
 });
 
+/** Refuses a submission that finds 1,200 others that came at the same moment. Some room then comes free. */
+function crowded(): Gateway {
+  let [at, held] = [0, 0];
+  const treat = () => {
+    if (Date.now() > at) [at, held] = [Date.now(), 0];
+    if (++held <= 1_200) return undefined;
+    held -= 100;
+    return "sender_overload";
+  };
+  return { treat, tripMs: 100 };
+}
+
+for (const failover of [false, true]) {
+  test(`a burst that no gateway would hold is saved whole and in order${failover ? ", after a failover" : ""}`, async (t) => {
+    const first: Gateway = failover ? { ...swallows } : crowded();
+    const s = sender(t, first, crowded());
+    for (let i = 0; i < 1_500; i++) s.send([2]);
+    await s.pass(50);
+    if (failover) first.cut?.();
+    await s.allInOrder(1_000);
+  });
+}
+
 test("one that is refused for good holds up no later one", async (t) => {
   let count = 0;
   const s = sender(t, { treat: () => (++count === 2 ? "malformed" : undefined) }, { treat: () => "malformed" });
