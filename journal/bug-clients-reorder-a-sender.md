@@ -53,7 +53,7 @@ refusal only the first in line goes until one is saved, which costs a round trip
 runs of three. TypeScript keeps overdue attempts open, so there a later one holds a refused one back only at a gateway that does not have both.
 
 It also costs more there. Of 16,000 payments that one key submitted at once, 2,255 to 3,335 ended as `sender_overload`, where all had been retried and had committed; 12,000 pass (that
-test's figures). Go refused some 1,160 of such a burst both before and after. A bound on how much of a line is at a gateway at once should mend both, and was not tried.
+test's figures). Go refused some 1,160 of such a burst both before and after. [A bound on what a line has sent](bug-a-burst-provokes-its-own-refusals.md) has mended both.
 
 **Tests.** `client/line_test.go`, and `clients/typescript/test/line.test.ts`. The flood in `TestOneChainsRetriesLeaveAnothersBudgetAlone` is now another signer's, since the same signer's later
 submissions wait behind it.
