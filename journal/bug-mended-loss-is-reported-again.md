@@ -17,8 +17,7 @@ later lost five files with no alarm. A probe that finds a lost file now takes it
 | drop the segment from the catalog once it is mended | each of three owners would have to say when nothing points into it, and a mistake there loses data |
 | raise the alarm only if the owner lacks records | three ways again, and a lost file is a fault of the archive even then |
 
-**Left open,** as a second test showed. A running node does not probe files that it knows to be lost, so ones that are put back meanwhile stay on the list until it starts again or reads them.
-`TestFilesThatWerePutBackWhileTheNodeRanRaiseTheAlarmWhenTheyAreLost` is expected to fail. And a file that is all zeros at its full length counts as found, so it alarms again after a start.
+That left [two more](bug-files-put-back-raise-no-second-alarm.md).
 
 **Cost.** A start still probes those files, and takes a second census. A node that is killed before the alarm is scraped does not raise it again; its log has it.
 

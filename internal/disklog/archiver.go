@@ -116,7 +116,7 @@ func (a *Archiver) move(segment Segment) {
 		a.rest, a.failed = 0, 0
 		a.moved.Inc()
 		a.movedBytes.Add(float64(size))
-		a.patrol.report(damage)
+		a.patrol.report(damage, false)
 		a.startMoves()
 	})
 }

@@ -30,7 +30,7 @@ type census struct {
 	bad      bool // a file has been found so, and the next must be thorough
 
 	next     Segment   // the first that is yet to be compared, or zero
-	absent   []Segment // from the list, and yet to be probed
+	absent   []Segment // from the list or back on it, and yet to be probed
 	files    int       // that this one has seen
 	failures int       // of its lists, in a row
 	rest     int       // probes until the next
@@ -107,6 +107,7 @@ func (p *patrol) listNext(done func()) {
 		switch {
 		case err == nil:
 			take(absent, to)
+			c.absent = append(c.absent, p.returned(from, to, absent)...)
 			c.files, c.failures = c.files+files, 0
 		case needed:
 			takeAll(probeStep << c.failures)
@@ -116,6 +117,17 @@ func (p *patrol) listNext(done func()) {
 		}
 		done()
 	})
+}
+
+// returned picks the segments of one list whose files were away, and that it names again.
+func (p *patrol) returned(from, to Segment, absent []Segment) (back []Segment) {
+	for segment, whole := range p.known {
+		if _, lacked := slices.BinarySearch(absent, segment); whole && !lacked && from <= segment && segment <= to && p.mayReturn(segment) {
+			back = append(back, segment)
+		}
+	}
+	slices.Sort(back)
+	return back
 }
 
 // absent returns the segments of one list that the archive should have and does not name in full or calls locked, and

@@ -159,15 +159,21 @@ func (p *patrol) noteProbes(probed []Segment, failures []error) (open []Segment,
 			if !p.known[segment] {
 				damage = appendStretch(damage, segment.Whole())
 			}
-		case failure == nil && !p.known[segment]:
-			p.reported.found(segment)
+		case failure == nil && p.mayReturn(segment):
+			delete(p.known, segment)
+			p.reported.remove(segment)
 		case failure != nil && !errors.Is(failure, ErrGone):
 			open, err = append(open, segment), failure
 		}
 	}
 	p.reported.save()
-	p.report(damage)
+	p.report(damage, true)
 	return open, err
+}
+
+// mayReturn reports whether a segment's damage is of the kind that a probe finds, and so ends with one that passes.
+func (p *patrol) mayReturn(segment Segment) bool {
+	return p.reported.segments[segment] == fileAway && !p.log.segments.isBad(segment)
 }
 
 func (p *patrol) endProbes(err error) {
@@ -197,6 +203,7 @@ func (p *patrol) readNext() {
 	}
 	s, segment, relistAt := p.log.segments, p.read, p.nextUnlisted()
 	var damage, unlisted []Stretch
+	var away bool
 	var err error
 	p.cfg.Work(func() {
 		if s.forgetSearches(); relistAt != 0 {
@@ -205,6 +212,7 @@ func (p *patrol) readNext() {
 		unlisted, _ = s.survey(max(segment, 1), segment, false) // and so it does here
 		if l, _ := s.catalog.get(segment); l.size > 0 && !s.has(segment) {
 			damage, err = p.log.check(segment) // an archive that is down shows in the failures
+			away = len(damage) > 0 && isAny(s.probe(segment), ErrCorrupt, ErrUnreadable)
 		}
 	}, func() {
 		if p.noteUnlisted(unlisted); err == nil && len(damage) == 0 {
@@ -213,7 +221,7 @@ func (p *patrol) readNext() {
 			p.reported.remove(segment)
 		}
 		p.reported.save()
-		if p.report(damage) {
+		if p.report(damage, away) {
 			p.readNext()
 		} else {
 			p.cfg.After(readEvery, p.readNext)
@@ -243,7 +251,7 @@ func (p *patrol) nextUnlisted() Segment {
 
 // report tells the owner of damage, and raises the alarm once for each segment. If it is news since the start, it also demands
 // a census, since files are seldom lost alone.
-func (p *patrol) report(damage []Stretch) (news bool) {
+func (p *patrol) report(damage []Stretch, away bool) (news bool) {
 	if len(damage) == 0 {
 		return false
 	}
@@ -252,7 +260,13 @@ func (p *patrol) report(damage []Stretch) (news bool) {
 		for segment := range stretch.Segments() {
 			was, known := p.known[segment]
 			whole := was || (stretch.From <= segment.Start() && segment.end() <= stretch.To)
-			if p.known[segment], news = whole, news || !known || whole != was; p.reported.add(segment, whole) {
+			h := someRecords
+			if away {
+				h = fileAway
+			} else if whole {
+				h = allRecords
+			}
+			if p.known[segment], news = whole, news || !known || whole != was; p.reported.add(segment, h) {
 				count++
 			}
 		}

@@ -14,20 +14,29 @@ import (
 )
 
 // reportedName is a file of entries, and then their checksum in four bytes. An entry has a segment's number in four, and
-// a fifth that is 1 if all of it was lost.
+// its harm in a fifth.
 const reportedName, reportedBytes = "archived-reported.v1", 5
+
+// harm is how badly a segment is damaged. A probe shows only whether its file is away.
+type harm byte
+
+const (
+	someRecords harm = iota
+	allRecords
+	fileAway // missing, too short or unreadable
+)
 
 // reported has the archived segments whose damage has raised the alarm. Those stay in the catalog, so every start finds
 // them again. Nothing else rests on it: without its file, the alarm is only raised once more.
 type reported struct {
 	cfg           node.Config
 	path          string
-	segments      map[Segment]bool // true if all of it was lost
+	segments      map[Segment]harm
 	saving, stale bool
 }
 
 func loadReported(cfg node.Config, dir string) *reported {
-	r := &reported{cfg: cfg, path: cfg.FS.PathJoin(dir, reportedName), segments: map[Segment]bool{}}
+	r := &reported{cfg: cfg, path: cfg.FS.PathJoin(dir, reportedName), segments: map[Segment]harm{}}
 	file, err := cfg.FS.Open(r.path)
 	if err != nil {
 		return r
@@ -39,23 +48,16 @@ func loadReported(cfg node.Config, dir string) *reported {
 		return r
 	}
 	for at := 0; at < end; at += reportedBytes {
-		r.segments[Segment(binary.LittleEndian.Uint32(data[at:]))] = data[at+4] == 1
+		r.segments[Segment(binary.LittleEndian.Uint32(data[at:]))] = harm(data[at+4])
 	}
 	return r
 }
 
-// add reports whether a segment's damage is new.
-func (r *reported) add(segment Segment, whole bool) bool {
+// add reports whether a segment's damage is new. So is the loss of a file that was of no use, which may have been replaced unseen.
+func (r *reported) add(segment Segment, h harm) bool {
 	was, known := r.segments[segment]
-	r.segments[segment], r.stale = whole, r.stale || !known || whole != was
-	return !known
-}
-
-// found notes that a segment's file is there, though its records may be damaged.
-func (r *reported) found(segment Segment) {
-	if r.segments[segment] {
-		r.remove(segment)
-	}
+	r.segments[segment], r.stale = max(was, h), r.stale || !known || h > was
+	return !known || (was == allRecords && h == fileAway)
 }
 
 func (r *reported) remove(segment Segment) {
@@ -71,10 +73,7 @@ func (r *reported) save() {
 	}
 	var data []byte
 	for _, segment := range slices.Sorted(maps.Keys(r.segments)) {
-		data = append(binary.LittleEndian.AppendUint32(data, uint32(segment)), 0)
-		if r.segments[segment] {
-			data[len(data)-1] = 1
-		}
+		data = append(binary.LittleEndian.AppendUint32(data, uint32(segment)), byte(r.segments[segment]))
 	}
 	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 	r.saving, r.stale = true, false

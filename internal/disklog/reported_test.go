@@ -1,7 +1,6 @@
 package disklog_test
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/knownbug"
 )
 
 func (k *keeper) restart() {
@@ -78,9 +76,53 @@ func TestFilesThatWerePutBackWhileTheNodeRanRaiseTheAlarmWhenTheyAreLost(t *test
 	k.start()
 	k.Run(time.Second)
 	require.Equal(t, []disklog.Segment{11}, k.suspects)
-	var broken error
-	if k.alarms() == 0 {
-		broken = errors.New("the loss raised no alarm")
+	require.EqualValues(t, 1, k.alarms())
+}
+
+func TestAFileThatWasPutBackIsReportedAgainWithinOneRun(t *testing.T) {
+	k := restartedWithout(t, 20, -1)
+	name := slices.Sorted(maps.Keys(k.archive.Files))[10]
+	data := k.archive.Files[name]
+	for round := range 3 {
+		delete(k.archive.Files, name)
+		k.Run(11 * time.Second)
+		require.EqualValues(t, round+1, k.alarms())
+		require.Len(t, k.suspects, round+1)
+		k.archive.Files[name] = data
+		k.Run(11 * time.Second)
 	}
-	knownbug.Shows(t, broken)
+}
+
+func TestADamagedFileRaisesOneAlarmHoweverOftenTheNodeStarts(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"all zeros":    func(data []byte) []byte { return make([]byte, len(data)) },
+		"partly zeros": func(data []byte) []byte { return append(make([]byte, 100), data[100:]...) },
+		"cut":          func(data []byte) []byte { return data[:4096] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := restartedWithout(t, 2, -1)
+			file := slices.Sorted(maps.Keys(k.archive.Files))[1]
+			k.archive.Files[file] = damage(k.archive.Files[file])
+			for _, want := range []float64{1, 0, 0} {
+				k.restart()
+				k.Run(3 * time.Minute)
+				require.Equal(t, want, k.alarms())
+				require.Contains(t, k.suspects, disklog.Segment(2))
+			}
+		})
+	}
+}
+
+func TestAFileOfZerosThatWasReplacedRaisesTheAlarmWhenItIsLost(t *testing.T) {
+	k := restartedWithout(t, 2, -1)
+	name := slices.Sorted(maps.Keys(k.archive.Files))[1]
+	data := k.archive.Files[name]
+	k.archive.Files[name] = make([]byte, len(data))
+	k.Run(3 * time.Minute)
+	require.EqualValues(t, 1, k.alarms())
+	k.archive.Files[name] = data
+	k.restart()
+	delete(k.archive.Files, name)
+	k.Run(11 * time.Second)
+	require.EqualValues(t, 1, k.alarms())
 }
