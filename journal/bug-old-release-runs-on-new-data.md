@@ -9,7 +9,7 @@ ran on. The manual says that a node refuses data of a newer format.
 
 **Fix.** The version is 2, and a node raises it before it opens anything else. Both releases refuse that.
 
-**What lost.** Failing the start if the file cannot be written for lack of room: a node must start on a full disk. It then tries at its next start.
+**What lost.** Failing the start if the file cannot be written for lack of room: a node must start on a full disk. So it is [written in place](bug-upgrade-on-a-full-disk.md).
 
 **Cost.** The way back ends when the new program first opens a folder, and not when it first writes there. The upgrade's steps already say to copy the folders.
 

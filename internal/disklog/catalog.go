@@ -232,6 +232,7 @@ func (c *catalog) mend(first Segment, added map[Segment]listing, giveUp bool) (m
 	}
 	last := first + Segment(length/entryBytes) - 1
 	whole := copies[0] != nil && copies[1] != nil
+	single := false
 	for _, i := range order {
 		// To write a part of a block the system must read it, so that may fail too.
 		if copies[i] == nil && (refused || standIn != nil || c.writeSound(i, first, merged[:length], last) != nil) {
@@ -241,6 +242,10 @@ func (c *catalog) mend(first Segment, added map[Segment]listing, giveUp bool) (m
 		unsure := len(added) > 0 || (whole && standIn != nil)
 		if copies[i] != nil && (unsure || !bytes.Equal(copies[i][:length], merged[:length])) {
 			err = c.write(i, first, merged[:length], last)
+		}
+		// A copy that an upgrade has added has no spare room. It gets its block once a segment has left the disk.
+		if IsFull(err) && whole && standIn == nil && sound[i] == 0 && !single {
+			single, err = true, nil
 		}
 		if err != nil {
 			return merged, err

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -144,12 +143,22 @@ func (f *Folder) claimData() error {
 		return fmt.Errorf("%s belongs to %s, but the key is that of %s: restore the right key, or move the data away",
 			dir, found.Node, self.Node)
 	case found.Version < dataVersion:
-		// A node must start on a full disk. Its next start then tries again.
-		if err := self.write(path); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
-			return err
-		}
+		return self.overwrite(path)
 	}
 	return nil
+}
+
+// overwrite needs no new block, since a node must start on a full disk. Only the version's digit changes.
+func (o owner) overwrite(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	text, _ := json.Marshal(o)
+	if _, err = file.Write(text); err == nil {
+		err = errors.Join(file.Truncate(int64(len(text))), file.Sync())
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (o owner) write(path string) error {
