@@ -27,7 +27,18 @@ reason to stop. The gateway cannot know when its message will arrive, so the seq
 **Cost.** About 66 bytes in each certificate with 7 sequencers, and a new message, both within version 3 of the links. After more than f sequencers have started, waiting batches are
 stored once more, and miss the first slot. A sequencer that has started orders no batch that was stored before, and leaves it to the next leader.
 
-**Left** (reasoned). A restore is past the fault model, and this fix is for honest gateways: one that lies can name the new numbers. A receipt names no start, so
+**Left.** A restore is past the fault model, and this fix is for honest gateways: one that lies can name the new numbers, and its batch's chains then stall.
+`TestALyingGatewayHasNoBatchOrderedWhoseShardsARestoreHasLost` is expected to fail. No sound fix was found:
+
+| considered (reasoned) | why not |
+|---|---|
+| receipts that sign the sequencers' numbers | a block's receipts must be valid for every voter and every later reader, and those have other numbers or none |
+| the numbers in the receipts' MACs, with no fallback to the signature | the gateway cannot check a MAC, so one lying storage node could spoil every certificate |
+| refusing certificates for a while after a start | a liar can keep some for every slot of the lost log, and nobody knows how long that was |
+| a leader asks storage before it proposes | for the same reason it would have to for good, which adds a round trip to every slot |
+| the admins end all earlier receipts by an amendment | it could work, but needs new rules and a new step in every restore, before any gateway reaches the log |
+
+Also left (reasoned): a receipt names no start, so
 those of lost disks still count if the network delays them until the gateway has heard the restored sequencers and stores the batch again. The shards are then on their way to the restored nodes too.
 
 **Tests.** `TestACertificateFromBeforeARestoreStallsNoChain`, whose four cases all fail with the first fix alone, `TestARestoredLogOrdersNoBatchWhoseShardsWereLost`, and

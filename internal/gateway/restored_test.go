@@ -135,6 +135,58 @@ func TestACertificateFromBeforeARestoreStallsNoChain(t *testing.T) {
 	}
 }
 
+func TestALyingGatewayHasNoBatchOrderedWhoseShardsARestoreHasLost(t *testing.T) {
+	for name, lies := range map[string]bool{"it names the old starts": false, "it names the new starts": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			restore, liar := w.backUp(), w.gatewayNode(0)
+			var held *wire.Certificate
+			w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+				if certificate, is := m.(*wire.Certificate); is {
+					held = certificate
+					return nil
+				}
+				return m
+			}
+			w.send(add(1))
+			require.True(t, w.RunUntil(time.Second, func() bool { return held != nil }))
+			ordered := false
+			w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.Store:
+					if m.Header.Lane == held.Header.Lane { // it does not store the batch again
+						return nil
+					}
+				case *wire.Started:
+					if lies {
+						held.Starts[from.ID.Index] = m.Start
+					}
+				case *wire.ProvenSlice:
+					ordered = ordered || slices.ContainsFunc(m.Slice.Batches, func(b wire.OrderedBatch) bool { return b.Root == held.Header.Root() })
+				}
+				return m
+			}
+			restore(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor, wire.RoleGateway)
+			w.Run(time.Second)
+			liar.Send(held, w.Network.Sequencers().Nodes...)
+			w.Run(time.Second)
+			later := w.submit(1, w.sign(time.Minute, add(1)))
+			if !ordered {
+				w.commits(5*time.Second, later)
+			}
+			if !lies {
+				require.False(t, ordered)
+				return
+			}
+			var broken error
+			if w.Run(20 * time.Second); later.last().Stage != gateway.Final {
+				broken = errors.New("the batch was ordered on the receipts of lost disks, and its chain waits for the shards")
+			}
+			knownbug.Shows(t, broken)
+		})
+	}
+}
+
 func TestABatchThatWasCertifiedBeforeABlackoutIsOrderedSoonAfter(t *testing.T) {
 	for name, lost := range map[string]bool{"at once": false, "the gateway misses their starts": true} {
 		t.Run(name, func(t *testing.T) {
