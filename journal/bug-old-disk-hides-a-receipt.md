@@ -16,9 +16,7 @@ node to node, that certifies a batch of which too few shards exist.
 | a receipt that names the node's start | it needs no wait, but changes the certificate and what every voter checks |
 | waiting at a node's first start too | every new network would be ready 9 s later, and each added seat would hold up the next change of members as long. It would let the questions to peers and gateways go |
 
-**Left.** A folder as it was created looks like a first start while its key has had the seat for under 500 slots. If no ordered batch has its receipt, it relies on the peers' and
-gateways' word. To lose a batch so, more nodes than the group can bear must all be that new, and be set back to such folders in turn, while a gateway lies.
-`TestAFirstFolderThatLacksOnlyAHiddenBatchIsNotReadyInANewNetwork` is expected to fail.
+That left [a folder as it was created](bug-first-folder-hides-a-receipt.md).
 
 **Cost.** A restarted node is ready 562 slots after its start: 9 s by default, and longer while the log is slow. It asks for the full pace meanwhile. So a rolling restart of 12 nodes takes about
 two minutes, and `up` on an existing network says that it is ready 9 s later, though it takes work as soon as before.

@@ -30,13 +30,13 @@ func TestAFullDiskIsEmptiedThoughTheCatalogsSecondCopyHasNoBlock(t *testing.T) {
 		full("archived")
 		k.pinned = false
 		k.start()
-		before := len(k.owner.Segments())
+		before := len(k.Segments())
 		k.Run(10 * time.Second)
-		require.Len(t, k.owner.Segments(), before, "no segment leaves without an entry")
+		require.Len(t, k.Segments(), before, "no segment leaves without an entry")
 
 		full(catalogs[1])
 		k.Run(time.Minute)
-		require.Len(t, k.owner.Segments(), 1)
+		require.Len(t, k.Segments(), 1)
 
 		k.node.DiskFault = nil
 		k.write("lmno")

@@ -20,11 +20,20 @@ type archives []*sim.Archive
 func newArchivingRig(t *testing.T, keep int64) (r *rig, all archives) {
 	t.Parallel()
 	r = newRig(t, 1)
-	for _, n := range r.nodes {
+	for i, n := range r.nodes {
 		all = append(all, sim.NewArchive())
+		// No time has passed, and this start stands for the first.
+		first := r.core(i).standing.start
+		r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+			if h, is := m.(*wire.Holdings); is {
+				h.Start = first
+			}
+			return m
+		}
 		n.Rewind(sim.NewDisk())
 		n.Archiving = node.Archiving{Archive: all[len(all)-1], SegmentBytes: 8 << 10, KeepBytes: keep}
 		require.NoError(t, n.Start())
+		r.core(i).standing.start, r.Filter = first, nil
 	}
 	r.awaitReady(time.Second, span(0, 12)...)
 	r.load(2 * time.Second)

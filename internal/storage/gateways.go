@@ -10,8 +10,7 @@ import "harborline.example/harborline/internal/wire"
 const leadShare = 16
 
 type gateways struct {
-	request uint64 // tells the answers of this start from older ones
-	all     [wire.MaxMembers]gateway
+	all [wire.MaxMembers]gateway
 }
 
 type gateway struct {
@@ -45,13 +44,13 @@ func (n *Node) released() bool { return len(n.awaitedGateways()) == 0 }
 func (n *Node) askGateways() {
 	for _, id := range n.awaitedGateways() {
 		if !n.gateways.all[id.Index].decided {
-			n.cfg.Send(&wire.AskOpen{Request: n.gateways.request}, id)
+			n.cfg.Send(&wire.AskOpen{Request: n.standing.start}, id)
 		}
 	}
 }
 
 func (n *Node) hearGateway(from wire.NodeID, m *wire.OpenBatches) {
-	if from.Role != wire.RoleGateway || m.Request != n.gateways.request {
+	if from.Role != wire.RoleGateway || m.Request != n.standing.start {
 		return
 	}
 	g := &n.gateways.all[from.Index]

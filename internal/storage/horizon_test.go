@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/dispersal"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -88,7 +87,7 @@ func TestAFirstFolderThatLacksOnlyAHiddenBatchIsNotReadyInANewNetwork(t *testing
 	t.Parallel()
 	r := newRig(t, 1)
 	r.Run(batchLife / 2 * slotEvery)
-	knownbug.Shows(t, r.outlivesHiddenReceipts(sim.NewDisk()))
+	require.NoError(t, r.outlivesHiddenReceipts(sim.NewDisk()))
 }
 
 // outlivesHiddenReceipts sets the first node back to a disk, after it has given receipts that a gateway hides.

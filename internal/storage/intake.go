@@ -176,6 +176,7 @@ func (n *Node) answer(b *batch) {
 		}
 	case !n.standing.signing:
 		n.refuse(gateway, b.Root, wire.StorageCatchingUp)
+	case !n.standing.introduced: // that takes a round trip, after which the batch is answered
 	case b.LastSlot > n.horizonAt(n.newest()):
 		n.postpone(b)
 	default:

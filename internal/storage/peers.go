@@ -12,7 +12,7 @@ import (
 // standing.sure. It is so much sooner if the batches that enough of the others held at that time are decided,
 // since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
 // way to the others, and of which only its gateway can tell (gateways.go). A gateway may lie, so a node is
-// ready only once all that it may have signed for has expired (horizon.go), except at its first start.
+// ready only once all that it may have signed for has expired (horizon.go), except at its first start (first.go).
 // One that knows of a loss does not vouch before standing.sure.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
@@ -40,6 +40,8 @@ type peer struct {
 	witness, decided bool
 	taken            uint64
 	decidedBy        wire.Slot
+
+	starts starts
 }
 
 // accounted reports whether the node has read the slot of any batch that it signed for before its start.
@@ -47,15 +49,20 @@ func (n *Node) accounted() bool {
 	if s := &n.standing; n.sure() || !s.placed || n.follower.Head() < s.target {
 		return n.sure()
 	}
-	// Of so many, one has any certified batch, though all that did not sign for it are among them, and as many liars.
+	return n.countPeers(n.decided) >= n.enoughPeers()
+}
+
+// enoughPeers is so many that one knows what a quorum knows, such as a certified batch, though all that are not of that
+// quorum are among them, and as many liars.
+func (n *Node) enoughPeers() int {
 	group := n.cfg.Network.Group(n.group)
-	return n.countPeers(n.decided) >= min(group.Quorum-1, 2*(group.Size()-group.Quorum)+1)
+	return min(group.Quorum-1, 2*(group.Size()-group.Quorum)+1)
 }
 
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
 
 // cleared reports whether the log can no longer order a receipt that the node may have lost.
-func (n *Node) cleared() bool { return n.outlived() || (n.standing.first && !n.standing.emptied) }
+func (n *Node) cleared() bool { return n.outlived() || (n.firstConfirmed() && !n.standing.emptied) }
 
 func (n *Node) hearsQuorum() bool {
 	return 1+n.countPeers(n.alive) >= n.cfg.Network.Group(n.group).Quorum
@@ -72,13 +79,19 @@ func (n *Node) countPeers(picks func(*peer) bool) (count int) {
 	return count
 }
 
+// asksPeers reports whether their answers may still help.
+func (n *Node) asksPeers() bool {
+	s := &n.standing
+	return !n.accounted() || !s.introduced || (s.first && !s.emptied && !n.cleared())
+}
+
 // seekAccount asks for all that the node needs in order to know the fate of its old receipts.
 func (n *Node) seekAccount() {
 	s := &n.standing
 	waits := s.emptied || !n.cleared()
-	if accounted := n.accounted(); !accounted || waits || !n.released() {
+	if asks := n.asksPeers(); asks || waits || !n.released() {
 		n.askGateways()
-		if !accounted {
+		if asks {
 			n.tellHoldings()
 		}
 		if s.placed && n.follower.Head() >= s.target {
@@ -119,6 +132,7 @@ func (n *Node) holdings() *wire.Holdings {
 		Witness: s.placed && (!s.emptied || n.accounted()) && (s.rebuildTo == 0 || s.founding) && !k.broken &&
 			!k.checkpoint.reindexing(),
 		Taken: uint64(k.written), Decided: uint64(k.written), Head: n.follower.Head(),
+		Key: n.cfg.Key.Public(), Start: s.start,
 	}
 	if i := slices.IndexFunc(n.intake.inLog, func(b *batch) bool {
 		return b.at != 0 && b.Slot == 0 && b.LastSlot > h.Head
@@ -131,7 +145,7 @@ func (n *Node) holdings() *wire.Holdings {
 func (n *Node) tellHoldings() {
 	h, nodes := n.holdings(), n.cfg.Network.Group(n.group).Nodes
 	n.peers.all[n.position] = peer{vouches: h.Vouches, complete: h.Complete, heard: n.cfg.Now()}
-	if h.Asks = !n.accounted(); h.Asks {
+	if h.Asks = n.asksPeers(); h.Asks {
 		n.cfg.Send(h, nodes...)
 	} else {
 		n.cfg.SendLazy(h, nodes...)
@@ -148,6 +162,7 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 	}
 	p := &n.peers.all[index]
 	p.vouches, p.complete, p.heard = m.Vouches, m.Complete, n.cfg.Now()
+	current := n.hearStarts(from, p, m)
 	if m.Witness && !p.decided {
 		if !p.witness {
 			p.witness, p.taken = true, m.Taken
@@ -157,7 +172,11 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 	// It answers once a tick or a slot, since that takes a pass over the intake.
 	if head := n.follower.Head(); m.Asks && (p.answeredAt != n.ticks+1 || p.answeredHead != head) {
 		p.answeredAt, p.answeredHead = n.ticks+1, head
-		n.cfg.Send(n.holdings(), from)
+		h := n.holdings()
+		if current {
+			h.Answers, h.First = m.Start, p.starts.first == m.Start && n.watched(from, m.Key)
+		}
+		n.cfg.Send(h, from)
 	}
 }
 

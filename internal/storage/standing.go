@@ -9,6 +9,7 @@ import (
 
 // standing is whether the node may sign.
 type standing struct {
+	start uint64 // tells this start, and the answers to it, from others
 	// placed says that target is known: the newest slot that a quorum of sequencers named after the start.
 	placed   bool
 	answered []uint8
@@ -30,6 +31,8 @@ type standing struct {
 	// first says that this looks like the node's first start: its disk is new, and its key has had the seat for less than
 	// a batch's life.
 	first bool
+	// introduced says that a later start will not be taken for the first. No receipt leaves before.
+	introduced bool
 	// gaveUp says that the other nodes cannot supply what it lacks for now.
 	gaveUp  bool
 	warned  bool // of the rebuild
@@ -90,7 +93,7 @@ func (n *Node) seekPlace(tries int) {
 	const mostTries = 16
 	n.askNewest()
 	n.seekAccount()
-	if (!n.accounted() || !n.released()) && tries < mostTries {
+	if (n.asksPeers() || !n.released()) && tries < mostTries {
 		n.cfg.After(seekPause, func() { n.seekPlace(tries + 1) })
 	}
 }
@@ -115,7 +118,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	s := &n.standing
 	s.newest = max(s.newest, p.Header.Slot)
 	if s.placed {
-		if n.learnHeaders(p); !s.signing {
+		if n.learnHeaders(p); !s.signing || !s.introduced {
 			n.judge()
 		}
 		return
@@ -186,11 +189,12 @@ func (n *Node) judge() {
 		s.rebuildTo, s.founding, s.gaveUp, s.warned = 0, false, false, false
 	}
 	s.emptied = s.emptied && !n.sure()
-	was := s.signing
+	was := s.signing && s.introduced
 	s.signing = (caughtUp && (n.rebuilt() || (s.gaveUp && !n.books.broken))) || (s.founding && !n.damaged())
+	s.introduced = s.introduced || n.knownToGroup()
 	n.follower.SetLazy(s.signing) // a node that signs needs no slot promptly
 	n.follower.Expect(behind)
-	if s.signing && !was {
+	if s.signing && s.introduced && !was {
 		for _, b := range n.intake.inLog {
 			if b.Slot == 0 {
 				n.answer(b)

@@ -16,7 +16,7 @@
 // so that a lost batch stops only its own chains.
 //
 // Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go,
-// gateways.go and horizon.go.
+// gateways.go, horizon.go and first.go.
 //
 // The checkpoint also marks the log that the index is of. A node that is ahead of a log which was restored from a backup
 // stops before it drops or settles anything by that log. So what it has signed for is there for a new index to find.
@@ -121,7 +121,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	})
 	n.pace()
 	n.judge()
-	n.gateways.request = cfg.Rand().Uint64()
+	n.standing.start = cfg.Rand().Uint64()
 	n.seekPlace(0)
 	cfg.Send(&wire.StoreRefused{Cause: wire.StorageCatchingUp}, cfg.Network.Gateways().Nodes...)
 	n.tickAt = cfg.Now().Add(tickEvery)
@@ -133,13 +133,17 @@ func (n *Node) seatAdded() wire.Slot { return n.cfg.Network.SeatAdded(n.cfg.Self
 
 // heldSeatAt reports whether the seat had this node's key in a slot.
 func (n *Node) heldSeatAt(slot wire.Slot) bool {
+	return n.seatHad(n.cfg.Self, n.cfg.Key.Public(), slot)
+}
+
+func (n *Node) seatHad(seat wire.NodeID, key sig.PublicKey, slot wire.Slot) bool {
 	then := n.cfg.Network.After(slot)
-	return int(n.cfg.Self.Index) < then.Storage().Size() && then.Member(n.cfg.Self).Key == n.cfg.Key.Public()
+	return int(seat.Index) < then.Storage().Size() && then.Member(seat).Key == key
 }
 
 // open restores the node, and removes the mark of a new disk once the index has what follows from it. Such a disk may
-// be a copy from before the node's first start, so the mark only spares a node that is new to its seat the wait for old
-// receipts, and lets a new network begin at once.
+// be a copy from before the node's first start, so the mark only lets a node that is new to its seat ask whether it is
+// (first.go), and lets a new network begin at once.
 func (n *Node) open() error {
 	mark := n.cfg.FS.PathJoin(n.cfg.Dir, node.NewDiskMark)
 	if _, err := n.cfg.FS.Stat(mark); errors.Is(err, fs.ErrNotExist) {

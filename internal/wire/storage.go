@@ -110,6 +110,13 @@ type Holdings struct {
 	Head           Slot
 	// Asks is set by a node that has just started, and wants the receiver's Holdings at once.
 	Asks bool
+	// Key is the sender's, and Start a number that it drew at its start.
+	Key   sig.PublicKey
+	Start uint64
+	// Answers is the receiver's Start, if it has asked. First then says that the sender has run since the receiver's key
+	// got its seat, and has heard of no other start.
+	Answers uint64
+	First   bool
 }
 
 // AskOpen asks a gateway for its OpenBatches. A storage node sends it after a start.
@@ -231,4 +238,8 @@ func (h *Holdings) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Decided)
 	codec.Uint(c, &h.Head)
 	c.Bool(&h.Asks)
+	h.Key.Code(c)
+	codec.Uint(c, &h.Start)
+	codec.Uint(c, &h.Answers)
+	c.Bool(&h.First)
 }
