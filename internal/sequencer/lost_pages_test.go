@@ -1,0 +1,80 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// servesLostSlots restores all sequencers from a backup, and has the first lose its catalog and index once the new log is
+// archived too. Its peers repair nothing. It counts the slots of the lost log that this one then sends.
+func servesLostSlots(t *testing.T, meanwhile func(archive *sim.Archive, lost map[string][]byte)) (count int) {
+	c, all := archiving(t)
+	victim, peer, asker := c.sequencers[0], c.sequencers[1], c.Node(c.Network.Gateways().Nodes[0])
+	told := map[*sim.Node]map[wire.Slot]sig.Hash{victim: {}, peer: {}}
+	c.Filter = func(from, to *sim.Node, m wire.Message) wire.Message { // the two logs contradict each other
+		if found, is := m.(*wire.FoundSlice); is && told[from] != nil {
+			told[from][found.Header.Slot] = found.Header.Hash()
+		}
+		if _, repairs := m.(*wire.History); to == asker || (repairs && to == victim) {
+			return nil
+		}
+		return m
+	}
+	backups := map[*sim.Node]*sim.Disk{}
+	for _, n := range c.sequencers {
+		n.Kill()
+		backups[n] = n.Backup()
+	}
+	var lost map[string][]byte
+	for range 2 {
+		lost = maps.Clone(all[0].Files)
+		for _, n := range c.sequencers {
+			n.Rewind(backups[n])
+		}
+		c.Run(time.Second)
+		c.start(c.sequencers...)
+		c.Run(time.Minute)
+	}
+	victim.Kill()
+	for _, path := range victim.Disk.Files() {
+		if strings.Contains(path, "slots/archived") || strings.Contains(path, "slots/index") {
+			require.NoError(t, victim.Disk.FS.Remove(path))
+		}
+	}
+	meanwhile(all[0], lost)
+	c.start(victim)
+	c.Run(time.Minute)
+	clear(told[victim])
+	clear(told[peer])
+	for slot := wire.Slot(1); slot < c.gateway.follower.Head()+260; slot += 16 {
+		asker.Send(&wire.AskSlice{Slot: slot}, victim.ID, peer.ID)
+		c.Run(100 * ms)
+		if hash, answered := told[victim][slot]; answered && told[peer][slot] != (sig.Hash{}) && hash != told[peer][slot] {
+			count++
+		}
+	}
+	require.Greater(t, len(told[victim]), len(told[peer])/2)
+	return count
+}
+
+func TestACatalogThatIsMadeAgainAfterARestoreNamesNoLostSlots(t *testing.T) {
+	require.Zero(t, servesLostSlots(t, func(*sim.Archive, map[string][]byte) {}))
+}
+
+func TestAnArchiveFromBeforeARestoreServesNoLostSlots(t *testing.T) {
+	var broken error
+	if count := servesLostSlots(t, func(archive *sim.Archive, lost map[string][]byte) { archive.Files = lost }); count > 0 {
+		broken = fmt.Errorf("%d of the slots that it sent are of the lost log", count)
+	}
+	knownbug.Shows(t, broken)
+}
