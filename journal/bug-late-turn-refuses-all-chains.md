@@ -17,7 +17,8 @@ pairs of caller and chain that have work there. A gateway that is overloaded hol
 | spare the callers that have little | the flood and the bystander can be one caller |
 | compare shares of what has arrived | once a flood's client backs off, the bystander has the larger share |
 
-**Measured** on two cores beside 18 busy loops each: the bystander lost calls in 1 of 10 cases before, and in none of 12 after. That is too few to show much.
+**Measured** on two cores beside 18 busy loops each: the bystander lost calls in 1 of 10 cases before, and in none of 24 after. In the last 12 we traced what was taken
+after waiting over a second: 224 of the bystander's calls in one case, and none of the flood's.
 
 **Cost.** After a late turn a gateway takes up to about 2,048 legs of each flood that it would have refused, and they are final that much later.
 
@@ -28,5 +29,5 @@ without the fix too.
 
 - The gate before the turn knows no chains. In the same case it refused 4 of the bystander's calls, when the flood had used up their caller's room in one long turn.
   To know a submission's chains it would have to decode it, which is the work that it exists to save. `TestAFloodInOneLongTurnDoesNotShutTheGateToAnotherChain` is expected to fail.
-- The slow chain missed its share of 3.3% in 1 of those 10 cases, and in 2 of the 12, which had other tests beside them too. In the two, what committed had a median wait of 15 and 23 s,
+- The slow chain missed its share of 3.3% in 1 of those 10 cases, and in 3 of the 24, half of which had other tests beside them too. In two of the three, what committed had a median wait of 15 and 23 s,
   so the backlog outlasted the 4 s in which the share is counted. We did not find what lets so much in.
