@@ -184,6 +184,13 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 		if f.Block.Header.Slot != e.Final().Slot+1 {
 			continue
 		}
+		if h := &f.Block.Header; h.Parent != e.Final().Hash {
+			if h.Time > e.Final().Time {
+				e.stopAsLost(fmt.Sprintf("their slot %d does not follow its own", h.Slot))
+				return
+			}
+			break // it is of a log that a restore has lost
+		}
 		entry, state, err := ledger.Apply(e.cfg.Network, e.Final(), &f.Block)
 		if err != nil {
 			e.cfg.Stop(fmt.Errorf("the final slot %d does not fit this node's log: %w", f.Block.Header.Slot, err))

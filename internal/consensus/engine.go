@@ -92,6 +92,7 @@ type Engine struct {
 	fetch     fetching
 	witnesses witnesses
 	laggards  laggards
+	otherLogs otherLogs
 
 	again bool // the step has made another possible
 	alarm

@@ -115,7 +115,11 @@ func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
 	if ask.View > e.view {
 		e.askSoon(from)
 	}
-	reply := &wire.Views{Nonce: ask.Nonce, Signing: e.join.signing, Blank: e.blank(), Epoch: e.epoch(), Slot: e.Final().Slot}
+	last := e.Final()
+	reply := &wire.Views{
+		Nonce: ask.Nonce, Signing: e.join.signing, Blank: e.blank(), Epoch: e.epoch(),
+		Slot: last.Slot, View: last.View, Time: last.Time, Registry: last.Registry().Registry(),
+	}
 	if e.finalized != nil && e.finalized.Ballot.View >= ask.From {
 		reply.Decisions = append(reply.Decisions, *e.finalized)
 	}
@@ -176,7 +180,7 @@ func (e *Engine) isNews(d *wire.Decision) bool {
 }
 
 func (e *Engine) onViews(from wire.NodeID, m *wire.Views) {
-	if m.Nonce != e.join.nonce || !e.merge(m) {
+	if m.Nonce != e.join.nonce || e.ofAnotherLog(from, m) || !e.merge(m) {
 		return
 	}
 	e.commitFinalized()
