@@ -20,8 +20,8 @@ A refused one that no other gateway had was then declined. One that had been ove
 | 512; 2,048 | both passed the same bursts. 60,000 from Go took 2.4 s and 1.9 s. The first is near what the benchmark's busiest sender needs (reasoned), and the second is refused sooner by a slow chain |
 | end a refused one that is open elsewhere | that once told committed payments a refusal |
 
-**Cost.** One signer saves at most 1,024 on a chain in the time that saving takes: some 3,400 a second at 300 ms (reasoned). On four busy cores, 16,000 from Go took 1.0 s with a
-bound of 512 and 0.6 s with 2,048, against 0.7 s with none. The busiest sender of `workloads/peak.toml` has some 3% of the load, so 750 a second (reasoned; the benchmark was not run again). A signer who sends faster than
+**Cost.** One signer saves at most 1,024 on a chain in the time that saving takes: some 3,400 a second at 300 ms (reasoned). On four busy cores, 16,000 from Go took 0.8 s
+against 0.7 s, and 60,000 took 2.7 s. The busiest sender of `workloads/peak.toml` has some 3% of the load, so 750 a second (reasoned; the benchmark was not run again). A signer who sends faster than
 that bound for long is no longer refused by the gateway: the submissions wait in the client, and can expire there.
 
 **Left open.** A chain that is slow or stands still can refuse part of 1,024 too, and the bound does not count bytes. So a submission that was left unanswered and is then refused can still lose its place, and
