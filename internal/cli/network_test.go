@@ -178,7 +178,8 @@ func genesisSteps(u *user) {
 	u.awaitStatus(0, "is healthy")
 }
 
-// awaitStatus asks until status has an exit code and some texts. On a crowded machine a node may miss any one question.
+// awaitStatus asks until status has an exit code and some texts, since a change takes time to show. That it calls no well node
+// silent is asserted in simulated time, by TestStatusCallsNoWellNodeSilent.
 func (u *user) awaitStatus(want int, texts ...string) {
 	u.Helper()
 	require.EventuallyWithT(u, func(t *assert.CollectT) {

@@ -90,7 +90,7 @@ func (in *Invocation) askStatus(ctx context.Context, n *client.Network) (*status
 
 // explain adds what status finds to an error that is only a symptom.
 func (in *Invocation) explain(err error) error {
-	const patience = 2 * time.Second
+	const patience = 3 * time.Second // a gateway takes half of it to find a node silent
 	if err == nil {
 		return nil
 	}

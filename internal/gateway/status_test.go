@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,4 +69,58 @@ func TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt(t *testing.T) {
 	require.Equal(t, ids, blamed())
 	archives[0].Down, archives[1].Down = false, false
 	require.Empty(t, blamed())
+}
+
+// silent lists the nodes that the status says do not answer, and tells how long that took.
+func (w *world) silent() (nodes []wire.NodeID, took time.Duration) {
+	began := w.Elapsed()
+	for _, n := range w.status().Nodes {
+		if !n.Answering {
+			nodes = append(nodes, n.Node)
+		}
+	}
+	return nodes, w.Elapsed() - began
+}
+
+func TestStatusCallsNoWellNodeSilent(t *testing.T) {
+	for name, trouble := range map[string]func(*world){
+		"far nodes": func(w *world) { w.Conditions.Delay = 200 * time.Millisecond },
+		"nodes that wait a second for their turn": func(w *world) {
+			for _, id := range slices.Concat(w.Network.Storage().Nodes, w.Network.Executors(1).Nodes) {
+				w.Node(id).Pause()
+				w.After(time.Second, w.Node(id).Resume)
+			}
+		},
+		"lost questions": func(w *world) {
+			w.isolate(w.Network.Storage(), true)
+			w.After(100*time.Millisecond, func() { w.isolate(w.Network.Storage(), false) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.Run(3 * time.Second)
+			trouble(w)
+			silent, _ := w.silent()
+			require.Empty(t, silent)
+		})
+	}
+}
+
+func TestANodeThatIsDownSlowsOnlyTheFirstStatus(t *testing.T) {
+	w := newWorld(t)
+	down := w.Network.Storage().Nodes[:1]
+	w.Node(down[0]).Kill()
+	for _, limit := range []time.Duration{1600 * time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond} {
+		w.Run(2 * time.Second)
+		silent, took := w.silent()
+		require.Equal(t, down, silent)
+		require.Less(t, took, limit)
+	}
+
+	require.NoError(t, w.Node(down[0]).Start())
+	w.Run(time.Minute)
+	w.Node(down[0]).Pause()
+	w.After(time.Second, w.Node(down[0]).Resume)
+	silent, _ := w.silent()
+	require.Empty(t, silent, "its old silence is not held against it")
 }

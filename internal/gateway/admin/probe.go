@@ -16,10 +16,11 @@ import (
 const (
 	// maxProbes bounds the callers waiting for the status. Others get it as it stands.
 	maxProbes = 1024
-	// A node is answering if it was heard within answeringFor. Silent ones are probed at most once in probeEvery.
-	answeringFor = 2 * time.Second
-	probeEvery   = answeringFor / 2
-	probeWait    = 300 * time.Millisecond
+	// Probes begin at least probeEvery apart. A node is answering if it was heard within that time before the last, or since.
+	probeEvery = time.Second
+	// A node that is not answering is asked again each probeWait, until it has left probeTries questions in a row unanswered.
+	// Those count until there has been no probe for triesLast, so a node that is down slows only the first of many.
+	probeWait, probeTries, triesLast = 300 * time.Millisecond, 5, time.Minute
 	// An executor is asked for the size of its state at most once in usageEvery.
 	usageEvery = 10 * time.Second
 	// probeRequest numbers a probe's AskFitness. A sequencer may lack the newest probeSlack slots, and still be ready.
@@ -60,12 +61,18 @@ type probe struct {
 	view     *view.View
 	inFlight func() int
 
-	heard       map[wire.NodeID]time.Time
+	heard       map[wire.NodeID]contact
 	unready     map[wire.NodeID]*wire.Fitness // the last answers of those that are not fit
 	usages      map[wire.NodeID]usage
-	began, ends time.Time            // of the last probe; ends is zero once it has
+	began, ends time.Time            // of the last probe, and of its present wait; ends is zero once it is over
 	silent      map[wire.NodeID]bool // those that it waits for
 	callers     ask.Callers[*Status]
+}
+
+// contact is when a node was last heard, and how many questions it has been asked since.
+type contact struct {
+	at    time.Time
+	tries int
 }
 
 // usage is what an executor last told of its state.
@@ -74,10 +81,11 @@ type usage struct {
 	at time.Time
 }
 
-// Status answers at once if the nodes were probed lately, and otherwise after a probe, within half a second.
+// Status answers at once if the nodes were probed lately, and otherwise after a probe. That takes under half a second,
+// or 1.5 s if it is the first to find a node silent.
 func (s *Service) Status(done func(*Status)) ask.Cancel {
 	p := &s.probe
-	if now := s.cfg.Now(); now.Sub(p.began) >= probeEvery {
+	if now := s.cfg.Now(); p.ends.IsZero() && now.Sub(p.began) >= probeEvery {
 		p.begin(now)
 	}
 	if len(p.silent) == 0 || p.callers.Len() >= maxProbes {
@@ -93,24 +101,45 @@ func (p *probe) watched() []wire.NodeID {
 
 // begin asks nodes whether they are ready. Executors are many, so it spares those that are ready and at work.
 func (p *probe) begin(now time.Time) {
+	if now.Sub(p.began) >= triesLast {
+		for id, c := range p.heard {
+			p.heard[id] = contact{at: c.at}
+		}
+	}
 	p.began, p.ends = now, now.Add(probeWait)
 	p.silent = map[wire.NodeID]bool{}
 	for _, id := range p.watched() {
-		ask := &wire.AskFitness{Request: probeRequest}
-		switch newest := p.view.Header.Slot; {
-		case id.Role == wire.RoleSequencer:
-			ask.Slot = newest - min(newest, probeSlack)
-		case id.Role == wire.RoleExecutor && !p.lacksUsage(id) && now.Sub(p.heard[id]) < probeEvery/2 && p.unready[id] == nil:
-			continue
-		}
-		p.silent[id] = true
-		if p.cfg.Send(ask, id); p.lacksUsage(id) {
-			p.cfg.Send(&wire.AskRoots{}, id)
+		if id.Role != wire.RoleExecutor || p.lacksUsage(id) || now.Sub(p.heard[id].at) >= probeEvery/2 || p.unready[id] != nil {
+			p.ask(id)
 		}
 	}
 }
 
-func (p *probe) hear(from wire.NodeID) { p.heard[from] = p.cfg.Now() }
+func (p *probe) ask(id wire.NodeID) {
+	question := &wire.AskFitness{Request: probeRequest}
+	if newest := p.view.Header.Slot; id.Role == wire.RoleSequencer {
+		question.Slot = newest - min(newest, probeSlack)
+	}
+	p.silent[id], p.heard[id] = true, contact{p.heard[id].at, p.heard[id].tries + 1}
+	if p.cfg.Send(question, id); p.lacksUsage(id) {
+		p.cfg.Send(&wire.AskRoots{}, id)
+	}
+}
+
+// askAgain asks the nodes that it is too early to call silent, and reports whether there are any.
+func (p *probe) askAgain() (asked bool) {
+	for _, id := range p.watched() {
+		if !p.answering(id) && p.heard[id].tries < probeTries {
+			p.ask(id)
+			asked = true
+		}
+	}
+	return asked
+}
+
+func (p *probe) answering(id wire.NodeID) bool { return p.began.Sub(p.heard[id].at) < probeEvery }
+
+func (p *probe) hear(from wire.NodeID) { p.heard[from] = contact{at: p.cfg.Now()} }
 
 func (p *probe) hearFitness(from wire.NodeID, m *wire.Fitness) {
 	if p.unready[from] = m; m.Fit {
@@ -146,7 +175,11 @@ func (p *probe) usageOf(chain wire.ChainID) wire.StateUsage {
 }
 
 func (p *probe) endTurn(now time.Time) {
-	if !p.ends.IsZero() && (len(p.silent) == 0 || timing.Due(p.ends, now)) {
+	switch {
+	case p.ends.IsZero() || (len(p.silent) > 0 && !timing.Due(p.ends, now)):
+	case p.askAgain():
+		p.ends = now.Add(probeWait)
+	default:
 		p.ends, p.silent = time.Time{}, nil
 		p.callers.Answer(p.status(), nil)
 	}
@@ -161,7 +194,7 @@ func (p *probe) status() *Status {
 			ChainStatus{wire.ChainID(id), c.Lag, c.Flagged, c.Shed, p.usageOf(wire.ChainID(id))})
 	}
 	for _, id := range p.watched() {
-		answering := now.Sub(p.heard[id]) < answeringFor
+		answering := p.answering(id)
 		unready := answering && p.unready[id] != nil
 		status.Nodes = append(status.Nodes, NodeStatus{id, answering, unready, unready && p.unready[id].ArchiveFault})
 	}
