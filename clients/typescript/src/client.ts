@@ -4,7 +4,7 @@ import { forgetFinalTime, noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
 import { Endings } from "./endings.js";
 import { checkingInput, fromAttempt, HarborlineError, neverSent, Unsent, unverified } from "./errors.js";
-import { aborted, expired, turnedAway, unbuilt } from "./fate.js";
+import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
 import type {
@@ -19,10 +19,10 @@ import type {
 import { verifyListing, wantListing } from "./proof/listing.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
-import { planRead, slotOf } from "./read.js";
+import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { prepare } from "./prepare.js";
-import { type Draft, Submission } from "./submission.js";
+import { type Draft, ownDraft, Submission } from "./submission.js";
 import { dryRun, type Read } from "./try.js";
 import { rootsOf, statusOf } from "./unverified.js";
 import { findStart, Follower } from "./watch.js";
@@ -32,7 +32,8 @@ type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outco
 
 /**
  * Takes submissions to their final outcomes and reads chains, trusting only the genesis file. Its streams close when
- * they are idle and keep no process alive, so there is nothing to close.
+ * they are idle and keep no process alive, so there is nothing to close. A call copies what it is given before it
+ * first waits, so the caller may change that at once.
  */
 export class Client {
   readonly #caller: Caller;
@@ -79,11 +80,15 @@ export class Client {
   async submit(submission: Submission, options: SubmitOptions = {}): Promise<Outcome> {
     let { onSaved, onProvisional } = options;
     const outcome = await this.#send(submission, options, ({ place, legs, outcome }) => {
-      if (place) onSaved?.(place);
-      onSaved = undefined;
-      if (legs) {
-        onProvisional?.(legs);
-        onProvisional = undefined;
+      try {
+        if (place) onSaved?.(place);
+        onSaved = undefined;
+        if (legs) {
+          onProvisional?.(legs);
+          onProvisional = undefined;
+        }
+      } catch (error) {
+        throw borrowed(error);
       }
       return outcome;
     });
@@ -105,6 +110,9 @@ export class Client {
 
   /** Asks one or several chains at one slot. */
   async read(queries: Query[], options: ReadOptions = {}): Promise<Snapshot> {
+    const { signal, verify, provisional, atLeast, exactly } = options;
+    options = { signal, verify, provisional, atLeast, exactly };
+    queries = checkingInput(() => queries.map(ownQuery));
     const chains = queries.map(({ chain }) => chain);
     await this.#know(chains, options);
     const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#caller.newestSlot));
@@ -139,6 +147,7 @@ export class Client {
   async prepare(draft: Draft, ...keys: Key[]): Promise<Submission> {
     const chains = draft.legs.map(({ chain }) => chain);
     try {
+      draft = checkingInput(() => ownDraft(draft));
       await this.#know(chains, {});
       return await prepare(this.network, this.#reader({}), draft, keys);
     } catch (error) {
@@ -152,20 +161,21 @@ export class Client {
    */
   async lookup(id: string, chains: string[], options: CallOptions = {}): Promise<Outcome> {
     if (chains.length === 0) throw new HarborlineError("malformed", "a lookup needs one of the submission's chains");
+    chains = [...chains];
     await this.#know(chains, options);
     return this.#endings.lookup(id.toLowerCase(), chains, options);
   }
 
   /** Rebuilds a saved submission from storage, byte for byte, given its place and any one of its chains. */
   async fetch(id: string, place: Place, chain: string, options: CallOptions = {}): Promise<Submission> {
-    checkingInput(() => slotOf(place.slot));
+    place = ownPlace(place);
     await this.#know([chain], options);
     return this.#caller.call(chain, options, (attempt) => this.#fetch(attempt, id.toLowerCase(), place, [chain]));
   }
 
   /** Gives every whole, well-formed submission of a saved batch. */
   async fetchBatch(place: Place, options: CallOptions = {}): Promise<Submission[]> {
-    checkingInput(() => slotOf(place.slot));
+    place = ownPlace(place);
     const sections = await this.#caller.call(undefined, options, (attempt) =>
       fetchSections(this.#caller, attempt, place, []),
     );
@@ -188,9 +198,10 @@ export class Client {
 
   /** Gives a page of a chain's final outcomes, verified, also that none is left out. It is as fresh as a default read. */
   async history(chain: string, options: HistoryOptions = {}): Promise<Page> {
+    const { signal, account, cursor, limit, oldestFirst } = options;
+    options = { signal, account, cursor, limit, oldestFirst };
     await this.#know([chain], options);
     const want = checkingInput(() => wantListing(this.network.chain(chain).id, options, this.#caller.newestSlot));
-    const { account, cursor, limit, oldestFirst } = options;
     const request = { chain, account, cursor, limit, oldestFirst, canonicalOnly: true };
     return this.#caller.call(chain, options, async (attempt) => {
       const reply = await attempt.gateway.rpc.history(request, { signal: attempt.signal });
@@ -227,6 +238,8 @@ export class Client {
 
   /** Passes each stage to hear, until that returns an answer. */
   async #send<T>(submission: Submission, options: SubmitOptions, hear: (news: News) => T | undefined) {
+    const { signal, verifySaved, onProvisional } = options;
+    options = { signal, verifySaved, onProvisional };
     if (submission.unsigned.length > 0) {
       throw turnedAway(
         new HarborlineError("bad_signature", `${submission.unsigned.join()} has yet to sign`),
@@ -254,6 +267,8 @@ export class Client {
       const answer = await this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
       if (answer === "expired") throw expired();
       return answer;
+    } catch (error) {
+      throw error === signal?.reason ? borrowed(error) : error;
     } finally {
       submission.calls--;
     }
@@ -271,6 +286,7 @@ export class Client {
     for (let saved: Place | undefined; ;) {
       const report = await next();
       attempt.heard();
+      submission.copies++; // whatever error ends this attempt
       let news: News;
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
@@ -318,6 +334,11 @@ export class Client {
   async #know(chains: string[], options: CallOptions): Promise<void> {
     if (chains.some((chain) => !this.network.find(chain))) await this.refresh(options);
   }
+}
+
+function ownPlace({ slot, batch }: Place): Place {
+  checkingInput(() => slotOf(slot));
+  return { slot, batch };
 }
 
 /** Outcomes prove that a submission was saved even if no gateway said so, but one chain alone can name any place. */

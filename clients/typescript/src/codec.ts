@@ -169,6 +169,9 @@ export function version(newest: number): Codec<number> {
 export const isBytes = (value: unknown): value is Uint8Array =>
   value instanceof Uint8Array || Object.prototype.toString.call(value) === "[object Uint8Array]";
 
+/** Copies bytes that their owner may change. Anything else is left for the encoder to refuse. */
+export const ownBytes = <T>(value: T): T | Uint8Array => (isBytes(value) ? new Uint8Array(value) : value);
+
 /** Anything else that has a length would be written as other bytes than were meant. */
 function checkBytes(value: unknown): void {
   if (!isBytes(value)) throw new Error(`want a Uint8Array, and not this ${typeof value}`);

@@ -8,7 +8,10 @@ interface Facts {
   cause?: unknown;
 }
 
-/** Every error of the client, but for the reason of an AbortSignal and what a callback throws. */
+/**
+ * Every error of the client, but for the reason of an AbortSignal and what a callback throws. If that is one of these,
+ * a submission's call ends with outcome_unknown, and has it as the cause.
+ */
 export class HarborlineError extends Error {
   override readonly name = "HarborlineError";
   /** Positive if the same request may succeed later. */

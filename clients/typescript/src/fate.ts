@@ -23,6 +23,12 @@ export function unbuilt(error: unknown, draft: Fixings | undefined): unknown {
   return error;
 }
 
+/** Hides the code and the flags of an error that the caller has ended a submission's call with: they are another call's. */
+export function borrowed(error: unknown): unknown {
+  if (!(error instanceof HarborlineError)) return error;
+  return new HarborlineError("outcome_unknown", `its caller ended the call with "${error.message}"`, { cause: error });
+}
+
 const proven = (code: string, message: string) => Object.assign(new HarborlineError(code, message), { refused: true });
 
 /** These are for endings that have been verified. */

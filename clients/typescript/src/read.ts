@@ -1,5 +1,5 @@
 import type { Query } from "./answers.js";
-import { encode, toUtf8, uint } from "./codec.js";
+import { encode, ownBytes, toUtf8, uint } from "./codec.js";
 import { must } from "./errors.js";
 import { toJsonBytes } from "./json.js";
 import type { Network } from "./network.js";
@@ -17,6 +17,9 @@ export function slotOf(slot: number): bigint {
   return BigInt(slot);
 }
 
+/** Copies a query, so that its caller may change it while it waits to be sent. */
+export const ownQuery = ({ chain, name, args }: Query): Query => ({ chain, name, args: ownBytes(toJsonBytes(args)) });
+
 /** Returns a read's request, and what its answer is held to. By default that is no older than the slot seen. */
 export function planRead(network: Network, queries: Query[], options: ReadOptions, seen: number): [Read, Expectation] {
   const { verify = false, provisional = false, atLeast, exactly } = options;
@@ -30,7 +33,7 @@ export function planRead(network: Network, queries: Query[], options: ReadOption
   const asked = queries.map(({ chain, name, args }) => ({
     chain: network.chain(chain).id,
     query: name,
-    args: args instanceof Uint8Array ? Uint8Array.from(args) : toJsonBytes(args), // it may be sent later
+    args: toJsonBytes(args),
   }));
   for (const { query, args } of asked) checkSize(`the query ${query}`, args.length, wire.maxQueryBytes);
   const questions = asked.map(({ chain, query, args }) => ({

@@ -2,7 +2,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 
 import { defaultLifetimeMs, defaultNotBeforeMs, nowMs } from "./clock.js";
-import { decode, encode, fromUtf8, Reader, toUtf8 } from "./codec.js";
+import { decode, encode, fromUtf8, ownBytes, Reader, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
 import { checkingInput, HarborlineError } from "./errors.js";
 import { isRepeatable, unbuilt } from "./fate.js";
@@ -270,6 +270,24 @@ function shownArgs(signedArgs: Uint8Array): Pick<Leg, "args" | "signedArgs"> {
 
 function argsOf({ args, signedArgs }: Leg): Uint8Array {
   return signedArgs && isSameJson(parseArguments(signedArgs), args) ? signedArgs : toJsonBytes(args);
+}
+
+/** Copies a draft, with its JSON as bytes, so that its caller may change it while it waits to be built. */
+export function ownDraft({ legs, messages, amounts, decider, expiry, notBefore, salt, micros }: Draft): Draft {
+  const ownLeg = (leg: Leg): Leg => {
+    const { chain, method, memo, signer } = leg;
+    return { chain, method, args: ownBytes(argsOf(leg)), memo: ownBytes(memo), signer };
+  };
+  return {
+    legs: legs.map(ownLeg),
+    messages: messages?.map(({ from, to, data }) => ({ from, to, data: ownBytes(toJsonBytes(data)) })),
+    amounts: amounts?.map(({ name, setter, min, max }) => ({ name, setter, min, max })),
+    decider,
+    expiry: expiry && new Date(expiry.getTime()),
+    notBefore: notBefore && new Date(notBefore.getTime()),
+    salt: ownBytes(salt),
+    micros: micros && { expiry: micros.expiry, notBefore: micros.notBefore },
+  };
 }
 
 function timeOf(ms: number, micros = 0): bigint {

@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 
-import { decode, encode, toUtf8 } from "../src/codec.js";
+import { decode, encode, fromUtf8, toUtf8 } from "../src/codec.js";
 import { digest } from "../src/crypto.js";
+import { expired } from "../src/fate.js";
+import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, type Draft, Key, type Leg, Network, Submission } from "../src/index.js";
 import { prepare } from "../src/prepare.js";
 import { groupOfOne } from "../src/proof/ending.js";
@@ -11,7 +14,7 @@ import * as frames from "../src/stream/frames.js";
 import * as wire from "../src/wire.js";
 import { replyWith } from "./bridge.js";
 import * as fake from "./fake.js";
-import { rejectsWith } from "./support.js";
+import { refusing, rejectsWith } from "./support.js";
 
 const key = Key.generate();
 const legs = [1, 3].map((id) => ({ chain: `chain-${id}`, method: "pay" }));
@@ -58,6 +61,93 @@ test("only a submission's own call says refused", async () => {
   onExtra.toBytes();
   await rejectsWith(fake.dial({}).submit(onExtra), "unknown_chain", "unknown");
   await rejectsWith(fake.dial({}).lookup(onExtra.id, ["extra"]), "unknown_chain", "unknown");
+});
+
+/** A client whose gateway saves each submission, and says no more. */
+function saving(): Client {
+  return fake.dial({
+    async *follow(_, { signal }) {
+      yield { progress: { stage: Stage.SAVED, place: { slot: 7n, batch: 1 } } };
+      await once(signal, "abort");
+    },
+  });
+}
+
+test("a signal or a callback brings no other submission's fate", async () => {
+  const isUnknown = (cause: unknown) => ({ code: "outcome_unknown", refused: false, declined: false, cause });
+  const others = expired();
+  const control = new AbortController();
+  const options = { signal: control.signal, onSaved: () => control.abort(others) };
+  const s = fake.submissionOn(1);
+  await assert.rejects(saving().submit(s, options), isUnknown(others));
+  await assert.rejects(saving().save(s, options), isUnknown(others));
+
+  const throwing = (error: Error) => ({
+    onSaved() {
+      throw error;
+    },
+  });
+  await assert.rejects(saving().submit(s, throwing(others)), isUnknown(others));
+
+  const ofADatabase = Object.assign(new Error("no connection"), { code: "ECONNREFUSED" });
+  const saved = fake.submissionOn(1);
+  await assert.rejects(saving().submit(saved, throwing(ofADatabase)), (error) => error === ofADatabase);
+  const cutOff = new Client(fake.network, { gateways: ["no url"], retryForMs: 0 });
+  await rejectsWith(cutOff.submit(saved), "unavailable", "declined");
+});
+
+test("prepare signs the draft as it was given", async (t) => {
+  const client = fake.dial({});
+  const readings = legs.map(({ chain }) => {
+    return { chain, slot: 1, time: new Date(), root: "", reason: undefined, result: {} };
+  });
+  t.mock.method(client, "read", () => Promise.resolve({ label: "final" as const, slot: 1, readings }));
+  const [args, bytes, expiry] = [{ to: "bob" }, Buffer.from("12345678"), new Date(Date.now() + 60_000)];
+  const amount = { name: "price", setter: "chain-1", min: 1, max: 2 };
+  const draft: Draft = {
+    legs: [
+      { chain: "chain-1", method: "pay", args, memo: bytes },
+      { chain: "chain-3", method: "pay", args: bytes },
+    ],
+    messages: [{ from: "chain-1", to: "chain-3", data: args }],
+    ...{ amounts: [amount], decider: null, salt: bytes, expiry },
+  };
+  const [{ id }, prepared] = [client.build(draft, key), client.prepare(draft, key)];
+  args.to = "eve";
+  amount.max++;
+  bytes.reverse();
+  expiry.setTime(expiry.getTime() + 1);
+  draft.legs.pop();
+  assert.equal((await prepared).id, id);
+});
+
+test("a call asks what it was given", async () => {
+  const asked: unknown[] = [];
+  const hear = (request: unknown): never => {
+    asked.push(request);
+    throw refusing("malformed");
+  };
+  const client = fake.dial({
+    read: ({ queries }) => hear(queries.map(({ arguments: args }) => args.case === "rawArgs" && fromUtf8(args.value))),
+    history: ({ cursor }) => hear(cursor),
+    lookup: ({ chain }) => hear(chain),
+    fetch: ({ place }) => hear(place?.slot),
+  });
+  const [args, options, chains, place] = [{ of: 1 }, { cursor: "1" }, ["chain-1"], { slot: 1, batch: 0 }];
+  const calls = [
+    () => client.read([{ chain: "chain-1", name: "balance", args }]),
+    () => client.history("chain-1", options),
+    () => client.lookup(wire.zeroHash, chains),
+    () => client.fetch(wire.zeroHash, place, "chain-1"),
+    () => client.fetchBatch(place),
+  ];
+  const give = (n: number) => ([args.of, options.cursor, chains[0], place.slot] = [n, `${n}`, `chain-${n}`, n]);
+  for (const call of calls) {
+    const made = (give(1), call());
+    give(2);
+    await rejectsWith(made, "malformed");
+  }
+  assert.deepEqual(asked, [['{"of":1}'], "1", "chain-1", 1n, 1n]);
 });
 
 test("what executors skip is not saved", async () => {
