@@ -35,7 +35,7 @@ export interface SaveOptions extends CallOptions {
   verifySaved?: boolean;
 }
 
-/** Each callback is called at most once, in this order. One that throws ends the wait with its error. */
+/** Each callback is called at most once, in this order. One that throws ends the wait: see HarborlineError. */
 export interface SubmitOptions extends SaveOptions {
   onSaved?: (place: Place) => void;
   /** Skipped if the outcome overtakes it. */
