@@ -26,25 +26,40 @@ const (
 // A machine that has booted cannot know how long the log has stood. So the node also takes a ceiling that the rest of a
 // quorum all have. One of them is correct, and its ceiling owes nothing to its wall clock. But it may be that of a lead
 // which the log has just lost, so a node that has seen such a loss goes by its own ceiling alone.
+//
+// What is lost stays lost, so a peer's silence alone must lose nothing: its clock is taken to go on as it last read. That
+// holds only while the log keeps up with this node, or it would keep the ceiling of a lead that the log goes on without.
 type witnesses struct {
+	clocks   map[uint8]heardClock // each peer's last, while the floor is in use and the log keeps up with it
 	askedAt  time.Time
 	readings map[uint8]wire.ClockReading // since then
 	disagree bool                        // since then, a vote has been held back, or a peer has asked with a far time
 }
 
+// heardClock is what a peer's clock read, and when that was heard.
+type heardClock struct {
+	time wire.Time
+	at   time.Time
+}
+
 // agreed returns the latest time and the latest ceiling that the rest of a quorum have all reached, if so many have answered.
 func (w *witnesses) agreed(committee *wire.Committee) (t, ceiling wire.Time, ok bool) {
-	spare := len(w.readings) - max(committee.Quorum-1, 1)
-	if spare < 0 {
+	rest := max(committee.Quorum-1, 1)
+	if len(w.readings) < rest {
 		return 0, 0, false
 	}
 	var times, ceilings []wire.Time
 	for _, r := range w.readings {
 		times, ceilings = append(times, r.Time), append(ceilings, r.Ceiling)
 	}
+	for member, c := range w.clocks {
+		if _, answered := w.readings[member]; !answered {
+			times = append(times, c.time.Add(w.askedAt.Sub(c.at)))
+		}
+	}
 	slices.Sort(times)
 	slices.Sort(ceilings)
-	return times[spare], ceilings[spare], true
+	return times[len(times)-rest], ceilings[len(ceilings)-rest], true
 }
 
 // behind returns how far back this node must date a block for the rest of a quorum to vote at once.
@@ -65,7 +80,13 @@ func (w *witnesses) behind(committee *wire.Committee) time.Duration {
 
 func (e *Engine) askClocks(now time.Time) {
 	w, clock := &e.witnesses, &e.pace.clock
+	if !clock.onFloor() {
+		clear(w.clocks)
+	}
 	if (clock.onFloor() || w.disagree || e.pace.behind > 0) && e.reached(now, w.askedAt.Add(askClocksEvery)) {
+		if e.pace.behind = w.behind(e.committee); e.pace.behind > 0 || w.clocks == nil {
+			w.clocks = map[uint8]heardClock{}
+		}
 		// If they are nearer to this machine's clock than to the floor or ceiling, the log is ahead, and the lead that it has
 		// lost stays lost. That is judged once all have had time to answer, so that a liar gains nothing by being first.
 		t, _, ok := w.agreed(e.committee)
@@ -73,8 +94,7 @@ func (e *Engine) askClocks(now time.Time) {
 		if ok && theirs.Sub(clock.own) < ahead.Sub(theirs) {
 			clock.loseLead()
 		}
-		e.pace.behind = w.behind(e.committee)
-		*w, e.again = witnesses{askedAt: now, readings: map[uint8]wire.ClockReading{}}, true
+		*w, e.again = witnesses{clocks: w.clocks, askedAt: now, readings: map[uint8]wire.ClockReading{}}, true
 		e.cfg.Send(&wire.AskClock{Time: clock.time(now)}, e.committee.Nodes...)
 	}
 }
@@ -96,7 +116,7 @@ func (e *Engine) onClockReading(from wire.NodeID, m *wire.ClockReading) {
 	if w.readings == nil || max(slot, m.Slot)-min(slot, m.Slot) > eraSlots {
 		return
 	}
-	w.readings[from.Index] = *m
+	w.readings[from.Index], w.clocks[from.Index] = *m, heardClock{m.Time, e.cfg.Now()}
 	if t, ceiling, ok := w.agreed(e.committee); ok {
 		if !clock.lostLead {
 			clock.raiseCeiling(ceiling, e.cfg.Clocks().Uptime)

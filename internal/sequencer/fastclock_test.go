@@ -185,3 +185,33 @@ func TestFastClocksShortOfAQuorumDoNotMoveALogThatHasStood(t *testing.T) {
 		})
 	}
 }
+
+// One right clock counts the fast one that is away, and the other has forgotten it. So the log loses some of its lead.
+func TestAFastClockThatWasAwayDoesNotRestoreALeadThatTheLogHasLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.bootWith(20 * time.Second)
+	for _, n := range c.sequencers[2:] {
+		c.Run(70 * ms)
+		c.bootAs(n, 0)
+	}
+	c.sequencers[0].Kill()
+	c.sequencers[3].Kill()
+	c.start(c.sequencers[3])
+	c.await(time.Minute, "the log to lose some of its lead", func() bool { return c.greatestLead(time.Second) < 19*time.Second })
+	lead, head := c.greatestLead(time.Second), c.gateway.follower.Head()
+	c.start(c.sequencers[0])
+	require.LessOrEqual(t, c.greatestLead(5*time.Second), lead+100*ms)
+	require.Greater(t, c.gateway.follower.Head(), head+10)
+}
+
+func TestTheLogLosesItsLeadThoughAFastClockStaysAway(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.bootWith(20 * time.Second)
+	c.bootAs(c.sequencers[2], 0)
+	c.bootAs(c.sequencers[3], 0)
+	c.sequencers[0].Kill()
+	c.sequencers[1].Jump = 0
+	c.await(30*time.Second, "the log to lose some of its lead", func() bool { return c.greatestLead(time.Second) < 19*time.Second })
+}

@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"errors"
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
@@ -63,50 +64,28 @@ func TestAMachineThatBootsDoesNotRestoreALeadThatTheLogHasLost(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-// busyLogWithTwoSlowClocks has the right time, and needs each right clock to keep it.
-func busyLogWithTwoSlowClocks(t *testing.T, size int) *cluster {
-	t.Parallel()
-	c := newCluster(t, 1, size)
-	c.bootAs(c.sequencers[0], -10*time.Second)
-	c.Run(70 * ms) // so that they do not ask for clocks at the same moments
-	c.bootAs(c.sequencers[1], -10*time.Second)
-	for _, n := range c.sequencers[c.Network.Sequencers().Quorum+1:] {
-		n.Kill()
+// The slow ones then see just what two right clocks see when a fast one is back, which must not restore a lost lead.
+func TestTheLogRegainsItsTimeIfOneOfTwoSlowClocksRestartedWhileARightOneWasAway(t *testing.T) {
+	c := busyLogWithTwoSlowClocks(t, 4)
+	c.sequencers[2].Pause()
+	c.sequencers[0].Kill()
+	c.start(c.sequencers[0])
+	lag := c.lagAfterPauses(1)
+	require.Greater(t, lag, -100*ms)
+	var broken error
+	if lag >= 100*ms {
+		broken = fmt.Errorf("the log stays %v behind", lag)
 	}
-	c.gateway.sending = true
-	return c
-}
-
-// lagAfterPauses pauses a right clock's sequencer so many times, and returns how far the log's time is then behind.
-func (c *cluster) lagAfterPauses(times int) time.Duration {
-	for range times {
-		c.sequencers[2].Pause()
-		c.Run(3 * time.Second)
-		c.sequencers[2].Resume()
-		c.Run(2 * time.Second)
-	}
-	return -c.greatestLead(200 * ms)
-}
-
-// The slow ones see just what two right clocks see when a fast one is back, which must not restore a lost lead.
-func TestTheLogRegainsItsTimeBesideTwoSlowClocksWhenARightOneIsBack(t *testing.T) {
-	t.Parallel()
-	for name, size := range map[string]int{"of four": 4, "of seven, with one down": 7} {
-		t.Run(name, func(t *testing.T) {
-			lag := busyLogWithTwoSlowClocks(t, size).lagAfterPauses(2)
-			require.Greater(t, lag, -100*ms)
-			var broken error
-			if lag >= 100*ms {
-				broken = fmt.Errorf("the log stays %v behind", lag)
-			}
-			knownbug.Shows(t, broken)
-		})
-	}
+	knownbug.Shows(t, broken)
 }
 
 // The slow ones see just what right clocks see beside fast ones, which they must not follow. Gateways refuse slots that old.
 func TestTheLogKeepsItsTimeWhenItNeedsSlowClocksThatNothingCorrects(t *testing.T) {
 	forSlowClocks(t, time.Hour, func(t *testing.T, c *cluster) {
+		if path.Base(t.Name()) == "two_that_boot" { // they have heard the right clock that is down
+			c.requireTime(t, 0)
+			return
+		}
 		var broken error
 		if behind := -c.logAhead(); behind > 500*ms {
 			broken = fmt.Errorf("slots are dated %v ago", behind)

@@ -117,6 +117,14 @@ func forSlowClocks(t *testing.T, by time.Duration, check func(*testing.T, *clust
 			c.Run(6 * time.Second)
 			return c
 		},
+		"two that boot while a right one is down": func(t *testing.T) *cluster {
+			c := newCluster(t, 1, 4)
+			c.sequencers[2].Kill()
+			c.bootAs(c.sequencers[0], -by)
+			c.bootAs(c.sequencers[1], -by)
+			c.Run(6 * time.Second)
+			return c
+		},
 		"one that boots in the same outage as another": func(t *testing.T) *cluster {
 			c := newCluster(t, 1, 4)
 			for _, n := range c.sequencers[:3] {
@@ -184,4 +192,38 @@ func TestALiarThatIsNotNeededDoesNotDateTheLogBack(t *testing.T) {
 	c.bootAs(c.sequencers[0], -time.Hour) // so that it asks
 	c.requireTime(t, 0)
 	require.Positive(t, lies)
+}
+
+// busyLogWithTwoSlowClocks has the right time, and needs each right clock to keep it.
+func busyLogWithTwoSlowClocks(t *testing.T, size int) *cluster {
+	t.Parallel()
+	c := newCluster(t, 1, size)
+	c.bootAs(c.sequencers[0], -10*time.Second)
+	c.Run(70 * ms) // so that they do not ask for clocks at the same moments
+	c.bootAs(c.sequencers[1], -10*time.Second)
+	for _, n := range c.sequencers[c.Network.Sequencers().Quorum+1:] {
+		n.Kill()
+	}
+	c.gateway.sending = true
+	return c
+}
+
+// lagAfterPauses pauses a right clock's sequencer so many times, and returns how far the log's time is then behind.
+func (c *cluster) lagAfterPauses(times int) time.Duration {
+	for range times {
+		c.sequencers[2].Pause()
+		c.Run(3 * time.Second)
+		c.sequencers[2].Resume()
+		c.Run(2 * time.Second)
+	}
+	return -c.greatestLead(200 * ms)
+}
+
+func TestTheLogRegainsItsTimeBesideTwoSlowClocksWhenARightOneIsBack(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"of four": 4, "of seven, with one down": 7} {
+		t.Run(name, func(t *testing.T) {
+			require.Less(t, busyLogWithTwoSlowClocks(t, size).lagAfterPauses(2).Abs(), 100*ms)
+		})
+	}
 }
