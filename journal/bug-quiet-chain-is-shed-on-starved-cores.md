@@ -26,7 +26,7 @@ failed in 2 of 6 cases. Only a flight that is prompt without the allowance shows
 - In the other the slow chain's share was 3.2%, where 3.3% is asked. The old code missed that share once too, beside 24 loops on two cores.
 
 The gate also still refused 79 calls in one case that passed, and we did not trace whose. And beside 32 busy loops, or 24 that crowd on one core, the network can stay
-`unavailable` for the test's whole minute. We saw that once before any change, and once with the wrong guess, and did not find why.
+`unavailable` for the test's whole minute. We saw that once before any change, and once with the wrong guess. It [ends with the starvation](bug-unavailable-on-starved-cores.md).
 
 **Tests.** `TestAChainThatKeepsUpWithASlowLogIsNotShed` and `TestAFloodForOneChainLeavesItsCallerRoomForAnother`, in `internal/gateway/admission`.
 The slow chain's share has no test in simulated time.
