@@ -142,3 +142,30 @@ func TestTheLossOfAFileThatHadOneBadRecordIsReported(t *testing.T) {
 	require.Equal(t, damaged, k.suspects)
 	require.EqualValues(t, 1, k.alarms())
 }
+
+func TestSegmentsWithoutFilesDoNotAnswerForTheArchive(t *testing.T) {
+	for name, dropped := range map[string]int{"some are kept on the disk before a dropped one": 1, "many were dropped": 640} {
+		t.Run(name, func(t *testing.T) {
+			k := restartedWithout(t, 3, -1)
+			k.pinned = true
+			put(t, k.owner.Log, blockRecords("ef")...)
+			if dropped == 1 {
+				k.write("ghijkl")
+			}
+			for range dropped {
+				k.write("mno")
+				onDisk := k.Segments()
+				require.NoError(t, k.Drop(onDisk[len(onDisk)-2]))
+			}
+			k.Run(time.Minute)
+			require.True(t, k.archiver.Vouches())
+			k.archive.BadByte = map[string]int{}
+			for name, data := range k.archive.Files { // it still lists them
+				k.archive.BadByte[name] = len(data) - 1
+			}
+			require.True(t, k.RunUntil(27*time.Second, func() bool { return !k.archiver.Vouches() }))
+			k.archive.BadByte = nil
+			require.True(t, k.RunUntil(5*time.Second, k.archiver.Vouches))
+		})
+	}
+}

@@ -38,6 +38,7 @@ type patrol struct {
 	answered     bool      // a probe, since the start
 	warned       bool      // of the present silence
 	probed, read Segment   // the last of each round
+	sound        Segment   // the last that has passed a probe, or zero
 	// known has the segments with damage: true once the owner has been told to suspect all of one.
 	known map[Segment]bool
 	// unlisted is what the survey found, and relistAt the segment from which its entries are looked for next.
@@ -123,6 +124,9 @@ func (p *patrol) probeDue() {
 					c.absent = append(c.absent, open...)
 					if slices.ContainsFunc(failures, isAnswer) {
 						p.silentSince = p.cfg.Now()
+					} else if err == nil { // none of them has shown whether the archive works
+						p.probeDue()
+						return
 					}
 					p.endProbes(err)
 				}
@@ -131,6 +135,7 @@ func (p *patrol) probeDue() {
 		return
 	}
 	segment, last, failure := p.probed, p.last(), ErrGone
+	sound, again := p.sound, ErrGone
 	p.cfg.Work(func() {
 		for i, probes := Segment(0), 0; i < last && probes < probeStep && errors.Is(failure, ErrGone); i++ {
 			// A bad file fails in the same way whether or not the archive is there.
@@ -138,8 +143,11 @@ func (p *patrol) probeDue() {
 				failure, probes = p.log.segments.probe(segment), probes+1
 			}
 		}
+		if errors.Is(failure, ErrGone) && sound != 0 && !p.log.segments.isBad(sound) { // these segments have no files
+			again = p.log.segments.probe(sound)
+		}
 	}, func() {
-		_, err := p.noteProbes([]Segment{segment}, []error{failure})
+		_, err := p.noteProbes([]Segment{segment, sound}, []error{failure, again})
 		if err == nil {
 			p.probed = segment
 		}
@@ -154,6 +162,9 @@ func isAnswer(failure error) bool { return failure == nil || errors.Is(failure, 
 func (p *patrol) noteProbes(probed []Segment, failures []error) (open []Segment, err error) {
 	var damage []Stretch
 	for i, segment := range probed {
+		if failures[i] == nil {
+			p.sound = segment
+		}
 		switch failure := failures[i]; {
 		case isAny(failure, ErrCorrupt, ErrUnreadable):
 			if !p.known[segment] {
