@@ -1,17 +1,23 @@
-# A sequencer can serve a lost log's slots from its archive
+# A sequencer served a lost log's slots from its archive
 
-**Found by** reasoning about restores, and then staged in simulated time only. It is open.
+**Found by** reasoning about restores, and shown by a test of the operator's tools. A part is open.
 
-**How it shows.** All sequencers are restored from a backup. One later loses both copies of its catalog and its index, and its archive has the lost log's file for a number
-and not the new log's, or has lost the times that tell them apart. If its own search finds a page before its peers send it, it serves the lost log's slots, with valid proofs.
-With the archive as the node left it, it takes the newest files, and serves none. That is so after a backup of stopped nodes; a copy of a running node's disk was not tried.
+**How it showed.** All sequencers were restored from a backup, so their archives had two files for some numbers. One's archive was then copied, which reset the files'
+times, and it lost both copies of its catalog. It was ready, and served the lost log's slots with valid proofs. Executors that rebuilt stopped.
 
-**Cause.** A page that is found again is judged by its number alone (`pageFile.reindex`). Only the chain of hashes from the newest page tells the two logs apart.
+**Cause.** The node took the newest file of a number, and checked a page by its number alone. Only the chain of hashes from the newest page tells the two logs apart.
+
+**Fix.** A sequencer takes no file whose number has files of several disks (`Options.NoGuessing`), and gets those pages from its peers. An executor had the same
+mistake (reasoned), and gets that history again. A storage node still takes the newest, since it checks each record by its root.
+
+**Left.** If the archive has only the lost log's file for a number, as a copy from before the restore does, a sequencer without its catalog takes that one.
+Two lengths of one disk's file, which a backup of a running node leaves, were not tried.
 
 | considered (reasoned) | why not |
 |---|---|
-| taking no file whose number has several | the lost log's may be the only one. And if all sequencers lose their catalogs, a seat's earlier disk would then cost its slots for good |
 | checking a page against the one before | the lost log's first page fits that too, and the rest fit each other |
 | checking a page against the one after | this is sound, but the search and the scrub go forward, and both would have to be rebuilt to go back from the newest page |
 
-**Tests.** `TestAnArchiveFromBeforeARestoreServesNoLostSlots` is expected to fail. `TestACatalogThatIsMadeAgainAfterARestoreNamesNoLostSlots` passes.
+**Cost.** Such segments are fetched from peers. If every sequencer has lost both copies of its catalog after a restore, those slots wait until the lost log's files are moved out of an archive.
+
+**Tests.** `TestACopiedArchiveServesNoSlotsThatARestoreHasTakenBack`. `TestAnArchiveFromBeforeARestoreServesNoLostSlots` is expected to fail.

@@ -66,6 +66,9 @@ type Options struct {
 	// the owner has stored may be of either file, so it must durably give them up, and find its records again. Without
 	// it, such files are left alone and not read.
 	Renumbering func() error
+	// NoGuessing is for an owner that cannot tell its records from those of a log that a restore has given up. A segment
+	// that the catalog lacks then counts as gone if the archive has files of several disks for it.
+	NoGuessing bool
 
 	archive *metered
 }
@@ -98,6 +101,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the log %s: %w", dir, err)
 	}
+	found.searches.noGuessing = opts.NoGuessing
 	l := &Log{opts: opts, segments: found, sealed: true}
 	l.Reader = Reader{log: l}
 	all, archived := found.list(), Segment(found.catalog.last.Load())

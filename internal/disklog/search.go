@@ -22,6 +22,8 @@ const (
 )
 
 type searches struct {
+	noGuessing bool
+
 	mu      sync.Mutex
 	results map[Segment]map[Segment]match // by the first segment of the search
 }
@@ -58,6 +60,7 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 			found[n.segment] = match{listing{n.identity, file.Size}, earlier.ambiguous || (several && earlier.salt != n.salt)}
 		}
 	}
+	maps.DeleteFunc(found, func(_ Segment, m match) bool { return m.ambiguous && s.searches.noGuessing })
 	s.searches.mu.Lock()
 	defer s.searches.mu.Unlock()
 	if s.searches.results == nil || len(s.searches.results) == maxSearches {

@@ -1,8 +1,11 @@
 package sequencer_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +72,20 @@ func servesLostSlots(t *testing.T, meanwhile func(archive *sim.Archive, lost map
 
 func TestACatalogThatIsMadeAgainAfterARestoreNamesNoLostSlots(t *testing.T) {
 	require.Zero(t, servesLostSlots(t, func(*sim.Archive, map[string][]byte) {}))
+}
+
+func TestACopiedArchiveServesNoSlotsThatARestoreHasTakenBack(t *testing.T) {
+	require.Zero(t, servesLostSlots(t, func(archive *sim.Archive, lost map[string][]byte) {
+		files := archive.Files
+		*archive = *sim.NewArchive()
+		for _, wasLost := range []bool{false, true} { // so the lost log's files are the newest
+			for _, name := range slices.Sorted(maps.Keys(files)) {
+				if data := files[name]; wasLost == (lost[name] != nil) {
+					require.NoError(t, archive.Put(name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))))
+				}
+			}
+		}
+	}))
 }
 
 func TestAnArchiveFromBeforeARestoreServesNoLostSlots(t *testing.T) {
