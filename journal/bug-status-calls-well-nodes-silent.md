@@ -3,7 +3,7 @@
 **Found by** a review of [the checks that had been loosened](loosened-checks.md). The command line's tests ask `status` again until it is right.
 
 **How it showed.** With a chain's executors paused for 0.7 s, 5 of 5 calls said "No answer from …, so cards is stopped and its bundles abort", and that the network was not serving.
-A bundle has 200 slots, so that pause aborts none. With pauses of 0.1 s all 5 were right. In simulated time the same came of a round trip of 400 ms, and of one lost question.
+With pauses of 0.1 s all 5 were right. In simulated time the same came of a round trip of 400 ms, and of one lost question.
 Busy cores alone did not show it: 231 of 231 calls were right, on two cores beside 0, 8 and 24 busy loops.
 
 **Cause.** A node counted as silent if it had not been heard for 2 s. But an idle node speaks only when it is asked, and it got one question and 300 ms.

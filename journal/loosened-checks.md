@@ -15,12 +15,24 @@ against the manual, by somebody who wrote none of them. A check follows the manu
 | `refused_no_effect`, df8382e | an expired submission has no outcome, bundle or not |
 | the benchmark's lookups, c3ac9fa | one patience for all, but for those of aborted bundles. See below |
 | the checker's model of an upgraded exchange, 5d0163c | went with [its fault](bug-upgraded-market-closes-out.md) |
-| isolation's bystanders, 4852c05 | still loose: they resend on `unavailable` for a minute, so a neighbour that takes the gateway down for less would pass. On starved cores the network [can stay unavailable](bug-quiet-chain-is-shed-on-starved-cores.md), and we did not find why |
+| isolation's bystanders, 4852c05 | it hid [a fault](bug-decoding-starves-the-gateway.md), which is fixed for requests, and open for watchers. They still resend on `unavailable` for a minute. See below |
 | isolation's shares, f15d0fa | a flooder's neighbours need two thirds again, with [their fault](bug-one-sender-crowds-out-its-chain.md) fixed. A slow chain still needs a third only with `-timed`, and in simulated time |
 | a flood's first waits, 079abf8 and 6032c08 | still 0.9 s, and not 450 ms. The manual says that an open window holds about a second of work, so that a burst waits and is not refused |
 
-Looking up an aborted bundle reads storage, and ran at about 30 a second across regions ([an earlier figure](regions.md)). We did not
-look for the cause. The manual promises no rate, so each such lookup keeps a minute of its own.
+On two idle cores no bystander resent in any test of isolation. Beside six busy loops they did, by the thousand, when a neighbour kept many long reads open. A gateway rightly says
+`unavailable` once nothing has been saved for a second, and a machine that is busy enough brings that about. So a test without the resends would be a timed one, and the cause that we found has a test of its own.
+A neighbour that takes the gateway down in another way, for under a minute, would still pass unless the tests run with `-timed`.
+
+Looking up an aborted bundle ran at about 30 a second across regions ([an earlier figure](regions.md)). The client reads the bundle's section from storage to learn its chains, and has at most 16 such reads open
+(`logReadsAtOnce`). So the rate is 16 bundles in the time of one read, where each has a section of its own. We looked up 300 such bundles on both their chains, through a proxy that delays, on two busy cores:
+
+| bundles a second, at a round trip of | 160 ms | 320 ms |
+|---|---|---|
+| as it is | 32 | 21 |
+| with 48 reads open | 78 | 54 |
+| with the sections already in the client | 85 | 83 |
+
+No lookup failed. It is a bound on one client and no fault, and the manual promises no rate. One patience for all would ask for a rate, so each such lookup keeps a minute of its own.
 
 ## The unclear ones
 
@@ -31,7 +43,7 @@ look for the cause. The manual promises no rate, so each such lookup keeps a min
 | e6c1626, events and read times across the upgrade | as strict as a client can be. A leg keeps the rules of its yes, and no answer shows that slot. So work that was ordered before the switch and ends after it has either no events or exactly the model's. Until the last node is upgraded, a reading may come from 0.1.0 |
 | 1bb9129, 5d07a4c and 079abf8, narrowed waits | as strict. The manual says about 250 ms of queue, and the test's pipe adds its own latency |
 | 079abf8, gateways' shares of a flooded chain | no promise is behind it. The manual gives equal shares to the callers of one gateway |
-| eefbb0b, `status` right within a minute | stays. `status` reports who answered it, so a missed question is a true report, and the first try would be a timed test. A `status` that flaps is still not caught there |
+| eefbb0b, `status` right within a minute | it hid [a fault](bug-status-calls-well-nodes-silent.md), which is fixed. The first try is now asserted in simulated time. On real processes it would be a timed test, so the minute stays there |
 | 106bc56, at most 8 takeovers | as strict. Rests that double from 0.1 s allow just 8 in the test's 15 s |
 
 The test of old networks skipped "goes on" if the machine's clock was behind the fixture's. It goes on, as we saw with a clock that was 400 days behind.

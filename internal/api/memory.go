@@ -23,9 +23,14 @@ const (
 	envelopeBytes = 5
 	// freeReplyBytes is the cost up to which a reply is always sent. The limit on calls bounds such replies.
 	freeReplyBytes = 16 << 10
+	// shortDecoding is the cost up to which a request does not wait for its caller's others to be decoded.
+	shortDecoding = lightWork / 4
 )
 
-var errRequestTooLarge = refusal.New(refusal.TooLarge, "a request message has at most %d bytes", maxRequestBytes)
+var (
+	errRequestTooLarge = refusal.New(refusal.TooLarge, "a request message has at most %d bytes", maxRequestBytes)
+	errCallEnded       = refusal.New(refusal.Unavailable, "the call has ended")
+)
 
 // meter charges a call's requests to its lease. As the call's body it does so as their bytes arrive.
 type meter struct {
@@ -83,13 +88,38 @@ func (m *meter) nextMessage() {
 }
 
 // decode waits for the processor time of each step: counting a request's items, and making them.
+//
+// A caller's long requests are decoded one at a time. The budget counts on cores that a busy machine does not give, and there
+// each request that is being decoded takes as much of the process's time as the core does.
 func (m *meter) decode(ctx context.Context, request any) error {
-	if err := m.budget.waitIfHeavy(ctx, time.Duration(message.Undecoded(request))*jsonByteCost); err != nil {
+	var token chan struct{} // while the step holds it
+	release := func() {
+		if token != nil {
+			token <- struct{}{}
+			token = nil
+		}
+	}
+	defer release()
+	var total time.Duration
+	step := func(cost time.Duration) error {
+		release()
+		if err := m.budget.waitIfHeavy(ctx, cost); err != nil {
+			return err
+		}
+		if total += cost; total > shortDecoding {
+			if _, err := receive(ctx, callerOf(ctx).Decoding, noHeartbeat); err != nil {
+				return err
+			}
+			token = callerOf(ctx).Decoding
+		}
+		return nil
+	}
+	if err := step(time.Duration(message.Undecoded(request)) * jsonByteCost); err != nil {
 		return err
 	}
 	no := message.Decode(request, func(bytes int) *refusal.Error {
-		if m.budget.waitIfHeavy(ctx, time.Duration(bytes/message.ItemBytes)*itemCost) != nil {
-			return refusal.New(refusal.Unavailable, "the call has ended")
+		if step(time.Duration(bytes/message.ItemBytes)*itemCost) != nil {
+			return errCallEnded
 		}
 		return m.charge(bytes)
 	})

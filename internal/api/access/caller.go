@@ -22,6 +22,8 @@ type Caller struct {
 	Calls, Streams Places
 	// Turn holds a token while none of its calls waits for processor time.
 	Turn chan struct{}
+	// Decoding holds a token while none of its long requests is being decoded.
+	Decoding chan struct{}
 
 	id      string // no other caller has had it
 	name    string
@@ -45,7 +47,8 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 		bytes:    rate.NewLimiter(rate.Limit(q.BytesPerSecond), max(q.BytesPerSecond, wire.MaxSubmissionBytes)),
 	}
 	c.id = strconv.FormatUint(g.callers.Add(1), 10)
-	c.Turn = make(chan struct{}, 1)
+	c.Turn, c.Decoding = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.Decoding <- struct{}{}
 	c.Turn <- struct{}{}
 	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}
 	c.Streams = Places{c, "streams", make(chan struct{}, q.Streams)}

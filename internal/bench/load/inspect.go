@@ -112,7 +112,7 @@ func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.T
 	for _, s := range append(wanted, sample(refused)...) {
 		group.Go(func() error { return in.lookUp(ctx, rec, s, start, deadline) })
 	}
-	// Each of these has its own patience. They read storage, and across regions only some 30 end in a second.
+	// Each of these has its own patience. A client reads only a few sections at once, so across regions all take minutes.
 	for _, s := range sample(aborted) {
 		group.Go(func() error { return in.askEachChain(ctx, rec, s, start, time.Now().Add(in.Patience)) })
 	}
