@@ -6,12 +6,12 @@
 **Cause.** A signal's reason and a callback's error passed through as they were. An error's flags speak of one submission, and nothing kept them from ending another's call.
 Go returns `ctx.Err()`, never the cause, and has no such route.
 
-**Fix.** If a submission's call is ended by its caller with a `HarborlineError`, it rejects with `outcome_unknown`, and has that error as its `cause`. Other reasons pass through as before.
+**Fix.** If a call is ended by its caller with a `HarborlineError`, it rejects with `outcome_unknown`, and has that error as its `cause`. Other reasons pass through as before.
 
 We found the same mistake once more by reading. An error with `ECONNREFUSED` was taken to mean that the submission never left, even if a callback threw it after the gateway had answered.
 A later call could then say `refused`. A submission that a gateway has spoken of now counts as sent, whatever ends the attempt.
 
-**What lost.** Copying the error without its flags: its code may be `expired`, and programs act on that too.
+**What lost.** Doing so only in `submit` and `save`, as we first did: a test of that fix had lookups of committed ids reject with another lookup's `not_found`. Copying the error without its flags: its code may be `expired`, and programs act on that too.
 
 **Cost.** A program that compares the rejection with such a reason must look at `cause`.
 

@@ -267,8 +267,6 @@ export class Client {
       const answer = await this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
       if (answer === "expired") throw expired();
       return answer;
-    } catch (error) {
-      throw error === signal?.reason ? borrowed(error) : error;
     } finally {
       submission.calls--;
     }

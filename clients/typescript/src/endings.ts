@@ -6,7 +6,7 @@ import type { Attempt, Caller } from "./caller.js";
 import { type Ending, endingOf } from "./carrier.js";
 import { encode } from "./codec.js";
 import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
-import { expired } from "./fate.js";
+import { borrowed, expired } from "./fate.js";
 import { fetchSections, LogReader, patiently } from "./log.js";
 import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
@@ -145,7 +145,7 @@ function namedLegs(outcome: Outcome, chains: string[]): Outcome {
 /** Stops waiting for work that others may share. */
 function untilAborted<T>(work: Promise<T>, { signal }: CallOptions): Promise<T> {
   return new Promise((resolve, reject) => {
-    const abort = () => reject(signal?.reason as Error);
+    const abort = () => reject(borrowed(signal?.reason));
     signal?.addEventListener("abort", abort);
     if (signal?.aborted) abort();
     void work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));

@@ -10,7 +10,7 @@ interface Facts {
 
 /**
  * Every error of the client, but for the reason of an AbortSignal and what a callback throws. If that is one of these,
- * a submission's call ends with outcome_unknown, and has it as the cause.
+ * any call but watch ends with outcome_unknown, and has it as the cause.
  */
 export class HarborlineError extends Error {
   override readonly name = "HarborlineError";

@@ -23,7 +23,7 @@ export function unbuilt(error: unknown, draft: Fixings | undefined): unknown {
   return error;
 }
 
-/** Hides the code and the flags of an error that the caller has ended a submission's call with: they are another call's. */
+/** Hides the code and the flags of an error that the caller has ended a call with: they are another call's. */
 export function borrowed(error: unknown): unknown {
   if (!(error instanceof HarborlineError)) return error;
   return new HarborlineError("outcome_unknown", `its caller ended the call with "${error.message}"`, { cause: error });

@@ -5,7 +5,7 @@ import type { BriefCalls } from "./brief.js";
 import type { Life } from "./carrier.js";
 import { fromAttempt, HarborlineError, Unsent } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
-import { turnedAway } from "./fate.js";
+import { borrowed, turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
 import type { Member, Turn } from "./line.js";
 import { accountOf, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
@@ -174,7 +174,7 @@ class Pursuit<T> implements Member {
 
   start(): void {
     const { signal } = this.plan;
-    signal?.throwIfAborted();
+    if (signal?.aborted) throw borrowed(signal.reason);
     signal?.addEventListener("abort", this.#abort);
     this.#turn = this.plan.join?.(this);
     this.#turn?.clearWay();
@@ -460,7 +460,7 @@ class Pursuit<T> implements Member {
     this.reject(error);
   };
 
-  readonly #abort = () => this.#giveUp(this.plan.signal?.reason);
+  readonly #abort = () => this.#giveUp(borrowed(this.plan.signal?.reason));
 
   #end(): void {
     clearTimeout(this.#timer);

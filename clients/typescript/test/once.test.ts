@@ -81,6 +81,7 @@ test("a signal or a callback brings no other submission's fate", async () => {
   const s = fake.submissionOn(1);
   await assert.rejects(saving().submit(s, options), isUnknown(others));
   await assert.rejects(saving().save(s, options), isUnknown(others));
+  await assert.rejects(saving().lookup(s.id, s.chains, options), isUnknown(others));
 
   const throwing = (error: Error) => ({
     onSaved() {
