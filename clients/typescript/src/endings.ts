@@ -145,7 +145,7 @@ function namedLegs(outcome: Outcome, chains: string[]): Outcome {
 /** Stops waiting for work that others may share. */
 function untilAborted<T>(work: Promise<T>, { signal }: CallOptions): Promise<T> {
   return new Promise((resolve, reject) => {
-    const abort = () => reject(borrowed(signal?.reason));
+    const abort = () => reject(borrowed(signal?.reason as Error));
     signal?.addEventListener("abort", abort);
     if (signal?.aborted) abort();
     void work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));

@@ -24,7 +24,7 @@ export function unbuilt(error: unknown, draft: Fixings | undefined): unknown {
 }
 
 /** Hides the code and the flags of an error that the caller has ended a call with: they are another call's. */
-export function borrowed(error: unknown): unknown {
+export function borrowed<E>(error: E): E | HarborlineError {
   if (!(error instanceof HarborlineError)) return error;
   return new HarborlineError("outcome_unknown", `its caller ended the call with "${error.message}"`, { cause: error });
 }

@@ -94,9 +94,10 @@ function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
     const where = legs.length > 1 ? `all ${legs.length} chains` : legs[0].chain;
     return h("p.banner.good", h("b", `It took effect on ${where}`), `${when}.`);
   }
+  const blame = `${culprit || legs[0].chain} ${causes[reason.cause] ?? reason.cause}`;
   return h(
     "p.banner.bad",
-    h("b", `${culprit || legs[0].chain} ${causes[reason.cause] ?? reason.cause}`),
+    h("b", reason.cause === "disputed" ? "Its chains give different reasons, so none is believed" : blame),
     reason.code && [" with ", h("code", reason.code)],
     reason.detail && [": ", h("q", reason.detail)],
     `. It aborted${when}, with no effect on any chain.`,

@@ -112,6 +112,15 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
     await shows(".banner", /took effect on/);
   });
 
+  browse("blames no chain for an abort that is disputed", async (page, shows) => {
+    const { id } = await client.submit(client.build(payTwice(alice, 4, 5), alice));
+    const shown = (await (await fetch(`${url}/explorer/submissions/${id}`)).json()) as object;
+    const json = { ...shown, reason: { cause: "disputed" } };
+    await page.route(`**/explorer/submissions/${id}`, (route) => route.fulfill({ json }));
+    await search(page, id);
+    await shows(".banner.bad", /^Its chains give different reasons/);
+  });
+
   browse("marks what is provisional while a chain is down", async (page, shows) => {
     const [shop, executors] = [Key.generate(), pidsOf("points")];
     assert.equal(executors.length, 3);
