@@ -114,10 +114,11 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
 
   browse("blames no chain for an abort that is disputed", async (page, shows) => {
     const { id } = await client.submit(client.build(payTwice(alice, 4, 5), alice));
-    const shown = (await (await fetch(`${url}/explorer/submissions/${id}`)).json()) as object;
-    const json = { ...shown, reason: { cause: "disputed" } };
+    const answered = page.waitForResponse((response) => response.url().endsWith(id) && response.ok());
+    await page.goto(`${url}/#/submission/${id}`);
+    const json = { ...((await (await answered).json()) as object), reason: { cause: "disputed" } };
     await page.route(`**/explorer/submissions/${id}`, (route) => route.fulfill({ json }));
-    await search(page, id);
+    await page.reload();
     await shows(".banner.bad", /^Its chains give different reasons/);
   });
 
