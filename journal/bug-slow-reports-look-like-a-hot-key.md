@@ -1,4 +1,4 @@
-# Slow reports were taken for a hot key, and bundles on free keys went one at a time
+# Slow reports are taken for a hot key, and bundles on free keys go one at a time (open)
 
 **Found by** the simulator, in [seed 93,002,971](seeds-past-a-bound.md#later-sweeps).
 
@@ -8,7 +8,7 @@ for 20 s. The reports showed that few of those bundles had waited for a key.
 **Cause.** A gateway took a commit for late after a third of the patience and two round trips, and each late one lowered its caller's limit. In that seed
 this came to 6 slots. One report alone took 6, so each bundle with a deciding leg was late with every key free.
 
-**Fix.** The log shows how long each chain's reports take. A commit is not late if it took no longer than the last reports of its slowest prepared leg
+**The fix that we undid.** The log shows how long each chain's reports take. A commit is not late if it took no longer than the last reports of its slowest prepared leg
 and of its deciding leg together, up to the patience. Where reports take less than the old bound, nothing changes.
 
 **Measured** in simulated time, with the default parameters: one caller sends 600 bundles in 6 s, and reports are held up on their way.
@@ -28,7 +28,16 @@ The rest were refused, and none aborted.
 | no bound at the patience | with reports 250 ms late and 40 callers on a hot key, 12 of 600 aborted as `conflict`, where none had |
 | excuse such refusals in the check | the check had found a fault |
 
-**Cost.** Where reports are slow, a hot key gets a second bundle now and then, as it does elsewhere. Where a bundle's reports take longer than the patience, bundles
-on free keys still go one at a time, as the manual says.
+**Why it was undone.** A test of the fix, on processes, slowed a hot key's executors as a CPU quota would: stopped for 100 ms, running for 20. Their own slow reports then raised the bound to the whole
+patience, so commits that had queued at the key counted as prompt and raised the limit. These figures are that test's, from 8 cases at 150 to 200 bundles a second:
 
-**Tests.** `TestSlowReportsAreNotTakenForAHotKey` fails without the fix. `TestSlowReportsHideNoHotKey` holds the other side.
+| | with the fix | without |
+|---|---|---|
+| saved bundles that aborted | 3, 45, 51 and 57, in 4 cases | none |
+| refusals as `chain_lagging` | in 7 cases, up to 878 of 1,200 | 1 in all |
+| commits with 40 callers | 31 to 36 | 128 to 134 |
+
+An abort of what was saved is worse than a refusal that may be retried. Our own test of the other side had slowed only the reports' way, and not the executors. A sound fix must know whether
+a bundle waited for a key, which its outcome does not say.
+
+**Tests.** `TestSlowReportsAreNotTakenForAHotKey` is expected to fail. `TestSlowReportsHideNoHotKey` holds the other side.

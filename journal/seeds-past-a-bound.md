@@ -26,7 +26,7 @@ The sixth passes on its build with the consensus of a810b943, whose leaders date
 | 93,002,971 | `progress_returns`: no answer in 20 s | The gateway [took slow reports for a hot key](bug-slow-reports-look-like-a-hot-key.md), and let a backlog through one or two bundles at a time. With more patience all had ended 25 s after the faults | It passed narrowly, with the same fault. A bundle whose caller hung up then [gave up its turn](bug-saved-bundle-gives-up-its-turn.md), so the backlog drained a little faster. 2226ef90 without that fix sends the same bytes as 571740e9 |
 | 93,004,640 | `only_a_hint`: an executor stopped being ready | The check was wrong. The log had paused for 9.4 s between slots 431 and 432, so the executor was truly behind, and the check is meant to hold only until such a pause. But it measured a pause only if the earlier slot was sent first, and here they became final together | It fails in the same way |
 
-The first now passes, with its last ending 19 s after the faults, most of which is a true backlog. So a larger backlog can still pass the 20 s.
+The first is open: its fix let saved bundles abort, and we undid it. With that fix the seed's last ending came 19 s after the faults, most of which is a true backlog.
 
 The simulator now measures pauses on the final log that it rebuilds, which has every slot in order. The bound of a second is the same.
 `TestAPauseOfTheLogCountsInWhateverOrderItsSlotsAreSent` fails without that.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -218,7 +219,14 @@ func TestSlowReportsAreNotTakenForAHotKey(t *testing.T) {
 		attempts = append(attempts, w.holding("add"))
 		w.Run(10 * time.Millisecond)
 	}
-	w.commits(2*time.Second, attempts...)
+	w.Run(2 * time.Second)
+	served, refused := split(attempts)
+	w.commits(0, served...)
+	var broken error
+	if len(refused) > 0 {
+		broken = fmt.Errorf("%d of %d bundles that hold no key were refused", len(refused), len(attempts))
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestSlowReportsHideNoHotKey(t *testing.T) {

@@ -22,7 +22,6 @@ type chain struct {
 	ran   wire.Slot   // reports cover all up to here
 	moved wire.Slot   // when a report last covered work, an outcome came, or work appeared
 	lag   wire.Slot
-	round wire.Slot // how long after its slot the last report was admitted
 	// answered says that work has left since the last slot. A slow chain's reports are far apart, and it is not stuck.
 	answered bool
 
@@ -83,7 +82,7 @@ func (c *chain) ordered(slot wire.Slot, params wire.Params) {
 
 // reported notes that a slot admitted the chain's report on all its work up to covered.
 func (c *chain) reported(slot, covered wire.Slot, now time.Time) {
-	c.ran, c.round = max(c.ran, covered), slot-min(slot, covered)
+	c.ran = max(c.ran, covered)
 	c.trial.reported(covered)
 	if done, _ := slices.BinarySearch(c.work, covered+1); done > 0 {
 		c.work, c.moved = slices.Delete(c.work, 0, done), slot

@@ -244,25 +244,11 @@ func (h *Holds[B]) recall(prompt wire.Slot) {
 	}
 }
 
-// Prompt returns the most slots from place to outcome in which a bundle that has just ended shows no crowd at its keys.
-// With every key free it would still have taken as long as its chains' reports did. That counts only up to the patience,
-// past which a bundle that waits for it may abort.
-func (c *Control) Prompt(claims []Claim, decider wire.ChainID) wire.Slot {
-	var prepared, decided wire.Slot
-	for _, claim := range claims {
-		if round := c.chains[claim.chain].round; claim.chain == decider {
-			decided = round
-		} else {
-			prepared = max(prepared, round)
-		}
-	}
-	return max(promptSlots(c.net.Params, c.view.RoundTrip), min(prepared+decided, c.net.Params.Patience))
-}
-
-// Resolved takes the number of slots from a bundle's place to its outcome, its cause, and its Prompt. Only a commit shows room.
-func (h *Holds[B]) Resolved(chain wire.ChainID, claims []Claim, slots wire.Slot, cause wire.Cause, prompt wire.Slot) {
-	q := h.use(chain, claims)
-	crowded := cause == wire.Busy || cause == wire.Conflict || (slots > prompt && cause == wire.Committed)
+// Resolved takes the number of slots from a bundle's place to its outcome, and its cause. Only a commit shows room.
+func (h *Holds[B]) Resolved(chain wire.ChainID, claims []Claim, slots wire.Slot, cause wire.Cause, roundTrip time.Duration) {
+	q, p := h.use(chain, claims), h.net.Params
+	late := slots > promptSlots(p, roundTrip)
+	crowded := cause == wire.Busy || cause == wire.Conflict || (late && cause == wire.Committed)
 	if q.pooled {
 		q.pool.learn(crowded, cause)
 	}

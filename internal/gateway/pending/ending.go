@@ -208,7 +208,7 @@ func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.
 		f.holds = nothing
 	}
 	if f.held != 0 {
-		t.holds.Resolved(f.held, f.claims, slot-min(slot, place.Slot), cause, t.cfg.Admission.Prompt(f.claims, f.decider))
+		t.holds.Resolved(f.held, f.claims, slot-min(slot, place.Slot), cause, t.cfg.View.RoundTrip)
 	}
 	t.metrics.finished.Inc()
 	t.legs = t.legs[:0]
