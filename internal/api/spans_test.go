@@ -1,0 +1,103 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
+)
+
+// noOutcomes has the size of a short span, and takes no real time to show.
+var noOutcomes = bytes.Repeat([]byte{0xff}, wire.ShortSpanBytes)
+
+// longPast is a core that always has a next span.
+type longPast struct{ core }
+
+func (longPast) FinalHeader() []byte { return nil }
+
+func (longPast) Span(_ gateway.SpanRequest, done func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel {
+	done(&gateway.SpanReply{Data: noOutcomes}, nil)
+	return func() {}
+}
+
+// slowCodec encodes spans on one simulated processor, which takes so many times their estimated cost, in order of arrival.
+type slowCodec struct {
+	slowdown time.Duration
+
+	mu      sync.Mutex
+	free    time.Time
+	spans   int
+	longest time.Duration // that the core would have waited for its turn
+}
+
+func (*slowCodec) Name() string { return "proto" }
+func (*slowCodec) Unmarshal(data []byte, m any) error {
+	return proto.Unmarshal(data, m.(proto.Message))
+}
+
+func (c *slowCodec) Marshal(m any) ([]byte, error) {
+	if span, ok := m.(*pb.WatchResponse); ok && len(span.GetData()) > 0 {
+		c.mu.Lock()
+		wait := max(time.Until(c.free), 0) + c.slowdown*costOfSpan(len(span.GetData()), true)
+		c.free, c.spans, c.longest = time.Now().Add(wait), c.spans+1, max(c.longest, wait)
+		c.mu.Unlock()
+		time.Sleep(wait)
+	}
+	return nil, nil
+}
+
+// The budget counts on cores that a busy machine does not give. A gateway is unavailable once it has saved nothing for a second.
+func TestOneCallersWatchersLeaveAStarvedGatewayItsTurns(t *testing.T) {
+	request, err := proto.Marshal(&pb.WatchRequest{Chain: "chain-1", FromSlot: 1})
+	require.NoError(t, err)
+	body := append([]byte{0, 0, 0, 0, byte(len(request))}, request...)
+	longestWait := func(watchers int, slowdown time.Duration) time.Duration {
+		codec := &slowCodec{slowdown: slowdown}
+		synctest.Test(t, func(t *testing.T) {
+			registry := prometheus.NewRegistry()
+			s := &service{
+				network: network, core: longPast{}, do: func(event func()) { event() }, metrics: newMetrics(registry),
+				watchers: &budget{cores: 2 * budgetShare},
+			}
+			s.streams = streams{metrics: s.metrics, held: map[*access.Caller][]*place{}}
+			caller := access.New(access.Settings{}, registry, s.metrics.limited).Internal("neighbour")
+			_, handler := harborlinev1connect.NewGatewayServiceHandler(s, connect.WithCodec(codec))
+			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, caller), 5*time.Second)
+			defer cancel()
+			var all sync.WaitGroup
+			for range watchers {
+				r := httptest.NewRequestWithContext(ctx, http.MethodPost, harborlinev1connect.GatewayServiceWatchProcedure, bytes.NewReader(body))
+				r.Header.Set("Content-Type", "application/connect+proto")
+				all.Go(func() { handler.ServeHTTP(httptest.NewRecorder(), r) })
+			}
+			all.Wait()
+		})
+		require.Greater(t, codec.spans, watchers)
+		return codec.longest
+	}
+	require.Less(t, longestWait(100, 1), 50*time.Millisecond, "with a whole core")
+	require.Less(t, longestWait(1, 8), 50*time.Millisecond, "with one span at a time")
+	var broken error
+	if wait := longestWait(100, 8); wait > time.Second {
+		broken = fmt.Errorf("with an eighth of a core, the gateway's turn waited behind %v of spans", wait)
+	}
+	knownbug.Shows(t, broken)
+}
