@@ -25,6 +25,8 @@ The rest of the machine was busy too, and unevenly so.
 **Cost.** One caller's long requests get one core for decoding, as those over 1 ms had already. Submissions in a binary stream are decoded as they arrive, as before.
 
 **Left.** Many callers still get a turn each, and so do short requests. Answers and spans have only their budgets, with the same flaw. Beside a hundred watchers of old slots,
-bystanders resent 526 times in one run under that load. We did not profile that case, and it has no test.
+bystanders resent 526 times in one run under that load. In four more runs they resent 208 to 1,002 times. The gateway had 12% of a core, of which 82% went on watchers, mostly to encode spans as JSON.
+A watcher gives its caller's turn back before it encodes, so the spans are encoded side by side. A fix must hold a turn while a span is encoded, but not while it is written, or a slow reader would stop its caller's other watchers.
+`TestOneCallersWatchersLeaveAStarvedGatewayItsTurns` is expected to fail. It has a simulated processor, and measures the wait for a turn, not the refusals.
 
 **Test.** `TestACallersLongRequestsAreDecodedOneAtATime`, in `internal/api`, which fails if the wait is taken out.

@@ -30,4 +30,17 @@ without the fix too.
 - The gate before the turn knows no chains. In the same case it refused 4 of the bystander's calls, when the flood had used up their caller's room in one long turn.
   To know a submission's chains it would have to decode it, which is the work that it exists to save. `TestAFloodInOneLongTurnDoesNotShutTheGateToAnotherChain` is expected to fail.
 - The slow chain missed its share of 3.3% in 1 of those 10 cases, and in 3 of the 24, half of which had other tests beside them too. In two of the three, what committed had a median wait of 15 and 23 s,
-  so the backlog outlasted the 4 s in which the share is counted. We did not find what lets so much in.
+  so the backlog outlasted the 4 s in which the share is counted. `TestASlowLogLetsNoLongBacklogInForASlowChain` is expected to fail.
+
+**What lets so much in.** We traced 16 more cases, of which 2 missed the share. The backlog waits in the caller's burst at the gateway: in the worst case 4,568 calls, with at most 1,081 in the chain's window.
+A burst may grow to the window's limit, which is 12,000 while that is open, until its oldest call is overdue and the chain is not prompt. But while saving is slow, the chain is tried with so little that it looks
+prompt, and a call is overdue only after the time of saving and a second. So the burst takes several seconds of the flood, whatever the chain can run, and what has joined it is not shed later.
+
+We tried these in simulated time only, and kept none. There the longest wait is 16 s, and 1.3 s beside a quick log.
+
+| change | longest wait | other tests of admission |
+|---|---|---|
+| excuse none of a chain's delay for slow saving | 15 s | a quiet chain is shed |
+| a burst is overdue though its chain is prompt | 10 s | pass |
+| that, and without the time of saving | 6 s | pass |
+| an open window of 500 | under 5 s | bursts that should be absorbed are refused |

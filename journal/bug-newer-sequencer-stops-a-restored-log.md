@@ -31,4 +31,5 @@ that is dated earlier. A sequencer stops, with its remedy, if more peers than ma
 - A follower that asks the newer sequencer for a slot, in the moment before that stops, stops too.
 
 **Tests.** `TestASequencerThatARestoreLeftOutStopsAlone`, `TestASuccessorThatIsSeatedAgainWithItsLostLogStopsAlone` and `TestASlotOfALostLogDoesNotStopARestoredSequencer`. Against the opposite mistake:
-`TestOneLiarsWordOfALaterLogStopsNobody`. `TestASequencerWithoutARestoredSlotDoesNotPassOnTheLostLog` is expected to fail.
+`TestOneLiarsWordOfALaterLogStopsNobody`. Expected to fail, in the order of what is left: `TestASequencerWithoutARestoredSlotDoesNotPassOnTheLostLog`,
+`TestALiarWithALostFinalizationDoesNotStopARestoredLog` and `TestASequencerThatARestoreLeftOutStopsNoFollower`.

@@ -20,6 +20,6 @@ That is the test by which it stopped before, so nothing of its own log is ever r
 **Cost.** If a whole network is started on old disks by mistake, a newer registry no longer stops it once it has made a slot. A slot of the other log still stops a follower that is sent one.
 
 **Left.** A node that is introduced to before it has read a slot of the restored log sees just what a node sees that was away, and must take the change. It then stops or waits as the manual says,
-but no longer passes the change to nodes that have gone on. The successor runs on, not ready.
+but no longer passes the change to nodes that have gone on. The successor runs on, not ready. `TestALostHandoverDoesNotStopANodeThatHasYetToReadTheRestoredLog` is expected to fail.
 
 **Tests.** `TestALostHandoverDoesNotStopARestoredLogThatHasGoneOn` and `TestANodeKeepsNoRegistryThatItsLogHasGoneOnWithout`. On processes, no restored node stopped in either staging, in one run of each.
