@@ -14,6 +14,10 @@ A refused one that no other gateway had was then declined. One that had been ove
 - Those that wait for room pay from the budget of retries when the one before them has to wait out a refusal other than `sender_overload`. We had missed that, and `TestRetriesHaveABudget` failed.
   In TypeScript they do not: `maxPending` and `retryForMs` bound them.
 
+A test of this fix found that it ended bursts in TypeScript whose gateway had been cut off from storage. The 1,024 there moved to the next gateway at 100 a second, as the budget lets them, and each that left
+sent another to the first gateway, which refused it. So the line always had a refusal, and all that waited failed after 3 s though it moved. A wait behind `unavailable` now starts afresh whenever the line has moved on.
+The test is "a burst outlasts its slow move from a gateway that has become unavailable".
+
 | rejected | why |
 |---|---|
 | 64, which is half of a sender's first flight | a slow chain would hardly refuse it, but one key could send some 200 a second where saving takes 300 ms (reasoned) |

@@ -93,6 +93,11 @@ export class Turn {
     return this.spots.find(({ prev, line }) => prev && line.refusal)?.line.refusal;
   }
 
+  /** Grows whenever one of its lines moves on. */
+  get progress(): number {
+    return this.spots.reduce((sum, { line }) => sum + line.lastSaved, 0);
+  }
+
   /** A later request may be ordered. */
   get isPassed(): boolean {
     return this.spots.some(({ line, number }) => line.lastExposed > number);

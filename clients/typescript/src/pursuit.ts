@@ -157,8 +157,8 @@ class Pursuit<T> implements Member {
   #turn: Turn | undefined;
   /** An attempt is due, and waits for earlier submissions. */
   #behind = false;
-  /** When it first waited behind a refusal. */
-  #heldUpAt?: number;
+  /** When it first waited behind a refusal, and how far its lines had got. */
+  #heldUp: { at: number; refusal: HarborlineError; progress: number } | undefined;
   /** The refusal that has cost it its place at a gateway. */
   #setback: HarborlineError | undefined;
 
@@ -210,13 +210,16 @@ class Pursuit<T> implements Member {
       return false;
     }
     turn.clearWay();
+    // One gateway's outage is none of a line that another gateway saves.
+    const held = this.#heldUp;
+    if (held && accountOf(held.refusal) === outage && turn.progress > held.progress) this.#heldUp = undefined;
     if (!turn.isFirst) {
       const refusal = turn.refusalAhead;
       const usable = (lead: Gateway) => this.#idle.includes(lead) && !this.#failover?.isRefusedForGoodBy(lead);
       const lead = refusal ? undefined : turn.leads.find(usable);
       if (!lead || !turn.seekRoom()) {
-        if (refusal && this.#heldUpAt === undefined) {
-          this.#heldUpAt = now;
+        if (refusal && !this.#heldUp) {
+          this.#heldUp = { at: now, refusal, progress: turn.progress };
           turn.nudgeNext(); // which may not name the refusal's chain
         }
         const leftMs = refusal ? this.#retryForMs(now) : 0;
@@ -237,7 +240,7 @@ class Pursuit<T> implements Member {
 
   /** A wait behind another's refusal counts as its own retries. */
   #retryForMs(now: number): number {
-    return this.plan.retryForMs - (now - (this.#heldUpAt ?? now));
+    return this.plan.retryForMs - (now - (this.#heldUp?.at ?? now));
   }
 
   #prefer(gateway: Gateway): void {

@@ -336,3 +336,10 @@ test("known issue: a submission whose refusal is lost loses its place", async (t
   assert.equal(await s.disorder(), "number 0 was saved after 1", "if it is gone, assert the order and mend the README");
   assert.equal(s.errors.size, 0);
 });
+
+test("a burst outlasts its slow move from a gateway that has become unavailable", async (t) => {
+  let taken = 0;
+  const s = sender(t, { treat: () => (++taken <= 1_024 ? "swallow" : "unavailable") }, {});
+  for (let i = 0; i < 1_500; i++) s.send([2]);
+  await s.allInOrder();
+});
