@@ -16,7 +16,8 @@ A refused one that no other gateway had was then declined. One that had been ove
 
 A test of this fix found that it ended bursts in TypeScript whose gateway had been cut off from storage. The 1,024 there moved to the next gateway at 100 a second, as the budget lets them, and each that left
 sent another to the first gateway, which refused it. So the line always had a refusal, and all that waited failed after 3 s though it moved. A wait behind `unavailable` now starts afresh whenever the line has moved on.
-The test is "a burst outlasts its slow move from a gateway that has become unavailable".
+That alone still lost up to 640 of 3,000 to `sender_overload`, in 10 s. So to leave a gateway that is at fault now costs nothing from the budget, as with a silent one. Freeing every gateway that is avoided would
+also free those that were only outrun, and double the load of a network that is slow everywhere. The two tests end in "a gateway that has become unavailable".
 
 | rejected | why |
 |---|---|

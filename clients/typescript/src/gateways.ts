@@ -23,6 +23,7 @@ export class Gateway {
   /** Each is called once, if the gateway falls silent. */
   readonly awaitingSilence = new Set<() => void>();
   #avoidUntil = 0;
+  #blamedUntil = 0;
   #silentUntil = 0;
   #heardAt = -Infinity;
 
@@ -68,6 +69,13 @@ export class Gateway {
   blame({ code, chain }: HarborlineError): void {
     if (code === "unverified") this.avoid(forgeryPenaltyMs);
     else if (code === "unauthorized" || (code === "unavailable" && chain === undefined)) this.avoid();
+    else return;
+    this.#blamedUntil = this.#avoidUntil;
+  }
+
+  /** Reports whether it is avoided for an error of its own, and not only for being slow. */
+  isBlamed(now: number): boolean {
+    return now < this.#blamedUntil;
   }
 }
 

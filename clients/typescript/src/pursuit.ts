@@ -332,9 +332,10 @@ class Pursuit<T> implements Member {
     return true;
   }
 
-  /** Leaving gateways that are silent adds no load, so it costs nothing. */
+  /** Leaving gateways that are silent or at fault adds no load, so it costs nothing. */
   #takeSecondAttempt(now: number): boolean {
-    return this.#open.every(({ gateway }) => gateway.isSilent(now)) || this.plan.budget.spend(overdue, now);
+    const isOut = ({ gateway }: Attempt) => gateway.isSilent(now) || gateway.isBlamed(now);
+    return this.#open.every(isOut) || this.plan.budget.spend(overdue, now);
   }
 
   #launch(): void {

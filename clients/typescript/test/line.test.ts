@@ -337,9 +337,14 @@ test("known issue: a submission whose refusal is lost loses its place", async (t
   assert.equal(s.errors.size, 0);
 });
 
-test("a burst outlasts its slow move from a gateway that has become unavailable", async (t) => {
-  let taken = 0;
-  const s = sender(t, { treat: () => (++taken <= 1_024 ? "swallow" : "unavailable") }, {});
-  for (let i = 0; i < 1_500; i++) s.send([2]);
-  await s.allInOrder();
-});
+for (const [name, tripMs, withinMs] of [
+  ["soon leaves", 0, 3_000],
+  ["outlasts its slow move from", 2_000, 20_000],
+] as const) {
+  test(`a burst ${name} a gateway that has become unavailable`, async (t) => {
+    let taken = 0;
+    const s = sender(t, { treat: () => (++taken <= 1_024 ? "swallow" : "unavailable") }, { tripMs });
+    for (let i = 0; i < 1_500; i++) s.send([2]);
+    await s.allInOrder(withinMs);
+  });
+}
