@@ -15,6 +15,9 @@ proven slot that did not fit its log, whichever of the two was the lost one.
 **Fix.** In one log, a later time means a later slot and view, and no fewer changes of the registry. `Views` now has those of the sender's last slot, and an answer that breaks the order is ignored. The lost log is the one
 that is dated earlier. A sequencer stops, with its remedy, if more peers than may lie have a later one, or at a proven later slot that does not follow its own. It passes over an earlier one.
 
+A test of this fix, in simulated time, found that a seat's word outlived its key. A liar that had been replaced and a later one in another seat then counted as two, and stopped a sequencer of the only log.
+A hand-over now forgets it: `TestTwoLiarsInTurnWithWordOfALaterLogStopNobody`.
+
 | rejected (reasoned) | why |
 |---|---|
 | stop only on a proof | a node cannot verify slots of the old epoch that lie past its own hand-over |

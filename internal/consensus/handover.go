@@ -104,7 +104,7 @@ func (e *Engine) handOver() {
 	for i, member := range e.committee.Members {
 		if member.Key != old.Members[i].Key {
 			e.pace.replaced(i)
-			e.nonces[i] = 0
+			e.nonces[i], e.otherLogs.later[i] = 0, false
 		}
 	}
 	if !e.join.signing {

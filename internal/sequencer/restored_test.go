@@ -200,3 +200,38 @@ func TestASequencerWithoutARestoredSlotDoesNotPassOnTheLostLog(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+// There is never more than one liar, so the word of one that was replaced must not add to the next one's.
+func TestTwoLiarsInTurnWithWordOfALaterLogStopNobody(t *testing.T) {
+	c := governedCluster(t, 1)
+	victim, liar, lies := c.sequencers[1], c.sequencers[3], 0
+	var nonce uint64
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskViews); ok && from == victim {
+			nonce = ask.Nonce
+		}
+		switch m.(type) {
+		case *wire.Vote, *wire.Views:
+			if from == liar && to == victim && nonce != 0 {
+				lies++
+				return &wire.Views{Nonce: nonce, Slot: 1, Time: wire.TimeOf(c.Now().Add(time.Hour))}
+			}
+		}
+		return m
+	}
+	victim.Kill()
+	c.start(victim)
+	c.awaitReady()
+	c.Run(time.Second)
+	require.Positive(t, lies)
+	c.handOver()
+	require.NotSame(t, liar, c.sequencers[3])
+	liar.Kill()
+	c.start(c.sequencers[3])
+	c.awaitReady()
+	c.Run(30 * time.Second)
+	require.NoError(t, victim.Err)
+	liar = c.sequencers[0]
+	c.Run(time.Second)
+	require.NoError(t, victim.Err)
+}
