@@ -27,3 +27,6 @@ node of a quorum has started. A first start is ready only after 9 s if too many 
 **Tests.** `TestAFirstFolderThatLacksOnlyAHiddenBatchIsNotReadyInANewNetwork`, and `internal/storage/first_test.go`. The tests of the archive set their nodes back to first folders
 to give them archives, and wanted them ready at once, which is this bug. The two starts now have one number, which keeps their limits and schedules.
 Giving the archives before the first start shifts the schedule, and `TestAnEmptyNodeIsRestoredFromCopiesOfItsSegments` then misses its 3 s by a hair: it has no slot to spare.
+
+**What the fix let in,** as a test of storage showed. A node that held back its receipts could be ready. A new group whose nodes could not reach each other was, so `use-groups`
+was admitted, and nothing was saved for 47 s with slots of 100 ms. Such a node is now not ready. `TestANodeThatHoldsBackItsReceiptsIsNotReady` shows it.

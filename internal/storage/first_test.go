@@ -87,3 +87,24 @@ func TestANewNetworkIsReadyAtOnceThoughThreeNodesAreDown(t *testing.T) {
 	}
 	r.awaitReady(500*time.Millisecond, span(0, 9)...)
 }
+
+// Seven peers confirm a first start, but a quorum takes eight.
+func TestANodeThatHoldsBackItsReceiptsIsNotReady(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if to == r.nodes[0] && from.ID.Role == wire.RoleStorage && from.ID.Index >= 8 {
+			return nil
+		}
+		return m
+	}
+	r.awaitReady(time.Second, span(1, 12)...)
+	b := r.send(r.seal(100), 0)
+	require.False(t, r.RunUntil(batchLife/4*slotEvery, r.core(0).Ready))
+	require.Empty(t, b.receipts)
+
+	r.Filter = nil
+	r.awaitReady(time.Second, 0)
+	r.Run(slotEvery) // the receipt is on its way
+	require.Len(t, b.receipts, 1)
+}

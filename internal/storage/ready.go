@@ -23,8 +23,9 @@ func (n *Node) diskHung() bool {
 // Ready reports whether the node takes new batches, and has every batch that it has signed for. An archive that
 // gives no answer may be gone for good, so what lies there does not count.
 func (n *Node) Ready() bool {
-	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() &&
-		n.rebuilt() && n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
+	return n.standing.signing && n.standing.introduced && n.follower.Current() && !n.diskFull() && !n.diskHung() &&
+		n.accounted() && n.rebuilt() && n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations() &&
+		!n.owesUnread()
 }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
