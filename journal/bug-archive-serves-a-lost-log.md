@@ -11,7 +11,8 @@ times, and it lost both copies of its catalog. It was ready, and served the lost
 mistake (reasoned), and gets that history again. A storage node still takes the newest, since it checks each record by its root.
 
 **Left.** If the archive has only the lost log's file for a number, as a copy from before the restore does, a sequencer without its catalog takes that one.
-Two lengths of one disk's file, which a backup of a running node leaves, were not tried.
+A backup of a running node, which the manual does not offer, leaves two lengths of one disk's file. A sequencer that had lost its catalog and its index took the longer,
+which was the lost log's, and exited because a slot did not fit (2 runs of 2). With its index it was right.
 
 | considered (reasoned) | why not |
 |---|---|
