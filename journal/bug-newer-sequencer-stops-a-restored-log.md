@@ -36,3 +36,11 @@ A hand-over now forgets it: `TestTwoLiarsInTurnWithWordOfALaterLogStopNobody`.
 **Tests.** `TestASequencerThatARestoreLeftOutStopsAlone`, `TestASuccessorThatIsSeatedAgainWithItsLostLogStopsAlone` and `TestASlotOfALostLogDoesNotStopARestoredSequencer`. Against the opposite mistake:
 `TestOneLiarsWordOfALaterLogStopsNobody`. Expected to fail, in the order of what is left: `TestASequencerWithoutARestoredSlotDoesNotPassOnTheLostLog`,
 `TestALiarWithALostFinalizationDoesNotStopARestoredLog` and `TestASequencerThatARestoreLeftOutStopsNoFollower`.
+
+**A regression, still open.** A test of this fix, on real processes, started three sequencers of four on old disks, as if by mistake. The fourth used to halt their second log. Now it stops, and that log passes the true one.
+The operator then gave them their own disks one at a time, and the true log stood through a restart of all, in each of 3 runs. With the fix undone it went on in each of 3. A log that is later in every way breaks no order, so
+its finalizations are taken, and can reach the journal before a slot of it stops the node.
+
+We kept the fix. The code before it lost the true log too, in a run where the fourth came late, and it stopped a restored log for good at one machine's boot. The error and the manual now say to stop all sequencers first, after which
+the true log went on in each of 3 runs. That is no cure. Not counting a peer that is ahead towards the fallback did not help, in 4 runs. Journaling a finalization only with its header might.
+`TestTheTrueLogGoesOnIfAQuorumOnOldDisksGetsItsOwnOneAtATime` is expected to fail, and `TestTheTrueLogGoesOnIfAQuorumOnOldDisksIsStoppedBeforeItGetsItsOwn` is its control.

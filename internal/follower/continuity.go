@@ -28,8 +28,8 @@ const (
 
 // SecondLog returns an ErrSecondLog. The remedy is what the node needs in order to follow a restored log.
 func SecondLog(sign, remedy string) error {
-	return fmt.Errorf("%w: %s; unless they were restored from a backup on purpose, start them on their own disks; "+
-		"to give up what came after a backup, %s", ErrSecondLog, sign, remedy)
+	return fmt.Errorf("%w: %s; unless they were restored from a backup on purpose, "+
+		"stop them all, and only then start them on their own disks; to give up what came after a backup, %s", ErrSecondLog, sign, remedy)
 }
 
 // Mark tells a slot from that of the same number in a second log. The zero value is of no slot, and fits any log.
