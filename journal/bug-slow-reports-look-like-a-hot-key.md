@@ -29,13 +29,14 @@ The rest were refused, and none aborted.
 | excuse such refusals in the check | the check had found a fault |
 
 **Why it was undone.** A test of the fix, on processes, slowed a hot key's executors as a CPU quota would: stopped for 100 ms, running for 20. Their own slow reports then raised the bound to the whole
-patience, so commits that had queued at the key counted as prompt and raised the limit. These figures are that test's, from 8 cases at 150 to 200 bundles a second:
+patience, so commits that had queued at the key counted as prompt and raised the limit. These figures are that test's, for one caller at 150 bundles a second:
 
 | | with the fix | without |
 |---|---|---|
-| saved bundles that aborted | 3, 45, 51 and 57, in 4 cases | none |
-| refusals as `chain_lagging` | in 7 cases, up to 878 of 1,200 | 1 in all |
-| commits with 40 callers | 31 to 36 | 128 to 134 |
+| cases in which saved bundles aborted | 3 of 12 | none of 19 |
+| cases with refusals as `chain_lagging` | 11 of 12 | none of 19 |
+
+Without the fix about half as many committed. We first blamed it for aborts with 40 callers too, but those are [an older bug](bug-slow-executors-overfill-a-hot-key.md).
 
 An abort of what was saved is worse than a refusal that may be retried. Our own test of the other side had slowed only the reports' way, and not the executors. A sound fix must know whether
 a bundle waited for a key, which its outcome does not say.

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,58 @@ func TestCallersThatBeginAtFiveGatewaysAtOnceDoNotAbort(t *testing.T) {
 	var broken error
 	if busy := beginAtGateways(t, 5); busy > 0 {
 		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for lack of room at their key", busy)
+	}
+	knownbug.Shows(t, broken)
+}
+
+// beginBesideSlowExecutors has 40 new callers trade, while both chains' executors run for 20 ms between pauses.
+// It returns how many bundles were saved, and then aborted for having waited too long.
+func beginBesideSlowExecutors(t *testing.T, pause time.Duration) (late int) {
+	const running, every = 20 * time.Millisecond, 5 * time.Millisecond
+	w := newHoldingWorld(t, shippedSlots)
+	w.Distance = func(from, to *sim.Node) time.Duration {
+		if from.ID.Role == wire.RoleExecutor || to.ID.Role == wire.RoleExecutor {
+			return 10 * time.Millisecond
+		}
+		return 0
+	}
+	executors := slices.Concat(w.Network.Executors(1).Nodes, w.Network.Executors(2).Nodes)
+	var trades []*attempt
+	for i := range 800 {
+		for _, id := range executors {
+			if time.Duration(i)*every%(running+pause) < running {
+				w.Node(id).Resume()
+			} else {
+				w.Node(id).Pause()
+			}
+		}
+		w.caller, w.sender = fmt.Sprint(i%40), sig.NewKey(sig.Seed{3, byte(i % 40)})
+		trades = append(trades, w.holding("trade"))
+		w.Run(every)
+	}
+	for _, id := range executors {
+		w.Node(id).Resume()
+	}
+	w.Run(3 * time.Second)
+	saved, _ := split(trades)
+	require.NotEmpty(t, saved)
+	for _, a := range saved {
+		if cause := w.await(0, a).Outcomes[0].Outcome.Reason.Cause; cause != wire.Committed {
+			require.Contains(t, []wire.Cause{wire.Conflict, wire.TimedOut}, cause)
+			late++
+		}
+	}
+	return late
+}
+
+func TestCallersThatBeginAtAHotKeyWithPromptExecutorsDoNotAbort(t *testing.T) {
+	require.Zero(t, beginBesideSlowExecutors(t, 0))
+}
+
+func TestCallersThatBeginAtAHotKeyWithSlowExecutorsDoNotAbort(t *testing.T) {
+	var broken error
+	if late := beginBesideSlowExecutors(t, 200*time.Millisecond); late > 0 {
+		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for their wait at their key", late)
 	}
 	knownbug.Shows(t, broken)
 }
