@@ -13,7 +13,7 @@ costs a node only one. After the fix all 10 calls were right.
 
 **What lost.** A longer wait in every probe, which would slow each `status` and the explorer's pages for as long as a node is down. Asking twice in the command line, which would leave the API's answer wrong.
 
-**Cost.** The first status that finds a node silent takes 1.5 s, and so does the first after a minute without any. The others take 300 ms, as before. A node that has been found
+**Cost.** A test of the fix saw `status --timeout 1s` fail once with exit code 6 on a serving network with a node down, where it had passed. The first status that finds a node silent takes 1.5 s, and so does the first after a minute without any. The others take 300 ms, as before. A node that has been found
 silent, and comes back without a word, gets only those 300 ms too. A failed command waits up to 3 s for the status that explains it, and not 2 s.
 
 **Tests.** `TestStatusCallsNoWellNodeSilent` and `TestANodeThatIsDownSlowsOnlyTheFirstStatus`, in `internal/gateway`. Both fail without the fix.
