@@ -30,3 +30,5 @@ Giving the archives before the first start shifts the schedule, and `TestAnEmpty
 
 **What the fix let in,** as a test of storage showed. A node that held back its receipts could be ready. A new group whose nodes could not reach each other was, so `use-groups`
 was admitted, and nothing was saved for 47 s with slots of 100 ms. Such a node is now not ready. `TestANodeThatHoldsBackItsReceiptsIsNotReady` shows it.
+That in turn failed `TestGatewaysMoveToAnAddedGroupOnlyOnceItRuns`: with four of seven new nodes running, the refusal named all seven as down. So `Fitness` says when a node lacks only its peers' word,
+and the refusal names those that are down, or else those that are out of touch.

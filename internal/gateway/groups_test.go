@@ -35,6 +35,25 @@ func (w *changing) addGroup(size int) (nodes []*sim.Node) {
 	return nodes
 }
 
+func TestGatewaysDoNotMoveToAGroupWhoseNodesCannotReachEachOther(t *testing.T) {
+	w := newChanging(t)
+	learn := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role == wire.RoleStorage && to.ID.Role == wire.RoleStorage {
+			return nil
+		}
+		return learn(from, to, m)
+	}
+	for _, n := range w.addGroup(4) {
+		require.NoError(t, n.Start())
+	}
+	require.ErrorContains(t, w.regroup(wire.GroupChange{Use: []uint32{1}}),
+		"3 nodes of storage group 1 must be in touch with a quorum of it, and 0 are")
+	w.Filter = learn
+	require.Nil(t, w.regroup(wire.GroupChange{Use: []uint32{1}}))
+	w.commits(time.Second, w.send(add(1), add(2)))
+}
+
 func TestGatewaysMoveToAnAddedGroupOnlyOnceItRuns(t *testing.T) {
 	w := newChanging(t)
 	nodes := w.addGroup(7)

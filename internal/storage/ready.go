@@ -22,10 +22,11 @@ func (n *Node) diskHung() bool {
 
 // Ready reports whether the node takes new batches, and has every batch that it has signed for. An archive that
 // gives no answer may be gone for good, so what lies there does not count.
-func (n *Node) Ready() bool {
-	return n.standing.signing && n.standing.introduced && n.follower.Current() && !n.diskFull() && !n.diskHung() &&
-		n.accounted() && n.rebuilt() && n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations() &&
-		!n.owesUnread()
+func (n *Node) Ready() bool { return n.standing.introduced && n.readyOnceHeard() }
+
+func (n *Node) readyOnceHeard() bool {
+	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() &&
+		n.rebuilt() && n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
 }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
@@ -35,7 +36,8 @@ func (n *Node) vouches() bool {
 		n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations()
 }
 
-// fit answers AskFitness.
-func (n *Node) fit(slot wire.Slot) bool {
-	return n.Ready() && (slot == 0 || (n.vouches() && n.books.complete >= slot))
+func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
+	able := n.readyOnceHeard() && (m.Slot == 0 || (n.vouches() && n.books.complete >= m.Slot))
+	heard := n.standing.introduced
+	return &wire.Fitness{Request: m.Request, Fit: able && heard, ArchiveFault: n.archiveFault(), Unheard: able && !heard}
 }

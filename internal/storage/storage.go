@@ -177,7 +177,7 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.foundSlice(from, &m.ProvenSlice)
 	case *wire.AskFitness:
 		n.books.awaited = n.books.awaited || n.books.complete < m.Slot
-		n.cfg.Send(&wire.Fitness{Request: m.Request, Fit: n.fit(m.Slot), ArchiveFault: n.archiveFault()}, from)
+		n.cfg.Send(n.fitness(m), from)
 	case *wire.AskHead:
 		n.cfg.Send(&wire.Head{Slot: max(n.follower.Head(), n.standing.newest)}, from)
 	case *wire.Holdings:

@@ -142,6 +142,8 @@ type Fitness struct {
 	Fit     bool
 	// ArchiveFault says that the node is not ready, since its archive is unchecked or silent, or has lost what it still lacks.
 	ArchiveFault bool
+	// Unheard says that a storage node would be fit, if a quorum of its group had heard of its start.
+	Unheard bool
 }
 
 // Code implements codec.Value.
@@ -166,6 +168,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Request)
 	c.Bool(&f.Fit)
 	c.Bool(&f.ArchiveFault)
+	c.Bool(&f.Unheard)
 }
 
 // Code implements codec.Value.

@@ -69,8 +69,8 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Fitness:
 		if m.Request == probeRequest {
 			s.probe.hearFitness(from, m)
-		} else if c := s.changes.Get(m.Request); c != nil && c.fitness != nil && m.Fit {
-			c.fitness.hear(from)
+		} else if c := s.changes.Get(m.Request); c != nil && c.fitness != nil {
+			c.fitness.hear(from, m)
 		}
 	case *wire.Versions:
 		if c := s.changes.Get(m.Request); c != nil && c.versions != nil {

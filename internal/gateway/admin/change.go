@@ -32,7 +32,7 @@ type change struct {
 // who has rebuilt its shards. It guards admins against their mistakes, and is no defence against them. Changes of members
 // are numbered, so the answers for one never serve another.
 type fitness interface {
-	hear(from wire.NodeID)
+	hear(from wire.NodeID, answer *wire.Fitness)
 	// check asks those that have not answered. It reports whether the change may go to the sequencers, or else why it
 	// never will.
 	check() (bool, error)

@@ -23,9 +23,9 @@ type seatFitness struct {
 }
 
 // hear needs no check of the sender's key: an answer from before a change is for a revision that has passed.
-func (m *seatFitness) hear(from wire.NodeID) {
+func (m *seatFitness) hear(from wire.NodeID, answer *wire.Fitness) {
 	wanted, _ := m.position(m.seat.ID())
-	if group, index := m.position(from); from.Role == m.seat.Role && group == wanted {
+	if group, index := m.position(from); answer.Fit && from.Role == m.seat.Role && group == wanted {
 		m.fit.Add(wire.Endorsement{Index: index})
 	}
 }

@@ -17,12 +17,15 @@ type groupFitness struct {
 	use   []uint32
 	ask   wire.AskFitness
 	began time.Time
-	fit   wire.MemberSet // by seat
+	// These are by seat. No node of a new group is fit until a quorum of it runs, so a refusal names those that are not up.
+	fit, up wire.MemberSet
 }
 
-func (m *groupFitness) hear(from wire.NodeID) {
-	if from.Role == wire.RoleStorage {
-		m.fit.Add(from.Index)
+func (m *groupFitness) hear(from wire.NodeID, answer *wire.Fitness) {
+	if from.Role == wire.RoleStorage && (answer.Fit || answer.Unheard) {
+		if m.up.Add(from.Index); answer.Fit {
+			m.fit.Add(from.Index)
+		}
 	}
 }
 
@@ -30,19 +33,26 @@ func (m *groupFitness) check() (ready bool, _ error) {
 	n, ready := m.cfg.Network, true
 	for _, group := range m.use {
 		committee := n.Group(uint8(group))
-		var unfit []string
+		var unfit, down []string
 		for _, id := range committee.Nodes {
 			if !m.fit.Has(id.Index) {
 				m.cfg.Send(&m.ask, id)
 				unfit = append(unfit, n.Name(id))
+			}
+			if !m.up.Has(id.Index) {
+				down = append(down, n.Name(id))
 			}
 		}
 		if len(unfit) <= committee.Faults() {
 			continue
 		}
 		if ready = false; m.cfg.Now().Sub(m.began) >= fitnessPatience {
-			return false, fmt.Errorf("%w: %d nodes of storage group %d must be up and have caught up, and %d are (not: %s)",
-				wire.ErrQuorum, committee.Quorum, group, committee.Size()-len(unfit), strings.Join(unfit, ", "))
+			need, lacking := "be up and have caught up", down
+			if len(down) <= committee.Faults() {
+				need, lacking = "be in touch with a quorum of it", unfit
+			}
+			return false, fmt.Errorf("%w: %d nodes of storage group %d must %s, and %d are (not: %s)",
+				wire.ErrQuorum, committee.Quorum, group, need, committee.Size()-len(lacking), strings.Join(lacking, ", "))
 		}
 	}
 	return ready, nil
