@@ -46,3 +46,18 @@ The same method, at "Describe the waits for amounts that move, and a dry run on 
 
 The host was calm in all six. The median p99 is 15% higher than the release's, and as in the second set. So the fixes since then, the clients' lines among them, cost nothing
 that this load shows.
+
+## After the last fixes
+
+The same method, at 8e7f5923. Every valid submission committed, and no check was broken.
+
+| | 450da15 | with the fixes |
+|---|---|---|
+| bundle p99, ms | 108.3, 79.8, 75.4 | 91.9, 88.7, 91.8 |
+| bundle p50 | 56.3, 54.1, 51.8 | 58.0, 56.7, 58.3 |
+| read p99 | 55.5, 44.4, 33.6 | 57.7, 55.3, 43.0 |
+| cores of all nodes | 13.3, 12.5, 11.8 | 15.6, 15.2, 15.7 |
+| of those, executors | 7.4, 6.9, 6.6 | 9.7, 9.5, 9.8 |
+
+In the old code's first run the cores waited 71 s for the host, and in the others at most 11 s. The median p99 is 15% higher than the release's, as in the third set, and the nodes take a quarter more cores.
+Reads' p99 is higher than in the third set on both sides, where it was 39 to 48 against 38 to 41. We did not look for why.

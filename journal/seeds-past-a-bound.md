@@ -28,5 +28,8 @@ The sixth passes on its build with the consensus of a810b943, whose leaders date
 
 The first is open: its fix let saved bundles abort, and we undid it. With that fix the seed's last ending came 19 s after the faults, most of which is a true backlog.
 
+Seed 95,002,069 broke `progress_returns` at ec681f2a, in a sweep that we stopped early. It is like 81,000,617 above: a lying chain's bundles held keys until their deadline, and one sender was refused 27 times. With more
+patience it ended 0.04 s later. The fix that we undid changes nothing in that run. This is open, and has no scripted test. The bundle that waited names the lying chain.
+
 The simulator now measures pauses on the final log that it rebuilds, which has every slot in order. The bound of a second is the same.
 `TestAPauseOfTheLogCountsInWhateverOrderItsSlotsAreSent` fails without that.
