@@ -61,3 +61,14 @@ The same method, at 8e7f5923. Every valid submission committed, and no check was
 
 In the old code's first run the cores waited 71 s for the host, and in the others at most 11 s. The median p99 is 15% higher than the release's, as in the third set, and the nodes take a quarter more cores.
 Reads' p99 is higher than in the third set on both sides, where it was 39 to 48 against 38 to 41. We did not look for why.
+
+## Under faults
+
+Whole runs in turn with 450da15, by the same method. No check was broken.
+
+| worst window, ms | 450da15 | with the fixes | seconds that the cores waited for the host |
+|---|---|---|---|
+| `leader-changes`, at 96ca8dcd | 137, 124, 102 | 153, 161, 150 | 1 to 7 |
+| `storage-loss`, at 21534caf | 110, 1,038, 293 | none, 511, 590 | 10 in the first, and then 485 to 882 |
+
+The host starved five of the six runs of `storage-loss`, so they compare nothing. The one without a figure refused 28,337 submissions as overloaded.

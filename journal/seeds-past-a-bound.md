@@ -33,3 +33,12 @@ patience it ended 0.04 s later. The fix that we undid changes nothing in that ru
 
 The simulator now measures pauses on the final log that it rebuilds, which has every slot in order. The bound of a second is the same.
 `TestAPauseOfTheLogCountsInWhateverOrderItsSlotsAreSent` fails without that.
+
+## The last sweeps
+
+20,000 seeds from 96,000,000 all passed at 8e7f5923. Of 20,000 from 97,000,000 at 21534caf, three broke a check. None lost data or gave a wrong answer, and all three are open.
+
+| seed | what broke | cause |
+|---|---|---|
+| 97,015,682 and 97,015,772 | `progress_returns`: no answer in 20 s | [Slow reports taken for a hot key](bug-slow-reports-look-like-a-hot-key.md). Both pass with the fix that we undid. With more patience and no fix, their last submissions commit 27 and 23 s after the faults |
+| 97,010,800 | `drops_abort_nothing`: a bundle timed out | Not traced. It has regions 40 ms apart, a patience of 8 and long waits for keys, so we guess at what [an earlier fix](bug-short-patience-times-out-a-bundle.md) left: a report that takes over a quarter of the report age |
