@@ -70,5 +70,7 @@ Whole runs in turn with 450da15, by the same method. No check was broken.
 |---|---|---|---|
 | `leader-changes`, at 96ca8dcd | 137, 124, 102 | 153, 161, 150 | 1 to 7 |
 | `storage-loss`, at 21534caf | 110, 1,038, 293 | none, 511, 590 | 10 in the first, and then 485 to 882 |
+| `storage-loss` again, with the same code | 174, 88, 89 | 166, 111, 118 | 67 in the first, and then 2 to 8 |
+| `every-layer`, with the same code | 360, 154, 196 | 240, 180, 180 | 33 in the first two, and then 1 |
 
-The host starved five of the six runs of `storage-loss`, so they compare nothing. The one without a figure refused 28,337 submissions as overloaded.
+The host starved five of the first six runs of `storage-loss`, so they compare nothing. The one without a figure refused 28,337 submissions as overloaded.

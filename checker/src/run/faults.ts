@@ -175,7 +175,8 @@ export class Faults {
     }
 
     const start = now();
-    await askStatus(session);
+    // No bundle that is ordered after a dead chain's startSlot may commit, so that must be read after the kill.
+    await askStatus(session, expect === "dead chains" ? 30_000 : undefined);
     const startSlot = Math.max(before, session.slot);
     await Promise.all([sleep(this.#random.between(500, 3000)), meanwhile?.()]);
     if (expect === "progress") await eventually(30, () => session.lastCommitted > start);

@@ -72,10 +72,10 @@ export async function askBooks(session: Session): Promise<boolean> {
 }
 
 /** Asks every gateway, and reports whether all are ready and hear every node. */
-export async function askStatus(session: Session): Promise<boolean> {
+export async function askStatus(session: Session, patienceMs = 2000): Promise<boolean> {
   type Raw = { ready?: boolean; slot: Slot; nodes?: { name: string; answering?: boolean }[] };
   const views = session.gateways.map(async (gateway) => {
-    const { body } = await gateway.call<Raw>("Status", {}, 2000);
+    const { body } = await gateway.call<Raw>("Status", {}, patienceMs);
     const silent = body ? (body.nodes ?? []).filter((node) => !node.answering) : [{ name: `gateway:${gateway.index}` }];
     session.slot = Math.max(session.slot, slotOf(body?.slot));
     session.recorder.add("status", { at: now(), slot: slotOf(body?.slot), silent: silent.map(({ name }) => name) });
