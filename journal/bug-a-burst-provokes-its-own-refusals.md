@@ -18,6 +18,7 @@ A test of this fix found that it ended bursts in TypeScript whose gateway had be
 sent another to the first gateway, which refused it. So the line always had a refusal, and all that waited failed after 3 s though it moved. A wait behind `unavailable` now starts afresh whenever the line has moved on.
 That alone still lost up to 640 of 3,000 to `sender_overload`, in 10 s. So to leave a gateway that is at fault now costs nothing from the budget, as with a silent one. Freeing every gateway that is avoided would
 also free those that were only outrun, and double the load of a network that is slow everywhere. The two tests end in "a gateway that has become unavailable".
+On processes three such bursts then committed whole. On crowded cores one of three still had 448 of 3,000 refused as `sender_overload`, in order and with true flags. We did not find why.
 
 | rejected | why |
 |---|---|

@@ -30,4 +30,8 @@ We read four of the 13. All were resends for chains that the run kept without a 
 
 ## The project's checker
 
-One round with all its faults broke one check, through [a mistake of the checker's](bug-checker-takes-a-stale-slot.md).
+One round with all its faults broke one check, through [a mistake of the checker's](bug-checker-takes-a-stale-slot.md). With that mended, a round from a new seed passed.
+
+## Planted bugs
+
+Without the benchmark, 46 of 47 were caught. The other no longer compiled, since a function that it edits had been put on one line. With that undone it is caught too.

@@ -22,7 +22,9 @@ func (n *Node) diskHung() bool {
 
 // Ready reports whether the node takes new batches, and has every batch that it has signed for. An archive that
 // gives no answer may be gone for good, so what lies there does not count.
-func (n *Node) Ready() bool { return n.standing.introduced && n.readyOnceHeard() }
+func (n *Node) Ready() bool {
+	return n.standing.introduced && n.readyOnceHeard()
+}
 
 func (n *Node) readyOnceHeard() bool {
 	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() &&
