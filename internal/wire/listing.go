@@ -113,22 +113,6 @@ func ListingDigest(data []byte) sig.Hash {
 // SplitListing decodes a listing's data.
 func SplitListing(data []byte) ([]Listed, error) { return split[Listed](data) }
 
-// AskListing asks for a listing. The executor answers once it has reached Newest.
-type AskListing struct {
-	Selection
-	Newest Slot
-}
-
-// ListingShare answers AskListing.
-type ListingShare struct {
-	Listing   Listing
-	Signature TreeSignature
-	Data      []byte
-}
-
-// ListingMissing answers AskListing while the executor has yet to get some of those slots' outcomes back.
-type ListingMissing struct{ AskListing }
-
 // Code implements codec.Value.
 func (call *Call) Code(c *codec.Coder) {
 	call.Signer.Code(c)
@@ -142,15 +126,6 @@ func (list *Calls) Code(c *codec.Coder) { codec.List(c, (*[]Call)(list), MaxPage
 func (p *Position) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Slot)
 	codec.Uint(c, &p.Index)
-}
-
-// Code implements codec.Value.
-func (a *AskListing) Code(c *codec.Coder) {
-	a.Account.Code(c)
-	c.Bool(&a.OldestFirst)
-	a.Cursor.Code(c)
-	codec.Uint(c, &a.Limit)
-	codec.Uint(c, &a.Newest)
 }
 
 // Code implements codec.Value.
@@ -170,9 +145,17 @@ func (l *Listed) Code(c *codec.Coder) {
 	l.Outcome.Code(c)
 }
 
+// AskListing asks for a listing. The executor answers once it has reached Newest.
+type AskListing struct {
+	Selection
+	Newest Slot
+}
+
 // Code implements codec.Value.
-func (s *ListingShare) Code(c *codec.Coder) {
-	s.Listing.Code(c)
-	s.Signature.Code(c)
-	c.Bytes(&s.Data, ListingBytes+2*MaxAllEventBytes) // with room for the last outcome
+func (a *AskListing) Code(c *codec.Coder) {
+	a.Account.Code(c)
+	c.Bool(&a.OldestFirst)
+	a.Cursor.Code(c)
+	codec.Uint(c, &a.Limit)
+	codec.Uint(c, &a.Newest)
 }

@@ -11,27 +11,6 @@ import (
 // then its encoding.
 type Message = codec.Value
 
-type kinds map[uint8]func() Message
-
-func of[T any, P codec.Pointer[T]]() Message { return P(new(T)) }
-
-var constructors, kindOf = index(
-	feedMessages, storageMessages, executionMessages, consensusMessages, replicaMessages, spanMessages,
-	foundingMessages)
-
-func index(groups ...kinds) (all [256]func() Message, byType map[reflect.Type]uint8) {
-	byType = map[reflect.Type]uint8{}
-	for _, group := range groups {
-		for kind, construct := range group {
-			if all[kind] != nil {
-				panic(fmt.Sprintf("two messages have kind %d", kind))
-			}
-			all[kind], byType[reflect.TypeOf(construct())] = construct, kind
-		}
-	}
-	return all, byType
-}
-
 // AppendMessage adds a message's kind and encoding to buf.
 func AppendMessage(buf []byte, m Message) []byte {
 	kind, ok := kindOf[reflect.TypeOf(m)]

@@ -5,12 +5,6 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// The messages that carry a chain's outcomes to those who watch or list them. Their kinds are 100 to 109.
-var spanMessages = kinds{
-	100: of[AskSpan], 101: of[SpanShare], 102: of[SpanMissing],
-	103: of[AskListing], 104: of[ListingShare], 105: of[ListingMissing],
-}
-
 // A span ends with the slot in which its data reaches SpanBytes, or inside a slot with the page in which it reaches
 // SpanCutBytes. It also ends after SpanRecords slots that changed the root, so that one of a quiet chain does not take
 // long to read. Every executor therefore cuts at the same place.
@@ -83,27 +77,6 @@ func split[T any, P codec.Pointer[T]](data []byte) (list []T, err error) {
 	return list, err
 }
 
-// AskSpan asks for the span of these slots, or for its start if it passes SpanBytes. The executor answers once it
-// has reached Until.
-type AskSpan struct {
-	From, Until Slot
-	FromPage    uint32
-	Short       bool // ShortSpanBytes stands in for SpanBytes
-}
-
-// SpanShare answers AskSpan.
-type SpanShare struct {
-	Span      Span
-	Signature TreeSignature
-	Data      []byte
-}
-
-// SpanMissing answers AskSpan while the executor has yet to get those old outcomes back.
-type SpanMissing struct {
-	From     Slot
-	FromPage uint32
-}
-
 // Code implements codec.Value.
 func (s *Span) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Chain)
@@ -120,25 +93,4 @@ func (s *SlotOutcomes) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Time)
 	s.Outcomes.Code(c)
 	s.Calls.Code(c)
-}
-
-// Code implements codec.Value.
-func (a *AskSpan) Code(c *codec.Coder) {
-	codec.Uint(c, &a.From)
-	codec.Uint(c, &a.Until)
-	codec.Uint(c, &a.FromPage)
-	c.Bool(&a.Short)
-}
-
-// Code implements codec.Value.
-func (s *SpanShare) Code(c *codec.Coder) {
-	s.Span.Code(c)
-	s.Signature.Code(c)
-	c.Bytes(&s.Data, MaxFrameBytes)
-}
-
-// Code implements codec.Value.
-func (s *SpanMissing) Code(c *codec.Coder) {
-	codec.Uint(c, &s.From)
-	codec.Uint(c, &s.FromPage)
 }

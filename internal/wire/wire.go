@@ -1,6 +1,11 @@
 // Package wire defines what is hashed, signed and sent: the network's vocabulary, with the checks that need
 // nothing but the bytes and the registry. It has no clock, socket or disk.
 //
+// It has three parts. The files named registry say who is in the network, and how that changes. Those named message
+// have what nodes send each other, which may change with each LinkVersion. All others have the formats that are hashed,
+// signed or kept, which every later release must still read. Formats and the registry need each other, since a block
+// proves a registry and a registry names who signs a block. Neither uses a message.
+//
 // Every digest has its own tag, which ends in the format's version. Digests that nodes sign also cover the
 // network's id.
 package wire

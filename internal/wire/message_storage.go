@@ -5,12 +5,6 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// The messages to and from storage nodes.
-var storageMessages = kinds{
-	20: of[Store], 21: of[Receipt], 22: of[StoreRefused], 23: of[AskShards], 24: of[Shards], 25: of[Holdings],
-	26: of[AskOpen], 27: of[OpenBatches], 29: of[AskFitness], 30: of[Fitness],
-}
-
 // Shard is one storage node's part of a section, with its proof under the section's root.
 type Shard struct {
 	Data  []byte

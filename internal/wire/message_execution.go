@@ -7,13 +7,6 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// The messages between gateways and executors.
-var executionMessages = kinds{
-	40: of[Push], 41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved],
-	44: of[AskReads], 45: of[Answers], 46: of[AskRoots], 47: of[Roots], 39: of[TakeOver],
-	37: of[AskVersions], 38: of[Versions], 36: of[Joined], 35: of[IDsFull],
-}
-
 // Push hands an executor a section before it is ordered, so that it need not be fetched. It is only a hint: the
 // executor codes the bytes again, and uses them if a slice names the root that results.
 type Push struct {

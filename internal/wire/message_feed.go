@@ -6,14 +6,6 @@ import (
 	"harborline.example/harborline/internal/codec"
 )
 
-// The messages between a sequencer and the nodes that follow the log or add to it.
-var feedMessages = kinds{
-	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
-	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange],
-	17: of[Clock], 18: of[Announcement], 19: of[Hurry], 11: of[AskSlices], 12: of[FoundSlices],
-	13: of[ProposedSlice], 14: of[Started],
-}
-
 // FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
 const FollowWindow = 256
 

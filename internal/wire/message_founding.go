@@ -2,9 +2,6 @@ package wire
 
 import "harborline.example/harborline/internal/codec"
 
-// The messages with which sequencers that have no slot find out whether the network is new.
-var foundingMessages = kinds{73: of[AskHead], 74: of[Head]}
-
 // AskHead asks a storage node how far it has followed the log. It answers whether or not it is ready.
 type AskHead struct{}
 

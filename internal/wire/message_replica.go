@@ -5,12 +5,6 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// The messages between the executors of one chain. Their kinds are 80 to 99.
-var replicaMessages = kinds{
-	80: of[SignedRoot], 81: of[AskSignedRoot], 82: of[AskSnapshot], 83: of[Snapshot],
-	84: of[AskSnapshotPart], 85: of[SnapshotPart], 86: of[AskRecords], 87: of[Records], 88: of[WellFormed],
-}
-
 // SignedRoot is the sender's word for its chain's root after a slot.
 type SignedRoot struct {
 	SlotRoot

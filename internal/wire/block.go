@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Nonce is what a sequencer draws at its start. A final block that holds it was made after that start.
+type Nonce struct {
+	Sequencer uint8
+	Value     uint64
+}
+
+// CertifiedBatch is a batch in a block.
+type CertifiedBatch struct {
+	Header  BatchHeader
+	Signers []uint8 // the storage nodes in its certificate
+}
+
+// Body is what a block orders. It leaves out the signatures that let it in, since the quorum that notarized the
+// block vouches for them.
+type Body struct {
+	Batches []CertifiedBatch
+	Reports []Report
+	Nonces  []Nonce        // by ascending sequencer
+	Changes []SignedChange // with their signatures, which the rules check
+	Next    Succession
+}
+
+// Succession says who leads the view that directly follows a block's, if it builds on that block.
+type Succession uint8
+
+// Views are grouped into terms, each of which has a holder and a deputy.
+const (
+	InTurn Succession = iota // the lead passes on with every view
+	ToHolder
+	ToDeputy
+	OneTurnOn   // to the one whose turn is the view after
+	Successions // how many kinds there are
+)
+
+// Digest is the value of BlockHeader.Body.
+func (b *Body) Digest() sig.Hash { return sig.Digest("harborline/body/1", b) }
+
+// Block is a header with its body.
+type Block struct {
+	Header BlockHeader
+	Body   Body
+}
+
+// Code implements codec.Value.
+func (n *Nonce) Code(c *codec.Coder) {
+	codec.Uint(c, &n.Sequencer)
+	codec.Uint(c, &n.Value)
+}
+
+// Code implements codec.Value.
+func (b *CertifiedBatch) Code(c *codec.Coder) {
+	b.Header.Code(c)
+	codec.Uints(c, &b.Signers, MaxMembers)
+}
+
+// Code implements codec.Value.
+func (b *Body) Code(c *codec.Coder) {
+	codec.List(c, &b.Batches, MaxBlockBatches)
+	codec.List(c, &b.Reports, MaxBlockReports)
+	codec.List(c, &b.Nonces, MaxMembers)
+	codec.List(c, &b.Changes, MaxBlockChanges)
+	if codec.Uint(c, &b.Next); b.Next >= Successions {
+		c.Fail("unknown succession")
+	}
+}
+
+// Code implements codec.Value.
+func (b *Block) Code(c *codec.Coder) {
+	b.Header.Code(c)
+	b.Body.Code(c)
+}

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"fmt"
+	"reflect"
+
+	"harborline.example/harborline/internal/codec"
+)
+
+// Each conversation has a range of kinds, in which its new messages take the next free number.
+var constructors, kindOf = index(
+	// Followers and sequencers.
+	conversation{1, 19, kinds{
+		1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice], 6: of[AskTip], 7: of[Tip],
+		8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange], 11: of[AskSlices], 12: of[FoundSlices],
+		13: of[ProposedSlice], 14: of[Started], 17: of[Clock], 18: of[Announcement], 19: of[Hurry],
+	}},
+	// Storage nodes and their users.
+	conversation{20, 34, kinds{
+		20: of[Store], 21: of[Receipt], 22: of[StoreRefused], 23: of[AskShards], 24: of[Shards], 25: of[Holdings],
+		26: of[AskOpen], 27: of[OpenBatches], 29: of[AskFitness], 30: of[Fitness],
+	}},
+	// Gateways and executors.
+	conversation{35, 59, kinds{
+		35: of[IDsFull], 36: of[Joined], 37: of[AskVersions], 38: of[Versions], 39: of[TakeOver], 40: of[Push],
+		41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved], 44: of[AskReads], 45: of[Answers], 46: of[AskRoots],
+		47: of[Roots],
+	}},
+	// Sequencers, among themselves and with storage before they vote.
+	conversation{60, 79, kinds{
+		60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
+		66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts], 72: of[HeldBack], 73: of[AskHead], 74: of[Head],
+		75: of[AskClock], 76: of[ClockReading],
+	}},
+	// The executors of one chain.
+	conversation{80, 99, kinds{
+		80: of[SignedRoot], 81: of[AskSignedRoot], 82: of[AskSnapshot], 83: of[Snapshot], 84: of[AskSnapshotPart],
+		85: of[SnapshotPart], 86: of[AskRecords], 87: of[Records], 88: of[WellFormed],
+	}},
+	// Questions about a chain's history.
+	conversation{100, 109, kinds{
+		100: of[AskSpan], 101: of[SpanShare], 102: of[SpanMissing], 103: of[AskListing], 104: of[ListingShare],
+		105: of[ListingMissing],
+	}},
+)
+
+type kinds map[uint8]func() Message
+
+type conversation struct {
+	first, last uint8
+	kinds       kinds
+}
+
+func of[T any, P codec.Pointer[T]]() Message { return P(new(T)) }
+
+func index(conversations ...conversation) (all [256]func() Message, byType map[reflect.Type]uint8) {
+	byType = map[reflect.Type]uint8{}
+	for _, c := range conversations {
+		for kind, construct := range c.kinds {
+			if kind < c.first || kind > c.last || all[kind] != nil {
+				panic(fmt.Sprintf("kind %d is taken, or outside its range of %d to %d", kind, c.first, c.last))
+			}
+			all[kind], byType[reflect.TypeOf(construct())] = construct, kind
+		}
+	}
+	return all, byType
+}
