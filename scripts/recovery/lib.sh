@@ -1,0 +1,89 @@
+# What the cases share. The script "run" loads this and then one case, in an empty folder and a network namespace of its
+# own. BIN has the programs, and CONTROL is 1 if the case is to leave out its trigger.
+set -u
+T=$PWD H=$BIN/harborline FAILS=0 PATH=$BIN:$PATH
+die() { echo "could not be set up: $*"; exit 2; }
+declare -A PID
+trap '{ for p in "${PID[@]}"; do kill -9 "$p"; done; wait; } 2> /dev/null' EXIT
+trap 'exit 2' INT TERM
+ip link set lo up || die "ip"
+export HARBORLINE_KEYS=$T/keys HARBORLINE_PASSPHRASE=test HARBORLINE_GENESIS=$T/net/genesis.json TMPDIR=$T XDG_RUNTIME_DIR=$T GOMAXPROCS=2
+unset HARBORLINE_DIR HARBORLINE_API_KEY HARBORLINE_CA HARBORLINE_FROM http_proxy https_proxy HTTP_PROXY HTTPS_PROXY
+read -r ACCOUNT SEED < <(payer key)
+echo "$SEED" | "$H" keys import ana > /dev/null 2>&1 || die "importing a key"
+
+say() { printf '[%3ds] %s\n' "$SECONDS" "$*"; }
+wrong() { say "WRONG: $*"; FAILS=$((FAILS + 1)); }
+verdict() { [ $FAILS = 0 ] && { echo "PASS: $1"; exit 0; }; echo "FAIL: $2"; exit 1; }
+hosts() { local i; for i in $(seq "$1"); do printf '"127.0.0.1", '; done; }
+brief() { tr '\n' ' ' | cut -c1-"${1:-240}"; }
+
+# make_net SEQUENCERS STORAGE_NODES [MORE OF THE TOPOLOGY]: with 2 gateways, and the chain payments with 3 executors.
+make_net() {
+	cat > topology.toml <<TOML
+name = "test"
+first_port = 12000
+admins = ["$ACCOUNT"]
+gateways = [$(hosts 2)]
+sequencers = [$(hosts "$1")]
+storage = [$(hosts "$2")]
+[[chain]]
+name = "payments"
+app = "payments"
+accounts = ["$ACCOUNT"]
+balance = 1_000_000_000
+executors = [$(hosts 3)]
+${3:-}
+TOML
+	echo '{}' > empty.json
+	"$H" init topology.toml net > /dev/null || die "init"
+	NODES=$(ls net/nodes) GATEWAYS=$(of gateway) SEQUENCERS=$(of sequencer) STORAGE=$(of storage) EXECUTORS=$(of executor)
+}
+# The chain of shop.go, for make_net.
+SHOP="[[chain]]
+name = \"shop\"
+app = \"shop\"
+app_version = 1
+genesis = \"empty.json\"
+executors = [$(hosts 3)]"
+of() { ls net/nodes | grep "^$1"; }
+but() { grep -vxF "$(printf '%s\n' "$@")" <<< "$NODES"; }
+data() { echo "net/nodes/$1/data"; }
+empty() { local n; for n in "$@"; do rm -rf "$(data "$n")"; done; }
+# put_back FOLDER NODE...: each node's whole folder, as the manual says.
+put_back() { local n; for n in "${@:2}"; do rm -r "net/nodes/$n"; cp -a "$1/$n" net/nodes/; done; }
+# give_archive FOLDER NODE...
+give_archive() {
+	local n; mkdir -p "$1"
+	for n in "${@:2}"; do printf '\n[archive]\nfolder = "%s"\nkeep = "0"\nsegment = "64KiB"\n' "$T/$1" >> "net/nodes/$n/node.toml"; done
+}
+setting() { sed -n "s/^$2 = ['\"]\(.*\)['\"]/\1/p" "net/nodes/$1/node.toml"; }
+start() {
+	local n p
+	for n in "$@"; do
+		p=$H; [ -z "${SHIFT:-}" ] || p=$BIN/shifted; [[ $n != *shop* ]] || p=shop
+		"$p" node "net/nodes/$n" >> "$n.log" 2>&1 & PID[$n]=$!
+	done
+}
+signal() { local s=$1 n; shift; for n in "$@"; do kill "-$s" "${PID[$n]}"; done; }
+stop() { local n; signal "$@"; shift; for n in "$@"; do wait "${PID[$n]}"; unset "PID[$n]"; done; } 2> /dev/null
+alive() { kill -0 "${PID[$1]}" 2> /dev/null; }
+ended() { local n; for n in "$@"; do alive "$n" || echo -n "$n "; done; }
+# revive NODE...: starts those that have ended, as a supervisor does.
+revive() { start $(ended "$@"); }
+metric() { curl -sm 2 "http://$(setting "$1" admin)/metrics" | awk -v m="harborline_$2" '$1 == m { v = $2 } END { printf "%.0f", v }'; }
+slot() { metric "${1:-sequencer-0}" sequencer_slot; }
+past() { [ "$(slot)" -gt "$1" ]; }
+is_ready() { curl -sfm 2 -o /dev/null "http://$(setting "$1" admin)/readyz"; }
+# within SECONDS COMMAND...
+within() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep 0.3; done; }
+all_ready() { local n; for n in "$@"; do is_ready "$n" || return 1; done; }
+unready() { local n; for n in "$@"; do is_ready "$n" || echo -n "$n "; done; }
+ready() { local s=$1; shift; within "$s" all_ready "$@"; }
+boot() { start $NODES; ready 90 $NODES || die "the network did not come up: $(unready $NODES)"; }
+pays() { WAIT=3s payer send 1 1 2> /dev/null | tee -a record | grep -q committed; }
+# pay RATE SECONDS FILE: all must commit.
+pay() { payer send "$1" "$2" > "$3" 2> /dev/null; [ "$(grep -c committed "$3")" = $(($1 * $2)) ] || die "payments did not commit"; }
+status() { "$H" status --nodes --timeout 5s 2>&1 | sed -n '/^The network/,$p' | brief "${1:-400}"; }
+# successor NAME PORT [FLAG...]: makes a node's folder, and prints KEY@HOST:PORT.
+successor() { "$H" keygen "net/nodes/$1" --address "127.0.0.1:$2" --genesis net/genesis.json "${@:3}" 2> /dev/null; }
