@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"time"
@@ -25,8 +26,8 @@ func open(ctx context.Context, dir string, log *slog.Logger) (*layout.Folder, er
 			return nil, failure
 		}
 		var failures []error
-		for _, gateway := range network.Gateways().Held() { // one that is behind, or lies, may show too little
-			if _, failure = refresh(ctx, network, gateway); errors.Is(failure, wire.ErrNewerRules) {
+		for failure := range refreshFromAll(ctx, network) { // one that is behind, or lies, may show too little
+			if errors.Is(failure, wire.ErrNewerRules) {
 				return nil, failure
 			}
 			failures = append(failures, failure)
@@ -56,6 +57,31 @@ func open(ctx context.Context, dir string, log *slog.Logger) (*layout.Folder, er
 		}
 	}
 	return folder, err
+}
+
+// refreshFromAll asks every gateway at once, so that a frozen one delays nothing. It yields each one's error, or nil,
+// once network has learnt from its answer.
+func refreshFromAll(ctx context.Context, network *wire.Network) iter.Seq[error] {
+	return func(yield func(error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		before := network.Clone()
+		gateways := before.Gateways().Held()
+		answers := make(chan error, len(gateways))
+		for _, gateway := range gateways {
+			go func() {
+				told := before.Clone()
+				_, err := refresh(ctx, told, gateway)
+				network.Adopt(told)
+				answers <- err
+			}()
+		}
+		for range gateways {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
 }
 
 func mayBeOutdated(err error) bool {

@@ -3,9 +3,11 @@ package daemon
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -157,6 +159,30 @@ func TestANewNodeWaitsForAGateway(t *testing.T) {
 	s.holdKey(sig.GenerateKey())
 	_, err := open(t.Context(), s.dir, quiet)
 	require.ErrorIs(t, err, layout.ErrUnseated, "a gateway has answered")
+}
+
+func TestAFrozenGatewayDoesNotHoldUpANewNode(t *testing.T) {
+	s := newStage(t)
+	frozen := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}))
+	defer frozen.Close()
+	first := s.network.Entry(s.network.Gateways().Nodes[0])
+	second := first
+	first.URL, second.Index, second.Member = frozen.URL, 1, wire.Member{Key: sig.GenerateKey().Public(), Address: "second:7400"}
+	s.admit(wire.Change{Revision: 1, Seat: &first})
+	s.admit(wire.Change{Revision: 2, Seat: &second})
+	s.save()
+	key := sig.GenerateKey()
+	s.holdKey(key)
+	s.seat(own, func(m *wire.Member) { m.Key = key.Public() })
+
+	ctx, cancel := context.WithTimeout(t.Context(), askTimeout) // which is all that the first gateway may take
+	defer cancel()
+	folder, err := open(ctx, s.dir, quiet)
+	require.NoError(t, err)
+	require.NoError(t, folder.Close())
 }
 
 func TestAnOwnerWhoListsANodesKeysChangesNothingForIt(t *testing.T) {
