@@ -38,7 +38,7 @@ var layers = [][]string{
 		"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host",
 		"internal/agent", "internal/archive", "internal/audit", "internal/sim", "internal/sequencer/pool/pooltest",
 	},
-	{"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "executor"},
+	{"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor"},
 	{
 		"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples",
 		"scripts",

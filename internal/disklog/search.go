@@ -51,15 +51,7 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}
-	found = map[Segment]match{}
-	slices.SortStableFunc(files, func(a, b node.ArchivedFile) int { return a.Stored.Compare(b.Stored) })
-	for _, file := range files {
-		n, ok := parseName(file.Name)
-		earlier, several := found[n.segment]
-		if ok && file.Size > 0 && (!several || earlier.salt != n.salt || earlier.size < file.Size) {
-			found[n.segment] = match{listing{n.identity, file.Size}, earlier.ambiguous || (several && earlier.salt != n.salt)}
-		}
-	}
+	found = likeliest(files)
 	maps.DeleteFunc(found, func(_ Segment, m match) bool { return m.ambiguous && s.searches.noGuessing })
 	s.searches.mu.Lock()
 	defer s.searches.mu.Unlock()
@@ -68,6 +60,20 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 	}
 	s.searches.results[first] = found
 	return found, nil
+}
+
+// likeliest picks one file for each number.
+func likeliest(files []node.ArchivedFile) map[Segment]match {
+	found := map[Segment]match{}
+	slices.SortStableFunc(files, func(a, b node.ArchivedFile) int { return a.Stored.Compare(b.Stored) })
+	for _, file := range files {
+		n, ok := parseName(file.Name)
+		earlier, several := found[n.segment]
+		if ok && file.Size > 0 && (!several || earlier.salt != n.salt || earlier.size < file.Size) {
+			found[n.segment] = match{listing{n.identity, file.Size}, earlier.ambiguous || (several && earlier.salt != n.salt)}
+		}
+	}
+	return found
 }
 
 // forgetSearches has the next ones ask the archive again, which may have been the wrong one.

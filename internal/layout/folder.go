@@ -63,15 +63,11 @@ type Folder struct {
 
 // Open locks a node's folder. It refuses one that is in use, or whose data is another node's, another
 // network's or of a newer format. It erases a key that has retired.
-func Open(dir string) (f *Folder, err error) {
-	f = &Folder{Dir: dir, lock: flock.New(filepath.Join(dir, lockFile))}
-	if f.Settings, err = ReadSettings(dir); err != nil {
-		return nil, err
+func Open(dir string) (*Folder, error) {
+	if has(DataDir(dir), RestoringFile) {
+		return nil, fmt.Errorf(`the restore of %s has not ended; if it was cut short, run "harborline restore" again`, dir)
 	}
-	if f.Network, err = LoadNetwork(dir); err != nil {
-		return nil, err
-	}
-	next, err := f.findSeat()
+	f, next, err := read(dir)
 	if errors.Is(err, wire.ErrRetired) {
 		return nil, errors.Join(err, EraseKey(dir))
 	} else if err != nil {
@@ -81,10 +77,8 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, fmt.Errorf("%s: api: a gateway needs an address for clients, such as \"0.0.0.0:7400\"",
 			filepath.Join(dir, settingsFile))
 	}
-	if locked, err := f.lock.TryLock(); err != nil {
+	if f.lock, err = Lock(dir); err != nil {
 		return nil, err
-	} else if !locked {
-		return nil, fmt.Errorf("%s is in use by another process: stop that one first", dir)
 	}
 	if err = f.claimData(); err == nil && next { // if a crash undoes this, the next start does it again
 		if err = EraseKey(dir); errors.Is(err, ErrKeyMayRemain) {

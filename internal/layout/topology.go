@@ -50,6 +50,8 @@ type Topology struct {
 	StorageGroups uint8 `toml:"storage_groups,omitempty"`
 	// SlotMicros, if set, replaces the default of wire.Params.
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
+	// LifetimeSeconds does too.
+	LifetimeSeconds uint32 `toml:"lifetime_seconds,omitempty"`
 	// RunAhead, if set, goes into the settings of each executor whose folder is made from the topology.
 	RunAhead node.RunAhead `toml:"run_ahead,omitempty"`
 	// BatchSlots likewise goes into the settings of each gateway.
@@ -114,6 +116,8 @@ func (t *Topology) Check() error {
 		return errors.New("first_port: give a port from 1 to 65535")
 	case t.SlotMicros != 0 && (t.SlotMicros < 1000 || t.SlotMicros > 1_000_000):
 		return errors.New("slot_micros: give 1000 to 1000000 microseconds")
+	case t.LifetimeSeconds != 0 && (t.LifetimeSeconds < 20 || t.LifetimeSeconds > 600):
+		return errors.New("lifetime_seconds: give 20 to 600 seconds")
 	case t.BatchSlots > maxBatchSlots:
 		return errBatchSlots
 	case !t.RunAhead.Valid():

@@ -64,7 +64,7 @@ func (n *Node) latest() *process {
 func (n *Node) DataDir() string { return layout.DataDir(n.Dir) }
 
 // LogPath is the file that takes the node's output.
-func (n *Node) LogPath() string { return filepath.Join(n.Dir, "node.log") }
+func (n *Node) LogPath() string { return filepath.Join(n.Dir, layout.LogFile) }
 
 // AdminURL is the base of /metrics, /readyz and /debug/pprof/.
 func (n *Node) AdminURL() string { return "http://" + n.Settings.Admin }

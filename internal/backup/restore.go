@@ -1,0 +1,263 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/storage"
+	"harborline.example/harborline/internal/wire"
+)
+
+// ErrDamaged says that a backup is not as it was written.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// Restored is what a restore has done for one node.
+type Restored struct {
+	Node   string `json:"node"`
+	Folder string `json:"folder"`
+	// Survived says that the folder had data, and was left as it was.
+	Survived bool      `json:"survived"`
+	Taken    time.Time `json:"taken,omitzero"` // of the backup
+	// FromArchive is the number of later segments that the node's archive had.
+	FromArchive int `json:"segments_from_archive"`
+}
+
+// Options are the choices of a restore.
+type Options struct {
+	// NoArchive leaves out what was archived after the backup.
+	NoArchive bool
+	// Done hears of each node.
+	Done func(Restored)
+}
+
+// Check reads all of a backup, and returns what it holds if that is as it was written.
+func Check(ctx context.Context, from string) (copied []Copied, _ error) {
+	err := eachPart(from, func(part string, m *manifest) error {
+		for _, name := range slices.Sorted(maps.Keys(m.Files)) {
+			err := m.read(filepath.Join(from, part), name, func(content io.Reader, check func(file) error) error {
+				f, err := digest(ctx, content, io.Discard, func() error { return nil })
+				if err != nil {
+					return err
+				}
+				return check(f)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if m.Node != "" {
+			copied = append(copied, Copied{m.Node, len(m.Files), m.bytes()})
+		}
+		return nil
+	})
+	return copied, err
+}
+
+// eachPart visits the manifest of a backup, and then those of its nodes.
+func eachPart(from string, visit func(part string, m *manifest) error) error {
+	top, err := readManifest(from)
+	if err == nil {
+		err = visit(".", top)
+	}
+	for i := 0; err == nil && i < len(top.Parts); i++ {
+		var m *manifest
+		if m, err = readManifest(filepath.Join(from, top.Parts[i])); err == nil {
+			err = visit(top.Parts[i], m)
+		}
+	}
+	return err
+}
+
+// read opens a file of a backup, and gives use the check that its content must pass.
+func (m *manifest) read(dir, name string, use func(content io.Reader, check func(file) error) error) error {
+	path := filepath.Join(dir, filepath.FromSlash(name))
+	content, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %s is missing", ErrDamaged, path)
+	} else if err != nil {
+		return err
+	}
+	defer content.Close()
+	return use(content, func(f file) error {
+		if f.SHA256 != m.Files[name].SHA256 {
+			return fmt.Errorf("%w: %s has changed since it was written", ErrDamaged, path)
+		}
+		return nil
+	})
+}
+
+// Restore puts a backup back in dir, for each node that has no data there. It replaces no file that has survived.
+// Sequencers and storage nodes also get what they archived after the backup.
+//
+// A node does not start from a restore that was cut short, and the same call finishes that.
+func Restore(ctx context.Context, from, dir string, o Options) error {
+	if _, _, err := absolute(dir, from); err != nil {
+		return err
+	}
+	return eachPart(from, func(part string, m *manifest) error {
+		r := restore{Options: o, manifest: m, from: filepath.Join(from, part)}
+		r.writer = writer{ctx: ctx, dir: filepath.Join(dir, part), owner: m.Owner}
+		return r.run()
+	})
+}
+
+// RestoreFromArchive is Restore for a node that has its key and settings in dir, and no backup.
+func RestoreFromArchive(ctx context.Context, dir string, done func(Restored)) error {
+	f, err := layout.Read(dir)
+	if err != nil {
+		return err
+	}
+	if f.Settings.Archive == nil || extenders[f.Self.Role] == nil {
+		return fmt.Errorf("%s is not the folder of a sequencer or storage node with an archive", dir)
+	}
+	r := restore{Options: Options{Done: done}, manifest: &manifest{Network: f.Network.ID, Node: f.Network.Name(f.Self)}}
+	r.writer = writer{ctx: ctx, dir: dir}
+	return r.run()
+}
+
+// extenders give a role's data the later segments of its archive. An executor computes its own again.
+var extenders = map[wire.Role]func(node.Config) (int, error){
+	wire.RoleSequencer: sequencer.Extend,
+	wire.RoleStorage:   storage.Extend,
+}
+
+// restore is that of one folder.
+type restore struct {
+	Options
+	*manifest
+	writer
+	from string
+}
+
+func (r *restore) run() error {
+	if err := r.refuseOthers(); err != nil {
+		return err
+	}
+	if info, err := os.Stat(r.dir); err == nil && ownerOf(info) != "root" {
+		r.owner = ownerOf(info)
+	}
+	if r.Node == "" {
+		return r.copyMissing()
+	}
+	result := Restored{Node: r.Node, Folder: r.dir, Taken: r.Taken, Survived: layout.HasData(r.dir)}
+	if !result.Survived {
+		var err error
+		if result.FromArchive, err = r.fill(); err != nil {
+			return fmt.Errorf("restoring %s: %w", r.Node, err)
+		}
+	}
+	r.Done(result)
+	return nil
+}
+
+// refuseOthers keeps a backup out of the folder of another network or node.
+func (r *restore) refuseOthers() error {
+	network, err := layout.LoadNetwork(r.dir)
+	switch f, _ := layout.Read(r.dir); {
+	case err != nil:
+		return nil
+	case network.ID != r.Network:
+		return fmt.Errorf("%s belongs to another network than the backup %s", r.dir, r.from)
+	case r.Node == "" && layout.IsNodeDir(r.dir):
+		return fmt.Errorf("%s is one node's folder, so name that node's folder in %s", r.dir, r.from)
+	case r.Node != "" && !layout.IsNodeDir(r.dir) && len(nodeDirs(r.dir, nodeDepth)) > 0:
+		return fmt.Errorf("%s is a network's folder, and %s the backup of one node: name that node's folder", r.dir, r.from)
+	case r.Node == "" || f == nil || f.Key == nil:
+		return nil
+	case f.Self == wire.NodeID{}:
+		return fmt.Errorf("%s has a key without a seat, and the backup of %s brings its own: name an empty folder", r.dir, r.Node)
+	case network.Name(f.Self) != r.Node:
+		return fmt.Errorf("%s is the folder of %s, and %s the backup of %s", r.dir, network.Name(f.Self), r.from, r.Node)
+	}
+	return nil
+}
+
+func (r *restore) fill() (fromArchive int, err error) {
+	data := layout.DataDir(r.dir)
+	if err := r.makeFolder(data); err != nil {
+		return 0, err
+	}
+	lock, err := layout.Lock(r.dir)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	if layout.HasData(r.dir) {
+		return 0, fmt.Errorf("%s has just got data: keep its node from starting", r.dir)
+	}
+	if err := errors.Join(r.own(lock.Path()), r.begin()); err != nil {
+		return 0, err
+	}
+	if err := r.copyMissing(); err != nil {
+		return 0, err
+	}
+	if fromArchive, err = r.extend(); err != nil {
+		return 0, err
+	}
+	return fromArchive, errors.Join(os.Remove(filepath.Join(data, layout.RestoringFile)), durable.SyncDir(durable.OS, data))
+}
+
+// begin marks the data as unfinished and as old, and removes what an earlier restore has left there.
+func (r *restore) begin() error {
+	marks := []string{layout.RestoringFile, node.BackupMark}
+	data := layout.DataDir(r.dir)
+	if err := os.WriteFile(filepath.Join(data, layout.RestoringFile), nil, 0o644); err != nil { // with no draft, which would look like data
+		return err
+	}
+	if err := r.sync(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(data)
+	for i := 0; err == nil && i < len(entries); i++ {
+		if name := entries[i].Name(); !slices.Contains(marks, name) && (name == node.NewDiskMark || !layout.Disposable(name)) {
+			err = os.RemoveAll(filepath.Join(data, name))
+		}
+	}
+	if err == nil {
+		_, err = r.writer.write(filepath.Join(layout.DataDir(""), node.BackupMark), 0o644, strings.NewReader(""))
+	}
+	return err
+}
+
+func (r *restore) copyMissing() error {
+	for _, name := range slices.Sorted(maps.Keys(r.Files)) {
+		if _, err := os.Lstat(filepath.Join(r.dir, name)); err == nil {
+			continue
+		}
+		if err := r.read(r.from, name, func(content io.Reader, check func(file) error) error {
+			_, err := r.writeIf(name, r.Files[name].Mode, content, check)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return r.sync()
+}
+
+func (r *restore) extend() (int, error) {
+	f, err := layout.Read(r.dir)
+	if err != nil || r.NoArchive || f.Settings.Archive == nil || extenders[f.Self.Role] == nil {
+		return 0, err
+	}
+	cfg := node.Config{Self: f.Self, Network: f.Network, FS: durable.OS, Dir: layout.DataDir(r.dir)}
+	if cfg.Archiving, err = f.Archiving(r.ctx); err != nil {
+		return 0, err
+	}
+	count, err := extenders[f.Self.Role](cfg)
+	if err != nil {
+		return 0, err
+	}
+	return count, filepath.WalkDir(cfg.Dir+"/", func(path string, _ os.DirEntry, _ error) error { return r.own(path) })
+}

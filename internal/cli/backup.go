@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/internal/backup"
+	"harborline.example/harborline/internal/disklog"
+)
+
+func backupCommand() *cobra.Command {
+	var check bool
+	cmd := plain(&cobra.Command{
+		Use:   "backup FOLDER BACKUP",
+		Short: "Copy the folder of a node, or of a network with its nodes, while they run",
+		Long: "Copy the folder of a node, or of a network with all the nodes in it, while they run. The backup holds their keys.\n" +
+			"Across machines, back up executors first, then sequencers, and storage nodes last.",
+		Example: "  harborline backup net /mnt/backups/monday\n  harborline backup --check /mnt/backups/monday",
+		Args:    oneFewerWith(&check, 2),
+	}, func(in *Invocation, args []string) (err error) {
+		var nodes []backup.Copied
+		to := args[len(args)-1]
+		if check {
+			nodes, err = backup.Check(in.ctx, to)
+		} else {
+			nodes, err = backup.Take(in.ctx, args[0], to)
+		}
+		if err != nil {
+			return err
+		}
+		return in.Print(map[string]any{"backup": to, "nodes": nodes}, func(w io.Writer) {
+			var names []string
+			var bytes int64
+			for _, n := range nodes {
+				names, bytes = append(names, n.Node), bytes+n.Bytes
+			}
+			fmt.Fprintf(w, "%s is a whole backup of %s, in %s.\n", to, someOf(names), humanize.IBytes(uint64(bytes)))
+		})
+	})
+	cmd.Flags().BoolVar(&check, "check", false, "only read a BACKUP, and compare it with its checksums")
+	return cmd
+}
+
+// oneFewerWith is cobra.ExactArgs for a command whose flag stands in for its first argument.
+func oneFewerWith(flag *bool, count int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if *flag {
+			return cobra.ExactArgs(count-1)(cmd, args)
+		}
+		return cobra.ExactArgs(count)(cmd, args)
+	}
+}
+
+func restoreCommand() *cobra.Command {
+	var o backup.Options
+	var noBackup bool
+	cmd := plain(&cobra.Command{
+		Use:   "restore BACKUP FOLDER",
+		Short: "Put back the nodes that have lost their data, from a backup and their archives",
+		Long: "Put back the nodes that have lost their data, from a backup and from what they archived after it. A node that still\n" +
+			`has data is left as it is. Then start the nodes. If nothing is ordered, go on with "harborline recover".`,
+		Example: "  harborline restore /mnt/backups/monday net\n  harborline restore --no-backup net/nodes/sequencer-2",
+		Args:    oneFewerWith(&noBackup, 2),
+	}, func(in *Invocation, args []string) error {
+		o.Done = func(r backup.Restored) { in.printDone(r, func(w io.Writer) { describeRestored(w, r) }) }
+		if noBackup {
+			return backup.RestoreFromArchive(in.ctx, args[0], o.Done)
+		}
+		err := backup.Restore(in.ctx, args[0], args[1], o)
+		if errors.Is(err, disklog.ErrUnreachable) {
+			err = fmt.Errorf("%w\nRun this again once the archive answers. If it is gone for good, add --no-archive", err)
+		}
+		return err
+	})
+	cmd.Flags().BoolVar(&o.NoArchive, "no-archive", false, "leave out what was archived after the backup")
+	cmd.Flags().BoolVar(&noBackup, "no-backup", false, "use only the archive that a node's FOLDER names")
+	cmd.MarkFlagsMutuallyExclusive("no-archive", "no-backup")
+	return cmd
+}
+
+func describeRestored(w io.Writer, r backup.Restored) {
+	switch name := safe(r.Node); {
+	case r.Survived:
+		fmt.Fprintf(w, "%s has data in %s, and is left as it is. To restore it all the same, move that data away.\n", name, r.Folder)
+	case r.Taken.IsZero():
+		fmt.Fprintf(w, "%s is restored from %d segments of its archive.\n", name, r.FromArchive)
+	case r.FromArchive > 0:
+		fmt.Fprintf(w, "%s is restored as of %s, with %d later segments from its archive.\n",
+			name, r.Taken.Format(time.RFC3339), r.FromArchive)
+	default:
+		fmt.Fprintf(w, "%s is restored as of %s.\n", name, r.Taken.Format(time.RFC3339))
+	}
+}

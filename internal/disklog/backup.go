@@ -1,0 +1,121 @@
+package disklog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/node"
+)
+
+// IsSegment reports whether a file's name is that of a segment.
+func IsSegment(name string) bool {
+	_, ok := parseName(name)
+	return ok
+}
+
+// Written is the length of a segment's file without the zeros that its log has prepared for later records. A copy of
+// so many bytes is what a crash could have left, also while the log goes on. A longer one could have zeros in place of
+// records that the later ones show to be synced, which is damage.
+func Written(file io.ReaderAt, size int64) (int64, error) {
+	buf := make([]byte, windowBytes)
+	for end := size; end > 0; {
+		from := max(end-int64(len(buf)), 0)
+		n, err := file.ReadAt(buf[:end-from], from)
+		if err != nil && !errors.Is(err, io.EOF) { // sealing shortens a file
+			return 0, err
+		}
+		for i, b := range slices.Backward(buf[:n]) {
+			if b != 0 {
+				return min(roundUp(from+int64(i)+1, diskBlockBytes), size), nil
+			}
+		}
+		end = from
+	}
+	return 0, nil
+}
+
+// Extension says how Extend treats the later segments.
+type Extension struct {
+	// Fetch copies them to the disk, up to the first that is missing. Otherwise they are only entered in the catalog.
+	Fetch bool
+	// Before is called ahead of the first change.
+	Before func() error
+}
+
+// Extend gives a core's log, which is from a backup and not open, the segments that were archived after the backup
+// was taken. It returns how many. They may be of another disk of the seat, or of a lost log, so the log's owner must
+// check what it reads.
+func Extend(cfg node.Config, name string, how Extension) (int, error) {
+	s, _, err := openSegments(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), meter(cfg.Archiving.Archive, prometheus.NewRegistry()))
+	if err != nil {
+		return 0, err
+	}
+	defer s.close()
+	later, err := s.later(how.Fetch)
+	if err == nil && len(later) > 0 && how.Before != nil {
+		err = how.Before()
+	}
+	if err != nil {
+		return 0, err
+	}
+	for _, segment := range slices.Sorted(maps.Keys(later)) {
+		if how.Fetch {
+			err = s.fetch(segment, later[segment])
+		} else if err = s.catalog.set(segment, later[segment]); err == nil {
+			err = s.remove(segment, later[segment])
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return len(later), nil
+}
+
+// later finds the archive's files past the log's end: a longer copy of its last segment, and those that follow it.
+func (s *segments) later(unbroken bool) (map[Segment]listing, error) {
+	files, err := s.archive.List(s.fs.PathBase(s.dir) + "/0")
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	last := Segment(s.newest.Load())
+	own, ownSize := s.identityOf(last), int64(0)
+	if s.has(last) {
+		if ownSize, err = s.fileSize(segmentName{last, own}); err != nil {
+			return nil, err
+		}
+	}
+	files = slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
+		n, _ := parseName(file.Name)
+		return n.segment < last || (n.segment == last && (!s.has(last) || n.salt != own.salt || file.Size <= ownSize))
+	})
+	found := map[Segment]listing{}
+	for segment, m := range likeliest(files) {
+		found[segment] = m.listing
+	}
+	gap := last + 1
+	for found[gap].size > 0 {
+		gap++
+	}
+	maps.DeleteFunc(found, func(segment Segment, _ listing) bool { return unbroken && segment > gap })
+	return found, nil
+}
+
+// fetch copies an archived segment to the disk, in place of any shorter copy there.
+func (s *segments) fetch(segment Segment, l listing) error {
+	id := l.identity
+	if s.has(segment) {
+		id = s.identityOf(segment)
+	}
+	return durable.Replace(s.fs, s.path(segment, id), func(file vfs.File) error {
+		whole := io.NewSectionReader(s.copyOf(segment, l.identity), 0, l.size)
+		_, err := io.CopyBuffer(struct{ io.Writer }{file}, whole, make([]byte, archiveStepBytes)) // in few requests
+		return err
+	})
+}

@@ -1,0 +1,5 @@
+package node
+
+// BackupMark is the file that a backup leaves in its copy of a node's Dir. That disk is known to be old, so a sequencer
+// that finds the mark signs only once it has joined a running log or a new era, and then removes it.
+const BackupMark = "from-backup"
