@@ -28,7 +28,7 @@ type Leg struct {
 	Args any
 	// Memo is signed and stored, but not shown to the application.
 	Memo []byte
-	// Signer makes the call. If zero, it is the first key given to Build.
+	// Signer makes the call. If zero, it is the first key given to Build. See also EthereumSigner and PasskeySigner.
 	Signer PublicKey
 }
 
@@ -89,7 +89,7 @@ func build(n *Network, d Draft, keys []*Key) (*Submission, error) {
 	if err := s.body.Header.Check(n); err != nil {
 		return nil, badSubmission(err)
 	}
-	s.id = s.body.Header.ID()
+	s.id = s.body.Bind(n)
 	s.signLegs(keys)
 	if err := s.encode(); err != nil {
 		return nil, err
@@ -125,7 +125,6 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 		if s.body.Legs[i], err = leg.unsigned(keys); err != nil {
 			return err
 		}
-		h.Legs[i].Digest = s.body.Legs[i].Digest()
 	}
 	for _, m := range d.Messages {
 		if len(m.Data) > wire.MaxMessageBytes {

@@ -27,8 +27,11 @@ type (
 	//		Groups     *GroupChange
 	//		Admins     *Admins
 	//		Suspension *Suspension
-	//		// Rules makes the change a switch to them. Only the sequencers make one, and it has no other field.
+	//		// Rules makes the change a switch to them. Only the sequencers make one, and it has no field but ClientFormat.
 	//		Rules Rules
+	//		// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
+	//		ClientFormat uint32
+	//		Unknown      *UnknownChange
 	//	}
 	//
 	//	// Digest is what the owner and the admins sign.
@@ -42,6 +45,12 @@ type (
 	//
 	//	// Rules numbers the versions of all that decides what a slot may hold and what its calls do.
 	//	type Rules uint8
+	//
+	//	// UnknownChange is one of a kind that a later release has added.
+	//	type UnknownChange struct {
+	//		Kind uint8
+	//		Body []byte
+	//	}
 	Change = wire.Change
 	// SignedChange is a Change with the approvals of its owner and the network's admins.
 	//

@@ -93,16 +93,7 @@ func (s *Submission) Sign(keys ...*Key) error {
 
 // AddSignature takes a signature of the ID that was made elsewhere.
 func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
-	if !slices.Contains(s.Unsigned(), signer) || !signer.Verify(s.id, signature) {
-		return newError(CodeBadSignature, "this is not a signature that the submission lacks")
-	}
-	s.abroad.Store(true)
-	for i := range s.body.Legs {
-		if leg := &s.body.Legs[i]; leg.Signer == signer {
-			leg.Signature = signature
-		}
-	}
-	return s.encode()
+	return s.addSignature(&wire.Leg{Signer: signer, Signature: signature})
 }
 
 // Unsigned lists the signers who have yet to sign.

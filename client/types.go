@@ -180,6 +180,9 @@ type (
 	//		LifetimeSeconds uint32
 	//		// StorageGroups is how many groups the genesis's storage nodes form.
 	//		StorageGroups uint8
+	//		// ObjectionSeconds is how long a chain's owner may object to one that the admins appoint, or zero for the default.
+	//		// Only a genesis of version 4 or later can state it, and it is the Genesis that codes it.
+	//		ObjectionSeconds uint32
 	//	}
 	//
 	//	// Registry lists the network's nodes and chains.
@@ -246,6 +249,9 @@ type (
 	//		LifetimeSeconds uint32
 	//		// StorageGroups is how many groups the genesis's storage nodes form.
 	//		StorageGroups uint8
+	//		// ObjectionSeconds is how long a chain's owner may object to one that the admins appoint, or zero for the default.
+	//		// Only a genesis of version 4 or later can state it, and it is the Genesis that codes it.
+	//		ObjectionSeconds uint32
 	//	}
 	Network = wire.Network
 	// Chain is a chain's entry in the registry.
@@ -268,6 +274,8 @@ type (
 	//		Upgrades []Upgrade // past and coming, by ascending slot
 	//		// StateLimit is in bytes, or zero for the default. Only a change can state one, and it is the Change that codes it.
 	//		StateLimit uint64
+	//		// Options are likewise coded by the Change, or by a genesis of version 4 or later.
+	//		Options ChainOptions
 	//	}
 	//
 	//	// Owned reports whether the chain has an owner. Anyone can sign for the zero key, so it stands for none.
@@ -278,6 +286,24 @@ type (
 	//
 	//	// VersionAt is the version of the application that runs a slot.
 	//	func (*Chain) VersionAt(slot Slot) uint32
+	//
+	//	// ChainOptions are the parts of a chain's entry that a client needs for no signature or proof.
+	//	type ChainOptions struct {
+	//		// Sponsors are those of whom each leg needs a Pass, if there are any.
+	//		Sponsors []PublicKey
+	//		// MaxLegBytes, unless zero, bounds an entry of the chain's sections.
+	//		MaxLegBytes uint32
+	//		EVM         EVMOptions
+	//		// Unknown has the options that later releases add, encoded. Clients hash them and go on. Nodes admit none.
+	//		Unknown []byte
+	//	}
+	//
+	//	// EVMOptions are all zero unless the chain runs the EVM.
+	//	type EVMOptions struct {
+	//		ChainID      uint64 // as in EIP-155; no two chains of a network may share one
+	//		BlockMillis  uint32 // the least time between blocks, or zero for a block in each slot
+	//		GasPerSecond uint64
+	//	}
 	Chain = wire.Chain
 )
 
@@ -291,6 +317,7 @@ const (
 	Busy      = wire.Busy      // a chain reached a limit on open or waiting work
 	NoHold    = wire.NoHold    // a leg needs a hold that its chain does not grant to this bundle's chains
 	StateFull = wire.StateFull // a call would take its chain's state past its limit
+	Overtaken = wire.Overtaken // a leg that was sent later in the same lane reached the log first
 	Disputed  = wire.Disputed  // the bundle's chains give different reasons
 )
 

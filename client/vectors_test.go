@@ -35,6 +35,7 @@ func hexOf(v codec.Value) string { return hex.EncodeToString(codec.Encode(v)) }
 func TestVectors(t *testing.T) {
 	v := vectors{t, sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 7, Gateways: 1, Chains: 3, Executors: 3},
 		func(g *wire.Genesis) {
+			g.Version = 3 // so that these vectors keep the bytes that they were released with
 			g.Params = wire.Params{
 				Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000,
 				LifetimeSeconds: 600,
@@ -259,7 +260,7 @@ func (v vectors) members() object {
 		seat(1, wire.RoleSequencer, 0, wire.Gateway{Member: wire.Member{Key: successor.Public()}}),
 		seat(2, wire.RoleGateway, uint8(v.n.Gateways().Size()), added), seat(3, wire.RoleGateway, 0, wire.Gateway{}),
 		{Slot: 33, Change: wire.Change{Revision: 4, Admins: &wire.Admins{Keys: []sig.PublicKey{{7}}, Threshold: 1}}},
-		{Slot: 34, Change: wire.Change{Rules: wire.NewestRules}},
+		{Slot: 34, Change: wire.SwitchTo(3)},
 		{Slot: 35, Change: wire.Change{Revision: 5, Suspension: &wire.Suspension{Chain: 3, Suspended: true}}},
 		{Slot: 36, Change: wire.Change{Revision: 6, Groups: &wire.GroupChange{Add: []wire.Member{{Key: sig.PublicKey{6}}}}}},
 		{Slot: 37, Change: wire.Change{Revision: 7, Groups: &wire.GroupChange{Use: []uint32{0, 1}}}},

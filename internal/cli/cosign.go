@@ -24,13 +24,13 @@ type signedFile struct {
 	Submission []byte `json:"submission"`
 }
 
-// signedLegs gives the signatures too, which a Draft leaves out.
-func signedLegs(s *client.Submission) []wire.Leg {
+// signedBody gives the signatures too, which a Draft leaves out.
+func signedBody(s *client.Submission) *wire.Submission {
 	var body wire.Submission
 	if err := codec.Decode(s.Bytes(), &body); err != nil {
 		panic(err) // the client has decoded the same bytes
 	}
-	return body.Legs
+	return &body
 }
 
 func (in *Invocation) load(path string) (*client.Submission, error) {
@@ -50,8 +50,9 @@ func (in *Invocation) load(path string) (*client.Submission, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, leg := range signedLegs(s) {
-		if leg.Signature != (client.Signature{}) && !leg.Signer.Verify(s.ID(), leg.Signature) {
+	body := signedBody(s)
+	for _, leg := range body.Legs {
+		if leg.Signature != (client.Signature{}) && !body.Header.SignedBy(s.ID(), &leg) {
 			return nil, badInput("%s: the signature of %s does not hold", path, in.keys.nameOf(leg.Signer))
 		}
 	}
@@ -72,12 +73,8 @@ func (in *Invocation) merge(paths []string) (*client.Submission, error) {
 		if other.ID() != s.ID() {
 			return nil, badInput("%s and %s are different submissions", paths[0], path)
 		}
-		for _, leg := range signedLegs(other) {
-			if leg.Signature != (client.Signature{}) && slices.Contains(s.Unsigned(), leg.Signer) {
-				if err := s.AddSignature(leg.Signer, leg.Signature); err != nil {
-					return nil, err
-				}
-			}
+		if err := s.AddSignaturesOf(other); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil

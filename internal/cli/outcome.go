@@ -26,6 +26,7 @@ var causeWords = map[string]string{
 	client.Busy.String():      "it has too much unresolved work",
 	client.NoHold.String():    "it holds no keys for these chains, so its leg must be the deciding one",
 	client.StateFull.String(): "its state is at its limit",
+	client.Overtaken.String(): "a call that was sent later reached it first",
 	client.Disputed.String():  "its chains give different reasons, so none is believed",
 }
 

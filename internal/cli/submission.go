@@ -48,10 +48,11 @@ func (in *Invocation) viewSubmission(s *client.Submission) submissionView {
 	if d.Decider != client.NoDecider {
 		v.Decider = d.Decider
 	}
-	for i, leg := range signedLegs(s) {
+	body := signedBody(s)
+	for i, leg := range body.Legs {
 		chain := d.Legs[i].Chain
 		id, _ := in.chainID(chain)
-		signed := leg.Signer.Verify(v.ID, leg.Signature)
+		signed := body.Header.SignedBy(v.ID, &leg)
 		v.Legs = append(v.Legs, legView{chain, id, leg.Method, rawJSON(leg.Args), string(leg.Memo), leg.Signer, signed})
 	}
 	return v

@@ -298,3 +298,33 @@ func Optional[T any, P Pointer[T]](c *Coder, v **T) {
 	}
 	P(*v).Code(c)
 }
+
+// Sized codes a value as a byte string of at most limit bytes, so that a reader who does not know it can skip it.
+func (c *Coder) Sized(limit int, v Value) {
+	if !c.decoding {
+		body := Encode(v)
+		c.Bytes(&body, limit)
+		return
+	}
+	body := c.take(c.length(0, limit))
+	rest := c.buf
+	c.buf = body
+	if v.Code(c); len(c.buf) > 0 {
+		c.Fail("%d bytes after the end of a part", len(c.buf))
+	}
+	if c.err == nil {
+		c.buf = rest
+	}
+}
+
+// Mark codes a flag as the presence of one byte, with which the next field must be unable to start. It gives a format a
+// second form, and leaves the bytes of the first as they were.
+func (c *Coder) Mark(mark byte, present *bool) {
+	if !c.decoding {
+		if *present {
+			c.buf = append(c.buf, mark)
+		}
+	} else if *present = len(c.buf) > 0 && c.buf[0] == mark; *present {
+		c.buf = c.buf[1:]
+	}
+}

@@ -19,7 +19,7 @@ func (s *State) Outdated() bool { return s.registry.Rules() < wire.NewestRules }
 
 // SwitchToNewest makes the block the one that switches the rules.
 func (d *Draft) SwitchToNewest() {
-	d.amend(&wire.SignedChange{Change: wire.Change{Rules: wire.NewestRules}})
+	d.amend(&wire.SignedChange{Change: wire.SwitchTo(wire.NewestRules)})
 }
 
 // addSwitch takes a change of the rules out of a body.

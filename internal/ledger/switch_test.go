@@ -17,7 +17,7 @@ func TestAnOutdatedLogSwitchesBeforeItOrdersAnything(t *testing.T) {
 	l := pooltest.New(t, legacy)
 	require.True(t, l.Pool.HasWork(l.State, l.NextTime()))
 	l.Submit(l.Certificate(wire.Lane{}, 0, 10, 1))
-	require.Equal(t, wire.Body{Changes: []wire.SignedChange{{Change: wire.Change{Rules: wire.NewestRules}}}},
+	require.Equal(t, wire.Body{Changes: []wire.SignedChange{{Change: wire.SwitchTo(wire.NewestRules)}}},
 		l.Next().Block.Body)
 
 	l.Network = l.State.Registry()

@@ -181,7 +181,7 @@ func HasCopy(n *wire.Network, s Subject, chain wire.ChainID, slot *wire.BlockHea
 		h := &e.Header
 		return h.Expiry == s.Expiry && h.ID() == s.ID && h.Live(slot.Time, n.Params) &&
 			int(h.LastChain()) <= n.ChainCountAt(slot.Slot) && e.Check(n, chain) == nil &&
-			e.Leg.Signer.Verify(s.ID, e.Leg.Signature)
+			h.SignedBy(s.ID, &e.Leg)
 	})
 }
 

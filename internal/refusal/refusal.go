@@ -23,6 +23,7 @@ const (
 	WrongNetwork   Code = "wrong_network"
 	UnknownChain   Code = "unknown_chain"
 	DuplicateChain Code = "duplicate_chain"
+	Unsupported    Code = "unsupported" // it uses a part of the formats that this release gives no meaning
 	BadSignature   Code = "bad_signature"
 	ExpiryTooFar   Code = "expiry_too_far"
 	Unauthorized   Code = "unauthorized" // the API key is missing or unknown
@@ -70,6 +71,8 @@ func OfSubmission(err error) *Error {
 		code = UnknownChain
 	case errors.Is(err, wire.ErrDuplicateChain):
 		code = DuplicateChain
+	case errors.Is(err, wire.ErrUnsupported):
+		code = Unsupported
 	}
 	return New(code, "%s", strings.TrimPrefix(err.Error(), wire.ErrShape.Error()+": ")) // which the code says
 }

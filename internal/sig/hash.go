@@ -1,5 +1,6 @@
 // Package sig holds the network's cryptography: SHA-256 with domain tags, and Ed25519 under ZIP-215 rules, under
-// which batch and single checks always agree. Only digests are ever signed.
+// which batch and single checks always agree. Users may also sign with an Ethereum wallet or a passkey. Only digests are
+// ever signed.
 package sig
 
 import (

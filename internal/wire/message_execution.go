@@ -203,7 +203,7 @@ func (r *Results) Code(c *codec.Coder) {
 func (p *Provisional) Code(c *codec.Coder) {
 	p.ID.Code(c)
 	p.Reason.Code(c)
-	c.Bytes(&p.Result, MaxResultBytes)
+	c.Bytes(&p.Result, MaxLargeResultBytes)
 }
 
 // Code implements codec.Value.

@@ -115,7 +115,7 @@ func (o *Outcome) Code(c *codec.Coder) {
 	o.Place.Code(c)
 	o.Reason.Code(c)
 	codec.Uint(c, &o.Culprit)
-	c.Bytes(&o.Result, MaxResultBytes)
+	c.Bytes(&o.Result, MaxLargeResultBytes)
 	codec.List(c, &o.Events, MaxEvents)
 }
 

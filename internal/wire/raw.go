@@ -12,19 +12,29 @@ type RawSubmission struct {
 	Legs   []RawLeg
 }
 
-// RawLeg is an encoded Leg, and its chain.
+// RawLeg is an encoded Leg, with its chain, lane and number.
 type RawLeg struct {
-	Chain ChainID
-	Bytes []byte
+	Chain  ChainID
+	Number uint32
+	Lane   uint64
+	Bytes  []byte
 }
 
 // Signer is the key with which the leg begins.
 func (l RawLeg) Signer() *sig.PublicKey { return (*sig.PublicKey)(l.Bytes) }
 
 // Signature is what the leg ends with.
-func (l RawLeg) Signature() sig.Signature { return sig.Signature(l.Bytes[l.unsigned():]) }
+func (l RawLeg) Signature() sig.Signature {
+	return sig.Signature(l.Bytes[len(l.Bytes)-len(sig.Signature{}):])
+}
 
-func (l RawLeg) unsigned() int { return len(l.Bytes) - len(sig.Signature{}) }
+// SignatureWeight is the sig.Kind.Weight of all its signatures.
+func (s *RawSubmission) SignatureWeight() (weight int) {
+	for _, leg := range s.Legs {
+		weight += sig.KindOf(leg.Signer()).Weight()
+	}
+	return weight
+}
 
 // EntryBytes is the size of the entry for one of its legs.
 func (s *RawSubmission) EntryBytes(leg int) int { return len(s.Header) + len(s.Legs[leg].Bytes) }
@@ -36,9 +46,9 @@ func (s *RawSubmission) AppendEntry(section []byte, leg int) []byte {
 
 // Splitter checks encoded submissions in place, one after another, with memory that it uses again.
 type Splitter struct {
-	// Header is that of the last submission.
+	// Header and Legs are those of the last submission.
 	Header Header
-	leg    Leg
+	Legs   []Leg
 	count  legCount
 }
 
@@ -49,7 +59,7 @@ func (n *legCount) Code(c *codec.Coder) { codec.Uint(c, n) }
 // Split accepts what decoding and Submission.Check accept. It appends to into.Legs, and sets into.ID as soon as the
 // header has been read.
 func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
-	s.Header = Header{Legs: s.Header.Legs[:0]}
+	s.Header, s.Legs = Header{Legs: s.Header.Legs[:0]}, s.Legs[:0]
 	rest, err := codec.DecodePrefix(data, &s.Header)
 	if err != nil {
 		return err
@@ -67,19 +77,30 @@ func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
 	}
 	for i, ref := range s.Header.Legs {
 		var after []byte
-		if s.leg = (Leg{}); i == len(s.Header.Legs)-1 {
-			err = codec.Decode(rest, &s.leg)
+		s.Legs = append(s.Legs, Leg{})
+		leg := &s.Legs[i]
+		if i == len(s.Header.Legs)-1 {
+			err = codec.Decode(rest, leg)
 		} else {
-			after, err = codec.DecodePrefix(rest, &s.leg)
+			after, err = codec.DecodePrefix(rest, leg)
 		}
 		if err != nil {
 			return err
 		}
-		leg := RawLeg{ref.Chain, rest[:len(rest)-len(after)]}
-		if err := s.Header.checkLeg(i, &s.leg, sig.DigestBytes(legTag, leg.Bytes[:leg.unsigned()])); err != nil {
+		if err := s.Header.checkLeg(n, i, leg); err != nil {
 			return err
 		}
-		into.Legs, rest = append(into.Legs, leg), after
+		into.Legs, rest = append(into.Legs, RawLeg{ref.Chain, leg.Number, leg.Lane, rest[:len(rest)-len(after)]}), after
 	}
 	return nil
+}
+
+// ReadUnder reports whether these rules can decode all entries of the last submission.
+func (s *Splitter) ReadUnder(rules Rules) bool {
+	for i := range s.Legs {
+		if rules <= unreadableUpTo(&s.Header, &s.Legs[i]) {
+			return false
+		}
+	}
+	return true
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,15 @@ type Genesis struct {
 	Params  Params `json:"params"`
 	Registry
 	Admins Admins `json:"admins,omitzero"`
+}
+
+// checkVersion refuses fields that the id of a genesis of this version does not cover.
+func (g *Genesis) checkVersion() error {
+	hasOptions := slices.ContainsFunc(g.Chains, func(ch Chain) bool { return !ch.Options.IsZero() })
+	if !Rules(g.Version).Since4() && (hasOptions || g.Params.ObjectionSeconds != 0) {
+		return fmt.Errorf("version %d has no objection_seconds, and no options of a chain", g.Version)
+	}
+	return nil
 }
 
 // Admins is the network's policy: so many of these keys must approve a new chain or a change of members.
@@ -45,6 +55,9 @@ type Params struct {
 	LifetimeSeconds uint32 `json:"lifetime_seconds"`
 	// StorageGroups is how many groups the genesis's storage nodes form.
 	StorageGroups uint8 `json:"storage_groups"`
+	// ObjectionSeconds is how long a chain's owner may object to one that the admins appoint, or zero for the default.
+	// Only a genesis of version 4 or later can state it, and it is the Genesis that codes it.
+	ObjectionSeconds uint32 `json:"objection_seconds,omitempty"`
 }
 
 // DefaultParams are those of a new network.
@@ -142,6 +155,8 @@ type Chain struct {
 	Upgrades []Upgrade     `json:"upgrades,omitempty"` // past and coming, by ascending slot
 	// StateLimit is in bytes, or zero for the default. Only a change can state one, and it is the Change that codes it.
 	StateLimit uint64 `json:"state_limit_bytes,omitempty"`
+	// Options are likewise coded by the Change, or by a genesis of version 4 or later.
+	Options ChainOptions `json:"options,omitzero"`
 }
 
 // Upgrade says that a chain runs a version of its application from a slot on.
@@ -190,6 +205,12 @@ func (g *Genesis) Code(c *codec.Coder) {
 	g.Params.Code(c)
 	g.Registry.Code(c)
 	g.Admins.Code(c)
+	if Rules(g.Version).Since4() {
+		codec.Uint(c, &g.Params.ObjectionSeconds)
+		for i := range g.Chains {
+			g.Chains[i].Options.Code(c)
+		}
+	}
 }
 
 // Code implements codec.Value.

@@ -44,6 +44,19 @@ const changeOfLimitedChain uint8 = 6
 
 const changeOfGroups uint8 = 7
 
+// firstSizedKind and all later kinds code their bodies with Coder.Sized, so that a client can skip those that it does
+// not know.
+const firstSizedKind uint8 = 8
+
+// changeOfChainWithOptions is a changeOfChain that is followed by a limit on state, which may be zero, and options.
+const changeOfChainWithOptions uint8 = 8
+
+// UnknownChange is one of a kind that a later release has added. Clients hash it and go on. Nodes admit none.
+type UnknownChange struct {
+	Kind uint8
+	Body []byte
+}
+
 // Change has one of Chain, Seat, Groups, Admins, Suspension and Rules. The first gives a chain a new entry in the registry,
 // or registers it under the next ChainID if its name is new.
 type Change struct {
@@ -57,17 +70,25 @@ type Change struct {
 	Groups     *GroupChange `json:"storage_groups,omitempty"`
 	Admins     *Admins      `json:"admins,omitempty"`
 	Suspension *Suspension  `json:"suspension,omitempty"`
-	// Rules makes the change a switch to them. Only the sequencers make one, and it has no other field.
+	// Rules makes the change a switch to them. Only the sequencers make one, and it has no field but ClientFormat.
 	Rules Rules `json:"rules,omitempty"`
+	// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
+	ClientFormat uint32         `json:"-"`
+	Unknown      *UnknownChange `json:"-"`
 }
 
 // OfChain reports whether it is a chain's entry that changes.
-func (c *Change) OfChain() bool { return c.kind() == changeOfChain || c.kind() == changeOfLimitedChain }
+func (c *Change) OfChain() bool {
+	kind := c.kind()
+	return kind == changeOfChain || kind == changeOfLimitedChain || kind == changeOfChainWithOptions
+}
 
 func (c *Change) kind() uint8 {
 	switch {
 	case c.Rules != 0:
 		return changeOfRules
+	case c.Unknown != nil:
+		return c.Unknown.Kind
 	case c.Groups != nil:
 		return changeOfGroups
 	case c.Suspension != nil:
@@ -76,6 +97,8 @@ func (c *Change) kind() uint8 {
 		return changeOfAdmins
 	case c.Seat != nil:
 		return changeOfSeat
+	case !c.Chain.Options.IsZero():
+		return changeOfChainWithOptions
 	case c.Chain.StateLimit != 0:
 		return changeOfLimitedChain
 	}
@@ -124,6 +147,9 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	r, c := n.roster.Load(), &s.Change
 	if c.Rules != 0 {
 		return fmt.Errorf("%w: the sequencers switch the rules by themselves", ErrChange)
+	}
+	if c.Unknown != nil {
+		return fmt.Errorf("%w: this release knows no change of kind %d", ErrChange, c.Unknown.Kind)
 	}
 	if c.Expiry < now {
 		return fmt.Errorf("%w: it has expired", ErrChange)
@@ -237,7 +263,7 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 		}
 		last = u
 	}
-	return r.checkStateLimit(chain)
+	return errors.Join(r.checkStateLimit(chain), chain.Options.check())
 }
 
 // checkSuccession keeps the past as it was: nothing may change that a slot up to this one depended on.
@@ -327,6 +353,8 @@ func (c *Change) Code(coder *codec.Coder) {
 		if codec.Uint(coder, &c.Chain.StateLimit); c.Chain.StateLimit == 0 {
 			coder.Fail("a limit on state is not zero")
 		}
+	case changeOfChainWithOptions:
+		coder.Sized(MaxHistoryBytes, codec.Func(c.Chain.codeWithOptions))
 	case changeOfSeat:
 		if coder.Decoding() {
 			c.Seat = new(SeatChange)
@@ -346,13 +374,22 @@ func (c *Change) Code(coder *codec.Coder) {
 		if codec.Uint(coder, &c.Rules); c.Rules == 0 {
 			coder.Fail("there are no rules of version 0")
 		}
+		if c.Rules.Since4() {
+			codec.Uint(coder, &c.ClientFormat)
+		}
 	case changeOfSuspension:
 		if coder.Decoding() {
 			c.Suspension = new(Suspension)
 		}
 		c.Suspension.Code(coder)
 	default:
-		coder.Fail("unknown kind of change")
+		if kind < firstSizedKind {
+			coder.Fail("unknown kind of change")
+		}
+		if coder.Decoding() {
+			c.Unknown = &UnknownChange{Kind: kind}
+		}
+		coder.Bytes(&c.Unknown.Body, MaxHistoryBytes)
 	}
 }
 

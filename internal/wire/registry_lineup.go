@@ -111,8 +111,10 @@ func (l *lineup) changed(c *Change, v version) *lineup {
 		next.admins = *c.Admins
 	case changeOfGroups:
 		next.regroup(c.Groups)
-	default:
+	case changeOfSeat:
 		next.seat(c.Seat)
+	default: // an UnknownChange
+		next.revision = l.revision
 	}
 	return &next
 }

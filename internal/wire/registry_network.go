@@ -52,7 +52,7 @@ func NewNetwork(g *Genesis) (*Network, error) {
 	if g.Version == 0 || g.Version > GenesisVersion {
 		return nil, fmt.Errorf("genesis has version %d, but this program reads 1 to %d", g.Version, GenesisVersion)
 	}
-	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.Params.check(), g.Admins.check()); err != nil {
+	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.checkVersion(), g.Params.check(), g.Admins.check()); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	if groups := int(g.Params.StorageGroups); groups > max(min(len(g.Storage), len(g.Gateways)), 1) {

@@ -3,7 +3,6 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // Rules numbers the versions of all that decides what a slot may hold and what its calls do. The log says which
@@ -14,11 +13,15 @@ const (
 	// LegacyRules are those of release 0.1.0. They are kept only to replay its slots.
 	LegacyRules Rules = 1
 	// NewestRules are those of a new network.
-	NewestRules Rules = 3
+	NewestRules Rules = 4
 )
 
 // LinkVersion is that of the messages between nodes. It goes up with the rules, and may do so without them.
-const LinkVersion = 3
+const LinkVersion = 4
+
+// ClientFormat is the version of all that a client signs and verifies. Each switch of the rules names the one that
+// clients need from then on. It goes up only if an installed client would otherwise fail, or believe something false.
+const ClientFormat = 1
 
 // Legacy reports whether these are the LegacyRules. The zero value is not.
 func (r Rules) Legacy() bool { return r == LegacyRules }
@@ -26,6 +29,18 @@ func (r Rules) Legacy() bool { return r == LegacyRules }
 // Since3 reports whether these are version 3 or later. Version 2 is that of release 450da15, and is kept only to replay
 // its slots.
 func (r Rules) Since3() bool { return r >= 3 }
+
+// Since4 reports whether these are version 4 or later. Version 3 is that of release da203992, and is kept only to replay
+// its slots.
+func (r Rules) Since4() bool { return r >= 4 }
+
+// SwitchTo returns the change with which this program's sequencers switch to some rules.
+func SwitchTo(rules Rules) Change {
+	if !rules.Since4() {
+		return Change{Rules: rules}
+	}
+	return Change{Rules: rules, ClientFormat: ClientFormat}
+}
 
 // ErrNewerRules stops a program that is older than its network. Starting it again does not help.
 var ErrNewerRules = errors.New("this program is too old for the network: install a newer release")
@@ -52,24 +67,8 @@ func (n *Network) AllowsSwitch(s *SignedChange) error {
 		return fmt.Errorf("%w: a switch of the rules has no revision, expiry or approval", ErrChange)
 	case c.Rules <= n.Rules():
 		return fmt.Errorf("%w: the rules are at version %d already", ErrChange, n.Rules())
+	case c.Rules <= NewestRules && c.ClientFormat != SwitchTo(c.Rules).ClientFormat:
+		return fmt.Errorf("%w: version %d of the rules does not need client format %d", ErrChange, c.Rules, c.ClientFormat)
 	}
 	return s.Change.Rules.known()
-}
-
-// LegacyCount is how many of a section's entries count under the LegacyRules. Release 0.1.0 could not decode a
-// header of a later version, so the first one ends the section, whether or not it is well formed.
-func LegacyCount(entries []Entry) int {
-	if at := slices.IndexFunc(entries, func(e Entry) bool { return e.Header.version() > 1 }); at >= 0 {
-		return at
-	}
-	return len(entries)
-}
-
-// EntriesUnder splits a section as a slot with these rules does.
-func EntriesUnder(rules Rules, section []byte) []Entry {
-	entries := Entries(section)
-	if rules.Legacy() {
-		return entries[:LegacyCount(entries)]
-	}
-	return entries
 }

@@ -21,12 +21,18 @@ const (
 	Busy            // a limit on open or waiting work was reached
 	NoHold          // the leg needs a hold that its chain does not grant to this bundle's chains
 	StateFull       // the call would take the chain's state past its limit
+	Overtaken       // a leg that was sent later in the same lane reached the log first
 )
+
+// The number of a cause that a later release adds tells installed clients whether it is Retryable.
+const firstRetryableCause, lastRetryableCause Cause = 32, 63
 
 // Disputed is never a chain's own cause. It sums up an abort for which the bundle's chains give different reasons.
 const Disputed Cause = 255
 
-var causeNames = [...]string{"committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold", "state_full"}
+var causeNames = [...]string{
+	"committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold", "state_full", "overtaken",
+}
 
 func (c Cause) String() string {
 	if c == Disputed {
@@ -39,7 +45,10 @@ func (c Cause) String() string {
 }
 
 // Retryable reports whether the same calls may succeed in a new submission, with nothing else changed.
-func (c Cause) Retryable() bool { return c == TimedOut || c == Lagging || c == Conflict || c == Busy }
+func (c Cause) Retryable() bool {
+	return c == TimedOut || c == Lagging || c == Conflict || c == Busy || c == Overtaken ||
+		(firstRetryableCause <= c && c <= lastRetryableCause)
+}
 
 // Reason explains a no. The zero value is a yes.
 type Reason struct {

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 )
 
-const submissionTag, legTag = "harborline/submission/1", "harborline/leg/1"
+const submissionTag = "harborline/submission/1"
+
+// newestHeader is the highest version of a Header.
+const newestHeader = 4
 
 // Header is the part of a submission that every one of its chains receives.
 type Header struct {
@@ -24,6 +26,9 @@ type Header struct {
 	Decider  ChainID
 	Messages []LegMessage
 	Amounts  OpenAmounts // a header that has any is of version 3
+	// Wallets has a bit, from the lowest up, for each leg whose signer is an Ethereum address. A header that has any is of
+	// version 4, and the digests of all its legs are those of EIP-712.
+	Wallets uint8
 }
 
 // LegRef commits a header to one leg.
@@ -38,15 +43,6 @@ type LegMessage struct {
 	Data     []byte
 }
 
-// Leg is one signed call on one chain.
-type Leg struct {
-	Signer    sig.PublicKey
-	Method    string
-	Args      []byte        // JSON
-	Memo      []byte        // signed and stored, but not shown to the application
-	Signature sig.Signature // of the submission's id
-}
-
 // Submission is a transaction (one leg) or a bundle (several). Legs are in the header's order.
 type Submission struct {
 	Header Header
@@ -57,6 +53,8 @@ type Submission struct {
 type Entry struct {
 	Header Header
 	Leg    Leg
+
+	unreadable Rules // the newest under which its section ends before it
 }
 
 // Why a submission or an entry is not well formed.
@@ -144,11 +142,33 @@ func (h *Header) checkForm(n *Network) error {
 			return fmt.Errorf("%w: a message must go from one of its legs to another", ErrShape)
 		}
 	}
+	if h.Wallets>>len(h.Legs) != 0 {
+		return fmt.Errorf("%w: it lists a wallet for a leg that it does not have", ErrShape)
+	}
 	return h.CheckAmounts()
 }
 
-// Digest commits to all of a leg but its signature.
-func (l *Leg) Digest() sig.Hash { return sig.Digest(legTag, (*unsignedLeg)(l)) }
+// Bind commits the header to the legs, and returns the id. The header must list their chains, and the network have them.
+func (s *Submission) Bind(n *Network) ID {
+	h := &s.Header
+	h.Wallets = 0
+	for i := range s.Legs {
+		if sig.KindOf(&s.Legs[i].Signer) == sig.Ethereum {
+			h.Wallets |= 1 << i
+		}
+	}
+	for i := range s.Legs {
+		h.Legs[i].Digest = h.digestOf(n, i, &s.Legs[i])
+	}
+	return h.ID()
+}
+
+func (h *Header) digestOf(n *Network, i int, l *Leg) sig.Hash {
+	if h.Wallets != 0 {
+		return l.typed(n, h.Legs[i].Chain).Hash()
+	}
+	return l.Digest()
+}
 
 // Check holds a submission to every rule but its signatures and its expiry.
 func (s *Submission) Check(n *Network) error {
@@ -159,7 +179,7 @@ func (s *Submission) Check(n *Network) error {
 		return err
 	}
 	for i := range s.Legs {
-		if err := s.Header.checkLeg(i, &s.Legs[i], s.Legs[i].Digest()); err != nil {
+		if err := s.Header.checkLeg(n, i, &s.Legs[i]); err != nil {
 			return err
 		}
 	}
@@ -173,11 +193,14 @@ func (h *Header) checkLegCount(count int) error {
 	return nil
 }
 
-func (h *Header) checkLeg(i int, l *Leg, digest sig.Hash) error {
-	if digest != h.Legs[i].Digest {
+func (h *Header) checkLeg(n *Network, i int, l *Leg) error {
+	if h.digestOf(n, i, l) != h.Legs[i].Digest {
 		return fmt.Errorf("%w: leg %d differs from its digest in the header", ErrShape, i)
 	}
-	return l.checkSigner()
+	if (sig.KindOf(&l.Signer) == sig.Ethereum) != (h.Wallets&(1<<i) != 0) {
+		return fmt.Errorf("%w: the header is wrong about whether a wallet signs leg %d", ErrShape, i)
+	}
+	return l.check()
 }
 
 // Check holds an entry in a chain's section to every rule but its signature, and those that depend on the slot
@@ -186,96 +209,17 @@ func (e *Entry) Check(n *Network, chain ChainID) error {
 	if err := e.Header.checkForm(n); err != nil {
 		return err
 	}
-	if i := e.Header.LegOn(chain); i < 0 || e.Leg.Digest() != e.Header.Legs[i].Digest {
-		return fmt.Errorf("%w: the header does not list this leg for this chain", ErrShape)
+	i := e.Header.LegOn(chain)
+	if i < 0 || !n.HasChain(chain) {
+		return fmt.Errorf("%w: the header lists no leg for this chain", ErrShape)
 	}
-	return e.Leg.checkSigner()
-}
-
-// checkSigner refuses the key of zeros. It has small order, so under ZIP-215 anyone can sign for it, and it is what an
-// application finds in an account that was never set.
-func (l *Leg) checkSigner() error {
-	if l.Signer == (sig.PublicKey{}) {
-		return fmt.Errorf("%w: a leg's signer is all zeros", ErrShape)
-	}
-	return nil
-}
-
-// AppendEntry adds the entry for one of s's legs to a section, which is its entries one after another.
-func (s *Submission) AppendEntry(section []byte, leg int) []byte {
-	return codec.Append(codec.Append(section, &s.Header), &s.Legs[leg])
-}
-
-// Entries splits a section. Nothing counts from the first entry on that does not decode.
-func Entries(section []byte) []Entry {
-	s := splitters.Get().(*splitter)
-	defer splitters.Put(s)
-	for len(section) > 0 {
-		section = s.add(section)
-	}
-	return s.take()
-}
-
-// splitter gathers entries in memory that it reuses, so that a section takes three allocations, of exact sizes.
-type splitter struct {
-	entries  []Entry // of whose lists only the lengths count
-	legs     []LegRef
-	messages []LegMessage
-
-	next        Entry
-	legRoom     [MaxLegs]LegRef
-	messageRoom [MaxMessages]LegMessage
-}
-
-var splitters = sync.Pool{New: func() any { return new(splitter) }}
-
-// add returns the bytes after the first entry, or none if that does not decode.
-func (s *splitter) add(section []byte) []byte {
-	s.next = Entry{Header: Header{Legs: s.legRoom[:0], Messages: s.messageRoom[:0]}}
-	rest, err := codec.DecodePrefix(section, &s.next)
-	if err == nil {
-		s.entries = append(s.entries, s.next)
-		s.legs = append(s.legs, s.next.Header.Legs...)
-		s.messages = append(s.messages, s.next.Header.Messages...)
-	}
-	clear(s.next.Header.Messages)
-	return rest
-}
-
-// take returns the entries, and lets go of their section.
-func (s *splitter) take() []Entry {
-	entries, legs, messages := drain(&s.entries), drain(&s.legs), drain(&s.messages)
-	for i := range entries {
-		h := &entries[i].Header
-		h.Legs = cut(&legs, len(h.Legs))
-		h.Messages = cut(&messages, len(h.Messages))
-	}
-	s.next = Entry{}
-	return entries
-}
-
-// drain empties a list, and returns a copy of what it had.
-func drain[T any](list *[]T) []T {
-	copied := append([]T{}, *list...)
-	clear(*list)
-	*list = (*list)[:0]
-	return copied
-}
-
-// cut takes n items off the front of a list. None are nil, as in a decoded value.
-func cut[T any](list *[]T, n int) []T {
-	if n == 0 {
-		return nil
-	}
-	front := (*list)[:n:n]
-	*list = (*list)[n:]
-	return front
+	return e.Header.checkLeg(n, i, &e.Leg)
 }
 
 // Code implements codec.Value.
 func (h *Header) Code(c *codec.Coder) {
 	version := h.version()
-	c.VersionUpTo(&version, 3)
+	c.VersionUpTo(&version, newestHeader)
 	h.Network.Code(c)
 	codec.Uint(c, &h.Expiry)
 	if version >= 2 {
@@ -288,14 +232,19 @@ func (h *Header) Code(c *codec.Coder) {
 	if version >= 3 {
 		h.Amounts.Code(c)
 	}
+	if version >= 4 {
+		codec.Uint(c, &h.Wallets)
+	}
 	if version != h.version() {
-		c.Fail("a header of version %d lacks the start time or the open amounts that this version adds", version)
+		c.Fail("a header of version %d lacks the start time, the open amounts or the wallets that this version adds", version)
 	}
 }
 
 // version is the lowest that has all the header's fields.
 func (h *Header) version() uint8 {
 	switch {
+	case h.Wallets != 0:
+		return 4
 	case len(h.Amounts) > 0:
 		return 3
 	case h.NotBefore != 0:
@@ -315,21 +264,6 @@ func (m *LegMessage) Code(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
 	c.Bytes(&m.Data, MaxMessageBytes)
-}
-
-type unsignedLeg Leg
-
-func (l *unsignedLeg) Code(c *codec.Coder) {
-	l.Signer.Code(c)
-	c.String(&l.Method, MaxNameBytes)
-	c.Bytes(&l.Args, MaxSubmissionBytes)
-	c.Bytes(&l.Memo, MaxSubmissionBytes)
-}
-
-// Code implements codec.Value.
-func (l *Leg) Code(c *codec.Coder) {
-	(*unsignedLeg)(l).Code(c)
-	l.Signature.Code(c)
 }
 
 // Code implements codec.Value.

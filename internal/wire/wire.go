@@ -60,7 +60,7 @@ const (
 	MaxMessageBytes    = 1 << 10 // one message between legs
 	MaxNameBytes       = 64      // a chain, method, query or error code
 	MaxDetailBytes     = 256     // an error's text for people
-	MaxResultBytes     = 1 << 10 // what one call returns
+	MaxResultBytes     = 1 << 10 // what one call of a Go application returns
 	MaxEvents          = 128     // of one call
 	MaxEventBytes      = 1 << 10
 	MaxAllEventBytes   = 32 << 10  // of one call's events together
@@ -75,6 +75,10 @@ const (
 	MaxFrameBytes      = 32 << 20 // one message between nodes
 	MaxList            = 1 << 20  // any list that only MaxFrameBytes bounds
 )
+
+// MaxLargeResultBytes is the room that every format has for a leg's result. That of a virtual machine lists its logs and
+// writes.
+const MaxLargeResultBytes = 4 << 20
 
 // CodeProof codes a Merkle proof.
 func CodeProof(c *codec.Coder, proof *[]sig.Hash) { codec.List(c, proof, merkle.MaxProof) }

@@ -7,7 +7,10 @@ export interface Place {
 }
 
 export interface Reason {
-  /** One of committed, failed, timeout, lagging, conflict, busy, no_hold and state_full, or for a bundle disputed. */
+  /**
+   * One of committed, failed, timeout, lagging, conflict, busy, no_hold, state_full and overtaken, or for a bundle
+   * disputed. One that a later release has added is cause_N.
+   */
   cause: string;
   /** The application's stable error code, if the cause is failed. */
   code: string;

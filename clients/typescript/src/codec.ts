@@ -22,6 +22,11 @@ export class Reader {
     return byte;
   }
 
+  /** The next byte, which stays unread. */
+  get next(): number | undefined {
+    return this.data[this.#at];
+  }
+
   /** The bytes that are left, which stay unread. */
   get rest(): Uint8Array {
     return this.data.subarray(this.#at);
@@ -277,3 +282,11 @@ export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }
     },
   };
 }
+
+/** A value that may be missing. It is coded like a list of none or one. */
+export const optional = <T>(item: Codec<T>): Codec<T | undefined> =>
+  map(
+    list(item, 1),
+    ([value]) => value,
+    (value) => (value === undefined ? [] : [value]),
+  );

@@ -118,7 +118,7 @@ export class Network {
       if (digest !== registry.digest || epochOf(view) !== this.#epochs.length - 1) {
         throw new Error("the amendments do not lead to the header's registry");
       }
-      if (news.some(({ change }) => (change.rules ?? 0) > wire.newestRules)) {
+      if (news.some(({ change }) => (change.clientFormat ?? 0) > wire.clientFormat)) {
         throw new HarborlineError("outdated", "this client is too old for the network: install a newer release");
       }
       for (const { slot, change } of news) {

@@ -1,13 +1,16 @@
 import { equalBytes } from "@noble/curves/utils.js";
-import { randomBytes } from "@noble/hashes/utils.js";
+import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 
 import { defaultLifetimeMs, defaultNotBeforeMs, nowMs } from "./clock.js";
 import { decode, encode, fromUtf8, ownBytes, Reader, toUtf8 } from "./codec.js";
-import { type Key, verify } from "./crypto.js";
+import type { Key } from "./crypto.js";
 import { checkingInput, HarborlineError } from "./errors.js";
 import { isRepeatable, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
+import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
+import { type Binary, ethereumSignature, kindOf, passkeyAccount, passkeyKey, passkeySignature } from "./signers.js";
+import { type TypedData, typedData } from "./typed.js";
 import * as wire from "./wire.js";
 
 /** One call on one chain. */
@@ -67,6 +70,9 @@ export interface Draft {
   micros?: { expiry: number; notBefore: number };
 }
 
+/** The parts of a browser's AuthenticatorAssertionResponse that a signature needs. */
+export type PasskeyAssertion = Record<"authenticatorData" | "clientDataJSON" | "signature", Binary>;
+
 const noMemo = new Uint8Array();
 const blank = new Uint8Array(64);
 const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0);
@@ -82,9 +88,9 @@ export class Submission {
   copies = 0;
   /** @internal The calls that are sending it now. */
   calls = 0;
-  readonly #encoded: Uint8Array;
+  #encoded: Uint8Array;
   /** Its byte strings are parts of #encoded, so a signature is written to both at once. */
-  readonly #body: wire.Body;
+  #body: wire.Body;
   /** The keys that have agreed, but whose signatures nobody has needed yet. Sending has them made on another thread. */
   #owing: Key[] = [];
 
@@ -119,11 +125,9 @@ export class Submission {
     return checkingInput(() => {
       checkSize("the submission", data.length, wire.maxSubmissionBytes);
       const submission = new Submission(network, new Uint8Array(data));
-      const body = submission.#body;
-      const digests = body.legs.map((leg) => wire.unsignedLeg.digest(leg));
-      if (digests.join() !== body.header.legs.map((leg) => leg.digest).join()) {
-        throw new Error("the legs differ from their digests in the header");
-      }
+      const { header, legs } = submission.#body;
+      if (legs.length !== header.legs.length) throw new Error("the legs differ from their digests in the header");
+      legs.forEach((leg, at) => checkLeg(network, header, at, leg));
       submission.copies++;
       return submission;
     });
@@ -226,12 +230,69 @@ export class Submission {
 
   /** Takes a signature of the id that was made elsewhere. */
   addSignature(account: string, signature: Uint8Array): this {
-    if (!this.unsigned.includes(account) || !verify(account, this.id, signature)) {
+    return this.#add({ signer: account, signature });
+  }
+
+  /**
+   * What the wallet of an ethereumAccount takes for eth_signTypedData_v4. It shows every leg, message and open amount,
+   * and one signature serves for all that account's legs.
+   */
+  typedData(account: string): TypedData {
+    const leg = this.#unsignedLegOf(account);
+    if (!leg || kindOf(account) !== "ethereum") {
+      throw new HarborlineError("bad_signature", "no leg lacks the signature of this Ethereum account");
+    }
+    return checkingInput(() => typedData(this.network, this.#body, this.id, leg));
+  }
+
+  /** Takes the 65 bytes, or their hex, that a wallet has returned for typedData. */
+  addEthereumSignature(account: string, signature: Uint8Array | string): this {
+    return checkingInput(() => this.#add({ signer: account, signature: ethereumSignature(signature) }));
+  }
+
+  /** The challenge of the assertion with which a passkey signs. Ask for it with userVerification: "required". */
+  get challenge(): Uint8Array<ArrayBuffer> {
+    return Uint8Array.from(hexToBytes(this.id));
+  }
+
+  /** Takes an assertion of the challenge, with the public key that passkeyAccount takes. */
+  addPasskeySignature(publicKey: Binary, response: PasskeyAssertion): this {
+    return checkingInput(() => {
+      const assertion = {
+        key: passkeyKey(publicKey),
+        authenticatorData: new Uint8Array(response.authenticatorData),
+        clientData: new Uint8Array(response.clientDataJSON),
+      };
+      return this.#add({
+        signer: passkeyAccount(publicKey),
+        assertion,
+        signature: passkeySignature(response.signature),
+      });
+    });
+  }
+
+  /** Returns the leg as an outside signer signs it, which is without a lane. */
+  #unsignedLegOf(account: string): wire.Leg | undefined {
+    const leg = this.unsigned.includes(account) && this.#body.legs.find(({ signer }) => signer === account);
+    return leg ? { ...leg, lane: 0n, number: 0 } : undefined;
+  }
+
+  #add(given: Pick<wire.Leg, "signer" | "assertion" | "signature">): this {
+    const first = this.#unsignedLegOf(given.signer);
+    if (!first || !signedBy(this.header, this.id, { ...first, ...given })) {
       throw new HarborlineError("bad_signature", "this is not a signature that the submission lacks");
     }
     this.copies++;
-    this.#setSignature(account, signature);
+    const signed = (leg: wire.Leg) => (leg.signer === given.signer ? { ...leg, lane: 0n, number: 0, ...given } : leg);
+    this.#recode(this.#body.legs.map(signed));
     return this;
+  }
+
+  /** Takes legs that differ only in what the id does not cover. */
+  #recode(legs: wire.Leg[]): void {
+    const encoded = encode(wire.submission, { header: this.header, legs });
+    checkSize("the submission", encoded.length, wire.maxSubmissionBytes);
+    [this.#encoded, this.#body] = [encoded, decode(wire.submission, encoded)];
   }
 
   #sign(keys: Key[]): boolean {
@@ -304,8 +365,9 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
     if (typeof method !== "string" || /\p{Surrogate}/u.test(method)) throw new Error("a method's name must be text");
     const leg = { signer, method: toUtf8(method), args: argsOf(given), memo, signature: blank };
     checkSize(`the leg on ${chain}`, leg.args.length + memo.length, wire.maxSubmissionBytes);
-    return { leg, chain: id(chain), digest: wire.unsignedLeg.digest(leg) };
+    return { leg, chain: id(chain) };
   });
+  const wallets = walletsOf(legs.map(({ leg }) => leg));
   const messages = (draft.messages ?? []).map(({ from, to, data }) => {
     const message = { from: id(from), to: id(to), data: toJsonBytes(data) };
     checkSize("a message between legs", message.data.length, wire.maxMessageBytes);
@@ -327,10 +389,11 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
       expiry: timeOf(expiryMs, draft.micros?.expiry),
       notBefore: timeOf(notBeforeMs, draft.micros?.notBefore),
       salt,
-      legs,
+      legs: legs.map(({ leg, chain }) => ({ chain, digest: legDigest(network, wallets, chain, leg) })),
       decider: decider === null ? 0 : id(decider),
       messages,
       amounts,
+      wallets,
     },
     legs: legs.map(({ leg }) => leg),
   };
@@ -365,11 +428,6 @@ export function grantsHolds(entry: Entries, chain: string, chains: string[]): bo
   return !contended || chains.every((other) => other === chain || holds_for.includes(entry(other).id));
 }
 
-/** Refuses the key of zeros. Anyone can sign for it, and an application finds it in an account that was never set. */
-export function checkSigner({ signer }: wire.Leg): void {
-  if (signer === wire.zeroHash) throw new HarborlineError("malformed", "a leg's signer is all zeros");
-}
-
 /** Holds a header to the rules that need no leg. */
 export function checkHeader(network: Network, header: wire.Header): void {
   if (header.network !== network.id)
@@ -383,6 +441,9 @@ export function checkHeader(network: Network, header: wire.Header): void {
   }
   if (header.messages.some(({ from, to }) => from === to || !chains.includes(from) || !chains.includes(to))) {
     throw new HarborlineError("malformed", "a message must go from one of its legs to another");
+  }
+  if ((header.wallets ?? 0) >> chains.length !== 0) {
+    throw new HarborlineError("malformed", "it lists a wallet for a leg that it does not have");
   }
   header.amounts.forEach(({ name, setter, min, max }, i) => {
     if (chains.length === 1 || !chains.includes(setter)) {

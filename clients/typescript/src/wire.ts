@@ -7,11 +7,14 @@ import {
   bool,
   bytes,
   type Codec,
+  decode,
   type Decoded,
   fixed,
   hex32,
   list,
   map,
+  optional,
+  Reader,
   scratch,
   struct,
   text,
@@ -29,9 +32,12 @@ export const maxSubmissionBytes = 256 << 10;
 export const maxLegs = 8;
 export const maxMessages = 32;
 export const maxMessageBytes = 1 << 10;
-export const newestRules = 3;
+export const newestRules = 4;
+/** The version of all that this client signs and verifies. Each switch of the rules names the one that it needs. */
+export const clientFormat = 1;
 const maxChains = 4096;
 const maxMembers = 255;
+const maxChangeBytes = 16 << 20;
 const maxList = 1 << 20;
 
 const name = bytes(64);
@@ -80,28 +86,62 @@ export const chain = struct({
   upgrades: list(struct({ slot: uint64, version: uint32 }), 256),
 });
 
-export const genesis = tagged(
-  "genesis/1",
-  struct({
-    version: version(newestRules), // of the rules that the network started with
-    name: text(64),
-    params: struct({
-      deadline_slots: uint,
-      report_age_slots: uint,
-      patience_slots: uint,
-      heartbeat_slots: uint,
-      batch_life_slots: uint,
-      slot_micros: uint32,
-      lifetime_seconds: uint32,
-      storage_groups: uint,
-    }),
-    sequencers: members,
-    storage: members,
-    gateways: list(gateway, maxMembers),
-    chains: list(chain, maxChains),
-    admins,
+/** What a client needs for no signature or proof. Those that later releases add are in unknown. */
+const chainOptions = struct({
+  sponsors: list(hex32, 16),
+  max_leg_bytes: uint32,
+  evm: struct({ chain_id: uint64, block_millis: uint32, gas_per_second: uint64 }),
+  unknown: bytes(maxChangeBytes),
+});
+type ChainOptions = Decoded<typeof chainOptions>;
+const noOptions: ChainOptions = {
+  sponsors: [],
+  max_leg_bytes: 0,
+  evm: { chain_id: 0n, block_millis: 0, gas_per_second: 0n },
+  unknown: new Uint8Array(),
+};
+
+const genesisStart = struct({
+  version: version(newestRules), // of the rules that the network started with
+  name: text(64),
+  params: struct({
+    deadline_slots: uint,
+    report_age_slots: uint,
+    patience_slots: uint,
+    heartbeat_slots: uint,
+    batch_life_slots: uint,
+    slot_micros: uint32,
+    lifetime_seconds: uint32,
+    storage_groups: uint,
   }),
-);
+  sequencers: members,
+  storage: members,
+  gateways: list(gateway, maxMembers),
+  chains: list(chain, maxChains),
+  admins,
+});
+
+/** Version 4 has added the optional fields, which follow all others. */
+type Genesis = Omit<Decoded<typeof genesisStart>, "chains"> & {
+  params: { objection_seconds?: number };
+  chains: (Decoded<typeof chain> & { options?: Partial<ChainOptions> })[];
+};
+
+export const genesis = tagged<Genesis>("genesis/1", {
+  write(out, value) {
+    genesisStart.write(out, value);
+    if (value.version < 4) return;
+    uint32.write(out, value.params.objection_seconds ?? 0);
+    for (const { options } of value.chains) chainOptions.write(out, { ...noOptions, ...options });
+  },
+  read(input) {
+    const value: Genesis = genesisStart.read(input);
+    if (value.version < 4) return value;
+    value.params.objection_seconds = uint32.read(input);
+    for (const entry of value.chains) entry.options = chainOptions.read(input);
+    return value;
+  },
+});
 
 export const zeroHash = "00".repeat(32);
 export const roles = { sequencer: 1, storage: 2, gateway: 3 };
@@ -122,15 +162,24 @@ interface Change {
   admins?: Decoded<typeof admins>;
   /** The version that the sequencers switch to. */
   rules?: number;
+  /** The one that clients need under those rules. Switches before version 4 state none. */
+  clientFormat?: number;
   suspension?: Decoded<typeof suspension>;
+  /** From kind 8 on, the rest of a change has a length. So a client can hash and skip a kind that it does not know. */
+  sized?: { kind: number; body: Uint8Array };
 }
+const sizedBody = bytes(maxChangeBytes);
+const chainWithOptions = struct({ chain, stateLimit: uint64, options: chainOptions });
+
 function kindOf(c: Change): number {
+  if (c.sized) return c.sized.kind;
   return c.groups ? 7 : c.suspension ? 5 : c.rules ? 4 : c.admins ? 3 : c.seat ? 2 : c.stateLimit ? 6 : 1;
 }
 const changeHead = struct({ kind: uint, revision: uint32, expiry: uint64 });
 const changeFields: Codec<Change> = {
   write(out, value) {
     changeHead.write(out, { ...value, kind: kindOf(value) });
+    if (value.sized) return sizedBody.write(out, value.sized.body);
     if (value.groups) groups.write(out, value.groups);
     else if (value.suspension) suspension.write(out, value.suspension);
     else if (value.rules) uint.write(out, value.rules);
@@ -138,17 +187,24 @@ const changeFields: Codec<Change> = {
     else if (value.seat) seat.write(out, value.seat);
     else if (value.chain) chain.write(out, value.chain);
     if (value.stateLimit) uint64.write(out, value.stateLimit);
+    if ((value.rules ?? 0) >= 4) uint32.write(out, value.clientFormat ?? 0);
   },
   read(input) {
     const { kind, ...head } = changeHead.read(input);
     if (kind === 1) return { ...head, chain: chain.read(input) };
     if (kind === 2) return { ...head, seat: seat.read(input) };
     if (kind === 3) return { ...head, admins: admins.read(input) };
-    if (kind === 4) return { ...head, rules: version(255).read(input) };
+    if (kind === 4) {
+      const rules = version(255).read(input);
+      return { ...head, rules, clientFormat: rules >= 4 ? uint32.read(input) : 0 };
+    }
     if (kind === 5) return { ...head, suspension: suspension.read(input) };
     if (kind === 6) return { ...head, chain: chain.read(input), stateLimit: uint64.read(input) };
     if (kind === 7) return { ...head, groups: groups.read(input) };
-    throw new Error("unknown kind of change");
+    if (kind === 0) throw new Error("unknown kind of change");
+    const sized = { kind, body: sizedBody.read(input) };
+    if (kind === 8) return { ...head, sized, ...decode(chainWithOptions, sized.body) };
+    return { ...head, sized };
   },
 };
 export const change = tagged("change/1", verbatim(changeFields));
@@ -168,7 +224,8 @@ const registryRef: Codec<{ changes: number; digest: string }> = {
 
 // Submissions.
 
-const headerStart = struct({ version: version(3), network: hex32, expiry: uint64 });
+const newestHeader = 4;
+const headerStart = struct({ version: version(newestHeader), network: hex32, expiry: uint64 });
 const headerRest = struct({
   salt: fixed(8),
   legs: list(struct({ chain: uint32, digest: hex32 }), maxLegs),
@@ -184,10 +241,14 @@ export type Header = {
   expiry: bigint;
   notBefore: bigint;
   amounts: Decoded<typeof amounts>;
+  /** A bit, from the lowest up, for each leg whose signer is an Ethereum address. With any, digests are of EIP-712. */
+  wallets?: number;
 } & Decoded<typeof headerRest>;
 
 /** The lowest version that has all a header's fields. */
-export const versionOf = ({ amounts, notBefore }: Header): number => (amounts.length > 0 ? 3 : notBefore > 0n ? 2 : 1);
+const versionOf = ({ wallets, amounts, notBefore }: Header): number =>
+  wallets ? 4 : amounts.length > 0 ? 3 : notBefore > 0n ? 2 : 1;
+const wallets = uintUpTo(255);
 
 export const header = tagged<Header>("submission/1", {
   write(out, value) {
@@ -196,26 +257,111 @@ export const header = tagged<Header>("submission/1", {
     if (version >= 2) uint64.write(out, value.notBefore);
     headerRest.write(out, value);
     if (version >= 3) amounts.write(out, value.amounts);
+    if (value.wallets) wallets.write(out, value.wallets);
   },
   read(input) {
     const { version, network, expiry } = headerStart.read(input);
     const notBefore = version >= 2 ? uint64.read(input) : 0n;
     const { salt, legs, decider, messages } = headerRest.read(input);
     const open = version >= 3 ? amounts.read(input) : [];
-    const value = { network, expiry, notBefore, salt, legs, decider, messages, amounts: open };
+    const value: Header = { network, expiry, notBefore, salt, legs, decider, messages, amounts: open };
+    if (version >= 4) value.wallets = wallets.read(input);
     if (version !== versionOf(value)) throw new Error(`a header of version ${version} lacks what that version adds`);
     return value;
   },
 });
 
-const call = { signer: hex32, method: name, args: bytes(maxSubmissionBytes), memo: bytes(maxSubmissionBytes) };
-export const unsignedLeg = tagged("leg/1", struct(call));
-const leg = struct({ ...call, signature });
+const call = { method: name, args: bytes(maxSubmissionBytes) };
+const firstCall = { ...call, memo: bytes(maxSubmissionBytes) };
+const furtherTerms = { account: optional(hex32), moreCalls: list(struct(call), 63) };
+const assertion = struct({ key: fixed(33), authenticatorData: bytes(1 << 10), clientData: bytes(2 << 10) });
+export type Assertion = Decoded<typeof assertion>;
+const passTerms = { sponsor: hex32, expiry: uint64, calls: uint64, bytes: uint64, periodSeconds: uint32 };
+/** What a sponsor signs, with the network's id. */
+export const pass = tagged("pass/1", struct({ signer: hex32, chain: uint32, ...passTerms }));
+
+const shortPart = struct(firstCall);
+const longPart = struct({
+  ...furtherTerms,
+  lane: uint64,
+  number: uint32,
+  pass: optional(struct({ ...passTerms, signature })),
+  assertion: optional(assertion),
+});
+
+/** The id covers a leg's signer, calls, memo and account. The signature also covers its lane and number. */
+export type Leg = { signer: string; signature: Uint8Array } & Decoded<typeof shortPart> &
+  Partial<Decoded<typeof longPart>>;
+
+const hasLongTerms = (leg: Leg) => leg.account !== undefined || Boolean(leg.moreCalls?.length);
+const isLong = (leg: Leg) => hasLongTerms(leg) || [leg.lane, leg.number, leg.pass, leg.assertion].some(Boolean);
+function longPartOf({ account, moreCalls = [], lane = 0n, number = 0, pass, assertion }: Leg) {
+  return { account, moreCalls, lane, number, pass, assertion };
+}
+
+/** It follows the signer of a leg in the long form. A short leg has the length of its method there, which is lower. */
+const longLegMark = 127;
+const leg: Codec<Leg> = {
+  write(out, value) {
+    const long = isLong(value);
+    hex32.write(out, value.signer);
+    if (long) out.byte(longLegMark);
+    shortPart.write(out, value);
+    if (long) longPart.write(out, longPartOf(value));
+    signature.write(out, value.signature);
+  },
+  read(input) {
+    const [signer, long] = [hex32.read(input), input.next === longLegMark];
+    if (long) input.byte();
+    const { method, args, memo } = shortPart.read(input);
+    if (!long) return { signer, method, args, memo, signature: signature.read(input) };
+    const value = { signer, method, args, memo, ...longPart.read(input), signature: signature.read(input) };
+    if (!isLong(value)) throw new Error("a leg in the long form has nothing that the short form lacks");
+    return value;
+  },
+};
+
+const shortTerms = tagged("leg/1", struct({ signer: hex32, ...firstCall }));
+const longTerms = tagged("leg/2", struct({ signer: hex32, ...firstCall, ...furtherTerms }));
+
+/** A leg's digest in a submission that no Ethereum wallet signs. */
+export const termsDigest = (leg: Leg): string =>
+  hasLongTerms(leg) ? longTerms.digest({ ...leg, ...longPartOf(leg) }) : shortTerms.digest(leg);
+
+const numbered = tagged("lane/1", struct({ id: hex32, lane: uint64, number: uint32 }));
+
+/** What an Ed25519 key or a passkey signs for a submission: its id, with a lane and a number if it has any. */
+export const inLane = (id: string, lane = 0n, number = 0): string =>
+  lane ? numbered.digest({ id, lane, number }) : id;
+
 export const submission = struct({ header, legs: list(leg, maxLegs) });
 export const entry = struct({ header, leg });
 
-export type Leg = Decoded<typeof leg>;
 export type Body = Decoded<typeof submission>;
+export type Entry = Decoded<typeof entry>;
+
+/** The frame that any format of entries after this client's must have, so that it can skip them. */
+const laterEntry = struct({ version: uintUpTo(255), body: bytes(32 << 20) });
+
+/** Splits a section as a slot with these rules does. Nothing counts from the first entry on that they cannot decode. */
+export function entriesUnder(rules: number, section: Uint8Array): Entry[] {
+  const entries = [];
+  try {
+    for (const input = new Reader(section); input.left > 0;) {
+      if (rules > newestRules && (input.next ?? 0) > newestHeader) {
+        laterEntry.read(input);
+        continue;
+      }
+      const next = entry.read(input);
+      const version = versionOf(next.header);
+      if (rules < (version >= 4 || isLong(next.leg) ? 4 : version >= 2 ? 2 : 1)) break;
+      entries.push(next);
+    }
+  } catch {
+    // The section ends here.
+  }
+  return entries;
+}
 
 // What executors sign.
 
@@ -241,7 +387,7 @@ export const reason: Codec<Reason> = {
   },
 };
 
-export const result = bytes(1 << 10);
+export const result = bytes(4 << 20);
 export const outcome = tagged(
   "outcome/1",
   struct({

@@ -93,7 +93,7 @@ test("a default read is no older than an outcome or a span that the client has h
 });
 
 test("a client that is older than the network's rules says so", async () => {
-  const change = { revision: 0, expiry: 0n, rules: wire.newestRules + 1 };
+  const change = { revision: 0, expiry: 0n, rules: wire.newestRules + 1, clientFormat: wire.clientFormat + 1 };
   const { registry, provenRegistry } = fake.amending({ slot: 100, change });
   const client = fake.dial(
     commits(9, () => fake.finalHeader(present, { registry })),

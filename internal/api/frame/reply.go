@@ -95,7 +95,7 @@ func (r *Reply) Code(c *codec.Coder) {
 		codec.Uint(c, &p.Tag)
 		codec.Uint(c, &p.Chain)
 		p.Reason.Code(c)
-		c.Bytes(&p.Result, wire.MaxResultBytes)
+		c.Bytes(&p.Result, wire.MaxLargeResultBytes)
 	})
 	codec.List(c, &r.Groups, maxReplyItems)
 	codec.Each(c, &r.Timings, maxReplyItems, func(c *codec.Coder, t *Timing) {

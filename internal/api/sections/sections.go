@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,9 +15,6 @@ type Sections map[wire.ChainID][]byte
 
 // Under returns what counts of the sections in a slot with these rules.
 func (s Sections) Under(rules wire.Rules) Sections {
-	if !rules.Legacy() {
-		return s
-	}
 	cut := Sections{}
 	for chain, data := range s {
 		for _, entry := range wire.EntriesUnder(rules, data) {
@@ -70,12 +66,12 @@ type candidate struct {
 
 func (s Sections) assemble(n *wire.Network, wanted func(wire.ID) bool) (all []*Found) {
 	var candidates []candidate
-	var signatures sig.Batch
+	var signatures wire.Signatures
 	for _, chain := range slices.Sorted(maps.Keys(s)) {
 		for _, entry := range wire.Entries(s[chain]) {
 			if id := entry.Header.ID(); wanted(id) && entry.Check(n, chain) == nil {
 				candidates = append(candidates, candidate{entry, id, chain})
-				signatures.Add(entry.Leg.Signer, id, entry.Leg.Signature)
+				signatures.Add(&entry.Header, id, &entry.Leg)
 			}
 		}
 	}

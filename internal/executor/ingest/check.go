@@ -47,7 +47,6 @@ type body struct {
 // contents is a section's entries.
 type contents struct {
 	entries []resolve.Entry
-	legacy  int              // how many of them count in a slot with the legacy rules
 	app     *app.Application // decodes their calls
 }
 
@@ -224,7 +223,7 @@ func split(section []byte, version *app.Application) contents {
 	for i := range decoded {
 		entries[i].Entry = &decoded[i]
 	}
-	return contents{entries, wire.LegacyCount(decoded), version}
+	return contents{entries, version}
 }
 
 // check gives each well-formed entry its id and, if that is small, its decoded call, and clears the others.
@@ -233,7 +232,7 @@ func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists 
 	for _, entries := range lists {
 		count += len(entries)
 	}
-	var batch sig.Batch
+	var batch wire.Signatures
 	batch.Grow(count)
 	signed := make([]*resolve.Entry, 0, count)
 	for _, entries := range lists {
@@ -244,7 +243,7 @@ func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists 
 				continue
 			}
 			e.ID = e.Header.ID()
-			batch.Add(e.Leg.Signer, e.ID, e.Leg.Signature)
+			batch.Add(&e.Header, e.ID, &e.Leg)
 			signed = append(signed, e)
 		}
 	}
@@ -263,11 +262,6 @@ func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists 
 // dropMalformed removes the entries that check has cleared.
 func (c *contents) dropMalformed() (dropped int) {
 	all := len(c.entries)
-	for _, e := range c.entries[:min(c.legacy, all)] {
-		if e.Entry == nil {
-			c.legacy--
-		}
-	}
 	c.entries = slices.DeleteFunc(c.entries, func(e resolve.Entry) bool { return e.Entry == nil })
 	return all - len(c.entries)
 }
@@ -276,14 +270,11 @@ func (c *contents) dropMalformed() (dropped int) {
 // the application decodes the calls.
 func (c *contents) entriesAt(n *wire.Network, slot wire.Slot, version *app.Application) []resolve.Entry {
 	entries := c.entries
-	if n.RulesAt(slot).Legacy() {
-		entries = entries[:c.legacy]
-	}
 	if c.app != version {
 		for i := range entries {
 			entries[i].Call = nil
 		}
 	}
-	last := wire.ChainID(n.ChainCountAt(slot))
-	return slices.DeleteFunc(entries, func(e resolve.Entry) bool { return e.Header.LastChain() > last })
+	rules, last := n.RulesAt(slot), wire.ChainID(n.ChainCountAt(slot))
+	return slices.DeleteFunc(entries, func(e resolve.Entry) bool { return !e.ReadUnder(rules) || e.Header.LastChain() > last })
 }

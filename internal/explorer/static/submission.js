@@ -10,6 +10,7 @@ const causes = {
   busy: "had too much open work",
   no_hold: "holds no keys for this bundle's other chains",
   state_full: "was at the limit of its state",
+  overtaken: "had already placed a call that was sent later",
 };
 
 /** Reports whether there is nothing left to wait for. A chain that lacks its leg never gives an outcome. */

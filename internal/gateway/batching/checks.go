@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 // checker checks the signatures of a lane's submissions. They wait for the seal, as their submissions would anyway, so
@@ -12,8 +12,8 @@ import (
 type checker struct {
 	env        node.Env
 	waiting    []*Submission
-	signatures int      // of those
-	bytes      int      // likewise
+	signatures int      // of those, by weight
+	bytes      int      // of those
 	running    []*check // oldest first
 }
 
@@ -26,7 +26,7 @@ type check struct {
 
 func (c *checker) add(s *Submission) {
 	c.waiting = append(c.waiting, s)
-	c.signatures += len(s.Legs)
+	c.signatures += s.SignatureWeight()
 	c.bytes += s.Size
 }
 
@@ -46,7 +46,7 @@ func (c *checker) startDue(left time.Duration) {
 func (c *checker) start() {
 	count, signatures := 0, 0
 	for ; count < len(c.waiting) && signatures < fullGroup; count++ {
-		signatures += len(c.waiting[count].Legs)
+		signatures += c.waiting[count].SignatureWeight()
 		c.bytes -= c.waiting[count].Size
 	}
 	group := &check{list: c.waiting[:count:count]}
@@ -56,12 +56,10 @@ func (c *checker) start() {
 		c.waiting = make([]*Submission, 0, count)
 	}
 	c.env.Compute(time.Duration(signatures)*signatureCost, func() {
-		var batch sig.Batch
+		var batch wire.Signatures
 		batch.Grow(signatures)
 		for _, s := range group.list {
-			for _, leg := range s.Legs {
-				batch.Add(*leg.Signer(), s.ID, leg.Signature())
-			}
+			batch.AddRaw(&s.RawSubmission)
 		}
 		group.valid = batch.Verify()
 	}, func() { group.done = true })

@@ -1,12 +1,12 @@
 // Checks of saved data: that a final slot lists a section, and that the section holds a submission's leg.
 
 import type { Place } from "../answers.js";
-import { decode, type Decoded, encode, Reader } from "../codec.js";
-import { verifyFast } from "../crypto.js";
+import { decode, encode } from "../codec.js";
 import { provesInvalid, sectionRoot } from "./erasure.js";
 import { must } from "../errors.js";
+import { checkLeg, signedByFast } from "../legs.js";
 import type { Network } from "../network.js";
-import { checkHeader, checkSigner, Submission } from "../submission.js";
+import { checkHeader, Submission } from "../submission.js";
 import { type Batch, verifySlice } from "./page.js";
 import * as wire from "../wire.js";
 
@@ -76,7 +76,7 @@ export async function gather(network: Network, sections: Sections, wanted?: stri
   const candidates = [...sections.byChain]
     .sort(([a], [b]) => a - b)
     .flatMap(([chain, data]) =>
-      entriesOf(data, network.isLegacy(sections.slot)).map((entry) => ({
+      wire.entriesUnder(network.rulesAt(sections.slot), data).map((entry) => ({
         ...entry,
         chain,
         id: wire.header.digest(entry.header),
@@ -100,7 +100,7 @@ const listedIds = new WeakMap<Sections, Set<string>>();
 export async function gives(network: Network, sections: Sections, id: string): Promise<boolean> {
   let ids = listedIds.get(sections);
   if (!ids) {
-    const entries = [...sections.byChain.values()].flatMap((data) => entriesOf(data, false));
+    const entries = [...sections.byChain.values()].flatMap((data) => wire.entriesUnder(Infinity, data));
     listedIds.set(sections, (ids = new Set(entries.map(({ header }) => wire.header.digest(header)))));
   }
   return ids.has(id) && (await gather(network, sections, id)).has(id);
@@ -112,20 +112,6 @@ export function assemble(network: Network, { header, legs }: Pieces): Submission
   return Submission.parse(network, encode(wire.submission, { header, legs }));
 }
 
-type Entry = Decoded<typeof wire.entry>;
-
-function entriesOf(section: Uint8Array, legacy: boolean): Entry[] {
-  const entries = [];
-  try {
-    for (const input = new Reader(section); input.left > 0;) entries.push(wire.entry.read(input));
-  } catch {
-    // Nothing counts from the first entry on that does not decode.
-  }
-  // Release 0.1.0 could not decode a header that has a start time.
-  const unreadable = legacy ? entries.findIndex(({ header }) => wire.versionOf(header) > 1) : -1;
-  return unreadable < 0 ? entries : entries.slice(0, unreadable);
-}
-
 /** Reports whether a slot is within a header's period of validity, and has its chains. */
 function takesAPlace(network: Network, { notBefore, expiry, legs }: wire.Header, { slot, time }: Sections): boolean {
   const chains = network.chainCountAt(slot);
@@ -133,13 +119,13 @@ function takesAPlace(network: Network, { notBefore, expiry, legs }: wire.Header,
   return live && legs.every(({ chain }) => chain <= chains);
 }
 
-async function wellFormed(network: Network, { id, chain, header, leg }: Entry & { id: string; chain: number }) {
+async function wellFormed(network: Network, { id, chain, header, leg }: wire.Entry & { id: string; chain: number }) {
+  const at = header.legs.findIndex((ref) => ref.chain === chain);
   try {
     checkHeader(network, header);
-    checkSigner(leg);
+    checkLeg(network, header, at, leg);
   } catch {
     return false;
   }
-  const listed = header.legs.find((ref) => ref.chain === chain);
-  return listed?.digest === wire.unsignedLeg.digest(leg) && (await verifyFast(leg.signer, id, leg.signature));
+  return signedByFast(header, id, leg);
 }

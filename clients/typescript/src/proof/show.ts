@@ -6,7 +6,7 @@ import { fromJsonBytes } from "../json.js";
 import type { Network } from "../network.js";
 import type * as wire from "../wire.js";
 
-const causes = ["committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold", "state_full"];
+const causes = ["committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold", "state_full", "overtaken"];
 
 export function showReason({ cause, name, detail }: wire.Reason): Reason {
   return { cause: causes[cause] ?? `cause_${cause}`, code: fromUtf8(name), detail: fromUtf8(detail) };

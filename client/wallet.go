@@ -1,0 +1,108 @@
+package client
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// EthereumSigner returns the account of an Ethereum address. Name it as a leg's Signer, give the submission's TypedData to
+// the wallet, and pass its answer to AddEthereumSignature.
+func EthereumSigner(address [20]byte) PublicKey { return sig.EthereumSigner(address) }
+
+// PasskeySigner returns the account of a passkey, from what a browser's getPublicKey gave when it was made. Name it as a
+// leg's Signer, ask for an assertion whose challenge is the submission's ID, and pass that to AddPasskeySignature.
+func PasskeySigner(publicKey []byte) (PublicKey, error) {
+	key, err := sig.ParsePasskeyKey(publicKey)
+	if err != nil {
+		return PublicKey{}, newError(CodeMalformed, "%v", err)
+	}
+	return key.Signer(), nil
+}
+
+// TypedData is the JSON that an Ethereum signer's wallet takes for eth_signTypedData_v4. It shows every leg, message and
+// open amount, and one signature serves for all that signer's legs.
+func (s *Submission) TypedData(signer PublicKey) ([]byte, error) {
+	at := s.unsignedLegOf(signer)
+	if at < 0 || sig.KindOf(&signer) != sig.Ethereum {
+		return nil, newError(CodeBadSignature, "no leg lacks the signature of this Ethereum signer")
+	}
+	data, err := s.body.TypedData(s.network, at)
+	if err != nil {
+		return nil, badSubmission(err)
+	}
+	return data, nil
+}
+
+// AddEthereumSignature takes the 65 bytes that a wallet has returned for TypedData.
+func (s *Submission) AddEthereumSignature(signer PublicKey, signature []byte) error {
+	converted, err := sig.EthereumSignature(signature)
+	if err != nil {
+		return newError(CodeBadSignature, "%v", err)
+	}
+	return s.addSignature(&wire.Leg{Signer: signer, Signature: converted})
+}
+
+// PasskeyAssertion is a browser's AuthenticatorAssertionResponse, with the public key that PasskeySigner takes.
+type PasskeyAssertion struct {
+	PublicKey, AuthenticatorData, ClientDataJSON, Signature []byte
+}
+
+// AddPasskeySignature takes an assertion whose challenge was the ID, and for which the user was verified.
+func (s *Submission) AddPasskeySignature(a PasskeyAssertion) error {
+	if len(a.AuthenticatorData) > sig.MaxAuthenticatorDataBytes || len(a.ClientDataJSON) > sig.MaxClientDataBytes {
+		return newError(CodeTooLarge, "an assertion has at most %d bytes of the authenticator's data, and %d of the client's",
+			sig.MaxAuthenticatorDataBytes, sig.MaxClientDataBytes)
+	}
+	key, err := sig.ParsePasskeyKey(a.PublicKey)
+	if err != nil {
+		return newError(CodeBadSignature, "%v", err)
+	}
+	signature, err := sig.PasskeySignature(a.Signature)
+	if err != nil {
+		return newError(CodeBadSignature, "%v", err)
+	}
+	assertion := &sig.Assertion{Key: key, AuthenticatorData: a.AuthenticatorData, ClientData: a.ClientDataJSON}
+	return s.addSignature(&wire.Leg{Signer: key.Signer(), Assertion: assertion, Signature: signature})
+}
+
+// AddSignaturesOf takes those that s lacks from another copy of it.
+func (s *Submission) AddSignaturesOf(other *Submission) error {
+	copied, err := ParseSubmission(other.network, other.Bytes())
+	if err != nil {
+		return err
+	} else if copied.id != s.id {
+		return newError(CodeBadSignature, "these are different submissions")
+	}
+	for i := range copied.body.Legs {
+		if leg := &copied.body.Legs[i]; leg.Signature != (Signature{}) && s.unsignedLegOf(leg.Signer) >= 0 {
+			if err := s.addSignature(leg); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unsignedLegOf returns the position of the first leg of a signer who has yet to sign, or -1.
+func (s *Submission) unsignedLegOf(signer PublicKey) int {
+	if !slices.Contains(s.Unsigned(), signer) {
+		return -1
+	}
+	return slices.IndexFunc(s.body.Legs, func(l wire.Leg) bool { return l.Signer == signer })
+}
+
+// addSignature copies a signature, and all that it takes to check it, to each leg of its signer.
+func (s *Submission) addSignature(from *wire.Leg) error {
+	if s.unsignedLegOf(from.Signer) < 0 || !s.body.Header.SignedBy(s.id, from) {
+		return newError(CodeBadSignature, "this is not a signature that the submission lacks")
+	}
+	s.abroad.Store(true)
+	for i := range s.body.Legs {
+		if leg := &s.body.Legs[i]; leg.Signer == from.Signer {
+			leg.Lane, leg.Number, leg.Assertion, leg.Signature = from.Lane, from.Number, from.Assertion, from.Signature
+		}
+	}
+	return s.encode()
+}

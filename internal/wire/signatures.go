@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// InLane is what an Ed25519 key or a passkey signs for a submission: its id, with a lane and a number if it has any.
+func InLane(id ID, lane uint64, number uint32) sig.Hash {
+	if lane == 0 {
+		return id
+	}
+	data := append(make([]byte, 0, len(id)+2*binary.MaxVarintLen64), id[:]...)
+	return sig.DigestBytes("harborline/lane/1", binary.AppendUvarint(binary.AppendUvarint(data, lane), uint64(number)))
+}
+
+// DigestToSign is what the signer of one of the header's legs signs. The id is the header's.
+func (h *Header) DigestToSign(id ID, l *Leg) sig.Hash {
+	if sig.KindOf(&l.Signer) == sig.Ethereum {
+		return h.typedData(id, l, h.legDigests()).Digest()
+	}
+	return InLane(id, l.Lane, l.Number)
+}
+
+// SignedBy reports whether the signature of one of the header's legs holds. Signatures is cheaper for several.
+func (h *Header) SignedBy(id ID, l *Leg) bool {
+	switch digest := h.DigestToSign(id, l); sig.KindOf(&l.Signer) {
+	case sig.Ethereum:
+		return sig.VerifyEthereum(l.Signer, digest, l.Signature)
+	case sig.Passkey:
+		return sig.VerifyPasskey(l.Signer, digest, l.Assertion, l.Signature)
+	default:
+		return l.Signer.Verify(digest, l.Signature)
+	}
+}
+
+// Signatures is SignedBy for many legs. It checks those of Ed25519 together, and others as they are added. The zero
+// value is empty.
+type Signatures struct {
+	ed25519 sig.Batch
+	others  []checkedSignature
+}
+
+type checkedSignature struct {
+	after int // so many of Ed25519
+	holds bool
+}
+
+// Grow makes room for so many more signatures.
+func (s *Signatures) Grow(n int) { s.ed25519.Grow(n) }
+
+// Add takes one of a header's legs.
+func (s *Signatures) Add(h *Header, id ID, l *Leg) {
+	if sig.KindOf(&l.Signer) == sig.Ed25519 {
+		s.ed25519.Add(l.Signer, InLane(id, l.Lane, l.Number), l.Signature)
+	} else {
+		s.others = append(s.others, checkedSignature{s.ed25519.Len(), h.SignedBy(id, l)})
+	}
+}
+
+// AddRaw takes all the legs of a submission that has been split.
+func (s *Signatures) AddRaw(raw *RawSubmission) {
+	for _, leg := range raw.Legs {
+		if sig.KindOf(leg.Signer()) == sig.Ed25519 {
+			s.ed25519.Add(*leg.Signer(), InLane(raw.ID, leg.Lane, leg.Number), leg.Signature())
+			continue
+		}
+		var e Entry
+		decodes := codec.Decode(raw.Header, &e.Header) == nil && codec.Decode(leg.Bytes, &e.Leg) == nil
+		s.others = append(s.others, checkedSignature{s.ed25519.Len(), decodes && e.Header.SignedBy(raw.ID, &e.Leg)})
+	}
+}
+
+// Verify says which signatures hold, in the order that they were added.
+func (s *Signatures) Verify() []bool {
+	batched := s.ed25519.Verify()
+	if len(s.others) == 0 {
+		return batched
+	}
+	all, taken := make([]bool, 0, len(batched)+len(s.others)), 0
+	for _, other := range s.others {
+		all, taken = append(append(all, batched[taken:other.after]...), other.holds), other.after
+	}
+	return append(all, batched[taken:]...)
+}
