@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
@@ -21,7 +22,7 @@ type Chain struct {
 	migration   migration
 	items       map[wire.ID]*item // all without an outcome
 	unconfirmed []ownReport
-	ids         idSet
+	ids         *idset.Set
 
 	// Indexes, which follow from the items.
 	legs         line
@@ -46,7 +47,7 @@ type Chain struct {
 	uncovered    bool // after Restore: the cells do not show the stack yet
 	backlogBytes int
 	largeBytes   int
-	itemHashes   hashTrie
+	itemHashes   merkle.Trie
 	digest       sig.Hash
 
 	// For the slot being stepped.
@@ -100,7 +101,7 @@ type progress struct {
 // New returns a chain at slot 0.
 func New(cfg Config) *Chain {
 	c := &Chain{
-		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(),
+		cfg: cfg, items: map[wire.ID]*item{}, ids: idset.New(), keys: newKeyTable(),
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
 		uncertain: lines[kind]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*trial{},
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
@@ -191,15 +192,15 @@ func (c *Chain) begin(final State, in *Input) {
 	c.slot, c.keys.base, c.trialFuel, c.outcomeBytes = in.Slot, final, 0, 0
 	if len(in.Reports) > 0 || len(in.Batches) > 0 {
 		c.time = max(c.time, in.Time)
-		c.ids.forget(c.time)
+		c.ids.Forget(c.time)
 	}
-	c.out = &Output{Slot: c.slot, Time: c.time, Legacy: c.legacy(), ForgetIDs: secondOf(c.time)}
+	c.out = &Output{Slot: c.slot, Time: c.time, Legacy: c.legacy(), ForgetIDs: idset.SecondOf(c.time)}
 }
 
 func (c *Chain) finish() *Output {
 	out := c.out
 	out.Writes = c.keys.flush()
-	out.NewIDs = c.ids.flush(&c.slabs.ids)
+	out.NewIDs = c.ids.Flush(&c.slabs.ids)
 	out.Outcomes = handOver(&c.ended, &c.slabs.outcomes)
 	out.Calls = handOver(&c.endedBy, &c.slabs.calls)
 	out.Gateways = handOver(&c.endedFor, &c.slabs.gateways)
@@ -301,9 +302,6 @@ func (c *Chain) Open(id wire.ID) (wire.Place, bool) {
 	return wire.Place{}, false
 }
 
-// Remembers reports whether an id that has not expired is used up.
-func (c *Chain) Remembers(id wire.ID, expiry wire.Time) bool { return c.ids.has(id, expiry) }
-
 // Unconfirmed lists the chain's reports that the log may still admit, oldest first. They must not be changed.
 func (c *Chain) Unconfirmed() []*wire.Report {
 	reports := make([]*wire.Report, len(c.unconfirmed))
@@ -317,7 +315,7 @@ func (c *Chain) Unconfirmed() []*wire.Report {
 func (c *Chain) Stats() Stats {
 	s := c.counts
 	s.OpenLegs, s.RefusedLegs, s.Waiting = len(c.legs)-c.refusedLegs, c.refusedLegs, c.waiting
-	s.Provisional, s.BacklogBytes, s.HeldKeys, s.IDs = len(c.stack), c.backlogBytes, c.heldKeys, c.ids.count
+	s.Provisional, s.BacklogBytes, s.HeldKeys, s.IDs = len(c.stack), c.backlogBytes, c.heldKeys, c.ids.Len()
 	s.LargeCallBytes = c.largeBytes
 	return s
 }

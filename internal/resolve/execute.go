@@ -17,7 +17,7 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 	if !h.Live(c.time, c.cfg.Params) {
 		return
 	}
-	if !c.ids.add(e.ID, h.Expiry) {
+	if !c.ids.Add(e.ID, h.Expiry) {
 		c.out.Copies = append(c.out.Copies, Copy{ID: e.ID, Expiry: h.Expiry, Gateway: batch.Gateway})
 		return
 	}

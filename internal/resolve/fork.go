@@ -3,7 +3,6 @@ package resolve
 import (
 	"errors"
 	"fmt"
-	"hash"
 )
 
 var errGivenUp = errors.New("the slot was given up")
@@ -19,15 +18,8 @@ func (c *Chain) Fork() (*Chain, error) {
 		return nil, err
 	}
 	fork.keys.stateBytes = c.keys.stateBytes
-	fork.ids = idSet{seed: c.ids.seed, hashes: c.ids.hashes.clone(), count: c.ids.count}
-	buckets := make([]idBucket, len(c.ids.buckets))
-	for i, b := range c.ids.buckets {
-		running, err := b.running.(hash.Cloner).Clone()
-		if err != nil {
-			return nil, err
-		}
-		buckets[i] = idBucket{second: b.second, running: running, parent: b, inherited: b.len()}
-		fork.ids.buckets = append(fork.ids.buckets, &buckets[i])
+	if fork.ids, err = c.ids.Fork(); err != nil {
+		return nil, err
 	}
 	fork.updateDigest()
 	return fork, nil
@@ -43,19 +35,4 @@ func (c *Chain) Try(final State, in Input, giveUp func() bool) (_ *Output, err e
 	}()
 	c.giveUp = giveUp
 	return c.Step(final, in)
-}
-
-func (t *hashTrie) clone() hashTrie {
-	return hashTrie{top: t.top.clone(), shift: t.shift, prefix: t.prefix, sum: t.sum}
-}
-
-func (n *trieNode) clone() *trieNode {
-	if n == nil {
-		return nil
-	}
-	copied := *n
-	for i, child := range n.children {
-		copied.children[i] = child.clone()
-	}
-	return &copied
 }

@@ -18,7 +18,6 @@ import (
 	"errors"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -145,21 +144,6 @@ type Copy struct {
 	ID      wire.ID
 	Expiry  wire.Time
 	Gateway uint8
-}
-
-// IDChunk is a run of the remembered ids that expire in one second. Second and Offset identify it, and Restore
-// takes chunks in their order.
-type IDChunk struct {
-	Second uint64
-	Offset uint32 // how many ids of that second come before
-	IDs    []byte
-}
-
-// Code implements codec.Value.
-func (chunk *IDChunk) Code(c *codec.Coder) {
-	codec.Uint(c, &chunk.Second)
-	codec.Uint(c, &chunk.Offset)
-	c.Bytes(&chunk.IDs, maxStored)
 }
 
 // maxStored is the decoders' limit where only the input's size bounds a length.

@@ -397,10 +397,10 @@ func TestAChangedSnapshotIsRefusedOrHasAnotherDigest(t *testing.T) {
 	}
 	detect(snapshot, nil)
 	detect(snapshot, slices.Concat(ids, ids))
-	for i := range ids[0].IDs {
+	for i := range ids[0].Records {
 		changed := slices.Clone(ids)
-		changed[0].IDs = bytes.Clone(changed[0].IDs)
-		changed[0].IDs[i]++
+		changed[0].Records = bytes.Clone(changed[0].Records)
+		changed[0].Records[i]++
 		detect(snapshot, changed)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -39,10 +40,12 @@ func (c *Chain) Snapshot() []byte {
 // from a peer can be checked against a signed root, and must be before the chain is used.
 func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain, error) {
 	var s snapshot
-	c := New(cfg)
-	if err := errors.Join(codec.Decode(bytes.Clone(encoded), &s), c.ids.restore(ids)); err != nil {
+	remembered, err := idset.Restore(ids)
+	if err := errors.Join(codec.Decode(bytes.Clone(encoded), &s), err); err != nil {
 		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
 	}
+	c := New(cfg)
+	c.ids = remembered
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
 	c.growth, c.migration = s.growth, s.migration
 	for _, r := range s.unconfirmed {

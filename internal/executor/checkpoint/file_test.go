@@ -22,7 +22,7 @@ func following(a *Series, ids ...wire.ID) *Checkpoint {
 	c.End.Slot++
 	c.Head.ForgetIDs = uint64(c.End.Slot)
 	for i, id := range ids {
-		c.IDs = append(c.IDs, resolve.IDChunk{Second: c.Head.ForgetIDs + 1, Offset: uint32(i), IDs: id[:16]})
+		c.IDs = append(c.IDs, resolve.IDChunk{Second: c.Head.ForgetIDs + 1, Offset: uint32(i), Records: id[:16]})
 	}
 	return c
 }

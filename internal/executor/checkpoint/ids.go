@@ -9,7 +9,7 @@ import (
 	"harborline.example/harborline/internal/resolve"
 )
 
-// A stored chunk has each id as a zero and then its bytes. In a segment with records, it may have a varint instead:
+// A stored chunk has each id or mark as a zero and then its bytes. In a segment with records, it may have a varint instead:
 // how many outcomes the id's is from the last one named.
 
 // shortID is as much of an id as a resolve.IDChunk has.
@@ -21,14 +21,14 @@ func (w *writer) ids(chunks []resolve.IDChunk) (until uint64) {
 	var run resolve.IDChunk
 	slices.SortFunc(chunks, byPlace)
 	for len(chunks) > 0 {
-		count, size := 1, len(chunks[0].IDs) // the chunks of one second have no gaps
-		for ; count < len(chunks) && chunks[count].Second == chunks[0].Second && size < partBytes; count++ {
-			size += len(chunks[count].IDs)
+		count, size := 1, len(chunks[0].Records) // the chunks of one second and kind have no gaps
+		for ; count < len(chunks) && byList(chunks[count], chunks[0]) == 0 && size < partBytes; count++ {
+			size += len(chunks[count].Records)
 		}
-		run.Second, run.Offset = chunks[0].Second, chunks[0].Offset
-		run.IDs = slices.Grow(run.IDs[:0], size+size/len(shortID{}))
+		run.Second, run.Kind, run.Offset = chunks[0].Second, chunks[0].Kind, chunks[0].Offset
+		run.Records = slices.Grow(run.Records[:0], size+size/len(shortID{}))
 		for _, chunk := range chunks[:count] {
-			run.IDs = pack(run.IDs, chunk.IDs)
+			run.Records = pack(run.Records, chunk.Records)
 		}
 		until, chunks = run.Second, chunks[count:]
 		if part = codec.Append(part, &run); len(part) >= partBytes || len(chunks) == 0 {
@@ -73,7 +73,7 @@ func (r *reader) unpackIDs(list, part []byte, s *segment) ([]byte, error) {
 		var chunk resolve.IDChunk
 		var err error
 		if part, err = codec.DecodePrefix(part, &chunk); err == nil {
-			chunk.IDs, err = unpack(chunk.IDs, named)
+			chunk.Records, err = unpack(chunk.Records, named)
 		}
 		if err != nil {
 			return nil, err

@@ -123,9 +123,11 @@ func Load(count int, read func(index int) ([]byte, error), genesis func() (*stat
 	return im, im.Finish()
 }
 
-func byPlace(a, b resolve.IDChunk) int {
-	return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Offset, b.Offset))
+func byList(a, b resolve.IDChunk) int {
+	return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Kind, b.Kind))
 }
+
+func byPlace(a, b resolve.IDChunk) int { return cmp.Or(byList(a, b), cmp.Compare(a.Offset, b.Offset)) }
 
 func (im *Image) begin() (err error) {
 	if im.Table != nil {

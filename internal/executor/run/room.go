@@ -48,7 +48,7 @@ func NewRoom(cfg node.Config) *Room {
 }
 
 func neededMemory(stateLimit uint64, ids int) uint64 {
-	return memoryPerState*stateLimit + memoryBeside + uint64(max(ids*resolve.MemoryPerID-idRoom, 0))
+	return memoryPerState*stateLimit + memoryBeside + uint64(max(ids*25-idRoom, 0))
 }
 
 // fullOfIDs reports whether the memory has room only for short-lived ids. Of the ids, long do not expire within that life.

@@ -69,7 +69,7 @@ func crowdedChain(t *testing.T, w *sim.World) *resolve.Chain {
 	ids := make([]byte, 16*3_000_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(ids)
 	rules := resolve.ConfigFor(w.Network, 1, 0, app.New("empty", 1))
-	chain, err := resolve.Restore(rules, 0, resolve.New(rules).Snapshot(), []resolve.IDChunk{{Second: uint64(now/1e6) + 600, IDs: ids}})
+	chain, err := resolve.Restore(rules, 0, resolve.New(rules).Snapshot(), []resolve.IDChunk{{Second: uint64(now/1e6) + 600, Records: ids}})
 	require.NoError(t, err)
 	return chain
 }
