@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 )
@@ -42,6 +44,28 @@ func (s *RawSubmission) EntryBytes(leg int) int { return len(s.Header) + len(s.L
 // AppendEntry is Submission.AppendEntry.
 func (s *RawSubmission) AppendEntry(section []byte, leg int) []byte {
 	return append(append(section, s.Header...), s.Legs[leg].Bytes...)
+}
+
+// laneBytes is the most that a lane and a number add to a leg.
+const laneBytes = 20
+
+// CheckSize holds an encoded submission to MaxSubmissionBytes. Each leg with a lane may add laneBytes, since a client
+// numbers a submission only when it sends it.
+func CheckSize(data []byte) error {
+	limit := MaxSubmissionBytes
+	if len(data) > limit && len(data) <= limit+MaxLegs*laneBytes {
+		var s Submission
+		_ = codec.Decode(data, &s) // whatever fails here is refused later, if not for its size
+		for i := range s.Legs {
+			if s.Legs[i].Lane != 0 {
+				limit += laneBytes
+			}
+		}
+	}
+	if len(data) > limit {
+		return fmt.Errorf("the submission has %d bytes, and the limit is %d", len(data), limit)
+	}
+	return nil
 }
 
 // Splitter checks encoded submissions in place, one after another, with memory that it uses again.

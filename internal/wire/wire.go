@@ -54,7 +54,7 @@ func (p *Place) Code(c *codec.Coder) {
 
 // Limits of the formats. Decoders refuse what is past them.
 const (
-	MaxSubmissionBytes = 256 << 10 // a whole submission, encoded
+	MaxSubmissionBytes = 256 << 10 // a whole submission, encoded; see CheckSize
 	MaxLegs            = 8
 	MaxMessages        = 32      // between the legs of one bundle
 	MaxMessageBytes    = 1 << 10 // one message between legs

@@ -340,6 +340,19 @@ export const entry = struct({ header, leg });
 export type Body = Decoded<typeof submission>;
 export type Entry = Decoded<typeof entry>;
 
+/** The most that a lane and a number add to a leg. */
+const laneBytes = 20;
+
+/** The size that maxSubmissionBytes bounds. Lanes are free, since a client numbers a submission only when it sends it. */
+export function countedBytes(data: Uint8Array): number {
+  if (data.length <= maxSubmissionBytes || data.length > maxSubmissionBytes + maxLegs * laneBytes) return data.length;
+  try {
+    return data.length - laneBytes * decode(submission, data).legs.filter(({ lane }) => lane).length;
+  } catch {
+    return data.length;
+  }
+}
+
 /** The frame that any format of entries after this client's must have, so that it can skip them. */
 const laterEntry = struct({ version: uintUpTo(255), body: bytes(32 << 20) });
 

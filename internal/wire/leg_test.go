@@ -1,0 +1,196 @@
+package wire_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/codec/codectest"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sig/sigtest"
+	"harborline.example/harborline/internal/wire"
+)
+
+var (
+	userKey     = sig.NewKey(sig.Seed{1})
+	userWallet  = sigtest.Wallet{1}
+	userPasskey = sigtest.Passkey{1}
+	userOfKind  = []sig.PublicKey{userKey.Public(), userWallet.Signer(), userPasskey.Signer()}
+)
+
+// signedBy makes a submission with a leg for each kind, edits it, and then binds and signs it.
+func signedBy(edit func(*wire.Submission), kinds ...sig.Kind) *wire.Submission {
+	s := &wire.Submission{Header: wire.Header{Network: network.ID, Expiry: 1000}}
+	for i, kind := range kinds {
+		s.Header.Legs = append(s.Header.Legs, wire.LegRef{Chain: wire.ChainID(i + 1)})
+		s.Legs = append(s.Legs, wire.Leg{Signer: userOfKind[kind], Method: "pay", Args: []byte(`{}`), Memo: []byte{0}})
+	}
+	if edit != nil {
+		edit(s)
+	}
+	id := s.Bind(network)
+	for i := range s.Legs {
+		switch leg, digest := &s.Legs[i], s.Header.DigestToSign(id, &s.Legs[i]); kinds[i] {
+		case sig.Ed25519:
+			leg.Signature = userKey.Sign(digest)
+		case sig.Ethereum:
+			leg.Signature = userWallet.Sign(digest)
+		case sig.Passkey:
+			leg.Assertion = userPasskey.Assert(digest)
+			leg.Signature = userPasskey.Sign(leg.Assertion)
+		}
+	}
+	return s
+}
+
+func inLanes(s *wire.Submission) {
+	for i := range s.Legs {
+		s.Legs[i].Lane, s.Legs[i].Number = math.MaxUint64, math.MaxUint32
+	}
+}
+
+// mixedBundle has every kind of signer, and every part that nodes accept.
+func mixedBundle() *wire.Submission {
+	return signedBy(func(s *wire.Submission) {
+		inLanes(s)
+		s.Header.Messages = []wire.LegMessage{{From: 1, To: 2, Data: []byte("value")}}
+		s.Header.Amounts = wire.OpenAmounts{{Name: "fee", Setter: 2, Max: 9}}
+	}, sig.Ethereum, sig.Ed25519, sig.Passkey)
+}
+
+// accepted makes a gateway's checks, and holds a client's and the executors' to the same answer.
+func accepted(t testing.TB, data []byte) bool {
+	var raw wire.RawSubmission
+	var s wire.Submission
+	wellFormed := new(wire.Splitter).Split(network, data, &raw) == nil
+	require.Equal(t, wellFormed, codec.Decode(data, &s) == nil && s.Check(network) == nil)
+	if !wellFormed {
+		return false
+	}
+	require.Equal(t, data, codec.Encode(&s))
+	var atGateway, onChains wire.Signatures
+	atGateway.AddRaw(&raw)
+	var each []bool
+	for i, leg := range raw.Legs {
+		e := wire.EntriesUnder(wire.NewestRules, raw.AppendEntry(nil, i))[0]
+		require.NoError(t, e.Check(network, leg.Chain))
+		onChains.Add(&e.Header, raw.ID, &e.Leg)
+		each = append(each, s.Header.SignedBy(raw.ID, &s.Legs[i]))
+	}
+	require.Equal(t, each, atGateway.Verify())
+	require.Equal(t, each, onChains.Verify())
+	return !slices.Contains(each, false)
+}
+
+func TestNoBitOfASignedBundleCanBeChanged(t *testing.T) {
+	data := codec.Encode(mixedBundle())
+	require.True(t, accepted(t, data))
+	for at := range data {
+		for _, bit := range []byte{0x01, 0x80} {
+			changed := slices.Clone(data)
+			changed[at] ^= bit
+			require.False(t, accepted(t, changed), "byte %d", at)
+		}
+	}
+}
+
+func TestALaneIsSignedAndLeavesTheIDAlone(t *testing.T) {
+	for kind := range sig.Kind(len(userOfKind)) {
+		plain, numbered := signedBy(nil, kind), signedBy(inLanes, kind)
+		require.Equal(t, plain.Header.ID(), numbered.Header.ID())
+		require.True(t, accepted(t, codec.Encode(plain)) && accepted(t, codec.Encode(numbered)), kind)
+		inLanes(plain)
+		numbered.Legs[0].Lane, numbered.Legs[0].Number = 0, 0
+		require.False(t, accepted(t, codec.Encode(plain)) || accepted(t, codec.Encode(numbered)), kind)
+
+		plain.Legs[0].Lane = 0
+		require.ErrorIs(t, plain.Check(network), wire.ErrShape, "no signature covers a number without a lane")
+	}
+}
+
+func TestASubmissionAtTheLimitHasRoomForItsLanes(t *testing.T) {
+	s := signedBy(nil, sig.Ed25519, sig.Ed25519)
+	s.Legs[0].Memo = make([]byte, 1<<17)
+	s.Legs[0].Memo = make([]byte, 1<<17+wire.MaxSubmissionBytes-len(codec.Encode(s)))
+	for range 2 {
+		require.NoError(t, wire.CheckSize(codec.Encode(s)))
+		s.Legs[1].Memo = []byte{0, 0}
+		require.ErrorContains(t, wire.CheckSize(codec.Encode(s)), "the limit is")
+		s.Legs[1].Memo = []byte{0}
+		inLanes(s)
+	}
+}
+
+// unsupportedParts have bytes, and no meaning under the rules.
+var unsupportedParts = map[string]func(*wire.Submission){
+	"account":       func(s *wire.Submission) { s.Legs[0].Account = &sig.PublicKey{7} },
+	"several calls": func(s *wire.Submission) { s.Legs[0].MoreCalls = []wire.LegCall{{Method: "fee", Args: []byte(`{}`)}} },
+	"pass":          func(s *wire.Submission) { s.Legs[0].Pass = &wire.Pass{Sponsor: userKey.Public(), Calls: 1} },
+}
+
+func TestALegWithAnUnsupportedPartIsRefusedAndTakesNoPlace(t *testing.T) {
+	for name, edit := range unsupportedParts {
+		for kind := range sig.Kind(len(userOfKind)) {
+			s := signedBy(edit, kind)
+			require.True(t, s.Header.SignedBy(s.Header.ID(), &s.Legs[0]))
+			require.Equal(t, name == "pass", s.Header.ID() == signedBy(nil, kind).Header.ID(), name)
+			err := new(wire.Splitter).Split(network, codec.Encode(s), new(wire.RawSubmission))
+			require.ErrorIs(t, err, wire.ErrUnsupported)
+			require.ErrorContains(t, err, name)
+			require.ErrorIs(t, wire.Entries(s.AppendEntry(nil, 0))[0].Check(network, 1), wire.ErrUnsupported)
+		}
+	}
+}
+
+func TestOnlyAPasskeysLegHasAnAssertion(t *testing.T) {
+	for _, kind := range []sig.Kind{sig.Ed25519, sig.Ethereum} {
+		s := signedBy(nil, kind)
+		s.Legs[0].Assertion = userPasskey.Assert(s.Header.ID())
+		require.ErrorIs(t, s.Check(network), wire.ErrShape)
+	}
+}
+
+func TestAHeaderListsJustTheWalletsThatSign(t *testing.T) {
+	for _, wallets := range []uint8{0b010, 0b011, 0b101} {
+		s := signedBy(nil, sig.Ethereum, sig.Ed25519)
+		s.Header.Wallets = wallets
+		require.ErrorIs(t, s.Check(network), wire.ErrShape, "%b", wallets)
+	}
+	s := signedBy(nil, sig.Ethereum)
+	s.Header.Wallets, s.Header.Legs[0].Digest = 0, s.Legs[0].Digest()
+	require.ErrorIs(t, s.Check(network), wire.ErrShape, "no wallet could show this leg")
+}
+
+// A lying gateway may have put any bytes in an old slot, and that slot must replay as it ran.
+func TestASectionEndsAtTheFirstEntryThatItsRulesCannotRead(t *testing.T) {
+	plain := signedBy(nil, sig.Ed25519).AppendEntry(nil, 0)
+	for name, c := range map[string]struct {
+		entry []byte
+		want  []int // under the rules from version 1 on
+	}{
+		"a start time":   {signedBy(func(s *wire.Submission) { s.Header.NotBefore = 1 }, sig.Ed25519).AppendEntry(nil, 0), []int{1, 3, 3, 3}},
+		"a lane":         {signedBy(inLanes, sig.Ed25519).AppendEntry(nil, 0), []int{1, 1, 1, 3}},
+		"a wallet":       {signedBy(nil, sig.Ethereum).AppendEntry(nil, 0), []int{1, 1, 1, 3}},
+		"a passkey":      {signedBy(nil, sig.Passkey).AppendEntry(nil, 0), []int{1, 1, 1, 3}},
+		"a later format": {[]byte{5, 2, 0xff, 0xff}, []int{1, 1, 1, 1, 2}},
+	} {
+		for i, want := range c.want {
+			require.Len(t, wire.EntriesUnder(wire.Rules(i+1), slices.Concat(plain, c.entry, plain)), want, "%s under %d", name, i+1)
+		}
+	}
+}
+
+func FuzzSignedSubmissions(f *testing.F) {
+	seeds := [][]byte{codec.Encode(mixedBundle()), codec.Encode(signedBy(inLanes, sig.Ed25519))}
+	signed := map[string]bool{string(seeds[0]): true, string(seeds[1]): true}
+	for _, edit := range unsupportedParts {
+		seeds = append(seeds, codec.Encode(signedBy(edit, sig.Ethereum)))
+	}
+	codectest.Fuzz(f, func(t testing.TB, data []byte) {
+		wire.Entries(data)
+		require.Equal(t, signed[string(data)], accepted(t, data))
+	}, seeds...)
+}
