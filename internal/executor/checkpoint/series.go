@@ -87,16 +87,21 @@ func New(fs vfs.FS, dir string, owner sig.Hash, genesis history.Mark) (*Series, 
 	if err := durable.MkdirAll(fs, dir, 0o700); err != nil {
 		return nil, err
 	}
-	names, err := fs.List(dir) // the folder itself stays, since a full disk could not make it again
-	slices.Sort(names)
-	for _, name := range names {
-		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
-	}
-	if err = errors.Join(err, durable.SyncDir(fs, dir)); err != nil {
+	if err := Clear(fs, dir); err != nil {
 		return nil, err
 	}
 	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, onGenesis: true, since: genesis}
 	return &Series{manifest: first, folder: folder{fs, dir}}, nil
+}
+
+// Clear empties a folder durably. The folder itself stays, since a full disk could not make it again.
+func Clear(fs vfs.FS, dir string) error {
+	names, err := fs.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
+	}
+	return errors.Join(err, durable.SyncDir(fs, dir))
 }
 
 // Open reads the newest checkpoint's description. It returns nil if there is none.
@@ -126,14 +131,19 @@ func Open(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	// What a Save left unfinished goes now, since another may take its name.
+	// What a Save left unfinished goes now, since another may take its name. Older files stay until the next Save, for Rewind.
+	var older []name
 	for _, n := range names {
 		from := map[string]uint64{stateSuffix: a.stateFrom, historySuffix: a.historyFrom}[n.suffix]
-		if from == 0 || n.number < from || n.number > newest {
+		if from == 0 || n.number > newest {
 			a.obsolete = append(a.obsolete, n)
+		} else if n.number < from {
+			older = append(older, n)
 		}
 	}
-	return a, errors.Join(durable.SyncDir(fs, dir), a.sweep())
+	err = errors.Join(durable.SyncDir(fs, dir), a.sweep())
+	a.obsolete = append(a.obsolete, older...)
+	return a, err
 }
 
 // list returns the folder's files, and the newest segment that has both of its own.
