@@ -28,7 +28,7 @@ import (
 //	func (*Overview) InHeader() bool
 //
 //	// Teach gives n the registry of the slice's header, unless it has that or a newer one. It comes before Verify,
-//	// which may need it.
+//	// which may need it. It never changes the era.
 //	func (*Overview) Teach(n *Network) error
 //
 //	// Verify checks that the slice is its topic's in a final block.
@@ -67,6 +67,8 @@ import (
 //		Change Change
 //		// Handover proves the slot final, if the change ends an epoch and was learnt. No digest covers it.
 //		Handover *FinalHeader
+//		// Consent is what admits the change, if it begins an era. Slot is then that of the last kept block.
+//		Consent *Consent
 //	}
 //
 //	// VoteMAC is a sequencer's MAC of its ballot to finalize a block.
@@ -119,6 +121,15 @@ import (
 //		Finality Finality
 //	}
 //
+//	// Consent is the signatures that begin an era.
+//	type Consent struct {
+//		// Approvals are the admins' signatures of the era's name.
+//		Approvals []Approval
+//		// Renunciations are those of the kept block's sequencers, by ascending index. Each says that its signer holds no later
+//		// block, and will never vote in an earlier era again.
+//		Renunciations []Endorsement
+//	}
+//
 //	// MAC vouches for a digest to one receiver, as a signature does to all, at a hundredth of the cost.
 //	type MAC [macBytes]byte
 //
@@ -140,6 +151,12 @@ import (
 //		Chains []ChainID // all of the bundle's, in its header's order
 //		Reason Reason
 //		Values []uint64 // in a yes: of the open amounts that the chain sets, in the header's order
+//	}
+//
+//	// Approval is an owner's or an admin's signature of a change.
+//	type Approval struct {
+//		Key       PublicKey
+//		Signature Signature
 //	}
 //
 //	// Lane is a run of consecutively numbered batches from one gateway.

@@ -32,6 +32,8 @@ type (
 	//		// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
 	//		ClientFormat uint32
 	//		Unknown      *UnknownChange
+	//		// Era makes the change the beginning of one. No block holds such a change, and it has no other field.
+	//		Era *Era
 	//	}
 	//
 	//	// Digest is what the owner and the admins sign.
@@ -50,6 +52,77 @@ type (
 	//	type UnknownChange struct {
 	//		Kind uint8
 	//		Body []byte
+	//	}
+	//
+	//	// Era is the record that begins one.
+	//	type Era struct {
+	//		Kept LogEnd
+	//		// Time is when it was planned. Whoever knows of two eras goes by the later.
+	//		Time Time
+	//		// Lossless says that no slot past Kept was final, or can become so. More sequencers than may lie vouch for that.
+	//		Lossless bool
+	//		// LostUntil is the latest time that a slot may have had which this recovery or an earlier one has lost, or zero.
+	//		LostUntil Time
+	//		// Dropped are the known eras that Kept does not lead through, as when one backup is restored twice.
+	//		Dropped []DroppedEra
+	//		// Changes give the seats of lost nodes to new ones. They have no revision or expiry.
+	//		Changes []Change
+	//		Nonce   Hash
+	//	}
+	//
+	//	// LogEnd proves how far a log has come.
+	//	type LogEnd struct {
+	//		Final FinalHeader
+	//		Tail  []BlockHeader // the blocks after Final, oldest first
+	//		// Notarization has votes to notarize the last block of Tail, or a descendant of it.
+	//		Notarization Finality
+	//	}
+	//
+	//	// DroppedEra names an era, and the last slot that its log shares with the kept one.
+	//	type DroppedEra struct {
+	//		Name   Hash
+	//		Shared Slot
+	//	}
+	//
+	//	// FinalHeader is a header with its proof.
+	//	type FinalHeader struct {
+	//		Header   BlockHeader
+	//		Finality Finality
+	//	}
+	//
+	//	// BlockHeader heads a block.
+	//	type BlockHeader struct {
+	//		Slot    Slot
+	//		View    View
+	//		Parent  Hash      // the network's id, in slot 1
+	//		Time    Time      // never before the parent's
+	//		Lagging []ChainID // ascending: those with work older than ReportAge that no admitted report covers
+	//		Topics  uint32    // the number of slices: one for each chain, and the overview
+	//		Slices  Hash      // Merkle root over the slices, by topic
+	//		Body    Hash
+	//		// Registry includes this block's own changes, and so is the one in force in the next slot.
+	//		Registry RegistryRef
+	//	}
+	//
+	//	// Finality proves that a block is final: a quorum voted to finalize it, or the last of these descendants.
+	//	type Finality struct {
+	//		Descendants []BlockHeader
+	//		Votes       []Endorsement
+	//	}
+	//
+	//	// View numbers the rounds of consensus from 1.
+	//	type View uint64
+	//
+	//	// RegistryRef commits to a registry: the genesis, and so many amendments.
+	//	type RegistryRef struct {
+	//		Changes uint32
+	//		Digest  Hash // chains the amendments
+	//	}
+	//
+	//	// Endorsement is the signature of a committee's member.
+	//	type Endorsement struct {
+	//		Index     uint8
+	//		Signature Signature
 	//	}
 	Change = wire.Change
 	// SignedChange is a Change with the approvals of its owner and the network's admins.

@@ -44,7 +44,7 @@ func Command(roles Roles) *cobra.Command {
 			}
 			log := slog.New(slog.NewTextHandler(newLossyWriter(os.Stderr), options))
 			for {
-				if err := Run(ctx, args[0], log, prometheus.NewRegistry(), signals.uncaught(ctx, roles)); !errors.Is(err, errNextKey) {
+				if err := Run(ctx, args[0], log, prometheus.NewRegistry(), signals.uncaught(ctx, roles)); !errors.Is(err, errAgain) {
 					return err
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -19,8 +20,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// errNextKey ends a run after which the folder's next key may have the seat.
-var errNextKey = errors.New("the node has a next key")
+// errAgain ends a run that another must follow: with the folder's next key, or in a new era.
+var errAgain = errors.New("the node has to start again")
 
 // Run runs the node in a folder until ctx ends, the node has to stop, or its key is replaced.
 func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.Registry, roles Roles) error {
@@ -56,7 +57,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	h, err := host.Start(transport.Config{
 		Network: folder.Network, Self: folder.Self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
 	}, layout.DataDir(dir), role.Start)
-	if err != nil {
+	if errors.Is(err, wire.ErrNewEra) {
+		return conclude(folder, log, err)
+	} else if err != nil {
 		return err
 	}
 	h.Govern()
@@ -78,14 +81,32 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	go announce(announcing, h, role, log)
 	err = h.Wait(ctx)
 	stop()
-	if err = cmp.Or(err, <-retired); !errors.Is(err, wire.ErrRetired) {
-		return err
+	return conclude(folder, log, cmp.Or(err, <-retired))
+}
+
+// conclude acts on the reason for which a run has ended.
+func conclude(folder *layout.Folder, log *slog.Logger, reason error) error {
+	if era, ok := errors.AsType[*wire.NewEraError](reason); ok {
+		if err := layout.SaveRegistry(folder.Dir, era.Network); err != nil {
+			return fmt.Errorf("writing the registry of a new era: %w", err)
+		}
+		if errors.Is(reason, host.ErrWorkHangs) {
+			return reason
+		}
+		if _, seated := era.Network.Seat(folder.Key.Public()); seated || !era.Network.EverListed(folder.Key.Public()) {
+			log.Info("the admins have begun a new era; starting again in it", "era", era.Network.Era())
+			return errAgain
+		}
+		reason = wire.ErrRetired
+	}
+	if !errors.Is(reason, wire.ErrRetired) {
+		return reason
 	}
 	if !folder.HasNextKey() {
-		return errors.Join(err, layout.EraseKey(dir))
+		return errors.Join(reason, layout.EraseKey(folder.Dir))
 	}
 	log.Info("this node's key has been replaced; going on with its next key")
-	return errNextKey
+	return errAgain
 }
 
 // startingTurn is longer than any other process's, so that a node that is catching up delays none that wakes.

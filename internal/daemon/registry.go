@@ -130,9 +130,9 @@ func (w *seatWatch) ask(ctx context.Context) error {
 	return err
 }
 
-// take keeps what a gateway has proven, unless it is of another log. The folder's file would stop the node's next start.
+// take keeps what a gateway has proven, unless it is of another era. That is saved once the core has stopped.
 func (w *seatWatch) take(told *wire.Network, slot wire.Slot) {
-	if !w.folder.Network.RulesOut(told) {
+	if told.Era() == w.known.Era() && !w.folder.Network.RulesOut(told) {
 		w.known.Adopt(told)
 		w.slot = max(w.slot, slot)
 	}

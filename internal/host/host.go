@@ -106,11 +106,20 @@ func (h *Host) Receive(from wire.NodeID, m wire.Message) {
 
 // Teach tells the node of the changes of members that did not reach it through the log.
 func (h *Host) Teach(known *wire.Network) {
-	if h.links.Network.RulesOut(known) && !h.toldOfLostChange.Swap(true) {
+	if h.links.Network.Era() == known.Era() && h.links.Network.RulesOut(known) && !h.toldOfLostChange.Swap(true) {
 		h.links.Log.Warn("ignoring a change of the registry that this node's log has gone on without; " +
 			"if the sequencers were restored from a backup on purpose, stop the nodes that are newer than it")
 	}
-	h.Do(func() { node.Teach(h.core, h.links.Network, known) })
+	h.Do(func() {
+		if err := node.Teach(h.core, h.links.Network, known); err != nil {
+			h.Stop(err)
+		}
+	})
+}
+
+// Respond implements transport.Loop.
+func (h *Host) Respond(question wire.Message, answer func(wire.Message)) {
+	h.Do(func() { node.Respond(h.core, h.links.Network, question, answer) })
 }
 
 // Ready reports whether the core is, and its links are up.
@@ -131,6 +140,9 @@ func (h *Host) Outdated(peer wire.NodeID) bool { return h.links.Outdated(peer) }
 // closePatience bounds a stop's wait for Works, since an application's query may never return.
 const closePatience = 15 * time.Second
 
+// ErrWorkHangs says that the core was not closed, so its files may still be in use until the process ends.
+var ErrWorkHangs = errors.New("some work does not end, so the next start recovers as after a crash")
+
 // Wait runs until ctx ends, and then closes the core; or until the core stops, and then returns its reason.
 func (h *Host) Wait(ctx context.Context) error {
 	select {
@@ -139,7 +151,9 @@ func (h *Host) Wait(ctx context.Context) error {
 	case <-h.ended:
 	}
 	err := h.closeSockets()
-	if h.failure != nil {
+	if errors.Is(h.failure, wire.ErrNewEra) { // the process goes on, and opens the same files again
+		err = errors.Join(h.failure, err)
+	} else if h.failure != nil {
 		return h.failure
 	}
 	idle := make(chan struct{})
@@ -150,7 +164,7 @@ func (h *Host) Wait(ctx context.Context) error {
 	select {
 	case <-idle:
 	case <-time.After(closePatience):
-		return errors.Join(err, errors.New("some work does not end, so the next start recovers as after a crash"))
+		return errors.Join(err, ErrWorkHangs)
 	}
 	return errors.Join(err, h.core.Close())
 }

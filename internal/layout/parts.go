@@ -31,7 +31,7 @@ func InData(name string) bool { return strings.HasPrefix(name, dataDir+"/") }
 
 // Disposable reports whether a file or folder of this name belongs to its disk, and not in a copy.
 func Disposable(name string) bool {
-	return slices.Contains([]string{lockFile, LogFile, lostAndFound, node.NewDiskMark}, name)
+	return slices.Contains([]string{lockFile, LogFile, lostAndFound, node.NewDiskMark, node.RenouncedFile}, name)
 }
 
 // HasData reports whether the node with this folder has stored anything there.

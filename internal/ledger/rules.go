@@ -101,6 +101,9 @@ func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, e
 	if next.Hash != h.Hash() {
 		return nil, nil, ErrHeader
 	}
+	if n.EraBeginsAfter(next.Hash) {
+		next.enterEra(n)
+	}
 	return entry, next, nil
 }
 
@@ -149,6 +152,8 @@ func (d *Draft) AddBatch(batch wire.CertifiedBatch) error {
 	switch {
 	case h.StorageEpoch != d.n.StorageEpoch():
 		return ErrStorage
+	case s.Time < d.n.OrdersFrom():
+		return ErrTooSoon
 	case h.Sequence != s.NextSequence(h.Lane):
 		return ErrSequence
 	case h.LastSlot < s.Slot || h.LastSlot > s.Slot+params.BatchLife:

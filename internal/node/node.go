@@ -42,15 +42,39 @@ type RegistryKeeper interface {
 	NoteRegistry()
 }
 
-// Teach gives a core's network the registry of another, if that knows of later changes of members, and the log that the
-// core has read does not rule them out. It must be called during an event.
-func Teach(core Core, own, known *wire.Network) {
-	if known.LineupRevision() > own.LineupRevision() && !own.RulesOut(known) {
+// Respondent is a Core that answers the questions of a recovery, which anyone may ask.
+type Respondent interface {
+	// Respond calls answer at most once, in this event or a later one, with nil if the question is not for this role. The
+	// answer is encoded after the event, so it must not change.
+	Respond(question wire.Message, answer func(wire.Message))
+}
+
+// Respond answers a question for a core with this network. It must be called during an event.
+func Respond(core Core, own *wire.Network, question wire.Message, answer func(wire.Message)) {
+	if _, ok := question.(*wire.AskRegistry); ok {
+		answer(&wire.KnownRegistry{Registry: own.Prove(0)})
+	} else if respondent, ok := core.(Respondent); ok {
+		respondent.Respond(question, answer)
+	} else {
+		answer(nil)
+	}
+}
+
+// Teach gives a core's network the registry of another, if that knows of later changes of members. It must be called
+// during an event. A core lives in one era, so for a later one Teach returns a *wire.NewEraError, and the host must stop the
+// core with that.
+func Teach(core Core, own, known *wire.Network) error {
+	switch known = known.Clone(); {
+	case !known.Newer(own):
+	case known.Era() != own.Era():
+		return &wire.NewEraError{Network: known}
+	case known.LineupRevision() > own.LineupRevision() && !own.RulesOut(known):
 		own.Adopt(known)
 		if keeper, ok := core.(RegistryKeeper); ok {
 			keeper.NoteRegistry()
 		}
 	}
+	return nil
 }
 
 // Start builds a core from its disk. It counts as the core's first event.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -315,8 +316,13 @@ func (l *life) WriteDirect(file vfs.File, data []byte, offset int64, done func(e
 }
 
 func (l *life) Stop(err error) {
-	if !l.over() {
-		l.node.Kill()
+	if l.over() {
+		return
+	}
+	l.node.Kill()
+	if era, ok := errors.AsType[*wire.NewEraError](err); ok {
+		l.node.enter(era.Network)
+	} else {
 		l.node.Err = fmt.Errorf("%s stopped: %w", l.node, err)
 	}
 }

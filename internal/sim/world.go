@@ -171,8 +171,13 @@ func (w *World) transmit(from, to *Node, data []byte, lazy bool) {
 		w.arrival[link] = max(w.arrival[link], w.elapsed+delay)
 		delay = w.arrival[link] - w.elapsed
 	}
+	era := from.era()
 	w.After(delay, func() {
-		w.receive(link, len(data), func() { to.arrive(from.ID, m, lazy || node.AlwaysLazy(from.ID.Role, to.ID.Role)) })
+		w.receive(link, len(data), func() {
+			if to.era() == era { // links name the era
+				to.arrive(from.ID, m, lazy || node.AlwaysLazy(from.ID.Role, to.ID.Role))
+			}
+		})
 	})
 }
 

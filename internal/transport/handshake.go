@@ -154,14 +154,16 @@ func (t *Transport) greet(handshake context.Context, c *conn) {
 		peer, c.listed = seat, as
 		return nil
 	})
-	config.NextProtos = append(config.NextProtos, t.introduction())
+	config.NextProtos = append(config.NextProtos, introduction(t.Network), questioning(t.Network))
 	c.tls = tls.Server(c, config)
 	began := time.Now()
 	c.stranger = io.LimitReader(c.Conn, maxHandshakeBytes)
 	err := c.tls.HandshakeContext(handshake)
 	c.stranger, c.greeting = nil, time.Since(began)
-	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == t.introduction() {
+	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == introduction(t.Network) {
 		err = t.hearIntroduction(c)
+	} else if err == nil && c.tls.ConnectionState().NegotiatedProtocol == questioning(t.Network) {
+		err = t.hearQuestion(c)
 	} else if err == nil {
 		var class Class
 		if class, err = answerGreeting(c); err == nil {

@@ -1,14 +1,15 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"io"
 	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,16 +17,18 @@ import (
 // it could ask. But the sequencers know its own. So they go to each node that has no link to them, and introduce
 // themselves with the registry. That proves itself, so a node takes it from anyone, and takes nothing else that way.
 //
-// An introduction is a connection with a protocol name of its own. The node writes how many amendments it has, in four
-// bytes, and is sent one frame with the rest, which is empty if there are none.
+// An introduction is a connection with a protocol name of its own, which is the same in all eras. So it also brings a new
+// era to the nodes of an old one. The node writes what it knows, and is sent one frame with the rest, which may be empty.
 
-const (
-	introduceEvery = 2 * time.Second
-	// maxIntroductions bounds the frames from unknown keys that are being read. Past it the oldest is closed.
-	maxIntroductions = 4
-)
+const introduceEvery = 2 * time.Second
 
-func (t *Transport) introduction() string { return t.protocol() + "/registry" }
+func introduction(n *wire.Network) string { return protocolName(wire.LinkVersion, n.ID) + "/registry" }
+
+// knowledge is how far a node has learnt the registry.
+type knowledge struct {
+	Era     sig.Hash
+	Changes uint32
+}
 
 // keepIntroducing runs on a sequencer, until Close.
 func (t *Transport) keepIntroducing() {
@@ -57,18 +60,32 @@ func (t *Transport) introduce(peer wire.NodeID) error {
 	}
 	defer socket.abandon()
 	config := t.tlsConfig(func(wire.NodeID, listing) error { return nil })
-	config.NextProtos = []string{t.introduction()}
-	conn := tls.Client(socket, config)
-	var known uint32
+	config.NextProtos = []string{introduction(t.Network)}
+	return tellRegistry(tls.Client(socket, config), t.Network)
+}
+
+// Introduce gives a node the registry that n has learnt, and returns once the node has judged it.
+func Introduce(ctx context.Context, n *wire.Network, to wire.Member) error {
+	return visit(ctx, to, introduction(n), func(conn *tls.Conn) error {
+		err := tellRegistry(conn, n)
+		if err == nil {
+			_, _ = conn.Read(make([]byte, 1)) // the node ends the connection
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+}
+
+func tellRegistry(conn *tls.Conn, n *wire.Network) error {
+	var known knowledge
 	if err := binary.Read(conn, binary.BigEndian, &known); err != nil {
 		return err
 	}
 	frame := make([]byte, lengthBytes)
-	if registry := t.Network.Prove(known); registry != nil {
+	if registry := n.ProveTo(known.Era, known.Changes); registry != nil {
 		frame = codec.Append(frame, registry)
 	}
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
-	_, err = conn.Write(frame)
+	_, err := conn.Write(frame)
 	return err
 }
 
@@ -78,10 +95,10 @@ func (t *Transport) hearIntroduction(c *conn) error {
 	defer context.AfterFunc(place, func() { c.Close() })()
 	conn := c.tls
 	learnt := t.Network.Clone()
-	if err := binary.Write(conn, binary.BigEndian, learnt.Registry().Changes); err != nil {
+	if err := binary.Write(conn, binary.BigEndian, knowledge{learnt.Era(), learnt.Registry().Changes}); err != nil {
 		return err
 	}
-	if err := t.introductions.learn(place, conn, learnt); err != nil {
+	if err := t.introductions.read(place, conn, func(frame []byte) error { return learn(learnt, frame) }); err != nil {
 		return err
 	}
 	t.loop.Teach(learnt)
@@ -91,36 +108,9 @@ func (t *Transport) hearIntroduction(c *conn) error {
 	return nil
 }
 
-// introductions bounds what strangers can cost: the frames of maxIntroductions, and the decoding of one.
-type introductions struct {
-	decoding chan struct{} // holds a token while one is decoded
-
-	mu     sync.Mutex
-	places [maxIntroductions]context.CancelFunc // of the latest, oldest first
-}
-
-// admit returns a context that ends when later introductions have taken the place.
-func (in *introductions) admit(ctx context.Context) context.Context {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if oldest := in.places[0]; oldest != nil {
-		oldest()
-	}
-	copy(in.places[:], in.places[1:])
-	ctx, in.places[maxIntroductions-1] = context.WithCancel(ctx)
-	return ctx
-}
-
-func (in *introductions) learn(place context.Context, r io.Reader, n *wire.Network) error {
-	frame, err := new(frameReader).next(r)
-	if err != nil || len(frame) == 0 {
-		return err
-	}
-	select {
-	case in.decoding <- struct{}{}:
-		defer func() { <-in.decoding }()
-	case <-place.Done():
-		return place.Err()
+func learn(n *wire.Network, frame []byte) error {
+	if len(frame) == 0 {
+		return nil
 	}
 	var registry wire.ProvenRegistry
 	if err := wire.DecodeUntrusted(frame, &registry); err != nil {

@@ -23,10 +23,11 @@ type testEnd struct {
 	inbox  []wire.Message
 }
 
-func (e *testEnd) Receive(_ wire.NodeID, m wire.Message) { e.inbox = append(e.inbox, m) }
-func (e *testEnd) Post(event func())                     { e.events <- event }
-func (*testEnd) Wake()                                   {}
-func (*testEnd) Teach(*wire.Network)                     {}
+func (e *testEnd) Receive(_ wire.NodeID, m wire.Message)  { e.inbox = append(e.inbox, m) }
+func (e *testEnd) Post(event func())                      { e.events <- event }
+func (*testEnd) Wake()                                    {}
+func (*testEnd) Teach(*wire.Network)                      {}
+func (*testEnd) Respond(wire.Message, func(wire.Message)) {}
 
 type testPath struct {
 	t        *testing.T

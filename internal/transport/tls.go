@@ -46,29 +46,33 @@ func (l *listing) stands(seat wire.NodeID) bool {
 // tlsConfig serves for both ends of a connection. accept is told the seat of the key that the peer shows; the
 // handshake then proves that the peer holds it.
 func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Config {
+	return newTLSConfig(t.identity, t.protocol(), func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol == introduction(t.Network) || state.NegotiatedProtocol == questioning(t.Network) {
+			return nil
+		} else if slices.Contains(t.olderProtocols(), state.NegotiatedProtocol) {
+			return errOutdated
+		} else if state.NegotiatedProtocol != t.protocol() {
+			return errors.New("the peer speaks another version, or for another network or era")
+		}
+		n := t.Network.Clone()
+		if seat, ok := n.Seat(keyOf(state)); ok {
+			return accept(seat, listing{t.Network, n.Member(seat), n.Registry().Changes})
+		}
+		return errUnknownKey
+	})
+}
+
+func newTLSConfig(identity tls.Certificate, protocol string, verify func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{t.identity},
+		Certificates:                []tls.Certificate{identity},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // the registry takes the place of certificate authorities
-		NextProtos:                  []string{t.protocol()},
+		NextProtos:                  []string{protocol},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol == t.introduction() {
-				return nil
-			} else if slices.Contains(t.olderProtocols(), state.NegotiatedProtocol) {
-				return errOutdated
-			} else if state.NegotiatedProtocol != t.protocol() {
-				return errors.New("the peer speaks another version, or for another network")
-			}
-			n := t.Network.Clone()
-			if seat, ok := n.Seat(keyOf(state)); ok {
-				return accept(seat, listing{t.Network, n.Member(seat), n.Registry().Changes})
-			}
-			return errUnknownKey
-		},
+		VerifyConnection:            verify,
 	}
 }
 

@@ -65,6 +65,8 @@ type Loop interface {
 	Wake()
 	// Teach takes a copy of the Network that an introduction may have taught.
 	Teach(*wire.Network)
+	// Respond takes a stranger's question, as a node.Respondent does.
+	Respond(question wire.Message, answer func(wire.Message))
 }
 
 // Transport is one node's links.
@@ -92,7 +94,8 @@ type Transport struct {
 	full   []*link   // striped, with messages that wait for room
 	dealAt time.Time // when those look again, or zero
 
-	introductions introductions
+	introductions strangers
+	questions     strangers
 	outdated      outdatedPeers
 	warned        time.Time // of a mistake
 
@@ -109,7 +112,8 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 	family := metric.Of(cfg.Metrics, "link")
 	t := &Transport{
 		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{}, inspect: inspect, cpuTime: cputime.Used,
-		accounts: map[wire.NodeID]*account{}, introductions: introductions{decoding: make(chan struct{}, 1)},
+		accounts:      map[wire.NodeID]*account{},
+		introductions: strangers{decoding: make(chan struct{}, 1)}, questions: strangers{decoding: make(chan struct{}, 1)},
 		sentMessages: family.Counter("sent_messages", "Messages queued for other nodes."),
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
 		refused:      family.Counter("refused", "Connections that proved no key with business here."),

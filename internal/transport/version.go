@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -19,9 +20,11 @@ const warnEvery = 10 * time.Second
 
 var errOutdated = errors.New("the peer runs an older release")
 
-// protocolOf names a version of the links and the network, so that a mismatch fails the handshake.
-func (t *Transport) protocolOf(version int) string {
-	return fmt.Sprintf("harborline/%d/%s", version, t.Network.ID)
+// protocolOf names a version of the links and the network's era, so that a mismatch fails the handshake.
+func (t *Transport) protocolOf(version int) string { return protocolName(version, t.Network.Era()) }
+
+func protocolName(version int, era sig.Hash) string {
+	return fmt.Sprintf("harborline/%d/%s", version, era)
 }
 
 func (t *Transport) protocol() string { return t.protocolOf(wire.LinkVersion) }

@@ -35,7 +35,7 @@ func (r *Report) DigestOn(n *Network, basis Basis) sig.Hash {
 	if basis.Final() {
 		return r.Digest(n)
 	}
-	return sig.Digest("harborline/report-on-basis/1", &n.ID, r, &basis)
+	return sig.Digest("harborline/report-on-basis/1", n.presentEra(), r, &basis)
 }
 
 // Digest is what the share's executor signed.

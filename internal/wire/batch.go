@@ -74,7 +74,7 @@ func (h *BatchHeader) Check(n *Network) error {
 
 // ReceiptDigest is what a storage node signs once its shards of a batch are on disk.
 func ReceiptDigest(n *Network, root sig.Hash) sig.Hash {
-	return n.Digest("harborline/receipt/1", &root)
+	return n.EraDigest("harborline/receipt/1", &root)
 }
 
 // Code implements codec.Value.

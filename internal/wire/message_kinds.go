@@ -42,6 +42,11 @@ var constructors, kindOf = index(
 		100: of[AskSpan], 101: of[SpanShare], 102: of[SpanMissing], 103: of[AskListing], 104: of[ListingShare],
 		105: of[ListingMissing],
 	}},
+	// Whoever recovers a network, and its nodes.
+	conversation{110, 119, kinds{
+		110: of[AskRegistry], 111: of[KnownRegistry], 112: of[AskLogState], 113: of[LogState], 114: of[AskRenounce],
+		115: of[Renounced], 116: of[AskPause], 117: of[Paused],
+	}},
 )
 
 type kinds map[uint8]func() Message

@@ -13,7 +13,7 @@ type SignedRoot struct {
 
 // RootDigest is what an executor signs for its peers.
 func RootDigest(n *Network, chain ChainID, root SlotRoot) sig.Hash {
-	return n.Digest("harborline/root/1", codec.Func(func(c *codec.Coder) {
+	return n.EraDigest("harborline/root/1", codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &chain)
 		root.Code(c)
 	}))

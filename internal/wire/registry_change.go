@@ -75,6 +75,8 @@ type Change struct {
 	// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
 	ClientFormat uint32         `json:"-"`
 	Unknown      *UnknownChange `json:"-"`
+	// Era makes the change the beginning of one. No block holds such a change, and it has no other field.
+	Era *Era `json:"era,omitempty"`
 }
 
 // OfChain reports whether it is a chain's entry that changes.
@@ -87,6 +89,8 @@ func (c *Change) kind() uint8 {
 	switch {
 	case c.Rules != 0:
 		return changeOfRules
+	case c.Era != nil:
+		return changeOfEra
 	case c.Unknown != nil:
 		return c.Unknown.Kind
 	case c.Groups != nil:
@@ -122,9 +126,14 @@ type SignedChange struct {
 
 // Approve signs the change, unless that key already has.
 func (s *SignedChange) Approve(n *Network, key *sig.Key) {
-	if !s.approvedBy(key.Public()) {
-		s.Approvals = append(s.Approvals, Approval{key.Public(), key.Sign(s.Change.Digest(n))})
+	s.Approvals = withApproval(s.Approvals, key, s.Change.Digest(n))
+}
+
+func withApproval(approvals []Approval, key *sig.Key, digest sig.Hash) []Approval {
+	if slices.ContainsFunc(approvals, func(a Approval) bool { return a.Key == key.Public() }) {
+		return approvals
 	}
+	return append(approvals, Approval{key.Public(), key.Sign(digest)})
 }
 
 func (s *SignedChange) approvedBy(key sig.PublicKey) bool {
@@ -133,8 +142,11 @@ func (s *SignedChange) approvedBy(key sig.PublicKey) bool {
 
 // Verify checks every signature. Whether they are the right ones is for Network.Allows to say.
 func (s *SignedChange) Verify(n *Network) error {
-	digest := s.Change.Digest(n)
-	for _, a := range s.Approvals {
+	return verifyApprovals(s.Approvals, s.Change.Digest(n))
+}
+
+func verifyApprovals(approvals []Approval, digest sig.Hash) error {
+	for _, a := range approvals {
 		if !a.Key.Verify(digest, a.Signature) {
 			return fmt.Errorf("%w: the signature of %s does not hold", ErrApproval, a.Key)
 		}
@@ -147,6 +159,9 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	r, c := n.roster.Load(), &s.Change
 	if c.Rules != 0 {
 		return fmt.Errorf("%w: the sequencers switch the rules by themselves", ErrChange)
+	}
+	if c.Era != nil {
+		return fmt.Errorf("%w: an era begins with a recovery, and not in a block", ErrChange)
 	}
 	if c.Unknown != nil {
 		return fmt.Errorf("%w: this release knows no change of kind %d", ErrChange, c.Unknown.Kind)
@@ -340,7 +355,9 @@ func (n *Network) checkAdmins(s *SignedChange, what string) error {
 }
 
 // Code implements codec.Value.
-func (c *Change) Code(coder *codec.Coder) {
+func (c *Change) Code(coder *codec.Coder) { c.code(coder, false) }
+
+func (c *Change) code(coder *codec.Coder, inEra bool) {
 	kind := c.kind()
 	codec.Uint(coder, &kind)
 	codec.Uint(coder, &c.Revision)
@@ -377,6 +394,14 @@ func (c *Change) Code(coder *codec.Coder) {
 		if c.Rules.Since4() {
 			codec.Uint(coder, &c.ClientFormat)
 		}
+	case changeOfEra:
+		if inEra {
+			coder.Fail("an era cannot hold another")
+			return
+		} else if coder.Decoding() {
+			c.Era = new(Era)
+		}
+		coder.Sized(MaxEraBytes, c.Era)
 	case changeOfSuspension:
 		if coder.Decoding() {
 			c.Suspension = new(Suspension)

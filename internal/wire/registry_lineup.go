@@ -42,12 +42,14 @@ type lineup struct {
 	// epoch counts the changes of a sequencer's key, and storageEpoch those that Network.StorageEpoch does.
 	epoch        Epoch
 	storageEpoch uint32
+	network      sig.Hash   // the ID, which names the first era
+	eras         []begunEra // the later ones
 	version
 	before *lineup
 }
 
-func firstLineup(g *Genesis) *lineup {
-	l := &lineup{gateways: g.Gateways, admins: g.Admins, rules: Rules(g.Version)}
+func firstLineup(id sig.Hash, g *Genesis) *lineup {
+	l := &lineup{network: id, gateways: g.Gateways, admins: g.Admins, rules: Rules(g.Version)}
 	var gateways []Member
 	for _, gateway := range g.Gateways {
 		gateways = append(gateways, gateway.Member)
@@ -160,7 +162,8 @@ func (r *roster) checkLineup(c *Change) error {
 	return c.Admins.check()
 }
 
-func (r *roster) checkSeat(s *SeatChange) error {
+// checkSeatEntry holds a change of a seat to the rules that bind an era too.
+func (r *roster) checkSeatEntry(s *SeatChange) error {
 	committee, old := r.lineup.committees[s.Role], r.lineup.entry(s.ID())
 	switch size := committee.Size(); {
 	case int(s.Index) > size || s.Index >= MaxMembers || (s.Role == RoleSequencer && int(s.Index) == size):
@@ -181,7 +184,12 @@ func (r *roster) checkSeat(s *SeatChange) error {
 	if s.Key == old.Key {
 		return nil
 	}
-	if err := r.checkNewKey(s.Key); err != nil {
+	return r.checkNewKey(s.Key)
+}
+
+func (r *roster) checkSeat(s *SeatChange) error {
+	committee := r.lineup.committees[s.Role]
+	if err := r.checkSeatEntry(s); err != nil || s.Vacant() || s.Key == r.lineup.entry(s.ID()).Key {
 		return err
 	}
 	// A new holder starts with nothing, so the others have to be a quorum without it.
@@ -257,7 +265,7 @@ func (n *Network) LineupRevision() uint32 { return n.lineup().revision }
 // Admins returns those who approve changes.
 func (n *Network) Admins() Admins { return n.lineup().admins }
 
-// Epoch counts the changes of a sequencer's key.
+// Epoch counts the changes of a sequencer's key, and the eras.
 func (n *Network) Epoch() Epoch { return n.lineup().epoch }
 
 // StorageEpoch counts the changes of who signs for new batches: of a group's keys or size, and of the groups in use.

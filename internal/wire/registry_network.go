@@ -59,7 +59,7 @@ func NewNetwork(g *Genesis) (*Network, error) {
 		return nil, fmt.Errorf("genesis: each of the %d storage groups needs a storage node and a gateway", groups)
 	}
 	n := &Network{ID: sig.Digest("harborline/genesis/1", g), Genesis: g, Params: g.Params}
-	n.roster.Store(newRoster(firstLineup(g)))
+	n.roster.Store(newRoster(firstLineup(n.ID, g)))
 	if err := n.seatMembers(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
@@ -127,7 +127,7 @@ func (p Params) check() error {
 	return nil
 }
 
-// Digest is what a node of this network signs for v.
+// Digest names v in this network, and is the same in all eras.
 func (n *Network) Digest(tag string, v codec.Value) sig.Hash { return sig.Digest(tag, &n.ID, v) }
 
 // Sequencers returns the committee that orders.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,6 +15,8 @@ type Amendment struct {
 	Change Change
 	// Handover proves the slot final, if the change ends an epoch and was learnt. No digest covers it.
 	Handover *FinalHeader
+	// Consent is what admits the change, if it begins an era. Slot is then that of the last kept block.
+	Consent *Consent
 }
 
 // RegistryRef commits to a registry: the genesis, and so many amendments. The zero value is the genesis alone.
@@ -115,6 +118,8 @@ func (r *roster) amended(list []Amendment) *roster {
 		v := version{revision: a.Change.Revision, admitted: a.Slot, ref: next.ref, bytes: next.bytes}
 		if a.Change.OfChain() {
 			next.put(&entry{Chain: a.Change.Chain, version: v, before: next.named(a.Change.Chain.Name)})
+		} else if era := a.Change.Era; era != nil {
+			next.putLineup(next.lineup.begin(era, v))
 		} else {
 			next.putLineup(next.lineup.changed(&a.Change, v))
 		}
@@ -170,10 +175,17 @@ func (n *Network) After(slot Slot) *Network {
 // Adopt takes on the registry of another Network of the same genesis, unless n's is as new.
 func (n *Network) Adopt(other *Network) {
 	for next := other.roster.Load(); ; {
-		if r := n.roster.Load(); r.ref.Changes >= next.ref.Changes || n.roster.CompareAndSwap(r, next) {
+		if r := n.roster.Load(); !next.newer(r) || n.roster.CompareAndSwap(r, next) {
 			return
 		}
 	}
+}
+
+// Newer reports whether n's registry is of a later era than another's, or has more amendments of the same era.
+func (n *Network) Newer(other *Network) bool { return n.roster.Load().newer(other.roster.Load()) }
+
+func (r *roster) newer(other *roster) bool {
+	return cmp.Or(r.lineup.eraRank().Compare(other.lineup.eraRank()), cmp.Compare(r.ref.Changes, other.ref.Changes)) > 0
 }
 
 // Registry names the registry that n has.
@@ -235,6 +247,12 @@ func (n *Network) ExecutorsAt(id ChainID, slot Slot) *Committee { return n.entry
 func (a *Amendment) Code(c *codec.Coder) {
 	a.codeAdmitted(c)
 	codec.Optional(c, &a.Handover)
+	if a.Change.Era != nil {
+		if c.Decoding() {
+			a.Consent = new(Consent)
+		}
+		cmp.Or(a.Consent, new(Consent)).Code(c)
+	}
 }
 
 func (a *Amendment) codeAdmitted(c *codec.Coder) {

@@ -83,7 +83,7 @@ type Report struct {
 }
 
 // Digest is what the chain's executors sign for a final slot. See also DigestOn.
-func (r *Report) Digest(n *Network) sig.Hash { return n.Digest("harborline/report/1", r) }
+func (r *Report) Digest(n *Network) sig.Hash { return n.EraDigest("harborline/report/1", r) }
 
 // ReportShare is one executor's signature of a report, on its way to the sequencers.
 type ReportShare struct {

@@ -42,10 +42,13 @@ type Ballot struct {
 	Block sig.Hash
 }
 
-// Digest is what a sequencer signs.
-func (b Ballot) Digest(n *Network) sig.Hash { return n.Digest("harborline/vote/1", &b) }
+// Digest is what a sequencer signs. It names the era that the view belongs to.
+func (b Ballot) Digest(n *Network) sig.Hash {
+	return sig.Digest("harborline/vote/1", n.eraOf(b.View.Epoch()), &b)
+}
 
-// Finality proves that a block is final: a quorum voted to finalize it, or the last of these descendants.
+// Finality proves that a block is final: a quorum voted to finalize it, or the last of these descendants. A block
+// that an era's record names is final by that alone.
 type Finality struct {
 	Descendants []BlockHeader
 	Votes       []Endorsement
@@ -63,6 +66,15 @@ func (f *Finality) Verify(n *Network, header *BlockHeader) error {
 
 // Queue is Verify, but leaves the signatures to a batch.
 func (f *Finality) Queue(n *Network, header *BlockHeader, batch *sig.Batch) error {
+	if kept, named := n.keptBlock(header.Slot); !named {
+		return f.queueVotes(n, Finalize, header, batch)
+	} else if header.Hash() != kept {
+		return ErrEpoch
+	}
+	return nil
+}
+
+func (f *Finality) queueVotes(n *Network, kind VoteKind, header *BlockHeader, batch *sig.Batch) error {
 	sequencers, err := n.SequencersOf(header)
 	if err != nil {
 		return err
@@ -71,11 +83,11 @@ func (f *Finality) Queue(n *Network, header *BlockHeader, batch *sig.Batch) erro
 	for i := range f.Descendants {
 		child := &f.Descendants[i]
 		if child.Parent != hash || child.View.Epoch() != view.Epoch() {
-			return errors.New("the headers do not form a chain")
+			return errBrokenChain
 		}
 		hash, view = child.Hash(), child.View
 	}
-	return sequencers.Queue(batch, Ballot{Kind: Finalize, View: view, Block: hash}.Digest(n), f.Votes)
+	return sequencers.Queue(batch, Ballot{Kind: kind, View: view, Block: hash}.Digest(n), f.Votes)
 }
 
 // Overview is the topic that gateways and storage nodes follow. Every other topic is a chain.
@@ -140,10 +152,12 @@ func (p *ProvenSlice) Verify(n *Network) error {
 }
 
 // Teach gives n the registry of the slice's header, unless it has that or a newer one. It comes before Verify,
-// which may need it.
+// which may need it. It never changes the era.
 func (p *ProvenSlice) Teach(n *Network) error {
 	if p.Header.Registry.Changes <= n.Registry().Changes {
 		return nil
+	} else if n.otherEraIn(p.Amendments) != nil {
+		return ErrOtherEra
 	}
 	return n.Learn(&ProvenRegistry{Header: p.Header, Finality: p.Finality, Amendments: p.Amendments})
 }

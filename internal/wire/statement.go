@@ -8,7 +8,7 @@ import (
 
 // Statement is something that a chain's executors sign for clients. It is judged by the chain's current keys, whatever
 // slot it speaks of: the signer chooses that slot, and so could date a lie back to when a stolen key was in office.
-// Successors sign for their chain's past.
+// Successors sign for their chain's past. For the same reason a signature counts only in the era in which it was made.
 type Statement interface {
 	codec.Value
 	Digest(n *Network) sig.Hash
@@ -42,7 +42,7 @@ func (n *Network) Sign(executor uint8, key *sig.Key, s Statement) TreeSignature 
 }
 
 func (n *Network) treeDigest(root sig.Hash, leaves uint32) sig.Hash {
-	return n.Digest("harborline/statements/1", codec.Func(func(c *codec.Coder) {
+	return n.EraDigest("harborline/statements/1", codec.Func(func(c *codec.Coder) {
 		root.Code(c)
 		codec.Uint(c, &leaves)
 	}))

@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// These are the questions of a recovery. Anyone may ask them at a node's port, whatever era the node is in, so a question
+// that changes anything carries the admins' signatures.
+
+// AskRegistry asks a node for all that it knows of the registry.
+type AskRegistry struct{}
+
+// KnownRegistry answers AskRegistry.
+type KnownRegistry struct {
+	Registry *ProvenRegistry // nil if the node knows only the genesis
+}
+
+// AskLogState asks a node how much of the log it has.
+type AskLogState struct {
+	Slot Slot // unless zero, a final slot at which a sequencer's Tip is to end
+}
+
+// LogState answers AskLogState. All but Tip is the node's word alone.
+type LogState struct {
+	Era   sig.Hash
+	Clock Time // of its machine
+	Slot  Slot // the last final one that it has read
+	Time  Time // of that slot, or zero if that is not known
+
+	// A storage node holds its shard of every batch up to Complete, and lacks Owed of the later ones.
+	Complete Slot
+	Owed     uint64
+
+	// The rest is only a sequencer's.
+
+	// Whole says that its disk has every vote of its key, as far as it can tell.
+	Whole    bool
+	Restored bool // from a backup, and it has not voted since
+	Lacks    bool // some of its stored slots cannot be read
+	// Renounced is the recovery for which it has left its era, if it has.
+	Renounced *Recovery
+	// Notarized is the highest view in which it knows of a notarized block, even if it lacks that block.
+	Notarized View
+	// Tip is the end of the log that it holds, or nil if it has no slot. Network.CheckKept verifies it by Amendments.
+	Tip        *LogEnd
+	Amendments []Amendment
+}
+
+// AskRenounce asks a sequencer to leave its era for one that the admins have signed.
+type AskRenounce struct{ Recovery }
+
+// Renounced answers AskRenounce, with a signature for Recovery.AddRenunciation unless it has a refusal.
+type Renounced struct {
+	Endorsement Endorsement
+	Refusal     string
+}
+
+// AskPause gives a sequencer the admins' order to stop voting.
+type AskPause struct{ Pause }
+
+// Paused answers AskPause.
+type Paused struct{ Refusal string }
+
+// MaxRefusalBytes bounds the reason that a sequencer gives.
+const MaxRefusalBytes = 1 << 10
+
+// Code implements codec.Value.
+func (*AskRegistry) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (k *KnownRegistry) Code(c *codec.Coder) { codec.Optional(c, &k.Registry) }
+
+// Code implements codec.Value.
+func (a *AskLogState) Code(c *codec.Coder) { codec.Uint(c, &a.Slot) }
+
+// Code implements codec.Value.
+func (s *LogState) Code(c *codec.Coder) {
+	s.Era.Code(c)
+	codec.Uint(c, &s.Clock)
+	codec.Uint(c, &s.Slot)
+	codec.Uint(c, &s.Time)
+	codec.Uint(c, &s.Complete)
+	codec.Uint(c, &s.Owed)
+	c.Bool(&s.Whole)
+	c.Bool(&s.Restored)
+	c.Bool(&s.Lacks)
+	codec.Optional(c, &s.Renounced)
+	codec.Uint(c, &s.Notarized)
+	codec.Optional(c, &s.Tip)
+	codec.List(c, &s.Amendments, MaxList)
+}
+
+// Code implements codec.Value.
+func (r *Renounced) Code(c *codec.Coder) {
+	r.Endorsement.Code(c)
+	c.String(&r.Refusal, MaxRefusalBytes)
+}
+
+// Code implements codec.Value.
+func (p *Paused) Code(c *codec.Coder) { c.String(&p.Refusal, MaxRefusalBytes) }
