@@ -151,13 +151,7 @@ func (c *Chain) Run(final State, in Input) (*Output, error) {
 	for i := range in.Batches {
 		c.lastWork = c.slot
 		c.boundGrowth()
-		batch := &in.Batches[i]
-		for j := range batch.Entries {
-			if j%prefetchEntries == 0 {
-				c.prefetch(final, batch.Entries[j:min(j+prefetchEntries, len(batch.Entries))])
-			}
-			c.admit(&batch.Entries[j], batch, in.Lagging)
-		}
+		c.admitBatch(&in.Batches[i], final, in.Lagging)
 	}
 	c.tryReady(turnDeciding)
 	return c.finish(), nil

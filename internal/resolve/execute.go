@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -11,8 +12,24 @@ var holdDenied = wire.Reason{
 	Cause: wire.NoHold, Detail: "for this bundle's chains only counters are held here; let this leg decide",
 }
 
+// admitBatch takes a few entries at a time, so that it can prefetch for them.
+func (c *Chain) admitBatch(batch *Batch, final State, lagging []wire.ChainID) {
+	for entries := range slices.Chunk(batch.Entries, prefetchEntries) {
+		var lanes [prefetchEntries]idset.Lane
+		for i := range entries {
+			if leg := &entries[i].Leg; leg.Lane != 0 {
+				lanes[i] = idset.LaneOf(leg.Signer, leg.Lane)
+			}
+		}
+		c.prefetch(final, entries, lanes[:len(entries)])
+		for i := range entries {
+			c.admit(&entries[i], lanes[i], batch, lagging)
+		}
+	}
+}
+
 // admit gives an entry its place, unless it has expired or is a copy, and tries it.
-func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
+func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.ChainID) {
 	h := &e.Header
 	if !h.Live(c.time, c.cfg.Params) {
 		return
@@ -26,9 +43,9 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 	it.position, it.id, it.gateway = c.position, e.ID, batch.Gateway
 	it.place = wire.Place{Slot: c.slot, Batch: batch.Index}
 	it.signer, it.method, it.args, it.call = e.Leg.Signer, e.Leg.Method, e.Leg.Args, e.Call
+	it.refusal = c.advanceLane(e, lane)
 	if len(h.Legs) == 1 && c.cfg.Suspended {
-		c.record(it, wire.Reason{Cause: wire.Lagging}, c.cfg.Chain)
-		return
+		it.refusal = wire.Reason{Cause: wire.Lagging}
 	}
 	if len(h.Legs) > 1 {
 		it.chains, it.decider, it.messages, it.amounts = h.Chains(), h.Decider, h.Messages, amountsOf(h)
@@ -38,8 +55,11 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 				return
 			}
 		}
+		if !it.refused() {
+			it.refusal = c.admissionRefusal(it)
+		}
 		// A refused leg stays open too, so that its outcome and slot are those that the other chains see.
-		if it.refusal = c.admissionRefusal(it); it.refused() {
+		if it.refused() {
 			if c.reached(RefusedLegs, c.refusedLegs) {
 				c.dismiss(it)
 				return

@@ -38,7 +38,7 @@ type item struct {
 	decider  wire.ChainID
 	messages []wire.LegMessage
 	amounts  *amounts    // nil unless the bundle has open amounts; it gathers their values too
-	refusal  wire.Reason // of a leg that met a limit on arrival, and only has to say so
+	refusal  wire.Reason // of a call that was overtaken or met a limit on arrival, and only has to say so
 
 	// How far it has come.
 	stage     stage

@@ -14,7 +14,7 @@ type Prefetcher interface{ Prefetch(keys [][]byte) }
 const prefetchEntries = idset.MaxPrefetch
 
 // prefetch has the processor wait for the memory of several entries at once, and not for each in turn.
-func (c *Chain) prefetch(final State, entries []Entry) {
+func (c *Chain) prefetch(final State, entries []Entry, lanes []idset.Lane) {
 	if len(entries) < 2 {
 		return
 	}
@@ -23,6 +23,7 @@ func (c *Chain) prefetch(final State, entries []Entry) {
 		ids[i] = &entries[i].ID
 	}
 	c.ids.PrefetchIDs(ids[:len(entries)], entries[0].Header.Expiry)
+	c.ids.PrefetchLanes(lanes)
 	c.guesser.prefetch(final, entries)
 }
 

@@ -31,11 +31,13 @@ type submission struct {
 	header  wire.Header
 	sender  byte
 	scripts map[wire.ChainID]script
+	lane    uint64
+	number  uint32
 }
 
 func (s *submission) entry(chain wire.ChainID) resolve.Entry {
 	args, _ := json.Marshal(s.scripts[chain])
-	leg := wire.Leg{Signer: app.Account{s.sender}, Method: "run", Args: args, Memo: []byte("a memo")}
+	leg := wire.Leg{Signer: app.Account{s.sender}, Method: "run", Args: args, Memo: []byte("a memo"), Lane: s.lane, Number: s.number}
 	return resolve.Entry{ID: s.id, Entry: &wire.Entry{Header: s.header, Leg: leg}}
 }
 
@@ -214,7 +216,7 @@ func (w *world) under(rules wire.Rules) {
 func (w *world) make(header wire.Header, sender byte, scripts map[wire.ChainID]script) *submission {
 	w.made++
 	binary.BigEndian.PutUint64(header.Salt[:], uint64(w.made))
-	return &submission{header.ID(), header, sender, scripts}
+	return &submission{id: header.ID(), header: header, sender: sender, scripts: scripts}
 }
 
 func (w *world) admit(arrived []wire.Report) (taken []wire.Report) {
