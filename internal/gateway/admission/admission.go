@@ -161,16 +161,21 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	c.reviewBursts(now)
 }
 
-// Closed returns the refusal of a submission that has had to wait for its first turn, if there is one.
+// Late returns the refusal of a submission that has had to wait for its first turn, if there is one.
 //
 // A late turn shows that the gateway is busy, but not with whose work. So it costs only those that have much in its window.
-func (c *Control) Closed(claims []Claim, arrived, now time.Time) *refusal.Error {
+func (c *Control) Late(claims []Claim, arrived, now time.Time) *refusal.Error {
 	heavy := func(claim Claim) bool { return c.window.hasShareOf(claim.atGateway(), gatewayWindow.least) }
-	switch {
-	case c.stalled(now):
-		return errStalled
-	case now.Sub(arrived) > c.window.wait() && slices.ContainsFunc(claims, heavy):
+	if now.Sub(arrived) > c.window.wait() && slices.ContainsFunc(claims, heavy) {
 		return ErrOverloaded
+	}
+	return nil
+}
+
+// Stalled returns the refusal of all submissions while nothing is being saved, or nil.
+func (c *Control) Stalled(now time.Time) *refusal.Error {
+	if c.stalled(now) {
+		return errStalled
 	}
 	return nil
 }
@@ -224,13 +229,35 @@ func (c *Control) judge(claim Claim, batched bool, now time.Time) *refusal.Error
 		return chain.refuseCaller()
 	case fits:
 	}
-	switch verdict := c.window.judge(claim.atGateway(), now); {
+	switch verdict := c.judgeAtGateway(claim, now); {
 	case verdict == memberFull:
 		return chain.errFull
 	case verdict == callerFull || c.window.held >= MaxUnsaved:
 		return ErrOverloaded
 	}
 	return nil
+}
+
+func (c *Control) judgeAtGateway(claim Claim, now time.Time) verdict {
+	w, leg := &c.window, claim.atGateway()
+	v := w.shares.judge(leg, w.limit())
+	if v == fits || leg.cost <= c.reserve(claim.caller, claim.chain) {
+		return fits
+	}
+	w.refuse(claim.caller, now)
+	return v
+}
+
+// reserve is the cost that a caller may add to the gateway's window for a chain, however full that is. Each pair of caller
+// and chain can have an equal share of the narrowest window, and at most half of it. A window can narrow to less than a
+// flood already holds, and the caller's other chains must not pay for that.
+func (c *Control) reserve(caller Caller, chain wire.ChainID) int {
+	w := &c.window
+	pairs, held := len(w.members), w.members[Claim{caller: caller, chain: chain}.atGateway().member].cost
+	if held == 0 {
+		pairs++
+	}
+	return min(w.limit(), w.least)/max(pairs, 2) - held
 }
 
 func (c *Control) overQuota(id wire.ChainID) *refusal.Error {
@@ -268,7 +295,7 @@ func (c *Control) Park(claims []Claim) {
 
 // Unpark undoes Park, unless a quota is used up or the gateway's window has no room.
 func (c *Control) Unpark(claims []Claim, now time.Time) bool {
-	full := func(claim Claim) bool { return c.window.judge(claim.atGateway(), now) != fits }
+	full := func(claim Claim) bool { return c.judgeAtGateway(claim, now) != fits }
 	if c.OverQuota(claims) || c.window.held >= MaxUnsaved || slices.ContainsFunc(claims, full) {
 		return false
 	}

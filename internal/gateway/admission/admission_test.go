@@ -92,8 +92,8 @@ func (m *model) offer(s *source) {
 		binary.LittleEndian.PutUint64(key[:], m.keys)
 	}
 	c, claims := m.gateways[s.gateway], []Claim{NewClaim(s.caller, &key, 1, s.bytes)}
-	no := c.Closed(nil, m.now, m.now)
-	if no == nil && !c.MayEnter(s.caller, s.bytes) {
+	no := c.Stalled(m.now)
+	if no == nil && !c.MayEnter(s.caller, s.bytes, legsOn(1)) {
 		no = ErrOverloaded
 	}
 	if no == nil {
@@ -343,9 +343,9 @@ func TestOnlyAFloodingCallerIsRefusedBeforeItsTurn(t *testing.T) {
 	m.saves = 400
 	m.run(4*time.Second, &source{count: 1000, caller: 1})
 	c, entered := m.gateways[0], 0
-	for c.MayEnter(1, 0) {
+	for c.MayEnter(1, 0, legsOn(1)) {
 		entered++
 	}
 	require.Equal(t, c.window.limit()-c.window.held, entered)
-	require.True(t, c.MayEnter(2, 0))
+	require.True(t, c.MayEnter(2, 0, legsOn(1)))
 }

@@ -113,6 +113,13 @@ type backlog struct {
 // window itself, the caller's other chains may together have as much as its heaviest.
 func (c *Control) gatewayHasRoom(claim Claim) bool {
 	w, all, leg := &c.window, c.inBursts[claim.caller], claim.atGateway()
+	forChain := leg.cost
+	if b := c.chains[claim.chain].bursts[claim.caller]; b != nil {
+		forChain += b.waiting
+	}
+	if forChain <= c.reserve(claim.caller, claim.chain) {
+		return true
+	}
 	if leg.cost += all.cost; leg.cost <= w.room(claim.caller, w.limit()) || w.outweighed(leg) {
 		return true
 	}

@@ -6,11 +6,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
+
+func legsOn(chains ...wire.ChainID) func() []wire.LegRef {
+	return func() (legs []wire.LegRef) {
+		for _, chain := range chains {
+			legs = append(legs, wire.LegRef{Chain: chain})
+		}
+		return legs
+	}
+}
 
 // hand has one caller send so many transactions to a chain, each with a new key, and returns the last refusal.
 func (m *model) hand(count int, chain wire.ChainID) (last *refusal.Error) {
@@ -19,7 +27,7 @@ func (m *model) hand(count int, chain wire.ChainID) (last *refusal.Error) {
 		m.keys++
 		claims := []Claim{NewClaim(0, &sig.PublicKey{byte(m.keys), byte(m.keys >> 8)}, chain, 100)}
 		waits, no := false, ErrOverloaded
-		if c.MayEnter(0, 100) {
+		if c.MayEnter(0, 100, legsOn(chain)) {
 			waits, no = c.Wait(nil, claims, 0, m.now)
 		}
 		if no == nil && !waits {
@@ -70,7 +78,7 @@ func TestAChainThatKeepsUpWithASlowLogIsNotShed(t *testing.T) {
 	require.LessOrEqual(t, s.longestInAll, 3*gap)
 }
 
-// On starved cores a turn is long, and the gate knows no chains.
+// On starved cores a turn is long.
 func TestAFloodInOneLongTurnDoesNotShutTheGateToAnotherChain(t *testing.T) {
 	m := newModel(1)
 	c := m.gateways[0]
@@ -79,12 +87,27 @@ func TestAFloodInOneLongTurnDoesNotShutTheGateToAnotherChain(t *testing.T) {
 	c.EndTurn(m.now)
 	require.NotNil(t, m.hand(1000, 1))
 	require.Nil(t, c.judge(NewClaim(0, &sig.PublicKey{}, 2, 100), true, m.now), "the windows have room")
-	var broken error
-	if no := m.hand(1, 2); no != nil {
-		require.Same(t, ErrOverloaded, no)
-		broken = no
+	require.Nil(t, m.hand(800, 2))
+	require.False(t, c.MayEnter(0, 100, legsOn(1)))
+	require.False(t, c.MayEnter(0, 100, legsOn(2, 1)))
+	require.Same(t, ErrOverloaded, m.hand(800, 2), "a second flood is shut out too")
+}
+
+// The window narrows below what a flood holds. The flood has ended or backed off, so none of it has been refused.
+func TestAFloodThatWasNeverRefusedLeavesItsCallerRoomForAnotherChain(t *testing.T) {
+	for name, shown := range map[string]float64{"the other chain's work waits": 0, "it goes in at once": 3000} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(1)
+			c := m.gateways[0]
+			for range 30 {
+				require.Nil(t, c.Admit([]Claim{NewClaim(0, &sig.PublicKey{}, 1, 255<<10)}, true, m.now))
+			}
+			c.chains[2].trial.shown, c.window.narrowed = shown, float64(gatewayWindow.least)
+			for range 800 {
+				c.EndTurn(m.now)
+				require.Nil(t, m.hand(1, 2))
+			}
+			require.NotNil(t, m.hand(1, 1))
+		})
 	}
-	c.EndTurn(m.now)
-	require.Nil(t, m.hand(1, 2), "the next turn opens it")
-	knownbug.Shows(t, broken)
 }

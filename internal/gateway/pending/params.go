@@ -16,6 +16,8 @@ const (
 	maxOpenTags = 1 << 18
 	// maxSpareUpdates is the longest list of a turn's updates whose memory a session keeps for the next.
 	maxSpareUpdates = 1024
+	// maxWakingBytes bounds the submissions that wait after a pause.
+	maxWakingBytes = 64 << 20
 	// What one executor may have us hold. Past that its results are dropped.
 	maxAttested      = 8192
 	maxAttestedBytes = 2 * wire.MaxFrameBytes
@@ -30,6 +32,9 @@ const (
 	clockSlack = time.Second
 	// mostHoldUp is the longest that a sender's later submissions wait for one to become valid.
 	mostHoldUp = 2 * clockSlack
+	// A gateway asks for a turn every leastPause, and takes one that comes that much late for the end of a pause. It then has
+	// wakingLasts to catch up, before it tells of an outage.
+	leastPause, wakingLasts = 300 * time.Millisecond, time.Second
 	// attestedLife is how long an attestation waits for its quorum. A poll brings it back if it is still wanted.
 	attestedLife = 2 * time.Second
 	// An attestation waits for its primaries for takeOverFactor times their usual gap, and at least leastTakeOver.

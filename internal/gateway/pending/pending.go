@@ -63,6 +63,7 @@ type Table struct {
 
 	byID    map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
 	tags    *ask.Budget[admission.Caller] // the open ones of all sessions
+	waking  waking
 	waiting waiting
 	order   order
 	parked  []*flight
@@ -145,7 +146,7 @@ func (t *Table) EndTurn(now time.Time) {
 
 // Deadline is when EndTurn has work again. It is asked last in a turn, since the Log's answers may move it.
 func (t *Table) Deadline() time.Time {
-	return timing.Earliest(t.polls.next, t.inquests.next, t.outcomes.deadline())
+	return timing.Earliest(t.polls.next, t.inquests.next, t.outcomes.deadline(), t.waking.deadline())
 }
 
 // Deliver gives each session its updates of this turn.
@@ -195,6 +196,7 @@ func (t *Table) queueForKey(f *flight, now time.Time) {
 // ServeQueued admits the submissions whose turn has come. It comes before the batcher's end of the turn.
 func (t *Table) ServeQueued(now time.Time) {
 	t.decide(now) // what ends makes room
+	t.serveWoken(now)
 	for again := true; again; {
 		again = t.serveQueued(now)
 	}

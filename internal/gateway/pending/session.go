@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/update"
@@ -87,11 +88,10 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 }
 
 func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submission) (*flight, wire.ID, *refusal.Error) {
-	if len(one.Bytes) > wire.MaxSubmissionBytes {
-		return nil, wire.ID{}, refusal.New(refusal.TooLarge, "the submission has %d bytes, and the limit is %d",
-			len(one.Bytes), wire.MaxSubmissionBytes)
+	if err := wire.CheckSize(one.Bytes); err != nil {
+		return nil, wire.ID{}, refusal.New(refusal.TooLarge, "%v", err)
 	}
-	if !s.table.cfg.Admission.MayEnter(s.caller, len(one.Bytes)) {
+	if !s.table.cfg.Admission.MayEnter(s.caller, len(one.Bytes), func() []wire.LegRef { return legsOf(one.Bytes, &splitter.Header) }) {
 		return nil, wire.ID{}, admission.ErrOverloaded
 	}
 	f, id, no := s.decode(splitter, arrived, one)
@@ -99,6 +99,15 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 		s.table.cfg.Admission.TurnedAway(len(one.Bytes))
 	}
 	return f, id, no
+}
+
+// legsOf decodes only the header of a submission, into h. It returns nil if that fails.
+func legsOf(submission []byte, h *wire.Header) []wire.LegRef {
+	*h = wire.Header{Legs: h.Legs[:0]}
+	if _, err := codec.DecodePrefix(submission, h); err != nil {
+		return nil
+	}
+	return h.Legs
 }
 
 func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submission) (*flight, wire.ID, *refusal.Error) {
@@ -151,14 +160,23 @@ func (s *Session) submit(arrived time.Time, list []tagged, doubts []doubt) {
 		s.refuseLater(d)
 	}
 	t, now := s.table, s.table.cfg.Now()
-	closed := t.cfg.Closed(now)
+	t.serveWoken(now)
+	closed := t.closed(now)
+	waking := t.waking.waitsOut(closed, now)
+	if waking {
+		closed = nil
+	}
 	for _, one := range list {
-		if no := s.openTag(one.tag, cmp.Or(closed, t.cfg.Admission.Closed(one.flight.claims, arrived, now))); no != nil {
+		if no := s.openTag(one.tag, cmp.Or(closed, t.cfg.Admission.Late(one.flight.claims, arrived, now))); no != nil {
 			t.cfg.Refused(no)
 			s.put(&update.Update{Tag: one.tag, ID: one.flight.ID, Stage: update.Refused, Refusal: no})
 			continue
 		}
 		t.watch(one.flight, watcher{s, one.tag, one.flight.Provisional})
+		if waking {
+			t.waking.add(one.flight)
+			continue
+		}
 		t.queue(one.flight, now)
 		// Far apart, the chains tell an earlier copy's outcome in two hops, where ordering another takes six.
 		if one.resent && one.flight.batched && t.cfg.View.Wide {

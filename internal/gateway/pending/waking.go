@@ -1,0 +1,78 @@
+package pending
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/refusal"
+)
+
+// A gateway that wakes from a pause has saved nothing for a while, and is behind the log. That looks like an outage, but it
+// ends within a few slots. If the gateway refused the first of the submissions that have piled up and took the rest, the
+// first would be overtaken. So they all wait, in order, until it is open again or has had time enough.
+
+// waking notices the gateway's own pauses, and has the flights that wait after one.
+type waking struct {
+	turnDue time.Time // a gateway that runs has its next turn by then
+	until   time.Time // when the time to recover from the last pause ends
+	flights []*flight // oldest first
+	bytes   int       // of those
+}
+
+// notice is called in each turn, before anything is refused.
+func (w *waking) notice(now time.Time) {
+	if !w.turnDue.IsZero() && now.Sub(w.turnDue) >= leastPause {
+		w.until = now.Add(wakingLasts)
+	}
+	w.turnDue = now.Add(leastPause)
+}
+
+// waitsOut reports whether the refusal of a closed gateway may be due to its pause. Nil is that of an open one.
+func (w *waking) waitsOut(closed *refusal.Error, now time.Time) bool {
+	if closed == nil || closed.Code != refusal.Unavailable {
+		return false
+	}
+	left := w.until.Sub(now)
+	return left > 0 && left <= wakingLasts && w.bytes < maxWakingBytes
+}
+
+func (w *waking) add(f *flight) {
+	f.waits, w.flights, w.bytes = true, append(w.flights, f), w.bytes+f.Size
+}
+
+func (w *waking) deadline() time.Time {
+	if len(w.flights) > 0 && w.until.Before(w.turnDue) {
+		return w.until
+	}
+	return w.turnDue
+}
+
+// closed returns the refusal of all submissions, or nil.
+func (t *Table) closed(now time.Time) *refusal.Error {
+	if no := t.cfg.Closed(now); no != nil {
+		return no
+	}
+	return t.cfg.Admission.Stalled(now)
+}
+
+// serveWoken takes or refuses all the flights that have waited since a pause, unless they are to wait on.
+func (t *Table) serveWoken(now time.Time) {
+	t.waking.notice(now)
+	flights := t.waking.flights
+	if len(flights) == 0 {
+		return
+	}
+	closed := t.closed(now)
+	if t.waking.waitsOut(closed, now) {
+		return
+	}
+	t.waking.flights, t.waking.bytes = nil, 0
+	for _, f := range flights {
+		f.waits, f.queued = false, now.Sub(f.arrived)
+		if closed != nil {
+			t.refuse(f, closed)
+		} else {
+			t.queue(f, now)
+			t.dropIfUnwatched(f)
+		}
+	}
+}
