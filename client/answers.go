@@ -107,38 +107,3 @@ type Roots struct {
 	MostOpenLegs uint32 // since the executor started
 	Roots        []SlotRoot
 }
-
-// Status is one gateway's view of the network. Nothing in it is verified.
-type Status struct {
-	Gateway  int
-	Ready    bool
-	Slot     Slot
-	Time     time.Time // of Slot
-	InFlight int       // submissions that the gateway has accepted, and that are not final yet
-	Chains   []ChainStatus
-	Nodes    []NodeStatus
-	Outdated bool   // the gateway runs an older release than this library
-	Closed   *Error // why the gateway now refuses all submissions, or nil
-	// Clock is when the gateway answered, by its own clock. Received is when the answer came, by this machine's.
-	Clock, Received time.Time
-}
-
-// NodeStatus says whether a node, such as "storage:4", answers the gateway.
-type NodeStatus struct {
-	Name      string
-	Answering bool
-	Unready   bool // it answers, but does not do its job: it is catching up, or its disk is full
-	Outdated  bool // it runs an older release than the gateway, so the two have no link
-	// ArchiveFault says that it is unready since its archive is unchecked or silent, or has lost what it still lacks.
-	ArchiveFault bool
-}
-
-// ChainStatus is how well a chain keeps up.
-type ChainStatus struct {
-	Name     string
-	LagSlots Slot    // the age of its oldest work that no admitted report covers
-	Lagging  bool    // flagged by the log: its new bundles abort
-	Shed     float64 // the share of its submissions that the gateway refuses
-	// The size of its state and the limit on that, by its executors' word. Zero if they have not told it.
-	StateBytes, StateLimit uint64
-}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/wire"
@@ -109,32 +108,10 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 	if reply.GetNetworkId() != c.network.ID.String() {
 		return nil, unverified(l, errors.New("it serves another network"))
 	}
-	s := &Status{
-		Gateway: l.index, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
-		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion,
-		Received: time.Now(),
-	}
-	if s.Clock = s.Received; reply.GetClock() != nil {
-		s.Clock = reply.GetClock().AsTime()
-	}
-	if reply.GetClosed() != nil {
-		s.Closed = fromRefusal(reply.GetClosed())
-	}
+	s := StatusOf(l.index, reply)
 	lost := c.dispatcher.streamFailure(ctx, l)
 	if (errors.Is(lost, frame.ErrNoUpgrade) || errors.Is(lost, errSilent)) && !s.Outdated {
 		return nil, newError(CodeUnavailable, "gateway %d takes calls but no stream: %v", l.index, lost).after(maxBackoff)
-	}
-	for _, c := range reply.GetChains() {
-		s.Chains = append(s.Chains, ChainStatus{
-			Name: c.GetName(), LagSlots: Slot(c.GetLagSlots()), Lagging: c.GetLagging(), Shed: c.GetShed(),
-			StateBytes: c.GetStateBytes(), StateLimit: c.GetStateLimitBytes(),
-		})
-	}
-	for _, node := range reply.GetNodes() {
-		s.Nodes = append(s.Nodes, NodeStatus{
-			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
-			ArchiveFault: node.GetArchiveFault(),
-		})
 	}
 	return s, nil
 }

@@ -24,6 +24,7 @@ var layers = [][]string{
 	{
 		"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric", "internal/timing", "internal/socket",
 		"internal/cputime", "internal/durable", "internal/textfile", "internal/slab", "internal/parallel", "internal/knownbug",
+		"internal/display",
 	},
 	{"internal/wire", "internal/proof", "internal/refusal"},
 	{"internal/node", "app"},
@@ -35,7 +36,7 @@ var layers = [][]string{
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
 	{
-		"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host",
+		"proto", "internal/api", "internal/explorer", "internal/health", "client", "internal/transport", "internal/host",
 		"internal/agent", "internal/archive", "internal/audit", "internal/sim", "internal/sequencer/pool/pooltest",
 	},
 	{"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor"},

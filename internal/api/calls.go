@@ -239,14 +239,21 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	for _, c := range status.Chains {
 		reply.Chains = append(reply.Chains, &pb.ChainStatus{
 			Name: s.chainName(c.Chain), LagSlots: uint64(c.Lag), Lagging: c.Flagged, Shed: c.Shed,
-			StateBytes: c.State.Bytes, StateLimitBytes: c.State.Limit,
+			StateBytes: c.State.Bytes, StateLimitBytes: c.State.Limit, Migration: showMigration(c.Migration),
 		})
 	}
 	for _, node := range status.Nodes {
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
 			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready, ArchiveFault: node.ArchiveFault,
-			Outdated: s.outdated(node.Node),
+			ArchiveCrowded: node.ArchiveCrowded, Outdated: s.outdated(node.Node),
 		})
 	}
 	return reply, nil
+}
+
+func showMigration(m wire.Migration) *pb.Migration {
+	if !m.Active() {
+		return nil
+	}
+	return &pb.Migration{SinceSlot: uint64(m.Since), Step: m.Step, Visited: m.Visited, Left: m.Left}
 }

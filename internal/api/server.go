@@ -81,6 +81,7 @@ type service struct {
 // Config is what a Server needs beside its core.
 type Config struct {
 	Network *wire.Network
+	Seat    uint8 // the gateway's
 	// Do runs an event of the core, and returns when it has run.
 	Do func(event func())
 	// Post has an event run soon, in the order of the calls.
@@ -141,7 +142,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.HandleFunc("GET "+frame.Path, s.serveSocket)
-	explorer.Mount(mux, n, explorerSource{s, guard.Internal("the explorer")},
+	explorer.Mount(mux, n, cfg.Seat, explorerSource{s, guard.Internal("the explorer")},
 		s.metrics.limited.WithLabelValues("searches").Inc)
 
 	ctx, stop := context.WithCancel(context.Background())

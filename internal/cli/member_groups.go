@@ -75,16 +75,3 @@ func groupOf(n *wire.Network, id wire.NodeID) *uint8 {
 	}
 	return nil
 }
-
-// storageNeeds says how many of a storage group's nodes must answer, and what fails otherwise.
-func storageNeeds(n *wire.Network, group uint8) (needed int, otherwise string) {
-	switch c := n.Group(group); {
-	case n.GroupCount() == 1:
-		return c.Quorum, "nothing new can be saved"
-	case slices.Contains(n.GroupsInUse(), group):
-		return c.Quorum, "that group's gateways can save nothing"
-	case n.EverUsed(group):
-		return c.Faults() + 1, "that group's batches cannot be read"
-	}
-	return 0, ""
-}

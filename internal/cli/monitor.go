@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/health"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/wire"
 )
@@ -83,11 +84,11 @@ func (m nodeMetrics) diskFull() bool { return m["storage_disk_full"]+m["sequence
 // wrongClock leaves out a sequencer to which slots seem old because it is catching up.
 func (m nodeMetrics) wrongClock() bool {
 	lead := time.Duration(m["sequencer_clock_lead_seconds"] * float64(time.Second))
-	return lead < -stalledAfter || (lead > stalledAfter && m["ready"] == 1)
+	return lead < -health.StalledAfter || (lead > health.StalledAfter && m["ready"] == 1)
 }
 
 // examine adds what the nodes say of themselves. A node that could not be asked has nil metrics.
-func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMetrics) {
+func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeMetrics) {
 	for _, symptom := range symptoms {
 		var names []string
 		for i, id := range ids {
@@ -97,10 +98,10 @@ func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMet
 		}
 		switch {
 		case len(names) == 0:
-		case symptom.words == wrongClockWords && v.logAhead: // the right clocks differ from it
-		case symptom.words == behindWords && v.logStands: // no node is ready then
+		case symptom.words == wrongClockWords && v.LogAhead: // the right clocks differ from it
+		case symptom.words == behindWords && v.LogStands: // no node is ready then
 		default:
-			v.warn(symptom.words, someOf(names))
+			v.Warn(symptom.words, someOf(names))
 		}
 	}
 	for group := range n.GroupCount() {
@@ -120,10 +121,10 @@ func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMet
 			which = fmt.Sprintf("storage nodes of group %d", group)
 		}
 		if told && lacking > 0 {
-			v.warn("Only %d of the %d %s are known to hold every batch, and a batch needs %d.",
+			v.Warn("Only %d of the %d %s are known to hold every batch, and a batch needs %d.",
 				members.Size()-lacking, members.Size(), which, members.Faults()+1)
 		} else if asked && !told {
-			v.warn("None of the %s can tell how many hold every batch, since none has the newest slots.", which)
+			v.Warn("None of the %s can tell how many hold every batch, since none has the newest slots.", which)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/health"
 	"harborline.example/harborline/internal/sim"
 )
 
@@ -21,8 +22,8 @@ func TestStatusJudgesRedundancyByTheNodesThatKnow(t *testing.T) {
 		"None of the storage":     {{"ready": 1}, {"ready": 1}},
 		"does not finish its":     {lacking(0), {"ready": 0, "storage_disk_hung": 1}},
 	} {
-		v := new(statusView)
-		v.examine(n, n.Storage().Nodes[:2], all)
+		v := new(health.Report)
+		examine(v, n, n.Storage().Nodes[:2], all)
 		require.Len(t, v.Problems, min(len(says), 1))
 		require.Contains(t, strings.Join(v.Problems, "\n"), says)
 	}

@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"harborline.example/harborline/internal/display"
 )
 
 // Print shows a result: the value with --json, and otherwise whatever words writes.
@@ -63,21 +64,6 @@ func (in *Invocation) note(format string, args ...any) {
 	fmt.Fprintln(in.cmd.ErrOrStderr(), escape(fmt.Sprintf(format, args...), "\n\t"))
 }
 
-// escape spells out what a terminal would act on or hide, but for the characters in keep.
-func escape(text, keep string) string {
-	var out strings.Builder
-	for _, r := range text {
-		if unicode.IsPrint(r) || strings.ContainsRune(keep, r) {
-			out.WriteRune(r)
-		} else {
-			out.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
-		}
-	}
-	return out.String()
-}
-
-func safe(text string) string { return escape(text, "") }
-
 // readable is a chain's JSON on one line, with known accounts by name. It is not decoded, since a counterparty
 // could write it so that the chain reads it otherwise.
 func (in *Invocation) readable(data []byte) string {
@@ -97,14 +83,5 @@ func rawJSON(data []byte) json.RawMessage {
 	return quoted
 }
 
-// someOf lists names for an error message.
-func someOf(names []string) string {
-	const most = 12
-	switch {
-	case len(names) == 0:
-		return "none"
-	case len(names) > most:
-		return fmt.Sprintf("%s and %d more", safe(strings.Join(names[:most], ", ")), len(names)-most)
-	}
-	return safe(strings.Join(names, ", "))
-}
+// Nearly every command uses these.
+var escape, safe, someOf = display.Escape, display.Safe, display.SomeOf

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/health"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -91,6 +92,6 @@ func TestAGatewaysTextStaysOnItsLine(t *testing.T) {
 
 	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 3})
 	var out strings.Builder
-	diagnose(n, []*client.Status{{Closed: &client.Error{Message: text}}}).write(&out)
+	health.Diagnose(n, []*client.Status{{Closed: &client.Error{Message: text}}}).Write(&out)
 	require.Contains(t, out.String(), `no\nIt has had no effect.\x1b[2J`)
 }

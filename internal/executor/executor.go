@@ -257,7 +257,7 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	case *wire.TakeOver:
 		e.takeOver(from)
 	case *wire.AskFitness:
-		e.Send(&wire.Fitness{Request: m.Request, Fit: e.answers()}, from) // it needs no checkpoints or history for that
+		e.Send(e.fitness(m), from)
 	case *wire.AskVersions:
 		e.Send(e.program.Versions(m.Request, e.Network.Chain(e.Self.Chain)), from)
 	case *wire.Joined:
@@ -554,8 +554,20 @@ func (e *executor) answers() bool {
 	return e.lineage.Checked() && !e.runner.Behind() && !e.runner.Stalled()
 }
 
+// fitness asks less than Ready, since new calls need no checkpoints or history.
+func (e *executor) fitness(ask *wire.AskFitness) *wire.Fitness {
+	answer := &wire.Fitness{Request: ask.Request}
+	if e.answers() { // or else the migration may be an old one that it replays
+		answer.Migration = e.runner.Migration()
+		answer.Fit = !answer.Migration.Active()
+	}
+	return answer
+}
+
 // Ready implements node.Core.
-func (e *executor) Ready() bool { return e.running() && e.answers() && e.keeper.Whole() }
+func (e *executor) Ready() bool {
+	return e.running() && e.answers() && e.keeper.Whole() && !e.runner.Migration().Active()
+}
 
 // Close implements node.Core.
 func (e *executor) Close() (err error) {

@@ -45,6 +45,7 @@ type Source interface {
 
 type explorer struct {
 	network *wire.Network
+	gateway uint8 // the seat of the one that serves it
 	source  Source
 	limited func()
 
@@ -55,9 +56,10 @@ type explorer struct {
 	descriptions descriptions
 }
 
-// Mount adds the explorer to a mux, at / and under /explorer/. It calls limited for each search that it turns away.
-func Mount(mux *http.ServeMux, network *wire.Network, source Source, limited func()) {
-	e := &explorer{network: network, source: source, limited: limited}
+// Mount adds the explorer of a gateway's seat to a mux, at / and under /explorer/. It calls limited for each search that
+// it turns away.
+func Mount(mux *http.ServeMux, network *wire.Network, seat uint8, source Source, limited func()) {
+	e := &explorer{network: network, gateway: seat, source: source, limited: limited}
 	static, _ := fs.Sub(embedded, "static") // it fails only for a malformed name
 	handle := func(pattern string, handler http.HandlerFunc) {
 		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {

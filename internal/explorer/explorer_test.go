@@ -39,7 +39,7 @@ type fake struct {
 
 func newFake() *fake {
 	f := &fake{mux: http.NewServeMux(), born: time.Now()}
-	Mount(f.mux, network, f, func() { f.limited.Add(1) })
+	Mount(f.mux, network, 0, f, func() { f.limited.Add(1) })
 	return f
 }
 

@@ -5,7 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/health"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -17,10 +19,13 @@ const (
 )
 
 type overview struct {
-	Network  string `json:"network"`
-	Ready    bool   `json:"ready"`
-	Slot     uint64 `json:"slot"`
-	InFlight uint64 `json:"in_flight"`
+	Network string `json:"network"`
+	// Serving, Verdict and Problems are those of package health.
+	Serving  bool     `json:"serving"`
+	Verdict  string   `json:"verdict"`
+	Problems []string `json:"problems"`
+	Slot     uint64   `json:"slot"`
+	InFlight uint64   `json:"in_flight"`
 	// LagLimit is the lag at which a chain is flagged.
 	LagLimit     wire.Slot        `json:"lag_limit"`
 	Slots        []slotRow        `json:"slots"`
@@ -57,12 +62,13 @@ func latencyOf(h *gateway.Latencies) latency {
 }
 
 type chainRow struct {
-	Name      string  `json:"name"`
-	App       string  `json:"app"`
-	Contended bool    `json:"contended,omitzero"`
-	Lag       uint64  `json:"lag_slots"`
-	Lagging   bool    `json:"lagging,omitzero"`
-	Shed      float64 `json:"shed,omitzero"`
+	Name      string            `json:"name"`
+	App       string            `json:"app"`
+	Contended bool              `json:"contended,omitzero"`
+	Lag       uint64            `json:"lag_slots"`
+	Lagging   bool              `json:"lagging,omitzero"`
+	Shed      float64           `json:"shed,omitzero"`
+	State     health.ChainState `json:"state"`
 	load
 }
 
@@ -79,17 +85,18 @@ func (e *explorer) overview(ctx context.Context) (*overview, error) {
 	if err != nil {
 		return nil, err
 	}
+	report := health.DiagnoseAt(e.network.Clone(), client.StatusOf(int(e.gateway), status))
 	o := &overview{
-		Network: e.network.Genesis.Name, Ready: status.GetReady(), Slot: status.GetSlot(),
-		InFlight: status.GetInFlight(),
+		Network: report.Network, Serving: report.Serving, Verdict: report.Verdict(), Problems: report.Problems,
+		Slot: status.GetSlot(), InFlight: status.GetInFlight(),
 		LagLimit: e.network.Params.ReportAge, Nodes: status.GetNodes(),
 	}
 	var loads []load
 	loads, o.Totals = e.survey.take(e.source, status.GetChains())
-	for i, c := range status.GetChains() {
+	for i, c := range report.Chains {
 		entry := e.network.Chain(wire.ChainID(i + 1))
 		o.Chains = append(o.Chains,
-			chainRow{c.GetName(), entry.App, entry.Contended, c.GetLagSlots(), c.GetLagging(), c.GetShed(), loads[i]})
+			chainRow{c.Name, entry.App, entry.Contended, uint64(c.LagSlots), c.Lagging, c.Shed, c.State, loads[i]})
 	}
 	o.addPulse(e.source.Pulse())
 	recent := e.source.Recent(recentRows, func(f *gateway.Finished) bool { return len(f.Chains()) > 1 })

@@ -2,11 +2,14 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -41,4 +44,52 @@ func TestGoingBackPastAMigrationToAVersionWithItsOwnIsRefused(t *testing.T) {
 	chain.Upgrades = []wire.Upgrade{{Slot: slot, Version: 2}, {Slot: slot + 1, Version: 1}}
 	_, no := w.propose(wire.Change{Revision: w.Network.Revision(late) + 1, Chain: chain}, owner)
 	require.ErrorContains(t, no, "would neither undo the migration of version 2 nor run its own")
+}
+
+func TestAMigrationOnAnIdleNetworkRunsAtFullPaceAndShowsItsProgress(t *testing.T) {
+	const entries = 150_000
+	w := newChanging(t)
+	executors := w.register(migratingVersions(entries))
+	at := w.status().Slot + 700 // by when no start and no change hurries the log any more
+	w.revise(func(c *wire.Chain) { c.Upgrades = []wire.Upgrade{{Slot: at, Version: 2}} })
+	reach := func(slot wire.Slot, limit time.Duration) {
+		require.True(t, w.RunUntil(limit, func() bool { return w.slot() >= slot }), "slot %d of %d", w.slot(), slot)
+	}
+	reach(at, 3*time.Minute)
+	reach(at+300, 600*w.Network.Params.SlotInterval())
+
+	status := w.status()
+	m := status.Chains[late-1].Migration
+	require.Equal(t, wire.Migration{Since: at, Step: 1, Visited: m.Visited, Left: entries - m.Visited}, m)
+	require.Greater(t, m.Visited, uint64(entries/4))
+	for _, n := range status.Nodes {
+		require.False(t, n.Unready, "the migration is no fault of %v", n.Node)
+	}
+	require.False(t, executors[0].Core.Ready())
+
+	require.True(t, w.RunUntil(5*time.Second, executors[0].Core.Ready))
+	w.Run(time.Second)
+	require.Zero(t, w.status().Chains[late-1].Migration)
+	w.requireTotal(0, late, entries)
+}
+
+func (w *changing) slot() (newest wire.Slot) {
+	w.Node(w.Network.Gateways().Nodes[0]).Core.(*gateway.Gateway).Newest(func(slot wire.Slot, _ *refusal.Error) { newest = slot })
+	return newest
+}
+
+func TestOneExecutorCannotMakeItsChainSeemToMigrate(t *testing.T) {
+	w := newChanging(t)
+	liar, teach := w.Network.Executors(1).Nodes[0], w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Fitness); ok && from.ID == liar {
+			return &wire.Fitness{Migration: wire.Migration{Since: 1, Step: 1}}
+		}
+		return teach(from, to, m)
+	}
+	status := w.status()
+	require.Zero(t, status.Chains[0].Migration)
+	for _, n := range status.Nodes {
+		require.Equal(t, n.Node == liar, n.Unready)
+	}
 }

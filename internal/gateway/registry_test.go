@@ -291,11 +291,11 @@ func TestAnUpgradeIsRefusedUnlessTheExecutorsCanRunIt(t *testing.T) {
 	w.revise(func(c *wire.Chain) { c.Upgrades = nil })
 }
 
-func TestAQuietChainMigratesThroughRestartsAndReplays(t *testing.T) {
-	const entries = 15_000
+// migratingVersions returns a first version with so many entries, and a second whose migration adds them to the total.
+func migratingVersions(entries uint32) (first, next *app.Application) {
 	old, first, next := app.NewCounters[uint32]("old"), stepping(1), stepping(2)
 	first.Genesis(func(ctx *app.Context, _ []byte) (err error) {
-		for key := range uint32(entries) {
+		for key := range entries {
 			err = cmp.Or(err, old.Add(ctx, key, 1))
 		}
 		return err
@@ -303,8 +303,13 @@ func TestAQuietChainMigratesThroughRestartsAndReplays(t *testing.T) {
 	app.MigrateCounters(next, old, func(ctx *app.Context, key uint32, count uint64) error {
 		return cmp.Or(old.Take(ctx, key, count), ctx.Add("total/", count))
 	})
+	return first, next
+}
+
+func TestAQuietChainMigratesThroughRestartsAndReplays(t *testing.T) {
+	const entries = 15_000
 	w := newChanging(t)
-	executors := w.register(first, next)
+	executors := w.register(migratingVersions(entries))
 	at := w.status().Slot + 100
 	w.revise(func(c *wire.Chain) { c.Upgrades = []wire.Upgrade{{Slot: at, Version: 2}} })
 	reach := func(slot wire.Slot) {

@@ -77,6 +77,18 @@ func (m *migration) Code(c *codec.Coder) {
 // Migrating reports whether a migration has begun and not ended.
 func (c *Chain) Migrating() bool { return c.migration.active() }
 
+// Migration says how far the migration has come. No result may depend on it: Left is zero until a restored chain has
+// run its next slot.
+func (c *Chain) Migration() (progress wire.Migration) {
+	if m := &c.migration; m.active() {
+		progress = wire.Migration{Since: m.since, Step: m.step + 1, Visited: m.visits}
+		if m.left != nil {
+			progress.Left = uint64(m.left.Len())
+		}
+	}
+	return progress
+}
+
 // migrationRefusal is why a query cannot be answered from a state, or nil.
 func migrationRefusal(cfg Config, state State, query string) *app.Error {
 	if (cfg.Upgraded == 0 && cfg.Repaired == 0) || query == app.DescribeQuery {

@@ -62,7 +62,9 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 			return core, err
 		},
 		API: func(h *host.Host, log *slog.Logger, metrics *prometheus.Registry) (daemon.Server, error) {
-			cfg := api.Config{Network: folder.Network, Do: h.Do, Post: h.Post, Outdated: h.Outdated, Log: log, Metrics: metrics}
+			cfg := api.Config{
+				Network: folder.Network, Seat: folder.Self.Index, Do: h.Do, Post: h.Post, Outdated: h.Outdated, Log: log, Metrics: metrics,
+			}
 			if folder.Settings.Clients != nil {
 				cfg.Clients = *folder.Settings.Clients
 			}

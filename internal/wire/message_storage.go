@@ -138,6 +138,10 @@ type Fitness struct {
 	ArchiveFault bool
 	// Unheard says that a storage node would be fit, if a quorum of its group had heard of its start.
 	Unheard bool
+	// ArchiveCrowded says that more nodes of its committee use its archive than may fail together.
+	ArchiveCrowded bool
+	// Migration is that of an executor which keeps up. It is not fit until the migration has ended.
+	Migration Migration
 }
 
 // Code implements codec.Value.
@@ -163,6 +167,8 @@ func (f *Fitness) Code(c *codec.Coder) {
 	c.Bool(&f.Fit)
 	c.Bool(&f.ArchiveFault)
 	c.Bool(&f.Unheard)
+	c.Bool(&f.ArchiveCrowded)
+	f.Migration.Code(c)
 }
 
 // Code implements codec.Value.

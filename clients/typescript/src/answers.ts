@@ -160,6 +160,15 @@ export interface Status {
   slot: number;
   /** Submissions that the gateway has accepted, and that are not final yet. */
   inFlight: number;
-  chains: { name: string; lagSlots: number; lagging: boolean; shed: number; stateBytes: number; stateLimit: number }[];
+  chains: {
+    name: string;
+    lagSlots: number;
+    lagging: boolean;
+    shed: number;
+    stateBytes: number;
+    stateLimit: number;
+    /** Set while the chain migrates its state, and so serves no calls or reads. The counts are of the step's entries. */
+    migration?: { since: number; step: number; visited: number; left: number };
+  }[];
   nodes: { name: string; answering: boolean }[];
 }

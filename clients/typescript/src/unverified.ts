@@ -23,13 +23,21 @@ export function statusOf({ ready, slot, inFlight, chains, nodes }: pb.StatusResp
     ready,
     slot: Number(slot),
     inFlight: Number(inFlight),
-    chains: chains.map(({ name, lagSlots, lagging, shed, stateBytes, stateLimitBytes }) => ({
+    chains: chains.map(({ name, lagSlots, lagging, shed, stateBytes, stateLimitBytes, migration }) => ({
       name,
       lagSlots: Number(lagSlots),
       lagging,
       shed,
       stateBytes: Number(stateBytes),
       stateLimit: Number(stateLimitBytes),
+      ...(migration && {
+        migration: {
+          since: Number(migration.sinceSlot),
+          step: migration.step,
+          visited: Number(migration.visited),
+          left: Number(migration.left),
+        },
+      }),
     })),
     nodes: nodes.map(({ name, answering }) => ({ name, answering })),
   };

@@ -61,13 +61,26 @@ export async function startNetwork() {
       rmSync(scratch, { recursive: true, force: true });
     };
     const url = client.network.genesis.gateways[0]?.url ?? "";
-    /** Finds a chain's executors among the processes that this network started. */
-    const pidsOf = (chain: string) =>
-      execFileSync("pgrep", ["-P", String(up.pid), "-f", `executor-${chain}-`], { encoding: "utf8" })
+    /** Finds nodes by their folders' names, among the processes that this network started. */
+    const pidsNamed = (pattern: string) =>
+      execFileSync("pgrep", ["-P", String(up.pid), "-f", pattern], { encoding: "utf8" })
         .trim()
         .split("\n")
         .map(Number);
-    return { pidsOf, scratch, program, dir, genesis, url, client, alice: key("alice"), bob: key("bob"), stop };
+    const pidsOf = (chain: string) => pidsNamed(`executor-${chain}-`);
+    return {
+      pidsNamed,
+      pidsOf,
+      scratch,
+      program,
+      dir,
+      genesis,
+      url,
+      client,
+      alice: key("alice"),
+      bob: key("bob"),
+      stop,
+    };
   }
 }
 

@@ -83,7 +83,7 @@ func (r *Runner) stepAside(next *resolve.Input, bytes int) {
 			return
 		}
 		r.pop()
-		r.metrics.observe(on, r.run)
+		r.observe()
 		for _, event := range waiting {
 			event()
 		}

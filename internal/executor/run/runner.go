@@ -64,13 +64,14 @@ type Observer interface {
 // Only final slots are queued, so the two differ only while roots and notes are being made. Both also pass the slots in which
 // nothing happened.
 type Runner struct {
-	cfg      node.Config
-	program  replica.Program
-	queue    Queue
-	clock    *Clock
-	witness  *Witness
-	observer Observer
-	metrics  metrics
+	cfg       node.Config
+	program   replica.Program
+	queue     Queue
+	clock     *Clock
+	witness   *Witness
+	observer  Observer
+	metrics   metrics
+	migration migrationWatch
 
 	replica *replica.Replica
 	run     wire.Slot
@@ -86,7 +87,7 @@ func NewRunner(
 ) *Runner {
 	return &Runner{
 		cfg: cfg, program: program, queue: queue, clock: clock, witness: witness, observer: observer,
-		metrics: newMetrics(cfg.Metrics),
+		metrics: newMetrics(cfg.Metrics), migration: newMigrationWatch(cfg),
 	}
 }
 
@@ -105,7 +106,13 @@ func (r *Runner) Install(loaded *replica.Replica) {
 	r.roots.marks, r.roots.link = []timedMark{{Mark: loaded.Last}}, loaded.Commitment.Link
 	r.metrics.counted = resolve.Stats{}
 	r.summarize()
-	r.metrics.observe(loaded, r.run)
+	r.observe()
+}
+
+// observe follows the steps of a turn.
+func (r *Runner) observe() {
+	r.metrics.observe(r.replica, r.run)
+	r.migration.observe(r.replica.Chain.Migration(), r.run)
 }
 
 // Replica is the state after the slot Ran. The runner must not be Busy.
@@ -160,7 +167,7 @@ func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
 		more, err = r.runNext()
 	}
 	if r.run != from && !r.Busy() {
-		r.metrics.observe(r.replica, r.run)
+		r.observe()
 	}
 	return deadline, err
 }

@@ -2,13 +2,10 @@ import { h } from "./dom.js";
 import { historyPanel } from "./history.js";
 import { empty, hexLink, json, number, panel, table, tag } from "./parts.js";
 
-export function accountPage(account, part, { slot, readings, skipped, history }) {
-  const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
-    h("b", chain),
-    h("code", query),
-    [json(final), provisional && h("div.unsettled", tag("provisional", "provisional"), json(provisional))],
-  ]);
-  const unknown = !history.rows && !history.further && !part.only && !part.before;
+export const hasHistory = ({ history }) => Boolean(history.rows || history.further);
+
+export function accountPage(account, part, data) {
+  const unknown = !hasHistory(data) && !part.only && !part.before;
   return h(
     "div.stack",
     h(
@@ -17,14 +14,36 @@ export function accountPage(account, part, { slot, readings, skipped, history })
       h("p.mono", account),
       unknown && h("p.dim", "If you meant a submission: ", hexLink("submission", account)),
     ),
-    h("div.history", historyPanel(account, part, history)),
-    panel(
-      "On each chain",
-      rows.length > 0 && `final, all after slot ${number(slot)}`,
-      rows.length > 0
-        ? table(["Chain", "Query", "Answer"], rows)
-        : empty(`No ${skipped ? "chain that answers" : "chain"} has a query that takes just an account.`),
-      skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
-    ),
+    h("div.history", historyPanel(account, part, data.history)),
+    readingsPanel("On each chain", data),
+  );
+}
+
+/** Ids and accounts look alike. This is the page of a search that nothing has shown to be either. */
+export function undecidedPage(hex, { silent }, account) {
+  const asId = silent
+    ? `This may be an id on a chain that does not answer: ${silent.join(", ")}.`
+    : "No chain has ordered this as an id yet.";
+  return h(
+    "div.stack",
+    h("div.heading", h("h1", "Submission or account"), h("p.mono", hex)),
+    h("p.banner.warn", `${asId} The page keeps looking for it.`),
+    readingsPanel("If it is an account", account),
+  );
+}
+
+function readingsPanel(title, { slot, readings, skipped }) {
+  const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
+    h("b", chain),
+    h("code", query),
+    [json(final), provisional && h("div.unsettled", tag("provisional", "provisional"), json(provisional))],
+  ]);
+  return panel(
+    title,
+    rows.length > 0 && `final, all after slot ${number(slot)}`,
+    rows.length > 0
+      ? table(["Chain", "Query", "Answer"], rows)
+      : empty(`No ${skipped ? "chain that answers" : "chain"} has a query that takes just an account.`),
+    skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
   );
 }

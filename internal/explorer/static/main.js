@@ -1,6 +1,6 @@
 // Routes by the URL's fragment, and keeps the page fresh at the pace that the gateway sets.
 
-import { accountPage } from "./account.js";
+import { accountPage, hasHistory, undecidedPage } from "./account.js";
 import { h } from "./dom.js";
 import { overviewPage } from "./overview.js";
 import { empty, tag } from "./parts.js";
@@ -12,28 +12,40 @@ const [page, connection, network, search] = ["page", "connection", "network", "s
   document.getElementById(id),
 );
 
-/** Says what to fetch, and what to do with it. Show returns whether the page may still change. */
+/** Returns what fetches the URL's data with `get`, shows it, and says whether the page may still change. */
 function route() {
   const [, kind, hex, only = "", before = ""] =
     /^#\/(search|submission|account)\/([0-9a-f]{64})(?:@([\w-]+))?(?:\/([\d.-]+))?$/.exec(location.hash) ?? [];
-  if (!kind) return { path: "overview", show: showOverview };
+  if (!kind) return async (get) => showOverview(await get("overview"));
+  if (kind === "search") return searchFor(hex);
   if (kind === "account") {
     const path = `accounts/${hex}${only || before ? `?chain=${only}&before=${before}` : ""}`;
-    return { path, show: (data) => draw(accountPage(hex, { only, before }, data), false) };
+    return async (get) => draw(accountPage(hex, { only, before }, await get(path)), false);
   }
-  const show = (data) => {
-    if (kind === "submission") return draw(submissionPage(hex, data), !isSettled(data));
-    // Ids and accounts look alike, so what no chain knows as an id is taken for an account.
-    location.replace(`#/${data.found || data.unread ? "submission" : "account"}/${hex}`);
-    return false;
+  return async (get) => {
+    const data = await get(`submissions/${hex}`);
+    return draw(submissionPage(hex, data), !isSettled(data));
   };
-  return { path: `submissions/${hex}`, show };
+}
+
+/** A search ends at a submission that a chain knows, or at an account with a history. Until then it goes on. */
+function searchFor(hex) {
+  let account; // is read once, so the page is not called live
+  return async (get) => {
+    const submission = await get(`submissions/${hex}`);
+    const isId = submission.found || submission.unread;
+    if (!isId) account ??= await get(`accounts/${hex}`);
+    const decided = isId || hasHistory(account);
+    if (decided) location.replace(`#/${isId ? "submission" : "account"}/${hex}`);
+    else draw(undecidedPage(hex, submission, account), false);
+    return !decided;
+  };
 }
 
 function showOverview(data) {
   network.textContent = data.network;
   draw(overviewPage(data), true);
-  if (!data.ready) connection.replaceChildren(tag("bad", "no new slots"));
+  if (!data.serving) connection.replaceChildren(tag("bad", "not fully serving"));
   return true;
 }
 
@@ -63,17 +75,20 @@ let visit = 0;
 
 async function follow() {
   const mine = ++visit;
-  const { path, show } = route();
+  const show = route();
   page.replaceChildren(empty("Loading…"));
   for (let drawn = false; mine === visit; await visible()) {
     let waitMs = retryMs;
-    try {
+    const get = async (path) => {
       const response = await fetch(`explorer/${path}`, { signal: AbortSignal.timeout(requestLifeMs) });
       const data = await response.json();
-      if (mine !== visit) return;
+      if (mine !== visit) throw new Error("the page has been left");
       waitMs = Math.max(Number(response.headers.get("Refresh-After-Ms")), response.ok ? 0 : retryMs);
       if (!response.ok) throw new Error(data.error ?? data.message);
-      if (!show(data)) return;
+      return data;
+    };
+    try {
+      if (!(await show(get))) return;
       drawn = true;
     } catch (error) {
       if (mine !== visit) return;

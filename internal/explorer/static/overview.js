@@ -9,6 +9,7 @@ export function overviewPage(data) {
   const recent = data.recent ? recentTable(data.recent) : empty("Nothing has come through this gateway yet.");
   return h(
     "div.stack",
+    verdict(data),
     tiles(data),
     panel("Slots", "bytes ordered in each, newest on the right", strip(data.slots ?? [])),
     h(
@@ -31,6 +32,11 @@ export function overviewPage(data) {
       ),
     ),
   );
+}
+
+function verdict({ serving, verdict, problems }) {
+  const list = problems.map((problem) => h("li", problem));
+  return list.length > 0 && h(`div.banner.${serving ? "warn" : "bad"}`, h("b", verdict), h("ul", list));
 }
 
 function tiles({ slot, seconds, totals, bundles, transactions }) {
@@ -116,17 +122,16 @@ function chainTable({ chains, lag_limit }, nodes) {
         [number(chain.lag_slots), meter(chain.lag_slots / lag_limit, chain.lagging ? "bad" : "")],
         chain.open_legs > 0 ? tag("provisional", number(chain.open_legs)) : number(chain.open_legs),
         dots(executors),
-        state(chain, executors),
+        state(chain),
       ];
     }),
   );
 }
 
-function state({ lagging, shed }, executors) {
-  if (2 * answering(executors) <= executors.length) return tag("bad", "down");
-  if (lagging) return tag("bad", "lagging");
-  if (shed > 0) return tag("warn", `refusing ${Math.ceil(shed * 100)}%`);
-  return answering(executors) < executors.length ? tag("warn", "degraded") : h("span.dim", "keeping up");
+function state({ state, shed }) {
+  if (state === "keeping up") return h("span.dim", state);
+  if (state === "refusing") return tag("warn", `refusing ${Math.ceil(shed * 100)}%`);
+  return tag(state === "degraded" ? "warn" : "bad", state);
 }
 
 const roles = { "sequencer:": "Sequencers", "storage:": "Storage", "executor:": "Executors" };

@@ -50,7 +50,7 @@ func New(
 	s.waiting = metric.Of(cfg.Metrics, "gateway").Gauge("probes", "Callers waiting for roots or the status.").Set
 	s.probe = probe{
 		cfg: cfg, view: v, inFlight: inFlight, heard: map[wire.NodeID]contact{}, usages: map[wire.NodeID]usage{},
-		unready: map[wire.NodeID]*wire.Fitness{},
+		fitness: map[wire.NodeID]wire.Fitness{},
 	}
 	s.changes = ask.NewTable(ask.Policy[uint64, *change]{
 		Send: s.tryChange, Pause: func(int) time.Duration { return changePause },

@@ -40,19 +40,21 @@ type Status struct {
 
 // ChainStatus says how well a chain keeps up.
 type ChainStatus struct {
-	Chain   wire.ChainID
-	Lag     wire.Slot       // the age of its oldest work that no admitted report covers
-	Flagged bool            // by the newest slot's header
-	Shed    float64         // the share of its submissions being refused
-	State   wire.StateUsage // zero unless an executor has told it
+	Chain     wire.ChainID
+	Lag       wire.Slot       // the age of its oldest work that no admitted report covers
+	Flagged   bool            // by the newest slot's header
+	Shed      float64         // the share of its submissions being refused
+	State     wire.StateUsage // zero unless an executor has told it
+	Migration wire.Migration
 }
 
 // NodeStatus says whether a node answers.
 type NodeStatus struct {
-	Node         wire.NodeID
-	Answering    bool
-	Unready      bool // it answers, but says that it does not do its job
-	ArchiveFault bool // it gives its archive as a cause of that
+	Node           wire.NodeID
+	Answering      bool
+	Unready        bool // it answers, but says that it does not do its job
+	ArchiveFault   bool // it gives its archive as a cause of that
+	ArchiveCrowded bool // as in wire.Fitness
 }
 
 // probe knows which nodes answer.
@@ -62,7 +64,7 @@ type probe struct {
 	inFlight func() int
 
 	heard       map[wire.NodeID]contact
-	unready     map[wire.NodeID]*wire.Fitness // the last answers of those that are not fit
+	fitness     map[wire.NodeID]wire.Fitness // the last answer of each
 	usages      map[wire.NodeID]usage
 	began, ends time.Time            // of the last probe, and of its present wait; ends is zero once it is over
 	silent      map[wire.NodeID]bool // those that it waits for
@@ -99,7 +101,7 @@ func (p *probe) watched() []wire.NodeID {
 	return slices.DeleteFunc(p.cfg.Network.Nodes(), func(id wire.NodeID) bool { return id.Role == wire.RoleGateway })
 }
 
-// begin asks nodes whether they are ready. Executors are many, so it spares those that are ready and at work.
+// begin asks nodes whether they are ready.
 func (p *probe) begin(now time.Time) {
 	if now.Sub(p.began) >= triesLast {
 		for id, c := range p.heard {
@@ -109,10 +111,22 @@ func (p *probe) begin(now time.Time) {
 	p.began, p.ends = now, now.Add(probeWait)
 	p.silent = map[wire.NodeID]bool{}
 	for _, id := range p.watched() {
-		if id.Role != wire.RoleExecutor || p.lacksUsage(id) || now.Sub(p.heard[id].at) >= probeEvery/2 || p.unready[id] != nil {
+		if !p.spares(id, now) {
 			p.ask(id)
 		}
 	}
+}
+
+// spares reports whether a node need not be asked. Executors are many, so those that are ready and at work are spared,
+// unless an upgrade may have begun a migration.
+func (p *probe) spares(id wire.NodeID, now time.Time) bool {
+	return id.Role == wire.RoleExecutor && !p.lacksUsage(id) && now.Sub(p.heard[id].at) < probeEvery/2 && !p.unfit(id) &&
+		len(p.cfg.Network.Chain(id.Chain).Upgrades) == 0
+}
+
+func (p *probe) unfit(id wire.NodeID) bool {
+	answer, has := p.fitness[id]
+	return has && !answer.Fit
 }
 
 func (p *probe) ask(id wire.NodeID) {
@@ -142,9 +156,7 @@ func (p *probe) answering(id wire.NodeID) bool { return p.began.Sub(p.heard[id].
 func (p *probe) hear(from wire.NodeID) { p.heard[from] = contact{at: p.cfg.Now()} }
 
 func (p *probe) hearFitness(from wire.NodeID, m *wire.Fitness) {
-	if p.unready[from] = m; m.Fit {
-		delete(p.unready, from)
-	}
+	p.fitness[from] = *m
 	if !p.lacksUsage(from) {
 		delete(p.silent, from)
 	}
@@ -174,6 +186,24 @@ func (p *probe) usageOf(chain wire.ChainID) wire.StateUsage {
 	return p.cfg.Network.StateUsageOf(chain, told[len(told)/2])
 }
 
+// migrationOf believes a chain's executors if more of them tell of a migration than may lie.
+func (p *probe) migrationOf(chain wire.ChainID) wire.Migration {
+	executors := p.cfg.Network.Executors(chain)
+	var told []wire.Migration
+	for _, id := range executors.Nodes {
+		if m := p.fitness[id].Migration; m.Active() && p.answering(id) {
+			told = append(told, m)
+		}
+	}
+	if len(told) <= executors.Faults() {
+		return wire.Migration{}
+	}
+	slices.SortFunc(told, func(a, b wire.Migration) int {
+		return cmp.Or(cmp.Compare(a.Step, b.Step), cmp.Compare(a.Visited, b.Visited))
+	})
+	return told[len(told)/2]
+}
+
 func (p *probe) endTurn(now time.Time) {
 	switch {
 	case p.ends.IsZero() || (len(p.silent) > 0 && !timing.Due(p.ends, now)):
@@ -188,15 +218,18 @@ func (p *probe) endTurn(now time.Time) {
 func (p *probe) status() *Status {
 	v, now := p.view, p.cfg.Now()
 	status := &Status{Ready: v.Ready(now), Slot: v.Header.Slot, Time: v.Header.Time, InFlight: p.inFlight()}
-	for id := 1; id < len(v.Chains); id++ {
-		c := &v.Chains[id]
-		status.Chains = append(status.Chains,
-			ChainStatus{wire.ChainID(id), c.Lag, c.Flagged, c.Shed, p.usageOf(wire.ChainID(id))})
+	migrating := map[wire.ChainID]bool{}
+	for id := wire.ChainID(1); int(id) < len(v.Chains); id++ {
+		c, migration := &v.Chains[id], p.migrationOf(id)
+		status.Chains = append(status.Chains, ChainStatus{id, c.Lag, c.Flagged, c.Shed, p.usageOf(id), migration})
+		migrating[id] = migration.Active()
 	}
 	for _, id := range p.watched() {
-		answering := p.answering(id)
-		unready := answering && p.unready[id] != nil
-		status.Nodes = append(status.Nodes, NodeStatus{id, answering, unready, unready && p.unready[id].ArchiveFault})
+		answering, answer := p.answering(id), p.fitness[id]
+		excused := migrating[id.Chain] && answer.Migration.Active() // its chain's status says why it serves nothing
+		unready := answering && p.unfit(id) && !excused
+		status.Nodes = append(status.Nodes,
+			NodeStatus{id, answering, unready, unready && answer.ArchiveFault, answering && answer.ArchiveCrowded})
 	}
 	return status
 }

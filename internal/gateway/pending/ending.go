@@ -210,11 +210,18 @@ func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.
 	if f.held != 0 {
 		t.holds.Resolved(f.held, f.claims, slot-min(slot, place.Slot), cause, t.cfg.View.RoundTrip)
 	}
+	// A question about an id, or a copy of a submission that had ended when it came, is no new outcome.
+	if !f.passive && slot > f.cameAfter {
+		t.record(f, slot, cause, now)
+	}
+	t.tell(f, u)
+}
+
+func (t *Table) record(f *flight, slot wire.Slot, cause wire.Cause, now time.Time) {
 	t.metrics.finished.Inc()
 	t.legs = t.legs[:0]
 	for i := range f.legs {
 		t.legs = append(t.legs, f.legs[i].chain)
 	}
 	t.cfg.Recent.Finished(f.ID, slot, cause, f.timing, t.legs, now)
-	t.tell(f, u)
 }

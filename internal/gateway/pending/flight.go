@@ -34,6 +34,7 @@ type flight struct {
 	over      bool // it has had its last update, or nobody is left to tell
 	suspected bool // it is, or has been, the subject of an inquest
 	holds     holding
+	cameAfter wire.Slot // the newest when it was admitted
 	orderedIn wire.Slot // by this gateway
 	orderedAt time.Time
 	keptUntil wire.Time // if it was doubted: the log's time from which it has a place only if it is valid

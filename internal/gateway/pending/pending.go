@@ -228,7 +228,7 @@ func (t *Table) serveQueued(now time.Time) (served bool) {
 
 // admit takes a flight in, or refuses it.
 func (t *Table) admit(f *flight, now time.Time) {
-	f.timing.Accepted = now.Sub(f.arrived)
+	f.timing.Accepted, f.cameAfter = now.Sub(f.arrived), t.cfg.View.Header.Slot
 	expired := t.expired(f)
 	stop := t.stopOf(f)
 	// A suspended chain's executors still answer. For a bundle the log can speak in place of any chain.

@@ -2493,8 +2493,10 @@ type ChainStatus struct {
 	// The size of its state and the limit on that, by its executors' word. Zero if they have not told it.
 	StateBytes      uint64 `protobuf:"varint,5,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	StateLimitBytes uint64 `protobuf:"varint,6,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set while the chain migrates its state, and so serves no calls or reads.
+	Migration     *Migration `protobuf:"bytes,7,opt,name=migration,proto3" json:"migration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChainStatus) Reset() {
@@ -2569,6 +2571,85 @@ func (x *ChainStatus) GetStateLimitBytes() uint64 {
 	return 0
 }
 
+func (x *ChainStatus) GetMigration() *Migration {
+	if x != nil {
+		return x.Migration
+	}
+	return nil
+}
+
+// Migration is how far a chain has come with migrating its state.
+type Migration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slot in which calls stopped.
+	SinceSlot uint64 `protobuf:"varint,1,opt,name=since_slot,json=sinceSlot,proto3" json:"since_slot,omitempty"`
+	// The running step, counted from 1.
+	Step uint32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// The entries that this step has visited, and has yet to visit.
+	Visited       uint64 `protobuf:"varint,3,opt,name=visited,proto3" json:"visited,omitempty"`
+	Left          uint64 `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migration) Reset() {
+	*x = Migration{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migration) ProtoMessage() {}
+
+func (x *Migration) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migration.ProtoReflect.Descriptor instead.
+func (*Migration) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Migration) GetSinceSlot() uint64 {
+	if x != nil {
+		return x.SinceSlot
+	}
+	return 0
+}
+
+func (x *Migration) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Migration) GetVisited() uint64 {
+	if x != nil {
+		return x.Visited
+	}
+	return 0
+}
+
+func (x *Migration) GetLeft() uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2578,14 +2659,16 @@ type NodeStatus struct {
 	// It answers, but does not do its job: it is catching up, or its disk is full.
 	Unready bool `protobuf:"varint,4,opt,name=unready,proto3" json:"unready,omitempty"`
 	// It is unready since its archive is unchecked or silent, or has lost what it still lacks.
-	ArchiveFault  bool `protobuf:"varint,5,opt,name=archive_fault,json=archiveFault,proto3" json:"archive_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ArchiveFault bool `protobuf:"varint,5,opt,name=archive_fault,json=archiveFault,proto3" json:"archive_fault,omitempty"`
+	// More nodes of its committee use its archive than may fail together.
+	ArchiveCrowded bool `protobuf:"varint,6,opt,name=archive_crowded,json=archiveCrowded,proto3" json:"archive_crowded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2680,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2693,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2648,6 +2731,13 @@ func (x *NodeStatus) GetArchiveFault() bool {
 	return false
 }
 
+func (x *NodeStatus) GetArchiveCrowded() bool {
+	if x != nil {
+		return x.ArchiveCrowded
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
@@ -2670,7 +2760,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2772,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2785,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatusResponse) GetNetworkId() string {
@@ -2783,7 +2873,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2885,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2898,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamRequest) GetSubmits() []*StreamRequest_Submit {
@@ -2862,7 +2952,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2964,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2977,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamResponse) GetPong() uint64 {
@@ -2981,7 +3071,7 @@ type WatchResponse_Outcome struct {
 
 func (x *WatchResponse_Outcome) Reset() {
 	*x = WatchResponse_Outcome{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3083,7 @@ func (x *WatchResponse_Outcome) String() string {
 func (*WatchResponse_Outcome) ProtoMessage() {}
 
 func (x *WatchResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3182,7 @@ type StreamRequest_Submit struct {
 
 func (x *StreamRequest_Submit) Reset() {
 	*x = StreamRequest_Submit{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3194,7 @@ func (x *StreamRequest_Submit) String() string {
 func (*StreamRequest_Submit) ProtoMessage() {}
 
 func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3207,7 @@ func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Submit.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Submit) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *StreamRequest_Submit) GetTag() uint64 {
@@ -3151,7 +3241,7 @@ type StreamRequest_Read struct {
 
 func (x *StreamRequest_Read) Reset() {
 	*x = StreamRequest_Read{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3253,7 @@ func (x *StreamRequest_Read) String() string {
 func (*StreamRequest_Read) ProtoMessage() {}
 
 func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3266,7 @@ func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Read.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Read) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 1}
 }
 
 func (x *StreamRequest_Read) GetTag() uint64 {
@@ -3204,7 +3294,7 @@ type StreamResponse_Saved struct {
 
 func (x *StreamResponse_Saved) Reset() {
 	*x = StreamResponse_Saved{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3306,7 @@ func (x *StreamResponse_Saved) String() string {
 func (*StreamResponse_Saved) ProtoMessage() {}
 
 func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3319,7 @@ func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Saved.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Saved) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *StreamResponse_Saved) GetTag() uint64 {
@@ -3266,7 +3356,7 @@ type StreamResponse_Provisional struct {
 
 func (x *StreamResponse_Provisional) Reset() {
 	*x = StreamResponse_Provisional{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3368,7 @@ func (x *StreamResponse_Provisional) String() string {
 func (*StreamResponse_Provisional) ProtoMessage() {}
 
 func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3381,7 @@ func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Provisional.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Provisional) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 1}
 }
 
 func (x *StreamResponse_Provisional) GetTag() uint64 {
@@ -3332,7 +3422,7 @@ type StreamResponse_Final struct {
 
 func (x *StreamResponse_Final) Reset() {
 	*x = StreamResponse_Final{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3434,7 @@ func (x *StreamResponse_Final) String() string {
 func (*StreamResponse_Final) ProtoMessage() {}
 
 func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3447,7 @@ func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Final.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Final) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 2}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 2}
 }
 
 func (x *StreamResponse_Final) GetTag() uint64 {
@@ -3414,7 +3504,7 @@ type StreamResponse_Expired struct {
 
 func (x *StreamResponse_Expired) Reset() {
 	*x = StreamResponse_Expired{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3516,7 @@ func (x *StreamResponse_Expired) String() string {
 func (*StreamResponse_Expired) ProtoMessage() {}
 
 func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3529,7 @@ func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Expired.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Expired) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 3}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 3}
 }
 
 func (x *StreamResponse_Expired) GetTag() uint64 {
@@ -3474,7 +3564,7 @@ type StreamResponse_Answered struct {
 
 func (x *StreamResponse_Answered) Reset() {
 	*x = StreamResponse_Answered{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3576,7 @@ func (x *StreamResponse_Answered) String() string {
 func (*StreamResponse_Answered) ProtoMessage() {}
 
 func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3589,7 @@ func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Answered.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Answered) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 4}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 4}
 }
 
 func (x *StreamResponse_Answered) GetTag() uint64 {
@@ -3526,7 +3616,7 @@ type StreamResponse_Refused struct {
 
 func (x *StreamResponse_Refused) Reset() {
 	*x = StreamResponse_Refused{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3628,7 @@ func (x *StreamResponse_Refused) String() string {
 func (*StreamResponse_Refused) ProtoMessage() {}
 
 func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3641,7 @@ func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Refused.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Refused) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 5}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 5}
 }
 
 func (x *StreamResponse_Refused) GetTag() uint64 {
@@ -3758,7 +3848,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x01(\x04R\boutcomes\"K\n" +
 	"\rRootsResponse\x12:\n" +
 	"\texecutors\x18\x01 \x03(\v2\x1c.harborline.v1.ExecutorRootsR\texecutors\"\x0f\n" +
-	"\rStatusRequest\"\xb9\x01\n" +
+	"\rStatusRequest\"\xf1\x01\n" +
 	"\vChainStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tlag_slots\x18\x02 \x01(\x04R\blagSlots\x12\x18\n" +
@@ -3766,14 +3856,22 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04shed\x18\x04 \x01(\x01R\x04shed\x12\x1f\n" +
 	"\vstate_bytes\x18\x05 \x01(\x04R\n" +
 	"stateBytes\x12*\n" +
-	"\x11state_limit_bytes\x18\x06 \x01(\x04R\x0fstateLimitBytes\"\x99\x01\n" +
+	"\x11state_limit_bytes\x18\x06 \x01(\x04R\x0fstateLimitBytes\x126\n" +
+	"\tmigration\x18\a \x01(\v2\x18.harborline.v1.MigrationR\tmigration\"l\n" +
+	"\tMigration\x12\x1d\n" +
+	"\n" +
+	"since_slot\x18\x01 \x01(\x04R\tsinceSlot\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12\x18\n" +
+	"\avisited\x18\x03 \x01(\x04R\avisited\x12\x12\n" +
+	"\x04left\x18\x04 \x01(\x04R\x04left\"\xc2\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tanswering\x18\x02 \x01(\bR\tanswering\x12\x1a\n" +
 	"\boutdated\x18\x03 \x01(\bR\boutdated\x12\x18\n" +
 	"\aunready\x18\x04 \x01(\bR\aunready\x12#\n" +
-	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\"\x90\x03\n" +
+	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\x12'\n" +
+	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\"\x90\x03\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -3875,7 +3973,7 @@ func file_harborline_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_harborline_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_harborline_v1_gateway_proto_goTypes = []any{
 	(Stage)(0),                         // 0: harborline.v1.Stage
 	(Label)(0),                         // 1: harborline.v1.Label
@@ -3913,30 +4011,31 @@ var file_harborline_v1_gateway_proto_goTypes = []any{
 	(*RootsResponse)(nil),              // 33: harborline.v1.RootsResponse
 	(*StatusRequest)(nil),              // 34: harborline.v1.StatusRequest
 	(*ChainStatus)(nil),                // 35: harborline.v1.ChainStatus
-	(*NodeStatus)(nil),                 // 36: harborline.v1.NodeStatus
-	(*StatusResponse)(nil),             // 37: harborline.v1.StatusResponse
-	(*StreamRequest)(nil),              // 38: harborline.v1.StreamRequest
-	(*StreamResponse)(nil),             // 39: harborline.v1.StreamResponse
-	(*WatchResponse_Outcome)(nil),      // 40: harborline.v1.WatchResponse.Outcome
-	(*StreamRequest_Submit)(nil),       // 41: harborline.v1.StreamRequest.Submit
-	(*StreamRequest_Read)(nil),         // 42: harborline.v1.StreamRequest.Read
-	(*StreamResponse_Saved)(nil),       // 43: harborline.v1.StreamResponse.Saved
-	(*StreamResponse_Provisional)(nil), // 44: harborline.v1.StreamResponse.Provisional
-	(*StreamResponse_Final)(nil),       // 45: harborline.v1.StreamResponse.Final
-	(*StreamResponse_Expired)(nil),     // 46: harborline.v1.StreamResponse.Expired
-	(*StreamResponse_Answered)(nil),    // 47: harborline.v1.StreamResponse.Answered
-	(*StreamResponse_Refused)(nil),     // 48: harborline.v1.StreamResponse.Refused
-	(*structpb.Value)(nil),             // 49: google.protobuf.Value
-	(*timestamppb.Timestamp)(nil),      // 50: google.protobuf.Timestamp
+	(*Migration)(nil),                  // 36: harborline.v1.Migration
+	(*NodeStatus)(nil),                 // 37: harborline.v1.NodeStatus
+	(*StatusResponse)(nil),             // 38: harborline.v1.StatusResponse
+	(*StreamRequest)(nil),              // 39: harborline.v1.StreamRequest
+	(*StreamResponse)(nil),             // 40: harborline.v1.StreamResponse
+	(*WatchResponse_Outcome)(nil),      // 41: harborline.v1.WatchResponse.Outcome
+	(*StreamRequest_Submit)(nil),       // 42: harborline.v1.StreamRequest.Submit
+	(*StreamRequest_Read)(nil),         // 43: harborline.v1.StreamRequest.Read
+	(*StreamResponse_Saved)(nil),       // 44: harborline.v1.StreamResponse.Saved
+	(*StreamResponse_Provisional)(nil), // 45: harborline.v1.StreamResponse.Provisional
+	(*StreamResponse_Final)(nil),       // 46: harborline.v1.StreamResponse.Final
+	(*StreamResponse_Expired)(nil),     // 47: harborline.v1.StreamResponse.Expired
+	(*StreamResponse_Answered)(nil),    // 48: harborline.v1.StreamResponse.Answered
+	(*StreamResponse_Refused)(nil),     // 49: harborline.v1.StreamResponse.Refused
+	(*structpb.Value)(nil),             // 50: google.protobuf.Value
+	(*timestamppb.Timestamp)(nil),      // 51: google.protobuf.Timestamp
 }
 var file_harborline_v1_gateway_proto_depIdxs = []int32{
-	49, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
+	50, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
 	4,  // 1: harborline.v1.Outcome.reason:type_name -> harborline.v1.Reason
-	49, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
+	50, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
 	5,  // 3: harborline.v1.Outcome.events:type_name -> harborline.v1.Event
-	50, // 4: harborline.v1.Outcome.time:type_name -> google.protobuf.Timestamp
+	51, // 4: harborline.v1.Outcome.time:type_name -> google.protobuf.Timestamp
 	4,  // 5: harborline.v1.ProvisionalLeg.reason:type_name -> harborline.v1.Reason
-	49, // 6: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
+	50, // 6: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
 	3,  // 7: harborline.v1.LogProof.copy:type_name -> harborline.v1.Place
 	0,  // 8: harborline.v1.Progress.stage:type_name -> harborline.v1.Stage
 	3,  // 9: harborline.v1.Progress.place:type_name -> harborline.v1.Place
@@ -3949,71 +4048,72 @@ var file_harborline_v1_gateway_proto_depIdxs = []int32{
 	10, // 16: harborline.v1.SubmitResponse.progress:type_name -> harborline.v1.Progress
 	10, // 17: harborline.v1.FollowResponse.progress:type_name -> harborline.v1.Progress
 	10, // 18: harborline.v1.LookupResponse.progress:type_name -> harborline.v1.Progress
-	49, // 19: harborline.v1.Query.args:type_name -> google.protobuf.Value
+	50, // 19: harborline.v1.Query.args:type_name -> google.protobuf.Value
 	17, // 20: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
 	4,  // 21: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
-	49, // 22: harborline.v1.Reading.result:type_name -> google.protobuf.Value
-	50, // 23: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
+	50, // 22: harborline.v1.Reading.result:type_name -> google.protobuf.Value
+	51, // 23: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
 	1,  // 24: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
 	19, // 25: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
-	40, // 26: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
-	40, // 27: harborline.v1.HistoryResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	41, // 26: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	41, // 27: harborline.v1.HistoryResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
 	3,  // 28: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
 	3,  // 29: harborline.v1.FetchRequest.more:type_name -> harborline.v1.Place
 	26, // 30: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
 	26, // 31: harborline.v1.FetchResponse.more:type_name -> harborline.v1.Section
 	31, // 32: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
 	32, // 33: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
-	50, // 34: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	35, // 35: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
-	36, // 36: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	50, // 37: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
-	2,  // 38: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
-	41, // 39: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	42, // 40: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	43, // 41: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	44, // 42: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	45, // 43: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	46, // 44: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	47, // 45: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	48, // 46: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 47: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 48: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	49, // 49: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 50: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	50, // 51: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
-	18, // 52: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 53: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	9,  // 54: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
-	9,  // 55: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
-	2,  // 56: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	11, // 57: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	13, // 58: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	38, // 59: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	15, // 60: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	18, // 61: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	21, // 62: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	23, // 63: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
-	25, // 64: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	28, // 65: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
-	30, // 66: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	34, // 67: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	12, // 68: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	14, // 69: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	39, // 70: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	16, // 71: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	20, // 72: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	22, // 73: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	24, // 74: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
-	27, // 75: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	29, // 76: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
-	33, // 77: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	37, // 78: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	68, // [68:79] is the sub-list for method output_type
-	57, // [57:68] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	36, // 34: harborline.v1.ChainStatus.migration:type_name -> harborline.v1.Migration
+	51, // 35: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	35, // 36: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
+	37, // 37: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
+	51, // 38: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
+	2,  // 39: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
+	42, // 40: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	43, // 41: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	44, // 42: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	45, // 43: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	46, // 44: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	47, // 45: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	48, // 46: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	49, // 47: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 48: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 49: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	50, // 50: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 51: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	51, // 52: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
+	18, // 53: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 54: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	9,  // 55: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
+	9,  // 56: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
+	2,  // 57: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	11, // 58: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	13, // 59: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	39, // 60: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	15, // 61: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	18, // 62: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	21, // 63: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	23, // 64: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
+	25, // 65: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	28, // 66: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
+	30, // 67: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	34, // 68: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	12, // 69: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	14, // 70: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	40, // 71: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	16, // 72: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	20, // 73: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	22, // 74: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	24, // 75: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
+	27, // 76: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	29, // 77: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
+	33, // 78: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	38, // 79: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	69, // [69:80] is the sub-list for method output_type
+	58, // [58:69] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }
@@ -4036,7 +4136,7 @@ func file_harborline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harborline_v1_gateway_proto_rawDesc), len(file_harborline_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

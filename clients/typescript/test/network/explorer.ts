@@ -1,6 +1,8 @@
 // The explorer is part of the gateway. It is tested here, where there is a browser and a client to give it work.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -10,7 +12,7 @@ import { Key } from "../../src/index.js";
 import { needsBrowser, openPage } from "../browser.js";
 import { type LocalNetwork, payTwice } from "../support.js";
 
-export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void {
+export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, dir }: LocalNetwork): void {
   const browse = (
     name: string,
     run: (page: Page, shows: (selector: string, text: RegExp) => Promise<void>) => Promise<void>,
@@ -30,6 +32,15 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
   const search = async (page: Page, subject: string) => {
     await page.getByRole("searchbox").fill(subject);
     await page.keyboard.press("Enter");
+  };
+
+  const whilePaused = async (pids: number[], run: () => Promise<void>) => {
+    for (const pid of pids) process.kill(pid, "SIGSTOP");
+    try {
+      await run();
+    } finally {
+      for (const pid of pids) process.kill(pid, "SIGCONT");
+    }
   };
 
   browse("is live, and leads from a bundle to its signer", async (page, shows) => {
@@ -122,6 +133,58 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
     await shows(".banner.bad", /^Its chains give different reasons/);
   });
 
+  browse("counts an abort once, however often it is viewed or sent again", async (page, shows) => {
+    const admin = /^admin = .(.*).$/m.exec(readFileSync(join(dir, "nodes/gateway-0/node.toml"), "utf8"))?.[1] ?? "";
+    const finals = async () =>
+      Number(/^harborline_gateway_final_total (.*)$/m.exec(await (await fetch(`http://${admin}/metrics`)).text())?.[1]);
+    const [before, bundle] = [await finals(), client.build(payTwice(alice, 1, 1), Key.generate())];
+    await client.submit(bundle);
+    await search(page, bundle.id);
+    const timing = await page.locator(".timing").innerText();
+    await client.submit(bundle);
+    for (let views = 0; views < 2; views++) {
+      await page.waitForTimeout(1100); // pages share an answer for a second
+      await page.reload();
+      await shows("h1", /aborted/);
+      assert.equal(await page.locator(".timing").innerText(), timing);
+    }
+    await page.getByRole("link", { name: "Harborline" }).click();
+    await shows("tr", new RegExp(bundle.id.slice(0, 10)));
+    assert.equal(await page.getByRole("link", { name: bundle.id.slice(0, 10) }).count(), 1);
+    assert.equal((await finals()) - before, 1);
+  });
+
+  browse("gives the verdict of status while storage lacks its quorum", async (page, shows) => {
+    await whilePaused(pidsNamed("storage-[0-3]$"), async () => {
+      await shows(".banner.bad", /NOT fully serving.*That leaves 8 of the 9 needed, so nothing new can be saved/);
+      const { stdout } = spawnSync(program, ["status", "--json", "--dir", dir], { encoding: "utf8" });
+      const { problems } = JSON.parse(stdout) as { problems: string[] };
+      assert.deepEqual(await page.locator(".banner li").allInnerTexts(), problems);
+      await shows("#connection", /not fully serving/);
+      await shows("tr", /^payments.*stalled$/);
+    });
+    await shows("#connection", /^live$/);
+    await shows("tr", /^payments.*keeping up$/);
+  });
+
+  browse("takes no id for an account because it is not ordered yet", async (page, shows) => {
+    const bundle = client.build(payTwice(alice, 6, 7), alice);
+    await search(page, bundle.id);
+    await shows(".banner", /No chain has ordered this as an id yet/);
+    await client.submit(bundle);
+    await shows(".banner", /took effect on/);
+  });
+
+  browse("takes no id for an account because its chain is paused", async (page, shows) => {
+    const legs = [{ chain: "cards", method: "transfer", args: { to: alice.account, amount: 1 } }];
+    const { id } = await client.submit(client.build({ legs }, alice));
+    await whilePaused(pidsOf("cards"), async () => {
+      await search(page, id);
+      await shows(".banner", /may be an id on a chain that does not answer: cards/);
+    });
+    await shows("h1", /Transactioncommitted/);
+  });
+
   browse("marks what is provisional while a chain is down", async (page, shows) => {
     const [shop, executors] = [Key.generate(), pidsOf("points")];
     assert.equal(executors.length, 3);
@@ -138,8 +201,7 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
     };
     const bundle = client.build(payTwice(shop, 30, 5), alice);
     let open = true;
-    for (const pid of executors) process.kill(pid, "SIGSTOP");
-    try {
+    await whilePaused(executors, async () => {
       await client.save(bundle);
       const ended = client.submit(bundle).finally(() => (open = false));
       await Promise.all([
@@ -157,8 +219,6 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
       await shows(".banner.bad", /points gave no verdict by the deadline/);
       await page.getByRole("link", { name: "Harborline" }).click();
       await shows("tr", /^points.*down$/);
-    } finally {
-      for (const pid of executors) process.kill(pid, "SIGCONT");
-    }
+    });
   });
 }

@@ -1,4 +1,4 @@
-package cli
+package health
 
 import (
 	"strings"
@@ -44,6 +44,12 @@ func TestStatusNamesTheCause(t *testing.T) {
 			each(func(s *client.Status) { s.Nodes[4].Unready, s.Nodes[5].Answering = true, false }), false,
 			"No answer from storage:1. Not ready: storage:0.",
 		},
+		{func(all statuses) { all[1].Nodes[5].ArchiveCrowded = true }, true, "The archive of storage:1 is shared by more nodes"},
+		{
+			each(func(s *client.Status) {
+				s.Chains = []client.ChainStatus{{Name: "chain-1", Migration: &client.Migration{Since: 5, Step: 2, Visited: 30, Left: 70}}}
+			}), false, "since slot 5, and serves no calls or reads until that ends. Step 2 has visited 30 entries, and has 70 left.",
+		},
 		{ // an answer that is slow says nothing of the clocks
 			func(all statuses) {
 				all[1].Clock, all[1].Received = sim.Epoch.Add(time.Minute), sim.Epoch.Add(time.Minute)
@@ -60,7 +66,7 @@ func TestStatusNamesTheCause(t *testing.T) {
 			all = append(all, s)
 		}
 		c.change(all)
-		v := diagnose(n, all)
+		v := Diagnose(n, all)
 		require.Equal(t, c.serving, v.Serving, c.says)
 		require.Equal(t, c.says == "", len(v.Problems) == 0, v.Problems)
 		require.Contains(t, strings.Join(v.Problems, "\n"), c.says)

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// Status is one gateway's view of the network. Nothing in it is verified.
+type Status struct {
+	Gateway  int
+	Ready    bool
+	Slot     Slot
+	Time     time.Time // of Slot
+	InFlight int       // submissions that the gateway has accepted, and that are not final yet
+	Chains   []ChainStatus
+	Nodes    []NodeStatus
+	Outdated bool   // the gateway runs an older release than this library
+	Closed   *Error // why the gateway now refuses all submissions, or nil
+	// Clock is when the gateway answered, by its own clock. Received is when the answer came, by this machine's.
+	Clock, Received time.Time
+}
+
+// NodeStatus says whether a node, such as "storage:4", answers the gateway.
+type NodeStatus struct {
+	Name      string
+	Answering bool
+	Unready   bool // it answers, but does not do its job: it is catching up, or its disk is full
+	Outdated  bool // it runs an older release than the gateway, so the two have no link
+	// ArchiveFault says that it is unready since its archive is unchecked or silent, or has lost what it still lacks.
+	ArchiveFault bool
+	// ArchiveCrowded says that more nodes of its committee use its archive than may fail together.
+	ArchiveCrowded bool
+}
+
+// ChainStatus is how well a chain keeps up.
+type ChainStatus struct {
+	Name     string
+	LagSlots Slot    // the age of its oldest work that no admitted report covers
+	Lagging  bool    // flagged by the log: its new bundles abort
+	Shed     float64 // the share of its submissions that the gateway refuses
+	// The size of its state and the limit on that, by its executors' word. Zero if they have not told it.
+	StateBytes, StateLimit uint64
+	// Migration is nil unless the chain is migrating its state, and so serves no calls or reads.
+	Migration *Migration
+}
+
+// Migration is how far a chain has come with migrating its state.
+type Migration struct {
+	Since   Slot   `json:"since_slot"` // in which calls stopped
+	Step    uint32 `json:"step"`       // the running one, counted from 1
+	Visited uint64 `json:"visited"`    // entries, by that step
+	Left    uint64 `json:"left"`       // entries that the step has yet to visit
+}
+
+// StatusOf converts the answer that a gateway has just given to the API's Status.
+func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
+	s := &Status{
+		Gateway: gateway, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
+		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion,
+		Received: time.Now(),
+	}
+	if s.Clock = s.Received; reply.GetClock() != nil {
+		s.Clock = reply.GetClock().AsTime()
+	}
+	if reply.GetClosed() != nil {
+		s.Closed = fromRefusal(reply.GetClosed())
+	}
+	for _, c := range reply.GetChains() {
+		s.Chains = append(s.Chains, ChainStatus{
+			Name: c.GetName(), LagSlots: Slot(c.GetLagSlots()), Lagging: c.GetLagging(), Shed: c.GetShed(),
+			StateBytes: c.GetStateBytes(), StateLimit: c.GetStateLimitBytes(), Migration: migrationOf(c.GetMigration()),
+		})
+	}
+	for _, node := range reply.GetNodes() {
+		s.Nodes = append(s.Nodes, NodeStatus{
+			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
+			ArchiveFault: node.GetArchiveFault(), ArchiveCrowded: node.GetArchiveCrowded(),
+		})
+	}
+	return s
+}
+
+func migrationOf(m *pb.Migration) *Migration {
+	if m == nil {
+		return nil
+	}
+	return &Migration{Slot(m.GetSinceSlot()), m.GetStep(), m.GetVisited(), m.GetLeft()}
+}

@@ -1,0 +1,96 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/display"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied, full or hung disk, or peers that cannot reach them."
+	archiveWords = "Not ready: %s. Their archives have not answered a check, or have lost files that are yet to be rebuilt from peers."
+)
+
+// standings are sets of nodes' names. A node is in one if any gateway says so.
+type standings struct {
+	network *client.Network
+
+	answering, ready, archiveFault, archiveCrowded map[string]bool
+}
+
+func standingsOf(n *client.Network, statuses []*client.Status) *standings {
+	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	for i, s := range statuses {
+		if s == nil {
+			continue
+		}
+		gateway := n.Name(n.Gateways().Nodes[i])
+		all.answering[gateway], all.ready[gateway] = true, true // checkGateways says if it takes no submissions
+		for _, node := range s.Nodes {
+			all.answering[node.Name] = all.answering[node.Name] || node.Answering
+			all.ready[node.Name] = all.ready[node.Name] || (node.Answering && !node.Unready)
+			all.archiveFault[node.Name] = all.archiveFault[node.Name] || node.ArchiveFault
+			all.archiveCrowded[node.Name] = all.archiveCrowded[node.Name] || node.ArchiveCrowded
+		}
+	}
+	return all
+}
+
+// count reports on a committee. otherwise says what fails without the needed members.
+func (v *Report) count(nodes *standings, name string, members []wire.NodeID, needed int, otherwise string) Group {
+	var silent, unready, byArchive, causes []string
+	for _, id := range members {
+		switch name := nodes.network.Name(id); {
+		case !nodes.answering[name]:
+			silent = append(silent, name)
+		case nodes.ready[name]:
+		case nodes.archiveFault[name]:
+			byArchive = append(byArchive, name)
+		case id.Role != wire.RoleStorage || !v.LogStands: // no storage node is ready while the log stands
+			unready = append(unready, name)
+		}
+	}
+	if len(silent) > 0 {
+		causes = append(causes, fmt.Sprintf("No answer from %s.", display.SomeOf(silent)))
+	}
+	if len(unready) > 0 {
+		causes = append(causes, fmt.Sprintf(unreadyWords, display.SomeOf(unready)))
+	}
+	if len(byArchive) > 0 {
+		causes = append(causes, fmt.Sprintf(archiveWords, display.SomeOf(byArchive)))
+	}
+	g := Group{Name: name, Answering: len(members) - len(silent), Size: len(members), Needed: needed}
+	g.ready = g.Answering - len(unready) - len(byArchive)
+	switch {
+	case g.ready < needed:
+		if g.Answering >= needed && members[0].Role == wire.RoleStorage { // one that lacks shards may sign all the same
+			otherwise = "saved data is at risk, or " + otherwise
+		} else if g.Answering >= needed && members[0].Role == wire.RoleSequencer && !v.LogStands { // or old slots, and vote
+			otherwise = "old slots are at risk, or " + otherwise
+		}
+		v.fault("%s That leaves %d of the %d needed, so %s.", strings.Join(causes, " "), g.ready, needed, otherwise)
+	case len(causes) == 0:
+	case needed == 0:
+		v.Warn("%s Nothing needs them yet.", strings.Join(causes, " "))
+	default:
+		v.Warn("%s Work goes on, and %d more may fail.", strings.Join(causes, " "), g.ready-needed)
+	}
+	return g
+}
+
+// checkArchives names the nodes that have found too many of their committee in their archive.
+func (v *Report) checkArchives(nodes *standings) {
+	var names []string
+	for _, id := range nodes.network.Nodes() {
+		if name := nodes.network.Name(id); nodes.archiveCrowded[name] {
+			names = append(names, name)
+		}
+	}
+	if len(names) > 0 {
+		v.Warn("The archive of %s is shared by more nodes than may fail together. So some move nothing there, and their "+
+			"disks will fill up. Give them separate archives: see \"ArchiveCrowded\" in the runbooks.", display.SomeOf(names))
+	}
+}
