@@ -91,6 +91,7 @@ type Engine struct {
 	nonces    []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
 	fetch     fetching
 	witnesses witnesses
+	gap       gap
 	laggards  laggards
 	otherLogs otherLogs
 

@@ -31,6 +31,7 @@ func (e *Engine) askHeads() {
 
 // HearHead takes a storage node's answer to wire.AskHead.
 func (e *Engine) HearHead(from wire.NodeID, m *wire.Head) {
+	e.gap.hear(from, m)
 	if group, _ := e.cfg.Network.Position(from.Index); from.Role != wire.RoleStorage || group != 0 {
 		return
 	}

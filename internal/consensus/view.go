@@ -118,6 +118,8 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 		r.verdict, e.witnesses.disagree = rejected, true
 	case !e.pace.timely(view, r, now):
 		e.witnesses.disagree = true
+	case !e.gapConfirmed(c):
+		e.askAboutGap(c, now)
 	default:
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 		e.backed = c.hash

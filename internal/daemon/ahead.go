@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 // withSettings gives a core its operator's settings, and the watchdog that an executor needs to run proposed blocks.
@@ -16,6 +17,9 @@ func withSettings(s layout.Settings, w *watchdog, start node.Start) node.Start {
 	return func(cfg node.Config) (node.Core, error) {
 		cfg.RunAhead, cfg.Watchdog = s.RunAhead, w.watch
 		cfg.BatchSlots = s.BatchSlots
+		if s.ConfirmedTime != nil {
+			cfg.ConfirmedTime = wire.TimeOf(*s.ConfirmedTime)
+		}
 		return start(cfg)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/archive"
@@ -22,6 +23,8 @@ type Settings struct {
 	RunAhead node.RunAhead `toml:"run_ahead,omitempty" comment:"When to run proposed blocks: auto, always or never."`
 	// BatchSlots is for gateways.
 	BatchSlots uint8 `toml:"batch_slots,omitempty" comment:"A busy gateway seals a batch once in so many slots."`
+	// ConfirmedTime is for sequencers.
+	ConfirmedTime *time.Time `toml:"confirmed_time,omitempty" comment:"Slots may be dated so, whatever storage's clocks read."`
 
 	// Archive is for sequencers, storage nodes and executors.
 	Archive *archive.Settings `toml:"archive,omitempty"`
@@ -50,6 +53,9 @@ var errBatchSlots = fmt.Errorf("batch_slots: give 1 to %d", maxBatchSlots)
 func (s *Settings) check(dir string) error {
 	if s.BatchSlots > maxBatchSlots {
 		return errBatchSlots
+	}
+	if s.ConfirmedTime != nil && s.ConfirmedTime.Unix() < 0 {
+		return errors.New("confirmed_time: give the present time, as in 2030-01-31T12:00:00Z")
 	}
 	if !s.RunAhead.Valid() {
 		return errRunAhead

@@ -177,6 +177,8 @@ type Config struct {
 	Memory uint64
 	// BatchSlots is once in how many slots a busy gateway seals a batch. Zero stands for 1.
 	BatchSlots uint8
+	// ConfirmedTime, unless it is zero, has come by the word of a sequencer's operator.
+	ConfirmedTime wire.Time
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer

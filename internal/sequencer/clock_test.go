@@ -73,9 +73,10 @@ func TestAJumpThatLastsIsFollowed(t *testing.T) {
 	c.requireTime(t, 4*time.Second+2*time.Minute)
 }
 
-func TestALargeJumpIsFollowedAfterAMinute(t *testing.T) {
+func TestALargeJumpOfEveryClockIsFollowedAfterAMinute(t *testing.T) {
 	c := loaded(t)
 	c.jump(8 * time.Hour)
+	c.Node(c.Network.Storage().Nodes[0]).Jump = 8 * time.Hour
 	c.restartAll((*sim.Node).Kill, 50*time.Second)
 	c.requireTime(t, 0)
 	c.Run(10 * time.Second)

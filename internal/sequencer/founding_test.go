@@ -15,7 +15,7 @@ import (
 func (c *cluster) storageFollows() {
 	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
 		if _, ok := m.(*wire.Head); ok {
-			return &wire.Head{Slot: c.gateway.follower.Head()}
+			return &wire.Head{Slot: c.gateway.follower.Head(), Clock: wire.TimeOf(c.Now())}
 		}
 		return m
 	}

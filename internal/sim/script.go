@@ -24,14 +24,14 @@ func (Receiver) Ready() bool { return true }
 // Close implements node.Core.
 func (Receiver) Close() error { return nil }
 
-// AddEmptyStorage starts a stand-in on each storage seat that only says that it knows no slot. Sequencers wait for that
-// before their first, so a world without storage nodes needs it.
+// AddEmptyStorage starts a stand-in on each storage seat that only tells the time, and that it knows no slot. Sequencers
+// wait for that before their first, so a world without storage nodes needs it.
 func (w *World) AddEmptyStorage() {
 	for _, id := range w.Network.Storage().Nodes {
 		_ = w.Add(id, func(cfg node.Config) (node.Core, error) { // which cannot fail
 			return Receiver(func(from wire.NodeID, m wire.Message) {
 				if _, asked := m.(*wire.AskHead); asked {
-					cfg.Send(&wire.Head{}, from)
+					cfg.Send(&wire.Head{Clock: wire.TimeOf(cfg.Clocks().Wall)}, from)
 				}
 			}), nil
 		}).Start()

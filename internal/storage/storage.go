@@ -179,7 +179,7 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.books.awaited = n.books.awaited || n.books.complete < m.Slot
 		n.cfg.Send(n.fitness(m), from)
 	case *wire.AskHead:
-		n.cfg.Send(&wire.Head{Slot: max(n.follower.Head(), n.standing.newest)}, from)
+		n.cfg.Send(&wire.Head{Slot: max(n.follower.Head(), n.standing.newest), Clock: wire.TimeOf(n.cfg.Clocks().Wall)}, from)
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
 	case *wire.OpenBatches:
