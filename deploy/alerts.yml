@@ -82,6 +82,15 @@ groups:
           summary: "{{ $labels.chain }} cannot keep up, and its submissions are being refused."
           runbook: docs/runbooks.md#chainlagging
 
+      # It takes a majority of the executors, since one may be replaying an old migration.
+      - alert: ChainMigrating
+        expr: quantile by (chain) (0.5, harborline_executor_migration_step > bool 0) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.chain }} is migrating its state, and serves no calls or reads."
+          runbook: docs/runbooks.md#chainmigrating
+
       - alert: RootsDiverged
         expr: increase(harborline_executor_dissents_total[1h]) > 0
         labels: {severity: critical}

@@ -147,3 +147,11 @@ tests:
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="CertificateExpiring"}'}
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="CertificateExpiring",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_executor_migration_step{chain="pay",instance="executor:pay:0"}', values: 2x41}
+      - {series: 'harborline_executor_migration_step{chain="pay",instance="executor:pay:1"}', values: 0x20 1x20}
+      - {series: 'harborline_executor_migration_step{chain="pay",instance="executor:pay:2"}', values: 0x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="ChainMigrating"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="ChainMigrating",alertstate="firing"})', exp_samples: [{value: 1}]}
