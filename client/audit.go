@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -202,4 +203,28 @@ func (c *Client) ProveBatch(ctx context.Context, o *Overview, batch int) (invali
 		valid, err := proveSections(&b.Header, nil, reply.GetSections())
 		return len(b.Header.Sections) - len(valid), err
 	})
+}
+
+// LastReport returns the slot up to which a chain had reported its work to the log by a slot, verified. It is 0 if the chain
+// had reported nothing.
+func (c *Client) LastReport(ctx context.Context, chain string, upTo Slot) (last Slot, _ error) {
+	id, err := chainNamed(c.network, chain)
+	if err != nil {
+		return 0, err
+	}
+	for last == 0 && upTo > c.network.Registered(id) {
+		page, err := patiently(ctx, func() (*proof.Page, error) { return c.verifier.log.page(ctx, id, upTo) })
+		if err != nil {
+			return 0, err
+		}
+		for _, p := range page.Found.Slices {
+			for _, report := range p.Slice.Reports {
+				if report.Chain == id && p.Header.Slot <= upTo {
+					last = max(last, report.Slot)
+				}
+			}
+			upTo = min(upTo, p.Slice.Prev)
+		}
+	}
+	return last, nil
 }

@@ -17,16 +17,19 @@ type (
 	// Its definition:
 	//
 	//	type Change struct {
-	//		// Revision is 0 for a registration, and then counts the chain's changes. Those of seats, admins and suspensions
+	//		// Revision is 0 for a registration, and then counts the chain's changes and checkpoints. All other changes
 	//		// share one count, from 1. So a change applies at most once, and only to the entry that its signers saw.
 	//		Revision uint32
 	//		// Expiry is the last slot time at which the log may admit it.
-	//		Expiry     Time
-	//		Chain      Chain
-	//		Seat       *SeatChange
-	//		Groups     *GroupChange
-	//		Admins     *Admins
-	//		Suspension *Suspension
+	//		Expiry      Time
+	//		Chain       Chain
+	//		Seat        *SeatChange
+	//		Groups      *GroupChange
+	//		Admins      *Admins
+	//		Suspension  *Suspension
+	//		Loss        *Loss
+	//		Appointment *Appointment
+	//		Checkpoint  *Checkpoint
 	//		// Rules makes the change a switch to them. Only the sequencers make one, and it has no field but ClientFormat.
 	//		Rules Rules
 	//		// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
@@ -42,8 +45,40 @@ type (
 	//	// OfChain reports whether it is a chain's entry that changes.
 	//	func (*Change) OfChain() bool
 	//
+	//	// Redoes reports whether the change asks a Redo of a chain.
+	//	func (*Change) Redoes(chain ChainID) bool
+	//
 	//	// Time is microseconds since 1970.
 	//	type Time uint64
+	//
+	//	// Loss is the admins' change that gives up ordered batches which storage cannot rebuild.
+	//	type Loss struct {
+	//		Spans   []LostSpan
+	//		Batches []LostBatch
+	//		Unrun   []Unrun
+	//	}
+	//
+	//	// Appointment is the admins' change that lets an account take over a chain whose owner's key is lost.
+	//	type Appointment struct {
+	//		Chain ChainID
+	//		Owner PublicKey // zero withdraws an appointment
+	//		// From is a time of the log, at least the objection period after the slot that admits the appointment.
+	//		From Time
+	//	}
+	//
+	//	// Checkpoint is an owner's change that has every executor of a chain go on from one state, whatever it has computed itself.
+	//	type Checkpoint struct {
+	//		Chain ChainID
+	//		// Slot is the last that the state has run. Slot 0 stands for the chain's genesis, which has no root and no file.
+	//		Slot Slot
+	//		Root Hash
+	//		// File is the SHA-256 of the file that holds the state, and Bytes is its length.
+	//		File  Hash
+	//		Bytes uint64
+	//		// NewResults lets the calls between Slot and this change have other results than they had, as long as the verdicts stay.
+	//		// The batches among them that were given up count as empty.
+	//		NewResults bool
+	//	}
 	//
 	//	// Rules numbers the versions of all that decides what a slot may hold and what its calls do.
 	//	type Rules uint8
@@ -68,6 +103,25 @@ type (
 	//		// Changes give the seats of lost nodes to new ones. They have no revision or expiry.
 	//		Changes []Change
 	//		Nonce   Hash
+	//	}
+	//
+	//	// LostSpan is every batch of one storage group in the slots from First through Last.
+	//	type LostSpan struct {
+	//		Group uint8
+	//		First Slot
+	//		Last  Slot
+	//	}
+	//
+	//	// LostBatch is one batch, of a slot whose other batches are not lost.
+	//	type LostBatch struct {
+	//		Slot Slot
+	//		Root Hash
+	//	}
+	//
+	//	// Unrun says that from a slot on, a chain takes its sections of all the batches given up so far as empty.
+	//	type Unrun struct {
+	//		Chain ChainID
+	//		From  Slot
 	//	}
 	//
 	//	// LogEnd proves how far a log has come.

@@ -2,6 +2,7 @@
 //
 // Each slot must have a quorum's finalization and name the one before it. Each batch must have been certified by
 // enough storage nodes, and each of its sections must come back from storage and code to the root that was ordered.
+// A batch that the admins have given up is only counted.
 // The receipts themselves are not stored: the sequencers who finalized the slot vouch for the list of signers.
 package audit
 
@@ -28,6 +29,7 @@ const (
 
 // Source is the part of a client that an audit uses. It verifies what it returns.
 type Source interface {
+	Network() *wire.Network
 	Overview(ctx context.Context, slot wire.Slot) (*client.Overview, error)
 	ProveBatch(ctx context.Context, o *client.Overview, batch int) (invalid int, err error)
 }
@@ -61,6 +63,7 @@ type Report struct {
 	Batches         uint64    `json:"batches"`
 	Bytes           uint64    `json:"bytes"`
 	InvalidSections uint64    `json:"invalid_sections"`
+	GivenUp         uint64    `json:"given_up_batches"`
 	Problems        []Problem `json:"problems"`
 }
 
@@ -126,7 +129,10 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 	}
 	for i := range o.Slice.Batches {
 		b, invalid := &o.Slice.Batches[i], 0
-		if err = checkCertificate(b); err == nil {
+		if err = checkCertificate(b); err == nil && a.source.Network().GivenUp(slot, b.Header.Coding.Group, b.Root) != 0 {
+			a.update(func(r *Report) { r.GivenUp++ })
+			continue
+		} else if err == nil {
 			invalid, err = a.source.ProveBatch(ctx, o, i)
 		}
 		if !a.note(ctx, slot, &i, err) {

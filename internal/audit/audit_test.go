@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -25,6 +26,10 @@ func newLog(slots int) *log {
 	}
 	return l
 }
+
+var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Executors: 3})
+
+func (*log) Network() *wire.Network { return network }
 
 func (l *log) Overview(_ context.Context, slot wire.Slot) (*client.Overview, error) {
 	return &l.slots[slot], nil

@@ -53,6 +53,12 @@ func auditCommand() *cobra.Command {
 	return cmd
 }
 
+// auditView is what "audit --json" shows.
+type auditView struct {
+	audit.Report
+	Acts []act `json:"acts"`
+}
+
 func (in *Invocation) audit(a *audit.Audit, parallel int) error {
 	done := make(chan struct{})
 	go func() {
@@ -60,7 +66,8 @@ func (in *Invocation) audit(a *audit.Audit, parallel int) error {
 		close(done)
 	}()
 	showProgress(in.cmd.ErrOrStderr(), a, done)
-	r := a.Report()
+	r := auditView{Report: a.Report()}
+	r.Acts = actsIn(in.client.Network(), r.From, r.To)
 	if err := in.Print(r, func(w io.Writer) { writeAudit(w, r) }); err != nil || r.Sound {
 		return err
 	}
@@ -100,7 +107,10 @@ func showProgress(w io.Writer, a *audit.Audit, done <-chan struct{}) {
 	}
 }
 
-func writeAudit(w io.Writer, r audit.Report) {
+func writeAudit(w io.Writer, r auditView) {
+	for _, a := range r.Acts {
+		fmt.Fprintf(w, "Slot %d: %s.\n", a.Slot, a.Text)
+	}
 	for _, p := range r.Problems {
 		place := fmt.Sprintf("Slot %d", p.Slot)
 		if p.Batch != nil {
@@ -109,6 +119,9 @@ func writeAudit(w io.Writer, r audit.Report) {
 		fmt.Fprintf(w, "%s is %s: %s\n", place, p.Kind, safe(p.Message))
 	}
 	fmt.Fprintf(w, "Verified %d slots, and rebuilt %d batches (%.1f MB).\n", r.Slots, r.Batches, float64(r.Bytes)/1e6)
+	if r.GivenUp > 0 {
+		fmt.Fprintf(w, "%d batches were given up by the admins, and were not looked for.\n", r.GivenUp)
+	}
 	if r.InvalidSections > 0 {
 		fmt.Fprintf(w, "%d sections were wrongly coded by their gateway, and count as empty.\n", r.InvalidSections)
 	}
@@ -117,7 +130,8 @@ func writeAudit(w io.Writer, r audit.Report) {
 		fmt.Fprintf(w, "Slots %d to %d are sound.\n", r.From, r.To)
 	case len(r.Problems) > 0:
 		fmt.Fprintf(w,
-			"The audit failed. See that the nodes and their archives are up, then try again with --from %d.\n",
+			"The audit failed. See that the nodes and their archives are up, then try again with --from %d.\n"+
+				"If data is gone for good, see \"harborline loss show\".\n",
 			min(r.Problems[0].Slot, r.Through+1))
 	default:
 		fmt.Fprintf(w, "The audit was interrupted. Go on with --from %d.\n", r.Through+1)

@@ -29,7 +29,7 @@ func chainCommand() *cobra.Command {
 	cmd.AddCommand(
 		chainNewCommand(), chainUpdateCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(),
 		chainSetCommand(), chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
-		chainSuspendCommand(), chainResumeCommand(),
+		chainSuspendCommand(), chainResumeCommand(), chainAppointCommand(), chainObjectCommand(), chainTakeOverCommand(),
 		signChangeCommand("chain", "tickets"), submitChangeCommand("chain", "tickets"),
 	)
 	return cmd
@@ -114,10 +114,11 @@ func paymentsChain(dir string) wire.ChainID {
 
 // listedChain is a chain as "chain list --json" shows it.
 type listedChain struct {
-	ID        wire.ChainID `json:"id"`
-	Revision  uint32       `json:"revision"`
-	Running   uint32       `json:"running_version"`
-	Suspended bool         `json:"suspended,omitempty"`
+	ID        wire.ChainID      `json:"id"`
+	Revision  uint32            `json:"revision"`
+	Running   uint32            `json:"running_version"`
+	Suspended bool              `json:"suspended,omitempty"`
+	Appointed *wire.Appointment `json:"appointed,omitempty"`
 	wire.Chain
 }
 
@@ -135,7 +136,7 @@ func chainListCommand() *cobra.Command {
 		var chains []listedChain
 		for id, n := wire.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
 			chains = append(chains,
-				listedChain{id, n.Revision(id), n.Chain(id).VersionAt(slot), n.Suspended(id), *n.Chain(id)})
+				listedChain{id, n.Revision(id), n.Chain(id).VersionAt(slot), n.Suspended(id), n.Appointed(id), *n.Chain(id)})
 		}
 		return in.failIfOld(in.Print(map[string]any{"slot": slot, "chains": chains}, func(w io.Writer) {
 			showChains(w, slot, chains)
@@ -158,6 +159,9 @@ func showChains(w io.Writer, slot wire.Slot, chains []listedChain) {
 	for _, c := range chains {
 		if c.Suspended {
 			fmt.Fprintf(w, "The admins have suspended %s.\n", c.Name)
+		}
+		if c.Appointed != nil {
+			fmt.Fprintf(w, "The admins have appointed %s.\n", describeAppointee(c.Name, c.Appointed))
 		}
 	}
 }

@@ -23,6 +23,9 @@ import (
 // A change that is sent at once expires soon, so that a command that fails leaves little in doubt.
 const sentChangeLife, writtenChangeLife = time.Minute, 7 * 24 * time.Hour
 
+// writtenAppointmentLife is shorter, since the time to object begins only when it ends.
+const writtenAppointmentLife = 24 * time.Hour
+
 // approval is the flags that say who signs a change, and whether it is sent.
 type approval struct {
 	names []string
@@ -53,13 +56,17 @@ func (a *approval) unlock(in *Invocation) error {
 		if err != nil {
 			return err
 		}
-		key, err := in.keys.signer(in.ctx, account)
-		if err != nil {
+		if err := a.add(in, account); err != nil {
 			return err
 		}
-		a.keys = append(a.keys, key)
 	}
 	return nil
+}
+
+func (a *approval) add(in *Invocation, account sig.PublicKey) error {
+	key, err := in.keys.signer(in.ctx, account)
+	a.keys = append(a.keys, key)
+	return err
 }
 
 func (a *approval) sign(n *wire.Network, change *wire.SignedChange) error {
@@ -77,9 +84,23 @@ func (a *approval) sign(n *wire.Network, change *wire.SignedChange) error {
 // carryOut signs a change, and then sends it or writes it.
 func (a *approval) carryOut(in *Invocation, change wire.Change) error {
 	n, signed := in.client.Network(), &wire.SignedChange{Change: change}
+	for _, account := range n.Newcomers(&change) {
+		if !in.keys.canSign(account) {
+			in.note(`%s must sign too, and its key is not here. Its holder can "sign" the file that --out writes.`, account)
+		} else if err := a.add(in, account); err != nil {
+			return err
+		}
+	}
 	signed.Change.Expiry = wire.TimeOf(client.Now(n).Add(sentChangeLife))
 	if a.out != "" {
-		signed.Change.Expiry = wire.TimeOf(client.Now(n).Add(writtenChangeLife))
+		life := writtenChangeLife
+		if change.Appointment != nil {
+			life = writtenAppointmentLife
+		}
+		signed.Change.Expiry = wire.TimeOf(client.Now(n).Add(life))
+	}
+	if c := change.Appointment; c != nil && !c.Withdraws() { // the owner has the whole period, however late the log admits it
+		c.From = signed.Change.Expiry.Add(n.Params.ObjectionPeriod())
 	}
 	if err := a.sign(n, signed); err != nil {
 		return err
@@ -88,6 +109,11 @@ func (a *approval) carryOut(in *Invocation, change wire.Change) error {
 		return writeChange(in, a.out, signed)
 	}
 	return sendChange(in, signed)
+}
+
+// refusedChange is a command's own refusal, which a script cannot tell from the registry's.
+func refusedChange(format string, args ...any) error {
+	return &failure{Code: string(client.CodeChangeRefused), Message: fmt.Sprintf(format, args...), exit: exitRefused}
 }
 
 func sendChange(in *Invocation, change *wire.SignedChange) error {
@@ -135,7 +161,18 @@ func describeChange(n *wire.Network, c *wire.Change) string {
 	if c.OfChain() {
 		return fmt.Sprintf("revision %d of %q", c.Revision, c.Chain.Name)
 	}
+	if c.Checkpoint != nil {
+		return fmt.Sprintf("revision %d of %q: %s", c.Revision, chainName(n, c.Checkpoint.Chain), describeCheckpoint(n, c.Checkpoint))
+	}
 	return fmt.Sprintf("revision %d of the members: %s", c.Revision, describeLineupChange(n, c))
+}
+
+// chainName also serves for a change in a file, which may name a chain that is not known.
+func chainName(n *wire.Network, id wire.ChainID) string {
+	if n.HasChain(id) {
+		return n.Chain(id).Name
+	}
+	return fmt.Sprint("chain ", id)
 }
 
 // changeFile is a change as signers pass it on. They sign what they can read in it.
@@ -181,9 +218,12 @@ func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 		return nil, badInput("%s is for another network, %s", path, file.Network)
 	}
 	c := &file.Change
-	parts := []bool{!reflect.ValueOf(c.Chain).IsZero(), c.Seat != nil, c.Groups != nil, c.Admins != nil, c.Suspension != nil}
+	parts := []bool{
+		!reflect.ValueOf(c.Chain).IsZero(), c.Seat != nil, c.Groups != nil, c.Admins != nil, c.Suspension != nil,
+		c.Loss != nil, c.Appointment != nil, c.Checkpoint != nil,
+	}
 	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.Rules != 0 { // only one would be signed
-		return nil, badInput("%s: a change has just one of chain, seat, storage_groups, admins and suspension", path)
+		return nil, badInput("%s: a change has just one of chain, seat, storage_groups, admins, suspension, loss, appointment and checkpoint", path)
 	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {
@@ -231,6 +271,9 @@ func submitChangeCommand(parent, subject string) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
 		change, err := readChange(in, args[0])
+		if err == nil {
+			err = in.checkStillLost(&change.Change)
+		}
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 	s.flags.StringVar(&s.stateLimit, "state-limit", "",
 		"the most state that calls may grow it to, such as 8GiB (at first 2GiB, or twice what it starts with)")
 	s.flags.StringVar(&s.owner, "owner", "",
-		"who signs its later changes, by name or account (at first, the first --key)")
+		"who signs its later changes, by name or account; a new owner signs too (at first, the first --key)")
 }
 
 func (s *settings) given() bool {
@@ -168,7 +168,10 @@ func revising(cmd *cobra.Command, edit func(in *Invocation, r *revision, args []
 		}
 		n := in.client.Network().Clone() // so that the entry and its number belong together
 		r.chain = *n.Chain(r.id)
-		r.done = func() error { return a.carryOut(in, wire.Change{Revision: n.Revision(r.id) + 1, Chain: r.chain}) }
+		r.done = func() error {
+			r.chain.Upgrades = r.chain.Upgrades[max(len(r.chain.Upgrades)-wire.MaxUpgrades, 0):]
+			return a.carryOut(in, wire.Change{Revision: n.Revision(r.id) + 1, Chain: r.chain})
+		}
 		return edit(in, r, args[1:])
 	})
 }

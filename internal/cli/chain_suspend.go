@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/internal/wire"
@@ -39,10 +37,7 @@ func changingSuspension(suspended bool, cmd *cobra.Command) *cobra.Command {
 }
 
 func describeSuspension(n *wire.Network, s *wire.Suspension) string {
-	chain := fmt.Sprint("chain ", s.Chain)
-	if n.HasChain(s.Chain) {
-		chain = n.Chain(s.Chain).Name
-	}
+	chain := chainName(n, s.Chain)
 	if s.Suspended {
 		return chain + " is suspended"
 	}

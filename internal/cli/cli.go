@@ -20,7 +20,7 @@ func Commands() []*cobra.Command {
 		upCommand(), demoCommand(), chainCommand(), memberCommand(), statusCommand(), targetsCommand(),
 		describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
-		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(),
+		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(), lossCommand(),
 		backupCommand(), restoreCommand(),
 	}
 }

@@ -89,13 +89,17 @@ func describeAdmins(a wire.Admins) string {
 	return fmt.Sprintf("changes need %d of the admins %v", a.Threshold, a.Keys)
 }
 
-// describeLineupChange says what a change of a seat, the storage groups, the admins or a suspension leads to.
+// describeLineupChange says what a change by the admins leads to.
 func describeLineupChange(n *wire.Network, c *wire.Change) string {
 	switch seat := c.Seat; {
 	case c.Groups != nil:
 		return describeGroupChange(c.Groups)
 	case c.Suspension != nil:
 		return describeSuspension(n, c.Suspension)
+	case c.Loss != nil:
+		return describeLoss(n, c.Loss)
+	case c.Appointment != nil:
+		return describeAppointment(n, c.Appointment)
 	case c.Admins != nil:
 		return describeAdmins(*c.Admins)
 	case seat.Vacant():
@@ -283,10 +287,13 @@ func memberNewKeyCommand() *cobra.Command {
 
 func memberAdminsCommand() *cobra.Command {
 	return changingMembers(&cobra.Command{
-		Use:     "admins THRESHOLD ADMIN...",
-		Short:   "Replace the admins, each by name or account, and set how many must approve a change",
-		Example: "  harborline member admins 2 ann ben cem --key ann --key ben",
-		Args:    cobra.RangeArgs(2, wire.MaxAdmins+1),
+		Use:   "admins THRESHOLD ADMIN...",
+		Short: "Replace the admins, each by name or account, and set how many must approve a change",
+		Long: "Replace the admins, each by name or account, and set how many must approve a change. Each new admin signs too,\n" +
+			"which shows that the account is right. A key that is here does so without --key.",
+		Example: "  harborline member admins 2 ann ben cem --key ann --key ben --out admins.change\n" +
+			"  harborline member sign admins.change --key cem\n  harborline member submit admins.change",
+		Args: cobra.RangeArgs(2, wire.MaxAdmins+1),
 	}, func(in *Invocation, _ *wire.Network, c *wire.Change, args []string) error {
 		threshold, err := strconv.ParseUint(args[0], 10, 8)
 		if err != nil {

@@ -52,6 +52,8 @@ type Topology struct {
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
 	// LifetimeSeconds does too.
 	LifetimeSeconds uint32 `toml:"lifetime_seconds,omitempty"`
+	// ObjectionSeconds, if set, is how long a chain's owner has to object when the admins appoint another.
+	ObjectionSeconds uint32 `toml:"objection_seconds,omitempty"`
 	// RunAhead, if set, goes into the settings of each executor whose folder is made from the topology.
 	RunAhead node.RunAhead `toml:"run_ahead,omitempty"`
 	// BatchSlots likewise goes into the settings of each gateway.
@@ -131,7 +133,17 @@ func (t *Topology) Check() error {
 	case len(t.Admins) > wire.MaxAdmins:
 		return fmt.Errorf("admins: list at most %d", wire.MaxAdmins)
 	}
-	return distinct("admins", t.Admins)
+	return cmp.Or(distinct("admins", t.Admins), checkTyped("admins", t.Admins...))
+}
+
+// checkTyped catches most typing mistakes in accounts that cannot countersign, since the network does not exist yet.
+func checkTyped(key string, list ...sig.PublicKey) error {
+	for _, public := range list {
+		if public != (sig.PublicKey{}) && !sig.Derivable(public) {
+			return fmt.Errorf("%s: no key has the account %s, so it must be mistyped: copy it again", key, public)
+		}
+	}
+	return nil
 }
 
 func distinct(key string, list []sig.PublicKey) error {
@@ -149,6 +161,9 @@ func distinct(key string, list []sig.PublicKey) error {
 
 // complete checks a chain, and reads or makes its genesis data.
 func (t *Topology) complete(chain *Chain, dir string, apps Bundled) (err error) {
+	if err := checkTyped("owner", chain.Owner); err != nil {
+		return err
+	}
 	bundled, notBundled := apps.Named(chain.App)
 	if notBundled == nil {
 		chain.AppVersion = cmp.Or(chain.AppVersion, bundled.Version())

@@ -27,6 +27,7 @@ var (
 	ErrQuota     = errors.New("the batch is over a quota")
 	ErrReport    = errors.New("the report is too old, or does not build on its chain's last")
 	ErrSuspended = errors.New("the report is of a suspended chain")
+	ErrRedone    = errors.New("the report is of a slot that its chain has to run again")
 	ErrFull      = errors.New("the block is full")
 	ErrNonces    = errors.New("the nonces are not of known sequencers in their order")
 	ErrRegistry  = errors.New("the parent's registry is not known")
@@ -126,6 +127,9 @@ func (d *Draft) AddReport(r *wire.Report) error {
 	if r.Prev != t.lastReport || r.Slot <= r.Prev || !inTime {
 		return ErrReport
 	}
+	if len(d.next.registry.Redos(r.Chain, r.Slot)) > 0 { // its signers may not have known of that change
+		return ErrRedone
+	}
 	if err := d.next.Refuses(d.n, d.next.Slot, r); err != nil {
 		return err
 	}
@@ -211,11 +215,24 @@ func (d *Draft) AddChange(c *wire.SignedChange) error {
 	if len(d.body.Changes) == wire.MaxBlockChanges || s.registry.Epoch() != d.n.Epoch() {
 		return ErrFull
 	}
-	if err := s.registry.Allows(c, s.Slot, s.Time); err != nil {
+	if err := s.Allows(s.registry, c, s.Slot); err != nil {
 		return err
 	}
 	d.amend(c)
 	return nil
+}
+
+// Allows is wire.Network.Allows at this state's time, with the rule that needs the chains' reports.
+func (s *State) Allows(n *wire.Network, c *wire.SignedChange, slot wire.Slot) error {
+	if err := n.Allows(c, slot, s.Time); err != nil || c.Change.Loss == nil {
+		return err
+	}
+	return c.Change.Loss.CheckReports(n, func(id wire.ChainID) wire.Slot {
+		if int(id) >= len(s.topics) { // this block registers it
+			return 0
+		}
+		return s.LastReport(id)
+	})
 }
 
 func (d *Draft) amend(c *wire.SignedChange) {

@@ -12,6 +12,7 @@ import (
 type Page struct {
 	Found *wire.FoundSlices // newest first
 	votes map[wire.ID][]vote
+	n     *wire.Network
 }
 
 // vote is a verdict in the log.
@@ -24,7 +25,7 @@ type vote struct {
 
 // VerifyPage checks that slices are a chain's, are final, leave none out, and cover a slot.
 func VerifyPage(n *wire.Network, chain wire.ChainID, slot wire.Slot, found *wire.FoundSlices) (*Page, error) {
-	page := &Page{Found: found, votes: map[wire.ID][]vote{}}
+	page := &Page{Found: found, votes: map[wire.ID][]vote{}, n: n}
 	if len(found.Slices) == 0 || !page.Covers(chain, slot) {
 		return nil, errors.New("the slices are of another chain, or of other slots")
 	}
@@ -76,13 +77,15 @@ func (b Batch) Bytes() (bytes int) {
 	return bytes
 }
 
-// Batches yields those from a submission's period of validity, newest first.
+// Batches yields those from a submission's period of validity, newest first. It leaves out those that the chain takes as empty.
 func (page *Page) Batches(s Subject) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {
 		for i := range page.Found.Slices {
 			p := &page.Found.Slices[i]
 			for j := range slices.Backward(p.Slice.Batches) {
-				if p.Header.Time >= s.From && p.Header.Time <= s.Expiry && !yield(Batch{&p.Slice.Batches[j], p}) {
+				b := &p.Slice.Batches[j]
+				counts := p.Header.Time >= s.From && p.Header.Time <= s.Expiry && !page.n.TakesAsEmpty(p.Topic, p.Header.Slot, b)
+				if counts && !yield(Batch{b, p}) {
 					return
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"harborline.example/harborline/internal/codec"
@@ -45,6 +46,13 @@ func (k *Key) Sign(digest Hash) Signature { return Signature(ed25519.Sign(k[:], 
 // Verify checks one signature. A Batch is cheaper for several.
 func (p PublicKey) Verify(digest Hash, signature Signature) bool {
 	return ed25519.VerifyWithOptions(p[:], digest[:], signature[:], zip215)
+}
+
+// Derivable reports whether some seed could give a key. That holds for about one in 16 of all strings of 32 bytes.
+func Derivable(p PublicKey) bool {
+	point := curve.NewEdwardsPoint()
+	_, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&p))
+	return err == nil && point.IsTorsionFree() && !point.IsSmallOrder()
 }
 
 // Code implements codec.Value.

@@ -47,6 +47,8 @@ var constructors, kindOf = index(
 		110: of[AskRegistry], 111: of[KnownRegistry], 112: of[AskLogState], 113: of[LogState], 114: of[AskRenounce],
 		115: of[Renounced], 116: of[AskPause], 117: of[Paused],
 	}},
+	// What is lost, and the checkpoints that a chain goes on from.
+	conversation{150, 164, kinds{150: of[AskDebts], 151: of[Debts], 152: of[AskCheckpointPiece], 153: of[CheckpointPiece]}},
 )
 
 type kinds map[uint8]func() Message

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -14,7 +15,7 @@ import (
 // Limits on changes of the registry.
 const (
 	MaxAdmins       = 16
-	MaxUpgrades     = 256     // of one chain
+	MaxUpgrades     = 256     // a change lists so many of a chain's, the newest
 	MaxChangeBytes  = 8 << 10 // one change, encoded
 	MaxBlockChanges = 4       // their signatures are checked among a sequencer's events
 	// MaxOwnerChanges is how often an owner may change a chain unaided, so that none can fill the history.
@@ -51,25 +52,30 @@ const firstSizedKind uint8 = 8
 // changeOfChainWithOptions is a changeOfChain that is followed by a limit on state, which may be zero, and options.
 const changeOfChainWithOptions uint8 = 8
 
+const changeOfLoss, changeOfAppointment, changeOfCheckpoint uint8 = 9, 10, 11
+
 // UnknownChange is one of a kind that a later release has added. Clients hash it and go on. Nodes admit none.
 type UnknownChange struct {
 	Kind uint8
 	Body []byte
 }
 
-// Change has one of Chain, Seat, Groups, Admins, Suspension and Rules. The first gives a chain a new entry in the registry,
+// Change has one of the fields from Chain on. That one gives a chain a new entry in the registry,
 // or registers it under the next ChainID if its name is new.
 type Change struct {
-	// Revision is 0 for a registration, and then counts the chain's changes. Those of seats, admins and suspensions
+	// Revision is 0 for a registration, and then counts the chain's changes and checkpoints. All other changes
 	// share one count, from 1. So a change applies at most once, and only to the entry that its signers saw.
 	Revision uint32 `json:"revision"`
 	// Expiry is the last slot time at which the log may admit it.
-	Expiry     Time         `json:"expiry"`
-	Chain      Chain        `json:"chain,omitzero"`
-	Seat       *SeatChange  `json:"seat,omitempty"`
-	Groups     *GroupChange `json:"storage_groups,omitempty"`
-	Admins     *Admins      `json:"admins,omitempty"`
-	Suspension *Suspension  `json:"suspension,omitempty"`
+	Expiry      Time         `json:"expiry"`
+	Chain       Chain        `json:"chain,omitzero"`
+	Seat        *SeatChange  `json:"seat,omitempty"`
+	Groups      *GroupChange `json:"storage_groups,omitempty"`
+	Admins      *Admins      `json:"admins,omitempty"`
+	Suspension  *Suspension  `json:"suspension,omitempty"`
+	Loss        *Loss        `json:"loss,omitempty"`
+	Appointment *Appointment `json:"appointment,omitempty"`
+	Checkpoint  *Checkpoint  `json:"checkpoint,omitempty"`
 	// Rules makes the change a switch to them. Only the sequencers make one, and it has no field but ClientFormat.
 	Rules Rules `json:"rules,omitempty"`
 	// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
@@ -93,6 +99,12 @@ func (c *Change) kind() uint8 {
 		return changeOfEra
 	case c.Unknown != nil:
 		return c.Unknown.Kind
+	case c.Loss != nil:
+		return changeOfLoss
+	case c.Appointment != nil:
+		return changeOfAppointment
+	case c.Checkpoint != nil:
+		return changeOfCheckpoint
 	case c.Groups != nil:
 		return changeOfGroups
 	case c.Suspension != nil:
@@ -169,30 +181,51 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	if c.Expiry < now {
 		return fmt.Errorf("%w: it has expired", ErrChange)
 	}
-	if !c.OfChain() {
-		if err := r.checkLineup(c); err != nil {
-			return fmt.Errorf("%w: %w", ErrChange, err)
-		}
-		if c.Suspension != nil {
-			return n.checkAdmins(s, "suspending or resuming a chain")
-		}
-		return n.checkAdmins(s, "a change of members")
+	switch {
+	case (c.Loss != nil || c.Appointment != nil || c.Checkpoint != nil) && !r.lineup.rules.Since4():
+		return fmt.Errorf("%w: version %d of the rules has no such change", ErrChange, r.lineup.rules)
+	case c.Checkpoint != nil:
+		return n.allowsCheckpoint(s, slot)
+	case c.OfChain():
+		return n.allowsEntry(s, slot, now)
 	}
-	old := r.named(c.Chain.Name)
-	err := r.checkRoom(old, c)
-	if err == nil && r.lineup.rules.guardsRegistry() {
-		err = r.checkNewExecutors(old, &c.Chain)
+	err := r.checkLineup(c)
+	if err == nil && c.Loss != nil {
+		err = r.checkLoss(c.Loss, slot)
 	}
-	if err == nil {
-		err = r.checkEntry(old, &c.Chain)
-	}
-	if err == nil {
-		err = checkSuccession(old, &c.Chain, slot)
+	if err == nil && c.Appointment != nil {
+		err = r.checkAppointment(c.Appointment, now.Add(n.Params.ObjectionPeriod()))
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrChange, err)
 	}
-	return n.checkApprovals(old, s)
+	return cmp.Or(n.checkAdmins(s, c.needsAdminsFor()), n.checkCountersigned(s))
+}
+
+// allowsEntry is Allows for a change of a chain's entry.
+func (n *Network) allowsEntry(s *SignedChange, slot Slot, now Time) error {
+	r, c := n.roster.Load(), &s.Change
+	old, chain := r.named(c.Chain.Name), c.Chain
+	if r.lineup.rules.Since4() {
+		chain = old.completed(chain, slot)
+	}
+	err := r.checkRoom(old, c)
+	if err == nil && r.lineup.rules.guardsRegistry() {
+		err = r.checkNewExecutors(old, &chain)
+	}
+	if err == nil {
+		err = r.checkEntry(old, &chain)
+	}
+	if err == nil {
+		err = checkSuccession(old, &chain, slot)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrChange, err)
+	}
+	if old, err = r.asOwnedAt(old, s, now); err != nil {
+		return err
+	}
+	return cmp.Or(n.checkApprovals(old, &chain, s), n.checkCountersigned(s))
 }
 
 // guardsRegistry reports whether owners are kept from other nodes' keys and addresses, and from the last of the room.
@@ -312,8 +345,7 @@ func checkSuccession(old *entry, chain *Chain, slot Slot) error {
 }
 
 // checkApprovals wants the owner's for every change, and the admins' for what uses up the network's resources.
-func (n *Network) checkApprovals(old *entry, s *SignedChange) error {
-	next := &s.Change.Chain
+func (n *Network) checkApprovals(old *entry, next *Chain, s *SignedChange) error {
 	owning, admins := next, "a new chain"
 	if old != nil {
 		switch owning = &old.Chain; {
@@ -321,6 +353,8 @@ func (n *Network) checkApprovals(old *entry, s *SignedChange) error {
 			admins = "a chain without an owner"
 		case next.Quota != old.Quota: // a lower one can hold up batches on their way, which other chains share
 			admins = "another quota"
+		case n.Appointed(n.roster.Load().names[old.Name]) != nil: // an objection must not need those who appointed
+			admins = ""
 		case s.Change.Revision > MaxOwnerChanges:
 			admins = "a chain that has changed this often"
 		case n.Rules().guardsRegistry() && n.roster.Load().lacksRoomUnaided(old, &s.Change):
@@ -339,13 +373,8 @@ func (n *Network) checkApprovals(old *entry, s *SignedChange) error {
 }
 
 func (n *Network) checkAdmins(s *SignedChange, what string) error {
-	policy, have := n.Admins(), 0
-	for _, key := range policy.Keys {
-		if s.approvedBy(key) {
-			have++
-		}
-	}
-	switch {
+	policy := n.Admins()
+	switch have := s.approvalsOf(policy.Keys); {
 	case policy.Threshold == 0:
 		return fmt.Errorf("%w: %s needs the admins, and this network has none", ErrApproval, what)
 	case have < int(policy.Threshold):
@@ -373,20 +402,17 @@ func (c *Change) code(coder *codec.Coder, inEra bool) {
 	case changeOfChainWithOptions:
 		coder.Sized(MaxHistoryBytes, codec.Func(c.Chain.codeWithOptions))
 	case changeOfSeat:
-		if coder.Decoding() {
-			c.Seat = new(SeatChange)
-		}
-		c.Seat.Code(coder)
+		made(coder, &c.Seat).Code(coder)
 	case changeOfGroups:
-		if coder.Decoding() {
-			c.Groups = new(GroupChange)
-		}
-		c.Groups.Code(coder)
+		made(coder, &c.Groups).Code(coder)
 	case changeOfAdmins:
-		if coder.Decoding() {
-			c.Admins = new(Admins)
-		}
-		c.Admins.Code(coder)
+		made(coder, &c.Admins).Code(coder)
+	case changeOfLoss:
+		coder.Sized(MaxLossBytes, made(coder, &c.Loss))
+	case changeOfAppointment:
+		coder.Sized(MaxChangeBytes, made(coder, &c.Appointment))
+	case changeOfCheckpoint:
+		coder.Sized(MaxChangeBytes, made(coder, &c.Checkpoint))
 	case changeOfRules:
 		if codec.Uint(coder, &c.Rules); c.Rules == 0 {
 			coder.Fail("there are no rules of version 0")
@@ -403,10 +429,7 @@ func (c *Change) code(coder *codec.Coder, inEra bool) {
 		}
 		coder.Sized(MaxEraBytes, c.Era)
 	case changeOfSuspension:
-		if coder.Decoding() {
-			c.Suspension = new(Suspension)
-		}
-		c.Suspension.Code(coder)
+		made(coder, &c.Suspension).Code(coder)
 	default:
 		if kind < firstSizedKind {
 			coder.Fail("unknown kind of change")
@@ -418,6 +441,14 @@ func (c *Change) code(coder *codec.Coder, inEra bool) {
 	}
 }
 
+// made returns a part of a change, which it first allocates for a decoder.
+func made[T any](c *codec.Coder, part **T) *T {
+	if c.Decoding() {
+		*part = new(T)
+	}
+	return *part
+}
+
 // Code implements codec.Value.
 func (a *Approval) Code(c *codec.Coder) {
 	a.Key.Code(c)
@@ -427,5 +458,5 @@ func (a *Approval) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (s *SignedChange) Code(c *codec.Coder) {
 	s.Change.Code(c)
-	codec.List(c, &s.Approvals, MaxAdmins+1)
+	codec.List(c, &s.Approvals, 2*MaxAdmins) // the old admins, and as many new ones
 }

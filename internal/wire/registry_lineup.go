@@ -35,10 +35,12 @@ func (m Member) Vacant() bool { return m.Key == sig.PublicKey{} }
 type lineup struct {
 	committees [RoleExecutor]*Committee // by role
 	grouping
-	gateways  []Gateway
-	admins    Admins
-	rules     Rules
-	suspended []ChainID
+	gateways     []Gateway
+	admins       Admins
+	rules        Rules
+	suspended    []ChainID
+	losses       *admittedLoss
+	appointments *admittedAppointment
 	// epoch counts the changes of a sequencer's key, and storageEpoch those that Network.StorageEpoch does.
 	epoch        Epoch
 	storageEpoch uint32
@@ -109,6 +111,10 @@ func (l *lineup) changed(c *Change, v version) *lineup {
 		next.rules, next.revision = c.Rules, l.revision
 	case changeOfSuspension:
 		next.suspended = c.Suspension.applyTo(l.suspended)
+	case changeOfLoss:
+		next.losses = &admittedLoss{c.Loss, v.admitted, l.losses}
+	case changeOfAppointment:
+		next.appointments = &admittedAppointment{c.Appointment, v.ref.Changes, l.appointments}
 	case changeOfAdmins:
 		next.admins = *c.Admins
 	case changeOfGroups:
@@ -148,6 +154,8 @@ func (r *roster) checkLineup(c *Change) error {
 		return fmt.Errorf("it is revision %d of the members, who are at revision %d", c.Revision, l.revision)
 	case c.Revision > MaxLineupChanges:
 		return fmt.Errorf("the members have changed %d times, which is the limit", MaxLineupChanges)
+	case c.Loss != nil || c.Appointment != nil: // their decoders bound them, and their other rules depend on the slot
+		return nil
 	case len(codec.Encode(c)) > MaxChangeBytes:
 		return fmt.Errorf("it has over %d bytes, which is the limit", MaxChangeBytes)
 	case c.Groups != nil:

@@ -73,7 +73,7 @@ func TestRulesForMembers(t *testing.T) {
 		"no admins":              {admins(0), wire.ErrChange},
 		"too high a threshold":   {admins(2, stranger.Public()), wire.ErrChange},
 	} {
-		require.ErrorIs(t, n.Allows(approved(n, c.change, firstAdmin, secondAdmin), 50, 500), c.want, name)
+		require.ErrorIs(t, n.Allows(approved(n, c.change, firstAdmin, secondAdmin, stranger), 50, 500), c.want, name)
 		if c.want == nil {
 			require.ErrorIs(t, n.Allows(approved(n, c.change, firstAdmin, owner, stranger), 50, 500), wire.ErrApproval,
 				name)

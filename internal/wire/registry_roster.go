@@ -53,8 +53,28 @@ type version struct {
 type entry struct {
 	Chain
 	version
-	committee *Committee
-	before    *entry
+	committee   *Committee
+	checkpoints *admittedCheckpoint
+	before      *entry
+}
+
+// completed gives a chain's next entry the past upgrades that its change has no room for.
+func (e *entry) completed(next Chain, slot Slot) Chain {
+	if e != nil && len(next.Upgrades) == MaxUpgrades {
+		next.Upgrades = append(e.UpgradesUpTo(min(slot, next.Upgrades[0].Slot-1)), next.Upgrades...)
+	}
+	return next
+}
+
+// changed returns the next revision. e is nil for a registration.
+func (e *entry) changed(c *Change, v version) *entry {
+	switch {
+	case e == nil:
+		return &entry{Chain: c.Chain, version: v}
+	case c.Checkpoint != nil:
+		return &entry{e.Chain, v, e.committee, &admittedCheckpoint{c.Checkpoint, v.admitted, e.checkpoints}, e}
+	}
+	return &entry{Chain: e.completed(c.Chain, v.admitted), version: v, checkpoints: e.checkpoints, before: e}
 }
 
 // at returns the revision in force in a slot, or nil if the chain was registered later.
@@ -74,6 +94,22 @@ func (e *entry) everListed(key sig.PublicKey) bool {
 		e = e.before
 	}
 	return e != nil
+}
+
+// chain returns nil if there is no such chain.
+func (r *roster) chain(id ChainID) *entry {
+	if id < 1 || int(id) > len(r.chains) {
+		return nil
+	}
+	return r.chains[id-1]
+}
+
+// revisedBy returns the entry that a change follows, or nil if it is of no registered chain.
+func (r *roster) revisedBy(c *Change) *entry {
+	if c.Checkpoint != nil {
+		return r.chain(c.Checkpoint.Chain)
+	}
+	return r.named(c.Chain.Name)
 }
 
 func (r *roster) named(name string) *entry {
@@ -116,8 +152,8 @@ func (r *roster) amended(list []Amendment) *roster {
 		next.ref, next.amendments = next.ref.after(&a), append(next.amendments, a)
 		next.bytes += len(codec.Encode(&a.Change))
 		v := version{revision: a.Change.Revision, admitted: a.Slot, ref: next.ref, bytes: next.bytes}
-		if a.Change.OfChain() {
-			next.put(&entry{Chain: a.Change.Chain, version: v, before: next.named(a.Change.Chain.Name)})
+		if a.Change.OfChain() || a.Change.Checkpoint != nil {
+			next.put(next.revisedBy(&a.Change).changed(&a.Change, v))
 		} else if era := a.Change.Era; era != nil {
 			next.putLineup(next.lineup.begin(era, v))
 		} else {
@@ -203,7 +239,7 @@ func (n *Network) Admitted(c *Change) Slot {
 	is := func(v version) bool {
 		return v.revision == c.Revision && r.amendments[v.ref.Changes-1].Change.Digest(n) == c.Digest(n)
 	}
-	for e := r.named(c.Chain.Name); e != nil && e.admitted != 0; e = e.before {
+	for e := r.revisedBy(c); e != nil && e.admitted != 0; e = e.before {
 		if is(e.version) {
 			return e.admitted
 		}

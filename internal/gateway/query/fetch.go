@@ -18,6 +18,8 @@ const (
 	fetchLife      = 10 * time.Second
 )
 
+var errGivenUp = refusal.New(refusal.Unavailable, "the batch is lost, and the admins have given it up")
+
 // FetchReply is a saved batch as storage gives it back.
 type FetchReply struct {
 	Slice    *wire.ProvenSlice  // the overview of the place's slot
@@ -65,6 +67,8 @@ func newFetches(b *base, past *pastSlices) *fetches {
 func (s *fetches) giveUp(f *fetch, _ struct{}) {
 	if f.reply.Slice == nil && f.place.Slot > s.newest() && bool(s.view.Currency.At(s.cfg.Now())) {
 		s.finish(f, s.notReached(f.place.Slot))
+	} else if b := f.reply.Batch; b != nil && s.net.GivenUp(f.place.Slot, b.Header.Coding.Group, b.Root) != 0 {
+		s.finish(f, errGivenUp)
 	} else {
 		s.finish(f, errNoData)
 	}

@@ -16,7 +16,7 @@ type pendingChange struct {
 }
 
 func (p *Pool) allows(c *wire.SignedChange) bool {
-	return p.n.Allows(c, p.final.Slot+1, p.final.Time) == nil
+	return p.final.Allows(p.n, c, p.final.Slot+1) == nil
 }
 
 // AddChange takes a change of the registry from a gateway.

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/audit"
+	"harborline.example/harborline/internal/transport"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A storage node has debtsPatience for each list of what it lacks. While it is busy, it is asked again after debtsPause.
+const debtsPatience, debtsPause = 5 * time.Second, 200 * time.Millisecond
+
+func lossCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "loss",
+		Short:   "Find the saved batches that storage cannot rebuild, and give them up",
+		Example: "  harborline loss show\n  harborline loss give-up --key ann --key ben",
+	}
+	cmd.AddCommand(
+		withGoneFlag(lossShowCommand()), withGoneFlag(lossGiveUpCommand()),
+		signChangeCommand("loss", "loss"), withGoneFlag(submitChangeCommand("loss", "loss")),
+	)
+	return cmd
+}
+
+func withGoneFlag(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().StringSlice("gone", nil, "storage nodes and executors whose data is gone for good, such as storage:3; repeatable")
+	return cmd
+}
+
+func lossShowCommand() *cobra.Command {
+	return Online(&cobra.Command{
+		Use:   "show",
+		Short: "Ask the storage nodes what they lack, and show what is lost",
+		Long: "Ask the storage nodes what they lack, and show the batches that too few of them have to rebuild.\n" +
+			"It must reach their own ports. A node that does not answer counts as having its shards, unless --gone names it.",
+		Example: "  harborline loss show --gone storage:3",
+		Args:    cobra.NoArgs,
+	}, func(in *Invocation, _ []string) error {
+		found, _, err := in.findLoss()
+		if err != nil {
+			return err
+		}
+		return in.Print(found, func(w io.Writer) { fmt.Fprintln(w, describeFinding(found)) })
+	})
+}
+
+func lossGiveUpCommand() *cobra.Command {
+	var a approval
+	cmd := Online(&cobra.Command{
+		Use:   "give-up",
+		Short: `Give up the batches that "loss show" finds, for good; the admins sign`,
+		Long: `Give up the batches that "loss show" finds, for good. Storage nodes stop waiting for them. A chain that has` + "\n" +
+			"run one keeps its effects, and a chain that has not takes it as empty, even if the batch turns up again.",
+		Example: "  harborline loss give-up --key ann --key ben\n  harborline loss give-up --key ann --out loss.change",
+		Args:    cobra.NoArgs,
+	}, func(in *Invocation, _ []string) error {
+		if err := a.unlock(in); err != nil {
+			return err
+		}
+		found, n, err := in.findLoss()
+		if err != nil {
+			return err
+		} else if found.Count == 0 {
+			return refusedChange("%s", describeFinding(found))
+		}
+		in.note("%s", describeFinding(found))
+		part, whole := found.FirstPart()
+		if !whole {
+			in.note("One change has room only for those up to slot %d. Run this again for the rest.", part.LastSlot())
+		}
+		return a.carryOut(in, wire.Change{Revision: n.LineupRevision() + 1, Loss: part})
+	})
+	a.addFlags(cmd)
+	return cmd
+}
+
+// findLoss also returns the registry that it went by.
+func (in *Invocation) findLoss() (*audit.Finding, *wire.Network, error) {
+	newest, err := in.refresh()
+	if err != nil || in.old != nil {
+		return nil, nil, cmp.Or(err, in.old)
+	}
+	n := in.client.Network().Clone()
+	names, _ := in.cmd.Flags().GetStringSlice("gone") // not every "submit" has the flag
+	var gone []wire.NodeID
+	for _, name := range names {
+		nodes := n.Nodes()
+		at := slices.IndexFunc(nodes, func(id wire.NodeID) bool { return n.Name(id) == name })
+		if at < 0 || (nodes[at].Role != wire.RoleStorage && nodes[at].Role != wire.RoleExecutor) {
+			return nil, nil, badInput("--gone needs a storage node or an executor, such as storage:3 or executor:payments:1, not %q", name)
+		}
+		gone = append(gone, nodes[at])
+	}
+	found, err := audit.FindLoss(in.ctx, witnesses{in.client}, n, newest, gone)
+	if errors.Is(err, audit.ErrUnsure) {
+		err = refusedChange("%v\nStart each node that still has its data, and name only the others with --gone.", err)
+	}
+	return found, n, err
+}
+
+// checkStillLost guards a loss that was signed a while ago, or written by hand.
+func (in *Invocation) checkStillLost(c *wire.Change) error {
+	if c.Loss == nil || in.client.Network().Admitted(c) != 0 {
+		return nil
+	}
+	found, _, err := in.findLoss()
+	if err == nil && !found.Covers(c.Loss) {
+		return refusedChange("the change gives up a batch that can be rebuilt, or empties one that its chain has run\n%s", describeFinding(found))
+	}
+	return err
+}
+
+// witnesses asks storage nodes on their own ports, so that no gateway can make a batch seem lost.
+type witnesses struct{ *client.Client }
+
+func (w witnesses) Debts(ctx context.Context, node wire.NodeID, from wire.Slot) *wire.Debts {
+	ctx, cancel := context.WithTimeout(ctx, debtsPatience)
+	defer cancel()
+	for n := w.Network(); ; time.Sleep(debtsPause) {
+		answer, _ := transport.Ask(ctx, n, n.Member(node), &wire.AskDebts{From: from})
+		if debts, _ := answer.(*wire.Debts); debts == nil || debts.Through != 0 {
+			return debts
+		}
+	}
+}
+
+func describeFinding(f *audit.Finding) string {
+	lines := []string{"No batch is known to be lost."}
+	if f.Count > 0 {
+		lines[0] = fmt.Sprintf("Lost batches: %d (%.1f MB), in the slots %d to %d.", f.Count, float64(f.Bytes)/1e6, f.First, f.Last)
+	}
+	for _, c := range f.Chains {
+		if c.Run > 0 {
+			lines = append(lines, fmt.Sprintf("%s has run %d of them, and keeps their effects. Keep its executors' folders.", c.Chain, c.Run))
+		}
+		if c.Unrun > 0 {
+			lines = append(lines, fmt.Sprintf("%s has not run %d of them, and takes them as empty once they are given up.", c.Chain, c.Unrun))
+		}
+	}
+	if len(f.Silent) > 0 {
+		lines = append(lines, "These did not answer, and count as having their shards unless --gone names them: "+strings.Join(f.Silent, ", "))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func describeLoss(n *wire.Network, l *wire.Loss) string {
+	var lost []string
+	for _, s := range l.Spans {
+		lost = append(lost, fmt.Sprintf("the batches of storage group %d in the slots %d to %d", s.Group, s.First, s.Last))
+	}
+	for _, b := range l.Batches {
+		lost = append(lost, fmt.Sprintf("the batch %s of slot %d", b.Root, b.Slot))
+	}
+	text := "the admins give up " + someOf(lost)
+	for _, u := range l.Unrun {
+		text += fmt.Sprintf("; %s takes those from slot %d on as empty", chainName(n, u.Chain), u.From)
+	}
+	return text
+}

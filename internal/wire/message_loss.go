@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// AskDebts asks a storage node which ordered batches it lacks, from a slot on. Anyone may ask.
+type AskDebts struct{ From Slot }
+
+// Debts answers AskDebts with all that the node knows it lacks up to the slot Through. It has no answer if that is zero.
+type Debts struct {
+	Through Slot
+	More    bool // it lacks batches of later slots too
+	Batches []LostBatch
+}
+
+// CheckpointPieceBytes is the length of every piece of a checkpoint's file but the last.
+const CheckpointPieceBytes = 256 << 10
+
+// AskCheckpointPiece asks a peer for a piece of the file that a Checkpoint names. A peer without that file stays silent.
+type AskCheckpointPiece struct {
+	Slot   Slot
+	File   sig.Hash
+	Offset uint64
+}
+
+// CheckpointPiece answers AskCheckpointPiece.
+type CheckpointPiece struct {
+	AskCheckpointPiece
+	Data []byte
+}
+
+// Code implements codec.Value.
+func (a *AskDebts) Code(c *codec.Coder) { codec.Uint(c, &a.From) }
+
+// Code implements codec.Value.
+func (d *Debts) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Through)
+	c.Bool(&d.More)
+	codec.List(c, &d.Batches, MaxList)
+}
+
+// Code implements codec.Value.
+func (a *AskCheckpointPiece) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Slot)
+	a.File.Code(c)
+	codec.Uint(c, &a.Offset)
+}
+
+// Code implements codec.Value.
+func (p *CheckpointPiece) Code(c *codec.Coder) {
+	p.AskCheckpointPiece.Code(c)
+	c.Bytes(&p.Data, CheckpointPieceBytes)
+}

@@ -1,0 +1,197 @@
+package wire_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// governing is a registry that admits one change in each slot. Its chain 3 has an owner.
+type governing struct {
+	*wire.Network
+	t    *testing.T
+	slot wire.Slot
+	now  wire.Time
+}
+
+func newGoverning(t *testing.T) *governing { return &governing{history(), t, 100, 500} }
+
+// try admits a change if the registry allows it, after a round trip through its bytes.
+func (g *governing) try(c wire.Change, keys ...*sig.Key) error {
+	if c.Expiry = g.now; c.Checkpoint != nil {
+		c.Revision = g.Revision(3) + 1
+	} else if !c.OfChain() {
+		c.Revision = g.LineupRevision() + 1
+	}
+	signed := new(wire.SignedChange)
+	require.NoError(g.t, codec.Decode(codec.Encode(approved(g.Network, c, keys...)), signed))
+	require.NoError(g.t, signed.Verify(g.Network))
+	err := g.Allows(signed, g.slot, g.now)
+	if err == nil {
+		g.Network = g.Amended(wire.Amendment{Slot: g.slot, Change: signed.Change})
+		require.Equal(g.t, g.slot, g.Admitted(&c))
+		g.slot++
+	}
+	return err
+}
+
+func (g *governing) revise(edit func(*wire.Chain), keys ...*sig.Key) error {
+	return g.try(revised(g.Network, 3, edit), keys...)
+}
+
+func adminsOf(threshold uint8, keys ...*sig.Key) wire.Change {
+	admins := &wire.Admins{Threshold: threshold}
+	for _, key := range keys {
+		admins.Keys = append(admins.Keys, key.Public())
+	}
+	return wire.Change{Admins: admins}
+}
+
+func toStranger(c *wire.Chain) { c.Owner = stranger.Public() }
+
+func TestWhoeverGetsPowerCountersigns(t *testing.T) {
+	g := newGoverning(t)
+	require.ErrorIs(t, g.revise(toStranger, owner), wire.ErrApproval)
+	require.NoError(t, g.revise(toStranger, owner, stranger))
+
+	require.ErrorIs(t, g.try(adminsOf(1, stranger), firstAdmin, secondAdmin), wire.ErrApproval)
+	require.ErrorIs(t, g.try(adminsOf(1, firstAdmin, stranger), firstAdmin, secondAdmin), wire.ErrApproval)
+	require.ErrorIs(t, g.try(adminsOf(1, stranger), firstAdmin, stranger), wire.ErrApproval, "the old admins still decide")
+	require.NoError(t, g.try(adminsOf(1, firstAdmin, secondAdmin), firstAdmin, secondAdmin))
+	require.ErrorIs(t, g.try(adminsOf(1, secondAdmin), firstAdmin), wire.ErrApproval, "that key may be lost")
+
+	var old, fresh []*sig.Key
+	for i := range wire.MaxAdmins {
+		old, fresh = append(old, numberedKey(1000+i)), append(fresh, numberedKey(2000+i))
+	}
+	require.NoError(t, g.try(adminsOf(wire.MaxAdmins, old...), append(old, firstAdmin)...))
+	require.NoError(t, g.try(adminsOf(wire.MaxAdmins, fresh...), append(fresh, old...)...))
+}
+
+func TestOlderRulesHaveNoActs(t *testing.T) {
+	g := &governing{t: t, slot: 100, Network: sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+		g.Version, g.Admins = 3, *adminsOf(1, firstAdmin).Admins
+	})}
+	require.ErrorIs(t, g.try(wire.Change{Loss: &wire.Loss{Batches: []wire.LostBatch{{Slot: 1}}}}, firstAdmin), wire.ErrChange)
+	require.NoError(t, g.try(adminsOf(1, stranger), firstAdmin), "such blocks must still replay")
+}
+
+func TestAnAppointedOwnerWaitsForAnObjection(t *testing.T) {
+	g := newGoverning(t)
+	period := g.Params.ObjectionPeriod()
+	appoint := func(wait time.Duration, keys ...*sig.Key) error {
+		return g.try(wire.Change{Appointment: &wire.Appointment{Chain: 3, Owner: stranger.Public(), From: g.now.Add(wait)}}, keys...)
+	}
+	all := []*sig.Key{firstAdmin, secondAdmin, stranger}
+	require.ErrorIs(t, appoint(period-time.Second, all...), wire.ErrChange)
+	require.ErrorIs(t, appoint(period, firstAdmin, secondAdmin), wire.ErrApproval)
+	require.ErrorIs(t, appoint(period, firstAdmin, stranger), wire.ErrApproval)
+
+	for _, end := range []func() error{
+		func() error { return g.revise(func(*wire.Chain) {}, owner) },
+		func() error {
+			return g.try(wire.Change{Appointment: &wire.Appointment{Chain: 3}}, firstAdmin, secondAdmin)
+		},
+	} {
+		require.NoError(t, appoint(period, all...))
+		g.now = g.now.Add(period)
+		require.NoError(t, end())
+		require.Nil(t, g.Appointed(3))
+		require.ErrorIs(t, g.revise(toStranger, all...), wire.ErrApproval)
+	}
+
+	require.NoError(t, appoint(period, all...))
+	require.Nil(t, g.Appointed(1))
+	g.now = g.now.Add(period - time.Second)
+	require.ErrorIs(t, g.revise(toStranger, all...), wire.ErrApproval)
+	g.now = g.now.Add(time.Second)
+	require.ErrorIs(t, g.revise(toStranger, firstAdmin, secondAdmin), wire.ErrApproval)
+	require.NoError(t, g.revise(toStranger, stranger))
+	require.ErrorIs(t, g.revise(func(*wire.Chain) {}, owner), wire.ErrApproval)
+}
+
+// The admins could otherwise appoint again and again, until the owner needs their signatures to object.
+func TestAnOwnerCanAlwaysObject(t *testing.T) {
+	g := newGoverning(t)
+	for range wire.MaxOwnerChanges + 2 {
+		appointment := &wire.Appointment{Chain: 3, Owner: stranger.Public(), From: g.now.Add(g.Params.ObjectionPeriod())}
+		require.NoError(t, g.try(wire.Change{Appointment: appointment}, firstAdmin, secondAdmin, stranger))
+		require.NoError(t, g.revise(func(*wire.Chain) {}, owner))
+	}
+	require.ErrorIs(t, g.revise(func(*wire.Chain) {}, owner), wire.ErrApproval)
+}
+
+func TestACheckpointNeedsTheOwnerAndAnExecutor(t *testing.T) {
+	g := newGoverning(t)
+	executor, replaced := numberedKey(102), numberedKey(100)
+	at := func(slot wire.Slot) wire.Change {
+		return wire.Change{Checkpoint: &wire.Checkpoint{Chain: 3, Slot: slot, Bytes: 1, NewResults: true}}
+	}
+	require.ErrorIs(t, g.try(at(50), owner, replaced), wire.ErrApproval)
+	require.ErrorIs(t, g.try(at(50), executor, firstAdmin, secondAdmin), wire.ErrApproval)
+	require.ErrorIs(t, g.try(at(100), owner, executor), wire.ErrChange)
+	before := *g.Chain(3)
+	require.NoError(t, g.try(at(50), owner, executor))
+	require.Equal(t, before, *g.Chain(3))
+	require.NoError(t, g.revise(func(*wire.Chain) {}, owner))
+
+	require.Equal(t, wire.Redos{{From: 51, Through: 100, Checkpoint: at(50).Checkpoint}}, g.Redos(3, 100))
+	require.Empty(t, g.Redos(3, 101))
+	require.Empty(t, g.After(99).Redos(3, 0))
+	for slot, want := range map[wire.Slot]wire.Slot{50: 0, 51: 100, 100: 100, 101: 0} {
+		require.Equal(t, want, g.NewResultsThrough(3, slot))
+	}
+}
+
+func TestOnlyTheChainsThatALossNamesTakeItAsEmpty(t *testing.T) {
+	g := newGoverning(t)
+	giveUp := func(l wire.Loss) error { return g.try(wire.Change{Loss: &l}, firstAdmin, secondAdmin) }
+	for _, bad := range []wire.Loss{
+		{}, {Spans: []wire.LostSpan{{First: 1, Last: 100}}}, {Spans: []wire.LostSpan{{Group: 1, First: 1, Last: 2}}},
+		{Spans: []wire.LostSpan{{First: 2, Last: 1}}}, {Unrun: []wire.Unrun{{Chain: 4, From: 1}}},
+		{Unrun: []wire.Unrun{{Chain: 1, From: 9}, {Chain: 1, From: 1}}},
+	} {
+		require.ErrorIs(t, giveUp(bad), wire.ErrChange)
+	}
+	lost, other := &wire.OrderedBatch{Root: sig.Hash{1}}, &wire.OrderedBatch{Root: sig.Hash{2}}
+	loss := wire.Loss{
+		Spans: []wire.LostSpan{{First: 10, Last: 20}}, Batches: []wire.LostBatch{{Slot: 30, Root: lost.Root}},
+		Unrun: []wire.Unrun{{Chain: 1, From: 15}},
+	}
+	require.ErrorIs(t, g.try(wire.Change{Loss: &loss}, firstAdmin), wire.ErrApproval)
+	require.NoError(t, giveUp(loss))
+	require.NoError(t, giveUp(wire.Loss{Spans: []wire.LostSpan{{First: 40, Last: 40}}}))
+
+	for slot, want := range map[wire.Slot]bool{14: false, 15: true, 20: true, 21: false, 30: true, 40: false} {
+		require.Equal(t, want, g.TakesAsEmpty(1, slot, lost), "slot %d", slot)
+		require.False(t, g.TakesAsEmpty(2, slot, lost))
+	}
+	require.False(t, g.TakesAsEmpty(1, 30, other))
+	require.Zero(t, g.GivenUp(15, 1, lost.Root), "it is another group's")
+	require.EqualValues(t, 101, g.GivenUp(40, 0, lost.Root))
+}
+
+func TestAChainHasNoLastUpgrade(t *testing.T) {
+	g := newGoverning(t)
+	upgrade := func(edit func([]wire.Upgrade) []wire.Upgrade) error {
+		return g.revise(func(c *wire.Chain) {
+			all := edit(c.Upgrades)
+			c.Upgrades = all[max(len(all)-wire.MaxUpgrades, 0):]
+		}, owner, firstAdmin, secondAdmin)
+	}
+	for version := uint32(4); version < 2*wire.MaxUpgrades; version++ {
+		require.NoError(t, upgrade(func(all []wire.Upgrade) []wire.Upgrade {
+			return append(all, wire.Upgrade{Slot: g.slot + 1, Version: version})
+		}))
+	}
+	for slot, want := range map[wire.Slot]uint32{29: 1, 30: 2, 60: 3, 101: 4, 102: 5, g.slot: 2*wire.MaxUpgrades - 1} {
+		require.Equal(t, want, g.Chain(3).VersionAt(slot))
+	}
+	require.ErrorIs(t, upgrade(func(all []wire.Upgrade) []wire.Upgrade { return all[:len(all)-1] }), wire.ErrChange)
+}
