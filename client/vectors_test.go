@@ -57,6 +57,7 @@ func TestVectors(t *testing.T) {
 		"stream":      v.stream(bundle),
 		"listing":     v.listing(bundle),
 		"zero_signer": v.zeroSigner(bundle),
+		"version_4":   version4Vectors(t),
 	}, "", " ")
 	require.NoError(t, err)
 	if got = append(got, '\n'); *rewrite {

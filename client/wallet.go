@@ -64,6 +64,9 @@ func (s *Submission) AddPasskeySignature(a PasskeyAssertion) error {
 		return newError(CodeBadSignature, "%v", err)
 	}
 	assertion := &sig.Assertion{Key: key, AuthenticatorData: a.AuthenticatorData, ClientData: a.ClientDataJSON}
+	if !assertion.HasVerifiedUser() {
+		return newError(CodeBadSignature, `the passkey has not verified its user: set userVerification: "required"`)
+	}
 	return s.addSignature(&wire.Leg{Signer: key.Signer(), Assertion: assertion, Signature: signature})
 }
 

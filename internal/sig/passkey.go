@@ -22,11 +22,7 @@ const (
 )
 
 // An authenticator's data starts with the hash of its site, a byte of flags and a counter of four bytes.
-const (
-	flagsAt, leastAuthenticatorDataBytes = 32, 37
-	// presentAndVerified are the flags for a user who has touched the device, and has given a PIN or a fingerprint.
-	presentAndVerified = 0x01 | 0x04
-)
+const flagsAt, leastAuthenticatorDataBytes = 32, 37
 
 var (
 	p256Order = elliptic.P256().Params().N
@@ -90,7 +86,7 @@ func PasskeySignature(der []byte) (signature Signature, _ error) {
 // VerifyPasskey checks that a passkey's user has signed a challenge. It checks no site or origin, since an
 // authenticator uses a key only for the site that made it.
 func VerifyPasskey(signer PublicKey, challenge Hash, a *Assertion, signature Signature) bool {
-	if a == nil || a.Key.Signer() != signer || !a.answers(challenge) {
+	if a == nil || a.Key.Signer() != signer || !a.HasVerifiedUser() || !a.answers(challenge) {
 		return false
 	}
 	x, y := elliptic.UnmarshalCompressed(elliptic.P256(), a.Key[:])
@@ -114,7 +110,12 @@ func (a *Assertion) Digest() Hash {
 // and all nodes and clients must agree.
 func (a *Assertion) answers(challenge Hash) bool {
 	start := `{"type":"webauthn.get","challenge":"` + base64.RawURLEncoding.EncodeToString(challenge[:]) + `"`
+	return bytes.HasPrefix(a.ClientData, []byte(start))
+}
+
+// HasVerifiedUser reports whether the user has touched the device, and has given a PIN or a fingerprint.
+func (a *Assertion) HasVerifiedUser() bool {
+	const presentAndVerified = 0x01 | 0x04
 	return len(a.AuthenticatorData) >= leastAuthenticatorDataBytes &&
-		a.AuthenticatorData[flagsAt]&presentAndVerified == presentAndVerified &&
-		bytes.HasPrefix(a.ClientData, []byte(start))
+		a.AuthenticatorData[flagsAt]&presentAndVerified == presentAndVerified
 }

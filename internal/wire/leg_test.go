@@ -10,40 +10,21 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/codec/codectest"
 	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sig/sigtest"
 	"harborline.example/harborline/internal/wire"
-)
-
-var (
-	userKey     = sig.NewKey(sig.Seed{1})
-	userWallet  = sigtest.Wallet{1}
-	userPasskey = sigtest.Passkey{1}
-	userOfKind  = []sig.PublicKey{userKey.Public(), userWallet.Signer(), userPasskey.Signer()}
+	"harborline.example/harborline/internal/wire/wiretest"
 )
 
 // signedBy makes a submission with a leg for each kind, edits it, and then binds and signs it.
 func signedBy(edit func(*wire.Submission), kinds ...sig.Kind) *wire.Submission {
 	s := &wire.Submission{Header: wire.Header{Network: network.ID, Expiry: 1000}}
-	for i, kind := range kinds {
+	for i := range kinds {
 		s.Header.Legs = append(s.Header.Legs, wire.LegRef{Chain: wire.ChainID(i + 1)})
-		s.Legs = append(s.Legs, wire.Leg{Signer: userOfKind[kind], Method: "pay", Args: []byte(`{}`), Memo: []byte{0}})
+		s.Legs = append(s.Legs, wire.Leg{Method: "pay", Args: []byte(`{}`), Memo: []byte{0}})
 	}
 	if edit != nil {
 		edit(s)
 	}
-	id := s.Bind(network)
-	for i := range s.Legs {
-		switch leg, digest := &s.Legs[i], s.Header.DigestToSign(id, &s.Legs[i]); kinds[i] {
-		case sig.Ed25519:
-			leg.Signature = userKey.Sign(digest)
-		case sig.Ethereum:
-			leg.Signature = userWallet.Sign(digest)
-		case sig.Passkey:
-			leg.Assertion = userPasskey.Assert(digest)
-			leg.Signature = userPasskey.Sign(leg.Assertion)
-		}
-	}
-	return s
+	return wiretest.Sign(network, s, kinds...)
 }
 
 func inLanes(s *wire.Submission) {
@@ -98,7 +79,7 @@ func TestNoBitOfASignedBundleCanBeChanged(t *testing.T) {
 }
 
 func TestALaneIsSignedAndLeavesTheIDAlone(t *testing.T) {
-	for kind := range sig.Kind(len(userOfKind)) {
+	for _, kind := range wiretest.Kinds {
 		plain, numbered := signedBy(nil, kind), signedBy(inLanes, kind)
 		require.Equal(t, plain.Header.ID(), numbered.Header.ID())
 		require.True(t, accepted(t, codec.Encode(plain)) && accepted(t, codec.Encode(numbered)), kind)
@@ -124,17 +105,14 @@ func TestASubmissionAtTheLimitHasRoomForItsLanes(t *testing.T) {
 	}
 }
 
-// unsupportedParts have bytes, and no meaning under the rules.
-var unsupportedParts = map[string]func(*wire.Submission){
-	"account":       func(s *wire.Submission) { s.Legs[0].Account = &sig.PublicKey{7} },
-	"several calls": func(s *wire.Submission) { s.Legs[0].MoreCalls = []wire.LegCall{{Method: "fee", Args: []byte(`{}`)}} },
-	"pass":          func(s *wire.Submission) { s.Legs[0].Pass = &wire.Pass{Sponsor: userKey.Public(), Calls: 1} },
+func onFirstLeg(edit func(*wire.Leg)) func(*wire.Submission) {
+	return func(s *wire.Submission) { edit(&s.Legs[0]) }
 }
 
 func TestALegWithAnUnsupportedPartIsRefusedAndTakesNoPlace(t *testing.T) {
-	for name, edit := range unsupportedParts {
-		for kind := range sig.Kind(len(userOfKind)) {
-			s := signedBy(edit, kind)
+	for name, edit := range wiretest.UnsupportedParts {
+		for _, kind := range wiretest.Kinds {
+			s := signedBy(onFirstLeg(edit), kind)
 			require.True(t, s.Header.SignedBy(s.Header.ID(), &s.Legs[0]))
 			require.Equal(t, name == "pass", s.Header.ID() == signedBy(nil, kind).Header.ID(), name)
 			err := new(wire.Splitter).Split(network, codec.Encode(s), new(wire.RawSubmission))
@@ -148,7 +126,7 @@ func TestALegWithAnUnsupportedPartIsRefusedAndTakesNoPlace(t *testing.T) {
 func TestOnlyAPasskeysLegHasAnAssertion(t *testing.T) {
 	for _, kind := range []sig.Kind{sig.Ed25519, sig.Ethereum} {
 		s := signedBy(nil, kind)
-		s.Legs[0].Assertion = userPasskey.Assert(s.Header.ID())
+		s.Legs[0].Assertion = wiretest.Passkey.Assert(s.Header.ID())
 		require.ErrorIs(t, s.Check(network), wire.ErrShape)
 	}
 }
@@ -186,8 +164,8 @@ func TestASectionEndsAtTheFirstEntryThatItsRulesCannotRead(t *testing.T) {
 func FuzzSignedSubmissions(f *testing.F) {
 	seeds := [][]byte{codec.Encode(mixedBundle()), codec.Encode(signedBy(inLanes, sig.Ed25519))}
 	signed := map[string]bool{string(seeds[0]): true, string(seeds[1]): true}
-	for _, edit := range unsupportedParts {
-		seeds = append(seeds, codec.Encode(signedBy(edit, sig.Ethereum)))
+	for _, edit := range wiretest.UnsupportedParts {
+		seeds = append(seeds, codec.Encode(signedBy(onFirstLeg(edit), sig.Ethereum)))
 	}
 	codectest.Fuzz(f, func(t testing.TB, data []byte) {
 		wire.Entries(data)

@@ -58,5 +58,5 @@ type ListingMissing struct{ AskListing }
 func (s *ListingShare) Code(c *codec.Coder) {
 	s.Listing.Code(c)
 	s.Signature.Code(c)
-	c.Bytes(&s.Data, ListingBytes+2*MaxAllEventBytes) // with room for the last outcome
+	c.Bytes(&s.Data, ListingBytes+MaxLargeResultBytes+2*MaxAllEventBytes) // with room for the last outcome
 }

@@ -118,13 +118,3 @@ func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
 	}
 	return nil
 }
-
-// ReadUnder reports whether these rules can decode all entries of the last submission.
-func (s *Splitter) ReadUnder(rules Rules) bool {
-	for i := range s.Legs {
-		if rules <= unreadableUpTo(&s.Header, &s.Legs[i]) {
-			return false
-		}
-	}
-	return true
-}

@@ -5,6 +5,6 @@ export { HarborlineError } from "./errors.js";
 export { parseJson, stringifyJson } from "./json.js";
 export { type Chain, type Genesis, Network } from "./network.js";
 export type * from "./options.js";
-export { ethereumAccount, passkeyAccount } from "./signers.js";
-export { type Amount, type Draft, type Leg, type Message, type PasskeyAssertion, Submission } from "./submission.js";
+export { ethereumAccount, passkeyAccount, type PasskeyAssertion } from "./signers.js";
+export { type Amount, type Draft, type Leg, type Message, Submission } from "./submission.js";
 export type { TypedData } from "./typed.js";

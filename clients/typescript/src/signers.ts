@@ -95,12 +95,30 @@ const accountOfPasskeyKey = (key: Uint8Array) => digest("harborline/passkey/1", 
  */
 export const passkeyAccount = (publicKey: Binary): string => accountOfPasskeyKey(passkeyKey(publicKey));
 
-/** Converts the ASN.1 that an authenticator returns to r and the lower s. */
-export const passkeySignature = (der: Binary): Uint8Array =>
-  withLowS(p256, p256.Signature.fromBytes(new Uint8Array(der), "der"));
+/** Reports whether the user has touched the device, and has given a PIN or a fingerprint. */
+function hasVerifiedUser(authenticatorData: Uint8Array): boolean {
+  const presentAndVerified = 0x01 | 0x04;
+  return authenticatorData.length >= 37 && ((authenticatorData[32] ?? 0) & presentAndVerified) === presentAndVerified;
+}
 
-/** The flags for a user who has touched the device, and has given a PIN or a fingerprint. */
-const presentAndVerified = 0x01 | 0x04;
+/** The parts of a browser's AuthenticatorAssertionResponse that a signature needs. */
+export type PasskeyAssertion = Record<"authenticatorData" | "clientDataJSON" | "signature", Binary>;
+
+/** Converts an assertion to the parts of a leg. */
+export function passkeySignature(publicKey: Binary, response: PasskeyAssertion) {
+  const [key, authenticatorData] = [passkeyKey(publicKey), new Uint8Array(response.authenticatorData)];
+  if (!hasVerifiedUser(authenticatorData)) {
+    throw new HarborlineError(
+      "bad_signature",
+      'the passkey has not verified its user: set userVerification: "required"',
+    );
+  }
+  return {
+    signer: accountOfPasskeyKey(key),
+    assertion: { key, authenticatorData, clientData: new Uint8Array(response.clientDataJSON) },
+    signature: withLowS(p256, p256.Signature.fromBytes(new Uint8Array(response.signature), "der")),
+  };
+}
 
 export function verifyPasskey(
   account: string,
@@ -115,8 +133,7 @@ export function verifyPasskey(
   const start = toUtf8(`{"type":"webauthn.get","challenge":"${forUrls}"`);
   return (
     account === accountOfPasskeyKey(key) &&
-    authenticatorData.length >= 37 &&
-    ((authenticatorData[32] ?? 0) & presentAndVerified) === presentAndVerified &&
+    hasVerifiedUser(authenticatorData) &&
     equalBytes(clientData.subarray(0, start.length), start) &&
     p256.verify(signature, concatBytes(authenticatorData, sha256(clientData)), key, { prehash: true, lowS: true })
   );

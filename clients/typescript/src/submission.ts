@@ -9,7 +9,7 @@ import { isRepeatable, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
 import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
-import { type Binary, ethereumSignature, kindOf, passkeyAccount, passkeyKey, passkeySignature } from "./signers.js";
+import { type Binary, ethereumSignature, kindOf, type PasskeyAssertion, passkeySignature } from "./signers.js";
 import { type TypedData, typedData } from "./typed.js";
 import * as wire from "./wire.js";
 
@@ -69,9 +69,6 @@ export interface Draft {
   /** From toDraft: the microseconds, 0 to 999, that the two Dates have no room for. */
   micros?: { expiry: number; notBefore: number };
 }
-
-/** The parts of a browser's AuthenticatorAssertionResponse that a signature needs. */
-export type PasskeyAssertion = Record<"authenticatorData" | "clientDataJSON" | "signature", Binary>;
 
 const noMemo = new Uint8Array();
 const blank = new Uint8Array(64);
@@ -257,18 +254,7 @@ export class Submission {
 
   /** Takes an assertion of the challenge, with the public key that passkeyAccount takes. */
   addPasskeySignature(publicKey: Binary, response: PasskeyAssertion): this {
-    return checkingInput(() => {
-      const assertion = {
-        key: passkeyKey(publicKey),
-        authenticatorData: new Uint8Array(response.authenticatorData),
-        clientData: new Uint8Array(response.clientDataJSON),
-      };
-      return this.#add({
-        signer: passkeyAccount(publicKey),
-        assertion,
-        signature: passkeySignature(response.signature),
-      });
-    });
+    return checkingInput(() => this.#add(passkeySignature(publicKey, response)));
   }
 
   /** Returns the leg as an outside signer signs it, which is without a lane. */

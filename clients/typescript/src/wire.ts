@@ -179,7 +179,10 @@ const changeHead = struct({ kind: uint, revision: uint32, expiry: uint64 });
 const changeFields: Codec<Change> = {
   write(out, value) {
     changeHead.write(out, { ...value, kind: kindOf(value) });
-    if (value.sized) return sizedBody.write(out, value.sized.body);
+    if (value.sized) {
+      sizedBody.write(out, value.sized.body);
+      return;
+    }
     if (value.groups) groups.write(out, value.groups);
     else if (value.suspension) suspension.write(out, value.suspension);
     else if (value.rules) uint.write(out, value.rules);

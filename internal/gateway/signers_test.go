@@ -1,0 +1,42 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire/wiretest"
+)
+
+func TestEachKindOfSignatureIsCheckedBesideTheOthers(t *testing.T) {
+	w := newWorld(t)
+	var forged, honest []*attempt
+	for _, first := range wiretest.Kinds {
+		for _, second := range wiretest.Kinds {
+			s := wiretest.Sign(w.Network, w.sign(time.Minute, add(1), add(2)), first, second)
+			data := codec.Encode(s)
+			s.Legs[len(forged)%2].Signature[5] ^= 1
+			forged, honest = append(forged, w.submit(0, s)), append(honest, w.submitBytes(0, data))
+		}
+	}
+	for i := range honest {
+		require.Equal(t, refusal.BadSignature, w.await(time.Second, forged[i]).Refusal.Code)
+		w.commits(time.Second, honest[i])
+	}
+}
+
+func TestUnsupportedPartsOfALegAreRefusedByName(t *testing.T) {
+	w := newWorld(t)
+	for name, addPart := range wiretest.UnsupportedParts {
+		s := w.sign(time.Minute, add(1), add(2))
+		addPart(&s.Legs[1])
+		no := w.await(time.Second, w.submit(0, wiretest.Sign(w.Network, s, sig.Ed25519, sig.Ed25519))).Refusal
+		require.Equal(t, refusal.Unsupported, no.Code)
+		require.Contains(t, no.Message, name)
+		require.False(t, no.Retryable())
+	}
+}

@@ -1,0 +1,46 @@
+// Package wiretest makes submissions with every kind of signer and every part of a leg.
+package wiretest
+
+import (
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sig/sigtest"
+	"harborline.example/harborline/internal/wire"
+)
+
+// One user of each kind.
+var (
+	Key     = sig.NewKey(sig.Seed{1})
+	Wallet  = sigtest.Wallet{3}
+	Passkey = sigtest.Passkey{4}
+)
+
+// Kinds lists all kinds of signer.
+var Kinds = []sig.Kind{sig.Ed25519, sig.Ethereum, sig.Passkey}
+
+// UnsupportedParts each give a leg a part that has bytes, and no meaning under the rules.
+var UnsupportedParts = map[string]func(*wire.Leg){
+	"account": func(l *wire.Leg) { l.Account = &sig.PublicKey{7} },
+	"calls":   func(l *wire.Leg) { l.MoreCalls = l.Calls() },
+	"pass":    func(l *wire.Leg) { l.Pass = &wire.Pass{Sponsor: sig.PublicKey{8}, Calls: 1} },
+}
+
+// Sign gives each leg in turn to the user of a kind, binds the submission, and has them sign it. It returns s.
+func Sign(n *wire.Network, s *wire.Submission, kinds ...sig.Kind) *wire.Submission {
+	signers := []func() sig.PublicKey{sig.Ed25519: Key.Public, sig.Ethereum: Wallet.Signer, sig.Passkey: Passkey.Signer}
+	for i, kind := range kinds {
+		s.Legs[i].Signer = signers[kind]()
+	}
+	id := s.Bind(n)
+	for i, kind := range kinds {
+		switch leg, digest := &s.Legs[i], s.Header.DigestToSign(id, &s.Legs[i]); kind {
+		case sig.Ed25519:
+			leg.Signature = Key.Sign(digest)
+		case sig.Ethereum:
+			leg.Signature = Wallet.Sign(digest)
+		case sig.Passkey:
+			leg.Assertion = Passkey.Assert(digest)
+			leg.Signature = Passkey.Sign(leg.Assertion)
+		}
+	}
+	return s
+}
