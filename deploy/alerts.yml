@@ -74,8 +74,9 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the leaders' turns give no slot."
           runbook: docs/runbooks.md#leadersmissed
 
+      # Every gateway sees a chain's lag, but only those that get its traffic shed any.
       - alert: ChainLagging
-        expr: min by (chain) (harborline_gateway_chain_lag_slots) > 40 or min by (chain) (harborline_gateway_chain_shed_share) > 0
+        expr: min by (chain) (harborline_gateway_chain_lag_slots) > 40 or max by (chain) (harborline_gateway_chain_shed_share) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -91,8 +92,13 @@ groups:
           summary: "{{ $labels.chain }} is migrating its state, and serves no calls or reads."
           runbook: docs/runbooks.md#chainmigrating
 
+      # Here and in DataDamaged, increase() misses what a node counts before its first scrape. So all that a node has counted
+      # in its first hour raises the alert too.
       - alert: RootsDiverged
-        expr: increase(harborline_executor_dissents_total[1h]) > 0
+        expr: >
+          increase(harborline_executor_dissents_total[1h]) > 0
+          or harborline_executor_dissents_total > 0
+          and on (instance) time() - process_start_time_seconds{job="harborline"} < 3600
         labels: {severity: critical}
         annotations:
           summary: "A peer of {{ $labels.instance }} has signed another state root."
@@ -123,6 +129,14 @@ groups:
           or increase(harborline_sequencer_repaired_pages_total[1h]) > 0
           or increase(harborline_executor_rebuilds_total[1h]) > 0
           or increase(harborline_archive_damaged_segments_total[1h]) > 0
+          or (
+            harborline_storage_damaged_batches_total > 0
+            or harborline_storage_lost_segments_total > 0
+            or harborline_storage_reindexes_total > 0
+            or harborline_sequencer_repaired_pages_total > 0
+            or harborline_executor_rebuilds_total > 0
+            or harborline_archive_damaged_segments_total > 0
+          ) and on (instance) time() - process_start_time_seconds{job="harborline"} < 3600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found stored data damaged."

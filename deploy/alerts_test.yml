@@ -155,3 +155,27 @@ tests:
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="ChainMigrating"}'}
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="ChainMigrating",alertstate="firing"})', exp_samples: [{value: 1}]}
+  # Clients send a chain's traffic to one gateway, so the others shed nothing.
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_gateway_chain_shed_share{instance="gateway:0",chain="pay"}', values: 0x20 0.8x20}
+      - {series: 'harborline_gateway_chain_shed_share{instance="gateway:1",chain="pay"}', values: 0x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="ChainLagging"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="ChainLagging",alertstate="firing"})', exp_samples: [{value: 1}]}
+  # Nodes are down for 75 minutes, and have counted something before their first scrape. The alerts last for an hour.
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_executor_rebuilds_total{instance="executor:pay:0"}', values: 0x20 _x75 1x90}
+      - {series: 'harborline_executor_dissents_total{instance="executor:pay:0"}', values: 0x20 _x75 1x90}
+      - {series: 'harborline_storage_reindexes_total{instance="storage:0"}', values: 1x20 _x75 1x90}
+      - {series: 'harborline_storage_damaged_batches_total{instance="storage:0"}', values: 0x20 _x75 4x90}
+      - {series: 'harborline_sequencer_repaired_pages_total{instance="sequencer:0"}', values: 0x20 _x75 0x90}
+      - {series: 'process_start_time_seconds{job="harborline",instance="executor:pay:0"}', values: -9000x20 _x75 5750x90}
+      - {series: 'process_start_time_seconds{job="harborline",instance="storage:0"}', values: -9000x20 _x75 5750x90}
+      - {series: 'process_start_time_seconds{job="harborline",instance="sequencer:0"}', values: -9000x20 _x75 5750x90}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname=~"DataDamaged|RootsDiverged"}'}
+      - {eval_time: 100m, expr: 'count(ALERTS{alertname="DataDamaged",alertstate="firing"})', exp_samples: [{value: 2}]}
+      - {eval_time: 100m, expr: 'count(ALERTS{alertname="RootsDiverged",alertstate="firing"})', exp_samples: [{value: 1}]}
+      - {eval_time: 180m, expr: 'ALERTS{alertname=~"DataDamaged|RootsDiverged"}'}
