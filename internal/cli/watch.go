@@ -63,8 +63,11 @@ func watchCommand() *cobra.Command {
 				}
 				shown++
 				v := viewWatched(span.Chain, o)
-				if err := in.Print(v, func(w io.Writer) { in.writeWatched(w, v) }); err != nil || shown == count {
-					return err
+				if err := in.Print(v, func(w io.Writer) { in.writeWatched(w, v) }); err != nil {
+					in.note("The output failed: %v\n"+resumeHint, err, o.Slot)
+					return exitWith(exitFailed)
+				} else if shown == count {
+					return nil
 				}
 			}
 			if from = uint64(span.Until) + 1; until != 0 && from > until {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,11 @@ func (i interrupter) Write(p []byte) (int, error) {
 	i.interrupt()
 	return len(p), nil
 }
+
+// fullOutput is a file on a full disk.
+type fullOutput struct{}
+
+func (fullOutput) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
 // watchUntil runs a watch until its context ends, and returns the slot from which it says to go on.
 func (u *user) watchUntil(ctx context.Context, out io.Writer, args ...string) (from client.Slot) {
@@ -47,6 +53,12 @@ func (u *user) requireWatchResumesAfter(chain string, slot client.Slot) {
 	ctx, interrupt := context.WithCancel(u.Context())
 	defer interrupt()
 	require.Greater(u, u.watchUntil(ctx, interrupter{interrupt}, chain, "--from-slot", "1"), slot)
+
+	for _, format := range []string{"--json=false", "--json"} {
+		exit, notes := watch(u.Context(), fullOutput{}, chain, "--from-slot", "1", format)
+		require.Equal(u, exitFailed, exit)
+		require.Contains(u, notes, fmt.Sprintf(resumeHint, slot)+"\n")
+	}
 }
 
 // The gateway proves slot 9.
