@@ -39,6 +39,8 @@ type Bundle struct {
 	Decider  *Chain // the chain whose leg runs last and holds nothing, or nil for none; Prepare chooses one
 	Messages []app.Message
 	Amounts  []app.OpenAmount
+
+	tried []app.Tried // by the dry run that found its messages
 }
 
 // Outcome is how a submission ended.
@@ -147,6 +149,9 @@ func (n *Network) RunTogether(bundles ...Bundle) []*Outcome {
 				outcome.Panic += out.Panic
 			}
 		}
+	}
+	for i, b := range bundles {
+		b.traceBlame(outcomes[i])
 	}
 	return outcomes
 }

@@ -1,6 +1,7 @@
 package apptest
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 
@@ -68,7 +69,7 @@ func (n *Network) discover(b Bundle) (_ Bundle, legs []app.Tried) {
 			}
 		}
 		if reflect.DeepEqual(found, known) {
-			b.Messages = nil
+			b.Messages, b.tried = nil, legs
 			for _, m := range found.Messages {
 				b.Messages = append(b.Messages, app.Message(m))
 			}
@@ -78,4 +79,16 @@ func (n *Network) discover(b Bundle) (_ Bundle, legs []app.Tried) {
 	}
 	n.t.Fatalf("the legs' messages or amounts keep changing one another")
 	return b, legs
+}
+
+// traceBlame passes an abort on to the leg whose failure left the bundle without a message.
+func (b *Bundle) traceBlame(o *Outcome) {
+	refusal, aborted := errors.AsType[*app.Error](o.Err)
+	if !aborted || len(b.tried) != len(b.Legs) {
+		return
+	}
+	culprit := slices.IndexFunc(b.Legs, func(leg Leg) bool { return leg.chain == o.Culprit })
+	if at := dryrun.Starver(b.tried, culprit, refusal.Code); at >= 0 {
+		o.Culprit, o.Err = b.Legs[at].chain, &app.Error{Code: b.tried[at].Code, Detail: b.tried[at].Detail}
+	}
 }

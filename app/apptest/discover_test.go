@@ -62,3 +62,18 @@ func TestDiscoverFollowsValueThroughThreeChains(t *testing.T) {
 	net.Run(net.Discover(all)).MustCommit()
 	require.EqualValues(t, 27, apptest.Query[bank.Balance](chains[0], "balance", bank.Holder{Account: ann}).Balance)
 }
+
+func TestALegThatLacksAFailedLegsMessageIsNotBlamed(t *testing.T) {
+	net, ann := apptest.New(t), apptest.Account("ann")
+	genesis, err := (&bank.Genesis{Trusted: []app.ChainID{1, 2}}).Encode()
+	require.NoError(t, err)
+	soldOut, selling := &app.Error{Code: "sold_out"}, app.New("market", 1)
+	app.Call(selling, "buy", "", func(*app.Context, app.None) (app.None, error) { return app.None{}, soldOut })
+	points, market := net.Add("points", payments.New(), genesis), net.Add("market", selling, nil, apptest.Contended())
+	b := apptest.Bundle{Legs: []apptest.Leg{
+		points.Call(ann, "receive", bank.Flow{Receive: []bank.Remittance{{Chain: market.ID, Amount: 5}}}),
+		market.Call(ann, "buy", nil),
+	}}
+	require.Same(t, market, net.Run(net.Prepare(b)).MustFail(soldOut).Culprit)
+	require.Same(t, market, net.Run(net.Discover(b)).MustFail(soldOut).Culprit)
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 )
 
@@ -15,6 +16,7 @@ import (
 type building struct {
 	from, out     string
 	dryRun, force bool
+	tried         []app.Tried // by the dry run that found the messages
 	expires       time.Duration
 }
 
@@ -122,6 +124,9 @@ func (b *building) run(in *Invocation, file *bundleFile) error {
 		case run != nil && (b.dryRun || (run.Failure() >= 0 && !mayFail)):
 			return in.printDryRun(s, run)
 		case run != nil:
+			if draft.Messages == nil {
+				b.tried = run.Legs
+			}
 			draft.Messages, draft.Decider = run.Messages, run.Decider
 		case client.CodeOf(err) != client.CodeTooLarge:
 			return err
@@ -166,7 +171,7 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 	case b.out != "":
 		return in.save(s, b.out)
 	}
-	return in.submit(s)
+	return in.submit(s, b.tried...)
 }
 
 // ownOf keeps the one signer who is making an offer, if their key is here.

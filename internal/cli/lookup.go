@@ -39,9 +39,9 @@ func lookupCommand() *cobra.Command {
 			return err
 		}
 		if when := viewOutcome(outcome).Time; !when.IsZero() {
-			return in.printOutcome(outcome, ", at "+when.Format(time.RFC3339))
+			return in.printOutcome(viewOutcome(outcome), ", at "+when.Format(time.RFC3339))
 		}
-		return in.printOutcome(outcome, "")
+		return in.printOutcome(viewOutcome(outcome), "")
 	})
 }
 

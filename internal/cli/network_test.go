@@ -98,6 +98,15 @@ func failingSteps(u *user) {
 
 	u.write("poor.toml", strings.ReplaceAll(string(firstBundle), "amount = 500", "amount = 5_000_000"))
 	u.run(exitAborted, "bundle poor.toml", "the leg on payments fails.", "exchange   lacks a message")
+	u.write("starved.toml", `signer = "alice"
+		decider = "payments"
+		legs = [
+			{ chain = "points", call = "receive", args = { receive = [{ chain = "payments", amount = 5_000_000 }] } },
+			{ chain = "payments", call = "send", args = { send = [{ chain = "points", amount = 5_000_000 }] } },
+		]`)
+	starved := runJSON[outcomeView](u, exitAborted, "bundle starved.toml --force")
+	require.Equal(u, []string{"payments", "insufficient"}, []string{starved.Reason.Chain, starved.Reason.Code})
+	u.run(exitAborted, "bundle starved.toml --force", "payments   insufficient", "the log records message_mismatch on points")
 	u.write("unbounded.toml", `amounts = [{ name = "cost", setter = "exchange", max = 5 }]`+"\n"+string(firstBundle))
 	u.run(exitBadInput, "bundle unbounded.toml", "needs a min and a max")
 	u.write("open.toml", `amounts = [{ name = "cost", setter = "exchange", min = 2, max = 5 }]`+"\n"+string(firstBundle))

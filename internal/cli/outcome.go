@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/dryrun"
 )
 
 // reasonView says why something failed.
@@ -96,6 +99,20 @@ type outcomeView struct {
 	Time      time.Time      `json:"time,omitzero"` // the first leg's that has one
 	Reason    *reasonView    `json:"reason,omitempty"`
 	Legs      []committedLeg `json:"legs,omitempty"`
+	// Recorded is the reason in the log, if that only followed from Reason.
+	Recorded *reasonView `json:"recorded_reason,omitempty"`
+}
+
+// traceBlame passes an abort on to the leg whose failure in the dry run left the bundle without a message.
+func (v *outcomeView) traceBlame(legs []client.Leg, tried []app.Tried) {
+	if v.Committed {
+		return
+	}
+	culprit := slices.IndexFunc(legs, func(leg client.Leg) bool { return leg.Chain == v.Reason.Chain })
+	if at := dryrun.Starver(tried, culprit, v.Reason.Code); at >= 0 {
+		cause := client.Reason{Cause: client.Failed, Name: tried[at].Code, Detail: tried[at].Detail}
+		v.Reason, v.Recorded = viewReason(legs[at].Chain, cause), v.Reason
+	}
 }
 
 func viewOutcome(o *client.Outcome) outcomeView {
@@ -116,24 +133,30 @@ func viewOutcome(o *client.Outcome) outcomeView {
 	return v
 }
 
-func (in *Invocation) submit(s *client.Submission) error {
+// submit sends s, and prints its outcome. tried is the dry run that found its messages, if one did.
+func (in *Invocation) submit(s *client.Submission, tried ...app.Tried) error {
 	defer in.outlastHangUp()()
 	sent := time.Now()
 	outcome, err := in.client.Submit(in.ctx, s)
 	if err != nil {
 		return sendFailure(s, err)
 	}
-	return in.printOutcome(outcome, fmt.Sprintf(", after %d ms", time.Since(sent).Milliseconds()))
+	v := viewOutcome(outcome)
+	v.traceBlame(s.Draft().Legs, tried)
+	return in.printOutcome(v, fmt.Sprintf(", after %d ms", time.Since(sent).Milliseconds()))
 }
 
-func (in *Invocation) printOutcome(o *client.Outcome, took string) error {
-	v := viewOutcome(o)
+func (in *Invocation) printOutcome(v outcomeView, took string) error {
 	in.printDone(v, func(w io.Writer) {
 		if v.Committed {
 			fmt.Fprintf(w, "Committed in slot %d%s.\n", v.Slot, took)
 		} else {
 			fmt.Fprintf(w, "Aborted in slot %d%s. No chain was changed.\n", v.Slot, took)
 			fmt.Fprintf(w, "  %-10s %s\n", v.Reason.Chain, v.Reason)
+			if v.Recorded != nil {
+				fmt.Fprintf(w, "  That leg failed in the dry run and sent no message, so the log records %s on %s.\n",
+					v.Recorded.Code, v.Recorded.Chain)
+			}
 			if v.Reason.Retryable {
 				fmt.Fprintln(w, "  The same calls may succeed if they are built and sent again.")
 			}

@@ -22,6 +22,17 @@ func Failure(legs []app.Tried) int {
 	return slices.IndexFunc(legs, func(leg app.Tried) bool { return leg.Code != "" })
 }
 
+// Starver returns the position of the leg that is really to blame when the leg at culprit aborts a bundle with this code,
+// or -1 if the blame is right. A leg that failed in the dry run gave the bundle none of its messages, so their receiver
+// fails too, and may be the first to say so.
+func Starver(legs []app.Tried, culprit int, code string) int {
+	missed := app.ErrMessages.Code
+	if at := Failure(legs); at >= 0 && culprit >= 0 && code == missed && legs[culprit].Code == missed && legs[at].Code != missed {
+		return at
+	}
+	return -1
+}
+
 // DenyHolds fails the legs that their chains would refuse a hold.
 func DenyHolds(h *wire.Header, entry Registry, legs []app.Tried) {
 	for i, ref := range h.Legs {
