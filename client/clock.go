@@ -4,6 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -51,4 +53,26 @@ func defaultNotBefore(n *Network) wire.Time {
 	seen, _ := clockLeads.Load(n.ID)
 	lead, _ := seen.(time.Duration)
 	return wire.TimeOf(time.Now()).Add(-min(lead, n.Params.Lifetime()) - NotBeforeMargin)
+}
+
+// maxLead is how far this machine's clock may be ahead of the log. Past it, a submission could commit and its outcome
+// then be too old to verify, so nothing is sent.
+const maxLead = proof.MaxAge - NotBeforeMargin
+
+// checkLead holds this machine's clock against a gateway's greeting, carried on by a clock that nobody sets.
+func (s sighting) checkLead(now time.Time) error {
+	if lead := now.Sub(s.slot.Add(now.Sub(s.seen))); !s.slot.IsZero() && lead > maxLead {
+		return newError(CodeUnverified, "this computer's clock is %v ahead of the network's, so no answer could be verified: "+
+			"set the clock", lead.Round(time.Second))
+	}
+	return nil
+}
+
+// sightingOf reads a stream's first final header. It needs no proof, since a gateway can only shut itself out with it.
+func sightingOf(finalHeader []byte) sighting {
+	var final wire.FinalHeader
+	if codec.Decode(finalHeader, &final) != nil {
+		return sighting{}
+	}
+	return sighting{final.Header.Time.Std(), time.Now()}
 }

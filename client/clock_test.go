@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -66,6 +67,35 @@ func TestAClientWaitsForTheLogToFollowAStepOfAllClocks(t *testing.T) {
 			} else {
 				requireError(t, err, client.CodeUnverified, false)
 			}
+		})
+	}
+}
+
+func TestAClientWhoseClockIsTooFastSendsNothing(t *testing.T) {
+	for lead, sends := range map[time.Duration]bool{30 * time.Second: true, 59 * time.Second: false, 90 * time.Second: false} {
+		run(t, lead.String(), func(t *testing.T) {
+			gateways := newFakes(t, commits, commits)
+			for _, g := range gateways {
+				g.header = func() []byte { return codec.Encode(finalHeader(network, finalSlot, time.Now().Add(-lead))) }
+			}
+			_, err := dial(t, gateways, client.Options{}).Submit(t.Context(), build(t, "chain-1"))
+			if sends {
+				require.NoError(t, err)
+				return
+			}
+			require.Zero(t, gateways[0].received.Load()+gateways[1].received.Load())
+			requireError(t, err, client.CodeUnverified, true)
+			require.ErrorContains(t, err, "this computer's clock is "+lead.String()+" ahead")
+		})
+	}
+}
+
+func TestOneGatewayCannotCallAClientsClockWrong(t *testing.T) {
+	for liar := range 2 {
+		run(t, strconv.Itoa(liar), func(t *testing.T) {
+			gateways := newFakes(t, commits, commits)
+			gateways[liar].header = func() []byte { return codec.Encode(finalHeader(network, 1, time.Now().Add(-time.Hour))) }
+			mustCommit(t, dial(t, gateways, client.Options{}), build(t, "chain-1"))
 		})
 	}
 }

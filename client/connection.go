@@ -77,9 +77,13 @@ func (c *connection) serve(patience time.Duration, greeted func()) error {
 			err = c.handle(ctx, &reply)
 		}
 		if err == nil && first {
+			logTime := sightingOf(reply.FinalHeader)
+			if err = logTime.checkLead(time.Now()); err != nil {
+				break
+			}
 			l.socket.Store(socket)
 			greeted()
-			sending.Go(func() { hangUp(c.send(ctx, socket)) })
+			sending.Go(func() { hangUp(c.send(ctx, socket, logTime)) })
 		}
 	}
 	hangUp(err)
@@ -96,11 +100,14 @@ func (c *connection) handle(ctx context.Context, reply *frame.Reply) error {
 	return err
 }
 
-// send writes until the stream fails.
-func (c *connection) send(ctx context.Context, socket *frame.Socket) error {
+// send writes until the stream fails, or this machine's clock jumps too far ahead.
+func (c *connection) send(ctx context.Context, socket *frame.Socket, logTime sighting) error {
 	var f frame.Request
 	for {
 		began := time.Now()
+		if err := logTime.checkLead(began); err != nil {
+			return err
+		}
 		busy, more := c.dispatcher.fill(c.link, &f)
 		requests := len(f.Submits) + len(f.Reads) + len(f.Cancels)
 		if requests > 0 || f.Ping != 0 {

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 )
 
 func (f *fakeCore) socket(t *testing.T, apiKey string) *frame.Socket {
@@ -147,4 +149,15 @@ func TestOnlyATrustedProxyIsBelievedAboutTheCaller(t *testing.T) {
 		require.Equal(t, http.StatusTooManyRequests, status("198.51.100.2, 198.51.100.1"), "a caller's own claim")
 		require.NoError(t, ws.CloseNow())
 	}
+}
+
+func TestASocketGreetsWithTheTimeOfALogThatRuns(t *testing.T) {
+	f := serve(t)
+	first := func(*frame.Reply) bool { return true }
+	socket := f.socket(t, "")
+	require.NoError(t, socket.Send(&frame.Request{Ping: 1}))
+	require.Equal(t, f.header, awaitReply(t, socket, first).FinalHeader)
+
+	stopped := wire.FinalHeader{Header: wire.BlockHeader{Slot: 1, View: 1, Time: wire.TimeOf(time.Now().Add(-time.Hour))}}
+	require.False(t, isCurrent(codec.Encode(&stopped)), "a client would take the outage for a fault of its clock")
 }

@@ -9,9 +9,12 @@ import (
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/gateway/view"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -73,7 +76,8 @@ type stream struct {
 	memory  *access.Lease
 	posted  atomic.Int64 // bytes
 
-	reads map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
+	reads   map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
+	greeted bool                      // it has had its first reply; only the sender uses this
 }
 
 // serveStream returns nil once the client has closed its side and has had all its answers. If the gateway ends the
@@ -313,10 +317,19 @@ func (st *stream) sendAll(b batch) (changes uint32, _ error) {
 		}
 		if r.news, rest = rest[:count], rest[count:]; judged {
 			r.finalHeader = st.core.FinalHeader()
+		} else if !st.greeted && isCurrent(st.core.FinalHeader()) {
+			r.finalHeader = st.core.FinalHeader() // by which the client checks its clock before it sends anything
 		}
+		st.greeted = true
 		r.changes = st.network.Registry().Changes // after the header, which must not have more
 		if err := st.send(&r); err != nil || len(rest) == 0 {
 			return r.changes, err
 		}
 	}
+}
+
+// isCurrent reports whether a final header shows the present, and not the start of an outage.
+func isCurrent(finalHeader []byte) bool {
+	var final wire.FinalHeader
+	return codec.Decode(finalHeader, &final) == nil && time.Since(final.Header.Time.Std()) < proof.MaxAge/2
 }

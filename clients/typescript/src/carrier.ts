@@ -1,8 +1,11 @@
 // How submissions and reads reach a gateway: on its stream, or as calls of a transport that the program has given.
 
+import { timestampMs } from "@bufbuild/protobuf/wkt";
 import type { Client } from "@connectrpc/connect";
 
 import type { Place, ProvisionalLeg } from "./answers.js";
+import { Greeting } from "./clock.js";
+import { Unsent } from "./errors.js";
 import { type GatewayService, type Progress, type ReadRequest, Stage } from "./gen/harborline/v1/gateway_pb.js";
 import type { Network } from "./network.js";
 import type { Claim } from "./proof/ending.js";
@@ -59,14 +62,29 @@ export function endingOf({ outcomes, signedAbsences, logProofs, finalHeader }: P
 
 /** Makes one call for each request. */
 export class Calls implements Carrier {
+  #greeting: Greeting | undefined;
+
   constructor(
     private readonly network: Network,
     private readonly rpc: Client<typeof GatewayService>,
   ) {}
 
   follow(submission: Submission, _: boolean, { signal }: Life): () => Promise<Report> {
-    const reports = reportsOf(this.rpc.follow({ submission: submission.encoded }, { signal }));
+    const reports = this.#reports(submission.encoded, signal);
     return async () => (await reports.next()).value;
+  }
+
+  async *#reports(submission: Uint8Array, signal: AbortSignal): AsyncGenerator<Report, never> {
+    if (!this.#greeting || this.#greeting.clockFault) this.#greeting = await this.#greet(signal);
+    const fault = this.#greeting?.clockFault;
+    if (fault) throw new Unsent("unverified", fault, { retryAfterMs: 20 });
+    return yield* reportsOf(this.rpc.follow({ submission }, { signal }));
+  }
+
+  /** Stands in for a stream's first reply. A gateway that does not work is left to say so when it gets the submission. */
+  async #greet(signal: AbortSignal): Promise<Greeting | undefined> {
+    const status = await this.rpc.status({}, { signal }).catch(() => undefined);
+    return status?.ready && status.time ? new Greeting(timestampMs(status.time)) : undefined;
   }
 
   async read({ mode, slot, questions }: Read, { signal }: Life): Promise<Answer> {

@@ -2,6 +2,7 @@
 // behind, by which every submission would have expired.
 
 import type { Network } from "./network.js";
+import { maxAgeMs } from "./proof/judge.js";
 
 /** How far this machine's clock may be ahead of the log, unnoticed, without delaying a submission. */
 const marginMs = 2_000;
@@ -49,3 +50,21 @@ export function nowMs(network: Network): number {
 
 /** How long a step of the sequencers' clocks must last before slots follow it. */
 export const stepDoubtMs = (stepMs: number): number => Math.min(stepMs, Math.max(5_000, stepMs / 100), 60_000);
+
+/** Past this lead of the clock, a submission could commit and its outcome then be too old to verify. */
+const maxLeadMs = maxAgeMs - marginMs;
+
+/** The log's time by one gateway's word. It needs no proof, since a gateway can only shut itself out with it. */
+export class Greeting {
+  readonly #seenMs = performance.now();
+
+  constructor(private readonly logMs: number) {}
+
+  /** Says why nothing may be sent, if this machine's clock is too far ahead now. */
+  get clockFault(): string | undefined {
+    const leadMs = Date.now() - (this.logMs + performance.now() - this.#seenMs);
+    if (leadMs <= maxLeadMs) return undefined;
+    const lead = `${Math.round(leadMs / 1000)} s`;
+    return `this computer's clock is ${lead} ahead of the network's, so no answer could be verified: set the clock`;
+  }
+}

@@ -3,11 +3,13 @@
 import { platform } from "#platform";
 import { bytesToHex } from "@noble/hashes/utils.js";
 
+import { Greeting } from "../clock.js";
 import { decode, encode, toUtf8 } from "../codec.js";
 import { messageOf, must } from "../errors.js";
 import type { Socket } from "../platform/platform.js";
 import type { Claim } from "../proof/ending.js";
 import { showPlace } from "../proof/show.js";
+import * as wire from "../wire.js";
 import * as frames from "./frames.js";
 
 /** A frame leaves once it has this much, so that the gateway works on a burst while the rest is being signed. */
@@ -65,6 +67,7 @@ export class Connection {
   /** Requests wait for a first reply, so that those meant for a dead gateway are known not to have been sent. */
   #state: "greeting" | "open" | "closed" = "greeting";
   #finalHeader: Uint8Array = new Uint8Array();
+  #greeting: Greeting | undefined;
   #idle = 0;
   #silent = 0;
   /** By the socket, at the last whole message or check. */
@@ -156,6 +159,11 @@ export class Connection {
 
   #flush(): void {
     if (this.#state !== "open") return;
+    const message = this.#greeting?.clockFault;
+    if (message) {
+      this.#close({ code: "unverified", message, chain: "", retryAfterMs: 20 });
+      return;
+    }
     while (this.#unsent.size + this.#cancels.length > 0 && this.#socket.backlog() < maxBacklogBytes) {
       this.#socket.send(encode(frames.request, this.#takeFrame()));
     }
@@ -181,6 +189,9 @@ export class Connection {
     if (this.#state === "closed") return;
     try {
       const reply = decode(frames.reply, message);
+      if (this.#state === "greeting" && reply.finalHeader.length > 0) {
+        this.#greeting = new Greeting(Number(decode(wire.finalHeader, reply.finalHeader).header.time / 1000n));
+      }
       this.#deliver(reply);
       if (reply.end[0]) {
         this.#close(reply.end[0]);

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { createConnectTransport } from "@connectrpc/connect-web";
+
 import { noteLogTime } from "../../src/clock.js";
 import { Client, type Draft, Key, type Place, Submission } from "../../src/index.js";
 import { asSent, balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
@@ -32,6 +34,26 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
     );
     const roots = await client.roots("payments", outcome.slot, 1);
     assert.ok(roots.some((executor) => executor?.roots[0]?.root === outcome.legs[0]?.root));
+  });
+
+  test("a client whose clock is too fast pays nothing, and says why", async (t) => {
+    const shop = Key.generate();
+    const byCalls = { transport: (baseUrl: string) => createConnectTransport({ baseUrl }) };
+    for (const options of [{}, byCalls]) {
+      const connected = await Client.connect(genesis, { ...options, retryForMs: 200 });
+      await connected.submit(connected.build(payTwice(bob, 1, 1), alice));
+      const trueNow = Date.now.bind(Date);
+      const clock = t.mock.method(Date, "now", () => trueNow() + 90_000);
+      for (const own of [connected, await Client.connect(genesis, { ...options, retryForMs: 200 })]) {
+        await assert.rejects(own.submit(own.build(payTwice(shop, 1, 1), alice)), {
+          code: "unverified",
+          refused: true,
+          message: /this computer's clock is 9\d s ahead/,
+        });
+      }
+      clock.mock.restore();
+    }
+    assert.deepEqual(await amounts(shop), [0, 0]);
   });
 
   test("a failing leg aborts the bundle", async () => {
