@@ -76,6 +76,18 @@ func Bugs() ([]Bug, error) {
 // Edits lists all that the bug changes.
 func (b *Bug) Edits() []Edit { return append([]Edit{b.Edit}, b.Also...) }
 
+// Compile builds the packages that the bug and its lies edit.
+func (b *Bug) Compile(ctx context.Context, root string) error {
+	edits, packages := append(b.Edits(), b.Lies...), []string(nil)
+	for _, e := range edits {
+		packages = append(packages, "./"+filepath.Dir(e.File))
+	}
+	if out, err := goWith(ctx, root, edits, "build", packages...); err != nil {
+		return fmt.Errorf("%w\n%s", err, out)
+	}
+	return nil
+}
+
 // RunTest is Simulate for a bug that has a Test.
 func (b *Bug) RunTest(ctx context.Context, root, _ string) (string, error) {
 	names := strings.Join(b.Checks, "|")

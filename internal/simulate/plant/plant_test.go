@@ -27,3 +27,20 @@ func TestTheFastEditsStillFitTheirFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, files["internal/sig/key.go"], "stamp(p, digest) == signature")
 }
+
+func TestEveryBugCompiles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs the compiler once for each bug")
+	}
+	bugs, err := plant.Bugs()
+	require.NoError(t, err)
+	for _, bug := range bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, bug.Compile(t.Context(), "../../.."))
+		})
+	}
+	broken := bugs[0]
+	broken.New += "\nnoSuchName()\n"
+	require.Error(t, broken.Compile(t.Context(), "../../.."))
+}
