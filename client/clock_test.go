@@ -77,6 +77,7 @@ func TestAClientWhoseClockIsTooFastSendsNothing(t *testing.T) {
 			gateways := newFakes(t, commits, commits)
 			for _, g := range gateways {
 				g.header = func() []byte { return codec.Encode(finalHeader(network, finalSlot, time.Now().Add(-lead))) }
+				g.greeting = g.header
 			}
 			_, err := dial(t, gateways, client.Options{}).Submit(t.Context(), build(t, "chain-1"))
 			if sends {
@@ -94,7 +95,7 @@ func TestOneGatewayCannotCallAClientsClockWrong(t *testing.T) {
 	for liar := range 2 {
 		run(t, strconv.Itoa(liar), func(t *testing.T) {
 			gateways := newFakes(t, commits, commits)
-			gateways[liar].header = func() []byte { return codec.Encode(finalHeader(network, 1, time.Now().Add(-time.Hour))) }
+			gateways[liar].greeting = func() []byte { return codec.Encode(finalHeader(network, 1, time.Now().Add(-time.Hour))) }
 			mustCommit(t, dial(t, gateways, client.Options{}), build(t, "chain-1"))
 		})
 	}

@@ -147,6 +147,7 @@ type fakeGateway struct {
 	changes     uint32            // that its stream says the registry has had
 	registry    func() *pb.RegistryResponse
 	header      func() []byte
+	greeting    func() []byte // the final header of a stream's first reply, which a gateway leaves out unless it is current
 	editReading func(i int, r *wire.SignedReading)
 	lookup      *signedOutcome
 	openAt      *pb.Place // is what Lookup says instead
@@ -191,12 +192,17 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 			})
 		}
 	}()
-	for err == nil {
+	for first := true; err == nil; first = false {
 		reply := new(frame.Reply)
 		select {
 		case reply = <-replies:
 		case reply = <-g.unasked:
 		case <-time.After(40 * time.Millisecond):
+		}
+		if first && g.greeting != nil {
+			reply.FinalHeader = g.greeting()
+		} else if first {
+			reply.FinalHeader = nil
 		}
 		err = errors.Join(g.thawed(ctx), socket.Send(reply))
 	}
