@@ -87,9 +87,9 @@ type program struct {
 	description Description
 	genesis     func(*Context, []byte) error
 	migration   []MigrationStep
-	repair      []MigrationStep
+	repair      *Application
 	calls       map[string]binder
-	legacyCalls map[string]binder // nil if they are the same
+	replayed    [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
 	queries     map[string]binder
 	runs        map[string]bool        // the packages that declare its calls, its queries or its genesis
 	reserved    func(data []byte) bool // the messages that only SendReserved sends
@@ -161,10 +161,6 @@ func (a *Application) ReserveMessages(matches func(data []byte) bool) {
 	before := a.reserved
 	a.reserved = func(data []byte) bool { return matches(data) || (before != nil && before(data)) }
 }
-
-// ReplayLegacyWith has the slots that release 0.1.0 ordered run the calls of old instead. Like View.Legacy, it is only
-// for code that has changed without a new version of its application: here by gaining a call, or other arguments.
-func (a *Application) ReplayLegacyWith(old *Application) { a.legacyCalls = old.calls }
 
 // Call declares a call with arguments A and result R, both JSON. The arguments must name known fields, each once
 // and in its exact case. It panics if the name is taken.

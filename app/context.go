@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
 )
@@ -38,8 +39,9 @@ type View struct {
 	chain ChainID
 	time  wire.Time
 	rules wire.Rules
-	fuel  int64  // what is left
-	doom  *Error // once set, the call has failed whatever it goes on to do
+	carrier
+	fuel int64  // what is left
+	doom *Error // once set, the call has failed whatever it goes on to do
 
 	origin
 	earlier  []*Application
@@ -47,6 +49,8 @@ type View struct {
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts
 }
+
+type carrier = quirk.Carrier
 
 // memory is what one run passes on to the next, so that its keys and small values take no allocation each.
 type memory struct {
@@ -64,13 +68,6 @@ func (v *View) view() *View { return v }
 
 // Chain is the chain's own id.
 func (v *View) Chain() ChainID { return v.chain }
-
-// Legacy reports whether the call is being replayed from a slot that release 0.1.0 ordered. Only code that ran in
-// such slots, and has changed without a new version of its application, has to ask.
-func (v *View) Legacy() bool { return v.rules.Legacy() }
-
-// Since3 is like Legacy, and reports whether the call's slot has version 3 of the network's rules or a later one.
-func (v *View) Since3() bool { return v.rules.Since3() }
 
 // Time is, for a call, that of the latest slot that had anything for this chain. A leg commits with the time at
 // which it said yes. Until then, calls with a later time wait for its keys, unless both only read a key or both only
@@ -115,7 +112,7 @@ func (v *View) access(key string) {
 
 func (v *View) fitsItsTable(key string) bool {
 	name, own, _ := strings.Cut(key, "/")
-	return v.Since3() && len(name) <= wire.MaxNameBytes && len(own) <= MaxKeyBytes
+	return !quirk.Of(v).ShortKeys && len(name) <= wire.MaxNameBytes && len(own) <= MaxKeyBytes
 }
 
 func (v *View) burn(fuel int) {
@@ -206,7 +203,7 @@ func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Erro
 //
 // On a chain with a bank it refuses a message that reads as a payment, which the other chain would take for locked value.
 func (c *Context) Send(to ChainID, data []byte) error {
-	if p := c.program; p != nil && p.reserved != nil && c.Since3() && p.reserved(data) {
+	if p := c.program; p != nil && p.reserved != nil && !quirk.Of(c).UnguardedNames && p.reserved(data) {
 		return c.fail(ErrMessages.Withf("the message to chain %d would pass for a payment: give its fields other names", to))
 	}
 	return c.SendReserved(to, data)

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func (c *Context) Emit(name string, value any) {
 	}
 	c.emitted += len(data)
 	switch large := len(name) > wire.MaxNameBytes || len(data) > wire.MaxEventBytes; {
-	case c.Legacy() && (large || len(c.events) == legacyEvents):
+	case (large || len(c.events) == legacyEvents) && quirk.Of(c).FewEvents:
 		c.stop(ErrTooLarge.Withf("a call may emit %d events of %d bytes", legacyEvents, wire.MaxEventBytes))
 	case large || len(c.events) == wire.MaxEvents || c.emitted > wire.MaxAllEventBytes:
 		c.stop(ErrTooLarge.Withf("a call may emit %d events of %d bytes each, and %d bytes in all",

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"harborline.example/harborline/app/internal/appjson"
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -77,11 +78,7 @@ func (a *Application) DecodeCall(name string, args []byte) *Decoded {
 
 // DecodeCallWithin is DecodeCall, but gives up and returns nil where the Bytes of its result would pass a limit.
 func (a *Application) DecodeCallWithin(name string, args []byte, limit int) *Decoded {
-	calls := a.calls
-	if a.rules.Legacy() && a.legacyCalls != nil {
-		calls = a.legacyCalls
-	}
-	return a.decode(calls[name], args, wire.MaxResultBytes, limit)
+	return a.decode(a.callsInForce()[name], args, wire.MaxResultBytes, limit)
 }
 
 // DecodeQuery is DecodeCall for a query.
@@ -98,11 +95,11 @@ func (a *Application) decode(bind binder, args []byte, maxResult, limit int) (d 
 			d = &Decoded{err: ErrPanic}
 		}
 	}()
-	most := math.MaxInt
-	if a.rules.Since3() {
-		most = MaxDecodedBytes
+	most, quirks := MaxDecodedBytes, quirk.Of(quirk.Under(a.rules))
+	if quirks.UnboundedDecoding {
+		most = math.MaxInt
 	}
-	d, size, err := bind(jsonMode(a.rules), args, min(limit, most))
+	d, size, err := bind(jsonMode(quirks), args, min(limit, most))
 	switch tooLarge := errors.Is(err, appjson.ErrTooLarge); {
 	case tooLarge && limit < most:
 		return nil
@@ -164,7 +161,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 		return Result{Err: d.err}
 	}
 	fuel := ctx.fuel
-	ctx.rules = d.rules
+	ctx.rules, ctx.carrier = d.rules, quirk.Under(d.rules)
 	defer func() {
 		if cause := recover(); cause != nil {
 			result = Result{Err: ErrPanic}
@@ -195,10 +192,10 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 	return result
 }
 
-// haltedBy is the error of a run that was unwound. Before version 3 it could be too long for a report.
+// haltedBy is the error of a run that was unwound.
 func (c *Context) haltedBy() *Error {
-	if c.rules.Since3() {
-		return refusal(c.doom)
+	if quirk.Of(c).UnclippedErrors {
+		return c.doom
 	}
-	return c.doom
+	return refusal(c.doom)
 }

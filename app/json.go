@@ -5,26 +5,28 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // DecodeJSON reads JSON, such as genesis data, into the value that into points at, by the rules for arguments. Use
 // it in place of encoding/json, whose results can change with the version of Go.
-func (v *View) DecodeJSON(data []byte, into any) error { return jsonMode(v.rules).Decode(data, into) }
+func (v *View) DecodeJSON(data []byte, into any) error {
+	return jsonMode(quirk.Of(v)).Decode(data, into)
+}
 
 // DecodeJSONPrefix is DecodeJSON for a value that other bytes follow, which it returns.
 func (v *View) DecodeJSONPrefix(data []byte, into any) (rest []byte, err error) {
-	return jsonMode(v.rules).DecodePrefix(data, into)
+	return jsonMode(quirk.Of(v)).DecodePrefix(data, into)
 }
 
-func jsonMode(rules wire.Rules) appjson.Mode {
+func jsonMode(quirks *quirk.Set) appjson.Mode {
 	switch {
-	case rules.Since3():
-		return appjson.Exact
-	case rules.Legacy():
+	case quirks.LibraryJSON:
 		return appjson.Legacy
+	case quirks.RoundedJSON:
+		return appjson.Strict
 	}
-	return appjson.Strict
+	return appjson.Exact
 }
 
 func (v *View) encodeJSON(value any) ([]byte, error) {
@@ -34,7 +36,7 @@ func (v *View) encodeJSON(value any) ([]byte, error) {
 	case err == nil:
 		m.buf = data
 		return m.values.Clone(data), nil
-	case v.Legacy():
+	case quirk.Of(v).LibraryJSON:
 		// With GOEXPERIMENT=jsonv2, json.RawMessage is another name for jsontext.Value.
 		name := strings.ReplaceAll(fmt.Sprintf("%T", value), "jsontext.Value", "json.RawMessage")
 		return nil, ErrFailed.Withf("a %s cannot be written as JSON", name)

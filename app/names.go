@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"harborline.example/harborline/internal/quirk"
 )
 
 // Tables are variables of a package, and belong to no one Application. A program also has those of the packages that it
@@ -124,7 +126,7 @@ func (d *declaration) rivalHolds(key []byte) bool {
 
 // guard stops a call or a genesis that uses a key which is another package's. A migration may, to move the entries.
 func (d *declaration) guard(v *View, key []byte) {
-	if d == nil || d.rivals.Load() == nil || v.program == nil || !v.Since3() {
+	if d == nil || d.rivals.Load() == nil || v.program == nil || quirk.Of(v).UnguardedNames {
 		return
 	}
 	if d.yieldsTo(v.program, v.earlier, func(rival *declaration) bool { return rival.holds(key) }) != nil {
@@ -139,7 +141,7 @@ func (d *declaration) taken() *Error {
 // raw is guard for a key that comes without its table, and returns it. A key of a public table passes, unless it could
 // as well be of a table that a running package has declared.
 func (v *View) raw(key string) string {
-	if v.program == nil || v.reserves || !v.Since3() {
+	if v.program == nil || v.reserves || quirk.Of(v).UnguardedNames {
 		return key
 	}
 	name, own, inTable := strings.Cut(key, "/")

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+
+	"harborline.example/harborline/internal/quirk"
 )
 
 // keyspace makes the keys of one table: its name, a slash, and the encoding of a K.
@@ -149,7 +151,7 @@ func (t Table[K, V]) Get(r Reader, key K) (V, bool) {
 // decode reports whether a stored value is one of this table's.
 func (t Table[K, V]) decode(view *View, data []byte) (V, bool) {
 	body, ok := bytes.CutPrefix(data, legacyHeader)
-	if !ok && !view.Legacy() {
+	if !ok && !quirk.Of(view).UntypedValues {
 		body, ok = bytes.CutPrefix(data, t.header)
 	}
 	value, err := t.value.decode(body)
@@ -159,7 +161,7 @@ func (t Table[K, V]) decode(view *View, data []byte) (V, bool) {
 // Set stores an entry.
 func (t Table[K, V]) Set(ctx *Context, key K, value V) {
 	header := t.header
-	if ctx.Legacy() {
+	if quirk.Of(ctx).UntypedValues {
 		header = legacyHeader
 	}
 	at, m := t.keyIn(&ctx.View, key), ctx.memory

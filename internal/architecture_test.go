@@ -27,7 +27,7 @@ var layers = [][]string{
 		"internal/display",
 	},
 	{"internal/wire", "internal/proof", "internal/refusal"},
-	{"internal/node", "app"},
+	{"internal/node", "internal/quirk", "app"},
 	{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
 		"internal/resolve", "internal/state",
@@ -103,7 +103,7 @@ func TestImportsPointOneWay(t *testing.T) {
 			}
 			require.LessOrEqual(t, layerOf(t, target), layerOf(t, dir), "%s imports %s", path, target)
 			if within(dir, []string{"apps"}) > 0 {
-				require.Positive(t, within(target, []string{"app", "apps"}), "%s imports %s", path, target)
+				require.Positive(t, within(target, []string{"app", "apps", "internal/quirk"}), "%s imports %s", path, target)
 			}
 		}
 	})

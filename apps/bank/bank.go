@@ -15,6 +15,7 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // Refusals. A balance that is too low gives app.ErrInsufficient.
@@ -147,7 +148,7 @@ func receive(ctx *app.Context, list []Remittance) error {
 			if escrow.TakeAmount(ctx, r.Chain, amount) != nil {
 				return untrusted(ctx, r.Chain, amount)
 			}
-		case amount.Max() > MaxClaim-claimed && !ctx.Legacy():
+		case amount.Max() > MaxClaim-claimed && !quirk.Of(ctx).UnboundedClaims:
 			return ErrClaimLimit.Withf("a leg may receive %d from trusted chains; use several bundles", MaxClaim)
 		default:
 			claimed += amount.Max()
@@ -161,7 +162,7 @@ func receive(ctx *app.Context, list []Remittance) error {
 }
 
 func untrusted(ctx *app.Context, chain app.ChainID, amount app.Amount) error {
-	if ctx.Legacy() {
+	if quirk.Of(ctx).TerseUntrusted {
 		return ErrUntrusted.Withf("chain %d may return only what was sent to it", chain)
 	}
 	return ErrUntrusted.Withf("chain %d may return only what was sent to it: see the query %s%s", chain, QueryReturnable, boundNote(amount))

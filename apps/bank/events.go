@@ -1,6 +1,9 @@
 package bank
 
-import "harborline.example/harborline/app"
+import (
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/quirk"
+)
 
 // The events of every application with a bank, with the types of their data. Who paid is the outcome's signer.
 const (
@@ -9,9 +12,9 @@ const (
 	EventReceive  = "receive"  // Remittance, whose Chain is the sending one
 )
 
-// Announce emits an event that release 0.1.0 did not, unless the call is being replayed from one of its slots.
+// Announce is Context.Emit for the events that the bundled applications lack in the oldest slots. New code needs only Emit.
 func Announce(ctx *app.Context, name string, value any) {
-	if !ctx.Legacy() {
+	if !quirk.Of(ctx).Unannounced {
 		ctx.Emit(name, value)
 	}
 }

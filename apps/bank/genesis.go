@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/quirk"
 )
 
 const (
@@ -111,7 +112,7 @@ func (e Extension) load(ctx *app.Context, data []byte) error {
 const MaxGenesisValue = 4_000_000_000_000_000_000
 
 func (g *Genesis) fund(ctx *app.Context) error {
-	if n := uint64(len(g.Accounts)); ctx.Since3() && n > 0 && g.Balance > MaxGenesisValue/n {
+	if n := uint64(len(g.Accounts)); n > 0 && g.Balance > MaxGenesisValue/n && !quirk.Of(ctx).UnboundedGenesis {
 		return fmt.Errorf("%d accounts with %d each have more than %d in all", n, g.Balance, MaxGenesisValue)
 	}
 	for _, account := range g.Accounts {

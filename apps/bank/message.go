@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // Message is what a bundle's header must list for a payment between chains.
@@ -79,7 +80,7 @@ func ReceivePayment(ctx *app.Context, from app.ChainID) (payee app.Account, _ ap
 }
 
 func receiveNote(ctx *app.Context, from app.ChainID) (n note, _ error) {
-	if !ctx.Since3() {
+	if quirk.Of(ctx).LoosePayments {
 		err := ctx.ReceiveJSON(from, &n)
 		return n, err
 	}

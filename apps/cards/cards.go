@@ -67,7 +67,7 @@ func New() *app.Application {
 	app.Emits[bank.Payment](a, EventBond, "A turn whose secret was revealed got its bond back.")
 	app.Emits[Deal](a, EventDeal, "A round's cards were dealt.")
 	app.Emits[bank.Payment](a, EventPayout, "A round paid a player.")
-	a.ReplayLegacyWith(newLegacy())
+	a.ReplayWith(1, newLegacy())
 	return a
 }
 

@@ -69,9 +69,9 @@ func (t turn) revealed() bool { return len(t.Secret) == len(Bytes32{}) }
 const revealRoom = 176
 
 // keepRoom has a round that fills take up the state that its reveals need. A chain whose state is full refuses all growth,
-// and a player who cannot reveal in time loses the bond. Before version 3 of the rules no room was kept.
-func (r *round) keepRoom(ctx *app.Context) {
-	for i := 0; i < len(r.Turns) && ctx.Since3(); i++ {
+// and a player who cannot reveal in time loses the bond.
+func (r *round) keepRoom() {
+	for i := range r.Turns {
 		r.Turns[i].Secret = make([]byte, revealRoom)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // table takes turns for one round after another. Full rounds wait apart from it, so nobody can stall it.
@@ -78,7 +79,9 @@ func move(ctx *app.Context, m Move) (Moved, error) {
 	if t.Open.full() {
 		id := RoundID{m.Table, t.Number}
 		t.Open.Deadline = ctx.Time().Add(RevealTime).UnixMilli()
-		t.Open.keepRoom(ctx)
+		if !quirk.Of(ctx).NoPadding {
+			t.Open.keepRoom()
+		}
 		rounds.Set(ctx, id, t.Open)
 		ctx.Emit(EventRoundFull, id)
 		t.nextRound()

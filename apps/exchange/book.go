@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // Each side of a book is one list in price-time order, cut into pages of one key each. The market lists the pages.
@@ -92,7 +93,7 @@ func (m *market) pageKey(id uint64) string {
 	return string(binary.AppendUvarint(append(append(make([]byte, 0, 16), "page/"...), m.ID), id))
 }
 
-// From version 3 of the rules on, an order that rests has its page padded: as many zeros follow the orders as they have
+// An order that rests has its page padded: as many zeros follow the orders as they have
 // bytes. A cancel then frees as much as a new key for its owner's balance takes, so a full state does not refuse it.
 // Nothing else pads a page, or a full state would refuse that.
 
@@ -127,7 +128,7 @@ func (m *market) addPage(ctx *app.Context, side Side, index int, p page) {
 	bound := side.rank(p.price(p.count() - 1))
 	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, m.NextPage), uint32(bound))
 	m.Pages[side] = slices.Concat(m.Pages[side][:index*entryBytes], entry, m.Pages[side][index*entryBytes:])
-	m.store(ctx, side, index, p, ctx.Since3())
+	m.store(ctx, side, index, p, !quirk.Of(ctx).NoPadding)
 	m.save(ctx)
 }
 
@@ -153,7 +154,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 		m.addPage(ctx, side, index, p[:half])
 		index, p = index+1, p[half:]
 	}
-	m.store(ctx, side, index, p, ctx.Since3())
+	m.store(ctx, side, index, p, !quirk.Of(ctx).NoPadding)
 	return true, takeMargin(ctx, o.owner, o.margin*o.size)
 }
 

@@ -75,8 +75,8 @@ func New() *app.Application {
 	app.Emits[TakenOver](a, EventLiquidation, "The signer took over a position.")
 	app.Emits[CloseOut](a, EventCloseOut, "A mark ended all positions of a market.")
 	app.Emits[bank.Payment](a, EventPayout, "What a close-out left of a position was paid out.")
-	a.ReplayLegacyWith(newTrading())
-	a.RepairLegacyWith(newRepair())
+	a.ReplayWith(1, newTrading())
+	a.RepairWith(newRepair())
 	return a
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // A market that release 0.1.0 opened is in session 0, and positions that were last written then have no stop. At the
@@ -49,7 +50,7 @@ func giveStops(ctx *app.Context, owner app.Account, markets uint64) error {
 }
 
 func legacyIsCounted(state *app.View) bool {
-	if !state.Since3() {
+	if quirk.Of(state).Unrepaired {
 		return false
 	}
 	counted, _ := legacyCounted.Get(state, app.None{})

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // market is all that every order reads. It is written only when the mark moves or a page comes or goes.
@@ -71,7 +72,7 @@ func openMarkets(ctx *app.Context, g *bank.Genesis) error {
 	}
 	for id := range uint8(Markets) {
 		m := &market{ID: id, Mark: FirstMark(id), Operator: operator}
-		if !ctx.Legacy() {
+		if !quirk.Of(ctx).NoStops {
 			m.Session = 1
 		}
 		for _, side := range []Side{Buy, Sell} {
@@ -108,7 +109,7 @@ func setMark(ctx *app.Context, mark Mark) (app.None, error) {
 	if err := checkPrice(mark.Price); err != nil {
 		return app.None{}, err
 	}
-	if !ctx.Legacy() {
+	if !quirk.Of(ctx).NoStops {
 		m.closeOutBefore(ctx, mark.Price)
 	}
 	m.Mark = mark.Price

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // position is an account's stake in one market. Cash is its margin, less what it paid for lots, plus what it got for
@@ -68,7 +69,7 @@ func (m *market) healthy(p position) bool { return m.equity(p) >= p.lots()*m.mai
 
 func (m *market) replace(ctx *app.Context, before holding, after position) error {
 	key, value := before.key, after.encode()
-	if !ctx.Legacy() {
+	if !quirk.Of(ctx).NoStops {
 		if err := m.uncountLegacy(ctx, before); err != nil {
 			return err
 		}
@@ -115,7 +116,7 @@ func (m *market) release(ctx *app.Context, account app.Account, p *position) err
 func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64, error) {
 	before := m.holding(&ctx.View, o.owner)
 	after := before.plus(position{Size: side.sign() * lots, Cash: lots * (o.margin - side.sign()*o.price)})
-	if after.lots() > MaxSize || !m.healthy(after) || (m.staleQuote(side, o) && !ctx.Legacy()) {
+	if after.lots() > MaxSize || !m.healthy(after) || (m.staleQuote(side, o) && !quirk.Of(ctx).NoStops) {
 		return 0, m.drop(ctx, side, o)
 	}
 	// Also if the position grows, so that it comes out the same in whatever order a group's trades commit.

@@ -112,6 +112,7 @@ func newMarket() *app.Application {
 	app.Query(a, "position", "Returns what an account has here.", func(view *app.View, h bank.Holder) (Position, error) {
 		return Position{shares.Get(view, h.Account), debt.Get(view, h.Account), collateral.Get(view, h.Account)}, nil
 	})
+	replayOldSlots(a)
 	return a
 }
 
@@ -167,9 +168,13 @@ func supply(ctx *app.Context, _ app.None) (Supplied, error) {
 	if paid.Min() == paid.Max() {
 		loss = paid.Max() - gained.Scale(price, priceUnit).Max()
 	}
-	if ctx.Since3() && loss > max(1, paid.Min()/lossParts) {
+	if loss > max(1, paid.Min()/lossParts) {
 		return Supplied{}, ErrFewShares.Withf("supply the price of a whole number of shares: a million cost %d", price)
 	}
+	return issueShares(ctx, paid, gained)
+}
+
+func issueShares(ctx *app.Context, paid, gained app.Amount) (Supplied, error) {
 	ctx.Emit("moved", Move{Asset: paid})
 	return Supplied{gained}, errors.Join(
 		cash.AddAmount(ctx, app.None{}, paid),
@@ -180,13 +185,17 @@ func supply(ctx *app.Context, _ app.None) (Supplied, error) {
 
 func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 	own := shares.Get(ctx, ctx.Signer())
-	value, _ := app.Fixed(own).Scale(currentPrice(ctx), priceUnit).Value()
-	worth, err := ctx.SetAmount(w.Open, value)
+	return app.None{}, redeemShares(ctx, own, currentPrice(ctx), w.Open)
+}
+
+func redeemShares(ctx *app.Context, own, price uint64, open string) error {
+	value, _ := app.Fixed(own).Scale(price, priceUnit).Value()
+	worth, err := ctx.SetAmount(open, value)
 	if err != nil {
-		return app.None{}, err
+		return err
 	}
 	ctx.Emit("moved", Move{Asset: worth})
-	return app.None{}, errors.Join(
+	return errors.Join(
 		shares.Take(ctx, ctx.Signer(), own),
 		allShares.Take(ctx, app.None{}, own),
 		payOut(ctx, worth),
@@ -194,28 +203,35 @@ func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 }
 
 func borrow(ctx *app.Context, _ app.None) (app.None, error) {
-	c := chainsOf(ctx)
-	pledged, err := receive(ctx, c.Collateral)
+	loan, pledged, err := receivePledge(ctx)
 	if err != nil {
 		return app.None{}, err
+	}
+	_ = unposted.Add(ctx, app.None{}, 1) // an error fails the call by itself
+	return app.None{}, lend(ctx, loan, pledged)
+}
+
+// receivePledge takes the collateral, and the pool's appraisal of it.
+func receivePledge(ctx *app.Context) (loan, pledged app.Amount, err error) {
+	c := chainsOf(ctx)
+	if pledged, err = receive(ctx, c.Collateral); err != nil {
+		return loan, pledged, err
 	}
 	var appraisal Appraisal
 	if err := ctx.ReceiveJSON(c.Pool, &appraisal); err != nil {
-		return app.None{}, err
+		return loan, pledged, err
 	}
 	if appraisal.Chain != c.Collateral || appraisal.Amount > pledged.Min()/2 {
-		return app.None{}, ErrCollateral
+		return loan, pledged, ErrCollateral
 	}
-	loan, err := ctx.Amount(appraisal.Open)
-	if err != nil {
-		return app.None{}, err
-	}
+	loan, err = ctx.Amount(appraisal.Open)
+	return loan, pledged, err
+}
+
+func lend(ctx *app.Context, loan, pledged app.Amount) error {
 	owed := loan.ScaleUp(100+feePercent, 100)
 	ctx.Emit("moved", Move{loan, pledged})
-	if ctx.Since3() {
-		_ = unposted.Add(ctx, app.None{}, 1) // an error fails the call by itself
-	}
-	return app.None{}, errors.Join(
+	return errors.Join(
 		allDebt.AddAmount(ctx, app.None{}, owed),
 		debt.AddAmount(ctx, ctx.Signer(), owed),
 		collateral.AddAmount(ctx, ctx.Signer(), pledged),
@@ -250,10 +266,8 @@ func repay(ctx *app.Context, r Repayment) (app.None, error) {
 }
 
 // currentPrice includes every fee so far. Whoever bought at an older price would take a part of others' fees.
-//
-// Slots under older rules of the network replay as they ran, at the posted price.
 func currentPrice(ctx *app.Context) uint64 {
-	if ctx.Since3() && unposted.Get(ctx, app.None{}) > 0 {
+	if unposted.Get(ctx, app.None{}) > 0 {
 		m, _ := accrue(ctx, app.None{})
 		return m.Price
 	}
@@ -262,16 +276,13 @@ func currentPrice(ctx *app.Context) uint64 {
 
 // accrue alone reads the totals. As a transaction it need not wait for the legs that are changing them.
 func accrue(ctx *app.Context, _ app.None) (Market, error) {
-	if ctx.Since3() {
-		_ = unposted.Take(ctx, app.None{}, unposted.Get(ctx, app.None{})) // it holds that much
-	}
+	_ = unposted.Take(ctx, app.None{}, unposted.Get(ctx, app.None{})) // it holds that much
 	m := marketOf(ctx)
 	if m.Shares > 0 {
 		m.Price, _ = app.Fixed(m.Cash+m.Debt).Scale(priceUnit, m.Shares).Value()
-		sharePrice.Set(ctx, app.None{}, m.Price)
-	} else if ctx.Since3() { // an empty market starts afresh
+	} else { // an empty market starts afresh
 		m.Price = priceUnit
-		sharePrice.Set(ctx, app.None{}, m.Price)
 	}
+	sharePrice.Set(ctx, app.None{}, m.Price)
 	return m, nil
 }

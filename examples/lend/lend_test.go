@@ -34,7 +34,9 @@ func newOracle() *app.Application {
 	return a
 }
 
-func newWorld(t *testing.T) world {
+func newWorld(t *testing.T) world { return newWorldWith(t, newMarket()) }
+
+func newWorldWith(t *testing.T, market *app.Application) world {
 	w := world{Network: apptest.New(t)}
 	for i := range 100 {
 		w.users = append(w.users, apptest.Account(fmt.Sprint(i)))
@@ -43,7 +45,7 @@ func newWorld(t *testing.T) world {
 	require.NoError(t, err)
 	w.payments, w.points = w.Add("payments", payments.New(), data), w.Add("points", payments.New(), data)
 	w.pool = w.Add("pool", newOracle(), nil, apptest.Contended())
-	w.lend = w.Add("lend", newMarket(), []byte(`{"asset": 2, "collateral": 1, "pool": 3}`))
+	w.lend = w.Add("lend", market, []byte(`{"asset": 2, "collateral": 1, "pool": 3}`))
 	return w
 }
 

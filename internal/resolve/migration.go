@@ -103,7 +103,7 @@ func migrationRefusal(cfg Config, state State, query string) *app.Error {
 // migrate does a slot's part of a migration. It comes after the slot's verdicts, and before its calls.
 func (c *Chain) migrate() error {
 	m := &c.migration
-	if c.slot == c.cfg.Repaired && len(c.cfg.App.Repair()) > 0 {
+	if c.slot == c.cfg.Repaired && c.cfg.App.Repair() != nil {
 		c.queueMigration(repairVersion)
 	}
 	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 && !c.migratedAlready() {
@@ -148,7 +148,7 @@ func (c *Chain) repairer() *app.Application {
 	if c.migration.versions[0] != repairVersion || c.cfg.Repaired == 0 {
 		return nil
 	}
-	if a := c.application(setting{version: c.cfg.Repairer, rules: c.cfg.App.Rules()}); a != nil && len(a.Repair()) > 0 {
+	if a := c.application(setting{version: c.cfg.Repairer, rules: c.cfg.App.Rules()}); a != nil && a.Repair() != nil {
 		return a
 	}
 	return nil
@@ -164,7 +164,7 @@ func (c *Chain) migrationGoal() string {
 // migrationSteps returns those of the running migration, and their application.
 func (c *Chain) migrationSteps() (*app.Application, []app.MigrationStep, error) {
 	if a := c.repairer(); a != nil {
-		return a, a.Repair(), nil
+		return a, a.Repair().Migration(), nil
 	}
 	version := c.application(setting{version: c.migration.versions[0], rules: c.cfg.App.Rules()})
 	if version == nil {

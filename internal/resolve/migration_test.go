@@ -234,7 +234,7 @@ func TestAnUpgradeDuringARepairWaitsForIt(t *testing.T) {
 		oldNotes.Set(ctx, key, value+1)
 		return nil
 	})
-	l.config.App.RepairLegacyWith(steps)
+	l.config.App.RepairWith(steps)
 	l.config.Repaired, l.config.Repairer = 1, 1
 	l.replica.Configure(l.config)
 	l.step(resolve.Input{})

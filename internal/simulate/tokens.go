@@ -7,6 +7,8 @@ import (
 	"runtime"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/wire"
 )
 
 // The application of every simulated chain is built to be contended. It has a few purses, which are counters that
@@ -175,7 +177,7 @@ type stamp struct {
 // a serial run, so it shows in the call's result. A refusal would only keep the leg out of its group.
 func stampGoesBack(ctx *app.Context, version uint32) bool {
 	last, found := stamps.Get(ctx, app.None{})
-	if ctx.Legacy() {
+	if quirk.Of(ctx) == quirk.Of(quirk.Under(wire.LegacyRules)) {
 		return found
 	}
 	now := stamp{ctx.Time().UnixMicro(), version}

@@ -1,0 +1,37 @@
+package main
+
+import "harborline.example/harborline/app"
+
+// replayOldSlots serves only the chains that ran this example under release 450da15, when it traded at the posted price.
+// Leave this file out of a chain of your own.
+func replayOldSlots(a *app.Application) {
+	old := app.New(a.Name(), a.Version())
+	app.Call(old, "supply", "", func(ctx *app.Context, _ app.None) (Supplied, error) {
+		paid, err := receive(ctx, chainsOf(ctx).Asset)
+		if err != nil {
+			return Supplied{}, err
+		}
+		return issueShares(ctx, paid, paid.Scale(priceUnit, priceOf(ctx)))
+	})
+	app.Call(old, "withdraw", "", func(ctx *app.Context, w Withdrawal) (app.None, error) {
+		own := shares.Get(ctx, ctx.Signer())
+		return app.None{}, redeemShares(ctx, own, priceOf(ctx), w.Open)
+	})
+	app.Call(old, "borrow", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		loan, pledged, err := receivePledge(ctx)
+		if err != nil {
+			return app.None{}, err
+		}
+		return app.None{}, lend(ctx, loan, pledged)
+	})
+	app.Call(old, "repay", "", repay)
+	app.Call(old, "accrue", "", func(ctx *app.Context, _ app.None) (Market, error) {
+		m := marketOf(ctx)
+		if m.Shares > 0 {
+			m.Price, _ = app.Fixed(m.Cash+m.Debt).Scale(priceUnit, m.Shares).Value()
+			sharePrice.Set(ctx, app.None{}, m.Price)
+		}
+		return m, nil
+	})
+	a.ReplayWith(2, old)
+}

@@ -1,0 +1,55 @@
+// Package quirk lists how calls ran differently under the earlier versions of the rules.
+//
+// An author's functions take an *app.Context and call package bank, so those same packages have to run them in old slots too.
+// They ask for no version. Where an old slot differs they look at one named field of a Set, which is zero today.
+// Recorded digests in the tests of package apps hold each version, so no row of the table may ever change.
+package quirk
+
+import "harborline.example/harborline/internal/wire"
+
+// Set is the quirks of one version.
+type Set struct {
+	// Of package app.
+	RoundedJSON       bool // large integers are rounded where any value may stand, and any type that reads itself takes null
+	LibraryJSON       bool // JSON is read and refused as by encoding/json
+	UnboundedDecoding bool // decoded arguments may take any amount of memory
+	UnguardedNames    bool // a call may use another package's keys, and send its messages
+	ShortKeys         bool // a table's name counts toward the limit on a key
+	UnclippedErrors   bool // the text of an error that unwinds a call may be too long for a report
+	FewEvents         bool // a call may emit 16
+	UntypedValues     bool // a stored value has no hash of its layout
+
+	// Of the bundled applications.
+	Unannounced      bool // payments, trades and sales emit no events
+	UnboundedClaims  bool // a leg may receive any amount from trusted chains
+	TerseUntrusted   bool // the refusal of an untrusted chain names no query
+	UnboundedGenesis bool // the first balances may add up to any amount
+	LoosePayments    bool // any JSON with a payment's fields is taken for one
+	NoPadding        bool // orders and rounds keep no room in the state for their end
+	Unrepaired       bool // the positions without a stop have not been counted
+	NoStops          bool // markets have no sessions, and no mark closes out a position or voids a quote
+}
+
+// table has each version as it differs from the next.
+var table = func() (t [wire.NewestRules + 1]Set) {
+	t[2] = Set{
+		RoundedJSON: true, UnboundedDecoding: true, UnguardedNames: true, ShortKeys: true, UnclippedErrors: true,
+		UnboundedGenesis: true, LoosePayments: true, NoPadding: true, Unrepaired: true,
+	}
+	first := t[2]
+	first.LibraryJSON, first.FewEvents, first.UntypedValues = true, true, true
+	first.Unannounced, first.UnboundedClaims, first.TerseUntrusted, first.NoStops = true, true, true, true
+	t[1] = first
+	return t
+}()
+
+// Carrier is embedded in app.View. It shows a run's quirks to Harborline's own packages, and nothing to authors.
+type Carrier struct{ rules wire.Rules }
+
+// Under returns the Carrier of a run under a version of the rules.
+func Under(rules wire.Rules) Carrier { return Carrier{rules} }
+
+func (c Carrier) quirks() *Set { return &table[c.rules] }
+
+// Of returns the quirks of an *app.View or an *app.Context. They must not be changed.
+func Of(run interface{ quirks() *Set }) *Set { return run.quirks() }
