@@ -87,7 +87,7 @@ type program struct {
 	description Description
 	genesis     func(*Context, []byte) error
 	migration   []MigrationStep
-	repair      *Application
+	repair      Machine
 	calls       map[string]binder
 	replayed    [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
 	queries     map[string]binder

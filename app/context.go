@@ -44,7 +44,7 @@ type View struct {
 	doom *Error // once set, the call has failed whatever it goes on to do
 
 	origin
-	earlier  []*Application
+	earlier  []Machine
 	readTime bool
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts

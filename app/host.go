@@ -29,11 +29,11 @@ type Invocation struct {
 	Chain    ChainID
 	Time     wire.Time
 	Signer   Account
-	Messages []Message      // all of the header's
-	Amounts  []OpenAmount   // all of the header's
-	Values   []uint64       // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
-	Earlier  []*Application // the versions that the chain has run before
-	Scratch  *Context       // if not nil, it is overwritten and used in place of a new one
+	Messages []Message    // all of the header's
+	Amounts  []OpenAmount // all of the header's
+	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
+	Earlier  []Machine    // the versions that the chain has run before
+	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
 }
 
 // Decoded is a call or a query with its arguments decoded. It may be run once, since it can change them.
@@ -73,11 +73,10 @@ const MaxDecodedBytes = 16 << 20
 
 // DecodeCall does the part of a call that needs no state. If that fails, so does the run.
 func (a *Application) DecodeCall(name string, args []byte) *Decoded {
-	return a.DecodeCallWithin(name, args, math.MaxInt)
+	return a.decodeCall(name, args, math.MaxInt)
 }
 
-// DecodeCallWithin is DecodeCall, but gives up and returns nil where the Bytes of its result would pass a limit.
-func (a *Application) DecodeCallWithin(name string, args []byte, limit int) *Decoded {
+func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
 	return a.decode(a.callsInForce()[name], args, wire.MaxResultBytes, limit)
 }
 

@@ -35,7 +35,7 @@ func Layouts(versions ...*Application) (layouts []Layout) {
 
 // TakenIn reports whether a package of Harborline's own has the table's name in a version, on a chain that has left the
 // earlier ones.
-func (l Layout) TakenIn(version *Application, earlier []*Application) bool {
+func (l Layout) TakenIn(version *Application, earlier []Machine) bool {
 	l.TakenBy = ""
 	return slices.ContainsFunc(closeDeclarations(), func(d *declaration) bool {
 		return d.Layout == l && d.yieldsTo(version.program, earlier, func(rival *declaration) bool { return rival.bundled }) != nil

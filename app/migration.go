@@ -59,10 +59,10 @@ type MigrationStep struct {
 func (a *Application) Migration() []MigrationStep { return a.migration }
 
 // RunMigration runs a step, for one key if it has a prefix.
-func (a *Application) RunMigration(host Host, in Invocation, step MigrationStep, key string) Result {
+func (a *Application) RunMigration(host Host, in Invocation, step int, key string) Result {
 	visit := Decoded{body: &invocation[string, None]{args: key, method: func(ctx *Context, key string) (None, error) {
 		ctx.genesis = true
-		return None{}, step.run(ctx, key)
+		return None{}, a.migration[step].run(ctx, key)
 	}}, rules: a.rules}
 	return visit.Run(host, in)
 }

@@ -103,14 +103,15 @@ func (d *declaration) allRivals() []*declaration {
 
 // ownsName reports whether a declaration has the better right to its name in a program, after the chain's earlier versions.
 // A higher version may take a public table over.
-func (d *declaration) ownsName(p *program, earlier []*Application) bool {
-	return p.runs[d.pkg] || (d.bundled && slices.ContainsFunc(earlier, func(a *Application) bool {
-		return a.runs[d.pkg] && (!d.public || a.Version() > p.description.Version)
+func (d *declaration) ownsName(p *program, earlier []Machine) bool {
+	return p.runs[d.pkg] || (d.bundled && slices.ContainsFunc(earlier, func(m Machine) bool {
+		a, ok := m.(*Application)
+		return ok && a.runs[d.pkg] && (!d.public || a.Version() > p.description.Version)
 	}))
 }
 
 // yieldsTo returns the first matching rival that has the better right to the name, or nil.
-func (d *declaration) yieldsTo(p *program, earlier []*Application, matches func(*declaration) bool) *declaration {
+func (d *declaration) yieldsTo(p *program, earlier []Machine, matches func(*declaration) bool) *declaration {
 	for _, rival := range d.allRivals() {
 		if !d.bundled && rival.ownsName(p, earlier) && (rival.bundled || !p.runs[d.pkg]) && matches(rival) {
 			return rival

@@ -32,4 +32,4 @@ func (a *Application) callsInForce() map[string]binder {
 func (a *Application) RepairWith(other *Application) { a.repair = other }
 
 // Repair returns that application, or nil.
-func (a *Application) Repair() *Application { return a.repair }
+func (a *Application) Repair() Machine { return a.repair }

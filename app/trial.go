@@ -66,7 +66,7 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	if len(t.Messages) > wire.MaxMessages {
 		return Tried{}, ErrBadArguments.Withf("a bundle has at most %d messages", wire.MaxMessages)
 	}
-	host := &trialHost{Host: view.host}
+	host := &holdRecorder{Host: view.host}
 	ctx := newContext(host, Invocation{Chain: view.chain, Time: view.time, Signer: t.Signer, Earlier: view.earlier}, MaxFuel)
 	for _, m := range t.Messages {
 		if !t.Discover || m.From != view.chain {
@@ -121,23 +121,23 @@ func (c *Context) discover(to ChainID, data []byte) error {
 	return nil
 }
 
-// trialHost notes the tables in which a prepared leg would need more than a counter's shared hold.
-type trialHost struct {
+// holdRecorder notes the tables in which a prepared leg would need more than a counter's shared hold.
+type holdRecorder struct {
 	Host
 	tables []string
 }
 
-func (h *trialHost) Get(key string) []byte {
+func (h *holdRecorder) Get(key string) []byte {
 	h.note(key)
 	return h.Host.Get(key)
 }
 
-func (h *trialHost) Set(key string, value []byte) {
+func (h *holdRecorder) Set(key string, value []byte) {
 	h.note(key)
 	h.Host.Set(key, value)
 }
 
-func (h *trialHost) note(key string) {
+func (h *holdRecorder) note(key string) {
 	table, _, _ := strings.Cut(key, "/")
 	table = clip(table, wire.MaxNameBytes)
 	if !IsConstant(key) && len(h.tables) < maxTrialHolds && !slices.Contains(h.tables, table) {

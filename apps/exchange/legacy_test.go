@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -17,7 +18,7 @@ import (
 type oldChain struct {
 	t      *testing.T
 	config resolve.Config
-	chain  *resolve.Chain
+	chain  *versioned.Chain
 	state  resolve.Map
 	slot   wire.Slot
 }
@@ -31,7 +32,7 @@ func newOldChain(t *testing.T, rules wire.Rules, funds uint64) *oldChain {
 	writes, err := resolve.Genesis(c.config.App, 1, genesis)
 	require.NoError(t, err)
 	c.state.Apply(writes)
-	c.chain = resolve.New(c.config)
+	c.chain = versioned.New(c.config)
 	return c
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
@@ -32,7 +33,7 @@ type Roles func(*layout.Folder, *slog.Logger) (Role, error)
 func Executor(folder *layout.Folder, versions ...*app.Application) Role {
 	return Role{Start: func(cfg node.Config) (node.Core, error) {
 		cfg.Memory = host.UsableMemory()
-		return executor.Start(cfg, versions[0], folder.ChainGenesis, versions[1:]...)
+		return executor.Start(cfg, versions[0], folder.ChainGenesis, programOf(versions[1:])...)
 	}}
 }
 
@@ -54,4 +55,11 @@ func Chain(versions ...*app.Application) Roles {
 		err := guardTables(folder.Dir, layouts, upgradedUnchecked(network, chain), log)
 		return Executor(folder, versions...), err
 	}
+}
+
+func programOf(versions []*app.Application) (p replica.Program) {
+	for _, version := range versions {
+		p = append(p, version)
+	}
+	return p
 }

@@ -13,7 +13,6 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -53,8 +52,8 @@ func guardNames(layouts []app.Layout, registered wire.Rules, log *slog.Logger) e
 }
 
 // stillTaken leaves out the tables whose names are free in the version that a chain last changes to, and in all higher ones.
-func stillTaken(layouts []app.Layout, versions replica.Program, network *wire.Network, chain wire.ChainID) []app.Layout {
-	last, err := versions.Require(network, chain, math.MaxInt64)
+func stillTaken(layouts []app.Layout, versions []*app.Application, network *wire.Network, chain wire.ChainID) []app.Layout {
+	last, err := programOf(versions).Require(network, chain, math.MaxInt64)
 	if err != nil { // the executor says so when it needs that version
 		return layouts
 	}

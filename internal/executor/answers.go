@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -19,12 +20,12 @@ type answerable struct {
 	e      *executor
 }
 
-func (a answerable) CatchingUp() bool      { return a.e.inbox.Len() > 0 && a.Behind() }
-func (a answerable) Readable() bool        { return a.Ran() <= a.e.through }
-func (a answerable) Chain() *resolve.Chain { return a.Replica().Chain }
-func (a answerable) Unresolved() bool      { return a.Summary().Unresolved }
-func (a answerable) Doubt()                { a.e.follower.Doubt() }
-func (a answerable) Backfilling() bool     { return a.keeper.Backfilling() }
+func (a answerable) CatchingUp() bool        { return a.e.inbox.Len() > 0 && a.Behind() }
+func (a answerable) Readable() bool          { return a.Ran() <= a.e.through }
+func (a answerable) Chain() *versioned.Chain { return a.Replica().Chain }
+func (a answerable) Unresolved() bool        { return a.Summary().Unresolved }
+func (a answerable) Doubt()                  { a.e.follower.Doubt() }
+func (a answerable) Backfilling() bool       { return a.keeper.Backfilling() }
 
 func (a answerable) rulesAt(slot wire.Slot) resolve.Config {
 	rules, _ := a.e.program.Require(a.e.Network, a.e.Self.Chain, slot) // without an application, reads are refused

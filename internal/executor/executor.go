@@ -38,6 +38,7 @@ import (
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -119,7 +120,7 @@ func (s *stoppable) Stop(err error) {
 //
 // Among application and others must be the chain's first version. The executor stops where it needs one that is not.
 func Start(
-	cfg node.Config, application *app.Application, genesis func() ([]byte, error), others ...*app.Application,
+	cfg node.Config, application app.Machine, genesis func() ([]byte, error), others ...app.Machine,
 ) (node.Core, error) {
 	if cfg.Self.Role != wire.RoleExecutor || !cfg.Network.HasChain(cfg.Self.Chain) {
 		return nil, fmt.Errorf("the seat %+v is not an executor's", cfg.Self)
@@ -129,7 +130,7 @@ func Start(
 	if first == nil {
 		return nil, program.Lacks(chain, chain.AppVersion, "from its genesis")
 	}
-	rules := resolve.ConfigFor(cfg.Network, cfg.Self.Chain, cfg.Network.Registered(cfg.Self.Chain), first)
+	rules := versioned.ConfigFor(cfg.Network, cfg.Self.Chain, cfg.Network.Registered(cfg.Self.Chain), first)
 	env := &stoppable{Env: cfg.Env}
 	cfg.Env = env
 	e := &executor{

@@ -89,18 +89,19 @@ func TestLegsStayOpenThroughEveryVersionOfTheRules(t *testing.T) {
 
 func TestAQuietChainIsRepairedOnceAtTheSwitchToVersion3(t *testing.T) {
 	t.Parallel()
-	for first, want := range map[wire.Rules]string{1: "1", 2: "0"} {
-		w := newWorld(t, 1, 1, func(g *wire.Genesis) { g.Version = uint8(first) })
+	for _, history := range [][]wire.Rules{{1, 2, 3}, {2, 3}, {1, wire.NewestRules}, {1, 3, wire.NewestRules}} {
+		want := map[wire.Rules]string{1: "1", 2: "0"}[history[0]]
+		w := newWorld(t, 1, 1, func(g *wire.Genesis) { g.Version = uint8(history[0]) })
 		repairing, steps := coins(0), app.New("coins", 1)
 		app.Migrate(steps, func(ctx *app.Context) error { return ctx.Add("repairs", 1) })
 		app.Query(repairing, "repairs", "", func(v *app.View, _ app.None) (uint64, error) { return v.Count("repairs"), nil })
-		repairing.RepairLegacyWith(steps)
+		repairing.RepairWith(steps)
 		for _, id := range w.Network.Executors(1).Nodes {
 			w.Node(id).Kill()
 			w.apps[id] = repairing
 			require.NoError(t, w.Node(id).Start())
 		}
-		for rules := first + 1; rules <= 3; rules++ {
+		for _, rules := range history[1:] {
 			w.outcome(0, w.load(20*time.Millisecond, 1)[0])
 			w.log.switchRules(rules)
 		}
@@ -110,6 +111,29 @@ func TestAQuietChainIsRepairedOnceAtTheSwitchToVersion3(t *testing.T) {
 		require.Equal(t, want, string(answers.Answers[0].Reading.Result))
 		w.outcome(0, w.load(20*time.Millisecond, 1)[0])
 		w.requireReplay(1)
+	}
+}
+
+func TestAChainWithoutASliceChangesToTheLiveRulesInTheSameSlotOnEveryReplica(t *testing.T) {
+	t.Parallel()
+	for first := wire.LegacyRules; first < wire.NewestRules; first++ {
+		w := newWorld(t, 1, 2, func(g *wire.Genesis) { g.Version = uint8(first) })
+		w.outcome(0, w.load(20*time.Millisecond, 1)[0]) // chain 2 has never run
+		late := []*sim.Node{w.executor(1, 1), w.executor(2, 1)}
+		for _, n := range late {
+			n.Kill()
+		}
+		w.log.switchRules(wire.NewestRules)
+		w.Run(time.Second)
+		for i, n := range late {
+			chain := wire.ChainID(i + 1)
+			require.NoError(t, n.Start())
+			w.requireSameRoots(chain)
+			after := w.askRules(1, chain)
+			w.submit(0, after)
+			w.requireRanLegacy("false", after)
+			w.requireReplay(chain)
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -61,8 +62,8 @@ func coinsFrom(balance, bonus uint64) *app.Application {
 		return app.None{}, nil
 	})
 	app.Call(a, "rules", "", func(ctx *app.Context, p payment) (bool, error) {
-		ctx.Set(fmt.Sprint("key", p.To), []byte(fmt.Sprint(ctx.Legacy())))
-		return ctx.Legacy(), nil
+		ctx.Set(fmt.Sprint("key", p.To), []byte(fmt.Sprint(quirk.Of(ctx).FewEvents)))
+		return quirk.Of(ctx).FewEvents, nil
 	})
 	app.Query(a, "balance", "", func(v *app.View, p payment) (uint64, error) { return balances.Get(v, p.To), nil })
 	return a

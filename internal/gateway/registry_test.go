@@ -46,11 +46,11 @@ func stepping(version uint32) *app.Application {
 // are sent. Nodes start from the genesis, but for those that it does not list.
 type changing struct {
 	*world
-	versions map[*sim.Node][]*app.Application
+	versions map[*sim.Node][]app.Machine
 }
 
 func newChanging(t *testing.T) *changing {
-	w := &changing{versions: map[*sim.Node][]*app.Application{}, world: newWorld(t, func(g *wire.Genesis) {
+	w := &changing{versions: map[*sim.Node][]app.Machine{}, world: newWorld(t, func(g *wire.Genesis) {
 		g.Admins = wire.Admins{Keys: []sig.PublicKey{admin.Public()}, Threshold: 1}
 	})}
 	w.Network = w.Network.Clone()
@@ -98,7 +98,7 @@ func registration() wire.Change {
 }
 
 // join starts an executor that knows the registry of this moment, whenever it starts.
-func (w *changing) join(index int, key *sig.Key, versions ...*app.Application) (n *sim.Node) {
+func (w *changing) join(index int, key *sig.Key, versions ...app.Machine) (n *sim.Node) {
 	n = w.Add(seat(index), func(cfg node.Config) (node.Core, error) {
 		return executor.Start(cfg, w.versions[n][0], func() ([]byte, error) { return nil, nil }, w.versions[n][1:]...)
 	})
@@ -107,7 +107,7 @@ func (w *changing) join(index int, key *sig.Key, versions ...*app.Application) (
 	return n
 }
 
-func (w *changing) register(versions ...*app.Application) (nodes []*sim.Node) {
+func (w *changing) register(versions ...app.Machine) (nodes []*sim.Node) {
 	w.t.Helper()
 	slot, no := w.propose(registration(), owner, admin)
 	require.Nil(w.t, no)
@@ -227,7 +227,7 @@ func TestAnUpgradeTakesEffectInItsSlotOnEveryPath(t *testing.T) {
 	w := newChanging(t)
 	executors := w.register(stepping(1), stepping(100))
 	executors[2].Kill()
-	w.versions[executors[2]] = []*app.Application{stepping(1)}
+	w.versions[executors[2]] = []app.Machine{stepping(1)}
 	w.commits(time.Second, w.send(add(1), add(late)))
 	at := w.status().Slot + 260 // the gateway waits a while for the executor that is down
 	w.revise(func(c *wire.Chain) { c.Upgrades = []wire.Upgrade{{Slot: at, Version: 100}} })
@@ -274,7 +274,7 @@ func TestAnUpgradeIsRefusedUnlessTheExecutorsCanRunIt(t *testing.T) {
 	require.ErrorContains(t, refusalOf(3), "executor:late:0 lacks version 3, and has only [1 2]")
 
 	executors[1].Kill()
-	w.versions[executors[1]] = []*app.Application{stepping(1)}
+	w.versions[executors[1]] = []app.Machine{stepping(1)}
 	w.ready(executors[1])
 	require.ErrorContains(t, refusalOf(2), "executor:late:1 lacks version 2")
 

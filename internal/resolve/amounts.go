@@ -44,7 +44,8 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 		run.Earlier = c.cfg.Earlier
 	}
 	if a := it.amounts; a != nil {
-		if run.Amounts = a.declared; c.awaitsTurn(it) && sees == rehearsedState {
+		run.Amounts = a.declared
+		if c.awaitsTurn(it) && sees == rehearsedState {
 			run.Values = a.most()
 		} else if it.decider == c.cfg.Chain || sees == finalState {
 			run.Values = a.values[:]
@@ -75,7 +76,8 @@ func (a *amounts) keepsValues(chain wire.ChainID, values []uint64) bool {
 func (e *effect) reduceToHolds() {
 	e.result, e.events = nil, nil
 	for i, t := range e.touches {
-		if e.touches[i] = (touch{key: t.key, cell: t.cell, mode: t.mode}); t.mode == Count {
+		e.touches[i] = (touch{key: t.key, cell: t.cell, mode: t.mode})
+		if t.mode == Count {
 			e.touches[i].dip, e.touches[i].peak = t.dip, t.peak
 		}
 	}

@@ -64,7 +64,7 @@ func TestALegHoldsNoBookWhileItsDecidingLegWouldWaitForAnEarlierOne(t *testing.T
 func TestALegThatIsParkedAcrossASwitchOverwritesNoLaterCall(t *testing.T) {
 	for name, c := range map[string]struct{ before, after func(*resolve.Config) }{
 		"of the rules": {
-			func(c *resolve.Config) { c.App = c.App.Under(2) }, func(c *resolve.Config) { c.App = c.App.Under(wire.NewestRules) },
+			func(c *resolve.Config) { c.App = c.App.MachineUnder(2) }, func(c *resolve.Config) { c.App = c.App.MachineUnder(wire.NewestRules) },
 		},
 		"of the flag": {contended, func(c *resolve.Config) { c.Contended = false }},
 	} {

@@ -17,8 +17,8 @@ type ownReport struct {
 
 func hashReport(r *wire.Report) sig.Hash { return sig.Digest("harborline/own-report/1", r) }
 
-func sameReport(a, b *wire.Report) bool {
-	return a.Slot == b.Slot && a.Prev == b.Prev && a.Fingerprint == b.Fingerprint &&
+func (c *Chain) sameReport(a, b *wire.Report) bool {
+	return a.Slot == b.Slot && a.Prev == b.Prev && (a.Fingerprint == b.Fingerprint || c.slot <= c.cfg.ForgivenUntil) &&
 		slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
 			return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains) &&
 				slices.Equal(a.Values, b.Values)
@@ -28,7 +28,8 @@ func sameReport(a, b *wire.Report) bool {
 func (c *Chain) deadline(it *item) wire.Slot { return it.place.Slot + c.cfg.Params.Deadline }
 
 func (c *Chain) open(it *item) {
-	if c.legs.add(it); it.refused() {
+	c.legs.add(it)
+	if it.refused() {
 		c.refusedLegs++
 	}
 	c.charge(it, it.awaited(), (*line).add)
@@ -63,7 +64,7 @@ func (c *Chain) openLeg(v *wire.Verdict) *item {
 // count takes an admitted report.
 func (c *Chain) count(r *wire.Report) error {
 	if r.Chain == c.cfg.Chain {
-		if len(c.unconfirmed) == 0 || !sameReport(c.unconfirmed[0].Report, r) {
+		if len(c.unconfirmed) == 0 || !c.sameReport(c.unconfirmed[0].Report, r) {
 			return fmt.Errorf("%w: the one for slot %d, admitted in slot %d", ErrDiverged, r.Slot, c.slot)
 		}
 		c.confirmed, c.unconfirmed = r.Slot, slices.Delete(c.unconfirmed, 0, 1)
@@ -103,7 +104,8 @@ func (c *Chain) vote(it *item, chain wire.ChainID, v *wire.Verdict) {
 
 // resolve ends a bundle on this chain.
 func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
-	if c.legs.remove(it); it.refused() {
+	c.legs.remove(it)
+	if it.refused() {
 		c.refusedLegs--
 	}
 	c.charge(it, it.awaited(), (*line).remove)
@@ -113,14 +115,15 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 		c.promote(it, reason)
 		return
 	case voted:
-		if c.releaseHolds(it); reason.Cause == wire.Committed {
+		c.releaseHolds(it)
+		if reason.Cause == wire.Committed {
 			if it.shared {
 				c.rerun(it)
 			}
 			c.slideUnder(&it.effect)
 		}
 	default:
-		c.ready.removeAt(it.turn, it)
+		c.ready.removeAt(it.phase, it)
 		c.wakeYielders(c.stopWaiting(it))
 		c.leaveLine(it)
 	}
@@ -137,7 +140,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	outcome := wire.Outcome{ID: it.id, Place: it.place, Reason: reason, Culprit: culprit}
 	if reason.Cause == wire.Committed {
 		outcome.Culprit, outcome.Result, outcome.Events = 0, e.result, e.events
-		c.overtake(it, e)
+		c.passEarlierCalls(it, e)
 		for i := range e.touches {
 			if t := &e.touches[i]; t.written {
 				c.keys.write(t.cell, t.value)
@@ -149,7 +152,8 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	c.ended = append(c.ended, outcome)
 	c.endedFor = append(c.endedFor, it.gateway)
 	c.endedBy = append(c.endedBy, wire.Call{Signer: it.signer, Method: it.method})
-	if it.stage = done; it.kept {
+	it.stage = done
+	if it.kept {
 		delete(c.items, it.id)
 		c.backlogBytes -= it.size
 		c.largeBytes -= it.large
@@ -178,11 +182,11 @@ func (c *Chain) rollBack() {
 	for _, it := range again {
 		var no wire.Reason
 		if it.stage == voted {
-			no = c.verdictAgain(it, stackLost)
+			no = c.refusalAfterMissedReport(it, stackLost)
 		}
 		c.loseRoom(it)
 		it.effect, it.stackedAt, it.ran, it.shared = effect{reason: no}, 0, setting{}, false
-		it.overtaken, it.output = false, 0
+		it.passedAsHolder, it.output = false, 0
 		c.wake(it)
 	}
 }
@@ -214,7 +218,7 @@ func (c *Chain) report() *wire.Report {
 	if len(c.verdicts) == 0 && !heartbeat {
 		return nil
 	}
-	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: handOver(&c.verdicts, nil)}
+	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: drain(&c.verdicts, nil)}
 	copy(r.Fingerprint[:], c.digest[:])
 	c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	c.updateDigest()

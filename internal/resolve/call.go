@@ -112,7 +112,8 @@ func (c *call) touch(key string, mode Mode) *touch {
 	if c.blockedOn != nil || c.denied || c.tooHeavy() {
 		c.halt()
 	}
-	if c.burn(app.FuelPerAccess + len(key)); c.onlyCounters && mode != Count {
+	c.burn(app.FuelPerAccess + len(key))
+	if c.onlyCounters && mode != Count {
 		c.denied = true
 		c.halt()
 	}
@@ -138,7 +139,7 @@ func (c *call) touch(key string, mode Mode) *touch {
 
 // mayPass reports whether the call may read or set a counter as if its holders came later. They have not seen its
 // value, so they can, unless one is outdated. It takes a transaction that is final at once, and that would not
-// overtake its own sender.
+// pass its own sender.
 func (c *call) mayPass(k *cell) bool {
 	if k.mode != Count || c.item.isLeg() || k.sharesSigner(c.item) {
 		return false
@@ -217,21 +218,23 @@ func (c *call) Change(key string, delta int64) *app.Error {
 		count = t.delta - t.dip
 	case c.sees == tentativeState && t.cell.held:
 		others = t.cell.reserve
-		if !t.cell.holders.hasOlder(c.item) && !c.chain.legacy() {
+		if !t.cell.holders.hasOlder(c.item) {
 			others.gains = 0 // or a stream of later bundles could keep a Take waiting
 		}
 	}
 	switch {
 	case -delta > count+others.gains:
-		if c.sees == tentativeState && -delta <= count+t.cell.gains && c.chain.failsAheadOfGains() {
-			c.passed = t.cell
+		if c.sees == tentativeState && -delta <= count+t.cell.gains {
+			c.passed = t.cell // it lacks only what later holders add, so its failure must be final before their commit
 		}
-		if c.short = t.cell; delta-c.item.expects(key).dip < -t.delta {
+		c.short = t.cell
+		if delta-c.item.expects(key).dip < -t.delta {
 			c.unforeseen = t.cell
 		}
 		return app.ErrInsufficient
 	case delta > app.MaxCounter-(count+others.losses):
-		if c.full = t.cell; delta-c.item.expects(key).peak > -t.delta {
+		c.full = t.cell
+		if delta-c.item.expects(key).peak > -t.delta {
 			c.unforeseen = t.cell
 		}
 		return app.ErrOverflow
@@ -242,10 +245,6 @@ func (c *call) Change(key string, delta int64) *app.Error {
 	t.dip, t.peak = min(t.dip, t.delta), max(t.peak, t.delta)
 	return nil
 }
-
-// failsAheadOfGains reports whether a Take that fails only for lack of what later holders add counts as passing them, so
-// that its failure cannot become final after their commit.
-func (c *Chain) failsAheadOfGains() bool { return c.cfg.App.Rules().Since3() }
 
 // changeCounter changes a value that nobody else has a claim on. With an error it returns the value as it was.
 func changeCounter(value []byte, delta int64) ([]byte, *app.Error) {

@@ -15,7 +15,7 @@ import (
 )
 
 func newHarshStory(t *testing.T, rules wire.Rules) *story {
-	return newStory(t, func(c *resolve.Config) { c.App, c.Versions = harshApps[0].Under(rules), harshApps })
+	return newStory(t, func(c *resolve.Config) { c.App, c.Versions = harshApps[0].MachineUnder(rules), harshApps })
 }
 
 // late runs some slots in which a chain's reports are kept back. They reach the log in the slot after those.
@@ -159,7 +159,7 @@ func versions(list ...int) func(*story) []*submission {
 	return func(s *story) (subs []*submission) {
 		for i, version := range list {
 			s.chains[1].configure(func(c *resolve.Config) {
-				c.App, c.Upgraded = harshApps[version-1].Under(c.App.Rules()), s.slot+1
+				c.App, c.Upgraded = harshApps[version-1].MachineUnder(c.App.Rules()), s.slot+1
 				c.Returned = i > 0 && version <= slices.Max(list[:i])
 			})
 			subs = append(subs, s.tx(1))

@@ -28,14 +28,14 @@ type Chain struct {
 	legs         line
 	refusedLegs  int
 	counterparts []line             // by chain: the legs that wait for it
-	senders      lines[app.Account] // the waiting calls of each
-	straying     lines[app.Account] // the holders of each that may stray, and are not overtaken
-	unforecast   lines[app.Account] // the legs of each that stand aside, and have no forecast
-	uncertain    lines[kind]        // the calls of each whose forecast is so
-	passed       lines[kind]        // those of them that have a list of later calls' uses
-	squeezable   lines[app.Account] // the waiting calls of each that are so
-	followers    lines[uint64]      // by position: the calls that wait behind it
-	routes       lines[route]       // the legs on each that stand aside with a forecast, and would take holds
+	senders      lines[app.Account] // by sender: the calls that wait in its line
+	straying     lines[app.Account] // by sender: holders that could use other keys in another run, and have not been passed
+	unforecast   lines[app.Account] // by sender: legs that stand aside, and have no forecast yet
+	uncertain    lines[kind]        // calls whose forecast may miss keys that they will use
+	passed       lines[kind]        // the uncertain calls that keep a list of what later calls have used
+	squeezable   lines[app.Account] // by sender: waiting calls whose funds an earlier call may still use up
+	followers    lines[uint64]      // by a call's position: the calls that wait behind it
+	routes       lines[route]       // legs that stand aside with a forecast, and would take holds
 	forecasts    map[forecastKey]*forecasts
 	waiting      int
 	heldUp       line // the transactions that a hold blocks, unless it is on a counter
@@ -61,12 +61,11 @@ type Chain struct {
 	dirty        []*item
 	call         call
 	context      app.Context
-	trials       map[*item]*trial // by leg: the last that it passed
+	trials       map[*item]*groupTrial // by leg: the last that it passed
 	trialFuel    int
 	outcomeBytes int
 	spare        []*item
 	hasher       sig.Hasher
-	extended     extended // room for one
 	slabs        slabs
 	guesser      guesser
 
@@ -98,12 +97,15 @@ type progress struct {
 	outcomes  sig.Hash  // chains the first state, and every slot's outcomes and writes
 }
 
+// firstTime is the time of a chain that changes before its first slice. History takes a chain without a time to be at its genesis.
+const firstTime wire.Time = 1
+
 // New returns a chain at slot 0.
 func New(cfg Config) *Chain {
 	c := &Chain{
 		cfg: cfg, items: map[wire.ID]*item{}, ids: idset.New(), keys: newKeyTable(),
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
-		uncertain: lines[kind]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*trial{},
+		uncertain: lines[kind]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*groupTrial{},
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
 		passed: lines[kind]{}, squeezable: lines[app.Account]{},
 	}
@@ -147,36 +149,36 @@ func (c *Chain) Run(final State, in Input) (*Output, error) {
 	if err := c.migrate(); err != nil {
 		return nil, err
 	}
-	c.tryReady(lastTurnHolding)
+	c.tryReady(lastPhaseHolding)
 	for i := range in.Batches {
 		c.lastWork = c.slot
 		c.boundGrowth()
 		c.admitBatch(&in.Batches[i], final, in.Lagging)
 	}
-	c.tryReady(turnDeciding)
+	c.tryReady(phaseDeciding)
 	return c.finish(), nil
 }
 
-// turn orders the work of a slot. Within a turn, items go in log order.
-type turn = wire.Slot
+// phase orders the work of a slot. Within a phase, items go in log order.
+type phase = wire.Slot
 
 const (
-	turnFirst turn = iota
+	phaseFirst phase = iota
 	// Deciding legs that waited for a key run after the transactions that did, which then need not wait for a report too.
-	turnUnblocked
+	phaseUnblocked
 	// Legs that waited for a key take it after the calls that hold nothing, so those wait for one round only.
 	// Those that take from it have a turn for each number of bits in the amount, the smallest first. Anyone can claim all of
 	// a counter for a round, in a bundle that will fail, and a queue of such claims would otherwise keep all others out.
-	turnHolding
-	lastTurnHolding = turnHolding + 64
+	phaseHolding
+	lastPhaseHolding = phaseHolding + 64
 	// Deciding legs run after the slot's new entries, which then need not wait for this slot's report.
-	turnDeciding = lastTurnHolding + 1
+	phaseDeciding = lastPhaseHolding + 1
 )
 
-func (c *Chain) tryReady(until turn) {
+func (c *Chain) tryReady(until phase) {
 	for len(c.ready) > 0 && c.ready[0].due <= until {
 		it := c.ready[0].item
-		c.ready.removeAt(it.turn, it)
+		c.ready.removeAt(it.phase, it)
 		c.try(it)
 	}
 }
@@ -188,17 +190,17 @@ func (c *Chain) begin(final State, in *Input) {
 		c.time = max(c.time, in.Time)
 		c.ids.Forget(c.time)
 	}
-	c.out = &Output{Slot: c.slot, Time: c.time, Legacy: c.legacy(), ForgetIDs: idset.SecondOf(c.time)}
+	c.out = &Output{Slot: c.slot, Time: c.time, ForgetIDs: idset.SecondOf(c.time)}
 }
 
 func (c *Chain) finish() *Output {
 	out := c.out
 	out.Writes = c.keys.flush()
 	out.NewIDs = c.ids.Flush(&c.slabs.ids)
-	out.Outcomes = handOver(&c.ended, &c.slabs.outcomes)
-	out.Calls = handOver(&c.endedBy, &c.slabs.calls)
-	out.Gateways = handOver(&c.endedFor, &c.slabs.gateways)
-	out.Provisional = handOver(&c.announced, &c.slabs.provisional)
+	out.Outcomes = drain(&c.ended, &c.slabs.outcomes)
+	out.Calls = drain(&c.endedBy, &c.slabs.calls)
+	out.Gateways = drain(&c.endedFor, &c.slabs.gateways)
+	out.Provisional = drain(&c.announced, &c.slabs.provisional)
 	return out
 }
 
@@ -225,8 +227,8 @@ func (c *Chain) treeOf(outcomes wire.Outcomes) merkle.Tree {
 	return merkle.NewIn(leaves, &c.slabs.levels, &c.slabs.hashes)
 }
 
-// handOver empties a list that is reused from slot to slot, and returns a copy of what it had.
-func handOver[T any](list *[]T, room *slab.Of[T]) []T {
+// drain empties a list that is reused from slot to slot, and returns a copy of what it had.
+func drain[T any](list *[]T, room *slab.Of[T]) []T {
 	kept := room.Clone(*list)
 	clear(*list)
 	*list = (*list)[:0]
@@ -278,6 +280,9 @@ func (c *Chain) NextTimer() (next wire.Slot) {
 
 // Digest is the last Output.Digest, or that of a new or restored chain.
 func (c *Chain) Digest() sig.Hash { return c.digest }
+
+// Slot is the last one that was stepped, or that of a restored chain.
+func (c *Chain) Slot() wire.Slot { return c.slot }
 
 // Confirmed is the slot of the last own report that has come back in the log.
 func (c *Chain) Confirmed() wire.Slot { return c.confirmed }

@@ -34,14 +34,11 @@ const (
 	entryBytes = 64
 )
 
-// metersRuns reports whether all this decides anything. Before version 3 only writes that succeeded were paced.
-func (c *Chain) metersRuns() bool { return c.cfg.App.Rules().Since3() }
-
 // decodedRoom is the memory that arguments may take without a charge, and ahead of their run.
 func decodedRoom(args []byte) int { return 512 + 4*len(args) }
 
 // DecodeAhead gives an Entry its Call, or nil if that would take many times the leg's own memory.
-func DecodeAhead(version *app.Application, leg *wire.Leg) *app.Decoded {
+func DecodeAhead(version app.Machine, leg *wire.Leg) app.Runnable {
 	return version.DecodeCallWithin(leg.Method, leg.Args, decodedRoom(leg.Args))
 }
 
@@ -60,12 +57,12 @@ func (it *item) fuelToRepeat() int {
 
 // tooLongToTry reports whether a leg's input keeps it out of groups, whose trials would decode it again and again.
 func (c *Chain) tooLongToTry(it *item) bool {
-	return c.metersRuns() && c.reached(HeavyCalls, it.fuelToRepeat())
+	return c.reached(HeavyCalls, it.fuelToRepeat())
 }
 
 // fuelLeft is how much an item may burn before it is refused.
 func (c *Chain) fuelLeft(it *item) int {
-	if !c.metersRuns() || !c.onlyLight() {
+	if !c.onlyLight() {
 		return math.MaxInt
 	}
 	return c.cfg.Limits[HeavyCalls] - int(it.spent)
@@ -73,11 +70,9 @@ func (c *Chain) fuelLeft(it *item) int {
 
 // spend charges an item. What passes its allowance takes the chain's time.
 func (c *Chain) spend(it *item, fuel int) {
-	if c.metersRuns() {
-		free := max(c.cfg.Limits[HeavyCalls]-int(it.spent), 0)
-		it.spent += uint64(fuel)
-		c.occupy((fuel - free) / fuelPerWeight)
-	}
+	free := max(c.cfg.Limits[HeavyCalls]-int(it.spent), 0)
+	it.spent += uint64(fuel)
+	c.occupy((fuel - free) / fuelPerWeight)
 }
 
 // invoke runs an item's call, and charges for it. What it did to its host is left in c.call. If that is overspent, the run
@@ -89,8 +84,10 @@ func (c *Chain) invoke(it *item, in setting, host call) (result app.Result) {
 	c.counts.Runs++
 	own := host.sees == tentativeState || host.sees == rehearsedState
 	host.chain, host.item, host.touches = c, it, c.call.touches[:0]
-	if host.fuel, host.maxFuel = it.fuelToRepeat(), math.MaxInt; own && c.metersRuns() {
-		if host.maxFuel = c.fuelLeft(it); it.spent == 0 {
+	host.fuel, host.maxFuel = it.fuelToRepeat(), math.MaxInt
+	if own {
+		host.maxFuel = c.fuelLeft(it)
+		if it.spent == 0 {
 			host.fuel = fuelPerRun
 		}
 	}
@@ -115,10 +112,11 @@ func (c *Chain) invoke(it *item, in setting, host call) (result app.Result) {
 }
 
 // decode returns the call with fresh arguments, unless the run has no fuel for them.
-func (c *call) decode(version *app.Application) *app.Decoded {
+func (c *call) decode(version app.Machine) app.Runnable {
 	it, room := c.item, decodedRoom(c.item.args)
 	decoded := it.call
-	if it.call = nil; c.overspent() { // a run may change its arguments
+	it.call = nil
+	if c.overspent() { // a run may change its arguments
 		return nil
 	}
 	if decoded == nil {
@@ -136,28 +134,16 @@ func (c *call) overspent() bool { return c.fuel > c.maxFuel }
 
 // burn ends a run as soon as it is overspent.
 func (c *call) burn(fuel int) {
-	if c.fuel += fuel; c.overspent() {
+	c.fuel += fuel
+	if c.overspent() {
 		c.halt()
 	}
-}
-
-// prepay charges a leg for its run at the commit, which will cost what its last one did. It reports whether it could.
-func (c *Chain) prepay(it *item) bool {
-	fuel := it.fuelToRepeat() + c.call.fuel
-	if fuel > c.fuelLeft(it) {
-		return false
-	}
-	c.spend(it, fuel)
-	return true
 }
 
 // outputOf is what an effect that enters a stage adds to the outcomes and writes of the slot in which it is final. A write
 // that replaces one of that slot's counts only for what it is larger. A key that it only reads counts if its cell
 // must be kept for that.
 func (c *Chain) outputOf(e *effect, s stage) int {
-	if !c.metersRuns() {
-		return 0
-	}
 	size := len(e.result)
 	for _, event := range e.events {
 		size += entryBytes + len(event.Name) + len(event.Data)
@@ -189,7 +175,8 @@ func (c *Chain) fitsSlot(e *effect) bool {
 // postpone has a transaction that the slot has no room for run in the next.
 func (c *Chain) postpone(it *item) {
 	c.counts.Refusals[OutcomeBytes]++
-	if it.postponed = true; c.wait(it, deferred) {
+	it.postponed = true
+	if c.wait(it, deferred) {
 		c.setTimer(it, c.slot+1)
 	}
 }
@@ -207,5 +194,5 @@ func (c *Chain) recountLarge(it *item) {
 
 // tooLarge reports whether an item would add to LargeCallBytes when that is reached.
 func (c *Chain) tooLarge(it *item, output int) bool {
-	return c.metersRuns() && it.largeWith(output) > it.large && c.reached(LargeCallBytes, c.largeBytes-it.large)
+	return it.largeWith(output) > it.large && c.reached(LargeCallBytes, c.largeBytes-it.large)
 }

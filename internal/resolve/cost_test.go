@@ -224,15 +224,19 @@ func TestIDsOfOneSecondComeInSmallChunks(t *testing.T) {
 	l.restore()
 }
 
-// The schedules begin under any version of the rules, and switch with bundles open.
+// The schedules begin under any version of the rules, and switch with bundles open. Then they run under the newest alone.
 func TestHarshSchedulesKeepThePromises(t *testing.T) {
 	t.Parallel()
 	seeds, refusals := uint64(40), [resolve.LimitCount]uint64{}
 	if testing.Short() {
 		seeds = 8
 	}
-	for seed := range seeds {
+	for run := range 2 * seeds {
+		seed := run % seeds
 		s := newHarsh(seed, func(slot wire.Slot) wire.Rules {
+			if run >= seeds {
+				return wire.NewestRules
+			}
 			return min(wire.LegacyRules+wire.Rules(seed%3)+wire.Rules(slot/25), wire.NewestRules)
 		})
 		for _, c := range s.chains[1:] {

@@ -69,7 +69,8 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 		c.keep(it, ready)
 		c.open(it)
 	}
-	if c.try(it); !it.kept {
+	c.try(it)
+	if !it.kept {
 		c.recycle(it)
 	}
 }
@@ -115,7 +116,8 @@ func (c *Chain) start(it *item) {
 		c.postpone(it)
 		return
 	}
-	if it.postponed = false; c.waitForSender(it) {
+	it.postponed = false
+	if c.waitForSender(it) {
 		return
 	}
 	if !it.isLeg() || !c.reportFull() {
@@ -166,7 +168,11 @@ func (c *Chain) run(it *item) {
 		c.refuse(it, strayed)
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted
-		if !c.takesHolds(it) || onlyCounters || !k.excludes(wanted) || !c.share(it, k) {
+		joined := false
+		if c.takesHolds(it) && !onlyCounters && k.excludes(wanted) {
+			joined = c.joinGroup(it, k)
+		}
+		if !joined {
 			c.waitForKey(it, blocked, k, wanted)
 		}
 	case result.Err != nil:
@@ -181,7 +187,7 @@ func (c *Chain) run(it *item) {
 		}
 		weight := host.weight
 		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches, values: result.Values})
-		if !c.metersRuns() || it.stage >= voted { // one that has to wait writes nothing yet
+		if it.stage >= voted { // one that has to wait writes nothing yet
 			c.occupy(weight - lightWeight)
 		}
 	}
@@ -213,9 +219,7 @@ func (c *Chain) refuse(it *item, reason wire.Reason) {
 	case !it.isLeg():
 		c.record(it, reason, c.cfg.Chain)
 	case c.reportFull():
-		if c.keepsLegsInOrder() {
-			it.effect.reason = reason
-		}
+		it.effect.reason = reason
 		c.deferLeg(it)
 	default:
 		it.setEffect(effect{reason: reason})
@@ -274,11 +278,16 @@ func (c *Chain) prepare(it *item, e effect, output int) {
 		c.setTimer(it, c.slot+1)
 		return
 	}
-	if c.call.partial && !c.prepay(it) {
-		c.refuse(it, c.busy(HeavyCalls))
-		return
+	if c.call.partial { // its run at the commit will cost what this one did, and cannot be refused then
+		fuel := it.fuelToRepeat() + c.call.fuel
+		if fuel > c.fuelLeft(it) {
+			c.refuse(it, c.busy(HeavyCalls))
+			return
+		}
+		c.spend(it, fuel)
 	}
-	if it.output, it.shared = uint64(output), c.call.partial; it.shared {
+	it.output, it.shared = uint64(output), c.call.partial
+	if it.shared {
 		e.reduceToHolds()
 	}
 	it.setEffect(e)

@@ -13,10 +13,10 @@ import (
 var forOneSlot = map[reflect.Type][]string{
 	reflect.TypeFor[Chain](): {
 		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "context", "trialFuel", "outcomeBytes", "spare",
-		"hasher", "extended", "slabs", "guesser", "counts", "giveUp", "counterparts",
+		"hasher", "slabs", "guesser", "counts", "giveUp", "counterparts",
 	},
 	reflect.TypeFor[migration](): {"left"},
-	reflect.TypeFor[item]():      {"call", "turn", "announcedIn", "room", "logHash", "narrowed"},
+	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "room", "logHash", "narrowed"},
 	reflect.TypeFor[effect]():    {"values"},
 	reflect.TypeFor[touch]():     {"cell"},
 	reflect.TypeFor[cell]():      {"hash", "next", "final", "loaded", "loose", "run", "at"},
@@ -56,7 +56,6 @@ func (c *Chain) comparable() comparableChain {
 	for _, it := range c.items {
 		copied := *it
 		copied.listed = it.listed && (it.forecasting != noForecast || !c.missedItsTurn(it))
-		copied.ran.rules = max(it.ran.rules, 1)
 		all.items[it.position] = copied
 	}
 	for _, k := range c.keys.buckets {

@@ -22,8 +22,7 @@ const (
 
 var tooHeavy = wire.Reason{Cause: wire.Busy, Detail: "the chain is at its limit of calls that write much"}
 
-// growth bounds the size of the state, and the pace of writes. It is zero until the first batch that is not under the
-// legacy rules, and bounds nothing till then.
+// growth bounds the size of the state, and the pace of writes. It is zero until the first batch, and bounds nothing till then.
 type growth struct {
 	defaultLimit uint64
 	heavyUntil   wire.Time // heavy calls have used the chain's time up to here
@@ -53,7 +52,7 @@ func (c *Chain) StateUsage() wire.StateUsage {
 }
 
 func (c *Chain) boundGrowth() {
-	if !c.growth.inForce() && !c.cfg.App.Rules().Legacy() {
+	if !c.growth.inForce() {
 		c.growth.defaultLimit = wire.DefaultStateLimitFor(c.StateUsage().Bytes)
 	}
 }
@@ -103,8 +102,8 @@ func pastLimit(limit uint64) wire.Reason {
 // Bounded is a State that knows its size and limit. A zero limit bounds nothing.
 type Bounded interface{ Usage() wire.StateUsage }
 
-// boundTrial fails an encoded app.Tried that has succeeded, if its writes would overfill the state.
-func boundTrial(result []byte, run *Overlay, usage wire.StateUsage) []byte {
+// boundDryRun fails an encoded app.Tried that has succeeded, if its writes would overfill the state.
+func boundDryRun(result []byte, run *Overlay, usage wire.StateUsage) []byte {
 	if usage.Limit == 0 || usage.Bytes+app.MaxFuel <= usage.Limit {
 		return result
 	}
@@ -115,7 +114,7 @@ func boundTrial(result []byte, run *Overlay, usage wire.StateUsage) []byte {
 	if !overgrows(usage, grows) {
 		return result
 	}
-	return failTrial(result, wire.StateFull.String(), pastLimit(usage.Limit).Detail)
+	return failDryRun(result, wire.StateFull.String(), pastLimit(usage.Limit).Detail)
 }
 
 // onlyLight reports whether heavy calls have had their share for now.

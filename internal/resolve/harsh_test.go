@@ -61,7 +61,7 @@ func harshStep(ctx *app.Context, o op) error {
 	return nil
 }
 
-var harshApps = []*app.Application{harshApp(1), harshApp(2), harshApp(3)}
+var harshApps = []app.Machine{harshApp(1), harshApp(2), harshApp(3)}
 
 // newHarsh has the rules that a function gives for each slot.
 func newHarsh(seed uint64, rules func(wire.Slot) wire.Rules) *schedule {

@@ -45,7 +45,7 @@ func (c *Chain) tidy(k *cell) {
 }
 
 func (c *Chain) takeHolds(it *item) {
-	if it.mayStray() && !it.overtaken {
+	if it.mayStray() && !it.passedAsHolder {
 		c.straying.add(it.signer, it)
 	}
 	for i := range it.effect.touches {

@@ -56,12 +56,21 @@ type item struct {
 	forecast  []touch   // of a leg that has stood aside, by key, without values or cells
 	passed    []use     // of later calls, ascending
 	standing
-	marks
+
+	spent          uint64 // the fuel of its own runs
+	output         uint64 // as outputOf counts it; in a group, the most of any order
+	late           legSet // those whose yes left the deciding leg no turn
+	postponed      bool   // its last run was too large for what was left of a slot
+	passedAsHolder bool   // it holds keys, and a later call of its sender has taken effect
+	passedInLine   bool   // a later call of its sender has gone ahead on the strength of its claims
+	squeezed       bool   // another call may have used the room in a counter that later calls of its sender left for it
+	claimedIn      uint64 // the version of the application that made its last claims, plus one
+	forecasting    certainty
 
 	// Nothing below is part of the chain's state.
-	call        *app.Decoded
+	call        app.Runnable
 	announcedIn wire.Slot // only to tell whether that was in this slot
-	turn        turn      // while it is ready
+	phase       phase     // while it is ready
 	room        room
 	kept        bool // it has outlived its first try, and is in Chain.items
 	listed      bool // it is in Chain.unforecast, or its forecast in Chain.forecasts
@@ -70,19 +79,6 @@ type item struct {
 	size        int      // its part of Chain.backlogBytes
 	large       int      // and of Chain.largeBytes
 	logHash     sig.Hash // of what the log said, once it is needed
-}
-
-// marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.
-type marks struct {
-	spent        uint64 // the fuel of its own runs
-	output       uint64 // as outputOf counts it; in a group, the most of any order
-	late         legSet // those whose yes left the deciding leg no turn
-	postponed    bool   // its last run was too large for what was left of a slot
-	overtaken    bool   // it holds keys, and a later call of its sender has taken effect
-	passedInLine bool   // a later call of its sender has gone ahead on the strength of its claims
-	squeezed     bool   // another call may have used the room in a counter that later calls of its sender left for it
-	claimedIn    uint64 // the version of the application that made its last claims, plus one
-	forecasting  certainty
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }
@@ -172,7 +168,7 @@ func (it *item) measure() int {
 	return size
 }
 
-// line is a set of items in order of position, or of due slot or turn and then position. Items mostly join
+// line is a set of items in order of position, or of due slot or phase and then position. Items mostly join
 // at the back and leave near the front, where both are cheap.
 type line []lineEntry
 
@@ -257,7 +253,8 @@ func (m lines[K]) add(key K, it *item) {
 
 func (m lines[K]) remove(key K, it *item) {
 	l := m[key]
-	if l.remove(it); len(l) == 0 {
+	l.remove(it)
+	if len(l) == 0 {
 		delete(m, key)
 	} else {
 		m[key] = l

@@ -69,10 +69,12 @@ func (t *keyTable) get(key string) *cell {
 	if k != nil {
 		return k
 	}
-	if t.count++; t.count > len(t.buckets) {
+	t.count++
+	if t.count > len(t.buckets) {
 		t.grow()
 	}
-	if k = t.spare; k != nil {
+	k = t.spare
+	if k != nil {
 		t.spare, t.spares = k.next, t.spares-1
 	} else {
 		k = new(cell)
@@ -117,7 +119,8 @@ func (t *keyTable) read(k *cell) []byte {
 
 func (t *keyTable) write(k *cell, value []byte) {
 	t.stateBytes += stateBytes(k.key, value) - stateBytes(k.key, t.read(k))
-	if k.final, k.loaded = value, true; !k.written {
+	k.final, k.loaded = value, true
+	if !k.written {
 		k.written, t.written = true, append(t.written, k)
 	}
 }
@@ -140,10 +143,12 @@ func (t *keyTable) flush() (writes []Write) {
 // sweep forgets the values that were read, and drops the cells that nothing needs. No call may be running.
 func (t *keyTable) sweep() {
 	for _, k := range t.loose {
-		if k.loose = false; k.written {
+		k.loose = false
+		if k.written {
 			continue
 		}
-		if k.final, k.loaded = nil, false; !k.held && k.users == 0 {
+		k.final, k.loaded = nil, false
+		if !k.held && k.users == 0 {
 			t.drop(k)
 		}
 	}

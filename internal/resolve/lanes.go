@@ -9,7 +9,7 @@ import (
 // number of its lane never runs. So a gateway that reorders calls can make the earlier one abort, but never make it run late.
 // Numbers may be skipped, so a call that is refused or lost holds up no other.
 //
-// This rule only decides which calls may run. order.go keeps those in the order of the log.
+// This rule only decides which calls may run. sender_order.go keeps those in the order of the log.
 
 var overtaken = wire.Reason{Cause: wire.Overtaken, Detail: "a call that its signer sent later reached the log first"}
 

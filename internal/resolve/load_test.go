@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func newLoad(tb testing.TB, params wire.Params, delay wire.Slot) *load {
 		senders: rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 3, loadUsers-1),
 	}
 	l.config = resolve.Config{Chain: 1, App: a, Params: params, Limits: resolve.DefaultLimits()}
-	l.Chain = resolve.New(l.config)
+	l.Chain = versioned.New(l.config)
 	l.state = resolve.Map{}
 	l.state.Apply(writes)
 	return l

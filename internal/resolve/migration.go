@@ -66,7 +66,8 @@ type migration struct {
 func (m *migration) active() bool { return len(m.versions) > 0 }
 
 func (m *migration) Code(c *codec.Coder) {
-	if codec.Uints(c, &m.versions, wire.MaxUpgrades+1); m.active() {
+	codec.Uints(c, &m.versions, wire.MaxUpgrades+1)
+	if m.active() {
 		codec.Uint(c, &m.since)
 		codec.Uint(c, &m.step)
 		c.String(&m.after, app.MaxStoredKeyBytes)
@@ -106,7 +107,7 @@ func (c *Chain) migrate() error {
 	if c.slot == c.cfg.Repaired && c.cfg.App.Repair() != nil {
 		c.queueMigration(repairVersion)
 	}
-	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 && !c.migratedAlready() {
+	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 && !c.cfg.Returned {
 		c.queueMigration(c.cfg.App.Version())
 	}
 	if !m.active() {
@@ -138,13 +139,12 @@ func (c *Chain) queueMigration(version uint32) {
 		m.since = c.slot
 	}
 	m.versions = append(m.versions, version)
-	// The chain may have had no slice yet, and history takes one without a time to have run nothing.
-	c.time = max(c.time, 1)
+	c.time = max(c.time, firstTime)
 	c.out.Time = c.time
 }
 
 // repairer returns the version whose repair is running, or nil. The chain may have changed to another since it began.
-func (c *Chain) repairer() *app.Application {
+func (c *Chain) repairer() app.Machine {
 	if c.migration.versions[0] != repairVersion || c.cfg.Repaired == 0 {
 		return nil
 	}
@@ -161,21 +161,18 @@ func (c *Chain) migrationGoal() string {
 	return fmt.Sprint("version ", c.migration.versions[0])
 }
 
-// migrationSteps returns those of the running migration, and their application.
-func (c *Chain) migrationSteps() (*app.Application, []app.MigrationStep, error) {
+// migrator returns the machine whose steps are running.
+func (c *Chain) migrator() (app.Machine, error) {
+	rules := c.cfg.App.Rules()
 	if a := c.repairer(); a != nil {
-		return a, a.Repair().Migration(), nil
+		return a.Repair().MachineUnder(rules), nil
 	}
-	version := c.application(setting{version: c.migration.versions[0], rules: c.cfg.App.Rules()})
+	version := c.application(setting{version: c.migration.versions[0], rules: rules})
 	if version == nil {
-		return nil, nil, fmt.Errorf("%w: this program lacks %s", ErrMigration, c.migrationGoal())
+		return nil, fmt.Errorf("%w: this program lacks %s", ErrMigration, c.migrationGoal())
 	}
-	return version, version.Migration(), nil
+	return version, nil
 }
-
-// migratedAlready reports whether the state is past the migration of the version that the chain changes to. Before
-// version 3 of the rules, that ran at every change.
-func (c *Chain) migratedAlready() bool { return c.cfg.Returned && c.cfg.App.Rules().Since3() }
 
 // mayStillCommit reports whether any call has run and may yet take effect.
 func (c *Chain) mayStillCommit() bool {
@@ -198,10 +195,11 @@ func (c *Chain) runMigration() error {
 	m, host := &c.migration, &migrationHost{keys: &c.keys, final: c.keys.base, constants: NewOverlay(c.keys.base)}
 	c.keys.base = host.constants // calls read constants from there, and not from cells
 	for fuel := int64(0); m.active() && fuel < migrationFuel; {
-		version, steps, err := c.migrationSteps()
+		version, err := c.migrator()
 		if err != nil {
 			return err
 		}
+		steps := version.Migration()
 		if int(m.step) >= len(steps) {
 			m.versions, m.step = m.versions[1:], 0
 			continue
@@ -216,7 +214,7 @@ func (c *Chain) runMigration() error {
 			continue
 		}
 		host.prefix, host.visited = step.Prefix, key
-		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Scratch: &c.context}, step, key)
+		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Scratch: &c.context}, int(m.step), key)
 		if err := host.failure(result); err != nil {
 			return fmt.Errorf("%w: %s, step %d%s: %w", ErrMigration, c.migrationGoal(), m.step+1, atKey(key), err)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -209,7 +210,7 @@ func TestOnlyAChangeToAHigherVersionThanEverMigrates(t *testing.T) {
 	})
 	l := newLone(t, harshApps[0], resolve.Map{})
 	for _, u := range n.Chain(1).Upgrades {
-		l.replica.Configure(resolve.ConfigFor(n, 1, u.Slot, harshApps[u.Version-1]))
+		l.replica.Configure(versioned.ConfigFor(n, 1, u.Slot, harshApps[u.Version-1]))
 		l.step(resolve.Input{})
 	}
 	require.Equal(t, []uint64{1, 1}, []uint64{l.count("migrated to 2"), l.count("migrated to 3")})
@@ -234,7 +235,7 @@ func TestAnUpgradeDuringARepairWaitsForIt(t *testing.T) {
 		oldNotes.Set(ctx, key, value+1)
 		return nil
 	})
-	l.config.App.RepairWith(steps)
+	l.config.App.(*app.Application).RepairWith(steps)
 	l.config.Repaired, l.config.Repairer = 1, 1
 	l.replica.Configure(l.config)
 	l.step(resolve.Input{})

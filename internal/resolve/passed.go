@@ -8,10 +8,10 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A leg that stood aside may need other keys at its turn than it forecast. That is harmless unless a later call of its sender has
-// used one of them meanwhile. So each call that takes effect leaves its uses with the latest of its sender's earlier
-// legs whose forecast is uncertain. A leg has been passed by its own list, and by those of all later ones. A call that waits
-// in line or holds keys is guarded in the same way, once it is passed.
+// A leg that stood aside may stray: at its turn it needs keys that it did not forecast. That is harmless unless a later call of its
+// sender has used one of those keys meanwhile. So each call that takes effect adds the keys that it used to a list, which is kept by
+// the latest of its sender's earlier legs whose forecast is uncertain. A leg that strays is compared with its own list, and with the
+// lists of all later legs. A call that waits in line or holds keys is guarded in the same way, once a later call has passed it.
 
 var strayed = wire.Reason{
 	Cause: wire.Conflict, Detail: "by its turn it needed a key that a later call of its sender had used",
@@ -45,7 +45,8 @@ func (c *Chain) notePassed(it *item, u use) {
 	}
 }
 
-// watchStrays makes a forecast of the claims or holds of a call that a later one passes, so that it is guarded alike.
+// watchStrays follows a later call's passing of this one. It makes the call's claims or holds its forecast, so that it is noticed
+// if it strays from them.
 func (c *Chain) watchStrays(it *item) {
 	if it.forecasting == noForecast {
 		it.forecast, it.forecasting = forecastOf(it.effect.touches), uncertain
@@ -54,7 +55,7 @@ func (c *Chain) watchStrays(it *item) {
 	}
 }
 
-// narrowForecast drops what a call no longer claims or holds, since nothing keeps later calls from that.
+// narrowForecast drops the keys that a call no longer claims or holds, since later calls are now free to use them.
 func (c *Chain) narrowForecast(it *item) {
 	before := len(it.forecast)
 	if before == 0 {
@@ -77,13 +78,13 @@ func (c *Chain) narrowToHolds(it *item) {
 	c.narrowForecast(it)
 }
 
-// noteLack follows a run that has failed for lack of room in a counter. Its sender's holders of that must not come to make
-// the room after all. That goes for overtaken ones too, which keep to their keys but not to their amounts.
+// noteLack records that a call found a counter short, or full. If an earlier leg of its sender later comes to make the room, that
+// leg must abort. So holders that were passed before are watched too: they keep to their keys, but not to their amounts.
 func (c *Chain) noteLack(it *item, k *cell) {
 	if c.heedsLegs(it) {
 		holders := k.holders.before(it)
-		for _, e := range holders[max(len(holders)-maxOvertaken, 0):] {
-			if e.item.signer == it.signer && e.item.overtaken {
+		for _, e := range holders[max(len(holders)-maxCompared, 0):] {
+			if e.item.signer == it.signer && e.item.passedAsHolder {
 				c.watchStrays(e.item)
 			}
 		}
@@ -91,7 +92,8 @@ func (c *Chain) noteLack(it *item, k *cell) {
 	c.passForecasts(it, &effect{touches: []touch{{key: k.key, mode: lackedRoom}}})
 }
 
-// uncertainBefore returns the call of a kind that keeps an item's uses, marked as changed, or nil.
+// uncertainBefore returns the latest uncertain call of a kind before an item, or nil. It marks that call as changed, since the
+// caller adds to its list.
 func (c *Chain) uncertainBefore(it *item, of kind) *item {
 	earlier := c.uncertain[of].before(it)
 	if len(earlier) == 0 {
@@ -102,7 +104,8 @@ func (c *Chain) uncertainBefore(it *item, of kind) *item {
 	return latest
 }
 
-// passForecasts follows an effect that is stacked or committed, or the reads of a run that failed.
+// passForecasts adds the keys of an effect to the lists of its sender's earlier calls. The effect is stacked or committed, or
+// has the reads of a run that failed.
 func (c *Chain) passForecasts(it *item, e *effect) {
 	if len(c.uncertain) == 0 {
 		return
@@ -112,12 +115,13 @@ func (c *Chain) passForecasts(it *item, e *effect) {
 			c.notePassed(earlier, useOf(e.touches[i].key, e.touches[i].mode))
 		}
 	}
-	if pass(c.uncertainBefore(it, kind{signer: it.signer})); c.heedsLegs(it) {
+	pass(c.uncertainBefore(it, kind{signer: it.signer}))
+	if c.heedsLegs(it) {
 		pass(c.uncertainBefore(it, kind{signer: it.signer, legs: true}))
 	}
 }
 
-// handOnPassed takes a leg out of the uncertain ones.
+// handOnPassed takes a call out of the uncertain ones. The one before it inherits its list.
 func (c *Chain) handOnPassed(it *item) {
 	if earlier := c.uncertainBefore(it, it.kind()); earlier != nil {
 		for _, u := range it.passed {
@@ -129,8 +133,9 @@ func (c *Chain) handOnPassed(it *item) {
 	c.uncertain.remove(it.kind(), it)
 }
 
-// squeeze follows a run that succeeds. A later call that went ahead left room for the forecasts alone, so what the run uses
-// beyond its own comes out of the room of the calls in between. Lack of room is then not their own failure.
+// squeeze follows a run that succeeds. A later call that went ahead left only as much room in each counter as the earlier calls had
+// forecast. If this run uses more than its forecast, the calls between the two may lack room through no fault of their own. They
+// are marked as squeezed, so that they then abort as a conflict, which is worth a retry.
 func (c *Chain) squeeze(it *item, touches []touch) {
 	var exceeded map[string]bool
 	for i := range touches {
@@ -170,10 +175,11 @@ func (c *Chain) squeezeLine(it *item, keys map[string]bool) {
 	}
 }
 
-// loseRoom follows a missed report. A call that runs again gives up the room that its sender's later calls left for it, and
-// any call that runs before it may take that. Nothing tells whether a holder that only counts has been passed.
+// loseRoom marks a call as squeezed when a missed report has it run again. Its sender's later calls left room for it in their
+// counters, and any call may now take that room first. Every holder is marked, since the chain does not record whether a holder
+// that only counts has been passed.
 func (c *Chain) loseRoom(it *item) {
-	if held := it.stage == voted && it.effect.reason.Cause == wire.Committed; c.keepsLegsInOrder() && (held || it.isSqueezable()) {
+	if held := it.stage == voted && it.effect.reason.Cause == wire.Committed; held || it.isSqueezable() {
 		c.markSqueezed(it)
 	}
 }
@@ -233,7 +239,8 @@ func (c *call) meetsLaterCall(failed bool) bool {
 	at, _ := legs.find(0, it)
 	for _, e := range legs[at:] {
 		c.chain.counts.Compared++
-		if compared += len(e.item.passed); compared > maxPassed ||
+		compared += len(e.item.passed)
+		if compared > maxPassed ||
 			slices.ContainsFunc(e.item.passed, func(u use) bool { return conflicts[u] }) {
 			return true
 		}

@@ -1,6 +1,7 @@
 package resolve_test
 
 import (
+	"math"
 	"runtime"
 	"syscall"
 	"testing"
@@ -136,7 +137,7 @@ func (p *path) check(section []byte) []resolve.Entry {
 		if err := e.Check(&p.network, p.config.Chain); err != nil {
 			p.tb.Fatal(err)
 		}
-		entries[i] = resolve.Entry{ID: e.Header.ID(), Entry: e, Call: p.config.App.DecodeCall(e.Leg.Method, e.Leg.Args)}
+		entries[i] = resolve.Entry{ID: e.Header.ID(), Entry: e, Call: p.config.App.DecodeCallWithin(e.Leg.Method, e.Leg.Args, math.MaxInt)}
 	}
 	return entries
 }

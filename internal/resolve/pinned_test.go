@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -128,7 +129,7 @@ func TestSnapshotsOfTheSecondRulesAreRestored(t *testing.T) {
 			}
 			snapshot, err := hex.DecodeString(lines[0])
 			require.NoError(t, err)
-			restored, err := resolve.Restore(c.config, s.slot-1, snapshot, c.dense.IDs())
+			restored, err := versioned.Restore(c.config, s.slot-1, snapshot, c.dense.IDs())
 			require.NoError(t, err)
 			require.Equal(t, c.dense.Digest(), restored.Digest())
 			c.adopt(restored)

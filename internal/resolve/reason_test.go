@@ -44,7 +44,7 @@ func TestALongErrorTextIsCutToWhatAReportCanCarry(t *testing.T) {
 func TestALongErrorTextOfOlderRulesIsRestoredAndNotReportedAgain(t *testing.T) {
 	l := aLongErrorText(t, secondRules)
 	l.restore()
-	l.config.App = l.config.App.Under(wire.NewestRules)
+	l.config.App = l.config.App.MachineUnder(wire.NewestRules)
 	l.replica.Configure(l.config)
 	for range l.config.Params.ReportAge {
 		l.own = nil // no sequencer can read it

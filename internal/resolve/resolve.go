@@ -8,7 +8,9 @@
 // ReportAge slots old and names its chain's last admitted report.
 //
 // No call becomes final ahead of a leg that it conflicts with and that read an earlier time, or ran in an older
-// version or under older rules. Slots under the legacy rules lack this guarantee.
+// version or under older rules.
+//
+// It knows only the newest version of the rules. Package frozen replays older slots, and package versioned joins the two.
 //
 // A call that has to wait is tried again only when something that it waits for has changed, so a slot costs
 // what changed in it. Stepping a slot with an empty slice and no timer changes nothing, and can be left out.
@@ -26,38 +28,21 @@ import (
 // Config is what a chain's results depend on, apart from its slices.
 type Config struct {
 	Chain      wire.ChainID
-	App        *app.Application   // under the slot's rules
-	Versions   []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
-	Earlier    []*app.Application // those that the chain has left under version 3 of the rules, whose names stay taken
-	Upgraded   wire.Slot          // in which the chain changed to App's version, or 0 if it started with it
-	Returned   bool               // that change was to a version no higher than one that the chain had run before
-	Repaired   wire.Slot          // in which a repair begins, or 0
-	Repairer   uint32             // the version that the chain runs in that slot, whose steps those are
+	App        app.Machine   // under the slot's rules
+	Versions   []app.Machine // all that the program has; a leg in a group commits under the one that it ran in
+	Earlier    []app.Machine // those that the chain has left, and whose names stay taken
+	Upgraded   wire.Slot     // in which the chain changed to App's version, or 0 if it started with it
+	Returned   bool          // that change was to a version no higher than one that the chain had run before
+	Repaired   wire.Slot     // in which a repair begins, or 0
+	Repairer   uint32        // the version that the chain runs in that slot, whose steps those are
 	Params     wire.Params
 	Contended  bool           // as in wire.Chain
 	HoldsFor   []wire.ChainID // as in wire.Chain
 	StateLimit uint64         // as in wire.Chain
 	Suspended  bool           // every call that the slot orders aborts
 	Limits     Limits
-}
-
-// ConfigFor reads a chain's configuration for a slot from the registry.
-func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application *app.Application) Config {
-	entry := n.ChainAt(chain, slot)
-	if application != nil {
-		application = application.Under(n.RulesAt(slot))
-	}
-	var upgraded wire.Slot
-	highest, returned := entry.AppVersion, false
-	for _, u := range entry.UpgradesUpTo(slot) {
-		upgraded, returned, highest = u.Slot, u.Version <= highest, max(highest, u.Version)
-	}
-	repaired := repairSlot(n, chain)
-	return Config{
-		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
-		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: DefaultLimits(),
-		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
-	}
+	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
+	ForgivenUntil wire.Slot
 }
 
 // State is a chain's final state.
@@ -77,7 +62,7 @@ type Entry struct {
 	ID wire.ID
 	*wire.Entry
 	// Call is nil, or DecodeAhead of the leg. It serves for one Step only.
-	Call *app.Decoded
+	Call app.Runnable
 }
 
 // Batch is the chain's section of one ordered batch. An invalid section is a batch without entries.
@@ -101,7 +86,6 @@ type Input struct {
 type Output struct {
 	Slot   wire.Slot
 	Time   wire.Time // the chain's time after the slot
-	Legacy bool      // the slot has the legacy rules
 	Writes []Write   // each key once; to be applied before the next Step
 
 	Outcomes    wire.Outcomes // in serial order
@@ -121,13 +105,15 @@ type Output struct {
 	// so far. It stays the same through a slot in which nothing happens.
 	Digest sig.Hash
 
+	OutcomesOnly bool // history keeps neither the time nor the calls, as under the first version of the rules
+
 	Fuel  int    // of all the slot's runs
 	Panic string // the slot's first panic in the application, for the log; not the same on every replica
 }
 
-// SlotOutcomes is what history keeps. Roots commit to it, so a slot under the legacy rules has only its outcomes.
+// SlotOutcomes is what history keeps. Roots commit to it.
 func (o *Output) SlotOutcomes() wire.SlotOutcomes {
-	if o.Legacy {
+	if o.OutcomesOnly {
 		return wire.SlotOutcomes{Slot: o.Slot, Outcomes: o.Outcomes}
 	}
 	return wire.SlotOutcomes{Slot: o.Slot, Time: o.Time, Outcomes: o.Outcomes, Calls: o.Calls}

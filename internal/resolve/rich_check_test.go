@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"reflect"
 	"slices"
@@ -89,7 +90,7 @@ func (w *richWorld) checkSerial(c *chain) error {
 			if w.wild {
 				program = wilds[ran.Version-1]
 			}
-			return program.Under(rules).DecodeCall(leg.Method, leg.Args).Run(host, app.Invocation{
+			return program.MachineUnder(rules).DecodeCallWithin(leg.Method, leg.Args, math.MaxInt).Run(host, app.Invocation{
 				Chain: c.config.Chain, Time: ran.Time, Signer: leg.Signer, Messages: s.header.Messages,
 			})
 		}

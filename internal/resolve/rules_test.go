@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -383,7 +384,7 @@ func TestAChangedSnapshotIsRefusedOrHasAnotherDigest(t *testing.T) {
 	config, snapshot, ids := s.chains[1].config, s.first().Snapshot(), s.first().IDs()
 	require.NotContains(t, string(snapshot), "a memo")
 	detect := func(snapshot []byte, ids []resolve.IDChunk) {
-		if restored, err := resolve.Restore(config, s.slot, snapshot, ids); err == nil {
+		if restored, err := versioned.Restore(config, s.slot, snapshot, ids); err == nil {
 			require.NotEqual(t, s.first().Digest(), restored.Digest())
 		}
 	}

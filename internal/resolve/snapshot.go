@@ -14,10 +14,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// snapshotVersion 2 adds to version 1 the bounds on growth, a migration's progress,
-// the rules under which each item ran, whether it read the time, its standing, and its open amounts.
-// Version 3 adds each item's marks and forecast.
-const snapshotVersion = 3
+// snapshotVersion follows those of package frozen.
+const snapshotVersion = 4
 
 type snapshot struct {
 	progress
@@ -44,8 +42,12 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 	if err := errors.Join(codec.Decode(bytes.Clone(encoded), &s), err); err != nil {
 		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
 	}
+	return s.restore(cfg, slot, remembered)
+}
+
+func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, error) {
 	c := New(cfg)
-	c.ids = remembered
+	c.ids = ids
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
 	c.growth, c.migration = s.growth, s.migration
 	for _, r := range s.unconfirmed {
@@ -100,30 +102,18 @@ func (c *Chain) index(it *item) {
 }
 
 func (s *snapshot) Code(c *codec.Coder) {
-	version := uint8(snapshotVersion)
-	c.VersionUpTo(&version, snapshotVersion)
+	c.Version(snapshotVersion)
+	s.codeInherited(c)
+}
+
+// codeInherited codes the part that an Inheritance has too. Package frozen writes these very bytes, so a field that is added
+// here or to an item must be left out when one is read.
+func (s *snapshot) codeInherited(c *codec.Coder) {
 	s.progress.Code(c)
-	if version > 1 {
-		s.growth.Code(c)
-		s.migration.Code(c)
-	}
+	s.growth.Code(c)
+	s.migration.Code(c)
 	codePointers(c, &s.unconfirmed, wire.CodeOwnReport)
 	codePointers(c, &s.items, func(c *codec.Coder, it *item) { it.Code(c) })
-	for _, it := range s.items {
-		switch {
-		case c.Failed():
-			return
-		case version == 1:
-			it.ran.rules = wire.LegacyRules
-		default:
-			it.ran.codeRules(c)
-			it.standing.Code(c)
-			codec.Optional(c, &it.amounts)
-		}
-		if version > 2 {
-			(*itemMarks)(it).Code(c)
-		}
-	}
 }
 
 func codePointers[T any](c *codec.Coder, list *[]*T, code func(*codec.Coder, *T)) {
@@ -144,7 +134,6 @@ func (p *progress) Code(c *codec.Coder) {
 	p.outcomes.Code(c)
 }
 
-// Code leaves out what later versions add.
 func (it *item) Code(c *codec.Coder) {
 	(*itemEntry)(it).Code(c)
 	it.codeProgress(c)
@@ -181,27 +170,31 @@ func (it *item) codeProgress(c *codec.Coder) {
 	codec.Uint(c, &it.ran.version)
 	c.Bool(&it.shared)
 	wire.CodeOwnReason(c, &it.effect.reason)
-	c.Bytes(&it.effect.result, wire.MaxResultBytes)
+	c.Bytes(&it.effect.result, wire.MaxLargeResultBytes)
 	codec.List(c, &it.effect.events, wire.MaxEvents)
 	codec.List(c, &it.effect.touches, maxStored)
+	codec.Uint(c, &it.ran.rules)
+	c.Bool(&it.ran.readTime)
+	it.standing.Code(c)
+	codec.Optional(c, &it.amounts)
+	codec.Uint(c, &it.spent)
+	codec.Uint(c, &it.output)
+	codec.Uint(c, &it.late)
+	c.Bool(&it.postponed)
+	it.codeSenderOrder(c)
 }
 
-type itemMarks item
-
-func (m *itemMarks) Code(c *codec.Coder) {
-	codec.Uint(c, &m.spent)
-	codec.Uint(c, &m.output)
-	codec.Uint(c, &m.late)
-	c.Bool(&m.postponed)
-	c.Bool(&m.overtaken)
-	c.Bool(&m.passedInLine)
-	c.Bool(&m.squeezed)
-	codec.Uint(c, &m.claimedIn)
-	if codec.Uint(c, &m.forecasting); m.forecasting != noForecast {
-		codec.List(c, &m.forecast, maxStored)
-		codec.Uints(c, &m.passed, maxPassed+1)
+func (it *item) codeSenderOrder(c *codec.Coder) {
+	c.Bool(&it.passedAsHolder)
+	c.Bool(&it.passedInLine)
+	c.Bool(&it.squeezed)
+	codec.Uint(c, &it.claimedIn)
+	codec.Uint(c, &it.forecasting)
+	if it.forecasting != noForecast {
+		codec.List(c, &it.forecast, maxStored)
+		codec.Uints(c, &it.passed, maxPassed+1)
 	}
-	if slices.ContainsFunc(m.forecast, func(t touch) bool { return t.mode < Read || t.mode > Exclusive }) {
+	if slices.ContainsFunc(it.forecast, func(t touch) bool { return t.mode < Read || t.mode > Exclusive }) {
 		c.Fail("a forecast has an unknown mode")
 	}
 }
@@ -213,7 +206,8 @@ func (t *touch) Code(c *codec.Coder) {
 	c.Bytes(&t.value, app.MaxValueBytes)
 	for _, v := range [...]*int64{&t.delta, &t.dip, &t.peak} {
 		bits := uint64(*v)
-		if codec.Uint(c, &bits); c.Decoding() {
+		codec.Uint(c, &bits)
+		if c.Decoding() {
 			*v = int64(bits)
 		}
 	}

@@ -77,7 +77,7 @@ func (c *Chain) push(it *item, e effect) {
 	c.keep(it, stacked)
 	c.stack = append(c.stack, it)
 	c.cover(it)
-	c.overtake(it, &it.effect)
+	c.passEarlierCalls(it, &it.effect)
 	c.announce(it)
 }
 
@@ -96,12 +96,14 @@ func (c *Chain) cover(it *item) {
 }
 
 func (c *Chain) uncover(it *item) {
-	if c.stackedBy[it.signer]--; c.stackedBy[it.signer] == 0 {
+	c.stackedBy[it.signer]--
+	if c.stackedBy[it.signer] == 0 {
 		delete(c.stackedBy, it.signer)
 	}
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
-		if t.cell.note(t, -1); t.cell.users == 0 {
+		t.cell.note(t, -1)
+		if t.cell.users == 0 {
 			t.cell.top = nil
 			c.keys.loosen(t.cell)
 		}
@@ -125,8 +127,8 @@ func (c *Chain) promote(leg *item, reason wire.Reason) {
 	c.stack = c.stack[end:]
 }
 
-// slideUnder accounts for an effect that becomes final while others are stacked: an independent transaction's, or
-// a holder's. Items that ran before a holder have been confirmed with it, and later ones could only share its keys.
+// slideUnder applies an effect to the stack's top values too, when it becomes final while other effects are stacked. It is that of an
+// independent transaction or of a holder, so it shares only counters with the stacked effects, and their order does not matter.
 func (c *Chain) slideUnder(e *effect) {
 	for i := range e.touches {
 		if t := &e.touches[i]; t.cell.changers > 0 {

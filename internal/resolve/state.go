@@ -69,7 +69,7 @@ func (m Map) Apply(writes []Write) {
 }
 
 // Genesis builds a chain's first state.
-func Genesis(application *app.Application, chain wire.ChainID, data []byte) ([]Write, error) {
+func Genesis(application app.Machine, chain wire.ChainID, data []byte) ([]Write, error) {
 	state := NewOverlay(Map(nil))
 	if err := application.RunGenesis(state, chain, data); err != nil {
 		return nil, err
@@ -84,19 +84,19 @@ func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wir
 	}
 	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
 	run := NewOverlay(state)
-	result := cfg.App.DecodeQuery(q.Query, q.Args).Run(run, in)
+	result := cfg.App.RunQuery(run, in, q.Query, q.Args)
 	if q.Query == app.TryQuery && result.Err == nil {
 		if cfg.Suspended {
-			result.Value = failTrial(result.Value, string(refusal.ChainSuspended), "the admins have suspended the chain")
+			result.Value = failDryRun(result.Value, string(refusal.ChainSuspended), "the admins have suspended the chain")
 		} else if bounded, ok := state.(Bounded); ok {
-			result.Value = boundTrial(result.Value, run, bounded.Usage())
+			result.Value = boundDryRun(result.Value, run, bounded.Usage())
 		}
 	}
 	return result.Value, reasonOf(result.Err)
 }
 
-// failTrial fails an encoded app.Tried, unless it has failed by itself.
-func failTrial(result []byte, code, detail string) []byte {
+// failDryRun fails an encoded app.Tried, unless it has failed by itself.
+func failDryRun(result []byte, code, detail string) []byte {
 	var tried app.Tried
 	if json.Unmarshal(result, &tried) != nil || tried.Code != "" {
 		return result

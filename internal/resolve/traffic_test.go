@@ -3,6 +3,7 @@ package resolve_test
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/bench/traffic"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -69,7 +71,7 @@ func newMarket(tb testing.TB, config traffic.Config) *market {
 			Chain: chain.ID, App: application, Params: wire.DefaultParams(),
 			Contended: chain.Contended, HoldsFor: chain.HoldsFor, Limits: resolve.DefaultLimits(),
 		}
-		r := replica{Chain: resolve.New(config), state: resolve.Map{}}
+		r := replica{Chain: versioned.New(config), state: resolve.Map{}}
 		r.state.Apply(writes)
 		m.configs, m.chains = append(m.configs, config), append(m.chains, r)
 	}
@@ -130,7 +132,7 @@ func (m *market) step(submissions int) {
 		start := time.Now()
 		for _, batch := range in.Batches {
 			for j, e := range batch.Entries {
-				batch.Entries[j].Call = m.configs[i].App.DecodeCall(e.Leg.Method, e.Leg.Args)
+				batch.Entries[j].Call = m.configs[i].App.DecodeCallWithin(e.Leg.Method, e.Leg.Args, math.MaxInt)
 			}
 			m.calls += len(batch.Entries)
 		}

@@ -59,7 +59,9 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 	default:
 		if rival && c.cfg.Contended {
 			c.standAside(it, s)
-		} else if (!c.legacy() && !c.rehearse(it)) || !c.wait(it, s) {
+		} else if affordable := c.rehearse(it); !affordable {
+			return
+		} else if waits := c.wait(it, s); !waits {
 			return
 		}
 		it.key, it.rival = k.key, rival
@@ -76,15 +78,12 @@ const untilDeadline = ^wire.Slot(0)
 // once formed makes holds longer, and so feeds itself. The limit is above Patience, so that a deadlock ends only the
 // older of its bundles.
 func (c *Chain) longestWait(it *item) wire.Slot {
-	if !it.isLeg() || c.legacy() {
+	if !it.isLeg() {
 		return untilDeadline
 	}
 	p := c.cfg.Params
 	longest := p.Patience + (p.Patience+1)/2
-	toReport := p.Patience // before the deciding leg's last turn
-	if c.cfg.App.Rules().Since3() {
-		toReport = max(toReport, p.ReportAge/4)
-	}
+	toReport := max(p.Patience, p.ReportAge/4) // before the deciding leg's last turn
 	if lastTurn := p.Deadline - p.ReportAge; c.holdsAlone(it) && lastTurn > longest+toReport {
 		return lastTurn - toReport
 	}
@@ -99,7 +98,7 @@ func (c *Chain) holdsAlone(it *item) bool {
 // queueFactor widens LegsPerKey for a leg that may wait about so many times as long as others. It does so too on a
 // contended chain, whose holding legs gateways pace by how long they wait: that must show before the queue is full.
 func (c *Chain) queueFactor(it *item) int {
-	if (c.holdsAlone(it) || c.cfg.Contended) && !c.legacy() {
+	if c.holdsAlone(it) || c.cfg.Contended {
 		return 4
 	}
 	return 1
@@ -121,7 +120,7 @@ func (c *Chain) yields(it *item, t *touch) bool {
 	if !t.cell.waiters.hasOlder(it) || it.waited >= c.longestWait(it) {
 		return false
 	}
-	return c.legacy() || t.mode != Count || t.dip < 0 || !t.cell.waiters[0].item.countsOn(t.key)
+	return t.mode != Count || t.dip < 0 || !t.cell.waiters[0].item.countsOn(t.key)
 }
 
 // draining holds while a contended chain grants only holds on counters, so that the others end and all waiting
@@ -150,7 +149,8 @@ func (c *Chain) setTimer(it *item, due wire.Slot) {
 
 func (c *Chain) joinWaiters(it *item) {
 	k := c.keys.get(it.key)
-	if k.waiters.add(it); it.rival {
+	k.waiters.add(it)
+	if it.rival {
 		k.rivals++
 	}
 	if !it.isLeg() && k.mode != Count {
@@ -163,30 +163,29 @@ func (c *Chain) joinWaiters(it *item) {
 func (c *Chain) wake(it *item) {
 	switch {
 	case it.stage == parked:
-		it.turn = turnDeciding
+		it.phase = phaseDeciding
 	case it.stage == blocked && it.decider == c.cfg.Chain:
-		it.turn = turnUnblocked
-	case it.stage != voted && c.takesHolds(it) && c.isLastToVote(it):
-		it.turn = turnHolding
+		it.phase = phaseUnblocked
+	case it.stage != voted && c.takesHolds(it) && it.isLastToVote():
+		it.phase = phaseHolding
 	case it.stage != voted && c.takesHolds(it):
-		it.turn = turnHolding + turn(bits.Len64(it.awaitedAmount()))
+		it.phase = phaseHolding + phase(bits.Len64(it.awaitedAmount()))
 	default:
-		it.turn = turnFirst
+		it.phase = phaseFirst
 	}
 	k := c.stopWaiting(it)
 	c.keep(it, ready)
-	c.ready.addAt(it.turn, it)
+	c.ready.addAt(it.phase, it)
 	c.wakeYielders(k)
 }
 
 // isLastToVote reports whether all of a bundle's other legs have said yes. Its claim on a counter is then no false one, since
-// the bundle commits if this leg succeeds. From version 3 on, it goes ahead of claims that anyone can make.
-func (c *Chain) isLastToVote(it *item) bool {
-	return it.missingVotes() == 1 && c.cfg.App.Rules().Since3()
+// the bundle commits if this leg succeeds. So it goes ahead of claims that anyone can make.
+func (it *item) isLastToVote() bool {
+	return it.missingVotes() == 1
 }
 
-// awaitedAmount is what an item is known to take from the counter that it waits for, or zero. Under the legacy rules
-// nothing is known.
+// awaitedAmount is what an item is known to take from the counter that it waits for, or zero.
 func (it *item) awaitedAmount() uint64 {
 	for _, t := range it.effect.touches {
 		if t.key == it.key && t.mode == Count {
@@ -210,7 +209,8 @@ func (c *Chain) stopWaiting(it *item) *cell {
 	var k *cell
 	if it.stage == blocked || it.stage == yielding {
 		k = c.keys.get(it.key)
-		if k.waiters.remove(it); it.rival {
+		k.waiters.remove(it)
+		if it.rival {
 			k.rivals--
 		}
 		c.heldUp.remove(it)

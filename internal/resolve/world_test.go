@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -59,7 +60,7 @@ type final struct {
 
 // replica is a chain and what an executor would store for it.
 type replica struct {
-	*resolve.Chain
+	*versioned.Chain
 	state resolve.Map
 	ids   []resolve.IDChunk
 }
@@ -80,7 +81,7 @@ func (r *replica) step(in resolve.Input) (*resolve.Output, error) {
 type chain struct {
 	config        resolve.Config
 	dense, sparse replica
-	fork          *resolve.Chain
+	fork          *versioned.Chain
 	history       []final
 	copies        []resolve.Copy
 	stopped       error
@@ -95,7 +96,7 @@ func (c *chain) restore(slot wire.Slot) error {
 		ids = c.sparse.IDs()
 	}
 	snapshot := c.sparse.Snapshot()
-	restored, err := resolve.Restore(c.config, slot, snapshot, ids)
+	restored, err := versioned.Restore(c.config, slot, snapshot, ids)
 	if err != nil {
 		return err
 	}
@@ -107,26 +108,34 @@ func (c *chain) restore(slot wire.Slot) error {
 }
 
 // adopt goes on with a restored chain in the place of the sparse one.
-func (c *chain) adopt(restored *resolve.Chain) {
+func (c *chain) adopt(restored *versioned.Chain) {
 	restored.SetStateSize(0, int(c.sparse.StateUsage().Bytes))
 	c.sparse.Chain = restored
 }
 
-// configure changes what is in force from the next step on.
+// configure changes what is in force from the next step on. Before the first, that includes the rules that the chain begins with.
 func (c *chain) configure(edit func(*resolve.Config)) {
 	edit(&c.config)
-	c.dense.Configure(c.config)
-	c.sparse.Configure(c.config)
+	for _, r := range []*replica{&c.dense, &c.sparse} {
+		if size := r.StateUsage().Bytes; c.dense.Slot() == 0 {
+			r.Chain = versioned.New(c.config)
+			r.SetStateSize(0, int(size))
+		}
+		r.Configure(c.config)
+	}
 }
 
 func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
+	if c.dense.Frozen() {
+		return nil, nil
+	}
 	if c.fork == nil || in.Slot%13 == 0 {
 		if c.fork, err = c.dense.Fork(); err != nil {
 			return nil, err
 		}
 	}
 	c.fork.Configure(c.config)
-	return c.fork.Try(c.dense.state, in, nil)
+	return c.fork.Live().Try(c.dense.state, in, nil)
 }
 
 func (c *chain) step(in resolve.Input) (*wire.Report, error) {
@@ -136,11 +145,12 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 		c.stopped = err
 		return nil, nil
 	}
-	if aheadErr != nil || ahead.Digest != out.Digest || !reflect.DeepEqual(ahead.Report, out.Report) {
+	if aheadErr != nil || (ahead != nil && (ahead.Digest != out.Digest || !reflect.DeepEqual(ahead.Report, out.Report))) {
 		return nil, errors.Join(aheadErr, fmt.Errorf("slot %d: a fork differs from its chain", in.Slot))
 	}
 	want := &resolve.Output{Digest: c.sparse.Digest()}
-	if len(in.Reports)+len(in.Batches) > 0 || c.sparse.NextTimer() == in.Slot || c.config.Upgraded == in.Slot {
+	if len(in.Reports)+len(in.Batches) > 0 || c.sparse.NextTimer() == in.Slot || c.config.Upgraded == in.Slot ||
+		c.sparse.Frozen() != c.dense.Frozen() {
 		if want, err = c.sparse.step(in); err != nil {
 			return nil, err
 		}
@@ -151,8 +161,10 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 	if !reflect.DeepEqual(view(out), view(want)) {
 		return nil, fmt.Errorf("slot %d: sparse stepping differs from dense:\n%+v\n%+v", in.Slot, want, out)
 	}
-	if err := c.dense.CheckRestorable(c.dense.state); err != nil {
-		return nil, err
+	if live := c.dense.Live(); live != nil {
+		if err := live.CheckRestorable(c.dense.state); err != nil {
+			return nil, err
+		}
 	}
 	for i, outcome := range out.Outcomes {
 		c.history = append(c.history, final{outcome, in.Slot, out.Gateways[i], out.Time})
@@ -163,7 +175,7 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 	c.announced = append(c.announced, out.Provisional...)
 	for _, p := range out.Provisional {
 		c.lastRun[p.ID] = wildResult{
-			Version: c.config.App.Version(), Legacy: out.Legacy, Rules: c.config.App.Rules(), Time: out.Time,
+			Version: c.config.App.Version(), Legacy: out.OutcomesOnly, Rules: c.config.App.Rules(), Time: out.Time,
 		}
 	}
 	c.copies = append(c.copies, out.Copies...)
@@ -199,8 +211,8 @@ func newWorld(params wire.Params, edit func(*resolve.Config)) *world {
 		edit(&config)
 		w.chains[id] = &chain{
 			config: config,
-			dense:  replica{Chain: resolve.New(config), state: maps.Clone(genesis)},
-			sparse: replica{Chain: resolve.New(config), state: maps.Clone(genesis)},
+			dense:  replica{Chain: versioned.New(config), state: maps.Clone(genesis)},
+			sparse: replica{Chain: versioned.New(config), state: maps.Clone(genesis)},
 		}
 	}
 	return w
@@ -209,7 +221,7 @@ func newWorld(params wire.Params, edit func(*resolve.Config)) *world {
 // under puts all chains under a version of the rules.
 func (w *world) under(rules wire.Rules) {
 	for _, c := range w.chains[1:] {
-		c.configure(func(config *resolve.Config) { config.App = config.App.Under(rules) })
+		c.configure(func(config *resolve.Config) { config.App = config.App.MachineUnder(rules) })
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -132,7 +132,7 @@ func (l *finalLog) stateAfter(hash sig.Hash) *ledger.State {
 func (l *finalLog) twin(chain wire.ChainID) *twin {
 	if l.twins[chain] == nil {
 		origin := replica.Origin{
-			Rules: resolve.ConfigFor(l.Network, chain, 0, tokens), Entry: l.Network.Chain(chain), Data: noGenesisData,
+			Rules: versioned.ConfigFor(l.Network, chain, 0, tokens), Entry: l.Network.Chain(chain), Data: noGenesisData,
 		}
 		start, _ := origin.FromGenesis() // the executors would stop as well
 		l.twins[chain] = &twin{

@@ -222,13 +222,14 @@ func (r *Runner) Run() (deadline time.Time) {
 }
 
 // mayFork holds if the replica has run all that was delivered, and a fork would have something to do. A fork cannot
-// list its state, so it takes no part in a migration.
+// list its state, so it takes no part in a migration. The rules that only replay have no forks.
 func (r *Runner) mayFork(now time.Time) bool {
 	hints := r.waiting()
 	first := slices.IndexFunc(hints, func(h *hint) bool { return h.block != sig.Hash{} })
 	return first >= 0 && r.inbox.Len() == 0 && r.inbox.Has(&hints[first].Proposed) &&
 		!slices.ContainsFunc(hints, func(h *hint) bool { return h.failed }) &&
-		!now.Before(r.pauseUntil) && r.guard.allows(r.final.Ran()) && !r.final.Replica().Chain.Migrating()
+		!now.Before(r.pauseUntil) && r.guard.allows(r.final.Ran()) &&
+		!r.final.Replica().Chain.Migrating() && !r.final.Replica().Chain.Frozen()
 }
 
 func (r *Runner) startFork(began time.Time) {

@@ -5,13 +5,14 @@ import (
 
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
 // fork is the chain as it would be if the proposed slices were final.
 type fork struct {
-	chain   *resolve.Chain
+	chain   *versioned.Chain
 	state   overlay
 	run     wire.Slot // the newest slot whose state is known
 	stepped wire.Slot // the newest that had a non-empty slice or a timer
@@ -67,7 +68,7 @@ func (r *Runner) runThrough(h *hint, by time.Time) error {
 func (r *Runner) step(in resolve.Input, by time.Time) (out *resolve.Output, err error) {
 	f := r.fork
 	err = r.guard.run(in.Slot, func() (err error) {
-		out, err = f.chain.Try(&f.state, in, func() bool { return r.cfg.Now().After(by) })
+		out, err = f.chain.Live().Try(&f.state, in, func() bool { return r.cfg.Now().After(by) })
 		return err
 	})
 	if err != nil {

@@ -47,7 +47,7 @@ type body struct {
 // contents is a section's entries.
 type contents struct {
 	entries []resolve.Entry
-	app     *app.Application // decodes their calls
+	app     app.Machine // decodes their calls
 }
 
 func (b *body) ready() bool { return b.opened && !b.wrong && b.pieces == 0 }
@@ -69,7 +69,7 @@ type piece struct {
 // checker codes, splits and checks bodies, in the order that they were added.
 type checker struct {
 	cfg   node.Config
-	app   *app.Application // the version that ran last
+	app   app.Machine // the version that ran last
 	peers Peers
 
 	waiting     []*body
@@ -80,7 +80,7 @@ type checker struct {
 	malformed, spared prometheus.Counter
 }
 
-func newChecker(cfg node.Config, first *app.Application, peers Peers, family metric.Family) checker {
+func newChecker(cfg node.Config, first app.Machine, peers Peers, family metric.Family) checker {
 	return checker{
 		cfg: cfg, app: first, peers: peers,
 		malformed: family.Counter("malformed_entries", "Entries that were not well formed."),
@@ -160,7 +160,7 @@ func (c *checker) startGroup() {
 }
 
 // open holds the bytes to their root and splits them. It reports whether the entries have yet to be checked.
-func (b *body) open(version *app.Application) (unchecked bool) {
+func (b *body) open(version app.Machine) (unchecked bool) {
 	data := b.data
 	b.data, b.opened = nil, true
 	b.wrong = b.pushed && dispersal.SectionRoot(b.coding, data) != b.root
@@ -202,7 +202,7 @@ func (c *checker) finish(b *body) {
 
 // Entries checks the sections of a slot at once, and returns the entries that count in it. It belongs in a Work.
 func Entries(
-	n *wire.Network, chain wire.ChainID, slot wire.Slot, version *app.Application, sections [][]byte,
+	n *wire.Network, chain wire.ChainID, slot wire.Slot, version app.Machine, sections [][]byte,
 ) [][]resolve.Entry {
 	all, lists := make([]contents, len(sections)), make([][]resolve.Entry, len(sections))
 	for i, data := range sections {
@@ -217,7 +217,7 @@ func Entries(
 	return lists
 }
 
-func split(section []byte, version *app.Application) contents {
+func split(section []byte, version app.Machine) contents {
 	decoded := wire.Entries(section)
 	entries := make([]resolve.Entry, len(decoded))
 	for i := range decoded {
@@ -227,7 +227,7 @@ func split(section []byte, version *app.Application) contents {
 }
 
 // check gives each well-formed entry its id and, if that is small, its decoded call, and clears the others.
-func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists ...[]resolve.Entry) {
+func check(n *wire.Network, chain wire.ChainID, version app.Machine, lists ...[]resolve.Entry) {
 	count := 0
 	for _, entries := range lists {
 		count += len(entries)
@@ -268,7 +268,7 @@ func (c *contents) dropMalformed() (dropped int) {
 
 // entriesAt finishes the check with what only the slot tells: which formats and chains exist, and which version of
 // the application decodes the calls.
-func (c *contents) entriesAt(n *wire.Network, slot wire.Slot, version *app.Application) []resolve.Entry {
+func (c *contents) entriesAt(n *wire.Network, slot wire.Slot, version app.Machine) []resolve.Entry {
 	entries := c.entries
 	if c.app != version {
 		for i := range entries {

@@ -98,7 +98,7 @@ type section struct {
 }
 
 // New returns an empty inbox. first is the version of the application that decodes calls until a slot is taken.
-func New(cfg node.Config, first *app.Application, fetcher *retrieval.Fetcher, peers Peers) *Inbox {
+func New(cfg node.Config, first app.Machine, fetcher *retrieval.Fetcher, peers Peers) *Inbox {
 	family := metric.Of(cfg.Metrics, "executor")
 	return &Inbox{
 		cfg: cfg, fetcher: fetcher, peers: peers, pushes: newPushes(family), checker: newChecker(cfg, first, peers, family),
@@ -164,7 +164,7 @@ func (in *Inbox) Next() *resolve.Input {
 }
 
 // Fill gives the oldest slot its entries, for a version of the application, if they are all checked.
-func (in *Inbox) Fill(version *app.Application) (bytes int, ready bool) {
+func (in *Inbox) Fill(version app.Machine) (bytes int, ready bool) {
 	in.checker.app = version
 	s := in.queue[0]
 	for i := range s.sections {

@@ -45,7 +45,7 @@ func (in *Inbox) Has(p *Proposed) bool {
 }
 
 // Lend returns a proposed slice, which the inbox Has, with its entries.
-func (in *Inbox) Lend(p *Proposed, version *app.Application) resolve.Input {
+func (in *Inbox) Lend(p *Proposed, version app.Machine) resolve.Input {
 	input := p.Input
 	input.Batches = slices.Clone(input.Batches)
 	for i, name := range p.sections {

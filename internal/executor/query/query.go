@@ -15,6 +15,7 @@ import (
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -56,7 +57,7 @@ type Replica interface {
 	Busy() bool
 	WhenFree(event func())
 	// Chain is the bundles' state after Ran. Like Progress, it needs a replica that is not Busy.
-	Chain() *resolve.Chain
+	Chain() *versioned.Chain
 	// Doubt says that a gateway expects a slot that has not come.
 	Doubt()
 	// History returns a function, for a Work, that shows the records of all slots that are final now.

@@ -8,6 +8,7 @@ import (
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
@@ -73,7 +74,7 @@ func (o Origin) FromGenesis() (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newReplica(table, resolve.New(o.Rules), 0, sig.Hash{}), nil
+	return newReplica(table, versioned.New(o.Rules), 0, sig.Hash{}), nil
 }
 
 // FromParts loads a snapshot, and refuses it unless it has the given root.
@@ -87,7 +88,7 @@ func (o Origin) FromParts(root wire.SlotRoot, count int, read func(index int) ([
 
 // FromImage is FromParts for a snapshot that has been read.
 func (o Origin) FromImage(root wire.SlotRoot, image *checkpoint.Image) (*Replica, error) {
-	chain, err := resolve.Restore(o.Rules, root.Slot, image.Head.Chain, image.IDs)
+	chain, err := versioned.Restore(o.Rules, root.Slot, image.Head.Chain, image.IDs)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +105,7 @@ func (o Origin) FromImage(root wire.SlotRoot, image *checkpoint.Image) (*Replica
 // tidyBytes is the size of state from which the garbage of loading it is worth returning to the system at once.
 const tidyBytes = 1 << 20
 
-func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot, link sig.Hash) *Replica {
+func newReplica(table *state.Table, chain *versioned.Chain, slot wire.Slot, link sig.Hash) *Replica {
 	c := &Commitment{tree: state.Build(table), Link: link}
 	if table.Bytes() > tidyBytes {
 		debug.FreeOSMemory()

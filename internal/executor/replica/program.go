@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -14,10 +15,10 @@ import (
 var ErrVersion = errors.New("this program lacks a version of the application")
 
 // Program is the versions of an application that an executor carries.
-type Program []*app.Application
+type Program []app.Machine
 
 // Find returns a version of a chain's application, or nil.
-func (p Program) Find(chain *wire.Chain, version uint32) *app.Application {
+func (p Program) Find(chain *wire.Chain, version uint32) app.Machine {
 	for _, a := range p {
 		if a.Name() == chain.App && a.Version() == version {
 			return a
@@ -28,7 +29,7 @@ func (p Program) Find(chain *wire.Chain, version uint32) *app.Application {
 
 // Versions answers a request with those of a chain's application, as far as a message can.
 func (p Program) Versions(request uint64, chain *wire.Chain) *wire.Versions {
-	own := slices.DeleteFunc(slices.Clone(p), func(a *app.Application) bool { return a.Name() != chain.App })
+	own := slices.DeleteFunc(slices.Clone(p), func(a app.Machine) bool { return a.Name() != chain.App })
 	answer := &wire.Versions{Request: request}
 	for _, a := range own[max(len(own)-wire.MaxVersions, 0):] {
 		if answer.Versions = append(answer.Versions, a.Version()); len(a.Migration()) > 0 {
@@ -52,7 +53,7 @@ func (p Program) Lacks(chain *wire.Chain, version uint32, when string) error {
 // also needs the versions that the chain has left under version 3 of the rules, whose names stay taken.
 func (p Program) Require(n *wire.Network, id wire.ChainID, slot wire.Slot) (resolve.Config, error) {
 	chain := n.ChainAt(id, slot)
-	rules := resolve.ConfigFor(n, id, slot, p.Find(chain, chain.VersionAt(slot)))
+	rules := versioned.ConfigFor(n, id, slot, p.Find(chain, chain.VersionAt(slot)))
 	rules.Versions = p
 	if rules.App == nil {
 		return rules, p.Lacks(chain, chain.VersionAt(slot), fmt.Sprintf("from slot %d", rules.Upgraded))

@@ -18,10 +18,10 @@ func TestAProgramNeedsTheVersionsThatItsChainHasRun(t *testing.T) {
 	})
 	rules, err := Program{first, second}.Require(n, 1, 15)
 	require.NoError(t, err)
-	require.Equal(t, []*app.Application{first}, rules.Earlier)
+	require.Equal(t, []app.Machine{first}, rules.Earlier)
 	rules, err = Program{first, second}.Require(n, 1, 20)
 	require.NoError(t, err)
-	require.Equal(t, []*app.Application{first, second}, rules.Earlier)
+	require.Equal(t, []app.Machine{first, second}, rules.Earlier)
 	_, err = Program{first}.Require(n, 1, 20)
 	require.ErrorIs(t, err, ErrVersion)
 }
@@ -35,13 +35,13 @@ func TestAProgramNeedsTheVersionsThatItsChainHasLeft(t *testing.T) {
 		})
 		return n.Amended(wire.Amendment{Slot: slot, Change: wire.Change{Rules: 3}})
 	}
-	left := func(n *wire.Network, slot wire.Slot) []*app.Application {
+	left := func(n *wire.Network, slot wire.Slot) []app.Machine {
 		rules, err := Program{first, second}.Require(n, 1, slot)
 		require.NoError(t, err)
 		return rules.Earlier
 	}
-	require.Equal(t, []*app.Application{first, second}, left(switchedIn(5), 30))
-	require.Equal(t, []*app.Application{second}, left(switchedIn(15), 30))
+	require.Equal(t, []app.Machine{first, second}, left(switchedIn(5), 30))
+	require.Equal(t, []app.Machine{second}, left(switchedIn(15), 30))
 	require.Empty(t, left(switchedIn(25), 30), "it changed under the older rules")
 	_, err := Program{first}.Require(switchedIn(15), 1, 30)
 	require.ErrorIs(t, err, ErrVersion)

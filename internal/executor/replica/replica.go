@@ -7,6 +7,7 @@ import (
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 )
@@ -18,7 +19,7 @@ const DivergedAdvice = "check that the application is deterministic and the same
 // Replica is everything that the log determines.
 type Replica struct {
 	State      *state.State
-	Chain      *resolve.Chain
+	Chain      *versioned.Chain
 	Commitment *Commitment // belongs to whatever computes the roots
 	// Last is the newest slot that was stepped. Its root is set only in a replica that was just built.
 	Last      history.Mark

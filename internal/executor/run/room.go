@@ -8,7 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -57,7 +57,7 @@ func fullOfIDs(memory, stateLimit uint64, ids, long int) bool {
 }
 
 // reviewIDs goes by the log's time, since the chain's own stands still while it gets nothing.
-func (r *Room) reviewIDs(chain *resolve.Chain, stateLimit uint64, logTime wire.Time) {
+func (r *Room) reviewIDs(chain *versioned.Chain, stateLimit uint64, logTime wire.Time) {
 	ids, now := chain.IDsPast(logTime), r.cfg.Now()
 	if !fullOfIDs(r.cfg.Memory, stateLimit, ids, chain.IDsPast(logTime.Add(wire.ShortLife))) {
 		return
@@ -70,7 +70,7 @@ func (r *Room) reviewIDs(chain *resolve.Chain, stateLimit uint64, logTime wire.T
 }
 
 // Review is called every 3 s.
-func (r *Room) Review(chain *resolve.Chain, logTime wire.Time) {
+func (r *Room) Review(chain *versioned.Chain, logTime wire.Time) {
 	usage := r.cfg.Network.StateUsageOf(r.cfg.Self.Chain, chain.StateUsage())
 	usage.Limit = cmp.Or(usage.Limit, wire.DefaultStateLimitFor(usage.Bytes)) // what the first call will set
 	r.reviewIDs(chain, usage.Limit, max(logTime, chain.Time()))

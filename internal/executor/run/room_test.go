@@ -12,6 +12,7 @@ import (
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -64,12 +65,12 @@ func TestIDsThatHonestGatewaysLetInNeedNoFurtherMemory(t *testing.T) {
 }
 
 // crowdedChain remembers three million ids, which expire in 600 s.
-func crowdedChain(t *testing.T, w *sim.World) *resolve.Chain {
+func crowdedChain(t *testing.T, w *sim.World) *versioned.Chain {
 	now := wire.TimeOf(w.Now())
 	ids := make([]byte, 16*3_000_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(ids)
-	rules := resolve.ConfigFor(w.Network, 1, 0, app.New("empty", 1))
-	chain, err := resolve.Restore(rules, 0, resolve.New(rules).Snapshot(), []resolve.IDChunk{{Second: uint64(now/1e6) + 600, Records: ids}})
+	rules := versioned.ConfigFor(w.Network, 1, 0, app.New("empty", 1))
+	chain, err := versioned.Restore(rules, 0, versioned.New(rules).Snapshot(), []resolve.IDChunk{{Second: uint64(now/1e6) + 600, Records: ids}})
 	require.NoError(t, err)
 	return chain
 }

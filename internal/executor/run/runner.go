@@ -28,7 +28,7 @@ type Queue interface {
 	// Next returns the oldest, or nil.
 	Next() *resolve.Input
 	// Fill gives it its entries, if they are ready, and returns the size of its sections.
-	Fill(version *app.Application) (bytes int, ready bool)
+	Fill(version app.Machine) (bytes int, ready bool)
 	Pop()
 }
 

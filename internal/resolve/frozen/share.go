@@ -1,9 +1,11 @@
-package resolve
+package frozen
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"harborline.example/harborline/internal/resolve"
 )
 
 // trial decides whether a few legs can hold the same keys at once. They can if each succeeds whichever of the others
@@ -68,7 +70,7 @@ func (t *trial) widen(m *member, use *touch) {
 
 // share prepares a leg next to the holders that block it on a key, or returns false and changes nothing.
 func (c *Chain) share(it *item, k *cell) bool {
-	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !c.mayJoin(it, k) || c.tooLongToTry(it) ||
+	if c.reached(resolve.BacklogBytes, c.backlogBytes-it.size) || !c.mayJoin(it, k) || c.tooLongToTry(it) ||
 		(c.draining() && !c.roundBegins(it, k)) {
 		return false
 	}
@@ -76,8 +78,7 @@ func (c *Chain) share(it *item, k *cell) bool {
 		return false
 	}
 	t := c.trialFor(k)
-	if c.reached(LegsPerGroup, len(t.legs)) {
-		c.counts.Refusals[LegsPerGroup]++
+	if c.reached(resolve.LegsPerGroup, len(t.legs)) {
 		return false
 	}
 	c.forgetTrial(t) // unless it passes again
@@ -108,7 +109,6 @@ func (c *Chain) share(it *item, k *cell) bool {
 		c.keep(m.item, voted)
 		c.takeHolds(m.item)
 	}
-	c.counts.SharedLegs++
 	c.announce(it)
 	return true
 }
@@ -164,8 +164,7 @@ func (t *trial) enlistHolders() bool {
 	for _, holder := range t.other.holders {
 		switch {
 		case !t.isStranger(holder):
-		case t.reached(LegsPerGroup, len(t.legs)):
-			t.counts.Refusals[LegsPerGroup]++
+		case t.reached(resolve.LegsPerGroup, len(t.legs)):
 			return false
 		case !t.holdsAnyKeyFor(holder.item): // its hold on a counter must not grow into more
 			return false
@@ -225,15 +224,15 @@ func (t *trial) holdsOf(m *member) []touch {
 // rerun gives a leg that has only its holds, and commits now, its effect on final state.
 func (c *Chain) rerun(it *item) {
 	if c.application(it.ran) == nil {
-		c.failure = fmt.Errorf("%w: this program lacks version %d of the application", ErrUnrepeatable, it.ran.version)
+		c.failure = fmt.Errorf("%w: this program lacks version %d of the application", resolve.ErrUnrepeatable, it.ran.version)
 		return
 	}
 	result := c.invoke(it, it.ran, call{sees: finalState})
 	if result.Err != nil {
 		c.failure = fmt.Errorf("%w: %s is not deterministic, and failed with %w",
-			ErrUnrepeatable, it.method, result.Err)
+			resolve.ErrUnrepeatable, it.method, result.Err)
 	} else if !it.amounts.keepsValues(c.cfg.Chain, result.Values) {
-		c.failure = fmt.Errorf("%w: %s is not deterministic, and set another amount", ErrUnrepeatable, it.method)
+		c.failure = fmt.Errorf("%w: %s is not deterministic, and set another amount", resolve.ErrUnrepeatable, it.method)
 	}
 	it.setEffect(effect{result: result.Value, events: result.Events, touches: c.call.touches})
 }

@@ -8,13 +8,13 @@ import (
 // fuelPerStep is what a trial is charged, besides its runs, for following a step that it knows.
 const fuelPerStep = 32
 
-// orders follows a trial's legs through every order in which they could commit, without making n! runs.
+// permutations follows a trial's legs through every order in which they could commit, without making n! runs.
 //
 // A leg can learn what went before it only from the contested keys: those that several of the legs use, unless all
 // read them or all count on them. Any other key is as it was, or is a counter, which can only fail the leg, and for
 // which fits makes room. So each leg runs once for each scene, a set of values of the contested keys, that it can
 // meet. Trades on one book mostly leave a scene that depends only on how many lots were bought and sold.
-type orders struct {
+type permutations struct {
 	contested []*cell
 	stale     bool // a key has become contested since the scenes were made
 	first     *scene
@@ -35,7 +35,7 @@ type visit struct {
 }
 
 // passes reports whether each leg succeeds in every order. If not, it may have set other.
-func (t *trial) passes() bool {
+func (t *groupTrial) passes() bool {
 	for {
 		if t.stale {
 			t.restart()
@@ -47,8 +47,8 @@ func (t *trial) passes() bool {
 }
 
 // restart forgets the scenes, which do not tell all the contested keys apart.
-func (t *trial) restart() {
-	t.orders = orders{contested: t.contested, byValues: map[string]*scene{}, valueIDs: map[string]uint32{}}
+func (t *groupTrial) restart() {
+	t.permutations = permutations{contested: t.contested, byValues: map[string]*scene{}, valueIDs: map[string]uint32{}}
 	var values []byte
 	for _, k := range t.contested {
 		values = binary.BigEndian.AppendUint32(values, t.valueID(t.tentative(k)))
@@ -56,7 +56,7 @@ func (t *trial) restart() {
 	t.first, t.stale = t.sceneOf(values), false
 }
 
-func (t *trial) explore(at visit, seen map[visit]struct{}) bool {
+func (t *groupTrial) explore(at visit, seen map[visit]struct{}) bool {
 	for i := range t.legs {
 		if at.placed&(1<<i) != 0 {
 			continue
@@ -66,7 +66,8 @@ func (t *trial) explore(at visit, seen map[visit]struct{}) bool {
 			return false
 		}
 		if _, ok := seen[next]; !ok {
-			if seen[next] = struct{}{}; !t.explore(next, seen) {
+			seen[next] = struct{}{}
+			if !t.explore(next, seen) {
 				return false
 			}
 		}
@@ -75,8 +76,9 @@ func (t *trial) explore(at visit, seen map[visit]struct{}) bool {
 }
 
 // step returns the scene that a leg leaves, or nil if the trial cannot go on.
-func (t *trial) step(from *scene, leg int) *scene {
-	if t.trialFuel += fuelPerStep; t.reached(TrialFuel, t.trialFuel) {
+func (t *groupTrial) step(from *scene, leg int) *scene {
+	t.trialFuel += fuelPerStep
+	if t.reached(TrialFuel, t.trialFuel) {
 		t.counts.Refusals[TrialFuel]++
 		return nil
 	}
@@ -89,7 +91,7 @@ func (t *trial) step(from *scene, leg int) *scene {
 	return from.next[leg]
 }
 
-func (t *trial) attempt(from *scene, m *member) *scene {
+func (t *groupTrial) attempt(from *scene, m *member) *scene {
 	values := []byte(from.values)
 	valueAt := func(i int) []byte { return t.values[binary.BigEndian.Uint32(values[4*i:])] }
 	for i, k := range t.contested {
@@ -101,11 +103,8 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 	for _, k := range t.contested {
 		k.supposed, k.value = false, nil
 	}
-	fuel := t.call.fuel
-	if !t.metersRuns() {
-		fuel = fuelPerRun + int(result.Fuel)
-	}
-	if t.trialFuel += fuel + fuelPerStep*len(t.contested); result.Err != nil || outsize {
+	t.trialFuel += t.call.fuel + fuelPerStep*len(t.contested)
+	if result.Err != nil || outsize {
 		return nil
 	}
 	m.most = max(m.most, t.outputOf(&effect{result: result.Value, events: result.Events, touches: t.call.touches}, voted))
@@ -115,7 +114,8 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 	if len(result.Values) > 0 || result.Partial { // another order could give other values, or other scenes
 		return nil
 	}
-	if m.setting.note(&t.call); m.setting.outdated(t.setting()) { // it may read the time in some scenes only
+	m.setting.note(&t.call)
+	if m.setting.outdated(t.setting()) { // it may read the time in some scenes only
 		return nil
 	}
 	for i := range t.call.touches {
@@ -140,16 +140,17 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 	return t.sceneOf(values)
 }
 
-func (t *trial) valueID(value []byte) uint32 {
+func (t *groupTrial) valueID(value []byte) uint32 {
 	id, ok := t.valueIDs[string(value)]
-	if t.trialFuel += len(value); !ok {
+	t.trialFuel += len(value)
+	if !ok {
 		id = uint32(len(t.values))
 		t.valueIDs[string(value)], t.values = id, append(t.values, value)
 	}
 	return id
 }
 
-func (t *trial) sceneOf(values []byte) *scene {
+func (t *groupTrial) sceneOf(values []byte) *scene {
 	s := t.byValues[string(values)]
 	if s == nil {
 		s = &scene{values: string(values)}

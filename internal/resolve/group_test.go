@@ -26,7 +26,7 @@ func TestLegsOfAGroupCommitInAnyOrderAndEachSeesThoseBefore(t *testing.T) {
 }
 
 func TestAGroupCommitsUnderTheVersionThatItRanIn(t *testing.T) {
-	for _, versions := range [][]*app.Application{{scripted}, nil} {
+	for _, versions := range [][]app.Machine{{scripted}, nil} {
 		s := newStory(t)
 		s.bundle(1, 2, set(0, 1))
 		second := s.bundle(2, 2, set(0, 2))
@@ -104,12 +104,12 @@ func TestPreparedLegsSucceedInEveryOrder(t *testing.T) {
 				require.NoError(t, err, "seed %d", seed)
 				for key, count := range after.counts {
 					holds := func(h resolve.Hold) bool { return h.Key == key && h.Mode != resolve.Read }
-					require.True(t, count == counts[key] || slices.ContainsFunc(s.first().Holds(leg.id), holds), seed)
+					require.True(t, count == counts[key] || slices.ContainsFunc(s.first().Live().Holds(leg.id), holds), seed)
 				}
 				explore(after.counts, slices.Delete(slices.Clone(rest), i, i+1))
 			}
 		}
-		explore(firstCounts(), slices.DeleteFunc(legs, func(l *submission) bool { return s.first().Holds(l.id) == nil }))
+		explore(firstCounts(), slices.DeleteFunc(legs, func(l *submission) bool { return s.first().Live().Holds(l.id) == nil }))
 	}
 	require.Greater(t, shared, uint64(400))
 }
@@ -158,7 +158,7 @@ func TestAGroupGivesNoHostageToAnUntrustedChain(t *testing.T) {
 	untrusted := s.bundle(1, 3, add(0, 1))
 	s.bundle(2, 2, set(0, 1))
 	s.run(1)
-	require.Equal(t, []resolve.Hold{{Key: keyName(0), Mode: resolve.Count}}, s.first().Holds(untrusted.id))
+	require.Equal(t, []resolve.Hold{{Key: keyName(0), Mode: resolve.Count}}, s.first().Live().Holds(untrusted.id))
 }
 
 func TestAContendedChainPausesNewHoldsOnlyForAWaitThatThisCanEnd(t *testing.T) {

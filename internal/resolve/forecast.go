@@ -62,7 +62,8 @@ func (it *item) standsAside() bool {
 
 // park sets a deciding leg aside until its turn. Once that has passed, it only waits for the deadline.
 func (c *Chain) park(it *item) {
-	if c.standAside(it, parked); c.missedItsTurn(it) {
+	c.standAside(it, parked)
+	if c.missedItsTurn(it) {
 		c.endForecast(it)
 	} else if it.forecasting != noForecast {
 		c.setTimer(it, c.endOfWait(it))
@@ -82,12 +83,14 @@ const (
 
 // forecastBefore gives a forecast to each of its sender's earlier legs that stand aside, and reports whether any had to run.
 func (c *Chain) forecastBefore(it *item) (ran bool) {
-	for len(c.unforecast) > 0 && c.keepsLegsInOrder() && c.unforecast[it.signer].hasOlder(it) {
+	for len(c.unforecast) > 0 && c.unforecast[it.signer].hasOlder(it) {
 		leg := c.unforecast[it.signer][0].item
-		if c.unlist(leg); c.missedItsTurn(leg) {
+		c.unlist(leg)
+		if c.missedItsTurn(leg) {
 			continue
 		}
-		if leg.effect.reason, ran = c.makeForecast(leg), true; leg.effect.reason.Cause != wire.Committed {
+		leg.effect.reason, ran = c.makeForecast(leg), true
+		if leg.effect.reason.Cause != wire.Committed {
 			if leg.stage != ready {
 				c.wake(leg) // to say no
 			}
@@ -95,7 +98,8 @@ func (c *Chain) forecastBefore(it *item) (ran bool) {
 		}
 		c.keep(leg, leg.stage)
 		c.indexForecast(leg)
-		if c.list(leg); leg.stage == parked {
+		c.list(leg)
+		if leg.stage == parked {
 			c.setTimer(leg, c.endOfWait(leg))
 		}
 	}
@@ -112,7 +116,8 @@ func (c *Chain) makeForecast(it *item) wire.Reason {
 	if c.tooLarge(it, forecastBytes(forecast)) {
 		return c.busy(LargeCallBytes)
 	}
-	if it.forecast, it.forecasting = forecast, uncertain; result.Err == nil && run.usedOnlyCounters() && it.amounts == nil {
+	it.forecast, it.forecasting = forecast, uncertain
+	if result.Err == nil && run.usedOnlyCounters() && it.amounts == nil {
 		it.forecasting = certain
 	}
 	return wire.Reason{}
@@ -154,7 +159,8 @@ func (c *Chain) indexForecast(it *item) {
 	}
 }
 
-// relist follows each try. A leg that is woken stays listed until then, so no call passes it in between.
+// relist updates the indexes of the legs that stand aside, after a try. A leg that is woken stays in them until it is tried, so
+// that no call passes it in between.
 func (c *Chain) relist(it *item) {
 	switch aside := it.standsAside(); {
 	case aside && !it.listed:
@@ -165,7 +171,8 @@ func (c *Chain) relist(it *item) {
 }
 
 func (c *Chain) list(it *item) {
-	if it.listed = true; it.forecasting == noForecast {
+	it.listed = true
+	if it.forecasting == noForecast {
 		c.unforecast.add(it.signer, it)
 	} else if c.takesHolds(it) {
 		c.routes.add(route{it.signer, it.decider}, it)
@@ -178,7 +185,8 @@ func (c *Chain) unlist(it *item) {
 	if !it.listed {
 		return
 	}
-	if it.listed = false; it.forecasting == noForecast {
+	it.listed = false
+	if it.forecasting == noForecast {
 		c.unforecast.remove(it.signer, it)
 		return
 	}
@@ -207,7 +215,10 @@ func (c *Chain) countForecast(it *item, sign int64) {
 		}
 		if sign > 0 {
 			f.byMode[t.mode].add(it)
-		} else if f.byMode[t.mode].remove(it); len(f.byMode[Read])+len(f.byMode[Count])+len(f.byMode[Exclusive]) == 0 {
+			continue
+		}
+		f.byMode[t.mode].remove(it)
+		if len(f.byMode[Read])+len(f.byMode[Count])+len(f.byMode[Exclusive]) == 0 {
 			delete(c.forecasts, key)
 		}
 	}
@@ -244,8 +255,9 @@ func (c *call) asideBefore(failed bool) (latest *item) {
 	return latest
 }
 
-// aheadOnRoute returns the leg that a run which would hold more than counters has to let go first, or nil. Their deciding
-// chain may have to run them in order, and this one's keys would be held all the while that the other waits here.
+// aheadOnRoute returns an earlier leg with the same sender and deciding chain that has to go first, or nil. That applies only to a
+// run that would hold more than counters. The deciding chain may have to run the two bundles in order, so the later one's keys
+// would stay held for as long as the earlier one waits here.
 func (c *call) aheadOnRoute() *item {
 	it := c.item
 	if it.decider == 0 || c.sees != tentativeState || (countsOnly(c.touches) && (c.blockedOn == nil || c.wanted == Count)) {
@@ -287,7 +299,7 @@ func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
 // this key, or together with those of its other keys.
 func (c *call) countingBefore(f *forecasts) (earlier line, few bool) {
 	earlier = f.byMode[Count].before(c.item)
-	if len(earlier) > maxOvertaken || c.compared+len(earlier) > maxOvertaken*maxClaims {
+	if len(earlier) > maxCompared || c.compared+len(earlier) > maxCompared*maxClaims {
 		return nil, false
 	}
 	c.compared += len(earlier)
@@ -295,17 +307,17 @@ func (c *call) countingBefore(f *forecasts) (earlier line, few bool) {
 	return earlier, true
 }
 
-// followsUncertain reports whether an earlier leg counts on a key by amounts that only its turn will tell.
+// followsUncertain reports whether an earlier leg will change a counter by an amount that is not known before its turn.
 func (c *call) followsUncertain(f *forecasts) bool {
 	if !c.chain.uncertain[kind{signer: c.item.signer, legs: true}].hasOlder(c.item) {
 		return false
 	}
 	earlier := f.byMode[Count].before(c.item)
-	return len(earlier) > maxOvertaken || slices.ContainsFunc(earlier, func(e lineEntry) bool { return e.item.forecasting == uncertain })
+	return len(earlier) > maxCompared || slices.ContainsFunc(earlier, func(e lineEntry) bool { return e.item.forecasting == uncertain })
 }
 
 // marginBesideForecasts is marginOf, less the room that the sender's earlier legs which stand aside expect to need. The
-// calls in its line have to fit in the rest, even if this one may overtake those legs.
+// calls in its line have to fit in the rest, even if this one may pass those legs.
 func (c *call) marginBesideForecasts(t *touch) margin {
 	m, f := c.marginOf(t), c.chain.forecasts[forecastKey{c.item.signer, t.key}]
 	if f == nil || t.mode != Count {

@@ -9,12 +9,12 @@ import (
 
 // A sender's calls that depend on each other keep their order. To find out which do, a call that has to wait is
 // rehearsed: it runs on provisional state, and no hold or short counter stops it. What it touched are its claims, which
-// bind only its own sender's later calls. Under the legacy rules every waiting call claims everything.
+// bind only its own sender's later calls.
 
 // These bound the cost of comparing one call with those that wait. Past them, a call waits for all the earlier ones.
 const (
-	maxOvertaken = 128
-	maxClaims    = 32
+	maxCompared = 128
+	maxClaims   = 32
 )
 
 // scope is how far a waiting call's claims tell what it will touch.
@@ -33,26 +33,19 @@ type standing struct {
 }
 
 func (s *standing) Code(c *codec.Coder) {
-	if codec.Uint(c, &s.scope); s.scope > claimsCounters {
+	codec.Uint(c, &s.scope)
+	if s.scope > claimsCounters {
 		c.Fail("a waiting call has the unknown scope %d", s.scope)
 	}
 	codec.Uint(c, &s.after)
-}
-
-// hashStanding adds to an item's hash, but leaves hashes under the legacy rules as they were.
-func (s *standing) hashStanding(c *codec.Coder) {
-	if *s != (standing{}) {
-		s.Code(c)
-	}
 }
 
 // rehearse gives an item its claims. The run is left in c.call. If it is overspent, the item is refused, and this
 // returns false.
 func (c *Chain) rehearse(it *item) bool {
 	result := c.invoke(it, c.setting(), call{sees: rehearsedState})
-	if it.dropClaims(); c.keepsLegsInOrder() {
-		it.claimedIn = uint64(c.cfg.App.Version()) + 1
-	}
+	it.dropClaims()
+	it.claimedIn = uint64(c.cfg.App.Version()) + 1
 	switch run := &c.call; {
 	case run.overspent():
 		c.refuse(it, c.busy(HeavyCalls))
@@ -78,7 +71,7 @@ func (it *item) dropClaims() {
 
 // claimsAreStale reports whether the application has changed since an item's last rehearsal, so that it may use any key.
 func (c *Chain) claimsAreStale(it *item) bool {
-	return c.keepsLegsInOrder() && it.claimedIn != uint64(c.cfg.App.Version())+1
+	return it.claimedIn != uint64(c.cfg.App.Version())+1
 }
 
 // countsOn reports whether a waiting item is known to use a key only as a counter.
@@ -97,10 +90,6 @@ func (c *Chain) waitForSender(it *item) bool {
 	if !waiting.hasOlder(it) {
 		return false
 	}
-	if c.legacy() {
-		c.wait(it, behind)
-		return true
-	}
 	if c.heedsLegs(it) {
 		c.forecastBefore(it)
 	}
@@ -109,18 +98,17 @@ func (c *Chain) waitForSender(it *item) bool {
 	}
 	at, _ := waiting.find(0, it)
 	earlier := c.call.dependency(waiting[:at])
-	if earlier == nil && c.forecastBefore(it) { // a call that heeds no legs needs their forecasts only to pass the line
+	if earlier != nil {
+		c.waitBehind(it, earlier)
+		return true
+	}
+	// A call that heeds no legs needs their forecasts only now, to pass the line. They may show that it cannot.
+	if madeForecasts := c.forecastBefore(it); madeForecasts {
 		return c.waitForSender(it)
 	}
-	if earlier == nil {
-		it.dropClaims()
-		if c.keepsLegsInOrder() {
-			c.passInLine(waiting[:at])
-		}
-		return false
-	}
-	c.waitBehind(it, earlier)
-	return true
+	it.dropClaims()
+	c.passInLine(waiting[:at])
+	return false
 }
 
 func (c *Chain) passInLine(earlier line) {
@@ -156,9 +144,9 @@ func (c *Chain) stayBehind(it, earlier *item) {
 	c.limitWait(it, c.longestWait(it))
 }
 
-// dependency returns the latest of some waiting calls that the call just rehearsed must not overtake, or nil.
+// dependency returns the latest of some waiting calls that the call just rehearsed must not pass, or nil.
 func (c *call) dependency(earlier line) *item {
-	if len(earlier) > maxOvertaken || c.sawHeld {
+	if len(earlier) > maxCompared || c.sawHeld {
 		return earlier[len(earlier)-1].item
 	}
 	counts := c.usedOnlyCounters()
@@ -243,7 +231,7 @@ func (c *Chain) leaveLine(it *item) {
 		c.wake(rest[0].item)
 	}
 	at, _ := rest.find(0, it)
-	for _, e := range rest[at:min(at+maxOvertaken, len(rest))] {
+	for _, e := range rest[at:min(at+maxCompared, len(rest))] {
 		if e.item.stage == behind && e.item.after == it.position {
 			c.wake(e.item)
 		}

@@ -1,4 +1,4 @@
-package resolve
+package frozen
 
 import (
 	"slices"
@@ -112,7 +112,7 @@ func (c *Chain) verdictAgain(it *item, stackLost bool) wire.Reason {
 		return reportMissed
 	case said.Cause == wire.Committed || said.Cause.Retryable():
 		return said
-	case stackLost, len(said.Detail) > wire.MaxDetailBytes: // it may rest on what is undone, or no report can carry it
+	case stackLost, len(said.Detail) > maxDetailBytes: // it may rest on what is undone, or no report can carry it
 		return reportMissed
 	default:
 		return said

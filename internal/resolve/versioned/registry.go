@@ -1,0 +1,62 @@
+package versioned
+
+import (
+	"math"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/frozen"
+	"harborline.example/harborline/internal/wire"
+)
+
+// ConfigFor reads a chain's configuration for a slot from the registry.
+func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application app.Machine) resolve.Config {
+	entry := n.ChainAt(chain, slot)
+	if application != nil {
+		application = application.MachineUnder(n.RulesAt(slot))
+	}
+	var upgraded wire.Slot
+	highest, returned := entry.AppVersion, false
+	for _, u := range entry.UpgradesUpTo(slot) {
+		upgraded, returned, highest = u.Slot, u.Version <= highest, max(highest, u.Version)
+	}
+	repaired := repairSlot(n, chain)
+	limits := resolve.DefaultLimits()
+	if n.RulesAt(slot) <= frozen.LastRules {
+		limits = frozen.Limits()
+	}
+	return resolve.Config{
+		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
+		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits,
+		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
+	}
+}
+
+// NextStep is NextTimer, or a slot in which the live rules take over or a migration may begin, if that comes first.
+func (c *Chain) NextStep(n *wire.Network) wire.Slot { return c.NextStepUpTo(n, math.MaxUint64) }
+
+// NextStepUpTo is NextStep, but leaves out all but timers after a slot.
+func (c *Chain) NextStepUpTo(n *wire.Network, last wire.Slot) wire.Slot {
+	next := c.NextTimer()
+	consider := func(slot wire.Slot) {
+		if slot > c.Slot() && slot <= last && (next == 0 || slot < next) {
+			next = slot
+		}
+	}
+	if c.Frozen() {
+		consider(wire.FirstSlotUnder(n, frozen.LastRules+1))
+	}
+	consider(repairSlot(n, c.cfg.Chain))
+	for _, u := range n.Chain(c.cfg.Chain).Upgrades {
+		consider(u.Slot)
+	}
+	return next
+}
+
+// repairSlot is the first slot under version 3 of the rules for a chain that began under the legacy ones, or else 0.
+func repairSlot(n *wire.Network, chain wire.ChainID) wire.Slot {
+	if !n.RulesAt(n.Registered(chain)).Legacy() {
+		return 0
+	}
+	return wire.FirstSlotUnder(n, 3)
+}
