@@ -25,6 +25,7 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -182,6 +183,11 @@ func TestABackupOfALoadedNetworkRestoresWhole(t *testing.T) {
 
 	n.run("backup", "--check", to)
 	n.run("restore", "--no-archive", to, n.dir)
+	marks, err := filepath.Glob(filepath.Join(n.dir, "nodes", "*", "data", node.BackupMark))
+	require.NoError(t, err)
+	for _, mark := range marks { // with which the sequencers would wait for a recovery
+		require.NoError(t, os.Remove(mark))
+	}
 	localnettest.Start(t, n.Net)
 	n.requirePaid(before)
 	for _, node := range n.Nodes {

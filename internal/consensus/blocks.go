@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -184,12 +185,10 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 		if f.Block.Header.Slot != e.Final().Slot+1 {
 			continue
 		}
-		if h := &f.Block.Header; h.Parent != e.Final().Hash {
-			if h.Time > e.Final().Time {
-				e.stopAsLost(fmt.Sprintf("their slot %d does not follow its own", h.Slot))
-				return
-			}
-			break // it is of a log that a restore has lost
+		if f.Block.Header.Parent != e.Final().Hash {
+			sign := fmt.Sprintf("their slot %d does not follow its own", f.Block.Header.Slot)
+			e.cfg.Stop(follower.SecondLog(sign, "empty this sequencer's data folder"))
+			return
 		}
 		entry, state, err := ledger.Apply(e.cfg.Network, e.Final(), &f.Block)
 		if err != nil {

@@ -10,7 +10,7 @@
 // It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
 // broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Every start
 // begins without signing (join.go), sequencers that are far apart work on several views at once (ahead.go), and the
-// committee changes between runs of the protocol, never within one (handover.go). All that only speed depends on, such
+// committee changes between runs of the protocol, never within one (handover.go, era.go). All that only speed depends on, such
 // as pacing blocks and skipping leaders, is the pacemaker's.
 package consensus
 
@@ -82,10 +82,10 @@ type Engine struct {
 	// adopted are slots that came as history, and are neither in the journal nor stored yet.
 	adopted []*ledger.Entry
 
-	view     wire.View // one past the highest decided
-	pace     pacemaker
-	join     joining
-	founding founding
+	view  wire.View // one past the highest decided
+	pace  pacemaker
+	join  joining
+	fence fence
 	// proven is the number of epochs whose hand-over has been taken from the registry.
 	proven    wire.Epoch
 	nonces    []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
@@ -93,7 +93,9 @@ type Engine struct {
 	witnesses witnesses
 	gap       gap
 	laggards  laggards
-	otherLogs otherLogs
+
+	renounced   bool
+	pausedUntil time.Time
 
 	again bool // the step has made another possible
 	alarm

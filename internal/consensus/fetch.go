@@ -81,7 +81,7 @@ func (e *Engine) fetchMissing(now time.Time) {
 			e.askViews(e.view, e.committee.Nodes[p.votes[r.prompts].Endorsement.Index])
 		}
 	}
-	if stuck := !e.join.signing || !e.votesIn(e.view) || r.concluded(); stuck && e.reached(now, f.resentAt.Add(pause)) {
+	if stuck := !e.join.signing || !e.votesIn(e.view) || r.concluded() || e.Halted(); stuck && e.reached(now, f.resentAt.Add(pause)) {
 		f.resentAt, e.again = now, true
 		for i := range r.polls {
 			if p := &r.polls[i]; !p.released.IsZero() {
@@ -115,10 +115,8 @@ func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
 	if ask.View > e.view {
 		e.askSoon(from)
 	}
-	last := e.Final()
 	reply := &wire.Views{
-		Nonce: ask.Nonce, Signing: e.join.signing, Blank: e.blank(), Epoch: e.epoch(),
-		Slot: last.Slot, View: last.View, Time: last.Time, Registry: last.Registry().Registry(),
+		Nonce: ask.Nonce, Signing: e.join.signing, Blank: e.blank(), Epoch: e.epoch(), Slot: e.Final().Slot,
 	}
 	if e.finalized != nil && e.finalized.Ballot.View >= ask.From {
 		reply.Decisions = append(reply.Decisions, *e.finalized)
@@ -180,7 +178,7 @@ func (e *Engine) isNews(d *wire.Decision) bool {
 }
 
 func (e *Engine) onViews(from wire.NodeID, m *wire.Views) {
-	if m.Nonce != e.join.nonce || e.ofAnotherLog(from, m) || !e.merge(m) {
+	if m.Nonce != e.join.nonce || !e.merge(m) {
 		return
 	}
 	e.commitFinalized()
@@ -213,7 +211,7 @@ func (e *Engine) merge(m *wire.Views) bool {
 		}
 	}
 	for _, d := range m.Decisions {
-		if e.isNews(&d) && d.Ballot.View.Epoch() == e.epoch() {
+		if e.isNews(&d) && d.Ballot.View.Epoch() == e.epoch() && e.inEra() {
 			if e.committee.Verify(d.Ballot.Digest(n), d.Votes) != nil {
 				return false
 			}

@@ -49,7 +49,7 @@ func (e *Engine) follow(c, parent *candidate) (err error) {
 // seat takes the committee of the next slot.
 func (e *Engine) seat() {
 	e.committee = e.Final().Registry().Sequencers()
-	e.seated = e.committee.Members[e.cfg.Self.Index].Key == e.cfg.Key.Public()
+	e.seated = e.committee.Members[e.cfg.Self.Index].Key == e.cfg.Key.Public() && e.inEra()
 }
 
 // lacksHandover reports whether the registry proves a hand-over that the node's log, which has begun, has not come to.
@@ -59,8 +59,8 @@ func (e *Engine) lacksHandover() bool { return !e.unbegun() && e.cfg.Network.Epo
 func (e *Engine) awaitHandover(now time.Time) {
 	if !e.join.warned && e.reached(now, e.join.progressed.Add(maxTimeout)) {
 		e.join.warned = true
-		e.cfg.Log.Warn("the registry has a change of sequencers that is in the log of none that answers: start those that have it; " +
-			"or, to give up what came after a backup, " + wire.ForgetChanges)
+		e.cfg.Log.Warn("the registry has a change of sequencers that is in the log of none that answers: start those that have it, " +
+			"or if they are lost, run \"harborline recover\"")
 	}
 }
 
@@ -75,7 +75,7 @@ func (e *Engine) takeHandover() {
 	}
 	later := e.cfg.Network.Amendments()[e.Final().Registry().Registry().Changes:]
 	at := slices.IndexFunc(later, func(a wire.Amendment) bool { return a.Handover != nil })
-	if at < 0 || e.blocks[later[at].Handover.Header.Hash()] == nil {
+	if at < 0 || later[at].Handover.Header.View.Epoch() != e.epoch() || e.blocks[later[at].Handover.Header.Hash()] == nil {
 		return
 	}
 	e.proven = e.epoch() + 1
@@ -104,7 +104,7 @@ func (e *Engine) handOver() {
 	for i, member := range e.committee.Members {
 		if member.Key != old.Members[i].Key {
 			e.pace.replaced(i)
-			e.nonces[i], e.otherLogs.later[i] = 0, false
+			e.nonces[i] = 0
 		}
 	}
 	if !e.join.signing {

@@ -19,13 +19,14 @@ func (e *Engine) stall() time.Duration {
 //
 // If too few sign for that to happen, it falls back on what its disk and its peers know of its votes: all but f of
 // the committee must have answered, or all if the disk is not trusted. An old disk that goes unnoticed then counts
-// as one of the f faults. A log that has no slot yet asks for more (founding.go).
+// as one of the f faults. Storage must agree too (fence.go).
 type joining struct {
 	signing bool
 	// securing and secured say that all that was missing has been written, and that it is on disk.
 	securing, secured bool
 	nonce             uint64
 	trusted           bool // the journal is neither empty, damaged nor shown to be old
+	restored          bool // from a backup, so the node must not fall back
 	damaged           bool
 	unread            bool // some of the damage is bytes that the disk has refused, and may yet give
 	warned            bool // of a hand-over that no peer has
@@ -58,14 +59,9 @@ var errUnread = errors.New("the journal cannot be read, and too few sequencers s
 
 // Restore takes the journal's records in order, and nil or Unreadable for a stretch of damage.
 func (e *Engine) Restore(r *Record) {
-	if r == nil || r == Unreadable {
-		e.join.trusted, e.join.damaged = false, true
-		e.join.unread = e.join.unread || r == Unreadable
+	if e.join.noteRecord(r); r == nil {
 		return
 	}
-	e.join.damaged = e.join.damaged && !r.Joined
-	e.join.unread = e.join.unread && e.join.damaged
-	e.join.trusted = r.Trusted && !e.join.damaged
 	e.raiseFloor(r.Floor)
 	for i := range r.Blocks {
 		if block := &r.Blocks[i]; block.Header.View > e.Final().View {
@@ -86,10 +82,21 @@ func (e *Engine) Restore(r *Record) {
 	}
 }
 
+// noteRecord takes what a record of the journal, or a stretch of damage, says of the disk.
+func (j *joining) noteRecord(r *Record) {
+	if r == nil || r == Unreadable {
+		j.trusted, j.damaged, j.unread = false, true, j.unread || r == Unreadable
+		return
+	}
+	j.damaged = j.damaged && !r.Joined
+	j.unread = j.unread && j.damaged
+	j.trusted = r.Trusted && !j.damaged
+}
+
 // Start begins to follow the log. newDisk says that the journal is empty because the network is new.
 func (e *Engine) Start(newDisk bool) {
 	now := e.cfg.Now()
-	e.join.trusted = e.join.trusted || newDisk
+	e.join.trusted = (e.join.trusted || newDisk) && !e.join.restored
 	e.join.nonce, e.join.answers = max(e.cfg.Rand().Uint64(), 1), make([]answer, e.committee.Size())
 	e.join.answers[e.cfg.Self.Index] = answeredJoining
 	e.join.started, e.join.progressed, e.join.remembers = now, now, e.floor
@@ -132,7 +139,7 @@ func (e *Engine) forgot(b wire.Ballot) bool {
 }
 
 func (e *Engine) tryFallback(now time.Time) {
-	if e.join.signing {
+	if e.join.signing || e.join.restored || !e.lostLogIsStale(now) {
 		return
 	}
 	if e.lacksHandover() { // its epoch is over, so votes could only make a second log
@@ -151,7 +158,7 @@ func (e *Engine) tryFallback(now time.Time) {
 			return
 		}
 	}
-	if !e.mayFound(counts[answeredBlank]) || !e.seated { // a key that is seated later also says why the log stands
+	if !e.passesFence(counts[answeredBlank], now) || !e.seated { // a key that is seated later also says why the log stands
 		return
 	}
 	joining := counts[answeredJoining] + counts[answeredBlank]

@@ -33,6 +33,9 @@ func (e *Engine) runView(now time.Time) {
 	if parent == nil {
 		e.fetch.lacking = true
 	}
+	if e.Halted() {
+		return
+	}
 	if r := e.attend(e.view, parent, now); e.join.signing && e.votesIn(e.view) && !r.concluded() && !e.farBehind() {
 		e.watch(r, now)
 	}

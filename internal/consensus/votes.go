@@ -108,7 +108,7 @@ func (p *poll) has(member uint8) bool {
 
 // cast is the only place that signs. It refuses a second vote of a kind, and nullify together with finalize.
 func (e *Engine) cast(b wire.Ballot) {
-	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor || e.farBehind() ||
+	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor || e.farBehind() || e.Halted() ||
 		(b.Kind == wire.Notarize && b.View <= e.join.abstains) {
 		return
 	}
@@ -180,7 +180,7 @@ func (e *Engine) count(p *poll, v heardVote) {
 		p.votes = make([]heardVote, 0, e.committee.Size())
 	}
 	p.votes, p.grew = append(p.votes, v), e.cfg.Now()
-	if p.decision != nil || len(p.votes) < e.committee.Quorum || v.Ballot.View.Epoch() != e.epoch() {
+	if p.decision != nil || len(p.votes) < e.committee.Quorum || v.Ballot.View.Epoch() != e.epoch() || !e.inEra() {
 		return
 	}
 	var matching []*heardVote

@@ -132,7 +132,7 @@ func (w *seatWatch) ask(ctx context.Context) error {
 
 // take keeps what a gateway has proven, unless it is of another era. That is saved once the core has stopped.
 func (w *seatWatch) take(told *wire.Network, slot wire.Slot) {
-	if told.Era() == w.known.Era() && !w.folder.Network.RulesOut(told) {
+	if told.Era() == w.known.Era() {
 		w.known.Adopt(told)
 		w.slot = max(w.slot, slot)
 	}

@@ -19,19 +19,3 @@ func TestAGatewayAsksEachOfTheOthersForTheRegistryInTurn(t *testing.T) {
 		require.ElementsMatch(t, gateways[1:], []wire.NodeID{w.nextGateway(), w.nextGateway(), w.nextGateway()})
 	}
 }
-
-// The gateway is newer than the backup. With its registry in the folder, the node would stop at its next start.
-func TestANodeKeepsNoRegistryThatItsLogHasGoneOnWithout(t *testing.T) {
-	s := newStage(t)
-	w := newSeatWatch(s.open(), quiet)
-	s.seat(own, func(m *wire.Member) { m.Address = "elsewhere:7400" })
-	changedAt := s.network.Prove(0).Header.Time
-	for _, read := range []struct {
-		time    wire.Time
-		changes uint32
-	}{{changedAt + 1, 0}, {changedAt, 1}} {
-		w.folder.Network.NoteSlot(&wire.BlockHeader{Time: read.time, Registry: s.genesis.Registry()})
-		w.take(s.network, 1)
-		require.Equal(t, read.changes, w.known.Registry().Changes)
-	}
-}

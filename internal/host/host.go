@@ -53,8 +53,6 @@ type Host struct {
 	working sync.WaitGroup
 	idle    chan chan func()
 	delayed atomic.Int64 // see computeDelay
-
-	toldOfLostChange atomic.Bool
 }
 
 // Start builds a core on the folder dir, and begins to deliver its messages.
@@ -106,10 +104,6 @@ func (h *Host) Receive(from wire.NodeID, m wire.Message) {
 
 // Teach tells the node of the changes of members that did not reach it through the log.
 func (h *Host) Teach(known *wire.Network) {
-	if h.links.Network.Era() == known.Era() && h.links.Network.RulesOut(known) && !h.toldOfLostChange.Swap(true) {
-		h.links.Log.Warn("ignoring a change of the registry that this node's log has gone on without; " +
-			"if the sequencers were restored from a backup on purpose, stop the nodes that are newer than it")
-	}
 	h.Do(func() {
 		if err := node.Teach(h.core, h.links.Network, known); err != nil {
 			h.Stop(err)

@@ -68,7 +68,7 @@ func Teach(core Core, own, known *wire.Network) error {
 	case !known.Newer(own):
 	case known.Era() != own.Era():
 		return &wire.NewEraError{Network: known}
-	case known.LineupRevision() > own.LineupRevision() && !own.RulesOut(known):
+	case known.LineupRevision() > own.LineupRevision():
 		own.Adopt(known)
 		if keeper, ok := core.(RegistryKeeper); ok {
 			keeper.NoteRegistry()

@@ -17,7 +17,7 @@ import (
 // archiving returns four sequencers whose first pages are in their archives.
 func archiving(t *testing.T) (c *cluster, all []*sim.Archive) {
 	t.Parallel()
-	c = newCluster(t, 1, 4)
+	c = newCluster(t, 1, 4, governed)
 	for _, n := range c.sequencers {
 		all = append(all, sim.NewArchive())
 		n.Kill()

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -18,26 +17,36 @@ import (
 
 var admin, successorKey = sig.NewKey(sig.Seed{0xad}), sig.NewKey(sig.Seed{0x5c})
 
+func governed(g *wire.Genesis) {
+	g.Admins = wire.Admins{Keys: []sig.PublicKey{admin.Public()}, Threshold: 1}
+}
+
 func governedCluster(t *testing.T, seed uint64) *cluster {
-	c := newCluster(t, seed, 4, func(g *wire.Genesis) {
-		g.Admins = wire.Admins{Keys: []sig.PublicKey{admin.Public()}, Threshold: 1}
-	})
+	c := newCluster(t, seed, 4, governed)
 	c.gateway.sending = true
 	c.Run(300 * ms)
 	return c
+}
+
+func (c *cluster) proposeHandover() {
+	seat := c.Network.Entry(c.sequencers[3].ID)
+	seat.Member = wire.Member{Key: successorKey.Public(), Address: "successor:7400"}
+	change := &wire.SignedChange{Change: wire.Change{
+		Revision: c.sequencers[0].Learnt().LineupRevision() + 1, Expiry: wire.TimeOf(c.Now().Add(time.Hour)), Seat: &seat,
+	}}
+	change.Approve(c.Network, admin)
+	c.gateway.cfg.Send(change, c.Network.Sequencers().Nodes...)
 }
 
 // handOver gives the last seat to successorKey, and returns the registry as soon as the first sequencer has that final.
 // The successor takes the old node's place in the cluster, and is not started.
 func (c *cluster) handOver() *wire.Network {
 	first, last := c.sequencers[0], c.sequencers[3]
-	seat := c.Network.Entry(last.ID)
-	seat.Member = wire.Member{Key: successorKey.Public(), Address: "successor:7400"}
-	change := &wire.SignedChange{Change: wire.Change{Revision: 1, Expiry: wire.TimeOf(c.Now().Add(time.Hour)), Seat: &seat}}
-	change.Approve(c.Network, admin)
-	c.gateway.cfg.Send(change, c.Network.Sequencers().Nodes...)
-	c.await(5*time.Second, "the hand-over", func() bool { return first.Learnt().Epoch() == 1 })
+	epoch := first.Learnt().Epoch()
+	c.proposeHandover()
+	c.await(5*time.Second, "the hand-over", func() bool { return first.Learnt().Epoch() > epoch })
 	last.Kill()
+	c.Node(c.Network.Storage().Nodes[0]).Teach(first.Learnt()) // the stand-in reads no slot, and needs the introduction
 	c.sequencers[3] = c.Add(last.ID, sequencer.Start)
 	c.sequencers[3].Key, c.sequencers[3].Network = successorKey, first.Learnt().Clone()
 	return c.sequencers[3].Network
@@ -75,7 +84,7 @@ func TestAHandoverThatOneSequencerSawFinalOutlivesIt(t *testing.T) {
 			c.tamper = nil
 			for _, n := range c.sequencers[1:3] {
 				require.Zero(t, c.metric(n, "epoch"))
-				n.Do(func() { node.Teach(n.Core, n.Learnt(), known) })
+				n.Teach(known)
 			}
 			c.start(c.sequencers[3])
 			c.awaitProgress(5 * time.Second)
@@ -131,14 +140,14 @@ func TestAHandoverOutlivesAPowerCutAtItsFirstCommit(t *testing.T) {
 		}
 		c.start(c.sequencers[1:]...)
 		for _, n := range c.sequencers[1:3] {
-			n.Do(func() { node.Teach(n.Core, n.Learnt(), known) })
+			n.Teach(known)
 		}
 		c.await(5*time.Second, "the three to sign", func() bool { return c.signers(c.sequencers[1:]...) == 3 })
 		c.awaitProgress(5 * time.Second)
 	}
 }
 
-// restoredBeforeAHandover has sequencers whose disks are from before one, and returns the registry that has it. None runs.
+// restoredBeforeAHandover has sequencers whose disks are by mistake from before one, and returns the registry that has it. None runs.
 func restoredBeforeAHandover(t *testing.T) (*cluster, *wire.Network) {
 	t.Parallel()
 	c := governedCluster(t, 1)
@@ -160,6 +169,7 @@ func restoredBeforeAHandover(t *testing.T) (*cluster, *wire.Network) {
 	for i, n := range old {
 		n.Rewind(backups[i])
 	}
+	c.start(c.Node(c.Network.Storage().Nodes[0])) // which has gone back too
 	c.sequencers = old
 	clear(c.votes)
 	clear(c.slots)
@@ -186,7 +196,7 @@ func TestARestoredSequencerThatKnowsOfALostHandoverStopsAlone(t *testing.T) {
 	c.start(c.sequencers...)
 	c.Run(5 * time.Second)
 	require.ErrorIs(t, c.sequencers[0].Err, follower.ErrSecondLog)
-	require.ErrorContains(t, c.sequencers[0].Err, wire.ForgetChanges)
+	require.ErrorContains(t, c.sequencers[0].Err, "files named "+wire.RegistryFile)
 	require.Equal(t, 3, c.signers(c.sequencers[1:]...))
 	c.requireLogAfterTheRemedy()
 }
@@ -201,28 +211,6 @@ func TestRestoredSequencersThatAllKnowOfALostHandoverWaitAndSayWhy(t *testing.T)
 	c.start(c.sequencers[:3]...)
 	c.Run(6 * time.Second)
 	require.Zero(t, c.signers(c.sequencers[:3]...))
-	require.Equal(t, 3, strings.Count(log.String(), wire.ForgetChanges))
+	require.Equal(t, 3, strings.Count(log.String(), "start those that have it"))
 	c.requireLogAfterTheRemedy()
-}
-
-// The successor, which is not in the backup, introduces itself to every node with the lost hand-over.
-func TestALostHandoverDoesNotStopARestoredLogThatHasGoneOn(t *testing.T) {
-	c, known := restoredBeforeAHandover(t)
-	c.start(c.sequencers...)
-	c.awaitReady()
-	executor := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *sim.Node) bool { return n.ID.Role == wire.RoleExecutor })]
-	c.start(executor)
-	c.Run(4 * time.Second)
-	c.sequencers[0].Kill()
-	c.start(c.sequencers[0]) // its disk is evidence enough
-	all := append(slices.Clone(c.sequencers), executor)
-	for _, n := range all {
-		n.Do(func() { node.Teach(n.Core, n.Learnt(), known) })
-	}
-	c.Run(4 * time.Second)
-	for _, n := range all {
-		require.NoError(t, n.Err, n.ID)
-		require.Zero(t, n.Learnt().Epoch(), n.ID)
-	}
-	require.Equal(t, 4, c.signers(c.sequencers...))
 }

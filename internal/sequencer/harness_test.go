@@ -213,10 +213,13 @@ type gateway struct {
 }
 
 func newGateway(c *cluster, cfg node.Config) *gateway {
-	g := &gateway{cfg: cfg}
+	g := &gateway{cfg: cfg, lane: wire.Lane{Nonce: uint64(cfg.Network.EraRank().Time)}}
 	g.follower = follower.New(cfg, follower.Options{EverySlot: true, Deliver: func(p *wire.ProvenSlice) {
 		g.headers = append(g.headers, p.Header)
 		for _, batch := range p.Slice.Batches {
+			if p.Header.Slot <= cfg.Network.EraBegan() {
+				continue
+			}
 			require.NotEmpty(c.t, g.pending, "seed %d: a batch was ordered twice", c.seed)
 			require.Equal(c.t, g.pending[0].Header.Root(), batch.Root, "seed %d: a batch is out of turn", c.seed)
 			g.pending, g.ordered = g.pending[1:], g.ordered+1
@@ -242,7 +245,7 @@ func newGateway(c *cluster, cfg node.Config) *gateway {
 func (g *gateway) send() {
 	n := g.cfg.Network
 	cert := certify(n, wire.BatchHeader{
-		Lane: g.lane, Sequence: uint64(g.sent), LastSlot: g.follower.Head() + n.Params.BatchLife,
+		Lane: g.lane, Sequence: uint64(g.sent), LastSlot: g.follower.Head() + n.Params.BatchLife, StorageEpoch: n.StorageEpoch(),
 		Sections: []wire.SectionRef{{Chain: 1, Length: 100}, {Chain: 2, Length: 100}},
 	})
 	g.pending, g.sent = append(g.pending, cert), g.sent+1

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/consensus"
 	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
@@ -41,14 +39,29 @@ type span struct {
 	view    wire.View // the highest that its records speak of
 }
 
-// openJournal replays the journal, and reports whether the disk is that of a new network.
+var journalOptions = disklog.Options{SegmentBytes: journalSegmentBytes, ZeroAhead: journalZeroAhead}
+
+// openJournal replays that of the present era, and reports whether the disk is new.
 func openJournal(cfg node.Config, m *metrics, restore func(*consensus.Record)) (*journal, bool, error) {
-	log, err := disklog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, journalDir),
-		disklog.Options{SegmentBytes: journalSegmentBytes, ZeroAhead: journalZeroAhead})
+	j, err := readJournal(cfg, journalName(cfg.Network.EraRank()), m, restore)
 	if err != nil {
 		return nil, false, err
 	}
-	j := &journal{cfg: cfg, metrics: m, log: log, writer: disklog.NewWriter(cfg, log)}
+	j.writer = disklog.NewWriter(cfg, j.log)
+	newDisk, err := j.takeMark()
+	if err != nil {
+		return nil, false, errors.Join(err, j.log.Close())
+	}
+	return j, newDisk, nil
+}
+
+// readJournal returns a journal without a writer.
+func readJournal(cfg node.Config, name string, m *metrics, restore func(*consensus.Record)) (*journal, error) {
+	log, err := disklog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), journalOptions)
+	if err != nil {
+		return nil, err
+	}
+	j := &journal{cfg: cfg, metrics: m, log: log}
 	var unreadable error
 	err = log.Replay(0, func(e disklog.Entry) bool {
 		if e.Damage != nil {
@@ -68,31 +81,35 @@ func openJournal(cfg node.Config, m *metrics, restore func(*consensus.Record)) (
 		}
 		return unreadable == nil
 	})
-	newDisk := false
-	if err = errors.Join(err, unreadable); err == nil {
-		newDisk, err = j.takeMark()
+	if err = errors.Join(err, unreadable); err != nil {
+		return nil, errors.Join(err, log.Close())
 	}
-	if err != nil {
-		return nil, false, errors.Join(err, log.Close())
-	}
-	return j, newDisk, nil
+	return j, nil
 }
 
 // takeMark turns the mark of a new disk into a first record, so that a crash at any point leaves one of them.
 func (j *journal) takeMark() (bool, error) {
-	path := j.cfg.FS.PathJoin(j.cfg.Dir, node.NewDiskMark)
-	if _, err := j.cfg.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
+	if marked, err := hasMark(j.cfg, node.NewDiskMark); !marked {
 		return false, err
 	}
-	if _, err := j.log.Append(codec.Encode(&consensus.Record{Trusted: true, Joined: true})); err != nil {
+	if err := appendSynced(j.log, &consensus.Record{Trusted: true, Joined: true}); err != nil {
 		return false, err
 	}
-	if err := j.log.Sync(); err != nil {
-		return false, err
+	return true, removeMark(j.cfg, node.NewDiskMark)
+}
+
+// appendSynced gives each block a record of its own, since there may be more than one record can hold.
+func appendSynced(log *disklog.Log, r *consensus.Record) error {
+	rest := *r
+	for ; len(rest.Blocks) > 0; rest.Blocks = rest.Blocks[1:] {
+		if _, err := log.Append(codec.Encode(&consensus.Record{View: r.View, Blocks: rest.Blocks[:1]})); err != nil {
+			return err
+		}
 	}
-	return true, errors.Join(j.cfg.FS.Remove(path), durable.SyncDir(j.cfg.FS, j.cfg.Dir))
+	if _, err := log.Append(codec.Encode(&rest)); err != nil {
+		return err
+	}
+	return log.Sync()
 }
 
 func (j *journal) append(r *consensus.Record, durable func()) {

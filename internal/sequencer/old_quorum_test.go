@@ -1,88 +1,78 @@
 package sequencer_test
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 )
 
-// quorumOnOldDisks has three sequencers whose second log has passed the true one. It returns the disks that they should have.
-func quorumOnOldDisks(t *testing.T) (c *cluster, own []*sim.Disk) {
-	t.Parallel()
-	c = newCluster(t, 1, 4)
-	restore := c.backUp()
+// quorumOnOldDisks starts three sequencers on old disks by mistake, while the fourth is down. It returns the disks that they
+// should have.
+func (c *cluster) quorumOnOldDisks() (own []*sim.Disk) {
+	c.gateway.sending = true
 	c.Run(time.Second)
-	good := c.sequencers[3]
-	top := c.metric(good, "slot")
+	var old []*sim.Disk
+	for _, n := range c.sequencers[:3] {
+		old = append(old, n.Backup())
+	}
+	c.Run(time.Second)
+	kill(c.sequencers...)
+	c.Run(time.Second)
+	for i, n := range c.sequencers[:3] {
+		own = append(own, n.Backup())
+		n.Rewind(old[i])
+		c.start(n)
+	}
+	return own
+}
+
+func TestAQuorumOnOldDisksWaitsAndSaysWhy(t *testing.T) {
+	for name, mend := range map[string]func(c *cluster, own []*sim.Disk){
+		"all get their own at once": func(c *cluster, own []*sim.Disk) {
+			for i, disk := range own {
+				c.sequencers[i].Rewind(disk)
+			}
+			c.start(c.sequencers[:3]...)
+		},
+		"they get them one at a time": func(c *cluster, own []*sim.Disk) {
+			for i, disk := range own {
+				c.sequencers[i].Rewind(disk)
+				c.start(c.sequencers...)
+				c.Run(2 * time.Second)
+			}
+		},
+		"the fourth starts": func(c *cluster, _ []*sim.Disk) { c.start(c.sequencers[3]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 4)
+			var log strings.Builder
+			c.Log = &log
+			c.storageFollows()
+			own := c.quorumOnOldDisks()
+			c.Run(time.Minute)
+			require.Zero(t, c.signers(c.sequencers[:3]...))
+			require.Equal(t, 3, strings.Count(log.String(), "give them their own disks"))
+			mend(c, own)
+			c.awaitProgress(5 * time.Second)
+		})
+	}
+}
+
+// The stand-in for storage knows of no slot, as if the same mistake had struck it.
+func TestAFollowerStopsIfStorageGoesBackWithTheSequencers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
 	for _, n := range c.sequencers {
-		n.Kill()
 		c.liars[n.ID] = true // they sign in both logs
 	}
-	for _, n := range c.sequencers[:3] {
-		own = append(own, n.Backup())
-	}
-	restore(good)
-	c.await(time.Minute, "the true log to be passed", func() bool { return c.metric(c.sequencers[0], "slot") > top+20 })
-	c.supervise(3)
-	require.ErrorContains(t, good.Err, "stop them all, and only then start them on their own disks")
-	return c, own
-}
-
-// supervise starts the sequencers that are down, so many times.
-func (c *cluster) supervise(times int) {
-	for range times {
-		for _, n := range c.sequencers {
-			if n.Err != nil {
-				require.ErrorIs(c.t, n.Err, follower.ErrSecondLog)
-				n.Err = nil
-			}
-			if !n.Up() {
-				c.start(n)
-			}
-		}
-		c.Run(2 * time.Second)
-	}
-}
-
-// standstill restarts all sequencers, and says where their log stands if it does not go on.
-func (c *cluster) standstill() error {
-	for _, n := range c.sequencers {
-		n.Kill()
-	}
-	clear(c.slots)
-	c.supervise(2)
-	first := c.sequencers[0]
-	slot := c.metric(first, "slot")
-	c.Run(3 * time.Second)
-	for _, n := range c.sequencers {
-		require.NoError(c.t, n.Err)
-	}
-	if c.metric(first, "slot") == slot {
-		return fmt.Errorf("the true log stands at slot %v, in view %v", slot, c.metric(first, "view"))
-	}
-	return nil
-}
-
-func TestTheTrueLogGoesOnIfAQuorumOnOldDisksIsStoppedBeforeItGetsItsOwn(t *testing.T) {
-	c, own := quorumOnOldDisks(t)
-	for i, disk := range own {
-		c.sequencers[i].Rewind(disk)
-	}
-	require.NoError(t, c.standstill())
-}
-
-// The second log is later in every way, so its finalizations reach the journal of a disk that is put back.
-func TestTheTrueLogGoesOnIfAQuorumOnOldDisksGetsItsOwnOneAtATime(t *testing.T) {
-	c, own := quorumOnOldDisks(t)
-	for i, disk := range own {
-		c.sequencers[i].Rewind(disk)
-		c.supervise(3)
-	}
-	knownbug.Shows(t, c.standstill())
+	c.quorumOnOldDisks()
+	reader := c.Node(c.gateway.cfg.Self)
+	c.await(2*time.Minute, "the follower to stop", func() bool { return reader.Err != nil })
+	require.ErrorIs(t, reader.Err, follower.ErrSecondLog)
 }

@@ -72,8 +72,8 @@ func storedSlot(f *wire.FinalBlock) codec.Func {
 	}
 }
 
-// openPageFile also returns how many pages the index lists.
-func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
+// openPageFile cuts the index to the kept pages, and returns how many it then lists.
+func openPageFile(cfg node.Config, registry *registryFile, kept pageNumber) (*pageFile, pageNumber, error) {
 	dir := cfg.FS.PathJoin(cfg.Dir, slotsDir)
 	indexPath := cfg.FS.PathJoin(dir, indexName)
 	log, err := disklog.OpenArchived(cfg, slotsDir, disklog.Options{NoGuessing: true, Renumbering: func() error {
@@ -82,13 +82,16 @@ func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	if err := cutIndex(cfg.FS, indexPath, kept); err != nil {
+		return nil, 0, errors.Join(err, log.Close())
+	}
 	index, err := cfg.FS.OpenReadWrite(indexPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, 0, errors.Join(err, log.Close())
 	}
-	f := &pageFile{n: cfg.Network, log: log, index: index, registry: newRegistryFile(cfg)}
+	f := &pageFile{n: cfg.Network, log: log, index: index, registry: registry}
 	pages, err := f.reindexEnd()
-	if err = errors.Join(err, f.registry.load(cfg.Network), index.Sync(), durable.SyncDir(cfg.FS, dir)); err != nil {
+	if err = errors.Join(err, index.Sync(), durable.SyncDir(cfg.FS, dir)); err != nil {
 		return nil, 0, errors.Join(err, f.close())
 	}
 	return f, pages, nil
@@ -160,5 +163,16 @@ func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*
 	if codec.Decode(records[0], base) != nil || base.Slot != number.before() {
 		return nil, nil, fmt.Errorf("%w: the index misplaces page %d", errPageDamaged, number)
 	}
+	if count > pageSlots && f.lost(records[pageSlots]) {
+		return nil, nil, fmt.Errorf("%w: page %d is one that a recovery has given up", errPageDamaged, number)
+	}
 	return base, records, nil
+}
+
+// lost reports whether the last record of a page is of a slot that a recovery has given up. Such pages stay in their
+// segments, and so reach the archive too.
+func (f *pageFile) lost(record []byte) bool {
+	var slot wire.FinalBlock
+	return f.n.Era() != f.n.ID && codec.Decode(record, storedSlot(&slot)) == nil &&
+		slot.Finality.Verify(f.n, &slot.Block.Header) != nil
 }

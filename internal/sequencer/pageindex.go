@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/ledger"
 )
 
@@ -21,6 +25,24 @@ const (
 	// noPage is the number of none.
 	noPage = ^pageNumber(0)
 )
+
+// cutIndex leaves an index with at most so many entries.
+func cutIndex(fsys vfs.FS, path string, pages pageNumber) error {
+	if pages == noPage {
+		return nil
+	}
+	index, err := fsys.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer index.Close()
+	return durable.Replace(fsys, path, func(cut vfs.File) error {
+		_, err := io.Copy(cut, io.LimitReader(index, int64(pages)*indexEntryBytes))
+		return err
+	})
+}
 
 // indexed is how many entries the index has.
 func (f *pageFile) indexed() (pageNumber, error) {
@@ -94,7 +116,7 @@ func (f *pageFile) reindex(from disklog.Reader, s disklog.Stretch, damaged pageN
 		case e.Damage != nil:
 			missing = 0
 		case missing > 0 && e.At == next:
-			if missing--; missing == 0 && f.misplaces(number, start, damaged) {
+			if missing--; missing == 0 && f.misplaces(number, start, damaged) && !f.lost(e.Data) {
 				changed, err = true, f.enter(number, start)
 			}
 		case codec.Decode(e.Data, base) == nil && base.Slot%pageSlots == 0:

@@ -237,6 +237,7 @@ func (c *cluster) readAll(from *sim.Node, topic wire.ChainID, through wire.Slot)
 		}
 		return m
 	}
+	n.Network = from.Network
 	c.start(n)
 	c.await(30*time.Second, "the whole topic", func() bool { return reader.follower.Head() >= through })
 	n.Kill()

@@ -17,22 +17,17 @@ import (
 type registryFile struct {
 	fs    vfs.FS
 	path  string
-	saved uint32
-}
-
-func newRegistryFile(cfg node.Config) *registryFile {
-	return &registryFile{fs: cfg.FS, path: cfg.FS.PathJoin(cfg.Dir, wire.RegistryFile)}
+	saved wire.RegistryRef
 }
 
 // learn teaches the node's network the registry of a slot, so that it can prove each hand-over. The state is that
 // after the slot, or a later one. It fails if the network has learnt the registry of another log.
 func learn(n *wire.Network, entry *ledger.Entry, state *ledger.State) error {
 	header := &entry.Block.Header
-	if n.Excludes(header) {
+	if n.Contradicts(header) {
 		sign := fmt.Sprintf("their slot %d lacks a change of the registry that it knows", header.Slot)
-		return follower.SecondLog(sign, wire.ForgetChanges)
+		return follower.SecondLog(sign, "remove both of its files named "+wire.RegistryFile)
 	}
-	n.NoteSlot(header)
 	if header.Registry.Changes <= n.Registry().Changes {
 		return nil
 	}
@@ -45,28 +40,33 @@ func learn(n *wire.Network, entry *ledger.Entry, state *ledger.State) error {
 	return nil
 }
 
-// load teaches n the stored amendments.
-func (f *registryFile) load(n *wire.Network) error {
+// loadRegistry teaches the node's network the stored amendments. If they are of a later era, it returns a *wire.NewEraError.
+func loadRegistry(cfg node.Config) (*registryFile, error) {
+	n, f := cfg.Network, &registryFile{fs: cfg.FS, path: cfg.FS.PathJoin(cfg.Dir, wire.RegistryFile)}
 	data, err := disklog.ReadFile(f.fs, f.path)
 	if disklog.IsDamage(err) {
-		return nil
+		return f, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	stored := n.After(0) // n may know more than the file
-	err = stored.Restore(data)
-	f.saved = stored.Registry().Changes
+	if err := stored.Restore(data); err != nil {
+		return nil, err
+	} else if stored.Newer(n) && stored.Era() != n.Era() {
+		return nil, &wire.NewEraError{Network: stored}
+	}
+	f.saved = stored.Registry()
 	n.Adopt(stored)
-	return err
+	return f, nil
 }
 
 func (f *registryFile) save(n *wire.Network) error {
-	if n = n.Clone(); n.Registry().Changes <= f.saved {
+	if n = n.Clone(); n.Registry() == f.saved {
 		return nil
 	}
 	if err := disklog.WriteFile(f.fs, f.path, n.Saved()); err != nil {
 		return err
 	}
-	f.saved = n.Registry().Changes
+	f.saved = n.Registry()
 	return nil
 }

@@ -1,75 +1,85 @@
 package sequencer_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
-// backUp returns what halts every node, and starts the present sequencers on their present disks, but for those that it is given.
-func (c *cluster) backUp() (restore func(but ...*sim.Node)) {
-	old := slices.Clone(c.sequencers)
-	var backups []*sim.Disk
+// backUp returns what ends all sequencers, starts the present ones on their present disks, but for those that it is given,
+// and recovers the network from those. That returns the new era's registry.
+func (c *cluster) backUp() (restore func(but ...*sim.Node) *wire.Network) {
+	old, backups := slices.Clone(c.sequencers), map[*sim.Node]*sim.Disk{}
 	for _, n := range old {
-		n.Kill()
-		backups = append(backups, n.Backup())
+		backups[n] = c.markedBackup(n)
 	}
-	c.start(old...)
-	c.awaitReady()
-	return func(but ...*sim.Node) {
-		for _, n := range c.Nodes() {
-			if n.ID.Role == wire.RoleSequencer {
-				n.Kill()
-			} else {
-				n.Pause() // the stand-ins have no disk to restore
-			}
+	return func(but ...*sim.Node) *wire.Network {
+		kill(c.sequencers...)
+		c.sequencers = slices.Clone(old)
+		restored := slices.DeleteFunc(slices.Clone(old), func(n *sim.Node) bool { return slices.Contains(but, n) })
+		for _, n := range restored {
+			n.Rewind(backups[n])
+			n.Network = c.Network
 		}
 		c.Run(time.Second)
-		c.sequencers = old
-		for i, n := range old {
-			if !slices.Contains(but, n) {
-				n.Rewind(backups[i])
-				c.start(n)
-			}
-		}
-		clear(c.votes)
-		clear(c.slots)
+		c.start(restored...)
+		c.Run(3 * time.Second)
+		require.Zero(c.t, c.signers(restored...))
+		r := c.plan(false, restored)
+		require.Empty(c.t, c.renounce(r, restored...))
+		known := c.begin(r)
+		c.Run(proof.MaxAge - time.Second)
+		require.Zero(c.t, c.signers(restored...), "clients may still believe the lost log")
 		c.awaitReady()
+		return known
 	}
 }
 
-// requireStopsAlone starts a sequencer that has the lost log, as often as a supervisor might.
-func (c *cluster) requireStopsAlone(newer *sim.Node) {
+func (c *cluster) markedBackup(n *sim.Node) *sim.Disk {
+	backup := n.Backup()
+	require.NoError(c.t, disklog.WriteFile(backup.FS, sim.Dir+"/"+node.BackupMark, nil))
+	return backup
+}
+
+func (c *cluster) requireLogGoesOn() {
+	c.t.Helper()
+	require.Positive(c.t, c.slotsIn(3*time.Second))
+	require.Positive(c.t, c.slotsIn(time.Second))
+	for _, n := range c.Nodes() {
+		require.NoError(c.t, n.Err)
+	}
+}
+
+// requireRejoins starts a sequencer that has the lost log. It harms nobody, and once it is told of the era it votes in that,
+// and serves that log alone.
+func (c *cluster) requireRejoins(newer *sim.Node, known *wire.Network) {
 	c.liars[newer.ID] = true
-	others := c.sequencers[:3]
-	for range 3 {
-		c.start(newer)
-		c.Run(time.Second)
-		for _, n := range others {
-			require.NoError(c.t, n.Err)
-		}
-		require.ErrorIs(c.t, newer.Err, follower.ErrSecondLog)
-		newer.Err = nil
-	}
-	for _, n := range others { // nothing of it may be in their journals
-		n.Kill()
-	}
-	c.start(others...)
-	c.awaitReady()
-	slot := c.metric(others[0], "slot")
+	c.start(newer)
+	c.requireLogGoesOn()
+	newer.Teach(known)
+	c.liars[newer.ID] = false
 	c.Run(time.Second)
-	require.Greater(c.t, c.metric(others[0], "slot"), slot)
+	c.awaitReady()
+	other := c.sequencers[(newer.ID.Index+1)%4]
+	other.Kill()
+	for _, n := range c.sequencers { // nothing of the lost log may be in any journal
+		if n != other {
+			c.restart(n)
+		}
+	}
+	c.requireLogGoesOn()
+	c.readAll(newer, 1, c.gateway.follower.Head())
 }
 
-func TestASequencerThatARestoreLeftOutStopsAlone(t *testing.T) {
+func TestASequencerThatARestoreLeftOutJoinsTheNewEra(t *testing.T) {
 	t.Parallel()
 	for name, stage := range map[string]struct {
 		lost, since time.Duration
@@ -90,20 +100,18 @@ func TestASequencerThatARestoreLeftOutStopsAlone(t *testing.T) {
 			c.Run(stage.lost)
 			newer := c.sequencers[0]
 			lost := c.metric(newer, "slot")
-			restore(newer)
+			known := restore(newer)
 			c.Run(stage.since)
 			require.Equal(t, stage.since > 10*time.Second, c.metric(c.sequencers[1], "slot") > lost)
-			c.sequencers = append(c.sequencers[1:], newer)
-			c.requireStopsAlone(newer)
+			c.requireRejoins(newer, known)
 		})
 	}
 }
 
-// The hand-over that is made again gives the same committee the same views.
-func TestASuccessorThatIsSeatedAgainWithItsLostLogStopsAlone(t *testing.T) {
+func TestASuccessorThatIsSeatedAgainWithItsLostLogJoinsTheNewEra(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []time.Duration{3 * time.Second, 0} {
-		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+		t.Run(lost.String(), func(t *testing.T) {
 			t.Parallel()
 			c := governedCluster(t, 1)
 			restore := c.backUp()
@@ -112,126 +120,147 @@ func TestASuccessorThatIsSeatedAgainWithItsLostLogStopsAlone(t *testing.T) {
 			c.start(successor)
 			c.awaitReady()
 			c.Run(lost)
-			top := c.metric(successor, "slot")
 			restore()
-			c.await(5*time.Minute, "the lost log to be passed", func() bool { return c.metric(c.sequencers[0], "slot") > top })
-			c.handOver()
-			c.Run(2 * time.Second)
-			c.requireStopsAlone(successor)
+			known := c.handOver()
+			c.sequencers[3] = successor
+			c.requireRejoins(successor, known)
 		})
 	}
 }
 
-// Slots are asked of each peer in turn, whatever it has told.
-func TestASlotOfALostLogDoesNotStopARestoredSequencer(t *testing.T) {
+// The two eras have the same kept block, committee and views.
+func TestABackupThatIsRestoredTwiceGivesTwoEras(t *testing.T) {
 	t.Parallel()
 	c := governedCluster(t, 1)
 	restore := c.backUp()
-	c.Run(2 * time.Second)
-	newer, asker := c.sequencers[3], c.sequencers[0]
-	restore(newer)
 	c.Run(time.Second)
-	c.liars[newer.ID] = true
-	slots := 0
-	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if history, ok := m.(*wire.History); ok && from == newer {
-			slots += len(history.Slots)
-		} else if to == newer && from == asker {
-			return &wire.AskHistory{From: wire.Slot(c.metric(asker, "slot"))}
-		} else if to == newer {
-			return nil
-		}
-		return m
-	}
-	c.start(newer)
-	c.Run(time.Second)
-	require.Positive(t, slots)
-	require.NoError(t, asker.Err)
+	first := restore()
+	c.Run(30 * time.Second)
+	newer := c.sequencers[0]
+	lost := ask[*wire.LogState](c, newer, new(wire.AskLogState)).Tip.Final
+	second := restore(newer)
+	require.Equal(t, first.Epoch(), second.Epoch())
+	require.NoError(t, lost.Finality.Verify(first, &lost.Header))
+	require.Error(t, lost.Finality.Verify(second, &lost.Header))
+	c.requireRejoins(newer, second)
+	newer.Teach(first)
+	require.Equal(t, second.Era(), newer.Learnt().Era())
 }
 
-func TestOneLiarsWordOfALaterLogStopsNobody(t *testing.T) {
+// The liar is in the new era, so its messages arrive. The other three are a quorum, and one of them is emptied.
+func TestALiarWithTheLostLogsProofsHarmsNobody(t *testing.T) {
 	t.Parallel()
 	c := governedCluster(t, 1)
-	lies := 0
-	c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
-		if views, ok := m.(*wire.Views); ok && from == c.sequencers[0] {
-			lies++
-			return &wire.Views{Nonce: views.Nonce, Slot: 1, Time: wire.TimeOf(c.Now().Add(time.Hour))}
+	restore := c.backUp()
+	liar, others := c.sequencers[3], c.sequencers[:3]
+	var decisions []wire.Decision
+	var histories []*wire.History
+	var proven []*wire.ProvenSlice
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Views:
+			decisions = append(decisions, m.Decisions...)
+		case *wire.History:
+			histories = append(histories, m)
+		case *wire.ProvenSlice:
+			proven = append(proven, m)
 		}
 		return m
 	}
-	c.sequencers[1].Kill()
-	c.start(c.sequencers[1])
+	others[0].Kill()
+	c.Run(8 * time.Second)
+	c.start(others[0]) // it asks, and the liar keeps the answers
 	c.awaitReady()
-	require.Positive(t, lies)
-	require.Equal(t, 4, c.signers(c.sequencers...))
-}
-
-// One that has no slot of the restored log sees just what it would see if its disk alone were old.
-func TestASequencerWithoutARestoredSlotDoesNotPassOnTheLostLog(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 7)
-	restore := c.backUp()
-	c.Run(20 * time.Second)
-	newer, emptied := c.sequencers[5], c.sequencers[6]
-	restore(newer, emptied)
-	c.Run(time.Second)
-	c.liars[newer.ID], c.liars[emptied.ID] = true, true
-	emptied.Wipe()
-	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message { // the two hear each other first
-		if (from == emptied || from == newer) != (to == emptied || to == newer) {
-			return nil
-		}
-		if _, slots := m.(*wire.History); slots {
-			return nil
-		}
-		return m
-	}
-	c.start(newer, emptied)
-	c.Run(100 * ms)
+	require.NotEmpty(t, decisions)
+	require.NotEmpty(t, histories)
 	c.tamper = nil
-	newer.Kill()
-	c.Run(3 * time.Second)
-	slot := c.metric(c.sequencers[0], "slot")
-	c.Run(3 * time.Second)
-	var broken error
-	if c.metric(c.sequencers[0], "slot") == slot {
-		broken = fmt.Errorf("the restored log stands at slot %v, in view %v", slot, c.metric(c.sequencers[0], "view"))
-	}
-	knownbug.Shows(t, broken)
-}
+	restore()
 
-// There is never more than one liar, so the word of one that was replaced must not add to the next one's.
-func TestTwoLiarsInTurnWithWordOfALaterLogStopNobody(t *testing.T) {
-	c := governedCluster(t, 1)
-	victim, liar, lies := c.sequencers[1], c.sequencers[3], 0
-	var nonce uint64
+	told := 0
+	c.liars[liar.ID] = true
 	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if ask, ok := m.(*wire.AskViews); ok && from == victim {
-			nonce = ask.Nonce
-		}
-		switch m.(type) {
-		case *wire.Vote, *wire.Views:
-			if from == liar && to == victim && nonce != 0 {
-				lies++
-				return &wire.Views{Nonce: nonce, Slot: 1, Time: wire.TimeOf(c.Now().Add(time.Hour))}
+		if views, ok := m.(*wire.Views); ok && from == liar {
+			told, views.Decisions = told+1, decisions
+			for _, history := range histories {
+				liar.Send(history, to.ID)
+			}
+			for _, p := range proven {
+				liar.Send(p, c.gateway.cfg.Self)
 			}
 		}
 		return m
 	}
-	victim.Kill()
-	c.start(victim)
-	c.awaitReady()
-	c.Run(time.Second)
-	require.Positive(t, lies)
-	c.handOver()
-	require.NotSame(t, liar, c.sequencers[3])
+	others[0].Wipe()
+	for _, n := range others {
+		c.restart(n)
+		c.awaitReady()
+	}
+	require.Positive(t, told)
 	liar.Kill()
-	c.start(c.sequencers[3])
-	c.awaitReady()
-	c.Run(30 * time.Second)
-	require.NoError(t, victim.Err)
-	liar = c.sequencers[0]
+	c.requireLogGoesOn()
+}
+
+func TestASequencerWithoutARestoredSlotDoesNotPassOnTheLostLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 7, governed)
 	c.Run(time.Second)
-	require.NoError(t, victim.Err)
+	restore := c.backUp()
+	c.Run(20 * time.Second)
+	newer, emptied := c.sequencers[5], c.sequencers[6]
+	known := restore(newer, emptied)
+	c.liars[newer.ID], c.liars[emptied.ID] = true, true
+	emptied.Wipe()
+	c.start(newer, emptied) // the two hear each other first
+	c.Run(time.Second)
+	require.Greater(t, wire.Slot(c.metric(emptied, "slot")), known.EraBegan())
+	newer.Kill()
+	emptied.Teach(known)
+	c.liars[emptied.ID] = false
+	c.Run(time.Second)
+	c.awaitReady()
+	c.sequencers[0].Kill()
+	c.requireLogGoesOn()
+}
+
+// The successor, which is not in the backup, introduces itself to every node with the lost hand-over.
+func TestALostHandoverStopsNoNode(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	restore := c.backUp()
+	lost := c.handOver()
+	known := restore()
+	c.restart(c.sequencers[0], c.Node(c.Network.Executors(1).Nodes[0])) // which have then read nothing
+	for _, n := range c.Nodes() {
+		n.Teach(lost)
+	}
+	c.requireLogGoesOn()
+	for _, n := range c.Nodes() {
+		require.True(t, !n.Up() || n.Learnt().Registry() == known.Registry(), n.ID)
+	}
+	require.Equal(t, 4, c.signers(c.sequencers...))
+}
+
+func TestARestoredSequencerJoinsALogThatRunsAndIsThenLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	n := c.sequencers[0]
+	backup := c.markedBackup(n)
+	c.Run(time.Second)
+	n.Rewind(backup)
+	c.start(n)
+	c.awaitReady()
+	c.Run(100 * ms)
+	c.sequencers[3].Kill()
+	c.restart(c.sequencers[:3]...)
+	c.awaitProgress(3 * time.Second)
+}
+
+func TestAnEraThatLosesSlotsOrdersNoBatchForOneLifetime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4, governed, func(g *wire.Genesis) { g.Params.LifetimeSeconds = 80 })
+	c.Run(time.Second)
+	known := c.backUp()()
+	c.gateway.sending = true
+	c.await(30*time.Second, "a batch", func() bool { return c.gateway.ordered > 0 })
+	require.InDelta(t, 80.5, c.gateway.follower.Time().Std().Sub(known.LostUntil().Std()).Seconds(), 0.5)
 }

@@ -51,28 +51,64 @@ type sequencer struct {
 	scrubber *scrubber
 	relay    relay
 
+	startedAt wire.Time
+	renounced renunciation
+	restored  bool // the disk has node.BackupMark
+	judging   bool // work for a stranger is running
+
 	checks int  // of the pool's signatures, that are running
 	toShow bool // the log, the blocks past it or a follower's wishes have changed in this turn
 }
 
+// load reads the node's disk, and takes it into the present era if it is of an earlier one. The engine is yet to be started.
+func (s *sequencer) load(host consensus.Host, pairs *sig.Pairs) (newDisk bool, err error) {
+	cfg := s.cfg
+	registry, err := loadRegistry(cfg)
+	if err != nil {
+		return false, err
+	}
+	if s.renounced, err = readRenunciation(cfg); err != nil {
+		return false, err
+	}
+	arrival, err := planArrival(cfg)
+	if err == nil && arrival.due {
+		err = registry.save(cfg.Network)
+	}
+	if err != nil {
+		return false, err
+	}
+	if s.store, err = openStore(cfg, s.metrics, registry, arrival.keptPages()); err != nil {
+		return false, fmt.Errorf("opening the slots: %w", err)
+	}
+	s.pool = pool.New(cfg.Network, s.store.state, cfg.Self.Index, pairs)
+	s.engine = consensus.New(cfg, host, s.pool, s.store.last, s.store.state)
+	if err = arrival.finish(s.store.state.View, s.renounced.era); err == nil {
+		s.restored, err = hasMark(cfg, node.BackupMark)
+	}
+	if err == nil {
+		s.journal, newDisk, err = openJournal(cfg, s.metrics, s.engine.Restore)
+	}
+	if err != nil {
+		return false, errors.Join(fmt.Errorf("opening the journal: %w", err), s.store.close())
+	}
+	if s.restored {
+		s.engine.FromBackup()
+	}
+	return newDisk, nil
+}
+
 // Start is the sequencer's node.Start.
 func Start(cfg node.Config) (node.Core, error) {
-	s := &sequencer{cfg: cfg, metrics: newMetrics(cfg.Metrics)}
-	var err error
-	if s.store, err = openStore(cfg, s.metrics); err != nil {
-		return nil, fmt.Errorf("opening the slots: %w", err)
-	}
+	s := &sequencer{cfg: cfg, metrics: newMetrics(cfg.Metrics), startedAt: wire.TimeOf(cfg.Now())}
 	pairs := sig.NewPairs(cfg.Key)
-	s.pool = pool.New(cfg.Network, s.store.state, cfg.Self.Index, pairs)
-	s.engine = consensus.New(cfg, s, s.pool, s.store.last, s.store.state)
+	newDisk, err := s.load(s, pairs)
+	if err != nil {
+		return nil, err
+	}
 	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs)}
 	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}
 	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
 	s.relay = relay{cfg: cfg, pool: s.pool, engine: s.engine}
-	var newDisk bool
-	if s.journal, newDisk, err = openJournal(cfg, s.metrics, s.engine.Restore); err != nil {
-		return nil, errors.Join(fmt.Errorf("opening the journal: %w", err), s.store.close())
-	}
 	s.room = disklog.WatchRoom(cfg, reserveBytes)
 	s.scrubber = newScrubber(cfg, s.store, s.history, s.room)
 	node.Every(cfg, scrubEvery, func() {
@@ -94,6 +130,9 @@ func Start(cfg node.Config) (node.Core, error) {
 	}
 	s.metrics.slot.Set(float64(s.store.state.Slot))
 	s.engine.Start(newDisk)
+	if s.hasRenounced() {
+		s.stopVoting(func() {})
+	}
 	s.started.Start = cfg.Rand().Uint64()
 	cfg.Send(&s.started, cfg.Network.Gateways().Nodes...)
 	if !newDisk {
@@ -109,6 +148,7 @@ func (s *sequencer) EndTurn() time.Time {
 		s.feed.show(s.engine.Branch())
 	}
 	s.toShow = false
+	s.dropBackupMark()
 	s.checkPool()
 	now := s.cfg.Now()
 	return timing.Earliest(deadline, s.feed.endTurn(now), s.relay.endTurn(now))
@@ -118,7 +158,7 @@ func (s *sequencer) EndTurn() time.Time {
 // the old slots.
 func (s *sequencer) Ready() bool {
 	current := s.cfg.Now().Sub(s.engine.Progressed()) < follower.Lately(s.cfg.Network.Params)
-	return s.serves() && current && !s.journal.writer.Stalled() && !s.store.stalled() && s.scrubber.whole()
+	return s.serves() && current && !s.engine.Halted() && !s.journal.writer.Stalled() && !s.store.stalled() && s.scrubber.whole()
 }
 
 // serves reports whether the node may call its last slot the newest. It does so while the log stands too, since nodes

@@ -79,8 +79,8 @@ type waiter struct {
 
 // openStore continues after the last page that can be read. Later ones come back from the journal, from peers, or
 // from the disk once that gives them.
-func openStore(cfg node.Config, m *metrics) (*store, error) {
-	file, pages, err := openPageFile(cfg)
+func openStore(cfg node.Config, m *metrics, registry *registryFile, kept pageNumber) (*store, error) {
+	file, pages, err := openPageFile(cfg, registry, kept)
 	if err != nil {
 		return nil, err
 	}

@@ -92,10 +92,15 @@ func TestANewerIndexIsRefused(t *testing.T) {
 }
 
 func inVersion1(p checkpoint) []byte {
-	p.HeadTime, p.LastSlice, p.Archived, p.marks = 0, 0, 0, marks{}
-	old := codec.Encode(&p)
-	old[0] = 1
-	return old[:len(old)-7]
+	return codec.Encode(codec.Func(func(c *codec.Coder) {
+		c.Version(1)
+		for _, field := range []uint64{
+			uint64(p.Head), uint64(p.From), uint64(p.End), uint64(p.ScrubAt), uint64(p.ScanAt), uint64(p.ScanEnd),
+			uint64(p.Unclaimed), p.Lost, p.Missed,
+		} {
+			codec.Uint(c, &field)
+		}
+	}))
 }
 
 func TestAnIndexOfVersion1IsComparedWithItsFiles(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const indexVersion = 2
+const indexVersion = 3
 
 // The first byte of each key. Lost debts sort before missed ones, and so are repaired first.
 const (
@@ -34,6 +34,7 @@ type index struct {
 type checkpoint struct {
 	Head         wire.Slot        // each batch ordered up to here has a location or a debt
 	HeadTime     wire.Time        // zero if it is not known
+	HeadBlock    sig.Hash         // the same
 	LastSlice    wire.Slot        // up to Head
 	From         disklog.Position // each record before this is settled
 	End          disklog.Position // each location is before this
@@ -45,6 +46,9 @@ type checkpoint struct {
 
 	Archived disklog.Segment // one of the last to leave for the archive, which the catalog must list
 	marks
+
+	Era   wire.EraRank     // that the slots are of
+	EraAt disklog.Position // each record before this is of an earlier era
 }
 
 // marks is what the node has found out about itself, and must still know after a restart.
@@ -95,6 +99,11 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	for _, mark := range []*bool{&p.Rebuilding, &p.Emptied, &p.Unswept, &p.Doubted} {
 		c.Bool(mark)
 	}
+	if version > 2 {
+		p.HeadBlock.Code(c)
+		p.Era.Code(c)
+		codec.Uint(c, &p.EraAt)
+	}
 }
 
 // mark tells the log that the index is of.
@@ -133,6 +142,10 @@ func (d *debt) key() []byte {
 	return append(binary.BigEndian.AppendUint64(key, uint64(d.slot)), d.root[:]...)
 }
 
+func (d *debt) readKey(key []byte) {
+	d.lost, d.slot, d.root = key[0] == lostKeys, wire.Slot(binary.BigEndian.Uint64(key[1:])), sig.Hash(key[9:])
+}
+
 func (p *checkpoint) debts(lost bool) *uint64 {
 	if lost {
 		return &p.Lost
@@ -155,7 +168,7 @@ func openIndex(cfg node.Config, end disklog.Position, m marks) (*index, error) {
 	case getErr != nil:
 		err = ofIndex(getErr)
 	case value == nil:
-		x.checkpoint = checkpoint{From: end, ScanEnd: end, marks: m}
+		x.checkpoint = checkpoint{From: end, ScanEnd: end, marks: m, Era: cfg.Network.EraRank()}
 		err = errors.Join(x.begin().commit(), x.flush())
 	case len(value) > 0 && value[0] > indexVersion:
 		err = errNewerIndex
@@ -209,7 +222,7 @@ func scan[T any, P codec.Pointer[T]](x *index, low []byte, last byte, visit func
 // scanDebts visits the debts from a key on: the lost by slot, then the missed.
 func (x *index) scanDebts(from []byte, visit func(debt) bool) error {
 	return scan(x, from, missedKeys, func(key []byte, d debt) bool {
-		d.lost, d.slot, d.root = key[0] == lostKeys, wire.Slot(binary.BigEndian.Uint64(key[1:])), sig.Hash(key[9:])
+		d.readKey(key)
 		return visit(d)
 	})
 }

@@ -234,6 +234,9 @@ func (n *Node) restore(m marks) (err error) {
 }
 
 func (n *Node) replay() error {
+	if err := n.index.enterEra(n.cfg.Network, n.log.End()); err != nil {
+		return err
+	}
 	lost, err := n.index.reconcile(n.log)
 	if err != nil {
 		return err
@@ -243,7 +246,7 @@ func (n *Node) replay() error {
 	err = s.read(n.log.Reader, func(e disklog.Entry, l label) error {
 		held, err := n.index.locate(l.Root)
 		if err == nil && (held.At < e.At || held.Slot == 0) {
-			n.intake.add(&batch{label: l, at: e.At})
+			n.intake.add(&batch{label: n.inPresentEra(e.At, l), at: e.At})
 		}
 		return err
 	})

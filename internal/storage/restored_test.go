@@ -33,7 +33,7 @@ func (r *rig) runPastABackup() (restore func()) {
 	}
 }
 
-func TestANodeThatIsAheadOfARestoredLogStopsAndKeepsWhatItSignedFor(t *testing.T) {
+func TestANodeThatIsAheadOfASecondLogStopsAndKeepsWhatItSignedFor(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ restarts, passed, sameLastSlice bool }{
 		"it starts while the log is behind":        {restarts: true},
@@ -99,23 +99,6 @@ func TestANodeThatIsAheadOfARestoredLogStopsAndKeepsWhatItSignedFor(t *testing.T
 	}
 }
 
-func TestANodeWhoseIndexHasNoMarkSignsOnlyOnceTheLogIsAsFar(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	restore := r.runPastABackup()
-	lost := len(r.slots)
-	restore()
-	r.setCheckpoint(inVersion1(r.core(0).index.checkpoint))
-	require.NoError(t, r.nodes[0].Start())
-	r.Run(time.Second)
-	b := r.send(r.seal(1234), 0)
-	r.Run(time.Second)
-	require.Empty(t, b.receipts, "the batch could be ordered in a slot that it never reads")
-	r.stalled = false
-	r.RunUntil(time.Minute, func() bool { return len(r.slots) == lost })
-	r.awaitSigning(time.Second, 0)
-}
-
 // Until then it frees no room, and none of its peers can count on its word.
 func TestANewIndexDoesNotWaitForTheSlotsOfALogThatWasGivenUp(t *testing.T) {
 	t.Parallel()
@@ -130,22 +113,93 @@ func TestANewIndexDoesNotWaitForTheSlotsOfALogThatWasGivenUp(t *testing.T) {
 	require.False(t, r.core(0).books.checkpoint.reindexing())
 }
 
-func TestAnIndexOfAReleaseThatHasReadTheSwitchOfTheRulesIsOfAnotherLog(t *testing.T) {
-	t.Parallel()
-	const head = 50
-	old := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Version = 2 })
-	for switched, want := range map[wire.Slot]error{10: follower.ErrSecondLog, head: follower.ErrSecondLog, head + 1: nil} {
-		r := &rig{World: sim.NewWorld(1, old), t: t}
-		n := r.Add(old.Storage().Nodes[0], Start)
-		require.NoError(t, n.Start())
-		r.nodes = []*sim.Node{n}
-		r.setCheckpoint(inVersion1(checkpoint{Head: head}))
-		n.Network = old.Amended(wire.Amendment{Slot: switched, Change: wire.Change{Rules: wire.NewestRules}})
-		for range 2 { // starting it again changes nothing
-			require.NoError(t, n.Start())
-			r.Run(2 * flushEvery)
-			require.ErrorIs(t, n.Err, want, "the switch is in slot %d", switched)
-			n.Kill()
-		}
+// recover begins an era after the last slot, and has all nodes that run enter it.
+func (r *rig) recover() {
+	last, now := r.slots[len(r.slots)-1], wire.TimeOf(r.Now())
+	r.known = sim.Recovered(r.known, wire.Era{
+		Kept: wire.LogEnd{Final: wire.FinalHeader{Header: last.Header, Finality: last.Finality}}, Time: now, LostUntil: now,
+	})
+	r.certified, r.stalled = nil, false
+	for _, n := range r.Nodes() {
+		n.Teach(r.known)
 	}
+	r.Run(0)
+}
+
+func TestANodeThatIsAheadOfANewEraForgetsTheLostSlotsAndKeepsTheRest(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]time.Duration{"at once": 0, "once the new log has passed it": 20 * batchLife * slotEvery} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			n, restore := r.nodes[0], r.runPastABackup()
+			lost := r.sent[len(r.sent)-1]
+			r.stalled = false
+			r.Run(10 * batchLife * slotEvery)
+			unordered := r.seal(99)
+			unordered.withheld = true
+			r.send(unordered)
+			r.Run(2 * slotEvery)
+			require.Len(t, unordered.receipts, 12)
+			n.Kill()
+			restore()
+			r.recover()
+			r.Run(late)
+			n.Network = r.known
+			require.NoError(t, n.Start())
+			r.awaitSigning(2*time.Second, span(0, 12)...)
+
+			r.load(4 * slotEvery)
+			r.Run(2 * time.Second)
+			require.Empty(t, r.core(0).intake.recent, "no batch waits for a slot of the lost log")
+			l, err := r.core(0).index.locate(lost.root)
+			require.NoError(t, err)
+			require.Zero(t, l.Slot)
+			r.awaitReady(10*time.Second, 0)
+			require.Zero(t, r.metric(0, "fetch_bytes_total")+r.metric(0, "reindexes_total"))
+			for _, b := range r.sent {
+				require.NotEmpty(t, r.ask(0, b).Shards)
+			}
+			n.Kill()
+			n.Network = network
+			require.ErrorIs(t, n.Start(), wire.ErrLaterEra)
+		})
+	}
+}
+
+func TestANewEraForgivesTheDebtsOfLostSlots(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	restore := r.runPastABackup()
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, repairs := m.(*wire.Shards); repairs {
+			return nil
+		}
+		return m
+	}
+	r.stalled = false
+	r.send(r.seal(99), span(1, 12)...)
+	r.Run(3 * flushEvery)
+	require.EqualValues(t, 1, r.core(0).books.checkpoint.owed())
+	restore()
+	r.recover()
+	require.Zero(t, r.core(0).books.checkpoint.owed())
+	r.awaitReady(10*time.Second, 0)
+}
+
+func TestAnIndexOfAnEarlierReleaseEntersAnEra(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.runPastABackup()()
+	r.setCheckpoint(inVersion1(r.core(0).index.checkpoint))
+	r.recover()
+	r.nodes[0].Network = r.known
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitSigning(time.Second, span(0, 12)...)
+	b := r.send(r.seal(1234)) // it is ordered in a slot that the index had passed
+	r.Run(3 * flushEvery)
+	l, err := r.core(0).index.locate(b.root)
+	require.NoError(t, err)
+	require.Positive(t, l.Slot)
+	require.Equal(t, b.slot, l.Slot)
 }

@@ -23,12 +23,13 @@ const (
 )
 
 var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 12, Gateways: 2, Chains: 9, Executors: 1},
-	func(g *wire.Genesis) { g.Params.BatchLife = batchLife })
+	func(g *wire.Genesis) { g.Params.BatchLife = batchLife }, sim.WithAdmin)
 
 // rig is real storage nodes among a scripted gateway, log and reader.
 type rig struct {
 	*sim.World
 	t       *testing.T
+	known   *wire.Network // in the present era
 	nodes   []*sim.Node
 	gateway *sim.Node
 	reader  *sim.Node
@@ -67,7 +68,7 @@ func newRig(t *testing.T, seed uint64) *rig { return newRigWith(t, seed, Start) 
 // newRigWith starts the first storage node in a way of its own.
 func newRigWith(t *testing.T, seed uint64, start node.Start) *rig {
 	r := &rig{
-		World: sim.NewWorld(seed, network), t: t,
+		World: sim.NewWorld(seed, network), t: t, known: network,
 		byRoot: map[sig.Hash]*sent{}, feeds: map[wire.NodeID]*feed{}, answers: map[wire.NodeID]*wire.Shards{},
 	}
 	add := func(id wire.NodeID, start node.Start) *sim.Node {
@@ -118,11 +119,12 @@ func (r *rig) order() {
 		p.Slice.Batches, b.slot, r.lastFull = append(p.Slice.Batches, ordered), slot, slot
 	}
 	root := merkle.New([]sig.Hash{p.Slice.Digest()}).Root()
-	p.Header = wire.BlockHeader{Slot: slot, View: wire.View(slot), Time: wire.TimeOf(r.Now()), Topics: 1, Slices: root}
+	p.Header = wire.BlockHeader{Slot: slot, Time: wire.TimeOf(r.Now()), Topics: 1, Slices: root}
+	p.Header.View, p.Header.Registry = r.known.Epoch().Start()+wire.View(slot), r.known.Registry()
 	if slot > 1 {
 		p.Header.Parent = r.slots[slot-2].Header.Hash()
 	}
-	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(network)
+	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(r.known)
 	for _, id := range network.Sequencers().Nodes[:network.Sequencers().Quorum] {
 		vote := wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)}
 		p.Finality.Votes = append(p.Finality.Votes, vote)
@@ -201,6 +203,7 @@ func (r *rig) seal(sizes ...int) *sent {
 	}
 	b.stores = dispersal.Seal(&wire.BatchHeader{
 		Sequence: uint64(len(r.sent)), LastSlot: wire.Slot(len(r.slots)) + batchLife, Coding: network.CodingFor(0),
+		StorageEpoch: r.known.StorageEpoch(),
 	}, b.sections)
 	r.sent = append(r.sent, b)
 	return b

@@ -137,7 +137,7 @@ func (n *Node) settle() {
 	if n.room.Free() < 2*kv.MinRoomBytes { // the index would wait for room, and keep the node from stopping
 		return
 	}
-	if n.follower.Doubted() || n.ofLostLog() { // a second log may have ordered the intake's batches in slots that were never read
+	if n.follower.Doubted() { // a second log may have ordered the intake's batches in slots that were never read
 		return
 	}
 	if k.broken {

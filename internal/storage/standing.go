@@ -24,8 +24,6 @@ type standing struct {
 	unreadTo wire.Slot
 	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to sure.
 	emptied bool
-	// unmarked is the head of an index that a release has left without a mark of its log, or zero.
-	unmarked wire.Slot
 	// founding lets a new disk sign before it is placed, while all that it has seen says that the network is new too.
 	founding bool
 	// first says that this looks like the node's first start: its disk is new, and its key has had the seat for less than
@@ -44,9 +42,6 @@ func (n *Node) recallMarks() {
 	s, p := &n.standing, &n.books.checkpoint
 	if p.Rebuilding || s.founding {
 		s.rebuildTo = 1 // and so up to the newest slot, once that is known
-	}
-	if p.HeadTime == 0 && p.Head > n.seatAdded() {
-		s.unmarked = p.Head
 	}
 	if p.Lost > 0 {
 		n.foundLoss(p.Head)
@@ -72,19 +67,6 @@ func (n *Node) marks() marks {
 // sure reports whether every batch that the node signed for before its start has been ordered, or has expired.
 func (n *Node) sure() bool { return n.standing.placed && n.follower.Head() >= n.standing.sure }
 
-// mayBeAhead reports whether the log could order a batch in a slot that the node has read, without the node's noticing.
-// That takes a restored log, and an index of a release that kept no mark.
-func (n *Node) mayBeAhead() bool {
-	return n.follower.Mark().Slot == 0 && n.standing.newest < n.follower.Head()
-}
-
-// ofLostLog reports whether an index without a mark has read the slot that switched to version 3 of the rules. No release
-// that wrote such an index could, so it read that slot in another log.
-func (n *Node) ofLostLog() bool {
-	network, head := n.cfg.Network, n.standing.unmarked
-	return head != 0 && !network.RulesAt(0).Since3() && network.RulesAt(head+1).Since3()
-}
-
 // seekPause is shorter than a tick, since sequencers that start at the same moment do not answer at once.
 const seekPause = 60 * time.Millisecond
 
@@ -100,7 +82,7 @@ func (n *Node) seekPlace(tries int) {
 
 // askNewest goes on until the follower has caught up, so that live batches are stored meanwhile.
 func (n *Node) askNewest() {
-	if s := &n.standing; !s.placed || n.follower.Head() < s.target || n.mayBeAhead() {
+	if s := &n.standing; !s.placed || n.follower.Head() < s.target {
 		ask := &wire.AskSlice{Topic: wire.Overview, Changes: n.cfg.Network.Registry().Changes}
 		n.cfg.Send(ask, n.cfg.Network.Sequencers().Nodes...)
 	}
@@ -181,7 +163,7 @@ func (n *Node) judge() {
 		s.rebuildTo = max(s.rebuildTo, s.target)
 	}
 	s.founding = s.founding && max(s.newest, head) <= n.cfg.Network.Params.BatchLife
-	caughtUp := s.placed && !behind && !n.mayBeAhead()
+	caughtUp := s.placed && !behind
 	if caughtUp && n.rebuilt() {
 		if s.warned {
 			n.cfg.Log.Info("the lost shards are rebuilt", "slot", s.rebuildTo)

@@ -18,8 +18,8 @@
 // Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go,
 // gateways.go, horizon.go and first.go.
 //
-// The checkpoint also marks the log that the index is of. A node that is ahead of a log which was restored from a backup
-// stops before it drops or settles anything by that log. So what it has signed for is there for a new index to find.
+// The checkpoint also names the era and the block that the index has come to. In a new era the node forgets the slots that
+// were given up (era.go). At a second log in its own era it stops, before it drops or settles anything by that log.
 //
 // A record that cannot be read becomes a debt, but its location and its file stay until a new copy is durable.
 //
@@ -48,7 +48,7 @@ const (
 	ticksPerSecond = int(time.Second / tickEvery)
 	// zeroAhead speeds up the syncs of groups up to 64 KB, which is a third of a slot at the peak.
 	zeroAhead = 512 << 10
-	// remedy lets a node follow a log that was restored from a backup.
+	// remedy lets a node follow a second log.
 	remedy = "remove the folder index in this node's data folder, and keep the rest"
 )
 
@@ -210,10 +210,6 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) tick() {
-	if n.ofLostLog() {
-		n.cfg.Stop(follower.SecondLog("an older release has read slots that they ordered under newer rules", remedy))
-		return
-	}
 	n.ticks++
 	copy(n.heads[1:], n.heads[:])
 	n.heads[0] = n.follower.Head()

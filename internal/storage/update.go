@@ -197,7 +197,7 @@ func (x *index) reconcile(log *disklog.Log) (lost int, err error) {
 		}
 		return true
 	})
-	if err != nil || (len(missing) == 0 && x.checkpoint.From <= log.End()) {
+	if err != nil || (len(missing) == 0 && max(x.checkpoint.From, x.checkpoint.EraAt) <= log.End()) {
 		return 0, err
 	}
 	u := x.begin()
@@ -207,6 +207,6 @@ func (x *index) reconcile(log *disklog.Log) (lost int, err error) {
 	}
 	p := &u.checkpoint
 	p.From, p.End, p.ScrubAt = min(p.From, log.End()), min(p.End, log.End()), 0
-	p.ScanEnd = min(p.ScanEnd, log.End())
+	p.ScanEnd, p.EraAt = min(p.ScanEnd, log.End()), min(p.EraAt, log.End())
 	return lost, errors.Join(u.commit(), x.flush())
 }

@@ -12,6 +12,14 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+func finalityOf(genesis *wire.Network, h *wire.BlockHeader) (f wire.Finality) {
+	digest := wire.Ballot{Kind: wire.Finalize, Block: h.Hash()}.Digest(genesis)
+	for _, id := range genesis.Sequencers().Nodes[:genesis.Sequencers().Quorum] {
+		f.Votes = append(f.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+	}
+	return f
+}
+
 // handedOver returns a network that has learnt, on the word of the genesis's sequencers, that a key has taken the
 // sender's seat.
 func handedOver(t *testing.T, genesis *wire.Network, key *sig.Key, listener net.Listener) *wire.Network {
@@ -21,11 +29,7 @@ func handedOver(t *testing.T, genesis *wire.Network, key *sig.Key, listener net.
 	proof := &wire.ProvenRegistry{
 		Header: wire.BlockHeader{Slot: 5, Registry: amended.Registry()}, Amendments: amended.Amendments(),
 	}
-	digest := wire.Ballot{Kind: wire.Finalize, Block: proof.Header.Hash()}.Digest(genesis)
-	for _, id := range genesis.Sequencers().Nodes[:genesis.Sequencers().Quorum] {
-		vote := wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)}
-		proof.Finality.Votes = append(proof.Finality.Votes, vote)
-	}
+	proof.Finality = finalityOf(genesis, &proof.Header)
 	learnt := genesis.Clone()
 	require.NoError(t, learnt.Learn(proof))
 	return learnt

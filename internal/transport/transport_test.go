@@ -41,6 +41,7 @@ type end struct {
 	inbox   chan delivery
 	metrics *prometheus.Registry
 	close   func()
+	waited  *sync.Once
 }
 
 func listen(t *testing.T, address string) net.Listener {
@@ -54,7 +55,7 @@ func networkWithReceiverOn(listener net.Listener) *wire.Network {
 }
 
 func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listener) end {
-	e := end{Network: network, inbox: make(chan delivery, 1024), metrics: prometheus.NewRegistry()}
+	e := end{Network: network, inbox: make(chan delivery, 1024), metrics: prometheus.NewRegistry(), waited: new(sync.Once)}
 	self, _ := network.Seat(key.Public())
 	ctx, cancel := context.WithCancel(t.Context())
 	var err error
@@ -70,10 +71,10 @@ func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listen
 		}), nil
 	})
 	require.NoError(t, err)
-	e.close = sync.OnceFunc(func() {
+	e.close = func() {
 		cancel()
-		require.NoError(t, e.Wait(ctx))
-	})
+		e.waited.Do(func() { require.NoError(t, e.Wait(ctx)) })
+	}
 	t.Cleanup(e.close)
 	return e
 }

@@ -68,16 +68,12 @@ type AskViews struct {
 
 // Views answers AskViews.
 type Views struct {
-	Nonce   uint64 // the asker's
-	Signing bool
-	Blank   bool  // the sender's disk has no trace of this network, not even the mark of a new one
-	Epoch   Epoch // in which the sender votes
-	Slot    Slot  // the sender's last
-	Next    View  // if not zero, the answer stopped short of this view
-	// View, Time and Registry are those of the state after Slot. They show whether it can be of the asker's log.
-	View      View
-	Time      Time
-	Registry  RegistryRef
+	Nonce     uint64 // the asker's
+	Signing   bool
+	Blank     bool  // the sender's disk has no trace of this network, not even the mark of a new one
+	Epoch     Epoch // in which the sender votes
+	Slot      Slot  // the sender's last
+	Next      View  // if not zero, the answer stopped short of this view
 	Decisions []Decision
 	Blocks    []Block // by ascending view
 	Votes     []Vote  // the asker's own, if it is joining
@@ -171,9 +167,6 @@ func (v *Views) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Epoch)
 	codec.Uint(c, &v.Slot)
 	codec.Uint(c, &v.Next)
-	codec.Uint(c, &v.View)
-	codec.Uint(c, &v.Time)
-	v.Registry.Code(c)
 	codec.List(c, &v.Decisions, MaxViewsAtOnce)
 	codec.List(c, &v.Blocks, MaxViewsAtOnce)
 	codec.List(c, &v.Votes, MaxViewsAtOnce)

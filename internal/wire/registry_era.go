@@ -167,6 +167,9 @@ func (n *Network) Eras() (all []*Era) {
 	return all
 }
 
+// EraBegan returns the last slot before the present era, which is zero for the first.
+func (n *Network) EraBegan() Slot { return n.lineup().lastEra().Kept.Last().Slot }
+
 // EraBeginsAfter reports whether a block is the last that one of the eras keeps.
 func (n *Network) EraBeginsAfter(block sig.Hash) bool {
 	return slices.ContainsFunc(n.lineup().eras, func(e begunEra) bool { return e.kept[len(e.kept)-1] == block })
@@ -201,7 +204,7 @@ func (n *Network) keptBlock(slot Slot) (sig.Hash, bool) {
 }
 
 // KeptOf returns the last slot that the log of an era surely shares with the present log. For the present era that is
-// the highest number there is, and for an unknown one it is zero.
+// the highest number there is, and for an unknown one it is zero. The zero hash stands for the first era.
 func (n *Network) KeptOf(era sig.Hash) (last Slot, known bool) {
 	last, _, known = n.since(era)
 	return last, known
@@ -214,7 +217,7 @@ func (n *Network) LostSince(era sig.Hash) bool {
 }
 
 func (n *Network) since(era sig.Hash) (shared Slot, lost, known bool) {
-	shared = math.MaxUint64
+	shared, era = math.MaxUint64, cmp.Or(era, n.ID)
 	for _, e := range slices.Backward(n.lineup().eras) {
 		if e.name == era {
 			return shared, lost, true
@@ -241,6 +244,10 @@ func (n *Network) OrdersFrom() Time {
 	}
 	return 0
 }
+
+// ErrLaterEra keeps a node from starting in an era that its disk has left.
+var ErrLaterEra = errors.New("the data is of a later era than the registry: copy the file " + RegistryFile +
+	" from another node's folder into this one's")
 
 // ErrNewEra ends a core, which lives in one era. Its host starts it again in the new one.
 var ErrNewEra = errors.New("the admins have begun a new era")

@@ -195,7 +195,7 @@ func (n *Network) learnEra(a Amendment, before []Amendment, as learner) error {
 		return err
 	}
 	if era.Lossless && !a.Consent.Witnessed(n) {
-		return fmt.Errorf("%w: a recovery that loses nothing needs %d of the sequencers, and has %d",
+		return fmt.Errorf("%w: the recovery needs %d of the sequencers, and has %d",
 			ErrApproval, n.Sequencers().Faults()+1, len(a.Consent.Renunciations))
 	}
 	next := n.roster.Load().amended([]Amendment{a})
@@ -237,11 +237,11 @@ func (n *Network) NoteSlot(h *BlockHeader) {
 	n.read.Store(&BlockHeader{Time: h.Time, Registry: h.Registry})
 }
 
-// RulesOut reports whether another registry cannot be of the log that n's holder has read. Changes that a restore has lost
-// keep their proof, which anyone may show.
-func (n *Network) RulesOut(other *Network) bool {
-	h := n.read.Load()
-	return h != nil && other.Excludes(h)
+// Contradicts reports whether a header comes after n's last amendment, and yet does not commit to it.
+func (n *Network) Contradicts(h *BlockHeader) bool {
+	r := n.roster.Load()
+	return h.Registry != r.ref && h.Registry.Changes <= r.ref.Changes && r.ref.Changes > 0 &&
+		h.Slot > r.amendments[r.ref.Changes-1].Slot
 }
 
 // ProveTo is Prove for a learner that may be in another era, whose amendments need not be n's. The zero hash stands for

@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// An engine votes in one era. The era's last kept block is a hand-over like any other, but it is final by the era's record,
+// and needs no quorum of the old committee. Until the node has come to that block, it only fetches slots.
+//
+// A recovery loses nothing if f+1 sequencers with whole disks stop voting, and it keeps the highest block that any of them
+// knows to be notarized. A final block has a quorum's votes to finalize, so one of them has cast such a vote, and holds the
+// notarization. Every block that was notarized in a later view descends from it. And too few are left to finalize another.
+
+// inEra reports whether the node's log has come to the present era.
+func (e *Engine) inEra() bool { return e.Final().Registry().Era() == e.cfg.Network.Era() }
+
+// lostLogIsStale reports whether clients have stopped believing the slots that a recovery has lost. Nodes that were cut off
+// may go on showing those, so the log goes on only then.
+func (e *Engine) lostLogIsStale(now time.Time) bool {
+	lost := e.cfg.Network.LostUntil()
+	return lost == 0 || e.pace.clock.time(now) > lost.Add(proof.MaxAge)
+}
+
+// FromBackup says that the journal is a backup's, which lacks this key's later votes. The node then signs only once a block
+// with its nonce is final. It is called before Start.
+func (e *Engine) FromBackup() { e.join.restored = true }
+
+// Renounce ends this engine's voting for good. It calls durable once all that the engine knows is on disk.
+func (e *Engine) Renounce(durable func()) {
+	e.renounced = true
+	e.persist(durable)
+}
+
+// Pause keeps the engine from voting until a moment.
+func (e *Engine) Pause(until time.Time) { e.pausedUntil = latest(e.pausedUntil, until) }
+
+// Halted reports whether the engine is kept from voting. It still takes the blocks and decisions of its peers.
+func (e *Engine) Halted() bool {
+	return e.renounced || (!e.pausedUntil.IsZero() && e.cfg.Now().Before(e.pausedUntil))
+}
+
+// Whole reports whether the node has a vote in the present era, and knows all that its key has cast there.
+func (e *Engine) Whole() bool { return e.seated && e.join.trusted }
+
+// notarizedEnd returns the highest notarized block past the last slot that the node holds with all its ancestors, if any.
+func (e *Engine) notarizedEnd() (*candidate, *wire.Decision) {
+	for _, view := range slices.Backward(slices.Sorted(maps.Keys(e.rounds))) {
+		if d := e.decided(view, wire.Notarize); d != nil {
+			if c := e.resolve(d.Ballot.Block); c != nil && c != e.final && c.state.Slot <= e.Final().Slot+wire.MaxTail {
+				return c, d
+			}
+		}
+	}
+	return nil, nil
+}
+
+// Tail returns the blocks of a wire.LogEnd that follow the last slot, their notarization, and the state after them.
+func (e *Engine) Tail() (tail []wire.BlockHeader, notarization wire.Finality, after *ledger.State) {
+	end, d := e.notarizedEnd()
+	if end == nil {
+		return nil, notarization, e.Final()
+	}
+	for c := end; c != e.final; c = e.resolve(c.block.Header.Parent) {
+		if c.entry == nil { // a filler
+			notarization.Descendants = append(notarization.Descendants, c.block.Header)
+		} else {
+			tail = append(tail, c.block.Header)
+		}
+	}
+	slices.Reverse(tail)
+	slices.Reverse(notarization.Descendants)
+	notarization.Votes = d.Votes
+	return tail, notarization, end.state
+}
+
+// Notarized is the highest view past the last slot in which the node knows of a notarized block, or zero.
+func (e *Engine) Notarized() (highest wire.View) {
+	if e.floor > e.Final().View {
+		highest = e.floor
+	}
+	for view := range e.rounds {
+		if _, notarized := e.notarized(view); notarized && view > e.Final().View {
+			highest = max(highest, view)
+		}
+	}
+	return highest
+}
+
+// Carryover gathers from the journal of an earlier era what the present one keeps. Votes are not among that.
+type Carryover struct {
+	disk          joining // only for what it says of the disk
+	blocks        map[sig.Hash]*wire.Block
+	finalizations []wire.Decision
+}
+
+// Add takes what Engine.Restore does.
+func (c *Carryover) Add(r *Record) {
+	if c.disk.noteRecord(r); r == nil {
+		return
+	}
+	if c.blocks == nil {
+		c.blocks = map[sig.Hash]*wire.Block{}
+	}
+	for i := range r.Blocks {
+		header := &r.Blocks[i].Header
+		c.blocks[header.Hash()] = &r.Blocks[i]
+		c.finalizations = append(c.finalizations, *finalizationBy(header, new(wire.Finality))) // if the era names it
+	}
+	for _, d := range r.Decisions {
+		if d.Ballot.Kind == wire.Finalize {
+			c.finalizations = append(c.finalizations, d)
+		}
+	}
+}
+
+// Record returns the first of the new journal. It has the blocks past a stored view that n proves to be final.
+func (c *Carryover) Record(n *wire.Network, stored wire.View) *Record {
+	r := &Record{Trusted: c.disk.trusted, Joined: true}
+	carried := map[sig.Hash]bool{}
+	for _, d := range c.finalizations {
+		if d.Ballot.View <= stored || !c.proves(n, &d) {
+			continue
+		}
+		r.Decisions, r.View = append(r.Decisions, d), max(r.View, d.Ballot.View)
+		for hash := d.Ballot.Block; !carried[hash] && c.blocks[hash] != nil && c.blocks[hash].Header.View > stored; {
+			carried[hash], r.Blocks = true, append(r.Blocks, *c.blocks[hash])
+			hash = c.blocks[hash].Header.Parent
+		}
+	}
+	return r
+}
+
+func (c *Carryover) proves(n *wire.Network, d *wire.Decision) bool {
+	finality := wire.Finality{Votes: d.Votes}
+	block := c.blocks[d.Ballot.Block]
+	for ; block != nil && block.Header.Slot == 0; block = c.blocks[block.Header.Parent] { // a filler
+		finality.Descendants = slices.Insert(finality.Descendants, 0, block.Header)
+	}
+	return block != nil && finality.Verify(n, &block.Header) == nil
+}
