@@ -29,6 +29,7 @@ func TestOwnersAndAdminsChangeOnlyWithTheirSignatures(t *testing.T) {
 	o.run(exitRefused, "chain take-over right --key ann", "nobody is appointed")
 
 	o.run(exitRefused, "loss give-up"+byTwoAdmins, "No batch is known to be lost")
+	o.run(exitRefused, "loss show --gone storage:1", "storage:1 is named as gone, but it answers")
 	o.run(exitBadInput, "loss show --gone gateway:1", "--gone needs")
 	o.run(0, "audit", "the owner of right is now", "the admins appoint", "which ends the appointment")
 }

@@ -95,6 +95,10 @@ func (n *Node) inPresentEra(at disklog.Position, l label) label {
 
 // Respond implements node.Respondent.
 func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
+	if ask, ok := question.(*wire.AskDebts); ok {
+		n.listDebts(ask.From, answer)
+		return
+	}
 	if _, ok := question.(*wire.AskLogState); !ok {
 		answer(nil)
 		return

@@ -29,6 +29,7 @@ const (
 type index struct {
 	store      kv.Store
 	checkpoint checkpoint
+	givenUp    func(debt) bool
 }
 
 type checkpoint struct {
@@ -163,7 +164,7 @@ func openIndex(cfg node.Config, end disklog.Position, m marks) (*index, error) {
 	if err != nil {
 		return nil, ofIndex(err)
 	}
-	x := &index{store: store}
+	x := &index{store: store, givenUp: givenUpFor(cfg)}
 	switch value, getErr := store.Get([]byte{checkpointKey}); {
 	case getErr != nil:
 		err = ofIndex(getErr)

@@ -66,17 +66,19 @@ type round struct {
 	emptied       disklog.Segment // to be deleted, if not zero
 	flush         bool
 	load          *debtLoad
+	writeOffFrom  []byte // nil unless the round takes a step of a writeOff
 
-	damaged   int
-	doubted   bool      // one of unread has become a debt
-	unreadTo  wire.Slot // the last of their debts
-	stalled   error     // what the scan of the log waits for
-	dropErr   error
-	freed     bool // the emptied segment
-	complete  wire.Slot
-	wasteful  disklog.Segment
-	sealed    bool     // the last segment, so that it can be compacted
-	settlings []*batch // the originals of held
+	writeOffNext []byte
+	damaged      int
+	doubted      bool      // one of unread has become a debt
+	unreadTo     wire.Slot // the last of their debts
+	stalled      error     // what the scan of the log waits for
+	dropErr      error
+	freed        bool // the emptied segment
+	complete     wire.Slot
+	wasteful     disklog.Segment
+	sealed       bool     // the last segment, so that it can be compacted
+	settlings    []*batch // the originals of held
 }
 
 func (n *Node) deliver(p *wire.ProvenSlice) {
@@ -147,7 +149,7 @@ func (n *Node) settle() {
 	k.awaited = false
 	r := n.plan()
 	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+r.doubts > 0 ||
-		r.emptied != 0 || k.checkpoint.scanning() || r.marks != k.checkpoint.marks
+		r.emptied != 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
@@ -200,8 +202,9 @@ func (n *Node) plan() *round {
 	r := &round{
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
 		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), sure: n.sure(),
-		headMark:  n.follower.Mark(),
-		impatient: !k.stalledAt.IsZero() && n.cfg.Now().Sub(k.stalledAt).Abs() > scanPatience,
+		headMark:     n.follower.Mark(),
+		writeOffFrom: n.nextWriteOff(),
+		impatient:    !k.stalledAt.IsZero() && n.cfg.Now().Sub(k.stalledAt).Abs() > scanPatience,
 	}
 	if k.checkpoint.scanning() {
 		r.head, r.headMark = 0, follower.Mark{}
@@ -269,6 +272,7 @@ func (n *Node) run(r *round) (err error) {
 }
 
 func (r *round) enter(u *update) error {
+	r.writeOffNext = u.writeOff(r.writeOffFrom)
 	for _, d := range r.debts {
 		if l := u.location(d.root); l.At == 0 {
 			u.owe(d)
@@ -328,6 +332,10 @@ func (n *Node) conclude(r *round) {
 	k.doubts -= r.doubts
 	n.metrics.dropped.Add(float64(len(r.dropped)))
 	n.noteDamaged(r.damaged)
+	if r.writeOffFrom != nil {
+		n.writeOff.cursor = r.writeOffNext
+		n.dropGivenUpRepairs()
+	}
 	n.queueRepairs(r.load, moreLost)
 	n.judge()
 	if n.pace(); scanned {

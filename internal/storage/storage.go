@@ -82,6 +82,9 @@ type Node struct {
 	peers     peers
 	gateways  gateways
 	reliance  reliance
+	writeOff  writeOff
+
+	listingDebts bool
 
 	ticks  int
 	tickAt time.Time

@@ -1,0 +1,167 @@
+package audit
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// ruin is a log in two storage groups of 4 nodes, of which 2 rebuild a batch. All its batches are of chain 1.
+type ruin struct {
+	n        *wire.Network
+	slots    []client.Overview
+	lacking  map[wire.LostBatch]int // how many of the group's first nodes lack it
+	silent   wire.NodeID
+	reported wire.Slot
+	heads    []*client.Roots
+}
+
+func newRuin() *ruin {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 8, Gateways: 2, Chains: 1, Executors: 3},
+		func(g *wire.Genesis) { g.Params.StorageGroups = 2 })
+	return &ruin{n: n, slots: make([]client.Overview, 1), lacking: map[wire.LostBatch]int{}, heads: []*client.Roots{{}, {}, {}}}
+}
+
+type ruined struct{ group, lacking int }
+
+func (r *ruin) order(batches ...ruined) {
+	last := &r.slots[len(r.slots)-1]
+	o := client.Overview{Header: wire.BlockHeader{Slot: last.Header.Slot + 1}, Slice: wire.Slice{Prev: last.Header.Slot}}
+	if last.Slice.Empty() {
+		o.Slice.Prev = last.Slice.Prev
+	}
+	for i, b := range batches {
+		header := wire.BatchHeader{Coding: r.n.CodingFor(uint8(b.group)), Sections: []wire.SectionRef{{Chain: 1}}}
+		o.Slice.Batches = append(o.Slice.Batches, wire.OrderedBatch{Root: sig.Hash{byte(i)}, Header: header})
+		r.lacking[wire.LostBatch{Slot: o.Header.Slot, Root: sig.Hash{byte(i)}}] = b.lacking
+	}
+	r.slots = append(r.slots, o)
+}
+
+func (r *ruin) Overview(_ context.Context, slot wire.Slot) (*client.Overview, error) {
+	return &r.slots[slot], nil
+}
+
+func (r *ruin) LastReport(context.Context, string, wire.Slot) (wire.Slot, error) {
+	return r.reported, nil
+}
+
+func (r *ruin) AllRoots(context.Context, string, wire.Slot, int) ([]*client.Roots, error) {
+	return r.heads, nil
+}
+
+// Debts has short lists, whose length differs from node to node.
+func (r *ruin) Debts(_ context.Context, node wire.NodeID, from wire.Slot) *wire.Debts {
+	if node == r.silent {
+		return nil
+	}
+	group, position := r.n.Position(node.Index)
+	list := new(wire.Debts)
+	for slot := from; int(slot) < len(r.slots) && !list.More; slot++ {
+		for _, b := range r.slots[slot].Slice.Batches {
+			if name := (wire.LostBatch{Slot: slot, Root: b.Root}); b.Header.Coding.Group == group && int(position) < r.lacking[name] {
+				list.Batches = append(list.Batches, name)
+			}
+		}
+		list.Through, list.More = slot, len(list.Batches) > 5+int(position)
+	}
+	return list
+}
+
+func (r *ruin) find(t *testing.T, gone ...wire.NodeID) (*Finding, error) {
+	return FindLoss(t.Context(), r, r.n, wire.Slot(len(r.slots)-1), gone)
+}
+
+func TestALossNamesJustTheBatchesThatCannotBeRebuilt(t *testing.T) {
+	for seed := range uint64(50) {
+		r, random := newRuin(), rand.New(rand.NewPCG(seed, 0))
+		for range 8 {
+			lossy := random.IntN(4)
+			for range random.IntN(2 * maxBridge) {
+				batches := make([]ruined, random.IntN(3))
+				for i := range batches {
+					batches[i] = ruined{random.IntN(2), min(lossy+random.IntN(3), 4)}
+				}
+				r.order(batches...)
+			}
+		}
+		found, err := r.find(t)
+		require.NoError(t, err)
+		for _, o := range r.slots {
+			for _, b := range o.Slice.Batches {
+				lost := r.lacking[wire.LostBatch{Slot: o.Header.Slot, Root: b.Root}] > 2
+				require.Equal(t, lost, found.Has(o.Header.Slot, b.Header.Coding.Group, b.Root), "seed %d, slot %d", seed, o.Header.Slot)
+			}
+		}
+	}
+}
+
+func TestASilentNodeHasItsShardsUnlessItIsGone(t *testing.T) {
+	r := newRuin()
+	for range 30 {
+		r.order(ruined{0, 2})
+		r.order(ruined{1, 0})
+	}
+	last, all := r.n.Group(0).Nodes[3], &wire.Loss{Spans: []wire.LostSpan{{First: 1, Last: 59}}}
+	_, err := r.find(t, last)
+	require.ErrorIs(t, err, ErrUnsure)
+
+	r.silent = last
+	found, err := r.find(t)
+	require.NoError(t, err)
+	require.Zero(t, found.Count)
+	require.False(t, found.Covers(all))
+
+	found, err = r.find(t, last)
+	require.NoError(t, err)
+	require.Equal(t, all.Spans, found.Spans)
+	require.True(t, found.Covers(all))
+}
+
+func TestAChainEmptiesOnlyWhatNoClientCanHaveBeenToldOf(t *testing.T) {
+	r := newRuin()
+	for range 9 {
+		r.order(ruined{0, 4})
+	}
+	emptiesFrom := func(want wire.Slot, gone ...wire.NodeID) {
+		found, err := r.find(t, gone...)
+		require.NoError(t, err)
+		require.Equal(t, []wire.Unrun{{Chain: 1, From: want}}, found.Unrun)
+	}
+	r.reported = 3
+	emptiesFrom(4)
+	r.heads = []*client.Roots{{Head: 5}, {Head: 7}, {}}
+	emptiesFrom(6)
+
+	r.heads[2] = nil
+	_, err := r.find(t)
+	require.ErrorIs(t, err, ErrUnsure)
+	emptiesFrom(6, r.n.Executors(1).Nodes[2])
+}
+
+func TestALongLossIsGivenUpInParts(t *testing.T) {
+	r := newRuin()
+	for range 4000 {
+		r.order(ruined{0, 4}, ruined{0, 0})
+	}
+	for _, last := range []bool{false, true} {
+		found, err := r.find(t)
+		require.NoError(t, err)
+		part, whole := found.FirstPart()
+		require.Equal(t, last, whole)
+		var change wire.Change
+		require.NoError(t, codec.Decode(codec.Encode(&wire.Change{Loss: part}), &change))
+		r.n = r.n.Amended(wire.Amendment{Slot: 5000, Change: change})
+	}
+	found, err := r.find(t)
+	require.NoError(t, err)
+	require.Zero(t, found.Count)
+}

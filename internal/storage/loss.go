@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A batch that the admins have given up is no debt. The node keeps and serves whatever it has of one.
+
+const (
+	// listedDebts of each kind make an answer, with the rest of their last slot.
+	listedDebts = 8192
+	// reviewedDebts are looked at in one round, after a loss.
+	reviewedDebts = 1 << 16
+)
+
+// writeOff is a pass over the debts that deletes those which were given up. Each start makes one, if the log has a loss.
+type writeOff struct {
+	loss   wire.Slot // the newest when the pass began
+	cursor []byte    // nil once it has ended
+}
+
+// givenUpFor returns a test of a node's debts that is safe in a Work.
+func givenUpFor(cfg node.Config) func(debt) bool {
+	group, _ := cfg.Network.Position(cfg.Self.Index)
+	return func(d debt) bool { return cfg.Network.GivenUp(d.slot, group, d.root) != 0 }
+}
+
+// nextWriteOff returns where a round should go on with the pass, or nil.
+func (n *Node) nextWriteOff() []byte {
+	if loss := n.cfg.Network.LastLoss(); loss != n.writeOff.loss {
+		n.writeOff = writeOff{loss: loss, cursor: []byte{lostKeys}}
+	}
+	return n.writeOff.cursor
+}
+
+// writeOff takes a round's step of the pass, and returns where the next begins.
+func (u *update) writeOff(from []byte) (next []byte) {
+	if from == nil {
+		return nil
+	}
+	var givenUp []debt
+	reviewed := 0
+	if err := u.scanDebts(from, func(d debt) bool {
+		if reviewed++; reviewed > reviewedDebts {
+			next = d.key()
+		} else if u.givenUp(d) {
+			givenUp = append(givenUp, d)
+		}
+		return next == nil
+	}); err != nil {
+		u.err = cmp.Or(u.err, err)
+	}
+	for _, d := range givenUp {
+		u.pay(d)
+	}
+	return next
+}
+
+// dropGivenUpRepairs follows each step of the pass.
+func (n *Node) dropGivenUpRepairs() {
+	r := &n.repairs
+	r.queue = slices.DeleteFunc(r.queue, func(job *repair) bool { return n.index.givenUp(job.debt) })
+	for _, job := range slices.Clone(r.active) {
+		if n.index.givenUp(job.debt) {
+			r.end(job)
+		}
+	}
+	maps.DeleteFunc(r.byRoot, func(_ sig.Hash, job *repair) bool { return n.index.givenUp(job.debt) })
+}
+
+// listDebts reads one list at a time, since anyone may ask.
+func (n *Node) listDebts(from wire.Slot, answer func(wire.Message)) {
+	if n.listingDebts || n.damaged() {
+		answer(new(wire.Debts))
+		return
+	}
+	n.listingDebts = true
+	list := &wire.Debts{Through: n.books.checkpoint.Head}
+	n.readIndex(func(x *index) error {
+		return errors.Join(x.listDebts(debt{slot: from, lost: true}, list), x.listDebts(debt{slot: from}, list))
+	}, func(err error) {
+		if n.listingDebts = false; err != nil {
+			list = new(wire.Debts)
+		}
+		list.Batches = slices.DeleteFunc(list.Batches, func(b wire.LostBatch) bool { return b.Slot > list.Through })
+		answer(list)
+	})
+}
+
+// listDebts adds those of the same kind as first, and lowers the list's last slot if there are too many.
+func (x *index) listDebts(first debt, list *wire.Debts) error {
+	count := 0
+	return x.scanDebts(first.key(), func(d debt) bool {
+		if d.lost != first.lost || d.slot > list.Through {
+			return false
+		}
+		list.Batches = append(list.Batches, wire.LostBatch{Slot: d.slot, Root: d.root})
+		if count++; count == listedDebts {
+			list.Through, list.More = d.slot, true
+		}
+		return true
+	})
+}
