@@ -29,12 +29,13 @@ type keeper struct {
 	pinned     bool // nothing may be moved
 	suspects   []disklog.Segment
 	renumbered int
+	noGuessing bool
 }
 
 func newKeeper(t *testing.T, seed uint64) *keeper {
 	k := &keeper{World: sim.NewWorld(seed, network), t: t, archive: sim.NewArchive()}
 	k.node = k.Add(wire.NodeID{Role: wire.RoleStorage}, func(cfg node.Config) (core node.Core, err error) {
-		opts := disklog.Options{Renumbering: func() error { k.renumbered++; return nil }}
+		opts := disklog.Options{NoGuessing: k.noGuessing, Renumbering: func() error { k.renumbered++; return nil }}
 		if k.owner.Log, err = disklog.OpenArchived(cfg, "log", opts); err == nil {
 			k.archiver = disklog.NewArchiver(cfg, k.owner.Log, disklog.WatchRoom(cfg, 0), k)
 		}

@@ -47,6 +47,7 @@ type Archiver struct {
 
 // OpenArchived is Open for the one log of a core that may go to its archive.
 func OpenArchived(cfg node.Config, name string, opts Options) (*Log, error) {
+	opts.eras = erasOf(cfg.Network)
 	if opts.SegmentBytes = cfg.Archiving.SegmentBytes; cfg.Archiving.Archive != nil {
 		opts.archive = meter(cfg.Archiving.Archive, cfg.Metrics)
 	}

@@ -41,6 +41,9 @@ func Written(file io.ReaderAt, size int64) (int64, error) {
 	return 0, nil
 }
 
+// ErrUnknownEra says that a node cannot tell which of its archive's files a recovery has given up.
+var ErrUnknownEra = errors.New("the archive has files of an era that the node's registry lacks")
+
 // Extension says how Extend treats the later segments.
 type Extension struct {
 	// Fetch copies them to the disk, up to the first that is missing. Otherwise they are only entered in the catalog.
@@ -53,7 +56,8 @@ type Extension struct {
 // was taken. It returns how many. They may be of another disk of the seat, or of a lost log, so the log's owner must
 // check what it reads.
 func Extend(cfg node.Config, name string, how Extension) (int, error) {
-	s, _, err := openSegments(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), meter(cfg.Archiving.Archive, prometheus.NewRegistry()))
+	opts := Options{archive: meter(cfg.Archiving.Archive, prometheus.NewRegistry()), eras: erasOf(cfg.Network)}
+	s, _, err := openSegments(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), opts)
 	if err != nil {
 		return 0, err
 	}
@@ -84,6 +88,11 @@ func (s *segments) later(unbroken bool) (map[Segment]listing, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}
+	for _, file := range files {
+		if n, ok := parseName(file.Name); ok && s.catalog.eras.rank(n.era) < 0 {
+			return nil, fmt.Errorf("%w, such as %s", ErrUnknownEra, file.Name)
+		}
+	}
 	last := Segment(s.newest.Load())
 	own, ownSize := s.identityOf(last), int64(0)
 	if s.has(last) {
@@ -96,7 +105,7 @@ func (s *segments) later(unbroken bool) (map[Segment]listing, error) {
 		return n.segment < last || (n.segment == last && (!s.has(last) || n.salt != own.salt || file.Size <= ownSize))
 	})
 	found := map[Segment]listing{}
-	for segment, m := range likeliest(files) {
+	for segment, m := range s.likeliest(files) {
 		found[segment] = m.listing
 	}
 	gap := last + 1

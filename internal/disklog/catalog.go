@@ -22,7 +22,7 @@ import (
 //
 //	salt: 4 | size: 4 | digest: 4 | CRC-32C of those and the segment's number: 4
 //
-// The checksum starts from the segment's version, and so tells that too.
+// The checksum starts from the segment's era, or in the first era from its version, and so tells those too.
 //
 // A power cut can ruin the block that an entry is going into. So there are two copies, and a block is written in one
 // only while the other has its entries. What both lack is found again in the archive (search.go). A copy that cannot be
@@ -40,6 +40,7 @@ var catalogNames = [...]string{"archived.v1", "archived-copy.v1"}
 type catalog struct {
 	fs   vfs.FS
 	dir  string
+	eras eras
 	last atomic.Uint32 // the highest segment with a place, which is zero if the log has no archive
 
 	writing sync.Mutex
@@ -131,14 +132,25 @@ func (l listing) encode(segment Segment) []byte {
 	for _, word := range [...]uint32{l.salt, uint32(l.size), l.digest} {
 		entry = binary.LittleEndian.AppendUint32(entry, word)
 	}
-	return binary.LittleEndian.AppendUint32(entry, guard(max(l.version, 1), Position(segment), entry))
+	return binary.LittleEndian.AppendUint32(entry, guard(l.seed(), Position(segment), entry))
 }
 
-func decodeListing(segment Segment, entry []byte) (listing, bool) {
+// seed starts the checksum of an entry. No era's tag is as low as a version.
+func (id identity) seed() uint32 { return cmp.Or(uint32(id.era), id.version, 1) }
+
+// decode takes the entry of an unknown era for damaged.
+func (c *catalog) decode(segment Segment, entry []byte) (listing, bool) {
 	word := binary.LittleEndian.Uint32
-	for version := uint32(1); version <= formatVersion; version++ {
-		if word(entry[12:]) == guard(version, Position(segment), entry[:12]) {
-			return listing{identity{word(entry), version, word(entry[8:])}, int64(word(entry[4:]))}, true
+	l := listing{identity{salt: word(entry), digest: word(entry[8:])}, int64(word(entry[4:]))}
+	sound := func() bool { return word(entry[12:]) == guard(l.seed(), Position(segment), entry[:12]) }
+	for l.version = 1; l.version <= formatVersion; l.version++ {
+		if sound() {
+			return l, true
+		}
+	}
+	for _, era := range c.eras {
+		if l.version, l.era = formatVersion, era.tag; sound() {
+			return l, true
 		}
 	}
 	return listing{}, false
@@ -163,7 +175,7 @@ func (c *catalog) get(segment Segment) (listing, error) {
 	var failure error
 	refused, lacking := 0, [...]error{errUnlisted, errHalfRead, errRefused}
 	if block := c.standIn(blockOf(segment)); block != nil {
-		if l, sound := decodeListing(segment, block[entryOffset(segment)%diskBlockBytes:]); sound {
+		if l, sound := c.decode(segment, block[entryOffset(segment)%diskBlockBytes:]); sound {
 			return l, nil
 		}
 		lacking[len(c.files)] = errStoodIn
@@ -173,7 +185,7 @@ func (c *catalog) get(segment Segment) (listing, error) {
 			failure = err
 		} else if entry == nil {
 			refused++
-		} else if l, sound := decodeListing(segment, entry); sound {
+		} else if l, sound := c.decode(segment, entry); sound {
 			return l, nil
 		}
 	}
@@ -212,13 +224,13 @@ func (c *catalog) mend(first Segment, added map[Segment]listing, giveUp bool) (m
 			if entries == nil {
 				continue
 			}
-			if _, ok := decodeListing(segment, entries[at:]); ok {
+			if _, ok := c.decode(segment, entries[at:]); ok {
 				sound[i]++
 				length = at + copy(merged[at:], entries[at:][:entryBytes])
 			}
 		}
 		if standIn != nil {
-			if _, ok := decodeListing(segment, standIn[at:]); ok {
+			if _, ok := c.decode(segment, standIn[at:]); ok {
 				length = at + copy(merged[at:], standIn[at:][:entryBytes])
 			}
 		}
@@ -265,7 +277,7 @@ func (c *catalog) writeSound(i int, first Segment, entries []byte, last Segment)
 	start := 0
 	for at := 0; at <= len(entries); at += entryBytes {
 		if at < len(entries) {
-			if _, sound := decodeListing(first+Segment(at/entryBytes), entries[at:]); sound {
+			if _, sound := c.decode(first+Segment(at/entryBytes), entries[at:]); sound {
 				continue
 			}
 		}

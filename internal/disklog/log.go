@@ -66,11 +66,12 @@ type Options struct {
 	// the owner has stored may be of either file, so it must durably give them up, and find its records again. Without
 	// it, such files are left alone and not read.
 	Renumbering func() error
-	// NoGuessing is for an owner that cannot tell its records from those of a log that a restore has given up. A segment
-	// that the catalog lacks then counts as gone if the archive has files of several disks for it.
+	// NoGuessing is for an owner whose records hold only in one log, unlike shards, which are named by their content. For a
+	// segment that the catalog lacks, it is given no file of an era that has lost slots, and none of several disks' files.
 	NoGuessing bool
 
 	archive *metered
+	eras    eras
 }
 
 // Log is safe for concurrent use. Reads do not wait for appends or syncs.
@@ -97,11 +98,10 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	if opts.SegmentBytes == 0 {
 		opts.SegmentBytes = DefaultSegmentBytes
 	}
-	found, twins, err := openSegments(fs, dir, opts.archive)
+	found, twins, err := openSegments(fs, dir, opts)
 	if err != nil {
 		return nil, fmt.Errorf("opening the log %s: %w", dir, err)
 	}
-	found.searches.noGuessing = opts.NoGuessing
 	l := &Log{opts: opts, segments: found, sealed: true}
 	l.Reader = Reader{log: l}
 	all, archived := found.list(), Segment(found.catalog.last.Load())

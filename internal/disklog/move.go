@@ -46,7 +46,7 @@ func (l *Log) move(segment Segment) (size int64, damage []Stretch, err error) {
 // a segment under the name of the whole, and seals it there. So only the run that made a segment may be the first to
 // use that name. Any other adds a digest, unless the archive has these very bytes under it.
 func (l *Log) archiveIdentity(r *reader, size int64) (identity, error) {
-	s, id := l.segments, identity{salt: r.salt, version: r.version}
+	s, id := l.segments, identity{salt: r.salt, version: r.version, era: r.era}
 	err := compare(s.archive.Archive, s.copyOf(r.segment, id).name, r, size) // a missing file is no failure here
 	if err == nil || (r.segment >= l.firstOwn && !errors.Is(err, errOtherBytes)) {
 		return id, nil

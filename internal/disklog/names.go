@@ -2,24 +2,29 @@ package disklog
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"harborline.example/harborline/internal/durable"
 )
 
+// A segment's name is NUMBER-SALT[-DIGEST][.eERA].vVERSION.log, so that rot in a file's first bytes costs no more than
+// rot elsewhere. Only a name in an archive can have a digest of the file (move.go). The first era has no tag.
 const (
-	// A segment's name holds its number, its salt and the format's version, so that rot in a file's first
-	// bytes costs no more than rot elsewhere. In an archive it may also hold a digest of the file (move.go).
-	nameFormat       = "%010d-%08x.v%d" + nameSuffix
-	digestNameFormat = "%010d-%08x-%08x.v%d" + nameSuffix
-	nameSuffix       = ".log"
-	numberDigits     = 10
-	formatVersion    = 2
+	nameSuffix    = ".log"
+	numberDigits  = 10
+	formatVersion = 2
 )
 
+var nameShape = regexp.MustCompile(`^(\d+)-(\w+)(?:-(\w+))?(?:\.e(\w+))?\.v(\d+)\.log$`)
+
 // identity is what a segment's name holds beside its number. The digest is zero if it has none.
-type identity struct{ salt, version, digest uint32 }
+type identity struct {
+	salt, version, digest uint32
+	era                   eraTag
+}
 
 type segmentName struct {
 	segment Segment
@@ -27,17 +32,28 @@ type segmentName struct {
 }
 
 func fileName(segment Segment, id identity) string {
+	name := fmt.Appendf(nil, "%0*d-%08x", numberDigits, uint32(segment), id.salt)
 	if id.digest != 0 {
-		return fmt.Sprintf(digestNameFormat, uint32(segment), id.salt, id.digest, id.version)
+		name = fmt.Appendf(name, "-%08x", id.digest)
 	}
-	return fmt.Sprintf(nameFormat, uint32(segment), id.salt, id.version)
+	if id.era != 0 {
+		name = fmt.Appendf(name, ".e%08x", uint32(id.era))
+	}
+	return string(fmt.Appendf(name, ".v%d%s", id.version, nameSuffix))
 }
 
 func parseName(name string) (n segmentName, ok bool) {
-	if _, err := fmt.Sscanf(name, nameFormat, &n.segment, &n.salt, &n.version); err != nil {
-		_, _ = fmt.Sscanf(name, digestNameFormat, &n.segment, &n.salt, &n.digest, &n.version)
+	parts := nameShape.FindStringSubmatch(name)
+	if parts == nil {
+		return n, false
 	}
-	return n, n.segment > 0 && n.version > 0 && n.version <= formatVersion && fileName(n.segment, n.identity) == name
+	part := func(i, base int) uint32 {
+		number, _ := strconv.ParseUint(parts[i], base, 32) // what this garbles gives another name below
+		return uint32(number)
+	}
+	n = segmentName{Segment(part(1, 10)), identity{part(2, 16), part(5, 10), part(3, 16), eraTag(part(4, 16))}}
+	known := n.version == formatVersion || (n.version == 1 && n.era == 0)
+	return n, n.segment > 0 && known && fileName(n.segment, n.identity) == name
 }
 
 // findFiles fills onDisk. It returns the twins: files whose number another file has, on the disk or in the archive.

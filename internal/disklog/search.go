@@ -1,6 +1,7 @@
 package disklog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -29,7 +30,7 @@ type searches struct {
 }
 
 // match is the file that is taken for a segment. Each disk that a seat has had numbers its segments from 1, so an
-// archive may have several. The one that came last is then the likeliest. Of one segment's copies, the longest has all
+// archive may have several. The last one of the latest era is then the likeliest. Of one segment's copies, the longest has all
 // that the others have.
 type match struct {
 	listing
@@ -51,7 +52,10 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}
-	found = likeliest(files)
+	found = s.likeliest(slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
+		n, _ := parseName(file.Name)
+		return s.searches.noGuessing && !s.catalog.eras.kept(n.era)
+	}))
 	maps.DeleteFunc(found, func(_ Segment, m match) bool { return m.ambiguous && s.searches.noGuessing })
 	s.searches.mu.Lock()
 	defer s.searches.mu.Unlock()
@@ -63,9 +67,16 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 }
 
 // likeliest picks one file for each number.
-func likeliest(files []node.ArchivedFile) map[Segment]match {
+func (s *segments) likeliest(files []node.ArchivedFile) map[Segment]match {
 	found := map[Segment]match{}
-	slices.SortStableFunc(files, func(a, b node.ArchivedFile) int { return a.Stored.Compare(b.Stored) })
+	rank := make(map[string]int, len(files))
+	for _, file := range files {
+		n, _ := parseName(file.Name)
+		rank[file.Name] = s.catalog.eras.rank(n.era)
+	}
+	slices.SortStableFunc(files, func(a, b node.ArchivedFile) int {
+		return cmp.Or(cmp.Compare(rank[a.Name], rank[b.Name]), a.Stored.Compare(b.Stored))
+	})
 	for _, file := range files {
 		n, ok := parseName(file.Name)
 		earlier, several := found[n.segment]
@@ -104,7 +115,7 @@ func (s *segments) survey(from, to Segment, giveUp bool) (unlisted []Stretch, er
 			return nil, err
 		}
 		for segment := first; segment < min(first+blockEntries, newest+1); segment++ {
-			_, listed := decodeListing(segment, entries[entryOffset(segment)-entryOffset(first):])
+			_, listed := s.catalog.decode(segment, entries[entryOffset(segment)-entryOffset(first):])
 			if _, found := slices.BinarySearch(onDisk, segment); !listed && !found {
 				unlisted = appendStretch(unlisted, segment.Whole())
 			}

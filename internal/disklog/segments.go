@@ -48,12 +48,13 @@ type reader struct {
 }
 
 // openSegments also returns the twins of findFiles.
-func openSegments(fs vfs.FS, dir string, archive *metered) (s *segments, twins []segmentName, err error) {
+func openSegments(fs vfs.FS, dir string, opts Options) (s *segments, twins []segmentName, err error) {
 	if err := durable.MkdirAll(fs, dir, 0o700); err != nil {
 		return nil, nil, err
 	}
-	s = &segments{fs: fs, dir: dir, archive: archive, onDisk: map[Segment]identity{}}
-	if err = s.catalog.open(fs, dir, archive != nil); err == nil {
+	s = &segments{fs: fs, dir: dir, archive: opts.archive, onDisk: map[Segment]identity{}}
+	s.catalog.eras, s.searches.noGuessing = opts.eras, opts.NoGuessing
+	if err = s.catalog.open(fs, dir, s.archive != nil); err == nil {
 		twins, err = s.findFiles()
 	}
 	if err = errors.Join(err, durable.SyncDir(fs, dir)); err != nil {
@@ -83,7 +84,7 @@ func (s *segments) list() []Segment {
 
 func (s *segments) create(segment Segment) (vfs.File, uint32, error) {
 	// Nothing but checksums and names depend on the salt, so a seeded run still replays.
-	id := identity{salt: rand.Uint32(), version: formatVersion}
+	id := identity{salt: rand.Uint32(), version: formatVersion, era: s.catalog.eras.present()}
 	file, err := s.fs.Create(s.path(segment, id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, 0, err

@@ -53,7 +53,7 @@ func (c *catalog) loadStandIns() error {
 		}
 		c.standIns.Store(first, block)
 		for i := range Segment(blockEntries) {
-			if _, sound := decodeListing(first+i, block[i*entryBytes:]); sound {
+			if _, sound := c.decode(first+i, block[i*entryBytes:]); sound {
 				c.last.Store(max(c.last.Load(), uint32(first+i)))
 			}
 		}
