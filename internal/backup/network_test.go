@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +28,6 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -46,6 +48,7 @@ func topology(t *testing.T) *layout.Topology {
 	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Executors: 3}.Scratch("backup-test",
 		[]layout.Chain{{Name: chain, App: payments.Name, AppVersion: payments.New().Version(), Genesis: data}})
 	require.NoError(t, err)
+	topology.Admins, topology.LifetimeSeconds = []sig.PublicKey{alice.Public()}, 60
 	return topology
 }
 
@@ -140,13 +143,40 @@ func (n *network) awaitArchiving(more int) {
 	}
 }
 
-func (n *network) run(args ...string) string {
+// run gives a command the seed of alice as its input.
+func (n *network) run(args ...string) io.Reader {
 	root, out := &cobra.Command{Use: "harborline"}, new(bytes.Buffer)
 	root.AddCommand(cli.Commands()...)
+	seed, _ := alice.Seed().MarshalText()
+	root.SetIn(bytes.NewReader(seed))
 	root.SetOut(out)
 	root.SetErr(out)
 	require.Zero(n.t, cli.Execute(n.t.Context(), root, args), "%v: %s", args, out)
-	return out.String()
+	return out
+}
+
+// recover starts the restored nodes, and signs the plan for them.
+func (n *network) recover() {
+	n.t.Setenv("HARBORLINE_KEYS", n.t.TempDir())
+	n.t.Setenv("HARBORLINE_PASSPHRASE", "test")
+	n.run("keys", "import", "alice")
+	require.NoError(n.t, n.Start())
+	for _, node := range n.Nodes {
+		require.Eventually(n.t, func() bool {
+			conn, err := net.Dial("tcp", node.Settings.Admin)
+			return err == nil && conn.Close() == nil
+		}, time.Minute, 50*time.Millisecond)
+	}
+	var shown struct {
+		Plan struct {
+			Slot json.Number `json:"last_kept_slot"`
+		}
+	}
+	require.NoError(n.t, json.NewDecoder(n.run("recover", "--genesis", n.GenesisPath, "--json")).Decode(&shown))
+	n.run("recover", "--genesis", n.GenesisPath, "--key", "alice", "--lose-after", shown.Plan.Slot.String())
+	ctx, cancel := context.WithTimeout(n.t.Context(), 3*time.Minute)
+	defer cancel()
+	require.NoError(n.t, n.WaitReady(ctx))
 }
 
 // requirePaid also has the audit pass.
@@ -170,7 +200,6 @@ func (n *network) requirePaid(accounts []client.PublicKey) {
 }
 
 func TestABackupOfALoadedNetworkRestoresWhole(t *testing.T) {
-	t.Parallel()
 	n := startNetwork(t)
 	stop := n.load()
 	n.awaitArchiving(2)
@@ -183,12 +212,7 @@ func TestABackupOfALoadedNetworkRestoresWhole(t *testing.T) {
 
 	n.run("backup", "--check", to)
 	n.run("restore", "--no-archive", to, n.dir)
-	marks, err := filepath.Glob(filepath.Join(n.dir, "nodes", "*", "data", node.BackupMark))
-	require.NoError(t, err)
-	for _, mark := range marks { // with which the sequencers would wait for a recovery
-		require.NoError(t, os.Remove(mark))
-	}
-	localnettest.Start(t, n.Net)
+	n.recover()
 	n.requirePaid(before)
 	for _, node := range n.Nodes {
 		log, err := os.ReadFile(node.LogPath())

@@ -12,10 +12,12 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/storage"
 	"harborline.example/harborline/internal/wire"
 )
@@ -25,8 +27,9 @@ var ErrDamaged = errors.New("the backup is damaged")
 
 // Restored is what a restore has done for one node.
 type Restored struct {
-	Node   string `json:"node"`
-	Folder string `json:"folder"`
+	Node   string        `json:"node"`
+	Folder string        `json:"folder"`
+	Key    sig.PublicKey `json:"key,omitzero"`
 	// Survived says that the folder had data, and was left as it was.
 	Survived bool      `json:"survived"`
 	Taken    time.Time `json:"taken,omitzero"` // of the backup
@@ -113,9 +116,9 @@ func Restore(ctx context.Context, from, dir string, o Options) error {
 	})
 }
 
-// RestoreFromArchive is Restore for a node that has its key and settings in dir, and no backup.
-func RestoreFromArchive(ctx context.Context, dir string, done func(Restored)) error {
-	f, err := layout.Read(dir)
+// RestoreFromArchive is Restore without a backup, for a node's folder whose settings name the archive of a seat.
+func RestoreFromArchive(ctx context.Context, seat, dir string, done func(Restored)) error {
+	f, err := layout.ReadAs(dir, seat)
 	if err != nil {
 		return err
 	}
@@ -158,6 +161,9 @@ func (r *restore) run() error {
 			return fmt.Errorf("restoring %s: %w", r.Node, err)
 		}
 	}
+	if f, err := layout.ReadAs(r.dir, r.Node); err == nil {
+		result.Key = f.Key.Public()
+	}
 	r.Done(result)
 	return nil
 }
@@ -174,11 +180,7 @@ func (r *restore) refuseOthers() error {
 		return fmt.Errorf("%s is one node's folder, so name that node's folder in %s", r.dir, r.from)
 	case r.Node != "" && !layout.IsNodeDir(r.dir) && len(nodeDirs(r.dir, nodeDepth)) > 0:
 		return fmt.Errorf("%s is a network's folder, and %s the backup of one node: name that node's folder", r.dir, r.from)
-	case r.Node == "" || f == nil || f.Key == nil:
-		return nil
-	case f.Self == wire.NodeID{}:
-		return fmt.Errorf("%s has a key without a seat, and the backup of %s brings its own: name an empty folder", r.dir, r.Node)
-	case network.Name(f.Self) != r.Node:
+	case f != nil && f.Self != wire.NodeID{} && network.Name(f.Self) != r.Node:
 		return fmt.Errorf("%s is the folder of %s, and %s the backup of %s", r.dir, network.Name(f.Self), r.from, r.Node)
 	}
 	return nil
@@ -246,18 +248,29 @@ func (r *restore) copyMissing() error {
 	return r.sync()
 }
 
-func (r *restore) extend() (int, error) {
-	f, err := layout.Read(r.dir)
-	if err != nil || r.NoArchive || f.Settings.Archive == nil || extenders[f.Self.Role] == nil {
-		return 0, err
-	}
-	cfg := node.Config{Self: f.Self, Network: f.Network, FS: durable.OS, Dir: layout.DataDir(r.dir)}
-	if cfg.Archiving, err = f.Archiving(r.ctx); err != nil {
-		return 0, err
-	}
-	count, err := extenders[f.Self.Role](cfg)
+func (r *restore) extend() (count int, err error) {
+	f, err := layout.ReadAs(r.dir, r.Node)
 	if err != nil {
 		return 0, err
 	}
-	return count, filepath.WalkDir(cfg.Dir+"/", func(path string, _ os.DirEntry, _ error) error { return r.own(path) })
+	if extend := extenders[f.Self.Role]; extend != nil && f.Settings.Archive != nil && !r.NoArchive {
+		cfg, err := configOf(r.ctx, f)
+		if err != nil {
+			return 0, err
+		}
+		if err := layout.LearnArchivedEras(cfg.Archiving.Archive, f.Network); err != nil {
+			return 0, fmt.Errorf("%w: %w", disklog.ErrUnreachable, err)
+		}
+		if err := layout.SaveRegistry(r.dir, f.Network); err != nil {
+			return 0, err
+		}
+		if count, err = extend(cfg); err != nil {
+			return 0, err
+		}
+	}
+	if err := f.ClaimData(); err != nil {
+		return 0, err
+	}
+	own := func(path string, _ os.DirEntry, _ error) error { return ignoreMissing(r.own(path)) }
+	return count, errors.Join(own(filepath.Join(r.dir, wire.RegistryFile), nil, nil), filepath.WalkDir(layout.DataDir(r.dir)+"/", own))
 }

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/harborline/internal/backup"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/wire"
 )
 
 func backupCommand() *cobra.Command {
@@ -21,7 +22,7 @@ func backupCommand() *cobra.Command {
 		Long: "Copy the folder of a node, or of a network with all the nodes in it, while they run. The backup holds their keys.\n" +
 			"Across machines, back up executors first, then sequencers, and storage nodes last.",
 		Example: "  harborline backup net /mnt/backups/monday\n  harborline backup --check /mnt/backups/monday",
-		Args:    oneFewerWith(&check, 2),
+		Args:    oneFewerWith("check", 2),
 	}, func(in *Invocation, args []string) (err error) {
 		var nodes []backup.Copied
 		to := args[len(args)-1]
@@ -47,9 +48,9 @@ func backupCommand() *cobra.Command {
 }
 
 // oneFewerWith is cobra.ExactArgs for a command whose flag stands in for its first argument.
-func oneFewerWith(flag *bool, count int) cobra.PositionalArgs {
+func oneFewerWith(flag string, count int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
-		if *flag {
+		if f := cmd.Flag(flag); f.Value.String() != f.DefValue {
 			return cobra.ExactArgs(count-1)(cmd, args)
 		}
 		return cobra.ExactArgs(count)(cmd, args)
@@ -58,41 +59,43 @@ func oneFewerWith(flag *bool, count int) cobra.PositionalArgs {
 
 func restoreCommand() *cobra.Command {
 	var o backup.Options
-	var noBackup bool
+	var seat string
 	cmd := plain(&cobra.Command{
 		Use:   "restore BACKUP FOLDER",
 		Short: "Put back the nodes that have lost their data, from a backup and their archives",
 		Long: "Put back the nodes that have lost their data, from a backup and from what they archived after it. A node that still\n" +
 			`has data is left as it is. Then start the nodes. If nothing is ordered, go on with "harborline recover".`,
-		Example: "  harborline restore /mnt/backups/monday net\n  harborline restore --no-backup net/nodes/sequencer-2",
-		Args:    oneFewerWith(&noBackup, 2),
+		Example: "  harborline restore /mnt/backups/monday net\n  harborline restore --archive-of sequencer:2 net/nodes/sequencer-2",
+		Args:    oneFewerWith("archive-of", 2),
 	}, func(in *Invocation, args []string) error {
 		o.Done = func(r backup.Restored) { in.printDone(r, func(w io.Writer) { describeRestored(w, r) }) }
-		if noBackup {
-			return backup.RestoreFromArchive(in.ctx, args[0], o.Done)
+		if seat != "" {
+			return backup.RestoreFromArchive(in.ctx, seat, args[0], o.Done)
 		}
 		err := backup.Restore(in.ctx, args[0], args[1], o)
 		if errors.Is(err, disklog.ErrUnreachable) {
 			err = fmt.Errorf("%w\nRun this again once the archive answers. If it is gone for good, add --no-archive", err)
+		} else if errors.Is(err, disklog.ErrUnknownEra) {
+			err = fmt.Errorf("%w\nCopy a file %s from after that recovery into the node's folder, and run this again", err, wire.RegistryFile)
 		}
 		return err
 	})
 	cmd.Flags().BoolVar(&o.NoArchive, "no-archive", false, "leave out what was archived after the backup")
-	cmd.Flags().BoolVar(&noBackup, "no-backup", false, "use only the archive that a node's FOLDER names")
-	cmd.MarkFlagsMutuallyExclusive("no-archive", "no-backup")
+	cmd.Flags().StringVar(&seat, "archive-of", "", "with no BACKUP, use only the files of this `seat` in the archive that FOLDER names")
+	cmd.MarkFlagsMutuallyExclusive("no-archive", "archive-of")
 	return cmd
 }
 
 func describeRestored(w io.Writer, r backup.Restored) {
-	switch name := safe(r.Node); {
+	source := "as of " + r.Taken.Format(time.RFC3339)
+	switch {
 	case r.Survived:
-		fmt.Fprintf(w, "%s has data in %s, and is left as it is. To restore it all the same, move that data away.\n", name, r.Folder)
+		fmt.Fprintf(w, "%s has data in %s, and is left as it is. To restore it all the same, move that data away.\n", safe(r.Node), r.Folder)
+		return
 	case r.Taken.IsZero():
-		fmt.Fprintf(w, "%s is restored from %d segments of its archive.\n", name, r.FromArchive)
+		source = fmt.Sprintf("from %d segments of its archive", r.FromArchive)
 	case r.FromArchive > 0:
-		fmt.Fprintf(w, "%s is restored as of %s, with %d later segments from its archive.\n",
-			name, r.Taken.Format(time.RFC3339), r.FromArchive)
-	default:
-		fmt.Fprintf(w, "%s is restored as of %s.\n", name, r.Taken.Format(time.RFC3339))
+		source += fmt.Sprintf(", with %d later segments from its archive", r.FromArchive)
 	}
+	fmt.Fprintf(w, "%s is restored %s. Its key is %s.\n", safe(r.Node), source, r.Key)
 }

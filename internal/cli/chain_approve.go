@@ -70,12 +70,16 @@ func (a *approval) add(in *Invocation, account sig.PublicKey) error {
 }
 
 func (a *approval) sign(n *wire.Network, change *wire.SignedChange) error {
+	return a.signDigest(change.Change.Digest(n), &change.Approvals)
+}
+
+func (a *approval) signDigest(digest sig.Hash, approvals *[]wire.Approval) error {
 	for _, key := range a.keys {
-		signature, err := key.sign(change.Change.Digest(n))
+		signature, err := key.sign(digest)
 		if err != nil {
 			return err
 		}
-		change.Approvals = append(slices.DeleteFunc(change.Approvals, func(a wire.Approval) bool { return a.Key == key.account }),
+		*approvals = append(slices.DeleteFunc(*approvals, func(a wire.Approval) bool { return a.Key == key.account }),
 			wire.Approval{Key: key.account, Signature: signature})
 	}
 	return nil

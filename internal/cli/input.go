@@ -29,12 +29,13 @@ func (in *Invocation) readText(path string) ([]byte, error) {
 		defer file.Close()
 		r = file
 	}
-	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(r), maxFileBytes+1))
+	limit := max(in.fileBytes, maxFileBytes)
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(r), int64(limit)+1))
 	switch {
 	case err != nil:
 		return nil, badInput("%w", err)
-	case len(text) > maxFileBytes:
-		return nil, badInput("%s has over %d MiB, far more than a submission holds", path, maxFileBytes>>20)
+	case len(text) > limit:
+		return nil, badInput("%s has over %d MiB, far more than a submission holds", path, limit>>20)
 	case !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0:
 		return nil, badInput("%s is not UTF-8 text: save it as UTF-8", path)
 	}

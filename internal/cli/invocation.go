@@ -45,6 +45,7 @@ type Invocation struct {
 	cmd       *cobra.Command
 	genesis   string
 	timeout   time.Duration
+	fileBytes int // raises the limit on the files that it reads
 	keys      *keyring
 	client    *client.Client
 	stale     error // why the registry could not be brought up to date
@@ -81,16 +82,23 @@ func Local(cmd *cobra.Command, run func(in *Invocation, args []string) error) *c
 
 // Online is Local for a command that talks to a network, which need not be on this machine.
 func Online(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
+	return remote(cmd, func(in *Invocation, args []string) error {
+		if err := in.connect(); err != nil {
+			return err
+		}
+		return in.explain(run(in, args))
+	})
+}
+
+// remote is Online without a client, for a command that needs no gateway.
+func remote(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
 	cmd.Flags().String("genesis", "", "any network's genesis file (default $"+envGenesis+")")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "the longest wait for an answer")
 	Local(cmd, func(in *Invocation, args []string) error {
 		if in.timeout = *timeout; in.timeout <= 0 {
 			return badInput("--timeout must be positive")
 		}
-		if err := in.connect(); err != nil {
-			return err
-		}
-		return in.explain(run(in, args))
+		return run(in, args)
 	})
 	cmd.MarkFlagsMutuallyExclusive("dir", "genesis")
 	return cmd
@@ -135,18 +143,27 @@ func (in *Invocation) connect() (err error) {
 			return badInput("$%s: %s holds no certificate in PEM", envCA, path)
 		}
 	}
-	network, err := client.LoadNetwork(in.genesis)
-	if err == nil {
-		in.client, err = client.New(network, options)
+	network, err := in.loadNetwork()
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return badInput("there is no network at %s\nStart a local one with \"harborline up\", or name one with "+
-			"--dir or --genesis", in.genesis)
-	} else if err != nil {
+	if in.client, err = client.New(network, options); err != nil {
 		return badInput("%s: %w", in.genesis, err)
 	}
 	_, in.stale = in.refresh() // a file can be shown and signed without a network
 	return nil
+}
+
+// loadNetwork reads the genesis, and the registry beside it.
+func (in *Invocation) loadNetwork() (*client.Network, error) {
+	network, err := client.LoadNetwork(in.genesis)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, badInput("there is no network at %s\nStart a local one with \"harborline up\", or name one with "+
+			"--dir or --genesis", in.genesis)
+	} else if err != nil {
+		return nil, badInput("%s: %w", in.genesis, err)
+	}
+	return network, nil
 }
 
 // Key unlocks the named key.

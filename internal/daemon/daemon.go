@@ -43,7 +43,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	} else if err != nil {
 		return err
 	}
-	if role.Start, err = withArchive(ctx, folder, role.Start); err != nil {
+	if role.Start, err = withArchive(ctx, folder, log, role.Start); err != nil {
 		return err
 	}
 	ended := make(chan struct{})

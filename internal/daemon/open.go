@@ -7,9 +7,11 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -44,8 +46,15 @@ func open(ctx context.Context, dir string, log *slog.Logger) (*layout.Folder, er
 		if failure = errors.Join(failures...); failure != nil {
 			err = fmt.Errorf("%w, as far as the registry could be fetched: %w", err, failure)
 		}
-		if !errors.Is(err, layout.ErrUnseated) || slices.Contains(failures, nil) {
+		if !needsRegistry(err) || slices.Contains(failures, nil) {
 			return nil, err
+		}
+		if askSequencers(ctx, network) {
+			if err := layout.SaveRegistry(dir, network); err != nil {
+				return nil, err
+			}
+			folder, err = openAsKnown(ctx, dir)
+			continue
 		}
 		if round == 0 {
 			log.Warn("this node waits for a gateway to tell it its seat", "error", err)
@@ -84,9 +93,32 @@ func refreshFromAll(ctx context.Context, network *wire.Network) iter.Seq[error] 
 	}
 }
 
+// askSequencers reports whether any has taught network more. After a recovery, every gateway may be new too.
+func askSequencers(ctx context.Context, network *wire.Network) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	before := network.Clone()
+	var asking sync.WaitGroup
+	for _, member := range before.Sequencers().Members {
+		asking.Go(func() {
+			answer, _ := transport.Ask(ctx, before, member, new(wire.AskRegistry))
+			if known, ok := answer.(*wire.KnownRegistry); ok && known.Registry != nil && network.Learn(known.Registry) == nil &&
+				network.Newer(before) {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return network.Newer(before)
+}
+
 func mayBeOutdated(err error) bool {
 	_, misplaced := errors.AsType[misplacedError](err)
-	return misplaced || errors.Is(err, layout.ErrUnseated)
+	return misplaced || needsRegistry(err)
+}
+
+func needsRegistry(err error) bool {
+	return errors.Is(err, layout.ErrUnseated) || errors.Is(err, layout.ErrUnknownEra)
 }
 
 func openAsKnown(ctx context.Context, dir string) (*layout.Folder, error) {

@@ -35,7 +35,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	if best == nil {
 		return nil
 	}
-	v := &Report{Network: n.Genesis.Name, Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
+	v := &Report{Network: n.Genesis.Name, Era: EraOf(n), Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
 	if names := outdatedNodes(n, statuses); len(names) > 0 {
 		v.Warn("An older release runs on %s. Nodes of different releases have no link, so restart all of them with "+
 			"the new one, without waiting for any to be ready.", display.SomeOf(names))
@@ -61,6 +61,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 			v.Warn(`Storage group %d takes no batches yet. Once its nodes run, use "harborline member use-groups".`, group)
 		}
 	}
+	v.checkRecovery(n)
 	v.Roles = append(v.Roles, v.count(nodes, "gateways", asked, 1, "nothing can be sent"))
 	open := slices.ContainsFunc(statuses, func(s *client.Status) bool { return s != nil && s.Closed == nil })
 	for _, c := range best.Chains {

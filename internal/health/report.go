@@ -22,6 +22,7 @@ type Group struct {
 // Report says whether a network is well, and what is wrong if it is not.
 type Report struct {
 	Network  string      `json:"network"`
+	Era      Era         `json:"era"`
 	Serving  bool        `json:"serving"` // every chain that is not suspended can take submissions
 	Slot     client.Slot `json:"slot"`
 	Time     time.Time   `json:"time"`
@@ -52,6 +53,9 @@ func (v *Report) Verdict() string {
 		state = "is NOT fully serving"
 	} else if len(v.Problems) > 0 {
 		state = "is serving, but needs attention"
+	}
+	if v.Era.Number > 1 {
+		return fmt.Sprintf("The network %q %s, at slot %d in %s.", v.Network, state, v.Slot, v.Era)
 	}
 	return fmt.Sprintf("The network %q %s, at slot %d.", v.Network, state, v.Slot)
 }

@@ -28,7 +28,7 @@ const (
 	ownerFile        = "owner.json" // in dataDir
 
 	// dataVersion goes up with any format in dataDir, so that older programs refuse the folder.
-	dataVersion = 2
+	dataVersion = 3
 )
 
 // DataDir is where the node with this folder writes.
@@ -80,7 +80,7 @@ func Open(dir string) (*Folder, error) {
 	if f.lock, err = Lock(dir); err != nil {
 		return nil, err
 	}
-	if err = f.claimData(); err == nil && next { // if a crash undoes this, the next start does it again
+	if err = f.ClaimData(); err == nil && next { // if a crash undoes this, the next start does it again
 		if err = EraseKey(dir); errors.Is(err, ErrKeyMayRemain) {
 			f.Warning, err = err, nil
 		}
@@ -104,16 +104,24 @@ func (f *Folder) ChainGenesis() ([]byte, error) {
 	return data, nil
 }
 
+// ErrUnknownEra says that a folder's registry has been lost, or replaced with an old one.
+var ErrUnknownEra = errors.New("the registry lacks the era in which this data was written")
+
 type owner struct {
 	Version int      `json:"version"`
 	Network sig.Hash `json:"network"`
 	Node    string   `json:"node"`
+	// Era and EraTime are those of the latest era in which the node has run. The first has none.
+	Era     sig.Hash  `json:"era,omitzero"`
+	EraTime wire.Time `json:"era_time,omitzero"`
 }
 
-func (f *Folder) claimData() error {
+// ClaimData notes in the data whose it is, and in which era. It refuses data that says otherwise.
+func (f *Folder) ClaimData() error {
 	dir := DataDir(f.Dir)
 	path := filepath.Join(dir, ownerFile)
-	self := owner{dataVersion, f.Network.ID, f.Network.Name(f.Self)}
+	era := f.Network.EraRank()
+	self := owner{dataVersion, f.Network.ID, f.Network.Name(f.Self), era.Name, era.Time}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !json.Valid(text)) { // it is torn or rotten
 		if err := durable.MkdirAll(durable.OS, dir, 0o700); err != nil {
@@ -136,13 +144,15 @@ func (f *Folder) claimData() error {
 	case found.Node != self.Node:
 		return fmt.Errorf("%s belongs to %s, but the key is that of %s: restore the right key, or move the data away",
 			dir, found.Node, self.Node)
-	case found.Version < dataVersion:
+	case era.Compare(wire.EraRank{Time: found.EraTime, Name: found.Era}) < 0:
+		return fmt.Errorf("%s: %w, %s; any other node's folder has a file %s with it", dir, ErrUnknownEra, found.Era, wire.RegistryFile)
+	case found != self:
 		return self.overwrite(path)
 	}
 	return nil
 }
 
-// overwrite needs no new block, since a node must start on a full disk. Only the version's digit changes.
+// overwrite needs no new block, since a node must start on a full disk.
 func (o owner) overwrite(path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {

@@ -136,12 +136,12 @@ func TestAFolderThatIsNotTheNodesOwnIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 
-	// The releases before refuse any version above 1.
+	// The releases before refuse any version above their own.
 	path := filepath.Join(layout.DataDir(own), "owner.json")
 	current, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Contains(t, string(current), `"version":2`)
-	require.NoError(t, os.WriteFile(path, bytes.Replace(current, []byte(`"version":2`), []byte(`"version":1`), 1), 0o600))
+	require.Contains(t, string(current), `"version":3`)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(current, []byte(`"version":3`), []byte(`"version":1`), 1), 0o600))
 	before, err := os.Stat(path)
 	require.NoError(t, err)
 	folder, err = layout.Open(own)
@@ -154,7 +154,7 @@ func TestAFolderThatIsNotTheNodesOwnIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, current, raised)
 
-	require.NoError(t, os.WriteFile(path, []byte(`{"version":3}`), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(`{"version":4}`), 0o600))
 	_, err = layout.Open(own)
 	require.ErrorContains(t, err, "newer than this program")
 

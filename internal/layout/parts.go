@@ -2,6 +2,8 @@ package layout
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -57,6 +59,33 @@ func Lock(dir string) (*flock.Flock, error) {
 func Read(dir string) (*Folder, error) {
 	f, _, err := read(dir)
 	return f, err
+}
+
+// ReadAs is Read for a folder with the data of the named seat, whether or not its key has that seat.
+func ReadAs(dir, seat string) (*Folder, error) {
+	f, err := Read(dir)
+	if f == nil || f.Key == nil {
+		return nil, err
+	}
+	if err == nil && f.Network.Name(f.Self) != seat {
+		return nil, fmt.Errorf("%s is the folder of %s, not of %s", dir, f.Network.Name(f.Self), seat)
+	}
+	for _, f.Self = range f.Network.Nodes() {
+		if f.Network.Name(f.Self) == seat {
+			return f, nil
+		}
+	}
+	return nil, fmt.Errorf("the network of %s has no seat %q", dir, seat)
+}
+
+// DataSeat names the seat whose data a folder has.
+func DataSeat(dir string) (string, error) {
+	var found owner
+	text, err := os.ReadFile(filepath.Join(DataDir(dir), ownerFile))
+	if err != nil || json.Unmarshal(text, &found) != nil || !HasData(dir) {
+		return "", errors.New(`it has no node's data: fill it with "harborline restore"`)
+	}
+	return found.Node, nil
 }
 
 // read also reports whether it is the folder's next key that has the seat.

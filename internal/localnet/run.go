@@ -19,6 +19,8 @@ const (
 	restartEvery = 2 * time.Second
 	// For probation after the start, nodes that are not ready yet are looked at every lookEvery.
 	probation, lookEvery = 10 * time.Second, 20 * time.Millisecond
+	// longStart is more than a restart of a sound network takes.
+	longStart = 20 * time.Second
 )
 
 // Run starts the nodes, calls ready once they all are, and stops them when ctx ends. A node's end is reported to
@@ -29,7 +31,7 @@ func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 	}
 	n.shareRegistry(warnings)
 	err := n.Start()
-	waiting, began := slices.Clone(n.Nodes), time.Now()
+	waiting, began, told := slices.Clone(n.Nodes), time.Now(), false
 	for revived := began; err == nil && ctx.Err() == nil; {
 		pause := restartEvery
 		if len(waiting) > 0 && time.Since(began) < probation {
@@ -37,6 +39,10 @@ func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 				err = n.firstExit()
 				break
 			}
+		}
+		if len(waiting) > 0 && time.Since(began) >= longStart && !told {
+			told = true
+			fmt.Fprintf(warnings, "Not ready yet: %s. The nodes run on, and \"harborline status\" says what they wait for.\n", waiting[0].Name)
 		}
 		if time.Since(revived) >= restartEvery {
 			revived = time.Now()

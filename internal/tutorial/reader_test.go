@@ -103,6 +103,8 @@ func (r *reader) follow(page, way string) {
 			require.NoError(r.t, os.WriteFile(filepath.Join(r.folder, name[1]), []byte(body), 0o644))
 		case mode == "background":
 			r.terminals[terminal] = r.start(body)
+		case mode == "unready":
+			r.terminals[terminal] = r.startUntil(body, regexp.MustCompile("Not ready yet"))
 		case mode == "stop":
 			r.terminals[terminal]()
 			r.run(body)
@@ -143,7 +145,9 @@ func (r *reader) run(script string) {
 }
 
 // start returns once the command says that it is ready.
-func (r *reader) start(command string) (stop func()) {
+func (r *reader) start(command string) (stop func()) { return r.startUntil(command, saysReady) }
+
+func (r *reader) startUntil(command string, says *regexp.Regexp) (stop func()) {
 	log, err := os.CreateTemp(r.shelf, "terminal")
 	require.NoError(r.t, err)
 	defer log.Close()
@@ -162,7 +166,7 @@ func (r *reader) start(command string) (stop func()) {
 		require.True(r.t, cmd.ProcessState.Success(), "%s did not stop cleanly\n%s", command, output)
 	}
 	r.t.Cleanup(stop)
-	for output := []byte(nil); !saysReady.Match(output); r.output = string(output) {
+	for output := []byte(nil); !says.Match(output); r.output = string(output) {
 		select {
 		case <-ended:
 			output, _ = os.ReadFile(log.Name())

@@ -195,18 +195,19 @@ type Pause struct {
 	Approvals []Approval
 }
 
-func (p *Pause) digest(n *Network) sig.Hash {
+// Digest is what the admins sign.
+func (p *Pause) Digest(n *Network) sig.Hash {
 	return n.EraDigest("harborline/pause/1", codec.Func(func(c *codec.Coder) { codec.Uint(c, &p.Until) }))
 }
 
 // Approve signs the order as an admin, unless that key already has.
 func (p *Pause) Approve(n *Network, key *sig.Key) {
-	p.Approvals = withApproval(p.Approvals, key, p.digest(n))
+	p.Approvals = withApproval(p.Approvals, key, p.Digest(n))
 }
 
 // Verify checks that a threshold of the admins has signed.
 func (p *Pause) Verify(n *Network) error {
-	return n.checkSigned(p.digest(n), p.Approvals, "a pause of the log")
+	return n.checkSigned(p.Digest(n), p.Approvals, "a pause of the log")
 }
 
 // Code implements codec.Value.

@@ -19,10 +19,12 @@ hosts() { local i; for i in $(seq "$1"); do printf '"127.0.0.1", '; done; }
 brief() { tr '\n' ' ' | cut -c1-"${1:-240}"; }
 
 # make_net SEQUENCERS STORAGE_NODES [MORE OF THE TOPOLOGY]: with 2 gateways, and the chain payments with 3 executors.
+# After a recovery that loses slots, nothing is ordered for a lifetime. So a case with one sets LIFETIME=60.
 make_net() {
 	cat > topology.toml <<TOML
 name = "test"
 first_port = 12000
+lifetime_seconds = ${LIFETIME:-600}
 admins = ["$ACCOUNT"]
 gateways = [$(hosts 2)]
 sequencers = [$(hosts "$1")]
@@ -50,8 +52,24 @@ of() { ls net/nodes | grep "^$1"; }
 but() { grep -vxF "$(printf '%s\n' "$@")" <<< "$NODES"; }
 data() { echo "net/nodes/$1/data"; }
 empty() { local n; for n in "$@"; do rm -rf "$(data "$n")"; done; }
-# put_back FOLDER NODE...: each node's whole folder, as the manual says.
+# put_back FOLDER NODE...: each node's whole folder from a plain copy, as when a machine boots from an old snapshot.
 put_back() { local n; for n in "${@:2}"; do rm -r "net/nodes/$n"; cp -a "$1/$n" net/nodes/; done; }
+# back_up: of the whole network, to the folder "backup". Its nodes may be running.
+back_up() { "$H" backup net backup > /dev/null || die "the backup"; }
+# restore NODE...: their folders are lost, and come back from the backup and their archives. NO_ARCHIVE=1 leaves those out.
+restore() {
+	local n
+	for n in "$@"; do
+		rm -r "net/nodes/$n"
+		"$H" restore ${NO_ARCHIVE:+--no-archive} "backup/nodes/$n" "net/nodes/$n" >> restored || die "restoring $n"
+	done
+}
+# recover [FLAG...]: reads the plan into the file "plan", and signs it, with any loss that it names.
+recover() {
+	sleep 1 # so that nodes which have just been started listen
+	"$H" recover "$@" > plan 2>&1 && "$H" recover "$@" $(tail -1 plan | grep -o -- '--lose-after [0-9]*') --key ana > recovered 2>&1 ||
+		{ wrong "the recovery was refused:"; cat plan recovered 2> /dev/null; false; }
+}
 # give_archive FOLDER NODE...
 give_archive() {
 	local n; mkdir -p "$1"

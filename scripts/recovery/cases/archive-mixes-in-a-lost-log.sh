@@ -1,8 +1,11 @@
-# After a restore, one sequencer loses its archive's catalog, and is given a copy of its archive from before the restore.
+# After a restore that could not use the archives, one sequencer loses its archive's catalog, and is given a copy of its archive from before the restore.
 # Right: it takes no slot of the lost log, gets ready, and the audit passes. CONTROL=1 leaves it its own archive.
+LIFETIME=60
 make_net 4 4; for n in $SEQUENCERS; do give_archive archive/$n $n; done; boot; pay 50 1 first
-stop TERM $NODES; cp -a net/nodes backup; boot; pay 50 12 lost
-stop TERM $NODES; cp -a archive copy; put_back backup $NODES; boot; pay 50 20 record
+back_up; pay 50 12 lost
+stop TERM $NODES; cp -a archive copy; NO_ARCHIVE=1 restore $NODES; start $NODES; recover
+within 120 pays || die "the restored network does not commit: $(status)"
+pay 50 20 record
 stop TERM $NODES; victim=sequencer-0
 find "$(data $victim)" -name 'archived*.v1' -delete
 [ -n "$CONTROL" ] || { rm -r archive/$victim; cp -a copy/$victim archive/; }

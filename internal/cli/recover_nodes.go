@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/internal/backup"
+	"harborline.example/harborline/internal/recovery"
+	"harborline.example/harborline/internal/transport"
+	"harborline.example/harborline/internal/wire"
+)
+
+// maxVisits nodes are asked at once.
+const maxVisits = 512
+
+// ports reaches nodes at their own ports, with no gateway between. It implements recovery.Nodes.
+type ports struct {
+	in      *Invocation
+	network *wire.Network
+}
+
+func (p ports) each(nodes []recovery.Node, visit func(ctx context.Context, i int)) {
+	var visits errgroup.Group
+	visits.SetLimit(maxVisits)
+	for i := range nodes {
+		visits.Go(func() error {
+			ctx, cancel := context.WithTimeout(p.in.ctx, p.in.timeout/6) // a machine that is gone takes all of it
+			defer cancel()
+			visit(ctx, i)
+			return nil
+		})
+	}
+	_ = visits.Wait()
+}
+
+func (p ports) Ask(to []recovery.Node, question wire.Message) []wire.Message {
+	answers := make([]wire.Message, len(to))
+	p.each(to, func(ctx context.Context, i int) {
+		if answer, err := transport.Ask(ctx, p.network, to[i].Member, question); err == nil {
+			answers[i] = answer
+		}
+	})
+	return answers
+}
+
+func (p ports) Introduce(to []recovery.Node, n *wire.Network) {
+	p.each(to, func(ctx context.Context, i int) {
+		_ = transport.Introduce(ctx, n, to[i].Member) // the sequencers go on trying
+	})
+}
+
+func (p ports) Wait(d time.Duration) error {
+	select {
+	case <-p.in.ctx.Done():
+	case <-time.After(d):
+	}
+	return p.in.ctx.Err()
+}
+
+// survey asks all nodes, also at the addresses that seats are to have. It reads the folders of sequencers that cannot run yet.
+func (p ports) survey(seats []wire.SeatChange, dirs []string) (*recovery.Survey, error) {
+	var leads recovery.Leads
+	for _, seat := range seats {
+		leads.Moved = append(leads.Moved, recovery.Node{ID: seat.ID(), Member: seat.Member})
+	}
+	for _, dir := range dirs {
+		v, err := backup.ReadSequencer(p.in.ctx, dir, p.network, slog.New(slog.NewTextHandler(p.in.cmd.ErrOrStderr(), nil)))
+		if err != nil {
+			return nil, badInput("--folder %s: %w", dir, err)
+		}
+		leads.Folders = append(leads.Folders, v)
+	}
+	return recovery.Take(p.network, p, leads, p.in.timeout)
+}

@@ -1,0 +1,51 @@
+package layout
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A node puts the registry of each new era in its archive. A backup may be older than the era, and a restore could then not
+// tell the archive's later files from those that the era has given up.
+
+const erasFolder, eraFiles = "eras/", "eras/registry-"
+
+// ArchiveEra puts n's registry in an archive, unless that has one of n's era.
+func ArchiveEra(archive node.Archive, n *wire.Network) error {
+	prefix := eraFiles + n.Era().String()
+	if files, _ := archive.List(prefix); len(files) > 0 {
+		return nil
+	}
+	saved := n.Saved()
+	digest := sha256.Sum256(saved) // since a name must always stand for the same bytes
+	return archive.Put(fmt.Sprintf("%s-%x", prefix, digest[:8]), io.NewSectionReader(bytes.NewReader(saved), 0, int64(len(saved))))
+}
+
+// LearnArchivedEras teaches n the latest era that an archive proves.
+func LearnArchivedEras(archive node.Archive, n *wire.Network) error {
+	const maxBytes = 1 << 30
+	files, err := archive.List(eraFiles)
+	for _, file := range files {
+		if file.Locked { // such as the folder of an upload's drafts
+			continue
+		}
+		saved, err := archive.Get(erasFolder+file.Name, 0, int(min(file.Size, maxBytes)))
+		if err != nil {
+			return err
+		}
+		Learn(n, saved)
+	}
+	return err
+}
+
+// Learn teaches n a saved registry that anyone may have written. It passes over one that is older, or does not hold.
+func Learn(n *wire.Network, saved []byte) {
+	if told := n.After(0); told.Restore(saved) == nil && told.Newer(n) {
+		_ = n.Learn(told.Prove(0))
+	}
+}

@@ -1,0 +1,103 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Slots can outlive their batches, as when sequencers' archives go further than storage's. Running storage nodes rebuild
+// what they can from each other, and running executors go as far as the batches let them. So once nothing moves, where
+// they stand shows what is lost.
+
+// Gap says that a storage group is not known to hold the batches after a slot.
+type Gap struct {
+	Group uint8     `json:"storage_group"`
+	After wire.Slot `json:"after_slot"`
+	// Lacking says that its nodes have read further, and lack some. Otherwise they have not come that far, or do not answer.
+	Lacking bool `json:"lacking"`
+}
+
+// Stuck is a chain that has come no further than a slot, while batches are lacking.
+type Stuck struct {
+	Chain wire.ChainID `json:"chain"`
+	After wire.Slot    `json:"after_slot"`
+}
+
+// nthBest returns the state of the member that has the nth highest slot, or an empty one if fewer answer.
+func (s *Survey) nthBest(end *End, c *wire.Committee, nth int, slot func(*wire.LogState) wire.Slot) *wire.LogState {
+	var states []*wire.LogState
+	for _, id := range c.Nodes {
+		if v := s.Of(end.Network, id); v != nil {
+			states = append(states, v.LogState)
+		}
+	}
+	if len(states) < nth {
+		return new(wire.LogState)
+	}
+	slices.SortStableFunc(states, func(a, b *wire.LogState) int { return cmp.Compare(slot(b), slot(a)) })
+	return states[nth-1]
+}
+
+// behind allows for the latest slots, of which a node hears late if they have nothing for it.
+func (e *End) behind(slot wire.Slot) bool {
+	return slot+e.Network.Params.Deadline < e.Final.Header.Slot
+}
+
+// Gaps lists the storage groups that may be unable to rebuild some batch of the log.
+func (s *Survey) Gaps() (gaps []Gap) {
+	end := s.End
+	for group := uint8(0); end != nil && group < end.Network.GroupCount(); group++ {
+		c := end.Network.Group(group)
+		last := s.nthBest(end, c, c.Faults()+1, func(l *wire.LogState) wire.Slot { return l.Complete })
+		lacking := last.Owed > 0 && last.Complete < end.Final.Header.Slot
+		if end.Network.EverUsed(group) && (lacking || end.behind(last.Complete)) {
+			gaps = append(gaps, Gap{group, last.Complete, lacking})
+		}
+	}
+	return gaps
+}
+
+// Stuck lists the chains that wait for a batch that storage lacks.
+func (s *Survey) Stuck() (stuck []Stuck) {
+	if !slices.ContainsFunc(s.Gaps(), func(g Gap) bool { return g.Lacking }) {
+		return nil
+	}
+	end := s.End
+	for chain := wire.ChainID(1); end.Network.HasChain(chain); chain++ {
+		c := end.Network.Executors(chain)
+		if last := s.nthBest(end, c, c.Quorum, func(l *wire.LogState) wire.Slot { return l.Slot }); last.Slot > 0 && end.behind(last.Slot) {
+			stuck = append(stuck, Stuck{chain, last.Slot})
+		}
+	}
+	return stuck
+}
+
+// runnableThrough is the last slot that every stuck chain has run, or zero if none is stuck.
+func (s *Survey) runnableThrough() wire.Slot {
+	stuck := s.Stuck()
+	if len(stuck) == 0 {
+		return 0
+	}
+	run := slices.MinFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) }).After
+	return max(run, slices.MinFunc(s.Gaps(), func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
+}
+
+// catchingUp reports whether there is a gap that may yet close.
+func (s *Survey) catchingUp(before *Survey) bool {
+	gaps := s.Gaps()
+	if len(gaps) == 0 {
+		return false
+	}
+	for _, v := range s.Survivors {
+		if v.ID.Role != wire.RoleStorage {
+			continue
+		}
+		at := slices.IndexFunc(before.Survivors, func(was Survivor) bool { return was.Node == v.Node })
+		if at < 0 || before.Survivors[at].Owed != v.Owed || s.End.behind(v.Slot) {
+			return true
+		}
+	}
+	return !slices.Equal(gaps, before.Gaps()) || !slices.Equal(s.Stuck(), before.Stuck())
+}

@@ -1,0 +1,251 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Why there is no plan.
+var (
+	ErrNoLog = errors.New("no sequencer that answers proves any slot of the log")
+	// ErrNeedless says that the log runs, and that ordinary changes can mend whatever is wrong.
+	ErrNeedless = errors.New("the log is running, so there is nothing to recover")
+	// ErrBegun says that the present era has no slot yet, and that another would be no better.
+	ErrBegun = errors.New("a new era has begun already")
+)
+
+// Wishes are the admins' part of a plan.
+type Wishes struct {
+	// Seats get these keys, addresses and URLs.
+	Seats []wire.SeatChange
+	// LoseAfter, unless zero, is the last slot to keep. It counts only if it is that of the survey's End or Runnable.
+	LoseAfter wire.Slot
+	// StoppedAt, unless zero, is a time after which the lost log has had no slot.
+	StoppedAt wire.Time
+	Nonce     sig.Hash
+}
+
+// Plan is a recovery that nobody has signed, with what the admins should know before they do.
+type Plan struct {
+	*wire.Recovery
+	// Kept is the registry after the last kept block.
+	Kept *wire.Network
+	// Ahead are the survivors that have read slots which are not kept.
+	Ahead []Survivor
+	// Shortages keep the new era from working. A plan that has any must not be signed.
+	Shortages []Shortage
+}
+
+// Shortage says that so many of these silent nodes must come back or be replaced.
+type Shortage struct {
+	Needed int
+	Of     []wire.NodeID
+}
+
+// Plan keeps all that any survivor proves. If slots are lost in any case, and a chain could not run the last ones, it ends
+// before those unless the wishes say otherwise.
+func (s *Survey) Plan(w Wishes) (*Plan, error) {
+	end := s.End
+	if end == nil {
+		return nil, ErrNoLog
+	}
+	if s.Runs && !s.beyondChanges(end.Network) {
+		return nil, ErrNeedless
+	}
+	lossless := s.Runs || s.lossless(end) // a running log is paused, and planned again, before anything is signed
+	if cut := s.Runnable; cut != nil && (w.LoseAfter == cut.Last().Slot || (w.LoseAfter != end.Last().Slot && !lossless)) {
+		end, lossless = cut, false
+	}
+	era := wire.Era{Kept: *end.LogEnd, Time: s.Now(), Lossless: lossless, Nonce: w.Nonce}
+	var err error
+	if era.Changes, err = s.seatChanges(end, w.Seats); err != nil {
+		return nil, err
+	}
+	if s.awaitsFirstSlot(end, &era) {
+		return nil, ErrBegun
+	}
+	if !lossless {
+		if era.LostUntil, err = s.lostUntil(w.StoppedAt); err != nil {
+			return nil, err
+		}
+	}
+	p := &Plan{Kept: end.Network}
+	if p.Recovery, err = s.Network.PlanRecovery(era, end.Amendments); err != nil {
+		return nil, err
+	}
+	if !s.keepsAHolder(p) {
+		return nil, errors.New("the plan replaces every sequencer that holds the end of the log; replace those later")
+	}
+	s.assess(p)
+	return p, nil
+}
+
+// beyondChanges reports whether a running log needs a recovery all the same.
+func (s *Survey) beyondChanges(n *wire.Network) bool {
+	for group := range n.GroupCount() {
+		if c := n.Group(group); len(s.silent(n, c.Nodes, new(wire.Era))) > c.Size()-c.Quorum && n.EverUsed(group) {
+			return true
+		}
+	}
+	return s.Runnable != nil || s.Renounced() || len(s.running(wire.RoleGateway)) == 0
+}
+
+// Renounced reports whether a sequencer has left the present era for one that the admins have signed, and not begun.
+func (s *Survey) Renounced() bool {
+	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool {
+		if v.Renounced == nil || v.Renounced.Era.Rank(s.Network).Compare(s.Network.EraRank()) <= 0 {
+			return false
+		}
+		_, err := v.Renounced.Check(s.Network)
+		return err == nil
+	})
+}
+
+// lossless reports whether no block past an end can have been final. Each quorum of voters has one of any f + 1 sequencers.
+// They may be on old disks without knowing it, so other nodes that have read further outweigh them.
+func (s *Survey) lossless(end *End) bool {
+	n := end.Network
+	count := func(c *wire.Committee, counts func(*Survivor) bool) int {
+		return len(slices.DeleteFunc(slices.Clone(c.Nodes), func(id wire.NodeID) bool { return s.Of(n, id) == nil || !counts(s.Of(n, id)) }))
+	}
+	ahead := func(v *Survivor) bool { return v.Slot > end.Last().Slot && v.Era == s.Network.Era() }
+	for group := range n.GroupCount() {
+		if c := n.Group(group); count(c, ahead) > c.Faults() {
+			return false
+		}
+	}
+	vouches := func(v *Survivor) bool { return v.Whole && v.Notarized <= end.View() }
+	return len(Undone(s.Network, end.Last().Slot)) == 0 && count(n.Sequencers(), vouches) > n.Sequencers().Faults()
+}
+
+// Undone lists the known changes that blocks after a slot have admitted.
+func Undone(n *wire.Network, after wire.Slot) []wire.Amendment {
+	return slices.DeleteFunc(slices.Clone(n.Amendments()), func(a wire.Amendment) bool { return a.Slot <= after })
+}
+
+// seatChanges are those that are wished, and those of an era that the plan takes the place of. A node that got its seat
+// in a lost slot keeps it too, if it answers and the earlier holder does not.
+func (s *Survey) seatChanges(end *End, wished []wire.SeatChange) (changes []wire.Change, _ error) {
+	kept := end.Network
+	if begun := s.begunAfter(end); begun != nil {
+		wished = slices.Concat(wished, Seats(begun))
+	}
+	seats := slices.Concat(kept.Sequencers().Nodes, kept.Storage().Nodes, kept.Gateways().Nodes)
+	for _, w := range wished {
+		if !slices.Contains(seats, w.ID()) {
+			return nil, fmt.Errorf("the log that is kept has no seat %s", kept.Name(w.ID()))
+		}
+	}
+	for _, id := range seats {
+		entry := kept.Entry(id)
+		if at := slices.IndexFunc(wished, func(w wire.SeatChange) bool { return w.ID() == id }); at >= 0 {
+			entry.Member, entry.URL = wished[at].Member, wished[at].URL
+		} else if now, was := s.Of(s.Network, id), s.Of(kept, id); now != nil && now.Member == s.Network.Member(id) && (was == nil || was == now) {
+			entry = s.Network.Entry(id)
+		}
+		if entry != kept.Entry(id) {
+			changes = append(changes, wire.Change{Seat: &entry})
+		}
+	}
+	return changes, nil
+}
+
+// begunAfter returns the present era if it begins after this end, and so has no slot yet.
+func (s *Survey) begunAfter(end *End) *wire.Era {
+	if eras := s.Network.Eras(); len(eras) > 0 && eras[len(eras)-1].Kept.Last().Hash() == end.Last().Hash() {
+		return eras[len(eras)-1]
+	}
+	return nil
+}
+
+// awaitsFirstSlot reports whether the present era is like the planned one, and only needs time or its new nodes.
+func (s *Survey) awaitsFirstSlot(end *End, planned *wire.Era) bool {
+	n, era := s.Network, s.begunAfter(end)
+	if era == nil || !slices.Equal(Seats(era), Seats(planned)) || s.Renounced() {
+		return false
+	}
+	voters := slices.DeleteFunc(slices.Clone(n.Sequencers().Nodes), func(id wire.NodeID) bool {
+		if v := s.Of(n, id); v != nil {
+			return v.Restored
+		}
+		return !Replaces(era, id)
+	})
+	return len(voters) >= n.Sequencers().Quorum && len(s.shortages(n, era)) == 0
+}
+
+// Seats lists those that an era changes.
+func Seats(era *wire.Era) (seats []wire.SeatChange) {
+	for _, c := range era.Changes {
+		if c.Seat != nil {
+			seats = append(seats, *c.Seat)
+		}
+	}
+	return seats
+}
+
+// Replaces reports whether an era changes a seat.
+func Replaces(era *wire.Era, seat wire.NodeID) bool {
+	return slices.ContainsFunc(Seats(era), func(s wire.SeatChange) bool { return s.ID() == seat })
+}
+
+func (s *Survey) lostUntil(stoppedAt wire.Time) (wire.Time, error) {
+	now, proven := s.Now(), s.End.Last().Time
+	if stoppedAt == 0 {
+		return max(now, proven), nil
+	}
+	if stoppedAt > max(now, proven) {
+		return 0, errors.New("the log cannot have stopped in the future")
+	}
+	for _, v := range s.Survivors {
+		stoppedAt = max(stoppedAt, min(v.Time, now))
+	}
+	return max(stoppedAt, proven), nil
+}
+
+// keepsAHolder reports whether the new era's sequencers can get the kept blocks from one of their own.
+func (s *Survey) keepsAHolder(p *Plan) bool {
+	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool {
+		if v.ID.Role != wire.RoleSequencer || v.Tip == nil || v.Tip.View() < p.Era.Kept.View() {
+			return false
+		}
+		seated := p.Kept.Member(v.ID).Key
+		for _, seat := range Seats(&p.Era) {
+			if seat.ID() == v.ID {
+				seated = seat.Key
+			}
+		}
+		return seated == v.Key
+	})
+}
+
+func (s *Survey) assess(p *Plan) {
+	last := p.Era.Kept.Last().Slot
+	for _, v := range s.Survivors {
+		if v.Slot > last && !s.Runs {
+			p.Ahead = append(p.Ahead, v)
+		}
+	}
+	p.Shortages = s.shortages(p.Kept, &p.Era)
+}
+
+func (s *Survey) silent(n *wire.Network, seats []wire.NodeID, era *wire.Era) []wire.NodeID {
+	return slices.DeleteFunc(slices.Clone(seats), func(id wire.NodeID) bool { return s.Of(n, id) != nil || Replaces(era, id) })
+}
+
+func (s *Survey) shortages(n *wire.Network, era *wire.Era) (all []Shortage) {
+	need := func(seats []wire.NodeID, quorum int) {
+		if silent := s.silent(n, seats, era); len(seats)-len(silent) < quorum {
+			all = append(all, Shortage{quorum - len(seats) + len(silent), silent})
+		}
+	}
+	need(n.Sequencers().Nodes, n.Sequencers().Quorum)
+	for _, group := range n.GroupsInUse() {
+		need(n.Group(group).Nodes, n.Group(group).Quorum)
+	}
+	need(n.Gateways().Held(), 1)
+	return all
+}

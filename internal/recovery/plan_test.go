@@ -1,0 +1,180 @@
+package recovery_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/recovery"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestThreeLostSequencersLoseNothingAndOneSurvivorsNotarizedBlockIsKept(t *testing.T) {
+	s := newStage(t)
+	seats := s.lose(wire.RoleSequencer, 4, 7)
+	s.each(wire.RoleSequencer, 2, 3, func(l *wire.LogState) {
+		next := s.header(lastSlot + 1)
+		next.Parent = l.Tip.Final.Header.Hash()
+		l.Tip.Tail, l.Tip.Notarization, l.Notarized = []wire.BlockHeader{next}, s.votes(wire.Notarize, &next), next.View
+	})
+	require.Equal(t, []recovery.Shortage{{Needed: 1, Of: s.seats(wire.RoleSequencer)[4:]}}, s.plan(recovery.Wishes{}).Shortages)
+
+	p := s.plan(recovery.Wishes{Seats: seats})
+	require.True(t, p.Era.Lossless)
+	require.EqualValues(t, lastSlot+1, p.Era.Kept.Last().Slot)
+	require.NoError(t, s.begin(p))
+	require.Equal(t, seats[2].Key, s.network.Sequencers().Members[6].Key)
+
+	_, err := s.survey().Plan(recovery.Wishes{Seats: seats})
+	require.ErrorIs(t, err, recovery.ErrBegun, "the same command begins no second era")
+	_, err = s.survey().Plan(recovery.Wishes{})
+	require.ErrorIs(t, err, recovery.ErrBegun)
+}
+
+func TestAMistypedKeyIsMendedByAnotherRecoveryThatKeepsTheOtherSeats(t *testing.T) {
+	s := newStage(t)
+	seats := s.lose(wire.RoleSequencer, 4, 7)
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{Seats: seats})))
+	seats[0].Key[0]++
+	p := s.plan(recovery.Wishes{Seats: seats[:1]})
+	require.True(t, p.Era.Lossless)
+	require.Equal(t, seats, recovery.Seats(&p.Era))
+	require.NoError(t, s.begin(p))
+}
+
+func TestLiarsNeitherLengthenAPlanNorMakeItLoseSlots(t *testing.T) {
+	s := newStage(t)
+	seats := s.lose(wire.RoleSequencer, 5, 7)
+	s.each(wire.RoleSequencer, 0, 2, func(l *wire.LogState) {
+		s.hold(l, 2*lastSlot)
+		l.Tip.Final.Finality.Votes = l.Tip.Final.Finality.Votes[:2]
+	})
+	s.each(wire.RoleStorage, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 2*lastSlot, 1, 5 })
+	s.each(wire.RoleExecutor, 0, 1, func(l *wire.LogState) { l.Slot = 1 })
+	p := s.plan(recovery.Wishes{Seats: seats})
+	require.True(t, p.Era.Lossless)
+	require.EqualValues(t, lastSlot, p.Era.Kept.Last().Slot)
+	require.Empty(t, s.survey().Gaps())
+}
+
+func TestAPlanAdmitsToALossUnlessEnoughWholeSequencersAndStorageDenyIt(t *testing.T) {
+	for name, harm := range map[string]func(*stage){
+		"two are whole": func(s *stage) { s.each(wire.RoleSequencer, 2, 7, func(l *wire.LogState) { l.Whole = false }) },
+		"they know of a block that none has": func(s *stage) {
+			s.each(wire.RoleSequencer, 2, 7, func(l *wire.LogState) { l.Notarized++ })
+		},
+		"their disks are old": func(s *stage) { s.each(wire.RoleStorage, 0, 4, func(l *wire.LogState) { l.Slot++ }) },
+	} {
+		s := newStage(t)
+		harm(s)
+		p := s.plan(recovery.Wishes{})
+		require.False(t, p.Era.Lossless, name)
+		require.Equal(t, s.now, p.Era.LostUntil, name)
+	}
+}
+
+func TestTheOperatorsWordCannotEndALostLogBeforeASlotThatANodeHasRead(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	s.each(wire.RoleGateway, 0, 1, func(l *wire.LogState) { l.Time = timeOf(lastSlot) })
+	require.Equal(t, timeOf(lastSlot), s.plan(recovery.Wishes{StoppedAt: timeOf(600)}).Era.LostUntil)
+	require.Equal(t, timeOf(1200), s.plan(recovery.Wishes{StoppedAt: timeOf(1200)}).Era.LostUntil)
+	_, err := s.survey().Plan(recovery.Wishes{StoppedAt: timeOf(9000)})
+	require.ErrorContains(t, err, "in the future")
+}
+
+func TestARunningLogIsRecoveredOnlyIfNoChangeCanMendIt(t *testing.T) {
+	s := newStage(t)
+	s.onWait = func() { s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, l.Slot+1) }) }
+	seats := s.lose(wire.RoleStorage, 0, 3)
+	_, err := s.survey().Plan(recovery.Wishes{Seats: seats})
+	require.ErrorIs(t, err, recovery.ErrNeedless)
+
+	p := s.plan(recovery.Wishes{Seats: append(seats, s.lose(wire.RoleStorage, 3, 4)...)})
+	require.ErrorIs(t, s.begin(p), recovery.ErrStale, "it has not been paused")
+	require.Zero(t, s.asked)
+}
+
+func TestAPlanThatLosesSlotsEndsBeforeABatchThatAChainNeedsAndNobodyHas(t *testing.T) {
+	s := newStage(t)
+	s.each(wire.RoleStorage, 0, 9, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot = 100 })
+	s.onWait = func() { s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot = min(l.Slot+20, 400) }) }
+	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot, "whole sequencers lose nothing unasked")
+	require.False(t, s.plan(recovery.Wishes{LoseAfter: 400}).Era.Lossless)
+
+	s.restore(lastSlot)
+	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{LoseAfter: lastSlot}).Era.Kept.Last().Slot)
+	require.EqualValues(t, 400, s.plan(recovery.Wishes{LoseAfter: 40}).Era.Kept.Last().Slot, "a mistyped slot changes no plan")
+	p := s.plan(recovery.Wishes{})
+	require.EqualValues(t, 400, p.Era.Kept.Last().Slot)
+	require.NoError(t, s.begin(p))
+}
+
+func TestNoSequencerIsAskedToRenounceForAStaleOrUnsignedPlan(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	s.each(wire.RoleSequencer, 6, 7, func(l *wire.LogState) { s.hold(l, lastSlot) })
+	all := maps.Clone(s.nodes)
+	s.lose(wire.RoleSequencer, 6, 7)
+	unsigned, p := s.plan(recovery.Wishes{}), s.plan(recovery.Wishes{})
+	unsigned.Approvals = nil
+	require.ErrorIs(t, s.begin(unsigned), wire.ErrApproval)
+	s.nodes = all
+	require.ErrorIs(t, s.begin(p), recovery.ErrStale, "the one with more of the log is back")
+	require.Zero(t, s.asked)
+}
+
+func TestALosslessEraDoesNotBeginWithTwoRenunciations(t *testing.T) {
+	s := newStage(t)
+	p := s.plan(recovery.Wishes{Seats: s.lose(wire.RoleSequencer, 4, 7)})
+	s.refuses[s.seats(wire.RoleSequencer)[0]], s.refuses[s.seats(wire.RoleSequencer)[1]] = true, true
+	require.ErrorContains(t, s.begin(p), "sequencer:1: no")
+	require.Empty(t, s.network.Eras())
+	delete(s.refuses, s.seats(wire.RoleSequencer)[0])
+	require.NoError(t, s.begin(p))
+}
+
+func TestWhatARecoveryHasGivenUpIsNotKeptByTheNext(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{})))
+	s.each(wire.RoleSequencer, 6, 7, func(l *wire.LogState) { s.hold(l, lastSlot) })
+	require.EqualValues(t, 500, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
+}
+
+func TestANodeThatGotItsSeatInALostSlotKeepsIt(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	seat := s.lose(wire.RoleStorage, 3, 4)[0]
+	amended := s.network.Amended(wire.Amendment{Slot: 600, Change: wire.Change{Revision: 1, Seat: &seat}})
+	header := s.header(600)
+	header.Registry = amended.Registry()
+	require.NoError(t, s.network.Learn(&wire.ProvenRegistry{
+		Header: header, Finality: s.votes(wire.Finalize, &header), Amendments: amended.Amendments(),
+	}))
+	s.nodes[seat.Member] = &wire.LogState{Era: s.network.ID, Slot: lastSlot, Complete: lastSlot}
+	require.Len(t, recovery.Undone(s.network, 500), 1)
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{})))
+	require.Equal(t, seat, s.network.Entry(seat.ID()))
+}
+
+func TestRestoredNodesAreFoundAtNewAddresses(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	var w recovery.Wishes
+	var moved []recovery.Node
+	for _, id := range s.seats(wire.RoleSequencer) {
+		seat := s.network.Entry(id)
+		state := s.nodes[seat.Member]
+		delete(s.nodes, seat.Member)
+		seat.Address = newAddress(id)
+		s.nodes[seat.Member], w.Seats, moved = state, append(w.Seats, seat), append(moved, recovery.Node{ID: id, Member: seat.Member})
+	}
+	_, err := s.survey().Plan(w)
+	require.ErrorIs(t, err, recovery.ErrNoLog)
+	p, err := s.survey(moved...).Plan(w)
+	require.NoError(t, err)
+	require.Equal(t, w.Seats, recovery.Seats(&p.Era))
+}

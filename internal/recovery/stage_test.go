@@ -1,0 +1,152 @@
+package recovery_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/recovery"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+const lastSlot = 1000
+
+// stage is a network of 7 sequencers and 12 storage nodes whose log stands at lastSlot. Its nodes answer what a test
+// sets. It implements recovery.Nodes.
+type stage struct {
+	*testing.T
+	network *wire.Network
+	nodes   map[wire.Member]*wire.LogState
+	now     wire.Time
+	onWait  func()
+	refuses map[wire.NodeID]bool // to renounce
+	asked   int                  // to renounce
+}
+
+func newStage(t *testing.T) *stage {
+	s := &stage{T: t, nodes: map[wire.Member]*wire.LogState{}, now: timeOf(2 * lastSlot), onWait: func() {}, refuses: map[wire.NodeID]bool{}}
+	s.network = sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 2, Chains: 1, Executors: 3}, sim.WithAdmin)
+	for _, id := range s.network.Nodes() {
+		s.nodes[s.network.Member(id)] = &wire.LogState{Era: s.network.ID, Slot: lastSlot, Complete: lastSlot}
+	}
+	s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, lastSlot); l.Whole = true })
+	return s
+}
+
+func newAddress(id wire.NodeID) string { return fmt.Sprintf("new-%s-%d:7500", id.Role, id.Index) }
+
+func timeOf(slot wire.Slot) wire.Time { return wire.Time(slot) * 1e6 }
+
+func (s *stage) seats(role wire.Role) []wire.NodeID {
+	return map[wire.Role]*wire.Committee{
+		wire.RoleSequencer: s.network.Sequencers(), wire.RoleStorage: s.network.Storage(),
+		wire.RoleGateway: s.network.Gateways(), wire.RoleExecutor: s.network.Executors(1),
+	}[role].Nodes
+}
+
+// each edits the answers of a role's nodes, from one index up to another.
+func (s *stage) each(role wire.Role, from, to int, edit func(*wire.LogState)) {
+	for _, id := range s.seats(role)[from:to] {
+		edit(s.nodes[s.network.Member(id)])
+	}
+}
+
+// lose takes nodes away, and returns their seats with new keys.
+func (s *stage) lose(role wire.Role, from, to int) (seats []wire.SeatChange) {
+	for _, id := range s.seats(role)[from:to] {
+		delete(s.nodes, s.network.Member(id))
+		seat := s.network.Entry(id)
+		seat.Key, seat.Address = sig.GenerateKey().Public(), newAddress(id)
+		seats = append(seats, seat)
+	}
+	return seats
+}
+
+func (s *stage) votes(kind wire.VoteKind, h *wire.BlockHeader) (f wire.Finality) {
+	digest := wire.Ballot{Kind: kind, View: h.View, Block: h.Hash()}.Digest(s.network)
+	for _, id := range s.seats(wire.RoleSequencer)[:5] {
+		f.Votes = append(f.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+	}
+	return f
+}
+
+func (s *stage) header(slot wire.Slot) wire.BlockHeader {
+	return wire.BlockHeader{Slot: slot, View: wire.View(slot), Time: timeOf(slot), Registry: s.network.After(0).Registry()}
+}
+
+func (s *stage) end(slot wire.Slot) *wire.LogEnd {
+	h := s.header(slot)
+	return &wire.LogEnd{Final: wire.FinalHeader{Header: h, Finality: s.votes(wire.Finalize, &h)}}
+}
+
+func (s *stage) hold(l *wire.LogState, slot wire.Slot) {
+	l.Slot, l.Notarized, l.Tip = slot, wire.View(slot), s.end(slot)
+}
+
+// restore puts all sequencers back at a slot.
+func (s *stage) restore(slot wire.Slot) {
+	s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, slot); l.Whole, l.Restored = false, true })
+}
+
+func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
+	answers := make([]wire.Message, len(to))
+	for i, node := range to {
+		if s.nodes[node.Member] == nil {
+			continue
+		}
+		switch q := question.(type) {
+		case *wire.AskRegistry:
+			answers[i] = &wire.KnownRegistry{Registry: s.network.Prove(0)}
+		case *wire.AskLogState:
+			state := *s.nodes[node.Member]
+			if state.Clock = s.now; q.Slot != 0 && q.Slot <= state.Slot {
+				state.Tip = s.end(q.Slot)
+			}
+			answers[i] = &state
+		case *wire.AskRenounce:
+			signature := sim.Key(node.ID).Sign(q.Era.RenunciationDigest(s.network))
+			answers[i] = &wire.Renounced{Endorsement: wire.Endorsement{Index: node.ID.Index, Signature: signature}}
+			if s.asked++; s.refuses[node.ID] {
+				answers[i] = &wire.Renounced{Refusal: "no"}
+			}
+		}
+	}
+	return answers
+}
+
+func (s *stage) Introduce(to []recovery.Node, n *wire.Network) {
+	for _, node := range to {
+		s.nodes[node.Member].Era = n.Era()
+		s.network.Adopt(n)
+	}
+}
+
+func (s *stage) Wait(d time.Duration) error {
+	if s.now = s.now.Add(d); d > 0 {
+		s.onWait()
+	}
+	return nil
+}
+
+func (s *stage) survey(moved ...recovery.Node) *recovery.Survey {
+	survey, err := recovery.Take(s.network.After(0), s, recovery.Leads{Moved: moved}, time.Minute)
+	require.NoError(s, err)
+	return survey
+}
+
+// plan returns one that the admin has signed.
+func (s *stage) plan(w recovery.Wishes) *recovery.Plan {
+	p, err := s.survey().Plan(w)
+	require.NoError(s, err)
+	p.Approve(s.network, sim.AdminKey)
+	return p
+}
+
+func (s *stage) begin(p *recovery.Plan) error {
+	_, _, err := s.survey().Begin(s, p.Recovery, func(*wire.Network) {})
+	return err
+}

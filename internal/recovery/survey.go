@@ -1,0 +1,243 @@
+// Package recovery finds out what has survived a disaster, plans the era that goes on from there, and begins it.
+//
+// It trusts no node. The end of the log that a plan keeps is proven by its votes, and a plan is called lossless only on
+// the word of more sequencers than may lie. Whatever else nodes say only informs the admins, or makes a plan more careful.
+//
+// Every step can be repeated. A recovery that was cut short after some sequencers had renounced their era is overtaken by
+// the next, and one that was cut short after that is finished by the next survey.
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// lookEvery is longer than the time between two slots of an idle log.
+	lookEvery = time.Second
+	// A log counts as running once it has grown at so many looks, and as standing after so many without a new slot.
+	growingLooks, standingLooks = 2, 3
+)
+
+// Node is a holder of a seat, present or past.
+type Node struct {
+	ID wire.NodeID
+	wire.Member
+}
+
+// Nodes is the way to a network's nodes. Its methods block.
+type Nodes interface {
+	// Ask returns each node's answer, or nil in place of none.
+	Ask(to []Node, question wire.Message) []wire.Message
+	// Introduce gives each node the registry that n has learnt.
+	Introduce(to []Node, n *wire.Network)
+	// Wait lets time pass. Its error ends the step that is under way.
+	Wait(time.Duration) error
+}
+
+// Survivor is a node that has answered.
+type Survivor struct {
+	Node
+	*wire.LogState
+	// Folder is set for a sequencer's data that was read there, since its own key is gone. Member then has the folder's new key.
+	Folder string
+}
+
+// End is a proven end of the log.
+type End struct {
+	*wire.LogEnd
+	Amendments []wire.Amendment
+	Network    *wire.Network // after its last block
+}
+
+// Survey is what has survived.
+type Survey struct {
+	Network   *wire.Network // with the newest registry that any node proves
+	Survivors []Survivor
+	End       *End // the furthest that any of them proves, or nil
+	Runs      bool // new slots keep coming
+	// Unsettled says that storage nodes or executors were still catching up when the survey ended.
+	Unsettled bool
+	// Runnable, if set, is the end of the slots that every chain can run. A later batch that some chain needs is lost.
+	Runnable *End
+}
+
+// NewSurvey is that of a log which stands, from one look at it.
+func NewSurvey(n *wire.Network, survivors []Survivor) *Survey {
+	s := &Survey{Network: n, Survivors: survivors}
+	s.End = s.best(survivors)
+	return s
+}
+
+// Leads are where a survey looks, beside the addresses in the registry.
+type Leads struct {
+	Moved   []Node     // that may run at a new address
+	Folders []Survivor // that have been read already
+}
+
+// Take surveys the nodes that n lists, and those that their registries do. Nodes of an earlier era are told of the
+// present one. It waits for nodes that are catching up, but no longer than patience.
+func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*Survey, error) {
+	n = n.Clone()
+	asked := findNodes(n, nodes, leads.Moved)
+	look := func() *Survey {
+		found := askLogStates(nodes, asked, 0)
+		var outdated []Node
+		for _, v := range found {
+			if v.Era != n.Era() {
+				outdated = append(outdated, v.Node)
+			}
+		}
+		nodes.Introduce(outdated, n)
+		return NewSurvey(n, append(found, leads.Folders...))
+	}
+	s, grown, quiet := look(), 0, 0
+	for waited := time.Duration(0); len(asked) > 0; waited += lookEvery {
+		if (s.Runs || quiet >= standingLooks) && (!s.Unsettled || waited >= patience) {
+			break
+		}
+		if err := nodes.Wait(lookEvery); err != nil {
+			return nil, err
+		}
+		before := s
+		if s, quiet = look(), quiet+1; s.FinalSlot() > before.FinalSlot() {
+			grown, quiet = grown+1, 0
+		}
+		s.Runs, s.Unsettled = grown >= growingLooks && quiet < standingLooks, s.catchingUp(before)
+	}
+	if slot := s.runnableThrough(); slot > 0 && !s.Unsettled {
+		s.Runnable = s.best(slices.DeleteFunc(askLogStates(nodes, s.running(wire.RoleSequencer), slot), func(v Survivor) bool {
+			return v.Tip == nil || v.Tip.Last().Slot > slot
+		}))
+	}
+	return s, nodes.Wait(0)
+}
+
+// findNodes learns every node's registry, and returns those that answer. It also tries the earlier holders of each seat,
+// since a backup can be older than a change of members.
+func findNodes(n *wire.Network, nodes Nodes, moved []Node) (answering []Node) {
+	tried, found := map[Node]bool{}, map[sig.PublicKey]bool{}
+	for {
+		fresh := slices.DeleteFunc(append(holders(n), moved...), func(node Node) bool { return tried[node] || found[node.Key] })
+		if len(fresh) == 0 {
+			return answering
+		}
+		for i, answer := range nodes.Ask(fresh, new(wire.AskRegistry)) {
+			node := fresh[i]
+			tried[node] = true
+			if known, ok := answer.(*wire.KnownRegistry); ok && !found[node.Key] {
+				if found[node.Key], answering = true, append(answering, node); known.Registry != nil {
+					_ = n.Learn(known.Registry) // it may be older, or forged
+				}
+			}
+		}
+	}
+}
+
+// holders lists each key and address that a seat has or has had, the present ones first.
+func holders(n *wire.Network) (all []Node) {
+	listed := map[Node]bool{}
+	add := func(node Node) {
+		if !listed[node] && !node.Vacant() {
+			listed[node], all = true, append(all, node)
+		}
+	}
+	for _, then := range []*wire.Network{n, n.After(0)} {
+		for _, node := range members(then, then.Nodes()) {
+			add(node)
+		}
+	}
+	for _, a := range n.Amendments() {
+		if c := &a.Change; c.Seat != nil {
+			add(Node{c.Seat.ID(), c.Seat.Member})
+		} else if c.Era != nil {
+			for _, seat := range Seats(c.Era) {
+				add(Node{seat.ID(), seat.Member})
+			}
+		}
+	}
+	return all
+}
+
+func members(n *wire.Network, seats []wire.NodeID) (nodes []Node) {
+	for _, id := range seats {
+		nodes = append(nodes, Node{id, n.Member(id)})
+	}
+	return nodes
+}
+
+func askLogStates(nodes Nodes, asked []Node, slot wire.Slot) (found []Survivor) {
+	for i, answer := range nodes.Ask(asked, &wire.AskLogState{Slot: slot}) {
+		if state, ok := answer.(*wire.LogState); ok {
+			found = append(found, Survivor{Node: asked[i], LogState: state})
+		} else if role := asked[i].ID.Role; role == wire.RoleGateway || role == wire.RoleExecutor {
+			found = append(found, Survivor{Node: asked[i], LogState: new(wire.LogState)}) // a plan needs only that it runs
+		}
+	}
+	return found
+}
+
+func (s *Survey) running(role wire.Role) (nodes []Node) {
+	for _, v := range s.Survivors {
+		if v.ID.Role == role && v.Folder == "" {
+			nodes = append(nodes, v.Node)
+		}
+	}
+	return nodes
+}
+
+// Of returns the survivor that has a seat's key in a registry, or nil.
+func (s *Survey) Of(n *wire.Network, seat wire.NodeID) *Survivor {
+	key := n.Member(seat).Key
+	if at := slices.IndexFunc(s.Survivors, func(v Survivor) bool { return v.Key == key && v.Folder == "" }); at >= 0 {
+		return &s.Survivors[at]
+	}
+	return nil
+}
+
+// best returns the furthest end that any of these survivors proves, or nil.
+func (s *Survey) best(among []Survivor) (best *End) {
+	for _, v := range among {
+		if v.ID.Role != wire.RoleSequencer || v.Tip == nil || (best != nil && !further(v.Tip, best.LogEnd)) {
+			continue
+		}
+		after, err := s.Network.CheckKept(v.Tip, v.Amendments)
+		if err != nil {
+			continue
+		}
+		// What an earlier recovery has given up still has its votes.
+		if kept, _ := s.Network.KeptOf(after.Era()); v.Tip.Last().Slot <= kept || s.Network.EraBeginsAfter(v.Tip.Last().Hash()) {
+			best = &End{v.Tip, v.Amendments, after}
+		}
+	}
+	return best
+}
+
+func further(a, b *wire.LogEnd) bool {
+	return a.View() > b.View() || (a.View() == b.View() && len(a.Tail) < len(b.Tail))
+}
+
+// FinalSlot is the last final one of End, or zero.
+func (s *Survey) FinalSlot() wire.Slot {
+	if end := s.End; end != nil {
+		return end.Final.Header.Slot
+	}
+	return 0
+}
+
+// Now is the median of the survivors' clocks.
+func (s *Survey) Now() wire.Time {
+	clocks := []wire.Time{}
+	for _, v := range s.Survivors {
+		if v.Clock != 0 && v.ID.Role != wire.RoleExecutor { // one owner could have most of those
+			clocks = append(clocks, v.Clock)
+		}
+	}
+	if slices.Sort(clocks); len(clocks) == 0 {
+		return 0
+	}
+	return clocks[len(clocks)/2]
+}
