@@ -1,0 +1,148 @@
+# The steps of .ci/run and .ci/quick.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+mkdir -p bin/logs
+export PATH=$PATH:$PWD/bin
+
+# side_by_side runs steps at once. It shows each one's output when that ends, and fails if any did.
+side_by_side() {
+	local step pid pids=() failed=0
+	for step in "$@"; do
+		(
+			began=$SECONDS
+			trap 'status=$?; cat "bin/logs/$step"; echo "== $step: exit $status after $((SECONDS - began)) s"' EXIT
+			("$step") >"bin/logs/$step" 2>&1
+		) &
+		pids+=($!)
+	done
+	for pid in "${pids[@]}"; do wait "$pid" || failed=1; done
+	return $failed
+}
+
+# Tests skip without the programs that these steps install, which must not happen here.
+
+install_go_tools() {
+	GOBIN=$PWD/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+	GOBIN=$PWD/bin go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.3
+}
+
+install_debian_packages() {
+	local tool missing=() as_root=
+	[ "$(id -u)" = 0 ] || as_root=sudo
+	for tool in chromium curl git openssl; do command -v $tool || missing+=("$tool"); done
+	PATH=$PATH:/usr/sbin command -v ip || missing+=(iproute2)
+	if [ ${#missing[@]} != 0 ] || ! command -v promtool; then $as_root apt-get update -qq; fi
+	if [ ${#missing[@]} != 0 ]; then
+		$as_root apt-get install -qq -y --no-install-recommends "${missing[@]}" fonts-dejavu-core >/dev/null
+	fi
+	# This package is only unpacked, since installing it starts a server.
+	if ! command -v promtool; then
+		cd bin
+		apt-get download -qq prometheus
+		dpkg -x prometheus_*.deb prometheus
+		cp prometheus/usr/bin/promtool .
+	fi
+}
+
+WEED=$(command -v weed || echo "$PWD/bin/seaweedfs/bin/weed")
+install_s3_server() {
+	[ -x "$WEED" ] || micromamba create -q -y -p "$PWD/bin/seaweedfs" -c conda-forge seaweedfs
+}
+
+install_npm_packages() {
+	npm --prefix clients/typescript ci --no-audit --no-fund
+	npm --prefix checker ci --no-audit --no-fund
+}
+
+build() {
+	go build ./...
+	go build -o bin/ ./cmd/harborline-bench
+}
+
+lint() {
+	go mod tidy -diff
+	bin/golangci-lint run --timeout 10m ./...
+	GOOS=darwin GOARCH=arm64 go build ./...
+	npm --prefix clients/typescript run lint
+	npm --prefix clients/typescript run build # the checker's linter needs its types
+	npm --prefix checker run lint
+}
+
+tests() {
+	go test ./...
+}
+
+short_tests() {
+	go test -short ./...
+}
+
+# Roots must not depend on which encoding/json a program is built with.
+other_json() {
+	GOEXPERIMENT=jsonv2 go test ./app/... ./apps/... ./internal/fixture
+	GOEXPERIMENT=jsonv2 go test ./internal/resolve -run Toolchain
+}
+
+# The tests of these packages run each core on one goroutine, so they can show no race. race_workloads runs the same cores on threads.
+unthreaded='/(apps|examples|internal/(consensus|gateway|ledger|resolve|sequencer|simulate|storage))(/|$)'
+
+# Short mode leaves out the longest runs, which the race detector would slow tenfold.
+race() {
+	go list ./... | grep -Ev "$unthreaded" | xargs go test -race -short -timeout 30m
+	go test -race -tags portable ./internal/transport # the poller of systems other than Linux
+}
+
+# The client and the explorer against a running network, in Node and in the browser.
+typescript() {
+	npm --prefix clients/typescript test
+}
+
+# Each fault workload on real processes, at a rate that a small machine can carry.
+workloads() {
+	for workload in workloads/*-small.toml; do
+		bin/harborline-bench run "$workload" --read-back 0 --json | tee "bin/$(basename "$workload" .toml).json"
+	done
+	# Restarting every node in turn must fail no submission.
+	node -e 'assert.deepEqual(Object.keys(require("./bin/rolling-restart-small.json").outcomes).sort(),
+		["aborted:failed_as_planned", "committed"])'
+}
+
+# The same workloads, with the race detector in every node. It writes a file only if it finds a race.
+race_workloads() {
+	local workload
+	rm -rf bin/races && mkdir bin/races
+	go build -race -o bin/race/ ./cmd/harborline-bench
+	for workload in workloads/*-small.toml; do
+		GORACE="log_path=$PWD/bin/races/race" bin/race/harborline-bench run "$workload" --read-back 0 --json || touch bin/races/failed
+	done
+	find bin/races -type f -exec cat {} +
+	[ -z "$(ls bin/races)" ]
+}
+
+# The independent checker's own checks, and one round of every kind of fault from a fresh seed.
+checker() {
+	npm --prefix checker test
+	checker/check --rounds 1
+}
+
+# A loaded network of each release goes on with this code, node by node. These need the git history.
+upgrade_from_0_1_0() { scripts/upgrade b0f7072 rolling 7600; }
+upgrade_from_450da15() { scripts/upgrade 450da15 rolling 7800; }
+upgrade_from_da203992() {
+	scripts/upgrade da203992 rolling 8000
+	scripts/upgrade da203992 at-once 8000
+}
+
+upgrades() {
+	side_by_side upgrade_from_0_1_0 upgrade_from_450da15 upgrade_from_da203992
+}
+
+# Each disaster on real processes, and the way back that the manual gives.
+recovery() {
+	scripts/recovery/run
+}
+
+# The checker compiles the client as it starts, so the client's tests, which do too, come after the workloads.
+workloads_then_typescript() {
+	workloads
+	typescript
+}
