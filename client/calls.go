@@ -110,7 +110,7 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 	}
 	s := StatusOf(l.index, reply)
 	lost := c.dispatcher.streamFailure(ctx, l)
-	if (errors.Is(lost, frame.ErrNoUpgrade) || errors.Is(lost, errSilent)) && !s.Outdated {
+	if errors.Is(lost, frame.ErrNoUpgrade) || errors.Is(lost, errSilent) {
 		return nil, newError(CodeUnavailable, "gateway %d takes calls but no stream: %v", l.index, lost).after(maxBackoff)
 	}
 	return s, nil

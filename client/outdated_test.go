@@ -13,16 +13,20 @@ import (
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
+// needsNewerFormat is a gateway's registry whose rules this client must not go on under.
+func needsNewerFormat() *pb.RegistryResponse {
+	amendment := wire.Amendment{Slot: 5, Change: wire.Change{Rules: wire.NewestRules + 1, ClientFormat: wire.ClientFormat + 1}}
+	proven := wire.ProvenRegistry{Amendments: []wire.Amendment{amendment}}
+	proven.Header = wire.BlockHeader{Slot: 5, View: 5, Registry: network.Amended(amendment).Registry()}
+	ballot := wire.Ballot{Kind: wire.Finalize, View: 5, Block: proven.Header.Hash()}
+	proven.Finality.Votes = endorse(network.Sequencers(), ballot.Digest(network))
+	return &pb.RegistryResponse{ProvenRegistry: codec.Encode(&proven)}
+}
+
 func TestAnAnswerThatDoesNotVerifyUnderNewerRulesIsOutdated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		amendment := wire.Amendment{Slot: 5, Change: wire.Change{Rules: wire.NewestRules + 1}}
-		proven := wire.ProvenRegistry{Amendments: []wire.Amendment{amendment}}
-		proven.Header = wire.BlockHeader{Slot: 5, View: 5, Registry: network.Amended(amendment).Registry()}
-		ballot := wire.Ballot{Kind: wire.Finalize, View: 5, Block: proven.Header.Hash()}
-		proven.Finality.Votes = endorse(network.Sequencers(), ballot.Digest(network))
-
 		fakes := newFakes(t, commits)
-		fakes[0].registry = func() *pb.RegistryResponse { return &pb.RegistryResponse{ProvenRegistry: codec.Encode(&proven)} }
+		fakes[0].registry = needsNewerFormat
 		fakes[0].lookup = prove(1, finalSlot, wire.Outcome{ID: wire.ID{7}})
 		fakes[0].lookup.attestation.Signatures = nil
 		_, err := dial(t, fakes, client.Options{}).Lookup(t.Context(), wire.ID{7}, "chain-1")

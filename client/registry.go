@@ -308,7 +308,7 @@ func (r *registry) head(ctx context.Context, l *link) (none wire.BlockHeader, _ 
 }
 
 func (r *registry) learn(ctx context.Context, l *link) (*pb.RegistryResponse, error) {
-	reply, err := amend.From(ctx, l.registry, r.network)
+	reply, err := amend.AsClient(ctx, l.registry, r.network)
 	if reply.GetTimeUs() != 0 {
 		noteLogTime(r.network, wire.Time(reply.GetTimeUs()))
 	}

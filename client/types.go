@@ -347,7 +347,7 @@ func LoadNetwork(path string) (*Network, error) {
 	n, err := ParseNetwork(data)
 	if saved, missing := os.ReadFile(filepath.Join(filepath.Dir(path), wire.RegistryFile)); err == nil &&
 		missing == nil {
-		_ = n.Restore(saved) // gateways have it too
+		_ = n.RestoreAsClient(saved) // gateways have it too
 	}
 	return n, err
 }

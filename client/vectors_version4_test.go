@@ -138,5 +138,9 @@ func (v vectors) laterRules(clientFormat uint32) string {
 	}}
 	p.Header = wire.BlockHeader{Slot: 20, View: 20, Registry: v.n.Amended(p.Amendments...).Registry()}
 	p.Finality = v.finality(&p.Header)
+	var received wire.ProvenRegistry
+	require.NoError(v.t, codec.Decode(codec.Encode(&p), &received))
+	require.ErrorIs(v.t, v.n.Clone().Learn(&received), wire.ErrNewerRules, "a node stops in any case")
+	require.Equal(v.t, clientFormat <= wire.ClientFormat, v.n.Clone().LearnAsClient(&received) == nil)
 	return hexOf(&p)
 }

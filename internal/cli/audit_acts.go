@@ -26,6 +26,8 @@ func actsIn(n *wire.Network, from, to wire.Slot) []act {
 		switch c := &a.Change; {
 		case c.Era != nil:
 			kind, text = "era", describeEraAct(n, c.Era)
+		case c.Unknown != nil:
+			kind, text = "unknown", fmt.Sprintf("a change of kind %d, which only a newer release can show", c.Unknown.Kind)
 		case c.Loss != nil:
 			kind, text = "loss", describeLoss(n, c.Loss)
 		case c.Checkpoint != nil:

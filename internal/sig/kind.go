@@ -31,7 +31,7 @@ func KindOf(signer *PublicKey) Kind {
 }
 
 // Weight is about how many Ed25519 signatures of a Batch take as long to check as one signature of this kind.
-func (k Kind) Weight() int { return [...]int{Ed25519: 1, Ethereum: 10, Passkey: 4}[k] }
+func (k Kind) Weight() int { return [...]int{Ed25519: 1, Ethereum: 10, Passkey: 5}[k] }
 
 func (k Kind) String() string { return [...]string{"ed25519", "ethereum", "passkey"}[k] }
 

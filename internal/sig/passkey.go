@@ -35,9 +35,9 @@ type PasskeyKey [33]byte
 
 // ParsePasskeyKey reads a SubjectPublicKeyInfo, which is what a browser's getPublicKey returns.
 func ParsePasskeyKey(der []byte) (PasskeyKey, error) {
-	parsed, _ := x509.ParsePKIXPublicKey(der)
+	parsed, err := x509.ParsePKIXPublicKey(der)
 	key, ok := parsed.(*ecdsa.PublicKey)
-	if !ok || key.Curve != elliptic.P256() {
+	if err != nil || !ok || key.Curve != elliptic.P256() {
 		return PasskeyKey{}, errors.New("a passkey's public key must be a SubjectPublicKeyInfo of P-256 (algorithm -7)")
 	}
 	point, err := key.Bytes() // the byte 4, x and y

@@ -311,7 +311,7 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 		}
 		last = u
 	}
-	return errors.Join(r.checkStateLimit(chain), chain.Options.check())
+	return errors.Join(checkStateLimit(chain), chain.Options.check())
 }
 
 // checkSuccession keeps the past as it was: nothing may change that a slot up to this one depended on.

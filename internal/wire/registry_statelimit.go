@@ -36,12 +36,10 @@ func (n *Network) StateUsageOf(id ChainID, told StateUsage) StateUsage {
 	return StateUsage{told.Bytes, cmp.Or(n.Chain(id).StateLimit, told.Limit)}
 }
 
-func (r *roster) checkStateLimit(chain *Chain) error {
-	switch {
-	case chain.StateLimit > MaxStateLimit:
+// checkStateLimit binds nodes alone. A limit has 64 bits, and clients take any.
+func checkStateLimit(chain *Chain) error {
+	if chain.StateLimit > MaxStateLimit {
 		return fmt.Errorf("a limit on state can be at most %d GiB", MaxStateLimit>>30)
-	case chain.StateLimit > 0 && r.lineup.rules.Legacy():
-		return fmt.Errorf("version %d of the rules has no limit on state", LegacyRules)
 	}
 	return nil
 }

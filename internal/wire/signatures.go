@@ -7,13 +7,16 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
+// laneTag lacks the usual prefix so that InLane hashes one block and not two. Every check of a signature pays for it.
+const laneTag = "lane/1"
+
 // InLane is what an Ed25519 key or a passkey signs for a submission: its id, with a lane and a number if it has any.
 func InLane(id ID, lane uint64, number uint32) sig.Hash {
 	if lane == 0 {
 		return id
 	}
 	data := append(make([]byte, 0, len(id)+2*binary.MaxVarintLen64), id[:]...)
-	return sig.DigestBytes("harborline/lane/1", binary.AppendUvarint(binary.AppendUvarint(data, lane), uint64(number)))
+	return sig.DigestBytes(laneTag, binary.AppendUvarint(binary.AppendUvarint(data, lane), uint64(number)))
 }
 
 // DigestToSign is what the signer of one of the header's legs signs. The id is the header's.

@@ -52,8 +52,8 @@ export interface Tagged<T> extends Codec<T> {
   digest(value: T, network?: string): string;
 }
 
-function tagged<T>(tag: string, codec: Codec<T>): Tagged<T> {
-  const prefix = toUtf8(`harborline/${tag}\0`);
+function tagged<T>(tag: string, codec: Codec<T>, family = "harborline/"): Tagged<T> {
+  const prefix = toUtf8(`${family}${tag}\0`);
   return {
     ...codec,
     digest(value, network) {
@@ -331,7 +331,7 @@ const longTerms = tagged("leg/2", struct({ signer: hex32, ...firstCall, ...furth
 export const termsDigest = (leg: Leg): string =>
   hasLongTerms(leg) ? longTerms.digest({ ...leg, ...longPartOf(leg) }) : shortTerms.digest(leg);
 
-const numbered = tagged("lane/1", struct({ id: hex32, lane: uint64, number: uint32 }));
+const numbered = tagged("lane/1", struct({ id: hex32, lane: uint64, number: uint32 }), "");
 
 /** What an Ed25519 key or a passkey signs for a submission: its id, with a lane and a number if it has any. */
 export const inLane = (id: string, lane = 0n, number = 0): string =>

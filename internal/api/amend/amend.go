@@ -19,13 +19,26 @@ var ErrUnproven = errors.New("its registry is not proven")
 func From(
 	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network,
 ) (*pb.RegistryResponse, error) {
+	return ask(ctx, gateway, n, n.Learn)
+}
+
+// AsClient is From for a client, which goes on under newer rules unless they need a newer wire.ClientFormat.
+func AsClient(
+	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network,
+) (*pb.RegistryResponse, error) {
+	return ask(ctx, gateway, n, n.LearnAsClient)
+}
+
+func ask(
+	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network, learn func(*wire.ProvenRegistry) error,
+) (*pb.RegistryResponse, error) {
 	reply, err := gateway.Registry(ctx, &pb.RegistryRequest{KnownChanges: n.Registry().Changes})
 	if err != nil || len(reply.GetProvenRegistry()) == 0 {
 		return reply, err
 	}
 	var proven wire.ProvenRegistry
 	if err = wire.DecodeUntrusted(reply.GetProvenRegistry(), &proven); err == nil {
-		err = n.Learn(&proven)
+		err = learn(&proven)
 	}
 	if err != nil && !errors.Is(err, wire.ErrNewerRules) {
 		err = fmt.Errorf("%w: %w", ErrUnproven, err)

@@ -32,7 +32,7 @@ const (
 var (
 	// ErrNoUpgrade says that an HTTP server answered, but not with a WebSocket.
 	ErrNoUpgrade = errors.New("the stream needs a WebSocket, and the upgrade did not pass: " +
-		"a proxy on the way must pass the headers Upgrade and Connection on, and the gateway must not be older than the client")
+		"a proxy on the way must pass the headers Upgrade and Connection on")
 	// ErrTooLarge says that a message is past the receiver's limit.
 	ErrTooLarge = errors.New("the message is too large")
 )

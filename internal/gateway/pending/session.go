@@ -17,8 +17,6 @@ import (
 )
 
 var (
-	errOldRules = refusal.New(refusal.Unavailable, "the log has not switched to this release's rules").
-			After(200 * time.Millisecond)
 	errSilent    = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(400 * time.Millisecond)
 	errUnordered = refusal.New(refusal.NotFound, "none of its chains has ordered it")
 	errUnended   = refusal.New(refusal.Unavailable, "its chains have not all ended it yet").After(time.Second)
@@ -143,8 +141,6 @@ func checkTimes(n *wire.Network, h *wire.Header, now wire.Time) *refusal.Error {
 		return errNoExpiry
 	case tooFar(n, h.Expiry, now):
 		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", n.Params.Lifetime())
-	case (h.NotBefore != 0 || len(h.Amounts) > 0) && n.Rules().Legacy(): // under those rules it would end its section
-		return errOldRules
 	}
 	if early := h.NotBefore.Std().Sub(now.Std()); early > 0 {
 		return refusal.New(refusal.NotYetValid, "the submission is valid only in %v", early).After(early)

@@ -36,7 +36,7 @@ func Apply(root string, edits []Edit) (map[string]string, error) {
 			files[e.File] = string(source)
 		}
 		if count := strings.Count(files[e.File], e.Old); count != 1 {
-			return nil, fmt.Errorf("%s has %q %d times, and not once: update the edit in internal/simulate/plant",
+			return nil, fmt.Errorf("%s has %q %d times, and not once: update the edit that names it",
 				e.File, e.Old, count)
 		}
 		files[e.File] = strings.Replace(files[e.File], e.Old, e.New, 1)
@@ -59,11 +59,11 @@ func BuildFast(ctx context.Context, root, program string) error {
 	if err != nil {
 		return err
 	}
-	return build(ctx, root, edits, "harborline-sim", program)
+	return Build(ctx, root, edits, "harborline-sim", program)
 }
 
-// build writes an edited command to program.
-func build(ctx context.Context, root string, edits []Edit, command, program string) error {
+// Build writes an edited command to program.
+func Build(ctx context.Context, root string, edits []Edit, command, program string) error {
 	if out, err := goWith(ctx, root, edits, "build", "-o", program, "./cmd/"+command); err != nil {
 		return fmt.Errorf("building %s: %w\n%s", command, err, out)
 	}

@@ -145,7 +145,7 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 // run builds a command with some edits, and returns its output. The command may fail, if it prints something.
 func run(ctx context.Context, root, dir string, edits []Edit, command string, args ...string) ([]byte, error) {
 	program := filepath.Join(dir, command)
-	if err := build(ctx, root, edits, command, program); err != nil {
+	if err := Build(ctx, root, edits, command, program); err != nil {
 		return nil, err
 	}
 	var complaints strings.Builder

@@ -262,7 +262,7 @@ func (x *Place) GetBatch() uint32 {
 // Reason says how a call or a query ended.
 type Reason struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of committed, failed, timeout, lagging, conflict, busy, no_hold and state_full.
+	// One of committed, failed, timeout, lagging, conflict, busy, no_hold, state_full and overtaken.
 	// A Progress may also say disputed.
 	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The application's stable error code, if the cause is failed.

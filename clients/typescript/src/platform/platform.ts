@@ -38,7 +38,7 @@ export interface Socket {
 
 export const noUpgrade =
   "the stream needs a WebSocket, and the upgrade did not pass: a proxy on the way must pass the headers Upgrade and " +
-  "Connection on, and the gateway must not be older than the client";
+  "Connection on";
 
 export const maxReplyBytes = 32 << 20;
 

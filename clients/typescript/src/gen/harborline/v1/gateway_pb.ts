@@ -88,7 +88,7 @@ export const PlaceSchema: GenMessage<Place> = /*@__PURE__*/
  */
 export type Reason = Message<"harborline.v1.Reason"> & {
   /**
-   * One of committed, failed, timeout, lagging, conflict, busy, no_hold and state_full.
+   * One of committed, failed, timeout, lagging, conflict, busy, no_hold, state_full and overtaken.
    * A Progress may also say disputed.
    *
    * @generated from field: string cause = 1;
