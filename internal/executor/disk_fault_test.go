@@ -177,7 +177,7 @@ func notesInNames(t *testing.T, n *sim.Node) (slots []wire.Slot) {
 		if text, ok := strings.CutPrefix(path, sim.Dir+"/answered"); ok {
 			note, err := hex.DecodeString(strings.TrimPrefix(text, "."))
 			require.NoError(t, err)
-			require.Len(t, note, 1+8+32, path)
+			require.Len(t, note, 1+8+32+56, path)
 			slots = append(slots, wire.Slot(binary.BigEndian.Uint64(note[1:])))
 		}
 	}

@@ -80,7 +80,6 @@ type executor struct {
 	// These are nil until the disk has been read.
 	keeper   *recovery.Keeper
 	witness  *run.Witness
-	lineage  *run.Lineage
 	runner   *run.Runner
 	guard    *ahead.Guard
 	ahead    *ahead.Runner
@@ -88,9 +87,7 @@ type executor struct {
 	reporter *run.Reporter
 	queries  *query.Service
 
-	held     []func() // questions that wait until the state is checked
-	restarts run.Restarts
-	joined   [wire.MaxMembers]wire.Time // by gateway
+	held []func() // questions that wait until the state is checked
 
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
 	through wire.Slot
@@ -145,32 +142,25 @@ func Start(
 
 // open reads the disk, and then starts following the log.
 func (e *executor) open(origin replica.Origin) {
-	var keeper *recovery.Keeper
-	var loaded *replica.Replica
-	var witness *run.Witness
-	var guard *ahead.Guard
+	var f folder
 	var err error
-	e.Work(func() {
-		keeper, loaded, err = recovery.Open(e.Config, origin, e.program)
-		if err == nil {
-			witness, err = run.OpenWitness(e.Config)
-		}
-		if err == nil {
-			guard, err = ahead.OpenGuard(e.Config)
-		}
-	}, func() {
-		e.keeper, e.witness = keeper, witness
-		e.guard = guard
-		if err != nil {
+	e.Work(func() { err = f.open(e.Config, origin, e.program) }, func() {
+		keeper, loaded, witness, guard := f.keeper, f.loaded, f.witness, f.guard
+		e.keeper, e.witness, e.guard = keeper, witness, guard
+		if errors.Is(err, wire.ErrLaterEra) {
+			e.Log.Warn("this executor waits to be told of the network's era", "error", err)
+			return
+		} else if err != nil {
 			e.Stop(err)
 			return
 		}
-		e.lineage = run.NewLineage(e.Config, loaded)
 		e.runner = run.NewRunner(e.Config, e.program, e.inbox, e.clock, witness, e)
 		e.follower = follower.New(e.Config, follower.Options{
-			Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver, Remedy: run.Remedy,
-			Show: func(p *wire.ProvenSlice) { e.ahead.Show(p) }, Drop: func(after wire.Slot) { e.ahead.Drop(after) },
+			Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver,
+			Remedy: "start all of the chain's executors with empty data folders",
+			Show:   func(p *wire.ProvenSlice) { e.ahead.Show(p) }, Drop: func(after wire.Slot) { e.ahead.Drop(after) },
 		})
+		e.follower.Require(witness.Mark())
 		e.reporter = run.NewReporter(e.Config, e.follower)
 		e.ahead = ahead.New(e.Config, e.program, e.inbox, e.runner, e.reporter, e.results, guard)
 		e.queries = query.New(e.Config, answerable{e.runner, keeper, e}, e.outbox)
@@ -221,18 +211,12 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.ProvenSlice:
 		e.follower.Receive(from, m)
 	case *wire.Unfollow:
-		if e.follower.Restarted(from); e.restarts.Hear(e.Network, from) {
-			e.follower.Recheck()
-		}
+		e.follower.Restarted(from)
 	case *wire.ProposedSlice:
 		e.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:
-		if err := e.lineage.Found(from, &m.ProvenSlice); err != nil {
-			e.Stop(err)
-			return
-		}
 		forFollower, forRead := e.follower.Found(from, &m.ProvenSlice), e.queries.TakeSlice(from, &m.ProvenSlice)
-		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forFollower && !forRead && !e.lineage.Asked(&m.ProvenSlice) {
+		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forFollower && !forRead {
 			e.clock.Receive(from, &m.ProvenSlice)
 		}
 	case *wire.Hurry:
@@ -261,29 +245,30 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 		e.Send(e.fitness(m), from)
 	case *wire.AskVersions:
 		e.Send(e.program.Versions(m.Request, e.Network.Chain(e.Self.Chain)), from)
-	case *wire.Joined:
-		e.joined[from.Index] = m.Time
 	default:
-		if wire.AsksOfThePast(m) && e.predates(from) {
-			e.follower.Wake(e.follower.Head() + 1)
-			e.missesNews = true
-		}
 		e.answer(from, m)
 	}
 }
 
-// predates reports whether the executor has had no slot since a gateway joined, and so may be of a log that was given up.
-// One with slots to run is in touch with the sequencers.
-func (e *executor) predates(gateway wire.NodeID) bool {
-	return e.follower.Mark().Time < e.joined[gateway.Index] && e.inbox.Len() == 0
-}
-
 func (e *executor) answer(gateway wire.NodeID, question wire.Message) {
-	if e.checked() && (!wire.AsksOfThePast(question) || !e.predates(gateway)) {
+	if e.checked() {
 		e.queries.Receive(gateway, question)
 	} else if ask, ok := question.(*wire.AskOutcomes); !ok || len(ask.IDs) <= maxHeldIDs {
 		e.hold(func() { e.answer(gateway, question) })
 	}
+}
+
+// Respond implements node.Respondent.
+func (e *executor) Respond(question wire.Message, answer func(wire.Message)) {
+	if _, ok := question.(*wire.AskLogState); !ok {
+		answer(nil)
+		return
+	}
+	state := &wire.LogState{Era: e.Network.Era(), Clock: wire.TimeOf(e.Now())}
+	if e.runner != nil {
+		state.Slot, state.Time = e.runner.Ran(), e.runner.Time()
+	}
+	answer(state)
 }
 
 func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
@@ -292,7 +277,7 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 		e.duty.Hear(from.Index, m)
 	case *wire.TakeOver:
 		e.takeOver(from)
-	case *wire.Snapshot, *wire.SnapshotPart, *wire.SignedRoot: // a snapshot is a way on without the proof
+	case *wire.Snapshot, *wire.SnapshotPart, *wire.SignedRoot: // these ask for nothing
 		e.keeper.Receive(from, m)
 	default:
 		e.whenChecked(func() { e.keeper.Receive(from, m) })
@@ -300,7 +285,7 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 }
 
 // checked reports whether the state is taken to be of the log. Otherwise nothing may be run or told.
-func (e *executor) checked() bool { return e.lineage.Checked() && !e.follower.Doubted() }
+func (e *executor) checked() bool { return !e.follower.Doubted() }
 
 // whenChecked runs an event that may tell of the state, once that is known to be of the log.
 func (e *executor) whenChecked(event func()) {
@@ -319,10 +304,7 @@ func (e *executor) takeOver(from wire.NodeID) {
 }
 
 func (e *executor) deliver(p *wire.ProvenSlice) {
-	if err := e.lineage.Delivered(p); err != nil {
-		e.Stop(err)
-		return
-	}
+	e.witness.Delivered(e.follower.Mark())
 	e.noteRegistry(&p.Header)
 	e.inRow = len(p.Slice.Batches) > 0 && p.Slice.Prev+2 >= p.Header.Slot
 	e.clock.Delivered(p.Header.Time)
@@ -392,10 +374,9 @@ func (e *executor) EndTurn() time.Time {
 		return time.Time{}
 	}
 	now := e.Now()
-	proofAt := e.lineage.EndTurn(now)
-	if e.follower.Doubted() || (!e.lineage.Checked() && !e.takeSnapshot()) {
+	if !e.checked() {
 		e.steerFollower(now)
-		return proofAt
+		return time.Time{}
 	}
 	held := e.held
 	e.held = nil
@@ -425,7 +406,7 @@ func (e *executor) EndTurn() time.Time {
 	}
 	e.keeper.EndTurn(now)
 	e.steerFollower(now)
-	return timing.Earliest(more, proofAt, aheadAt, fetchAt, answerAt, e.resendAt(), e.duty.EndTurn(now, e.inbox.Unvouched()))
+	return timing.Earliest(more, aheadAt, fetchAt, answerAt, e.resendAt(), e.duty.EndTurn(now, e.inbox.Unvouched()))
 }
 
 // followDuty catches up on what was kept back, when a standby takes over.
@@ -441,21 +422,13 @@ func (e *executor) runSlots(now time.Time) (deadline time.Time, err error) {
 	if e.runner.Busy() || e.queries.HoldsState() {
 		return time.Time{}, nil
 	}
-	e.takeSnapshot()
+	if snapshot := e.keeper.Snapshot(); snapshot != nil {
+		e.install(snapshot)
+	}
 	if e.keeper.Holds() {
 		return time.Time{}, nil
 	}
 	return e.runner.Run(now)
-}
-
-// takeSnapshot goes on from a peer's snapshot, if one is ready.
-func (e *executor) takeSnapshot() bool {
-	snapshot := e.keeper.Snapshot()
-	if snapshot != nil {
-		e.lineage.Replaced()
-		e.install(snapshot)
-	}
-	return snapshot != nil
 }
 
 // wantsProposals reports whether this replica should be shown proposed slices.
@@ -552,7 +525,7 @@ func (e *executor) steerFollower(now time.Time) {
 
 // answers reports whether new calls get their outcomes from this executor. A doubt of the follower's ends once slots come.
 func (e *executor) answers() bool {
-	return e.lineage.Checked() && !e.runner.Behind() && !e.runner.Stalled()
+	return !e.runner.Behind() && !e.runner.Stalled()
 }
 
 // fitness asks less than Ready, since new calls need no checkpoints or history.

@@ -159,7 +159,7 @@ func (l *fakeLog) cut() {
 	}
 	tree := merkle.New(leaves)
 	header := wire.BlockHeader{
-		Slot: slot, View: wire.View(slot), Time: wire.TimeOf(l.w.Now()), Topics: uint32(len(all)), Slices: tree.Root(),
+		Slot: slot, View: n.Epoch().Start() + wire.View(slot), Time: wire.TimeOf(l.w.Now()), Topics: uint32(len(all)), Slices: tree.Root(),
 		Registry: l.registry,
 	}
 	if slot > 1 {

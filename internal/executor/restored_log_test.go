@@ -16,7 +16,7 @@ import (
 func (l *fakeLog) backup() (restore func()) {
 	head, lastSlice, lastReport := l.head(), slices.Clone(l.lastSlice), slices.Clone(l.lastReport)
 	return func() {
-		l.slots, l.lastSlice, l.lastReport = l.slots[:head], lastSlice, lastReport
+		l.slots, l.lastSlice, l.lastReport = l.slots[:head], slices.Clone(lastSlice), slices.Clone(lastReport)
 		l.follows, l.shares, l.batches, l.busyUntil = nil, nil, nil, 0
 	}
 }
@@ -152,7 +152,7 @@ func TestAStateThatFitsByChanceIsHeldToTheProofWhenItComes(t *testing.T) {
 	w.submit(0, w.pay(1))
 	w.Run(10 * time.Millisecond)
 	w.log.halted = false
-	w.log.cutUntil(last + 1)
+	w.log.cutUntil(last + 2) // the very next block would name its parent
 	require.Equal(t, last, w.log.lastSlice[1])
 	w.loseArchives(last)
 	require.NoError(t, n.Start())
@@ -239,7 +239,7 @@ func (w *world) announceStarts(count int) {
 	}
 }
 
-func TestAnExecutorThatRunsThroughARestoreTellsNothingMore(t *testing.T) {
+func TestARunningExecutorStopsWhenTheSequencersStartOnOldDisks(t *testing.T) {
 	t.Parallel()
 	for name, goOn := range map[string]func(w *world, last, lost wire.Slot){
 		"the log goes on":      func(*world, wire.Slot, wire.Slot) {},
@@ -261,13 +261,7 @@ func TestAnExecutorThatRunsThroughARestoreTellsNothingMore(t *testing.T) {
 			restore()
 			goOn(w, last, lost)
 			w.announceStarts(w.Network.Sequencers().Size())
-			w.Run(10 * time.Millisecond)
-			w.heard = nil
-			for range 100 {
-				w.gateway(1).Send(&wire.AskRoots{Limit: 1}, w.Network.Executors(1).Nodes...)
-				w.Run(100 * time.Millisecond)
-			}
-			require.Zero(t, len(w.heard), "they tell of slots that the log lacks")
+			w.Run(10 * time.Second)
 			w.log.halted = false
 			w.Run(5 * time.Second)
 			for _, n := range w.executors() {

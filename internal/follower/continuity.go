@@ -10,57 +10,73 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Sequencers that are restored from a backup finalize a second log, with valid proofs. A node that went on in it would
-// join the state of one log to the other. So it stops at any final slot that cannot be of the log that it has read, and
-// at nothing else. The second log dates its slots later, which shows it while it is behind the node. Once it has passed
-// the node, its next slice names another one before it, but for chance. Against that chance, a follower that comes back
-// from a silence asks for the slot at which it was.
+// A recovery begins a new era, and a follower never leaves its own. Within an era there is a second log only if the
+// sequencers and the storage nodes were all started on old disks by mistake. Its proofs are valid, so a follower keeps
+// the mark of one block, and stops at any final slot that cannot be of one log with that block.
 
 // ErrSecondLog stops a node that has the proofs of two logs.
 var ErrSecondLog = errors.New("what this node has read is not of the log that the sequencers have")
 
 const (
-	// A slot that would prove the log is asked for often while the node waits for it, and seldom once it goes on without.
+	// A marked block is asked for often while the node waits for it, and seldom once it goes on without.
 	askSoon, askLater = 250 * time.Millisecond, 10 * time.Second
-	// ProofPatience is how long a node that fits the log waits for that slot, which may be in archives that are down.
-	ProofPatience = time.Second
+	// proofPatience is how long a node that is given slots waits for that block, which may be in archives that are down.
+	proofPatience = time.Second
 )
 
-// SecondLog returns an ErrSecondLog. The remedy is what the node needs in order to follow a restored log.
+// SecondLog returns an ErrSecondLog. The remedy is what the node needs in order to follow the sequencers' log.
 func SecondLog(sign, remedy string) error {
-	return fmt.Errorf("%w: %s; unless they were restored from a backup on purpose, "+
-		"stop them all, and only then start them on their own disks; to give up what came after a backup, %s", ErrSecondLog, sign, remedy)
+	return fmt.Errorf("%w: %s; they have been started on old disks, so stop them all, and start them on their own disks "+
+		"or run \"harborline recover\"; to follow their log as it is, %s", ErrSecondLog, sign, remedy)
 }
 
-// Mark tells a slot from that of the same number in a second log. The zero value is of no slot, and fits any log.
+// Mark names a block. The zero value is of none, and fits any log.
 type Mark struct {
-	Slot      wire.Slot
+	Slot  wire.Slot
+	Block sig.Hash // zero in a mark that an earlier release has stored
+	// These show a second log even while it lacks the block's slot, or cannot read it.
 	Time      wire.Time
 	LastSlice wire.Slot // the topic's last that is not empty, up to Slot
 }
 
-// MarkOf returns the mark of a slice's slot.
+// MarkOf returns the mark of a slice's block.
 func MarkOf(p *wire.ProvenSlice) Mark {
+	m := Mark{Slot: p.Header.Slot, Block: p.Header.Hash(), Time: p.Header.Time, LastSlice: p.Header.Slot}
 	if p.Slice.Empty() {
-		return Mark{p.Header.Slot, p.Header.Time, p.Slice.Prev}
+		m.LastSlice = p.Slice.Prev
 	}
-	return Mark{p.Header.Slot, p.Header.Time, p.Header.Slot}
+	return m
 }
 
-// excludes reports whether a slice cannot be of the marked log.
-func (m Mark) excludes(p *wire.ProvenSlice) bool {
+// excludes reports whether a slice cannot be of the marked block's log.
+func (m *Mark) excludes(p *wire.ProvenSlice) bool {
 	h := &p.Header
+	if block, named := m.blockIn(h); named {
+		return block != m.Block
+	}
 	return m.Slot != 0 && ((h.Slot <= m.Slot && h.Time > m.Time) || (h.Slot >= m.Slot && h.Time < m.Time) ||
 		(h.Slot > m.Slot && p.Slice.Prev <= m.Slot && p.Slice.Prev != m.LastSlice))
+}
+
+// blockIn returns the hash that a header gives for the marked slot, if the two can be compared.
+func (m *Mark) blockIn(h *wire.BlockHeader) (block sig.Hash, named bool) {
+	switch {
+	case m.Block == sig.Hash{}:
+	case h.Slot == m.Slot:
+		return h.Hash(), true
+	case h.Slot == m.Slot+1:
+		return h.Parent, true
+	}
+	return block, false
 }
 
 type continuity struct {
 	mark Mark // of the head, or zero
 
-	wanted   Mark // an earlier mark that the log has yet to show, or zero
+	wanted   Mark // one that the log has yet to show, or zero
 	doubted  bool
-	fitAt    time.Time // when a slot past wanted was delivered, or zero
-	shownAt  time.Time // when a sequencer last showed a marked slot
+	fitAt    time.Time // of the first delivery that wanted did not exclude, or zero
+	shownAt  time.Time // when a sequencer last showed a marked block
 	asked    wire.Slot
 	askTimer node.Timer
 }
@@ -69,24 +85,17 @@ type continuity struct {
 func (f *Follower) Mark() Mark { return f.mark }
 
 // Doubted reports whether the log has yet to show that it is the one that was read. Slices are delivered all the same,
-// but nothing may be told or stored that joins them to the earlier ones. A doubt ends about ProofPatience after a delivery, if not before.
+// but nothing may be told or stored that joins them to the earlier ones. A doubt ends about a second after a delivery, if not before.
 func (f *Follower) Doubted() bool { return f.doubted }
 
-// Recheck doubts the log, until a sequencer shows the present head or a later slot fits it.
-func (f *Follower) Recheck() {
-	if f.doubt() {
-		f.Wake(f.head + 1)
-	}
-}
-
-func (f *Follower) doubt() (isNew bool) {
-	if f.doubted || f.mark.Slot == 0 {
-		return false
+// Require doubts the log until a sequencer shows the marked block, which may lie past Head.
+func (f *Follower) Require(m Mark) {
+	if f.doubted || m.Slot == 0 {
+		return
 	}
 	f.endDoubt()
-	f.wanted, f.doubted, f.asked = f.mark, true, f.mark.Slot
+	f.wanted, f.doubted, f.asked = m, true, m.Slot
 	f.seekProof()
-	return true
 }
 
 func (f *Follower) endDoubt() {
@@ -98,7 +107,7 @@ func (f *Follower) endDoubt() {
 
 func (f *Follower) seekProof() {
 	pause := askSoon
-	if !f.fitAt.IsZero() && (!f.doubted || f.cfg.Now().Sub(f.fitAt).Abs() >= ProofPatience) {
+	if !f.fitAt.IsZero() && (!f.doubted || f.cfg.Now().Sub(f.fitAt).Abs() >= proofPatience) {
 		f.doubted, pause = false, askLater
 	}
 	f.ask(f.wanted.Slot, f.cfg.Network.Sequencers().Nodes...)
@@ -134,46 +143,38 @@ func (f *Follower) Found(from wire.NodeID, p *wire.ProvenSlice) (asked bool) {
 
 // stopsAt stops the node if a slice proves a second log.
 func (f *Follower) stopsAt(p *wire.ProvenSlice) bool {
-	h, remedy := &p.Header, f.opts.Remedy
-	sign := "their slot %d cannot be of one log with its own"
-	switch {
-	case f.cfg.Network.Excludes(h):
+	sign, remedy := "their slot %d cannot be of one log with its own", f.opts.Remedy
+	if f.cfg.Network.Contradicts(&p.Header) {
 		sign = "their slot %d lacks a change of the registry that it knows"
-		remedy = wire.ForgetChanges + ", and " + remedy
-	case !f.mark.excludes(p) && !f.wanted.excludes(p) && !f.forks(h):
+		remedy = "remove its file named " + wire.RegistryFile + ", and " + remedy
+	} else if !f.mark.excludes(p) && !f.wanted.excludes(p) {
 		return false
 	}
 	if !f.proven(p) {
 		return false
 	}
-	f.cfg.Stop(SecondLog(fmt.Sprintf(sign, h.Slot), remedy))
+	f.cfg.Stop(SecondLog(fmt.Sprintf(sign, p.Header.Slot), remedy))
 	return true
 }
 
-// forks reports whether a header is neither the last one delivered nor its child, though it has the slot of one.
-func (f *Follower) forks(h *wire.BlockHeader) bool {
-	return f.headHash != sig.Hash{} &&
-		((h.Slot == f.head && h.Hash() != f.headHash) || (h.Slot == f.head+1 && h.Parent != f.headHash))
-}
-
-// link takes a slice that is about to become the head.
+// link takes a slice that is about to become the head. If that skips slots after a start or a silence, only the head's own
+// block can show that the log is still the same.
 func (f *Follower) link(p *wire.ProvenSlice, now time.Time) {
 	usual := probeEvery + idlePatience
 	if f.opts.Topic != wire.Overview {
 		usual = probeChainEvery + idlePatience
 	}
-	switch isFirst := f.headHash == (sig.Hash{}); {
-	case !isFirst && p.Header.Slot == f.head+1:
-		if f.wanted == f.mark {
-			f.endDoubt()
-		}
-	case isFirst && f.mark == f.opts.Mark,
-		f.probed && p.Header.Time.Std().Sub(f.mark.Time.Std()) > usual && now.Sub(f.shownAt).Abs() > usual:
-		f.doubt()
+	if _, shown := f.wanted.blockIn(&p.Header); shown {
+		f.endDoubt()
+	}
+	_, follows := f.mark.blockIn(&p.Header)
+	afterStart := f.time == 0 && f.mark == f.opts.Mark
+	afterSilence := f.probed && p.Header.Time.Std().Sub(f.mark.Time.Std()) > usual && now.Sub(f.shownAt).Abs() > usual
+	if !follows && (afterStart || afterSilence) {
+		f.Require(f.mark)
 	}
 	if f.doubted && f.fitAt.IsZero() {
 		f.fitAt = now
 	}
 	f.mark = MarkOf(p)
-	f.cfg.Network.NoteSlot(&p.Header)
 }

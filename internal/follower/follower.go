@@ -48,7 +48,7 @@ type Options struct {
 	Topic wire.ChainID
 	After wire.Slot // the caller has everything up to this slot
 	Mark  Mark      // of After, if the caller has it
-	// Remedy tells the operator what the node needs in order to follow a log that was restored from a backup.
+	// Remedy tells the operator what the node needs in order to follow a second log.
 	Remedy string
 	// EverySlot asks for news of each slot, also if its slice is empty.
 	EverySlot bool
@@ -179,7 +179,7 @@ func (f *Follower) Pause(paused bool) {
 func (f *Follower) Skip(after wire.Slot) {
 	f.withdraw(0)
 	f.endDoubt()
-	f.head, f.time, f.headHash, f.mark, f.currency = after, 0, sig.Hash{}, Mark{}, currency{}
+	f.head, f.time, f.mark, f.currency = after, 0, Mark{}, currency{}
 	f.subscribe()
 }
 

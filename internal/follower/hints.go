@@ -25,7 +25,6 @@ const (
 
 type hints struct {
 	ahead    bool
-	headHash sig.Hash   // zero before the first delivery
 	shown    []sig.Hash // of the slots that follow the head
 	drops    int
 	brokenAt wire.Slot // one past the head at which the chain was last asked for anew
@@ -71,7 +70,7 @@ func (f *Follower) ReceiveProposed(from wire.NodeID, m *wire.ProposedSlice) {
 // links reports whether a block with this parent may stand at a position in shown.
 func (f *Follower) links(at int, parent sig.Hash) bool {
 	if at == 0 {
-		return parent == f.headHash && parent != sig.Hash{}
+		return parent == f.mark.Block && parent != sig.Hash{}
 	}
 	return at <= len(f.shown) && parent == f.shown[at-1]
 }
@@ -84,11 +83,10 @@ func (f *Follower) withdraw(keep int) {
 	}
 }
 
-// settleHints compares the hints with a final header, before that becomes the head.
+// settleHints compares the hints with a final header that has been marked, before that becomes the head.
 func (f *Follower) settleHints(h *wire.BlockHeader) {
-	f.headHash = h.Hash()
 	count := int(min(h.Slot-f.head, MaxShown+1))
-	if count > len(f.shown) || f.shown[count-1] != f.headHash {
+	if count > len(f.shown) || f.shown[count-1] != f.mark.Block {
 		f.withdraw(0)
 		return
 	}

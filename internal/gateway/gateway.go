@@ -17,6 +17,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -84,8 +85,7 @@ func New(cfg node.Config) (*Gateway, error) {
 		return nil, fmt.Errorf("%s is not a gateway's seat", cfg.Network.Name(cfg.Self))
 	}
 	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), nextSeek: cfg.Now()}
-	cfg.Env = joinTeller{cfg.Env, g}
-	g.view.Interval = g.net.Params.SlotInterval()
+	g.view.Interval, g.view.OrdersFrom = g.net.Params.SlotInterval(), g.net.OrdersFrom()
 	g.verifier = quorum.NewVerifier(cfg.Env)
 	g.history = recent.New(cfg.Now)
 	g.queries = query.New(cfg, &g.view, g.verifier, g.metrics.refused)
@@ -118,9 +118,6 @@ func (g *Gateway) NoteRegistry() {
 // Receive implements node.Core. Each part picks its own messages.
 func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 	g.admins.Receive(from, m)
-	if started, ok := m.(*wire.Started); ok {
-		g.batcher.NoteStart(from, started)
-	}
 	if !g.view.Joined {
 		if found, ok := m.(*wire.FoundSlice); ok && from.Role == wire.RoleSequencer {
 			g.join(from.Index, &found.ProvenSlice)
@@ -178,9 +175,18 @@ func (g *Gateway) noteCurrency(now time.Time) {
 func (g *Gateway) Status(done func(*Status)) Cancel {
 	return g.admins.Status(func(shared *Status) {
 		status := *shared
-		status.Closed = g.closed(g.cfg.Now())
+		status.Closed = cmp.Or(g.closed(g.cfg.Now()), g.view.Waiting())
 		done(&status)
 	})
+}
+
+// Respond implements node.Respondent.
+func (g *Gateway) Respond(question wire.Message, answer func(wire.Message)) {
+	if _, ok := question.(*wire.AskLogState); !ok {
+		answer(nil)
+		return
+	}
+	answer(&wire.LogState{Era: g.net.Era(), Clock: wire.TimeOf(g.cfg.Now()), Slot: g.view.Header.Slot, Time: g.view.Header.Time})
 }
 
 // Ready implements node.Core.

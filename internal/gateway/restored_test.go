@@ -1,8 +1,6 @@
 package gateway_test
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +9,6 @@ import (
 
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -54,135 +51,6 @@ func TestAGatewayThatIsLeftRunningThroughARestoreStops(t *testing.T) {
 			w.Run(time.Second)
 			w.commits(5*time.Second, w.send(add(1)))
 			w.requireTotal(0, 1, 2)
-		})
-	}
-}
-
-func TestARestoredLogOrdersNoBatchWhoseShardsWereLost(t *testing.T) {
-	for name, c := range map[string]struct{ down, deaf time.Duration }{
-		"at once":                         {},
-		"after a pause":                   {down: 2 * time.Second},
-		"the gateway misses their starts": {down: 2 * time.Second, deaf: time.Second},
-		"the log passes the gateway":      {down: 2 * time.Second, deaf: 10 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			restore := w.backUp()
-			w.Run(time.Second)
-			w.isolate(w.Network.Sequencers(), true)
-			w.send(add(1))
-			w.Run(c.down + 30*time.Millisecond)
-			w.isolate(w.Network.Sequencers(), false)
-			heardAt := w.Elapsed() + c.deaf
-			w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
-				if to.ID.Role == wire.RoleGateway && w.Elapsed() < heardAt {
-					return nil
-				}
-				return m
-			}
-			restore(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor)
-			w.Run(c.deaf + 4*time.Second)
-			require.ErrorIs(t, w.gatewayNode(0).Err, follower.ErrSecondLog)
-			require.NoError(t, w.gatewayNode(0).Start())
-			w.Run(time.Second)
-			w.commits(5*time.Second, w.send(add(1)))
-			w.requireTotal(0, 1, 1)
-		})
-	}
-}
-
-func TestACertificateFromBeforeARestoreStallsNoChain(t *testing.T) {
-	for name, lose := range map[string]func(w *world, restore func()){
-		"its gateway was frozen, and wakes to lost slots": func(w *world, restore func()) {
-			w.gatewayNode(0).Pause()
-			w.Run(time.Second)
-			w.gatewayNode(0).Isolated = true // a frozen process takes no new link
-			restore()
-			w.Run(time.Second)
-			w.gatewayNode(0).Isolated = false
-			w.gatewayNode(0).Resume()
-		},
-		"its gateway has read no lost slot": func(_ *world, restore func()) { restore() },
-	} {
-		for _, late := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", a copy arrives late: ", late), func(t *testing.T) {
-				w := newWorld(t)
-				restore := w.backUp()
-				var held wire.Message
-				w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
-					if _, is := m.(*wire.Certificate); is {
-						held = m
-						return nil
-					}
-					return m
-				}
-				w.send(add(1))
-				require.True(t, w.RunUntil(time.Second, func() bool { return held != nil }))
-				lose(w, func() {
-					w.Filter = nil
-					restore(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor)
-					if late {
-						w.gatewayNode(0).Send(held, w.Network.Sequencers().Nodes...)
-					}
-				})
-				w.Run(4 * time.Second)
-				w.gatewayNode(0).Kill()
-				require.NoError(t, w.gatewayNode(0).Start())
-				w.Run(time.Second)
-				w.commits(5*time.Second, w.send(add(1)))
-			})
-		}
-	}
-}
-
-func TestALyingGatewayHasNoBatchOrderedWhoseShardsARestoreHasLost(t *testing.T) {
-	for name, lies := range map[string]bool{"it names the old starts": false, "it names the new starts": true} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			restore, liar := w.backUp(), w.gatewayNode(0)
-			var held *wire.Certificate
-			w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
-				if certificate, is := m.(*wire.Certificate); is {
-					held = certificate
-					return nil
-				}
-				return m
-			}
-			w.send(add(1))
-			require.True(t, w.RunUntil(time.Second, func() bool { return held != nil }))
-			ordered := false
-			w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
-				switch m := m.(type) {
-				case *wire.Store:
-					if m.Header.Lane == held.Header.Lane { // it does not store the batch again
-						return nil
-					}
-				case *wire.Started:
-					if lies {
-						held.Starts[from.ID.Index] = m.Start
-					}
-				case *wire.ProvenSlice:
-					ordered = ordered || slices.ContainsFunc(m.Slice.Batches, func(b wire.OrderedBatch) bool { return b.Root == held.Header.Root() })
-				}
-				return m
-			}
-			restore(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor, wire.RoleGateway)
-			w.Run(time.Second)
-			liar.Send(held, w.Network.Sequencers().Nodes...)
-			w.Run(time.Second)
-			later := w.submit(1, w.sign(time.Minute, add(1)))
-			if !ordered {
-				w.commits(5*time.Second, later)
-			}
-			if !lies {
-				require.False(t, ordered)
-				return
-			}
-			var broken error
-			if w.Run(20 * time.Second); later.last().Stage != gateway.Final {
-				broken = errors.New("the batch was ordered on the receipts of lost disks, and its chain waits for the shards")
-			}
-			knownbug.Shows(t, broken)
 		})
 	}
 }
@@ -241,24 +109,6 @@ func TestANodeThatKnowsALostChangeOfTheRegistryStops(t *testing.T) {
 	require.NoError(t, w.gatewayNode(1).Err)
 }
 
-// loseACommit takes the log back to before a commit, while no sequencer reaches the nodes of the roles that run on.
-func (w *world) loseACommit(runOn ...wire.Role) *wire.Submission {
-	restore, s := w.backUp(), w.sign(time.Minute, add(1))
-	w.commits(time.Second, w.submit(0, s))
-	w.Run(4 * time.Second)
-	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if from.ID.Role == wire.RoleSequencer && slices.Contains(runOn, to.ID.Role) {
-			return nil
-		}
-		return m
-	}
-	restore(slices.DeleteFunc([]wire.Role{wire.RoleSequencer, wire.RoleStorage, wire.RoleGateway}, func(r wire.Role) bool {
-		return slices.Contains(runOn, r)
-	})...)
-	w.Run(2 * time.Second)
-	return s
-}
-
 func (w *world) findsOutcome(s *wire.Submission) bool {
 	reply, _ := ask(w, 0, func(g *gateway.Gateway, done func(*gateway.LookupReply, *refusal.Error)) {
 		g.Lookup("", s.Header.ID(), 1, done)
@@ -266,18 +116,7 @@ func (w *world) findsOutcome(s *wire.Submission) bool {
 	return reply != nil && reply.Outcome != nil
 }
 
-func TestExecutorsThatAreCutOffThroughARestoreTellANewGatewayNothing(t *testing.T) {
-	w := newWorld(t)
-	s := w.loseACommit(wire.RoleExecutor)
-	_, no := w.read(0, gateway.ReadRequest{}, 1)
-	require.NotNil(t, no)
-	require.False(t, w.findsOutcome(s))
-	resent := w.submit(0, s)
-	w.Run(5 * time.Second)
-	require.NotEqual(t, gateway.Final, resent.last().Stage)
-}
-
-func TestExecutorsThatAreCutOffAnswerAGatewayThatJoinedBefore(t *testing.T) {
+func TestExecutorsAnswerLookupsWhileTheSequencersAreCutOff(t *testing.T) {
 	w := newWorld(t)
 	s := w.sign(time.Minute, add(1))
 	w.commits(time.Second, w.submit(0, s))
@@ -287,17 +126,8 @@ func TestExecutorsThatAreCutOffAnswerAGatewayThatJoinedBefore(t *testing.T) {
 	w.awaitReady()
 	began := w.Elapsed()
 	require.True(t, w.findsOutcome(s))
-	require.Less(t, w.Elapsed()-began, 20*time.Millisecond, "idle executors ask for the slot that they lack")
+	require.Less(t, w.Elapsed()-began, 20*time.Millisecond)
 	w.isolate(w.Network.Sequencers(), true)
 	w.Run(time.Minute)
 	require.True(t, w.findsOutcome(s))
-}
-
-func TestAGatewayThatIsCutOffWithItsExecutorsTellsNoLostOutcome(t *testing.T) {
-	w := newWorld(t)
-	var broken error
-	if w.findsOutcome(w.loseACommit(wire.RoleExecutor, wire.RoleGateway)) {
-		broken = errors.New("to them the restore looks like sequencers that are down, and lookups go on")
-	}
-	knownbug.Shows(t, broken)
 }

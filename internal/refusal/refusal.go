@@ -31,6 +31,8 @@ const (
 	SlotTooOld     Code = "slot_too_old"    // the executors no longer keep that slot's state
 	ChangeRefused  Code = "change_refused"  // the registry does not allow the change
 	ChainSuspended Code = "chain_suspended" // by the admins
+	RolledBack     Code = "rolled_back"     // the cursor lies past slots that a recovery has lost
+	OtherLog       Code = "other_log"       // the cursor is not of this log
 	// OutcomeUnknown says that a submission's call ended before its answer came, or that it has expired and executors
 	// lack the history that says whether it ran.
 	OutcomeUnknown Code = "outcome_unknown"
@@ -52,8 +54,9 @@ const (
 type Error struct {
 	Code       Code
 	Message    string
-	Chain      string        // the name of the chain that it is about, if any
-	RetryAfter time.Duration // positive if the same request may succeed later; callers add their own jitter
+	Chain      string         // the name of the chain that it is about, if any
+	RetryAfter time.Duration  // positive if the same request may succeed later; callers add their own jitter
+	Rollback   *wire.Rollback // with RolledBack
 }
 
 // New returns a refusal that is not worth a retry.

@@ -35,7 +35,7 @@ func (c *cluster) plan(lossless bool, survivors []*sim.Node, gone ...*sim.Node) 
 		}
 	}
 	era := wire.Era{Kept: *best.Tip, Time: wire.TimeOf(c.Now()), Lossless: lossless}
-	if !lossless {
+	if era.Unwitnessed = len(survivors) <= c.Network.Sequencers().Faults(); !lossless {
 		era.LostUntil = era.Time
 	}
 	for _, n := range gone {

@@ -254,7 +254,7 @@ func (g *gateway) send() {
 
 func (g *gateway) Receive(from wire.NodeID, m wire.Message) {
 	switch m.(type) {
-	case *wire.ProvenSlice, *wire.Clock, *wire.Unfollow, *wire.Started: // these come unasked
+	case *wire.ProvenSlice, *wire.Clock, *wire.Unfollow: // these come unasked
 	default:
 		g.answers = append(g.answers, m)
 	}

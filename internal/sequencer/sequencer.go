@@ -37,8 +37,6 @@ const signatureCost = 20 * time.Microsecond
 const reserveBytes = 64 << 20
 
 type sequencer struct {
-	started wire.Started
-
 	cfg      node.Config
 	metrics  *metrics
 	journal  *journal
@@ -133,8 +131,6 @@ func Start(cfg node.Config) (node.Core, error) {
 	if s.hasRenounced() {
 		s.stopVoting(func() {})
 	}
-	s.started.Start = cfg.Rand().Uint64()
-	cfg.Send(&s.started, cfg.Network.Gateways().Nodes...)
 	if !newDisk {
 		isPeer := func(id wire.NodeID) bool { return id.Role == wire.RoleSequencer }
 		cfg.Send(&wire.Unfollow{}, slices.DeleteFunc(slices.Clone(cfg.Network.Nodes()), isPeer)...)
@@ -193,7 +189,7 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Certificate:
-		s.addCertificate(from, m)
+		s.admitted(s.pool.AddCertificate(from, m))
 	case *wire.Announcement:
 		s.admitted(s.pool.Announce(from, &m.BatchHeader))
 	case *wire.Receipt:
@@ -216,9 +212,6 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Unfollow:
 		s.feed.unfollow(from)
 	case *wire.AskSlice:
-		if m.Slot == 0 && from.Role == wire.RoleGateway {
-			s.cfg.Send(&s.started, from)
-		}
 		if m.Slot != 0 || s.serves() {
 			s.feed.findSlice(from, m)
 		}
@@ -253,16 +246,6 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 	default:
 		s.engine.Receive(from, m)
 	}
-}
-
-// addCertificate takes none whose receipts may be from before this start.
-func (s *sequencer) addCertificate(from wire.NodeID, c *wire.Certificate) {
-	if self := int(s.cfg.Self.Index); len(c.Starts) > 0 && (self >= len(c.Starts) || c.Starts[self] != s.started.Start) {
-		s.cfg.Send(&s.started, from)
-		return
-	}
-	c.Starts = nil // the pool does not count them
-	s.admitted(s.pool.AddCertificate(from, c))
 }
 
 func (s *sequencer) admitted(refusal error) {

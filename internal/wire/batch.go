@@ -40,9 +40,6 @@ type Certificate struct {
 	Header   BatchHeader
 	Receipts []Endorsement // of ReceiptDigest
 	MACs     []sig.MACs    // that came with each
-	// Starts has, by sequencer, the Started that the gateway knew when it asked for the receipts. A sequencer that has started
-	// since does not take the certificate, as storage may have been restored from a backup too. An empty list suits any.
-	Starts []uint64
 }
 
 // Root names the batch.
@@ -107,5 +104,4 @@ func (cert *Certificate) Code(c *codec.Coder) {
 	cert.Header.Code(c)
 	codec.List(c, &cert.Receipts, MaxMembers)
 	codec.List(c, &cert.MACs, MaxMembers)
-	codec.Uints(c, &cert.Starts, MaxMembers)
 }

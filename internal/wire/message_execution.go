@@ -28,24 +28,6 @@ func (p *Push) Large() bool { return p.Entries >= 16 || len(p.Section) >= 64<<10
 // TakeOver tells a standby that a primary's results or reports are missing. Gateways and executors send it.
 type TakeOver struct{}
 
-// Joined is the time of the slot from which a gateway has followed the log. An executor that knows of no slot as late may
-// have been cut off while the log was restored from a backup, so it must hear from the sequencers before it answers.
-type Joined struct{ Time Time }
-
-// Code implements codec.Value.
-func (j *Joined) Code(c *codec.Coder) { codec.Uint(c, &j.Time) }
-
-// AsksOfThePast reports whether Joined goes ahead of a message. A read needs none, since it states its slot's time.
-func AsksOfThePast(m Message) bool {
-	switch m := m.(type) {
-	case *AskOutcomes, *AskSpan, *AskListing:
-		return true
-	case *AskRoots:
-		return m.Limit > 0
-	}
-	return false
-}
-
 // IDsFull tells gateways that an executor has memory only for further ids that expire within ShortLife. It holds for IDsFullFor.
 type IDsFull struct{}
 

@@ -36,10 +36,6 @@ type ProposedSlice struct{ ProvenSlice }
 // Unfollow ends the sender's subscription. A sequencer sends it when it starts, to end any from before.
 type Unfollow struct{}
 
-// Started tells a gateway the number that a sequencer drew at its start. It is sent then, to a gateway that asks for the
-// newest slot, and in answer to a Certificate with another number.
-type Started struct{ Start uint64 }
-
 // Hurry says that the sender waits for a slot by its number, as for a deadline, and that slots come at the idle pace.
 // From a sequencer to an executor, it says that the log waits for the chain's report.
 type Hurry struct{}
@@ -92,9 +88,6 @@ func (*Unfollow) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
 func (*Hurry) Code(*codec.Coder) {}
-
-// Code implements codec.Value.
-func (s *Started) Code(c *codec.Coder) { codec.Uint(c, &s.Start) }
 
 // Code implements codec.Value.
 func (k *Clock) Code(c *codec.Coder) { codec.Uint(c, &k.Time) }

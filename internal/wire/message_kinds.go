@@ -13,7 +13,7 @@ var constructors, kindOf = index(
 	conversation{1, 19, kinds{
 		1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice], 6: of[AskTip], 7: of[Tip],
 		8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange], 11: of[AskSlices], 12: of[FoundSlices],
-		13: of[ProposedSlice], 14: of[Started], 17: of[Clock], 18: of[Announcement], 19: of[Hurry],
+		13: of[ProposedSlice], 17: of[Clock], 18: of[Announcement], 19: of[Hurry],
 	}},
 	// Storage nodes and their users.
 	conversation{20, 34, kinds{
@@ -22,7 +22,7 @@ var constructors, kindOf = index(
 	}},
 	// Gateways and executors.
 	conversation{35, 59, kinds{
-		35: of[IDsFull], 36: of[Joined], 37: of[AskVersions], 38: of[Versions], 39: of[TakeOver], 40: of[Push],
+		35: of[IDsFull], 37: of[AskVersions], 38: of[Versions], 39: of[TakeOver], 40: of[Push],
 		41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved], 44: of[AskReads], 45: of[Answers], 46: of[AskRoots],
 		47: of[Roots],
 	}},

@@ -34,8 +34,11 @@ type Era struct {
 	Kept LogEnd `json:"-"`
 	// Time is when it was planned. Whoever knows of two eras goes by the later.
 	Time Time `json:"time"`
-	// Lossless says that no slot past Kept was final, or can become so. More sequencers than may lie vouch for that.
+	// Lossless says that no slot past Kept was final, or can become so.
 	Lossless bool `json:"lossless"`
+	// Unwitnessed says that too few sequencers are left to sign. The era then begins on the admins' word alone, and clients
+	// must be given it by hand. Any other era needs the renunciations of more sequencers than may lie.
+	Unwitnessed bool `json:"unwitnessed"`
 	// LostUntil is the latest time that a slot may have had which this recovery or an earlier one has lost, or zero.
 	LostUntil Time `json:"lost_until"`
 	// Dropped are the known eras that Kept does not lead through, as when one backup is restored twice.
@@ -107,6 +110,8 @@ func (r *roster) checkEra(e *Era) error {
 		return errors.New("the sequencers have changed as often as they can")
 	case e.Time <= last.Time || e.LostUntil < last.LostUntil:
 		return errors.New("it is dated before the era that it ends")
+	case e.Lossless && e.Unwitnessed:
+		return errors.New("only the sequencers can confirm that nothing is lost")
 	case !e.Lossless && e.LostUntil < e.Kept.Last().Time:
 		return errors.New("the lost slots cannot be older than the last one that is kept")
 	case len(e.Changes) > MaxEraChanges || len(codec.Encode(e)) > MaxEraBytes:
@@ -263,6 +268,7 @@ func (e *Era) Code(c *codec.Coder) {
 	e.Kept.Code(c)
 	codec.Uint(c, &e.Time)
 	c.Bool(&e.Lossless)
+	c.Bool(&e.Unwitnessed)
 	codec.Uint(c, &e.LostUntil)
 	codec.Each(c, &e.Dropped, maxDropped, func(c *codec.Coder, d *DroppedEra) {
 		d.Name.Code(c)

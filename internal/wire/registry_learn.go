@@ -109,7 +109,7 @@ func (n *Network) enter(era *Era, p *ProvenRegistry, as learner) error {
 	var approvals []Approval
 	for _, e := range learnt.erasApartFrom(known) {
 		consent := learnt.Amendments()[e.Kept.Last().Registry.Changes].Consent
-		if as.client && !as.fromFile && !consent.Witnessed(n) {
+		if as.client && !as.fromFile && e.Unwitnessed {
 			return ErrUnwitnessed
 		}
 		approvals = append(approvals, consent.Approvals...)
@@ -194,7 +194,7 @@ func (n *Network) learnEra(a Amendment, before []Amendment, as learner) error {
 	if err := cmp.Or(n.checkApproved(era, a.Consent.Approvals), n.checkRenunciations(era, a.Consent.Renunciations)); err != nil {
 		return err
 	}
-	if era.Lossless && !a.Consent.Witnessed(n) {
+	if !era.Unwitnessed && !a.Consent.Witnessed(n) {
 		return fmt.Errorf("%w: the recovery needs %d of the sequencers, and has %d",
 			ErrApproval, n.Sequencers().Faults()+1, len(a.Consent.Renunciations))
 	}
@@ -225,18 +225,6 @@ func (r *roster) leadTo(h *BlockHeader, list []Amendment, as learner) (*roster, 
 	return next, nil
 }
 
-// Excludes reports whether a header cannot be of the log whose registry n has learnt.
-func (n *Network) Excludes(h *BlockHeader) bool {
-	r := n.roster.Load()
-	return r.proof != nil && h.Registry != r.ref &&
-		(h.Registry.Changes == r.ref.Changes || (h.Registry.Changes < r.ref.Changes && h.Time > r.proof.Header.Time))
-}
-
-// NoteSlot takes the header of the last final slot that n's holder has read.
-func (n *Network) NoteSlot(h *BlockHeader) {
-	n.read.Store(&BlockHeader{Time: h.Time, Registry: h.Registry})
-}
-
 // Contradicts reports whether a header comes after n's last amendment, and yet does not commit to it.
 func (n *Network) Contradicts(h *BlockHeader) bool {
 	r := n.roster.Load()
@@ -264,10 +252,6 @@ func (n *Network) Prove(known uint32) *ProvenRegistry {
 
 // RegistryFile is the name of a file that holds what Saved returns.
 const RegistryFile = "registry"
-
-// ForgetChanges tells an operator how nodes unlearn the changes that a restore has lost.
-const ForgetChanges = "stop all nodes, replace every file named " + RegistryFile + ", also in sequencers' data folders, " +
-	"with one from the backup, or remove them if that has none"
 
 const savedVersion = 1
 

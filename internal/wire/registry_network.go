@@ -28,7 +28,6 @@ type Network struct {
 	Params  Params
 
 	roster atomic.Pointer[roster]
-	read   atomic.Pointer[BlockHeader] // the time and registry of the last slot that NoteSlot took; a copy has none
 }
 
 var chainName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`)

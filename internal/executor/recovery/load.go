@@ -12,6 +12,7 @@ import (
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -32,6 +33,24 @@ func OwnerOf(network *wire.Network, chain wire.ChainID) sig.Hash {
 func refused(err error) bool {
 	_, system := errors.AsType[syscall.Errno](err)
 	return system && !disklog.IsDamage(disklog.Explain(err))
+}
+
+// rewindStores leaves no checkpoint of a slot past kept. It empties a damaged store, which a later start might load.
+func rewindStores(cfg node.Config, kept wire.Slot) error {
+	if kept == run.AllKept {
+		return nil
+	}
+	for _, name := range []string{storeName, asideName, replayName} {
+		dir := cfg.FS.PathJoin(cfg.Dir, name)
+		err := checkpoint.Rewind(cfg.FS, dir, OwnerOf(cfg.Network, cfg.Self.Chain), kept)
+		if err != nil && !refused(err) && !errors.Is(err, checkpoint.ErrForeign) {
+			err = checkpoint.Clear(cfg.FS, dir)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // load reads the disk, in the first Work.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -36,7 +38,7 @@ type past struct {
 
 // openPast belongs in a Work. It takes over the records of a series that has any.
 func openPast(
-	cfg node.Config, owner sig.Hash, saved *checkpoint.Series, loaded history.Mark, rebuilds prometheus.Counter,
+	cfg node.Config, owner sig.Hash, saved *checkpoint.Series, loaded history.Mark, kept wire.Slot, rebuilds prometheus.Counter,
 ) (p *past, err error) {
 	p = &past{cfg: cfg, rebuilds: rebuilds}
 	index := cfg.FS.PathJoin(cfg.Dir, historyIndexName)
@@ -48,6 +50,9 @@ func openPast(
 		return nil, err
 	}
 	p.note(err)
+	if err = p.store.Rewind(kept); err != nil {
+		return nil, errors.Join(fmt.Errorf("taking the chain's history back to slot %d: %w", kept, err), p.store.Close())
+	}
 	// The next checkpoint deletes those records. Damaged ones are a gap, and are filled like any other.
 	if err = saved.MoveRecords(p.store); refused(err) || disklog.IsShortage(err) || errors.Is(err, disklog.ErrFailed) {
 		return nil, errors.Join(err, p.store.Close())

@@ -50,14 +50,17 @@ type Keeper struct {
 	offers   []offer // by seat
 }
 
-// Open reads the disk, so it belongs in a Work. It returns the replica to go on from.
-func Open(cfg node.Config, origin replica.Origin, program replica.Program) (*Keeper, *replica.Replica, error) {
+// Open reads the disk, so it belongs in a Work. It durably forgets the slots past kept, and returns the replica to go on from.
+func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept wire.Slot) (*Keeper, *replica.Replica, error) {
+	if err := rewindStores(cfg, kept); err != nil {
+		return nil, nil, err
+	}
 	m := newMetrics(cfg.Metrics)
 	loaded, saved, err := load(cfg, origin, m)
 	if err != nil {
 		return nil, nil, err
 	}
-	past, err := openPast(cfg, OwnerOf(cfg.Network, cfg.Self.Chain), saved, loaded.Last, m.rebuilds)
+	past, err := openPast(cfg, OwnerOf(cfg.Network, cfg.Self.Chain), saved, loaded.Last, kept, m.rebuilds)
 	if err != nil {
 		return nil, nil, err
 	}

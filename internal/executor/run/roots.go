@@ -156,17 +156,17 @@ func (r *roots) slotsUpTo(slot wire.Slot) int {
 	return sort.Search(len(r.slots), func(i int) bool { return r.slots[i].Slot > slot })
 }
 
-func (r *Runner) isNoted(s *Slot) bool { return s.Slot <= max(r.roots.noted, r.witness.slot) }
+func (r *Runner) isNoted(s *Slot) bool { return s.Slot <= max(r.roots.noted, r.witness.Slot()) }
 
 // Stalled reports whether answers have been waiting for the disk for too long.
 func (r *Runner) Stalled() bool { return r.roots.stall.Stalled(r.cfg) }
 
 func (r *Runner) startNote(s *Slot) {
 	var err error
-	slot, digest := s.Slot, s.Digest
+	note := answered{s.Slot, s.Digest, r.witness.newest}
 	r.roots.noting = true
 	r.roots.stall.Begin(r.cfg)
-	r.cfg.Work(func() { err = r.witness.note(slot, digest) }, func() {
+	r.cfg.Work(func() { err = r.witness.note(note) }, func() {
 		if disklog.IsShortage(err) {
 			r.cfg.Log.Warn("the note of what is answered cannot be written; trying again", "error", err)
 			r.cfg.After(noteAgainAfter, func() { r.roots.noting = false })
@@ -175,7 +175,7 @@ func (r *Runner) startNote(s *Slot) {
 			r.cfg.Stop(fmt.Errorf("writing the chain's store: %w", err))
 			return
 		}
-		r.roots.noted, r.roots.noting = slot, false
+		r.roots.noted, r.roots.noting = note.Slot, false
 		r.roots.stall.End()
 		r.finishReady()
 	})

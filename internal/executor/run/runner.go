@@ -149,7 +149,7 @@ func (r *Runner) Behind() bool {
 func (r *Runner) Replaying() bool { return r.clock.beforeStart(r.time) }
 
 // OwesWitness reports whether the replay has yet to reach what an earlier process had answered for.
-func (r *Runner) OwesWitness() bool { return r.run < r.witness.slot }
+func (r *Runner) OwesWitness() bool { return r.run < r.witness.Slot() }
 
 // Run runs the slots that are ready. If it stops only to let other events in, it asks for a turn at once. It leaves the
 // runner Busy if it has come to a large slot.
@@ -216,7 +216,7 @@ func (r *Runner) pop() {
 
 // moveTo advances the run cursor to a slot up to which the chain has run.
 func (r *Runner) moveTo(slot wire.Slot) error {
-	if w := r.witness; r.OwesWitness() && slot >= w.slot && r.replica.Chain.Digest() != w.digest {
+	if w := r.witness; r.OwesWitness() && slot >= w.Slot() && r.replica.Chain.Digest() != w.earlier.Digest {
 		return w.mismatch()
 	}
 	r.run = max(r.run, slot)

@@ -64,8 +64,6 @@ type Batcher struct {
 	links         []storageLink              // by position in the group
 	sequencerFull [wire.MaxMembers]time.Time // when each last refused a certificate for lack of room
 
-	starts []uint64 // by sequencer. Batches share it, so it is replaced and never changed
-
 	recipients [2][]wire.NodeID // scratch
 
 	toCertify, toOrder timing.Estimate
@@ -82,7 +80,6 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, 
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &Batcher{
 		cfg: cfg, view: v, verifier: verifier, owner: owner, log: log, storing: map[sig.Hash]*batch{},
-		starts: make([]uint64, cfg.Network.Sequencers().Size()),
 		schedule: schedule{
 			every: wire.Slot(max(cfg.BatchSlots, 1)), interval: cfg.Network.Params.SlotInterval(),
 			offsets: map[uint8]time.Duration{},
@@ -166,7 +163,6 @@ func (b *Batcher) Observe(p *wire.ProvenSlice) {
 			}
 		}
 		b.startOverIfStuck(l)
-		b.storeAgainIfOutdated(l)
 		b.widenOffers(l, p.Header.Slot)
 	}
 }

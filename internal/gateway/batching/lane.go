@@ -37,9 +37,7 @@ type batch struct {
 	gone   bool // ordered, or given up
 
 	due, sealed time.Time
-	coding      bool
 	coded       *coded      // until it is certified
-	starts      []uint64    // of the sequencers, when it was dispersed
 	storedAt    []time.Time // when each storage node was last sent its shards
 	receipts    *quorum.Collector
 	macs        []sig.MACs // that came with each node's receipt
@@ -141,10 +139,9 @@ func (b *Batcher) seal(l *lane, due time.Time) {
 	b.store(sealed)
 }
 
-// store codes a batch, and then disperses it. Doing so again gives the same root.
+// store codes a batch, and then disperses it.
 func (b *Batcher) store(batch *batch) {
 	n, header, list := b.cfg.Network, batch.header, detach(batch.list)
-	header.Sections, batch.coding = nil, true
 	c := codedPool.Get().(*coded)
 	c.parts = append(c.parts[:0], make([]part, n.ChainCount()+1)...)
 	var cost time.Duration
@@ -161,7 +158,7 @@ func (b *Batcher) store(batch *batch) {
 	}
 	b.cfg.Compute(cost, func() { c.code(&header, list) }, func() {
 		if !batch.gone && header.StorageEpoch == n.StorageEpoch() {
-			batch.header, batch.coding, batch.coded = header, false, c
+			batch.header, batch.coded = header, c
 			b.disperse(batch)
 		}
 	})

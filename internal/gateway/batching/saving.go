@@ -20,7 +20,7 @@ type storageLink struct {
 
 func (b *Batcher) disperse(batch *batch) {
 	n, storage, now := b.cfg.Network, b.storage(), b.cfg.Now()
-	batch.root, batch.starts = batch.header.Root(), b.starts
+	batch.root = batch.header.Root()
 	b.storing[batch.root] = batch
 	batch.receipts = b.verifier.Collect(storage, wire.ReceiptDigest(n, batch.root),
 		func(receipts []wire.Endorsement) { b.certify(batch, receipts) })
@@ -154,7 +154,7 @@ func (b *Batcher) certify(batch *batch, receipts []wire.Endorsement) {
 		return
 	}
 	batch.certified = b.cfg.Now()
-	batch.certificate = &wire.Certificate{Header: batch.header, Receipts: receipts, Starts: batch.starts}
+	batch.certificate = &wire.Certificate{Header: batch.header, Receipts: receipts}
 	if !b.view.Wide { // far apart, the sequencers have had the MACs with the relayed receipts
 		batch.certificate.MACs = make([]sig.MACs, len(receipts))
 		for i, receipt := range receipts {

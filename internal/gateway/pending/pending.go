@@ -5,6 +5,7 @@
 package pending
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -238,7 +239,7 @@ func (t *Table) admit(f *flight, now time.Time) {
 	}
 	no := stop
 	if no == nil {
-		no = t.tooLongLived(f, now)
+		no = cmp.Or(t.tooEarlyInEra(f), t.tooLongLived(f, now))
 	}
 	if no == nil {
 		no = t.cfg.Admission.Admit(f.claims, !expired, now)
@@ -258,7 +259,19 @@ func (t *Table) admit(f *flight, now time.Time) {
 	}
 }
 
-func (t *Table) expired(f *flight) bool { return f.expiry < t.cfg.View.Header.Time }
+// tooEarlyInEra refuses a new submission while a recovered log orders none. One that a slot before the recovery may have is
+// owed its ending.
+func (t *Table) tooEarlyInEra(f *flight) *refusal.Error {
+	if no := t.cfg.View.Waiting(); no != nil && f.validFrom > t.cfg.Network.LostUntil() && f.expiry >= t.cfg.View.Header.Time {
+		return no
+	}
+	return nil
+}
+
+// expired reports whether no further slot can order a flight.
+func (t *Table) expired(f *flight) bool {
+	return f.expiry < max(t.cfg.View.Header.Time, t.cfg.View.OrdersFrom)
+}
 
 // underWay returns the flight of an id that has been ordered or is on its way to be, or nil.
 func (t *Table) underWay(id wire.ID) *flight {

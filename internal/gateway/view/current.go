@@ -38,7 +38,8 @@ func (c Current) Vouch(no *refusal.Error) *refusal.Error {
 // RestsOnTheLog reports whether a refusal is final, and yet a slot that the gateway lacks could undo it. A gateway counts
 // as current for seconds after it is cut off, so such a refusal needs the proof of a barrier.
 func RestsOnTheLog(no *refusal.Error) bool {
-	return no != nil && (no.Code == refusal.UnknownChain || no.Code == refusal.ExpiryTooFar || no.Code == refusal.ChainSuspended)
+	return no != nil && (no.Code == refusal.UnknownChain || no.Code == refusal.ExpiryTooFar || no.Code == refusal.ChainSuspended ||
+		no.Code == refusal.OtherLog)
 }
 
 // SameRegistry returns a test of whether the registry is still as it is now.

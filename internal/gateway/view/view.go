@@ -4,6 +4,7 @@ package view
 import (
 	"time"
 
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,6 +17,8 @@ type View struct {
 	// Header is that of the newest final slot, and Arrived is when that came.
 	Header  wire.BlockHeader
 	Arrived time.Time
+	// OrdersFrom is the era's time before which the log orders no batch, or zero.
+	OrdersFrom wire.Time
 	// Final is Header with its proof. What it points to never changes.
 	Final *wire.FinalHeader
 	// Interval is the time between slots under load, which busy sequencers stretch.
@@ -40,6 +43,16 @@ const readyWithin = 3 * time.Second
 // Ready reports whether the gateway has caught up with the log, and that goes on.
 func (v *View) Ready(now time.Time) bool {
 	return v.Joined && now.Sub(v.Arrived) < readyWithin && now.Sub(v.Header.Time.Std()) < readyWithin
+}
+
+// Waiting returns the refusal of new submissions before OrdersFrom, and nil from then on.
+func (v *View) Waiting() *refusal.Error {
+	if v.Header.Time >= v.OrdersFrom {
+		return nil
+	}
+	from := v.OrdersFrom.Std()
+	return refusal.New(refusal.Unavailable, "the network was recovered, and takes no new submission before %s, when all that it has lost has expired",
+		from.UTC().Format(time.RFC3339)).After(min(from.Sub(v.Header.Time.Std())+time.Millisecond, time.Second))
 }
 
 // Chain is how well a chain keeps up.

@@ -1,0 +1,164 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// recoverAt makes the log go on from a backup in a new era, and returns the registry that the executors have yet to learn.
+func (w *world) recoverAt(restore func()) *wire.Network {
+	restore()
+	last := w.log.slots[w.log.head()-1][0]
+	now := wire.TimeOf(w.Now())
+	w.Network = sim.Recovered(w.Network, wire.Era{
+		Kept: wire.LogEnd{Final: wire.FinalHeader{Header: last.Header, Finality: last.Finality}}, Time: now, LostUntil: now,
+	})
+	w.log.registry, w.log.amendments = w.Network.Registry(), w.Network.Amendments()
+	for _, n := range w.Nodes() {
+		if n.ID.Role != wire.RoleExecutor {
+			n.Teach(w.Network)
+		}
+	}
+	return w.Network
+}
+
+// requireOutcomes asks each executor for the chain's whole history.
+func (w *world) requireOutcomes(want []*wire.Submission) {
+	w.t.Helper()
+	var ids []wire.ID
+	for _, s := range want {
+		ids = append(ids, s.Header.ID())
+	}
+	for _, n := range w.executors() {
+		slots, err := wire.SplitSpan(ask[*wire.SpanShare](w, n, &wire.AskSpan{From: 1, Until: w.log.head()}).Data)
+		require.NoError(w.t, err)
+		var got []wire.ID
+		for _, slot := range slots {
+			for _, o := range slot.Outcomes {
+				got = append(got, o.ID)
+			}
+		}
+		require.Equal(w.t, ids, got)
+	}
+}
+
+func TestExecutorsGoBackToTheKeptBlock(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lostFor           time.Duration
+		down, fromGenesis bool
+	}{
+		"nothing is lost":                         {},
+		"the lost slots are only in memory":       {lostFor: 100 * time.Millisecond},
+		"the last checkpoint is lost":             {lostFor: 13 * time.Second},
+		"they were down meanwhile":                {lostFor: 13 * time.Second, down: true},
+		"every checkpoint that they have is lost": {lostFor: 2 * time.Minute, fromGenesis: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 1, sim.WithAdmin)
+			kept := w.load(time.Second, 2)
+			w.Run(16 * time.Second)
+			restore := w.log.backup()
+			for end := w.Elapsed() + c.lostFor; w.Elapsed() < end; w.Run(min(c.lostFor, time.Second)) {
+				w.load(20*time.Millisecond, 2)
+			}
+			era := w.recoverAt(restore)
+			for _, n := range w.executors() {
+				if c.down {
+					n.Crash()
+					require.NoError(t, n.Start())
+					w.Run(time.Second)
+				}
+				n.Teach(era)
+			}
+			w.Run(2 * time.Second)
+			require.Equal(t, c.fromGenesis, w.metric(w.executor(1, 0), "sections_fetched_total") > 0)
+			kept = append(kept, w.load(time.Second, 2)...)
+			w.Run(16 * time.Second)
+			w.requireOutcomes(kept)
+
+			for _, n := range w.executors() {
+				n.Crash()
+				require.NoError(t, n.Start())
+			}
+			w.Run(time.Second)
+			require.Zero(t, w.metric(w.executor(1, 0), "sections_fetched_total"), "a folder goes back only once")
+			w.requireOutcomes(kept)
+			w.requireSameRoots(1)
+		})
+	}
+}
+
+func TestAPowerCutWhileGoingBackLeavesNoLostOutcome(t *testing.T) {
+	t.Parallel()
+	for syncs := 0; syncs < 24; syncs += 3 {
+		w := newWorld(t, uint64(syncs), 1, sim.WithAdmin)
+		kept := w.load(100*time.Millisecond, 2)
+		restore := w.log.backup()
+		w.loadAndSave()
+		era := w.recoverAt(restore)
+		for i, n := range w.executors() {
+			n.Kill()
+			n.Network = era
+			require.NoError(t, n.Start())
+			n.CrashAtLaterSync(syncs + i)
+			w.Run(100 * time.Millisecond)
+			n.Crash()
+			require.NoError(t, n.Start())
+		}
+		kept = append(kept, w.load(time.Second, 2)...)
+		w.Run(3 * time.Second)
+		w.requireOutcomes(kept)
+	}
+}
+
+func TestExecutorsLeaveAnEraWhenTheSameBackupIsRestoredAgain(t *testing.T) {
+	t.Parallel()
+	for name, remembered := range map[string]bool{"the second record names the first": true, "its authors knew nothing of the first": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 1, sim.WithAdmin)
+			genesis, kept := w.Network, w.load(100*time.Millisecond, 2)
+			restore := w.log.backup()
+			var later []*wire.Submission
+			for range 2 {
+				if !remembered {
+					w.Network = genesis
+				}
+				era := w.recoverAt(restore)
+				for _, n := range w.executors() {
+					n.Teach(era)
+				}
+				later = w.load(time.Second, 2)
+				w.Run(16 * time.Second)
+			}
+			w.requireOutcomes(append(kept, later...))
+		})
+	}
+}
+
+func TestAnExecutorWhoseRegistryIsOlderThanItsFolderKeepsItsData(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, sim.WithAdmin)
+	genesis, n := w.Network, w.executor(1, 0)
+	era := w.recoverAt(func() {})
+	for _, n := range w.executors() {
+		n.Teach(era)
+	}
+	w.loadAndSave()
+	n.Kill()
+	n.Network = genesis
+	require.NoError(t, n.Start())
+	w.Run(time.Second)
+	require.False(t, n.Core.Ready())
+	n.Teach(era)
+	w.Run(time.Second)
+	require.True(t, n.Core.Ready())
+	require.Zero(t, w.metric(n, "sections_fetched_total"))
+}

@@ -1,0 +1,116 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"harborline.example/harborline/internal/sig"
+)
+
+// Cursor is a position in a chain's history, together with the log in which it was reached. A slot's number alone does not
+// say that, since a recovery that loses slots uses their numbers again.
+//
+// A bare cursor has only a position, and is taken to be of the first era.
+type Cursor struct {
+	Position
+	Era ShortHash
+	// Seen and Block name a final block of that log, from which all before the position follows. Seen may be zero.
+	Seen  Slot
+	Block ShortHash
+}
+
+// ShortHash is the first eight bytes of a hash. That tells apart the logs of a network, which nobody chooses.
+type ShortHash uint64
+
+// Shorten returns the start of a hash.
+func Shorten(h sig.Hash) ShortHash { return ShortHash(binary.BigEndian.Uint64(h[:])) }
+
+// Bare reports whether the cursor names no era.
+func (c Cursor) Bare() bool { return c.Era == 0 }
+
+const cursorOrigin = "%016x-%d-%016x"
+
+// String writes "SLOT.INDEX-ERA-SEEN-BLOCK" without an index of zero, or only the position of a bare cursor.
+func (c Cursor) String() string {
+	position := strings.TrimSuffix(c.Position.String(), ".0")
+	if c.Bare() {
+		return position
+	}
+	return position + "-" + fmt.Sprintf(cursorOrigin, c.Era, c.Seen, c.Block)
+}
+
+// ParseCursor reads what String writes. The empty text is the zero Cursor.
+func ParseCursor(text string) (c Cursor, err error) {
+	position, origin, named := strings.Cut(text, "-")
+	if c.Position, err = ParsePosition(position); err != nil || !named {
+		return c, err
+	}
+	_, err = fmt.Sscanf(origin, "%x-%d-%x", &c.Era, &c.Seen, &c.Block)
+	if err != nil || c.Slot == 0 || c.Bare() || origin != fmt.Sprintf(cursorOrigin, c.Era, c.Seen, c.Block) {
+		return Cursor{}, fmt.Errorf("%.80q is neither a slot nor a whole cursor", text)
+	}
+	return c, nil
+}
+
+// ParseWatchCursor is ParseCursor for a follower, which takes whole slots.
+func ParseWatchCursor(text string) (Cursor, error) {
+	c, err := ParseCursor(text)
+	if c.Index != 0 {
+		return Cursor{}, errors.New("the cursor is of a page of history, and lies inside a slot")
+	}
+	return c, err
+}
+
+// Rollback says that a cursor lies past slots that a recovery may have lost.
+type Rollback struct {
+	// Kept is the last slot that the cursor's log shares with the present one. Undo all that came from later slots.
+	Kept Slot
+	// Cursor is the one from which to go on after that.
+	Cursor string
+}
+
+// Explain says what to do about a rollback of a cursor.
+func (r *Rollback) Explain(n *Network, c Cursor) string {
+	text := fmt.Sprintf("the network was recovered, and the slots after %d are not those that it had before: "+
+		"undo all that came from them, and go on from the cursor %s", r.Kept, r.Cursor)
+	if c.Bare() {
+		text += fmt.Sprintf("; if you mean slot %d of the log as it is now, use the cursor %s", c.Slot, n.CursorAt(c.Slot))
+	}
+	return text
+}
+
+// CursorAt returns the cursor just before a slot of the present era's log.
+func (n *Network) CursorAt(slot Slot) string {
+	return Cursor{Position: Position{Slot: slot}, Era: Shorten(n.Era())}.String()
+}
+
+// EraOf returns the name of a cursor's era, if n knows of it.
+func (n *Network) EraOf(c Cursor) (era sig.Hash, known bool) {
+	if c.Bare() || c.Era == Shorten(n.ID) {
+		return n.ID, true
+	}
+	for _, e := range n.lineup().eras {
+		if c.Era == Shorten(e.name) {
+			return e.name, true
+		}
+		for _, dropped := range e.Dropped {
+			if c.Era == Shorten(dropped.Name) {
+				return dropped.Name, true
+			}
+		}
+	}
+	return era, false
+}
+
+// RollbackOf returns nil unless n knows that the present log may lack something that comes before a cursor.
+func (n *Network) RollbackOf(c Cursor) *Rollback {
+	n = n.Clone()
+	era, known := n.EraOf(c)
+	kept, _ := n.KeptOf(era)
+	if !known || !n.LostSince(era) || c.Compare(Position{Slot: kept + 1}) <= 0 {
+		return nil
+	}
+	return &Rollback{Kept: kept, Cursor: n.CursorAt(kept + 1)}
+}
