@@ -213,7 +213,7 @@ func (c *Client) LastReport(ctx context.Context, chain string, upTo Slot) (last 
 		return 0, err
 	}
 	for last == 0 && upTo > c.network.Registered(id) {
-		page, err := patiently(ctx, func() (*proof.Page, error) { return c.verifier.log.page(ctx, id, upTo) })
+		page, err := patiently(ctx, func() (*proof.Page, error) { return c.verifier.log().page(ctx, id, upTo) })
 		if err != nil {
 			return 0, err
 		}

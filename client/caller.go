@@ -77,7 +77,7 @@ func (c *caller) pursue(ctx context.Context, r route, f *failover, try func(cont
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	for {
-		l, had := c.dispatcher.chooseForCall(r, f), c.registry.network.Registry().Changes
+		l, had := c.dispatcher.chooseForCall(r, f), c.registry.network.Registry()
 		e := try(limited, l)
 		switch {
 		case e == nil:

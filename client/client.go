@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/proof"
 )
 
 // Options adjust a Client. The zero value suits most uses.
@@ -102,7 +101,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c.dispatcher.brief.start = func(l, first *link, r *request) { c.running.Go(func() { c.callBriefly(l, first, r) }) }
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
-	c.verifier = &verifier{Verifier: proof.NewVerifier(n), network: n, log: newLogCache(n, c.caller)}
+	c.verifier = newVerifier(n, c.caller)
 	c.registry.verifier = c.verifier
 	c.followGateways()
 	c.running.Go(c.keepTime)

@@ -94,6 +94,9 @@ func (c *connection) handle(ctx context.Context, reply *frame.Reply) error {
 	c.link.handling.Store(true)
 	defer c.link.handling.Store(false)
 	err := c.registry.keepUp(ctx, c.link, reply.Changes)
+	if err == nil && c.replies.finalHeader == nil && len(reply.FinalHeader) > 0 { // a stream lives in one era
+		err = c.registry.followHeader(ctx, c.link, reply.FinalHeader)
+	}
 	if err == nil {
 		c.replies.handle(reply)
 	}

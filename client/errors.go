@@ -32,6 +32,7 @@ const (
 	CodeNotFound       = Code(refusal.NotFound)
 	CodeChangeRefused  = Code(refusal.ChangeRefused)
 	CodeChainSuspended = Code(refusal.ChainSuspended)
+	CodeOtherLog       = Code(refusal.OtherLog)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
 )
 
@@ -55,6 +56,7 @@ const (
 	CodeWouldAbort Code = "would_abort" // a leg fails in Prepare's dry run
 	CodePending    Code = "pending"     // the id has a place, but no outcome yet
 	CodeBufferFull Code = "buffer_full" // too much is pending in this client
+	CodeRolledBack Code = "rolled_back" // the cursor lies past slots that a recovery has lost: see RollbackOf
 	CodeTimeout    Code = "timeout"
 	CodeClosed     Code = "closed"
 	CodeUnverified Code = "unverified" // every gateway that was asked gave an answer that does not hold
@@ -78,6 +80,8 @@ type Error struct {
 	needsRegistry bool          // the answer cannot be judged without amendments that are not known
 	// Chain is the chain that the error is due to, if any.
 	Chain string
+	// Rollback is set with CodeRolledBack.
+	Rollback *Rollback
 }
 
 // Error is one line, so that a gateway's text cannot pass for a line of the program's own.
@@ -163,7 +167,7 @@ func fromRefusal(r *pb.Refusal) *Error {
 // fromFrame converts a gateway's refusal, which cannot have the code of one of the client's own findings.
 func fromFrame(r *frame.Refusal) *Error {
 	switch Code(r.Code) {
-	case CodeExpired, CodeOutdated, CodeWouldAbort, CodeBufferFull, CodeTimeout, CodeClosed:
+	case CodeExpired, CodeOutdated, CodeWouldAbort, CodeBufferFull, CodeTimeout, CodeClosed, CodeRolledBack:
 		return newError(CodeUnverified, "a gateway says %q, and gives no proof", r.Code)
 	default:
 		return (&Error{Code: Code(r.Code), Message: r.Message, Chain: r.Chain}).after(r.RetryAfter)

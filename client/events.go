@@ -32,6 +32,8 @@ type Span struct {
 	Chain       string
 	From, Until Slot
 	Outcomes    []ChainOutcome // in the order of the chain's serial history
+	// Next is the cursor from which Follow goes on. Store it together with what was made of the outcomes.
+	Next string
 }
 
 // ChainOutcome is how a submission ended on one chain.
@@ -50,23 +52,37 @@ type ChainOutcome struct {
 	Events  []Event
 }
 
-// Events follows a chain from a slot on. Each span is verified and starts where the last one ended, so no outcome is
-// forged, left out or repeated. To resume later, pass the last span's Until plus one.
+// Follow follows a chain from a cursor on: a Span's Next, or the number of a slot. Each span is verified and starts where the
+// last one ended, so no outcome is forged, left out or repeated.
 //
-// Zero stands for the slot after the one that Refresh gives as the loop begins. If that takes over a second, it starts
+// The empty cursor stands for the slot after the one that Refresh gives as the loop begins. If that takes over a second, it starts
 // earlier by as many slots as may have passed.
 //
-// It moves between gateways by itself and outlasts any outage. It ends with one error: that of ctx, CodeClosed, or
+// It moves between gateways by itself and outlasts any outage. It ends with one error: that of ctx, CodeClosed, CodeRolledBack, or
 // what every gateway said, such as CodeUnverified. Nothing piles up behind a slow loop.
+func (c *Client) Follow(ctx context.Context, chain, cursor string) iter.Seq2[*Span, error] {
+	from, err := wire.ParseWatchCursor(cursor)
+	if err != nil {
+		return func(yield func(*Span, error) bool) { yield(nil, newError(CodeMalformed, "%v", err)) }
+	}
+	return c.followFrom(ctx, chain, from)
+}
+
+// Events is Follow from a slot, or from the next if that is zero. A number does not say which log it was reached in. So once
+// a recovery has lost slots, a number past those that it kept gives CodeRolledBack, and only Follow can start there.
 func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[*Span, error] {
+	return c.followFrom(ctx, chain, wire.Cursor{Position: wire.Position{Slot: from}})
+}
+
+func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
-		f := &follower{verifier: c.verifier, registry: c.registry, dispatcher: c.dispatcher, chain: id, next: from, yield: yield}
+		f := &follower{verifier: c.verifier, registry: c.registry, dispatcher: c.dispatcher, chain: id, told: from, yield: yield}
 		f.failover = following()
-		if err == nil && from == 0 {
-			f.next, err = c.findStart(ctx)
+		if err == nil && from.Slot == 0 {
+			f.told, err = c.findStart(ctx)
 		}
-		if err == nil {
+		if f.next = f.told; err == nil {
 			err = c.caller.pursue(ctx, c.routeTo(id), &f.failover, f.follow)
 		}
 		if err != nil {
@@ -89,8 +105,9 @@ type follower struct {
 	chain      ChainID
 	yield      func(*Span, error) bool
 
+	told wire.Cursor // after all that the caller has got
 	// The next span begins at this page of this slot.
-	next Slot
+	next wire.Cursor
 	page uint32
 	// gathered is the spans so far of a slot that takes several, and gatheredBytes the size of their data.
 	gathered      *Span
@@ -99,6 +116,14 @@ type follower struct {
 
 // follow passes on one gateway's spans. It returns nil if the caller's loop has ended.
 func (f *follower) follow(ctx context.Context, l *link) *Error {
+	n := f.verifier.network
+	if err := checkCursor(n, f.told); err != nil {
+		f.yield(nil, err)
+		return nil
+	}
+	if n.RollbackOf(f.reached()) != nil {
+		f.next, f.page, f.gathered, f.gatheredBytes = f.told, 0, nil, 0
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	usual := f.dispatcher.allowFor(l, spanPatience)
@@ -106,7 +131,7 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 	ctx, wait := newSpanWait(ctx, cancel, limit, downloadPatience<<min(f.cuts, 2*maxDoublings))
 	defer wait.timer.Stop()
 	stream, err := l.watcher.Watch(ctx, &pb.WatchRequest{
-		Chain: f.verifier.network.Chain(f.chain).Name, FromSlot: uint64(f.next), FromPage: f.page, CanonicalOnly: true,
+		Chain: n.Chain(f.chain).Name, FromSlot: uint64(f.next.Slot), FromPage: f.page, Cursor: f.namedCursor(), CanonicalOnly: true,
 	})
 	if err != nil {
 		return fromCall(err)
@@ -132,7 +157,7 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		if span != nil && !f.yield(span, nil) {
 			return nil
 		}
-		if f.next > goal {
+		if f.next.Slot > goal {
 			goal, spent = f.verifier.Newest(), 0
 		} else if spent > catchUpPatience && len(f.dispatcher.fleet().links) > 1 {
 			return unreachable(errors.New("its spans do not catch up"))
@@ -145,6 +170,20 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		f.stalls++
 	}
 	return fromCall(errors.Join(errors.New("the stream ended"), stream.Err()))
+}
+
+// reached lies inside the next slot if some of its pages have been gathered.
+func (f *follower) reached() wire.Cursor {
+	at := f.next
+	at.Index = f.page
+	return at
+}
+
+func (f *follower) namedCursor() string {
+	if f.next.Bare() {
+		return ""
+	}
+	return f.next.String()
 }
 
 // takeLate is take, with a new final header if the span's own has aged on a slow line or behind a slow loop. The same span
@@ -174,7 +213,7 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 		return nil, err
 	}
 	s := &signed.Statement
-	if s.Chain != chain || s.From != f.next || s.FromPage != f.page || !s.Advances() {
+	if s.Chain != chain || s.From != f.next.Slot || s.FromPage != f.page || !s.Advances() {
 		return nil, errors.New("the span is of another chain, or does not start where the last one ended")
 	}
 	if s.Outcomes != wire.SpanDigest(reply.GetData()) {
@@ -184,7 +223,7 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 		return nil, errors.New("one slot has over 1 GiB of outcomes")
 	}
 	slots, err := wire.SplitSpan(reply.GetData())
-	if err = errors.Join(err, judge.Check(&signed)[0]); err != nil {
+	if err = errors.Join(err, judge.Check(&signed)[0], followsCursor(n, f.reached())); err != nil {
 		return nil, err
 	}
 	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(chain).Name, From: s.From})
@@ -198,10 +237,11 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 			span.Outcomes = append(span.Outcomes, chainOutcomeOf(n, &listed))
 		}
 	}
-	if f.next, f.page = s.Until+1, s.NextPage; f.page > 0 {
+	if f.next, f.page = judge.CursorAt(wire.Position{Slot: s.Until + 1}), s.NextPage; f.page > 0 {
 		f.gathered, f.gatheredBytes = span, f.gatheredBytes+len(reply.GetData())
 		return nil, nil
 	}
 	f.gathered, f.gatheredBytes = nil, 0
+	f.told, span.Next = f.next, f.next.String()
 	return span, nil
 }

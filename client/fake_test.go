@@ -275,7 +275,9 @@ func (g *fakeGateway) Fetch(_ context.Context, req *pb.FetchRequest) (*pb.FetchR
 }
 
 func (g *fakeGateway) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.RegistryResponse, error) {
-	if g.registry == nil {
+	if g.registry == nil && g.fetched != nil {
+		return &pb.RegistryResponse{FinalHeader: g.header()}, nil
+	} else if g.registry == nil {
 		return g.UnimplementedRegistryServiceHandler.Registry(ctx, req)
 	}
 	return g.registry(), nil

@@ -31,13 +31,13 @@ type Page struct {
 }
 
 // History returns a page of a chain's final outcomes. It is verified, also that none is left out, and is as fresh as a
-// default Read.
+// default Read. If a recovery has lost slots before the cursor, it fails with CodeRolledBack.
 func (c *Client) History(ctx context.Context, chain string, options HistoryOptions) (*Page, error) {
 	id, err := chainNamed(c.network, chain)
 	if err != nil {
 		return nil, err
 	}
-	cursor, err := wire.ParsePosition(options.Cursor)
+	cursor, err := wire.ParseCursor(options.Cursor)
 	switch {
 	case err != nil:
 		return nil, newError(CodeMalformed, "%v", err)
@@ -45,26 +45,35 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 		return nil, newError(CodeTooLarge, "a page has 1 to %d outcomes, not %d", wire.MaxListed, options.Limit)
 	}
 	want := proof.WantedListing{Chain: id, AtLeast: c.verifier.Newest(), Selection: wire.Selection{
-		Account: options.Account, OldestFirst: options.OldestFirst, Cursor: cursor,
+		Account: options.Account, OldestFirst: options.OldestFirst, Cursor: cursor.Position,
 		Limit: uint32(cmp.Or(options.Limit, wire.DefaultListed)),
 	}}
 	req := &pb.HistoryRequest{
-		Chain: chain, Cursor: options.Cursor, Limit: want.Limit, OldestFirst: want.OldestFirst, CanonicalOnly: true,
+		Chain: chain, Cursor: cursorText(c.network, cursor), Limit: want.Limit, OldestFirst: want.OldestFirst, CanonicalOnly: true,
 	}
 	if options.Account != (PublicKey{}) {
 		req.Account = options.Account.String()
 	}
-	return call(ctx, c.caller, c.routeTo(id), func(ctx context.Context, l *link) (*Page, error) {
+	if cursor.Bare() && !want.OldestFirst { // going backwards from a slot skips nothing
+		cursor = wire.Cursor{}
+	}
+	var rolledBack error
+	page, err := call(ctx, c.caller, c.routeTo(id), func(ctx context.Context, l *link) (*Page, error) {
+		if rolledBack = checkCursor(c.network, cursor); rolledBack != nil {
+			return nil, nil //nolint:nilnil,nilerr // no other gateway is to be asked
+		}
+		want.AtLeast = min(want.AtLeast, c.verifier.Newest()) // which falls in a new era
 		reply, err := l.unary.History(ctx, req)
 		if err != nil {
 			return nil, err
 		}
 		page, err := c.verifier.verifyPage(want, reply)
-		if err != nil {
+		if err = cmp.Or(err, followsCursor(c.network, cursor)); err != nil {
 			return nil, unverified(l, err)
 		}
 		return page, nil
 	})
+	return page, cmp.Or(rolledBack, err)
 }
 
 func (v *verifier) verifyPage(want proof.WantedListing, reply *pb.HistoryResponse) (*Page, error) {
@@ -76,7 +85,7 @@ func (v *verifier) verifyPage(want proof.WantedListing, reply *pb.HistoryRespons
 	if err != nil {
 		return nil, err
 	}
-	page := &Page{Next: listing.Next.String(), More: listing.More, Slot: listing.Newest}
+	page := &Page{Next: judge.CursorAt(listing.Next).String(), More: listing.More, Slot: listing.Newest}
 	for i := range outcomes {
 		page.Outcomes = append(page.Outcomes, chainOutcomeOf(v.network, &outcomes[i]))
 	}

@@ -21,9 +21,10 @@ const (
 	longestLogCall = time.Hour
 )
 
-// logCache shares what is read of the log among all the bundles that need it.
+// logCache shares what is read of one era's log among all the bundles that need it.
 type logCache struct {
 	network    *Network
+	era        Hash
 	caller     *caller
 	pageReads  singleflight.Group
 	turns      chan struct{}
@@ -40,7 +41,7 @@ type logCache struct {
 
 func newLogCache(n *Network, c *caller) *logCache {
 	return &logCache{
-		network: n, caller: c, turns: make(chan struct{}, logReadsAtOnce), doubling: make(chan struct{}, 1),
+		network: n, era: n.Era(), caller: c, turns: make(chan struct{}, logReadsAtOnce), doubling: make(chan struct{}, 1),
 		sections: map[sectionKey]*sectionRead{},
 	}
 }
@@ -50,8 +51,14 @@ func (c *logCache) settle(ctx context.Context, e *proof.Ending) (*proof.Abort, e
 	if !e.NeedsLog() {
 		return e.Settle(nil)
 	}
+	if e.Era != c.era {
+		return nil, wire.ErrOtherEra
+	}
 	c.unfinished.Resume(e, time.Now())
 	abort, err := e.Settle(c.reader(ctx))
+	if c.network.Era() != c.era { // it may have read pages of two logs
+		return nil, wire.ErrOtherEra
+	}
 	if _, unread := errors.AsType[*Error](err); unread || (err != nil && ctx.Err() != nil) {
 		c.unfinished.Keep(e, time.Now())
 	} else {

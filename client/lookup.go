@@ -108,9 +108,9 @@ func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, e
 	timeout := c.dispatcher.options.Timeout
 	reading, cancel := context.WithTimeoutCause(ctx, timeout, errReadTooLong)
 	defer cancel()
-	section, err := c.verifier.log.reader(reading).Section(chain, own.Place)
+	section, err := c.verifier.log().reader(reading).Section(chain, own.Place)
 	if err != nil && errors.Is(context.Cause(reading), errReadTooLong) {
-		return nil, c.verifier.log.tooLong(timeout)
+		return nil, c.verifier.log().tooLong(timeout)
 	}
 	if err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func (c *Client) ending(ctx context.Context, id ID, header *wire.Header) (*Outco
 		}
 		outcome, err := c.verifier.verifyProgress(reading, l, proof.SubjectOf(c.network, id, header), reply.GetProgress())
 		if err != nil && errors.Is(context.Cause(reading), errReadTooLong) {
-			stop(c.verifier.log.tooLong(timeout))
+			stop(c.verifier.log().tooLong(timeout))
 		}
 		return outcome, err
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -37,10 +38,10 @@ func (c *Client) Newest(ctx context.Context) (Slot, time.Time, error) {
 	return head.Slot, timeOf(head.Time), err
 }
 
-// findHead returns the newest final header that the gateways prove. It is zero if they prove none.
-func (c *Client) findHead(ctx context.Context, f *failover) (wire.BlockHeader, error) {
+// findHead returns the newest final block that the gateways prove. It is zero if they prove none.
+func (c *Client) findHead(ctx context.Context, f *failover) (proof.Tip, error) {
 	var first *link
-	try := func(ctx context.Context, l *link) (wire.BlockHeader, error) {
+	try := func(ctx context.Context, l *link) (proof.Tip, error) {
 		first = l
 		return c.registry.head(ctx, l)
 	}
@@ -49,7 +50,7 @@ func (c *Client) findHead(ctx context.Context, f *failover) (wire.BlockHeader, e
 		return head, err
 	}
 	links := c.dispatcher.fleet().links
-	heads, errs := make([]wire.BlockHeader, len(links)), make([]error, len(links))
+	heads, errs := make([]proof.Tip, len(links)), make([]error, len(links))
 	var asking sync.WaitGroup
 	for i, l := range links {
 		if l != first {
@@ -62,36 +63,39 @@ func (c *Client) findHead(ctx context.Context, f *failover) (wire.BlockHeader, e
 	}
 	asking.Wait()
 	if at := slices.IndexFunc(errs, func(err error) bool { return CodeOf(err) == CodeOutdated }); at >= 0 {
-		return wire.BlockHeader{}, errs[at]
+		return proof.Tip{}, errs[at]
 	}
 	for _, other := range heads {
-		if other.Slot > head.Slot {
+		if cmp.Or(cmp.Compare(other.Time, head.Time), cmp.Compare(other.Slot, head.Slot)) > 0 { // a later era may have fewer slots
 			head = other
 		}
 	}
 	return head, nil
 }
 
-// findStart returns a slot no later than the first after the present, for a follower. It waits out any outage.
-func (c *Client) findStart(ctx context.Context) (Slot, error) {
-	began, start := time.Now(), Slot(1)
+// findStart returns a cursor no later than the first after the present, for a follower. It waits out any outage.
+func (c *Client) findStart(ctx context.Context) (start wire.Cursor, _ error) {
+	began := time.Now()
 	for retries := 0; ; retries++ {
 		head, err := c.findHead(ctx, new(following()))
 		if err != nil {
-			return 0, err
+			return start, err
+		}
+		if era := wire.Shorten(head.Era); era != start.Era && head.Slot != 0 {
+			start = wire.Cursor{Era: era}
 		}
 		var passed Slot // at most, while the gateways were asked
 		if took := time.Since(began); took > currentWithin {
 			passed = Slot(took / c.network.Params.SlotInterval())
 		}
-		start = max(start, head.Slot+1-min(passed, head.Slot))
+		start.Slot = max(start.Slot, head.Slot+1-min(passed, head.Slot))
 		if time.Since(head.Time.Std()) <= proof.MaxAge {
 			return start, nil
 		}
 		select {
 		case <-time.After(backoff(retries, 0)):
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return start, ctx.Err()
 		}
 	}
 }

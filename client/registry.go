@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/internal/api/amend"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -94,8 +95,11 @@ type (
 	//		Kept LogEnd
 	//		// Time is when it was planned. Whoever knows of two eras goes by the later.
 	//		Time Time
-	//		// Lossless says that no slot past Kept was final, or can become so. More sequencers than may lie vouch for that.
+	//		// Lossless says that no slot past Kept was final, or can become so.
 	//		Lossless bool
+	//		// Unwitnessed says that too few sequencers are left to sign. The era then begins on the admins' word alone, and clients
+	//		// must be given it by hand. Any other era needs the renunciations of more sequencers than may lie.
+	//		Unwitnessed bool
 	//		// LostUntil is the latest time that a slot may have had which this recovery or an earlier one has lost, or zero.
 	//		LostUntil Time
 	//		// Dropped are the known eras that Kept does not lead through, as when one backup is restored twice.
@@ -293,18 +297,34 @@ func (r *registry) refresh(ctx context.Context, l *link) (Slot, error) {
 	return Slot(reply.GetSlot()), err
 }
 
-// head learns a gateway's registry, and returns its newest final header, or zero if it proves none.
-func (r *registry) head(ctx context.Context, l *link) (none wire.BlockHeader, _ error) {
+// head learns a gateway's registry, and returns its newest final block, or zero if it proves none.
+func (r *registry) head(ctx context.Context, l *link) (none proof.Tip, _ error) {
 	reply, err := r.learn(ctx, l)
+	n := r.network.Clone()
 	var final wire.FinalHeader
 	if err != nil || codec.Decode(reply.GetFinalHeader(), &final) != nil ||
-		final.Header.Registry.Changes > r.network.Registry().Changes || final.Finality.Verify(r.network, &final.Header) != nil {
+		final.Header.Registry.Changes > n.Registry().Changes || final.Finality.Verify(n, &final.Header) != nil {
 		return none, err
 	}
 	if inFuture(final.Header.Time) {
 		_, _ = r.verifier.judge(reply.GetFinalHeader()) // it notes the time
 	}
-	return final.Header, nil
+	return *proof.TipOf(n, &final.Header), nil
+}
+
+// confirmEra comes before an answer without a final header of its own. It fails unless a recent one shows that the era lasts.
+func (r *registry) confirmEra(ctx context.Context, l *link) error {
+	if r.verifier.Current(time.Now()) {
+		return nil
+	}
+	reply, err := r.learn(ctx, l)
+	if err != nil {
+		return err
+	}
+	if _, err = r.verifier.judge(reply.GetFinalHeader()); err != nil {
+		return unverified(l, err)
+	}
+	return nil
 }
 
 func (r *registry) learn(ctx context.Context, l *link) (*pb.RegistryResponse, error) {
@@ -315,6 +335,8 @@ func (r *registry) learn(ctx context.Context, l *link) (*pb.RegistryResponse, er
 	switch {
 	case errors.Is(err, wire.ErrNewerRules):
 		return nil, &Error{Code: CodeOutdated, Message: err.Error()}
+	case errors.Is(err, wire.ErrOtherEra):
+		return nil, unreachable(errors.New("it is still in an earlier era"))
 	case errors.Is(err, amend.ErrUnproven):
 		return nil, unverified(l, err)
 	}
@@ -345,14 +367,26 @@ func (r *registry) keepUp(ctx context.Context, l *link, changes uint32) error {
 	return err
 }
 
-// explain asks a gateway for its registry after an answer that did not verify. It returns nil if the registry then has more
-// amendments than it had, since the answer may have been signed by keys that were not known yet.
-func (r *registry) explain(ctx context.Context, l *link, had uint32, doubt *Error) *Error {
+// followHeader learns the registry if a gateway's final header has another. In a new era that need not have more amendments.
+func (r *registry) followHeader(ctx context.Context, l *link, finalHeader []byte) error {
+	var header wire.BlockHeader
+	if _, err := codec.DecodePrefix(finalHeader, &header); err != nil || header.Registry == r.network.Registry() ||
+		header.View.Epoch() == 0 {
+		return nil //nolint:nilerr // a malformed header fails the answers that it comes with
+	}
+	return r.refreshWithin(ctx, l, registryPatience<<min(l.slowRegistry, maxDoublings))
+}
+
+// explain asks a gateway for its registry after an answer that did not verify. It returns nil if the registry is then another
+// than it was, since the answer may have been signed by keys that were not known yet.
+func (r *registry) explain(ctx context.Context, l *link, had wire.RegistryRef, doubt *Error) *Error {
 	switch err := r.refreshWithin(ctx, l, registryPatience); {
 	case CodeOf(err) == CodeOutdated:
 		return &Error{Code: CodeOutdated, Message: wire.ErrNewerRules.Error()}
-	case r.network.Registry().Changes > had:
+	case r.network.Registry() != had:
 		return nil
+	case CodeOf(err) == CodeUnverified: // which says more, as when an era must be given by hand
+		return refusalIn(err)
 	case err != nil && doubt.needsRegistry: // a gateway that broke before it could show its registry has not lied
 		return unreachable(err)
 	}

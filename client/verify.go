@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/proof"
@@ -15,7 +16,24 @@ import (
 type verifier struct {
 	*proof.Verifier
 	network *Network
-	log     *logCache
+	cache   atomic.Pointer[logCache]
+}
+
+func newVerifier(n *Network, c *caller) *verifier {
+	v := &verifier{Verifier: proof.NewVerifier(n), network: n}
+	v.cache.Store(newLogCache(n, c))
+	return v
+}
+
+// log returns what has been read of the present era's log.
+func (v *verifier) log() *logCache {
+	for {
+		cache := v.cache.Load()
+		if cache.era == v.network.Era() {
+			return cache
+		}
+		v.cache.CompareAndSwap(cache, newLogCache(v.network, cache.caller))
+	}
 }
 
 // judge returns the judge of the answers that came with a gateway's final header.
@@ -55,7 +73,7 @@ func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Ti
 	if e.Committed && !e.NeedsLog() {
 		return outcome, nil
 	}
-	abort, err := v.log.settle(ctx, e)
+	abort, err := v.log().settle(ctx, e)
 	if e.Committed && err == nil {
 		for i, chain := range e.Chains() {
 			if name := n.Chain(chain).Name; i == len(outcome.Legs) || outcome.Legs[i].Chain != name {

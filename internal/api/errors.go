@@ -24,7 +24,7 @@ func statusOf(r *refusal.Error) connect.Code {
 		return connect.CodeNotFound
 	case refusal.Unauthorized:
 		return connect.CodeUnauthenticated
-	case refusal.ChainSuspended, refusal.SlotTooOld, refusal.OutcomeUnknown:
+	case refusal.ChainSuspended, refusal.SlotTooOld, refusal.OutcomeUnknown, refusal.RolledBack, refusal.OtherLog:
 		return connect.CodeFailedPrecondition
 	case refusal.Unavailable, refusal.SlotNotReached:
 		return connect.CodeUnavailable
@@ -94,10 +94,14 @@ func submits(spec connect.Spec) bool {
 }
 
 func showRefusal(r *refusal.Error) *pb.Refusal {
-	return &pb.Refusal{
+	shown := &pb.Refusal{
 		Code: string(r.Code), Message: text(r.Message), Chain: text(r.Chain),
 		RetryAfterMs: uint32(math.Ceil(r.RetryAfter.Seconds() * 1000)),
 	}
+	if back := r.Rollback; back != nil {
+		shown.KeptSlot, shown.Cursor = uint64(back.Kept), back.Cursor
+	}
+	return shown
 }
 
 // text makes any bytes fit for a protobuf string. One that is not UTF-8 would fail its whole message.

@@ -19,9 +19,18 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	if err != nil {
 		return nil, err
 	}
-	wanted, no := parseSelection(req)
+	cursor, err := wire.ParseCursor(req.GetCursor())
+	if err != nil {
+		return nil, connectError(refusal.New(refusal.Malformed, "%v", err))
+	}
+	wanted, no := parseSelection(req, cursor.Position)
 	if no != nil {
 		return nil, connectError(no)
+	}
+	if wanted.OldestFirst || !cursor.Bare() { // going backwards from a slot skips nothing
+		if err := s.checkCursor(ctx, cursor); err != nil {
+			return nil, err
+		}
 	}
 	lease := meterOf(ctx).lease
 	if no := lease.Take(wire.ListingBytes); no != nil {
@@ -43,7 +52,8 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	if req.GetCanonicalOnly() {
 		return shown, nil
 	}
-	shown.Next, shown.More, shown.Slot = listing.Next.String(), listing.More, uint64(listing.Newest)
+	shown.Next = s.cursorAt(listing.Next, &reply.FinalHeader.Header)
+	shown.More, shown.Slot = listing.More, uint64(listing.Newest)
 	outcomes, _ := wire.SplitListing(reply.Data) // a quorum signed it; if all of them lie, the client finds out
 	for i := range outcomes {
 		shown.Outcomes = append(shown.Outcomes, s.showListed(&outcomes[i]))
@@ -66,14 +76,10 @@ func (e explorerSource) Listing(ctx context.Context, chain wire.ChainID, wanted 
 	return e.listing(ctx, lease.Caller(), chain, wanted)
 }
 
-func parseSelection(req *pb.HistoryRequest) (wanted wire.Selection, _ *refusal.Error) {
-	wanted = wire.Selection{OldestFirst: req.GetOldestFirst(), Limit: cmp.Or(req.GetLimit(), wire.DefaultListed)}
+func parseSelection(req *pb.HistoryRequest, from wire.Position) (wanted wire.Selection, _ *refusal.Error) {
+	wanted = wire.Selection{OldestFirst: req.GetOldestFirst(), Cursor: from, Limit: cmp.Or(req.GetLimit(), wire.DefaultListed)}
 	if wanted.Limit > wire.MaxListed {
 		return wanted, refusal.New(refusal.TooLarge, "a page has at most %d outcomes, not %d", wire.MaxListed, wanted.Limit)
-	}
-	var err error
-	if wanted.Cursor, err = wire.ParsePosition(req.GetCursor()); err != nil {
-		return wanted, refusal.New(refusal.Malformed, "%v", err)
 	}
 	if req.GetAccount() == "" {
 		return wanted, nil

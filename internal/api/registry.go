@@ -11,15 +11,22 @@ import (
 )
 
 func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.RegistryResponse, error) {
+	era := s.network.ID
+	if req.GetEra() != "" {
+		if err := era.UnmarshalText([]byte(req.GetEra())); err != nil {
+			return nil, connectError(refusal.New(refusal.Malformed, "era: %v", err))
+		}
+	}
 	slot, err := await(ctx, s, s.core.Newest)
-	if err != nil {
+	// The new nodes of an era learn their seats here, before it can have a slot.
+	if err != nil && (era == s.network.Era() || s.network.Era() == s.network.ID) {
 		return nil, err
 	}
 	reply := &pb.RegistryResponse{Slot: uint64(slot), FinalHeader: s.core.FinalHeader()}
 	if final := new(wire.FinalHeader); codec.Decode(reply.FinalHeader, final) == nil {
 		reply.TimeUs = uint64(final.Header.Time)
 	}
-	if proven := s.network.Prove(req.GetKnownChanges()); proven != nil {
+	if proven := s.network.ProveTo(era, req.GetKnownChanges()); proven != nil {
 		reply.ProvenRegistry = codec.Encode(proven)
 	}
 	for id := wire.ChainID(1); s.network.HasChain(id); id++ {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -29,9 +30,13 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		return connectError(no)
 	}
 	defer end(nil)
+	from, err := s.startOf(ctx, req)
+	if err != nil {
+		return err
+	}
 	heartbeat := func() error { return out.Send(new(pb.WatchResponse)) }
 	shown := !req.GetCanonicalOnly()
-	next := gateway.SpanRequest{Chain: chain, From: wire.Slot(req.GetFromSlot()), Page: req.GetFromPage(), Short: shown}
+	next := gateway.SpanRequest{Chain: chain, From: from, Page: req.GetFromPage(), Short: shown}
 	for {
 		reply, err := s.nextSpan(ctx, next, heartbeat)
 		if err == nil {
@@ -48,6 +53,17 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		next.From, next.Page = reply.Span.Statement.Until+1, reply.Span.Statement.NextPage
 		next.Short = shown && s.watchers.busy() // so that no span keeps a scarce processor for long
 	}
+}
+
+// startOf returns the slot at which a Watch begins, or zero for the next.
+func (s *service) startOf(ctx context.Context, req *pb.WatchRequest) (wire.Slot, error) {
+	cursor, err := wire.ParseWatchCursor(req.GetCursor())
+	if err != nil {
+		return 0, connectError(refusal.New(refusal.Malformed, "%v", err))
+	}
+	cursor.Slot = cmp.Or(cursor.Slot, wire.Slot(req.GetFromSlot()))
+	cursor.Index = req.GetFromPage() // which counts only as being inside the slot
+	return cursor.Slot, s.checkCursor(ctx, cursor)
 }
 
 // nextSpan sends heartbeats while it waits.
@@ -81,6 +97,9 @@ func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.Wat
 	}
 	if canonicalOnly {
 		return shown
+	}
+	if final := new(wire.FinalHeader); codec.Decode(shown.FinalHeader, final) == nil {
+		shown.Next = s.cursorAt(wire.Position{Slot: span.Until + 1}, &final.Header)
 	}
 	slots, _ := wire.SplitSpan(reply.Data) // a quorum signed it; if all of them lie, the client finds out
 	for _, slot := range slots {

@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/wire"
 )
 
 // Exit codes.
@@ -29,7 +30,8 @@ const (
 	exitUnavailable = 6
 	exitNotFound    = 7
 	exitUnverified  = 8
-	exitDeclined    = 9 // the gateways say that they did not take it, which has no proof
+	exitDeclined    = 9  // the gateways say that they did not take it, which has no proof
+	exitRolledBack  = 10 // the cursor is not of the log as it is now
 )
 
 // Guesses at a cause, for when nothing better is known.
@@ -47,6 +49,8 @@ type failure struct {
 	File      string          `json:"file,omitempty"`   // has the signed submission, to send again
 	Signed    json.RawMessage `json:"signed,omitempty"` // that file's content, if it could not be written
 	Retryable bool            `json:"retryable"`
+	KeptSlot  *client.Slot    `json:"kept_slot,omitempty"` // as in client.Rollback
+	Cursor    string          `json:"cursor,omitempty"`
 
 	exit int
 	told bool // the command's own output has said it all
@@ -69,6 +73,9 @@ func failureOf(err error) *failure {
 		return f // which has its hint already
 	} else if e, ok := errors.AsType[*client.Error](err); ok {
 		f = &failure{Code: string(e.Code), Chain: e.Chain, Retryable: e.Retryable, exit: exitOf(e.Code)}
+		if e.Rollback != nil {
+			f.KeptSlot, f.Cursor = &e.Rollback.Kept, e.Rollback.Cursor
+		}
 	} else if errors.Is(err, context.Canceled) {
 		f.Code, err = "interrupted", errors.New("interrupted")
 	}
@@ -76,7 +83,7 @@ func failureOf(err error) *failure {
 		f.Message += "\nTo trust a private authority, name its PEM file in $" + envCA + "."
 	} else if f.Code == string(client.CodeUnavailable) && f.Chain == "" {
 		f.Message += hintNotRunning
-	} else if f.Code == string(client.CodeUnverified) {
+	} else if f.Code == string(client.CodeUnverified) && !strings.Contains(f.Message, wire.ErrUnwitnessed.Error()) {
 		f.Message += hintWrongGenesis
 	} else if f.Code == string(client.CodeUnauthorized) {
 		f.Message += "\nThe key is taken from $" + envAPIKey + "."
@@ -95,6 +102,8 @@ func exitOf(code client.Code) int {
 		return exitNotFound
 	case client.CodePending, client.CodeOutcomeUnknown:
 		return exitUnknown
+	case client.CodeRolledBack, client.CodeOtherLog:
+		return exitRolledBack
 	case client.CodeUnverified:
 		return exitUnverified
 	case client.CodeUnavailable, client.CodeTimeout, client.CodeSlotNotReached, client.CodeOverloaded,

@@ -4,14 +4,16 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
 )
 
-const resumeHint = "To go on from here, add: --from-slot %d"
+const resumeHint = "To go on from here, add: --from-slot %s"
 
 type watchedView struct {
 	ID        client.ID        `json:"id"`
@@ -22,11 +24,12 @@ type watchedView struct {
 	Committed bool             `json:"committed"`
 	Reason    *reasonView      `json:"reason,omitempty"`
 	effectView
+	Cursor string `json:"cursor,omitempty"` // from which a watch gives this outcome's slot again
 }
 
 func watchCommand() *cobra.Command {
-	var from, until uint64
-	var event string
+	var until uint64
+	var start, event string
 	var count uint
 	cmd := Online(&cobra.Command{
 		Use:   "watch CHAIN",
@@ -41,20 +44,27 @@ func watchCommand() *cobra.Command {
 		if _, err := in.chainID(args[0]); err != nil {
 			return err
 		}
-		if from == 0 { // so that there is always a slot to go on from
+		from, err := wire.ParseWatchCursor(strings.TrimLeft(start, "0"))
+		if err != nil {
+			return badInput("--from-slot: %v", err)
+		}
+		if from.Slot == 0 { // so that there is always a slot to go on from
 			newest, err := in.client.Refresh(in.ctx)
 			if err != nil {
 				return err
 			}
-			from = uint64(newest) + 1
+			from.Slot, from.Era = newest+1, wire.Shorten(in.client.Network().EraAt(newest+1))
 		}
 		shown := uint(0)
-		for span, err := range in.client.Events(in.ctx, args[0], client.Slot(from)) {
-			if err != nil && in.ctx.Err() == nil {
+		for span, err := range in.client.Follow(in.ctx, args[0], from.String()) {
+			if code := client.CodeOf(err); code == client.CodeRolledBack || code == client.CodeOtherLog {
+				return err
+			} else if err != nil && in.ctx.Err() == nil {
 				return fmt.Errorf("%w\n"+resumeHint, err, from)
 			} else if err != nil {
 				break
 			}
+			from, _ = wire.ParseCursor(span.Next) // the client has made it
 			for _, o := range span.Outcomes {
 				wanted := event == "" ||
 					slices.ContainsFunc(o.Events, func(e client.Event) bool { return e.Name == event })
@@ -62,15 +72,17 @@ func watchCommand() *cobra.Command {
 					continue
 				}
 				shown++
-				v := viewWatched(span.Chain, o)
+				v, again := viewWatched(span.Chain, o), from
+				again.Slot = o.Slot
+				v.Cursor = again.String()
 				if err := in.Print(v, func(w io.Writer) { in.writeWatched(w, v) }); err != nil {
-					in.note("The output failed: %v\n"+resumeHint, err, o.Slot)
+					in.note("The output failed: %v\n"+resumeHint, err, again)
 					return exitWith(exitFailed)
 				} else if shown == count {
 					return nil
 				}
 			}
-			if from = uint64(span.Until) + 1; until != 0 && from > until {
+			if until != 0 && uint64(span.Until) >= until {
 				return nil
 			}
 		}
@@ -80,7 +92,7 @@ func watchCommand() *cobra.Command {
 		}
 		return nil // an interruption is the only end of this watch
 	})
-	cmd.Flags().Uint64Var(&from, "from-slot", 0, "start at this slot (default: the next)")
+	cmd.Flags().StringVar(&start, "from-slot", "", "start at this slot, or at a cursor that an earlier watch has printed (default: the next)")
 	cmd.Flags().Uint64Var(&until, "until-slot", 0, "stop after this slot")
 	cmd.Flags().StringVar(&event, "event", "", "show only the outcomes that have an event of this name")
 	cmd.Flags().UintVar(&count, "count", 0, "stop after this many outcomes")
@@ -90,7 +102,7 @@ func watchCommand() *cobra.Command {
 func viewWatched(chain string, o client.ChainOutcome) watchedView {
 	return watchedView{
 		o.ID, o.Slot, o.Time.UTC(), o.Signer, o.Method, o.Reason.Cause == client.Committed, viewReason(o.Culprit, o.Reason),
-		viewEffect(chain, o.Result, o.Events),
+		viewEffect(chain, o.Result, o.Events), "",
 	}
 }
 

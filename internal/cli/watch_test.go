@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
 )
 
 // interrupter is a user who presses Ctrl-C at the first output.
@@ -30,12 +31,15 @@ type fullOutput struct{}
 func (fullOutput) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
 // watchUntil runs a watch until its context ends, and returns the slot from which it says to go on.
-func (u *user) watchUntil(ctx context.Context, out io.Writer, args ...string) (from client.Slot) {
+func (u *user) watchUntil(ctx context.Context, out io.Writer, args ...string) client.Slot {
 	exit, notes := watch(ctx, out, args...)
 	require.Zero(u, exit, notes)
-	_, err := fmt.Sscanf(strings.TrimSpace(notes), resumeHint, &from)
+	var text string
+	_, err := fmt.Sscanf(strings.TrimSpace(notes), resumeHint, &text)
 	require.NoError(u, err, notes)
-	return from
+	cursor, err := wire.ParseCursor(text)
+	require.NoError(u, err)
+	return cursor.Slot
 }
 
 func watch(ctx context.Context, out io.Writer, args ...string) (exit int, notes string) {
@@ -57,7 +61,7 @@ func (u *user) requireWatchResumesAfter(chain string, slot client.Slot) {
 	for _, format := range []string{"--json=false", "--json"} {
 		exit, notes := watch(u.Context(), fullOutput{}, chain, "--from-slot", "1", format)
 		require.Equal(u, exitFailed, exit)
-		require.Contains(u, notes, fmt.Sprintf(resumeHint, slot)+"\n")
+		require.Contains(u, notes, fmt.Sprintf(resumeHint, fmt.Sprint(slot, "-")))
 	}
 }
 
@@ -78,6 +82,6 @@ func TestAWatchThatIsInterruptedBeforeItsEndFails(t *testing.T) {
 		exit, notes := watch(ctx, &out, "chain-1", end, "--json")
 		require.Equal(t, exitFailed, exit, end)
 		require.Contains(t, out.String(), `"code":"interrupted"`)
-		require.Contains(t, notes, fmt.Sprintf(resumeHint, 10))
+		require.Contains(t, notes, fmt.Sprintf(resumeHint, "10-"))
 	}
 }

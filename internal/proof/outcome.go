@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -47,6 +48,7 @@ type Leg struct {
 type Ending struct {
 	Legs      []Leg // the chains that signed an outcome
 	Committed bool
+	Era       sig.Hash // of its signatures. The log that settles it must be of the same
 
 	chains   []wire.ChainID
 	words    []Word
@@ -80,7 +82,7 @@ var (
 
 // Weigh is Ending for outcomes that are proven already. It keeps legs.
 func (j *Judge) Weigh(s Subject, legs []Leg, absences [][]byte, proofs []wire.LogProof) (Ending, error) {
-	e := Ending{Legs: legs, chains: s.Chains}
+	e := Ending{Legs: legs, Era: j.Era, chains: s.Chains}
 	if len(legs)+len(absences)+len(proofs) != len(s.Chains) {
 		return e, errWords
 	}

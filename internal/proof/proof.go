@@ -4,11 +4,15 @@
 // Every answer comes with the gateway's newest final header. The header must be recent by the client's own clock, so
 // that a gateway cannot hide the replacement of a key for longer than MaxAge. Statements then count only with the
 // signatures of their chain's current executors, and only if they speak of no slot past that header.
+//
+// Those signatures name the era, and the header must be of the same one. So a client that knows of a recovery believes nothing
+// that it has lost, and one that does not finds no recent header.
 package proof
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,20 +44,47 @@ type Verifier struct {
 	memo    sig.Memo
 
 	mu     sync.Mutex
-	newest wire.BlockHeader
+	newest Tip
+}
+
+// Tip is a block that has been proven final, and the era that it was made in.
+type Tip struct {
+	Era   sig.Hash
+	Slot  wire.Slot
+	Time  wire.Time
+	Block sig.Hash
+}
+
+// CursorAt names a position that follows from the block.
+func (t *Tip) CursorAt(at wire.Position) wire.Cursor {
+	return wire.Cursor{Position: at, Era: wire.Shorten(t.Era), Seen: t.Slot, Block: wire.Shorten(t.Block)}
+}
+
+// TipOf takes a header that is known to be final.
+func TipOf(n *wire.Network, h *wire.BlockHeader) *Tip {
+	return &Tip{Era: n.EraAt(h.Slot), Slot: h.Slot, Time: h.Time, Block: h.Hash()}
 }
 
 // NewVerifier returns a verifier for a network, whose registry the caller keeps up to date.
 func NewVerifier(n *wire.Network) *Verifier { return &Verifier{network: n} }
 
-// Newest is the newest slot that has been proven final, or zero.
-func (v *Verifier) Newest() wire.Slot { return v.advance(new(wire.BlockHeader)).Slot }
+// Newest is the newest slot of the present era that has been proven final, or zero.
+func (v *Verifier) Newest() wire.Slot { return v.advance(new(Tip)).Slot }
 
-func (v *Verifier) advance(final *wire.BlockHeader) wire.BlockHeader {
+// Current reports whether that slot is recent, which shows that no later era has begun.
+func (v *Verifier) Current(now time.Time) bool {
+	return now.Sub(v.advance(new(Tip)).Time.Std()) <= MaxAge
+}
+
+// advance takes a block unless its era has ended, and returns the newest.
+func (v *Verifier) advance(proven *Tip) Tip {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if final.Slot > v.newest.Slot {
-		v.newest = *final
+	if era := v.network.Era(); v.newest.Era != era {
+		v.newest = Tip{Era: era}
+	}
+	if proven.Era == v.newest.Era && proven.Slot > v.newest.Slot {
+		v.newest = *proven
 	}
 	return v.newest
 }
@@ -65,16 +96,21 @@ func (v *Verifier) Judge(finalHeader []byte, now time.Time) (*Judge, error) {
 	if err := codec.Decode(finalHeader, &final); err != nil {
 		return nil, fmt.Errorf("its final header: %w", err)
 	}
-	if final.Header.Slot > v.Newest() {
-		if final.Header.Registry.Changes > v.network.Registry().Changes {
+	newest := v.advance(new(Tip))
+	if final.Header.Slot > newest.Slot {
+		n := v.network.Clone() // which stays in one era
+		if final.Header.Registry.Changes > n.Registry().Changes {
 			return nil, ErrRegistryBehind
 		}
-		if err := final.Finality.Verify(v.network, &final.Header); err != nil {
+		if err := final.Finality.Verify(n, &final.Header); err != nil {
 			return nil, fmt.Errorf("its final header: %w", err)
 		}
+		newest = v.advance(TipOf(n, &final.Header))
 	}
-	newest := v.advance(&final.Header)
-	j := &Judge{Network: v.network, Slot: newest.Slot, Time: newest.Time, now: now, memo: &v.memo}
+	if newest.Slot == 0 {
+		return nil, wire.ErrOtherEra
+	}
+	j := &Judge{Network: v.network, Tip: newest, now: now, memo: &v.memo}
 	if err := j.recent(newest.Time); err != nil {
 		return nil, err
 	}
@@ -84,9 +120,7 @@ func (v *Verifier) Judge(finalHeader []byte, now time.Time) (*Judge, error) {
 // Judge checks statements at one moment.
 type Judge struct {
 	Network *wire.Network
-	// Slot and Time are those of the newest final header.
-	Slot wire.Slot
-	Time wire.Time
+	Tip     // the newest
 
 	now  time.Time
 	memo *sig.Memo
@@ -124,6 +158,9 @@ func (j *Judge) Check(statements ...Signed) []error {
 		if !valid {
 			faults[owners[i]] = wire.ErrNoQuorum
 		}
+	}
+	if j.Network.Era() != j.Era { // the signatures may be of one era, and the header of another
+		return slices.Repeat([]error{wire.ErrOtherEra}, len(faults))
 	}
 	return faults
 }

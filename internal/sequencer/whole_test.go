@@ -118,7 +118,8 @@ func TestASequencerThatLacksOldSlotsVotesButIsNeitherReadyNorFit(t *testing.T) {
 		c.gateway.answers = nil
 		c.gateway.cfg.Send(&wire.AskFitness{Slot: 1}, victim.ID)
 		require.False(t, c.RunUntil(3*time.Second, victim.Core.Ready))
-		require.Equal(t, []wire.Message{&wire.Fitness{ArchiveFault: true}}, c.gateway.answers)
+		forFollower := func(m wire.Message) bool { _, is := m.(*wire.FoundSlice); return is }
+		require.Equal(t, []wire.Message{&wire.Fitness{ArchiveFault: true}}, slices.DeleteFunc(c.gateway.answers, forFollower))
 		require.Positive(t, c.slotsIn(time.Second))
 	}
 	victim.Kill()

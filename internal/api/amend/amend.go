@@ -32,7 +32,8 @@ func AsClient(
 func ask(
 	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network, learn func(*wire.ProvenRegistry) error,
 ) (*pb.RegistryResponse, error) {
-	reply, err := gateway.Registry(ctx, &pb.RegistryRequest{KnownChanges: n.Registry().Changes})
+	known := n.Clone()
+	reply, err := gateway.Registry(ctx, &pb.RegistryRequest{KnownChanges: known.Registry().Changes, Era: known.Era().String()})
 	if err != nil || len(reply.GetProvenRegistry()) == 0 {
 		return reply, err
 	}

@@ -143,7 +143,10 @@ type Refusal struct {
 	// The chain that it is about, if any.
 	Chain string `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
 	// Positive if the same request may succeed later.
-	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// If the code is rolled_back: undo all that came from the slots after kept_slot, and go on from the cursor.
+	KeptSlot      uint64 `protobuf:"varint,5,opt,name=kept_slot,json=keptSlot,proto3" json:"kept_slot,omitempty"`
+	Cursor        string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +207,20 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Refusal) GetKeptSlot() uint64 {
+	if x != nil {
+		return x.KeptSlot
+	}
+	return 0
+}
+
+func (x *Refusal) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
 }
 
 // Place is where a submission was ordered.
@@ -1517,12 +1534,14 @@ func (x *ReadResponse) GetFinalHeader() []byte {
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	// Zero means the next slot. To resume, give the last until_slot plus one.
+	// Zero means the next slot. Once a recovery has lost slots, any slot past those that it kept needs a cursor.
 	FromSlot uint64 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
 	// Leave out the readable outcomes.
 	CanonicalOnly bool `protobuf:"varint,3,opt,name=canonical_only,json=canonicalOnly,proto3" json:"canonical_only,omitempty"`
 	// To resume inside a very large slot, give the last next_page.
-	FromPage      uint32 `protobuf:"varint,4,opt,name=from_page,json=fromPage,proto3" json:"from_page,omitempty"`
+	FromPage uint32 `protobuf:"varint,4,opt,name=from_page,json=fromPage,proto3" json:"from_page,omitempty"`
+	// To resume, give the last span's next. It takes the place of from_slot.
+	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1604,13 @@ func (x *WatchRequest) GetFromPage() uint32 {
 	return 0
 }
 
+func (x *WatchRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 // WatchResponse is a span: every outcome that became final in some slots, which may be none. Each span starts where
 // the last one ended. An empty message is a heartbeat.
 type WatchResponse struct {
@@ -1601,7 +1627,9 @@ type WatchResponse struct {
 	FinalHeader []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	// Unless it is zero, the span also holds this many first pages of the slot after until_slot, which is too large for
 	// one message. The next span has the pages that follow.
-	NextPage      uint32 `protobuf:"varint,6,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage uint32 `protobuf:"varint,6,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// The cursor from which to go on, unless canonical_only was set.
+	Next          string `protobuf:"bytes,7,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1683,6 +1711,13 @@ func (x *WatchResponse) GetNextPage() uint32 {
 		return x.NextPage
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
 }
 
 type HistoryRequest struct {
@@ -3662,12 +3697,14 @@ var File_harborline_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x1bharborline/v1/gateway.proto\x12\rharborline.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"s\n" +
+	"\x1bharborline/v1/gateway.proto\x12\rharborline.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05chain\x18\x03 \x01(\tR\x05chain\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"1\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
+	"\tkept_slot\x18\x05 \x01(\x04R\bkeptSlot\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\"1\n" +
 	"\x05Place\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\"J\n" +
@@ -3764,12 +3801,13 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05label\x18\x01 \x01(\x0e2\x14.harborline.v1.LabelR\x05label\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x122\n" +
 	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\x12!\n" +
-	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\x85\x01\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\x9d\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12%\n" +
 	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\x12\x1b\n" +
-	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\"\xe5\x04\n" +
+	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\xf9\x04\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfrom_slot\x18\x01 \x01(\x04R\bfromSlot\x12\x1d\n" +
 	"\n" +
@@ -3779,7 +3817,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"signedSpan\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12!\n" +
 	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\x12\x1b\n" +
-	"\tnext_page\x18\x06 \x01(\rR\bnextPage\x1a\xe0\x02\n" +
+	"\tnext_page\x18\x06 \x01(\rR\bnextPage\x12\x12\n" +
+	"\x04next\x18\a \x01(\tR\x04next\x1a\xe0\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05place\x18\x02 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x12\n" +

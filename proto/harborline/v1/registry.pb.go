@@ -24,7 +24,9 @@ const (
 type RegistryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many amendments the caller has.
-	KnownChanges  uint32 `protobuf:"varint,1,opt,name=known_changes,json=knownChanges,proto3" json:"known_changes,omitempty"`
+	KnownChanges uint32 `protobuf:"varint,1,opt,name=known_changes,json=knownChanges,proto3" json:"known_changes,omitempty"`
+	// The name of the caller's era, in hex. Empty means the first. A caller in another era gets all amendments.
+	Era           string `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (x *RegistryRequest) GetKnownChanges() uint32 {
 		return x.KnownChanges
 	}
 	return 0
+}
+
+func (x *RegistryRequest) GetEra() string {
+	if x != nil {
+		return x.Era
+	}
+	return ""
 }
 
 type RegistryResponse struct {
@@ -318,9 +327,10 @@ var File_harborline_v1_registry_proto protoreflect.FileDescriptor
 
 const file_harborline_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1charborline/v1/registry.proto\x12\rharborline.v1\"6\n" +
+	"\x1charborline/v1/registry.proto\x12\rharborline.v1\"H\n" +
 	"\x0fRegistryRequest\x12#\n" +
-	"\rknown_changes\x18\x01 \x01(\rR\fknownChanges\"\xc3\x01\n" +
+	"\rknown_changes\x18\x01 \x01(\rR\fknownChanges\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\tR\x03era\"\xc3\x01\n" +
 	"\x10RegistryResponse\x12'\n" +
 	"\x0fproven_registry\x18\x01 \x01(\fR\x0eprovenRegistry\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x126\n" +

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"errors"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Rollback says that the network was recovered from a disaster, and may have lost slots that come before a cursor.
+type Rollback struct {
+	// Kept is the last slot that is as it was. Undo all that came from later slots.
+	Kept Slot
+	// Cursor is the one from which to go on after that.
+	Cursor string
+}
+
+// RollbackOf returns the rollback that an error of Follow, Events or History tells of, or nil.
+func RollbackOf(err error) *Rollback {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Rollback
+	}
+	return nil
+}
+
+// checkCursor goes by the eras that the network has verified, so no gateway can make a follower undo anything.
+func checkCursor(n *Network, c wire.Cursor) error {
+	back := n.RollbackOf(c)
+	if back == nil {
+		return nil
+	}
+	return &Error{Code: CodeRolledBack, Message: back.Explain(n, c), Rollback: (*Rollback)(back)}
+}
+
+// followsCursor says why an answer that the network has just verified may not follow from a cursor.
+func followsCursor(n *Network, c wire.Cursor) error {
+	if _, known := n.EraOf(c); !known || n.RollbackOf(c) != nil {
+		return errors.New("it is of another era than the cursor")
+	}
+	return nil
+}
+
+// cursorText is what a gateway is sent. One that has yet to be upgraded reads only a position.
+func cursorText(n *Network, c wire.Cursor) string {
+	if c.Slot == 0 {
+		return ""
+	} else if !n.Rules().Since4() {
+		return c.Position.String()
+	}
+	return c.String()
+}

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"context"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+var (
+	errUnknownEra = refusal.New(refusal.OtherLog,
+		"the cursor is of another network, or of an era that this one has no record of; follow the chain again from slot 1")
+	errOtherBlock = refusal.New(refusal.OtherLog,
+		"the log has another block than the one that the cursor names, so the network has been started on old disks; tell its operators")
+)
+
+// checkCursor refuses one from which a follower would skip outcomes, or keep some that the log has lost.
+func (s *service) checkCursor(ctx context.Context, c wire.Cursor) error {
+	if back := s.network.RollbackOf(c); back != nil {
+		return connectError(&refusal.Error{Code: refusal.RolledBack, Message: back.Explain(s.network, c), Rollback: back})
+	}
+	era, known := s.network.EraOf(c)
+	if kept, _ := s.network.KeptOf(era); known && (c.Seen == 0 || c.Seen > kept) {
+		return nil
+	}
+	_, err := await(ctx, s, func(done func(struct{}, *refusal.Error)) gateway.Cancel {
+		refuse := func(no *refusal.Error) { done(struct{}{}, no) }
+		if !known { // it may be this gateway that has missed an era
+			return s.core.Confirm(errUnknownEra, func() bool { return true }, refuse)
+		}
+		return s.core.FetchSlot(nameOf(ctx), c.Seen, func(reply *gateway.FetchReply, no *refusal.Error) {
+			if no == nil && wire.Shorten(reply.Slice.Header.Hash()) != c.Block {
+				no = errOtherBlock
+			}
+			refuse(no)
+		})
+	})
+	return err
+}
+
+// cursorAt names a position that follows from a final header.
+func (s *service) cursorAt(at wire.Position, final *wire.BlockHeader) string {
+	return proof.TipOf(s.network, final).CursorAt(at).String()
+}
