@@ -132,7 +132,7 @@ func (e *Engine) commitFinalized() {
 		slices.Reverse(headers)
 		for i, c := range chain {
 			if c.entry != nil { // not a filler
-				c.entry.Finality = wire.Finality{Descendants: headers[i+1:], Votes: d.Votes}
+				c.entry.Finality = e.finality(headers[i:], d)
 				e.commit(c, d)
 			}
 		}

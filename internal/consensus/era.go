@@ -21,6 +21,20 @@ import (
 // inEra reports whether the node's log has come to the present era.
 func (e *Engine) inEra() bool { return e.Final().Registry().Era() == e.cfg.Network.Era() }
 
+// finality proves the first of a chain of headers, given the decision that finalizes the last. If that has no votes, an era's
+// record names its block, and has the proof for the blocks before those that it names.
+func (e *Engine) finality(chain []wire.BlockHeader, d *wire.Decision) wire.Finality {
+	if len(d.Votes) > 0 {
+		return wire.Finality{Descendants: chain[1:], Votes: d.Votes}
+	}
+	named := e.cfg.Network.EndAt(wire.FinalHeader{Header: chain[len(chain)-1]}).Final
+	if chain[0].Slot >= named.Header.Slot {
+		return wire.Finality{}
+	}
+	upToNamed := chain[1 : 1+named.Header.Slot-chain[0].Slot]
+	return wire.Finality{Descendants: slices.Concat(upToNamed, named.Finality.Descendants), Votes: named.Finality.Votes}
+}
+
 // lostLogIsStale reports whether clients have stopped believing the slots that a recovery has lost. Nodes that were cut off
 // may go on showing those, so the log goes on only then.
 func (e *Engine) lostLogIsStale(now time.Time) bool {
@@ -105,19 +119,33 @@ func (c *Carryover) Add(r *Record) {
 	if c.disk.noteRecord(r); r == nil {
 		return
 	}
-	if c.blocks == nil {
-		c.blocks = map[sig.Hash]*wire.Block{}
-	}
 	for i := range r.Blocks {
-		header := &r.Blocks[i].Header
-		c.blocks[header.Hash()] = &r.Blocks[i]
-		c.finalizations = append(c.finalizations, *finalizationBy(header, new(wire.Finality))) // if the era names it
+		c.addBlock(&r.Blocks[i])
 	}
 	for _, d := range r.Decisions {
 		if d.Ballot.Kind == wire.Finalize {
 			c.finalizations = append(c.finalizations, d)
 		}
 	}
+}
+
+// AddSlot takes one from the store that may be kept.
+func (c *Carryover) AddSlot(f *wire.FinalBlock) {
+	c.finalizations = append(c.finalizations, *finalizationBy(&f.Block.Header, &f.Finality))
+	c.addBlock(&f.Block)
+	for _, header := range f.Finality.Descendants {
+		if header.Slot == 0 { // a filler, whose body is empty
+			c.addBlock(&wire.Block{Header: header})
+		}
+	}
+}
+
+func (c *Carryover) addBlock(block *wire.Block) {
+	if c.blocks == nil {
+		c.blocks = map[sig.Hash]*wire.Block{}
+	}
+	named := finalizationBy(&block.Header, new(wire.Finality)) // it holds if an era's record names the block
+	c.blocks[named.Ballot.Block], c.finalizations = block, append(c.finalizations, *named)
 }
 
 // Record returns the first of the new journal. It has the blocks past a stored view that n proves to be final.

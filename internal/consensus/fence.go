@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -16,7 +15,6 @@ import (
 type fence struct {
 	answered wire.MemberSet
 	heads    [wire.MaxMembers]wire.Slot // by storage seat
-	warned   bool
 }
 
 // unbegun reports whether the node knows of no decision. Those who finalized a slot keep its notarization, even if a
@@ -46,39 +44,35 @@ func (e *Engine) passesFence(blankPeers int, now time.Time) bool {
 	if end, _ := e.notarizedEnd(); end != nil {
 		held = end.state.Slot
 	}
-	agree, contradict := e.storageOn(held)
+	agree, _ := e.storageSays(func(seat uint8) bool { return e.fence.answered.Has(seat) && e.fence.heads[seat] <= held })
+	_, contradict := e.storageSays(func(seat uint8) bool { return e.fence.heads[seat] > held })
 	allBlank := e.blank() && blankPeers == e.committee.Size()-1
 	unfounded := e.unbegun() && (allBlank || e.cfg.Network.Epoch() > 0)
-	if agree && !unfounded {
+	switch {
+	case unfounded || (contradict && e.unbegun()):
+		e.explainWait(now, "no sequencer that answers has the log, and none will begin a second one: give them their disks back, "+
+			"or for a network that has never run, the folders that init made")
+	case agree:
 		return true
-	}
-	if f := &e.fence; !f.warned && e.reached(now, e.join.progressed.Add(maxTimeout)) {
-		switch f.warned = unfounded || contradict; {
-		case f.warned && e.unbegun():
-			e.cfg.Log.Warn("no sequencer that answers has the log, and none will begin a second one: give them their disks back, "+
-				"or for a network that has never run, the folders that init made", "all_disks_empty", allBlank)
-		case f.warned:
-			e.cfg.Log.Warn("storage has read slots that no sequencer that answers has: give them their own disks, "+
-				"or if those are lost, run \"harborline recover\"", "slot", held)
-		}
+	case contradict:
+		e.explainWait(now, "storage has read slots that no sequencer that answers has: give them their own disks"+orRecover)
+	default:
+		e.explainWait(now, "too few storage nodes answer to confirm that this node has the whole log: start them"+orRecover)
 	}
 	return false
 }
 
-// storageOn reports whether a quorum of some group in use knows of no slot past this one, and whether more of one group
-// than may lie know of such a slot.
-func (e *Engine) storageOn(slot wire.Slot) (agree, contradict bool) {
-	agree = slices.ContainsFunc(e.cfg.Network.GroupsInUse(), func(number uint8) bool {
-		group, within, past := e.cfg.Network.Group(number), 0, 0
+// storageSays reports whether something holds for a quorum of some storage group in use, and whether it holds for more
+// members of one than may lie.
+func (e *Engine) storageSays(holds func(seat uint8) bool) (quorum, credible bool) {
+	for _, number := range e.cfg.Network.GroupsInUse() {
+		group, count := e.cfg.Network.Group(number), 0
 		for _, id := range group.Nodes {
-			if e.fence.heads[id.Index] > slot {
-				past++
-			} else if e.fence.answered.Has(id.Index) {
-				within++
+			if holds(id.Index) {
+				count++
 			}
 		}
-		contradict = contradict || past > group.Faults()
-		return within >= group.Quorum
-	})
-	return agree, contradict
+		quorum, credible = quorum || count >= group.Quorum, credible || count > group.Faults()
+	}
+	return quorum, credible
 }

@@ -43,18 +43,8 @@ func (e *Engine) gapConfirmed(c *candidate) bool {
 	if e.gap.after != parent {
 		return false
 	}
-	for group := range e.cfg.Network.GroupCount() {
-		storage, agreeing := e.cfg.Network.Group(group), 0
-		for _, id := range storage.Nodes {
-			if e.gap.clocks[id.Index] >= at.Add(-longestGap) {
-				agreeing++
-			}
-		}
-		if agreeing >= storage.Quorum {
-			return true
-		}
-	}
-	return false
+	confirmed, _ := e.storageSays(func(seat uint8) bool { return e.gap.clocks[seat] >= at.Add(-longestGap) })
+	return confirmed
 }
 
 // askAboutGap asks storage for its clocks, again and again while a vote waits for them.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/wire"
@@ -54,15 +53,6 @@ func (e *Engine) seat() {
 
 // lacksHandover reports whether the registry proves a hand-over that the node's log, which has begun, has not come to.
 func (e *Engine) lacksHandover() bool { return !e.unbegun() && e.cfg.Network.Epoch() > e.epoch() }
-
-// awaitHandover says why a joining node waits, once no peer has brought it further for a while.
-func (e *Engine) awaitHandover(now time.Time) {
-	if !e.join.warned && e.reached(now, e.join.progressed.Add(maxTimeout)) {
-		e.join.warned = true
-		e.cfg.Log.Warn("the registry has a change of sequencers that is in the log of none that answers: start those that have it, " +
-			"or if they are lost, run \"harborline recover\"")
-	}
-}
 
 // takeHandover finalizes the epoch's hand-over by the proof in the registry, if the node has learnt that from outside
 // consensus. The committee may be unable to finalize it again: a retired key signs no more, and nobody hears it.

@@ -28,8 +28,8 @@ type joining struct {
 	trusted           bool // the journal is neither empty, damaged nor shown to be old
 	restored          bool // from a backup, so the node must not fall back
 	damaged           bool
-	unread            bool // some of the damage is bytes that the disk has refused, and may yet give
-	warned            bool // of a hand-over that no peer has
+	unread            bool     // some of the damage is bytes that the disk has refused, and may yet give
+	explained         []string // the reasons to wait that have been logged
 	answers           []answer
 	// remembers is the floor at the start. Past it, the journal of a current disk has every vote of this key.
 	remembers wire.View
@@ -138,12 +138,33 @@ func (e *Engine) forgot(b wire.Ballot) bool {
 	return b.View > e.Final().View && e.votesIn(b.View) && (r == nil || r.polls[b.Kind].own == nil)
 }
 
-func (e *Engine) tryFallback(now time.Time) {
-	if e.join.signing || e.join.restored || !e.lostLogIsStale(now) {
-		return
+const orRecover = `, or if they are lost, run "harborline recover"`
+
+// explainWait says once why a joining node waits, if the log has not gone on for a while.
+func (e *Engine) explainWait(now time.Time, reason string) {
+	if !slices.Contains(e.join.explained, reason) && e.reached(now, e.join.progressed.Add(maxTimeout)) {
+		e.join.explained = append(e.join.explained, reason)
+		e.cfg.Log.Warn(reason)
 	}
-	if e.lacksHandover() { // its epoch is over, so votes could only make a second log
-		e.awaitHandover(now)
+}
+
+// mustWait reports whether the node may not fall back, whatever its peers say.
+func (e *Engine) mustWait(now time.Time) bool {
+	switch {
+	case e.join.restored:
+		e.explainWait(now, "this node's data is from a backup, so it will not restart the log: start the other sequencers"+orRecover)
+	case e.lacksHandover(): // its epoch is over, so votes could only make a second log
+		e.explainWait(now, "the registry has a change of sequencers that is in the log of none that answers: start those that have it"+orRecover)
+	case !e.lostLogIsStale(now):
+		e.explainWait(now, "the recovery may have lost slots, so the log goes on once the last of them is a minute old")
+	default:
+		return false
+	}
+	return true
+}
+
+func (e *Engine) tryFallback(now time.Time) {
+	if e.join.signing || e.mustWait(now) {
 		return
 	}
 	var counts [answeredBlank + 1]int

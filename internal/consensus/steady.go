@@ -17,9 +17,9 @@ const (
 	smallStep = ClockMargin / 2
 	// A block that is dated droppedLead past a new slot has most likely been dropped, and no longer holds the floor up.
 	droppedLead = time.Second
-	// The ceiling goes by the blocks of the last one or two eras, of so many slots each. One block would not do, since the
+	// The ceiling goes by the blocks of the last one or two periods, of so many slots each. One block would not do, since the
 	// first after an outage may be dated before it, or by a slow clock.
-	eraSlots = 64
+	periodSlots = 64
 	// clockFile, in the data folder, keeps a steadyClock for as long as the machine stays up. So it is never synced.
 	clockFile = "clock"
 )
@@ -53,9 +53,9 @@ type steadyClock struct {
 	told    wire.Time // what peers' clocks have last read
 	toldAt  time.Time // by Env.Now
 
-	ceiling    time.Time // at an uptime of zero
-	era        wire.Slot // of the last slot
-	eraCeiling time.Time // what this era alone gives
+	ceiling       time.Time // at an uptime of zero
+	period        wire.Slot // of the last slot
+	periodCeiling time.Time // what this period alone gives
 	// lostLead says that the log has lost some of a lead since the machine booted. Peers' ceilings may still have it.
 	lostLead bool
 
@@ -76,7 +76,7 @@ func (c *steadyClock) moment(t wire.Time) time.Time { return c.at.Add(t.Std().Su
 func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) {
 	m := c.cfg.Clocks()
 	if c.booted.IsZero() {
-		c.era = slot / eraSlots
+		c.period = slot / periodSlots
 		c.restore(m, last)
 	}
 	steady := c.booted.Add(m.Uptime)
@@ -110,7 +110,7 @@ func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) {
 		c.raiseFloor(c.told.Add(since), now)
 	}
 	c.accepted(last)
-	c.enterEra(slot / eraSlots)
+	c.enterPeriod(slot / periodSlots)
 	if c.booted.Sub(c.saved).Abs() > smallStep || c.ceiling.Sub(c.savedCeiling).Abs() > smallStep {
 		c.saved, c.savedCeiling = c.booted, c.ceiling
 		if err := c.save(m.Boot); err != nil {
@@ -151,14 +151,14 @@ func (c *steadyClock) ceilingAt(uptime time.Duration) wire.Time {
 
 // raiseCeiling takes a time that the ceiling may have had at an uptime.
 func (c *steadyClock) raiseCeiling(t wire.Time, uptime time.Duration) {
-	c.eraCeiling = latest(c.eraCeiling, t.Std().Add(-uptime))
-	c.ceiling = latest(c.ceiling, c.eraCeiling)
+	c.periodCeiling = latest(c.periodCeiling, t.Std().Add(-uptime))
+	c.ceiling = latest(c.ceiling, c.periodCeiling)
 }
 
 // lowerCeiling holds the ceiling to a reading of the last tick.
 func (c *steadyClock) lowerCeiling(to time.Time) {
 	c.ceiling = earliest(c.ceiling, to.Add(-c.uptime))
-	c.eraCeiling = earliest(c.eraCeiling, c.ceiling)
+	c.periodCeiling = earliest(c.periodCeiling, c.ceiling)
 }
 
 // loseLead gives up what the ceiling is ahead of this clock's reading.
@@ -168,20 +168,20 @@ func (c *steadyClock) loseLead() {
 	c.lostLead = c.lostLead || c.ceiling.Before(before)
 }
 
-// enterEra forgets a lead that the log has gone on without. On the floor that would feed on itself: leaders date their
+// enterPeriod forgets a lead that the log has gone on without. On the floor that would feed on itself: leaders date their
 // blocks back for a vote that comes late.
-func (c *steadyClock) enterEra(era wire.Slot) {
-	if era == c.era {
+func (c *steadyClock) enterPeriod(period wire.Slot) {
+	if period == c.period {
 		return
 	}
 	newest := c.newest.Std().Add(-ClockMargin - c.uptime)
-	if era > c.era+1 {
-		c.eraCeiling = newest
+	if period > c.period+1 {
+		c.periodCeiling = newest
 	}
 	if !c.onFloor() {
-		c.ceiling = earliest(c.ceiling, c.eraCeiling)
+		c.ceiling = earliest(c.ceiling, c.periodCeiling)
 	}
-	c.era, c.eraCeiling = era, newest
+	c.period, c.periodCeiling = period, newest
 }
 
 // restore goes on with the clock of an earlier run, if the machine has been up since.

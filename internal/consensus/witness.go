@@ -113,7 +113,7 @@ func (e *Engine) onAskClock(from wire.NodeID, m *wire.AskClock) {
 func (e *Engine) onClockReading(from wire.NodeID, m *wire.ClockReading) {
 	w, clock, slot := &e.witnesses, &e.pace.clock, e.Final().Slot
 	// Whichever of the two is far behind may have the ceiling of a lead that the log has lost since.
-	if w.readings == nil || max(slot, m.Slot)-min(slot, m.Slot) > eraSlots {
+	if w.readings == nil || max(slot, m.Slot)-min(slot, m.Slot) > periodSlots {
 		return
 	}
 	w.readings[from.Index], w.clocks[from.Index] = *m, heardClock{m.Time, e.cfg.Now()}

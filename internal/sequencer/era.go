@@ -65,7 +65,7 @@ func planArrival(cfg node.Config) (*arrival, error) {
 	return &arrival{cfg: cfg, earlier: eras, due: true}, nil
 }
 
-// keptPages is how many of the stored pages can be of the present log.
+// keptPages is how many of the stored pages can have a slot of the present log.
 func (a *arrival) keptPages() pageNumber {
 	if !a.due {
 		return noPage
@@ -74,7 +74,7 @@ func (a *arrival) keptPages() pageNumber {
 	if !known {
 		kept = a.cfg.Network.EraBegan()
 	}
-	return pageOf(kept + 1)
+	return pageOf(min(kept+wire.MaxTail, a.cfg.Network.EraBegan())) + 1
 }
 
 func presentEra(n *wire.Network) *wire.Era {
@@ -82,8 +82,8 @@ func presentEra(n *wire.Network) *wire.Era {
 	return eras[len(eras)-1]
 }
 
-// finish is given the last view in the store, and the era for which the node has renounced the earlier ones.
-func (a *arrival) finish(stored wire.View, renouncedFor wire.EraRank) error {
+// finish is given the era for which the node has renounced the earlier ones.
+func (a *arrival) finish(stored *store, renouncedFor wire.EraRank) error {
 	if a.due {
 		if err := a.makeJournal(stored, renouncedFor); err != nil {
 			return err
@@ -97,7 +97,7 @@ func (a *arrival) finish(stored wire.View, renouncedFor wire.EraRank) error {
 	return nil
 }
 
-func (a *arrival) makeJournal(stored wire.View, renouncedFor wire.EraRank) error {
+func (a *arrival) makeJournal(stored *store, renouncedFor wire.EraRank) error {
 	cfg, n := a.cfg, a.cfg.Network
 	var kept consensus.Carryover
 	old, err := readJournal(cfg, journalName(a.earlier[len(a.earlier)-1]), nil, kept.Add)
@@ -107,7 +107,15 @@ func (a *arrival) makeJournal(stored wire.View, renouncedFor wire.EraRank) error
 	if err := old.log.Close(); err != nil {
 		return err
 	}
-	first := kept.Record(n, stored)
+	// The last kept slots may be in a page that ends with lost ones, and so is no longer read.
+	slots, err := stored.file.slots(stored.pages)
+	if err != nil && !errors.Is(err, errPageDamaged) {
+		return err
+	}
+	for i := range slots {
+		kept.AddSlot(&slots[i])
+	}
+	first := kept.Record(n, stored.state.View)
 	// A disk that has seen the era planned is newer than any vote in it.
 	if renouncedFor == n.EraRank() || slices.ContainsFunc(presentEra(n).Changes, func(c wire.Change) bool {
 		return c.Seat != nil && c.Seat.Key == cfg.Key.Public()

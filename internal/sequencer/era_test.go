@@ -12,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sequencer"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -370,4 +372,85 @@ func TestAFolderThatDoesNotRunTellsTheSameTip(t *testing.T) {
 	require.NoError(t, err)
 	c.start(n)
 	require.Equal(t, ask[*wire.LogState](c, n, new(wire.AskLogState)).Tip.Last().Hash(), read.Tip.Last().Hash())
+}
+
+// Every sequencer has the kept block only in a page that goes on with lost slots.
+func TestAnEraCanEndInTheMiddleOfAStoredPage(t *testing.T) {
+	c, _ := archiving(t)
+	for _, n := range c.sequencers { // as if the journals had been cut since
+		n.Kill()
+		require.NoError(t, n.Disk.FS.RemoveAll(sim.Dir+"/journal"))
+		require.NoError(t, disklog.WriteFile(n.Disk.FS, sim.Dir+"/"+node.BackupMark, nil))
+	}
+	c.start(c.sequencers...)
+	earlier, now := ask[*wire.LogState](c, c.sequencers[0], &wire.AskLogState{Slot: 100}), wire.TimeOf(c.Now())
+	r, err := c.Network.PlanRecovery(wire.Era{Kept: *earlier.Tip, Time: now, LostUntil: now}, earlier.Amendments)
+	require.NoError(t, err)
+	r.Approve(c.Network, admin)
+	require.Empty(t, c.renounce(r, c.sequencers...))
+	require.EqualValues(t, 100, c.begin(r).EraBegan())
+	c.restart(c.sequencers...)
+	c.Run(proof.MaxAge + 20*time.Second)
+	c.restart(c.sequencers...)
+	c.awaitReady()
+	c.requireLogGoesOn()
+	require.Positive(t, c.readAll(c.sequencers[0], 1, c.gateway.follower.Head()))
+}
+
+func TestAnEraDoesNotTakeTheLogsTimeBack(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	kill(c.sequencers[2:]...)
+	c.Run(time.Second)
+	r := c.plan(true, c.sequencers[:2])
+	require.Empty(t, c.renounce(r, c.sequencers[:2]...))
+	known := c.begin(r)
+	for _, n := range c.sequencers {
+		n.Crash()
+		n.Skew, n.Network = -time.Hour, known
+	}
+	c.start(c.sequencers...)
+	c.await(5*time.Second, "a new slot", func() bool { return c.gateway.follower.Head() > known.EraBegan() })
+	require.Greater(t, c.gateway.follower.Time(), r.Era.Kept.Last().Time)
+}
+
+// Each survivor has seen other blocks and decisions, and they enter the era before they have compared them.
+func TestSurvivorsWithDifferentEndsAllServeTheKeptLog(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		c := governedSeven(t, seed)
+		survivors, gone := c.sequencers[:4], c.sequencers[4:]
+		c.tamper = func(_, to *sim.Node, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Views, *wire.History:
+				return nil
+			case *wire.Vote:
+				if m.Ballot.Kind == wire.Finalize && (to == survivors[seed%4] || c.Chance(0.3)) {
+					return nil
+				}
+			}
+			return m
+		}
+		c.Run(50*ms + c.Upto(200*ms))
+		kill(gone...)
+		c.Run(100 * ms)
+		r := c.plan(true, survivors, gone...)
+		require.Empty(t, c.renounce(r, survivors...))
+		known := c.begin(r)
+		c.tamper = nil
+		c.seatHeirs(known, gone...)
+		c.awaitReady()
+		c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+			if found, ok := m.(*wire.FoundSlice); ok {
+				require.NoError(t, found.Verify(known), "seed %d, slot %d", seed, found.Header.Slot)
+			}
+			return m
+		}
+		const lastSlots = 30
+		for back := range wire.Slot(lastSlots) {
+			c.gateway.cfg.Send(&wire.AskSlice{Slot: known.EraBegan() - back}, known.Sequencers().Nodes...)
+		}
+		c.Run(time.Second)
+		require.GreaterOrEqual(t, len(c.gateway.answers), lastSlots*len(c.sequencers))
+	}
 }

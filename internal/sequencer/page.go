@@ -21,7 +21,10 @@ const (
 	slotVersion = 1
 )
 
-var errPageDamaged = errors.New("a page of slots is damaged")
+var (
+	errPageDamaged = errors.New("a page of slots is damaged")
+	errPageLost    = fmt.Errorf("%w: a recovery has given up its last slot", errPageDamaged)
+)
 
 type pageNumber uint64
 
@@ -146,7 +149,23 @@ func (f *pageFile) read(from disklog.Reader, number pageNumber) (*page, error) {
 	return p, nil
 }
 
-// records returns a page's base state and its first records. Its errors are as those of read.
+// slots returns those of a page, unchecked, even if it ends with lost slots.
+func (f *pageFile) slots(number pageNumber) (slots []wire.FinalBlock, _ error) {
+	_, records, err := f.records(f.log.WithArchive(), number, 1+pageSlots)
+	if err != nil && !errors.Is(err, errPageLost) {
+		return nil, err
+	}
+	for _, record := range records[1:] {
+		var slot wire.FinalBlock
+		if err := codec.Decode(record, storedSlot(&slot)); err != nil {
+			return nil, err
+		}
+		slots = append(slots, slot)
+	}
+	return slots, nil
+}
+
+// records returns a page's base state and its first records, also with errPageLost. Its errors are as those of read.
 func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*ledger.State, [][]byte, error) {
 	at, err := f.position(number)
 	if err != nil {
@@ -164,7 +183,7 @@ func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*
 		return nil, nil, fmt.Errorf("%w: the index misplaces page %d", errPageDamaged, number)
 	}
 	if count > pageSlots && f.lost(records[pageSlots]) {
-		return nil, nil, fmt.Errorf("%w: page %d is one that a recovery has given up", errPageDamaged, number)
+		return base, records, errPageLost
 	}
 	return base, records, nil
 }

@@ -237,5 +237,9 @@ func (s *sequencer) dropBackupMark() {
 	}
 	s.restored = false
 	var err error
-	s.cfg.Work(func() { err = removeBackupMark(s.cfg) }, func() { s.restored = err != nil })
+	s.cfg.Work(func() { err = removeBackupMark(s.cfg) }, func() {
+		if err != nil {
+			s.cfg.Stop(fmt.Errorf("removing the mark of a backup: %w", err))
+		}
+	})
 }

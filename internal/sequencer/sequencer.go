@@ -80,7 +80,7 @@ func (s *sequencer) load(host consensus.Host, pairs *sig.Pairs) (newDisk bool, e
 	}
 	s.pool = pool.New(cfg.Network, s.store.state, cfg.Self.Index, pairs)
 	s.engine = consensus.New(cfg, host, s.pool, s.store.last, s.store.state)
-	if err = arrival.finish(s.store.state.View, s.renounced.era); err == nil {
+	if err = arrival.finish(s.store, s.renounced.era); err == nil {
 		s.restored, err = hasMark(cfg, node.BackupMark)
 	}
 	if err == nil {

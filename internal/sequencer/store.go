@@ -101,7 +101,7 @@ func (s *store) resume(pages pageNumber) error {
 	number, unlearnt := pages, false
 	for ; number > 0 && s.last == nil; number-- {
 		if err := s.resumeAfter(number - 1); errors.Is(err, errPageDamaged) {
-			if number == pages {
+			if number == pages && !errors.Is(err, errPageLost) {
 				s.cfg.Log.Warn("the newest stored slots cannot be read; trying again, and asking peers", "error", err)
 			}
 			unlearnt = unlearnt || errors.Is(err, ledger.ErrRegistry)

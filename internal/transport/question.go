@@ -16,6 +16,9 @@ import (
 // answerTimeout is how long a node's core may take over a question, and its answer over the way back.
 const answerTimeout = 30 * time.Second
 
+// questionPause lies between two questions, which bounds the work that strangers can cause.
+const questionPause = 20 * time.Millisecond
+
 // ErrNoAnswer says that a question is not for the node's role.
 var ErrNoAnswer = errors.New("the node has no answer to this question")
 
@@ -49,6 +52,7 @@ func (t *Transport) hearQuestion(c *conn) error {
 		if err == nil {
 			t.loop.Respond(question, func(answer wire.Message) { answers <- answer })
 		}
+		time.Sleep(questionPause)
 		return err
 	}); err != nil {
 		return err
