@@ -1,0 +1,75 @@
+# Eras
+
+## The problem
+
+At da203992 a network had no act of recovery. Scripts on real processes showed four results of that.
+
+- With three of seven sequencers' machines gone, the network was dead, though four held the whole log. A replacement has to go through the log.
+- A restore from a backup made a second log with the keys and views of the first. Proofs of each held in the other, so a client verified a lost commit,
+  and one sequencer that was left out could stall the restored log.
+- Nodes told the two logs apart by their dates, and the later won. So a quorum that started on old disks by mistake stopped the nodes with the true log.
+- Each role had its own inference for this, and seven fixes to them had each left a new case (`bug-nodes-ahead-of-a-restored-log.md` and its neighbours).
+
+The cause was one missing fact: two logs could share one name.
+
+## The decision
+
+A recovery begins an era. Its record is signed by the admins, and its hash names links, votes, receipts, reports and executors' signatures.
+[The architecture](../docs/architecture.md#eras) describes the result. These were the choices. They were reasoned, and only the chosen ones were built.
+
+| question | options | why |
+|---|---|---|
+| How does the record travel? | A new genesis; a file of its own; **an amendment of the registry** | A new genesis changes every id, so a draft could pay twice. An amendment already has a file, proofs, an API call and introductions, and consensus already knows how to start a new committee after a block |
+| Is there a block for it? | An opening block that the record finalizes; **none** | That block's header needs the ledger's state, which whoever plans does not have. The amendment hangs on the last kept block, and the next header commits to it |
+| How does a running node change era? | Each core rolls back in memory; **the host starts the core again** | Going back from a disk is needed anyway, for nodes that were down. One path is enough |
+| How are nodes asked? | Through a gateway; **at their own ports** | Gateways may be gone, and links do not cross eras, so a relay would miss just the nodes that matter |
+| What do the admins sign? | A mandate for any later block; **the exact last block** | A mandate never goes stale. But two liars and one slow sequencer could turn it into an era that loses slots. The price is a separate order to pause a log that still runs |
+| Which of two eras wins? | The longer line of ancestors; **the later time in its record** | A backup that is restored twice gives two eras with one parent, and nodes of the first must find their way to the second |
+| What does a node need? | f + 1 sequencers, as a client does; **the admins** | Otherwise the worst disasters need hand work on every machine. A node that is misled signs only in the false era, which no client enters |
+| Storage that is ahead | Make the index again; **one pass over the index** | A new index reads every shard, also from the archive, and the node does not sign meanwhile. When only the sequencers are lost, all storage nodes are ahead at once |
+
+## Why nothing is lost
+
+A final block has five votes to finalize, so any three sequencers include one of those voters. That one wrote the block's notarization to its journal before it voted.
+All blocks that are notarized in later views descend from it. So the highest notarized block of three whole, honest sequencers leads through every final slot.
+Once they have renounced the era, the other four are no quorum. A sequencer signs only if the record keeps all that it knows, and it stops voting in the same event.
+
+Three lost machines are already past the bound on faults. If survivors lie too, they can hide a block, which is why the command also asks storage and the executors.
+
+## The two waits
+
+After a recovery that may have lost slots, the record states the latest time that a lost slot can have had. No slot is made until a minute past it, since nodes that were
+cut off can show the lost log to clients for that long. No batch is ordered until one lifetime past it, since a sender may have signed anew after an abort that was lost.
+Counting from that time, and not from the recovery, makes both waits vanish in a restore that takes ten minutes anyway.
+
+Chains could instead refuse only submissions that expire before that moment. That needs a rule in every chain, and clients' default lifetime is a minute, so they would wait nine anyway.
+
+## The fence
+
+Nobody signs anything when old disks are mounted by mistake, so eras do not help. A sequencer now falls back to signing only once a quorum of storage knows of no later slot.
+This was the rule for the first slot already. It costs a dependency: after a blackout the log does not run until that quorum does. Nothing could be saved without it anyway,
+and an era can replace storage that is gone.
+
+A proven header in storage's answer would let one node shut the fence. It was left out, since a storage node that has restarted keeps no proof.
+
+The fence sees only what storage has read and flushed. That leaves out slots without batches, and after a power cut the last five seconds. Followers keep one block's hash,
+and stop if they meet a second log all the same.
+
+## Wrong guesses
+
+- The record first listed the notarized blocks by bare hashes. A lying sequencer could have put any block among them. It now has their headers, from a proven final one on.
+- At first a record that may lose slots needed no renunciations for nodes to take it. A sequencer that saw it could have spread it without any, and locked out every client.
+  The admins now state in the record whether it has witnesses.
+- A random number does not stop one signed record from being used for two restores. A sequencer on a backup refuses a plan from before its own start.
+- A page of 64 slots whose last slot was lost counted as lost. That is harmless for a sequencer that was left out. But when an era ended inside a stored page, all sequencers
+  dropped up to 63 kept slots (`TestAnEraCanEndInTheMiddleOfAStoredPage`).
+- A survivor may hold kept blocks without their finalization. They were committed with a proof that had no votes, which followers refused
+  (`TestSurvivorsWithDifferentEndsAllServeTheKeptLog`).
+- An earlier prototype of the fence failed two tests of hand-overs for no known reason. Their stand-in for storage read no slots, and so had no link to the new key.
+
+## What remains
+
+- A sequencer that has renounced votes again only in a later era. A recovery that is given up halfway has to be finished.
+- New storage nodes sign only once they have rebuilt their seats' shards. If a quorum needs one of them, nothing is saved until then.
+- Retired admins can lead a node astray that has never heard of their retirement. That counts as one failed node.
+- A sequencer that was left out drops its lost slots as it enters the era, so a later recovery cannot get them back from it.
