@@ -90,7 +90,7 @@ func build(n *Network, d Draft, keys []*Key) (*Submission, error) {
 		return nil, badSubmission(err)
 	}
 	s.id = s.body.Bind(n)
-	s.signLegs(keys)
+	s.addKeys(keys)
 	if err := s.encode(); err != nil {
 		return nil, err
 	}

@@ -90,6 +90,7 @@ func TestDraftShowsAllThatIsSigned(t *testing.T) {
 		}
 		s, err := client.Build(network, draft, alice)
 		require.NoError(t, err)
+		s.Draft() // so that its bytes have no position
 		parsed, err := client.ParseSubmission(network, s.Bytes())
 		require.NoError(t, err)
 		again, err := client.Build(network, parsed.Draft(), alice)

@@ -51,6 +51,7 @@ type Options struct {
 type Client struct {
 	network    *Network
 	options    Options
+	lane       clientLane
 	dispatcher *dispatcher
 	caller     *caller
 	registry   *registry
@@ -95,7 +96,7 @@ func New(n *Network, options Options) (*Client, error) {
 			return nil, fmt.Errorf("the network has no gateway %d", index)
 		}
 	}
-	c := &Client{network: n, options: options}
+	c := &Client{network: n, options: options, lane: clientLane{first: NewLane()}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
 	c.dispatcher.brief.start = func(l, first *link, r *request) { c.running.Go(func() { c.callBriefly(l, first, r) }) }

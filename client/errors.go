@@ -51,7 +51,7 @@ const (
 
 // The client's own findings.
 const (
-	CodeOutdated   Code = "outdated"    // the network has switched to rules that are newer than this library
+	CodeOutdated   Code = "outdated"    // the network needs a newer format of clients than this library has
 	CodeExpired    Code = "expired"     // it is proven that it did not commit, and no longer can
 	CodeWouldAbort Code = "would_abort" // a leg fails in Prepare's dry run
 	CodePending    Code = "pending"     // the id has a place, but no outcome yet
@@ -78,6 +78,7 @@ type Error struct {
 
 	staleFor      time.Duration // how long to ask again, if the answer was only too old
 	needsRegistry bool          // the answer cannot be judged without amendments that are not known
+	passed        bool          // the submission was refused, and a later one of its signer has gone ahead
 	// Chain is the chain that the error is due to, if any.
 	Chain string
 	// Rollback is set with CodeRolledBack.
@@ -140,7 +141,7 @@ func badSubmission(err error) *Error {
 }
 
 func unreachable(cause error) *Error {
-	if e := refusalIn(cause); e != nil && e.Code == CodeUnauthorized {
+	if e := refusalIn(cause); e != nil && (e.Code == CodeUnauthorized || e.Code == CodeOutdated) {
 		return e
 	} else if e != nil && (e.Code == CodeUnverified || e.shed()) { // its registry does not hold, or it has no room
 		return e.after(max(e.RetryAfter, firstBackoff))

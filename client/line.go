@@ -6,9 +6,12 @@ import (
 	"time"
 )
 
+// Chains enforce a sender's order, by the signed positions of lane.go. Lines only keep honest traffic from being overtaken,
+// so a mistake here costs an abort.
+//
 // A gateway saves one signer's submissions on a chain in the order in which it gets them. So the client keeps those that
-// are not yet saved in a line, and gives a gateway none of them before the earlier ones. One that a gateway has refused
-// goes again only if no later one can have passed it.
+// are not yet saved in a line, and gives a gateway none of them before the earlier ones. One that a gateway has refused is
+// not sent again behind a later one: it would only abort, and use up its id.
 //
 // All of this runs with the dispatcher's mutex held.
 
@@ -25,8 +28,8 @@ type line struct {
 	// sent counts the requests that have had an attempt. They are its first, and waiting is the next, if it waits for room.
 	sent    int
 	waiting *request
-	// These number the last request that may be ordered, and the last that was saved. They may have left the line.
-	lastExposed, lastSaved uint64
+	// lastExposed numbers the last request that may be ordered. That may have left the line.
+	lastExposed uint64
 	// stalled keeps new requests back, from when one has to wait until the last has gone.
 	stalled bool
 	// refusal is the last that a request may be retried after and that names no other chain, until one is saved.
@@ -59,6 +62,8 @@ type turn struct {
 	behind bool   // it is due, and waits for earlier ones
 	// setback is the refusal that has cost it its place at a gateway.
 	setback *Error
+	// original is the request of which this one is a copy for a chosen gateway. It must not overtake those before that.
+	original *request
 }
 
 // lineKeys yields the lines of a submission.
@@ -70,14 +75,20 @@ func (s *Submission) lineKeys(yield func(int, lineKey) bool) {
 	}
 }
 
-// join puts a submission at the end of its lines. A call that blocks starts none, since its caller sends nothing after it.
+// join puts a submission at the end of its lines. A call that blocks starts none for a submission without a position, since
+// its caller sends nothing after it, and nothing can overtake it.
 func (d *dispatcher) join(r *request) {
-	if r.submission == nil || r.placed {
+	s := r.submission
+	if s == nil {
 		return
 	}
-	wanted := !r.blocks
-	for _, key := range r.submission.lineKeys {
-		wanted = wanted || d.lines[key] != nil
+	if r.placed {
+		r.original = d.inLine(s)
+		return
+	}
+	wanted := !r.blocks || len(s.keys) > 0
+	for i, key := range s.lineKeys {
+		wanted = wanted || s.body.Legs[i].Lane != 0 || d.lines[key] != nil
 	}
 	if !wanted {
 		return
@@ -95,6 +106,20 @@ func (d *dispatcher) join(r *request) {
 		}
 		l.last = s
 	}
+}
+
+// inLine returns the request that has a submission in its lines, or nil.
+func (d *dispatcher) inLine(s *Submission) *request {
+	l := d.lines[lineKey{s.body.Legs[0].Signer, s.body.Header.Legs[0].Chain}]
+	if l == nil || s.calls.Load() == 1 {
+		return nil
+	}
+	for at := l.last; at != nil; at = at.prev {
+		if at.request.submission == s {
+			return at.request
+		}
+	}
+	return nil
 }
 
 // leaveLines is for a request that later ones need no longer wait for.
@@ -120,7 +145,7 @@ func (d *dispatcher) leaveLines(r *request, now time.Duration) {
 			l.waiting = nil
 		}
 		if r.taken || r.outcome != nil {
-			l.refusal, l.lastSaved = nil, max(l.lastSaved, r.number)
+			l.refusal, l.lastExposed = nil, max(l.lastExposed, r.number)
 		}
 	}
 	r.turn = turn{}
@@ -153,6 +178,9 @@ func (d *dispatcher) waitBehind(r *request, now time.Duration) {
 		r.retries, r.firstWait = 1, now
 	}
 	due := now + leastPatience // a refusal further ahead does not wake it
+	if r.original != nil {     // nor does anything wake a copy
+		due = now + leastSleep
+	}
 	if end := d.retriesEnd(r, now); r.retries > 0 && now < end {
 		due = min(due, end)
 	}
@@ -188,7 +216,7 @@ func (d *dispatcher) noteRefusal(r *request, e *Error, now time.Duration) {
 			l.refusal, l.begun = e, 0
 		}
 	}
-	if !r.exposed() || (named != 0 && len(r.chains) > 1) {
+	if !r.exposed() {
 		r.setback = e
 	}
 	d.wakeNext(r, now)
@@ -225,10 +253,16 @@ func (d *dispatcher) obstacle(r *request) (*request, *Error) {
 	return nil, nil
 }
 
-// giveWay ends a refused request that could now be saved only after a later one.
+// giveWay ends a refused request that could now be saved only after a later one. One that may be ordered already only leaves
+// its lines, since it is owed its outcome.
 func (d *dispatcher) giveWay(r *request, refusal *Error, now time.Duration) {
+	if r.exposed() {
+		d.leaveLines(r, now)
+		return
+	}
 	last := *refusal
 	last.Message += "; it was not sent again, since a later submission of its signer has gone ahead"
+	last.passed = true
 	d.fail(r, &last, now)
 }
 
@@ -280,6 +314,9 @@ func (t *turn) noteExposure() {
 // lead returns the gateway that has the requests just before this one, or nil if there are none. It reports false
 // unless one gateway has them all.
 func (t *turn) lead() (at *link, ok bool) {
+	if t.original != nil {
+		return nil, !slices.ContainsFunc(t.original.spots, func(s spot) bool { return s.prev != nil })
+	}
 	for i := range t.spots {
 		if s := t.spots[i].prev; s != nil {
 			l := s.request.link
@@ -304,17 +341,9 @@ func (r *request) followsOne() bool {
 	return slices.ContainsFunc(r.spots, func(s spot) bool { return s.prev != nil && s.prev.request.link == r.link })
 }
 
-// passed reports whether a request with a setback has a later one that may be ordered. One that may be ordered itself has most
-// likely been saved before that, unless a chain has refused it which the later one need not name.
-func (d *dispatcher) passed(r *request) bool {
-	named := d.causeOf(r.setback).chain
-	return slices.ContainsFunc(r.spots, func(s spot) bool {
-		l := s.line
-		if r.exposed() {
-			return l.lastSaved > r.number && named != 0 && l.key.chain != named
-		}
-		return max(l.lastSaved, l.lastExposed) > r.number
-	})
+// passed reports whether a later request may be ordered.
+func (t *turn) passed() bool {
+	return slices.ContainsFunc(t.spots, func(s spot) bool { return s.line.lastExposed > t.number })
 }
 
 // mayBePassed reports whether a later request has an attempt.
@@ -352,7 +381,7 @@ func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	lead, ok := r.lead()
 	ok = ok && r.seekRoom()
 	switch {
-	case r.setback != nil && d.passed(r):
+	case r.setback != nil && r.passed():
 		d.giveWay(r, r.setback, now)
 	case !ok && !r.exposed() && r.refusalAhead() != nil && now >= d.retriesEnd(r, now):
 		d.fail(r, r.refusalAhead(), now)

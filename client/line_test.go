@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,12 +15,12 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
-// sender sends alice's submissions from one goroutine, and keeps the order in which the gateways first save them.
+// sender sends alice's submissions from one goroutine, and keeps the order in which they commit. It stands for the chains
+// too, and aborts what is overtaken.
 type sender struct {
 	*testing.T
 	open sync.WaitGroup
@@ -27,18 +28,57 @@ type sender struct {
 	mu    sync.Mutex
 	sent  []*client.Submission
 	saved []client.ID
-	errs  map[client.ID]error
+	errs  map[client.ID]error // an abort is errOvertaken
+	marks map[signersLane]uint32
+	late  map[client.ID]bool
 }
 
-func newSender(t *testing.T) *sender { return &sender{T: t, errs: map[client.ID]error{}} }
+type signersLane struct {
+	chain  wire.ChainID
+	signer client.PublicKey
+	lane   uint64
+}
+
+var errOvertaken = errors.New("overtaken")
+
+func newSender(t *testing.T) *sender {
+	return &sender{T: t, errs: map[client.ID]error{}, marks: map[signersLane]uint32{}, late: map[client.ID]bool{}}
+}
 
 func (s *sender) saves(m *frame.Reply, tag uint64, submission *wire.Submission) {
+	if s.places(submission) {
+		commits(m, tag, submission)
+		return
+	}
+	var proofs []*signedOutcome
+	for _, chain := range submission.Header.Chains() {
+		proofs = append(proofs, prove(chain, finalSlot, wire.Outcome{
+			ID: submission.Header.ID(), Place: place, Reason: wire.Reason{Cause: wire.Overtaken}, Culprit: submission.Header.Legs[0].Chain,
+		}))
+	}
+	addFinal(m, tag, proofs)
+}
+
+// places puts a submission in the log, unless its id is there, and reports whether it has committed.
+func (s *sender) places(submission *wire.Submission) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if id := submission.Header.ID(); !slices.Contains(s.saved, id) {
+	id := submission.Header.ID()
+	late, known := s.late[id]
+	if known {
+		return !late
+	}
+	for i, leg := range submission.Legs {
+		if !submission.Header.SignedBy(id, &leg) {
+			s.Errorf("the signature of leg %d does not hold", i)
+		}
+		lane := signersLane{submission.Header.Legs[i].Chain, leg.Signer, leg.Lane}
+		late, s.marks[lane] = late || s.marks[lane] > leg.Number, max(s.marks[lane], leg.Number)
+	}
+	if s.late[id] = late; !late {
 		s.saved = append(s.saved, id)
 	}
-	commits(m, tag, submission)
+	return !late
 }
 
 // refusing refuses the submissions for which now reports true, and saves the others.
@@ -58,16 +98,22 @@ func (s *sender) note(submission *client.Submission) *client.Submission {
 }
 
 func (s *sender) send(c *client.Client, chains ...string) *client.Submission {
-	submission := s.note(build(s, chains...))
+	return s.sendBuilt(c, build(s, chains...))
+}
+
+func (s *sender) sendBuilt(c *client.Client, submission *client.Submission, via ...client.SendOption) *client.Submission {
+	s.note(submission)
 	s.open.Add(1)
-	require.NoError(s, c.Send(submission, client.Watch{Final: func(_ *client.Outcome, err error) {
+	require.NoError(s, c.Send(submission, client.Watch{Final: func(outcome *client.Outcome, err error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if err != nil {
 			s.errs[submission.ID()] = err
+		} else if outcome.Reason.Cause == client.Overtaken {
+			s.errs[submission.ID()] = errOvertaken
 		}
 		s.open.Done()
-	}}))
+	}}, via...))
 	return submission
 }
 
@@ -346,17 +392,16 @@ func TestARefusedSubmissionDoesNotGoStraightBackToFollowAnEarlierOne(t *testing.
 }
 
 // The first has no answer from one gateway, so the client must pursue it, and the other gateway refuses it alone.
-func TestASubmissionThatIsRefusedAfterAFailoverKeepsItsPlace(t *testing.T) {
+func TestASubmissionThatIsRefusedAfterAFailoverDoesNotRunLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)
 		gateways := newFakes(t, swallows, s.refusing(client.CodeSenderOverload, first(1)))
 		gateways[1].roundTrip = 10 * time.Millisecond
 		c := dial(t, gateways, client.Options{})
+		passed := s.send(c, "chain-1")
 		s.send(c, "chain-1")
-		s.send(c, "chain-1")
-		broken := s.disorder()
-		require.Empty(t, s.errs)
-		knownbug.Shows(t, broken)
+		require.NoError(t, s.disorder())
+		require.Equal(t, map[client.ID]error{passed.ID(): errOvertaken}, s.errs)
 	})
 }
 
@@ -397,8 +442,16 @@ func TestBundlesWithALaggingChainHoldUpNoCallOnTheirOtherChain(t *testing.T) {
 			gateways[0].set(s.saves)
 			require.NoError(t, s.disorder())
 			require.Len(t, s.errs, 40)
-			for _, err := range s.errs {
+			if before > 0 { // it may have been ordered, so it is owed its outcome
+				require.Equal(t, errOvertaken, s.errs[s.sent[0].ID()])
+			}
+			for i, sent := range s.sent {
+				err := s.errs[sent.ID()]
+				if err == nil || (before > 0 && i < 20 && errors.Is(err, errOvertaken)) {
+					continue
+				}
 				require.Equal(t, client.CodeChainLagging, client.CodeOf(err))
+				require.True(t, client.IsDeclined(err) || client.IsRefused(err))
 			}
 		})
 	}
@@ -444,7 +497,7 @@ func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *test
 }
 
 // The gateway refuses the first, which the client never hears, and saves the second.
-func TestASubmissionWhoseRefusalIsLostKeepsItsPlace(t *testing.T) {
+func TestASubmissionWhoseRefusalIsLostDoesNotRunLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, unheard := newSender(t), first(1)
 		c := dial(t, newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
@@ -452,10 +505,9 @@ func TestASubmissionWhoseRefusalIsLostKeepsItsPlace(t *testing.T) {
 				s.saves(m, tag, submission)
 			}
 		}), client.Options{})
+		passed := s.send(c, "chain-1")
 		s.send(c, "chain-1")
-		s.send(c, "chain-1")
-		broken := s.disorder()
-		require.Empty(t, s.errs)
-		knownbug.Shows(t, broken)
+		require.NoError(t, s.disorder())
+		require.Equal(t, map[client.ID]error{passed.ID(): errOvertaken}, s.errs)
 	})
 }

@@ -12,6 +12,7 @@ import (
 // may still listen to an earlier one.
 type request struct {
 	submission *Submission // or else read
+	signed     []byte      // its bytes in this call
 	watch      Watch
 	read       *read
 	size       int

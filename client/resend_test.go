@@ -28,7 +28,11 @@ func TestAFarGatewayIsSentBundlesFirstButBehindTheirSignersCalls(t *testing.T) {
 		require.NoError(t, err)
 		before, bundle, after := build(t, "chain-1"), build(t, "chain-1", "chain-3"), build(t, "chain-1")
 		var all sync.WaitGroup
-		for _, s := range []*client.Submission{byBob, before, bundle, after} {
+		sent := []*client.Submission{byBob, before, bundle, after}
+		for _, s := range sent {
+			s.Bytes() // signs it, so that all leave together before the frozen connection is full
+		}
+		for _, s := range sent {
 			all.Add(1)
 			require.NoError(t, c.Send(s, client.Watch{Final: func(*client.Outcome, error) { all.Done() }}, client.Via(0)))
 		}

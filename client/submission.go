@@ -10,13 +10,14 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Submission is a Draft in its canonical form. Once fully signed it never changes, and may be sent any number of
+// Submission is a Draft in its canonical form. Its id never changes. It may be sent any number of
 // times, through any gateways: it takes effect at most once.
 type Submission struct {
 	network *Network
 	body    wire.Submission
 	id      ID
-	encoded []byte
+	encoded []byte // with the signatures that were made elsewhere
+	signing
 	// abroad is set once the same id may exist outside this value, where others can complete it and have it ordered.
 	abroad atomic.Bool
 	// calls counts the calls of Send that have not been turned away.
@@ -43,8 +44,8 @@ func ParseSubmission(n *Network, data []byte) (*Submission, error) {
 }
 
 func checkSize(encoded []byte) *Error {
-	if len(encoded) > MaxSubmissionBytes {
-		return newError(CodeTooLarge, "the submission has %d bytes, and the limit is %d", len(encoded), MaxSubmissionBytes)
+	if err := wire.CheckSize(encoded); err != nil {
+		return newError(CodeTooLarge, "%v", err)
 	}
 	return nil
 }
@@ -67,31 +68,7 @@ func (s *Submission) encode() error {
 	return codec.Decode(s.encoded, &s.body)
 }
 
-func (s *Submission) signLegs(keys []*Key) (signed int) {
-	for _, key := range keys {
-		var signature Signature
-		for i := range s.body.Legs {
-			if leg := &s.body.Legs[i]; leg.Signer == key.Public() {
-				if signature == (Signature{}) {
-					signature = key.Sign(s.id)
-				}
-				leg.Signature = signature
-				signed++
-			}
-		}
-	}
-	return signed
-}
-
-// Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
-func (s *Submission) Sign(keys ...*Key) error {
-	if s.signLegs(keys) == 0 {
-		return newError(CodeBadSignature, "no leg has one of these keys as its signer")
-	}
-	return s.encode()
-}
-
-// AddSignature takes a signature of the ID that was made elsewhere.
+// AddSignature takes a signature of the ID that was made elsewhere. It states no order: see SignAt.
 func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
 	return s.addSignature(&wire.Leg{Signer: signer, Signature: signature})
 }
@@ -99,7 +76,7 @@ func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
 // Unsigned lists the signers who have yet to sign.
 func (s *Submission) Unsigned() (signers []PublicKey) {
 	for i := range s.body.Legs {
-		if leg := &s.body.Legs[i]; leg.Signature == (Signature{}) && !slices.Contains(signers, leg.Signer) {
+		if leg := &s.body.Legs[i]; leg.Signature == (Signature{}) && !s.hasKeyOf(leg.Signer) && !slices.Contains(signers, leg.Signer) {
 			signers = append(signers, leg.Signer)
 		}
 	}
@@ -108,12 +85,6 @@ func (s *Submission) Unsigned() (signers []PublicKey) {
 
 // ID names the submission. Signing does not change it.
 func (s *Submission) ID() ID { return s.id }
-
-// Bytes is the canonical encoding, which the caller must not change.
-func (s *Submission) Bytes() []byte {
-	s.abroad.Store(true)
-	return s.encoded
-}
 
 // Draft shows all that a signature agrees to. Each leg's Args is a json.RawMessage. Building it gives the same id, so the
 // submission then counts as having left this process.

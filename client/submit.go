@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 )
 
 // Watch receives a submission's progress. Any field may be nil. The callbacks run on the client's goroutines, for
@@ -56,9 +57,10 @@ func (c *Client) via(options []SendOption) (*link, error) {
 }
 
 // Send starts a submission and returns at once. If it returns an error, nothing was sent and w is not called.
-// The same submission may be sent several times, even at once. Those of one signer on a chain are saved in the order of
-// these calls, and one that a later one has passed ends with its refusal.
+// The same submission may be sent several times, even at once. Those of one signer on a chain take effect in the order of
+// these calls. One that a later one has passed ends with its refusal, or aborts as Overtaken.
 func (c *Client) Send(s *Submission, w Watch, options ...SendOption) error {
+	defer s.giveLanesBack(options)
 	_, err := c.send(&request{submission: s, watch: w}, options)
 	return err
 }
@@ -81,7 +83,7 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 	if missing := s.Unsigned(); len(missing) > 0 {
 		return nil, newError(CodeBadSignature, "%s has not signed", missing[0])
 	}
-	r.size, r.route, r.resend = len(s.encoded), c.routeOf(s), s.sent.Load()
+	r.route, r.resend = c.routeOf(s), s.sent.Load()
 	chosen, err := c.via(options)
 	if err != nil {
 		return nil, err
@@ -92,17 +94,37 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 	for _, leg := range s.body.Header.Legs {
 		r.chains = append(r.chains, leg.Chain)
 	}
-	if e := c.dispatcher.admit(r); e != nil {
+	if e := c.signAndAdmit(r); e != nil {
 		return nil, e
 	}
 	return r, nil
 }
 
+func (c *Client) signAndAdmit(r *request) *Error {
+	s := r.submission
+	defer c.lane.unlock(c.lane.lock(s.keys, make([]int, 0, MaxLegs)))
+	r.signed = s.bytesToSend(func() Position {
+		if r.placed || s.datedAhead() {
+			return Position{}
+		}
+		return c.NextPosition()
+	})
+	r.size = len(r.signed)
+	return c.dispatcher.admit(r)
+}
+
 // Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.
 func (c *Client) Submit(ctx context.Context, s *Submission, options ...SendOption) (*Outcome, error) {
-	return wait(ctx, c, func(done func(*Outcome, error)) (*request, error) {
-		return c.send(&request{submission: s, watch: Watch{Final: done}, blocks: true}, options)
-	})
+	defer s.giveLanesBack(options)
+	for began := time.Now(); ; {
+		outcome, err := wait(ctx, c, func(done func(*Outcome, error)) (*request, error) {
+			return c.send(&request{submission: s, watch: Watch{Final: done}, blocks: true}, options)
+		})
+		// What has passed it was sent during this call, and so has no order with it. It can go again from the end of the line.
+		if e, failed := errors.AsType[*Error](err); !failed || !e.passed || time.Since(began) >= c.options.RetryFor {
+			return outcome, err
+		}
+	}
 }
 
 // wait starts a request and blocks until it ends.

@@ -53,7 +53,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 		r.submission.abroad.Store(true)
 		r.submission.sent.Store(true)
 		f.Submits = append(f.Submits, frame.Submit{
-			Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil, Resent: r.exposed(),
+			Tag: r.tag, Submission: r.signed, Provisional: r.watch.Provisional != nil, Resent: r.exposed(),
 		})
 	}
 	l.unsent = l.unsent[:copy(l.unsent, l.unsent[taken:])]

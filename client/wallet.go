@@ -107,5 +107,6 @@ func (s *Submission) addSignature(from *wire.Leg) error {
 			leg.Lane, leg.Number, leg.Assertion, leg.Signature = from.Lane, from.Number, from.Assertion, from.Signature
 		}
 	}
+	s.dropSigned()
 	return s.encode()
 }

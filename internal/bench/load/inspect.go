@@ -244,7 +244,7 @@ func (in Inspector) readBack(ctx context.Context, rec *record.Record, place wire
 		switch data, found := stored[s.ID]; {
 		case !found:
 			s.Stored = record.Lost
-		case bytes.Equal(data, in.Source.Sign(in.Source.Plan(s.Number), rec.Network.ID, s.NotBefore, s.Expiry)):
+		case bytes.Equal(data, bytesOf(in.Source, rec, s, in.Source.Plan(s.Number))):
 			s.Stored = record.Intact
 		default:
 			s.Stored = record.Altered

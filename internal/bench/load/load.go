@@ -7,6 +7,7 @@ package load
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -58,6 +59,8 @@ type Load struct {
 	reads    float64 // for each submission
 	part     Part
 	start    time.Time
+	// Each goroutine that sends has a lane, from this one on. It is random, since an earlier load may have had the same signers.
+	firstLane uint32
 
 	submissionArrivals, readArrivals traffic.Arrivals
 
@@ -72,6 +75,7 @@ type Load struct {
 // New prepares a load with clients of its own. Call Drain in the end.
 func New(w *workload.Workload, source *traffic.Generator, network *client.Network, part Part) (*Load, error) {
 	l := &Load{source: source, schedule: w.Schedule(), reads: w.Traffic.ReadsPerWrite, part: part}
+	l.firstLane = 1 + rand.Uint32N(1<<31)
 	for _, phase := range w.Phases {
 		l.rate = max(l.rate, phase.Rate/float64(part.Of))
 	}
@@ -170,20 +174,28 @@ type stream struct {
 	unsent  *atomic.Int64
 }
 
-// chunk is consecutive rows that are ready to go.
+// chunk is consecutive rows.
 type chunk struct {
 	first int
 	sends []sender
+	ready chan struct{} // closed once sends is filled in
 }
 
-// pace sends each of a stream's rows when it is due.
+// sendersFor is how many goroutines send a stream. They take its chunks in turn.
+func sendersFor(clients []*client.Client, rate float64) int {
+	return max(len(clients), 1+int(rate/senderRate))
+}
+
+// pace sends each of a stream's rows when it is due. Each goroutine sends its own in their order, which is that of its lane.
 func (l *Load) pace(ctx context.Context, s stream) {
-	due, ahead := make(chan chunk, chunksAhead), make(chan struct{}, chunksAhead)
+	queues, ahead := make([]chan chunk, sendersFor(s.clients, s.rate)), make(chan struct{}, chunksAhead)
 	var senders sync.WaitGroup
-	for turn := range max(len(s.clients), 1+int(s.rate/senderRate)) {
+	for turn := range queues {
+		queues[turn] = make(chan chunk, chunksAhead)
 		through := s.clients[turn%len(s.clients)]
 		senders.Go(func() {
-			for c := range due {
+			for c := range queues[turn] {
+				<-c.ready
 				for i, send := range c.sends {
 					if at := s.due(c.first + i); l.sleepUntil(ctx, at) && send != nil && l.now()-at <= maxLate {
 						send(through)
@@ -195,32 +207,31 @@ func (l *Load) pace(ctx context.Context, s stream) {
 			}
 		})
 	}
-	l.prepare(ctx, s, due, ahead)
+	l.prepare(ctx, s, queues, ahead)
 	senders.Wait()
 }
 
-// prepare makes chunks on all cores, each with a place in ahead, and passes each on when its first row is due.
-// None waits for an earlier one, whose thread may have lost its core.
-func (l *Load) prepare(ctx context.Context, s stream, due chan<- chunk, ahead chan<- struct{}) {
-	var chunks sync.WaitGroup
+// prepare deals chunks to the queues, each with a place in ahead, and fills them in on all cores.
+func (l *Load) prepare(ctx context.Context, s stream, queues []chan chunk, ahead chan<- struct{}) {
 	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
 	for first := 0; first < s.rows && l.sleepUntil(ctx, s.due(first)-prepareAhead); first += chunkRows {
 		ahead <- struct{}{}
-		chunks.Go(func() {
+		c := chunk{first: first, sends: make([]sender, min(chunkRows, s.rows-first)), ready: make(chan struct{})}
+		queues[first/chunkRows%len(queues)] <- c
+		go func() {
 			cores <- struct{}{}
-			c := chunk{first: first, sends: make([]sender, min(chunkRows, s.rows-first))}
 			for i := range c.sends {
 				// With the sender's own limit here, an overloaded generator would sign only what it then drops.
 				at := s.due(first + i)
 				c.sends[i] = s.prepare(first+i, at, l.now()-at > maxLate/2)
 			}
 			<-cores
-			l.sleepUntil(ctx, s.due(first))
-			due <- c
-		})
+			close(c.ready)
+		}()
 	}
-	chunks.Wait()
-	close(due)
+	for _, queue := range queues {
+		close(queue)
+	}
 }
 
 func (l *Load) sleepUntil(ctx context.Context, at record.Time) bool {

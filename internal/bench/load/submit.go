@@ -39,7 +39,14 @@ func (l *Load) sign(row int, plan *traffic.Plan, earliest, latest time.Time) []b
 	s := &l.Record.Submissions[row]
 	s.NotBefore = wire.TimeOf(earliest.Add(s.Due - client.NotBeforeMargin))
 	s.Expiry = wire.TimeOf(latest.Add(s.Due + l.lifetime()))
-	return l.source.Sign(plan, l.Record.Network.ID, s.NotBefore, s.Expiry)
+	s.Lane = l.firstLane + uint32(row/chunkRows%sendersFor(l.writers, l.rate))
+	return bytesOf(l.source, l.Record, s, plan)
+}
+
+// bytesOf signs the plan of a row that has its times and its lane.
+func bytesOf(source *traffic.Generator, rec *record.Record, s *record.Submission, plan *traffic.Plan) []byte {
+	plan.Lane = s.Lane
+	return source.Sign(plan, rec.Network.ID, s.NotBefore, s.Expiry)
 }
 
 func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {

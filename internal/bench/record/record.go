@@ -66,6 +66,7 @@ type Submission struct {
 	NotBefore wire.Time
 	Expiry    wire.Time
 	Due       Time
+	Lane      uint32
 	Size      uint32
 	Attempts  [purposes]Span
 	Chains    Chains

@@ -13,7 +13,9 @@ import (
 
 // Plan is a submission before it is padded and signed, with what must become of it.
 type Plan struct {
-	Number   uint64
+	Number uint64
+	// Lane, unless zero, is that of all its legs, in which they have its Number. Whoever sends it chooses one.
+	Lane     uint32
 	Legs     []Leg
 	Messages []wire.LegMessage
 	Decider  wire.ChainID

@@ -33,9 +33,13 @@ func (g *Generator) Sign(plan *Plan, network sig.Hash, notBefore, expiry wire.Ti
 		Legs: make([]wire.Leg, len(plan.Legs)),
 	}
 	binary.BigEndian.PutUint64(s.Header.Salt[:], plan.Number)
+	lane, number := uint64(plan.Lane), uint32(0)
+	if lane != 0 {
+		lane, number = lane+plan.Number>>32<<32, uint32(plan.Number)
+	}
 	for i, leg := range plan.Legs {
 		s.Header.Legs[i].Chain = leg.Chain
-		s.Legs[i] = wire.Leg{Signer: leg.Signer, Method: leg.Method, Args: leg.Args}
+		s.Legs[i] = wire.Leg{Signer: leg.Signer, Method: leg.Method, Args: leg.Args, Lane: lane, Number: number}
 	}
 	size := g.pad(s, plan, scratch)
 	for i := range s.Legs {
@@ -48,7 +52,7 @@ func (g *Generator) Sign(plan *Plan, network sig.Hash, notBefore, expiry wire.Ti
 			continue
 		}
 		key := g.keys.key(leg.User)
-		s.Legs[i].Signature = key.Sign(id)
+		s.Legs[i].Signature = key.Sign(wire.InLane(id, lane, number))
 	}
 	return codec.Append(make([]byte, 0, size), s)
 }
