@@ -183,6 +183,14 @@ groups:
           summary: "{{ $labels.instance }} cannot use its archive."
           runbook: docs/runbooks.md#archivefailing
 
+      - alert: ArchiveCrowded
+        expr: harborline_archive_crowded == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} shares its archive with more nodes than may fail together."
+          runbook: docs/runbooks.md#archivecrowded
+
       - alert: GatewayRefusing
         expr: >
           sum by (instance) (rate(harborline_gateway_refusals_total{code=~"overloaded|unavailable|storage_full"}[2m])) > 1

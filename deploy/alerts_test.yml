@@ -179,3 +179,9 @@ tests:
       - {eval_time: 100m, expr: 'count(ALERTS{alertname="DataDamaged",alertstate="firing"})', exp_samples: [{value: 2}]}
       - {eval_time: 100m, expr: 'count(ALERTS{alertname="RootsDiverged",alertstate="firing"})', exp_samples: [{value: 1}]}
       - {eval_time: 180m, expr: 'ALERTS{alertname=~"DataDamaged|RootsDiverged"}'}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_archive_crowded{instance="storage:3"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="ArchiveCrowded"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="ArchiveCrowded",alertstate="firing"})', exp_samples: [{value: 1}]}

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -29,6 +30,8 @@ type Settings struct {
 	Credentials string `toml:"credentials,omitempty"` // a file, which may be named from the node's folder
 	Keep        string `toml:"keep,omitempty"`
 	Segment     string `toml:"segment,omitempty"`
+	// AcceptSharedLoss is as in node.Archiving.
+	AcceptSharedLoss bool `toml:"accept_shared_loss,omitempty"`
 }
 
 // Check returns an error that names the wrong key and its fix.
@@ -65,8 +68,8 @@ func (s *Settings) sizes() (a node.Archiving, err error) {
 }
 
 // Open prepares the archive of the node whose folder is dir, without calling it: a node starts while its archive
-// is down. All its names start with prefix. Once ctx ends, every call fails at once.
-func (s *Settings) Open(ctx context.Context, dir, prefix string) (node.Archiving, error) {
+// is down. All names of a seat's part start with its prefix. Once ctx ends, every call fails at once.
+func (s *Settings) Open(ctx context.Context, dir string, self wire.NodeID, prefixOf func(seat wire.NodeID) string) (node.Archiving, error) {
 	if err := s.Check(); err != nil {
 		return node.Archiving{}, err
 	}
@@ -83,6 +86,8 @@ func (s *Settings) Open(ctx context.Context, dir, prefix string) (node.Archiving
 		}
 		inner = newBucket(s.Endpoint, cmp.Or(s.Region, "us-east-1"), s.Bucket, key)
 	}
-	a.Archive = &bounded{ctx, inner, prefix, make(chan struct{}, maxCalls)}
+	calls := make(chan struct{}, maxCalls)
+	a.PartOf = func(seat wire.NodeID) node.Archive { return &bounded{ctx, inner, prefixOf(seat), calls} }
+	a.Archive, a.AcceptSharedLoss = a.PartOf(self), s.AcceptSharedLoss
 	return a, nil
 }

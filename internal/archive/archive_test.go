@@ -16,10 +16,11 @@ import (
 	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 func open(ctx context.Context, t *testing.T, s archive.Settings) node.Archive {
-	a, err := s.Open(ctx, t.TempDir(), "net/storage-0")
+	a, err := s.Open(ctx, t.TempDir(), wire.NodeID{}, func(wire.NodeID) string { return "net/storage-0" })
 	require.NoError(t, err)
 	return a.Archive
 }
@@ -103,7 +104,7 @@ func TestWrongSettingsAreNamed(t *testing.T) {
 		"archive.keep":        {Folder: dir, Keep: "9999999999TiB"},
 		"archive.segment":     {Folder: dir, Segment: "2GiB"},
 	} {
-		_, err := s.Open(t.Context(), dir, "")
+		_, err := s.Open(t.Context(), dir, wire.NodeID{}, nil)
 		require.ErrorContains(t, err, want)
 	}
 }

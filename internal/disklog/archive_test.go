@@ -33,8 +33,14 @@ type keeper struct {
 }
 
 func newKeeper(t *testing.T, seed uint64) *keeper {
-	k := &keeper{World: sim.NewWorld(seed, network), t: t, archive: sim.NewArchive()}
-	k.node = k.Add(wire.NodeID{Role: wire.RoleStorage}, func(cfg node.Config) (core node.Core, err error) {
+	k := addKeeper(t, sim.NewWorld(seed, network), wire.NodeID{Role: wire.RoleStorage})
+	k.start()
+	return k
+}
+
+func addKeeper(t *testing.T, world *sim.World, seat wire.NodeID) *keeper {
+	k := &keeper{World: world, t: t, archive: sim.NewArchive()}
+	k.node = k.Add(seat, func(cfg node.Config) (core node.Core, err error) {
 		opts := disklog.Options{NoGuessing: k.noGuessing, Renumbering: func() error { k.renumbered++; return nil }}
 		if k.owner.Log, err = disklog.OpenArchived(cfg, "log", opts); err == nil {
 			k.archiver = disklog.NewArchiver(cfg, k.owner.Log, disklog.WatchRoom(cfg, 0), k)
@@ -42,7 +48,6 @@ func newKeeper(t *testing.T, seed uint64) *keeper {
 		return &k.owner, err
 	})
 	k.node.Archiving = node.Archiving{Archive: k.archive, SegmentBytes: 3 * 4096}
-	k.start()
 	return k
 }
 

@@ -2,6 +2,7 @@ package disklog
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,9 +41,11 @@ type Archiver struct {
 	rest      time.Duration
 	restUntil time.Time
 	patrol    *patrol // nil without an archive
+	crowding  crowding
+	marking   sync.Mutex // moves run side by side, and each may write a mark
 
 	moved, movedBytes prometheus.Counter
-	backlog           prometheus.Gauge
+	backlog, crowded  prometheus.Gauge
 }
 
 // OpenArchived is Open for the one log of a core that may go to its archive.
@@ -65,6 +68,10 @@ func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
 	a.movedBytes = family.Counter("moved_bytes", "Bytes of those segments.")
 	damaged := family.Counter("damaged_segments", "Archived segments that were found damaged or missing.")
 	a.backlog = family.Gauge("backlog_bytes", "At most so much is due for the archive and still on the disk.")
+	a.crowded = family.Gauge("crowded", "1 if more nodes of this one's committee use its archive than may fail together.")
+	if a.sharing() != nil {
+		a.watchSharing()
+	}
 	node.Every(cfg, moveEvery, a.startMoves)
 	a.patrol = startPatrol(cfg, log, owner, damaged)
 	return a
@@ -86,7 +93,7 @@ func (a *Archiver) startMoves() {
 	a.backlog.Set(float64(len(due) * a.log.opts.SegmentBytes))
 	next, _ := slices.BinarySearch(due, a.failed+1)
 	for _, segment := range slices.Concat(due[next:], due[:next]) {
-		if len(a.moving) == maxMoves || a.cfg.Now().Before(a.restUntil) {
+		if len(a.moving) == maxMoves || a.crowding == shutOut || a.cfg.Now().Before(a.restUntil) {
 			return
 		}
 		if !a.Moving(segment) && a.owner.Movable(segment) {
@@ -100,7 +107,13 @@ func (a *Archiver) move(segment Segment) {
 	var size int64
 	var damage []Stretch
 	var err error
-	a.cfg.Work(func() { size, damage, err = a.log.move(segment) }, func() {
+	var found crowding
+	claim := a.claimArchive()
+	a.cfg.Work(func() {
+		if found, err = claim(); err == nil && found != shutOut {
+			size, damage, err = a.log.move(segment)
+		}
+	}, func() {
 		a.moving = slices.DeleteFunc(a.moving, func(s Segment) bool { return s == segment })
 		if err != nil {
 			if a.rest == 0 {
@@ -109,6 +122,9 @@ func (a *Archiver) move(segment Segment) {
 			a.rest = min(max(2*a.rest, moveEvery), maxMoveRest)
 			a.failed, a.restUntil = segment, a.cfg.Now().Add(a.rest)
 			a.log.segments.archive.failures.WithLabelValues("move").Inc()
+			return
+		}
+		if a.noteCrowding(found); found == shutOut {
 			return
 		}
 		if a.rest != 0 {

@@ -110,11 +110,14 @@ func (f *Folder) Archiving(ctx context.Context) (a node.Archiving, err error) {
 	if f.Self.Role == wire.RoleGateway {
 		return a, fmt.Errorf("%s: archive: a gateway stores nothing; remove the table", SettingsPath(f.Dir))
 	}
-	seat := fmt.Sprintf("%s-%d", f.Self.Role, f.Self.Index)
-	if f.Self.Role == wire.RoleExecutor {
-		seat = fmt.Sprintf("chain-%d/%s", f.Self.Chain, seat)
+	network := f.Network.ID
+	prefixOf := func(seat wire.NodeID) string {
+		if seat.Role == wire.RoleExecutor {
+			return fmt.Sprintf("%x/chain-%d/%s-%d", network[:8], seat.Chain, seat.Role, seat.Index)
+		}
+		return fmt.Sprintf("%x/%s-%d", network[:8], seat.Role, seat.Index)
 	}
-	if a, err = f.Settings.Archive.Open(ctx, f.Dir, fmt.Sprintf("%x/%s", f.Network.ID[:8], seat)); err != nil {
+	if a, err = f.Settings.Archive.Open(ctx, f.Dir, f.Self, prefixOf); err != nil {
 		return a, fmt.Errorf("%s: %w", SettingsPath(f.Dir), err)
 	}
 	return a, nil

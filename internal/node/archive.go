@@ -3,6 +3,8 @@ package node
 import (
 	"io"
 	"time"
+
+	"harborline.example/harborline/internal/wire"
 )
 
 // Archive is a place outside the node's disk for files that never change. Its methods block until they stop making
@@ -35,4 +37,8 @@ type Archiving struct {
 	KeepBytes int64
 	// SegmentBytes, unless it is zero, is the size at which a segment is sealed.
 	SegmentBytes int
+	// PartOf returns the part of the same folder or bucket that a seat would use. It is nil if no other node can use it.
+	PartOf func(seat wire.NodeID) Archive
+	// AcceptSharedLoss lets segments leave the disk however many nodes use that folder or bucket.
+	AcceptSharedLoss bool
 }

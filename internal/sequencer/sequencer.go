@@ -157,6 +157,13 @@ func (s *sequencer) Ready() bool {
 	return s.serves() && current && !s.engine.Halted() && !s.journal.writer.Stalled() && !s.store.stalled() && s.scrubber.whole()
 }
 
+func (s *sequencer) fitness(ask *wire.AskFitness) *wire.Fitness {
+	return &wire.Fitness{
+		Request: ask.Request, Fit: s.Ready() && s.engine.Final().Slot >= ask.Slot,
+		ArchiveFault: s.scrubber.archiveFault(), ArchiveCrowded: s.scrubber.archiver.Crowded(),
+	}
+}
+
 // serves reports whether the node may call its last slot the newest. It does so while the log stands too, since nodes
 // start from that slot.
 func (s *sequencer) serves() bool { return s.engine.CaughtUp() && s.store.last != nil && !s.diskFull() }
@@ -218,8 +225,7 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskSlices:
 		s.feed.findSlices(from, m)
 	case *wire.AskFitness:
-		fit := s.Ready() && s.engine.Final().Slot >= m.Slot
-		s.cfg.Send(&wire.Fitness{Request: m.Request, Fit: fit, ArchiveFault: s.scrubber.archiveFault()}, from)
+		s.cfg.Send(s.fitness(m), from)
 	case *wire.AskTip:
 		if view, known := s.engine.Tip(); known {
 			s.cfg.Send(&wire.Tip{Request: m.Request, View: view}, from)

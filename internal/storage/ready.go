@@ -41,5 +41,8 @@ func (n *Node) vouches() bool {
 func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
 	able := n.readyOnceHeard() && (m.Slot == 0 || (n.vouches() && n.books.complete >= m.Slot))
 	heard := n.standing.introduced
-	return &wire.Fitness{Request: m.Request, Fit: able && heard, ArchiveFault: n.archiveFault(), Unheard: able && !heard}
+	return &wire.Fitness{
+		Request: m.Request, Fit: able && heard, Unheard: able && !heard,
+		ArchiveFault: n.archiveFault(), ArchiveCrowded: n.archiver.Crowded(),
+	}
 }

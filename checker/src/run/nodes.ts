@@ -204,7 +204,7 @@ export class LocalNetwork {
   #setArchive(seat: string, folder: string): void {
     if (this.site.archive && !seat.startsWith("gateway")) {
       // A successor takes over its seat's archive.
-      const archive = join(this.folder, "net", "archive");
+      const archive = join(this.folder, "net", "archive", seat.replaceAll(":", "-"));
       mkdirSync(archive, { recursive: true });
       appendFileSync(
         join(folder, "node.toml"),

@@ -1,0 +1,191 @@
+package disklog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Nodes that move their segments to one folder or bucket lose them together. So no more members of a committee do that than
+// the committee may lose. They find each other by marks in the archive itself, since one place can have many names.
+const (
+	// userMark says that a seat's settings name this archive.
+	userMark = "uses-this-archive"
+	// dependantMark says that the archive may have a seat's only copy of a segment. A node writes it, and then counts the others',
+	// before each move. Of any two nodes that do so at once, one thus sees the other.
+	dependantMark = "depends-on-this-archive"
+	markText      = "Harborline's nodes count these files to see how many of them share this archive.\n"
+
+	// recountEvery is how often a node counts again while its archive is crowded, or does not answer.
+	recountEvery = time.Minute
+)
+
+// sharing is a node's view of who else may use its archive.
+type sharing struct {
+	marking *sync.Mutex
+	partOf  func(wire.NodeID) node.Archive
+	self    wire.NodeID
+	others  []wire.NodeID // of its committee
+	limit   int           // of the members that may depend on one archive
+}
+
+// crowding is what the marks have shown.
+type crowding uint8
+
+const (
+	uncrowded crowding = iota
+	admitted           // too many use the archive, and this node is among the few that may depend on it
+	shutOut            // this node must keep its segments
+)
+
+// sharing returns nil if the node need not care. An executor can compute its history again.
+func (a *Archiver) sharing() *sharing {
+	cfg := a.cfg
+	if cfg.Archiving.PartOf == nil || cfg.Self.Role == wire.RoleExecutor {
+		return nil
+	}
+	members, size := cfg.Network.Sequencers().Nodes, cfg.Network.Sequencers().Size()
+	if cfg.Self.Role == wire.RoleStorage {
+		group, _ := cfg.Network.Position(cfg.Self.Index)
+		members, size = cfg.Network.Group(group).Nodes, cfg.Network.FirstSize(group) // the oldest batches bear the least
+	}
+	others := slices.DeleteFunc(slices.Clone(members), func(id wire.NodeID) bool { return id == cfg.Self })
+	return &sharing{&a.marking, cfg.Archiving.PartOf, cfg.Self, others, max(size-wire.QuorumOf(size), 1)}
+}
+
+// review marks the node as a user, and as a dependant if it is one, and then counts the others' marks. The room for
+// dependants that is left goes to the users with the lowest seats, so that they do not all take it at once.
+func (s *sharing) review(depends bool) (crowding, error) {
+	err := s.mark(userMark)
+	if err == nil && depends {
+		err = s.mark(dependantMark)
+	} else if err == nil {
+		depends, err = s.has(s.self, dependantMark)
+	}
+	if err != nil {
+		return shutOut, err
+	}
+	users, ahead := 1, 0
+	for _, other := range s.others {
+		isUser, err := s.has(other, userMark)
+		if err != nil {
+			return shutOut, err
+		} else if !isUser {
+			continue
+		}
+		isDependant, err := s.has(other, dependantMark)
+		if err != nil {
+			return shutOut, err
+		}
+		users++
+		if isDependant || (!depends && other.Index < s.self.Index) {
+			ahead++
+		}
+	}
+	switch {
+	case ahead >= s.limit:
+		return shutOut, nil
+	case users > s.limit:
+		return admitted, nil
+	}
+	return uncrowded, nil
+}
+
+// claim comes before each move, since an archive that has been replaced has lost its marks too.
+func (s *sharing) claim() (crowding, error) {
+	if found, err := s.review(false); found == shutOut {
+		return found, err
+	}
+	return s.review(true)
+}
+
+func (s *sharing) has(seat wire.NodeID, mark string) (bool, error) {
+	_, err := s.partOf(seat).Get(mark, 0, 1)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("looking for the nodes that share the archive: %w", err)
+	}
+	return err == nil, nil
+}
+
+// mark writes nothing twice, since a bucket may keep every version.
+func (s *sharing) mark(mark string) error {
+	s.marking.Lock()
+	defer s.marking.Unlock()
+	if has, _ := s.has(s.self, mark); has { // a key that may not list gets a refusal for a missing file
+		return nil
+	}
+	return s.partOf(s.self).Put(mark, io.NewSectionReader(strings.NewReader(markText), 0, int64(len(markText))))
+}
+
+// dependsOnArchive reports whether the catalog lists a segment there. Older releases wrote no marks.
+func (l *Log) dependsOnArchive() bool {
+	for segment := Segment(l.segments.catalog.last.Load()); segment > 0; segment-- {
+		if listed, err := l.segments.catalog.get(segment); err == nil && listed.size > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Crowded reports whether more members of the node's committee use its archive than may fail together, and the operator has
+// not accepted that.
+func (a *Archiver) Crowded() bool { return a.crowding != uncrowded }
+
+// watchSharing counts at the start, so that a crowded archive shows long before a disk fills.
+func (a *Archiver) watchSharing() {
+	counted, counting := false, false
+	count := func() {
+		if counting || (counted && !a.Crowded()) {
+			return
+		}
+		counting = true
+		s := a.sharing()
+		var found crowding
+		var err error
+		a.cfg.Work(func() { found, err = s.review(a.log.dependsOnArchive()) }, func() {
+			if counting = false; err == nil {
+				counted = true
+				a.noteCrowding(found)
+			}
+		})
+	}
+	node.Every(a.cfg, recountEvery, count)
+	count()
+}
+
+func (a *Archiver) noteCrowding(found crowding) {
+	if a.cfg.Archiving.AcceptSharedLoss || found == a.crowding {
+		return
+	}
+	a.crowding = found
+	if a.Crowded() {
+		a.crowded.Set(1)
+		a.cfg.Log.Warn("more nodes share this archive than may fail together; give them separate archives",
+			"segments_stay_on_this_disk", found == shutOut)
+	} else {
+		a.crowded.Set(0)
+		a.cfg.Log.Info("the archive is no longer shared by too many nodes")
+	}
+}
+
+// claimArchive returns a Work that says whether a segment may leave the disk now.
+func (a *Archiver) claimArchive() func() (crowding, error) {
+	s := a.sharing()
+	if s != nil && !a.cfg.Archiving.AcceptSharedLoss {
+		return s.claim
+	}
+	return func() (_ crowding, err error) {
+		if s != nil { // the others must count this node all the same
+			err = errors.Join(s.mark(userMark), s.mark(dependantMark))
+		}
+		return uncrowded, err
+	}
+}
