@@ -31,7 +31,7 @@ var layers = [][]string{
 	{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
 		"internal/resolve", "internal/state",
-		"internal/disklog", "internal/follower", "internal/quorum", "internal/dryrun", "internal/recovery",
+		"internal/disklog", "internal/follower", "internal/quorum", "internal/fitness", "internal/dryrun", "internal/recovery",
 	},
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},

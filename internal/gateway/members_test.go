@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -59,15 +60,82 @@ func TestOnlyASeatThatCanBeSparedChanges(t *testing.T) {
 	w.commits(2*time.Second, w.send(add(1), add(2)))
 }
 
+func storageOf(size int) func(*wire.Genesis) {
+	shape := sim.SmallShape
+	shape.Storage = size
+	return func(g *wire.Genesis) { g.Storage = sim.NewNetwork(shape).Genesis.Storage }
+}
+
 func TestStorageWithoutAQuorumIsMendedByReplacingTheDead(t *testing.T) {
-	w := newChanging(t)
+	w := newChanging(t, storageOf(5))
 	w.commits(time.Second, w.send(add(1)))
 	w.Node(seatOf(wire.RoleStorage, 0)).Kill()
 	w.Node(seatOf(wire.RoleStorage, 1)).Kill()
 	w.refusesToReseat(seatOf(wire.RoleStorage, 2), "not: storage:0, storage:1")
-	w.refusesToReseat(seatOf(wire.RoleStorage, 4), "not: storage:0, storage:1")
+	w.refusesToReseat(seatOf(wire.RoleStorage, 5), "not: storage:0, storage:1")
 	require.False(t, w.reseats(seatOf(wire.RoleStorage, 0)).Core.Ready(), "it has to catch up first")
 	w.commits(5*time.Second, w.send(add(1), add(2)))
+}
+
+// Of those that say that they are fit, f may lie or have rot that they have not found.
+func TestANodeIsNotReplacedIfFalseAnswersCouldLoseData(t *testing.T) {
+	for size, fit := range map[int]int{4: 2, 7: 4, 12: 6} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			w := newChanging(t, storageOf(size))
+			for _, n := range w.nodesOf(w.Network.Storage())[fit:] {
+				n.Kill()
+			}
+			down := seatOf(wire.RoleStorage, uint8(fit))
+			w.refusesToReseat(down, fmt.Sprintf("%d others of the first %d", fit+1, size))
+
+			moved := w.Network.Entry(down)
+			moved.Address = "elsewhere:1"
+			_, no := w.propose(wire.Change{Revision: 1, Seat: &moved}, admin)
+			require.Nil(t, no, "a new address gives up no shards")
+		})
+	}
+}
+
+func TestALyingGatewayAndLeaderCannotReplaceANodeThatIsNeeded(t *testing.T) {
+	for _, role := range []wire.Role{wire.RoleStorage, wire.RoleSequencer} {
+		t.Run(role.String(), func(t *testing.T) {
+			w := newChanging(t)
+			seat := w.Network.Entry(seatOf(role, 0))
+			seat.Member = wire.Member{Key: sig.NewKey(sig.Seed{7}).Public(), Address: "successor:1"}
+			signed := &wire.SignedChange{Change: wire.Change{Revision: 1, Seat: &seat, Expiry: wire.TimeOf(w.Now().Add(time.Hour))}}
+			signed.Approve(w.Network, admin)
+
+			// The lying leader is a real one that is told that everyone has cleared the change.
+			leader, teach, unfit, proposed := seatOf(wire.RoleSequencer, 2), w.Filter, true, 0
+			w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.Fitness:
+					if unfit && from.ID == seatOf(role, 1) {
+						return nil
+					}
+				case *wire.Proposal:
+					proposed += len(m.Block.Body.Changes)
+				}
+				return teach(from, to, m)
+			}
+			gateway := w.Network.Gateways().Nodes[1]
+			w.Node(gateway).Kill()
+			require.NoError(t, w.Add(gateway, func(cfg node.Config) (node.Core, error) {
+				node.Every(cfg, 100*time.Millisecond, func() { cfg.Send(signed, cfg.Network.Sequencers().Nodes...) })
+				return sim.Receiver(func(wire.NodeID, wire.Message) {}), nil
+			}).Start())
+			for _, peer := range w.Network.Sequencers().Nodes {
+				w.Node(leader).Deliver(peer, &wire.Cleared{Change: signed.Change.Digest(w.Network)})
+			}
+
+			w.commits(2*time.Second, w.stream(5*time.Second, 250*time.Millisecond, add(1))...)
+			require.Positive(t, proposed)
+			require.Zero(t, w.Network.Admitted(&signed.Change))
+
+			unfit = false
+			require.True(t, w.RunUntil(3*time.Second, func() bool { return w.Network.Admitted(&signed.Change) != 0 }))
+		})
+	}
 }
 
 func TestAddedStorageDoesNotStandInForThatOfOlderBatches(t *testing.T) {

@@ -49,10 +49,10 @@ type changing struct {
 	versions map[*sim.Node][]app.Machine
 }
 
-func newChanging(t *testing.T) *changing {
-	w := &changing{versions: map[*sim.Node][]app.Machine{}, world: newWorld(t, func(g *wire.Genesis) {
+func newChanging(t *testing.T, edits ...func(*wire.Genesis)) *changing {
+	w := &changing{versions: map[*sim.Node][]app.Machine{}, world: newWorld(t, append(edits, func(g *wire.Genesis) {
 		g.Admins = wire.Admins{Keys: []sig.PublicKey{admin.Public()}, Threshold: 1}
-	})}
+	})...)}
 	w.Network = w.Network.Clone()
 	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
 		if p, ok := m.(*wire.ProvenSlice); ok && to.ID.Role == wire.RoleGateway {

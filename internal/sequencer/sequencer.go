@@ -37,17 +37,18 @@ const signatureCost = 20 * time.Microsecond
 const reserveBytes = 64 << 20
 
 type sequencer struct {
-	cfg      node.Config
-	metrics  *metrics
-	journal  *journal
-	store    *store
-	room     *disklog.Room
-	pool     *pool.Pool
-	engine   *consensus.Engine
-	feed     *feed
-	history  *history
-	scrubber *scrubber
-	relay    relay
+	cfg       node.Config
+	metrics   *metrics
+	journal   *journal
+	store     *store
+	room      *disklog.Room
+	pool      *pool.Pool
+	engine    *consensus.Engine
+	feed      *feed
+	history   *history
+	scrubber  *scrubber
+	relay     relay
+	clearance clearance
 
 	startedAt wire.Time
 	renounced renunciation
@@ -103,6 +104,8 @@ func Start(cfg node.Config) (node.Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.clearance = clearance{cfg: cfg, own: s.fitness, heard: map[uint8][]cleared{}}
+	s.pool.ProposeOnly(s.clearance.mayPropose)
 	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs)}
 	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}
 	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
@@ -208,7 +211,9 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 		s.admitted(s.pool.AddShare(from, m))
 		s.relay.owed = true
 	case *wire.SignedChange:
-		s.admitted(s.pool.AddChange(from, m))
+		s.addChange(from, m)
+	case *wire.Fitness:
+		s.clearance.hearFitness(from, m)
 	case *wire.Follow:
 		s.feed.follow(from, m)
 		s.toShow = s.toShow || m.Ahead
@@ -243,6 +248,12 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		for i := range m.Receipts {
 			s.pool.AddReceipt(&m.Receipts[i])
 		}
+	case *wire.AskFitness:
+		s.cfg.Send(s.fitness(m), from)
+	case *wire.Fitness:
+		s.clearance.hearFitness(from, m)
+	case *wire.Cleared:
+		s.clearance.hear(from.Index, m.Change)
 	case *wire.VoteMACs:
 		s.feed.macs.keep(from.Index, m)
 	case *wire.AskHistory:
@@ -251,6 +262,14 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		s.history.receive(from, m)
 	default:
 		s.engine.Receive(from, m)
+	}
+}
+
+func (s *sequencer) addChange(from wire.NodeID, c *wire.SignedChange) {
+	refusal := s.pool.AddChange(from, c)
+	s.admitted(refusal)
+	if refusal == nil {
+		s.clearance.examine(&c.Change, s.engine.Final().Slot)
 	}
 }
 
@@ -283,6 +302,10 @@ func (s *sequencer) Persist(r *consensus.Record, durable func()) { s.journal.app
 
 // Check implements consensus.Host.
 func (s *sequencer) Check(p *wire.Proposal, after *ledger.State, done func(valid bool)) {
+	if !s.clearance.mayVoteFor(&p.Block) {
+		done(false)
+		return
+	}
 	batch, err := s.pool.Unchecked(p, after)
 	if err != nil || batch.Len() == 0 {
 		done(err == nil)

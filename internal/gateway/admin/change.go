@@ -3,6 +3,7 @@ package admin
 import (
 	"time"
 
+	"harborline.example/harborline/internal/fitness"
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
@@ -24,14 +25,14 @@ type change struct {
 	free     func()        // gives back its caller's room
 	sent     bool          // to the sequencers, so only the log's rules can still refuse it
 	barred   bool          // it waits for a barrier
-	fitness  fitness       // or nil
+	fitness  fitnessCheck  // or nil
 	versions *versionCheck // if it is an upgrade
 }
 
-// fitness holds a change back until the nodes that it relies on have answered. The log's rules cannot know who is up, or
+// fitnessCheck holds a change back until the nodes that it relies on have answered. The log's rules cannot know who is up, or
 // who has rebuilt its shards. It guards admins against their mistakes, and is no defence against them. Changes of members
 // are numbered, so the answers for one never serve another.
-type fitness interface {
+type fitnessCheck interface {
 	hear(from wire.NodeID, answer *wire.Fitness)
 	// check asks those that have not answered. It reports whether the change may go to the sequencers, or else why it
 	// never will.
@@ -79,7 +80,8 @@ func (s *Service) whenCurrent(request uint64, c *change, next func()) {
 func (s *Service) beginChecks(request uint64, c *change) {
 	question := wire.AskFitness{Request: request, Slot: s.view.Header.Slot}
 	if seat := c.Change.Seat; seat != nil {
-		c.fitness = &seatFitness{cfg: s.cfg, seat: seat, ask: question, began: s.cfg.Now(), signed: s.signed}
+		poll := fitness.NewPoll(s.cfg, seat.ID(), question)
+		c.fitness = &seatFitness{cfg: s.cfg, seat: seat, poll: poll, asked: question.Slot, signed: s.signed}
 	} else if groups := c.Change.Groups; groups != nil {
 		c.fitness = &groupFitness{cfg: s.cfg, use: groups.Use, ask: question, began: s.cfg.Now()}
 	}

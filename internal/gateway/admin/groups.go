@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/harborline/internal/fitness"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
@@ -46,7 +47,7 @@ func (m *groupFitness) check() (ready bool, _ error) {
 		if len(unfit) <= committee.Faults() {
 			continue
 		}
-		if ready = false; m.cfg.Now().Sub(m.began) >= fitnessPatience {
+		if ready = false; m.cfg.Now().Sub(m.began) >= fitness.Patience {
 			need, lacking := "be up and have caught up", down
 			if len(down) <= committee.Faults() {
 				need, lacking = "be in touch with a quorum of it", unfit

@@ -76,7 +76,9 @@ func (p *Pool) fill(parent *ledger.State, view wire.View, at wire.Time) (*ledger
 		return d, proposal
 	}
 	for _, c := range p.changes {
-		_ = d.AddChange(c.SignedChange) // one that does not fit waits, or is dropped by Advance
+		if p.mayPropose == nil || p.mayPropose(&c.Change) {
+			_ = d.AddChange(c.SignedChange) // one that does not fit waits, or is dropped by Advance
+		}
 	}
 	var chains, gateways []source
 	for _, reports := range p.chains {

@@ -19,6 +19,9 @@ func (p *Pool) allows(c *wire.SignedChange) bool {
 	return p.final.Allows(p.n, c, p.final.Slot+1) == nil
 }
 
+// ProposeOnly keeps each change out of this node's blocks for as long as may refuses it.
+func (p *Pool) ProposeOnly(may func(*wire.Change) bool) { p.mayPropose = may }
+
 // AddChange takes a change of the registry from a gateway.
 func (p *Pool) AddChange(from wire.NodeID, c *wire.SignedChange) error {
 	digest, held := c.Change.Digest(p.n), 0

@@ -55,6 +55,8 @@ type Pool struct {
 	bytes    int
 	forged   map[wire.NodeID]int
 
+	mayPropose func(*wire.Change) bool // or nil
+
 	announced [wire.MaxMembers][]*announced // by gateway
 	byRoot    map[sig.Hash]*announced
 

@@ -1,0 +1,120 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/fitness"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// pollEvery is the time between two questions to a node that is not known to be fit.
+	pollEvery = 100 * time.Millisecond
+	// A leader counts a clearance for leaderTrust, and a voter for longer, so that it accepts what a correct leader proposes.
+	leaderTrust, voterTrust = fitness.Patience, 2 * fitness.Patience
+	// keptClearances are remembered of each sequencer. There are several only if the admins have signed rival changes.
+	keptClearances = 16
+)
+
+// clearance keeps a lying gateway or leader from replacing a node whose data the rest of its committee cannot do without.
+// The admins' signatures do not show that: a gateway can keep a change that it has refused, and pass it on at the worst time.
+//
+// Each sequencer that is sent such a change polls the committee itself, and tells the others if enough are fit. A leader
+// proposes the change once a quorum has done so. At least f + 1 of those are correct and have told everyone, so a voter asks
+// for f + 1, of which one is correct, and never waits for a poll.
+type clearance struct {
+	cfg   node.Config
+	own   func(*wire.AskFitness) *wire.Fitness // this node's answer
+	polls []openPoll
+	heard map[uint8][]cleared // by sequencer, oldest first
+}
+
+type openPoll struct {
+	*fitness.Poll
+	change sig.Hash
+	ask    wire.AskFitness
+	need   fitness.Need
+}
+
+type cleared struct {
+	change sig.Hash
+	at     time.Time
+}
+
+// examine takes a change that the pool has accepted, and the last slot. A gateway sends its change until the log has it, which
+// keeps the clearances fresh.
+func (c *clearance) examine(change *wire.Change, slot wire.Slot) {
+	n := c.cfg.Network
+	if !fitness.Replaces(n, change.Seat) || n.Admitted(change) != 0 {
+		return
+	}
+	p := openPoll{change: change.Digest(n), need: fitness.Quorum}
+	if slices.ContainsFunc(c.polls, p.same) {
+		return
+	}
+	if change.Seat.Role == wire.RoleStorage {
+		p.need = fitness.SureRebuild
+	}
+	p.ask = wire.AskFitness{Request: c.cfg.Rand().Uint64(), Slot: slot}
+	p.Poll = fitness.NewPoll(c.cfg, change.Seat.ID(), p.ask)
+	c.polls = append(c.polls, p)
+	c.check(p)
+}
+
+func (p openPoll) same(other openPoll) bool { return p.change == other.change }
+
+func (c *clearance) check(p openPoll) {
+	p.Hear(c.cfg.Self, c.own(&p.ask))
+	switch passed, err := p.Check(p.need); {
+	case passed:
+		c.hear(c.cfg.Self.Index, p.change)
+		c.cfg.Send(&wire.Cleared{Change: p.change}, c.cfg.Network.Sequencers().Nodes...)
+	case err != nil:
+		c.cfg.Log.Warn("a gateway has sent a replacement that is not safe now", "error", err)
+	default:
+		c.cfg.After(pollEvery, func() { c.check(p) })
+		return
+	}
+	c.polls = slices.DeleteFunc(c.polls, p.same)
+}
+
+func (c *clearance) hearFitness(from wire.NodeID, answer *wire.Fitness) {
+	for _, p := range c.polls {
+		p.Hear(from, answer)
+	}
+}
+
+func (c *clearance) hear(sequencer uint8, change sig.Hash) {
+	kept := slices.DeleteFunc(c.heard[sequencer], func(old cleared) bool { return old.change == change })
+	c.heard[sequencer] = append(kept[max(len(kept)+1-keptClearances, 0):], cleared{change, c.cfg.Now()})
+}
+
+func (c *clearance) mayPropose(change *wire.Change) bool {
+	return c.has(change, c.cfg.Network.Sequencers().Quorum, leaderTrust)
+}
+
+func (c *clearance) mayVoteFor(block *wire.Block) bool {
+	for i := range block.Body.Changes {
+		if !c.has(&block.Body.Changes[i].Change, c.cfg.Network.Sequencers().Faults()+1, voterTrust) {
+			return false
+		}
+	}
+	return true
+}
+
+// has reports whether a change needs no clearance, or enough sequencers have lately given theirs.
+func (c *clearance) has(change *wire.Change, needed int, within time.Duration) bool {
+	if !fitness.Replaces(c.cfg.Network, change.Seat) {
+		return true
+	}
+	digest, now := change.Digest(c.cfg.Network), c.cfg.Now()
+	for _, list := range c.heard {
+		if slices.ContainsFunc(list, func(one cleared) bool { return one.change == digest && now.Sub(one.at).Abs() < within }) {
+			needed--
+		}
+	}
+	return needed <= 0
+}

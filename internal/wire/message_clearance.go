@@ -1,0 +1,14 @@
+package wire
+
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Cleared tells the sequencers that the sender has just found a committee fit to do without the node that a change replaces.
+type Cleared struct {
+	Change sig.Hash // its digest
+}
+
+// Code implements codec.Value.
+func (m *Cleared) Code(c *codec.Coder) { m.Change.Code(c) }
