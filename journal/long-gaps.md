@@ -19,8 +19,7 @@ own clocks cannot tell this from a year's outage.
 Only the last was built. The others are reasoned.
 
 Storage's answer to `AskHead` carries its clock. The operators' word is a time, `confirmed_time`, and not a switch: a switch that is left on would
-disable the guard for good, while an old time confirms nothing. It is needed when storage has lost its quorum during a long outage, since replacing
-those nodes takes a slot.
+disable the guard for good, while an old time confirms nothing. It is for storage whose clocks are behind, and in other operators' hands.
 
 If every node's clock is wrong, as on one machine, nothing in the network can notice. A wrong clock now counts as a faulty sequencer, so the three known issues
 on clocks, which each have more faults than the committee bears, are limits. Their tests keep the bounds that do hold (`wrongclocks_test.go`).

@@ -14,6 +14,9 @@ func TestBundlesCommitPromptlyWhileTheLogLosesItsLead(t *testing.T) {
 	const lead = 8 * time.Hour
 	w := newWorld(t)
 	for _, jump := range []time.Duration{lead, 0} {
+		for _, id := range w.Network.Storage().Nodes { // or the log would not take the lead
+			w.Node(id).Jump = jump
+		}
 		for _, id := range w.Network.Sequencers().Nodes {
 			w.Node(id).Crash()
 		}

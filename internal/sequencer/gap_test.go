@@ -110,10 +110,7 @@ func TestOperatorsCanConfirmATimeInPlaceOfStorage(t *testing.T) {
 	const day = 24 * time.Hour
 	c := newClocked(t)
 	c.boot(0)
-	c.setStorageClocks(day, day, day, day)
-	for _, id := range c.Network.Storage().Nodes[:2] {
-		c.Node(id).Kill()
-	}
+	c.setStorageClocks(day, day, 0, 0) // a day has passed, and two clocks have stood still
 	require.Zero(t, c.boot(day))
 	c.confirmed = wire.TimeOf(c.Now().Add(day))
 	c.boot(day)
