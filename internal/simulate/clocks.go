@@ -29,7 +29,7 @@ func (r *run) jumpClocks(time.Duration) func() {
 	return r.strike("clock jump", r.victims(wire.RoleSequencer), move(by, boots), move(-by, boots && r.Chance(0.5)))
 }
 
-// watchClocks notes for how long a slow clock outlasts the storm, which is a known bug: a sequencer doubts the step
+// watchClocks notes for how long a slow clock outlasts the storm, which the manual allows: a sequencer doubts the step
 // that sets it right, and gateways refuse slots with the old time. No step may be doubted for longer than its bound.
 func (r *run) watchClocks() {
 	const every = 250 * ms

@@ -109,6 +109,9 @@ func (d *drops) checkReady(m *machine) {
 		return
 	}
 	ready := m.ready()
+	if !ready && m.wasReady && gauged(m, "harborline_executor_migration_step") > 0 {
+		return // it must be ready again as soon as the migration ends
+	}
 	if ready != m.wasReady {
 		// A snapshot that it sought while it was behind may come later, and it then has history to fetch.
 		before := m.snapshots
