@@ -151,7 +151,9 @@ func TestEveryAlertHasARunbookAndATest(t *testing.T) {
 	rules := readFile(t, "deploy/alerts.yml")
 	alerts := matches(`alert: (\w+)`, rules)
 	require.Equal(t, alerts, matches(`(?m)^## (\w+)`, readFile(t, "docs/runbooks.md")))
-	require.Equal(t, alerts, matches(`alertname="(\w+)",alertstate="firing"`, readFile(t, "deploy/alerts_test.yml")))
+	tested := matches(`alertname="(\w+)",alertstate="firing"`, readFile(t, "deploy/alerts_test.yml"))
+	slices.Sort(tested)
+	require.ElementsMatch(t, alerts, slices.Compact(tested))
 	require.Equal(t, strings.Fields(strings.ToLower(strings.Join(alerts, " "))), matches(`runbooks.md#(\w+)`, rules))
 }
 
