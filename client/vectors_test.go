@@ -45,7 +45,7 @@ func TestVectors(t *testing.T) {
 			g.Admins, g.Chains[0].Owner = wire.Admins{Keys: []sig.PublicKey{alice.Public()}, Threshold: 1}, bob.Public()
 		})}
 	submissions, bundle := v.submissions()
-	got, err := json.MarshalIndent(object{
+	requirePinned(t, vectorsPath, object{
 		"genesis": v.n.Genesis, "network_id": v.n.ID, "seeds": []client.Seed{alice.Seed(), bob.Seed()},
 		"submissions": submissions, "commit": v.commit(bundle), "abort": v.abort(bundle), "absence": v.absence(bundle),
 		"final_header": hexOf(finalHeader(v.n, 400, vectorTime)), "final_time_ms": vectorTime.UnixMilli(),
@@ -58,12 +58,17 @@ func TestVectors(t *testing.T) {
 		"listing":     v.listing(bundle),
 		"zero_signer": v.zeroSigner(bundle),
 		"version_4":   version4Vectors(t),
-	}, "", " ")
+	})
+}
+
+// requirePinned compares vectors with their file, which -rewrite first writes anew.
+func requirePinned(t *testing.T, path string, vectors object) {
+	got, err := json.MarshalIndent(vectors, "", " ")
 	require.NoError(t, err)
 	if got = append(got, '\n'); *rewrite {
-		require.NoError(t, os.WriteFile(vectorsPath, got, 0o644))
+		require.NoError(t, os.WriteFile(path, got, 0o644))
 	}
-	want, err := os.ReadFile(vectorsPath)
+	want, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, string(want), string(got),
 		"a signed format has changed: run go test ./client -run Vectors -rewrite, and update clients/typescript")

@@ -132,6 +132,8 @@ export interface Span {
   until: number;
   /** In the order of the chain's serial history. */
   outcomes: PastOutcome[];
+  /** The cursor from which watch goes on. Store it together with what was made of the outcomes. */
+  next: string;
 }
 
 /** Every outcome that was asked for, from a cursor to next. */

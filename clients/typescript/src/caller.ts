@@ -18,7 +18,7 @@ import type { Submission } from "./submission.js";
 
 const leastPatienceMs = 400;
 
-/** A gateway that was asked, with how many changes the registry had then. */
+/** A gateway that was asked, with the registry's revision at that time. */
 export interface Source {
   gateway: Gateway;
   known: number;
@@ -39,7 +39,7 @@ export class Caller {
   readonly #lines = new Lines();
   readonly #briefCalls = new BriefCalls();
   #known: Gateway[] = [];
-  /** How many changes the registry had when the gateways were listed. */
+  /** The registry's revision when the gateways were listed. */
   #listedAt = -1;
   #pending = 0;
   #pendingBytes = 0;
@@ -63,11 +63,11 @@ export class Caller {
   /** Those of the options, or else of the registry as it is now. */
   get #gateways(): Gateway[] {
     const { network, options } = this;
-    if (this.#listedAt === network.changes) return this.#known;
+    if (this.#listedAt === network.revision) return this.#known;
     this.#known = (options.gateways ?? network.gateways).map(
       (url) => this.#known.find((known) => known.url === url) ?? new Gateway(url, network, options),
     );
-    this.#listedAt = network.changes;
+    this.#listedAt = network.revision;
     return this.#known;
   }
 
@@ -95,7 +95,11 @@ export class Caller {
         return head;
       });
     const others = await Promise.all(this.#gateways.filter((gateway) => gateway !== first).map(ask));
-    return others.reduce((newest, other) => (other.slot > newest.slot ? other : newest), head);
+    // A later era may have fewer slots.
+    return others.reduce(
+      (newest, other) => ((other.timeMs - newest.timeMs || other.slot - newest.slot) > 0 ? other : newest),
+      head,
+    );
   }
 
   /** Asks gateways until one gives an answer. The chain picks the first, together with the sender of a submission. */
@@ -156,20 +160,26 @@ export class Caller {
     });
   }
 
+  /** Comes before an answer without a final header of its own. It throws unless a recent one shows that the era lasts. */
+  async confirmEra(attempt: Attempt): Promise<void> {
+    if (this.#verifier.isCurrent(Date.now())) return;
+    await this.judged(attempt, await this.registry.learn(attempt.gateway, attempt.signal), () => Promise.resolve());
+  }
+
   /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */
   async verified<T>(source: Source, check: () => T | Promise<T>): Promise<T> {
     await this.keepUp();
     const { gateway } = source;
-    const known = this.network.changes;
+    const known = this.network.revision;
     try {
       return await check();
     } catch (cause) {
       await this.registry.learnInTime(gateway).catch((error: unknown) => {
         // A gateway that broke before it could show its registry has not lied.
         const failure = Object.assign(fromAttempt(error), { declined: false });
-        if (cause instanceof RegistryBehind || failure.code === "outdated") throw failure;
+        if (cause instanceof RegistryBehind || ["outdated", "unverified"].includes(failure.code)) throw failure;
       });
-      if (this.network.changes !== known) return this.verified(source, check);
+      if (this.network.revision !== known) return this.verified(source, check);
       if (known === source.known) throw unverified(gateway.url, cause);
       // An honest answer may have been signed just before a key was replaced.
       throw new HarborlineError("unavailable", "the registry changed during the call", { retryAfterMs: 1, cause });

@@ -3,20 +3,23 @@ import { type Attempt, Caller } from "./caller.js";
 import { forgetFinalTime, noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
 import { Endings } from "./endings.js";
-import { checkingInput, fromAttempt, HarborlineError, neverSent, Unsent, unverified } from "./errors.js";
+import { checkingInput, fromAttempt, HarborlineError, must, neverSent, Unsent, unverified } from "./errors.js";
 import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
 import type {
   CallOptions,
   ClientOptions,
+  ConnectOptions,
   HistoryOptions,
   ReadOptions,
   SaveOptions,
   SubmitOptions,
   WatchOptions,
 } from "./options.js";
-import { verifyListing, wantListing } from "./proof/listing.js";
+import { parseCursor, rollbackOf, showCursor } from "./proof/cursor.js";
+import type { Judge } from "./proof/judge.js";
+import { resumes, verifyListing, wantListing } from "./proof/listing.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
 import { ownQuery, planRead, slotOf } from "./read.js";
@@ -57,8 +60,9 @@ export class Client {
   }
 
   /** Makes a client from the text of a genesis file, and learns the chains that were registered since. */
-  static async connect(genesis: string, options: ClientOptions & CallOptions = {}): Promise<Client> {
+  static async connect(genesis: string, options: ConnectOptions = {}): Promise<Client> {
     const client = new Client(Network.parse(genesis), options);
+    if (options.registry) await client.network.restore(options.registry);
     await client.refresh(options);
     return client;
   }
@@ -176,22 +180,28 @@ export class Client {
   /** Gives every whole, well-formed submission of a saved batch. */
   async fetchBatch(place: Place, options: CallOptions = {}): Promise<Submission[]> {
     place = ownPlace(place);
-    const sections = await this.#caller.call(undefined, options, (attempt) =>
-      fetchSections(this.#caller, attempt, place, []),
-    );
+    const sections = await this.#caller.call(undefined, options, async (attempt) => {
+      await this.#caller.confirmEra(attempt);
+      return fetchSections(this.#caller, attempt, place, []);
+    });
     return [...(await gather(this.network, sections)).values()].flatMap((found) => assemble(this.network, found) ?? []);
   }
 
   /**
    * Follows a chain. Each span is verified and starts where the last one ended, so no outcome is forged, left out or
-   * repeated. It outlasts any outage, and ends only with the signal, or with an error that every gateway gave.
+   * repeated. It outlasts any outage, and ends only with the signal, with rolled_back, or with an error that every gateway gave.
    *
    * By default it starts after the slot that refresh gives as the loop begins. If that takes over a second, it starts
    * earlier by as many slots as may have passed.
    */
   async *watch(chain: string, { from = 0, signal }: WatchOptions = {}): AsyncGenerator<Span, void> {
-    checkingInput(() => slotOf(from));
-    const start = from === 0 ? await findStart(this.#caller, signal) : from;
+    const given = checkingInput(() => {
+      const cursor =
+        typeof from === "string" ? parseCursor(from) : { slot: Number(slotOf(from)), index: 0, origin: "" };
+      must(cursor.index === 0, "the cursor is of a page of history, and lies inside a slot");
+      return cursor;
+    });
+    const start = given.slot === 0 ? await findStart(this.#caller, signal) : given;
     await this.#know([chain], { signal });
     yield* new Follower(this.#caller, this.network.chain(chain), start, signal).spans();
   }
@@ -202,11 +212,23 @@ export class Client {
     options = { signal, account, cursor, limit, oldestFirst };
     await this.#know([chain], options);
     const want = checkingInput(() => wantListing(this.network.chain(chain).id, options, this.#caller.newestSlot));
-    const request = { chain, account, cursor, limit, oldestFirst, canonicalOnly: true };
-    return this.#caller.call(chain, options, async (attempt) => {
+    // A gateway that has yet to be upgraded reads only a position.
+    const sent = cursor && this.network.rulesAt(Infinity) < 4 ? showCursor({ ...want.cursor, origin: "" }) : cursor;
+    const request = { chain, account, cursor: sent, limit, oldestFirst, canonicalOnly: true };
+    const ask = async (attempt: Attempt) => {
       const reply = await attempt.gateway.rpc.history(request, { signal: attempt.signal });
-      return this.#caller.judged(attempt, reply.finalHeader, (judge) => verifyListing(judge, want, reply));
-    });
+      // The newest slot falls in a new era.
+      const check = (judge: Judge) =>
+        verifyListing(judge, { ...want, atLeast: Math.min(want.atLeast, judge.slot) }, reply);
+      return this.#caller.judged(attempt, reply.finalHeader, check);
+    };
+    try {
+      return await this.#caller.call(chain, options, ask);
+    } catch (error) {
+      if (!resumes(want) || !(error instanceof HarborlineError)) throw error;
+      if (error.code === "unverified") await this.refresh(options).catch(() => undefined);
+      throw rollbackOf(this.network, want.cursor) ?? error;
+    }
   }
 
   /**
@@ -320,6 +342,7 @@ export class Client {
   }
 
   async #fetch(attempt: Attempt, id: string, place: Place, chains: string[]): Promise<Submission> {
+    await this.#caller.confirmEra(attempt);
     const sections = await fetchSections(this.#caller, attempt, place, chains);
     const found = (await gather(this.network, sections, id)).get(id);
     const all = found?.header.legs.map((leg) => this.network.chain(leg.chain).name) ?? [];

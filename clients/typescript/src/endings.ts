@@ -18,15 +18,20 @@ import * as wire from "./wire.js";
 type Leg = Outcome["legs"][number];
 
 export class Endings {
-  readonly #log: LogReader;
-  readonly #unfinished = new Unfinished();
+  #kept?: { era: string; reader: LogReader; unfinished: Unfinished };
 
-  constructor(private readonly caller: Caller) {
-    this.#log = new LogReader(caller);
+  constructor(private readonly caller: Caller) {}
+
+  /** What has been read of the present era's log. */
+  get #read() {
+    const { era } = this.caller.network;
+    if (this.#kept?.era !== era) this.#kept = { era, reader: new LogReader(this.caller), unfinished: new Unfinished() };
+    return this.#kept;
   }
 
   /** Returns the outcome that a gateway's last message proves, or undefined if it proves an expiry. */
   async verify(attempt: Attempt, subject: Subject, { claim, finalHeader }: Ending): Promise<Outcome | undefined> {
+    const { era, reader, unfinished } = this.#read;
     const settle = await this.caller.judged(attempt, finalHeader, (judge) => verifyEnding(judge, subject, claim));
     const read = <T>(part: () => Promise<T>) => {
       attempt.readsLog = true;
@@ -34,25 +39,28 @@ export class Endings {
     };
     const readings = new Map<string, Reading>();
     const log: Log = {
-      page: readingAhead(this.caller.network, (chain, slot) => read(() => this.#log.page(chain, slot))),
-      sections: (chain, batches) => read(() => this.#log.sections(chain, batches)),
+      page: readingAhead(this.caller.network, (chain, slot) => read(() => reader.page(chain, slot))),
+      sections: (chain, batches) => read(() => reader.sections(chain, batches)),
       resume: (key, fresh) => {
-        if (readings.size === 0) attempt.signal.addEventListener("abort", () => this.#unfinished.keep(readings));
-        const reading = this.#unfinished.find(key) ?? fresh;
+        if (readings.size === 0) attempt.signal.addEventListener("abort", () => unfinished.keep(readings));
+        const reading = unfinished.find(key) ?? fresh;
         readings.set(key, reading);
         return reading;
       },
     };
     const outcome = await settle(log).catch((cause: unknown) => {
       if (!(cause instanceof HarborlineError)) {
-        if (!attempt.isOver) this.#unfinished.forget(readings);
+        if (!attempt.isOver) unfinished.forget(readings);
         throw unverified(attempt.gateway.url, cause);
       }
       if (!cause.retryable) throw new HarborlineError(cause.code, cause.message, { cause });
       // The log could not be read, which says nothing of the claim.
       throw new HarborlineError("unavailable", cause.message, { retryAfterMs: 20, cause });
     });
-    this.#unfinished.forget(readings);
+    unfinished.forget(readings);
+    if (era !== this.caller.network.era) {
+      throw new HarborlineError("unavailable", "a new era began during the call", { retryAfterMs: 1 });
+    }
     return outcome;
   }
 
@@ -65,7 +73,7 @@ export class Endings {
     if ("legs" in said) return said;
 
     const { network } = this.caller;
-    const section = await untilAborted(this.#log.section(network.chain(said.chain).id, said.place), options);
+    const section = await untilAborted(this.#read.reader.section(network.chain(said.chain).id, said.place), options);
     const header = (await gather(network, section, id)).get(id)?.header;
     if (!header) {
       const message = "the chain says that it ended, but was not given it at the place that it names";

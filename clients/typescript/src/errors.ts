@@ -2,7 +2,16 @@ import { ConnectError } from "@connectrpc/connect";
 
 import { RefusalSchema } from "./gen/harborline/v1/gateway_pb.js";
 
+/** The network was recovered from a disaster, and may have lost slots that come before a cursor. */
+export interface Rollback {
+  /** The last slot that is as it was. Undo all that came from later slots. */
+  kept: number;
+  /** The cursor from which to go on after that. */
+  cursor: string;
+}
+
 interface Facts {
+  rollback?: Rollback;
   retryAfterMs?: number;
   chain?: string;
   cause?: unknown;
@@ -18,6 +27,8 @@ export class HarborlineError extends Error {
   readonly retryAfterMs: number;
   /** The chain that the error is due to, if any. */
   readonly chain: string | undefined;
+  /** Is set if the code is rolled_back. */
+  readonly rollback: Rollback | undefined;
   /**
    * The submission cannot take effect, so signing its calls anew is safe: it never left this process, or its expiry is
    * proven. Otherwise submit the same one again. It means nothing for a read.
@@ -32,13 +43,14 @@ export class HarborlineError extends Error {
   ofStream = false;
 
   constructor(
-    /** A gateway's stable code, or expired, aborted, would_abort, pending, unverified, outdated, timeout or buffer_full. */
+    /** A gateway's stable code, or expired, aborted, would_abort, pending, unverified, outdated, rolled_back, timeout or buffer_full. */
     readonly code: string,
     message: string,
     facts: Facts = {},
   ) {
     super(message.startsWith(code) ? message : `${code}: ${message}`, "cause" in facts ? { cause: facts.cause } : {});
     this.retryAfterMs = facts.retryAfterMs ?? 0;
+    this.rollback = facts.rollback;
     this.chain = facts.chain === "" ? undefined : facts.chain;
   }
 
@@ -68,7 +80,16 @@ export function checkingInput<T>(step: () => T): T {
   }
 }
 
-const ownFindings = ["expired", "aborted", "outdated", "would_abort", "buffer_full", "timeout", "closed"];
+const ownFindings = [
+  "expired",
+  "aborted",
+  "outdated",
+  "would_abort",
+  "buffer_full",
+  "timeout",
+  "closed",
+  "rolled_back",
+];
 
 /** Converts a gateway's refusal, which cannot have the code of one of the client's own findings. */
 export function fromRefusal(code: string, message: string, facts: Facts): HarborlineError {

@@ -1,7 +1,7 @@
 export type * from "./answers.js";
 export { Client } from "./client.js";
 export { Key } from "./crypto.js";
-export { HarborlineError } from "./errors.js";
+export { HarborlineError, type Rollback } from "./errors.js";
 export { parseJson, stringifyJson } from "./json.js";
 export { type Chain, type Genesis, Network } from "./network.js";
 export type * from "./options.js";

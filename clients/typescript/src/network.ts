@@ -1,38 +1,25 @@
 import { decode, type Decoded, encode } from "./codec.js";
-import { verifyFast } from "./crypto.js";
-import { checkingInput, HarborlineError } from "./errors.js";
+import { checkingInput, HarborlineError, messageOf, must } from "./errors.js";
 import { parseJson } from "./json.js";
+import { type Chain, epochOf, type Genesis, lastOf, Roster } from "./roster.js";
 import * as wire from "./wire.js";
 
-export type Genesis = Decoded<typeof wire.genesis>;
+export type { Chain, Genesis };
 
-/** A chain's entry in the registry. Its id is its position there, from 1. */
-export type Chain = Decoded<typeof wire.chain> & { id: number };
-
-type Members = readonly { key: string }[];
+/** A gateway proves an era that the client has left. */
+export class EarlierEra extends Error {
+  override readonly message = "it is still in an earlier era";
+}
 
 /** A genesis, with the changes to its registry as far as they have been learnt. The genesis is all that is trusted. */
 export class Network {
   readonly id: string;
-  readonly #chains: Chain[] = [];
-  /** The slot that registered each chain. */
-  readonly #registered: number[] = [];
-  /** The entry that each chain was registered with. */
-  readonly #firstEntries: Chain[] = [];
-  /** Each committee of sequencers, with the last slot of the one before. */
-  readonly #epochs: { after: number; sequencers: Members }[];
-  /** By seat. A vacant one has no URL. */
-  readonly #gateways: string[];
-  /** Each version of the rules, with the last slot of the one before. */
-  readonly #rules: { after: number; version: number }[];
-  #registry = { changes: 0, digest: wire.zeroHash };
+  #roster: Roster;
+  #revision = 0;
 
   private constructor(readonly genesis: Genesis) {
     this.id = wire.genesis.digest(genesis);
-    this.#epochs = [{ after: 0, sequencers: genesis.sequencers }];
-    this.#rules = [{ after: -1, version: genesis.version }];
-    this.#gateways = genesis.gateways.map(({ url }) => url);
-    for (const chain of genesis.chains) this.#put(chain, 0);
+    this.#roster = new Roster(this.id, genesis);
   }
 
   /** Reads the text of a genesis file. */
@@ -47,12 +34,14 @@ export class Network {
   }
 
   get chains(): readonly Chain[] {
-    return this.#chains;
+    return this.#roster.chains;
   }
 
   /** Finds a chain by its name or its id. */
   find(chain: string | number): Chain | undefined {
-    return typeof chain === "number" ? this.#chains[chain - 1] : this.#chains.find(({ name }) => name === chain);
+    return typeof chain === "number"
+      ? this.#roster.chains[chain - 1]
+      : this.#roster.chains.find(({ name }) => name === chain);
   }
 
   /** Like find, but throws unknown_chain. */
@@ -65,22 +54,22 @@ export class Network {
   /** @internal Like chain, but gives the entry that it was registered with. */
   firstEntry(chain: string): Chain {
     const now = this.chain(chain);
-    return this.#firstEntries[now.id - 1] ?? now;
+    return this.#roster.firstEntries[now.id - 1] ?? now;
   }
 
   /** The gateways' URLs, in the registry's order. */
   get gateways(): string[] {
-    return this.#gateways.filter((url) => url !== "");
+    return this.#roster.gateways.filter((url) => url !== "");
   }
 
   /** How many changes to the registry have been learnt. */
   get changes(): number {
-    return this.#registry.changes;
+    return this.#roster.amendments.length;
   }
 
   /** How many chains a slot has. Like any change, a registration is in force from the next slot. */
   chainCountAt(slot: number): number {
-    return this.#registered.findLastIndex((registered) => registered < slot) + 1;
+    return this.#roster.registered.findLastIndex((registered) => registered < slot) + 1;
   }
 
   /** The first time at which a submission with this expiry may be ordered, unless it names a later one. */
@@ -91,7 +80,7 @@ export class Network {
 
   /** The version of the rules that a slot has, as far as the changes have been learnt. */
   rulesAt(slot: number): number {
-    return Math.max(...this.#rules.filter(({ after }) => after < slot).map(({ version }) => version));
+    return Math.max(...this.#roster.rules.filter(({ after }) => after < slot).map(({ version }) => version));
   }
 
   /** Reports whether a slot has the rules of release 0.1.0. */
@@ -99,87 +88,114 @@ export class Network {
     return this.rulesAt(slot) === 1;
   }
 
+  /** The name of the present era. A network begins a new one each time that it is recovered from a disaster. */
+  get era(): string {
+    return this.#roster.era;
+  }
+
+  /** @internal Rises whenever the registry changes. In a new era, the number of changes may fall. */
+  get revision(): number {
+    return this.#revision;
+  }
+
+  /**
+   * @internal Says what has become of the era whose name begins so, if that is known: the last slot that its log surely shares
+   * with the present one, and whether it may have had more.
+   */
+  since(era: string): { kept: number; lost: boolean } | undefined {
+    let [kept, lost] = [Infinity, false];
+    for (const later of this.#roster.eras.toReversed()) {
+      if (later.name.startsWith(era)) return { kept, lost };
+      kept = Math.min(kept, (later.lossless ? lastOf(later.kept) : later.kept.final.header).slot);
+      lost ||= !later.lossless;
+      const dropped = later.dropped.find(({ name }) => name.startsWith(era));
+      if (dropped) return { kept: Math.min(kept, dropped.shared), lost };
+    }
+    return this.id.startsWith(era) ? { kept, lost } : undefined;
+  }
+
   /** Takes on the registry of a final block, unless this one is as new. It throws if that is not proven. */
   async learn(provenRegistry: Uint8Array): Promise<void> {
-    const { header, finality, amendments } = decode(wire.provenRegistry, provenRegistry);
-    const first = header.registry.changes - amendments.length;
-    // Each committee of sequencers vouches for the amendments up to its hand-over, and so for the next committee.
-    const steps = [...amendments.flatMap(({ handover }) => handover), { header, finality }];
-    for (const step of steps) {
-      const { registry, view } = step.header;
-      if (registry.changes <= this.changes) continue;
-      await this.checkFinal(step.header, step.finality);
-      if (registry.changes <= this.changes) continue; // another call has learnt it meanwhile
-      const news = amendments.slice(this.changes - first, registry.changes - first);
-      const digest = news.reduce(
-        (before, amendment) => wire.registryLink.digest({ before, amendment }),
-        this.#registry.digest,
-      );
-      if (digest !== registry.digest || epochOf(view) !== this.#epochs.length - 1) {
-        throw new Error("the amendments do not lead to the header's registry");
-      }
-      if (news.some(({ change }) => (change.clientFormat ?? 0) > wire.clientFormat)) {
-        throw new HarborlineError("outdated", "this client is too old for the network: install a newer release");
-      }
-      for (const { slot, change } of news) {
-        if (change.chain) this.#put(change.chain, slot);
-        if (change.rules) this.#rules.push({ after: slot, version: change.rules });
-        if (change.seat) this.#seat(change.seat, slot);
-      }
-      this.#registry = registry;
+    const known = this.#roster;
+    const learnt = await this.#prove(decode(wire.provenRegistry, provenRegistry));
+    if (learnt.era !== known.era) checkUnasked(known, learnt);
+    this.#adopt(learnt);
+  }
+
+  /**
+   * Takes on the content of a node's file "registry", which must come from the network's operators. Unlike learn, it enters an
+   * era that only the admins have signed.
+   */
+  async restore(file: Uint8Array): Promise<void> {
+    try {
+      this.#adopt(await this.#prove(decode(wire.savedRegistry, file).proven));
+    } catch (cause) {
+      if (cause instanceof HarborlineError) throw cause;
+      if (!(cause instanceof EarlierEra))
+        throw new HarborlineError("malformed", `the registry does not hold: ${messageOf(cause)}`, { cause });
     }
   }
 
-  /** Storage nodes are not kept, since a client checks none of their signatures. */
-  #seat({ role, index, entry }: { role: number; index: number; entry: { key: string; url: string } }, slot: number) {
-    const sequencers = this.#epochs.at(-1)?.sequencers ?? [];
-    if (role === wire.roles.gateway) this.#gateways[index] = entry.url;
-    else if (role === wire.roles.sequencer && sequencers[index]?.key !== entry.key) {
-      this.#epochs.push({ after: slot, sequencers: sequencers.with(index, entry) });
-    }
+  /** A registry of another era may lack some of the known amendments, so it is checked from the genesis on. */
+  async #prove({ amendments, ...proof }: Decoded<typeof wire.provenRegistry>): Promise<Roster> {
+    const known = this.#roster;
+    const era = amendments.findLast(({ change }) => change.era)?.change.era;
+    const name = era ? wire.era.digest(era, this.id) : known.era;
+    const count = Math.max(proof.header.registry.changes, era ? lastOf(era.kept).registry.changes + 1 : 0);
+    if (name === known.era && count <= this.changes) return known;
+    if (era && name !== known.era && !known.precedes(era, name)) throw new EarlierEra();
+    const omitted = count - amendments.length;
+    must(omitted >= 0 && omitted <= this.changes, "the amendments do not lead to the header's registry");
+    const learnt = name === known.era ? known.copy() : new Roster(this.id, this.genesis);
+    await learnt.learn(proof, known.amendments.slice(0, omitted).concat(amendments).slice(learnt.amendments.length));
+    return learnt;
   }
 
-  #put(chain: Omit<Chain, "id">, slot: number): void {
-    const id = this.find(chain.name)?.id ?? this.#chains.length + 1;
-    this.#chains[id - 1] = { ...chain, id };
-    this.#registered[id - 1] ??= slot;
-    this.#firstEntries[id - 1] ??= { ...chain, id };
+  /** Another call may have learnt more meanwhile. */
+  #adopt(learnt: Roster): void {
+    const [known, era] = [this.#roster, learnt.eras.at(-1)];
+    if (learnt.era === known.era ? learnt.amendments.length > this.changes : era && known.precedes(era, era.name)) {
+      this.#roster = learnt;
+      this.#revision++;
+    }
   }
 
   /** Reports whether no sequencer has been replaced since a block. */
   isOfNewestEpoch({ view }: wire.BlockHeader): boolean {
-    return epochOf(view) === this.#epochs.length - 1;
+    return epochOf(view) === this.#roster.epochs.length - 1;
   }
 
-  /** Throws unless a quorum of its slot's sequencers voted to finalize the block, or the last of these descendants. */
-  async checkFinal(header: wire.BlockHeader, finality: wire.Finality): Promise<void> {
-    const epoch = this.#epochs.findLastIndex(({ after }) => after < header.slot);
-    const sequencers = this.#epochs[epoch]?.sequencers;
-    if (!sequencers || [header, ...finality.descendants].some(({ view }) => epochOf(view) !== epoch)) {
-      throw new Error("the header is not of the sequencers that the known registry has for its slot");
-    }
-    let [block, view] = [wire.blockHeader.digest(header), header.view];
-    for (const child of finality.descendants) {
-      if (child.parent !== block) throw new Error("the headers do not form a chain");
-      [block, view] = [wire.blockHeader.digest(child), child.view];
-    }
-    const digest = wire.ballot.digest({ kind: wire.finalizeKind, view, block }, this.id);
-    await checkQuorum(sequencers, sequencers.length - faults(sequencers.length), digest, finality.votes);
+  /** @internal The name of the era in which a slot was made. */
+  eraAt(slot: number): string {
+    return this.#roster.epochs.findLast(({ after }) => after < slot)?.era ?? this.id;
   }
+
+  /** Throws unless a block is final, and part of the present era's log. */
+  async checkFinal(header: wire.BlockHeader, finality: wire.Finality): Promise<void> {
+    const { era } = this;
+    await this.#roster.checkFinal(header, finality);
+    if (era !== this.era) await this.checkFinal(header, finality);
+  }
+}
+
+/** Throws unless a client may enter a later era on a gateway's proof alone. Admins who have retired could otherwise rewrite history. */
+function checkUnasked(known: Roster, learnt: Roster): void {
+  const entered = learnt.eras.filter(({ name }, i) => name !== known.eras[i]?.name);
+  must(
+    !entered.some(({ unwitnessed }) => unwitnessed),
+    "the admins have recovered the network, and too few of its sequencers were left to confirm that; " +
+      "get the file registry from its operators, and give it beside the genesis, as the option registry",
+  );
+  const link = (amendment?: wire.Amendment) =>
+    amendment && wire.registryLink.digest({ before: wire.zeroHash, amendment });
+  const firstUndone = known.amendments.findIndex((own, i) => link(own) !== link(learnt.amendments[i]));
+  must(
+    firstUndone < 0 ||
+      !known.amendments.slice(firstUndone).some(({ change }) => change.admins) ||
+      known.isApprovedBy(entered.flatMap(({ approvers }) => approvers)),
+    "the recovery undoes a change of the admins, and the present ones have not signed it",
+  );
 }
 
 const omittedFromGenesis = { admins: { keys: [], threshold: 0 } };
 const omittedFromChains = { contended: false, holds_for: [], owner: wire.zeroHash, upgrades: [] };
-
-const epochOf = (view: bigint) => Number(view >> 40n);
-const faults = (members: number) => Math.floor((members - 1) / 3);
-
-async function checkQuorum(members: Members, quorum: number, digest: string, signatures: wire.Quorum): Promise<void> {
-  const holds = async ({ index, signature }: wire.Quorum[number], i: number) => {
-    const member = members[index];
-    return member && index > (signatures[i - 1]?.index ?? -1) && (await verifyFast(member.key, digest, signature));
-  };
-  if (signatures.length !== quorum || !(await Promise.all(signatures.map(holds))).every(Boolean)) {
-    throw new Error("the signatures are not a valid quorum");
-  }
-}

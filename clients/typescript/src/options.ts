@@ -30,6 +30,11 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
+export interface ConnectOptions extends ClientOptions, CallOptions {
+  /** The content of a node's file "registry". It is needed after a recovery that too few sequencers could confirm. */
+  registry?: Uint8Array;
+}
+
 export interface SaveOptions extends CallOptions {
   /** Believe a receipt only once the slot is proven final and the submission has been rebuilt from storage. */
   verifySaved?: boolean;
@@ -64,6 +69,9 @@ export interface HistoryOptions extends CallOptions {
 }
 
 export interface WatchOptions extends CallOptions {
-  /** The first slot. To resume, give the last span's until plus one. The default is the next slot. */
-  from?: number;
+  /**
+   * The last span's next, or the first slot. The default is the next slot. A number does not say which log it was reached in,
+   * so once a recovery has lost slots, a number past those that it kept gives rolled_back.
+   */
+  from?: string | number;
 }

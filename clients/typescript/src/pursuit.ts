@@ -112,7 +112,7 @@ export interface Plan<T> {
   following?: boolean;
   /** The request's size. */
   bytes?: number;
-  network: { changes: number };
+  network: { revision: number };
   budget: RetryBudget;
   /** Without it a read makes none. */
   briefCalls?: BriefCalls;
@@ -321,7 +321,7 @@ class Pursuit<T> implements Member {
     const gateway = this.#idle.find((idle) => !called.some((call) => call.gateway === idle));
     if (!gateway || !briefCalls.isDue(now) || gateway.pauses.find(traffic, now)) return !!gateway;
     const ignore = () => undefined;
-    const call = new Attempt(gateway, network.changes, ignore, this.#giveUp, ignore);
+    const call = new Attempt(gateway, network.revision, ignore, this.#giveUp, ignore);
     called.push(call);
     // Anything but an answer that holds leaves the read as it is.
     briefCalls.make(call, first, bytes / slowBytesPerMs, this.plan.attempt).then((value) => {
@@ -355,7 +355,7 @@ class Pursuit<T> implements Member {
     const silent = () => {
       if (traffic && this.#open.at(-1) === attempt && this.#idle.length > 0) this.#schedule(0, true);
     };
-    const attempt = new Attempt(gateway, network.changes, heard, this.#giveUp, silent);
+    const attempt = new Attempt(gateway, network.revision, heard, this.#giveUp, silent);
     this.#open.push(attempt);
     this.#schedule(Math.min(patienceMs * 2 ** (this.#open.length - 1), maxPatienceMs), true);
     const paused = this.#pauseFor(attempt);

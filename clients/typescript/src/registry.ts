@@ -3,9 +3,9 @@
 
 import { inFuture, noteFinalTime, noteLogTime } from "./clock.js";
 import { decode } from "./codec.js";
-import { HarborlineError, must, unverified } from "./errors.js";
+import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
-import type { Network } from "./network.js";
+import { EarlierEra, type Network } from "./network.js";
 import { ReplyWait } from "./patience.js";
 import type { Verifier } from "./proof/judge.js";
 import * as wire from "./wire.js";
@@ -23,6 +23,7 @@ export const currentWithinMs = 1_000;
 export const othersPatienceMs = 1_500;
 
 export interface Head {
+  era: string;
   slot: number;
   timeMs: number;
 }
@@ -47,21 +48,22 @@ export class Registry {
       const { header, finality } = decode(wire.finalHeader, finalHeader);
       must(header.registry.changes <= this.network.changes, "it has not proven the registry of its header");
       await this.network.checkFinal(header, finality);
-      return { slot: header.slot, timeMs: Number(header.time / 1000n) };
+      return { era: this.network.eraAt(header.slot), slot: header.slot, timeMs: Number(header.time / 1000n) };
     } catch {
-      return { slot: 0, timeMs: 0 };
+      return { era: this.network.era, slot: 0, timeMs: 0 };
     }
   }
 
   /** Brings the network up to a gateway's registry, verified, and returns that gateway's final header, which is not. */
   async learn(gateway: Gateway, signal: AbortSignal): Promise<Uint8Array> {
     const { provenRegistry, timeUs, finalHeader } = await gateway.registry.registry(
-      { knownChanges: this.network.changes },
+      { knownChanges: this.network.changes, era: this.network.era },
       { signal },
     );
     if (timeUs > 0n) noteLogTime(this.network, timeUs);
     if (provenRegistry.length > 0) {
       await this.network.learn(provenRegistry).catch((cause: unknown) => {
+        if (cause instanceof EarlierEra) throw fromAttempt(cause);
         throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);
       });
     }

@@ -5,8 +5,9 @@ import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
 import { backoffMs } from "./overload.js";
 import { ReplyWait } from "./patience.js";
+import { checkFollows, type Cursor, originOf, rollbackOf, showCursor } from "./proof/cursor.js";
 import { maxAgeMs, Stale } from "./proof/judge.js";
-import { Cursor, verifySpan } from "./proof/span.js";
+import { Joiner, verifySpan } from "./proof/span.js";
 import { currentWithinMs } from "./registry.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
@@ -16,16 +17,18 @@ const downloadPatienceMs = 24_000;
 /** How long a follower waits on one gateway in all, to reach a slot that it knows to be final. */
 const catchUpPatienceMs = 10_000;
 
-/** Returns a slot no later than the first after the present. It waits out any outage. */
-export async function findStart(caller: Caller, signal: AbortSignal | undefined): Promise<number> {
+/** Returns a cursor no later than the first after the present. It waits out any outage. */
+export async function findStart(caller: Caller, signal: AbortSignal | undefined): Promise<Cursor> {
   const began = performance.now();
-  for (let start = 1, retries = 0; ; retries++) {
+  for (let start = { slot: 1, index: 0, origin: "" }, retries = 0; ; retries++) {
     try {
-      const { slot, timeMs } = await caller.findHead({ signal }, true);
+      const { era, slot, timeMs } = await caller.findHead({ signal }, true);
       const tookMs = performance.now() - began;
       // At most so many slots have passed while the gateways were asked.
       const passed = tookMs > currentWithinMs ? (tookMs * 1000) / caller.network.genesis.params.slot_micros : 0;
-      start = Math.max(start, slot + 1 - Math.floor(passed));
+      const origin = originOf({ era });
+      if (origin !== start.origin && slot > 0) start = { slot: 1, index: 0, origin };
+      start.slot = Math.max(start.slot, slot + 1 - Math.floor(passed));
       if (Date.now() - timeMs <= maxAgeMs) return start;
     } catch (error) {
       if (!(error instanceof HarborlineError && error.retryable)) throw error;
@@ -36,7 +39,7 @@ export async function findStart(caller: Caller, signal: AbortSignal | undefined)
 
 /** One run of watch. */
 export class Follower {
-  readonly #cursor: Cursor;
+  #joiner: Joiner;
   readonly #failover = new Failover();
   /** Gateways in a row that gave no span in time. */
   #stalls = 0;
@@ -46,10 +49,10 @@ export class Follower {
   constructor(
     private readonly caller: Caller,
     private readonly chain: { id: number; name: string },
-    from: number,
+    from: Cursor,
     private readonly signal: AbortSignal | undefined,
   ) {
-    this.#cursor = new Cursor(from);
+    this.#joiner = new Joiner(from);
   }
 
   /** Takes spans from one gateway after another, until each has given an error that is not worth a retry. */
@@ -64,6 +67,7 @@ export class Follower {
     ];
     for (let next: Gateway | undefined; ;) {
       signal?.throwIfAborted();
+      this.#checkEra();
       const gateway = next ?? inTurn(listed())[0];
       if (!gateway) throw new HarborlineError("unavailable", "the registry has no gateway");
       const error = fromAttempt(yield* this.#spansOf(gateway));
@@ -72,6 +76,8 @@ export class Follower {
       left.delete(gateway);
       left.add(gateway);
       await caller.keepUp(); // gateways may have come and gone
+      if (error.code === "unverified") await caller.registry.learnInTime(gateway).catch(() => undefined);
+      if (this.#checkEra()) continue;
       const prospects = { gateways: inTurn(listed()), distrustful: true, persistent: true, retryForMs: 0 };
       const move = this.#failover.next(gateway, error, prospects);
       if ("last" in move) throw Object.assign(move.last, { declined: false });
@@ -80,14 +86,26 @@ export class Follower {
     }
   }
 
+  /** Throws if a recovery has lost slots that the caller was given. It reports whether it has dropped a part of a lost slot. */
+  #checkEra(): boolean {
+    const { told, next } = this.#joiner;
+    const error = rollbackOf(this.caller.network, told);
+    if (error) throw error;
+    const isLost = rollbackOf(this.caller.network, next) !== undefined;
+    if (isLost) this.#joiner = new Joiner(told);
+    return isLost;
+  }
+
   /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
   async *#spansOf(gateway: Gateway): AsyncGenerator<Span, unknown> {
-    const [{ caller, chain, signal }, cursor] = [this, this.#cursor];
+    const [{ caller, chain, signal }, joiner] = [this, this.#joiner];
     const wait = new ReplyWait(spanPatienceMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
     signal?.addEventListener("abort", wait.hangUp);
     try {
-      const source = { gateway, known: caller.network.changes };
-      const request = { chain: chain.name, fromSlot: BigInt(cursor.slot), fromPage: cursor.page, canonicalOnly: true };
+      const source = { gateway, known: caller.network.revision };
+      const { slot, index, origin } = joiner.next;
+      const cursor = origin && showCursor({ slot, index: 0, origin });
+      const request = { chain: chain.name, fromSlot: BigInt(slot), fromPage: index, cursor, canonicalOnly: true };
       // The newest slot when the follower had last caught up, and its wait for this gateway since.
       let [goal, spentMs] = [0, 0];
       for await (const { finalHeader, signedSpan, data } of gateway.rpc.watch(request, { signal: wait.signal })) {
@@ -96,9 +114,11 @@ export class Follower {
         const waitedMs = wait.stop();
         spentMs += waitedMs;
         const take = (header: Uint8Array) =>
-          caller.judged(source, header, async (judge) =>
-            cursor.take(await verifySpan(judge, chain.id, signedSpan, data)),
-          );
+          caller.judged(source, header, async (judge) => {
+            const piece = await verifySpan(judge, chain.id, signedSpan, data);
+            checkFollows(caller.network, joiner.next);
+            return joiner.take(piece);
+          });
         // Its header may have aged on a slow line or behind a slow loop, and would again if the span were sent again.
         const span = await take(finalHeader).catch(async (error: unknown) => {
           if (!isStale(error)) throw error;
@@ -110,7 +130,7 @@ export class Follower {
         this.#stalls = 0;
         if (span) yield span;
         if (wait.signal.aborted) break;
-        if (cursor.slot > goal) [goal, spentMs] = [caller.newestSlot, 0];
+        if (joiner.next.slot > goal) [goal, spentMs] = [caller.newestSlot, 0];
         else if (spentMs > catchUpPatienceMs && caller.gatewaysFor({ chain: 0 }).length > 1) {
           return new Error("its spans do not catch up");
         }

@@ -150,7 +150,7 @@ const suspension = struct({ chain: uint32, suspended: bool });
 const groups = struct({ add: members, use: list(uint32, maxMembers) });
 
 /** A change has one of these, and its kind says which. */
-interface Change {
+export interface Change {
   revision: number;
   expiry: bigint;
   chain?: Decoded<typeof chain>;
@@ -165,6 +165,8 @@ interface Change {
   /** The one that clients need under those rules. Switches before version 4 state none. */
   clientFormat?: number;
   suspension?: Decoded<typeof suspension>;
+  /** The record with which the admins have recovered the network. */
+  era?: Era;
   /** From kind 8 on, the rest of a change has a length. So a client can hash and skip a kind that it does not know. */
   sized?: { kind: number; body: Uint8Array };
 }
@@ -210,7 +212,11 @@ const changeFields: Codec<Change> = {
     return { ...head, sized };
   },
 };
-export const change = tagged("change/1", verbatim(changeFields));
+const eraKind = 20;
+/** An era's own changes are changeFields, so no era is read within another. */
+const withEra = (read: Change): Change =>
+  read.sized?.kind === eraKind ? { ...read, era: decode(era, read.sized.body) } : read;
+export const change = tagged("change/1", verbatim(map(changeFields, withEra, (value: Change) => value)));
 const admitted = { slot: uint, change };
 export const registryLink = tagged("registry/1", struct({ before: hex32, amendment: struct(admitted) }));
 
@@ -511,11 +517,49 @@ export const blockHeader = tagged(
 );
 export type BlockHeader = Decoded<typeof blockHeader>;
 
+export const notarizeKind = 1;
 export const finalizeKind = 3;
 export const ballot = tagged("vote/1", struct({ kind: uint, view: uint64, block: hex32 }));
 const finality = struct({ descendants: list(blockHeader, maxList), votes: quorum });
 export type Finality = Decoded<typeof finality>;
 export const finalHeader = struct({ header: blockHeader, finality });
+export type FinalHeader = Decoded<typeof finalHeader>;
+
+/** The record of a recovery, which begins an era. */
+export interface Era {
+  /** The end of the log that is kept: a final block, and the notarized ones after it. */
+  kept: { final: FinalHeader; tail: BlockHeader[]; notarization: Finality };
+  time: bigint;
+  lossless: boolean;
+  /** Too few sequencers were left to sign it. */
+  unwitnessed: boolean;
+  lostUntil: bigint;
+  /** The eras that the kept log does not lead through, each with the last slot that it shares with that. */
+  dropped: { name: string; shared: number }[];
+  changes: Change[];
+  nonce: string;
+}
+
+/** Its digest, with the network's id, is the era's name. */
+export const era: Tagged<Era> = tagged(
+  "era/1",
+  verbatim(
+    struct<Era>({
+      kept: struct({ final: finalHeader, tail: list(blockHeader, 1024), notarization: finality }),
+      time: uint64,
+      lossless: bool,
+      unwitnessed: bool,
+      lostUntil: uint64,
+      dropped: list(struct({ name: hex32, shared: uint }), 64),
+      changes: list(changeFields, 256),
+      nonce: hex32,
+    }),
+  ),
+);
+/** What a sequencer signs to leave all earlier eras for the one with this name. */
+export const renunciation = tagged("renounce/1", hex32);
+const consent = struct({ approvals: list(struct({ key: hex32, signature }), 32), renunciations: quorum });
+export type Consent = Decoded<typeof consent>;
 
 /** One that was signed ahead comes with the final header of its block. */
 export type SignedAttestation = Signed<Decoded<typeof attestation>> & { final?: Decoded<typeof finalHeader> };
@@ -599,10 +643,22 @@ export const slice = tagged(
 );
 
 const handover = list(finalHeader, 1); // an option is coded like a list of at most one
-const amendment = struct({ ...admitted, handover });
-export type Amendment = Decoded<typeof amendment>;
+const amendmentStart = struct({ ...admitted, handover });
+export type Amendment = Decoded<typeof amendmentStart> & { consent?: Consent };
+const amendment: Codec<Amendment> = {
+  write(out, value) {
+    amendmentStart.write(out, value);
+    if (value.consent) consent.write(out, value.consent);
+  },
+  read(input) {
+    const start = amendmentStart.read(input);
+    return start.change.era ? { ...start, consent: consent.read(input) } : start;
+  },
+};
 const amendments = list(amendment, maxList);
 const macs = list(struct({ index: uint, mac: fixed(16) }), maxMembers);
 export const provenSlice = struct({ header: blockHeader, finality, topic: uint32, slice, proof, amendments, macs });
 export const foundSlices = list(provenSlice, 64);
 export const provenRegistry = struct({ header: blockHeader, finality, amendments });
+/** The content of a node's file "registry". */
+export const savedRegistry = struct({ version: version(1), proven: provenRegistry });

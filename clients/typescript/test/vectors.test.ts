@@ -19,7 +19,8 @@ import { verifyPage } from "../src/proof/page.js";
 import { verifyReadings } from "../src/proof/read.js";
 import { assemble, gather, verifySections } from "../src/proof/saved.js";
 import { verifyListing, wantListing } from "../src/proof/listing.js";
-import { Cursor, verifySpan } from "../src/proof/span.js";
+import { originOf, parseCursor } from "../src/proof/cursor.js";
+import { Joiner, verifySpan } from "../src/proof/span.js";
 import { planRead } from "../src/read.js";
 import { claimOf } from "../src/stream/connection.js";
 import * as frames from "../src/stream/frames.js";
@@ -284,7 +285,8 @@ test("a reading", async () => {
 
 test("a span", async () => {
   const [signed, data] = [hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)];
-  const check = async (chain = 2, from = 100) => new Cursor(from).take(await verifySpan(judge, chain, signed, data));
+  const check = async (chain = 2, from = 100) =>
+    new Joiner(parseCursor(String(from))).take(await verifySpan(judge, chain, signed, data));
   const { until, outcomes = [] } = (await check()) ?? {};
   assert.equal(until, 400);
   assert.deepEqual(
@@ -307,7 +309,7 @@ test("a slot that takes several spans is handed on whole", async () => {
     vectors.cut_spans.map(({ signed_span, data }) => verifySpan(judge, 2, hexToBytes(signed_span), hexToBytes(data))),
   );
   assert.ok(first && second && third);
-  const cursor = new Cursor(100);
+  const cursor = new Joiner(parseCursor("100"));
   assert.equal(cursor.take(first), undefined);
   for (const wrong of [first, third]) assert.throws(() => cursor.take(wrong), /does not start/);
   assert.throws(() => cursor.take({ ...second, nextPage: 1 }), /does not start/);
@@ -315,7 +317,7 @@ test("a slot that takes several spans is handed on whole", async () => {
   assert.equal(cursor.take(second), undefined);
   const { from, until, outcomes = [] } = cursor.take(third) ?? {};
   assert.deepEqual([from, until, outcomes.map(({ index }) => index)], [100, 400, [0, 1, 2]]);
-  assert.throws(() => new Cursor(0).take(second), /does not start/);
+  assert.throws(() => new Joiner(parseCursor("")).take(second), /does not start/);
 });
 
 test("a listing", async () => {
@@ -325,7 +327,7 @@ test("a listing", async () => {
   const check = (options = {}, chain = 2, atLeast = 400) =>
     verifyListing(judge, wantListing(chain, { ...asked, ...options }, atLeast), { signedListing, data, finalHeader });
   const { outcomes, ...page } = await check();
-  assert.deepEqual(page, { next: "300.14", more: true, slot: 400 });
+  assert.deepEqual(page, { next: `300.14${originOf(judge.tip)}`, more: true, slot: 400 });
   assert.deepEqual(
     outcomes.map(({ id, index, signer, method, time }) => [id, index, signer, method, Number(time)]),
     [[bundle.id, 14, asked.account, "tüür", vectors.final_time_ms]],

@@ -4,6 +4,9 @@
 // Every answer comes with the gateway's newest final header. The header must be recent by the client's own clock, so
 // that a gateway cannot hide the replacement of a key for longer than maxAgeMs. Statements then count only with the
 // signatures of their chain's current executors, and only if they speak of no slot past that header.
+//
+// Those signatures name the era, and the header must be of the same one. So a client that knows of a recovery believes nothing
+// that it has lost, and one that does not finds no recent header.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 
@@ -48,35 +51,55 @@ class Memo<T> {
 }
 
 function checkFinalOnce(memo: Memo<void>, network: Network, finalHeader: Uint8Array): Promise<void> {
-  return memo.once(`${network.changes} ${digest("", finalHeader)}`, () => {
+  return memo.once(`${network.revision} ${digest("", finalHeader)}`, () => {
     const { header, finality } = decode(wire.finalHeader, finalHeader);
     return network.checkFinal(header, finality);
   });
 }
+
+/** A block that has been proven final, and the era that it was made in. */
+export interface Tip {
+  era: string;
+  slot: number;
+  time: bigint;
+  block: string;
+}
+
+const otherEra = "the proof is of another era";
 
 /** Remembers what a client has verified. The caller keeps the network's registry up to date. */
 export class Verifier {
   readonly #signatures = new Memo<boolean>();
   readonly #headers = new Memo<void>();
   /** All the answers of one reply come with the same bytes. */
-  #last?: { finalHeader: Uint8Array; changes: number; taken: Promise<void> };
-  #newest = { slot: 0, time: 0n };
+  #last?: { finalHeader: Uint8Array; revision: number; taken: Promise<void> };
+  #proven: Tip | undefined;
 
   constructor(private readonly network: Network) {}
 
-  /** The newest slot that has been proven final, or zero. */
+  get #tip(): Tip | undefined {
+    return this.#proven?.era === this.network.era ? this.#proven : undefined;
+  }
+
+  /** The newest slot of the present era that has been proven final, or zero. */
   get newest(): number {
-    return this.#newest.slot;
+    return this.#tip?.slot ?? 0;
+  }
+
+  /** Reports whether that slot is recent, which shows that no later era has begun. */
+  isCurrent(nowMs: number): boolean {
+    return nowMs - Number((this.#tip?.time ?? 0n) / 1000n) <= maxAgeMs;
   }
 
   /** Returns the judge of the answers that came with a final header. One that is no news costs no check. */
   async judge(finalHeader: Uint8Array, nowMs: number): Promise<Judge> {
-    const { changes } = this.network;
-    if (this.#last?.finalHeader !== finalHeader || this.#last.changes !== changes) {
-      this.#last = { finalHeader, changes, taken: this.#take(finalHeader) };
+    const { revision } = this.network;
+    if (this.#last?.finalHeader !== finalHeader || this.#last.revision !== revision) {
+      this.#last = { finalHeader, revision, taken: this.#take(finalHeader) };
     }
     await this.#last.taken;
-    const judge = new Judge(this.network, this.newest, this.#newest.time, nowMs, this.#signatures, this.#headers);
+    must(this.#tip, otherEra);
+    const judge = new Judge(this.network, this.#tip, nowMs, this.#signatures, this.#headers);
     judge.checkRecent(judge.time);
     return judge;
   }
@@ -84,28 +107,40 @@ export class Verifier {
   async #take(finalHeader: Uint8Array): Promise<void> {
     const { network } = this;
     const { header } = decode(wire.finalHeader, finalHeader);
-    if (header.slot > this.newest) {
-      if (header.registry.changes > network.changes) throw new RegistryBehind();
-      await checkFinalOnce(this.#headers, network, finalHeader);
-      if (header.slot > this.newest) this.#newest = { slot: header.slot, time: header.time };
-    }
+    const { slot, time } = header;
+    if (slot <= this.newest) return;
+    if (header.registry.changes > network.changes) throw new RegistryBehind();
+    const era = network.eraAt(slot);
+    await checkFinalOnce(this.#headers, network, finalHeader);
+    if (era === network.era && slot > this.newest)
+      this.#proven = { era, slot, time, block: wire.blockHeader.digest(header) };
   }
 }
 
 /** The check of each group, which its endings share, with the registry and the final slot that it went by. */
-const groupChecks = new WeakMap<wire.Group, { network: Network; changes: number; slot: number; done: Promise<void> }>();
+const groupChecks = new WeakMap<
+  wire.Group,
+  { network: Network; revision: number; slot: number; done: Promise<void> }
+>();
 
 /** Checks statements at one moment. */
 export class Judge {
   constructor(
     readonly network: Network,
-    /** The slot and the time of the newest final header. */
-    readonly slot: number,
-    readonly time: bigint,
+    /** The newest final block. */
+    readonly tip: Tip,
     private readonly nowMs: number,
     private readonly signatures: Memo<boolean>,
     private readonly headers: Memo<void>,
   ) {}
+
+  get slot(): number {
+    return this.tip.slot;
+  }
+
+  get time(): bigint {
+    return this.tip.time;
+  }
 
   checkRecent(time: bigint): void {
     const ageMs = this.nowMs - Number(time / 1000n);
@@ -116,10 +151,10 @@ export class Judge {
   checkGroup(group: wire.Group): Promise<void> {
     const { network, slot } = this;
     const earlier = groupChecks.get(group);
-    if (earlier?.network === network && earlier.changes === network.changes && earlier.slot === slot)
+    if (earlier?.network === network && earlier.revision === network.revision && earlier.slot === slot)
       return earlier.done;
     const done = this.#checkGroup(group);
-    groupChecks.set(group, { network, changes: network.changes, slot, done });
+    groupChecks.set(group, { network, revision: network.revision, slot, done });
     return done;
   }
 
@@ -151,7 +186,7 @@ export class Judge {
     const holds = async ({ executor, leaf, leaves, proof, signature }: wire.TreeSignature, i: number) => {
       const [key, root] = [executors[executor]?.key, merkleClimb(stated, leaf, leaves, proof)];
       if (!key || !root || executor <= (signatures[i - 1]?.executor ?? -1)) return false;
-      const tree = wire.statements.digest({ root, leaves }, this.network.id);
+      const tree = wire.statements.digest({ root, leaves }, this.tip.era);
       return this.signatures.once(key + tree + bytesToHex(signature), () => verifyFast(key, tree, signature));
     };
     const quorum = Math.floor(executors.length / 2) + 1;
@@ -159,5 +194,6 @@ export class Judge {
       signatures.length === quorum && (await Promise.all(signatures.map(holds))).every(Boolean),
       "the signatures are not a valid quorum",
     );
+    must(this.network.era === this.tip.era, otherEra);
   }
 }

@@ -3,6 +3,7 @@ import { decode, Reader } from "../codec.js";
 import { must } from "../errors.js";
 import type { HistoryOptions } from "../options.js";
 import * as wire from "../wire.js";
+import { checkFollows, type Cursor, originOf, parseCursor, showCursor } from "./cursor.js";
 import type { Judge } from "./judge.js";
 import { showPastOutcome } from "./show.js";
 
@@ -13,21 +14,28 @@ export interface WantedListing {
   chain: number;
   account: string;
   oldestFirst: boolean;
-  cursor: { slot: number; index: number };
+  cursor: Cursor;
   limit: number;
   /** The newest slot that the client knew to be final when it asked. */
   atLeast: number;
 }
 
+/** Reports whether the cursor must be of the present log. Going backwards from a slot skips nothing. */
+export const resumes = ({ oldestFirst, cursor }: WantedListing): boolean => oldestFirst || cursor.origin !== "";
+
 /** Throws if the options are malformed. */
 export function wantListing(chain: number, options: HistoryOptions, atLeast: number): WantedListing {
   const { account, oldestFirst = false, cursor = "", limit = 20 } = options;
-  const [text, slot = "0", index = "0"] = /^([1-9]\d{0,14})(?:\.(\d{1,9}))?$/.exec(cursor) ?? [""];
-  must(text === cursor, "a cursor is SLOT.INDEX or SLOT, with a slot from 1 on");
   must(account === undefined || /^(?!0+$)[\da-f]{64}$/i.test(account), "an account is 64 hex digits, not all zeros");
   must(Number.isInteger(limit) && limit >= 1 && limit <= maxListed, `a page has 1 to ${maxListed} outcomes`);
-  const position = { slot: Number(slot), index: Number(index) };
-  return { chain, account: account?.toLowerCase() ?? wire.zeroHash, oldestFirst, cursor: position, limit, atLeast };
+  return {
+    chain,
+    account: account?.toLowerCase() ?? wire.zeroHash,
+    oldestFirst,
+    cursor: parseCursor(cursor),
+    limit,
+    atLeast,
+  };
 }
 
 /**
@@ -42,7 +50,7 @@ export async function verifyListing(
   const signed = decode(wire.signed(wire.listing), signedListing);
   const { header, finality } = decode(wire.finalHeader, finalHeader);
   const got = signed.statement;
-  const question = (of: Omit<WantedListing, "atLeast">) =>
+  const question = (of: WantedListing | typeof got) =>
     [of.chain, of.account, of.oldestFirst, of.cursor.slot, of.cursor.index, of.limit].join();
   must(question(got) === question(want), "the page answers another question");
   must(got.newest >= want.atLeast && got.newest === header.slot, "the page is stale");
@@ -53,6 +61,7 @@ export async function verifyListing(
     await judge.network.checkFinal(header, finality);
   }
   await judge.check(wire.listing, signed, got.newest);
+  if (resumes(want)) checkFollows(judge.network, want.cursor);
   const outcomes = [];
   for (const input = new Reader(data); input.left > 0;) {
     const listed = wire.listed.read(input);
@@ -61,5 +70,5 @@ export async function verifyListing(
       index: listed.index,
     });
   }
-  return { outcomes, next: `${got.next.slot}.${got.next.index}`, more: got.more, slot: got.newest };
+  return { outcomes, next: showCursor({ ...got.next, origin: originOf(judge.tip) }), more: got.more, slot: got.newest };
 }

@@ -2,6 +2,7 @@ import type { PastOutcome, Span } from "../answers.js";
 import { decode, Reader } from "../codec.js";
 import { must } from "../errors.js";
 import * as wire from "../wire.js";
+import { type Cursor, originOf, showCursor } from "./cursor.js";
 import type { Judge } from "./judge.js";
 import { showPastOutcome } from "./show.js";
 
@@ -19,6 +20,8 @@ export interface Piece {
   /** It adds so many first pages of the slot after until. */
   nextPage: number;
   bytes: number;
+  /** That of a cursor after it. */
+  origin: string;
   outcomes: Omit<PastOutcome, "index">[];
 }
 
@@ -35,27 +38,36 @@ export async function verifySpan(judge: Judge, chain: number, encoded: Uint8Arra
       outcomes.push(showPastOutcome(judge.network, outcome, chain, page, page.calls[i]));
     }
   }
-  return { ...got, chain: judge.network.chain(chain).name, bytes: data.length, outcomes };
+  return { ...got, chain: judge.network.chain(chain).name, bytes: data.length, origin: originOf(judge.tip), outcomes };
 }
 
 /** A follower's position in a chain's history. It joins pieces into spans of whole slots, with none left out. */
-export class Cursor {
-  /** The next piece begins at this page of the slot. */
-  page = 0;
+export class Joiner {
+  /** Where the next piece begins. Its index counts pages. */
+  next: Cursor;
   #gathered: Span | undefined;
   #bytes = 0;
 
-  constructor(public slot: number) {}
+  constructor(
+    /** The end of the last whole span. */
+    public told: Cursor,
+  ) {
+    this.next = told;
+  }
 
   /** Moves past a piece, or throws and stays. It gives nothing while a slot is incomplete, since callers resume by slot. */
   take(piece: Piece): Span | undefined {
     const { chain, from, until, fromPage, nextPage } = piece;
     const advances = until >= from || (until + 1 === from && nextPage > fromPage);
-    must(from === this.slot && fromPage === this.page && advances, "the span does not start where the last one ended");
+    must(
+      from === this.next.slot && fromPage === this.next.index && advances,
+      "the span does not start where the last one ended",
+    );
     must(this.#bytes + piece.bytes <= maxSlotBytes, "one slot has over 1 GiB of outcomes");
-    [this.slot, this.page] = [until + 1, nextPage];
-    const span = this.#gathered ?? { chain, from, until, outcomes: [] };
-    span.until = until;
+    this.next = { slot: until + 1, index: nextPage, origin: piece.origin };
+    if (nextPage === 0) this.told = this.next;
+    const span = this.#gathered ?? { chain, from, until, outcomes: [], next: "" };
+    [span.until, span.next] = [until, showCursor(this.next)];
     for (const outcome of piece.outcomes) {
       const last = span.outcomes.at(-1);
       span.outcomes.push({ ...outcome, index: last?.slot === outcome.slot ? last.index + 1 : 0 });

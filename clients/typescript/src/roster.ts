@@ -1,0 +1,231 @@
+// The registry at one moment, and the proofs that lead from it to a later one.
+
+import type { Decoded } from "./codec.js";
+import { verifyFast } from "./crypto.js";
+import { HarborlineError, must } from "./errors.js";
+import * as wire from "./wire.js";
+
+export type Genesis = Decoded<typeof wire.genesis>;
+
+/** A chain's entry in the registry. Its id is its position there, from 1. */
+export type Chain = Decoded<typeof wire.chain> & { id: number };
+
+type Members = readonly { key: string }[];
+
+/** An era after the first, with what is derived from its record. */
+export interface BegunEra extends wire.Era {
+  name: string;
+  /** The hashes of the last kept blocks, from the final one on. */
+  blocks: string[];
+  /** The admins who have signed it. */
+  approvers: string[];
+}
+
+export const epochOf = (view: bigint): number => Number(view >> 40n);
+export const lastOf = ({ final, tail }: wire.Era["kept"]): wire.BlockHeader => tail.at(-1) ?? final.header;
+const faults = (members: number) => Math.floor((members - 1) / 3);
+
+const gap = "the amendments do not lead to the header's registry";
+const otherEpoch = "the header is not of the sequencers that the known registry has for its slot";
+
+/** A network holds one that no longer changes. Only a copy learns, so a proof that fails halfway leaves no trace. */
+export class Roster {
+  chains: Chain[] = [];
+  /** The slot that registered each chain. */
+  registered: number[] = [];
+  /** The entry that each chain was registered with. */
+  firstEntries: Chain[] = [];
+  /** Each committee of sequencers, with the last slot of the one before, and the name of its era. */
+  epochs: { after: number; sequencers: Members; era: string }[];
+  /** By seat. A vacant one has no URL. */
+  gateways: string[];
+  /** Each version of the rules, with the last slot of the one before. */
+  rules: { after: number; version: number }[];
+  admins: Genesis["admins"];
+  /** Oldest first. */
+  eras: BegunEra[] = [];
+  amendments: wire.Amendment[] = [];
+  /** Chains the amendments. */
+  digest = wire.zeroHash;
+
+  constructor(
+    readonly id: string,
+    readonly genesis: Genesis,
+  ) {
+    this.epochs = [{ after: 0, sequencers: genesis.sequencers, era: id }];
+    this.rules = [{ after: -1, version: genesis.version }];
+    this.gateways = genesis.gateways.map(({ url }) => url);
+    this.admins = genesis.admins;
+    for (const chain of genesis.chains) this.#put(chain, 0);
+  }
+
+  copy(): Roster {
+    const fields = Object.entries(this).map(([name, value]: [string, unknown]) => [
+      name,
+      Array.isArray(value) ? value.slice() : value,
+    ]);
+    return Object.assign(new Roster(this.id, { ...this.genesis, chains: [] }), Object.fromEntries(fields) as object);
+  }
+
+  /** The name of the present era. That of the first is the network's id. */
+  get era(): string {
+    return this.eras.at(-1)?.name ?? this.id;
+  }
+
+  get #sequencers(): Members {
+    return this.epochs.at(-1)?.sequencers ?? [];
+  }
+
+  /** Reports whether an era with this record and name is later than the present one. */
+  precedes({ time }: wire.Era, name: string): boolean {
+    const own = this.eras.at(-1);
+    return !own || own.time < time || (own.time === time && own.name < name);
+  }
+
+  /** Reports whether so many of these accounts are admins as a change needs. */
+  isApprovedBy(accounts: string[]): boolean {
+    const { keys, threshold } = this.admins;
+    return threshold > 0 && keys.filter((key) => accounts.includes(key)).length >= threshold;
+  }
+
+  /** Throws unless a block is one that an era's record keeps, or a quorum of its slot's sequencers has finalized it. */
+  async checkFinal(header: wire.BlockHeader, finality: wire.Finality): Promise<void> {
+    const kept = this.eras.map(({ blocks, kept }) => blocks[header.slot - kept.final.header.slot]).find(Boolean);
+    if (kept) must(kept === wire.blockHeader.digest(header), otherEpoch);
+    else await this.#checkVotes(wire.finalizeKind, header, finality);
+  }
+
+  /** The votes are for the block, or for the last of its descendants. */
+  async #checkVotes(kind: number, header: wire.BlockHeader, { descendants, votes }: wire.Finality): Promise<void> {
+    const number = this.epochs.findLastIndex(({ after }) => after < header.slot);
+    const epoch = this.epochs[number];
+    must(epoch && [header, ...descendants].every(({ view }) => epochOf(view) === number), otherEpoch);
+    const block = hashesOf([header, ...descendants]).at(-1) ?? "";
+    const digest = wire.ballot.digest({ kind, view: (descendants.at(-1) ?? header).view, block }, epoch.era);
+    const { length } = epoch.sequencers;
+    must(
+      votes.length === length - faults(length) && (await allSigned(epoch.sequencers, digest, votes)),
+      "the signatures are not a valid quorum",
+    );
+  }
+
+  /**
+   * Takes the amendments that lead from this registry to a final header's. Each committee of sequencers vouches for those up
+   * to its hand-over, and so for the next committee. The block that an era keeps vouches for those before the era.
+   */
+  async learn(proof: wire.FinalHeader, amendments: wire.Amendment[]): Promise<void> {
+    let unproven: wire.Amendment[] = [];
+    for (const amendment of amendments) {
+      const [handover] = amendment.handover;
+      if (amendment.change.era) await this.#learnEra(amendment, amendment.change.era, unproven);
+      else if (handover) await this.#learnUpTo(handover, [...unproven, amendment]);
+      else {
+        unproven.push(amendment);
+        continue;
+      }
+      unproven = [];
+    }
+    if (unproven.length > 0) await this.#learnUpTo(proof, unproven);
+  }
+
+  async #learnUpTo({ header, finality }: wire.FinalHeader, amendments: wire.Amendment[]): Promise<void> {
+    await this.checkFinal(header, finality);
+    this.#leadTo(header, amendments);
+  }
+
+  /** Takes the amendments of a header that the caller has verified. */
+  #leadTo({ registry, view }: wire.BlockHeader, amendments: wire.Amendment[]): void {
+    must(amendments.length === 0 || epochOf(view) === this.epochs.length - 1, gap);
+    const digest = amendments.reduce(
+      (before, amendment) => wire.registryLink.digest({ before, amendment }),
+      this.digest,
+    );
+    must(digest === registry.digest && this.amendments.length + amendments.length === registry.changes, gap);
+    if (amendments.some(({ change }) => (change.clientFormat ?? 0) > wire.clientFormat)) {
+      throw new HarborlineError("outdated", "this client is too old for the network: install a newer release");
+    }
+    for (const { slot, change } of amendments) {
+      const sequencers = this.#apply(change, slot, this.#sequencers);
+      if (sequencers !== this.#sequencers) this.epochs.push({ after: slot, sequencers, era: this.era });
+    }
+    [this.amendments, this.digest] = [this.amendments.concat(amendments), digest];
+  }
+
+  async #learnEra(amendment: wire.Amendment, era: wire.Era, before: wire.Amendment[]): Promise<void> {
+    const [{ slot, change, handover, consent }, { final, tail, notarization }] = [amendment, era.kept];
+    const [last, name] = [lastOf(era.kept), wire.era.digest(era, this.id)];
+    must(slot === last.slot && change.revision === 0 && change.expiry === 0n && handover.length === 0 && consent, gap);
+    await this.checkFinal(final.header, final.finality);
+    const blocks = hashesOf([final.header, ...tail]);
+    if (tail.length > 0) {
+      must(
+        notarization.descendants.every((later) => later.slot === 0),
+        "only the empty blocks after a hand-over may follow the end of a log",
+      );
+      await this.#checkVotes(wire.notarizeKind, last, notarization);
+    }
+    this.#leadTo(last, before);
+    const approvers = await this.#checkConsent(era, name, consent);
+
+    const sequencers = era.changes.reduce((members, one) => this.#apply(one, slot, members), this.#sequencers);
+    this.epochs.push({ after: slot, sequencers, era: name });
+    this.eras.push({ ...era, name, blocks, approvers });
+    this.amendments.push(amendment);
+    this.digest = wire.registryLink.digest({ before: this.digest, amendment });
+  }
+
+  /** Is called on the registry after the kept block. It returns the accounts that have signed. */
+  async #checkConsent(era: wire.Era, name: string, { approvals, renunciations }: wire.Consent): Promise<string[]> {
+    const approvers = approvals.map(({ key }) => key);
+    const holds = await Promise.all(approvals.map(({ key, signature }) => verifyFast(key, name, signature)));
+    must(holds.every(Boolean) && this.isApprovedBy(approvers), "too few of the admins have signed the recovery");
+    must(
+      era.time > (this.eras.at(-1)?.time ?? 0n) &&
+        !(era.lossless && era.unwitnessed) &&
+        !era.changes.some(({ chain, admins, rules }) => chain ?? admins ?? rules),
+      "the record of the recovery is not valid",
+    );
+    must(
+      (era.unwitnessed || renunciations.length > faults(this.#sequencers.length)) &&
+        (await allSigned(this.#sequencers, wire.renunciation.digest(name, this.id), renunciations)),
+      "too few of the sequencers have signed the recovery",
+    );
+    return approvers;
+  }
+
+  /** Returns the sequencers after a change. Storage nodes are not kept, since a client checks none of their signatures. */
+  #apply({ chain, rules, admins, seat }: wire.Change, slot: number, sequencers: Members): Members {
+    if (chain) this.#put(chain, slot);
+    if (rules) this.rules.push({ after: slot, version: rules });
+    if (admins) this.admins = admins;
+    if (seat?.role === wire.roles.gateway) this.gateways[seat.index] = seat.entry.url;
+    const replaces = seat?.role === wire.roles.sequencer && sequencers[seat.index]?.key !== seat.entry.key;
+    return replaces ? sequencers.with(seat.index, seat.entry) : sequencers;
+  }
+
+  #put(chain: Omit<Chain, "id">, slot: number): void {
+    const id = this.chains.find(({ name }) => name === chain.name)?.id ?? this.chains.length + 1;
+    this.chains[id - 1] = { ...chain, id };
+    this.registered[id - 1] ??= slot;
+    this.firstEntries[id - 1] ??= { ...chain, id };
+  }
+}
+
+/** Throws unless each header is the parent of the next. */
+function hashesOf(headers: wire.BlockHeader[]): string[] {
+  const hashes = headers.map((header) => wire.blockHeader.digest(header));
+  must(
+    headers.slice(1).every(({ parent }, i) => parent === hashes[i]),
+    "the headers do not form a chain",
+  );
+  return hashes;
+}
+
+/** Reports whether the signatures are of different members, in ascending order, and hold. */
+async function allSigned(members: Members, digest: string, signatures: wire.Quorum): Promise<boolean> {
+  const holds = async ({ index, signature }: wire.Quorum[number], i: number) => {
+    const member = members[index];
+    return member && index > (signatures[i - 1]?.index ?? -1) && (await verifyFast(member.key, digest, signature));
+  };
+  return (await Promise.all(signatures.map(holds))).every(Boolean);
+}
