@@ -30,6 +30,7 @@ func chainCommand() *cobra.Command {
 		chainNewCommand(), chainUpdateCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(),
 		chainSetCommand(), chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
 		chainSuspendCommand(), chainResumeCommand(), chainAppointCommand(), chainObjectCommand(), chainTakeOverCommand(),
+		chainCheckpointCommand(),
 		signChangeCommand("chain", "tickets"), submitChangeCommand("chain", "tickets"),
 	)
 	return cmd

@@ -20,7 +20,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// errAgain ends a run that another must follow: with the folder's next key, or in a new era.
+// errAgain ends a run that another must follow: with the folder's next key, in a new era, or to redo slots.
 var errAgain = errors.New("the node has to start again")
 
 // Run runs the node in a folder until ctx ends, the node has to stop, or its key is replaced.
@@ -81,11 +81,17 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	go announce(announcing, h, role, log)
 	err = h.Wait(ctx)
 	stop()
-	return conclude(folder, log, cmp.Or(err, <-retired))
+	return conclude(folder, log, watch.excuse(ctx, cmp.Or(err, <-retired)))
 }
 
 // conclude acts on the reason for which a run has ended.
 func conclude(folder *layout.Folder, log *slog.Logger, reason error) error {
+	if redo, ok := errors.AsType[*wire.RedoError](reason); ok {
+		if err := layout.SaveRegistry(folder.Dir, redo.Network); err != nil || errors.Is(reason, host.ErrWorkHangs) {
+			return errors.Join(reason, err)
+		}
+		return errAgain
+	}
 	if era, ok := errors.AsType[*wire.NewEraError](reason); ok {
 		if err := layout.SaveRegistry(folder.Dir, era.Network); err != nil {
 			return fmt.Errorf("writing the registry of a new era: %w", err)

@@ -65,6 +65,7 @@ type seatWatch struct {
 	saved   uint32        // the amendments in the folder's file
 	unsaved bool          // the last write of that file failed
 	slot    wire.Slot     // the newest that a gateway has proven
+	redone  wire.Slot     // redoneThrough when the core started
 	asked   time.Time
 	turn    int       // of the gateways
 	inVain  int       // requests since the node was last ready
@@ -77,10 +78,11 @@ func newSeatWatch(folder *layout.Folder, log *slog.Logger) *seatWatch {
 	known := folder.Network.Clone()
 	return &seatWatch{
 		folder: folder, log: log, known: known, saved: known.Registry().Changes, turn: rand.IntN(wire.MaxMembers),
+		redone: redoneThrough(known, folder.Self),
 	}
 }
 
-// run returns when ctx ends, with wire.ErrRetired or wire.ErrNewerRules, or if a copy of the node runs.
+// run returns when ctx ends, with wire.ErrRetired, wire.ErrNewerRules or a *wire.RedoError, or if a copy of the node runs.
 func (w *seatWatch) run(ctx context.Context, h *host.Host) error {
 	w.host, w.asked = h, time.Now()
 	defer w.save()
@@ -105,6 +107,9 @@ func (w *seatWatch) run(ctx context.Context, h *host.Host) error {
 		}
 		if w.save(); w.retired() {
 			return wire.ErrRetired
+		}
+		if err := w.redo(); err != nil {
+			return err
 		}
 	}
 }

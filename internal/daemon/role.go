@@ -32,7 +32,7 @@ type Roles func(*layout.Folder, *slog.Logger) (Role, error)
 // Executor is the role of an executor that has these versions of an application.
 func Executor(folder *layout.Folder, versions ...*app.Application) Role {
 	return Role{Start: func(cfg node.Config) (node.Core, error) {
-		cfg.Memory = host.UsableMemory()
+		cfg.Memory, cfg.CheckpointDir = host.UsableMemory(), layout.CheckpointDir(folder.Dir)
 		return executor.Start(cfg, versions[0], folder.ChainGenesis, programOf(versions[1:])...)
 	}}
 }

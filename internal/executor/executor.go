@@ -76,6 +76,8 @@ type executor struct {
 	outbox  *run.Outbox
 	results *run.Results
 	room    *run.Room
+	courier *recovery.Courier
+	acts    *acts
 
 	// These are nil until the disk has been read.
 	keeper   *recovery.Keeper
@@ -103,11 +105,12 @@ type executor struct {
 type stoppable struct {
 	node.Env
 	stopped bool
+	forRedo bool // and not for a fault, so its state is worth saving
 }
 
 func (s *stoppable) Stop(err error) {
 	if !s.stopped {
-		s.stopped = true
+		s.stopped, s.forRedo = true, errors.As(err, new(*wire.RedoError))
 		s.Env.Stop(err)
 	}
 }
@@ -133,6 +136,7 @@ func Start(
 	e := &executor{
 		Config: cfg, env: env, program: program, clock: run.NewClock(cfg), duty: standby.New(cfg),
 		fetcher: retrieval.NewFetcher(cfg), outbox: run.NewOutbox(cfg), room: run.NewRoom(cfg),
+		courier: recovery.NewCourier(cfg), acts: newActs(cfg),
 	}
 	e.inbox = ingest.New(cfg, rules.App, e.fetcher, e.duty)
 	e.results = run.NewResults(cfg, e.outbox)
@@ -144,7 +148,11 @@ func Start(
 func (e *executor) open(origin replica.Origin) {
 	var f folder
 	var err error
-	e.Work(func() { err = f.open(e.Config, origin, e.program) }, func() {
+	e.Work(func() { err = f.open(e.Config, origin, e.program, e.acts.redos) }, func() {
+		if f.missing != nil {
+			e.courier.Fetch(f.missing, func() { e.open(origin) })
+			return
+		}
 		keeper, loaded, witness, guard := f.keeper, f.loaded, f.witness, f.guard
 		e.keeper, e.witness, e.guard = keeper, witness, guard
 		if errors.Is(err, wire.ErrLaterEra) {
@@ -188,6 +196,7 @@ func (e *executor) install(r *replica.Replica) {
 
 func (e *executor) chores() {
 	e.runner.WhenFree(func() {
+		e.keeper.NeedSnapshot(e.inbox.GivenUp())
 		e.keeper.Chores()
 		e.room.Review(e.runner.Replica().Chain, e.follower.Time())
 	})
@@ -204,6 +213,9 @@ func (e *executor) running() bool { return e.runner != nil && !e.env.stopped }
 
 // Receive implements node.Core.
 func (e *executor) Receive(from wire.NodeID, m wire.Message) {
+	if from.Role == wire.RoleExecutor && from.Chain == e.Self.Chain {
+		e.courier.Receive(from, m)
+	}
 	if !e.running() {
 		return
 	}
@@ -370,6 +382,9 @@ func (e *executor) SlotFinal(s *run.Slot) {
 // EndTurn implements node.Core. A quiet chain's slot takes three turns in one wakeup: its sections are checked after
 // the first, it runs and reports in the second, and its root and results follow in the third.
 func (e *executor) EndTurn() time.Time {
+	if err := e.acts.review(); err != nil {
+		e.Stop(err)
+	}
 	if !e.running() {
 		return time.Time{}
 	}
@@ -546,7 +561,7 @@ func (e *executor) Ready() bool {
 // Close implements node.Core.
 func (e *executor) Close() (err error) {
 	if e.keeper != nil {
-		err = e.keeper.Close(e.running())
+		err = e.keeper.Close(e.running() || (e.runner != nil && e.env.forRedo))
 	}
 	if e.witness != nil {
 		err = errors.Join(err, e.witness.Close())

@@ -6,6 +6,7 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 // folder is what an executor has in its data folder.
@@ -14,19 +15,35 @@ type folder struct {
 	loaded  *replica.Replica
 	witness *run.Witness
 	guard   *ahead.Guard
+	// missing is a checkpoint that must be fetched before the folder can be opened.
+	missing *wire.Checkpoint
 }
 
 // open belongs in a Work. If the folder is of an earlier era, each part first forgets the slots that the present era does not keep.
+// The same goes for the slots that the chain has to redo.
 // The folder takes the era's name last, so that a crash only makes the next start do this again.
-func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Program) error {
+func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Program, redos wire.Redos) error {
 	kept, err := run.LastKept(cfg)
 	if err != nil {
 		return err
 	}
-	if f.keeper, f.loaded, err = recovery.Open(cfg, origin, program, kept); err != nil {
+	redo, err := recovery.PlanRedo(cfg, redos, kept)
+	if err != nil {
 		return err
 	}
-	if f.witness, err = run.OpenWitness(cfg, kept); err != nil {
+	if f.missing = redo.Missing; f.missing != nil {
+		return nil
+	}
+	if err := redo.Begin(); err != nil {
+		return err
+	}
+	if f.keeper, f.loaded, err = recovery.Open(cfg, origin, program, redo.Kept); err != nil {
+		return err
+	}
+	if f.witness, err = run.OpenWitness(cfg, redo.Kept); err != nil {
+		return err
+	}
+	if err := redo.Finish(); err != nil {
 		return err
 	}
 	if f.guard, err = ahead.OpenGuard(cfg); err != nil || kept == run.AllKept {

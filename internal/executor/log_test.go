@@ -119,7 +119,9 @@ func (l *fakeLog) admit(slot wire.Slot, all []wire.Slice) {
 	slices.SortStableFunc(l.shares, func(a, b *pooled) int { return int(a.report.Slot) - int(b.report.Slot) })
 	l.shares = slices.DeleteFunc(l.shares, func(p *pooled) bool {
 		r := p.report
-		if r.Slot <= l.lastReport[r.Chain] || r.Slot+l.w.Network.Params.ReportAge < slot {
+		redone := slices.ContainsFunc(l.amendments, func(a wire.Amendment) bool { return a.Slot >= r.Slot }) &&
+			len(l.w.Network.After(0).Amended(l.amendments...).Redos(r.Chain, r.Slot)) > 0
+		if redone || r.Slot <= l.lastReport[r.Chain] || r.Slot+l.w.Network.Params.ReportAge < slot {
 			return true
 		}
 		if len(p.by) < 2 || r.Prev != l.lastReport[r.Chain] || r.Chain == l.censored {

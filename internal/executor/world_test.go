@@ -162,6 +162,10 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 func (w *world) serveShards(cfg node.Config, to wire.NodeID, ask *wire.AskShards) {
 	answer := &wire.Shards{Request: ask.Request}
 	for _, name := range ask.Sections {
+		if w.shards[name] == nil {
+			answer.Answers = append(answer.Answers, wire.ShardAnswer{Cause: wire.StorageCatchingUp})
+			continue
+		}
 		shard := wire.IndexedShard{Index: cfg.Self.Index, Shard: w.shards[name][cfg.Self.Index]}
 		answer.Answers = append(answer.Answers, wire.ShardAnswer{Shards: []wire.IndexedShard{shard}})
 	}

@@ -50,7 +50,7 @@ func ownLike(path, model string) error {
 		return err
 	}
 	if err := os.Lchown(path, int(want.Uid), int(want.Gid)); err != nil {
-		return fmt.Errorf("the node could not read its next key, so run this as the owner of %s: %w", model, err)
+		return fmt.Errorf("the node could not read %s, so run this as the owner of %s: %w", path, model, err)
 	}
 	return nil
 }

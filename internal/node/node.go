@@ -164,6 +164,8 @@ type Config struct {
 
 	FS  vfs.FS
 	Dir string // the core's own folder on FS, which exists
+	// CheckpointDir is where an executor keeps the checkpoints that must outlast Dir. If it is empty, they lie within Dir.
+	CheckpointDir string
 	// OpenStore opens or creates a store in Dir. It is for storage nodes.
 	OpenStore func(name string) (kv.Store, error)
 	Archiving Archiving

@@ -322,6 +322,8 @@ func (l *life) Stop(err error) {
 	l.node.Kill()
 	if era, ok := errors.AsType[*wire.NewEraError](err); ok {
 		l.node.enter(era.Network)
+	} else if redo, ok := errors.AsType[*wire.RedoError](err); ok {
+		l.node.enter(redo.Network)
 	} else {
 		l.node.Err = fmt.Errorf("%s stopped: %w", l.node, err)
 	}

@@ -20,6 +20,11 @@ func (r Redo) Voids(slot Slot) bool {
 	return slot <= r.Through && (slot >= r.From || r.Checkpoint != nil)
 }
 
+// RedoError stops an executor that has learnt of a further Redo. Its host starts it again with this registry.
+type RedoError struct{ Network *Network }
+
+func (*RedoError) Error() string { return "a change of the registry has the chain run slots again" }
+
 // Redos lists a chain's, the oldest first.
 type Redos []Redo
 
@@ -66,13 +71,4 @@ func (n *Network) TakesAsEmpty(chain ChainID, slot Slot, b *OrderedBatch) bool {
 	return givenUp != 0 && slices.ContainsFunc(n.Redos(chain, givenUp), func(r Redo) bool {
 		return slot >= r.From && (r.Checkpoint == nil || r.Checkpoint.NewResults)
 	})
-}
-
-// Redoes reports whether the change asks a Redo of a chain.
-func (c *Change) Redoes(chain ChainID) bool {
-	if c.Loss != nil {
-		_, listed := c.Loss.unrun(chain)
-		return listed
-	}
-	return c.Checkpoint != nil && c.Checkpoint.Chain == chain
 }

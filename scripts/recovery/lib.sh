@@ -25,6 +25,7 @@ make_net() {
 name = "test"
 first_port = 12000
 lifetime_seconds = ${LIFETIME:-600}
+objection_seconds = 5
 admins = ["$ACCOUNT"]
 gateways = [$(hosts 2)]
 sequencers = [$(hosts "$1")]
@@ -105,3 +106,5 @@ pay() { payer send "$1" "$2" > "$3" 2> /dev/null; [ "$(grep -c committed "$3")" 
 status() { "$H" status --nodes --timeout 5s 2>&1 | sed -n '/^The network/,$p' | brief "${1:-400}"; }
 # successor NAME PORT [FLAG...]: makes a node's folder, and prints KEY@HOST:PORT.
 successor() { "$H" keygen "net/nodes/$1" --address "127.0.0.1:$2" --genesis net/genesis.json "${@:3}" 2> /dev/null; }
+# audit_shows TEXT: the audit passes, and lists an act.
+audit_shows() { "$H" audit > said 2>&1 && grep -q "$1" said || wrong "the audit fails, or lacks \"$1\": $(brief 600 < said)"; }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
@@ -62,6 +63,7 @@ func openSignedBlocks(cfg node.Config) (*signedBlocks, error) {
 			}
 		}
 	}
+	maps.DeleteFunc(s.earlier, func(slot wire.Slot, _ signedBlock) bool { return cfg.Network.Redos(cfg.Self.Chain, slot).Voids(slot) })
 	return s, nil
 }
 

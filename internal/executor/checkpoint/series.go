@@ -104,10 +104,10 @@ func Clear(fs vfs.FS, dir string) error {
 	return errors.Join(err, durable.SyncDir(fs, dir))
 }
 
-// Open reads the newest checkpoint's description. It returns nil if there is none.
-func Open(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
+// Peek is Open for a folder that another process may be saving to. It changes nothing, and its series is only for reading.
+func Peek(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
 	a := &Series{folder: folder{fs, dir}}
-	names, newest, err := a.list()
+	_, newest, err := a.list()
 	if err != nil || newest == 0 {
 		return nil, err
 	}
@@ -128,6 +128,19 @@ func Open(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
 		s := &segment{file: file{name: name{number, historySuffix}}}
 		a.segments, err = append(a.segments, s), r.label(&s.file, s)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// Open reads the newest checkpoint's description. It returns nil if there is none.
+func Open(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
+	a, err := Peek(fs, dir, owner)
+	if a == nil {
+		return nil, err
+	}
+	names, newest, err := a.list()
 	if err != nil {
 		return nil, err
 	}

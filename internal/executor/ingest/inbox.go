@@ -147,9 +147,26 @@ func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
 			batch: batch.Root, coding: batch.Header.Coding, gateway: batch.Header.Lane.Gateway, ref: ref,
 			fetchAt: fetchAt,
 		})
+		if in.cfg.Network.TakesAsEmpty(ref.Chain, p.Header.Slot, batch) {
+			s.sections[len(s.sections)-1].body = &body{root: ref.Root, started: true, opened: true}
+		}
 	})
 	in.queue, in.pushedSince = append(in.queue, s), time.Time{}
 	in.queued.Set(float64(len(in.queue)))
+}
+
+// GivenUp returns the oldest queued slot if it waits for a batch that the admins have given up, or else zero.
+func (in *Inbox) GivenUp() wire.Slot {
+	if len(in.queue) == 0 {
+		return 0
+	}
+	s := in.queue[0]
+	for i := range s.sections {
+		if lacking := &s.sections[i]; lacking.body == nil && in.cfg.Network.GivenUp(s.Slot, lacking.coding.Group, lacking.batch) != 0 {
+			return s.Slot
+		}
+	}
+	return 0
 }
 
 // Len is the number of queued slots.

@@ -75,7 +75,7 @@ func load(cfg node.Config, o replica.Origin, m *metrics) (*replica.Replica, *che
 			return nil, nil, err
 		}
 	}
-	if r, err = o.FromGenesis(); err != nil {
+	if r, err = firstState(cfg, o); err != nil {
 		return nil, nil, err
 	}
 	saved, err = checkpoint.New(cfg.FS, dir, owner, r.Last)

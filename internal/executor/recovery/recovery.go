@@ -47,6 +47,7 @@ type Keeper struct {
 	transfer transfer
 	backfill backfill
 	comparer comparer
+	insurer  insurer
 	offers   []offer // by seat
 }
 
@@ -75,6 +76,10 @@ func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept 
 		},
 		comparer: comparer{cfg: cfg, metrics: m, peers: make([]peerRoots, len(seats))},
 	}
+	// A state from the shelf is not in the store yet.
+	parts, _ := saved.Parts()
+	k.disk.broken, k.insurer.disk = loaded.Last.Slot > 0 && len(parts) == 0, &k.disk
+	k.disk.due = k.disk.broken
 	for _, seat := range seats {
 		k.offers = append(k.offers, offer{disk: &k.disk, to: seat})
 	}
@@ -96,6 +101,9 @@ func committee(cfg node.Config) *wire.Committee { return cfg.Network.Executors(c
 func (k *Keeper) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.SignedRoot:
+		if k.cfg.Network.Redos(k.cfg.Self.Chain, m.Slot).Voids(m.Slot) { // the peer may not know of that yet
+			return
+		}
 		k.transfer.vouch(from.Index, m)
 		k.comparer.hearRoot(from.Index, m)
 	case *wire.AskSignedRoot:
@@ -149,6 +157,16 @@ func (k *Keeper) Snapshot() *replica.Replica {
 // SeekSnapshot asks the peers for one, if the chain is behind.
 func (k *Keeper) SeekSnapshot() { k.transfer.look() }
 
+// NeedSnapshot says that the chain waits for a batch of this slot that was given up, or with zero that it does not. The
+// chain has run that batch, so any state from that slot on is worth fetching.
+func (k *Keeper) NeedSnapshot(slot wire.Slot) {
+	if slot > k.transfer.needed {
+		k.cfg.Log.Warn("a batch that this chain has run was given up, so this executor needs the state of a quorum of its peers, "+
+			`or a "harborline chain checkpoint"`, "slot", slot)
+	}
+	k.transfer.needed = slot
+}
+
 // Chores is called every ChoresEvery, when the chain is not Busy.
 func (k *Keeper) Chores() {
 	if err := k.disk.past.failure.Load(); err != nil {
@@ -156,6 +174,7 @@ func (k *Keeper) Chores() {
 		return
 	}
 	k.disk.review()
+	k.insurer.chores()
 	k.transfer.look()
 	k.tendHistory()
 	for i := range k.offers {

@@ -141,6 +141,9 @@ func (r *replay) fetch() {
 		in := ingest.InputOf(r.queue[0], r.past.cfg.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
 			at := len(sections)
 			sections = append(sections, nil)
+			if r.rerun.cfg.Network.TakesAsEmpty(ref.Chain, r.queue[0].Header.Slot, batch) {
+				return
+			}
 			bytes += int(ref.Length)
 			missing++
 			r.wants = append(r.wants, r.fetcher.Fetch(batch.Root, batch.Header.Coding, ref, func(data []byte) {
@@ -173,12 +176,19 @@ type rerun struct {
 
 func (r *rerun) dir() string { return r.cfg.FS.PathJoin(r.cfg.Dir, replayName) }
 
-// load goes on where an earlier process had come to, unless a gap lies before that.
+// load goes on where an earlier process had come to, unless a gap lies before that. Otherwise it starts from the newest
+// checkpoint before the gap's end that the log names, or from the genesis.
 func (r *rerun) load(o replica.Origin) (err error) {
 	owner := OwnerOf(r.cfg.Network, r.cfg.Self.Chain)
 	r.Replica, r.series, _ = restore(o, r.cfg.FS, r.dir(), owner) // without it, the replay only takes longer
-	if r.Replica == nil || r.Last.Slot > r.until.Slot || !r.store.Coverage().Has(0, r.Last.Slot) {
-		if r.Replica, err = o.FromGenesis(); err != nil {
+	var base wire.Checkpoint
+	for _, redo := range r.cfg.Network.Redos(r.cfg.Self.Chain, 0) {
+		if c := redo.Checkpoint; c != nil && c.Slot < r.until.Slot {
+			base = *c
+		}
+	}
+	if r.Replica == nil || r.Last.Slot > r.until.Slot || r.Last.Slot <= base.Slot || !r.store.Coverage().Has(base.Slot, r.Last.Slot) {
+		if r.Replica, err = shelfOf(r.cfg).loadNamed(o, &base); err != nil {
 			return err
 		}
 		r.series, err = checkpoint.New(r.cfg.FS, r.dir(), owner, r.Last)
@@ -196,7 +206,8 @@ func (r *rerun) run(slots []oldSlot) error {
 			return err
 		}
 	}
-	if r.bytes < runBytes && r.Effort-r.addedAt < runEffort {
+	unproven := r.cfg.Network.NewResultsThrough(r.cfg.Self.Chain, r.Chain.Confirmed()) != 0 // by a report that binds only verdicts
+	if unproven || (r.bytes < runBytes && r.Effort-r.addedAt < runEffort) {
 		return nil
 	}
 	r.addedAt = r.Effort

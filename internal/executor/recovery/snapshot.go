@@ -51,6 +51,7 @@ type transfer struct {
 	// bytesPerMicro is the rate of the last download, or zero.
 	bytesPerMicro float64
 
+	needed  wire.Slot // as in NeedSnapshot
 	askedAt time.Time
 	active  *download
 	loaded  *replica.Replica // verified, and waiting for the stages to drain
@@ -115,6 +116,9 @@ func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 // quicker reports whether a snapshot would save time. It counts the link as it was in the last download, or a replica
 // behind a slow one would follow each snapshot with another, for the slots that passed meanwhile.
 func (t *transfer) quicker(m *wire.Snapshot) bool {
+	if t.needed > t.chain.Ran() && m.Slot >= t.needed {
+		return true
+	}
 	cost := float64(m.LoadEffort)
 	if t.bytesPerMicro > 0 {
 		cost = max(cost, float64(m.Bytes)/t.bytesPerMicro)

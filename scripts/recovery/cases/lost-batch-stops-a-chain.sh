@@ -1,10 +1,37 @@
 # A payment is saved while its chain's executors are frozen. They crash, and 9 of the 12 storage nodes lose their disks, which is past
-# the bound. Right: the chain can go on, if need be without that batch. The manual has no step for that, so this only restarts all.
-# CONTROL=1 loses 5 disks.
+# the bound. Right: once the admins have given up what is lost, the chain goes on without that payment and with all earlier ones. That
+# holds on emptied executors too, and when the old disks turn up again. CONTROL=1 loses 5 disks, so nothing may be given up.
 make_net 4 12; boot; pay 50 1 record; sleep 12
-stop TERM $EXECUTORS; start $EXECUTORS; ready 30 $EXECUTORS || die "executors"
+stop TERM $EXECUTORS; cp -a net/nodes before; start $EXECUTORS; ready 30 $EXECUTORS || die "executors"
 signal STOP $EXECUTORS; WAIT=2s payer send 1 1 > open 2> /dev/null
 [ "$(cut -d' ' -f4 open)" != 0 ] || die "the payment was not saved"
-stop KILL $NODES; empty $(seq -f storage-%g 0 $([ -n "$CONTROL" ] && echo 4 || echo 8)); start $NODES
+lost=$(seq -f storage-%g 0 $([ -n "$CONTROL" ] && echo 4 || echo 8))
+stop KILL $NODES; cp -a net/nodes disks; empty $lost; start $NODES
+shows() { "$H" loss show 2> /dev/null | grep -q 'has not run'; }
+within 30 shows
+"$H" loss give-up --key ana > said 2>&1 && [ -n "$CONTROL" ] && wrong "batches that can be rebuilt were given up"
+say "$(brief 600 < said)"
 within 75 pays || wrong "nothing commits: $(status 600)"
+
+has() { "$H" read payments balance account="$(head -1 "$1" | cut -d' ' -f2)" --json 2>&1 | grep -q "\"balance\":$2\\b"; }
+# holds WHEN: every executor has the same past, since any two of them are a quorum.
+holds() {
+	local n
+	ready 45 $EXECUTORS || wrong "$1: not ready: $(unready $EXECUTORS)"
+	for n in executor-payments-1 executor-payments-2; do
+		signal STOP $n
+		within 20 pays && has record 1 && has open "${CONTROL:-0}" || wrong "$1: the balances are wrong, or nothing commits without $n"
+		signal CONT $n
+	done
+}
+holds "after the loss"
+ready 60 $STORAGE || wrong "not ready: $(unready $STORAGE)"
+stop KILL executor-payments-0; empty executor-payments-0; rm -rf net/nodes/executor-payments-0/checkpoints; start executor-payments-0
+holds "with one executor on a new disk"
+kept() { [ -n "$CONTROL" ] || [ "$(ls net/nodes/executor-*/checkpoints/own-* | wc -l)" = 3 ]; }
+within 30 kept; stop KILL $EXECUTORS; empty $EXECUTORS; start $EXECUTORS
+holds "with all executors emptied"
+stop KILL $lost executor-payments-0; put_back disks $lost; put_back before executor-payments-0; start $lost executor-payments-0
+holds "with the old disks back"
+[ -n "$CONTROL" ] || audit_shows "the admins give up"
 verdict "the chain went on" "one lost batch stops its chain for good"

@@ -1,6 +1,6 @@
 # A call breaks a tie between two bidders by a map's order, so two replicas of three agree, and it commits. It is called until the chain stops.
-# Right: the owner can get the chain back. This tries all that the manual has: a restart, a mended program, and empty data folders. Each can
-# succeed by luck, if it draws what the log has admitted. THREE=1 splits all three replicas by the clock instead, so that nothing is admitted.
+# Right: the owner gets the chain back from a checkpoint, with a mended program, and it then outlasts emptied executors too.
+# THREE=1 splits all three replicas by the clock instead, so that nothing is admitted.
 # CONTROL=1 runs the mended program from the start.
 export MENDED=$CONTROL
 make_net 4 4 "$SHOP"; boot; own=$(of executor-shop)
@@ -14,7 +14,16 @@ if [ -n "${THREE:-}" ]; then call stamp; else
 	while [ $awards -lt 8 ] && call award; do awards=$((awards + 1)); done
 fi
 say "$awards awards have committed. $(status)"
-again() { stop KILL $own; ${2:-:} $own; start $own; within 15 call count || { say "$1: $(tail -1 executor-shop-0.log | brief 300)"; false; }; }
-again "after a restart" || MENDED=1 again "with the mended program" || MENDED=1 again "with that and empty folders" empty ||
-	wrong "no step of the manual brings the chain back"
+# An executor that still runs, and is not being rebuilt, agrees with all that the log has admitted.
+for n in $own; do is_ready $n && chosen=$n; done
+stop TERM $own
+"$H" chain checkpoint "net/nodes/${chosen:?}" --key ana > said 2>&1 || wrong "the checkpoint was refused"
+say "$(brief 600 < said)"
+back() { MENDED=1 start $own; within 15 call count && ready 30 $own || wrong "$1: not ready: $(unready $own): $(tail -qn1 executor-shop-*.log | brief 900)"; }
+back "from the checkpoint"
+stop KILL $own; empty $own; back "with emptied executors"
+stop KILL $own; empty $own; rm -r net/nodes/executor-shop-*/checkpoints
+"$H" chain checkpoint "net/nodes/$chosen" --from-genesis --new-results --key ana > said 2>&1 || wrong "$(brief < said)"
+back "without any checkpoint"
+audit_shows "shop goes on from the checkpoint"
 verdict "the chain came back" "a call that went by a map's order has ended its chain"

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/executor/recovery"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// nomination is the flags of "chain checkpoint".
+type nomination struct {
+	approval
+	file                    string
+	fromGenesis, newResults bool
+}
+
+func chainCheckpointCommand() *cobra.Command {
+	var m nomination
+	cmd := Online(&cobra.Command{
+		Use:   "checkpoint FOLDER",
+		Short: "Have a chain go on from the state of the executor in a folder; that executor and the owner sign",
+		Long: "Have every executor of a chain go on from the newest checkpoint of the executor in a folder, whether it runs or not.\n" +
+			"They run the later slots again, and stop unless those end as the log has recorded. With --new-results only the\n" +
+			"chain's verdicts on bundles must stay the same.",
+		Example: "  harborline chain checkpoint net/nodes/executor-tickets-0 --key me\n" +
+			"  harborline chain checkpoint /var/lib/harborline/tickets --out tickets.change",
+		Args: cobra.ExactArgs(1),
+	}, func(in *Invocation, args []string) error { return m.carryOutFor(in, args[0]) })
+	m.addFlags(cmd)
+	cmd.Flags().StringVar(&m.file, "file", "", `take this file, from the folder "checkpoints" of any of the chain's executors`)
+	cmd.Flags().BoolVar(&m.fromGenesis, "from-genesis", false, "take the chain's first state, if no executor has a later one")
+	cmd.Flags().BoolVar(&m.newResults, "new-results", false, "let calls after the checkpoint have other results than clients were told")
+	cmd.MarkFlagsMutuallyExclusive("file", "from-genesis")
+	return cmd
+}
+
+func (m *nomination) carryOutFor(in *Invocation, dir string) error {
+	if len(m.names) > 0 || m.out == "" { // the owner's key need not be on an executor's machine
+		if err := m.unlock(in); err != nil {
+			return err
+		}
+	}
+	key, err := layout.NodeKey(dir)
+	if err != nil {
+		return badInput("%w", err)
+	}
+	n := in.client.Network()
+	seat, _ := n.Seat(key.Public())
+	if seat.Role != wire.RoleExecutor {
+		return cmp.Or(in.stale, badInput("%s is not the folder of an executor that has a seat", dir))
+	}
+	c, err := m.nominate(in, dir, seat)
+	if err != nil {
+		return err
+	}
+	if c.NewResults = m.newResults; !c.NewResults {
+		if err := in.checkAgainstPeers(c); err != nil {
+			return err
+		}
+	}
+	if err := in.noteLaterReports(c); err != nil {
+		return err
+	}
+	m.keys = append(m.keys, signer{key.Public(), func(digest sig.Hash) (sig.Signature, error) { return key.Sign(digest), nil }})
+	return m.carryOut(in, wire.Change{Revision: n.Revision(c.Chain) + 1, Checkpoint: c})
+}
+
+func (m *nomination) nominate(in *Invocation, dir string, seat wire.NodeID) (*wire.Checkpoint, error) {
+	if m.fromGenesis {
+		return &wire.Checkpoint{Chain: seat.Chain}, nil
+	}
+	c, path, err := recovery.Nominate(node.Config{
+		Network: in.client.Network(), Self: seat, FS: durable.OS, Dir: layout.DataDir(dir), CheckpointDir: layout.CheckpointDir(dir),
+	}, m.file)
+	if errors.Is(err, recovery.ErrNoState) {
+		return nil, badInput("%w: name another executor's folder or a --file, or else give --from-genesis", err)
+	} else if err != nil {
+		return nil, badInput("%w", err)
+	}
+	in.note("The checkpoint is in %s. The other executors fetch it while this one runs.", path)
+	return c, layout.GiveToNode(dir, layout.CheckpointDir(dir), path)
+}
+
+// checkAgainstPeers refuses the state of an executor that a quorum has outvoted, since clients were told of theirs.
+func (in *Invocation) checkAgainstPeers(c *wire.Checkpoint) error {
+	n := in.client.Network()
+	all, err := in.client.AllRoots(in.ctx, n.Chain(c.Chain).Name, c.Slot, 1)
+	votes := map[sig.Hash]int{}
+	for _, told := range all {
+		if c.Slot == 0 || told == nil || told.Since > c.Slot || told.Head < c.Slot || len(told.Roots) == 0 {
+			continue
+		}
+		root := told.Roots[0].Root
+		if votes[root]++; root != c.Root && votes[root] >= n.Executors(c.Chain).Quorum {
+			return refusedChange("most of the chain's executors have another root for slot %d: name the folder of one of those", c.Slot)
+		}
+	}
+	return err
+}
+
+func (in *Invocation) noteLaterReports(c *wire.Checkpoint) error {
+	newest, err := in.refresh()
+	if err != nil {
+		return err
+	}
+	switch reported, err := in.client.LastReport(in.ctx, chainName(in.client.Network(), c.Chain), newest); {
+	case err != nil:
+		return err
+	case reported <= c.Slot:
+		in.note("It is of slot %d, and has all that the chain has reported to the log.", c.Slot)
+	case c.NewResults:
+		in.note("The calls of the slots %d to %d may get other results than clients were told.", c.Slot+1, reported)
+	default:
+		in.note("The executors will stop unless their program repeats the results of the slots %d to %d.", c.Slot+1, reported)
+	}
+	return nil
+}

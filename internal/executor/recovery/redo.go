@@ -1,0 +1,137 @@
+package recovery
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const redoneName = "redone"
+
+// redone is the newest wire.Redo that all in the data folder was computed under.
+type redone struct{ from, through wire.Slot }
+
+func (r *redone) Code(c *codec.Coder) {
+	c.Version(1)
+	codec.Uint(c, &r.from)
+	codec.Uint(c, &r.through)
+}
+
+// Redoing brings a data folder in line with the chain's wire.Redos, before an executor uses it. A process knows one list
+// of them for all its life, and ends when it learns of a further one. The methods block.
+type Redoing struct {
+	// Kept is the last slot of which the folder's checkpoints, history and notes may stay.
+	Kept wire.Slot
+	// Missing is a checkpoint that has to be fetched first, or nil. Nothing is given up until it is at hand.
+	Missing *wire.Checkpoint
+
+	cfg     node.Config
+	redos   wire.Redos
+	noted   redone
+	pending wire.Redos
+	saved   *checkpoint.Series // nil if the store is empty or damaged
+}
+
+// PlanRedo only reads the disk. kept is the last of the folder's slots that the present era has.
+func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, error) {
+	r, s := &Redoing{Kept: kept, cfg: cfg, redos: redos}, shelfOf(cfg)
+	data, err := disklog.ReadFile(cfg.FS, r.path(redoneName))
+	if refused(err) && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	_ = codec.Decode(data, &r.noted)                                  // without the note, all are redone
+	if r.noted.through > kept && r.noted.through != redos.Through() { // the era has lost that change
+		r.Kept = min(kept, r.noted.from-1)
+	}
+	if len(redos) == 0 {
+		return r, nil
+	}
+	if r.saved, err = checkpoint.Peek(cfg.FS, r.path(storeName), s.owner); refused(err) || errors.Is(err, checkpoint.ErrForeign) {
+		return nil, err
+	}
+	ahead := slices.DeleteFunc(slices.Clone(redos), func(redo wire.Redo) bool { return r.saved != nil && r.saved.End().Slot > redo.Through })
+	if c := ahead.Checkpoint(); c != nil && c.Slot != 0 && !s.holds(s.named(c.Slot, c.File), c) {
+		r.Missing = c
+	}
+	r.pending = slices.DeleteFunc(ahead, func(redo wire.Redo) bool { return redo.Through <= r.noted.through })
+	for _, redo := range r.pending {
+		r.Kept = min(r.Kept, redo.From-1)
+	}
+	return r, nil
+}
+
+func (r *Redoing) path(name string) string { return r.cfg.FS.PathJoin(r.cfg.Dir, name) }
+
+// Begin comes before anything past Kept is forgotten. It puts a state that is void on the shelf, since the change may be a
+// mistake, and that state the only one from which the chain can go on.
+func (r *Redoing) Begin() error {
+	if len(r.pending) == 0 {
+		return nil
+	}
+	r.cfg.Log.Info("a change of the registry has the chain run slots again", "from", r.Kept+1, "through", r.pending.Through())
+	s := shelfOf(r.cfg)
+	if path := s.before(r.pending.Through()); r.saved != nil && r.pending.Voids(r.saved.End().Slot) && !s.has(path) {
+		if err := s.put(path, r.saved.Export); refused(err) || disklog.IsShortage(err) { // any other means that it is damaged
+			return err
+		}
+	}
+	if r.pending.Checkpoint() == nil {
+		return nil
+	}
+	for _, name := range []string{asideName, replayName, storeName} { // even their states before Kept may not lead to it
+		if err := checkpoint.Clear(r.cfg.FS, r.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Finish comes once all past Kept is forgotten, and before any slot runs. It also lowers the note, for a process that
+// knows less of the registry than the last one did.
+func (r *Redoing) Finish() error {
+	var newest redone
+	for _, redo := range r.redos {
+		newest = redone{redo.From, redo.Through}
+	}
+	if newest == r.noted {
+		return nil
+	}
+	return disklog.WriteFile(r.cfg.FS, r.path(redoneName), codec.Encode(&newest))
+}
+
+// firstState is what an executor with an empty store goes on from: its own checkpoint on the shelf, or the newest that the
+// log names, or the genesis.
+func firstState(cfg node.Config, o replica.Origin) (*replica.Replica, error) {
+	s, redos := shelfOf(cfg), cfg.Network.Redos(cfg.Self.Chain, 0)
+	if path, _ := s.newestOwn(cfg.Network, redos); path != "" {
+		r, err := s.load(o, path)
+		if err == nil || refused(err) {
+			return r, err
+		}
+		cfg.Log.Warn("the executor's own checkpoint is damaged, and is passed over", "error", err)
+	}
+	return s.loadNamed(o, redos.Checkpoint())
+}
+
+// newestOwn returns no path if the shelf has none that still stands.
+func (s shelf) newestOwn(n *wire.Network, redos wire.Redos) (path string, slot wire.Slot) {
+	eras := []sig.Hash{n.ID}
+	for _, era := range n.Eras() {
+		eras = append(eras, era.Name(n))
+	}
+	for _, era := range eras {
+		kept, _ := n.KeptOf(era)
+		if c, err := s.describe(s.own(era)); err == nil && c.Slot > slot && c.Slot <= kept && !redos.Voids(c.Slot) {
+			path, slot = s.own(era), c.Slot
+		}
+	}
+	return path, slot
+}

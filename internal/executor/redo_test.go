@@ -1,0 +1,206 @@
+package executor_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor/recovery"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// act admits a change, and tells chain 1's executors of it as their hosts do.
+func (w *world) act(change wire.Change) {
+	change.Revision = w.log.registry.Changes + 1
+	w.log.amend(change)
+	known := w.Network.Clone()
+	require.NoError(w.t, w.log.slots[w.log.head()-1][0].Teach(known))
+	for index := range uint8(3) {
+		n := w.executor(1, index)
+		if n.Network = known; n.Up() {
+			n.Teach(known)
+		}
+	}
+}
+
+// nominate has an executor of chain 1 put its newest checkpoint, or a file, on its shelf.
+func (w *world) nominate(index uint8, path string) *wire.Checkpoint {
+	n := w.executor(1, index)
+	c, _, err := recovery.Nominate(node.Config{Network: w.Network, Self: n.ID, FS: n.Disk.FS, Dir: sim.Dir}, path)
+	require.NoError(w.t, err)
+	return c
+}
+
+// changeProgram stops chain 1's executors. They start again with this program, after a step.
+func (w *world) changeProgram(program *app.Application, step func()) {
+	for index := range uint8(3) {
+		w.executor(1, index).Kill()
+		w.apps[w.executor(1, index).ID] = program
+	}
+	step()
+	for index := range uint8(3) {
+		require.NoError(w.t, w.executor(1, index).Start())
+	}
+	w.Run(8 * time.Second)
+}
+
+func (w *world) requireWell() {
+	w.t.Helper()
+	for index := range uint8(3) {
+		require.NoError(w.t, w.executor(1, index).Err)
+	}
+	s := w.sign("pay", payment{1, 2, 1}, 1, 2)
+	w.submit(0, s)
+	require.Equal(w.t, wire.Committed, w.outcome(0, s).Reason.Cause)
+	w.requireSameRoots(1)
+}
+
+// canPay reports whether an account has an amount on chain 1.
+func (w *world) canPay(account uint32, amount uint64) bool {
+	s := w.sign("pay", payment{account, account, amount}, 1)
+	w.submit(0, s)
+	return w.outcome(0, s).Reason.Cause == wire.Committed
+}
+
+const newcomer = 1000 // an account that the genesis does not fund
+
+// withBonusPaid returns a world whose chain 1 has committed a bundle with a result that the mended program does not give.
+func withBonusPaid(t *testing.T, seed uint64) *world {
+	w := newWorld(t, seed, 2)
+	w.changeProgram(coins(1), func() {})
+	s := w.sign("pay", payment{1, newcomer, 5}, 1, 2)
+	w.submit(0, s)
+	w.outcome(0, s)
+	w.Run(20 * time.Second)
+	return w
+}
+
+func TestAChainGoesOnFromItsOwnersCheckpoint(t *testing.T) {
+	for seed := range uint64(20) {
+		w := withBonusPaid(t, seed)
+		w.changeProgram(coins(0), func() { w.executor(1, 1).Wipe(); w.executor(1, 2).Wipe() })
+		require.ErrorIs(t, w.executor(1, 1).Err, resolve.ErrDiverged)
+
+		w.act(wire.Change{Checkpoint: w.nominate(0, "")})
+		for index := range uint8(3) { // each loses power at some step of the change
+			n := w.executor(1, index)
+			n.Kill()
+			require.NoError(t, n.Start())
+			n.CrashAtLaterSync(int(seed))
+			w.Run(2 * time.Second)
+			n.Crash()
+			require.NoError(t, n.Start())
+		}
+		w.Run(8 * time.Second)
+		w.requireWell()
+		require.True(t, w.canPay(newcomer, 6))
+		require.Zero(t, w.metric(w.executor(1, 2), "history_missing_slots"))
+	}
+}
+
+func TestAWrongCheckpointContradictsNothingAndCanBeUndone(t *testing.T) {
+	for _, newResults := range []bool{false, true} {
+		w, program := withBonusPaid(t, 1), coins(0)
+		if newResults {
+			program = coinsFrom(0, 0) // which says no to the bundle
+		}
+		w.changeProgram(program, func() { w.act(wire.Change{Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: newResults}}) })
+		for index := range uint8(3) {
+			require.ErrorIs(t, w.executor(1, index).Err, resolve.ErrDiverged)
+		}
+		before := fmt.Sprintf("%s/checkpoints/before-%d", sim.Dir, w.log.amendments[0].Slot)
+		w.changeProgram(coins(0), func() { w.act(wire.Change{Checkpoint: w.nominate(1, before)}) })
+		w.requireWell()
+		require.True(t, w.canPay(newcomer, 6))
+	}
+}
+
+func TestNewResultsKeepOnlyTheVerdicts(t *testing.T) {
+	w := withBonusPaid(t, 1)
+	w.changeProgram(coins(0), func() { w.act(wire.Change{Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: true}}) })
+	w.requireWell()
+	require.True(t, w.canPay(newcomer, 5))
+	require.False(t, w.canPay(newcomer, 6))
+}
+
+func TestARunningChainTakesACheckpoint(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	w.load(15*time.Second, 1)
+	c := w.nominate(2, "")
+	sent := w.load(time.Second, 1)
+	w.log.amend(wire.Change{Revision: 1, Checkpoint: c})
+	sent = append(sent, w.load(time.Second, 1)...)
+	w.Run(8 * time.Second)
+	w.requireWell()
+	for _, s := range sent {
+		one, other := w.outcomes[outcomeKey{0, 1, s.Header.ID()}], w.outcomes[outcomeKey{0, 2, s.Header.ID()}]
+		if one != nil && other != nil {
+			require.Equal(t, one.Reason.Cause, other.Reason.Cause)
+		}
+	}
+}
+
+// loseBatchOf orders a payment to the newcomer, which only some executors are pushed, and storage loses.
+func (w *world) loseBatchOf(pushed ...uint8) (loss *wire.Loss, shards map[wire.SectionName][]wire.Shard) {
+	for index := range uint8(3) {
+		w.executor(1, index).Isolated = !slices.Contains(pushed, index)
+	}
+	from := w.log.head() + 1
+	w.submit(0, w.sign("pay", payment{1, newcomer, 5}, 1))
+	shards, w.shards = w.shards, map[wire.SectionName][]wire.Shard{}
+	w.Run(100 * time.Millisecond)
+	for index := range uint8(3) {
+		w.executor(1, index).Isolated = false
+	}
+	loss = &wire.Loss{Spans: []wire.LostSpan{{First: from, Last: w.log.head()}}}
+	w.Run(20 * time.Second)
+	return loss, shards
+}
+
+func TestEveryReplicaTakesAnUnrunBatchAsEmpty(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	loss, shards := w.loseBatchOf(0)
+	require.GreaterOrEqual(t, w.roots(w.executor(1, 0)).Head, loss.LastSlot(), "one replica has run it")
+	hasRunIt := w.executor(1, 0).Backup()
+	loss.Unrun = []wire.Unrun{{Chain: 1, From: loss.Spans[0].First}}
+	w.act(wire.Change{Loss: loss})
+	w.Run(5 * time.Second)
+	w.requireWell()
+	require.False(t, w.canPay(newcomer, 1))
+
+	// The batch turns up, and so do two executors that have not heard of the loss.
+	maps.Copy(w.shards, shards)
+	w.changeProgram(coins(0), func() {
+		w.executor(1, 0).Rewind(hasRunIt)
+		w.executor(1, 1).Wipe()
+		w.executor(1, 0).Network, w.executor(1, 1).Network = w.Network, w.Network
+	})
+	w.requireWell()
+	require.False(t, w.canPay(newcomer, 1))
+}
+
+func TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	loss, _ := w.loseBatchOf(0, 1, 2)
+	w.act(wire.Change{Loss: loss})
+	w.executor(1, 0).Wipe()
+	require.NoError(t, w.executor(1, 0).Start())
+	w.Run(20 * time.Second)
+	w.requireWell()
+
+	w.changeProgram(coins(0), func() { // only the shelves are left
+		for index := range uint8(3) {
+			require.NoError(t, w.executor(1, index).Disk.FS.RemoveAll(sim.Dir+"/chain"))
+		}
+	})
+	w.requireWell()
+	require.True(t, w.canPay(newcomer, 5))
+}
