@@ -46,9 +46,6 @@ type (
 	//	// OfChain reports whether it is a chain's entry that changes.
 	//	func (*Change) OfChain() bool
 	//
-	//	// Redoes reports whether the change asks a Redo of a chain.
-	//	func (*Change) Redoes(chain ChainID) bool
-	//
 	//	// Time is microseconds since 1970.
 	//	type Time uint64
 	//

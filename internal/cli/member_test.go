@@ -199,7 +199,7 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 		return idle.Network().Registry().Changes >= c.Network().Registry().Changes
 	})
 	o.changeGateways()
-	o.run(0, "member admins 1 cem"+byTwoAdmins, "changes need 1 of the admins")
+	o.run(0, "member admins 1 cem --key cem"+byTwoAdmins, "changes need 1 of the admins")
 	o.run(exitRefused, "member set gateway:2 --quota 1000000000"+byTwoAdmins, "needs 1 of the admins, and has 0")
 	o.run(0, "member set gateway:2 --quota 1000000000 --key cem")
 	outcomes := stop()

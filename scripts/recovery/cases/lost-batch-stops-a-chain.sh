@@ -1,6 +1,6 @@
 # A payment is saved while its chain's executors are frozen. They crash, and 9 of the 12 storage nodes lose their disks, which is past
 # the bound. Right: once the admins have given up what is lost, the chain goes on without that payment and with all earlier ones. That
-# holds on emptied executors too, and when the old disks turn up again. CONTROL=1 loses 5 disks, so nothing may be given up.
+# holds on emptied executors too, and when the batch turns up again. CONTROL=1 loses 5 disks, so nothing may be given up.
 make_net 4 12; boot; pay 50 1 record; sleep 12
 stop TERM $EXECUTORS; cp -a net/nodes before; start $EXECUTORS; ready 30 $EXECUTORS || die "executors"
 signal STOP $EXECUTORS; WAIT=2s payer send 1 1 > open 2> /dev/null
@@ -13,7 +13,7 @@ within 30 shows
 say "$(brief 600 < said)"
 within 75 pays || wrong "nothing commits: $(status 600)"
 
-has() { "$H" read payments balance account="$(head -1 "$1" | cut -d' ' -f2)" --json 2>&1 | grep -q "\"balance\":$2\\b"; }
+has() { "$H" read payments balance account="$(head -50 "$1" | tail -1 | cut -d' ' -f2)" --json 2>&1 | grep -q "\"balance\":$2\\b"; }
 # holds WHEN: every executor has the same past, since any two of them are a quorum.
 holds() {
 	local n
@@ -31,7 +31,11 @@ holds "with one executor on a new disk"
 kept() { [ -n "$CONTROL" ] || [ "$(ls net/nodes/executor-*/checkpoints/own-* | wc -l)" = 3 ]; }
 within 30 kept; stop KILL $EXECUTORS; empty $EXECUTORS; start $EXECUTORS
 holds "with all executors emptied"
-stop KILL $lost executor-payments-0; put_back disks $lost; put_back before executor-payments-0; start $lost executor-payments-0
-holds "with the old disks back"
+# With one old disk, 4 nodes have the batch again. One executor returns to a time before the loss, and so runs it at first.
+stop KILL storage-0 executor-payments-0; put_back disks storage-0; start storage-0
+fetches() { "$H" fetch "$(cut -d' ' -f1 open)" --slot "$(cut -d' ' -f4 open)" --batch "$(cut -d' ' -f5 open)" > said 2>&1; }
+within 30 fetches || die "the batch has not turned up: $(brief < said)"
+put_back before executor-payments-0; start executor-payments-0
+holds "with an old disk back"
 [ -n "$CONTROL" ] || audit_shows "the admins give up"
 verdict "the chain went on" "one lost batch stops its chain for good"
