@@ -78,10 +78,10 @@ func fetchVerified[T any](
 	links := c.dispatcher.fleet().links
 	home := links[(req.GetPlace().GetSlot()+uint64(req.GetPlace().GetBatch()))%uint64(len(links))]
 	try := func(ctx context.Context, l *link) (found T, _ error) {
-		if err := c.registry.confirmEra(ctx, l); err != nil {
-			return found, err
-		}
 		reply, err := l.unary.Fetch(ctx, req)
+		if err == nil {
+			err = c.registry.confirmEra(ctx, l, reply.GetFinalHeader())
+		}
 		if err != nil {
 			return found, err
 		}

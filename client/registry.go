@@ -309,16 +309,20 @@ func (r *registry) head(ctx context.Context, l *link) (none proof.Tip, _ error) 
 	return *proof.TipOf(n, &final.Header), nil
 }
 
-// confirmEra comes before an answer without a final header of its own. It fails unless a recent one shows that the era lasts.
-func (r *registry) confirmEra(ctx context.Context, l *link) error {
+// confirmEra fails unless a recent final header shows that the era lasts. A gateway that has yet to be upgraded gives none with
+// a slot, and is asked for one.
+func (r *registry) confirmEra(ctx context.Context, l *link, finalHeader []byte) error {
 	if r.verifier.Current(time.Now()) {
 		return nil
 	}
-	reply, err := r.learn(ctx, l)
-	if err != nil {
-		return err
+	if len(finalHeader) == 0 {
+		reply, err := r.learn(ctx, l)
+		if err != nil {
+			return err
+		}
+		finalHeader = reply.GetFinalHeader()
 	}
-	if _, err = r.verifier.judge(reply.GetFinalHeader()); err != nil {
+	if _, err := r.verifier.judge(finalHeader); err != nil {
 		return unverified(l, err)
 	}
 	return nil

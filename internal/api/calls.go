@@ -173,7 +173,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	if err != nil {
 		return nil, err
 	}
-	shown, byChain := &pb.FetchResponse{ProvenSlice: codec.Encode(reply.Slice)}, sections.Sections{}
+	shown, byChain := &pb.FetchResponse{FinalHeader: s.core.FinalHeader(), ProvenSlice: codec.Encode(reply.Slice)}, sections.Sections{}
 	for _, section := range reply.Sections {
 		byChain[section.Chain] = section.Data
 		shown.Sections = append(shown.Sections, s.showSection(section))

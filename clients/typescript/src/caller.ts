@@ -160,10 +160,14 @@ export class Caller {
     });
   }
 
-  /** Comes before an answer without a final header of its own. It throws unless a recent one shows that the era lasts. */
-  async confirmEra(attempt: Attempt): Promise<void> {
+  /**
+   * Throws unless a recent final header shows that the era lasts. A gateway that has yet to be upgraded gives none with a slot,
+   * and is asked for one.
+   */
+  async confirmEra(attempt: Attempt, given: Uint8Array): Promise<void> {
     if (this.#verifier.isCurrent(Date.now())) return;
-    await this.judged(attempt, await this.registry.learn(attempt.gateway, attempt.signal), () => Promise.resolve());
+    const finalHeader = given.length > 0 ? given : await this.registry.learn(attempt.gateway, attempt.signal);
+    await this.judged(attempt, finalHeader, () => Promise.resolve());
   }
 
   /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */

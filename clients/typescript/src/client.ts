@@ -180,10 +180,9 @@ export class Client {
   /** Gives every whole, well-formed submission of a saved batch. */
   async fetchBatch(place: Place, options: CallOptions = {}): Promise<Submission[]> {
     place = ownPlace(place);
-    const sections = await this.#caller.call(undefined, options, async (attempt) => {
-      await this.#caller.confirmEra(attempt);
-      return fetchSections(this.#caller, attempt, place, []);
-    });
+    const sections = await this.#caller.call(undefined, options, (attempt) =>
+      fetchSections(this.#caller, attempt, place, []),
+    );
     return [...(await gather(this.network, sections)).values()].flatMap((found) => assemble(this.network, found) ?? []);
   }
 
@@ -342,7 +341,6 @@ export class Client {
   }
 
   async #fetch(attempt: Attempt, id: string, place: Place, chains: string[]): Promise<Submission> {
-    await this.#caller.confirmEra(attempt);
     const sections = await fetchSections(this.#caller, attempt, place, chains);
     const found = (await gather(this.network, sections, id)).get(id);
     const all = found?.header.legs.map((leg) => this.network.chain(leg.chain).name) ?? [];

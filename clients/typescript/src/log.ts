@@ -31,6 +31,7 @@ export async function fetchSections(
 ): Promise<Sections> {
   const request = { place: toRequest(place), chains };
   const reply = await attempt.gateway.rpc.fetch(request, { signal: attempt.signal });
+  await caller.confirmEra(attempt, reply.finalHeader);
   return caller.verified(attempt, () => verifySections(caller.network, place, chains, reply));
 }
 

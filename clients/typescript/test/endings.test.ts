@@ -95,6 +95,7 @@ function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?
   const asked: number[] = [];
   const methods: fake.Methods = {
     fetch: ({ place, more }) => ({
+      finalHeader: fake.finalHeader(Number(place?.slot)),
       more: more.map(({ slot }) => ({ data: sectionOf(Number(slot)) })),
       provenSlice: encode(wire.provenSlice, { ...sliceOf(Number(place?.slot)), topic: 0 }),
       sections: [{ data: sectionOf(Number(place?.slot)) }],

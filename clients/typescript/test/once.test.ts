@@ -128,16 +128,12 @@ test("a call asks what it was given", async () => {
     asked.push(request);
     throw refusing("malformed");
   };
-  const client = fake.dialAll([
-    {
-      registry: () => ({ finalHeader: fake.finalHeader(9) }),
-      read: ({ queries }) =>
-        hear(queries.map(({ arguments: args }) => args.case === "rawArgs" && fromUtf8(args.value))),
-      history: ({ cursor }) => hear(cursor),
-      lookup: ({ chain }) => hear(chain),
-      fetch: ({ place }) => hear(place?.slot),
-    },
-  ]);
+  const client = fake.dial({
+    read: ({ queries }) => hear(queries.map(({ arguments: args }) => args.case === "rawArgs" && fromUtf8(args.value))),
+    history: ({ cursor }) => hear(cursor),
+    lookup: ({ chain }) => hear(chain),
+    fetch: ({ place }) => hear(place?.slot),
+  });
   const [args, options, chains, place] = [{ of: 1 }, { cursor: "1" }, ["chain-1"], { slot: 1, batch: 0 }];
   const calls = [
     () => client.read([{ chain: "chain-1", name: "balance", args }]),

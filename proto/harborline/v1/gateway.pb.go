@@ -2066,7 +2066,9 @@ type FetchResponse struct {
 	// Canonical, if an id was given.
 	Submission []byte `protobuf:"bytes,3,opt,name=submission,proto3" json:"submission,omitempty"`
 	// The sections at the first places of `more`: as many as fit in 64 KiB and in four pages of Slices, by which they are verified.
-	More          []*Section `protobuf:"bytes,4,rep,name=more,proto3" json:"more,omitempty"`
+	More []*Section `protobuf:"bytes,4,rep,name=more,proto3" json:"more,omitempty"`
+	// Canonical: the gateway's newest final header, which shows that no recovery has lost the slot since.
+	FinalHeader   []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2125,6 +2127,13 @@ func (x *FetchResponse) GetSubmission() []byte {
 func (x *FetchResponse) GetMore() []*Section {
 	if x != nil {
 		return x.More
+	}
+	return nil
+}
+
+func (x *FetchResponse) GetFinalHeader() []byte {
+	if x != nil {
+		return x.FinalHeader
 	}
 	return nil
 }
@@ -3856,14 +3865,15 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\aSection\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rinvalid_proof\x18\x03 \x01(\fR\finvalidProof\"\xb2\x01\n" +
+	"\rinvalid_proof\x18\x03 \x01(\fR\finvalidProof\"\xd5\x01\n" +
 	"\rFetchResponse\x12!\n" +
 	"\fproven_slice\x18\x01 \x01(\fR\vprovenSlice\x122\n" +
 	"\bsections\x18\x02 \x03(\v2\x16.harborline.v1.SectionR\bsections\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x03 \x01(\fR\n" +
 	"submission\x12*\n" +
-	"\x04more\x18\x04 \x03(\v2\x16.harborline.v1.SectionR\x04more\"9\n" +
+	"\x04more\x18\x04 \x03(\v2\x16.harborline.v1.SectionR\x04more\x12!\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"9\n" +
 	"\rSlicesRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\"5\n" +
