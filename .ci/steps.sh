@@ -94,6 +94,7 @@ race() {
 # The client and the explorer against a running network, in Node and in the browser.
 typescript() {
 	npm --prefix clients/typescript test
+	go run ./scripts/later-rules 8200 # it needs the client that those tests have built
 }
 
 # Each fault workload on real processes, at a rate that a small machine can carry.

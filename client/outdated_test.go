@@ -23,6 +23,19 @@ func needsNewerFormat() *pb.RegistryResponse {
 	return &pb.RegistryResponse{ProvenRegistry: codec.Encode(&proven)}
 }
 
+func TestCallsOnTheStreamEndAtOnceUnderRulesThatNeedANewerFormat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fakes, began := newFakes(t, commits), time.Now()
+		fakes[0].registry, fakes[0].changes = needsNewerFormat, 1
+		c := dial(t, fakes, client.Options{})
+		_, err := c.Submit(t.Context(), build(t, "chain-1"))
+		requireError(t, err, client.CodeOutdated, true)
+		_, err = c.Read(t.Context(), client.ReadOptions{}, client.Query{Chain: "chain-1", Name: "balance"})
+		requireError(t, err, client.CodeOutdated, false)
+		require.Less(t, time.Since(began), time.Second, "by the test's own clock")
+	})
+}
+
 func TestAnAnswerThatDoesNotVerifyUnderNewerRulesIsOutdated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fakes := newFakes(t, commits)

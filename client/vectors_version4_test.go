@@ -84,7 +84,7 @@ func (v vectors) pass() *wire.Pass {
 // entries are sections of chain 1 with one transaction each, and whether that takes a place.
 func (v vectors) entries() object {
 	type edit = func(*wire.Leg)
-	var none, inLane edit = func(*wire.Leg) {}, func(l *wire.Leg) { l.Lane, l.Number = math.MaxUint64, 300 }
+	none, inLane := func(*wire.Leg) {}, func(l *wire.Leg) { l.Lane, l.Number = math.MaxUint64, 300 }
 	all := object{}
 	add := func(name string, kind sig.Kind, beforeSigning, after edit, counts bool) {
 		s := wire.Submission{

@@ -23,5 +23,6 @@ A genesis of a later version is still refused. Its JSON may have fields that the
 its network's genesis.
 
 `scripts/later-rules` builds a release with all five, through an overlay of the Go tool, and upgrades a running network under connected
-clients. It found a fault that the tests with fake gateways had missed: on the stream, the Go client turned a proven `outdated` into a
-retryable `unavailable`.
+clients. It found three faults that the tests with fake gateways had missed. On the stream, the Go client turned a proven `outdated` into a
+retryable `unavailable`. The TypeScript client turned it into `unverified` while it checked that a submission was saved. And that client
+went on sending payments that it could not verify, though it had learnt that it was outdated.

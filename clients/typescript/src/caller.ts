@@ -4,7 +4,7 @@ import { platform } from "#platform";
 
 import { BriefCalls } from "./brief.js";
 import { defaultLifetimeMs, isLogAhead, noteFinalTime } from "./clock.js";
-import { fromAttempt, HarborlineError, unverified } from "./errors.js";
+import { fromAttempt, HarborlineError, outdated, unverified } from "./errors.js";
 import { turnedAway } from "./fate.js";
 import { byPreference, Gateway, type Route } from "./gateways.js";
 import { Lines, type Member } from "./line.js";
@@ -109,6 +109,7 @@ export class Caller {
     ask: (attempt: Attempt) => Promise<T>,
     { submission, traffic, bytes = 0, following }: Particulars = {},
   ): Promise<T> {
+    if (this.registry.isOutdated) throw turnedAway(outdated(), submission);
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384, maxPendingBytes = 1 << 30 } = this.options;
     const { id = 0, name = "" } = chain === undefined ? {} : this.network.chain(chain);
     const gateways = this.gatewaysFor({ chain: id, sender: submission?.signers[submission.chains.indexOf(name)] });

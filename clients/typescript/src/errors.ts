@@ -66,8 +66,14 @@ export class Unsent extends HarborlineError {
 
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
+export const outdated = (): HarborlineError =>
+  new HarborlineError("outdated", "this client is too old for the network: install a newer release");
+
+/** Blames a gateway for an answer, unless it is proven that this client is too old to judge it. */
 export const unverified = (url: string, cause: unknown): HarborlineError =>
-  new HarborlineError("unverified", `the answer of ${url} does not hold: ${messageOf(cause)}`, { cause });
+  cause instanceof HarborlineError && cause.code === "outdated"
+    ? cause
+    : new HarborlineError("unverified", `the answer of ${url} does not hold: ${messageOf(cause)}`, { cause });
 
 /** Runs a step that fails only on a caller's bad input. */
 export function checkingInput<T>(step: () => T): T {

@@ -29,6 +29,8 @@ export interface Head {
 }
 
 export class Registry {
+  /** It is proven that the network needs a newer client, so nothing that this one sent could be verified. */
+  isOutdated = false;
   #askedAt = -Infinity;
   #asked: Promise<unknown> = Promise.resolve();
   #turn = 0;
@@ -64,6 +66,7 @@ export class Registry {
     if (provenRegistry.length > 0) {
       await this.network.learn(provenRegistry).catch((cause: unknown) => {
         if (cause instanceof EarlierEra) throw fromAttempt(cause);
+        this.isOutdated ||= cause instanceof HarborlineError && cause.code === "outdated";
         throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);
       });
     }

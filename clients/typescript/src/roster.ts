@@ -2,7 +2,7 @@
 
 import type { Decoded } from "./codec.js";
 import { verifyFast } from "./crypto.js";
-import { HarborlineError, must } from "./errors.js";
+import { must, outdated } from "./errors.js";
 import * as wire from "./wire.js";
 
 export type Genesis = Decoded<typeof wire.genesis>;
@@ -142,7 +142,7 @@ export class Roster {
     );
     must(digest === registry.digest && this.amendments.length + amendments.length === registry.changes, gap);
     if (amendments.some(({ change }) => (change.clientFormat ?? 0) > wire.clientFormat)) {
-      throw new HarborlineError("outdated", "this client is too old for the network: install a newer release");
+      throw outdated();
     }
     for (const { slot, change } of amendments) {
       const sequencers = this.#apply(change, slot, this.#sequencers);

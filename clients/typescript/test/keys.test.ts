@@ -95,10 +95,19 @@ test("a default read is no older than an outcome or a span that the client has h
 test("a client that is older than the network's rules says so", async () => {
   const change = { revision: 0, expiry: 0n, rules: wire.newestRules + 1, clientFormat: wire.clientFormat + 1 };
   const { registry, provenRegistry } = fake.amending({ slot: 100, change });
-  const client = fake.dial(
-    commits(9, () => fake.finalHeader(present, { registry })),
-    () => provenRegistry,
-  );
+  const gateway = commits(9, () => fake.finalHeader(present, { registry }));
+  const dial = (methods = gateway) => fake.dial(methods, () => provenRegistry);
+  await rejectsWith(dial().submit(fake.submissionOn(1)), "outdated", "unknown");
+
+  const saving = dial({
+    async *follow() {
+      yield await Promise.resolve({ progress: { stage: Stage.SAVED, place: { slot: 7n, batch: 1 } } });
+    },
+    fetch: () => ({}),
+  });
+  await rejectsWith(saving.submit(fake.submissionOn(1), { verifySaved: true }), "outdated", "unknown");
+
+  const client = dial();
   await rejectsWith(client.refresh(), "outdated");
-  await rejectsWith(client.submit(fake.submissionOn(1)), "outdated", "unknown");
+  await rejectsWith(client.submit(fake.submissionOn(1)), "outdated", "refused"); // once it knows, it sends nothing
 });
