@@ -217,13 +217,14 @@ func describeSequencer(node recovery.Survivor) string {
 
 // planView is an era's record, as its signers read it.
 type planView struct {
-	Era      sig.Hash      `json:"era"`
-	Slot     wire.Slot     `json:"last_kept_slot"`
-	Time     time.Time     `json:"last_kept_time"`
-	Lossless bool          `json:"lossless"`
-	Changes  []string      `json:"changes"`
-	Undone   []string      `json:"undone"`
-	Admins   []wire.Admins `json:"admins"`
+	Era       sig.Hash      `json:"era"`
+	Slot      wire.Slot     `json:"last_kept_slot"`
+	Time      time.Time     `json:"last_kept_time"`
+	Lossless  bool          `json:"lossless"`
+	Witnessed bool          `json:"witnessed"`
+	Changes   []string      `json:"changes"`
+	Undone    []string      `json:"undone"`
+	Admins    []wire.Admins `json:"admins"`
 	waitView
 
 	number int
@@ -256,7 +257,7 @@ func viewPlan(n, kept *wire.Network, era *wire.Era) *planView {
 	last := era.Kept.Last()
 	v := &planView{
 		Era: era.Name(n), Slot: last.Slot, Time: last.Time.Std().UTC(), Lossless: era.Lossless, Changes: []string{}, Undone: []string{},
-		Admins: adminsOf(kept, n), waitView: viewWait(n, era), number: len(kept.Eras()) + 2,
+		Witnessed: !era.Unwitnessed, Admins: adminsOf(kept, n), waitView: viewWait(n, era), number: len(kept.Eras()) + 2,
 	}
 	for i := range era.Changes {
 		v.Changes = append(v.Changes, describeLineupChange(kept, &era.Changes[i]))
@@ -288,6 +289,9 @@ func (v *planView) write(w io.Writer) {
 	}
 	if wait := v.words(); wait != "" {
 		fmt.Fprintf(w, "  WAIT  %s\n", wait)
+	}
+	if !v.Witnessed {
+		fmt.Fprintln(w, "  TELL  Too few of the present sequencers run for clients to follow by themselves. Each will need a file from you.")
 	}
 	for _, admins := range v.Admins {
 		fmt.Fprintf(w, "  SIGN  It needs %d of the admins %v.\n", admins.Threshold, admins.Keys)
@@ -328,15 +332,9 @@ type eraView struct {
 }
 
 func viewEra(in *Invocation, s *recovery.Survey, n *wire.Network) *eraView {
-	var begin wire.Amendment
-	for _, a := range n.Amendments() {
-		if a.Change.Era != nil {
-			begin = a
-		}
-	}
-	era := begin.Change.Era
+	era := n.Eras()[len(n.Eras())-1]
 	return &eraView{
-		Era: n.Era(), Slot: begin.Slot, Lossless: era.Lossless, Witnessed: begin.Consent.Witnessed(n),
+		Era: n.Era(), Slot: era.Kept.Last().Slot, Lossless: era.Lossless, Witnessed: !era.Unwitnessed,
 		Start: seatNames(n, slices.DeleteFunc(heldSeats(n), func(id wire.NodeID) bool {
 			return !recovery.Replaces(era, id) || s.Of(n, id) != nil
 		})),

@@ -48,7 +48,7 @@ func newStage(t *testing.T) *stage {
 	address := gateway.Addr().String()
 	s := &stage{T: t, dir: filepath.Join(t.TempDir(), "node"), listen: "127.0.0.1:7400", asked: make(chan struct{}, 100)}
 	s.genesis = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 3},
-		func(g *wire.Genesis) { g.Gateways[0].URL, g.Sequencers[1].Address = "http://"+address, address })
+		func(g *wire.Genesis) { g.Gateways[0].URL, g.Sequencers[1].Address = "http://"+address, address }, sim.WithAdmin)
 	s.network = s.genesis.Clone()
 	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		reply := s.reply.Load()
@@ -183,6 +183,21 @@ func TestAFrozenGatewayDoesNotHoldUpANewNode(t *testing.T) {
 	folder, err := open(ctx, s.dir, quiet)
 	require.NoError(t, err)
 	require.NoError(t, folder.Close())
+}
+
+func TestANodeThatHasLostItsRegistryDoesNotGoBackToAnEarlierEra(t *testing.T) {
+	s := newStage(t)
+	s.seat(s.network.Storage().Nodes[0], func(m *wire.Member) { m.Address = "moved:7400" })
+	last := s.network.Prove(0)
+	s.network = sim.Recovered(s.network, wire.Era{Kept: wire.LogEnd{Final: wire.FinalHeader{Header: last.Header, Finality: last.Finality}}})
+	s.save()
+	s.open()
+
+	require.NoError(t, os.Remove(filepath.Join(s.dir, wire.RegistryFile)))
+	_, err := layout.Open(s.dir)
+	require.ErrorIs(t, err, layout.ErrUnknownEra)
+	s.reply.Store(&pb.RegistryResponse{ProvenRegistry: codec.Encode(s.network.Prove(0))})
+	require.Equal(t, s.network.Era(), s.open().Network.Era())
 }
 
 func TestAnOwnerWhoListsANodesKeysChangesNothingForIt(t *testing.T) {

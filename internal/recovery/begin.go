@@ -101,7 +101,7 @@ func (s *Survey) Begin(nodes Nodes, r *wire.Recovery, save func(*wire.Network)) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if r.Era.Lossless && !r.Witnessed(kept) || len(objections) > kept.Sequencers().Faults() {
+	if (!r.Era.Unwitnessed && len(r.Renunciations) <= kept.Sequencers().Faults()) || len(objections) > kept.Sequencers().Faults() {
 		return nil, nil, fmt.Errorf("%w: too few sequencers agree to it:\n%w", ErrStale, errors.Join(objections...))
 	}
 	next = s.Network.Clone()

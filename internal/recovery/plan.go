@@ -69,6 +69,8 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 		return nil, ErrBegun
 	}
 	if !lossless {
+		sequencers := end.Network.Sequencers()
+		era.Unwitnessed = sequencers.Size()-len(s.silent(end.Network, sequencers.Nodes, new(wire.Era))) <= sequencers.Faults()
 		if era.LostUntil, err = s.lostUntil(w.StoppedAt); err != nil {
 			return nil, err
 		}
