@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -161,12 +160,6 @@ func (n *network) recover() {
 	n.t.Setenv("HARBORLINE_PASSPHRASE", "test")
 	n.run("keys", "import", "alice")
 	require.NoError(n.t, n.Start())
-	for _, node := range n.Nodes {
-		require.Eventually(n.t, func() bool {
-			conn, err := net.Dial("tcp", node.Settings.Admin)
-			return err == nil && conn.Close() == nil
-		}, time.Minute, 50*time.Millisecond)
-	}
 	var shown struct {
 		Plan struct {
 			Slot json.Number `json:"last_kept_slot"`

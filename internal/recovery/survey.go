@@ -82,7 +82,7 @@ type Leads struct {
 // present one. It waits for nodes that are catching up, but no longer than patience.
 func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*Survey, error) {
 	n = n.Clone()
-	asked := findNodes(n, nodes, leads.Moved)
+	asked := findNodes(n, nodes, leads.Moved, nil)
 	look := func() *Survey {
 		found := askLogStates(nodes, asked, 0)
 		var outdated []Node
@@ -95,9 +95,12 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		return NewSurvey(n, append(found, leads.Folders...))
 	}
 	s, grown, quiet := look(), 0, 0
-	for waited := time.Duration(0); len(asked) > 0; waited += lookEvery {
+	for waited := time.Duration(0); ; waited += lookEvery {
 		if (s.Runs || quiet >= standingLooks) && (!s.Unsettled || waited >= patience) {
-			break
+			late := findNodes(n, nodes, leads.Moved, asked) // they may have been starting
+			if asked = append(asked, late...); len(late) == 0 {
+				break
+			}
 		}
 		if err := nodes.Wait(lookEvery); err != nil {
 			return nil, err
@@ -116,10 +119,13 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 	return s, nodes.Wait(0)
 }
 
-// findNodes learns every node's registry, and returns those that answer. It also tries the earlier holders of each seat,
-// since a backup can be older than a change of members.
-func findNodes(n *wire.Network, nodes Nodes, moved []Node) (answering []Node) {
+// findNodes asks the nodes that are not yet known for their registries, and returns those that answer. It also tries the
+// earlier holders of each seat, since a backup can be older than a change of members.
+func findNodes(n *wire.Network, nodes Nodes, moved, known []Node) (answering []Node) {
 	tried, found := map[Node]bool{}, map[sig.PublicKey]bool{}
+	for _, node := range known {
+		found[node.Key] = true
+	}
 	for {
 		fresh := slices.DeleteFunc(append(holders(n), moved...), func(node Node) bool { return tried[node] || found[node.Key] })
 		if len(fresh) == 0 {
@@ -128,9 +134,9 @@ func findNodes(n *wire.Network, nodes Nodes, moved []Node) (answering []Node) {
 		for i, answer := range nodes.Ask(fresh, new(wire.AskRegistry)) {
 			node := fresh[i]
 			tried[node] = true
-			if known, ok := answer.(*wire.KnownRegistry); ok && !found[node.Key] {
-				if found[node.Key], answering = true, append(answering, node); known.Registry != nil {
-					_ = n.Learn(known.Registry) // it may be older, or forged
+			if told, ok := answer.(*wire.KnownRegistry); ok && !found[node.Key] {
+				if found[node.Key], answering = true, append(answering, node); told.Registry != nil {
+					_ = n.Learn(told.Registry) // it may be older, or forged
 				}
 			}
 		}

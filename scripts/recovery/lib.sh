@@ -67,7 +67,6 @@ restore() {
 }
 # recover [FLAG...]: reads the plan into the file "plan", and signs it, with any loss that it names.
 recover() {
-	sleep 1 # so that nodes which have just been started listen
 	"$H" recover "$@" > plan 2>&1 && "$H" recover "$@" $(tail -1 plan | grep -o -- '--lose-after [0-9]*') --key ana > recovered 2>&1 ||
 		{ wrong "the recovery was refused:"; cat plan recovered 2> /dev/null; false; }
 }
