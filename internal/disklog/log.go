@@ -66,9 +66,10 @@ type Options struct {
 	// the owner has stored may be of either file, so it must durably give them up, and find its records again. Without
 	// it, such files are left alone and not read.
 	Renumbering func() error
-	// NoGuessing is for an owner whose records hold only in one log, unlike shards, which are named by their content. For a
-	// segment that the catalog lacks, it is given no file of an era that has lost slots, and none of several disks' files.
-	NoGuessing bool
+	// These two limit the files that are taken for a segment that the catalog lacks. With NoGuessing, none is taken if several
+	// disks have used its number in one era. KeptErasOnly is for an owner whose records do not name their era, and passes
+	// over the files of each era that has lost slots.
+	NoGuessing, KeptErasOnly bool
 
 	archive *metered
 	eras    eras

@@ -23,7 +23,7 @@ const (
 )
 
 type searches struct {
-	noGuessing bool
+	noGuessing, keptErasOnly bool
 
 	mu      sync.Mutex
 	results map[Segment]map[Segment]match // by the first segment of the search
@@ -54,7 +54,7 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 	}
 	found = s.likeliest(slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
 		n, _ := parseName(file.Name)
-		return s.searches.noGuessing && !s.catalog.eras.kept(n.era)
+		return s.searches.keptErasOnly && !s.catalog.eras.kept(n.era)
 	}))
 	maps.DeleteFunc(found, func(_ Segment, m match) bool { return m.ambiguous && s.searches.noGuessing })
 	s.searches.mu.Lock()
@@ -81,7 +81,8 @@ func (s *segments) likeliest(files []node.ArchivedFile) map[Segment]match {
 		n, ok := parseName(file.Name)
 		earlier, several := found[n.segment]
 		if ok && file.Size > 0 && (!several || earlier.salt != n.salt || earlier.size < file.Size) {
-			found[n.segment] = match{listing{n.identity, file.Size}, earlier.ambiguous || (several && earlier.salt != n.salt)}
+			ambiguous := earlier.era == n.era && (earlier.ambiguous || (several && earlier.salt != n.salt))
+			found[n.segment] = match{listing{n.identity, file.Size}, ambiguous}
 		}
 	}
 	return found

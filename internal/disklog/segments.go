@@ -53,7 +53,7 @@ func openSegments(fs vfs.FS, dir string, opts Options) (s *segments, twins []seg
 		return nil, nil, err
 	}
 	s = &segments{fs: fs, dir: dir, archive: opts.archive, onDisk: map[Segment]identity{}}
-	s.catalog.eras, s.searches.noGuessing = opts.eras, opts.NoGuessing
+	s.catalog.eras, s.searches.noGuessing, s.searches.keptErasOnly = opts.eras, opts.NoGuessing, opts.KeptErasOnly
 	if err = s.catalog.open(fs, dir, s.archive != nil); err == nil {
 		twins, err = s.findFiles()
 	}

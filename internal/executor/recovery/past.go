@@ -42,7 +42,7 @@ func openPast(
 ) (p *past, err error) {
 	p = &past{cfg: cfg, rebuilds: rebuilds}
 	index := cfg.FS.PathJoin(cfg.Dir, historyIndexName)
-	opts := disklog.Options{NoGuessing: true, Renumbering: func() error { return history.DropIndex(cfg.FS, index) }}
+	opts := disklog.Options{NoGuessing: true, KeptErasOnly: true, Renumbering: func() error { return history.DropIndex(cfg.FS, index) }}
 	if p.log, err = disklog.OpenArchived(cfg, historyName, opts); err != nil {
 		return nil, err
 	}
