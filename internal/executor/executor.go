@@ -279,6 +279,10 @@ func (e *executor) Respond(question wire.Message, answer func(wire.Message)) {
 	state := &wire.LogState{Era: e.Network.Era(), Clock: wire.TimeOf(e.Now())}
 	if e.runner != nil {
 		state.Slot, state.Time = e.runner.Ran(), e.runner.Time()
+		state.Complete, state.Owed = state.Slot, uint64(e.inbox.Len())
+		if next := e.inbox.Next(); next != nil { // the slots before that have nothing for the chain
+			state.Complete = next.Slot - 1
+		}
 	}
 	answer(state)
 }

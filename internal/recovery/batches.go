@@ -25,8 +25,8 @@ type Stuck struct {
 	After wire.Slot    `json:"after_slot"`
 }
 
-// nthBest returns the state of the member that has the nth highest slot, or an empty one if fewer answer.
-func (s *Survey) nthBest(end *End, c *wire.Committee, nth int, slot func(*wire.LogState) wire.Slot) *wire.LogState {
+// nthBest returns the state of the member that has come nth furthest, or an empty one if fewer answer.
+func (s *Survey) nthBest(end *End, c *wire.Committee, nth int) *wire.LogState {
 	var states []*wire.LogState
 	for _, id := range c.Nodes {
 		if v := s.Of(end.Network, id); v != nil {
@@ -36,7 +36,7 @@ func (s *Survey) nthBest(end *End, c *wire.Committee, nth int, slot func(*wire.L
 	if len(states) < nth {
 		return new(wire.LogState)
 	}
-	slices.SortStableFunc(states, func(a, b *wire.LogState) int { return cmp.Compare(slot(b), slot(a)) })
+	slices.SortStableFunc(states, func(a, b *wire.LogState) int { return cmp.Compare(b.Complete, a.Complete) })
 	return states[nth-1]
 }
 
@@ -50,7 +50,7 @@ func (s *Survey) Gaps() (gaps []Gap) {
 	end := s.End
 	for group := uint8(0); end != nil && group < end.Network.GroupCount(); group++ {
 		c := end.Network.Group(group)
-		last := s.nthBest(end, c, c.Faults()+1, func(l *wire.LogState) wire.Slot { return l.Complete })
+		last := s.nthBest(end, c, c.Faults()+1)
 		lacking := last.Owed > 0 && last.Complete < end.Final.Header.Slot
 		if end.Network.EverUsed(group) && (lacking || end.behind(last.Complete)) {
 			gaps = append(gaps, Gap{group, last.Complete, lacking})
@@ -67,8 +67,8 @@ func (s *Survey) Stuck() (stuck []Stuck) {
 	end := s.End
 	for chain := wire.ChainID(1); end.Network.HasChain(chain); chain++ {
 		c := end.Network.Executors(chain)
-		if last := s.nthBest(end, c, c.Quorum, func(l *wire.LogState) wire.Slot { return l.Slot }); last.Slot > 0 && end.behind(last.Slot) {
-			stuck = append(stuck, Stuck{chain, last.Slot})
+		if last := s.nthBest(end, c, c.Quorum); last.Owed > 0 {
+			stuck = append(stuck, Stuck{chain, last.Complete})
 		}
 	}
 	return stuck
@@ -95,7 +95,7 @@ func (s *Survey) catchingUp(before *Survey) bool {
 			continue
 		}
 		at := slices.IndexFunc(before.Survivors, func(was Survivor) bool { return was.Node == v.Node })
-		if at < 0 || before.Survivors[at].Owed != v.Owed || s.End.behind(v.Slot) {
+		if at < 0 || before.Survivors[at].Owed != v.Owed || (v.Owed == 0 && s.End.behind(v.Complete)) {
 			return true
 		}
 	}

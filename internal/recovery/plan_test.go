@@ -51,7 +51,7 @@ func TestLiarsNeitherLengthenAPlanNorMakeItLoseSlots(t *testing.T) {
 		l.Tip.Final.Finality.Votes = l.Tip.Final.Finality.Votes[:2]
 	})
 	s.each(wire.RoleStorage, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 2*lastSlot, 1, 5 })
-	s.each(wire.RoleExecutor, 0, 1, func(l *wire.LogState) { l.Slot = 1 })
+	s.each(wire.RoleExecutor, 0, 1, func(l *wire.LogState) { l.Complete, l.Owed = 1, 1 })
 	p := s.plan(recovery.Wishes{Seats: seats})
 	require.True(t, p.Era.Lossless)
 	require.EqualValues(t, lastSlot, p.Era.Kept.Last().Slot)
@@ -99,8 +99,10 @@ func TestARunningLogIsRecoveredOnlyIfNoChangeCanMendIt(t *testing.T) {
 func TestAPlanThatLosesSlotsEndsBeforeABatchThatAChainNeedsAndNobodyHas(t *testing.T) {
 	s := newStage(t)
 	s.each(wire.RoleStorage, 0, 9, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
-	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot = 100 })
-	s.onWait = func() { s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot = min(l.Slot+20, 400) }) }
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete, l.Owed = 100, 1 })
+	s.onWait = func() {
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete = min(l.Complete+20, 400) })
+	}
 	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot, "whole sequencers lose nothing unasked")
 	require.False(t, s.plan(recovery.Wishes{LoseAfter: 400}).Era.Lossless)
 
@@ -110,6 +112,16 @@ func TestAPlanThatLosesSlotsEndsBeforeABatchThatAChainNeedsAndNobodyHas(t *testi
 	p := s.plan(recovery.Wishes{})
 	require.EqualValues(t, 400, p.Era.Kept.Last().Slot)
 	require.NoError(t, s.begin(p))
+}
+
+func TestALostBatchShortensAPlanOnlyIfAChainWaitsForIt(t *testing.T) {
+	s := newStage(t)
+	s.restore(lastSlot)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = lastSlot-1, 1 })
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete = 0 }) // it has never had work
+	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Owed = 1 })
+	require.EqualValues(t, lastSlot-1, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
 }
 
 func TestNoSequencerIsAskedToRenounceForAStaleOrUnsignedPlan(t *testing.T) {
