@@ -73,7 +73,7 @@ func (n *Net) shareRegistry(warnings io.Writer) {
 	for _, node := range n.Nodes {
 		known, err := layout.LoadNetwork(node.Dir)
 		if err == nil && known.ID == n.Network.ID && known.Member(node.ID) != n.Network.Member(node.ID) &&
-			known.Registry().Changes < n.Network.Registry().Changes {
+			n.Network.Newer(known) {
 			if err := layout.SaveRegistry(node.Dir, n.Network); err != nil {
 				fmt.Fprintf(warnings, "Cannot give %s the registry: %v\n", node.Name, err)
 			}
