@@ -162,7 +162,7 @@ func showChains(w io.Writer, slot wire.Slot, chains []listedChain) {
 			fmt.Fprintf(w, "The admins have suspended %s.\n", c.Name)
 		}
 		if c.Appointed != nil {
-			fmt.Fprintf(w, "The admins have appointed %s.\n", describeAppointee(c.Name, c.Appointed))
+			fmt.Fprintf(w, "The admins have appointed %s.\n", c.Appointed.Describe(c.Name))
 		}
 	}
 }

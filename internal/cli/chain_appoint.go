@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/internal/wire"
@@ -64,9 +62,5 @@ func describeAppointment(n *wire.Network, a *wire.Appointment) string {
 	if a.Withdraws() {
 		return "the admins withdraw their appointment to " + chainName(n, a.Chain)
 	}
-	return "the admins appoint " + describeAppointee(chainName(n, a.Chain), a)
-}
-
-func describeAppointee(chain string, a *wire.Appointment) string {
-	return fmt.Sprintf("%s, who can take over %s from %s unless its owner objects", a.Owner, chain, a.From.Text())
+	return "the admins appoint " + a.Describe(chainName(n, a.Chain))
 }

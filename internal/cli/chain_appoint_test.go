@@ -22,6 +22,7 @@ func TestOwnersAndAdminsChangeOnlyWithTheirSignatures(t *testing.T) {
 	o.run(exitRefused, "chain submit right.change", "appointing an owner needs 2 of the admins")
 	o.run(0, "chain sign right.change --key ben")
 	o.run(0, "chain submit right.change")
+	o.awaitStatus(0, "who can take over right from")
 	o.run(0, "chain list", "who can take over right from")
 	o.run(exitRefused, "chain take-over right"+byTwoAdmins, "who has until")
 	o.run(exitRefused, "chain object right --key ann", "that of the owner")

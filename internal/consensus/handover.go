@@ -64,7 +64,9 @@ func (e *Engine) takeHandover() {
 		return
 	}
 	later := e.cfg.Network.Amendments()[e.Final().Registry().Registry().Changes:]
-	at := slices.IndexFunc(later, func(a wire.Amendment) bool { return a.Handover != nil })
+	at := slices.IndexFunc(later, func(a wire.Amendment) bool {
+		return a.Handover != nil && e.cfg.Network.After(a.Slot).Epoch() > e.epoch()
+	})
 	if at < 0 || later[at].Handover.Header.View.Epoch() != e.epoch() || e.blocks[later[at].Handover.Header.Hash()] == nil {
 		return
 	}

@@ -101,7 +101,7 @@ func askSequencers(ctx context.Context, network *wire.Network) bool {
 	var asking sync.WaitGroup
 	for _, member := range before.Sequencers().Members {
 		asking.Go(func() {
-			answer, _ := transport.Ask(ctx, before, member, new(wire.AskRegistry))
+			answer, _ := transport.Ask(ctx, before, member, &wire.AskRegistry{Era: before.Era(), Changes: before.Registry().Changes})
 			if known, ok := answer.(*wire.KnownRegistry); ok && known.Registry != nil && network.Learn(known.Registry) == nil &&
 				network.Newer(before) {
 				cancel()

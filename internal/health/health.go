@@ -75,6 +75,9 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 				Group: executors, LagSlots: c.LagSlots, Lagging: c.Lagging, Shed: c.Shed, Suspended: n.Suspended(id),
 				StateBytes: c.StateBytes, StateLimit: c.StateLimit, Migration: c.Migration,
 			}, v.LogStands || !stores || !open)
+			if a := n.Appointed(id); a != nil {
+				v.Warn("The admins have appointed %s.", a.Describe(c.Name))
+			}
 		}
 	}
 	v.checkGateways(n, statuses)

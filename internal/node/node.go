@@ -51,8 +51,8 @@ type Respondent interface {
 
 // Respond answers a question for a core with this network. It must be called during an event.
 func Respond(core Core, own *wire.Network, question wire.Message, answer func(wire.Message)) {
-	if _, ok := question.(*wire.AskRegistry); ok {
-		answer(&wire.KnownRegistry{Registry: own.Prove(0)})
+	if ask, ok := question.(*wire.AskRegistry); ok {
+		answer(&wire.KnownRegistry{Registry: own.ProveTo(ask.Era, ask.Changes)})
 	} else if respondent, ok := core.(Respondent); ok {
 		respondent.Respond(question, answer)
 	} else {
@@ -60,15 +60,15 @@ func Respond(core Core, own *wire.Network, question wire.Message, answer func(wi
 	}
 }
 
-// Teach gives a core's network the registry of another, if that knows of later changes of members. It must be called
-// during an event. A core lives in one era, so for a later one Teach returns a *wire.NewEraError, and the host must stop the
+// Teach gives a core's network the registry of another, if that knows of later changes of members, or of more
+// changes than a slice may bring. It must be called during an event. A core lives in one era, so for a later one Teach returns a *wire.NewEraError, and the host must stop the
 // core with that.
 func Teach(core Core, own, known *wire.Network) error {
 	switch known = known.Clone(); {
 	case !known.Newer(own):
 	case known.Era() != own.Era():
 		return &wire.NewEraError{Network: known}
-	case known.LineupRevision() > own.LineupRevision():
+	case known.LineupRevision() > own.LineupRevision() || known.Registry().Changes > own.Registry().Changes+wire.FewAmendments:
 		own.Adopt(known)
 		if keeper, ok := core.(RegistryKeeper); ok {
 			keeper.NoteRegistry()

@@ -65,7 +65,7 @@ func (f *feed) begins(topic wire.ChainID) (after wire.Slot, ok bool) {
 func (f *feed) prove(entry *ledger.Entry, topic wire.ChainID, changes uint32) *wire.ProvenSlice {
 	p := entry.Prove(topic)
 	if needed := p.Header.Registry.Changes; changes < needed {
-		p.Amendments = f.cfg.Network.Amendments()[changes:needed]
+		p.Amendments = f.cfg.Network.AmendmentsBetween(changes, needed) // a node that lacks more gets them from its host
 	}
 	return p
 }

@@ -8,8 +8,11 @@ import (
 // These are the questions of a recovery. Anyone may ask them at a node's port, whatever era the node is in, so a question
 // that changes anything carries the admins' signatures.
 
-// AskRegistry asks a node for all that it knows of the registry.
-type AskRegistry struct{}
+// AskRegistry asks a node for the next page of its registry, as Network.ProveTo gives it.
+type AskRegistry struct {
+	Era     sig.Hash
+	Changes uint32
+}
 
 // KnownRegistry answers AskRegistry.
 type KnownRegistry struct {
@@ -66,7 +69,10 @@ type Paused struct{ Refusal string }
 const MaxRefusalBytes = 1 << 10
 
 // Code implements codec.Value.
-func (*AskRegistry) Code(*codec.Coder) {}
+func (a *AskRegistry) Code(c *codec.Coder) {
+	a.Era.Code(c)
+	codec.Uint(c, &a.Changes)
+}
 
 // Code implements codec.Value.
 func (k *KnownRegistry) Code(c *codec.Coder) { codec.Optional(c, &k.Registry) }

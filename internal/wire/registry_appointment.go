@@ -51,6 +51,11 @@ func (r *roster) appointed(chain ChainID) *Appointment {
 	return a.Appointment
 }
 
+// Describe says who is appointed to the chain of this name, and from when.
+func (a *Appointment) Describe(chain string) string {
+	return fmt.Sprintf("%s, who can take over %s from %s unless its owner objects", a.Owner, chain, a.From.Text())
+}
+
 // Withdraws reports whether it takes back the appointment before it.
 func (a *Appointment) Withdraws() bool { return a.Owner == sig.PublicKey{} }
 

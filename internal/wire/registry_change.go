@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -22,9 +23,9 @@ const (
 	MaxOwnerChanges = 100
 	// MaxOwnerBytes is how large a chain's changes may grow together unaided, so that none takes the others' room.
 	MaxOwnerBytes = 128 << 10
-	// MaxHistoryBytes bounds all changes together, so that one message carries them: some 50,000 of the usual size.
+	// MaxHistoryBytes is how far owners may grow the registry unaided: some 50,000 changes of the usual size.
 	MaxHistoryBytes = 16 << 20
-	// AdminReserveBytes past that take only changes that the admins approve, whatever owners have done.
+	// AdminReserveBytes is how much further the admins could, under version 3 of the rules. They have no limit since.
 	AdminReserveBytes = 4 << 20
 )
 
@@ -233,7 +234,9 @@ func (r Rules) guardsRegistry() bool { return r.Since3() }
 
 func (r *roster) checkRoom(old *entry, c *Change) error {
 	room := MaxHistoryBytes
-	if r.lineup.rules.guardsRegistry() {
+	if r.lineup.rules.Since4() {
+		room = math.MaxInt
+	} else if r.lineup.rules.guardsRegistry() {
 		room += AdminReserveBytes
 	}
 	switch size := len(codec.Encode(c)); {

@@ -23,8 +23,6 @@ const (
 	MaxEraBytes   = 1 << 20
 	MaxEraChanges = 256
 	maxDropped    = 64
-	// maxEpoch keeps every view below 2^53, for JavaScript.
-	maxEpoch = 1<<(53-epochBits) - 1
 )
 
 const changeOfEra uint8 = 20

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
 )
 
 // Epoch numbers the committees of sequencers from 0. Each has a range of views of its own, so a ballot names the
@@ -16,6 +16,9 @@ type Epoch uint32
 
 // epochBits leaves each epoch three centuries of views, at a hundred a second.
 const epochBits = 40
+
+// maxEpoch is the last that a view can name. A hand-over each hour reaches it in 1,900 years.
+const maxEpoch = 1<<(64-epochBits) - 2
 
 // Epoch returns the one that a view belongs to.
 func (v View) Epoch() Epoch { return Epoch(v >> epochBits) }
@@ -160,7 +163,7 @@ func (n *Network) learnUpTo(proof *FinalHeader, list []Amendment, as learner) er
 		return err
 	}
 	last := &next.amendments[len(next.amendments)-1]
-	if next.proof, last.Handover = proof, nil; next.lineup.epoch != n.Epoch() {
+	if next.proof, last.Handover = proof, nil; next.lineup.epoch != n.Epoch() || next.milestones() != n.roster.Load().milestones() {
 		last.Handover = proof
 	}
 	n.roster.Store(next)
@@ -232,15 +235,6 @@ func (n *Network) Contradicts(h *BlockHeader) bool {
 		h.Slot > r.amendments[r.ref.Changes-1].Slot
 }
 
-// ProveTo is Prove for a learner that may be in another era, whose amendments need not be n's. The zero hash stands for
-// the first era.
-func (n *Network) ProveTo(era sig.Hash, known uint32) *ProvenRegistry {
-	if n = n.Clone(); cmp.Or(era, n.ID) != n.Era() {
-		known = 0
-	}
-	return n.Prove(known)
-}
-
 // Prove returns what Learn needs if it has so many amendments already. It returns nil if n has learnt no more.
 func (n *Network) Prove(known uint32) *ProvenRegistry {
 	r := n.roster.Load()
@@ -294,5 +288,5 @@ func (f *FinalHeader) Code(c *codec.Coder) {
 func (p *ProvenRegistry) Code(c *codec.Coder) {
 	p.Header.Code(c)
 	p.Finality.Code(c)
-	codec.List(c, &p.Amendments, MaxList)
+	codec.List(c, &p.Amendments, math.MaxInt32) // a file has them all
 }

@@ -10,8 +10,7 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// MaxLineupChanges bounds the changes of seats, admins and suspensions together. It keeps every view below 2^53, for
-// JavaScript.
+// MaxLineupChanges bounded the changes of seats, admins and suspensions together, before version 4 of the rules.
 const MaxLineupChanges = 4096
 
 // ErrRetired stops a node whose key has lost its seat. Starting it again does not help.
@@ -152,7 +151,9 @@ func (r *roster) checkLineup(c *Change) error {
 	switch l := r.lineup; {
 	case c.Revision != l.revision+1:
 		return fmt.Errorf("it is revision %d of the members, who are at revision %d", c.Revision, l.revision)
-	case c.Revision > MaxLineupChanges:
+	case l.epoch >= maxEpoch && c.Seat != nil && c.Seat.Role == RoleSequencer:
+		return errors.New("the sequencers have changed as often as a view can count")
+	case c.Revision > MaxLineupChanges && !l.rules.Since4():
 		return fmt.Errorf("the members have changed %d times, which is the limit", MaxLineupChanges)
 	case c.Loss != nil || c.Appointment != nil: // their decoders bound them, and their other rules depend on the slot
 		return nil

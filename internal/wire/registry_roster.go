@@ -13,7 +13,7 @@ import (
 type Amendment struct {
 	Slot   Slot
 	Change Change
-	// Handover proves the slot final, if the change ends an epoch and was learnt. No digest covers it.
+	// Handover proves the slot final, if the change was learnt, and ends an epoch or may end a page. No digest covers it.
 	Handover *FinalHeader
 	// Consent is what admits the change, if it begins an era. Slot is then that of the last kept block.
 	Consent *Consent

@@ -14,7 +14,7 @@ import (
 // ErrUnproven says that the gateway's registry does not hold.
 var ErrUnproven = errors.New("its registry is not proven")
 
-// From teaches n the amendments that it lacks, with one request. The rest of the reply is the gateway's word. The error
+// From teaches n the amendments that it lacks, with one request for each page. The rest of the reply is the gateway's word. The error
 // is that of the call, or ErrUnproven, or wire.ErrNewerRules, which is proven.
 func From(
 	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network,
@@ -43,6 +43,9 @@ func ask(
 	}
 	if err != nil && !errors.Is(err, wire.ErrNewerRules) {
 		err = fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	if err == nil && n.Newer(known) && proven.MayContinue() {
+		return ask(ctx, gateway, n, learn)
 	}
 	return reply, err
 }
