@@ -23,6 +23,7 @@ type Chain struct {
 	items       map[wire.ID]*item // all without an outcome
 	unconfirmed []ownReport
 	ids         *idset.Set
+	closed      []cohort // ascending: those of the legs that were skipped
 
 	// Indexes, which follow from the items.
 	legs         line
@@ -188,7 +189,7 @@ func (c *Chain) begin(final State, in *Input) {
 	c.slot, c.keys.base, c.trialFuel, c.outcomeBytes = in.Slot, final, 0, 0
 	if len(in.Reports) > 0 || len(in.Batches) > 0 {
 		c.time = max(c.time, in.Time)
-		c.ids.Forget(c.time)
+		c.forgetExpired()
 	}
 	c.out = &Output{Slot: c.slot, Time: c.time, ForgetIDs: idset.SecondOf(c.time)}
 }

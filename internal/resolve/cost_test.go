@@ -263,7 +263,7 @@ func TestHarshSchedulesKeepThePromises(t *testing.T) {
 			}
 		}
 	}
-	for l := drawnLimits; l < resolve.LimitCount && !testing.Short(); l++ {
+	for l := drawnLimits; l <= resolve.LargeCallBytes && !testing.Short(); l++ {
 		require.NotZero(t, refusals[l], l)
 	}
 }

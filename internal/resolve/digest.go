@@ -58,6 +58,7 @@ func (c *summary) Code(coder *codec.Coder) {
 	codec.Each(coder, &c.unconfirmed, maxStored, func(coder *codec.Coder, r *ownReport) { r.hash.Code(coder) })
 	c.growth.Code(coder)
 	c.migration.Code(coder)
+	codec.Uints(coder, &c.closed, maxStored)
 }
 
 func (c *Chain) updateDigest() {

@@ -28,10 +28,14 @@ func (c *Chain) admitBatch(batch *Batch, final State, lagging []wire.ChainID) {
 	}
 }
 
-// admit gives an entry its place, unless it has expired or is a copy, and tries it.
+// admit gives an entry its place, unless it has expired, is skipped or is a copy, and tries it.
 func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.ChainID) {
 	h := &e.Header
 	if !h.Live(c.time, c.cfg.Params) {
+		return
+	}
+	if c.skips(e) {
+		c.skip(h)
 		return
 	}
 	if !c.ids.Add(e.ID, h.Expiry) {

@@ -26,13 +26,14 @@ const (
 	HeavyCalls                      // the fuel of all of a call's runs, past which it is refused while heavy calls are ahead of their pace
 	OutcomeBytes                    // the output of large transactions that are final at once in a slot; further ones run in the next
 	LargeCallBytes                  // the arguments and output of large calls that are unresolved
+	IDBytes                         // of remembered ids and marks, besides half the limit on state; further entries are skipped (ids.go)
 	LimitCount
 )
 
 var limitNames = [LimitCount]string{
 	"open_legs", "legs_per_counterpart", "overdue_legs", "refused_legs", "waiting_calls", "calls_per_sender",
 	"calls_per_key", "legs_per_key", "legs_per_group", "trial_fuel", "provisional_calls", "backlog_bytes",
-	"verdicts_per_report", "heavy_calls", "outcome_bytes", "large_call_bytes",
+	"verdicts_per_report", "heavy_calls", "outcome_bytes", "large_call_bytes", "id_bytes",
 }
 
 func (l Limit) String() string { return limitNames[l] }
@@ -60,6 +61,7 @@ func DefaultLimits() Limits {
 		// An executor holds a slot's outcomes and writes about seven times over, and has 1 GiB beside its state.
 		OutcomeBytes:   16 << 20,
 		LargeCallBytes: 48 << 20,
+		IDBytes:        256 << 20,
 	}
 }
 

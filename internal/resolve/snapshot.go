@@ -23,6 +23,7 @@ type snapshot struct {
 	migration   migration
 	unconfirmed []*wire.Report
 	items       []*item // by position
+	closed      []cohort
 }
 
 func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
@@ -30,7 +31,7 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 // Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
 func (c *Chain) Snapshot() []byte {
 	return codec.Encode(&snapshot{
-		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition),
+		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition), c.closed,
 	})
 }
 
@@ -49,7 +50,7 @@ func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, 
 	c := New(cfg)
 	c.ids = ids
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
-	c.growth, c.migration = s.growth, s.migration
+	c.growth, c.migration, c.closed = s.growth, s.migration, s.closed
 	for _, r := range s.unconfirmed {
 		c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	}
@@ -104,6 +105,7 @@ func (c *Chain) index(it *item) {
 func (s *snapshot) Code(c *codec.Coder) {
 	c.Version(snapshotVersion)
 	s.codeInherited(c)
+	codec.Uints(c, &s.closed, maxStored)
 }
 
 // codeInherited codes the part that an Inheritance has too. Package frozen writes these very bytes, so a field that is added

@@ -28,17 +28,19 @@ func (p *Push) Large() bool { return p.Entries >= 16 || len(p.Section) >= 64<<10
 // TakeOver tells a standby that a primary's results or reports are missing. Gateways and executors send it.
 type TakeOver struct{}
 
-// IDsFull tells gateways that an executor has memory only for further ids that expire within ShortLife. It holds for IDsFullFor.
-type IDsFull struct{}
+// IDsFull tells gateways that a chain has room only for further ids that expire within ShortLife. It holds for IDsFullFor.
+type IDsFull struct {
+	Wholly bool // it has no room for those either
+}
 
-// ShortLife covers the clients' default expiry, and a clock that is somewhat ahead.
+// ShortLife covers the clients' default expiry, and a clock that is somewhat ahead. It is a part of the rules.
 const ShortLife = 70 * time.Second
 
 // IDsFullFor outlasts two of those messages that are lost.
 const IDsFullFor = 10 * time.Second
 
 // Code implements codec.Value.
-func (*IDsFull) Code(*codec.Coder) {}
+func (m *IDsFull) Code(c *codec.Coder) { c.Bool(&m.Wholly) }
 
 // PushLife is how long an executor keeps a push for its slot.
 const PushLife = 3 * time.Second

@@ -8,26 +8,24 @@ import (
 
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
 	// An executor needs memoryPerState times its state, since it holds it twice while it loads or copies all of it, and
-	// memoryBeside for its queues and unresolved work.
-	memoryPerState, memoryBeside = 2, 1 << 30
-	// Of that, idRoom is for remembered ids. Further ones need memory of their own.
-	idRoom = 256 << 20
-	// mostCallsPerSecond is what a chain's limits are sized for. The room for its short-lived ids is always kept, and for those
-	// that come before gateways have heard that it is full. So is that for fewLongIDs, such as bundles that people sign in turn.
+	// memoryBeside for its queues and unresolved work. Remembered ids come on top.
+	memoryPerState, memoryBeside = 2, 768 << 20
+	// mostCallsPerSecond is what a chain's limits are sized for. At that rate, spareIDs come before the next review has reached
+	// the gateways.
 	mostCallsPerSecond = 100_000
-	keptIDs            = (int(wire.ShortLife/time.Second) + 10) * mostCallsPerSecond
-	fewLongIDs         = 50_000
+	spareIDs           = 5 * mostCallsPerSecond
 	warnEvery          = 10 * time.Minute
 )
 
 // Room warns of a state that nears its limit, and of a limit that the machine's memory would not hold. It has
-// gateways hold back long-lived ids before those outgrow the memory.
+// gateways hold submissions back before the chain would have to skip them, for lack of room for their ids.
 type Room struct {
 	cfg                  node.Config
 	bytes, limit, needed prometheus.Gauge
@@ -47,25 +45,29 @@ func NewRoom(cfg node.Config) *Room {
 	}
 }
 
-func neededMemory(stateLimit uint64, ids int) uint64 {
-	return memoryPerState*stateLimit + memoryBeside + uint64(max(ids*25-idRoom, 0))
+func neededMemory(stateLimit uint64) uint64 {
+	return memoryPerState*stateLimit + memoryBeside + resolve.IDMemory(resolve.DefaultLimits()[resolve.IDBytes], stateLimit)
 }
 
-// fullOfIDs reports whether the memory has room only for short-lived ids. Of the ids, long do not expire within that life.
-func fullOfIDs(memory, stateLimit uint64, ids, long int) bool {
-	return long > fewLongIDs && neededMemory(stateLimit, ids+keptIDs) > max(memory, neededMemory(stateLimit, 0))
+// idsFull is what gateways must be told of a chain with this resolve.Chain.IDRoom, or nil.
+func idsFull(all, far int) *wire.IDsFull {
+	if far >= spareIDs {
+		return nil
+	}
+	return &wire.IDsFull{Wholly: all < spareIDs}
 }
 
 // reviewIDs goes by the log's time, since the chain's own stands still while it gets nothing.
-func (r *Room) reviewIDs(chain *versioned.Chain, stateLimit uint64, logTime wire.Time) {
-	ids, now := chain.IDsPast(logTime), r.cfg.Now()
-	if !fullOfIDs(r.cfg.Memory, stateLimit, ids, chain.IDsPast(logTime.Add(wire.ShortLife))) {
+func (r *Room) reviewIDs(chain *resolve.Chain, logTime wire.Time) {
+	full := idsFull(chain.IDRoom(logTime))
+	if full == nil {
 		return
 	}
-	r.cfg.Send(&wire.IDsFull{}, r.cfg.Network.Gateways().Nodes...)
-	if now.Sub(r.idsFullAt).Abs() >= warnEvery {
+	r.cfg.Send(full, r.cfg.Network.Gateways().Nodes...)
+	if now := r.cfg.Now(); now.Sub(r.idsFullAt).Abs() >= warnEvery {
 		r.idsFullAt = now
-		r.cfg.Log.Warn("remembered ids fill this executor's memory, so gateways may refuse a far expiry; add memory", "ids", ids)
+		r.cfg.Log.Warn("the chain nears its limit of remembered ids, so gateways refuse submissions; shorten their expiry, or "+
+			"raise the limit with harborline chain set --state-limit", "ids", chain.Stats().IDs)
 	}
 }
 
@@ -73,8 +75,10 @@ func (r *Room) reviewIDs(chain *versioned.Chain, stateLimit uint64, logTime wire
 func (r *Room) Review(chain *versioned.Chain, logTime wire.Time) {
 	usage := r.cfg.Network.StateUsageOf(r.cfg.Self.Chain, chain.StateUsage())
 	usage.Limit = cmp.Or(usage.Limit, wire.DefaultStateLimitFor(usage.Bytes)) // what the first call will set
-	r.reviewIDs(chain, usage.Limit, max(logTime, chain.Time()))
-	needed := neededMemory(usage.Limit, chain.Stats().IDs)
+	if !chain.Frozen() {
+		r.reviewIDs(chain.Live(), max(logTime, chain.Time()))
+	}
+	needed := neededMemory(usage.Limit)
 	r.bytes.Set(float64(usage.Bytes))
 	r.limit.Set(float64(usage.Limit))
 	r.needed.Set(float64(needed))

@@ -1,7 +1,6 @@
 package run
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,67 +8,72 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
-func TestIDsOfTheUsualLifetimeNeedNoFurtherMemory(t *testing.T) {
-	require.Equal(t, neededMemory(0, 0), neededMemory(0, 60*mostCallsPerSecond))
-	require.False(t, fullOfIDs(0, 0, 60*mostCallsPerSecond, 1000), "nor do they keep out a few others")
+func idLimit(stateLimit uint64) int {
+	return int(neededMemory(stateLimit)-memoryPerState*stateLimit-memoryBeside) / idset.MemoryPerEntry
 }
 
-// mostIDs runs a chain at its full rate for half an hour. Callers take a lifetime of so many seconds whenever gateways let
-// them, and otherwise the longest that is short. The executor reviews every 3 s, and its word takes a second to act.
-func mostIDs(memory uint64, life int) (most int) {
-	short, fullUntil := int(wire.ShortLife/time.Second), 0
-	byExpiry := make([]int, 1800+life+1)
+// leastRoom runs a chain at its full rate for half an hour. Callers take a lifetime of so many seconds whenever gateways let
+// them, and otherwise the longest that is short. The executor reviews every 3 s, and its message takes a second to act.
+func leastRoom(stateLimit uint64, life int) (least int, refusedAll bool) {
+	short, limit := int(wire.ShortLife/time.Second), idLimit(stateLimit)
+	byExpiry, heard := make([]int, 1800+max(life, short)+1), make([]*wire.IDsFull, 1900)
+	least = limit
 	for now := range 1800 {
-		if now < fullUntil {
-			byExpiry[now+short] += mostCallsPerSecond
-		} else {
+		switch full := heard[now]; {
+		case full == nil:
 			byExpiry[now+life] += mostCallsPerSecond
+		case full.Wholly:
+			refusedAll = true
+		default:
+			byExpiry[now+min(life, short)] += mostCallsPerSecond
 		}
-		all, long := 0, 0
+		all, far := limit, limit/3
 		for second, count := range byExpiry[now:] {
-			if all += count; second > short {
-				long += count
+			if all -= count; second > short {
+				far -= count
 			}
 		}
-		if most = max(most, all); now%3 == 0 && fullOfIDs(memory, 0, all-mostCallsPerSecond, long-mostCallsPerSecond) {
-			fullUntil = now + int(wire.IDsFullFor/time.Second)
+		least = min(least, all, far)
+		if full := idsFull(all, min(all, far)); full != nil && now%3 == 0 {
+			for i := range int(wire.IDsFullFor / time.Second) {
+				heard[now+2+i] = full
+			}
 		}
 	}
-	return most
+	return least, refusedAll
 }
 
-// A chain takes all the ids that the log gives it, so this is what a gateway that lies can make it remember.
-func TestIDsOfTheLongestLifetimeNeedNoFurtherMemory(t *testing.T) {
-	var broken error
-	if more := neededMemory(0, int(wire.DefaultParams().LifetimeSeconds)*mostCallsPerSecond) - neededMemory(0, 0); more > 0 {
-		broken = fmt.Errorf("remembered ids need %d MiB beyond twice the state's limit and 1 GiB", more>>20)
+func TestIDsOfTheUsualLifetimeAreNeverRefused(t *testing.T) {
+	least, refusedAll := leastRoom(wire.DefaultStateLimit, 60)
+	require.GreaterOrEqual(t, least, spareIDs, "nor do they keep out others")
+	require.False(t, refusedAll)
+}
+
+func TestAChainSkipsNothingThatHonestGatewaysLetIn(t *testing.T) {
+	for _, life := range []int{60, 71, 75, 80, 90, 100, 120, 150, 200, 300, int(wire.DefaultParams().LifetimeSeconds)} {
+		for _, stateLimit := range []uint64{1, 1 << 30, wire.DefaultStateLimit} {
+			least, refusedAll := leastRoom(stateLimit, life)
+			require.Positive(t, least, "with a lifetime of %d s", life)
+			require.False(t, refusedAll && stateLimit == wire.DefaultStateLimit, "with a lifetime of %d s", life)
+		}
 	}
-	knownbug.Shows(t, broken)
 }
 
-func TestIDsThatHonestGatewaysLetInNeedNoFurtherMemory(t *testing.T) {
-	longest := int(wire.DefaultParams().LifetimeSeconds)
-	for _, life := range []int{71, 75, 80, 90, 100, 120, 150, 200, 300, longest} {
-		require.Equal(t, neededMemory(0, 0), neededMemory(0, mostIDs(0, life)), "with a lifetime of %d s", life)
-		require.LessOrEqual(t, neededMemory(0, mostIDs(3<<29, life)), uint64(3<<29), "with a lifetime of %d s", life)
-	}
-	require.GreaterOrEqual(t, mostIDs(4<<30, longest), longest*mostCallsPerSecond, "an executor with the memory refuses none")
-}
-
-// crowdedChain remembers three million ids, which expire in 600 s.
+// crowdedChain has the least limit on state, and as many ids that expire in 600 s as it may.
 func crowdedChain(t *testing.T, w *sim.World) *versioned.Chain {
 	now := wire.TimeOf(w.Now())
-	ids := make([]byte, 16*3_000_000)
+	ids := make([]byte, idset.RecordBytes*(idLimit(1)/3))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(ids)
 	rules := versioned.ConfigFor(w.Network, 1, 0, app.New("empty", 1))
+	rules.StateLimit = 1
 	chain, err := versioned.Restore(rules, 0, versioned.New(rules).Snapshot(), []resolve.IDChunk{{Second: uint64(now/1e6) + 600, Records: ids}})
 	require.NoError(t, err)
 	return chain
@@ -96,12 +100,13 @@ func TestGatewaysHearOfTooManyIDsUntilThoseAreShortLived(t *testing.T) {
 	}
 }
 
-// Only gateways act on IDsFull. One that lies goes on ordering far expiries, and nothing after it holds them back.
+// Only gateways act on IDsFull. One that lies goes on ordering far expiries.
 func TestALyingGatewayAddsNoLongLivedIDsToAChainThatIsFull(t *testing.T) {
 	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
 	chain, now := crowdedChain(t, w), wire.TimeOf(w.Now())
-	long := chain.IDsPast(now.Add(wire.ShortLife))
-	require.True(t, fullOfIDs(0, 0, chain.IDsPast(now), long))
+	ids := chain.Stats().IDs
+	all, far := chain.Live().IDRoom(now)
+	require.Equal(t, []int{idLimit(1) - ids, 0}, []int{all, far}, "the executor asks for the memory of all that the chain may remember")
 
 	entry := &wire.Entry{Header: wire.Header{Expiry: now.Add(590 * time.Second), Legs: []wire.LegRef{{Chain: 1}}}}
 	entries := make([]resolve.Entry, 200)
@@ -110,9 +115,5 @@ func TestALyingGatewayAddsNoLongLivedIDsToAChainThatIsFull(t *testing.T) {
 	}
 	_, err := chain.Step(resolve.Map{}, resolve.Input{Slot: 1, Time: now, Batches: []resolve.Batch{{Entries: entries}}})
 	require.NoError(t, err)
-	var broken error
-	if more := chain.IDsPast(now.Add(wire.ShortLife)) - long; more > 0 {
-		broken = fmt.Errorf("a chain with room only for short-lived ids took all %d long-lived ones", more)
-	}
-	knownbug.Shows(t, broken)
+	require.Equal(t, ids, chain.Stats().IDs)
 }

@@ -8,8 +8,5 @@ import (
 // Remembers reports whether an id that has not expired is used up.
 func (c *Chain) Remembers(id wire.ID, expiry wire.Time) bool { return c.ids.Has(id, expiry) }
 
-// IDsPast counts the remembered ids that expire in a later second than a time.
-func (c *Chain) IDsPast(t wire.Time) int { return c.ids.LenPast(t) }
-
 // IDs returns all remembered ids and marks without copying them. Later steps do not change the chunks.
 func (c *Chain) IDs() []resolve.IDChunk { return c.ids.Chunks() }

@@ -39,7 +39,6 @@ type engine interface {
 	Unresolved() bool
 	Open(wire.ID) (wire.Place, bool)
 	Remembers(id wire.ID, expiry wire.Time) bool
-	IDsPast(wire.Time) int
 	Migrating() bool
 	Migration() wire.Migration
 	StateUsage() wire.StateUsage
