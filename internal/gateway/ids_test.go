@@ -34,3 +34,22 @@ func TestAChainThatIsFullOfIDsGetsOnlyShortLivedOnes(t *testing.T) {
 	w.commits(time.Second, long(add(1)))
 	w.requireTotal(0, 1, 3)
 }
+
+func TestAChainThatIsWhollyFullOfIDsGetsNothing(t *testing.T) {
+	w := newWorld(t)
+	say := func(index int, wholly bool) {
+		w.Node(w.Network.Executors(1).Nodes[index]).Send(&wire.IDsFull{Wholly: wholly}, w.Network.Gateways().Nodes...)
+		w.Run(10 * time.Millisecond)
+	}
+	say(0, true)
+	say(1, false)
+	w.commits(time.Second, w.send(add(1))) // one may lie
+
+	say(1, true)
+	no := w.await(time.Second, w.send(add(1))).Refusal
+	require.NotNil(t, no)
+	require.Equal(t, refusal.Overloaded, no.Code)
+	w.commits(time.Second, w.send(add(2)))
+	w.Run(wire.IDsFullFor)
+	w.commits(time.Second, w.send(add(1)))
+}

@@ -115,7 +115,7 @@ func (t *Table) Receive(from wire.NodeID, m wire.Message) {
 		t.provisional(from.Chain, m.Provisional)
 		t.outcomes.receive(from, m)
 	case *wire.IDsFull:
-		t.fullIDs.hear(from, t.cfg.Now())
+		t.fullIDs.hear(from, m, t.cfg.Now())
 	case *wire.Unresolved:
 		for i := range m.IDs {
 			t.unresolved(from, &m.IDs[i])
