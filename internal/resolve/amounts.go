@@ -39,7 +39,7 @@ func (a *amounts) judge(chain wire.ChainID, v *wire.Verdict) wire.Reason {
 // invocation is the setting of an item's run. It has the amounts' values once all other legs must have said yes.
 // A forecast is made with their upper bounds.
 func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
-	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context}
+	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages}
 	if sees != finalState { // a leg that has said yes must not fail for a version that came since
 		run.Earlier = c.cfg.Earlier
 	}

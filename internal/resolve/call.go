@@ -64,11 +64,12 @@ const (
 	finalState
 )
 
-func (c *Chain) value(k *cell, in basis) []byte {
+// value is a key's in the state that the run sees, without the run's own changes.
+func (c *call) value(k *cell) []byte {
 	switch {
-	case in == finalState:
-		return c.keys.read(k)
-	case in == rehearsedState:
+	case c.sees == finalState:
+		return c.finalValue(k)
+	case c.sees == rehearsedState:
 		return k.afterHolders(c.tentative(k))
 	case k.supposed:
 		return k.value
@@ -76,23 +77,42 @@ func (c *Chain) value(k *cell, in basis) []byte {
 	return c.tentative(k)
 }
 
-// call is the app.Host of one run of one item.
+func (c *call) tentative(k *cell) []byte {
+	if k.changers > 0 {
+		return k.top
+	}
+	return c.finalValue(k)
+}
+
+func (c *call) finalValue(k *cell) []byte {
+	if k.loaded {
+		return k.final
+	}
+	value := c.final.Get(k.key)
+	if k.linked {
+		c.loads = append(c.loads, load{k, value})
+	} else {
+		k.final, k.loaded = value, true
+	}
+	return value
+}
+
+// call is the app.Host of one run of one item, and then its record.
 type call struct {
+	terms
+	*scratch
+	final         State
 	chain         *Chain
-	sees          basis
-	onlyCounters  bool // the chain grants this leg no other hold
-	onlyLight     bool // it ends once it has written much
-	weight        int  // of its writes
-	fuel, maxFuel int  // what it has burnt, and may
-	compared      int  // the forecasts of earlier legs that it has looked at
+	weight        int // of its writes
+	fuel, maxFuel int // what it has burnt, and may
+	compared      int // the forecasts of earlier legs that it has looked at
 	item          *item
 	touches       []touch
+	result        app.Result
 	passed        *cell // a counter that the call read, set or found short ahead of its holders
 	short, full   *cell // a counter that it could not take from, or add to
 	unforeseen    *cell // one of those, if the change went beyond the item's forecast
-	readTime      bool
-	partial       bool // as in app.Result
-	sawHeld       bool // a rehearsal read or set a key whose holders exclude that
+	sawHeld       bool  // a rehearsal read or set a key whose holders exclude that
 
 	// Either of these ends the try, whatever the application does afterwards.
 	blockedOn *cell
@@ -117,7 +137,7 @@ func (c *call) touch(key string, mode Mode) *touch {
 		c.denied = true
 		c.halt()
 	}
-	k := c.chain.keys.get(key)
+	k, at := c.cellOf(key)
 	if c.sees == tentativeState && k.excludes(mode) {
 		if !c.mayPass(k) {
 			c.block(k, mode)
@@ -126,15 +146,26 @@ func (c *call) touch(key string, mode Mode) *touch {
 	} else if c.sees == rehearsedState && mode != Count && k.excludes(mode) {
 		c.sawHeld = true
 	}
-	if run := c.chain.counts.Runs; k.run != run {
-		k.run, k.at = run, len(c.touches)
-		c.touches = append(c.touches, touch{key: k.key, cell: k, mode: mode})
+	if at < 0 {
+		at = c.addTouch(k, mode)
 	}
-	t := &c.touches[k.at]
+	t := &c.touches[at]
 	if t.mode != mode {
 		t.mode = Exclusive
 	}
 	return t
+}
+
+// cellOf returns a key's cell, and the index of its touch or -1. For a key that the chain has no cell of, the run makes its own.
+func (c *call) cellOf(key string) (*cell, int) {
+	hash := c.chain.keys.hash(key)
+	if at := c.indexOf(key, hash); at >= 0 {
+		return c.touches[at].cell, at
+	}
+	if k := c.chain.keys.find(key, hash); k != nil {
+		return k, -1
+	}
+	return c.cells.take(key, hash), -1
 }
 
 // mayPass reports whether the call may read or set a counter as if its holders came later. They have not seen its
@@ -177,7 +208,7 @@ func (c *call) get(key string) []byte {
 	if t.written {
 		return t.value
 	}
-	value := c.chain.value(t.cell, c.sees)
+	value := c.value(t.cell)
 	if c.sees == rehearsedState && t.delta != 0 {
 		changed, err := changeCounter(value, t.delta)
 		if err != nil { // there was no room after all, and the call must not see an impossible value
@@ -185,7 +216,7 @@ func (c *call) get(key string) []byte {
 		}
 		return changed
 	}
-	return t.apply(value, &c.chain.slabs.counters)
+	return t.apply(value, &c.counters)
 }
 
 // Set implements app.Host.
@@ -206,7 +237,7 @@ func (c *call) Change(key string, delta int64) *app.Error {
 		t.value, err = changeCounter(t.value, delta)
 		return err
 	}
-	stored, ok := app.DecodeCounter(c.chain.value(t.cell, c.sees))
+	stored, ok := app.DecodeCounter(c.value(t.cell))
 	if !ok && c.sees != rehearsedState {
 		return app.ErrWrongType
 	}

@@ -61,7 +61,6 @@ type Chain struct {
 	announced    []Provisional
 	dirty        []*item
 	call         call
-	context      app.Context
 	trials       map[*item]*groupTrial // by leg: the last that it passed
 	trialFuel    int
 	outcomeBytes int
@@ -104,12 +103,14 @@ const firstTime wire.Time = 1
 // New returns a chain at slot 0.
 func New(cfg Config) *Chain {
 	c := &Chain{
-		cfg: cfg, items: map[wire.ID]*item{}, ids: idset.New(), keys: newKeyTable(),
+		cfg: cfg, items: map[wire.ID]*item{}, ids: idset.New(),
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
 		uncertain: lines[kind]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*groupTrial{},
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
 		passed: lines[kind]{}, squeezable: lines[app.Account]{},
 	}
+	c.call.scratch = new(scratch)
+	c.keys = newKeyTable(&c.call.cells)
 	c.updateDigest()
 	return c
 }

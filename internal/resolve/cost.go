@@ -75,61 +75,6 @@ func (c *Chain) spend(it *item, fuel int) {
 	c.occupy((fuel - free) / fuelPerWeight)
 }
 
-// invoke runs an item's call, and charges for it. What it did to its host is left in c.call. If that is overspent, the run
-// was cut short or never began.
-func (c *Chain) invoke(it *item, in setting, host call) (result app.Result) {
-	if c.giveUp != nil && c.giveUp() {
-		panic(errGivenUp)
-	}
-	c.counts.Runs++
-	own := host.sees == tentativeState || host.sees == rehearsedState
-	host.chain, host.item, host.touches = c, it, c.call.touches[:0]
-	host.fuel, host.maxFuel = it.fuelToRepeat(), math.MaxInt
-	if own {
-		host.maxFuel = c.fuelLeft(it)
-		if it.spent == 0 {
-			host.fuel = fuelPerRun
-		}
-	}
-	c.call = host
-	run := &c.call
-	if decoded := run.decode(c.application(in)); !run.overspent() {
-		result = decoded.Run(run, c.invocation(it, in, host.sees))
-	}
-	for _, event := range result.Events {
-		run.fuel += fuelPerEventByte * (entryBytes + len(event.Data))
-	}
-	if own && !run.overspent() {
-		c.spend(it, run.fuel)
-	}
-	c.out.Fuel += min(run.fuel, max(run.maxFuel, 0))
-	run.readTime, run.partial = result.ReadTime, result.Partial
-	c.guesser.learn(it, run.touches)
-	if c.out.Panic == "" {
-		c.out.Panic = result.Panic
-	}
-	return result
-}
-
-// decode returns the call with fresh arguments, unless the run has no fuel for them.
-func (c *call) decode(version app.Machine) app.Runnable {
-	it, room := c.item, decodedRoom(c.item.args)
-	decoded := it.call
-	it.call = nil
-	if c.overspent() { // a run may change its arguments
-		return nil
-	}
-	if decoded == nil {
-		decoded = version.DecodeCallWithin(it.method, it.args, room+(c.maxFuel-c.fuel)/fuelPerDecodedByte)
-	}
-	if decoded == nil {
-		c.fuel = c.maxFuel + 1
-	} else {
-		c.fuel += fuelPerDecodedByte * max(decoded.Bytes()-room, 0)
-	}
-	return decoded
-}
-
 func (c *call) overspent() bool { return c.fuel > c.maxFuel }
 
 // burn ends a run as soon as it is overspent.

@@ -157,7 +157,7 @@ func (c *Chain) run(it *item) {
 		c.forecastBefore(it)
 	}
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
-	result, host := c.invoke(it, c.setting(), call{onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
+	result, host := c.invoke(it, terms{setting: c.setting(), onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
 	switch earlier := host.asideBefore(result.Err != nil); {
 	case host.denied:
 		c.refuse(it, holdDenied)
@@ -282,7 +282,7 @@ func (c *Chain) prepare(it *item, e effect, output int) {
 		c.setTimer(it, c.slot+1)
 		return
 	}
-	if c.call.partial { // its run at the commit will cost what this one did, and cannot be refused then
+	if c.call.result.Partial { // its run at the commit will cost what this one did, and cannot be refused then
 		fuel := it.fuelToRepeat() + c.call.fuel
 		if fuel > c.fuelLeft(it) {
 			c.refuse(it, c.busy(HeavyCalls))
@@ -290,7 +290,7 @@ func (c *Chain) prepare(it *item, e effect, output int) {
 		}
 		c.spend(it, fuel)
 	}
-	it.output, it.shared = uint64(output), c.call.partial
+	it.output, it.shared = uint64(output), c.call.result.Partial
 	if it.shared {
 		e.reduceToHolds()
 	}

@@ -4,22 +4,25 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/codec"
 )
 
 // forOneSlot names the fields that may differ between a chain and one restored from it: memory for reuse, what only one slot
 // uses, statistics, and what the digest covers by itself. Any field that is not listed has to be the same.
 var forOneSlot = map[reflect.Type][]string{
 	reflect.TypeFor[Chain](): {
-		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "context", "trialFuel", "outcomeBytes", "spare",
+		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "trialFuel", "outcomeBytes", "spare",
 		"hasher", "slabs", "guesser", "counts", "giveUp", "counterparts",
 	},
 	reflect.TypeFor[migration](): {"left"},
 	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "room", "logHash", "narrowed"},
 	reflect.TypeFor[effect]():    {"values"},
 	reflect.TypeFor[touch]():     {"cell"},
-	reflect.TypeFor[cell]():      {"hash", "next", "final", "loaded", "loose", "run", "at"},
+	reflect.TypeFor[cell]():      {"hash", "next", "final", "loaded", "loose"},
 }
 
 // CheckRestorable restores a chain from its snapshot, and names the first thing that the two know differently. A
@@ -142,4 +145,35 @@ func differElements(a, b reflect.Value) string {
 		}
 	}
 	return ""
+}
+
+// CheckRunsChangeNothing runs every unresolved call on each basis, first one at a time and then all at once. It fails if the
+// records differ, or if the chain has changed. The race detector sees any other write.
+func (c *Chain) CheckRunsChangeNothing(final State) error {
+	record := func(it *item, sees basis) string {
+		run := call{scratch: new(scratch)}
+		run.run(c, final, it, nil, terms{setting: c.setting(), sees: sees})
+		touches := codec.Encode(codec.Func(func(coder *codec.Coder) { codec.List(coder, &run.touches, maxStored) }))
+		return fmt.Sprint(run.result.Err, run.result.Value, run.fuel, run.blockedOn != nil, touches)
+	}
+	summary := func() string {
+		return fmt.Sprint(c.Snapshot(), c.Stats(), c.keys.count, len(c.keys.loose), c.keys.spare.count)
+	}
+	before, differing := summary(), atomic.Int32{}
+	var runs sync.WaitGroup
+	for _, it := range c.items {
+		for sees := range finalState + 1 {
+			alone := record(it, sees)
+			runs.Go(func() {
+				if record(it, sees) != alone {
+					differing.Add(1)
+				}
+			})
+		}
+	}
+	runs.Wait()
+	if differing.Load() > 0 || summary() != before {
+		return fmt.Errorf("slot %d: a run has changed the chain", c.slot)
+	}
+	return nil
 }

@@ -108,7 +108,7 @@ func (c *Chain) forecastBefore(it *item) (ran bool) {
 
 // makeForecast returns the reason why the leg cannot have one, or zero.
 func (c *Chain) makeForecast(it *item) wire.Reason {
-	result, run := c.invoke(it, c.setting(), call{sees: rehearsedState}), &c.call
+	result, run := c.invoke(it, terms{setting: c.setting(), sees: rehearsedState}), &c.call
 	if run.overspent() {
 		return c.busy(HeavyCalls)
 	}

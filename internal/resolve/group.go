@@ -230,7 +230,7 @@ func (c *Chain) rerun(it *item) {
 		c.failure = fmt.Errorf("%w: this program lacks version %d of the application", ErrUnrepeatable, it.ran.version)
 		return
 	}
-	result := c.invoke(it, it.ran, call{sees: finalState})
+	result := c.invoke(it, terms{setting: it.ran, sees: finalState})
 	if result.Err != nil {
 		c.failure = fmt.Errorf("%w: %s is not deterministic, and failed with %w",
 			ErrUnrepeatable, it.method, result.Err)

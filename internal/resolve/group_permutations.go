@@ -97,7 +97,7 @@ func (t *groupTrial) attempt(from *scene, m *member) *scene {
 	for i, k := range t.contested {
 		k.supposed, k.value = true, valueAt(i)
 	}
-	result := t.invoke(m.item, m.setting, call{sees: supposedState})
+	result := t.invoke(m.item, terms{setting: m.setting, sees: supposedState})
 	// A leg that writes much, or too much, waits for a run of its own.
 	outsize := m.item == t.newcomer && t.growth.inForce() && (t.call.weight > lightWeight || t.overfills(&t.call))
 	for _, k := range t.contested {
@@ -133,8 +133,8 @@ func (t *groupTrial) attempt(from *scene, m *member) *scene {
 		return nil
 	}
 	for i, k := range t.contested {
-		if k.run == t.counts.Runs && t.call.touches[k.at].changes() {
-			binary.BigEndian.PutUint32(values[4*i:], t.valueID(t.call.touches[k.at].apply(valueAt(i), nil)))
+		if at := t.call.indexOf(k.key, k.hash); at >= 0 && t.call.touches[at].changes() {
+			binary.BigEndian.PutUint32(values[4*i:], t.valueID(t.call.touches[at].apply(valueAt(i), nil)))
 		}
 	}
 	return t.sceneOf(values)

@@ -74,11 +74,11 @@ func (c *Chain) overfills(run *call) bool {
 	var grows int64
 	for i := range run.touches {
 		t := run.touches[i]
-		if run.partial && !t.written {
+		if run.result.Partial && !t.written {
 			t.delta = t.peak
 		}
 		if t.changes() {
-			before := c.value(t.cell, run.sees)
+			before := run.value(t.cell)
 			grows += stateBytes(t.key, t.apply(before, &c.slabs.counters)) - stateBytes(t.key, before)
 		}
 	}

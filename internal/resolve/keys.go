@@ -26,9 +26,7 @@ type cell struct {
 	loose    bool // it is in keyTable.loose
 	held     bool // it has a holder or a waiter, and is counted in Chain.heldKeys
 	supposed bool // a trial has given it a value
-
-	run uint64 // the last that touched it
-	at  int    // where in that run's touches
+	linked   bool // it is in the table, and not only in a run's record
 
 	stacking
 	hold
@@ -41,48 +39,50 @@ type keyTable struct {
 	seed    maphash.Seed // against chosen collisions; no result depends on it
 	buckets []*cell
 	count   int
-	written []*cell // in the order that they were first written
-	loose   []*cell // those that may have to be unloaded or dropped
-	spare   *cell
-	spares  int
+	written []*cell   // in the order that they were first written
+	loose   []*cell   // those that may have to be unloaded or dropped
+	spare   *cellPool // takes those that are dropped
 
 	stateBytes int64 // of final state with this slot's writes, as its limit counts them
 }
 
-func newKeyTable() keyTable { return keyTable{seed: maphash.MakeSeed(), buckets: make([]*cell, 32)} }
+func newKeyTable(spare *cellPool) keyTable {
+	return keyTable{seed: maphash.MakeSeed(), buckets: make([]*cell, 32), spare: spare}
+}
+
+func (t *keyTable) hash(key string) uint64 { return maphash.String(t.seed, key) }
 
 func (t *keyTable) bucket(hash uint64) **cell { return &t.buckets[hash&uint64(len(t.buckets)-1)] }
 
 // find returns a key's cell, or nil. It changes nothing.
-func (t *keyTable) find(key string) (*cell, uint64) {
-	hash := maphash.String(t.seed, key)
+func (t *keyTable) find(key string, hash uint64) *cell {
 	k := *t.bucket(hash)
 	for k != nil && (k.hash != hash || k.key != key) {
 		k = k.next
 	}
-	return k, hash
+	return k
 }
 
 // get returns a key's cell, and makes one if need be.
 func (t *keyTable) get(key string) *cell {
-	k, hash := t.find(key)
-	if k != nil {
-		return k
+	hash := t.hash(key)
+	k := t.find(key, hash)
+	if k == nil {
+		k = t.spare.take(key, hash)
+		t.add(k)
 	}
+	return k
+}
+
+// add takes the cell of a key that has none.
+func (t *keyTable) add(k *cell) {
 	t.count++
 	if t.count > len(t.buckets) {
 		t.grow()
 	}
-	k = t.spare
-	if k != nil {
-		t.spare, t.spares = k.next, t.spares-1
-	} else {
-		k = new(cell)
-	}
-	k.key, k.hash = key, hash
+	k.linked = true
 	t.link(k)
 	t.loosen(k)
-	return k
 }
 
 func (t *keyTable) link(k *cell) {
@@ -111,10 +111,14 @@ func (t *keyTable) loosen(k *cell) {
 
 func (t *keyTable) read(k *cell) []byte {
 	if !k.loaded {
-		k.final, k.loaded = t.base.Get(k.key), true
-		t.loosen(k)
+		t.keepLoaded(k, t.base.Get(k.key))
 	}
 	return k.final
+}
+
+func (t *keyTable) keepLoaded(k *cell, final []byte) {
+	k.final, k.loaded = final, true
+	t.loosen(k)
 }
 
 func (t *keyTable) write(k *cell, value []byte) {
@@ -162,7 +166,27 @@ func (t *keyTable) drop(k *cell) {
 		link = &(*link).next
 	}
 	*link, t.count = k.next, t.count-1
-	if t.spares < maxSpare {
-		k.next, t.spare, t.spares = t.spare, k, t.spares+1
+	t.spare.put(k)
+}
+
+// cellPool keeps cells for reuse.
+type cellPool struct {
+	first *cell
+	count int
+}
+
+func (p *cellPool) put(k *cell) {
+	if p.count < maxSpare {
+		k.next, p.first, p.count = p.first, k, p.count+1
 	}
+}
+
+func (p *cellPool) take(key string, hash uint64) *cell {
+	k := p.first
+	if k == nil {
+		return &cell{key: key, hash: hash}
+	}
+	p.first, p.count = k.next, p.count-1
+	k.key, k.hash, k.linked = key, hash, false
+	return k
 }

@@ -66,7 +66,7 @@ type migration struct {
 func (m *migration) active() bool { return len(m.versions) > 0 }
 
 func (m *migration) Code(c *codec.Coder) {
-	codec.Uints(c, &m.versions, wire.MaxUpgrades+1)
+	codec.Uints(c, &m.versions, maxStored)
 	if m.active() {
 		codec.Uint(c, &m.since)
 		codec.Uint(c, &m.step)
@@ -214,7 +214,7 @@ func (c *Chain) runMigration() error {
 			continue
 		}
 		host.prefix, host.visited = step.Prefix, key
-		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Scratch: &c.context}, int(m.step), key)
+		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Scratch: &c.call.context}, int(m.step), key)
 		if err := host.failure(result); err != nil {
 			return fmt.Errorf("%w: %s, step %d%s: %w", ErrMigration, c.migrationGoal(), m.step+1, atKey(key), err)
 		}

@@ -43,6 +43,8 @@ type Config struct {
 	Limits     Limits
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
 	ForgivenUntil wire.Slot
+	// Running, if not nil, is told of each run. No result depends on it.
+	Running *Running
 }
 
 // State is a chain's final state.

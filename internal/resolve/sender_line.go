@@ -43,7 +43,7 @@ func (s *standing) Code(c *codec.Coder) {
 // rehearse gives an item its claims. The run is left in c.call. If it is overspent, the item is refused, and this
 // returns false.
 func (c *Chain) rehearse(it *item) bool {
-	result := c.invoke(it, c.setting(), call{sees: rehearsedState})
+	result := c.invoke(it, terms{setting: c.setting(), sees: rehearsedState})
 	it.dropClaims()
 	it.claimedIn = uint64(c.cfg.App.Version()) + 1
 	switch run := &c.call; {
@@ -80,7 +80,7 @@ func (it *item) countsOn(key string) bool {
 }
 
 func (c *call) usedOnlyCounters() bool {
-	return !c.readTime && countsOnly(c.touches)
+	return !c.result.ReadTime && countsOnly(c.touches)
 }
 
 // waitForSender sets an item aside if it depends on an earlier waiting call of its sender, or refuses it. It reports
@@ -162,15 +162,15 @@ func (c *call) dependency(earlier line) *item {
 		}
 		for i := range other.effect.touches {
 			claim := &other.effect.touches[i]
-			k, _ := c.chain.keys.find(claim.key)
-			if k == nil || k.run != c.chain.counts.Runs {
+			at := c.indexOf(claim.key, c.chain.keys.hash(claim.key))
+			if at < 0 {
 				continue
 			}
-			if mode := c.touches[k.at].mode; mode != claim.mode || mode == Exclusive {
+			if mode := c.touches[at].mode; mode != claim.mode || mode == Exclusive {
 				return other
 			}
-			margins[k.at].spend(&c.touches[k.at], claim)
-			if margins[k.at].exhausted() {
+			margins[at].spend(&c.touches[at], claim)
+			if margins[at].exhausted() {
 				return other
 			}
 		}

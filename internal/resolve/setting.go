@@ -17,7 +17,7 @@ func (c *Chain) setting() setting {
 }
 
 // note takes account of a run in this setting.
-func (s *setting) note(run *call) { s.readTime = s.readTime || run.readTime }
+func (s *setting) note(run *call) { s.readTime = s.readTime || run.result.ReadTime }
 
 // outdated reports whether a holder would take the time, the version or the rules back if it committed after a call
 // that runs now. No such call may pass it, or join it in a group.

@@ -122,7 +122,7 @@ type provisional struct {
 }
 
 func (p provisional) Get(key string) []byte {
-	k, _ := p.chain.keys.find(key)
+	k := p.chain.keys.find(key, p.chain.keys.hash(key))
 	if k == nil {
 		return p.final.Get(key)
 	}

@@ -78,6 +78,7 @@ func (c *Chain) spend(it *item, fuel int) {
 // invoke runs an item's call, and charges for it. What it did to its host is left in c.call. If that is overspent, the run
 // was cut short or never began.
 func (c *Chain) invoke(it *item, in setting, host call) (result app.Result) {
+	c.cfg.Running.Begin(it.id, it.method)
 	c.counts.Runs++
 	own := host.sees == tentativeState || host.sees == rehearsedState
 	host.chain, host.item, host.touches = c, it, c.call.touches[:0]

@@ -49,29 +49,36 @@ type engine interface {
 // Chain is a resolve.Chain under whichever rules are in force. It is not safe for concurrent use.
 type Chain struct {
 	engine
-	cfg resolve.Config
+	cfg     resolve.Config
+	running resolve.Running
+}
+
+func chainOf(e engine, cfg resolve.Config) *Chain {
+	c := &Chain{engine: e}
+	c.Configure(cfg)
+	return c
 }
 
 // New returns a chain at slot 0, under the rules with which it was registered.
 func New(cfg resolve.Config) *Chain {
 	if cfg.App.Rules() <= frozen.LastRules {
-		return &Chain{frozen.New(cfg), cfg}
+		return chainOf(frozen.New(cfg), cfg)
 	}
-	return &Chain{resolve.New(cfg), cfg}
+	return chainOf(resolve.New(cfg), cfg)
 }
 
 // Restore is resolve.Restore for a snapshot of any release.
 func Restore(cfg resolve.Config, slot wire.Slot, snapshot []byte, ids []resolve.IDChunk) (_ *Chain, err error) {
-	c := &Chain{cfg: cfg}
+	var restored engine
 	if frozen.Reads(snapshot) {
-		c.engine, err = frozen.Restore(cfg, slot, snapshot, ids)
+		restored, err = frozen.Restore(cfg, slot, snapshot, ids)
 	} else {
-		c.engine, err = resolve.Restore(cfg, slot, snapshot, ids)
+		restored, err = resolve.Restore(cfg, slot, snapshot, ids)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c, nil
+	return chainOf(restored, cfg), nil
 }
 
 // Frozen reports whether the chain has yet to run a slot under the live rules.
@@ -85,6 +92,7 @@ func (c *Chain) Live() *resolve.Chain {
 
 // Configure sets what is in force from the next Run on.
 func (c *Chain) Configure(cfg resolve.Config) {
+	cfg.Running = &c.running
 	c.cfg = cfg
 	c.engine.Configure(cfg)
 }
@@ -101,8 +109,12 @@ func (c *Chain) Run(final resolve.State, in resolve.Input) (*resolve.Output, err
 		}
 		c.engine = live
 	}
+	defer c.running.End()
 	return c.engine.Run(final, in)
 }
+
+// Running names the latest call of the slot that is running, if any. It may be called on any goroutine.
+func (c *Chain) Running() (id wire.ID, method string, ok bool) { return c.running.Call() }
 
 // Step is Run and then Seal.
 func (c *Chain) Step(final resolve.State, in resolve.Input) (*resolve.Output, error) {
@@ -127,5 +139,5 @@ func (c *Chain) Fork() (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{fork, c.cfg}, nil
+	return chainOf(fork, c.cfg), nil
 }
