@@ -128,7 +128,7 @@ func (c *Chain) Ask(query string, args any) ([]byte, error) {
 	}
 	question := wire.Question{Query: query, Args: c.net.encode(args)}
 	for i, r := range c.replicas {
-		answers[i].value, answers[i].reason = resolve.Query(c.config, r.state, c.net.now, question)
+		answers[i].value, answers[i].reason, _ = resolve.Query(c.config, r.state, c.net.now, question) // a Map cannot fail
 	}
 	c.requireSame("the query "+query, answers[0], answers[1])
 	return answers[0].value, errorOf(answers[0].reason)

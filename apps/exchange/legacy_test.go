@@ -74,7 +74,8 @@ func (c *oldChain) cross(price, size int64) {
 }
 
 func (c *oldChain) limits() (l Limits) {
-	answer, reason := resolve.Query(c.config, c.state, 1, wire.Question{Query: QueryLimits})
+	answer, reason, err := resolve.Query(c.config, c.state, 1, wire.Question{Query: QueryLimits})
+	require.NoError(c.t, err)
 	require.Zero(c.t, reason)
 	require.NoError(c.t, json.Unmarshal(answer, &l))
 	return l

@@ -36,7 +36,7 @@ func (a answerable) FinalState(slot wire.Slot) query.State {
 	view, _ := a.ViewAt(slot)
 	rules := a.rulesAt(slot)
 	return query.State{
-		Rules: rules, State: replica.Reader(view), Size: view, Limit: cmp.Or(rules.StateLimit, a.Summary().DefaultStateLimit),
+		Rules: rules, Store: replica.Reader(view), Size: view, Limit: cmp.Or(rules.StateLimit, a.Summary().DefaultStateLimit),
 	}
 }
 
@@ -51,7 +51,7 @@ func (a answerable) ProvisionalState() query.State {
 		return a.FinalState(a.Ran())
 	}
 	state := a.Chain().Provisional(replica.Reader(a.Replica().State))
-	return query.State{Rules: a.rulesAt(a.Ran()), State: state}
+	return query.State{Rules: a.rulesAt(a.Ran()), Store: state}
 }
 
 func (a answerable) History(source history.Source) func(func(*history.View) error) error {

@@ -71,6 +71,7 @@ type Chain struct {
 
 	counts  Stats
 	failure error
+	guard   Guard       // of the last slot's store; once it has failed, so does every slot
 	giveUp  func() bool // of a fork
 }
 
@@ -123,7 +124,7 @@ func (c *Chain) Begin(root sig.Hash) {
 
 // Step runs one slot on the final state as the last Step left it. It must be called for each slot with a non-empty
 // slice and each that NextStep names, in order. After an error the chain is of no further use.
-func (c *Chain) Step(final State, in Input) (*Output, error) {
+func (c *Chain) Step(final Store, in Input) (*Output, error) {
 	out, err := c.Run(final, in)
 	if err == nil {
 		c.Seal()
@@ -132,7 +133,8 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 }
 
 // Run is Step without its hashing. The output lacks its Tree, Report and Digest until Seal, which must come next.
-func (c *Chain) Run(final State, in Input) (*Output, error) {
+func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
+	defer c.guard.Catch(&err)
 	timer := c.NextTimer()
 	if in.Slot <= c.slot || (timer != 0 && timer < in.Slot) {
 		return nil, fmt.Errorf("cannot step slot %d after slot %d with the next timer in slot %d",
@@ -185,9 +187,11 @@ func (c *Chain) tryReady(until phase) {
 	}
 }
 
-func (c *Chain) begin(final State, in *Input) {
-	c.restack(final)
-	c.slot, c.keys.base, c.trialFuel, c.outcomeBytes = in.Slot, final, 0, 0
+func (c *Chain) begin(final Store, in *Input) {
+	c.guard.store = final
+	c.guard.haltIfFailed()
+	c.restack()
+	c.slot, c.keys.base, c.trialFuel, c.outcomeBytes = in.Slot, &c.guard, 0, 0
 	if len(in.Reports) > 0 || len(in.Batches) > 0 {
 		c.time = max(c.time, in.Time)
 		c.forgetExpired()

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -16,7 +17,7 @@ import (
 var forOneSlot = map[reflect.Type][]string{
 	reflect.TypeFor[Chain](): {
 		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "trialFuel", "outcomeBytes", "spare",
-		"hasher", "slabs", "guesser", "counts", "giveUp", "counterparts",
+		"hasher", "slabs", "guesser", "counts", "giveUp", "guard", "counterparts",
 	},
 	reflect.TypeFor[migration](): {"left"},
 	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "room", "logHash", "narrowed"},
@@ -27,13 +28,14 @@ var forOneSlot = map[reflect.Type][]string{
 
 // CheckRestorable restores a chain from its snapshot, and names the first thing that the two know differently. A
 // difference that no digest shows could make replicas split later.
-func (c *Chain) CheckRestorable(final State) error {
+func (c *Chain) CheckRestorable(final Store) error {
 	restored, err := Restore(c.cfg, c.slot, c.Snapshot(), c.IDs())
 	if err != nil {
 		return err
 	}
-	restored.restack(final)
-	c.restack(final)
+	if err := errors.Join(restored.restackOn(final), c.restackOn(final)); err != nil {
+		return err
+	}
 	if path := differ(reflect.ValueOf(c.comparable()), reflect.ValueOf(restored.comparable())); path != "" {
 		return fmt.Errorf("slot %d: a restored chain differs in %s", c.slot, path)
 	}

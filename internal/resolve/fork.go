@@ -27,7 +27,7 @@ func (c *Chain) Fork() (*Chain, error) {
 
 // Try is Step for a slice that may be forged, and so break what Step assumes of the log. It fails where Step would
 // panic, and also as soon as giveUp, which is asked before each call, says so.
-func (c *Chain) Try(final State, in Input, giveUp func() bool) (_ *Output, err error) {
+func (c *Chain) Try(final Store, in Input, giveUp func() bool) (_ *Output, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("slot %d: %v", in.Slot, cause)

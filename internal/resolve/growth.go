@@ -99,7 +99,7 @@ func pastLimit(limit uint64) wire.Reason {
 		"the call would take the chain's state past its limit of %d bytes, which its owner can raise", limit)}
 }
 
-// Bounded is a State that knows its size and limit. A zero limit bounds nothing.
+// Bounded is a Store that knows its size and limit. A zero limit bounds nothing.
 type Bounded interface{ Usage() wire.StateUsage }
 
 // boundDryRun fails an encoded app.Tried that has succeeded, if its writes would overfill the state.

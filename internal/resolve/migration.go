@@ -28,27 +28,8 @@ const repairVersion = math.MaxUint32
 // can use a key so long.
 var migrationKey = strings.Repeat("\x00", app.MaxKeyBytes+1)
 
-var (
-	// ErrMigration says that a step of a migration failed. It does so on every replica, so none has got past it.
-	ErrMigration = errors.New("the application's migration failed")
-	errNoListing = errors.New("a migration needs a state that lists its keys")
-)
-
-// Lister is a State whose keys a migration can visit.
-type Lister interface {
-	// Keys returns those with a prefix, in any order.
-	Keys(prefix string) []string
-}
-
-// Keys implements Lister.
-func (m Map) Keys(prefix string) (keys []string) {
-	for key := range m {
-		if strings.HasPrefix(key, prefix) {
-			keys = append(keys, key)
-		}
-	}
-	return keys
-}
+// ErrMigration says that a step of a migration failed. It does so on every replica, so none has got past it.
+var ErrMigration = errors.New("the application's migration failed")
 
 // migration is how far the state has been migrated. It is zero if there is nothing to do.
 type migration struct {
@@ -192,7 +173,7 @@ func (c *Chain) awaitMigration(it *item) {
 }
 
 func (c *Chain) runMigration() error {
-	m, host := &c.migration, &migrationHost{keys: &c.keys, final: c.keys.base, constants: NewOverlay(c.keys.base)}
+	m, host := &c.migration, &migrationHost{keys: &c.keys, final: &c.guard, constants: NewOverlay(c.keys.base)}
 	c.keys.base = host.constants // calls read constants from there, and not from cells
 	for fuel := int64(0); m.active() && fuel < migrationFuel; {
 		version, err := c.migrator()
@@ -205,10 +186,7 @@ func (c *Chain) runMigration() error {
 			continue
 		}
 		step := steps[m.step]
-		key, found, err := m.nextKey(step, host)
-		if err != nil {
-			return err
-		}
+		key, found := m.nextKey(step, host)
 		if !found {
 			m.step, m.after, m.visits, m.left = m.step+1, "", 0, nil
 			continue
@@ -231,30 +209,27 @@ func atKey(key string) string {
 }
 
 // nextKey returns what a step visits next. One without a prefix has one visit, to no key.
-func (m *migration) nextKey(step app.MigrationStep, host *migrationHost) (key string, found bool, _ error) {
+func (m *migration) nextKey(step app.MigrationStep, host *migrationHost) (key string, found bool) {
 	if step.Prefix == "" {
-		return "", m.visits == 0, nil
+		return "", m.visits == 0
 	}
 	if m.left == nil {
-		keys, err := host.list(step.Prefix)
-		if err != nil {
-			return "", false, err
-		}
+		keys := host.list(step.Prefix)
 		m.left = new(keyHeap(slices.DeleteFunc(keys, func(key string) bool { return key <= m.after })))
 		heap.Init(m.left)
 	}
 	for m.left.Len() > 0 {
 		if key := heap.Pop(m.left).(string); key > m.after && host.Get(key) != nil {
-			return key, true, nil
+			return key, true
 		}
 	}
-	return "", false, nil
+	return "", false
 }
 
 // migrationHost is the app.Host of a slot's steps. Nothing is ever undone, since a failure ends the chain.
 type migrationHost struct {
 	keys      *keyTable
-	final     State
+	final     *Guard
 	constants *Overlay
 
 	prefix, visited string // of the running visit
@@ -262,18 +237,14 @@ type migrationHost struct {
 }
 
 // list may name a key twice, or one that has no value any more.
-func (h *migrationHost) list(prefix string) ([]string, error) {
-	lister, ok := h.final.(Lister)
-	if !ok {
-		return nil, errNoListing
-	}
-	keys := lister.Keys(prefix)
+func (h *migrationHost) list(prefix string) []string {
+	keys := h.final.Keys(prefix)
 	for _, k := range h.keys.written {
 		if strings.HasPrefix(k.key, prefix) {
 			keys = append(keys, k.key)
 		}
 	}
-	return keys, nil
+	return keys
 }
 
 // Get implements app.Host.

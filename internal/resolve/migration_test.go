@@ -80,7 +80,8 @@ func (l *lone) finishMigration() {
 }
 
 func (l *lone) ask(query, args string) (string, wire.Reason) {
-	answer, reason := resolve.Query(l.config, l.replica.state, 0, wire.Question{Query: query, Args: []byte(args)})
+	answer, reason, err := resolve.Query(l.config, l.replica.state, 0, wire.Question{Query: query, Args: []byte(args)})
+	require.NoError(l.t, err)
 	return string(answer), reason
 }
 

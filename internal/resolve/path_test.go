@@ -119,10 +119,10 @@ func (p *path) postVerdicts(slot wire.Slot, plan *traffic.Plan, h *wire.Header) 
 	}
 }
 
-// Get implements resolve.State.
-func (p *path) Get(key string) []byte {
+// Read implements resolve.Store.
+func (p *path) Read(key string) ([]byte, error) {
 	p.key = append(p.key[:0], key...)
-	return p.state.Get(p.key)
+	return p.state.Get(p.key), nil
 }
 
 // Prefetch implements resolve.Prefetcher.

@@ -7,14 +7,11 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Prefetcher is a State that can be told of keys that may soon be read. It must not keep them. No result depends on it.
-type Prefetcher interface{ Prefetch(keys [][]byte) }
-
 // prefetchEntries is how many calls are guessed for at once.
 const prefetchEntries = idset.MaxPrefetch
 
 // prefetch has the processor wait for the memory of several entries at once, and not for each in turn.
-func (c *Chain) prefetch(final State, entries []Entry, lanes []idset.Lane) {
+func (c *Chain) prefetch(final Store, entries []Entry, lanes []idset.Lane) {
 	if len(entries) < 2 {
 		return
 	}
@@ -42,7 +39,7 @@ func (g *guesser) learn(it *item, touches []touch) {
 	}
 }
 
-func (g *guesser) prefetch(final State, entries []Entry) {
+func (g *guesser) prefetch(final Store, entries []Entry) {
 	p, ok := final.(Prefetcher)
 	if !ok || g.prefix == "" {
 		return

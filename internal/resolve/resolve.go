@@ -47,12 +47,6 @@ type Config struct {
 	Running *Running
 }
 
-// State is a chain's final state.
-type State interface {
-	// Get returns a key's value, or nil. The bytes must not change until the Step or Query returns, and are not kept.
-	Get(key string) []byte
-}
-
 // Write is a change to final state. A nil Value deletes the key. Nobody may change the bytes.
 type Write struct {
 	Key   string

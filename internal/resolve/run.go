@@ -48,6 +48,7 @@ func (c *Chain) invoke(it *item, t terms) app.Result {
 	decoded := it.call
 	it.call = nil // a run may change its arguments
 	c.call.run(c, c.keys.base, it, decoded, t)
+	c.guard.haltIfFailed()
 	c.absorb(&c.call)
 	return c.call.result
 }

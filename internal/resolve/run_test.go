@@ -91,6 +91,6 @@ func TestAMachineNeedNotBeAnApplication(t *testing.T) {
 	l.restore()
 	l.yes(second)
 	l.yes(first)
-	answer, _ := resolve.Query(l.config, l.replica.state, 0, wire.Question{Query: "k"})
+	answer, _, _ := resolve.Query(l.config, l.replica.state, 0, wire.Question{Query: "k"})
 	require.Equal(t, "213", string(answer))
 }

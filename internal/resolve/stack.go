@@ -138,9 +138,9 @@ func (c *Chain) slideUnder(e *effect) {
 }
 
 // restack completes Restore, which does not see final state.
-func (c *Chain) restack(final State) {
+func (c *Chain) restack() {
 	if c.uncovered {
-		c.uncovered, c.keys.base = false, final
+		c.uncovered, c.keys.base = false, &c.guard
 		for _, it := range c.stack {
 			c.cover(it)
 		}

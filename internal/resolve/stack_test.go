@@ -11,8 +11,9 @@ import (
 
 func TestCallsOnADecidingLegAreProvisionalAndRunAgainAfterAMissedReport(t *testing.T) {
 	s := newStory(t)
-	count := func(state resolve.State, key string) string {
-		value, reason := resolve.Query(s.chains[1].config, state, 0, wire.Question{Query: "count", Args: []byte(key)})
+	count := func(state resolve.Store, key string) string {
+		value, reason, err := resolve.Query(s.chains[1].config, state, 0, wire.Question{Query: "count", Args: []byte(key)})
+		require.NoError(t, err)
 		require.Zero(t, reason)
 		return string(value)
 	}
@@ -79,7 +80,9 @@ func TestTheStackSeesATransactionThatWentUnderIt(t *testing.T) {
 	s.cutOff = 0
 	s.tx(2, add(0, 2))
 	s.run(1)
-	require.Equal(t, []byte{7: firstCount + 3}, s.first().Provisional(s.first().state).Get(keyName(0)))
+	value, err := s.first().Provisional(s.first().state).Read(keyName(0))
+	require.NoError(t, err)
+	require.Equal(t, []byte{7: firstCount + 3}, value)
 }
 
 func TestAStackedTransactionPassesNoHolder(t *testing.T) {

@@ -51,23 +51,6 @@ func (o *Overlay) Change(key string, delta int64) *app.Error {
 	return err
 }
 
-// Map is a State in memory.
-type Map map[string][]byte
-
-// Get implements State.
-func (m Map) Get(key string) []byte { return m[key] }
-
-// Apply makes the writes.
-func (m Map) Apply(writes []Write) {
-	for _, w := range writes {
-		if w.Value == nil {
-			delete(m, w.Key)
-		} else {
-			m[w.Key] = w.Value
-		}
-	}
-}
-
 // Genesis builds a chain's first state.
 func Genesis(application app.Machine, chain wire.ChainID, data []byte) ([]Write, error) {
 	state := NewOverlay(Map(nil))
@@ -77,10 +60,13 @@ func Genesis(application app.Machine, chain wire.ChainID, data []byte) ([]Write,
 	return state.writes, nil
 }
 
-// Query answers a question from a final or provisional state, whose chain's time is now. It touches no Chain.
-func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wire.Reason) {
+// Query answers a question from a final or provisional state, whose chain's time is now. It touches no Chain. Its only
+// error is ErrUnreadable.
+func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _ wire.Reason, err error) {
+	state := NewGuard(store)
+	defer state.Catch(&err)
 	if migrating := migrationRefusal(cfg, state, q.Query); migrating != nil {
-		return nil, reasonOf(migrating)
+		return nil, reasonOf(migrating), nil
 	}
 	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
 	run := NewOverlay(state)
@@ -88,11 +74,11 @@ func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wir
 	if q.Query == app.TryQuery && result.Err == nil {
 		if cfg.Suspended {
 			result.Value = failDryRun(result.Value, string(refusal.ChainSuspended), "the admins have suspended the chain")
-		} else if bounded, ok := state.(Bounded); ok {
+		} else if bounded, ok := store.(Bounded); ok {
 			result.Value = boundDryRun(result.Value, run, bounded.Usage())
 		}
 	}
-	return result.Value, reasonOf(result.Err)
+	return result.Value, reasonOf(result.Err), nil
 }
 
 // failDryRun fails an encoded app.Tried, unless it has failed by itself.
@@ -108,9 +94,13 @@ func failDryRun(result []byte, code, detail string) []byte {
 
 // Provisional is final state as it would be if all that has run were to commit, but for the legs whose effects are not
 // known yet: those in groups, and those that use an unknown amount. It is valid until the next Step.
-func (c *Chain) Provisional(final State) State {
-	c.restack(final)
-	return provisional{c, final}
+func (c *Chain) Provisional(final Store) Store { return provisional{c, final, c.restackOn(final)} }
+
+func (c *Chain) restackOn(final Store) (err error) {
+	defer c.guard.Catch(&err)
+	c.guard.store = final
+	c.restack()
+	return nil
 }
 
 // Unresolved reports whether any entry is without an outcome. If none is, provisional state is final state.
@@ -118,19 +108,23 @@ func (c *Chain) Unresolved() bool { return len(c.items) > 0 }
 
 type provisional struct {
 	chain *Chain
-	final State
+	final Store
+	err   error // of restackOn
 }
 
-func (p provisional) Get(key string) []byte {
+func (p provisional) Read(key string) ([]byte, error) {
+	if p.err != nil {
+		return nil, p.err
+	}
 	k := p.chain.keys.find(key, p.chain.keys.hash(key))
-	if k == nil {
-		return p.final.Get(key)
+	if k != nil && k.changers > 0 {
+		return k.afterHolders(k.top), nil
 	}
-	value := k.top
-	if k.changers == 0 {
-		value = p.final.Get(key)
+	value, err := p.final.Read(key)
+	if k == nil || err != nil {
+		return value, err
 	}
-	return k.afterHolders(value)
+	return k.afterHolders(value), nil
 }
 
 // afterHolders is what a key's value becomes if all its holders commit, but for those in groups.

@@ -87,6 +87,7 @@ type chain struct {
 	stopped       error
 	lastRun       map[wire.ID]wildResult // the setting of each provisional result
 	announced     []resolve.Provisional
+	beforeStep    func(resolve.Input) // or nil
 }
 
 func (c *chain) restore(slot wire.Slot) error {
@@ -139,6 +140,9 @@ func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
 }
 
 func (c *chain) step(in resolve.Input) (*wire.Report, error) {
+	if c.beforeStep != nil {
+		c.beforeStep(in)
+	}
 	ahead, aheadErr := c.stepFork(in)
 	out, err := c.dense.step(in)
 	if err != nil {

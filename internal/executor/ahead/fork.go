@@ -86,7 +86,7 @@ func (r *Runner) step(in resolve.Input, by time.Time) (out *resolve.Output, err 
 
 // overlay is the replica's state with the writes of later slots on top.
 type overlay struct {
-	base   resolve.State
+	base   resolve.Store
 	values map[string]written
 	slots  []slotWrites // oldest first
 	bytes  int
@@ -103,12 +103,12 @@ type slotWrites struct {
 	writes []resolve.Write
 }
 
-// Get implements resolve.State.
-func (o *overlay) Get(key string) []byte {
+// Read implements resolve.Store.
+func (o *overlay) Read(key string) ([]byte, error) {
 	if w, ok := o.values[key]; ok {
-		return w.value
+		return w.value, nil
 	}
-	return o.base.Get(key)
+	return o.base.Read(key)
 }
 
 // Prefetch implements resolve.Prefetcher.

@@ -71,7 +71,7 @@ type Replica interface {
 // State is what a query runs on.
 type State struct {
 	Rules resolve.Config // without an application if the program lacks it
-	resolve.State
+	resolve.Store
 	Size  interface{ Size() (keys, bytes int) } // nil for provisional state
 	Limit uint64                                // on that
 }

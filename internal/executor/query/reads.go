@@ -290,6 +290,10 @@ func (s *reads) release(r *round) {
 
 // endRound charges for the queries that ran, answers them, and puts the others back.
 func (s *reads) endRound(r *round) {
+	if r.err != nil {
+		s.Stop(r.err)
+		return
+	}
 	if r.cutOff.Load() {
 		s.overdue[r.culprit]--
 		s.overdueGauge.Dec()

@@ -64,26 +64,27 @@ type round struct {
 	// The Work sets these.
 	ran  int
 	cost time.Duration
+	err  error // of the store
 
-	mu      sync.Mutex // an event can wait for it for one Get
+	mu      sync.Mutex // an event can wait for it for one Read
 	running *query
 	watched *query // running, at the last call of stop
 	stopped bool
 	cutOff  atomic.Bool
 }
 
-// Get implements resolve.State for the running query.
-func (r *round) Get(key string) []byte {
+// Read implements resolve.Store for the running query.
+func (r *round) Read(key string) ([]byte, error) {
 	if r.kind == holding { // a view needs no protection, and may have to wait for a slot's writes
 		r.mu.Lock()
 		defer r.mu.Unlock()
 	}
 	if r.cutOff.Load() {
-		return nil
+		return nil, nil
 	}
-	value := r.running.state.Get(key)
+	value, err := r.running.state.Read(key)
 	r.running.cost += time.Duration(app.FuelPerAccess+len(key)+len(value)) * fuelCost
-	return value
+	return value, err
 }
 
 // Usage implements resolve.Bounded for the running query.
@@ -120,13 +121,13 @@ func (r *round) next() *query {
 
 // run is the Work. Reads of one slot often repeat a question, and then share its answer.
 func (r *round) run() {
-	for q := r.next(); q != nil; q = r.next() {
+	for q := r.next(); q != nil && r.err == nil; q = r.next() {
 		if reading := &q.Reading; q.Status == wire.ReadServed {
 			reading.Question = q.asked.Question.Digest()
 			if same := r.earlier(reading); same != nil {
 				*reading = *same
 			} else {
-				reading.Result, reading.Reason = resolve.Query(q.state.Rules, r, reading.Time, q.asked.Question)
+				reading.Result, reading.Reason, r.err = resolve.Query(q.state.Rules, r, reading.Time, q.asked.Question)
 			}
 			q.cost += queryCost + time.Duration(len(q.asked.Question.Args)+len(reading.Result))*byteCost
 		}

@@ -36,7 +36,7 @@ func (h *genesisHost) Change(key string, delta int64) *app.Error {
 func (h *genesisHost) flush(least int) {
 	if len(h.Writes()) >= least {
 		h.table.Apply(changesOf(h.Writes()))
-		h.Overlay = resolve.NewOverlay(Reader(h.table))
+		h.Overlay = resolve.NewOverlay(&reader{source: h.table})
 	}
 }
 

@@ -128,12 +128,15 @@ func changesOf(writes []resolve.Write) state.Changes {
 }
 
 // Reader shows a state, a view or a table to resolve. It is for one goroutine.
-func Reader(source interface{ Get(key []byte) []byte }) resolve.State { return &reader{source: source} }
+func Reader(source interface{ Get(key []byte) []byte }) resolve.Store { return &reader{source: source} }
 
 type reader struct {
 	source interface{ Get(key []byte) []byte }
 	key    []byte
 }
+
+// Read implements resolve.Store. Memory cannot fail.
+func (f *reader) Read(key string) ([]byte, error) { return f.Get(key), nil }
 
 func (f *reader) Get(key string) []byte {
 	f.key = append(f.key[:0], key...)
@@ -141,13 +144,13 @@ func (f *reader) Get(key string) []byte {
 }
 
 // Keys implements resolve.Lister for a State. It reads all of that.
-func (f *reader) Keys(prefix string) (keys []string) {
+func (f *reader) Keys(prefix string) (keys []string, _ error) {
 	for key := range f.source.(*state.State).Table().All() {
 		if len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
 			keys = append(keys, string(key))
 		}
 	}
-	return keys
+	return keys, nil
 }
 
 // Prefetch implements resolve.Prefetcher.

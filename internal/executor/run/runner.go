@@ -236,9 +236,12 @@ func (s *Slot) run(on *replica.Replica, in resolve.Input, bytes int) (err error)
 
 // stepped moves the run cursor over a slot, unless running it gave an error.
 func (r *Runner) stepped(slot wire.Slot, s *Slot, err error) error {
-	if errors.Is(err, resolve.ErrMigration) {
+	switch {
+	case errors.Is(err, resolve.ErrUnreadable):
+		return err
+	case errors.Is(err, resolve.ErrMigration):
 		return fmt.Errorf("%w; %s", err, migrationAdvice)
-	} else if err != nil {
+	case err != nil:
 		return fmt.Errorf("%w; %s", err, replica.DivergedAdvice)
 	}
 	if err := r.moveTo(slot); err != nil {

@@ -102,7 +102,9 @@ func (c *Chain) Begin(root sig.Hash) {
 }
 
 // Run runs a slot. The output lacks its Tree, Report and Digest until Seal, which must come next.
-func (c *Chain) Run(final resolve.State, in resolve.Input) (*resolve.Output, error) {
+func (c *Chain) Run(store resolve.Store, in resolve.Input) (_ *resolve.Output, err error) {
+	final := resolve.NewGuard(store)
+	defer final.Catch(&err)
 	timer := c.NextTimer()
 	if in.Slot <= c.slot || (timer != 0 && timer < in.Slot) {
 		return nil, fmt.Errorf("cannot step slot %d after slot %d with the next timer in slot %d",

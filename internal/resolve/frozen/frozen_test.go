@@ -35,7 +35,7 @@ func selectors(t *testing.T, dir string) (all []string) {
 
 func TestOldSlotsRunNoLiveRule(t *testing.T) {
 	allowed := strings.Fields(`Config Input Batch Entry Output Write Provisional Copy IDChunk Stats Inheritance
-		State Lister Overlay NewOverlay ErrDiverged ErrUnrepeatable ErrMigration Limit Limits LimitCount
+		Store NewGuard State Overlay NewOverlay ErrDiverged ErrUnrepeatable ErrMigration Limit Limits LimitCount
 		OpenLegs LegsPerCounterpart OverdueLegs RefusedLegs WaitingCalls CallsPerSender CallsPerKey LegsPerKey LegsPerGroup TrialFuel
 		ProvisionalCalls BacklogBytes VerdictsPerReport HeavyCalls OutcomeBytes LargeCallBytes`)
 	for _, selector := range selectors(t, ".") {

@@ -237,7 +237,7 @@ type migrationHost struct {
 
 // list may name a key twice, or one that has no value any more.
 func (h *migrationHost) list(prefix string) ([]string, error) {
-	lister, ok := h.final.(resolve.Lister)
+	lister, ok := h.final.(interface{ Keys(prefix string) []string })
 	if !ok {
 		return nil, errNoListing
 	}

@@ -23,7 +23,7 @@ type engine interface {
 	Begin(root sig.Hash)
 	SetStateSize(keys, bytes int)
 	Configure(resolve.Config)
-	Run(resolve.State, resolve.Input) (*resolve.Output, error)
+	Run(resolve.Store, resolve.Input) (*resolve.Output, error)
 	Seal()
 	NextTimer() wire.Slot
 
@@ -98,7 +98,7 @@ func (c *Chain) Configure(cfg resolve.Config) {
 }
 
 // Run is that of resolve.Chain. It hands the chain over if the slot is its first under the live rules.
-func (c *Chain) Run(final resolve.State, in resolve.Input) (*resolve.Output, error) {
+func (c *Chain) Run(final resolve.Store, in resolve.Input) (*resolve.Output, error) {
 	switch old := c.cfg.App.Rules() <= frozen.LastRules; {
 	case old && !c.Frozen():
 		return nil, fmt.Errorf("the rules cannot go back to version %d", c.cfg.App.Rules())
@@ -117,7 +117,7 @@ func (c *Chain) Run(final resolve.State, in resolve.Input) (*resolve.Output, err
 func (c *Chain) Running() (id wire.ID, method string, ok bool) { return c.running.Call() }
 
 // Step is Run and then Seal.
-func (c *Chain) Step(final resolve.State, in resolve.Input) (*resolve.Output, error) {
+func (c *Chain) Step(final resolve.Store, in resolve.Input) (*resolve.Output, error) {
 	out, err := c.Run(final, in)
 	if err == nil {
 		c.Seal()
@@ -126,7 +126,7 @@ func (c *Chain) Step(final resolve.State, in resolve.Input) (*resolve.Output, er
 }
 
 // Provisional is that of resolve.Chain. A replay has no use for one, so a chain that is Frozen shows its final state.
-func (c *Chain) Provisional(final resolve.State) resolve.State {
+func (c *Chain) Provisional(final resolve.Store) resolve.Store {
 	if c.Frozen() {
 		return final
 	}
