@@ -18,6 +18,7 @@ import (
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
@@ -25,7 +26,7 @@ import (
 // path takes one chain's sections through all that an executor does with them, but for checking their signatures.
 type path struct {
 	tb      testing.TB
-	network wire.Network
+	network *wire.Network
 	config  resolve.Config
 	source  *traffic.Generator
 	planned uint64
@@ -62,6 +63,9 @@ func newPath(tb testing.TB, source *traffic.Generator, id wire.ChainID) *path {
 		},
 	}
 	p.chain, p.spent = resolve.New(p.config), map[string]time.Duration{}
+	shape := sim.SmallShape
+	shape.Chains = len(source.Chains())
+	p.network = sim.NewNetwork(shape)
 	dir := tb.TempDir()
 	p.series, err = checkpoint.New(vfs.Default, dir+"/chain", sig.Hash{}, history.Mark{})
 	require.NoError(tb, err)
@@ -134,7 +138,7 @@ func (p *path) check(section []byte) []resolve.Entry {
 	entries := make([]resolve.Entry, len(decoded))
 	for i := range decoded {
 		e := &decoded[i]
-		if err := e.Check(&p.network, p.config.Chain); err != nil {
+		if err := e.Check(p.network, p.config.Chain); err != nil {
 			p.tb.Fatal(err)
 		}
 		entries[i] = resolve.Entry{ID: e.Header.ID(), Entry: e, Call: p.config.App.DecodeCallWithin(e.Leg.Method, e.Leg.Args, math.MaxInt)}

@@ -9,8 +9,8 @@ import (
 // A call may pass an earlier one of its sender only if neither depends on the other. How that is kept goes by where
 // the earlier call stands:
 //
-//	it waits                                its claims hold the later call back (sender.go)
-//	it stands aside                         its forecast does (park.go)
+//	it waits                                its claims hold the later call back (sender_line.go)
+//	it stands aside                         its forecast does (forecast.go)
 //	it holds keys                           the later call may neither pass its holds nor share a contested key with it
 //	it is stacked                           the later call is stacked on it
 //	it has said no                          it never runs again
