@@ -102,6 +102,11 @@ export class Caller {
     );
   }
 
+  /** A transport of the program's makes a call for each submission, and those arrive in any order. */
+  get keepsLines(): boolean {
+    return !this.options.transport;
+  }
+
   /** Asks gateways until one gives an answer. The chain picks the first, together with the sender of a submission. */
   async call<T>(
     chain: string | number | undefined,
@@ -129,9 +134,7 @@ export class Caller {
         gateways,
         attempt: ask,
         submission,
-        // A transport of the program's makes a call for each, and those arrive in any order.
-        join:
-          submission && !this.options.transport ? (member: Member) => this.#lines.join(submission, member) : undefined,
+        join: submission && this.keepsLines ? (member: Member) => this.#lines.join(submission, member) : undefined,
         traffic,
         following,
         bytes,

@@ -5,6 +5,7 @@ import type { Key } from "./crypto.js";
 import { Endings } from "./endings.js";
 import { checkingInput, fromAttempt, HarborlineError, must, neverSent, Unsent, unverified } from "./errors.js";
 import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
+import { newLane, nextPosition } from "./lane.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
 import type {
@@ -41,6 +42,8 @@ type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outco
 export class Client {
   readonly #caller: Caller;
   readonly #endings: Endings;
+  /** The last that it has given out. All signers share its lane, so it needs no memory for each. */
+  #position = newLane();
   /** Settles once the last submission has its signatures, so that none overtakes another. */
   #signed: Promise<unknown> = Promise.resolve();
 
@@ -285,11 +288,29 @@ export class Client {
     submission.calls++;
     try {
       if (!this.network.find(lastRegistered)) await this.refresh(options); // another client may have built it
-      const answer = await this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
+      const answer = await this.#inOrder(submission, () =>
+        this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes }),
+      );
       if (answer === "expired") throw expired();
       return answer;
     } finally {
       submission.calls--;
+    }
+  }
+
+  /** Gives a submission its position. The function must put it in its lines before it first waits. */
+  async #inOrder<T>(submission: Submission, send: () => Promise<T>): Promise<T> {
+    const { keepsLines } = this.#caller;
+    this.#position = nextPosition(this.#position);
+    submission.beginSending(keepsLines ? this.#position : undefined);
+    if (keepsLines) submission.giveLanesBack();
+    try {
+      return await send();
+    } catch (error) {
+      if (error instanceof HarborlineError && (error.declined || error.refused)) submission.sendings--;
+      throw error;
+    } finally {
+      submission.giveLanesBack();
     }
   }
 

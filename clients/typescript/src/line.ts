@@ -1,6 +1,9 @@
+// Chains enforce a sender's order, by the signed positions of lane.ts. Lines only keep honest traffic from being overtaken,
+// so a mistake here costs an abort.
+//
 // A gateway saves one signer's submissions on a chain in the order in which its stream brings them. So the client keeps
 // those that are not yet saved in a line, and gives a gateway none of them before the earlier ones. One that a gateway has
-// refused goes again only if no later one can have passed it.
+// refused is not sent again behind a later one: it would only abort, and use up its id.
 
 import type { HarborlineError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
@@ -17,7 +20,7 @@ export interface Member {
   openAt(): Gateway[];
   /** Says that the one before it has moved. */
   nudge(): void;
-  /** Ends it with a refusal, since it could now be saved only after a later one. */
+  /** Takes it out of its lines, since it could now be saved only after a later one. */
   giveWay(refusal: HarborlineError): void;
 }
 
@@ -103,14 +106,6 @@ export class Turn {
     return this.spots.some(({ line, number }) => line.lastExposed > number);
   }
 
-  /**
-   * A later request is saved that need not name the refusal's chain. Short of that, one that may be ordered has most likely
-   * been saved before the later one.
-   */
-  isSurelyPassed({ chain }: HarborlineError): boolean {
-    return !!chain && this.spots.some(({ line, number }) => line.lastSaved > number && line.chain !== chain);
-  }
-
   /** A later request is open at a gateway that does not have this one. */
   get mayBePassed(): boolean {
     return this.spots.some(({ line: { lastOpen }, member, number }) =>
@@ -135,7 +130,7 @@ export class Turn {
     return !full;
   }
 
-  /** Ends the requests just before this one that wait because of a chain which this one does not name. */
+  /** Removes the requests just before this one that wait because of a chain which this one does not name. */
   clearWay(): void {
     for (const spot of this.spots) {
       const isObstacle = ({ chain, refusal }: Line) =>

@@ -3,7 +3,7 @@
 
 import type { BriefCalls } from "./brief.js";
 import type { Life } from "./carrier.js";
-import { fromAttempt, HarborlineError, Unsent } from "./errors.js";
+import { fromAttempt, HarborlineError } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { borrowed, turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
@@ -196,7 +196,12 @@ class Pursuit<T> implements Member {
     });
   }
 
+  /** One that may be ordered already is owed its outcome. Any other ends with its refusal. */
   giveWay(refusal: HarborlineError): void {
+    if (this.#exposed) {
+      this.#turn?.leave();
+      return;
+    }
     this.#fail(copyOf(refusal, "; it was not sent again, since a later submission of its signer has gone ahead"));
   }
 
@@ -204,8 +209,8 @@ class Pursuit<T> implements Member {
   #hasTurn(now: number): boolean {
     const turn = this.#turn;
     if (!turn) return true;
-    const setback = this.#setback;
-    if (setback && (this.#exposed || this.#open.length > 0 ? turn.isSurelyPassed(setback) : turn.isPassed)) {
+    const setback = this.#exposed || this.#open.length > 0 ? undefined : this.#setback;
+    if (setback && turn.isPassed) {
       this.giveWay(setback);
       return false;
     }
@@ -424,8 +429,7 @@ class Pursuit<T> implements Member {
     gateway.blame(error);
     if (!isFinal(error)) {
       this.#turn?.noteRefusal(error);
-      // What may be ordered is given up only on a gateway's word, and never for a broken connection.
-      if (!this.#exposed || (error.declined && !(error instanceof Unsent))) this.#setback = error;
+      this.#setback = error;
     }
     const { gateways, submission, following = false } = this.plan;
     const retryForMs = this.#retryForMs(performance.now());

@@ -7,6 +7,7 @@ import type { Key } from "./crypto.js";
 import { checkingInput, HarborlineError } from "./errors.js";
 import { isRepeatable, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
+import { idleLanes, noPosition, type Position } from "./lane.js";
 import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
 import { type Binary, ethereumSignature, kindOf, type PasskeyAssertion, passkeySignature } from "./signers.js";
@@ -85,17 +86,24 @@ export class Submission {
   copies = 0;
   /** @internal The calls that are sending it now. */
   calls = 0;
+  /** @internal The calls that are sending it or have done so, but for those that were turned away. */
+  sendings = 0;
   #encoded: Uint8Array;
   /** Its byte strings are parts of #encoded, so a signature is written to both at once. */
   #body: wire.Body;
-  /** The keys that have agreed, but whose signatures nobody has needed yet. Sending has them made on another thread. */
+  readonly #keys: Key[] = [];
+  /** Those whose signatures nobody has needed yet. Sending has them made on another thread. */
   #owing: Key[] = [];
+  /** The program has seen its bytes with all their signatures, so they must not change. */
+  #isTaken = false;
+  /** Its keys' lanes are to go back to idleLanes. */
+  #hasBorrowed = false;
 
   private constructor(
     private readonly network: Network,
     encoded: Uint8Array,
   ) {
-    checkSize("the submission", encoded.length, wire.maxSubmissionBytes);
+    checkSize("the submission", wire.countedBytes(encoded), wire.maxSubmissionBytes);
     this.#encoded = encoded;
     this.#body = decode(wire.submission, encoded);
     checkHeader(network, this.#body.header);
@@ -120,7 +128,7 @@ export class Submission {
   /** Reads what toBytes returned, for instance to co-sign it. */
   static parse(network: Network, data: Uint8Array): Submission {
     return checkingInput(() => {
-      checkSize("the submission", data.length, wire.maxSubmissionBytes);
+      checkSize("the submission", wire.countedBytes(data), wire.maxSubmissionBytes);
       const submission = new Submission(network, new Uint8Array(data));
       const { header, legs } = submission.#body;
       if (legs.length !== header.legs.length) throw new Error("the legs differ from their digests in the header");
@@ -131,13 +139,50 @@ export class Submission {
   }
 
   toBytes(): Uint8Array {
+    this.#isTaken = this.unsigned.length === 0;
+    // If others have the id, all should come to the same bytes.
+    if (this.#isTaken && this.copies === 0 && this.sendings === 0) this.#moveTo(undefined);
     this.copies++;
     return this.encoded.slice();
   }
 
+  /**
+   * @internal Begins a sending, at a position or else in borrowed lanes. The bytes stay as they are if the program has seen
+   * them, or if another call may have had them ordered.
+   */
+  beginSending(at: Position | undefined): void {
+    if (++this.sendings === 1 && !this.#isTaken) this.#moveTo(at);
+  }
+
+  /** @internal Lets later submissions follow this one. */
+  giveLanesBack(): void {
+    for (const { account } of this.#hasBorrowed ? this.#keys : [])
+      idleLanes.giveBack(account, this.#positionOf(account));
+    this.#hasBorrowed = false;
+  }
+
+  /** One that is not valid yet gets no position, since its signer's next would overtake it. */
+  #moveTo(at: Position | undefined): void {
+    if (this.#keys.length === 0) return;
+    if (this.header.notBefore > timeOf(nowMs(this.network))) at = noPosition;
+    const positions = new Map(this.#keys.map(({ account }) => [account, at ?? idleLanes.borrow(account)]));
+    this.#recode(this.#body.legs.map((leg) => ({ ...leg, ...positions.get(leg.signer) })));
+    [this.#owing, this.#hasBorrowed] = [[...this.#keys], !at];
+  }
+
+  #positionOf(account: string): Position {
+    const { lane, number } = this.#body.legs.find(({ signer }) => signer === account) ?? noPosition;
+    return { lane: lane ?? 0n, number: number ?? 0 };
+  }
+
+  #digestFor({ account }: Key): string {
+    const { lane, number } = this.#positionOf(account);
+    return wire.inLane(this.id, lane, number);
+  }
+
   /** @internal It is not to be changed. */
   get encoded(): Uint8Array {
-    for (const key of this.#owing.splice(0)) this.#setSignature(key.account, key.sign(this.id));
+    for (const key of this.#owing.splice(0)) this.#setSignature(key.account, key.sign(this.#digestFor(key)));
     return this.#encoded;
   }
 
@@ -159,7 +204,9 @@ export class Submission {
   /** @internal Makes the signatures that are owed, away from this thread. */
   async finishSigning(): Promise<void> {
     for (const key of [...this.#owing]) {
-      const signature = await key.signAsync(this.id);
+      const encoded = this.#encoded;
+      const signature = await key.signAsync(this.#digestFor(key));
+      if (encoded !== this.#encoded) return; // it has another position by now
       if (this.#owing.includes(key)) this.#setSignature(key.account, signature);
       this.#owing = this.#owing.filter((other) => other !== key);
     }
@@ -277,13 +324,18 @@ export class Submission {
   /** Takes legs that differ only in what the id does not cover. */
   #recode(legs: wire.Leg[]): void {
     const encoded = encode(wire.submission, { header: this.header, legs });
-    checkSize("the submission", encoded.length, wire.maxSubmissionBytes);
+    checkSize("the submission", wire.countedBytes(encoded), wire.maxSubmissionBytes);
     [this.#encoded, this.#body] = [encoded, decode(wire.submission, encoded)];
   }
 
   #sign(keys: Key[]): boolean {
     const signers = keys.filter((key) => this.#body.legs.some((leg) => leg.signer === key.account));
-    this.#owing.push(...signers);
+    for (const key of signers) {
+      if (this.#keys.some(({ account }) => account === key.account)) continue;
+      this.#keys.push(key);
+      this.#owing.push(key);
+      this.#isTaken = false;
+    }
     return signers.length > 0;
   }
 

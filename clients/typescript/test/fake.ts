@@ -17,7 +17,7 @@ const executors = [generate(3), generate(3), generate(3)];
 const nothing = new Uint8Array();
 
 export const genesis = stringifyJson({
-  version: 3,
+  version: 4,
   name: "fake",
   params: {
     ...{ deadline_slots: 20, report_age_slots: 8, patience_slots: 2, heartbeat_slots: 1, batch_life_slots: 50 },

@@ -6,7 +6,9 @@ import { test, type TestContext } from "node:test";
 import { platform } from "#platform";
 
 import { decode } from "../src/codec.js";
+import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, type HarborlineError, Key, Network, Submission } from "../src/index.js";
+import { signedBy } from "../src/legs.js";
 import * as frames from "../src/stream/frames.js";
 import * as wire from "../src/wire.js";
 import { replyWith } from "./bridge.js";
@@ -27,11 +29,25 @@ interface Gateway {
 
 const [alice, bob] = [Key.fromSeed("01".repeat(32)), Key.fromSeed("02".repeat(32))];
 
-/** Sends without waiting, and keeps the order in which the gateways first save. Of two, chain 2 has the first and chain 3 the second. */
+/** Sends without waiting, and keeps the order in which calls are saved that no chain would abort as overtaken. Of two, chain 2 has the first and chain 3 the second. */
 function sender(t: TestContext, ...gateways: Gateway[]) {
   const within = simulateTime(t);
   const [sent, saved, ends] = [[] as Submission[], new Set<string>(), [] as Promise<unknown>[]];
   const [errors, received] = [new Map<string, HarborlineError>(), gateways.map(() => 0)];
+  const [marks, overtaken, hoard] = [new Map<string, number>(), new Set<string>(), [] as Uint8Array[]];
+  /** Puts a submission in the log, unless its id is there, and reports whether it runs. */
+  const place = (submission: Uint8Array) => {
+    const { header, legs } = decode(wire.submission, submission);
+    const id = wire.header.digest(header);
+    if (saved.has(id) || overtaken.has(id)) return saved.has(id);
+    legs.forEach(({ signer, lane = 0n, number = 0 }, i) => {
+      const key = `${header.legs[i]?.chain} ${signer} ${lane}`;
+      if ((marks.get(key) ?? 0) > number) overtaken.add(id);
+      else marks.set(key, number);
+    });
+    if (!overtaken.has(id)) saved.add(id);
+    return saved.has(id);
+  };
   const connect: typeof platform.connect = (url, _protocols, events) => {
     const index = Number(/gateway-(\d)/.exec(url)?.[1]);
     const gateway = gateways[index] ?? assert.fail();
@@ -42,8 +58,9 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
         received[index] = (received[index] ?? 0) + 1;
         const { header } = decode(wire.submission, submission);
         const code = gateway.treat?.(header.legs.map(({ chain }) => chain));
+        hoard.push(submission);
         if (!code) {
-          saved.add(wire.header.digest(header));
+          place(submission);
           reply.saved.push({ place: fake.place, tags: [tag] });
         } else if (code !== "swallow") {
           const refusal = {
@@ -76,9 +93,13 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     gateways: gateways.map((_, i) => `http://gateway-${i}.test`),
   });
 
-  const send = (chains: number[], key = alice) => {
-    const submission = client.build({ legs: chains.map((id) => ({ chain: `chain-${id}`, method: "pay" })) }, key);
-    assert.ok(submission.encoded); // signed now, since other threads do not keep the simulated time
+  // Other threads do not keep the simulated time.
+  for (const key of [alice, bob])
+    t.mock.method(key, "signAsync", (digest: string) => Promise.resolve(key.sign(digest)));
+
+  const send = (chains: number[], key = alice) =>
+    sendBuilt(client.build({ legs: chains.map((id) => ({ chain: `chain-${id}`, method: "pay" })) }, key));
+  const sendBuilt = (submission: Submission) => {
     const end = client.save(submission).catch((error: unknown) => errors.set(submission.id, error as HarborlineError));
     sent.push(submission);
     ends.push(end);
@@ -99,10 +120,14 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
   };
   const allInOrder = async (withinMs?: number) => {
     assert.equal(await disorder(withinMs), undefined);
-    assert.deepEqual([...errors.values()], []);
+    assert.deepEqual([...errors.values(), ...overtaken], []);
   };
   return {
     send,
+    sendBuilt,
+    place,
+    hoard,
+    overtaken,
     disorder,
     allInOrder,
     within,
@@ -243,6 +268,7 @@ for (let seed = 1; seed <= 16; seed++) {
       s.send([chain + 1, ((chain + 1 + random(2)) % 3) + 1].slice(0, 1 + random(2)));
     }
     assert.equal(await s.disorder(), undefined);
+    assert.equal(s.overtaken.size, 0);
     for (const [id, { message }] of s.errors) {
       assert.match(message, /gone ahead/);
       assert.ok(!s.saved.has(id));
@@ -252,23 +278,18 @@ for (let seed = 1; seed <= 16; seed++) {
 
 // The first has no answer from one gateway, which may well have saved it, and the other gateway refuses it alone.
 for (const broken of [false, true]) {
-  test(`known issue: one that is refused after leaving a ${broken ? "broken" : "deaf"} stream is pursued, and loses its place`, async (t) => {
+  test(`one that is refused after leaving a ${broken ? "broken" : "deaf"} stream is pursued, and does not run late`, async (t) => {
     const first: Gateway = { ...swallows };
     let count = 0;
     const at = broken ? 2 : 1;
     const s = sender(t, first, { treat: () => (++count === at ? "sender_overload" : undefined), tripMs: 100 });
     if (broken) s.send([2]); // after a break the first goes alone
-    s.send([2]);
+    const { id } = s.send([2]);
     s.send([2]);
     await s.pass(50);
     if (broken) first.cut?.();
-    const disorder = await s.disorder();
-    assert.equal(s.errors.size, 0);
-    assert.equal(
-      disorder,
-      `number ${at - 1} was saved after ${at}`,
-      "if it is gone, assert the order and mend the README",
-    );
+    assert.equal(await s.disorder(), undefined);
+    assert.deepEqual([s.errors.size, ...s.overtaken], [0, id]);
   });
 }
 
@@ -297,10 +318,11 @@ for (const resent of [false, true]) {
     }
     gateway.treat = undefined;
     assert.equal(await s.disorder(), undefined);
-    assert.deepEqual([s.saved.size, s.errors.size], [20, 40]);
+    // Those that may have been ordered are owed their outcomes.
+    assert.deepEqual([s.saved.size, s.errors.size, s.overtaken.size], resent ? [20, 20, 20] : [20, 40, 0]);
     for (const { code, chain } of s.errors.values()) assert.deepEqual([code, chain], ["chain_lagging", "chain-3"]);
     const open = [...s.errors.values()].filter(({ refused, declined }) => !refused && !declined);
-    assert.equal(open.length, resent ? 20 : 0);
+    assert.equal(open.length, 0);
   });
 }
 
@@ -326,15 +348,15 @@ test("a refused submission follows the one before it, though its own failover ch
 });
 
 // The client cannot tell the first from one that was saved, so it must pursue it.
-test("known issue: a submission whose refusal is lost loses its place", async (t) => {
+test("a submission whose refusal is lost does not run late", async (t) => {
   const gateway: Gateway = { treat: refusingFirst(1, "swallow") };
   const s = sender(t, gateway);
-  s.send([2]);
+  const { id } = s.send([2]);
   s.send([2]);
   await s.pass(50);
   gateway.cut?.();
-  assert.equal(await s.disorder(), "number 0 was saved after 1", "if it is gone, assert the order and mend the README");
-  assert.equal(s.errors.size, 0);
+  assert.equal(await s.disorder(), undefined);
+  assert.deepEqual([s.errors.size, ...s.overtaken], [0, id]);
 });
 
 for (const [name, tripMs, withinMs] of [
@@ -348,3 +370,101 @@ for (const [name, tripMs, withinMs] of [
     await s.allInOrder(withinMs);
   });
 }
+
+const legOf = (key: Key, chain = 2) => ({ chain: `chain-${chain}`, method: "pay", signer: key.account });
+const plainly = () => Submission.build(fake.network, { legs: [legOf(alice)] }, alice);
+const stored = () => {
+  const submission = plainly();
+  submission.toBytes();
+  return submission;
+};
+const waysToSign: Record<string, (number: number) => Submission> = {
+  plainly,
+  "with its bytes stored first": stored,
+  "with a salt and an expiry that falls": (number) => {
+    const expiry = new Date(Date.now() + 60_000 - 10_000 * number);
+    return Submission.build(fake.network, { legs: [legOf(alice)], salt: new Uint8Array(8), expiry }, alice);
+  },
+  "as the last of its signers": () => {
+    const offer = Submission.build(fake.network, { legs: [legOf(bob, 1), legOf(alice)] }, bob);
+    return Submission.parse(fake.network, offer.toBytes()).sign(alice);
+  },
+  "as the first of its signers": () => {
+    const offer = Submission.build(fake.network, { legs: [legOf(bob, 1), legOf(alice)] }, alice);
+    return offer.addSignature(bob.account, bob.sign(Submission.parse(fake.network, offer.toBytes()).id));
+  },
+};
+
+for (const [way, sign] of Object.entries(waysToSign)) {
+  test(`a gateway that reorders cannot run a call late that was signed ${way}`, async (t) => {
+    const gateway: Gateway = { ...swallows };
+    const s = sender(t, gateway);
+    const sent = [0, 1, 2].map((number) => {
+      const submission = sign(number);
+      s.sendBuilt(submission);
+      return submission;
+    });
+    await s.pass(50);
+    assert.deepEqual(
+      s.hoard.map((bytes) => Uint8Array.from(bytes)),
+      sent.map((submission) => submission.toBytes()),
+    );
+    for (const { header, legs } of s.hoard.map((bytes) => decode(wire.submission, bytes))) {
+      assert.ok(legs.every((leg) => signedBy(header, wire.header.digest(header), leg)));
+    }
+    assert.deepEqual(
+      [1, 0, 2].map((at) => s.place(s.hoard[at] ?? assert.fail())),
+      [true, false, true],
+    );
+  });
+}
+
+test("the order is that of sending, and not of building", async (t) => {
+  const s = sender(t, {});
+  for (const submission of [plainly(), stored(), plainly(), stored()].reverse()) s.sendBuilt(submission);
+  await s.allInOrder();
+});
+
+test("bytes that the program has seen are those that are sent, and are not overtaken while it keeps them", async (t) => {
+  const s = sender(t, {});
+  await s.within(s.sendBuilt(stored()).end, 100);
+  const kept = plainly();
+  const bytes = kept.toBytes();
+  for (const later of [stored, plainly, () => kept]) await s.within(s.sendBuilt(later()).end, 100);
+  await s.allInOrder();
+  assert.deepEqual(Uint8Array.from(s.hoard.at(-1) ?? []), bytes);
+});
+
+test("a declined submission can be sent again after later ones, and runs once", async (t) => {
+  const s = sender(t, { treat: refusingFirst(1, "sender_overload"), tripMs: 10 });
+  const declined = plainly();
+  s.sendBuilt(declined);
+  const { id } = s.send([2]);
+  await s.disorder();
+  assert.ok(s.errors.get(declined.id)?.declined);
+  await s.within(s.sendBuilt(declined).end, 100);
+  s.place(s.hoard[0] ?? assert.fail());
+  assert.deepEqual([...s.saved], [id, declined.id]);
+});
+
+test("with a transport of the program's, calls in turn share a lane, and calls at once do not", async () => {
+  const positions: [lane: bigint | undefined, number: number][] = [];
+  const client = fake.dial({
+    async *follow({ submission }) {
+      const { header, legs } = decode(wire.submission, submission);
+      positions.push([legs[0]?.lane, legs[0]?.number ?? 0]);
+      const place = { slot: BigInt(fake.place.slot), batch: fake.place.batch };
+      yield await Promise.resolve({ progress: { id: wire.header.digest(header), stage: Stage.SAVED, place } });
+    },
+  });
+  const key = Key.generate();
+  const save = () => client.save(client.build({ legs: [legOf(key)] }, key));
+  await save();
+  await Promise.all([save(), save()]);
+  const lane = positions[0]?.[0] ?? assert.fail();
+  assert.deepEqual(positions.slice(0, 2), [
+    [lane, 0],
+    [lane, 1],
+  ]);
+  assert.notEqual(positions[2]?.[0], lane);
+});

@@ -160,7 +160,7 @@ test("under the rules of 0.1.0 a section ends at the first header with a start t
     const network = Network.parse(stringifyJson({ ...(vectors.genesis as object), version }));
     const entries = [0, 1, 0].map((start) => {
       const draft = { legs: [{ chain: "chain-1", method: "ping" }], notBefore: new Date(start) };
-      const { header, legs } = decode(wire.submission, Submission.build(network, draft, Key.generate()).toBytes());
+      const { header, legs } = decode(wire.submission, Submission.build(network, draft, Key.generate()).encoded);
       return encode(wire.entry, { header, leg: legs[0] ?? assert.fail() });
     });
     return (
