@@ -1,6 +1,6 @@
 import { randomBytes } from "node:crypto";
 import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { judge, passes, report, tally } from "./checks/judge.js";
@@ -22,7 +22,6 @@ const USAGE = `checker/check [flags]
   --crowd peak        also send the benchmark's peak load, to 40 more chains
   --run-ahead         have executors run proposed blocks, and sign outcomes ahead
   --archive           have the nodes archive their data within seconds
-  --upgrade-from DIR  start on the programs of release 0.1.0 in this folder, and upgrade under load
   --host ADDRESS=CMD  run a share of the nodes at this address, through this command; repeatable
   --topology HOSTS    print this seed's topology for these hosts, separated by commas, and do nothing else
   --genesis FILE      check a network that was made from that topology and runs elsewhere
@@ -39,7 +38,6 @@ const { values: flags } = parseArgs({
     faults: text,
     "run-ahead": { type: "boolean", default: false },
     archive: { type: "boolean", default: false },
-    "upgrade-from": text,
     host: { ...text, multiple: true },
     topology: text,
     genesis: text,
@@ -89,7 +87,6 @@ async function main(): Promise<boolean> {
   }
   const seed = flags.seed ?? randomBytes(6).toString("hex");
   const runAhead = flags["run-ahead"];
-  if (runAhead && flags["upgrade-from"]) throw new Error("release 0.1.0 cannot make a network with --run-ahead");
   const crowd = flags.crowd === undefined ? 0 : flags.crowd === "peak" ? ("peak" as const) : count("crowd", 0, 100_000);
   if (flags.help || flags.topology !== undefined) {
     const hosts = flags.topology?.split(",");
@@ -102,7 +99,6 @@ async function main(): Promise<boolean> {
     archive: flags.archive,
     faults: chosenFaults(),
     hosts: chosenHosts(),
-    release: flags["upgrade-from"] && resolve(flags["upgrade-from"]),
     crowd,
     rounds: count("rounds", 3, 20),
     rate: count("rate", 300, 10_000),

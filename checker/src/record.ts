@@ -4,7 +4,7 @@ import { createReadStream, createWriteStream, type WriteStream } from "node:fs";
 import { createInterface } from "node:readline";
 import { finished } from "node:stream/promises";
 
-export const VERSION = 3;
+export const VERSION = 4;
 
 export type App = "payments" | "points" | "exchange" | "cards" | "guest";
 export interface Chain {
@@ -51,6 +51,8 @@ export interface Sent extends Draft {
   expiry: number;
   /** It was sent after the last fault, through this gateway alone, and nothing stands in its way. */
   probe?: number;
+  /** Names the client library that numbered it. Those of one sender are recorded in the order of sending. */
+  sender?: string;
   /** It was sent beside a chain that misbehaves, and has nothing to do with that. */
   bystander?: boolean;
 }
@@ -71,7 +73,7 @@ export interface Outcome {
   culprit?: string;
   result?: unknown;
   events?: unknown[];
-  /** Only in a history, and not in the slots of release 0.1.0. */
+  /** Only in a history. */
   call?: { signer: string; method: string };
 }
 export interface Stage {
@@ -232,10 +234,8 @@ export interface Fault {
   quota?: number;
   /** By how many bytes the guest's state could grow. */
   room?: number;
-  /** The first slot of version 2: the guest's, or that of the rules. */
+  /** The first slot of the guest's version 2. */
   versionSlot?: number;
-  /** When each seat's process of release 0.1.0 had ended. */
-  endedAt?: Record<string, number>;
   /** What the manual says of the operator's commands, and whether it was so. */
   claims?: Record<string, boolean>;
   start: number;

@@ -71,6 +71,8 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   ],
   aborts_reach_every_chain: [(r) => history(r, "exchange").outcomes.pop()],
   aborts_have_their_cause: [
+    (r) => (outcome(r, "payments", "passed").place.slot = 9),
+    (r) => (outcome(r, "payments", "overdrawn").cause = "overtaken"),
     (r) => (outcome(r, "payments", "unheld").culprit = "payments"),
     (r) => (outcome(r, "payments", "overdrawn").culprit = "exchange"),
     (r) => (outcome(r, "payments", "overdrawn").cause = "conflict"),
@@ -147,6 +149,7 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) => r.trial.push({ ...must(r.sent.find(({ id }) => id === "unheld")), slot: 5, codes: ["", ""] }),
     (r) => r.trial.push({ ...must(r.sent.find(({ id }) => id === "stored")), slot: 48, codes: ["migrating"] }),
   ],
+  overtaken_calls_never_run: [(r) => (outcome(r, "payments", "passed").cause = "committed")],
   senders_keep_their_order: [(r) => (outcome(r, "guest", "shrunk").place.slot = 49)],
   provisional_reads_are_labelled: [(r) => (answer(r, 2).label = "LABEL_FINAL")],
   final_reads_are_of_one_slot: [
@@ -203,7 +206,6 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) => (outcome(r, "payments", "traded").slot += 100),
     (r) => (attempt(r, "traded").error = { code: "chain_lagging", message: "", chain: "guest" }),
   ],
-  upgrade_keeps_what_was_told: [(r) => history(r, "payments", "late").outcomes.shift()],
   faults_took_hold: [(r) => (must(r.fault[0]).evidence.died = false)],
 };
 
@@ -340,15 +342,6 @@ test("an early conflict for an upgrade needs one of its chain while it was open,
   assert.equal(conflict("unfilled", "exchange", upgrade, placed("unheld", 31), migratedIn(31)), "VIOLATED");
 });
 
-test("the old rules have no early conflict, and the switch from them is no upgrade of an application", () => {
-  const { missedReport, furtherKey, upgrade } = DETAILS;
-  const switchedIn = (slot: number) => (r: Recording) => (faultNamed(r, "upgrade").versionSlot = slot);
-  assert.equal(conflict("unfilled", "payments", missedReport, noRecentReport, switchedIn(45)), "VIOLATED");
-  assert.equal(conflict("unfilled", "exchange", furtherKey, placed("unheld", 31), switchedIn(45)), "VIOLATED");
-  assert.equal(conflict("unfilled", "exchange", furtherKey, placed("unheld", 31), switchedIn(31)), "holds");
-  assert.equal(conflict("unfilled", "exchange", upgrade, placed("unheld", 31), switchedIn(31)), "VIOLATED");
-});
-
 test("only a transaction may overtake its sender's bundle, and only on a contended chain", () => {
   const status = (contended: boolean, legs: number) => {
     const record = structuredClone(soundRecord());
@@ -364,33 +357,28 @@ test("only a transaction may overtake its sender's bundle, and only on a contend
   assert.equal(status(false, 1), "VIOLATED");
 });
 
-test("an error of release 0.1.0 is allowed only of a gateway that still runs it", () => {
-  const status = (gateway: number, start: number) => {
+test("the guest may say that it migrates only from its second version until it has answered again", () => {
+  const status = (from: number, answered: number) => {
     const record = soundRecord();
-    faultNamed(record, "upgrade").endedAt = { "gateway:0": 11.2, "gateway:1": 11.8 };
-    const code = "abort_inferred";
-    const error = { code, status: "failed_precondition", message: code, retryAfter: false, detailAgrees: true };
-    record.attempt.push({ id: "stranded", gateway, start, stages: [], error });
-    return statusOf(record, "errors_are_as_documented");
-  };
-  assert.equal(status(1, 11.5), "holds");
-  assert.equal(status(0, 11.5), "VIOLATED");
-});
-
-test("an exchange may say that it migrates only from the switch of the rules until it has answered again", () => {
-  const status = (switched: number, answered: number) => {
-    const record = soundRecord();
-    faultNamed(record, "upgrade").versionSlot = switched;
-    for (const [read, slot] of [answered, 260].entries()) {
-      for (const part of [answer(record, read), ...answer(record, read).readings]) part.slot = slot;
+    migratedIn(from)(record);
+    const queries = [{ chain: "guest", name: "balance", args: { account: "ann" } }];
+    for (const [slot, said] of [
+      [answered, { result: { balance: 0 } }],
+      [260, { code: "migrating" }],
+    ] as const) {
+      const readings = [{ chain: "guest", slot, time: slot, root: "b", ...said }];
+      record.read.push({
+        gateway: 0,
+        start: slot,
+        queries,
+        want: {},
+        answer: { label: "LABEL_FINAL", slot, readings },
+      });
     }
-    for (const read of record.read) read.queries.shift();
-    for (const read of record.read) read.answer?.readings.shift();
-    Object.assign(must(answer(record, 1).readings[0]), { code: "migrating", result: undefined });
     return statusOf(record, "final_reads_show_resolved_state");
   };
   assert.equal(status(30, 25), "holds");
-  assert.equal(status(261, 25), "VIOLATED", "before the switch");
+  assert.equal(status(261, 25), "VIOLATED", "before that version");
   assert.equal(status(250, 250), "VIOLATED", "a second time");
 });
 

@@ -68,6 +68,7 @@ const drafts = {
   stored: put(1),
   overfull: put(2),
   shrunk: put(1, 59_999),
+  passed: pay(3),
   paid: pay(30),
   overdrawn: pay(5000),
   traded: trade(1020),
@@ -119,6 +120,7 @@ const endings = [
     ...leg,
     events: leg.chain === "payments" ? [valued, swept("send", 2)] : [swept("receive", 1)],
   })),
+  ending("passed", 29, 29, "overtaken", { culprit: "payments" }),
   ending("unfilled", 30, 32, "failed", { code: "not_filled", culprit: "exchange" }),
   ending("unheld", 40, 41, "no_hold", { culprit: "exchange" }),
   ending("deposited", 42, 44, "committed").map(ofBen(false)),
@@ -212,9 +214,7 @@ export function soundRecord(): Recording {
     { slot: 300, more: false, ids: ["paid"] },
   ];
   const record: Recording = {
-    setup: [
-      { version: VERSION, seed: "", local: true, asked: ["guest", "run-ahead", "upgrade", ...ALL_FAULTS], ...genesis },
-    ],
+    setup: [{ version: VERSION, seed: "", local: true, asked: ["guest", "run-ahead", ...ALL_FAULTS], ...genesis }],
     sent: Object.entries(drafts).map(([id, draft]) => ({
       ...draft,
       id,
@@ -222,6 +222,7 @@ export function soundRecord(): Recording {
       size: 100,
       expiry: 5,
       ...(id === "paid" && { probe: 0 }),
+      ...(["passed", "paid"].includes(id) && { sender: "go-1" }),
       ...(id === "traded" && { bystander: true }),
     })),
     attempt: [
@@ -264,7 +265,6 @@ export function soundRecord(): Recording {
       fault("progress", 8, 15),
       { ...fault("nothing", 1, 15), chains: ["payments"], quota: 200 },
       { ...fault("dead chains", 8, 450), chains: ["exchange"], startSlot: 50 },
-      { ...fault("nothing", 11, 12), name: "upgrade", versionSlot: 5 },
       { ...fault("nothing", 40, 60), name: "migration", versionSlot: 49, claims: { refused: true } },
       { ...fault("nothing", 40, 60), name: "growth", claims: { commits: true } },
       { ...fault("nothing", 40, 60), name: "state-limit", room: 100_000 },

@@ -8,14 +8,17 @@ import (
 	"errors"
 	"log"
 	"os"
+	"sync"
 	"time"
 
 	"harborline.example/harborline/client"
 )
 
-// request is a submission to send, or else queries to ask.
+// request is a submission to send, a series of them to sign and send, or else queries to ask.
 type request struct {
 	Submission []byte
+	Series     [][]byte
+	Secret     client.Seed
 	Queries    []client.Query
 	TimeoutMs  int
 }
@@ -49,6 +52,33 @@ func submit(ctx context.Context, c *client.Client, signed []byte) (object, error
 	return object{"ending": object{"id": s.ID(), "as": "committed", "slot": outcome.Slot, "results": results}}, nil
 }
 
+// sendSeries sends each without waiting for the last, and returns their signed bytes once they or the context have ended.
+func sendSeries(ctx context.Context, c *client.Client, series [][]byte, key *client.Key) (object, error) {
+	var open sync.WaitGroup
+	var sent [][]byte
+	for _, unsigned := range series {
+		s, err := client.ParseSubmission(c.Network(), unsigned)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.Sign(key); err != nil {
+			return nil, err
+		}
+		open.Add(1)
+		if c.Send(s, client.Watch{Final: func(*client.Outcome, error) { open.Done() }}) != nil {
+			open.Done()
+		}
+		sent = append(sent, s.Bytes())
+	}
+	ctx, ended := context.WithCancel(ctx)
+	go func() {
+		open.Wait()
+		ended()
+	}()
+	<-ctx.Done()
+	return object{"sent": sent}, nil
+}
+
 func read(ctx context.Context, c *client.Client, queries []client.Query) (object, error) {
 	snapshot, err := c.Read(ctx, client.ReadOptions{}, queries...)
 	if err != nil {
@@ -67,9 +97,12 @@ func answer(c *client.Client, r request) object {
 	defer cancel()
 	var content object
 	var err error
-	if r.Submission != nil {
+	switch {
+	case r.Submission != nil:
 		content, err = submit(ctx, c, r.Submission)
-	} else {
+	case r.Series != nil:
+		content, err = sendSeries(ctx, c, r.Series, client.NewKey(r.Secret))
+	default:
 		content, err = read(ctx, c, r.Queries)
 	}
 	if err == nil {

@@ -1,7 +1,6 @@
 // What the longer scenarios promise.
 import type { Entries } from "../model/guest.js";
 import type { Fault } from "../record.js";
-import { must } from "../util.js";
 import { type Check, committed, type Evidence } from "./evidence.js";
 
 /** For the bytes that keys count, and for what the usual load adds meanwhile. */
@@ -80,28 +79,6 @@ export const changeChecks = {
       );
       const refusedForIt = attempts.some(({ error }) => error?.chain === "guest");
       if (outcomes.length > 0 || refusedForIt) expect(prompt && !refusedForIt, id, outcomes, attempts.at(-1));
-    }
-  },
-
-  /** A case is a submission that the old release saved. */
-  upgrade_keeps_what_was_told(evidence, expect) {
-    for (const { start } of named(evidence, "upgrade")) {
-      const late = new Set(
-        evidence.record.span
-          .filter(({ observer }) => observer === "late")
-          .flatMap(({ outcomes }) => outcomes.map((outcome) => `${outcome.id} ${outcome.chain} ${committed(outcome)}`)),
-      );
-      for (const { id, chains, stages } of evidence.stories) {
-        const told = stages.filter(({ at, stage }) => at < start && stage !== "expired");
-        if (told.length === 0) continue;
-        const final = told.find(({ stage }) => stage === "final");
-        const endings = final ? [must(final.cause) === "committed"] : [true, false];
-        expect(
-          endings.some((as) => chains.every((chain) => late.has(`${id} ${chain} ${as}`))),
-          id,
-          told,
-        );
-      }
     }
   },
 } satisfies Record<string, Check>;

@@ -42,7 +42,7 @@ export function needsNoWait(evidence: Evidence, story: Story, outcome: Outcome):
   const { culprit = "", detail, place, slot } = outcome;
   const legOf = (id: string) => evidence.story(id)?.legs.find(({ chain }) => chain === culprit);
   const own = legOf(story.id);
-  if (!own || slot < evidence.upgraded.slot) return false; // the old rules have none
+  if (!own) return false;
   const others = (evidence.histories.get(culprit)?.outcomes ?? []).filter(({ id }) => id !== story.id);
   const later = others
     .filter((other) => comparePlaces(other.place, place) >= 0 && other.place.slot <= slot)

@@ -30,14 +30,12 @@ export class Evidence {
   /** Each chain's outcomes in its own order, as the live observer saw them, and the last slot that it saw. */
   readonly histories: Map<string, { outcomes: Outcome[]; until: number }>;
   readonly stories: Story[];
-  /** When the last node had left release 0.1.0, and the first slot of the new rules. Zeros if it never ran that. */
-  readonly upgraded: { at: number; slot: number };
+  /** By their sender: those that one client library sent for one signer, in the order of sending. */
+  readonly series: Map<string, Story[]>;
   readonly #byId: Map<string, Story>;
 
   constructor(readonly record: Recording) {
     this.setup = must(record.setup[0]);
-    const upgrade = record.fault.find(({ name }) => name === "upgrade");
-    this.upgraded = { at: upgrade?.end ?? 0, slot: upgrade?.versionSlot ?? 0 };
     this.histories = new Map(
       this.setup.chains.map(({ name }) => {
         const spans = record.span.filter(({ observer, chain }) => observer === "live" && chain === name);
@@ -58,16 +56,15 @@ export class Evidence {
         outcomes: outcomes.get(sent.id) ?? [],
       };
     });
+    this.series = groupBy(
+      this.stories.filter(({ sender }) => sender),
+      ({ sender }) => String(sender),
+    );
     this.#byId = new Map(this.stories.map((story) => [story.id, story]));
   }
 
   get outcomes(): Outcome[] {
     return [...this.histories.values()].flatMap(({ outcomes }) => outcomes);
-  }
-
-  /** Whether a call is of release 0.1.0's time: it began before its gateway's old process had ended. */
-  beforeUpgrade({ gateway, start }: { gateway: number; start: number }): boolean {
-    return start < (this.record.fault.find(({ name }) => name === "upgrade")?.endedAt?.[`gateway:${gateway}`] ?? 0);
   }
 
   get bundles(): Story[] {

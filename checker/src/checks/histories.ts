@@ -3,7 +3,8 @@ import { isDeepStrictEqual } from "node:util";
 import { onlyCounts } from "../model/bank.js";
 import { groupBy, must } from "../util.js";
 import { needsNoWait } from "./conflicts.js";
-import { type Check, committed } from "./evidence.js";
+import { type Check, committed, comparePlaces } from "./evidence.js";
+import { sentAfter } from "./order.js";
 
 /** Room for a gateway to prove an abort, and for a user to ask again. */
 const ANSWER_SLOTS = 150;
@@ -45,7 +46,7 @@ export const historyChecks = {
   },
 
   histories_name_each_call(evidence, expect) {
-    for (const outcome of evidence.outcomes.filter(({ slot }) => slot >= evidence.upgraded.slot)) {
+    for (const outcome of evidence.outcomes) {
       const leg = evidence.story(outcome.id)?.legs.find(({ chain }) => chain === outcome.chain);
       expect(outcome.call?.signer === leg?.signer && outcome.call?.method === leg?.method, outcome.id, outcome, leg);
     }
@@ -124,6 +125,7 @@ export const historyChecks = {
           no_hold: chains.length > 1 && contended.includes(culprit) && culprit !== decider && holdsAKey,
           conflict:
             slot - place.slot >= setup.patience || (cause === "conflict" && needsNoWait(evidence, story, outcome)),
+          overtaken: sentAfter(evidence, story).some((later) => comparePlaces(later.place, place) <= 0),
           timeout: slot - place.slot >= setup.deadline,
         };
         expect(chains.includes(culprit) && fits[cause] === true, id, outcome, { chains, decider });

@@ -44,11 +44,11 @@ const NEEDS: Partial<Record<string, string[]>> = {
   new_storage_group_takes_over: ["growth"],
   state_keeps_its_limit: ["state-limit"],
   neighbours_are_spared: ["neighbour"],
-  upgrade_keeps_what_was_told: ["upgrade"],
 } satisfies Partial<Record<keyof typeof checks, string[]>>;
 /** From outside, the user is asked to bring these about. */
 const LOCAL_NEEDS: typeof NEEDS = {
   dead_chain_aborts_its_bundles: ["dead-chains"],
+  refused_is_never_ordered: ["dead-chains", "quota", "sequencers", "storage"],
   shedding_spares_other_chains: ["dead-chains", "quota"],
 };
 const EXAMPLES = 3;

@@ -1,8 +1,8 @@
-// A sender's calls on one chain, against their order in the log. From "Waiting" in docs/concepts.md.
+// A sender's calls on one chain, against their order of sending and that in the log. From docs/concepts.md.
 import { balance, readsItsBalance } from "../model/bank.js";
 import type { Leg, Outcome } from "../record.js";
 import { must } from "../util.js";
-import { type Check, committed, comparePlaces } from "./evidence.js";
+import { type Check, committed, comparePlaces, type Evidence, type Story } from "./evidence.js";
 import { replay } from "./replay.js";
 
 /** The model's keys that are exclusive by the manual: a card, a table's turns, a position, the guest's entries. */
@@ -15,7 +15,22 @@ function usesOf(leg: Leg, changed: string[]): [string, Use][] {
   return readsItsBalance(leg) ? [...uses, [balance(leg.signer), "reads"]] : uses;
 }
 
+/** The outcomes of the calls that a story's client sent after it. They all have one signer, and share a chain. */
+export function sentAfter({ series }: Evidence, story: Story): Outcome[] {
+  const all = series.get(story.sender ?? "") ?? [];
+  return all.slice(all.indexOf(story) + 1).flatMap(({ outcomes }) => outcomes);
+}
+
 export const orderChecks = {
+  /** A case is a call that reached the log after one that was sent later. */
+  overtaken_calls_never_run(evidence, expect) {
+    for (const story of [...evidence.series.values()].flat()) {
+      const [own] = story.outcomes;
+      const later = own && sentAfter(evidence, story).find(({ place }) => comparePlaces(place, own.place) < 0);
+      if (later) expect(!story.outcomes.some(committed), must(story.sender), { own, later });
+    }
+  },
+
   /** A case is a commit, and a key on which it depends on an earlier commit of its signer. */
   senders_keep_their_order(evidence, expect) {
     replay(evidence, ({ name, contended }, model) => {
@@ -23,7 +38,7 @@ export const orderChecks = {
       const last = new Map<string, Outcome>();
       return {
         before(outcome) {
-          if (!committed(outcome) || outcome.place.slot < evidence.upgraded.slot) return;
+          if (!committed(outcome)) return;
           const story = must(evidence.story(outcome.id));
           const leg = must(story.legs.find(({ chain }) => chain === name));
           const kind = story.legs.length > 1 ? "bundle" : "transaction";

@@ -25,9 +25,7 @@ export const readChecks = {
 
   /** A quiet chain must keep up with the others. */
   reads_see_their_slots_time(evidence, expect) {
-    const readings = answered(evidence).flatMap(({ want, answer, start }) =>
-      want.provisional || start <= evidence.upgraded.at ? [] : answer.readings,
-    );
+    const readings = answered(evidence).flatMap(({ want, answer }) => (want.provisional ? [] : answer.readings));
     for (const [i, reading] of readings.sort((a, b) => a.slot - b.slot).entries()) {
       const before = readings[i - 1] ?? reading;
       const follows = reading.slot === before.slot ? reading.time === before.time : reading.time >= before.time;

@@ -18,9 +18,6 @@ const ERRORS = new Map(
   }),
 );
 
-/** What the manual of release 0.1.0 lists besides. Only a gateway that still runs it may say that. */
-const OLD_ERRORS = new Map([...ERRORS, ["abort_inferred", { status: "failed_precondition", retry: false }]]);
-
 export const refusalChecks = {
   refused_is_never_ordered({ stories }, expect) {
     for (const { id, attempts, stages, outcomes } of stories) {
@@ -39,10 +36,9 @@ export const refusalChecks = {
 
   errors_are_as_documented(evidence, expect) {
     const { attempt, read, fetch, lookup } = evidence.record;
-    for (const call of [...attempt, ...read, ...fetch, ...lookup]) {
-      const { error } = call;
+    for (const { error } of [...attempt, ...read, ...fetch, ...lookup]) {
       if (error?.status === undefined) continue;
-      const documented = (evidence.beforeUpgrade(call) ? OLD_ERRORS : ERRORS).get(error.code ?? "");
+      const documented = ERRORS.get(error.code ?? "");
       const asDocumented = documented?.status === error.status && documented.retry === error.retryAfter;
       expect(
         asDocumented && error.detailAgrees === true && error.message.startsWith(error.code ?? ""),

@@ -46,10 +46,7 @@ function serialRun(
       if (!story || !chosen(outcome, story.legs.length, model)) return;
       const { code, result, events } = model.run(story);
       const said = committed(outcome) ? ["", resultOf(outcome.result), outcome.events ?? []] : [outcome.code, {}, []];
-      // Under the rules of release 0.1.0 these calls emitted nothing, also if their bundle committed after the switch.
-      const { slot: switched } = evidence.upgraded;
-      const silent = outcome.slot < switched || (outcome.place.slot < switched && !outcome.events);
-      const modelled = [code, resultOf(result), silent ? [] : events];
+      const modelled = [code, resultOf(result), events];
       expect(isDeepStrictEqual(said, modelled), outcome.id, outcome, { modelled }, story.legs);
     },
   }));
@@ -189,14 +186,11 @@ export const replayChecks = {
   },
 } satisfies Record<string, Check>;
 
-/**
- * The guest migrates from the slot of its second version, and an exchange from that in which its network leaves
- * release 0.1.0. Each does so once, and that is over when it has answered a query.
- */
-function mayMigrate({ setup, record, upgraded }: Evidence, name: string, slot: number): boolean {
+/** The guest migrates from the slot of its second version. It does so once, and that is over when it has answered a query. */
+function mayMigrate({ setup, record }: Evidence, name: string, slot: number): boolean {
   const app = setup.chains.find((chain) => chain.name === name)?.app;
   const second = record.fault.find((fault) => fault.name === "migration" && fault.versionSlot)?.versionSlot;
-  const from = (app === "exchange" ? upgraded.slot : app === "guest" && second) || Infinity;
+  const from = (app === "guest" && second) || Infinity;
   const over = record.read.some(
     ({ queries, answer }) =>
       answer?.label === "LABEL_FINAL" &&

@@ -90,11 +90,9 @@ export const submissionChecks = {
     toldTruly(evidence, expect, ({ ahead }) => ahead === true);
   },
 
-  every_chain_has_its_say({ stories, setup, upgraded }, expect) {
+  every_chain_has_its_say({ stories, setup }, expect) {
     for (const { id, chains, stages } of stories) {
-      for (const ending of stages.filter(
-        ({ stage, at }) => (stage === "final" || stage === "expired") && at > upgraded.at,
-      )) {
+      for (const ending of stages.filter(({ stage }) => stage === "final" || stage === "expired")) {
         const { outcomes, absences = 0, byLog = [] } = ending;
         const named = [
           ...outcomes.map(({ chain }) => chain),

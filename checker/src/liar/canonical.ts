@@ -70,6 +70,29 @@ export function expiryOf(submission: Buffer): number {
   return r.number();
 }
 
+/** Where each leg's signature begins, in a submission that only Ed25519 keys sign. */
+export function signaturesIn(submission: Buffer): number[] {
+  const r = new Reader(submission);
+  const skipNumbers = (count: number) => range(count).map(() => r.number());
+  const version = r.number();
+  r.fixed(32);
+  skipNumbers(version >= 2 ? 2 : 1);
+  r.fixed(8);
+  r.list(() => [r.number(), r.fixed(32)]);
+  r.number();
+  r.list(() => [skipNumbers(2), r.bytes()]);
+  if (version >= 3) r.list(() => [r.bytes(), skipNumbers(3)]);
+  return r.list(() => {
+    r.fixed(32);
+    const isLong = submission[r.at] === 127;
+    if (isLong) r.number();
+    range(3).forEach(() => r.bytes());
+    if (isLong) skipNumbers(6); // its lane and number, and four fields that are empty
+    r.fixed(64);
+    return r.at - 64;
+  });
+}
+
 /** One chain's word on a submission. */
 export interface Word {
   attestation: Buffer;

@@ -15,6 +15,7 @@ import type { Signer, Value, Word } from "./canonical.js";
 
 export const LIES = {
   none: "passes everything on",
+  reorder: "passes each submission on after a delay of its own",
   flip: "changes one bit of each answer",
   replay: "gives the answer to an earlier question",
   omit: "leaves a chain's word, a reading or a span out",
@@ -183,6 +184,7 @@ export class Liar {
           const ending = [tag, 0, list(words.map((_, i) => [i, 0])), list(absences.map(bytes)), list(logProofs)];
           return reply(header, { groups, ending });
         };
+        if (lie === "reorder") await sleep(this.session.random.between(0, 300));
         const truth = await this.#submit(gateway, submission);
         const told = await this.#distort(gateway, lie, truth, expiryOf(submission));
         this.#lastEnding = truth;

@@ -132,3 +132,21 @@ export async function visitLiar(session: Session, users: Users, liar: Liar, url:
     return { span };
   });
 }
+
+/** A new client sends some calls of one user without waiting, and its only gateway reorders them. */
+export function sendInOrder(session: Session, users: Users, url: string, turn: number): Promise<void> {
+  const sender = `${turn % 2 === 1 ? "go" : "typescript"}-${turn}`;
+  const [gateway, timeoutMs] = [`${url}/reorder/${sender}`, 2000];
+  return users.sendSeries(sender, async (unsigned, key) => {
+    if (turn % 2 === 0) {
+      const client = new Client(Network.parse(session.genesis), { gateways: [gateway], timeoutMs });
+      await Promise.allSettled(unsigned.map((submission) => client.submit(submission.sign(key))));
+      return unsigned.map((submission) => Buffer.from(submission.toBytes()));
+    }
+    const go = new GoClient(session.genesisFile, gateway);
+    const series = unsigned.map((submission) => Buffer.from(submission.toBytes()).toString("base64"));
+    const { sent } = await go.call<{ sent?: string[] }>({ series, secret: key.exportSeed(), timeoutMs });
+    go.close();
+    return must(sent).map((bytes) => Buffer.from(bytes, "base64"));
+  });
+}

@@ -36,36 +36,6 @@ export class Changes {
     private readonly random: Random,
   ) {}
 
-  /** Kills the nodes of the old release, all at once or one by one, and starts them with this one. */
-  upgrade(): Promise<Fault> {
-    const { session, network, random } = this;
-    const action = random.pick(["at once", "rolling"]);
-    return during(session, { name: "upgrade", action, nodes: [] }, async (evidence, fault) => {
-      const old = random.some(network.nodes.filter(({ running }) => running));
-      evidence["the old release committed work"] = session.lastCommitted > 0;
-      if (action === "at once") await Promise.all(old.map((node) => node.kill()));
-      network.leaveRelease();
-      const endedAt: Record<string, number> = (fault.endedAt = {});
-      for (const node of old) {
-        await node.kill();
-        endedAt[node.seat] = now();
-        node.start();
-        if (action === "rolling") await sleep(150);
-      }
-      for (const node of network.nodes.filter(({ running }) => !running)) node.start();
-      await network.unready();
-      const ready = now();
-      evidence["the new release committed work"] = await eventually(60, () => session.lastCommitted > ready);
-      evidence["the rules have switched"] = await eventually(60, async () => {
-        const client = session.library();
-        const newest = await client.refresh().catch(() => 0);
-        fault.versionSlot = range(newest).find((slot) => slot > 0 && !client.network.isLegacy(slot));
-        return fault.versionSlot !== undefined;
-      });
-      session.legacy = false;
-    });
-  }
-
   /** Replaces every executor of one chain, a seat at a time. */
   succession(): Promise<Fault> {
     const { session, network } = this;

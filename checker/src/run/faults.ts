@@ -64,12 +64,6 @@ export class Faults {
     this.#changes = new Changes(session, network, users, this.#random);
   }
 
-  /** Moves the network from an older release to this one, and reports whether it recovered. */
-  async upgrade(): Promise<boolean> {
-    await sleep(this.#random.between(5000, 10_000));
-    return this.#close(await this.#changes.upgrade());
-  }
-
   async #close(fault: Fault): Promise<boolean> {
     fault.unready = await this.network.unready();
     this.session.recorder.add("fault", fault);

@@ -106,9 +106,7 @@ export function outcomeOf(raw: RawOutcome): Outcome {
 }
 
 export function stageOf({ progress }: RawProgress): Stage {
-  const { id, stage, place, outcomes = [] } = progress;
-  // Release 0.1.0 sent no final header, had other attestations, and told the ending only in the outcomes.
-  const { reason, culprit } = progress.finalHeader ? progress : (outcomes[0] ?? {});
+  const { id, stage, place, reason, culprit, outcomes = [] } = progress;
   const ahead = ({ signedAttestation = "" }) => attestationOf(Buffer.from(signedAttestation, "base64")).ahead;
   return {
     at: now(),
@@ -118,7 +116,7 @@ export function stageOf({ progress }: RawProgress): Stage {
     outcomes: outcomes.map((outcome) => outcomeOf({ ...outcome, id, place })),
     cause: reason?.cause,
     culprit,
-    ahead: (progress.finalHeader !== undefined && outcomes.some(ahead)) || undefined,
+    ahead: outcomes.some(ahead) || undefined,
     ...wordsOf(progress),
   };
 }

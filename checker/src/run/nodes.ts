@@ -20,8 +20,6 @@ const [PORTS, LATER_PORTS] = [700, 340];
 export interface Site {
   /** Each host's address, and the command that runs a program there. They share this machine's files and processes. */
   hosts: Map<string, string[]>;
-  /** The folder with the programs of the release that the network starts on, if that is an older one. */
-  release?: string;
   runAhead: boolean;
   /** Nodes move their data to an archive within seconds. */
   archive: boolean;
@@ -29,13 +27,9 @@ export interface Site {
 export const THIS_HOST: Site["hosts"] = new Map([[HOST, []]]);
 
 /** Runs one command to its end. */
-export function harborline(
-  args: string[],
-  env = {},
-  bin = BIN,
-): Promise<{ exit: number; output: string; errors: string }> {
+export function harborline(args: string[], env = {}): Promise<{ exit: number; output: string; errors: string }> {
   return new Promise((resolve) => {
-    execFile(join(bin, "harborline"), args, { env: { ...process.env, ...env } }, (error, output, errors) => {
+    execFile(join(BIN, "harborline"), args, { env: { ...process.env, ...env } }, (error, output, errors) => {
       resolve({ exit: error ? Number(error.code) || 1 : 0, output, errors });
     });
   });
@@ -77,7 +71,7 @@ export class Node {
     readonly seat: string,
     readonly folder: string,
     readonly host: string,
-    private readonly command: () => string[],
+    private readonly command: string[],
     private readonly onExit: (exit: Exit) => void,
   ) {
     const port = must(/^admin = '.*:(\d+)'/m.exec(readFileSync(join(folder, "node.toml"), "utf8"))?.[1]);
@@ -102,7 +96,7 @@ export class Node {
   start(): void {
     const log = openSync(join(this.folder, "node.log"), "a");
     // A supervised node ends with the checker, however that ends.
-    const [program, ...args] = [...this.command(), "node", "--supervised", this.folder];
+    const [program, ...args] = [...this.command, "node", "--supervised", this.folder];
     const child = spawn(program, args, { stdio: ["pipe", log, log], env: { ...process.env, ...this.env } });
     closeSync(log);
     this.#process = child.on("exit", (code, signal) => {
@@ -149,7 +143,6 @@ export class LocalNetwork {
   readonly genesis: string;
   /** The nodes of the second storage group. The usual faults leave them alone. */
   readonly #added: Node[] = [];
-  #release: string | undefined;
   #nextPort = 0;
 
   constructor(
@@ -158,7 +151,6 @@ export class LocalNetwork {
     private readonly onExit: (exit: Exit) => void,
   ) {
     this.genesis = join(folder, "net", "genesis.json");
-    this.#release = site.release;
   }
 
   async start(seed: string, crowd?: Crowd): Promise<void> {
@@ -190,15 +182,9 @@ export class LocalNetwork {
       }
     }
     for (const node of this.role(`executor:${GUEST.name}`)) node.env = { GUEST_LACKS_VERSION_2: "1" };
-    for (const node of this.nodes) if (!this.#lacksProgram(node)) node.start();
+    for (const node of this.nodes) node.start();
     const unready = await this.unready();
     if (unready.length > 0) throw new Error(`the network did not start: ${unready.join(", ")}`);
-  }
-
-  /** Nodes that start from now on run this release. */
-  leaveRelease(): void {
-    this.#release = undefined;
-    for (const { seat, folder } of this.role("executor")) this.#setArchive(seat, folder);
   }
 
   #setArchive(seat: string, folder: string): void {
@@ -214,14 +200,9 @@ export class LocalNetwork {
   }
 
   #node(seat: string, folder: string, host: string): Node {
-    // The executors of release 0.1.0 had no archive.
-    if (!this.#release || !seat.startsWith("executor")) this.#setArchive(seat, folder);
-    const program = () => (isGuest(seat) ? join(BIN, "checker-guest") : join(this.#release ?? BIN, "harborline"));
-    return new Node(seat, folder, host, () => [...must(this.site.hosts.get(host)), program()], this.onExit);
-  }
-
-  #lacksProgram({ seat }: Node): boolean {
-    return isGuest(seat) && this.#release !== undefined;
+    this.#setArchive(seat, folder);
+    const program = join(BIN, isGuest(seat) ? "checker-guest" : "harborline");
+    return new Node(seat, folder, host, [...must(this.site.hosts.get(host)), program], this.onExit);
   }
 
   /** Takes three ports, of which the first is for a gateway's API. */
@@ -269,7 +250,7 @@ export class LocalNetwork {
 
   /** Waits for every node to be ready, and returns the seats that are not after two minutes. */
   async unready(): Promise<string[]> {
-    let waiting = [...this.nodes, ...this.#added].filter((node) => !this.#lacksProgram(node));
+    let waiting = [...this.nodes, ...this.#added];
     await eventually(120, async () => {
       const ready = await Promise.all(waiting.map((node) => node.answers("readyz")));
       waiting = waiting.filter((_, i) => !ready[i]);
@@ -323,11 +304,7 @@ export class LocalNetwork {
   }
 
   #try(args: string[]): ReturnType<typeof harborline> {
-    return harborline(
-      args,
-      { HARBORLINE_KEYS: join(this.folder, "keys"), HARBORLINE_PASSPHRASE: "throwaway" },
-      this.#release,
-    );
+    return harborline(args, { HARBORLINE_KEYS: join(this.folder, "keys"), HARBORLINE_PASSPHRASE: "throwaway" });
   }
 
   async #run(...args: string[]): Promise<string> {

@@ -55,7 +55,7 @@ export async function askRoots(session: Session, chain: string, fromSlot: number
 export async function askBooks(session: Session): Promise<boolean> {
   const pages: Books["pages"] = [];
   let slot: number | undefined;
-  let queries = session.served.map(({ name }) => ({ chain: name, name: "audit", args: { from: 0 } }));
+  let queries = session.chains.map(({ name }) => ({ chain: name, name: "audit", args: { from: 0 } }));
   while (queries.length > 0) {
     const { answer } = await session.read(queries, slot === undefined ? {} : { exactlySlot: slot });
     if (!answer) return false;

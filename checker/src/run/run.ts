@@ -5,7 +5,7 @@ import { HarborlineError } from "@harborline/client";
 import { now, type Recorder, VERSION } from "../record.js";
 import { eventually, groupBy, inParallel, must, range } from "../util.js";
 import { Liar, type StolenKeys } from "../liar/liar.js";
-import { askHistory, askOldEnding, visitLiar } from "./believers.js";
+import { askHistory, askOldEnding, sendInOrder, visitLiar } from "./believers.js";
 import { Crowd } from "./crowd.js";
 import { Faults, type Kind } from "./faults.js";
 import { type RawProgress, stageOf } from "./gateway.js";
@@ -60,7 +60,6 @@ export async function run(options: Options, recorder: Recorder): Promise<void> {
       network.stolenKeys.bind(network),
       async (session, users) => {
         const faults = new Faults(session, network, users);
-        if (options.release !== undefined && !(await faults.upgrade())) return;
         for (let round = 0; round < options.rounds && (await faults.round(options.faults)); round++);
       },
     );
@@ -81,8 +80,8 @@ async function exercise(
   stolenKeys: StolenKeys,
   faults: (session: Session, users: Users) => Promise<unknown>,
 ): Promise<void> {
-  const { seed, rate, genesis: outside, release, runAhead } = options;
-  const session = new Session(seed, genesis, recorder, release !== undefined);
+  const { seed, rate, genesis: outside, runAhead } = options;
+  const session = new Session(seed, genesis, recorder);
   const { chains, accounts } = session;
   const keys = keysOf(seed);
   const { deadline_slots: deadline, report_age_slots: reportAge, patience_slots: patience } = session.params;
@@ -97,11 +96,7 @@ async function exercise(
     reportAge,
     patience,
     local,
-    asked: [
-      ...(local ? ["guest", ...options.faults] : []),
-      ...(release ? ["upgrade"] : []),
-      ...(runAhead ? ["run-ahead"] : []),
-    ],
+    asked: [...(local ? ["guest", ...options.faults] : []), ...(runAhead ? ["run-ahead"] : [])],
   });
   await requireUnused(session, must(accounts[1]));
 
@@ -118,14 +113,14 @@ async function exercise(
   const users = new Users(session, keys);
   const liar = new Liar(session, stolenKeys);
   const liarUrl = await liar.listen();
-  let visits = 0;
-  // The client library speaks only to this release.
+  let [visits, series] = [0, 0];
   const withLibrary = async (ms: number, use: () => Promise<unknown>) => {
-    while (users.running) await Promise.all([session.legacy ? undefined : use(), sleep(ms)]);
+    while (users.running) await Promise.all([use(), sleep(ms)]);
   };
   const believers = Promise.all([
     withLibrary(250, () => verifyOne(session)),
     withLibrary(400, () => askHistory(session)),
+    withLibrary(1000, () => sendInOrder(session, users, liarUrl, series++)),
     ...range(6).map(() => withLibrary(600, () => visitLiar(session, users, liar, liarUrl, visits++))),
   ]);
   const background = [

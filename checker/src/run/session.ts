@@ -41,8 +41,6 @@ export class Session {
     readonly seed: string,
     readonly genesisFile: string,
     readonly recorder: Recorder,
-    /** Nodes of release 0.1.0 may be running, so only what both releases do alike is asked for. */
-    public legacy: boolean,
   ) {
     const genesis = (this.genesis = readFileSync(genesisFile, "utf8"));
     this.network = Network.parse(genesis);
@@ -60,11 +58,6 @@ export class Session {
 
   has({ name }: Chain): boolean {
     return this.idOf(name) > 0;
-  }
-
-  /** The chains that have executors now. The guest's program is of this release. */
-  get served(): Chain[] {
-    return this.legacy ? CHAINS : this.chains;
   }
 
   anyGateway(): Gateway {

@@ -1,7 +1,7 @@
 // The load: users who submit, resend, send rubbish and read.
-import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { HarborlineError, type Key, Network, Submission } from "@harborline/client";
+import { signaturesIn } from "../liar/canonical.js";
 import type { Attempt, Draft, Sent } from "../record.js";
 import { now } from "../record.js";
 import { must, Random, sha256 } from "../util.js";
@@ -31,12 +31,7 @@ export class Users {
   ) {
     this.#random = new Random(`${session.seed}/load`);
     this.#keys = new Map(keys.map((key) => [key.account, key]));
-    this.workload = new Workload(
-      this.#random,
-      [...this.#keys.keys()],
-      (chain) => session.idOf(chain),
-      () => session.legacy,
-    );
+    this.workload = new Workload(this.#random, [...this.#keys.keys()], (chain) => session.idOf(chain));
     this.#otherNetwork = Network.parse(JSON.stringify({ ...(JSON.parse(session.genesis) as object), name: "other" }));
   }
 
@@ -80,20 +75,32 @@ export class Users {
 
   /** Hands a submission to someone who may or may not pass it on, and then finds out its ending. */
   async sendElsewhere<T>(draft: Draft, lifeMs: number, send: (submission: Submission) => Promise<T>) {
+    const signed = this.#sign(draft, lifeMs, {});
+    const [start, submission] = [now(), Submission.parse(this.session.network, signed.bytes)];
+    const content = await this.#start(send(submission));
+    this.#findEnding(draft, signed, start);
+    return { id: signed.id, content };
+  }
+
+  /** Has a client library sign and send some calls of one user in turn, and give back their bytes. Then it finds their endings. */
+  async sendSeries(sender: string, send: (unsigned: Submission[], key: Key) => Promise<Buffer[]>): Promise<void> {
+    const [drafts, start] = [this.workload.series(), now()];
+    const unsigned = drafts.map((draft) =>
+      Submission.build(this.session.network, { ...draft, expiry: new Date(Date.now() + 60_000) }),
+    );
+    const sent = await this.#start(send(unsigned, must(this.#keys.get(must(drafts[0]?.legs[0]).signer))));
+    for (const [i, draft] of drafts.entries()) {
+      const signed = this.#record(draft, must(unsigned[i]).id, must(sent[i]), { expiry: start + 60_000, sender });
+      this.#findEnding(draft, signed, start);
+    }
+  }
+
+  #findEnding(draft: Draft, { id, bytes }: { id: string; bytes: Buffer }, start: number): void {
     const { session } = this;
-    const { id, bytes } = this.#sign(draft, lifeMs, {});
-    session.recorder.add("attempt", {
-      id,
-      gateway: -1,
-      start: now(),
-      stages: [],
-      error: { message: "sent elsewhere" },
-    });
-    const content = await this.#start(send(Submission.parse(session.network, bytes)));
+    session.recorder.add("attempt", { id, gateway: -1, start, stages: [], error: { message: "sent elsewhere" } });
     void this.#start(
       this.#pursue(id, must(draft.legs[0]).chain, bytes, session.anyGateway(), session.random, { mayBeOrdered: true }),
     );
-    return { id, content };
   }
 
   get running(): boolean {
@@ -115,7 +122,7 @@ export class Users {
     // Each task has choices of its own, so that timing does not change what later ones send.
     const own = new Random(String(random.fraction()));
     void this.#start(random.chance(0.02) ? this.#sendRubbish(draft, own) : this.#submit(draft, own));
-    if (random.chance(0.01) && !this.session.legacy) void this.#start(this.#try(draft));
+    if (random.chance(0.01)) void this.#start(this.#try(draft));
     if (!random.chance(0.3)) return;
     const near = Math.max(1, this.session.slot + random.between(-20, 20));
     const want = random.pick([{}, {}, { provisional: true }, { atLeastSlot: near }, { exactlySlot: near }]);
@@ -124,18 +131,19 @@ export class Users {
 
   #build(draft: Draft, lifeMs: number, network = this.session.network): Submission {
     const keys = [...new Set(draft.legs.map(({ signer }) => must(this.#keys.get(signer))))];
-    // With a salt it has no start time, which release 0.1.0 did not know.
-    const salt = this.session.legacy ? randomBytes(8) : undefined;
-    return Submission.build(network, { ...draft, salt, expiry: new Date(Date.now() + lifeMs) }, ...keys);
+    return Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs) }, ...keys);
   }
 
   #sign(draft: Draft, lifeMs: number, marks: Partial<Sent>, memo?: Uint8Array): { id: string; bytes: Buffer } {
     const expiry = now() + lifeMs;
     const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
     const submission = this.#build(padded, lifeMs);
-    const [{ id }, bytes] = [submission, Buffer.from(submission.toBytes())];
-    const [digest, size] = [sha256(bytes).toString("hex"), bytes.length - (memo?.length ?? 0)];
-    this.session.recorder.add("sent", { ...draft, id, digest, size, expiry, ...marks });
+    return this.#record(draft, submission.id, Buffer.from(submission.toBytes()), { expiry, ...marks }, memo?.length);
+  }
+
+  #record(draft: Draft, id: string, bytes: Buffer, marks: Partial<Sent> & { expiry: number }, memoBytes = 0) {
+    const [digest, size] = [sha256(bytes).toString("hex"), bytes.length - memoBytes];
+    this.session.recorder.add("sent", { ...draft, id, digest, size, ...marks });
     return { id, bytes };
   }
 
@@ -152,7 +160,7 @@ export class Users {
     if (random.chance(0.01)) {
       // A copy with a wrong signature has the same id, and must not use it up.
       const forged = Buffer.from(bytes);
-      const at = forged.indexOf(must(this.#keys.get(random.pick(draft.legs).signer)).sign(id));
+      const at = random.pick(signaturesIn(bytes));
       forged.writeUInt8(forged.readUInt8(at) ^ 1, at);
       await this.#attempt(id, forged, random.pick(session.gateways), "Submit", "bad_signature");
     }
@@ -181,7 +189,7 @@ export class Users {
         id,
         bytes,
         gateway,
-        random.pick(["Follow", "Follow", "Submit", session.legacy ? "Submit" : "Stream"]),
+        random.pick(["Follow", "Follow", "Submit", "Stream"]),
       );
       // A later copy is saved at its own place, and then gets the outcome and place of the first.
       const placed = stages.filter(({ stage }) => stage !== "expired");

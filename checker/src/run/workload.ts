@@ -19,8 +19,6 @@ const SECRETS = ["01", "02"].map((byte) => byte.repeat(32));
 export const GUEST_KEYS = 20_000;
 /** What a pauper keeps on each chain. */
 const POCKET = 100;
-/** Release 0.1.0 lacked these calls and queries, or gave them another meaning. */
-const CHANGED = ["move", "reveal", "set_mark", "liquidate", "collect", "table", "limits"];
 
 const running = (...apps: App[]) => CHAINS.filter((chain) => apps.includes(chain.app));
 const leg = (chain: Chain, signer: string, method: string, args: object): Leg => ({
@@ -45,7 +43,6 @@ export class Workload {
     private readonly random: Random,
     private readonly accounts: string[],
     private readonly idOf: (chain: string) => number,
-    private readonly isLegacy: () => boolean,
   ) {
     this.#whales = accounts.slice(1, 6);
     this.#paupers = accounts.slice(6, 10);
@@ -59,15 +56,11 @@ export class Workload {
   }
 
   draft(): Draft {
-    for (;;) {
-      const draft = this.#givingAway.pop() ?? this.#anyDraft();
-      const changed = draft.amounts ?? draft.legs.some(({ method }) => CHANGED.includes(method));
-      if (!changed || !this.isLegacy()) return draft;
-    }
+    return this.#givingAway.pop() ?? this.#anyDraft();
   }
 
   get #hasGuest(): boolean {
-    return this.idOf(GUEST.name) > 0 && !this.isLegacy();
+    return this.idOf(GUEST.name) > 0;
   }
 
   #anyDraft(): Draft {
@@ -137,6 +130,15 @@ export class Workload {
     return this.#pay({ legs: [from, to], messages: [], decider: null }, from, to, 1, this.#user());
   }
 
+  /** Transactions and bundles of one user, which all have their first leg on one chain. */
+  series(): Draft[] {
+    const [signer, chains] = [this.#user(), this.random.some(running("payments", "points"), 2)];
+    return range(4).map(() => {
+      const legs = chains.map((chain) => leg(chain, signer, "transfer", { to: this.#user(), amount: 1 }));
+      return { legs: legs.slice(0, this.random.between(1, 2)), messages: [], decider: null };
+    });
+  }
+
   /** A bundle that is worth lying about. Some commit, and some do not. */
   forLiar(withGuest: boolean): Draft {
     for (;;) {
@@ -162,9 +164,7 @@ export class Workload {
           : app === "cards"
             ? { balance: { account }, card: this.#card(), table: { table }, seat: { table, player: account } }
             : { balance: { account } };
-      const [name, args] = random.pick(
-        Object.entries(choices).filter(([name]) => !this.isLegacy() || !CHANGED.includes(name)),
-      );
+      const [name, args] = random.pick(Object.entries(choices));
       return { chain, name, args };
     });
   }
