@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -162,14 +163,37 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 		draft.Expiry = client.Now(in.client.Network()).Add(lifetime)
 	}
 	s, err := client.Build(in.client.Network(), draft)
-	for i := 0; i < len(keys) && err == nil; i++ {
-		err = s.SignWith(keys[i].account, keys[i].sign)
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case b.out != "":
-		return in.save(s, b.out)
+	}
+	if b.out == "" {
+		return b.send(in, s, keys)
+	}
+	// Nobody knows when a file will be sent, so it has no place in its signers' order.
+	if err := signAt(client.Position{}, s, keys); err != nil {
+		return err
+	}
+	return in.save(s, b.out)
+}
+
+func signAt(at client.Position, s *client.Submission, keys []signer) error {
+	for _, key := range keys {
+		if err := s.SignAt(at, key.account, key.sign); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send signs in the lane of the first signer.
+func (b *building) send(in *Invocation, s *client.Submission, keys []signer) (err error) {
+	now := client.Now(in.client.Network())
+	lane := takeLane(keys[0].account, now, now.Add(cmp.Or(b.expires, client.DefaultLifetime)))
+	defer func() {
+		lane.release(err != nil && slices.Contains([]int{exitUnknown, exitDeclined}, failureOf(err).exit))
+	}()
+	if err := signAt(lane.kept.Last, s, keys); err != nil {
+		return err
 	}
 	return in.submit(s, b.tried...)
 }

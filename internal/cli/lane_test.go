@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/wire"
+)
+
+func useOwnCache(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+}
+
+func TestCommandsShareALaneOnlyWhileAnEarlierOneIsOpen(t *testing.T) {
+	useOwnCache(t)
+	account, now := client.GenerateKey().Public(), time.Now()
+	command := func(at time.Duration, open bool) client.Position {
+		l := takeLane(account, now.Add(at), now.Add(at+time.Minute))
+		defer l.release(open)
+		beside := takeLane(account, now.Add(at), now.Add(at+time.Minute))
+		defer beside.release(true)
+		require.NotEqual(t, l.kept.Last.Lane, beside.kept.Last.Lane)
+		return l.kept.Last
+	}
+	ended, open := command(0, false), command(time.Second, true)
+	require.NotEqual(t, ended.Lane, open.Lane)
+	require.Equal(t, open.Next(), command(2*time.Second, false))
+	require.Equal(t, open.Next().Next(), command(60*time.Second, false))
+	require.NotEqual(t, open.Lane, command(62*time.Second, false).Lane)
+}
+
+func TestACallThatWasGivenUpDoesNotRunAfterTheNextCommand(t *testing.T) {
+	u := newUser(t)
+	useOwnCache(t)
+	net := u.startNetwork()
+	for _, node := range net.Nodes {
+		if node.ID.Role == wire.RoleStorage {
+			node.Kill()
+		}
+	}
+	const pay = "call points transfer to=bob amount=1 --from alice"
+	code, stdout, _ := u.try(pay + " --timeout 2s --json")
+	require.Contains(t, []int{exitUnknown, exitDeclined}, code, stdout)
+	var told struct{ Error failure }
+	require.NoError(t, json.Unmarshal([]byte(stdout), &told))
+
+	net.Kill() // so that no gateway has it
+	localnettest.Start(t, net)
+	u.run(0, pay+" --timeout 1m")
+	u.run(exitAborted, "send "+told.Error.File, "overtaken")
+	require.NoError(t, os.Remove(told.Error.File))
+}
