@@ -78,7 +78,8 @@ export class Calls implements Carrier {
     if (!this.#greeting || this.#greeting.clockFault) this.#greeting = await this.#greet(signal);
     const fault = this.#greeting?.clockFault;
     if (fault) throw new Unsent("unverified", fault, { retryAfterMs: 20 });
-    return yield* reportsOf(this.rpc.follow({ submission }, { signal }));
+    yield* reportsOf(this.rpc.follow({ submission }, { signal }));
+    throw new Error("the stream ended early");
   }
 
   /** Stands in for a stream's first reply. A gateway that does not work is left to say so when it gets the submission. */
@@ -108,7 +109,7 @@ export class Calls implements Carrier {
   }
 }
 
-async function* reportsOf(replies: AsyncIterable<{ progress?: Progress }>): AsyncGenerator<Report, never> {
+async function* reportsOf(replies: AsyncIterable<{ progress?: Progress }>): AsyncGenerator<Report, void> {
   for await (const { progress } of replies) {
     if (!progress) continue;
     const { stage, place, provisional } = progress;
@@ -116,5 +117,4 @@ async function* reportsOf(replies: AsyncIterable<{ progress?: Progress }>): Asyn
     else yield { kind: "saved", place: placeOf(place) };
     if (stage === Stage.PROVISIONAL) yield { kind: "provisional", legs: provisional.map(provisionalOf) };
   }
-  throw new Error("the stream ended early");
 }
