@@ -27,6 +27,26 @@ higher seats give way to lower ones. It also lets `status` tell of the layout on
 
 A claim costs about 26 reads of one byte for each segment of 64 MiB, by count of the code. An idle node with an archive of its own makes none after its start.
 
+## Buckets
+
+The limit first held for buckets too. That broke two layouts that had worked.
+
+- One bucket for the whole network is the usual way to use an object store. After the upgrade 9 of 12 storage nodes would have kept all new data. At the manual's 1.2 TB
+  of shards a day their disks fill within days, and the network then refuses all submissions. A certain outage would have replaced an unlikely loss.
+- The manual allowed a key that reads only its own seat's names, or may not list. Such a node could not read the other marks, and moved nothing even to a bucket of its own.
+
+| option | judgement |
+|---|---|
+| The limit for buckets too | The two failures above |
+| The limit, until a node's disk is tight | It ends in the same layout, later and without a decision by anyone |
+| The limit for new networks only | The same settings would behave in two ways |
+| Ask the store for its versioning and replication | It needs further permissions, and many compatible servers do not answer |
+| **All nodes use a bucket, and `status` and the alert name the layout** | Chosen |
+
+The accident above is a lost disk or mount, which an object store survives by itself. What remains for a bucket is its deletion, or that of its account, and the
+store has its own guards against those. So this is a weaker guarantee than a folder's: an operator who ignores the alert and then loses the bucket loses old batches, and goes
+on with `harborline loss give-up`. A server with one disk counts as a bucket too.
+
 ## What is left
 
 What older releases have moved into a shared archive stays there, since it need not fit the disks. Those nodes mark themselves by their catalogs, move no more, and

@@ -14,8 +14,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Nodes that move their segments to one folder or bucket lose them together. So no more members of a committee do that than
-// the committee may lose. They find each other by marks in the archive itself, since one place can have many names.
+// Nodes that move their segments to one folder or bucket lose them together. A folder may be a single disk, so no more
+// members of a committee move theirs to one than the committee may lose. A bucket outlives its disks, so its users only report
+// that they are too many. Nodes find each other by marks in the archive itself, since one place can have many names.
 const (
 	// userMark says that a seat's settings name this archive.
 	userMark = "uses-this-archive"
@@ -34,7 +35,8 @@ type sharing struct {
 	partOf  func(wire.NodeID) node.Archive
 	self    wire.NodeID
 	others  []wire.NodeID // of its committee
-	limit   int           // of the members that may depend on one archive
+	limit   int           // of the members that may fail together
+	trusted bool          // with the segments of any number of them
 }
 
 // crowding is what the marks have shown.
@@ -42,8 +44,9 @@ type crowding uint8
 
 const (
 	uncrowded crowding = iota
-	admitted           // too many use the archive, and this node is among the few that may depend on it
+	admitted           // too many use the archive, and this node may depend on it all the same
 	shutOut            // this node must keep its segments
+	uncounted          // the others' marks were not read
 )
 
 // sharing returns nil if the node need not care. An executor can compute its history again.
@@ -58,7 +61,8 @@ func (a *Archiver) sharing() *sharing {
 		members, size = cfg.Network.Group(group).Nodes, cfg.Network.FirstSize(group) // the oldest batches bear the least
 	}
 	others := slices.DeleteFunc(slices.Clone(members), func(id wire.NodeID) bool { return id == cfg.Self })
-	return &sharing{&a.marking, cfg.Archiving.PartOf, cfg.Self, others, max(size-wire.QuorumOf(size), 1)}
+	trusted := cfg.Archiving.Bucket || cfg.Archiving.AcceptSharedLoss
+	return &sharing{&a.marking, cfg.Archiving.PartOf, cfg.Self, others, max(size-wire.QuorumOf(size), 1), trusted}
 }
 
 // review marks the node as a user, and as a dependant if it is one, and then counts the others' marks. The room for
@@ -91,7 +95,7 @@ func (s *sharing) review(depends bool) (crowding, error) {
 		}
 	}
 	switch {
-	case ahead >= s.limit:
+	case ahead >= s.limit && !s.trusted:
 		return shutOut, nil
 	case users > s.limit:
 		return admitted, nil
@@ -162,7 +166,7 @@ func (a *Archiver) watchSharing() {
 }
 
 func (a *Archiver) noteCrowding(found crowding) {
-	if a.cfg.Archiving.AcceptSharedLoss || found == a.crowding {
+	if a.cfg.Archiving.AcceptSharedLoss || found == uncounted || found == a.crowding {
 		return
 	}
 	a.crowding = found
@@ -179,13 +183,13 @@ func (a *Archiver) noteCrowding(found crowding) {
 // claimArchive returns a Work that says whether a segment may leave the disk now.
 func (a *Archiver) claimArchive() func() (crowding, error) {
 	s := a.sharing()
-	if s != nil && !a.cfg.Archiving.AcceptSharedLoss {
+	if s != nil && !s.trusted {
 		return s.claim
 	}
 	return func() (_ crowding, err error) {
 		if s != nil { // the others must count this node all the same
 			err = errors.Join(s.mark(userMark), s.mark(dependantMark))
 		}
-		return uncrowded, err
+		return uncounted, err
 	}
 }

@@ -140,14 +140,38 @@ type forbidden struct{ node.Archive }
 
 func (forbidden) Get(string, int64, int) ([]byte, error) { return nil, fs.ErrPermission }
 
-func TestANodeThatCannotSeeWhoSharesItsArchiveKeepsItsSegments(t *testing.T) {
-	c := newCommons(t, 1)
-	c.keepers[0].node.Archiving.PartOf = func(seat wire.NodeID) node.Archive {
-		if seat.Index != 0 {
+// confine lets a node read no part of the archive but its own.
+func (c *commons) confine(own uint8) {
+	c.keepers[own].node.Archiving.PartOf = func(seat wire.NodeID) node.Archive {
+		if seat.Index != own {
 			return forbidden{}
 		}
 		return c.parts[seat]
 	}
+}
+
+func TestANodeThatCannotSeeWhoSharesItsArchiveKeepsItsSegments(t *testing.T) {
+	c := newCommons(t, 1)
+	c.confine(0)
 	c.run(0)
 	require.Empty(t, c.movers())
+}
+
+func TestAllNodesMoveToASharedBucketAndSayThatItIsCrowded(t *testing.T) {
+	c := newCommons(t, 1)
+	for _, k := range c.keepers {
+		k.node.Archiving.Bucket = true
+	}
+	c.run(0, 1, 2, 3)
+	c.run(4)
+	require.Equal(t, []int{0, 1, 2, 3, 4}, c.movers())
+	require.True(t, c.keepers[4].archiver.Crowded())
+}
+
+func TestABucketsKeyNeedsToReadOnlyItsOwnSeat(t *testing.T) {
+	c := newCommons(t, 1)
+	c.keepers[0].node.Archiving.Bucket = true
+	c.confine(0)
+	c.run(0)
+	require.Equal(t, []int{0}, c.movers())
 }

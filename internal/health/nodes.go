@@ -90,7 +90,8 @@ func (v *Report) checkArchives(nodes *standings) {
 		}
 	}
 	if len(names) > 0 {
-		v.Warn("The archive of %s is shared by more nodes than may fail together. So some move nothing there, and their "+
-			"disks will fill up. Give them separate archives: see \"ArchiveCrowded\" in the runbooks.", display.SomeOf(names))
+		v.Warn("The archive of %s is shared by more nodes than may fail together. If it is a bucket, its loss would lose saved data. "+
+			"If it is a folder, some move nothing there, and their disks will fill up. "+
+			"Give them separate archives: see \"ArchiveCrowded\" in the runbooks.", display.SomeOf(names))
 	}
 }
