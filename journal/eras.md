@@ -67,8 +67,21 @@ and stop if they meet a second log all the same.
   (`TestSurvivorsWithDifferentEndsAllServeTheKeptLog`).
 - An earlier prototype of the fence failed two tests of hand-overs for no known reason. Their stand-in for storage read no slots, and so had no link to the new key.
 
+## What a second look found
+
+Each of the first two was shown on real processes, and is a case of `scripts/recovery`.
+
+- **A drill took the real network back** (`drill-reaches-the-real-network`). The admins recovered a backup in a place apart. A later `recover` without keys, run beside the
+  drill's registry, brought that era to the real nodes, which dropped every slot since the backup. A signed plan that was never used could do the same. The record already
+  says how late a lost slot can be, but only sequencers that were asked to renounce compared that. Now every node does, in `node.Teach`. Stopping such a node was
+  rejected, since an old file could then stop a network. The price is that sequencers which were only cut off, and went on, no longer retire by themselves.
+- **Wrong clocks made an era wait for a year** (`restore-with-clocks-ahead`). A plan is dated by the median of the nodes' clocks, and no later era may lower that date.
+  Letting it fall would let a second recovery skip the first one's waits. So the plan is refused unless a sequencer and the admins' machine agree within 30 s.
+- A plan counted as lossless though a quorum of a chain's executors had run later slots. Only storage had been asked.
+
 ## What remains
 
+- A gateway that has just started, an empty node and a client have no slot by which to refuse a drill's era.
 - A sequencer that has renounced votes again only in a later era. A recovery that is given up halfway has to be finished.
 - New storage nodes sign only once they have rebuilt their seats' shards. If a quorum needs one of them, nothing is saved until then.
 - Retired admins can lead a node astray that has never heard of their retirement. That counts as one failed node.

@@ -110,6 +110,7 @@ func (f *recoverFlags) plan(nodes ports) (*recovery.Survey, *recovery.Plan, erro
 	if err != nil {
 		return nil, nil, err
 	}
+	wishes.Clock = wire.TimeOf(time.Now())
 	plan, err := s.Plan(wishes)
 	if errors.Is(err, recovery.ErrBegun) {
 		return s, nil, begunAlready(in, s)

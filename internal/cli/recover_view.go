@@ -58,6 +58,9 @@ func viewSurvey(s *recovery.Survey, plan *recovery.Plan) *surveyView {
 		v.Nodes = append(v.Nodes, survivorView{n.Name(node.ID), node.Slot, node.Whole, node.Restored, node.Folder})
 	}
 	v.Silent = v.silent(n.Nodes())
+	if seats := s.Overran(); len(seats) > 0 {
+		v.warn("The log of an earlier era has gone on since the last recovery, so these nodes stay there: %s.", someOf(seatNames(n, seats)))
+	}
 	if plan != nil {
 		v.Plan = viewPlan(n, plan.Kept, &plan.Era)
 		v.checkSeats(plan)

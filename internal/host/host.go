@@ -20,6 +20,7 @@ import (
 
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
@@ -29,6 +30,8 @@ const maxIdleWorkers = 32
 
 // Host is a running node. It is its core's node.Env.
 type Host struct {
+	refusedEra sig.Hash // the last that the core has stayed out of
+
 	links       *transport.Transport
 	rand        *rand.Rand
 	alarm       *alarm
@@ -105,8 +108,11 @@ func (h *Host) Receive(from wire.NodeID, m wire.Message) {
 // Teach tells the node of the changes of members that did not reach it through the log.
 func (h *Host) Teach(known *wire.Network) {
 	h.Do(func() {
-		if err := node.Teach(h.core, h.links.Network, known); err != nil {
+		if err := node.Teach(h.core, h.links.Network, known); errors.Is(err, wire.ErrNewEra) {
 			h.Stop(err)
+		} else if era := known.Era(); err != nil && era != h.refusedEra {
+			h.refusedEra = era
+			h.links.Log.Error("this node stays out of a new era", "era", era, "error", err)
 		}
 	})
 }

@@ -45,7 +45,7 @@ type RegistryKeeper interface {
 // Respondent is a Core that answers the questions of a recovery, which anyone may ask.
 type Respondent interface {
 	// Respond calls answer at most once, in this event or a later one, with nil if the question is not for this role. The
-	// answer is encoded after the event, so it must not change.
+	// answer is encoded after the event, so it must not change. An AskLogState without a slot is answered at once.
 	Respond(question wire.Message, answer func(wire.Message))
 }
 
@@ -61,13 +61,19 @@ func Respond(core Core, own *wire.Network, question wire.Message, answer func(wi
 }
 
 // Teach gives a core's network the registry of another, if that knows of later changes of members, or of more
-// changes than a slice may bring. It must be called during an event. A core lives in one era, so for a later one Teach returns a *wire.NewEraError, and the host must stop the
-// core with that.
+// changes than a slice may bring. It must be called during an event. A core lives in one era, so for a later one Teach returns a
+// *wire.NewEraError, and the host must stop the core with that. After wire.ErrOverrun the core goes on in its own era.
 func Teach(core Core, own, known *wire.Network) error {
 	switch known = known.Clone(); {
 	case !known.Newer(own):
 	case known.Era() != own.Era():
-		return &wire.NewEraError{Network: known}
+		var err error = &wire.NewEraError{Network: known}
+		Respond(core, own, new(wire.AskLogState), func(answer wire.Message) {
+			if state, ok := answer.(*wire.LogState); ok && known.Overran(state.Era, state.Time) {
+				err = wire.ErrOverrun
+			}
+		})
+		return err
 	case known.LineupRevision() > own.LineupRevision() || known.Registry().Changes > own.Registry().Changes+wire.FewAmendments:
 		own.Adopt(known)
 		if keeper, ok := core.(RegistryKeeper); ok {

@@ -27,6 +27,10 @@ type Stuck struct {
 
 // nthBest returns the state of the member that has come nth furthest, or an empty one if fewer answer.
 func (s *Survey) nthBest(end *End, c *wire.Committee, nth int) *wire.LogState {
+	return s.nthBy(end, c, nth, func(l *wire.LogState) uint64 { return uint64(l.Complete) })
+}
+
+func (s *Survey) nthBy(end *End, c *wire.Committee, nth int, measure func(*wire.LogState) uint64) *wire.LogState {
 	var states []*wire.LogState
 	for _, id := range c.Nodes {
 		if v := s.Of(end.Network, id); v != nil {
@@ -36,7 +40,7 @@ func (s *Survey) nthBest(end *End, c *wire.Committee, nth int) *wire.LogState {
 	if len(states) < nth {
 		return new(wire.LogState)
 	}
-	slices.SortStableFunc(states, func(a, b *wire.LogState) int { return cmp.Compare(b.Complete, a.Complete) })
+	slices.SortStableFunc(states, func(a, b *wire.LogState) int { return cmp.Compare(measure(b), measure(a)) })
 	return states[nth-1]
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,8 @@ var (
 	// ErrNeedless says that the log runs, and that ordinary changes can mend whatever is wrong.
 	ErrNeedless = errors.New("the log is running, so there is nothing to recover")
 	// ErrBegun says that the present era has no slot yet, and that another would be no better.
-	ErrBegun = errors.New("a new era has begun already")
+	ErrBegun  = errors.New("a new era has begun already")
+	ErrClocks = errors.New("the clocks disagree")
 )
 
 // Wishes are the admins' part of a plan.
@@ -26,7 +28,9 @@ type Wishes struct {
 	LoseAfter wire.Slot
 	// StoppedAt, unless zero, is a time after which the lost log has had no slot.
 	StoppedAt wire.Time
-	Nonce     sig.Hash
+	// Clock, unless zero, is the time on the admins' machine at the end of the survey.
+	Clock wire.Time
+	Nonce sig.Hash
 }
 
 // Plan is a recovery that nobody has signed, with what the admins should know before they do.
@@ -50,11 +54,16 @@ type Shortage struct {
 // before those unless the wishes say otherwise.
 func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	end := s.End
-	if end == nil {
+	if s.inVain() {
+		return nil, wire.ErrOverrun
+	} else if end == nil {
 		return nil, ErrNoLog
 	}
 	if s.Runs && !s.beyondChanges(end.Network) {
 		return nil, ErrNeedless
+	}
+	if err := s.checkClocks(w.Clock); err != nil {
+		return nil, err
 	}
 	lossless := s.Runs || s.lossless(end) // a running log is paused, and planned again, before anything is signed
 	if cut := s.Runnable; cut != nil && (w.LoseAfter == cut.Last().Slot || (w.LoseAfter != end.Last().Slot && !lossless)) {
@@ -117,6 +126,11 @@ func (s *Survey) lossless(end *End) bool {
 	ahead := func(v *Survivor) bool { return v.Slot > end.Last().Slot && v.Era == s.Network.Era() }
 	for group := range n.GroupCount() {
 		if c := n.Group(group); count(c, ahead) > c.Faults() {
+			return false
+		}
+	}
+	for chain := wire.ChainID(1); n.HasChain(chain); chain++ {
+		if c := n.Executors(chain); count(c, ahead) >= c.Quorum {
 			return false
 		}
 	}
@@ -194,18 +208,30 @@ func Replaces(era *wire.Era, seat wire.NodeID) bool {
 	return slices.ContainsFunc(Seats(era), func(s wire.SeatChange) bool { return s.ID() == seat })
 }
 
+// lostUntil covers the slots that any survivor has read. It takes a time in the future only as far as storage confirms that
+// the log was ahead of the clocks.
 func (s *Survey) lostUntil(stoppedAt wire.Time) (wire.Time, error) {
 	now, proven := s.Now(), s.End.Last().Time
-	if stoppedAt == 0 {
-		return max(now, proven), nil
-	}
 	if stoppedAt > max(now, proven) {
 		return 0, errors.New("the log cannot have stopped in the future")
 	}
-	for _, v := range s.Survivors {
-		stoppedAt = max(stoppedAt, min(v.Time, now))
+	until, credible := max(cmp.Or(stoppedAt, now), proven), now
+	if read := s.readByStorage(); read > now {
+		credible = read.Add(clockSlack)
 	}
-	return max(stoppedAt, proven), nil
+	for _, v := range s.Survivors {
+		until = max(until, min(v.Time, credible))
+	}
+	return until, nil
+}
+
+// readByStorage is the latest time of the log that an honest storage node has come to.
+func (s *Survey) readByStorage() (latest wire.Time) {
+	for group := range s.End.Network.GroupCount() {
+		c := s.End.Network.Group(group)
+		latest = max(latest, s.nthBy(s.End, c, c.Faults()+1, func(l *wire.LogState) uint64 { return uint64(l.Time) }).Time)
+	}
+	return latest
 }
 
 // keepsAHolder reports whether the new era's sequencers can get the kept blocks from one of their own.

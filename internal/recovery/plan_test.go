@@ -3,10 +3,12 @@ package recovery_test
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/recovery"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -65,6 +67,7 @@ func TestAPlanAdmitsToALossUnlessEnoughWholeSequencersAndStorageDenyIt(t *testin
 			s.each(wire.RoleSequencer, 2, 7, func(l *wire.LogState) { l.Notarized++ })
 		},
 		"their disks are old": func(s *stage) { s.each(wire.RoleStorage, 0, 4, func(l *wire.LogState) { l.Slot++ }) },
+		"storage's are too":   func(s *stage) { s.each(wire.RoleExecutor, 0, 2, func(l *wire.LogState) { l.Slot++ }) },
 	} {
 		s := newStage(t)
 		harm(s)
@@ -72,6 +75,45 @@ func TestAPlanAdmitsToALossUnlessEnoughWholeSequencersAndStorageDenyIt(t *testin
 		require.False(t, p.Era.Lossless, name)
 		require.Equal(t, s.now, p.Era.LostUntil, name)
 	}
+}
+
+func TestNoPlanIsDatedByClocksThatTheSequencersOrTheAdminsContradict(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	survey := s.survey()
+	for _, off := range []time.Duration{-time.Minute, time.Minute} {
+		_, err := survey.Plan(recovery.Wishes{Clock: s.now.Add(off)})
+		require.ErrorIs(t, err, recovery.ErrClocks)
+	}
+	for _, v := range survey.Survivors {
+		if v.ID.Role == wire.RoleStorage {
+			v.Clock = v.Clock.Add(time.Hour)
+		}
+	}
+	_, err := survey.Plan(recovery.Wishes{Clock: s.now.Add(time.Hour)})
+	require.ErrorIs(t, err, recovery.ErrClocks)
+}
+
+func TestAPlanCoversALostLogThatWasAheadOfTheClocksIfStorageConfirmsThat(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	ahead := s.now.Add(time.Hour)
+	s.each(wire.RoleStorage, 0, 3, func(l *wire.LogState) { l.Time = ahead })
+	until := s.plan(recovery.Wishes{}).Era.LostUntil
+	require.Equal(t, s.now, until)
+	s.each(wire.RoleStorage, 3, 4, func(l *wire.LogState) { l.Time = ahead.Add(-time.Second) })
+	require.Equal(t, ahead, s.plan(recovery.Wishes{}).Era.LostUntil)
+}
+
+func TestASurveyTakesNoNodeIntoTheEraOfADrill(t *testing.T) {
+	s := newStage(t)
+	drill := sim.Recovered(s.network, wire.Era{Kept: *s.end(500), LostUntil: timeOf(600)})
+	s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { l.Time = timeOf(lastSlot) })
+	survey, err := recovery.Take(drill, s, recovery.Leads{}, time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, s.network.ID, s.network.Era())
+	_, err = survey.Plan(recovery.Wishes{})
+	require.ErrorIs(t, err, wire.ErrOverrun)
 }
 
 func TestTheOperatorsWordCannotEndALostLogBeforeASlotThatANodeHasRead(t *testing.T) {

@@ -8,6 +8,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	lookEvery = time.Second
 	// A log counts as running once it has grown at so many looks, and as standing after so many without a new slot.
 	growingLooks, standingLooks = 2, 3
+	// clockSlack is how far clocks may differ for a plan to be dated by them.
+	clockSlack = 30 * time.Second
 )
 
 // Node is a holder of a seat, present or past.
@@ -91,8 +94,11 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 				outdated = append(outdated, v.Node)
 			}
 		}
-		nodes.Introduce(outdated, n)
-		return NewSurvey(n, append(found, leads.Folders...))
+		s := NewSurvey(n, append(found, leads.Folders...))
+		if !s.inVain() {
+			nodes.Introduce(outdated, n)
+		}
+		return s
 	}
 	s, grown, quiet := look(), 0, 0
 	for waited := time.Duration(0); ; waited += lookEvery {
@@ -232,6 +238,36 @@ func (s *Survey) FinalSlot() wire.Slot {
 		return end.Final.Header.Slot
 	}
 	return 0
+}
+
+// Overran lists the seats whose nodes stay in an earlier era, since they have slots that the present one does not account for.
+func (s *Survey) Overran() (seats []wire.NodeID) {
+	for _, v := range s.Survivors {
+		if s.Network.Overran(v.Era, v.Time) && !slices.Contains(seats, v.ID) {
+			seats = append(seats, v.ID)
+		}
+	}
+	return seats
+}
+
+// inVain reports whether the present era has no slot, while an earlier one has surely gone on.
+func (s *Survey) inVain() bool {
+	sequencers := slices.DeleteFunc(s.Overran(), func(id wire.NodeID) bool { return id.Role != wire.RoleSequencer })
+	return len(sequencers) > s.Network.Sequencers().Faults() && s.FinalSlot() <= s.Network.EraBegan()
+}
+
+// checkClocks wants Now confirmed by a sequencer, and by the admins' clock unless that is zero. An era waits until moments that
+// follow from Now, and no later era can take those back.
+func (s *Survey) checkClocks(admins wire.Time) error {
+	now := s.Now()
+	agrees := func(clock wire.Time) bool { return clock.Std().Sub(now.Std()).Abs() <= clockSlack }
+	confirmed := len(s.running(wire.RoleSequencer)) == 0 ||
+		slices.ContainsFunc(s.Survivors, func(v Survivor) bool { return v.ID.Role == wire.RoleSequencer && agrees(v.Clock) })
+	if confirmed && (admins == 0 || agrees(admins)) {
+		return nil
+	}
+	return fmt.Errorf("%w: most nodes say that it is %s, and this machine or the sequencers do not. Set the wrong ones first",
+		ErrClocks, now.Std().UTC().Format(time.RFC3339))
 }
 
 // Now is the median of the survivors' clocks.

@@ -264,3 +264,20 @@ func TestAnEraThatLosesSlotsOrdersNoBatchForOneLifetime(t *testing.T) {
 	c.await(30*time.Second, "a batch", func() bool { return c.gateway.ordered > 0 })
 	require.InDelta(t, 80.5, c.gateway.follower.Time().Std().Sub(known.LostUntil().Std()).Seconds(), 0.5)
 }
+
+// The admins sign a recovery that no sequencer need witness. It is not used, and much later somebody shows it to the nodes.
+func TestARecoveryThatTheLogHasOverrunTakesNoSlotBack(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	c.Run(time.Second)
+	known := c.Network.Clone()
+	require.NoError(t, known.Learn(c.plan(false, c.sequencers[:1]).Registry()))
+	c.Run(time.Second)
+	for _, n := range c.sequencers {
+		n.Teach(known)
+	}
+	c.requireLogGoesOn()
+	for _, n := range c.sequencers {
+		require.Equal(t, c.Network.ID, n.Learnt().Era())
+	}
+}

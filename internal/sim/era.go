@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -35,7 +37,7 @@ func Recovered(n *wire.Network, era wire.Era, admins ...*sig.Key) *wire.Network 
 // Teach tells a running node of a registry, as an introduction does. In a later era the node starts again.
 func (n *Node) Teach(known *wire.Network) {
 	n.Do(func() {
-		if err := node.Teach(n.Core, n.life.network, known); err != nil {
+		if err := node.Teach(n.Core, n.life.network, known); errors.Is(err, wire.ErrNewEra) {
 			n.life.Stop(err)
 		}
 	})

@@ -248,6 +248,18 @@ func (n *Network) OrdersFrom() Time {
 	return 0
 }
 
+// Overran reports whether a slot of an earlier era, with this time, is later than all that the present era's record keeps or gives up.
+// The admins have then signed it in the belief that the earlier log had stopped, or for a copy of the network.
+func (n *Network) Overran(era sig.Hash, t Time) bool {
+	present := n.lineup().lastEra()
+	return era != present.name && present.name != n.ID && t > max(present.LostUntil, present.Kept.Last().Time)
+}
+
+// ErrOverrun keeps a node from giving up slots that no admin has agreed to lose.
+var ErrOverrun = errors.New("the admins have signed a recovery, but the log has gone on past all that it gives up. " +
+	"If that was a drill, delete the file " + RegistryFile + " that it made, and keep its nodes away. " +
+	"To lose those slots too, stop each node that has them, put that file in its folder, and start it")
+
 // ErrLaterEra keeps a node from starting in an era that its disk has left.
 var ErrLaterEra = errors.New("the data is of a later era than the registry: copy the file " + RegistryFile +
 	" from another node's folder into this one's")

@@ -1,0 +1,19 @@
+# The admins try their backup: they restore and recover it in a place apart, while the real network runs on. Later one of them looks at the real
+# network with "recover", without a key, from the folder that has the drill's registry. Right: the real network loses nothing, and the command
+# says what it has met. CONTROL=1 leaves that registry out.
+LIFETIME=60
+make_net 4 4; boot; pay 50 1 record
+back_up; "$H" restore backup drill > /dev/null || die "the restore"
+unshare -n sh -c 'ip link set lo up; exec sleep 300' & PID[apart]=$!; sleep 1
+apart="nsenter -n -t ${PID[apart]} $H"
+for n in $NODES; do $apart node "drill/nodes/$n" >> "drill-$n.log" 2>&1 & PID[drill-$n]=$!; done
+$apart recover --genesis drill/genesis.json > plan 2>&1
+$apart recover --genesis drill/genesis.json $(tail -1 plan | grep -o -- '--lose-after [0-9]*') --key ana > said 2>&1 || die "the drill: $(cat said)"
+stop KILL $(printf 'drill-%s ' $NODES)
+pay 50 2 later; cat later >> record
+[ -z "$CONTROL" ] || rm drill/registry
+"$H" recover --genesis drill/genesis.json > said 2>&1
+[ -n "$CONTROL" ] || grep -q "has gone on" said || wrong "the command does not tell of the two logs: $(brief 600 < said)"
+within 20 pays || wrong "nothing commits: $(status)"
+[ $FAILS != 0 ] || { payer check record && "$H" audit; } || wrong "the record does not hold"
+verdict "the real network went on" "a drill has taken the real network back to its backup"
