@@ -213,7 +213,7 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 		return nil, err
 	}
 	s := &signed.Statement
-	if s.Chain != chain || s.From != f.next.Slot || s.FromPage != f.page || !s.Advances() {
+	if s.Chain != chain || !s.Continues(f.next.Slot, f.page) {
 		return nil, errors.New("the span is of another chain, or does not start where the last one ended")
 	}
 	if s.Outcomes != wire.SpanDigest(reply.GetData()) {
@@ -226,15 +226,12 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 	if err = errors.Join(err, judge.Check(&signed)[0], followsCursor(n, f.reached())); err != nil {
 		return nil, err
 	}
-	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(chain).Name, From: s.From})
+	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(chain).Name, From: f.next.Slot})
 	span.Until = s.Until
-	for _, slot := range slots {
-		for i, o := range slot.Outcomes {
-			listed := wire.Listed{Position: wire.Position{Slot: slot.Slot}, Time: slot.Time, Call: slot.Calls.At(i), Outcome: o}
-			if last := len(span.Outcomes) - 1; last >= 0 && span.Outcomes[last].Slot == slot.Slot {
-				listed.Index = span.Outcomes[last].Index + 1
-			}
-			span.Outcomes = append(span.Outcomes, chainOutcomeOf(n, &listed))
+	list := s.List(slots)
+	for i := range list {
+		if list[i].Slot >= f.next.Slot {
+			span.Outcomes = append(span.Outcomes, chainOutcomeOf(n, &list[i]))
 		}
 	}
 	if f.next, f.page = judge.CursorAt(wire.Position{Slot: s.Until + 1}), s.NextPage; f.page > 0 {

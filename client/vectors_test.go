@@ -209,8 +209,14 @@ func (v vectors) span(s *wire.Submission) object {
 		Slot: 300, Time: wire.TimeOf(vectorTime), Outcomes: wire.Outcomes{{}, committed(s)},
 		Calls: wire.Calls{{}, {Signer: bob.Public(), Method: "tüür"}},
 	})
-	span := wire.Span{Chain: 2, From: 100, Until: 400, Outcomes: wire.SpanDigest(data)}
+	span := wire.Span{Chain: 2, From: 100, Until: 400}
+	seal(&span, data)
 	return object{"signed_span": v.signed(&span), "data": hex.EncodeToString(data)}
+}
+
+func seal(span *wire.Span, data []byte) {
+	pages, _ := wire.SplitSpan(data)
+	span.Seal(data, pages)
 }
 
 // cutSpans are the slots 100 to 400 in three spans, since slot 300 takes several.
@@ -220,7 +226,8 @@ func (v vectors) cutSpans(s *wire.Submission) (all []object) {
 		{From: 100, Until: 299, NextPage: 1}, {From: 300, FromPage: 1, Until: 299, NextPage: 2},
 		{From: 300, FromPage: 2, Until: 400},
 	} {
-		span.Chain, span.Outcomes = 2, wire.SpanDigest(data)
+		span.Chain, span.First = 2, span.FromPage
+		seal(&span, data)
 		all = append(all, object{"signed_span": v.signed(&span), "data": hex.EncodeToString(data)})
 	}
 	return all

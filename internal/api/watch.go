@@ -43,7 +43,7 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 			err = s.watchers.wait(ctx, callerOf(ctx), costOfSpan(len(reply.Data), shown), heartbeat)
 		}
 		if err == nil {
-			err = out.Send(s.showSpan(reply, req.GetCanonicalOnly()))
+			err = out.Send(s.showSpan(reply, next.From, req.GetCanonicalOnly()))
 		}
 		if no, displaced := errors.AsType[*refusal.Error](context.Cause(ctx)); displaced {
 			return connectError(no)
@@ -89,10 +89,10 @@ func (s *service) nextSpan(
 	return reply, nil
 }
 
-func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.WatchResponse {
+func (s *service) showSpan(reply *gateway.SpanReply, from wire.Slot, canonicalOnly bool) *pb.WatchResponse {
 	span := &reply.Span.Statement
 	shown := &pb.WatchResponse{
-		FromSlot: uint64(span.From), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span),
+		FromSlot: uint64(max(span.From, from)), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span),
 		NextPage: span.NextPage, Data: reply.Data, FinalHeader: s.core.FinalHeader(),
 	}
 	if canonicalOnly {

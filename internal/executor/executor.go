@@ -251,6 +251,8 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 		if m.Provisional {
 			e.results.AskProvisional(from.Index)
 		}
+	case *wire.FollowSpans:
+		e.results.Follow(from.Index)
 	case *wire.TakeOver:
 		e.takeOver(from)
 	case *wire.AskFitness:

@@ -27,10 +27,11 @@ func (w *world) history(chain wire.ChainID) (ids []wire.ID, spans int) {
 		require.Nil(w.t, no)
 		span := reply.Span.Statement
 		require.NoError(w.t, reply.Span.Verify(w.Network))
-		require.Equal(w.t,
-			wire.Span{Chain: chain, From: from, Until: span.Until, Outcomes: wire.SpanDigest(reply.Data)}, span)
 		slots, err := wire.SplitSpan(reply.Data)
 		require.NoError(w.t, err)
+		want := wire.Span{Chain: chain, From: from, Until: span.Until}
+		want.Seal(reply.Data, slots)
+		require.Equal(w.t, want, span)
 		for _, slot := range slots {
 			require.True(w.t, from <= slot.Slot && slot.Slot <= span.Until)
 			for _, outcome := range slot.Outcomes {
@@ -61,6 +62,55 @@ func TestSpansHoldEachOutcomeOnceFromDiskAndMemory(t *testing.T) {
 	require.ElementsMatch(t, idsOf(attempts), ids)
 	ids, _ = w.history(2)
 	require.ElementsMatch(t, idsOf(attempts[:10]), ids)
+}
+
+// The watcher has another gateway than the sender, and must not need to ask: so it also holds once a primary is gone.
+func TestAnOutcomeReachesAWatcherAsSoonAsItsSender(t *testing.T) {
+	w := newWorld(t)
+	next, asking, watched := w.status().Slot, false, map[wire.ID]bool{}
+	follow := func(long time.Duration) {
+		for range long / time.Millisecond {
+			if !asking {
+				asking = true
+				w.on(1, func(g *gateway.Gateway) {
+					g.Span(gateway.SpanRequest{Chain: 1, From: next}, func(r *gateway.SpanReply, no *refusal.Error) {
+						require.Nil(t, no)
+						span := r.Span.Statement
+						require.NoError(t, r.Span.Verify(w.Network))
+						require.True(t, span.Continues(next, 0))
+						pages, err := wire.SplitSpan(r.Data)
+						require.NoError(t, err)
+						span.Seal(r.Data, pages)
+						require.Equal(t, r.Span.Statement, span)
+						for _, l := range span.List(pages) {
+							watched[l.Outcome.ID] = true
+						}
+						next, asking = span.Until+1, false
+					})
+				})
+			}
+			w.Run(time.Millisecond)
+		}
+	}
+	pay := func() (told bool) {
+		a := w.submit(0, w.sign(time.Minute, add(1)))
+		for waited := 0; len(a.updates) == 0 || a.last().Stage != gateway.Final; waited++ {
+			require.Less(t, waited, 3000)
+			follow(time.Millisecond)
+		}
+		follow(3 * time.Millisecond)
+		return watched[a.last().ID]
+	}
+	follow(200 * time.Millisecond)
+	for i := range 10 {
+		require.True(t, pay(), "payment %d", i)
+		follow(time.Duration(i) * 37 * time.Millisecond)
+	}
+	w.Node(w.Network.Executors(1).Nodes[0]).Kill()
+	pay()
+	for i := range 5 {
+		require.True(t, pay(), "payment %d without a primary", i)
+	}
 }
 
 func TestALongHistoryComesInSeveralSpans(t *testing.T) {

@@ -105,6 +105,9 @@ type Listed struct {
 	Outcome Outcome
 }
 
+// Digest is the outcome's leaf under Span.Tree.
+func (l *Listed) Digest() sig.Hash { return sig.Digest("harborline/listed/1", l) }
+
 // ListingDigest commits to a listing's data.
 func ListingDigest(data []byte) sig.Hash {
 	return sig.DigestBytes("harborline/listing-outcomes/1", data)

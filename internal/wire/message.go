@@ -31,6 +31,8 @@ func IsBulk(m Message) bool {
 		return len(m.Blocks) > 4
 	case *SpanShare: // a short one is most likely for a live watcher
 		return len(m.Data) > ShortSpanBytes
+	case *LiveSpan:
+		return len(m.Data) > ShortSpanBytes
 	case *ListingShare:
 		return len(m.Data) > ShortSpanBytes
 	case *Answers: // large results would hold up the chain's outcomes

@@ -1,6 +1,10 @@
 package wire
 
-import "harborline.example/harborline/internal/codec"
+import (
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+)
 
 // AskSpan asks for the span of these slots, or for its start if it passes SpanBytes. The executor answers once it
 // has reached Until.
@@ -16,6 +20,18 @@ type SpanShare struct {
 	Signature TreeSignature
 	Data      []byte
 }
+
+// FollowSpans asks an executor for a LiveSpan after each slot that has outcomes, for the next FollowSpansFor.
+type FollowSpans struct{}
+
+// FollowSpansFor is how long one FollowSpans lasts.
+const FollowSpansFor = 3 * time.Second
+
+// LiveSpan is a span that ends with the only one of its slots that has outcomes.
+type LiveSpan struct{ SpanShare }
+
+// Code implements codec.Value.
+func (*FollowSpans) Code(*codec.Coder) {}
 
 // SpanMissing answers AskSpan while the executor has yet to get those old outcomes back.
 type SpanMissing struct {

@@ -40,7 +40,7 @@ var constructors, kindOf = index(
 	// Questions about a chain's history.
 	conversation{100, 109, kinds{
 		100: of[AskSpan], 101: of[SpanShare], 102: of[SpanMissing], 103: of[AskListing], 104: of[ListingShare],
-		105: of[ListingMissing],
+		105: of[ListingMissing], 106: of[FollowSpans], 107: of[LiveSpan],
 	}},
 	// Whoever recovers a network, and its nodes.
 	conversation{110, 119, kinds{

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -26,6 +27,44 @@ type Span struct {
 	From, Until        Slot
 	FromPage, NextPage uint32
 	Outcomes           sig.Hash // SpanDigest of the data
+	// First is how many outcomes of the slot From it leaves out, and Count how many it has.
+	First, Count uint32
+	// Tree is the root of their SpanTree, by which some can be proven without the others.
+	Tree sig.Hash
+}
+
+// Seal has the span commit to its data, given also as the pages that it decodes to.
+func (s *Span) Seal(data []byte, pages []SlotOutcomes) {
+	list := s.List(pages)
+	s.Outcomes, s.Count, s.Tree = SpanDigest(data), uint32(len(list)), SpanTree(list).Root()
+}
+
+// List gives each outcome of the span's pages its position.
+func (s *Span) List(pages []SlotOutcomes) []Listed {
+	count := 0
+	for i := range pages {
+		count += len(pages[i].Outcomes)
+	}
+	list, at := make([]Listed, 0, count), Position{s.From, s.First}
+	for _, page := range pages {
+		if page.Slot != at.Slot {
+			at = Position{Slot: page.Slot}
+		}
+		for i := range page.Outcomes {
+			list = append(list, Listed{at, page.Time, page.Calls.At(i), page.Outcomes[i]})
+			at.Index++
+		}
+	}
+	return list
+}
+
+// SpanTree commits to a span's outcomes.
+func SpanTree(list []Listed) merkle.Tree {
+	leaves := make([]sig.Hash, len(list))
+	for i := range list {
+		leaves[i] = list[i].Digest()
+	}
+	return merkle.New(leaves)
 }
 
 // Advances reports whether the span ends after it begins.
@@ -33,11 +72,20 @@ func (s *Span) Advances() bool {
 	return s.Until >= s.From || (s.Until+1 == s.From && s.NextPage > s.FromPage)
 }
 
+// Continues reports whether the span takes a follower on from a page of a slot. It may begin with earlier slots, since one
+// signed span serves all followers.
+func (s *Span) Continues(slot Slot, page uint32) bool {
+	if s.From == slot {
+		return s.FromPage == page && s.Advances()
+	}
+	return page == 0 && s.From < slot && slot <= s.Until
+}
+
 // SignedSpan vouches for a span.
 type SignedSpan = Signed[Span, *Span]
 
 // Digest is what an executor signs.
-func (s *Span) Digest(n *Network) sig.Hash { return n.Digest("harborline/span/2", s) }
+func (s *Span) Digest(n *Network) sig.Hash { return n.Digest("harborline/span/3", s) }
 
 // Subject implements Statement.
 func (s *Span) Subject() (ChainID, Slot) { return s.Chain, s.Until }
@@ -85,6 +133,9 @@ func (s *Span) Code(c *codec.Coder) {
 	codec.Uint(c, &s.FromPage)
 	codec.Uint(c, &s.NextPage)
 	s.Outcomes.Code(c)
+	codec.Uint(c, &s.First)
+	codec.Uint(c, &s.Count)
+	s.Tree.Code(c)
 }
 
 // Code implements codec.Value.

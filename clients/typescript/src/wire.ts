@@ -467,8 +467,18 @@ export const reading = tagged(
 );
 export type Reading = Decoded<typeof reading>;
 export const span = tagged(
-  "span/2",
-  struct({ chain: uint32, from: uint, until: uint, fromPage: uint32, nextPage: uint32, outcomes: hex32 }),
+  "span/3",
+  struct({
+    chain: uint32,
+    from: uint,
+    until: uint,
+    fromPage: uint32,
+    nextPage: uint32,
+    outcomes: hex32,
+    first: uint32,
+    count: uint32,
+    tree: hex32,
+  }),
 );
 
 const position = struct({ slot: uint, index: uint32 });

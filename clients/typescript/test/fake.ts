@@ -147,3 +147,13 @@ export function answering(answer: (id: string, header: wire.Header) => Progress)
     },
   };
 }
+
+/** What a span without outcomes states, beside its chain and slots. */
+export const emptySpan = {
+  fromPage: 0,
+  nextPage: 0,
+  outcomes: wire.spanDigest(new Uint8Array()),
+  first: 0,
+  count: 0,
+  tree: "00".repeat(32),
+};

@@ -15,8 +15,8 @@ import { refusing, rejectsWith } from "./support.js";
 import { simulateTime, sleep } from "./time.js";
 
 function spanAt(slot: number, finalHeader: Uint8Array) {
-  const span = { chain: 1, from: slot, until: slot, fromPage: 0, nextPage: 0 };
-  return { finalHeader, signedSpan: fake.vouch(wire.span, { ...span, outcomes: wire.spanDigest(new Uint8Array()) }) };
+  const span = { chain: 1, from: slot, until: slot, ...fake.emptySpan };
+  return { finalHeader, signedSpan: fake.vouch(wire.span, span) };
 }
 
 /**

@@ -72,8 +72,7 @@ test("one chain cannot break a client's reads of others", async () => {
 });
 
 test("a default read is no older than an outcome or a span that the client has had, nor than a minute", async () => {
-  const data = new Uint8Array();
-  const span = { chain: 2, from: 1, until: present, fromPage: 0, nextPage: 0, outcomes: wire.spanDigest(data) };
+  const span = { chain: 2, from: 1, until: present, ...fake.emptySpan };
   const gateway: fake.Methods = {
     ...commits(present),
     ...reads(present - 1),

@@ -217,6 +217,9 @@ func (v *View) Span(ask wire.AskSpan) (span wire.Span, data []byte, err error) {
 		enough = wire.ShortSpanBytes
 	}
 	err = v.scan(keyOfPage(ask.From, ask.FromPage), ask.Until, func(p *piece) bool {
+		if len(data) == 0 && p.Slot == ask.From {
+			span.First = p.first
+		}
 		if p.pages > 0 {
 			data = wire.AppendSpanSlot(data, p.Slot, p.time, p.page.Outcomes, p.page.Calls)
 		}
@@ -231,7 +234,11 @@ func (v *View) Span(ask wire.AskSpan) (span wire.Span, data []byte, err error) {
 		}
 		return p.Slot < span.Until
 	})
-	span.Outcomes = wire.SpanDigest(data)
+	if err != nil {
+		return span, nil, err
+	}
+	pages, err := wire.SplitSpan(data)
+	span.Seal(data, pages)
 	return span, data, err
 }
 

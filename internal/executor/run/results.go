@@ -28,6 +28,7 @@ type Results struct {
 	askedAt  [wire.MaxMembers]wire.Time // for provisional results, by gateway
 	withheld []withheld                 // oldest first
 	owed     [wire.MaxMembers][]uint32  // of the page at hand, by gateway
+	spans    liveSpans
 }
 
 type withheld struct {
@@ -46,14 +47,21 @@ func (r *Results) AskProvisional(gateway uint8) { r.askedAt[gateway] = wire.Time
 
 // Send sends a final slot's provisional results, and then its outcomes.
 func (r *Results) Send(s *Slot) {
+	r.spans.note(s)
+	r.send(s)
+}
+
+func (r *Results) send(s *Slot) {
 	if s.Fresh {
 		r.sendProvisional(s)
 	}
 	r.sendOutcomes(s, s.Fresh)
+	r.sendSpan(s)
 }
 
 // Withhold is Send for a standby at rest. Only the gateways that have asked for an outcome are told now.
 func (r *Results) Withhold(s *Slot) {
+	r.spans.note(s)
 	r.sendOutcomes(s, false)
 	now := r.cfg.Now()
 	r.forgetOld(now)
@@ -67,7 +75,7 @@ func (r *Results) Withhold(s *Slot) {
 func (r *Results) Release() {
 	r.forgetOld(r.cfg.Now())
 	for _, w := range r.withheld {
-		r.Send(w.Slot)
+		r.send(w.Slot)
 	}
 	r.withheld = nil
 }

@@ -46,6 +46,8 @@ type Slot struct {
 	bounds
 	effort int
 	then   []func() // run once it is final
+	// spanFrom is set once it is final, if it has outcomes. The slots from there up to it have none.
+	spanFrom wire.Slot
 }
 
 // Observer is told of each slot twice, in order: when it has run, and when it is final.

@@ -95,7 +95,7 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(
 	executors := newPreference(b)
 	s.reads = newReads(b, s.barrier, s.slices, newReadings(b, verifier, executors), family)
 	s.lookups = newLookups(b, s.barrier)
-	s.spans = newSpans(b, executors)
+	s.spans = newSpans(b, verifier, executors)
 	s.listings = newListings(b, s.barrier, executors)
 	s.pages = newPages(b, family)
 	s.fetches = newFetches(b, s.slices)
@@ -139,6 +139,8 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 			s.lookups.receive(from, m)
 		case *wire.SpanShare:
 			s.spans.receive(from, m)
+		case *wire.LiveSpan:
+			s.spans.receiveLive(from, &m.SpanShare)
 		case *wire.SpanMissing:
 			s.spans.missing(from, m)
 		case *wire.ListingShare:
@@ -162,6 +164,7 @@ func (s *Service) Slot(overview *wire.ProvenSlice) {
 	}
 	s.pace.slot(s.waiting())
 	s.reads.slot()
+	s.spans.slot()
 	s.barrier.release()
 	for _, l := range s.levels {
 		l.set(float64(l.read()))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -12,14 +13,14 @@ import (
 const (
 	// maxSpanCallers bounds the callers waiting for a span. More are refused.
 	maxSpanCallers = 4096
-	// Spans at the end of the log are asked for together, every spanPace. All who keep up with a chain then get the
-	// same span and want the same one next, so their number costs the executors nothing.
-	spanPace = 50 * time.Millisecond
+	// liveWait is how long a caller at the end of the log waits for a live span. Then the executors are asked, which shows
+	// that a quiet chain has had nothing.
+	liveWait = 100 * time.Millisecond
 	// catchUpSlots is how far behind a caller must be to skip that wait.
 	catchUpSlots = 16
 )
 
-// SpanRequest asks for a span of a chain that starts at a page of a slot, or at the next slot if From is zero.
+// SpanRequest asks for a span of a chain that continues from a page of a slot, or from the next slot if From is zero.
 type SpanRequest struct {
 	Chain wire.ChainID
 	From  wire.Slot
@@ -55,10 +56,13 @@ type spans struct {
 	executors *preference
 	asked     *ask.Table[spanKey, *span]
 	callers   int
+	verifier  *quorum.Verifier
+	followed  map[wire.ChainID]*followed
+	early     []*followed // have a live span of a slot that has yet to reach the gateway
 }
 
-func newSpans(b *base, executors *preference) *spans {
-	s := &spans{base: b, executors: executors}
+func newSpans(b *base, verifier *quorum.Verifier, executors *preference) *spans {
+	s := &spans{base: b, executors: executors, verifier: verifier, followed: map[wire.ChainID]*followed{}}
 	s.asked = ask.NewTable(ask.Policy[spanKey, *span]{Send: s.send, Pause: b.pause(bulkPause)})
 	return s
 }
@@ -78,12 +82,25 @@ func (s *Service) Span(req SpanRequest, done func(*SpanReply, *refusal.Error)) a
 }
 
 func (s *spans) start(key spanKey, short bool, done func(*SpanReply, *refusal.Error)) ask.Cancel {
+	reach := s.reach(key.chain)
+	live := key.page == 0 && (key.from >= reach || reach-key.from < catchUpSlots)
+	if live {
+		s.follow(key.chain)
+	}
+	f := s.followed[key.chain]
+	if reply := s.findLive(f, key); reply != nil {
+		done(reply, nil)
+		return ask.NothingToCancel
+	}
 	q := s.asked.Get(key)
 	if q == nil {
 		q = &span{spanKey: key, short: short, shares: make(shares[wire.Span], s.net.Executors(key.chain).Size())}
-		at := s.nextPace()
-		if reach := s.reach(key.chain); key.page > 0 || (reach > key.from && reach-key.from >= catchUpSlots) {
-			at = s.cfg.Now()
+		at := s.cfg.Now()
+		if live {
+			f.await(q, s.asked)
+			if key.from > f.since {
+				at = at.Add(liveWait)
+			}
 		}
 		s.asked.Open(key, q, at)
 	}
@@ -93,11 +110,6 @@ func (s *spans) start(key spanKey, short bool, done func(*SpanReply, *refusal.Er
 			s.asked.Close(key)
 		}
 	})
-}
-
-func (s *spans) nextPace() time.Time {
-	now := s.cfg.Now()
-	return now.Add(spanPace - time.Duration(now.UnixNano())%spanPace)
 }
 
 // reach is the newest slot that a chain can be asked about without waiting for its backlog. A suspended chain only
@@ -112,7 +124,7 @@ func (s *spans) reach(chain wire.ChainID) wire.Slot {
 func (s *spans) send(key spanKey, q *span, _ int) {
 	if q.tries == 0 {
 		if q.until = s.reach(q.chain); q.until < q.from {
-			s.asked.Restart(key, s.nextPace())
+			s.asked.Restart(key, s.cfg.Now().Add(liveWait))
 			return
 		}
 	}

@@ -59,16 +59,19 @@ export class Joiner {
   take(piece: Piece): Span | undefined {
     const { chain, from, until, fromPage, nextPage } = piece;
     const advances = until >= from || (until + 1 === from && nextPage > fromPage);
+    const { slot, index: page } = this.next;
+    // It may begin with earlier slots, since one signed span serves all followers.
     must(
-      from === this.next.slot && fromPage === this.next.index && advances,
+      from === slot ? fromPage === page && advances : page === 0 && from < slot && slot <= until,
       "the span does not start where the last one ended",
     );
     must(this.#bytes + piece.bytes <= maxSlotBytes, "one slot has over 1 GiB of outcomes");
     this.next = { slot: until + 1, index: nextPage, origin: piece.origin };
     if (nextPage === 0) this.told = this.next;
-    const span = this.#gathered ?? { chain, from, until, outcomes: [], next: "" };
+    const span = this.#gathered ?? { chain, from: slot, until, outcomes: [], next: "" };
     [span.until, span.next] = [until, showCursor(this.next)];
     for (const outcome of piece.outcomes) {
+      if (outcome.slot < slot) continue;
       const last = span.outcomes.at(-1);
       span.outcomes.push({ ...outcome, index: last?.slot === outcome.slot ? last.index + 1 : 0 });
     }
