@@ -64,7 +64,7 @@ func (w *world) requireWell() {
 }
 
 // canPay reports whether an account has an amount on chain 1.
-func (w *world) canPay(account uint32, amount uint64) bool {
+func (w *world) canPay(account uint32, amount uint64) bool { //nolint:unparam // it says whose money is meant
 	s := w.sign("pay", payment{account, account, amount}, 1)
 	w.submit(0, s)
 	return w.outcome(0, s).Reason.Cause == wire.Committed
