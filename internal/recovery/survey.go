@@ -141,11 +141,26 @@ func findNodes(n *wire.Network, nodes Nodes, moved, known []Node) (answering []N
 			node := fresh[i]
 			tried[node] = true
 			if told, ok := answer.(*wire.KnownRegistry); ok && !found[node.Key] {
-				if found[node.Key], answering = true, append(answering, node); told.Registry != nil {
-					_ = n.Learn(told.Registry) // it may be older, or forged
-				}
+				found[node.Key], answering = true, append(answering, node)
+				learnPages(n, nodes, node, told.Registry)
 			}
 		}
+	}
+}
+
+// learnPages learns the first page of a node's registry, and asks for further ones while they teach something.
+func learnPages(n *wire.Network, nodes Nodes, from Node, page *wire.ProvenRegistry) {
+	for before := (*wire.Network)(nil); page != nil; {
+		_ = n.Learn(page) // it may be older, or forged
+		if !page.MayContinue() || (before != nil && !n.Newer(before)) {
+			return
+		}
+		before = n.Clone()
+		told, ok := nodes.Ask([]Node{from}, &wire.AskRegistry{Era: n.Era(), Changes: n.Registry().Changes})[0].(*wire.KnownRegistry)
+		if !ok {
+			return
+		}
+		page = told.Registry
 	}
 }
 

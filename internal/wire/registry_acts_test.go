@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"encoding/hex"
 	"testing"
 	"time"
 
@@ -194,4 +195,19 @@ func TestAChainHasNoLastUpgrade(t *testing.T) {
 		require.Equal(t, want, g.Chain(3).VersionAt(slot))
 	}
 	require.ErrorIs(t, upgrade(func(all []wire.Upgrade) []wire.Upgrade { return all[:len(all)-1] }), wire.ErrChange)
+}
+
+func TestTheBytesOfActs(t *testing.T) {
+	root, zeros := sig.Hash{1}.String(), sig.Hash{}.String()
+	for want, change := range map[string]wire.Change{
+		"0901002901000a14011e" + root + "01010f": {Loss: &wire.Loss{
+			Spans: []wire.LostSpan{{First: 10, Last: 20}}, Batches: []wire.LostBatch{{Slot: 30, Root: sig.Hash{1}}},
+			Unrun: []wire.Unrun{{Chain: 1, From: 15}},
+		}},
+		"0a01002202" + root + "07":              {Appointment: &wire.Appointment{Chain: 2, Owner: sig.PublicKey{1}, From: 7}},
+		"0b0100440211" + zeros + zeros + "0101": {Checkpoint: &wire.Checkpoint{Chain: 2, Slot: 17, Bytes: 1, NewResults: true}},
+	} {
+		change.Revision = 1
+		require.Equal(t, want, hex.EncodeToString(codec.Encode(&change)))
+	}
 }

@@ -1,5 +1,6 @@
 import { decode, type Decoded, encode } from "./codec.js";
 import { checkingInput, HarborlineError, messageOf, must } from "./errors.js";
+import { type OrderedBatch, takesAsEmpty } from "./losses.js";
 import { parseJson } from "./json.js";
 import { type Chain, epochOf, type Genesis, lastOf, Roster } from "./roster.js";
 import * as wire from "./wire.js";
@@ -163,6 +164,11 @@ export class Network {
   /** Reports whether no sequencer has been replaced since a block. */
   isOfNewestEpoch({ view }: wire.BlockHeader): boolean {
     return epochOf(view) === this.#roster.epochs.length - 1;
+  }
+
+  /** @internal Reports whether a chain takes its section of a batch as empty, since the admins have given it up. */
+  takesAsEmpty(chain: number, batch: OrderedBatch): boolean {
+    return takesAsEmpty(this.#roster.amendments, chain, batch);
   }
 
   /** @internal The name of the era in which a slot was made. */

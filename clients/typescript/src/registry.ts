@@ -17,6 +17,8 @@ const waitMs = 400;
 /** How long a gateway may take over its registry: without a byte, and in all. */
 const registryPatienceMs = 2_000;
 const downloadPatienceMs = 60_000;
+/** No page that another follows is shorter. */
+const leastPageBytes = 64 << 10;
 /** How near to this machine's time a gateway's newest slot must be, for it to speak for all. */
 export const currentWithinMs = 1_000;
 /** How long the other gateways are waited for, if it is not. */
@@ -58,8 +60,9 @@ export class Registry {
 
   /** Brings the network up to a gateway's registry, verified, and returns that gateway's final header, which is not. */
   async learn(gateway: Gateway, signal: AbortSignal): Promise<Uint8Array> {
+    const { changes, era } = this.network;
     const { provenRegistry, timeUs, finalHeader } = await gateway.registry.registry(
-      { knownChanges: this.network.changes, era: this.network.era },
+      { knownChanges: changes, era },
       { signal },
     );
     if (timeUs > 0n) noteLogTime(this.network, timeUs);
@@ -70,6 +73,9 @@ export class Registry {
         throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);
       });
     }
+    // A long registry comes in pages.
+    const learnt = this.network.changes > changes || this.network.era !== era;
+    if (learnt && provenRegistry.length > leastPageBytes) return this.learn(gateway, signal);
     if (inFuture(timeUs)) {
       const judge = await this.verifier.judge(finalHeader, Date.now()).catch(() => undefined);
       if (judge) noteFinalTime(this.network, judge.time);

@@ -89,7 +89,10 @@ async function readBack(network: Network, header: wire.Header, { chain, copy, un
     const page = await log.page(chain, unread);
     if (reading.next !== unread) continue;
     reading.next = page.after;
-    for (const { header: block, batches } of page.slots) {
+    for (const { header: block, batches: ordered } of page.slots) {
+      const batches = ordered.filter(
+        ({ root, header }) => !network.takesAsEmpty(chain, { slot: block.slot, group: header.storageGroup, root }),
+      );
       reading.newest ??= block;
       if (block.time <= from) reading.next = 0;
       if (batches.length === 0 || block.time < from || block.time > header.expiry) continue;

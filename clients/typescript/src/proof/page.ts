@@ -46,7 +46,7 @@ export interface Page {
   after: number;
   until: number;
   /** Newest first: the slot until, and each earlier one that had anything for the chain, with its batches. */
-  slots: { header: wire.BlockHeader; batches: { index: number; header: BatchHeader }[] }[];
+  slots: { header: wire.BlockHeader; batches: { index: number; root: string; header: BatchHeader }[] }[];
   /** By id. Those of one slot are in the log's order. */
   votes: Map<string, Vote[]>;
 }

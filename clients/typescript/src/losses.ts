@@ -1,0 +1,40 @@
+// The batches that the admins have given up, as in the Go package internal/wire. A chain takes some of them as empty. A bundle
+// in such a batch may still commit at a later place, so a copy of it there must prove no abort.
+
+import { bool, decode, hex32, list, struct, uint, uint64 } from "./codec.js";
+import type { Change } from "./wire.js";
+
+const [lossKind, checkpointKind] = [9, 11];
+const maxLossBytes = 96 << 10;
+
+const loss = struct({
+  spans: list(struct({ group: uint, first: uint, last: uint }), maxLossBytes),
+  batches: list(struct({ slot: uint, root: hex32 }), maxLossBytes),
+  unrun: list(struct({ chain: uint, from: uint }), maxLossBytes),
+});
+const checkpoint = struct({ chain: uint, slot: uint, root: hex32, file: hex32, bytes: uint64, newResults: bool });
+
+export interface OrderedBatch {
+  slot: number;
+  group: number;
+  root: string;
+}
+
+/** Reports whether a chain takes its section of a batch as empty. Only the amendments of later slots are read. */
+export function takesAsEmpty(amendments: readonly { slot: number; change: Change }[], chain: number, batch: OrderedBatch): boolean {
+  const { slot, group, root } = batch;
+  let givenUp = false;
+  for (const { change } of amendments.slice(amendments.findLastIndex((a) => a.slot <= slot) + 1)) {
+    if (change.sized?.kind === lossKind) {
+      const { spans, batches, unrun } = decode(loss, change.sized.body);
+      givenUp ||=
+        spans.some((s) => s.group === group && s.first <= slot && slot <= s.last) ||
+        batches.some((b) => b.slot === slot && b.root === root);
+      if (givenUp && unrun.some((u) => u.chain === chain && u.from <= slot)) return true;
+    } else if (givenUp && change.sized?.kind === checkpointKind) {
+      const named = decode(checkpoint, change.sized.body);
+      if (named.chain === chain && named.newResults && named.slot < slot) return true;
+    }
+  }
+  return false;
+}
