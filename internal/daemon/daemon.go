@@ -81,13 +81,20 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	go announce(announcing, h, role, log)
 	err = h.Wait(ctx)
 	stop()
-	return conclude(folder, log, watch.excuse(ctx, cmp.Or(err, <-retired)))
+	reason := watch.excuse(ctx, cmp.Or(err, <-retired))
+	if err = conclude(folder, log, reason); !errors.Is(err, errAgain) {
+		return err
+	}
+	if err := h.Close(); errors.Is(err, host.ErrWorkHangs) { // after any other error, the next run recovers as after a crash
+		return errors.Join(reason, err)
+	}
+	return errAgain
 }
 
 // conclude acts on the reason for which a run has ended.
 func conclude(folder *layout.Folder, log *slog.Logger, reason error) error {
 	if redo, ok := errors.AsType[*wire.RedoError](reason); ok {
-		if err := layout.SaveRegistry(folder.Dir, redo.Network); err != nil || errors.Is(reason, host.ErrWorkHangs) {
+		if err := layout.SaveRegistry(folder.Dir, redo.Network); err != nil {
 			return errors.Join(reason, err)
 		}
 		return errAgain
@@ -95,9 +102,6 @@ func conclude(folder *layout.Folder, log *slog.Logger, reason error) error {
 	if era, ok := errors.AsType[*wire.NewEraError](reason); ok {
 		if err := layout.SaveRegistry(folder.Dir, era.Network); err != nil {
 			return fmt.Errorf("writing the registry of a new era: %w", err)
-		}
-		if errors.Is(reason, host.ErrWorkHangs) {
-			return reason
 		}
 		if _, seated := era.Network.Seat(folder.Key.Public()); seated || !era.Network.EverListed(folder.Key.Public()) {
 			log.Info("the admins have begun a new era; starting again in it", "era", era.Network.Era())

@@ -56,6 +56,9 @@ type Host struct {
 	working sync.WaitGroup
 	idle    chan chan func()
 	delayed atomic.Int64 // see computeDelay
+
+	closing  sync.Once
+	closeErr error
 }
 
 // Start builds a core on the folder dir, and begins to deliver its messages.
@@ -151,11 +154,20 @@ func (h *Host) Wait(ctx context.Context) error {
 	case <-h.ended:
 	}
 	err := h.closeSockets()
-	if errors.Is(h.failure, wire.ErrNewEra) { // the process goes on, and opens the same files again
-		err = errors.Join(h.failure, err)
-	} else if h.failure != nil {
+	if h.failure != nil {
 		return h.failure
 	}
+	return errors.Join(err, h.Close())
+}
+
+// Close lets the Works end, and closes the core, unless Wait has done so. After Wait has returned a core's reason, the process
+// must either exit or call Close, before it opens the same files again.
+func (h *Host) Close() error {
+	h.closing.Do(func() { h.closeErr = h.closeCore() })
+	return h.closeErr
+}
+
+func (h *Host) closeCore() error {
 	idle := make(chan struct{})
 	go func() {
 		h.working.Wait()
@@ -164,9 +176,9 @@ func (h *Host) Wait(ctx context.Context) error {
 	select {
 	case <-idle:
 	case <-time.After(closePatience):
-		return errors.Join(err, ErrWorkHangs)
+		return ErrWorkHangs
 	}
-	return errors.Join(err, h.core.Close())
+	return h.core.Close()
 }
 
 // Now implements node.Env.

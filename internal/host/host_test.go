@@ -123,3 +123,31 @@ func TestAnEventThatSchedulesItselfLetsOthersIn(t *testing.T) {
 	h.Do(func() { rounds++ })
 	require.Equal(t, stoppedAt, rounds, "a stopped host runs nothing")
 }
+
+type closingCore struct {
+	idleCore
+	close func()
+}
+
+func (c closingCore) Close() error {
+	c.close()
+	return nil
+}
+
+func TestACoreThatHasStoppedIsClosedOnceAndAfterItsWork(t *testing.T) {
+	var steps []string
+	h, stopped := start(t, func(node.Config) {}), make(chan struct{})
+	h.Do(func() {
+		h.core = closingCore{close: func() { steps = append(steps, "close") }}
+		h.Work(func() {
+			<-stopped
+			steps = append(steps, "work")
+		}, func() {})
+		h.Stop(new(wire.RedoError))
+	})
+	require.ErrorAs(t, h.Wait(t.Context()), new(*wire.RedoError))
+	close(stopped)
+	require.NoError(t, h.Close())
+	require.NoError(t, h.Close())
+	require.Equal(t, []string{"work", "close"}, steps)
+}
