@@ -42,7 +42,8 @@ type watchdog struct {
 
 func newWatchdog(done <-chan struct{}, log *slog.Logger) *watchdog {
 	return &watchdog{done: done, stuck: func() {
-		log.Error("a call in a proposed block does not return; after a restart this executor follows only final blocks for a while")
+		log.Error("a call in a proposed block does not return; after a restart this executor follows only final blocks for a while",
+			"stack", stacksOfCalls())
 		os.Exit(1)
 	}}
 }

@@ -49,6 +49,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	ended := make(chan struct{})
 	defer close(ended)
 	role.Start = withSettings(folder.Settings, newWatchdog(ended, log), role.Start)
+	role.Start = withLoopWatch(ended, role.Start)
 	listener, err := listen(folder, "listen", folder.Settings.Listen)
 	if err != nil {
 		return err

@@ -186,6 +186,9 @@ func (e *executor) open(origin replica.Origin) {
 // install goes on from a loaded state.
 func (e *executor) install(r *replica.Replica) {
 	e.runner.Install(r)
+	if e.WatchCalls != nil {
+		e.WatchCalls(r.Chain)
+	}
 	e.ahead.Discard()
 	e.reporter.Resume(r.Last.Slot, false)
 	e.queries.ForgetWatchers()

@@ -178,6 +178,8 @@ type Config struct {
 	// RunAhead and Watchdog are for executors. Watchdog may be nil.
 	RunAhead RunAhead
 	Watchdog Watchdog
+	// WatchCalls, unless it is nil, has the host log any call of this chain that does not return. It replaces the last chain.
+	WatchCalls func(CallRunner)
 	// LargeSlot is from how many entries on an executor runs a slot beside its events. Zero stands for the usual number.
 	// Only tests set it, since their slots are small.
 	LargeSlot int
@@ -190,6 +192,12 @@ type Config struct {
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+}
+
+// CallRunner is a chain whose calls a host watches.
+type CallRunner interface {
+	// Running names the call that is running, if any. It may be called on any goroutine.
+	Running() (id wire.ID, method string, ok bool)
 }
 
 // Every runs an event again and again, with a pause of d before each run.
