@@ -63,9 +63,9 @@ func (w *world) requireWell() {
 	w.requireSameRoots(1)
 }
 
-// canPay reports whether an account has an amount on chain 1.
-func (w *world) canPay(account uint32, amount uint64) bool { //nolint:unparam // it says whose money is meant
-	s := w.sign("pay", payment{account, account, amount}, 1)
+// newcomerHas reports whether that account can pay an amount on a chain.
+func (w *world) newcomerHas(chain wire.ChainID, amount uint64) bool {
+	s := w.sign("pay", payment{newcomer, newcomer, amount}, chain)
 	w.submit(0, s)
 	return w.outcome(0, s).Reason.Cause == wire.Committed
 }
@@ -101,7 +101,7 @@ func TestAChainGoesOnFromItsOwnersCheckpoint(t *testing.T) {
 		}
 		w.Run(8 * time.Second)
 		w.requireWell()
-		require.True(t, w.canPay(newcomer, 6))
+		require.True(t, w.newcomerHas(1, 6))
 		require.Zero(t, w.metric(w.executor(1, 2), "history_missing_slots"))
 	}
 }
@@ -119,7 +119,7 @@ func TestAWrongCheckpointContradictsNothingAndCanBeUndone(t *testing.T) {
 		before := fmt.Sprintf("%s/checkpoints/before-%d", sim.Dir, w.log.amendments[0].Slot)
 		w.changeProgram(coins(0), func() { w.act(wire.Change{Checkpoint: w.nominate(1, before)}) })
 		w.requireWell()
-		require.True(t, w.canPay(newcomer, 6))
+		require.True(t, w.newcomerHas(1, 6))
 	}
 }
 
@@ -127,8 +127,8 @@ func TestNewResultsKeepOnlyTheVerdicts(t *testing.T) {
 	w := withBonusPaid(t, 1)
 	w.changeProgram(coins(0), func() { w.act(wire.Change{Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: true}}) })
 	w.requireWell()
-	require.True(t, w.canPay(newcomer, 5))
-	require.False(t, w.canPay(newcomer, 6))
+	require.True(t, w.newcomerHas(1, 5))
+	require.False(t, w.newcomerHas(1, 6))
 }
 
 func TestARunningChainTakesACheckpoint(t *testing.T) {
@@ -148,13 +148,13 @@ func TestARunningChainTakesACheckpoint(t *testing.T) {
 	}
 }
 
-// loseBatchOf orders a payment to the newcomer, which only some executors are pushed, and storage loses.
-func (w *world) loseBatchOf(pushed ...uint8) (loss *wire.Loss, shards map[wire.SectionName][]wire.Shard) {
+// loseBatchOf orders a submission, which only some of chain 1's executors are pushed, and storage loses.
+func (w *world) loseBatchOf(s *wire.Submission, pushed ...uint8) (loss *wire.Loss, shards map[wire.SectionName][]wire.Shard) {
 	for index := range uint8(3) {
 		w.executor(1, index).Isolated = !slices.Contains(pushed, index)
 	}
 	from := w.log.head() + 1
-	w.submit(0, w.sign("pay", payment{1, newcomer, 5}, 1))
+	w.submit(0, s)
 	shards, w.shards = w.shards, map[wire.SectionName][]wire.Shard{}
 	w.Run(100 * time.Millisecond)
 	for index := range uint8(3) {
@@ -167,14 +167,14 @@ func (w *world) loseBatchOf(pushed ...uint8) (loss *wire.Loss, shards map[wire.S
 
 func TestEveryReplicaTakesAnUnrunBatchAsEmpty(t *testing.T) {
 	w := newWorld(t, 1, 2)
-	loss, shards := w.loseBatchOf(0)
+	loss, shards := w.loseBatchOf(w.sign("pay", payment{1, newcomer, 5}, 1), 0)
 	require.GreaterOrEqual(t, w.roots(w.executor(1, 0)).Head, loss.LastSlot(), "one replica has run it")
 	hasRunIt := w.executor(1, 0).Backup()
 	loss.Unrun = []wire.Unrun{{Chain: 1, From: loss.Spans[0].First}}
 	w.act(wire.Change{Loss: loss})
 	w.Run(5 * time.Second)
 	w.requireWell()
-	require.False(t, w.canPay(newcomer, 1))
+	require.False(t, w.newcomerHas(1, 1))
 
 	// The batch turns up, and so do two executors that have not heard of the loss.
 	maps.Copy(w.shards, shards)
@@ -184,12 +184,12 @@ func TestEveryReplicaTakesAnUnrunBatchAsEmpty(t *testing.T) {
 		w.executor(1, 0).Network, w.executor(1, 1).Network = w.Network, w.Network
 	})
 	w.requireWell()
-	require.False(t, w.canPay(newcomer, 1))
+	require.False(t, w.newcomerHas(1, 1))
 }
 
 func TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun(t *testing.T) {
 	w := newWorld(t, 1, 2)
-	loss, _ := w.loseBatchOf(0, 1, 2)
+	loss, _ := w.loseBatchOf(w.sign("pay", payment{1, newcomer, 5}, 1), 0, 1, 2)
 	w.act(wire.Change{Loss: loss})
 	w.executor(1, 0).Wipe()
 	require.NoError(t, w.executor(1, 0).Start())
@@ -202,5 +202,29 @@ func TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun(t *testing.T) {
 		}
 	})
 	w.requireWell()
-	require.True(t, w.canPay(newcomer, 5))
+	require.True(t, w.newcomerHas(1, 5))
+}
+
+func TestABundleInALostBatchStaysWhole(t *testing.T) {
+	for name, pushed := range map[string][]uint8{"only the other chain has run it": nil, "both have": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			w, committed := newWorld(t, 1, 2), pushed != nil
+			bundle := w.sign("pay", payment{1, newcomer, 5}, 1, 2)
+			loss, _ := w.loseBatchOf(bundle, pushed...)
+			if !committed {
+				loss.Unrun = []wire.Unrun{{Chain: 1, From: loss.Spans[0].First}}
+			}
+			w.act(wire.Change{Loss: loss})
+			w.Run(5 * time.Second)
+			w.submit(0, bundle) // as its client does, while it has no outcome
+			w.executor(1, 0).Wipe()
+			require.NoError(t, w.executor(1, 0).Start())
+			w.Run(20 * time.Second)
+			w.requireWell()
+			for chain := wire.ChainID(1); chain <= 2; chain++ {
+				require.Equal(t, committed, w.newcomerHas(chain, 5), "on chain %d", chain)
+				require.False(t, w.newcomerHas(chain, 6), "on chain %d", chain)
+			}
+		})
+	}
 }

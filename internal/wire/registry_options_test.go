@@ -65,6 +65,14 @@ func FuzzSizedChanges(f *testing.F) {
 	for _, options := range eachOption {
 		seeds = append(seeds, codec.Encode(&wire.Change{Chain: wire.Chain{Options: options}}))
 	}
+	for _, act := range []wire.Change{
+		{Loss: codectest.Filled(new(wire.Loss))},
+		{Appointment: codectest.Filled(new(wire.Appointment))},
+		{Checkpoint: codectest.Filled(new(wire.Checkpoint))},
+	} {
+		act.Revision = 1
+		seeds = append(seeds, codec.Encode(&act))
+	}
 	codectest.Fuzz(f, func(t testing.TB, data []byte) {
 		if c := new(wire.Change); codec.Decode(data, c) == nil {
 			require.Equal(t, data, codec.Encode(c))

@@ -21,7 +21,11 @@ export interface OrderedBatch {
 }
 
 /** Reports whether a chain takes its section of a batch as empty. Only the amendments of later slots are read. */
-export function takesAsEmpty(amendments: readonly { slot: number; change: Change }[], chain: number, batch: OrderedBatch): boolean {
+export function takesAsEmpty(
+  amendments: readonly { slot: number; change: Change }[],
+  chain: number,
+  batch: OrderedBatch,
+): boolean {
   const { slot, group, root } = batch;
   let givenUp = false;
   for (const { change } of amendments.slice(amendments.findLastIndex((a) => a.slot <= slot) + 1)) {

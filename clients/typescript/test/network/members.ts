@@ -9,8 +9,8 @@ import { type LocalNetwork, payTwice, proxy, serve } from "../support.js";
 
 export function testMembers(net: LocalNetwork): void {
   const { client, alice, program, dir, genesis, url } = net;
-  const member = (...args: string[]) =>
-    execFileSync(program, ["member", ...args, "--dir", dir], { encoding: "utf8" }).trim();
+  const run = (...args: string[]) => execFileSync(program, [...args, "--dir", dir], { encoding: "utf8" }).trim();
+  const member = (...args: string[]) => run("member", ...args);
   const pay = () => client.submit(client.build(payTwice(Key.generate(), 1, 1), alice), { verifySaved: true });
 
   test("a gateway cannot hide a change, even from a client that has been idle", async (t) => {
@@ -22,6 +22,19 @@ export function testMembers(net: LocalNetwork): void {
     await setTimeout(1_100);
     await read();
     assert.equal(idle.network.changes, known + 1);
+  });
+
+  test("outcomes are verified after a chain has gone on from a checkpoint", async () => {
+    const before = client.build(payTwice(Key.generate(), 1, 1), alice);
+    const { slot } = await client.submit(before);
+    const known = client.network.changes;
+    run("chain", "checkpoint", join(dir, "nodes", "executor-points-0"));
+    for (const asking of [client, await Client.connect(genesis)]) {
+      const after = await asking.submit(asking.build(payTwice(Key.generate(), 1, 1), alice));
+      assert.ok(after.committed);
+      assert.equal((await asking.submit(before)).slot, slot);
+      assert.equal(asking.network.changes, known + 1);
+    }
   });
 
   test("receipts hold across hand-overs and a new coding", async (t) => {
