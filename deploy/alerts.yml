@@ -142,6 +142,13 @@ groups:
           summary: "{{ $labels.instance }} has found stored data damaged."
           runbook: docs/runbooks.md#datadamaged
 
+      - alert: OwnerAppointed
+        expr: harborline_executor_owner_appointed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The admins have appointed another owner for the chain of {{ $labels.instance }}."
+          runbook: docs/runbooks.md#ownerappointed
+
       - alert: StateNearLimit
         expr: harborline_executor_state_bytes >= 0.8 * (harborline_executor_state_limit_bytes > 0)
         for: 1m

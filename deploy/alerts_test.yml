@@ -110,6 +110,12 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="StateNearLimit",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'harborline_executor_owner_appointed{instance="executor:payments:0"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="OwnerAppointed"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="OwnerAppointed",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_executor_needed_memory_bytes{instance="executor:payments:0"}', values: 700x20 1100x20}
       - {series: 'harborline_executor_memory_bytes{instance="executor:payments:0"}', values: 1000x41}
     promql_expr_test:

@@ -1,5 +1,7 @@
 # Remembered ids were outside an executor's bound on memory
 
+What this entry left open was later fixed by [a bound in the rules](bound-on-ids.md), which also replaced the limit by memory and its tests.
+
 **Found by** a test of execution, by reading. A chain remembers each id until it expires, in about 25 bytes. At 100,000 calls a second with
 the longest expiry, 600 s, that is 1.5 GB, and the manual allows 1 GiB for all but the state. With the clients' default of 60 s it is 150 MB.
 And two million ids with one expiry made a part of a snapshot that no message could carry.

@@ -1,0 +1,74 @@
+# Signed acts end the stalls that were for good
+
+## The problem
+
+At da203992, five accidents had no way back, though the log still ran. Each was shown on real processes, and is now a case of `scripts/recovery/run`.
+
+| case | what stood still | the act |
+|---|---|---|
+| `lost-batch-stops-a-chain` | a chain that had not run a batch which storage had lost | the admins sign a **loss** |
+| `lost-archive-freezes-storage` | no storage node got ready, or could be replaced | the same |
+| `map-order-ends-a-chain` | a chain with an admitted result that no program gave again | its owner signs a **checkpoint** |
+| `all-executors-gone` | a chain without executors or its owner's key | the admins sign an **appointment** |
+| `mistyped-admin-locks-the-network` | every change of the registry | new admins countersign |
+
+Each act is a change of the registry. So it is ordered, proven to clients and shown by `audit` with the means that were there. The options below
+were reasoned, and not built. The acts are off the main path, and their cost was not timed.
+
+## A loss
+
+The hard question is whether a chain has run the batch. If it has, other chains may have committed on its word.
+
+| option | why it lost |
+|---|---|
+| every chain takes the batch as empty | it undoes one half of a committed bundle |
+| each executor skips what it cannot fetch | an executor that was pushed the section runs it, and its peers do not |
+| a loss is part of an era's record | a running network would have to stop for one old batch |
+| gateways say what is lost | one lying gateway could have the admins give up a whole batch |
+
+So the loss names the chains that take it as empty, and the log refuses that for a chain whose report covers the slot. A suspended chain has no reports,
+so the command also asks its executors. It asks storage nodes at their own ports, and a silent node counts as having its shards. A batch that turns up again
+stays empty. Both clients skip such a section when they prove an abort from the log, since a copy in it uses up no id.
+
+A chain that has run a lost batch cannot be replayed any more. Each of its executors therefore exports a checkpoint to a folder outside `data`, which the
+runbooks tell operators to empty.
+
+## A checkpoint
+
+| option | why it lost |
+|---|---|
+| a quorum of executors signs it | after a split, only one may still have the state |
+| the owner alone signs it | a mistyped root would name a state that nobody has |
+| executors believe the state, and skip the later slots | a wrong one could contradict a bundle that has committed elsewhere |
+
+The owner and one executor sign the slot, the root and the file's hash. Executors run the later slots again, and stop unless they reach the admitted
+reports. With `--new-results` only the verdicts bind them. A state that a checkpoint makes void is kept, so a wrong checkpoint can be undone by another.
+
+An owner and one executor can thus put any state in place. An owner could already do that, by an upgrade with a migration.
+
+## An appointment
+
+Admins who could replace an owner at once could take any chain. So the appointed account waits seven days, and any change that the old owner signs ends the
+appointment. An owner who has used up the unaided changes can still object, or the admins could refuse to co-sign the objection.
+
+## The registry's room
+
+Its limits existed so that one message could carry it. Dropping old changes would have broken the proof from the genesis. So it travels in pages of about
+16 MiB, each of which ends at a kept proof, and the admins have no limit. Owners keep theirs.
+
+## A call that loops
+
+A small slot runs among the executor's events, so a call that loops also stops every timer that could report it. The chain therefore notes the running
+call, and a goroutine of the process looks once a second. It counts looks and not time, so a paused process logs nothing.
+
+## What went wrong
+
+- **A core was started again without being closed.** The host closed a stopped core only for a new era, so after a checkpoint the next run opened files that
+  the last one's work could still be writing. All cases passed with that, and it was found by reading. The daemon now closes the core whenever it goes on.
+- **Countersigning broke `TestMembersChangeUnderLoad`,** whose remaining admin had not signed. The rule stayed, since an admin who stays may never have shown a key.
+
+## What is left
+
+- If too many admins' keys are lost, nothing helps. The genesis's admins cannot countersign, so `init` only refuses accounts that no key can have.
+- If no executor has a late enough state, and the mended program gives an old bundle another verdict, the chain stays stopped. Its author must make that call end as it did.
+- The simulator draws no losses or checkpoints. `internal/executor/redo_test.go` has them, with power cuts at 20 points.
