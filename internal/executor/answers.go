@@ -5,7 +5,6 @@ import (
 
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/query"
-	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/resolve"
@@ -13,22 +12,21 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// answerable shows the executor's parts as a query.Replica.
+// answerable shows a replicator's parts as a query.Replica.
 type answerable struct {
 	*run.Runner
-	keeper *recovery.Keeper
-	e      *executor
+	of *replicator
 }
 
-func (a answerable) CatchingUp() bool        { return a.e.inbox.Len() > 0 && a.Behind() }
-func (a answerable) Readable() bool          { return a.Ran() <= a.e.through }
+func (a answerable) CatchingUp() bool        { return a.of.inbox.Len() > 0 && a.Behind() }
+func (a answerable) Readable() bool          { return a.Ran() <= a.of.through }
 func (a answerable) Chain() *versioned.Chain { return a.Replica().Chain }
 func (a answerable) Unresolved() bool        { return a.Summary().Unresolved }
-func (a answerable) Doubt()                  { a.e.follower.Doubt() }
-func (a answerable) Backfilling() bool       { return a.keeper.Backfilling() }
+func (a answerable) Doubt()                  { a.of.follower.Doubt() }
+func (a answerable) Backfilling() bool       { return a.of.checkpointer.Backfilling() }
 
 func (a answerable) rulesAt(slot wire.Slot) resolve.Config {
-	rules, _ := a.e.program.Require(a.e.Network, a.e.Self.Chain, slot) // without an application, reads are refused
+	rules, _ := a.of.program.Require(a.of.Network, a.of.Self.Chain, slot) // without an application, reads are refused
 	return rules
 }
 
@@ -55,14 +53,14 @@ func (a answerable) ProvisionalState() query.State {
 }
 
 func (a answerable) History(source history.Source) func(func(*history.View) error) error {
-	unsaved := a.keeper.Unsaved()
-	return func(use func(*history.View) error) error { return a.keeper.ReadHistory(unsaved, source, use) }
+	unsaved := a.of.checkpointer.Unsaved()
+	return func(use func(*history.View) error) error { return a.of.checkpointer.ReadHistory(unsaved, source, use) }
 }
 
 func (a answerable) Progress() wire.Roots {
 	most, outcomes := a.Totals()
 	return wire.Roots{
-		Since: a.keeper.HistorySince(), Head: a.Final(), OpenLegs: uint32(a.Chain().Stats().OpenLegs),
+		Since: a.of.checkpointer.HistorySince(), Head: a.Final(), OpenLegs: uint32(a.Chain().Stats().OpenLegs),
 		MostOpenLegs: uint32(most), Outcomes: outcomes, State: a.Chain().StateUsage(),
 	}
 }

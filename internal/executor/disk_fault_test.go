@@ -151,7 +151,7 @@ func TestAReplayThatFoundNoRoomIsSoonTriedAgain(t *testing.T) {
 }
 
 // A file system that copies on write needs room even to write over a file.
-func TestAnExecutorGoesOnWhileItsWitnessFindsNoRoom(t *testing.T) {
+func TestAnExecutorGoesOnWhileItsJournalFindsNoRoom(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 7, 1)
 	n := w.executor(1, 2)
@@ -171,7 +171,7 @@ func TestAnExecutorGoesOnWhileItsWitnessFindsNoRoom(t *testing.T) {
 	require.Contains(t, n.Disk.Files(), sim.Dir+"/answered")
 }
 
-// notesInNames returns the slot that each witness file has in its name. None may be without one.
+// notesInNames returns the slot that each journal has in its name. None may be without one.
 func notesInNames(t *testing.T, n *sim.Node) (slots []wire.Slot) {
 	for _, path := range n.Disk.Files() {
 		if text, ok := strings.CutPrefix(path, sim.Dir+"/answered"); ok {

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"harborline.example/harborline/internal/executor/ahead"
 	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
@@ -11,10 +10,9 @@ import (
 
 // folder is what an executor has in its data folder.
 type folder struct {
-	keeper  *recovery.Keeper
-	loaded  *replica.Replica
-	witness *run.Witness
-	guard   *ahead.Guard
+	checkpointer *recovery.Checkpointer
+	loaded       *replica.Replica
+	journal      run.Journal
 	// missing is a checkpoint that must be fetched before the folder can be opened.
 	missing *wire.Checkpoint
 }
@@ -22,7 +20,7 @@ type folder struct {
 // open belongs in a Work. If the folder is of an earlier era, each part first forgets the slots that the present era does not keep.
 // The same goes for the slots that the chain has to redo.
 // The folder takes the era's name last, so that a crash only makes the next start do this again.
-func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Program, redos wire.Redos) error {
+func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Program, redos wire.Redos, signer signer) error {
 	kept, err := run.LastKept(cfg)
 	if err != nil {
 		return err
@@ -37,16 +35,13 @@ func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Pr
 	if err := redo.Begin(); err != nil {
 		return err
 	}
-	if f.keeper, f.loaded, err = recovery.Open(cfg, origin, program, redo.Kept); err != nil {
+	if f.checkpointer, f.loaded, err = recovery.Open(cfg, origin, program, redo.Kept); err != nil {
 		return err
 	}
-	if f.witness, err = run.OpenWitness(cfg, redo.Kept); err != nil {
+	if f.journal, err = signer.open(redo.Kept); err != nil {
 		return err
 	}
-	if err := redo.Finish(); err != nil {
-		return err
-	}
-	if f.guard, err = ahead.OpenGuard(cfg); err != nil || kept == run.AllKept {
+	if err := redo.Finish(); err != nil || kept == run.AllKept {
 		return err
 	}
 	cfg.Log.Info("the data folder enters a new era", "last_kept_slot", kept, "going_on_from", f.loaded.Last.Slot)

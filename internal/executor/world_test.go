@@ -95,6 +95,7 @@ type world struct {
 	apps   map[wire.NodeID]*app.Application
 
 	configure   func(*node.Config) // of each executor that starts
+	keyless     wire.NodeID        // starts without its seat
 	provisional bool               // pushes ask for such results
 
 	salt     uint64
@@ -155,6 +156,9 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 	}
 	if w.apps[cfg.Self] == nil {
 		w.apps[cfg.Self] = coins(0)
+	}
+	if cfg.Self == w.keyless {
+		return executor.StartKeyless(cfg, w.apps[cfg.Self], noGenesis)
 	}
 	return executor.Start(cfg, w.apps[cfg.Self], noGenesis)
 }

@@ -136,21 +136,6 @@ type Clocks struct {
 // ErrWouldBlock says that the system cannot do a write unless a thread waits for it.
 var ErrWouldBlock = errors.New("the write needs a thread")
 
-// LazyDelay is the longest that a lazy message waits for a role's next turn. An executor has use for one only when a
-// slot comes, which wakes it anyway, and a storage node is in no hurry for slots. The other roles hear from many
-// peers at almost the same moment.
-func LazyDelay(receiver wire.Role) time.Duration {
-	if receiver == wire.RoleExecutor || receiver == wire.RoleStorage {
-		return 100 * time.Millisecond
-	}
-	return time.Millisecond
-}
-
-// AlwaysLazy reports whether all messages from one role to another are lazy: executors answer each slot in a crowd.
-func AlwaysLazy(sender, receiver wire.Role) bool {
-	return sender == wire.RoleExecutor && (receiver == wire.RoleGateway || receiver == wire.RoleSequencer)
-}
-
 // Timer is a scheduled event.
 type Timer interface {
 	// Cancel makes sure that the event does not run, if it has not yet.

@@ -175,7 +175,7 @@ func (w *World) transmit(from, to *Node, data []byte, lazy bool) {
 	w.After(delay, func() {
 		w.receive(link, len(data), func() {
 			if to.era() == era { // links name the era
-				to.arrive(from.ID, m, lazy || node.AlwaysLazy(from.ID.Role, to.ID.Role))
+				to.arrive(from.ID, m, lazy || node.PairingOf(to.ID, from.ID).AlwaysLazy)
 			}
 		})
 	})

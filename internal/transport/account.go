@@ -10,14 +10,9 @@ import (
 // sends: the size of a message, the time of one turn, and a rate of work. A peer past the last two is only read later,
 // so an honest one loses nothing.
 
-// onlyAsks reports whether a peer has no business with a node but its own requests and reports.
-func onlyAsks(peer, self wire.NodeID) bool {
-	return peer.Role == wire.RoleExecutor && (self.Role == wire.RoleSequencer || self.Role == wire.RoleStorage)
-}
-
 // maxMessageBytes bounds a peer's messages. The largest report has under 2 MiB.
-func maxMessageBytes(peer, self wire.NodeID) int {
-	if onlyAsks(peer, self) {
+func (l *link) maxMessageBytes() int {
+	if l.OnlyAsks {
 		return 2 << 20
 	}
 	return wire.MaxFrameBytes
@@ -37,7 +32,7 @@ type share struct {
 // resume goes on with the link's share of a Poll, or begins it.
 func (l *link) resume(poll time.Time) {
 	if !poll.Equal(l.share.poll) {
-		if l.share = (share{poll: poll}); l.paysForOverruns() {
+		if l.share = (share{poll: poll}); l.PaysForOverruns {
 			l.share.cpu = l.transport.cpuTime()
 		}
 	}
@@ -79,15 +74,11 @@ func (a *account) owe(d time.Duration, now time.Time) {
 	a.paidAt = a.paidAt.Add(d)
 }
 
-func (l *link) paysForOverruns() bool {
-	return l.peer.Role == wire.RoleExecutor && l.transport.Self.Role != wire.RoleExecutor
-}
-
 // chargeOverrun covers what bytes do not show, such as a message that is slow to check. An executor pays other roles
 // for the time past its share several times over, but not for time in which the process did not compute.
 func (l *link) chargeOverrun() {
 	const times, most = 8, time.Second
-	if l.paysForOverruns() && l.share.used > shareOfTurn {
+	if l.PaysForOverruns && l.share.used > shareOfTurn {
 		if over := min(l.share.used, l.transport.cpuTime()-l.share.cpu) - shareOfTurn; over > 0 {
 			l.account.owe(min(times*over, most), l.share.poll)
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
 )
@@ -148,7 +149,7 @@ func (t *Transport) greet(handshake context.Context, c *conn) {
 	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
 		if seat == t.Self {
 			return errOwnKey
-		} else if !arePeers(t.Self, seat) {
+		} else if !node.PairingOf(t.Self, seat).Allowed {
 			return errors.New("its role has no business with this node")
 		}
 		peer, c.listed = seat, as

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
@@ -35,6 +36,7 @@ type linkID struct {
 // connection ends only its predecessor from the same end, since otherwise each end could close a different one.
 type link struct {
 	linkID
+	node.Pairing
 	transport         *Transport
 	dialled, accepted *conn
 	newest            *conn // one of those, or nil if there is neither
@@ -68,10 +70,8 @@ func (t *Transport) link(peer wire.NodeID, class Class) *link {
 		if t.accounts[peer] == nil {
 			t.accounts[peer] = new(account)
 		}
-		l = &link{linkID: id, transport: t, account: t.accounts[peer]}
-		l.pieces.MaxBytes = maxMessageBytes(peer, t.Self)
-		// Sequencers write so often that a loss on both copies' connections would often hold up their votes.
-		l.pieces.AnyOrder = t.Self.Role == wire.RoleSequencer && peer.Role == wire.RoleSequencer
+		l = &link{linkID: id, Pairing: node.PairingOf(t.Self, peer), transport: t, account: t.accounts[peer]}
+		l.pieces.MaxBytes, l.pieces.AnyOrder = l.maxMessageBytes(), l.AnyOrder
 		t.links[id] = l
 		t.untried++
 	}
@@ -120,7 +120,11 @@ func (l *link) send(now time.Time) {
 func (l *link) prepare(now time.Time) {
 	if l.striping == nil && l.far {
 		l.striping = newStriping(l, now)
-		l.transport.reachStorage(l.peer)
+		t := l.transport
+		for _, peer := range node.NeededWhenFar(t.Network, t.Self, l.peer) {
+			t.link(peer, Prompt).connect()
+			t.link(peer, Bulk).connect() // for the answers
+		}
 	}
 }
 

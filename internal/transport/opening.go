@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
 )
 
 // A wave of so many links follows when the last has been tried, or after waveLasts, so that dead peers hold up nothing.
@@ -39,14 +39,11 @@ func (o *opening) advance(now time.Time) {
 // mainPath returns the links that are dialled at the start, those of executors last.
 func (t *Transport) mainPath() (links []*link) {
 	for _, peer := range t.Network.Nodes() {
-		between := func(a, b wire.Role) bool {
-			return (t.Self.Role == a && peer.Role == b) || (t.Self.Role == b && peer.Role == a)
-		}
-		// An executor turns to storage only for a section that was not pushed to it.
-		if arePeers(t.Self, peer) && !between(wire.RoleExecutor, wire.RoleStorage) {
+		pairing := node.PairingOf(t.Self, peer)
+		if pairing.PromptAtStart {
 			links = append(links, t.link(peer, Prompt))
 		}
-		if between(wire.RoleGateway, wire.RoleExecutor) {
+		if pairing.LazyAtStart {
 			links = append(links, t.link(peer, Lazy))
 		}
 	}

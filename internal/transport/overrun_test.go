@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -15,8 +16,7 @@ func waitAfter(t *testing.T, took, computed time.Duration) (wait time.Duration) 
 	synctest.Test(t, func(*testing.T) {
 		cpu := time.Hour
 		l := &link{transport: &Transport{cpuTime: func() time.Duration { return cpu }}, account: new(account)}
-		l.peer = wire.NodeID{Role: wire.RoleExecutor, Chain: 1}
-		l.transport.Self = wire.NodeID{Role: wire.RoleGateway}
+		l.Pairing = node.PairingOf(wire.NodeID{Role: wire.RoleGateway}, wire.NodeID{Role: wire.RoleExecutor, Chain: 1})
 		l.resume(time.Now())
 		l.share.spent()
 		time.Sleep(took)

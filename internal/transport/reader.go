@@ -69,13 +69,12 @@ func (r *reader) add(l *link, c *conn) error {
 		return err
 	}
 	tune(c.fd)
-	lazy := l.class == Lazy || node.AlwaysLazy(l.peer.Role, l.transport.Self.Role)
-	if err := r.poller.add(c.fd, lazy); err != nil {
+	if err := r.poller.add(c.fd, l.class == Lazy || l.AlwaysLazy); err != nil {
 		return errors.Join(err, syscall.Close(c.fd))
 	}
 	c.link, c.scratch = l, &l.transport.scratch
 	if !c.extra {
-		c.frames.limit = uint(maxMessageBytes(l.peer, l.transport.Self))
+		c.frames.limit = uint(l.maxMessageBytes())
 	}
 	r.conns[c.fd] = c
 	return nil

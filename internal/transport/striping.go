@@ -23,8 +23,6 @@ const (
 	// A striped link has at least leastExtras, and has more than maxIdleExtras only if it has lacked room. Until a packet
 	// is lost they are dialled one at a time.
 	leastExtras, maxIdleExtras = 2, 15
-	// The first busiestChains of the registry are taken to have the most traffic, as clients also assume.
-	busiestChains = 3
 	// packetsPerConn is what a connection is counted on to carry in a round trip. A new one's window is 10, and at 1% loss
 	// it averages 12.
 	packetsPerConn = 8
@@ -82,19 +80,10 @@ type striping struct {
 func newStriping(l *link, now time.Time) *striping {
 	s := &striping{link: l, sender: stripe.NewSender(rand.Uint32()), reviewed: now}
 	s.ctx, s.cancel = context.WithCancel(l.transport.ctx)
-	if l.class == Prompt && readyAhead(l.transport.Self, l.peer) {
+	if l.class == Prompt && l.StripedAtStart {
 		s.dial(maxIdleExtras)
 	}
 	return s
-}
-
-// readyAhead reports whether a link has its connections before it has traffic, for a load that comes all at once.
-// These links are few, and every slot or most calls wait for them.
-func readyAhead(from, to wire.NodeID) bool {
-	if from.Role == wire.RoleGateway {
-		return to.Role == wire.RoleStorage || (to.Role == wire.RoleExecutor && to.Chain <= busiestChains)
-	}
-	return from.Role == wire.RoleSequencer && to.Role == wire.RoleSequencer
 }
 
 func (s *striping) send(frames []outgoing, now time.Time) {

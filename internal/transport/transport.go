@@ -147,25 +147,6 @@ func (t *Transport) Start() {
 	t.opening.advance(time.Now())
 }
 
-// reachStorage follows the finding that a peer is far. An executor with a far sequencer then dials storage, since the
-// three round trips of a handshake would hold up its chain just when a region is lost.
-func (t *Transport) reachStorage(far wire.NodeID) {
-	if t.Self.Role == wire.RoleExecutor && far.Role == wire.RoleSequencer {
-		for _, peer := range t.Network.Storage().Nodes {
-			t.link(peer, Prompt).connect()
-			t.link(peer, Bulk).connect() // for the answers
-		}
-	}
-}
-
-// arePeers reports whether two nodes have any business with each other.
-func arePeers(a, b wire.NodeID) bool {
-	if a.Role != b.Role {
-		return true
-	}
-	return a != b && a.Chain == b.Chain && a.Role != wire.RoleGateway
-}
-
 // Send queues m for other nodes, until Flush.
 func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
 	frame := t.frames.add(m)
@@ -183,7 +164,7 @@ func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
 			t.dirty = append(t.dirty, l)
 		}
 		l.unwritten = append(l.unwritten, out)
-		if l.account == t.serving || onlyAsks(peer, t.Self) {
+		if l.account == t.serving || l.OnlyAsks {
 			l.account.charge(len(frame), t.reader.polled)
 		}
 		sent++

@@ -27,7 +27,7 @@ const maxWaitingNotes = 8
 
 func placeOf(slot wire.Slot) int { return (firstBlock + int(slot%maxSlots)) * run.NoteBlock }
 
-// signedBlocks does for outcomes that were signed ahead what run.Witness does for final ones. A client may believe them
+// signedBlocks does for outcomes that were signed ahead what run.AnswerJournal does for final ones. A client may believe them
 // before the replica has run their slot, so a process that ends in between must not be followed by one that gives others.
 type signedBlocks struct {
 	notes   *run.Notes

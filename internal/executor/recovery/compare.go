@@ -4,27 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
 
-// A changing root is told to the peers every compareEvery, and one that stands still every repeatEvery.
-const compareEvery, repeatEvery = 800 * time.Millisecond, 30 * time.Second
-
 // ErrOutvoted is why an executor stops when a quorum of its peers has other roots.
 var ErrOutvoted = errors.New("this replica's root is outvoted")
 
-// comparer exchanges final roots with the chain's other executors.
+// comparer compares final roots with those that the chain's executors have signed.
 type comparer struct {
 	cfg     node.Config
 	chain   Chain
 	metrics *metrics
 	peers   []peerRoots // by seat
-	told    *wire.SignedRoot
-	toldAt  time.Time
 }
 
 type peerRoots struct {
@@ -32,31 +26,11 @@ type peerRoots struct {
 	dissent *wire.SignedRoot // its last root that could be compared, if that differed
 }
 
-func signRoot(cfg node.Config, root wire.SlotRoot) *wire.SignedRoot {
-	return &wire.SignedRoot{SlotRoot: root, Signature: cfg.Key.Sign(wire.RootDigest(cfg.Network, cfg.Self.Chain, root))}
-}
-
 func signedBy(cfg node.Config, index uint8, m *wire.SignedRoot) bool {
 	return committee(cfg).Key(index).Verify(wire.RootDigest(cfg.Network, cfg.Self.Chain, m.SlotRoot), m.Signature)
 }
 
-// tell sends the newest root if that is due. It has no deadline: the chores give it a turn on an idle chain.
-func (c *comparer) tell(now time.Time) {
-	since := now.Sub(c.toldAt).Abs()
-	if since < compareEvery {
-		return
-	}
-	if newest, _ := c.chain.Newest(); c.told == nil || c.told.SlotRoot != newest.SlotRoot {
-		c.told = signRoot(c.cfg, newest.SlotRoot)
-	} else if since < repeatEvery {
-		return
-	}
-	c.toldAt = now
-	c.cfg.SendLazy(c.told, committee(c.cfg).Nodes...)
-}
-
-func (c *comparer) endTurn(now time.Time) {
-	c.tell(now)
+func (c *comparer) endTurn() {
 	for i := range c.peers {
 		c.compare(uint8(i))
 	}

@@ -40,8 +40,8 @@ type Chain interface {
 	MarkAt(slot wire.Slot) (history.Mark, bool)
 }
 
-// Keeper joins the package's parts.
-type Keeper struct {
+// Checkpointer joins the parts that keep a replica's data. It signs nothing.
+type Checkpointer struct {
 	cfg      node.Config
 	disk     disk
 	transfer transfer
@@ -52,7 +52,7 @@ type Keeper struct {
 }
 
 // Open reads the disk, so it belongs in a Work. It durably forgets the slots past kept, and returns the replica to go on from.
-func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept wire.Slot) (*Keeper, *replica.Replica, error) {
+func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept wire.Slot) (*Checkpointer, *replica.Replica, error) {
 	if err := rewindStores(cfg, kept); err != nil {
 		return nil, nil, err
 	}
@@ -66,7 +66,7 @@ func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept 
 		return nil, nil, err
 	}
 	seats := committee(cfg).Nodes
-	k := &Keeper{
+	c := &Checkpointer{
 		cfg:      cfg,
 		disk:     disk{cfg: cfg, past: past, metrics: m, series: saved, after: loaded.Last},
 		transfer: transfer{cfg: cfg, origin: origin, metrics: m, patience: firstPatience, sources: make([]source, len(seats))},
@@ -78,147 +78,145 @@ func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept 
 	}
 	// A state from the shelf is not in the store yet.
 	parts, _ := saved.Parts()
-	k.disk.broken, k.insurer.disk = loaded.Last.Slot > 0 && len(parts) == 0, &k.disk
-	k.disk.due = k.disk.broken
+	c.disk.broken, c.insurer.disk = loaded.Last.Slot > 0 && len(parts) == 0, &c.disk
+	c.disk.due = c.disk.broken
 	for _, seat := range seats {
-		k.offers = append(k.offers, offer{disk: &k.disk, to: seat})
+		c.offers = append(c.offers, offer{disk: &c.disk, to: seat})
 	}
-	return k, loaded, nil
+	return c, loaded, nil
 }
 
 // Start comes before all else, once the chain has the replica.
-func (k *Keeper) Start(chain Chain, fetcher *retrieval.Fetcher) {
-	k.disk.chain, k.transfer.chain = chain, chain
-	k.backfill.chain, k.comparer.chain = chain, chain
-	k.backfill.fetcher, k.transfer.fetcher = fetcher, fetcher
-	k.disk.past.start()
-	k.backfill.fill()
+func (c *Checkpointer) Start(chain Chain, fetcher *retrieval.Fetcher) {
+	c.disk.chain, c.transfer.chain = chain, chain
+	c.backfill.chain, c.comparer.chain = chain, chain
+	c.backfill.fetcher, c.transfer.fetcher = fetcher, fetcher
+	c.disk.past.start()
+	c.backfill.fill()
 }
 
 func committee(cfg node.Config) *wire.Committee { return cfg.Network.Executors(cfg.Self.Chain) }
 
 // Receive takes a message from one of the chain's executors.
-func (k *Keeper) Receive(from wire.NodeID, m wire.Message) {
+func (c *Checkpointer) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.SignedRoot:
-		if k.cfg.Network.Redos(k.cfg.Self.Chain, m.Slot).Voids(m.Slot) { // the peer may not know of that yet
+		if c.cfg.Network.Redos(c.cfg.Self.Chain, m.Slot).Voids(m.Slot) { // the peer may not know of that yet
 			return
 		}
-		k.transfer.vouch(from.Index, m)
-		k.comparer.hearRoot(from.Index, m)
-	case *wire.AskSignedRoot:
-		if mark, ok := k.disk.chain.MarkAt(m.Slot); ok {
-			k.cfg.Send(signRoot(k.cfg, wire.SlotRoot{Slot: m.Slot, Root: mark.Root}), from)
-		}
+		c.transfer.vouch(from.Index, m)
+		c.comparer.hearRoot(from.Index, m)
 	case *wire.AskSnapshot:
-		k.offers[from.Index].offerSnapshot()
+		c.offers[from.Index].offerSnapshot()
 	case *wire.AskSnapshotPart:
-		k.offers[from.Index].servePart(m)
+		c.offers[from.Index].servePart(m)
 	case *wire.AskRecords:
-		k.offers[from.Index].serveRecords(m)
+		c.offers[from.Index].serveRecords(m)
 	case *wire.Snapshot:
-		k.transfer.consider(from, m)
+		c.transfer.consider(from, m)
 	case *wire.SnapshotPart:
-		k.transfer.takePart(from, m)
+		c.transfer.takePart(from, m)
 	case *wire.Records:
-		k.backfill.takeRecords(from, m)
+		c.backfill.takeRecords(from, m)
 	}
 }
 
-// TakeSlice reports whether a FoundSlice was for the keeper.
-func (k *Keeper) TakeSlice(from wire.NodeID, p *wire.ProvenSlice) bool {
-	return k.backfill.takeSlice(from, p)
+// TakeSlice reports whether a FoundSlice was for the checkpointer.
+func (c *Checkpointer) TakeSlice(from wire.NodeID, p *wire.ProvenSlice) bool {
+	return c.backfill.takeSlice(from, p)
 }
 
 // Keep takes a final slot. Its record is nil if it changed nothing.
-func (k *Keeper) Keep(changes state.Changes, ids []resolve.IDChunk, record *history.Record) {
-	k.disk.note(changes, ids, record)
+func (c *Checkpointer) Keep(changes state.Changes, ids []resolve.IDChunk, record *history.Record) {
+	c.disk.note(changes, ids, record)
 }
 
 // Holds reports whether no slot may run for now: too much is unsaved, or a snapshot waits for the stages to drain.
-func (k *Keeper) Holds() bool { return k.disk.full() || k.transfer.loaded != nil }
+func (c *Checkpointer) Holds() bool { return c.disk.full() || c.transfer.loaded != nil }
 
 // Snapshot returns a verified snapshot that the caller must go on from, or nil. Nothing may be using the replica.
-func (k *Keeper) Snapshot() *replica.Replica {
-	r, chain := k.transfer.loaded, k.disk.chain
-	if r == nil || !chain.Idle() || k.disk.saving {
+func (c *Checkpointer) Snapshot() *replica.Replica {
+	r, chain := c.transfer.loaded, c.disk.chain
+	if r == nil || !chain.Idle() || c.disk.saving {
 		return nil
 	}
-	k.transfer.loaded = nil
+	c.transfer.loaded = nil
 	if r.Last.Slot <= chain.Ran() {
 		return nil
 	}
-	k.cfg.Log.Info("continuing from a peer's snapshot", "from", chain.Ran(), "to", r.Last.Slot)
-	k.disk.metrics.snapshots.Inc()
-	k.disk.restart(r.Last)
+	c.cfg.Log.Info("continuing from a peer's snapshot", "from", chain.Ran(), "to", r.Last.Slot)
+	c.disk.metrics.snapshots.Inc()
+	c.disk.restart(r.Last)
 	return r
 }
 
 // SeekSnapshot asks the peers for one, if the chain is behind.
-func (k *Keeper) SeekSnapshot() { k.transfer.look() }
+func (c *Checkpointer) SeekSnapshot() { c.transfer.look() }
 
 // NeedSnapshot says that the chain waits for a batch of this slot that was given up, or with zero that it does not. The
 // chain has run that batch, so any state from that slot on is worth fetching.
-func (k *Keeper) NeedSnapshot(slot wire.Slot) {
-	if slot > k.transfer.needed {
-		k.cfg.Log.Warn("a batch that this chain has run was given up, so this executor needs the state of a quorum of its peers, "+
+func (c *Checkpointer) NeedSnapshot(slot wire.Slot) {
+	if slot > c.transfer.needed {
+		c.cfg.Log.Warn("a batch that this chain has run was given up, so this executor needs the state of a quorum of its peers, "+
 			`or a "harborline chain checkpoint"`, "slot", slot)
 	}
-	k.transfer.needed = slot
+	c.transfer.needed = slot
 }
 
 // Chores is called every ChoresEvery, when the chain is not Busy.
-func (k *Keeper) Chores() {
-	if err := k.disk.past.failure.Load(); err != nil {
-		k.cfg.Stop(fmt.Errorf("writing the chain's history: %w", *err))
+func (c *Checkpointer) Chores() {
+	if err := c.disk.past.failure.Load(); err != nil {
+		c.cfg.Stop(fmt.Errorf("writing the chain's history: %w", *err))
 		return
 	}
-	k.disk.review()
-	k.insurer.chores()
-	k.transfer.look()
-	k.tendHistory()
-	for i := range k.offers {
-		k.offers[i].forgetExport()
+	c.disk.review()
+	c.insurer.chores()
+	c.transfer.look()
+	c.tendHistory()
+	for i := range c.offers {
+		c.offers[i].forgetExport()
 	}
 }
 
-func (k *Keeper) tendHistory() {
-	k.disk.past.merge()
-	k.backfill.fill()
+func (c *Checkpointer) tendHistory() {
+	c.disk.past.merge()
+	c.backfill.fill()
 }
 
 // EndTurn starts a checkpoint and compares roots, if either is due.
-func (k *Keeper) EndTurn(now time.Time) {
-	if k.transfer.loaded == nil && !k.disk.chain.Busy() {
-		k.disk.saveIfDue(k.tendHistory)
+func (c *Checkpointer) EndTurn() {
+	if c.transfer.loaded == nil && !c.disk.chain.Busy() {
+		c.disk.saveIfDue(c.tendHistory)
 	}
-	k.transfer.fetcher.Pause(k.transfer.needsLink())
-	k.comparer.endTurn(now)
+	c.transfer.fetcher.Pause(c.transfer.needsLink())
+	c.comparer.endTurn()
 }
 
 // Whole reports whether the disk leads to the replica, takes checkpoints, and has the recent history that peers can supply.
-func (k *Keeper) Whole() bool { return !k.disk.broken && !k.disk.stuck() && !k.Backfilling() }
+func (c *Checkpointer) Whole() bool { return !c.disk.broken && !c.disk.stuck() && !c.Backfilling() }
 
 // Backfilling reports whether recent history is missing, and a peer may yet supply it.
-func (k *Keeper) Backfilling() bool { return k.backfill.backfilling() }
+func (c *Checkpointer) Backfilling() bool { return c.backfill.backfilling() }
 
 // HistorySince is the slot from which history has no gap.
-func (k *Keeper) HistorySince() wire.Slot { return k.disk.past.store.Coverage().NewestGap().Until }
+func (c *Checkpointer) HistorySince() wire.Slot {
+	return c.disk.past.store.Coverage().NewestGap().Until
+}
 
 // Unsaved is the final records that history may lack.
-func (k *Keeper) Unsaved() history.Run { return k.disk.unsaved() }
+func (c *Checkpointer) Unsaved() history.Run { return c.disk.unsaved() }
 
 // ReadHistory belongs in a Work.
-func (k *Keeper) ReadHistory(unsaved history.Run, source history.Source, use func(*history.View) error) error {
-	return k.disk.past.read(unsaved, source, use)
+func (c *Checkpointer) ReadHistory(unsaved history.Run, source history.Source, use func(*history.View) error) error {
+	return c.disk.past.read(unsaved, source, use)
 }
 
 // Close closes the files. With save, it first takes a last checkpoint.
-func (k *Keeper) Close(save bool) (err error) {
+func (c *Checkpointer) Close(save bool) (err error) {
 	if save {
-		err = k.disk.saveLast()
+		err = c.disk.saveLast()
 	}
-	return errors.Join(err, k.disk.past.store.Close())
+	return errors.Join(err, c.disk.past.store.Close())
 }
 
 type metrics struct {

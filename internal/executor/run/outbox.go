@@ -43,8 +43,8 @@ func (o *Outbox) Send(m wire.Message, to ...wire.NodeID) {
 	}
 }
 
-// EndTurn signs and sends.
-func (o *Outbox) EndTurn() {
+// Flush signs and sends.
+func (o *Outbox) Flush() {
 	if len(o.digests) > 0 {
 		signatures := o.cfg.Network.SignAll(o.cfg.Self.Index, o.cfg.Key, o.digests)
 		for _, b := range o.blanks {

@@ -1,12 +1,10 @@
 package run
 
 import (
-	"fmt"
 	"slices"
 	"sort"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -22,22 +20,17 @@ const (
 	slotCost, writeCost, outcomeCost = 10 * time.Microsecond, 4 * time.Microsecond, time.Microsecond
 	// maxMarks is how many changes of the root stay in memory, for reads and for peers: over a minute's.
 	maxMarks = 8192
-	// noteAgainAfter is the pause after a note has found no room.
-	noteAgainAfter = time.Second
 )
 
-// roots are computed beside the events, one piece at a time and in the order of the slots. The witness is synced
+// roots are computed beside the events, one piece at a time and in the order of the slots. The journal is synced
 // meanwhile, for all slots that wait. A slot is final once both are done.
 type roots struct {
 	slots   []*Slot // between the two cursors
 	rooted  int     // how many of them have their roots
 	working bool
-	noted   wire.Slot // the newest that this process has had the witness keep
-	noting  bool
-	stall   disklog.Stall // of the note
-	backlog int           // the effort of slots
-	marks   []timedMark   // the final slots that changed the root, oldest first; never empty
-	link    sig.Hash      // of the newest mark
+	backlog int         // the effort of slots
+	marks   []timedMark // the final slots that changed the root, oldest first; never empty
+	link    sig.Hash    // of the newest mark
 }
 
 // bounds are what is known of a slot's time: the times of the delivered slots around it, or twice its own if it was
@@ -123,11 +116,11 @@ func (r *roots) marksUpTo(slot wire.Slot) int {
 // trusted is how many of the slots that have run may become final.
 //
 // A slot from before this start may have been answered for by another program. So it waits until the report that
-// covers it has come back in the log and matched, or the replay has matched the witness and read the log to its end.
+// covers it has come back in the log and matched, or the replay has matched the journal and read the log to its end.
 // If running has stopped and no slot is left that is safe, it cannot wait.
 func (r *Runner) trusted(stalled bool) int {
 	slots := r.roots.slots
-	if !r.Replaying() && !r.OwesWitness() {
+	if !r.Replaying() && !r.OwesJournal() {
 		return len(slots)
 	}
 	count := r.roots.slotsUpTo(r.summary.Confirmed)
@@ -143,9 +136,10 @@ func (r *Runner) Finalize(stalled bool) {
 		return
 	}
 	// A slot that was trusted stays so, or its root or its note could wait for the other for ever.
-	count := max(r.trusted(stalled), r.roots.rooted, r.roots.slotsUpTo(r.roots.noted))
-	if count > 0 && !r.roots.noting && !r.isNoted(r.roots.slots[count-1]) {
-		r.startNote(r.roots.slots[count-1])
+	count := max(r.trusted(stalled), r.roots.rooted, r.roots.slotsUpTo(r.journal.Noted()))
+	if count > 0 && !r.isNoted(r.roots.slots[count-1]) {
+		last := r.roots.slots[count-1]
+		r.journal.Note(last.Slot, last.Digest, r.finishReady)
 	}
 	if count > r.roots.rooted && !r.roots.working {
 		r.startRoots(r.roots.slots[r.roots.rooted:count])
@@ -156,30 +150,7 @@ func (r *roots) slotsUpTo(slot wire.Slot) int {
 	return sort.Search(len(r.slots), func(i int) bool { return r.slots[i].Slot > slot })
 }
 
-func (r *Runner) isNoted(s *Slot) bool { return s.Slot <= max(r.roots.noted, r.witness.Slot()) }
-
-// Stalled reports whether answers have been waiting for the disk for too long.
-func (r *Runner) Stalled() bool { return r.roots.stall.Stalled(r.cfg) }
-
-func (r *Runner) startNote(s *Slot) {
-	var err error
-	note := answered{s.Slot, s.Digest, r.witness.newest}
-	r.roots.noting = true
-	r.roots.stall.Begin(r.cfg)
-	r.cfg.Work(func() { err = r.witness.note(note) }, func() {
-		if disklog.IsShortage(err) {
-			r.cfg.Log.Warn("the note of what is answered cannot be written; trying again", "error", err)
-			r.cfg.After(noteAgainAfter, func() { r.roots.noting = false })
-			return
-		} else if err != nil {
-			r.cfg.Stop(fmt.Errorf("writing the chain's store: %w", err))
-			return
-		}
-		r.roots.noted, r.roots.noting = note.Slot, false
-		r.roots.stall.End()
-		r.finishReady()
-	})
-}
+func (r *Runner) isNoted(s *Slot) bool { return s.Slot <= max(r.journal.Noted(), r.journal.Earlier()) }
 
 func (r *Runner) startRoots(slots []*Slot) {
 	var count int

@@ -12,6 +12,7 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
@@ -56,10 +57,22 @@ type Observer interface {
 	SlotFinal(*Slot)
 }
 
+// Journal holds a replica to what it has answered, also after a restart. An AnswerJournal is one.
+type Journal interface {
+	// Earlier is the newest slot that an earlier process had answered for, or zero.
+	Earlier() wire.Slot
+	// Confirm fails unless this is the digest that the earlier process had after that slot.
+	Confirm(digest sig.Hash) error
+	// Note starts to keep the digest after a slot, unless an earlier note is still on its way. It runs noted as a later event.
+	Note(slot wire.Slot, digest sig.Hash, noted func())
+	// Noted is the newest slot that this process has noted.
+	Noted() wire.Slot
+}
+
 // Runner keeps a replica and two cursors, with final <= run.
 //
 //   - run is the newest slot whose state is known. Only reports and provisional answers may depend on it.
-//   - final is the newest slot that the log has made final, whose root is known, and that the witness keeps.
+//   - final is the newest slot that the log has made final, whose root is known, and that the journal keeps.
 //     All else that is told or stored
 //     depends on this one.
 //
@@ -70,7 +83,7 @@ type Runner struct {
 	program   replica.Program
 	queue     Queue
 	clock     *Clock
-	witness   *Witness
+	journal   Journal
 	observer  Observer
 	metrics   metrics
 	migration migrationWatch
@@ -85,10 +98,10 @@ type Runner struct {
 
 // NewRunner returns a runner that has no replica yet.
 func NewRunner(
-	cfg node.Config, program replica.Program, queue Queue, clock *Clock, witness *Witness, observer Observer,
+	cfg node.Config, program replica.Program, queue Queue, clock *Clock, journal Journal, observer Observer,
 ) *Runner {
 	return &Runner{
-		cfg: cfg, program: program, queue: queue, clock: clock, witness: witness, observer: observer,
+		cfg: cfg, program: program, queue: queue, clock: clock, journal: journal, observer: observer,
 		metrics: newMetrics(cfg.Metrics), migration: newMigrationWatch(cfg),
 	}
 }
@@ -150,8 +163,8 @@ func (r *Runner) Behind() bool {
 // Replaying reports whether every slot that has run is from before the start.
 func (r *Runner) Replaying() bool { return r.clock.beforeStart(r.time) }
 
-// OwesWitness reports whether the replay has yet to reach what an earlier process had answered for.
-func (r *Runner) OwesWitness() bool { return r.run < r.witness.Slot() }
+// OwesJournal reports whether the replay has yet to reach what an earlier process had answered for.
+func (r *Runner) OwesJournal() bool { return r.run < r.journal.Earlier() }
 
 // Run runs the slots that are ready. If it stops only to let other events in, it asks for a turn at once. It leaves the
 // runner Busy if it has come to a large slot.
@@ -218,8 +231,10 @@ func (r *Runner) pop() {
 
 // moveTo advances the run cursor to a slot up to which the chain has run.
 func (r *Runner) moveTo(slot wire.Slot) error {
-	if w := r.witness; r.OwesWitness() && slot >= w.Slot() && r.replica.Chain.Digest() != w.earlier.Digest {
-		return w.mismatch()
+	if r.OwesJournal() && slot >= r.journal.Earlier() {
+		if err := r.journal.Confirm(r.replica.Chain.Digest()); err != nil {
+			return err
+		}
 	}
 	r.run = max(r.run, slot)
 	return nil

@@ -37,8 +37,8 @@ const (
 // answer can be found out only by resting.
 var service = timing.Backoff{Least: 100 * time.Millisecond, Most: 32 * time.Second}
 
-// Duty is one replica's part in this, whether its seat is a primary's or a standby's.
-type Duty struct {
+// State is one replica's part in this, whether its seat is a primary's or a standby's.
+type State struct {
 	cfg node.Config
 	words
 	reports reportWatch
@@ -68,10 +68,10 @@ func watch(root sig.Hash, now time.Time) watched {
 	return watched{root, now, now}
 }
 
-// New returns the duty of a replica that has just started. A standby serves until it has seen the primaries at work.
-func New(cfg node.Config) *Duty {
+// New returns the state of a replica that has just started. A standby serves until it has seen the primaries at work.
+func New(cfg node.Config) *State {
 	family := metric.Of(cfg.Metrics, "executor")
-	d := &Duty{
+	d := &State{
 		cfg: cfg, words: words{cfg: cfg}, reports: reportWatch{params: cfg.Network.Params},
 		atRest:    family.Gauge("resting", "1 while this replica is a standby that leaves the answers to its peers."),
 		takeovers: family.CounterBy("caller", "takeovers", "Times that this standby stopped resting, since a primary was late."),
@@ -81,13 +81,13 @@ func New(cfg node.Config) *Duty {
 }
 
 // Resting reports whether the replica leaves checks, results and reports to its peers.
-func (d *Duty) Resting() bool { return d.resting }
+func (d *State) Resting() bool { return d.resting }
 
 // Checked is told of each section in which this replica has itself found every entry well formed.
 //
 // A primary that is catching up checks the newest sections long before it can answer for them. It keeps its word back,
 // or the standby would go to rest too soon.
-func (d *Duty) Checked(root sig.Hash, entries int) {
+func (d *State) Checked(root sig.Hash, entries int) {
 	if !d.peers().Standby(d.cfg.Self.Index) {
 		if !d.reports.overtaken(d.cfg.Network.Params.Heartbeat) {
 			d.note(root, entries)
@@ -98,7 +98,7 @@ func (d *Duty) Checked(root sig.Hash, entries int) {
 }
 
 // TakeOver ends the rest. The caller is a role, or "self".
-func (d *Duty) TakeOver(caller string) {
+func (d *State) TakeOver(caller string) {
 	if !d.resting {
 		return
 	}
@@ -115,7 +115,7 @@ func (d *Duty) TakeOver(caller string) {
 }
 
 // Review decides whether to rest in this turn.
-func (d *Duty) Review(now time.Time) {
+func (d *State) Review(now time.Time) {
 	if !d.peers().Standby(d.cfg.Self.Index) { // the committee may have changed
 		d.TakeOver("self")
 		return
@@ -145,7 +145,7 @@ func (d *Duty) Review(now time.Time) {
 
 // EndTurn sends a primary's word, and its call for the standbys, if they are due. unvouched is the root of the oldest
 // section that waits for the primaries' word, or zero.
-func (d *Duty) EndTurn(now time.Time, unvouched sig.Hash) (deadline time.Time) {
+func (d *State) EndTurn(now time.Time, unvouched sig.Hash) (deadline time.Time) {
 	if d.resting && unvouched != d.watched.root {
 		d.watched = watch(unvouched, now)
 	}
@@ -160,14 +160,14 @@ func (d *Duty) EndTurn(now time.Time, unvouched sig.Hash) (deadline time.Time) {
 }
 
 // Reported is told of each report that this replica sends as soon as its slot has run.
-func (d *Duty) Reported(slot wire.Slot) {
+func (d *State) Reported(slot wire.Slot) {
 	if !d.peers().Standby(d.cfg.Self.Index) {
 		d.reports.sent(slot, d.cfg.Now())
 	}
 }
 
 // Delivered takes the reports of a delivered slice, and by how much slots are stretched.
-func (d *Duty) Delivered(reports []wire.Report, stretch time.Duration) {
+func (d *State) Delivered(reports []wire.Report, stretch time.Duration) {
 	d.reports.stretch, d.reports.heard = stretch, d.cfg.Now()
 	for i := range reports {
 		if reports[i].Chain == d.cfg.Self.Chain {
@@ -176,7 +176,7 @@ func (d *Duty) Delivered(reports []wire.Report, stretch time.Duration) {
 	}
 }
 
-func (d *Duty) peersAreNear() bool {
+func (d *State) peersAreNear() bool {
 	for _, peer := range d.peers().Nodes {
 		if peer != d.cfg.Self && d.cfg.RoundTrip(peer) > nearby {
 			return false

@@ -16,7 +16,7 @@ func TestAPrimaryVouchesOnlyOnceItHasCaughtUp(t *testing.T) {
 	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
 	seats := w.Network.Executors(1)
 	require.False(t, seats.Standby(0))
-	var d *Duty
+	var d *State
 	primary := w.Add(seats.Nodes[0], func(cfg node.Config) (node.Core, error) {
 		d = New(cfg)
 		return sim.Receiver(func(wire.NodeID, wire.Message) {}), nil
