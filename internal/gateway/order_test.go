@@ -31,6 +31,15 @@ func (w *world) commitInOrder(limit time.Duration, attempts ...*attempt) {
 	}
 }
 
+// numbered signs a submission again, at a position in its sender's lane.
+func (w *world) numbered(number uint32, s *wire.Submission) *wire.Submission {
+	for i := range s.Legs {
+		leg := &s.Legs[i]
+		leg.Lane, leg.Number, leg.Signature = 1, number, w.sender.Sign(wire.InLane(s.Header.ID(), 1, number))
+	}
+	return s
+}
+
 // validIn sends a submission that the log takes only after a while, to a gateway whose clock is ahead by some time.
 func (w *world) validIn(wait, ahead time.Duration, calls ...call) *attempt {
 	a, raw := new(attempt), codec.Encode(w.sign(w.Network.Params.Lifetime()+wait, calls...))
@@ -353,7 +362,8 @@ func TestCallsKeepTheirOrderWhileSlotsAreStale(t *testing.T) {
 		stale = true
 	}
 	w.sender = ann
-	first, later := w.submit(0, w.sign(w.Network.Params.Lifetime()-time.Second, add(1))), w.send(add(1))
+	first := w.submit(0, w.numbered(1, w.sign(w.Network.Params.Lifetime()-time.Second, add(1))))
+	later := w.submit(0, w.numbered(2, w.sign(time.Minute, add(1))))
 	w.Run(2 * time.Second)
 	stale = false
 	w.commitInOrder(10*time.Second, first, later)

@@ -28,7 +28,6 @@ type flight struct {
 	atKey     bool // it was ordered in its turn at a hot key, and so lately that the turn may still last
 	inOrder   bool // it is linked to its senders' other unsaved flights
 	entered   bool // it is checked, and in a lane
-	doubted   bool // the newest slot made it seem dated ahead when it was admitted, and no barrier is out for that
 	passive   bool // it is never to be batched, and has only a header's facts
 	listed    bool // in the table, by its id
 	over      bool // it has had its last update, or nobody is left to tell
@@ -37,8 +36,7 @@ type flight struct {
 	cameAfter wire.Slot // the newest when it was admitted
 	orderedIn wire.Slot // by this gateway
 	orderedAt time.Time
-	keptUntil wire.Time // if it was doubted: the log's time from which it has a place only if it is valid
-	lastLarge *flight   // itself if it is large, or else a large one that it follows into that lane
+	lastLarge *flight // itself if it is large, or else a large one that it follows into that lane
 
 	stage    update.Stage // the last one told
 	place    wire.Place

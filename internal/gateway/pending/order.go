@@ -1,14 +1,17 @@
 package pending
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/gateway/batching"
+	"harborline.example/harborline/internal/wire"
 )
 
-// A sender's flights on one chain are saved in the order in which they were admitted. The log keeps the order of a lane
-// and no other. So a flight enters a batch only once its senders' earlier ones are saved, or are in its lane and sure to
-// be valid. Until then it is parked.
+// A chain aborts a call that reaches the log after a later one of its sender. To cause no such abort, a gateway saves a
+// sender's flights on one chain in the order in which it admitted them. The log keeps the order within each of the batcher's
+// lanes, and no other. So a flight enters a batch only once its senders' earlier ones are saved, or are in its lane and sure
+// to be valid. Until then it is parked.
 
 // order links each sender's unsaved flights through their legs. It has the newest of each, by admission.Claim.Sender.
 type order map[uint64]*flight
@@ -48,41 +51,19 @@ func (o order) remove(f *flight) {
 	}
 }
 
-// takePlace puts an admitted flight in the order, unless both the log and the gateway's clock say that it is dated too far
-// ahead to wait for. One slot cannot say so alone: the first after an outage may have a time from before it.
+// takePlace puts an admitted flight in the order. One that is dated far ahead would hold up its senders' later ones, so it is
+// left out unless it has a signed position.
 func (t *Table) takePlace(f *flight, now time.Time) {
-	if v := t.cfg.View; f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+mostHoldUp) {
-		if f.validFrom.Std().After(now.Add(mostHoldUp)) {
-			return
-		}
-		f.doubted = true
-	}
-	t.order.add(f)
-}
-
-// reviewPlace takes a doubted flight out of the order if a slot that is much later than the log's end still finds it not
-// valid. Then the gateway's clock is ahead of the log. Only a barrier shows that end: a slot that comes late may be an old one.
-func (t *Table) reviewPlace(f *flight) {
-	switch v := t.cfg.View; {
-	case f.validFrom <= v.Header.Time:
-	case f.doubted:
-		f.doubted = false
-		t.cfg.Log.Barrier(func(passed bool) {
-			if f.doubted = !passed; passed {
-				f.keptUntil = v.Header.Time.Add(mostHoldUp / 2)
-			}
-		})
-	case f.keptUntil != 0 && v.Header.Time >= f.keptUntil:
-		t.order.remove(f)
+	v := t.cfg.View
+	hasPosition := slices.ContainsFunc(f.Legs, func(l wire.RawLeg) bool { return l.Lane != 0 })
+	if hasPosition || f.validFrom <= v.Header.Time.Add(now.Sub(v.Arrived)+mostHoldUp) {
+		t.order.add(f)
 	}
 }
 
 // chooseLane gives a flight its lane, and reports whether it would pass none of its senders' earlier ones there. A small
 // one follows an unsaved large one into that lane, so a sender who mixes sizes does not wait for each in turn.
 func (t *Table) chooseLane(f *flight) bool {
-	if !f.inOrder { // it was dated ahead
-		t.order.add(f)
-	}
 	f.lastLarge = nil
 	for i := range f.legs {
 		if before := f.legs[i].before; before != nil && before.lastLarge != nil && before.lastLarge.inOrder {

@@ -30,7 +30,7 @@ const (
 const (
 	// clockSlack is how far a client's clock may be ahead of the gateway's.
 	clockSlack = time.Second
-	// mostHoldUp is the longest that a sender's later submissions wait for one to become valid.
+	// mostHoldUp is the longest that a sender's later submissions wait for one without a signed position to become valid.
 	mostHoldUp = 2 * clockSlack
 	// A gateway asks for a turn every leastPause, and takes one that comes that much late for the end of a pause. It then has
 	// wakingLasts to catch up, before it tells of an outage.

@@ -35,7 +35,6 @@ type Log interface {
 	AskSaved(caller string, s proof.Subject, chain wire.ChainID, done func(wire.Place, error)) bool
 	Lookup(caller string, id wire.ID, chain wire.ChainID, done func(*query.LookupReply, *refusal.Error)) ask.Cancel
 	Outcome(update.ChainOutcome)
-	Barrier(done func(passed bool))
 }
 
 // Config is what a Table needs.
