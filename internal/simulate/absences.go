@@ -44,10 +44,16 @@ func (r *run) keepFromLog(m *machine) (end func()) {
 		r.start(m)
 	}
 	before := counted(m.lives)
+	ranAhead := func() bool { return counted(m.lives)[slotsRunAhead] > before[slotsRunAhead] }
+	// Few slots are run ahead, so the loss of slices waits up to a second for one.
+	lost, lostBy := false, r.Elapsed()+time.Second
 	heal := r.weather.add(&link{name: "long absence", drops: true, hits: func(_, to *sim.Node, message wire.Message) bool {
 		switch message.(type) {
 		case *wire.ProvenSlice:
-			return to == m.Node && losesSlices
+			if to == m.Node && losesSlices {
+				lost = lost || r.Elapsed() > lostBy || ranAhead()
+				return lost
+			}
 		case *wire.Push, *wire.Shards:
 			return to == m.Node && !losesSlices
 		}
@@ -55,7 +61,7 @@ func (r *run) keepFromLog(m *machine) (end func()) {
 	}})
 	return func() {
 		heal()
-		if now := counted(m.lives); now[snapshotsAdopted] > before[snapshotsAdopted] && now[slotsRunAhead] > before[slotsRunAhead] {
+		if counted(m.lives)[snapshotsAdopted] > before[snapshotsAdopted] && ranAhead() {
 			r.saw("path/snapshot adopted while running ahead")
 		}
 	}
