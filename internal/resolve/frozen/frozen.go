@@ -38,9 +38,9 @@ func Reads(snapshot []byte) bool { return len(snapshot) > 0 && snapshot[0] <= sn
 func (c *Chain) HandOver() resolve.Inheritance {
 	reports, items := c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition)
 	unresolved := codec.Encode(codec.Func(func(coder *codec.Coder) {
-		c.progress.Code(coder)
-		c.growth.Code(coder)
-		c.migration.Code(coder)
+		for _, part := range []codec.Value{&c.progress, &c.growth, &c.migration} {
+			part.Code(coder)
+		}
 		codePointers(coder, &reports, wire.CodeOwnReport)
 		codePointers(coder, &items, handOverItem)
 	}))
