@@ -20,6 +20,6 @@ Its time was within a busy machine's noise: 14.5 and 17.4 µs of CPU, against 14
 The padding also counts toward the 1 KiB from which a call is large (by reading). A page of nine orders passes that by itself, where a full one of 16 did not. So orders and
 cancels use up `outcome_bytes` and `large_call_bytes` sooner.
 
-**Left.** A page from before the switch has no room until an order next rests in it. `TestNoCancelOfAnOrderFromBeforeTheSwitchGrowsTheState` is expected to fail.
+**Left.** A page from before the switch has no room until an order next rests in it. Version 4 [mended that](bug-full-state-blocks-a-payout.md).
 
 **Tests.** `TestNoCancelGrowsTheState` and `TestAPageFromBeforeTheSwitchGetsItsRoomFromANewOrderAlone` in `apps/exchange`. Both fail without the fix.

@@ -28,6 +28,9 @@ var (
 // Balances holds what each account is free to spend.
 var Balances = app.NewCounters[app.Account]("balance").Public()
 
+// BalanceBytes is by how much a payment grows the state if its payee had nothing.
+const BalanceBytes = uint16(len("balance/") + len(app.Account{}) + app.CounterBytes + app.StateBytesPerKey)
+
 var (
 	// reserve is reserveBase, plus all that the chain has locked, less all that it has issued.
 	reserve = app.NewCounters[app.None]("reserve")

@@ -67,10 +67,15 @@ func payOut(ctx *app.Context, table uint32, p bank.Payment) error {
 	return bank.Balances.Add(ctx, p.To, p.Amount)
 }
 
+// seatShortfallBytes is how much shorter a seat's key can be than a balance's. So a full state lets a player take all of a seat's
+// chips. Taking only some into a new balance could be repeated without end, and is refused like a transfer to a new account.
+const seatShortfallBytes = uint16(len("balance") - len("seat"))
+
 func cashOut(ctx *app.Context, b BuyIn) (app.None, error) {
 	if err := takeChips(ctx, b.Table, b.Amount); err != nil {
 		return app.None{}, err
 	}
+	ctx.AllowGrowth(seatShortfallBytes)
 	bank.Announce(ctx, EventCashOut, BuyIn{Table: b.Table, Amount: b.Amount})
 	return app.None{}, payOut(ctx, b.Table, bank.Payment{To: ctx.Signer(), Amount: b.Amount})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/quirk"
 )
 
@@ -145,6 +146,7 @@ func settle(ctx *app.Context, id RoundID) (app.None, error) {
 	case r.full():
 		rounds.Delete(ctx, id)
 	default:
+		ctx.AllowGrowth(TurnsPerRound * bank.BalanceBytes)
 		t, _ := loadTable(ctx, id.Table)
 		t.nextRound()
 		tables.Set(ctx, id.Table, t)

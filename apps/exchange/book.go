@@ -192,6 +192,7 @@ func (m *market) withdraw(ctx *app.Context, side Side, price int64, id uint64) (
 			}
 			if o := p.at(i); o.id == id && o.owner == ctx.Signer() {
 				m.store(ctx, side, index, p.remove(i), padded)
+				ctx.AllowGrowth(bank.BalanceBytes) // for an old page without padding
 				return o.size, o.refund(ctx)
 			}
 		}

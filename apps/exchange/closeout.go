@@ -102,11 +102,15 @@ type CloseOut struct {
 func (m *market) closeOutBefore(ctx *app.Context, mark int64) {
 	m.noteLegacyMark(ctx)
 	if price := m.reach(&ctx.View, mark); price != mark {
+		ctx.AllowGrowth(closeOutBytes)
 		closing.Set(ctx, session{m.ID, m.Session}, price)
 		ctx.Emit(EventCloseOut, CloseOut{m.ID, price})
 		m.Session++
 	}
 }
+
+// closeOutBytes is more than a close-out adds to the state. If a full state refused that, the mark could not pass a stop.
+const closeOutBytes = 256
 
 // InMarket is the arguments of CallCollect and QueryLimits.
 type InMarket struct {

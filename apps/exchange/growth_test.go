@@ -2,22 +2,21 @@ package exchange
 
 import (
 	"encoding/json"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
 
-// scale runs calls, and measures the state as its limit does. A full state refuses any call that would grow it.
+// scale runs calls, and measures the state as its limit does. A full state refuses any growth that a call has not allowed.
 type scale struct {
-	t     *testing.T
-	state resolve.Map
+	t       *testing.T
+	state   resolve.Map
+	allowed int // by the last call
 }
 
 func newScale(t *testing.T, rules wire.Rules) *scale {
@@ -25,7 +24,7 @@ func newScale(t *testing.T, rules wire.Rules) *scale {
 	require.NoError(t, err)
 	writes, err := resolve.Genesis(application.Under(rules), 1, genesis)
 	require.NoError(t, err)
-	s := &scale{t, resolve.Map{}}
+	s := &scale{t: t, state: resolve.Map{}}
 	s.state.Apply(writes)
 	return s
 }
@@ -44,6 +43,7 @@ func (s *scale) call(rules wire.Rules, signer app.Account, method string, args a
 	ran := application.Under(rules).DecodeCall(method, data).Run(host, app.Invocation{Chain: 1, Signer: signer})
 	require.Nil(s.t, ran.Err)
 	s.state.Apply(host.Writes())
+	s.allowed = int(host.AllowedGrowth())
 	return string(ran.Value), s.size() - before
 }
 
@@ -80,15 +80,12 @@ func TestAPageFromBeforeTheSwitchGetsItsRoomFromANewOrderAlone(t *testing.T) {
 	require.LessOrEqual(t, growth, 0)
 }
 
-func TestNoCancelOfAnOrderFromBeforeTheSwitchGrowsTheState(t *testing.T) {
+func TestAFullStateTakesTheCancelOfAnOrderFromBeforeTheSwitch(t *testing.T) {
 	s, bid := newScale(t, 2), limit(Buy, 995, 1)
 	s.call(2, alice, CallOrder, bid)
 	delete(s.state, bank.Balances.Key(alice))
-	var broken error
-	if _, growth := s.call(wire.NewestRules, alice, CallCancel, bid.Ticket); growth > 0 {
-		broken = errors.New("the refund made a key that is larger than the order was")
-	}
-	knownbug.Shows(t, broken)
+	_, growth := s.call(wire.NewestRules, alice, CallCancel, bid.Ticket)
+	require.LessOrEqual(t, growth, s.allowed)
 }
 
 func TestCollectingDoesNotGrowTheState(t *testing.T) {
@@ -99,12 +96,9 @@ func TestCollectingDoesNotGrowTheState(t *testing.T) {
 	require.LessOrEqual(t, growth, 0)
 }
 
-func TestAMarkThatClosesOutAMarketDoesNotGrowTheState(t *testing.T) {
-	var broken error
-	if _, growth := closeOut(t); growth > 0 {
-		broken = errors.New("the price of the close-out made a key")
-	}
-	knownbug.Shows(t, broken)
+func TestAFullStateTakesAMarkThatClosesOutAMarket(t *testing.T) {
+	s, growth := closeOut(t)
+	require.LessOrEqual(t, growth, s.allowed)
 }
 
 // closeOut returns the growth by a mark that passes the stop of bob's position.

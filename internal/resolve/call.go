@@ -101,6 +101,7 @@ func (c *call) finalValue(k *cell) []byte {
 type call struct {
 	terms
 	*scratch
+	allowance
 	final         State
 	chain         *Chain
 	weight        int // of its writes

@@ -156,7 +156,7 @@ func (c *Chain) CheckRunsChangeNothing(final State) error {
 		run := call{scratch: new(scratch)}
 		run.run(c, final, it, nil, terms{setting: c.setting(), sees: sees})
 		touches := codec.Encode(codec.Func(func(coder *codec.Coder) { codec.List(coder, &run.touches, maxStored) }))
-		return fmt.Sprint(run.result.Err, run.result.Value, run.fuel, run.blockedOn != nil, string(touches))
+		return fmt.Sprint(run.result.Err, string(run.result.Value), run.fuel, run.blockedOn != nil, string(touches))
 	}
 	summary := func() string {
 		return fmt.Sprint(string(c.Snapshot()), c.Stats(), c.keys.count, len(c.keys.loose), c.keys.spare.count)

@@ -82,10 +82,22 @@ func (c *Chain) overfills(run *call) bool {
 			grows += stateBytes(t.key, t.apply(before, &c.slabs.counters)) - stateBytes(t.key, before)
 		}
 	}
-	return overgrows(usage, grows)
+	return run.overgrows(usage, grows)
 }
 
-func overgrows(usage wire.StateUsage, by int64) bool {
+// allowance is by how much a run may grow a state that is full.
+type allowance struct{ bytes int64 }
+
+// AllowGrowth implements app.GrowthHost.
+func (a *allowance) AllowGrowth(bytes uint16) { a.bytes += int64(bytes) }
+
+// AllowedGrowth is the sum of what the run has allowed.
+func (a *allowance) AllowedGrowth() int64 { return a.bytes }
+
+func (a *allowance) overgrows(usage wire.StateUsage, by int64) bool {
+	if by <= a.bytes {
+		usage.Limit += app.StateReserveBytes
+	}
 	return by > 0 && usage.Bytes+uint64(by) > usage.Limit
 }
 
@@ -111,7 +123,7 @@ func boundDryRun(result []byte, run *Overlay, usage wire.StateUsage) []byte {
 	for _, w := range run.writes {
 		grows += stateBytes(w.Key, w.Value) - stateBytes(w.Key, run.base.Get(w.Key))
 	}
-	if !overgrows(usage, grows) {
+	if !run.overgrows(usage, grows) {
 		return result
 	}
 	return failDryRun(result, wire.StateFull.String(), pastLimit(usage.Limit).Detail)

@@ -1,7 +1,9 @@
 package resolve_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +58,47 @@ func TestAFullChainRefusesOnlyGrowth(t *testing.T) {
 	l.limitState(3 * entryBytes)
 	l.requirePut(wire.Committed, put{Key: 1, Size: 100})
 	require.EqualValues(t, 3*entryBytes, l.replica.StateUsage().Bytes)
+}
+
+func TestACallGrowsAFullStateByWhatItAllowsUntilTheReserveIsUsedUp(t *testing.T) {
+	a := app.New("storing", 1)
+	app.Call(a, "put", "", func(ctx *app.Context, p put) (app.None, error) {
+		ctx.AllowGrowth(entryBytes)
+		ctx.Set(fmt.Sprintf("%03d", p.Key), make([]byte, p.Size))
+		return app.None{}, nil
+	})
+	l := newLone(t, a, resolve.Map{})
+	l.replica.SetStateSize(0, app.StateReserveBytes)
+	l.limitState(2 * entryBytes)
+	for key, step := range []struct {
+		size int
+		want wire.Cause
+	}{{101, wire.StateFull}, {100, wire.Committed}, {101, wire.StateFull}, {100, wire.Committed}, {1, wire.StateFull}} {
+		p := put{Key: key, Size: step.size}
+		require.Equal(t, step.want == wire.StateFull, l.dryRunOverfills(p), "step %d", key)
+		l.requirePut(step.want, p)
+	}
+
+	old := newLone(t, a.Under(3), resolve.Map{})
+	old.limitState(1)
+	old.requirePut(wire.StateFull, put{Size: 100})
+}
+
+type boundedMap struct {
+	resolve.Map
+	usage wire.StateUsage
+}
+
+func (m boundedMap) Usage() wire.StateUsage { return m.usage }
+
+func (l *lone) dryRunOverfills(p put) bool {
+	args, _ := json.Marshal(p)
+	trial, _ := json.Marshal(app.Trial{Call: "put", Args: args})
+	tried, reason, err := resolve.Query(l.config, boundedMap{l.replica.state, l.replica.StateUsage()}, 0,
+		wire.Question{Query: app.TryQuery, Args: trial})
+	require.NoError(l.t, err)
+	require.Zero(l.t, reason)
+	return strings.Contains(string(tried), wire.StateFull.String())
 }
 
 func TestALegThatSaidYesCommitsPastTheLimit(t *testing.T) {

@@ -13,6 +13,7 @@ type Overlay struct {
 	base   State
 	writes []Write
 	index  map[string]int
+	allowance
 }
 
 // NewOverlay starts with no writes.

@@ -1,0 +1,28 @@
+package app
+
+import "harborline.example/harborline/internal/wire"
+
+const (
+	// StateBytesPerKey is what the limit on state counts for each key, besides its bytes and its value's.
+	StateBytesPerKey = wire.StateBytesPerKey
+	// StateReserveBytes is how far AllowGrowth can take a chain's state past its limit.
+	StateReserveBytes = 256 << 20
+)
+
+// GrowthHost is a Host that holds calls to a limit on state.
+type GrowthHost interface{ AllowGrowth(bytes uint16) }
+
+// AllowGrowth lets the call grow a full state by so many more bytes, out of StateReserveBytes.
+//
+// It is for a call that ends something, such as a refund that needs a new key. Anyone who can repeat such growth while the
+// state is full can use the reserve up.
+func (c *Context) AllowGrowth(bytes uint16) { allowGrowth(c.host, bytes) }
+
+// AllowGrowth implements GrowthHost.
+func (h *holdRecorder) AllowGrowth(bytes uint16) { allowGrowth(h.Host, bytes) }
+
+func allowGrowth(host Host, bytes uint16) {
+	if limited, ok := host.(GrowthHost); ok {
+		limited.AllowGrowth(bytes)
+	}
+}
