@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
@@ -14,6 +15,9 @@ func (o Options) Dialling(dial frame.Dialer) Options {
 	o.dial = dial
 	return o
 }
+
+// HeaderOf leaves a submission in this process, unlike Bytes.
+func HeaderOf(s *Submission) *wire.Header { return &s.body.Header }
 
 // Distrusts reports whether the client avoids a gateway for a forgery.
 func (c *Client) Distrusts(gateway int) bool {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"math"
 	"slices"
 	"testing"
@@ -39,7 +40,7 @@ func hoarding(hoard chan<- *wire.Submission, answer behaviour) behaviour {
 	}
 }
 
-// waysToSign each make a submission with a leg of alice's on chain-1. The number rises with each.
+// waysToSign each make a submission with a leg of one signer's on chain-1. The number rises with each.
 var waysToSign = map[string]func(t *testing.T, c *client.Client, number int) *client.Submission{
 	"plainly": func(t *testing.T, _ *client.Client, _ int) *client.Submission { return build(t, "chain-1") },
 	"with a salt and an expiry that falls": func(t *testing.T, _ *client.Client, number int) *client.Submission {
@@ -66,6 +67,71 @@ var waysToSign = map[string]func(t *testing.T, c *client.Client, number int) *cl
 		require.NoError(t, s.SignAt(c.NextPosition(), alice.Public(), sign))
 		return s
 	},
+	"in an agent": func(t *testing.T, _ *client.Client, _ int) *client.Submission {
+		s := buildDraft(t, client.Draft{})
+		require.NoError(t, s.SignWith(alice.Public(), func(digest client.Hash) (client.Signature, error) { return alice.Sign(digest), nil }))
+		return s
+	},
+	"with a wallet": func(t *testing.T, _ *client.Client, _ int) *client.Submission {
+		s := unsignedBy(t, wallet.Signer())
+		require.NoError(t, s.AddEthereumSignature(wallet.Signer(), askWallet(t, s)))
+		return s
+	},
+	"with a passkey": func(t *testing.T, _ *client.Client, _ int) *client.Submission {
+		s := unsignedBy(t, passkey.Signer())
+		challenge, err := s.Challenge(passkey.Signer())
+		require.NoError(t, err)
+		require.NoError(t, s.AddPasskeySignature(responseOf(passkey.Assert(challenge))))
+		return s
+	},
+}
+
+func unsignedBy(t *testing.T, signer client.PublicKey) *client.Submission {
+	s, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-1", Method: "call", Signer: signer}}})
+	require.NoError(t, err)
+	return s
+}
+
+// askWallet has the wallet sign the one leg of s, at the position that the typed data shows.
+func askWallet(t *testing.T, s *client.Submission) []byte {
+	typed, err := s.TypedData(wallet.Signer())
+	require.NoError(t, err)
+	var shown struct {
+		Message struct{ Lane, Number json.Number }
+	}
+	require.NoError(t, json.Unmarshal(typed, &shown))
+	lane, err := shown.Message.Lane.Int64()
+	require.NoError(t, err)
+	number, err := shown.Message.Number.Int64()
+	require.NoError(t, err)
+	header := client.HeaderOf(s)
+	return wallet.SignRaw(header.DigestToSign(s.ID(), &wire.Leg{Signer: wallet.Signer(), Lane: uint64(lane), Number: uint32(number)}))
+}
+
+func TestAParsedCopyTakesASignatureAtThePositionThatWasAskedFor(t *testing.T) {
+	s := unsignedBy(t, wallet.Signer())
+	signature := askWallet(t, s)
+	require.Equal(t, signature, askWallet(t, s))
+	stored, other := parsed(t, s.Bytes()), parsed(t, s.Bytes())
+	require.NoError(t, stored.AddEthereumSignature(wallet.Signer(), signature))
+	require.NotZero(t, bodyOf(t, stored).Legs[0].Lane)
+	require.NoError(t, s.AddEthereumSignature(wallet.Signer(), askWallet(t, other)))
+	require.Zero(t, bodyOf(t, s).Legs[0].Lane)
+}
+
+func TestACosignerCannotBeMadeToOvertakeItsOwnCalls(t *testing.T) {
+	for _, sign := range []func(*client.Submission) error{
+		func(s *client.Submission) error { return s.Sign(alice) },
+		func(s *client.Submission) error {
+			return s.SignWith(alice.Public(), func(digest client.Hash) (client.Signature, error) { return alice.Sign(digest), nil })
+		},
+	} {
+		trap := bodyOf(t, unsignedBy(t, alice.Public()))
+		trap.Legs[0].Lane, trap.Legs[0].Number = 7, math.MaxUint32
+		s := parsed(t, codec.Encode(trap))
+		require.NoError(t, sign(s))
+		require.Zero(t, bodyOf(t, s).Legs[0].Lane)
+	}
 }
 
 func TestAGatewayThatReordersCanAbortACallButNotRunItLate(t *testing.T) {
@@ -120,7 +186,7 @@ func TestTheOrderIsThatOfSendingAndNotOfBuilding(t *testing.T) {
 }
 
 func TestCallsThatRunAtOnceDoNotOvertakeEachOther(t *testing.T) {
-	for _, name := range []string{"plainly", "with its bytes stored first", "as the last of its signers"} {
+	for _, name := range []string{"plainly", "with its bytes stored first", "as the last of its signers", "in an agent"} {
 		run(t, name, func(t *testing.T) {
 			s, seen := newSender(t), 0
 			gateways := newFakes(t, s.refusing(client.CodeSenderOverload, func() bool { seen++; return seen%17 == 1 }))

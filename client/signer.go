@@ -17,6 +17,8 @@ type signing struct {
 	signed   []byte     // nil until the bytes are needed
 	taken    bool       // the program has seen them, so they must not change
 	borrowed []Position // for each key, until they are sent
+
+	asked map[PublicKey]Position // what outside signers have been asked to sign, until it is sent
 }
 
 // Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
@@ -47,14 +49,46 @@ func (s *signing) hasKeyOf(signer PublicKey) bool {
 
 func (s *signing) dropSigned() { s.signed, s.taken, s.borrowed = nil, false, nil }
 
-// SignWith has sign make an account's signature of the ID, for a key that is kept in an agent or a device. Unlike with
-// AddSignature, the submission has not left this process, so an error can still say that it was never sent.
-func (s *Submission) SignWith(signer PublicKey, sign func(ID) (Signature, error)) error {
-	return s.SignAt(Position{}, signer, sign)
+// Challenge is what an account signs whose key is kept elsewhere, or is a passkey. It covers the ID, and a position after
+// the account's last such submission that this process has sent. A submission whose id may be known elsewhere gets no
+// position, so that all who have it come to the same challenge.
+func (s *Submission) Challenge(signer PublicKey) (Hash, error) {
+	at, err := s.ask(signer)
+	return wire.InLane(s.id, at.Lane, at.Number), err
 }
 
-// SignAt is SignWith that also signs a place in the account's order, such as Client.NextPosition gives. The digest that sign
-// gets covers the ID and the position.
+// ask returns the position at which an outside signer is to sign. The bytes carry it, so that a parsed copy can take the
+// signature. But a position that came in bytes is never offered: it could overtake all that its signer has sent.
+func (s *Submission) ask(signer PublicKey) (Position, error) {
+	if s.unsignedLegOf(signer) < 0 {
+		return Position{}, newError(CodeBadSignature, "no leg lacks this signer's signature")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at, asked := s.asked[signer]
+	if asked || s.abroad.Load() || s.datedAhead() {
+		return at, nil
+	}
+	if s.asked == nil {
+		s.asked = map[PublicKey]Position{}
+	}
+	at = idleLanes.borrow(signer)
+	s.asked[signer] = at
+	return at, s.setLegsOf(&wire.Leg{Signer: signer, Lane: at.Lane, Number: at.Number})
+}
+
+// SignWith has sign make an account's signature of its Challenge, for a key that is kept in an agent or a device. Unlike with
+// AddSignature, the submission has not left this process, so an error can still say that it was never sent.
+func (s *Submission) SignWith(signer PublicKey, sign func(digest Hash) (Signature, error)) error {
+	at, err := s.ask(signer)
+	if err != nil {
+		return err
+	}
+	return s.SignAt(at, signer, sign)
+}
+
+// SignAt is SignWith at a given position, such as Client.NextPosition returns. It is for signing several submissions before
+// the first is sent.
 func (s *Submission) SignAt(at Position, signer PublicKey, sign func(digest Hash) (Signature, error)) error {
 	if !slices.Contains(s.Unsigned(), signer) {
 		return newError(CodeBadSignature, "no leg lacks this signer's signature")
@@ -111,7 +145,10 @@ func (s *Submission) giveLanesBack(via []SendOption) {
 	for i, last := range s.borrowed {
 		idleLanes.giveBack(s.keys[i].Public(), last)
 	}
-	s.borrowed = nil
+	for signer, last := range s.asked {
+		idleLanes.giveBack(signer, last)
+	}
+	s.borrowed, s.asked = nil, nil
 }
 
 // datedAhead reports whether the submission is not valid yet. Its signer's next one would overtake it, so it gets no position.

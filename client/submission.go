@@ -68,7 +68,7 @@ func (s *Submission) encode() error {
 	return codec.Decode(s.encoded, &s.body)
 }
 
-// AddSignature takes a signature of the ID that was made elsewhere. It states no order: see SignAt.
+// AddSignature takes a signature of the Challenge that was made elsewhere. One of the bare ID serves too, and states no order.
 func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
 	return s.addSignature(&wire.Leg{Signer: signer, Signature: signature})
 }

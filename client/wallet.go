@@ -12,7 +12,7 @@ import (
 func EthereumSigner(address [20]byte) PublicKey { return sig.EthereumSigner(address) }
 
 // PasskeySigner returns the account of a passkey, from what a browser's getPublicKey gave when it was made. Name it as a
-// leg's Signer, ask for an assertion whose challenge is the submission's ID, and pass that to AddPasskeySignature.
+// leg's Signer, ask for an assertion of the submission's Challenge, and pass that to AddPasskeySignature.
 func PasskeySigner(publicKey []byte) (PublicKey, error) {
 	key, err := sig.ParsePasskeyKey(publicKey)
 	if err != nil {
@@ -22,13 +22,19 @@ func PasskeySigner(publicKey []byte) (PublicKey, error) {
 }
 
 // TypedData is the JSON that an Ethereum signer's wallet takes for eth_signTypedData_v4. It shows every leg, message and
-// open amount, and one signature serves for all that signer's legs.
+// open amount, and one signature serves for all that signer's legs. It has a position just when a Challenge would.
 func (s *Submission) TypedData(signer PublicKey) ([]byte, error) {
 	at := s.unsignedLegOf(signer)
 	if at < 0 || sig.KindOf(&signer) != sig.Ethereum {
 		return nil, newError(CodeBadSignature, "no leg lacks the signature of this Ethereum signer")
 	}
-	data, err := s.body.TypedData(s.network, at)
+	position, err := s.ask(signer)
+	if err != nil {
+		return nil, err
+	}
+	body := wire.Submission{Header: s.body.Header, Legs: slices.Clone(s.body.Legs)}
+	body.Legs[at].Lane, body.Legs[at].Number = position.Lane, position.Number
+	data, err := body.TypedData(s.network, at)
 	if err != nil {
 		return nil, badSubmission(err)
 	}
@@ -49,7 +55,7 @@ type PasskeyAssertion struct {
 	PublicKey, AuthenticatorData, ClientDataJSON, Signature []byte
 }
 
-// AddPasskeySignature takes an assertion whose challenge was the ID, and for which the user was verified.
+// AddPasskeySignature takes an assertion of the Challenge, for which the user was verified.
 func (s *Submission) AddPasskeySignature(a PasskeyAssertion) error {
 	if len(a.AuthenticatorData) > sig.MaxAuthenticatorDataBytes || len(a.ClientDataJSON) > sig.MaxClientDataBytes {
 		return newError(CodeTooLarge, "an assertion has at most %d bytes of the authenticator's data, and %d of the client's",
@@ -96,12 +102,23 @@ func (s *Submission) unsignedLegOf(signer PublicKey) int {
 	return slices.IndexFunc(s.body.Legs, func(l wire.Leg) bool { return l.Signer == signer })
 }
 
-// addSignature copies a signature, and all that it takes to check it, to each leg of its signer.
+// addSignature takes a signature that covers the position that the bytes carry for its signer, its own, or none.
 func (s *Submission) addSignature(from *wire.Leg) error {
-	if s.unsignedLegOf(from.Signer) < 0 || !s.body.Header.SignedBy(s.id, from) {
-		return newError(CodeBadSignature, "this is not a signature that the submission lacks")
+	if at := s.unsignedLegOf(from.Signer); at >= 0 {
+		leg, carried := *from, &s.body.Legs[at]
+		for _, position := range slices.Compact([]Position{{carried.Lane, carried.Number}, {from.Lane, from.Number}, {}}) {
+			leg.Lane, leg.Number = position.Lane, position.Number
+			if s.body.Header.SignedBy(s.id, &leg) {
+				s.abroad.Store(true)
+				return s.setLegsOf(&leg)
+			}
+		}
 	}
-	s.abroad.Store(true)
+	return newError(CodeBadSignature, "this is not a signature that the submission lacks")
+}
+
+// setLegsOf copies a signature, and all that it takes to check it, to each leg of its signer.
+func (s *Submission) setLegsOf(from *wire.Leg) error {
 	for i := range s.body.Legs {
 		if leg := &s.body.Legs[i]; leg.Signer == from.Signer {
 			leg.Lane, leg.Number, leg.Assertion, leg.Signature = from.Lane, from.Number, from.Assertion, from.Signature

@@ -98,6 +98,8 @@ export class Submission {
   #isTaken = false;
   /** Its keys' lanes are to go back to idleLanes. */
   #hasBorrowed = false;
+  /** What outside signers have been asked to sign, until it is sent. */
+  #asked: Map<string, Position> | undefined;
 
   private constructor(
     private readonly network: Network,
@@ -158,13 +160,18 @@ export class Submission {
   giveLanesBack(): void {
     for (const { account } of this.#hasBorrowed ? this.#keys : [])
       idleLanes.giveBack(account, this.#positionOf(account));
-    this.#hasBorrowed = false;
+    for (const [account, last] of this.#asked ?? []) idleLanes.giveBack(account, last);
+    [this.#hasBorrowed, this.#asked] = [false, undefined];
   }
 
   /** One that is not valid yet gets no position, since its signer's next would overtake it. */
+  get #isDatedAhead(): boolean {
+    return this.header.notBefore > timeOf(nowMs(this.network));
+  }
+
   #moveTo(at: Position | undefined): void {
     if (this.#keys.length === 0) return;
-    if (this.header.notBefore > timeOf(nowMs(this.network))) at = noPosition;
+    if (this.#isDatedAhead) at = noPosition;
     const positions = new Map(this.#keys.map(({ account }) => [account, at ?? idleLanes.borrow(account)]));
     this.#recode(this.#body.legs.map((leg) => ({ ...leg, ...positions.get(leg.signer) })));
     [this.#owing, this.#hasBorrowed] = [[...this.#keys], !at];
@@ -272,21 +279,21 @@ export class Submission {
     return this;
   }
 
-  /** Takes a signature of the id that was made elsewhere. */
+  /** Takes a signature of the challenge that was made elsewhere. One of the bare id serves too, and states no order. */
   addSignature(account: string, signature: Uint8Array): this {
     return this.#add({ signer: account, signature });
   }
 
   /**
    * What the wallet of an ethereumAccount takes for eth_signTypedData_v4. It shows every leg, message and open amount,
-   * and one signature serves for all that account's legs.
+   * and one signature serves for all that account's legs. It has a position just when a challenge would.
    */
   typedData(account: string): TypedData {
     const leg = this.#unsignedLegOf(account);
     if (!leg || kindOf(account) !== "ethereum") {
       throw new HarborlineError("bad_signature", "no leg lacks the signature of this Ethereum account");
     }
-    return checkingInput(() => typedData(this.network, this.#body, this.id, leg));
+    return checkingInput(() => typedData(this.network, this.#body, this.id, { ...leg, ...this.#ask(account) }));
   }
 
   /** Takes the 65 bytes, or their hex, that a wallet has returned for typedData. */
@@ -294,9 +301,29 @@ export class Submission {
     return checkingInput(() => this.#add({ signer: account, signature: ethereumSignature(signature) }));
   }
 
-  /** The challenge of the assertion with which a passkey signs. Ask for it with userVerification: "required". */
-  get challenge(): Uint8Array<ArrayBuffer> {
-    return Uint8Array.from(hexToBytes(this.id));
+  /**
+   * What a passkey signs, with userVerification: "required", or a key that is kept elsewhere. It covers the id, and a
+   * position after the account's last such submission that this process has sent. A submission whose id may be known
+   * elsewhere gets no position, so that all who have it come to the same challenge.
+   */
+  challenge(account: string): Uint8Array<ArrayBuffer> {
+    if (!this.#unsignedLegOf(account))
+      throw new HarborlineError("bad_signature", "no leg lacks this account's signature");
+    const { lane, number } = this.#ask(account);
+    return Uint8Array.from(hexToBytes(wire.inLane(this.id, lane, number)));
+  }
+
+  /**
+   * Returns the position at which an outside signer is to sign. The bytes carry it, so that a parsed copy can take the
+   * signature. But a position that came in bytes is never offered: it could overtake all that its signer has sent.
+   */
+  #ask(account: string): Position {
+    const asked = this.#asked?.get(account);
+    if (asked || this.copies > 0 || this.#isDatedAhead) return asked ?? noPosition;
+    const at = idleLanes.borrow(account);
+    (this.#asked ??= new Map()).set(account, at);
+    this.#setLegsOf({ signer: account, ...at });
+    return at;
   }
 
   /** Takes an assertion of the challenge, with the public key that passkeyAccount takes. */
@@ -304,21 +331,23 @@ export class Submission {
     return checkingInput(() => this.#add(passkeySignature(publicKey, response)));
   }
 
-  /** Returns the leg as an outside signer signs it, which is without a lane. */
   #unsignedLegOf(account: string): wire.Leg | undefined {
-    const leg = this.unsigned.includes(account) && this.#body.legs.find(({ signer }) => signer === account);
-    return leg ? { ...leg, lane: 0n, number: 0 } : undefined;
+    return this.unsigned.includes(account) ? this.#body.legs.find(({ signer }) => signer === account) : undefined;
   }
 
+  /** Takes a signature that covers the position that the bytes carry for its signer, or none. */
   #add(given: Pick<wire.Leg, "signer" | "assertion" | "signature">): this {
     const first = this.#unsignedLegOf(given.signer);
-    if (!first || !signedBy(this.header, this.id, { ...first, ...given })) {
-      throw new HarborlineError("bad_signature", "this is not a signature that the submission lacks");
-    }
+    const isSigned = (at: Position) => first && signedBy(this.header, this.id, { ...first, ...given, ...at });
+    const at = [this.#positionOf(given.signer), noPosition].find(isSigned);
+    if (!at) throw new HarborlineError("bad_signature", "this is not a signature that the submission lacks");
     this.copies++;
-    const signed = (leg: wire.Leg) => (leg.signer === given.signer ? { ...leg, lane: 0n, number: 0, ...given } : leg);
-    this.#recode(this.#body.legs.map(signed));
+    this.#setLegsOf({ ...given, ...at });
     return this;
+  }
+
+  #setLegsOf(given: Partial<wire.Leg>): void {
+    this.#recode(this.#body.legs.map((leg) => (leg.signer === given.signer ? { ...leg, ...given } : leg)));
   }
 
   /** Takes legs that differ only in what the id does not cover. */
@@ -332,6 +361,9 @@ export class Submission {
     const signers = keys.filter((key) => this.#body.legs.some((leg) => leg.signer === key.account));
     for (const key of signers) {
       if (this.#keys.some(({ account }) => account === key.account)) continue;
+      if (this.#positionOf(key.account).lane) {
+        this.#setLegsOf({ signer: key.account, ...noPosition }); // another may have chosen it
+      }
       this.#keys.push(key);
       this.#owing.push(key);
       this.#isTaken = false;

@@ -3,9 +3,11 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
+import { bytesToHex } from "@noble/hashes/utils.js";
+
 import { platform } from "#platform";
 
-import { decode } from "../src/codec.js";
+import { decode, encode } from "../src/codec.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, type HarborlineError, Key, Network, Submission } from "../src/index.js";
 import { signedBy } from "../src/legs.js";
@@ -393,7 +395,32 @@ const waysToSign: Record<string, (number: number) => Submission> = {
     const offer = Submission.build(fake.network, { legs: [legOf(bob, 1), legOf(alice)] }, alice);
     return offer.addSignature(bob.account, bob.sign(Submission.parse(fake.network, offer.toBytes()).id));
   },
+  elsewhere: () => signElsewhere(Submission.build(fake.network, { legs: [legOf(alice)] })),
 };
+
+function signElsewhere(submission: Submission): Submission {
+  return submission.addSignature(alice.account, alice.sign(bytesToHex(submission.challenge(alice.account))));
+}
+
+const laneOf = (submission: Submission) => decode(wire.submission, submission.toBytes()).legs[0]?.lane;
+
+test("a parsed copy takes a signature at the position that was asked for, or at none", () => {
+  const submission = Submission.build(fake.network, { legs: [legOf(alice)] });
+  const signature = alice.sign(bytesToHex(submission.challenge(alice.account)));
+  const copy = () => Submission.parse(fake.network, submission.toBytes());
+  assert.ok(laneOf(copy().addSignature(alice.account, signature)));
+  assert.ok(!laneOf(copy().addSignature(alice.account, alice.sign(submission.id))));
+});
+
+test("a co-signer cannot be made to overtake its own calls", () => {
+  const { header, legs } = Submission.build(fake.network, { legs: [legOf(alice)] }).body;
+  const trap = encode(wire.submission, {
+    header,
+    legs: legs.map((leg) => ({ ...leg, lane: 7n, number: 2 ** 32 - 1 })),
+  });
+  assert.ok(!laneOf(signElsewhere(Submission.parse(fake.network, trap))));
+  assert.ok(!laneOf(Submission.parse(fake.network, trap).sign(alice)));
+});
 
 for (const [way, sign] of Object.entries(waysToSign)) {
   test(`a gateway that reorders cannot run a call late that was signed ${way}`, async (t) => {

@@ -1,5 +1,7 @@
 import type { TestContext } from "node:test";
 
+import { Key } from "../src/crypto.js";
+
 /** Puts a test on a simulated clock. The result waits for some work, or fails once so much of that time has passed. */
 export function simulateTime(t: TestContext): <T>(work: Promise<T>, withinMs: number) => Promise<T> {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"], now: Date.now() });
@@ -12,6 +14,11 @@ export function simulateTime(t: TestContext): <T>(work: Promise<T>, withinMs: nu
     const real = crypto.subtle[name].bind(crypto.subtle) as (...args: unknown[]) => Promise<unknown>;
     t.mock.method(crypto.subtle, name, (...args: unknown[]) => counted(real(...args)));
   }
+  // eslint-disable-next-line @typescript-eslint/unbound-method -- it is called with its key
+  const { signAsync } = Key.prototype;
+  t.mock.method(Key.prototype, "signAsync", function (this: Key, digest: string) {
+    return counted(signAsync.call(this, digest));
+  });
   return async (work, withinMs) => {
     const state = { over: false };
     const end = () => (state.over = true);

@@ -44,7 +44,7 @@ async function newPasskey(t: TestContext) {
           signature: new Uint8Array(response.signature),
         };
       },
-      { challenge: submission.challenge, allowCredentials, userVerification },
+      { challenge: submission.challenge(passkeyAccount(made.publicKey)), allowCredentials, userVerification },
     );
     return submission.addPasskeySignature(made.publicKey, assertion);
   };
@@ -77,6 +77,21 @@ export function testSigners({ client, alice }: LocalNetwork): void {
     for (let i = 0; i < 2; i++) assert.ok((await client.submit(submission, { verifySaved: true })).committed);
     assert.deepEqual(await balancesOf(shop), [{ balance: 30 }, { balance: 30 }]);
   });
+
+  for (const [kind, options, make] of [
+    ["wallet", {}, newWallet],
+    ["passkey", needsBrowser, newPasskey],
+  ] as const) {
+    test(`a ${kind}'s call that was given up does not run after its next`, options, async (t) => {
+      const { account, sign } = await make(t);
+      await fund(account);
+      const signed = () => sign(client.build({ legs: [pay("points", account, alice.account, 1)] }));
+      const first = await signed();
+      await assert.rejects(client.submit(first, { signal: AbortSignal.abort() }));
+      assert.ok((await client.submit(await signed())).committed);
+      assert.equal((await client.submit(first)).reason.cause, "overtaken");
+    });
+  }
 
   test("a passkey pays alone, and in one bundle with a wallet and a key", needsBrowser, async (t) => {
     const [passkey, wallet, shop] = [await newPasskey(t), newWallet(), Key.generate()];
