@@ -1,0 +1,62 @@
+# A sender's order is signed
+
+**The problem.** One goroutine set a price 600 times while both gateways were frozen for 3 s. At da203992 up to 237 calls ran after later ones, all were told
+"committed", and once the price ended at 389. The order of sending was in no signed byte. The clients and the gateway each tried to keep it,
+[each fix](bug-clients-reorder-a-sender.md) [left a case](bug-call-passes-a-parked-or-large-one.md), and a lying gateway could reorder at will.
+
+**The decision.** A leg's signature covers a lane and a number. A chain aborts a lower number than it has placed as `overtaken`.
+[The formats](formats-of-version-4.md) has the bytes and their cost, which is 1.6% of a leg's checks.
+
+## The rule
+
+These options were reasoned through, and only the last was built.
+
+| rule | what speaks against it |
+|---|---|
+| A leg names the id that it must follow | One lost call aborts all behind it, which must be signed anew, by co-signers too. If the second aborts for lack of the first, the third runs, and then the first |
+| A leg has the next number, like a nonce | The same aborts, or a queue on the chain. Two clients of one key collide |
+| **Any higher number, in a random lane** | It cannot say that a call needs the one before it |
+
+| attack | test |
+|---|---|
+| A call is refused or lost | `TestACallThatIsLostHoldsUpNoLaterOne` |
+| The second aborts for lack of the first, which then comes | `TestACallThatAbortsStillOvertakes` |
+| A later call expires first | `TestAMarkOutlastsTheCallsThatItOvertakes`, `TestMarksAreForgotten` |
+| A gateway reorders | `TestAGatewayThatReordersCanAbortACallButNeverRunItLate`, on every log of four calls; the simulator's `order_of_sending`; the checker |
+| A bundle is overtaken on one chain | `TestABundleThatIsOvertakenOnOneChainAbortsWhole` |
+| A call runs though the one before it has not | That is allowed, as the first test shows |
+| A co-signer is offered its own lane with the highest number | `TestACosignerCannotBeMadeToOvertakeItsOwnCalls`. The first TypeScript client would have signed that |
+
+**Expiries.** The first plan had a client begin a new lane whenever an expiry would fall. That silently drops the order of calls that are built in one order and sent in
+another. So a chain keeps a number for at least 70 s, and clients keep their lane. A call that lives longer than that, and longer than all that overtook it, can still run late.
+To keep every number for the whole lifetime would close that, and take about nine times the memory for them (computed). The manual states the limit.
+
+## When a submission gets its position
+
+A client with the key signs as it sends, in one lane for all its signers. Bytes that the program takes first must not change afterwards, and nobody knows when they will be sent.
+They borrow a lane of their signer, which nothing else uses until they are sent. A wallet, a passkey and `SignWith` do the same, so they need one prompt.
+
+| rejected for outside signers | why |
+|---|---|
+| No position | It was the first version. A call that a user had given up could run after her next |
+| The client's next position, when the prompt opens | A user who confirms two prompts in the other order would get an abort |
+| A position also for parsed or salted submissions | A server that builds the draft again to add the signature would come to another challenge |
+
+## What lanes do not replace
+
+A design review expected to delete some 1,200 lines that keep the order. That guess was wrong: lanes turn a late run into an abort, and a pause must not cost hundreds of aborts.
+We took each part out by itself. No call ran late in the runs on processes.
+
+| `pause-reorders-a-sender`: calls of 600 that committed in three rounds, with a pause of 3 s in | with the Go client's lines | without them |
+|---|---|---|
+| both gateways | 600, 600, 600 | 479, 600, 577 |
+| one gateway | 600, 600, 600 | 600, 600, 600 |
+| all sequencers | 600, 600, 600 | 273, 348, 358 |
+| all executors | 540, 600, 600 | 255, 259, 251 |
+
+Without `gateway/pending/order.go`, and with no fault at all, 272 of a sender's 1,000 calls were overtaken on a simulated network. A quarter of them were large, and so took the
+batcher's other lane. With it, such a stream all commits in order.
+
+So both stay, but a mistake in them now costs an abort and no wrong answer. What went is the gateway's guess whether a call that seems dated ahead really is: a barrier, two fields of each
+submission and a second review. Clients give such calls no position, so one that has a position simply keeps its place. The price is that calls without a position can change places at a
+gateway whose newest slot is seconds old. [The gateway's own pause](pauses-and-floods-at-a-gateway.md) needed a fix of its own.
