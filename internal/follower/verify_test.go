@@ -57,3 +57,37 @@ func TestASliceNeedsAQuorumOfMACsOrOfSignatures(t *testing.T) {
 		require.Equal(t, c.taken, taken, name)
 	}
 }
+
+// A backup can end with a notarized block that the lost log went on to drop. The block that became final there has true MACs.
+func TestTheMACsOfALostBlockDoNotPutItInPlaceOfAKeptOne(t *testing.T) {
+	w := sim.NewWorld(1, sim.NewNetwork(sim.FullShape, sim.WithAdmin))
+	sequencers := w.Network.Sequencers()
+	for _, id := range sequencers.Nodes {
+		require.NoError(t, w.Add(id, sequencer.Start).Start())
+	}
+	w.AddEmptyStorage()
+	var read []wire.ProvenSlice
+	follow := func(n *wire.Network) (r reader) {
+		added := w.Add(w.Network.Storage().Nodes[0], func(cfg node.Config) (node.Core, error) {
+			r.Follower = follower.New(cfg, follower.Options{EverySlot: true, Deliver: func(p *wire.ProvenSlice) { read = append(read, *p) }})
+			return r, nil
+		})
+		added.Network = n
+		require.NoError(t, added.Start())
+		return r
+	}
+	follow(w.Network)
+	w.Run(2 * time.Second)
+	parent, lost := read[len(read)-2], read[len(read)-1]
+	require.GreaterOrEqual(t, len(lost.MACs), sequencers.Quorum)
+
+	end := wire.LogEnd{Final: wire.FinalHeader{Header: parent.Header, Finality: parent.Finality}, Tail: []wire.BlockHeader{lost.Header}}
+	end.Tail[0].Time++
+	digest := wire.Ballot{Kind: wire.Notarize, View: lost.Header.View, Block: end.Tail[0].Hash()}.Digest(w.Network)
+	for _, id := range sequencers.Nodes[:sequencers.Quorum] {
+		end.Notarization.Votes = append(end.Notarization.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+	}
+	read = nil
+	follow(sim.Recovered(w.Network, wire.Era{Kept: end})).Receive(sequencers.Nodes[0], &lost)
+	require.Empty(t, read)
+}

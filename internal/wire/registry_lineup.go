@@ -281,10 +281,11 @@ func (n *Network) Epoch() Epoch { return n.lineup().epoch }
 func (n *Network) StorageEpoch() uint32 { return n.lineup().storageEpoch }
 
 // SequencersOf returns those whose votes make a header final. It fails if the header's view is not of the epoch
-// that its slot lies in, as far as n knows: so a retired committee cannot speak of later slots.
+// that its slot lies in, as far as n knows: so a retired committee cannot speak of later slots. It also fails if an era's record
+// keeps another block for that slot, whatever votes the header had in the lost log.
 func (n *Network) SequencersOf(h *BlockHeader) (*Committee, error) {
 	l := n.lineup().at(h.Slot)
-	if l.epoch != h.View.Epoch() || h.Slot == 0 {
+	if kept, named := n.keptBlock(h.Slot); l.epoch != h.View.Epoch() || h.Slot == 0 || (named && h.Hash() != kept) {
 		return nil, ErrEpoch
 	}
 	return l.committees[RoleSequencer], nil

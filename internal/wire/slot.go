@@ -66,12 +66,10 @@ func (f *Finality) Verify(n *Network, header *BlockHeader) error {
 
 // Queue is Verify, but leaves the signatures to a batch.
 func (f *Finality) Queue(n *Network, header *BlockHeader, batch *sig.Batch) error {
-	if kept, named := n.keptBlock(header.Slot); !named {
-		return f.queueVotes(n, Finalize, header, batch)
-	} else if header.Hash() != kept {
-		return ErrEpoch
+	if kept, named := n.keptBlock(header.Slot); named && header.Hash() == kept {
+		return nil
 	}
-	return nil
+	return f.queueVotes(n, Finalize, header, batch)
 }
 
 func (f *Finality) queueVotes(n *Network, kind VoteKind, header *BlockHeader, batch *sig.Batch) error {
