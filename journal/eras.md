@@ -79,9 +79,17 @@ Each of the first two was shown on real processes, and is a case of `scripts/rec
   Letting it fall would let a second recovery skip the first one's waits. So the plan is refused unless a sequencer and the admins' machine agree within 30 s.
 - A plan counted as lossless though a quorum of a chain's executors had run later slots. Only storage had been asked.
 
+The simulator's disasters then found two more.
+
+- **A follower took a lost block by its MACs.** A backup can end with a notarized block that the lost log went on to drop. The record keeps it, and the check of signatures
+  knew that. The check of MACs did not, so one lying sequencer could feed executors and storage the other block. Both now go through `SequencersOf`.
+- A gateway that joined at the kept block answered beside a header of the earlier era, which clients take for a lie. It now waits for the era's first slot.
+
 ## What remains
 
 - A gateway that has just started, an empty node and a client have no slot by which to refuse a drill's era.
+- If a kept block had been dropped in the lost log, and its batches were never ordered there, storage has deleted them. The plan does not see that, and the admins must give
+  those batches up afterwards. Nobody was told that they were saved. Leaving the tail out would instead lose confirmed slots in most restores.
 - A sequencer that has renounced votes again only in a later era. A recovery that is given up halfway has to be finished.
 - New storage nodes sign only once they have rebuilt their seats' shards. If a quorum needs one of them, nothing is saved until then.
 - Retired admins can lead a node astray that has never heard of their retirement. That counts as one failed node.

@@ -114,6 +114,32 @@ func TestALyingGatewayHasNoBatchOrderedWhoseShardsARecoveryHasLost(t *testing.T)
 	}
 }
 
+// A client would take an answer beside a header of the earlier era for a lie.
+func TestAGatewayAnswersNothingBeforeTheFirstSlotOfAnEra(t *testing.T) {
+	w := newRecoverable(t)
+	s := w.sign(80*time.Second, add(1))
+	w.commits(time.Second, w.submit(0, s))
+	era := w.backUpForRecovery()(wire.RoleGateway, wire.RoleExecutor)
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, is := m.(*wire.Proposal); is { // which puts that slot off
+			return nil
+		}
+		return m
+	}
+	var first []byte
+	for began := w.Elapsed(); first == nil && w.Elapsed() < began+2*proof.MaxAge; {
+		w.Run(10 * time.Millisecond)
+		w.on(0, func(g *gateway.Gateway) { first = g.FinalHeader() })
+	}
+	var final wire.FinalHeader
+	require.NoError(t, codec.Decode(first, &final))
+	require.Greater(t, final.Header.Slot, era.EraBegan())
+	w.Filter = nil
+	w.awaitGateway(0)
+	w.Run(time.Second)
+	require.True(t, w.findsOutcome(s))
+}
+
 func TestExecutorsThatMissARecoveryTellANewGatewayNothing(t *testing.T) {
 	w := newRecoverable(t)
 	recoverFrom, s := w.backUpForRecovery(), w.sign(80*time.Second, add(1))

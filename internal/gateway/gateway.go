@@ -196,8 +196,9 @@ func (g *Gateway) Ready() bool { return g.view.Ready(g.cfg.Now()) }
 func (g *Gateway) Close() error { return nil }
 
 // join starts from the newest of enough answers that one of them is honest. A gateway needs no history, and reads none.
+// It waits for a slot of the present era, since clients judge answers by no other.
 func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
-	if p.Topic != wire.Overview || p.Teach(g.net) != nil {
+	if p.Topic != wire.Overview || p.Header.Slot <= g.net.EraBegan() || p.Teach(g.net) != nil {
 		return
 	}
 	g.NoteRegistry()
