@@ -221,3 +221,13 @@ func TestAnEraThatOnlyAdminsHaveSignedMustLieBesideTheGenesis(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestADraftWithASaltAndAnExpiryKeepsItsIDInANewEra(t *testing.T) {
+	r := newRecoveries()
+	draft := client.Draft{Legs: []client.Leg{{Chain: "chain-1", Method: "call"}}, Salt: [8]byte{1}, Expiry: time.Now().Add(time.Minute)}
+	before, err := client.Build(r.first, draft, alice)
+	require.NoError(t, err)
+	after, err := client.Build(r.next(wire.Era{}), draft, alice)
+	require.NoError(t, err)
+	require.Equal(t, before.ID(), after.ID())
+}

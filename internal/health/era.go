@@ -25,7 +25,7 @@ func (v *Report) checkRecovery(n *client.Network) {
 	eras := n.Eras()
 	switch {
 	case v.LogStands && len(eras) > 0 && v.Slot <= eras[len(eras)-1].Kept.Last().Slot:
-		v.Warn(`A recovery has begun %s, which has no slot yet. "harborline recover" says what it waits for.`, v.Era)
+		v.Warn(`No gateway has a slot of %s, as just after a recovery or a restore. "harborline recover" says what is missing.`, v.Era)
 	case slices.ContainsFunc(v.Roles, func(g Group) bool { return g.Answering < g.Needed }),
 		v.LogStands && v.Roles[0].ready < v.Roles[0].Needed:
 		v.Warn(`If machines or disks are gone for good, or were restored from backups, "harborline recover" shows the way on.`)
