@@ -178,19 +178,26 @@ func Query[A, R any](a *Application, name, doc string, run func(*View, A) (R, er
 func declare[A, R any](
 	from origin, table map[string]binder, list *[]Method, name, doc string, run func(*Context, A) (R, error),
 ) {
-	if table[checkName(name)] != nil {
-		panic(fmt.Sprintf("app: %q is declared twice", name))
-	}
-	*list = append(*list, Method{
-		Name: name, Doc: doc,
-		Args: read.schemaOf(reflect.TypeFor[A](), nil), Result: written.schemaOf(reflect.TypeFor[R](), nil),
-	})
-	table[name] = func(mode appjson.Mode, data []byte, limit int) (*Decoded, int, error) {
+	addMethod(table, list, methodOf[A, R](name, doc), func(mode appjson.Mode, data []byte, limit int) (*Decoded, int, error) {
 		i := &invocation[A, R]{method: run, origin: from}
 		size, err := mode.DecodeWithin(data, &i.args, limit)
 		i.body = i
 		return &i.Decoded, size, err
+	})
+}
+
+func methodOf[A, R any](name, doc string) Method {
+	return Method{
+		Name: name, Doc: doc,
+		Args: read.schemaOf(reflect.TypeFor[A](), nil), Result: written.schemaOf(reflect.TypeFor[R](), nil),
 	}
+}
+
+func addMethod(table map[string]binder, list *[]Method, method Method, bind binder) {
+	if table[checkName(method.Name)] != nil {
+		panic(fmt.Sprintf("app: %q is declared twice", method.Name))
+	}
+	*list, table[method.Name] = append(*list, method), bind
 }
 
 func checkName(name string) string {

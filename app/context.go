@@ -38,6 +38,7 @@ type View struct {
 	host  Host
 	chain ChainID
 	time  wire.Time
+	evm   EVMSetting
 	rules wire.Rules
 	carrier
 	fuel int64  // what is left
@@ -147,6 +148,7 @@ type Context struct {
 	events   []Event
 	emitted  int // the bytes of their data
 	genesis  bool
+	gas      uint64 // that a GasCall has used
 
 	discovered *[]TrialMessage // in a trial that takes whatever is sent
 }

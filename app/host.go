@@ -28,6 +28,7 @@ type Halt struct{}
 type Invocation struct {
 	Chain    ChainID
 	Time     wire.Time
+	EVM      EVMSetting
 	Signer   Account
 	Messages []Message    // all of the header's
 	Amounts  []OpenAmount // all of the header's
@@ -42,6 +43,7 @@ type Decoded struct {
 	err       *Error
 	maxResult int
 	bytes     int
+	gasLimit  uint64
 	rules     wire.Rules
 }
 
@@ -51,6 +53,7 @@ type Result struct {
 	Value  []byte // JSON; empty for None
 	Events []Event
 	Fuel   int64
+	Gas    uint64 // of a GasCall
 	Panic  string // the value and stack of a panic. It differs between replicas, so it is only for logs.
 
 	ReadTime bool // the run asked for View.Time
@@ -107,12 +110,18 @@ func (a *Application) decode(bind binder, args []byte, maxResult, limit int) (d 
 	case err != nil:
 		return &Decoded{err: refusal(ErrBadArguments.Withf("%v", err)), bytes: size}
 	}
+	if d.gasLimit > 0 {
+		maxResult = wire.MaxLargeResultBytes
+	}
 	d.maxResult, d.rules, d.bytes = maxResult, a.rules, size
 	return d
 }
 
 // Bytes is about how much memory decoding has taken, without text. It is the same on every machine.
 func (d *Decoded) Bytes() int { return d.bytes }
+
+// GasLimit implements Runnable.
+func (d *Decoded) GasLimit() uint64 { return d.gasLimit }
 
 // Run runs the call or query. The host must discard the writes of a query, and those of a call that fails.
 func (d *Decoded) Run(host Host, in Invocation) Result { return d.run(newContext(host, in, MaxFuel)) }
@@ -146,7 +155,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 		kept = new(memory)
 	}
 	*ctx = Context{
-		View:   View{host: host, chain: in.Chain, time: in.Time, fuel: fuel, earlier: in.Earlier, memory: kept},
+		View:   View{host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept},
 		signer: in.Signer, messages: in.Messages,
 	}
 	if len(in.Amounts) > 0 {
@@ -170,7 +179,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 				result.Err = ctx.haltedBy()
 			}
 		}
-		result.Fuel, result.ReadTime, ctx.host = fuel-ctx.fuel, ctx.readTime, nil
+		result.Fuel, result.Gas, result.ReadTime, ctx.host = fuel-ctx.fuel, ctx.gas, ctx.readTime, nil
 	}()
 	value, err := d.body.run(ctx)
 	switch {

@@ -3,7 +3,7 @@ package app
 import "harborline.example/harborline/internal/wire"
 
 // Machine is one version of a chain's program, as an executor sees it. An Application is one, and its author never needs this
-// interface. A virtual machine, whose arguments and results need not be JSON, implements it by itself.
+// interface.
 //
 // A Machine must be safe for concurrent use, and comparable with ==. All that it does must follow from its arguments and from
 // its Host's answers. It must recover a Halt that its Host raises, and then return without using the Host again.
@@ -36,6 +36,8 @@ type Machine interface {
 type Runnable interface {
 	// Bytes is about how much memory it takes. It must be the same on every replica.
 	Bytes() int
+	// GasLimit is that of a GasCall, which may run many times, and zero for any other call.
+	GasLimit() uint64
 	// Run runs it. The host must discard the writes of a call that fails.
 	Run(host Host, in Invocation) Result
 }

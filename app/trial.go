@@ -67,7 +67,7 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 		return Tried{}, ErrBadArguments.Withf("a bundle has at most %d messages", wire.MaxMessages)
 	}
 	host := &holdRecorder{Host: view.host}
-	ctx := newContext(host, Invocation{Chain: view.chain, Time: view.time, Signer: t.Signer, Earlier: view.earlier}, MaxFuel)
+	ctx := newContext(host, Invocation{Chain: view.chain, Time: view.time, EVM: view.evm, Signer: t.Signer, Earlier: view.earlier}, MaxFuel)
 	for _, m := range t.Messages {
 		if !t.Discover || m.From != view.chain {
 			ctx.messages = append(ctx.messages, Message(m))

@@ -110,10 +110,11 @@ type call struct {
 	item          *item
 	touches       []touch
 	result        app.Result
-	passed        *cell // a counter that the call read, set or found short ahead of its holders
-	short, full   *cell // a counter that it could not take from, or add to
-	unforeseen    *cell // one of those, if the change went beyond the item's forecast
-	sawHeld       bool  // a rehearsal read or set a key whose holders exclude that
+	gasCall       app.Runnable // the call, if gas meters it
+	passed        *cell        // a counter that the call read, set or found short ahead of its holders
+	short, full   *cell        // a counter that it could not take from, or add to
+	unforeseen    *cell        // one of those, if the change went beyond the item's forecast
+	sawHeld       bool         // a rehearsal read or set a key whose holders exclude that
 
 	// Either of these ends the try, whatever the application does afterwards.
 	blockedOn *cell

@@ -19,6 +19,7 @@ type Chain struct {
 	// The state proper, which snapshots hold and the digest covers.
 	progress
 	growth      growth
+	gas         gasBudget
 	migration   migration
 	items       map[wire.ID]*item // all without an outcome
 	unconfirmed []ownReport
@@ -53,6 +54,8 @@ type Chain struct {
 
 	// For the slot being stepped.
 	out          *Output
+	blocks       wire.EVMBlocks
+	block        uint64 // the slot's own, or 0 unless the chain runs the EVM
 	ready        line
 	verdicts     []wire.Verdict
 	ended        []wire.Outcome
@@ -197,10 +200,12 @@ func (c *Chain) begin(final Store, in *Input) {
 		c.forgetExpired()
 	}
 	c.out = &Output{Slot: c.slot, Time: c.time, ForgetIDs: idset.SecondOf(c.time)}
+	c.beginBlock()
 }
 
 func (c *Chain) finish() *Output {
 	out := c.out
+	c.endBlock()
 	out.Writes = c.keys.flush()
 	out.NewIDs = c.ids.Flush(&c.slabs.ids)
 	out.Outcomes = drain(&c.ended, &c.slabs.outcomes)

@@ -59,6 +59,7 @@ func (c *summary) Code(coder *codec.Coder) {
 	c.growth.Code(coder)
 	c.migration.Code(coder)
 	codec.Uints(coder, &c.closed, maxStored)
+	c.gas.Code(coder)
 }
 
 func (c *Chain) updateDigest() {

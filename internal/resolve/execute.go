@@ -165,7 +165,7 @@ func (c *Chain) run(it *item) {
 		c.counts.TooHeavy++
 		c.refuse(it, tooHeavy)
 	case host.overspent():
-		c.refuse(it, c.busy(HeavyCalls))
+		c.refuse(it, c.overspending())
 	case earlier != nil:
 		c.follow(it, earlier)
 	case host.meetsLaterCall(result.Err != nil):
@@ -282,7 +282,7 @@ func (c *Chain) prepare(it *item, e effect, output int) {
 		c.setTimer(it, c.slot+1)
 		return
 	}
-	if c.call.result.Partial { // its run at the commit will cost what this one did, and cannot be refused then
+	if c.call.result.Partial && c.call.gasCall == nil { // its run at the commit will cost what this one did, and cannot be refused then
 		fuel := it.fuelToRepeat() + c.call.fuel
 		if fuel > c.fuelLeft(it) {
 			c.refuse(it, c.busy(HeavyCalls))

@@ -110,7 +110,7 @@ func (c *Chain) forecastBefore(it *item) (ran bool) {
 func (c *Chain) makeForecast(it *item) wire.Reason {
 	result, run := c.invoke(it, terms{setting: c.setting(), sees: rehearsedState}), &c.call
 	if run.overspent() {
-		return c.busy(HeavyCalls)
+		return c.overspending()
 	}
 	forecast := forecastOf(run.touches)
 	if c.tooLarge(it, forecastBytes(forecast)) {

@@ -39,7 +39,8 @@ type Config struct {
 	Contended  bool           // as in wire.Chain
 	HoldsFor   []wire.ChainID // as in wire.Chain
 	StateLimit uint64         // as in wire.Chain
-	Suspended  bool           // every call that the slot orders aborts
+	EVM        wire.EVMOptions
+	Suspended  bool // every call that the slot orders aborts
 	Limits     Limits
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
 	ForgivenUntil wire.Slot

@@ -45,9 +45,8 @@ func (c *Chain) invoke(it *item, t terms) app.Result {
 		panic(errGivenUp)
 	}
 	c.cfg.Running.Begin(it.id, it.method)
-	decoded := it.call
-	it.call = nil // a run may change its arguments
-	c.call.run(c, c.keys.base, it, decoded, t)
+	c.call.run(c, c.keys.base, it, it.call, t)
+	it.call = c.call.gasCall // the run of any other call may have changed its arguments
 	c.guard.haltIfFailed()
 	c.absorb(&c.call)
 	return c.call.result
@@ -70,6 +69,10 @@ func (c *call) run(chain *Chain, final State, it *item, decoded app.Runnable, t 
 	}
 	in := chain.invocation(it, t.setting, t.sees)
 	in.Scratch = &c.context
+	if decoded.GasLimit() > 0 {
+		c.runOnGas(decoded, in)
+		return
+	}
 	c.result = decoded.Run(c, in)
 	for _, event := range c.result.Events {
 		c.fuel += fuelPerEventByte * (entryBytes + len(event.Data))
@@ -103,7 +106,9 @@ func (c *Chain) absorb(run *call) {
 	for _, l := range run.loads {
 		c.keys.keepLoaded(l.cell, l.value)
 	}
-	if run.paidByItem() && !run.overspent() {
+	if run.gasCall != nil {
+		c.spendGas(run.item, run.result.Gas)
+	} else if run.paidByItem() && !run.overspent() {
 		c.spend(run.item, run.fuel)
 	}
 	c.counts.Runs++

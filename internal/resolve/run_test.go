@@ -71,7 +71,8 @@ func (tape) RunQuery(host app.Host, _ app.Invocation, name string, _ []byte) app
 	return app.Result{Value: host.Get(name)}
 }
 
-func (tapeCall) Bytes() int { return 0 }
+func (tapeCall) Bytes() int       { return 0 }
+func (tapeCall) GasLimit() uint64 { return 0 }
 
 func (c tapeCall) Run(host app.Host, _ app.Invocation) (result app.Result) {
 	defer func() {

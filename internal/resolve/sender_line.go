@@ -48,7 +48,7 @@ func (c *Chain) rehearse(it *item) bool {
 	it.claimedIn = uint64(c.cfg.App.Version()) + 1
 	switch run := &c.call; {
 	case run.overspent():
-		c.refuse(it, c.busy(HeavyCalls))
+		c.refuse(it, c.overspending())
 		return false
 	case len(run.touches) > maxClaims, run.blockedOn != nil:
 		return true

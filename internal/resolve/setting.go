@@ -7,20 +7,25 @@ import (
 // setting is what a run depends on besides its entry and the state. A leg commits in the setting of its yes.
 type setting struct {
 	time     wire.Time
+	block    uint64 // of an EVM chain, whose time is then a whole second
 	version  uint32 // of the application
 	rules    wire.Rules
 	readTime bool // in any run that the leg may commit with
 }
 
 func (c *Chain) setting() setting {
-	return setting{time: c.time, version: c.cfg.App.Version(), rules: c.cfg.App.Rules()}
+	s := setting{time: c.time, block: c.block, version: c.cfg.App.Version(), rules: c.cfg.App.Rules()}
+	if s.block != 0 {
+		s.time = s.time.Second()
+	}
+	return s
 }
 
 // note takes account of a run in this setting.
 func (s *setting) note(run *call) { s.readTime = s.readTime || run.result.ReadTime }
 
-// outdated reports whether a holder would take the time, the version or the rules back if it committed after a call
+// outdated reports whether a holder would take the time, the block, the version or the rules back if it committed after a call
 // that runs now. No such call may pass it, or join it in a group.
 func (s *setting) outdated(now setting) bool {
-	return s.rules != now.rules || s.version != now.version || (s.readTime && s.time < now.time)
+	return s.rules != now.rules || s.version != now.version || (s.readTime && s.time < now.time) || s.block < now.block
 }

@@ -24,6 +24,7 @@ type snapshot struct {
 	unconfirmed []*wire.Report
 	items       []*item // by position
 	closed      []cohort
+	gas         gasBudget
 }
 
 func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
@@ -31,7 +32,7 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 // Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
 func (c *Chain) Snapshot() []byte {
 	return codec.Encode(&snapshot{
-		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition), c.closed,
+		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition), c.closed, c.gas,
 	})
 }
 
@@ -50,7 +51,7 @@ func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, 
 	c := New(cfg)
 	c.ids = ids
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
-	c.growth, c.migration, c.closed = s.growth, s.migration, s.closed
+	c.growth, c.migration, c.closed, c.gas = s.growth, s.migration, s.closed, s.gas
 	for _, r := range s.unconfirmed {
 		c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	}
@@ -106,6 +107,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 	c.Version(snapshotVersion)
 	s.codeInherited(c)
 	codec.Uints(c, &s.closed, maxStored)
+	s.gas.Code(c)
 }
 
 // codeInherited codes the part that an Inheritance has too. Package frozen writes these very bytes, so a field that is added
@@ -158,6 +160,9 @@ func (it *itemEntry) Code(c *codec.Coder) {
 	it.refusal.Code(c)
 }
 
+// blockMark comes before the block that an item of an EVM chain ran in. No scope has this value.
+const blockMark = 127
+
 func (it *item) codeProgress(c *codec.Coder) {
 	codec.Uint(c, &it.stage)
 	codec.Uint(c, &it.votes)
@@ -177,6 +182,10 @@ func (it *item) codeProgress(c *codec.Coder) {
 	codec.List(c, &it.effect.touches, maxStored)
 	codec.Uint(c, &it.ran.rules)
 	c.Bool(&it.ran.readTime)
+	inBlock := it.ran.block != 0
+	if c.Mark(blockMark, &inBlock); inBlock {
+		codec.Uint(c, &it.ran.block)
+	}
 	it.standing.Code(c)
 	codec.Optional(c, &it.amounts)
 	codec.Uint(c, &it.spent)

@@ -70,6 +70,10 @@ func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _
 		return nil, reasonOf(migrating), nil
 	}
 	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
+	if cfg.runsEVM() {
+		blocks := blocksIn(state)
+		in.EVM = app.EVMSetting{ChainID: cfg.EVM.ChainID, Block: blocks.NumberAt(now)}
+	}
 	run := NewOverlay(state)
 	result := cfg.App.RunQuery(run, in, q.Query, q.Args)
 	if q.Query == app.TryQuery && result.Err == nil {

@@ -314,7 +314,7 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 		}
 		last = u
 	}
-	return errors.Join(checkStateLimit(chain), chain.Options.check())
+	return errors.Join(checkStateLimit(chain), chain.Options.check(), r.checkEVM(old, chain.Options.EVM))
 }
 
 // checkSuccession keeps the past as it was: nothing may change that a slot up to this one depended on.

@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -28,26 +30,53 @@ type EVMOptions struct {
 	GasPerSecond uint64 `json:"gas_per_second"`
 }
 
-// IsZero reports whether no option is set.
-func (o ChainOptions) IsZero() bool { return o.firstSet() == "" }
+// Bounds and defaults of EVMOptions.
+const (
+	MaxEVMChainID       = 1<<52 - 20 // the most that MetaMask takes
+	DefaultBlockMillis  = 250
+	MaxBlockMillis      = 1000
+	DefaultGasPerSecond = 2_000_000_000
+	MinGasPerSecond     = 1_000_000
+)
 
-func (o ChainOptions) firstSet() string {
+// checkEVM holds a chain's EVMOptions to their rules. old is the entry that it replaces.
+func (r *roster) checkEVM(old *entry, o EVMOptions) error {
+	switch {
+	case old != nil && (o.ChainID != old.Options.EVM.ChainID || o.BlockMillis != old.Options.EVM.BlockMillis):
+		return errors.New("a chain's EVM id and its time between blocks never change")
+	case o == EVMOptions{}:
+		return nil
+	case o.ChainID == 0 || o.ChainID > MaxEVMChainID:
+		return fmt.Errorf("an EVM chain needs an id from 1 to %d", MaxEVMChainID)
+	case o.BlockMillis > MaxBlockMillis:
+		return fmt.Errorf("an EVM chain's blocks are at most %d ms apart", MaxBlockMillis)
+	case o.GasPerSecond < MinGasPerSecond:
+		return fmt.Errorf("an EVM chain needs a budget of at least %d gas a second", MinGasPerSecond)
+	}
+	if at := slices.IndexFunc(r.chains, func(e *entry) bool { return e.Options.EVM.ChainID == o.ChainID }); old == nil && at >= 0 {
+		return fmt.Errorf("%s has the EVM id %d", r.chains[at].Name, o.ChainID)
+	}
+	return nil
+}
+
+// IsZero reports whether no option is set.
+func (o ChainOptions) IsZero() bool { return o.firstUnsupported() == "" && o.EVM == EVMOptions{} }
+
+func (o ChainOptions) firstUnsupported() string {
 	switch {
 	case len(o.Sponsors) > 0:
 		return "sponsors"
 	case o.MaxLegBytes != 0:
 		return "max_leg_bytes"
-	case o.EVM != EVMOptions{}:
-		return "evm"
 	case len(o.Unknown) > 0:
 		return "unknown"
 	}
 	return ""
 }
 
-// check refuses every option, since no node acts on any. An owner would otherwise rely on a guard that is not there.
+// check refuses the options that no node acts on. An owner would otherwise rely on a guard that is not there.
 func (o ChainOptions) check() error {
-	if name := o.firstSet(); name != "" {
+	if name := o.firstUnsupported(); name != "" {
 		return fmt.Errorf("a chain's option %q is %w", name, ErrUnsupported)
 	}
 	return nil

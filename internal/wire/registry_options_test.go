@@ -13,7 +13,7 @@ import (
 
 var eachOption = map[string]wire.ChainOptions{
 	"sponsors": {Sponsors: []sig.PublicKey{{1}}}, "max_leg_bytes": {MaxLegBytes: 1},
-	"evm": {EVM: wire.EVMOptions{BlockMillis: 1}}, "unknown": {Unknown: []byte{0}},
+	"unknown": {Unknown: []byte{0}},
 }
 
 func TestNodesAdmitNoOptionAndNoUnknownChange(t *testing.T) {

@@ -1,0 +1,101 @@
+package app
+
+import (
+	"bytes"
+	"math"
+
+	"harborline.example/harborline/app/internal/appjson"
+)
+
+// GasCall is a decoded call of a virtual machine. An ordinary application never needs one.
+//
+// Gas bounds it in place of fuel, and its result may have 4 MiB. It may run many times, and no run may change it.
+type GasCall interface {
+	// GasLimit is positive, and no run uses more.
+	GasLimit() uint64
+	// Run returns the gas that it used even if it fails.
+	Run(GasContext) (result []byte, gas uint64, _ error)
+}
+
+// BinaryGasCall declares a GasCall whose arguments are not JSON. decode may keep them.
+func BinaryGasCall(a *Application, name, doc string, decode func(args []byte) (GasCall, error)) {
+	method := Method{Name: name, Doc: doc, Args: &Schema{}, Result: &Schema{}}
+	addMethod(a.calls, &a.description.Calls, method, func(_ appjson.Mode, args []byte, _ int) (*Decoded, int, error) {
+		return decodedGasCall(decode(bytes.Clone(args))), 0, nil
+	})
+}
+
+// JSONGasCall declares a GasCall whose arguments A are read as those of Call are, and whose result is an R in JSON.
+func JSONGasCall[R, A any](a *Application, name, doc string, decode func(A) (GasCall, error)) {
+	addMethod(a.calls, &a.description.Calls, methodOf[A, R](name, doc),
+		func(mode appjson.Mode, data []byte, limit int) (*Decoded, int, error) {
+			var args A
+			size, err := mode.DecodeWithin(data, &args, limit)
+			if err != nil {
+				return nil, size, err
+			}
+			return decodedGasCall(decode(args)), size, nil
+		})
+}
+
+func decodedGasCall(call GasCall, err error) *Decoded {
+	if err != nil {
+		return &Decoded{err: refusal(err)}
+	}
+	return &Decoded{body: gasBody{call}, gasLimit: call.GasLimit()}
+}
+
+type gasBody struct{ GasCall }
+
+func (b gasBody) run(ctx *Context) (result []byte, err error) {
+	fuel := ctx.fuel
+	defer func() { ctx.fuel = fuel }()
+	ctx.fuel, ctx.gas = math.MaxInt64, b.GasLimit() // which a run that is unwound counts as having used
+	result, ctx.gas, err = b.Run(GasContext{ctx})
+	return result, err
+}
+
+// GasContext is the Context of a GasCall.
+type GasContext struct{ *Context }
+
+// EVMSetting is what a run on an EVM chain knows besides the time. It is zero on any other chain.
+type EVMSetting struct {
+	ChainID uint64 // as in EIP-155
+	Block   uint64 // the one that the run would be in if it were final at once
+}
+
+// EVM returns the run's setting. That counts as reading the time.
+func (c GasContext) EVM() EVMSetting {
+	c.readTime = true
+	return c.evm
+}
+
+// Read is Get without the copy. The bytes must not be changed, and are valid only until the call returns.
+func (c GasContext) Read(key string) []byte { return c.get(key) }
+
+// Write is Set without the copy. The bytes must never change afterwards.
+func (c GasContext) Write(key string, value []byte) {
+	if len(value) == 0 {
+		value = nil
+	}
+	c.set(key, value)
+}
+
+// PeekMessage returns what Receive would, after so many further messages from that chain.
+func (c GasContext) PeekMessage(from ChainID, skipped int) ([]byte, bool) {
+	defer func(handled uint64) { c.handled = handled }(c.handled)
+	for range skipped {
+		c.next(from, c.chain)
+	}
+	return c.next(from, c.chain)
+}
+
+// ValueAtCommit returns an amount's value if the run knows it, and otherwise a stand-in. In that case the leg runs once more
+// when it commits, and must then succeed with any value, on no keys but those that this run has used in the same way.
+func (c GasContext) ValueAtCommit(a Amount) uint64 {
+	if a.open == nil {
+		return a.fixed
+	}
+	c.open.used(a.open)
+	return a.open.value
+}
