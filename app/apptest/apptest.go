@@ -71,6 +71,11 @@ func Contended(holdsFor ...app.ChainID) Option {
 	return Option{func(c *resolve.Config) { c.Contended, c.HoldsFor = true, holdsFor }}
 }
 
+// EVM gives a chain an EIP-155 id, a block for each slot, and a budget of gas.
+func EVM(chainID, gasPerSecond uint64) Option {
+	return Option{func(c *resolve.Config) { c.EVM = wire.EVMOptions{ChainID: chainID, GasPerSecond: gasPerSecond} }}
+}
+
 // New starts a network without chains.
 func New(t T) *Network { return &Network{t: t, params: wire.DefaultParams(), now: wire.TimeOf(Start)} }
 

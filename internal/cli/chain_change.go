@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -27,6 +28,7 @@ type settings struct {
 	quota      uint64
 	stateLimit string
 	owner      string
+	evm        wire.EVMOptions
 }
 
 func (s *settings) addFlags(cmd *cobra.Command) {
@@ -38,10 +40,37 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 		"the most state that calls may grow it to, such as 8GiB (at first 2GiB, or twice what it starts with)")
 	s.flags.StringVar(&s.owner, "owner", "",
 		"who signs its later changes, by name or account; a new owner signs too (at first, the first --key)")
+	s.flags.Uint64Var(&s.evm.GasPerSecond, "gas-per-second", wire.DefaultGasPerSecond, "an EVM chain's budget of gas")
+}
+
+// addFirstFlags adds those that only a new chain has, too.
+func (s *settings) addFirstFlags(cmd *cobra.Command) {
+	s.addFlags(cmd)
+	s.flags.Uint64Var(&s.evm.ChainID, "evm-id", 0,
+		fmt.Sprintf("an EVM chain's id, as in EIP-155 (default %d plus the chain's number)", localEVMIDs))
+	s.flags.Uint32Var(&s.evm.BlockMillis, "block-ms", wire.DefaultBlockMillis,
+		"the time between a busy EVM chain's blocks, or 0 for a block in each slot")
+}
+
+// evmApp is the application of EVM chains. Their default ids follow localEVMIDs.
+const evmApp, localEVMIDs = "evm", 484200
+
+func (s *settings) applyEVM(in *Invocation, chain *wire.Chain) error {
+	switch evm := &chain.Options.EVM; {
+	case chain.App != evmApp && slices.ContainsFunc([]string{"evm-id", "block-ms", "gas-per-second"}, s.flags.Changed):
+		return badInput("--evm-id, --block-ms and --gas-per-second are for EVM chains, and %s is none", chain.Name)
+	case chain.App == evmApp && s.flags.Lookup("evm-id") != nil:
+		if *evm = s.evm; !s.flags.Changed("evm-id") {
+			evm.ChainID = localEVMIDs + uint64(in.client.Network().ChainCount()) + 1
+		}
+	case s.flags.Changed("gas-per-second"):
+		evm.GasPerSecond = s.evm.GasPerSecond
+	}
+	return nil
 }
 
 func (s *settings) given() bool {
-	return slices.ContainsFunc([]string{"contended", "holds-for", "quota", "state-limit", "owner"}, s.flags.Changed)
+	return slices.ContainsFunc([]string{"contended", "holds-for", "quota", "state-limit", "owner", "gas-per-second"}, s.flags.Changed)
 }
 
 // apply sets those that were given.
@@ -69,7 +98,7 @@ func (s *settings) apply(in *Invocation, chain *wire.Chain) (err error) {
 	if s.flags.Changed("owner") && err == nil {
 		chain.Owner, err = in.keys.account(s.owner)
 	}
-	return err
+	return cmp.Or(err, s.applyEVM(in, chain))
 }
 
 // registration is the flags of a new chain.
@@ -136,7 +165,7 @@ func chainRegisterCommand() *cobra.Command {
 		return r.register(in, args[0], program)
 	})
 	r.approval.addFlags(cmd)
-	r.settings.addFlags(cmd)
+	r.addFirstFlags(cmd)
 	r.source.addFlags(cmd)
 	cmd.Flags().StringArrayVar(&r.executors, "executor", nil, executorUsage+"; repeatable (default three here)")
 	return cmd
@@ -187,7 +216,7 @@ func chainSetCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}, func(in *Invocation, r *revision, _ []string) error {
 		if !s.given() {
-			return badInput("say what to set: --contended, --holds-for, --quota, --state-limit or --owner")
+			return badInput("say what to set: --contended, --holds-for, --quota, --state-limit, --gas-per-second or --owner")
 		}
 		if err := s.apply(in, &r.chain); err != nil {
 			return err

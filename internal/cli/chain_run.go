@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
@@ -36,35 +38,38 @@ func chainRunCommand() *cobra.Command {
 			"follows replacements.\nThe settings apply to a new chain only.",
 		Example: "  harborline chain run tickets\n  harborline chain run pool --module examples/pool --contended",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *Invocation, args []string) error {
-		name, n := args[0], in.client.Network()
-		if err := checkChainName(name); err != nil {
-			return err
-		}
-		if _, err := in.client.Refresh(in.ctx); err != nil {
-			return err
-		}
-		folder := layout.ChainDir(home(in), name)
-		before, _ := os.ReadFile(filepath.Join(folder, name))
-		program, err := r.build(in, name, folder)
-		if _, listed := n.ChainNamed(name); err == nil && !listed {
-			err = r.register(in, name, program)
-		} else if after, _ := os.ReadFile(filepath.Join(folder, name)); !bytes.Equal(before, after) && before != nil {
-			in.note(
-				"The program has changed. If a call that has run would now end otherwise, make that a new version " +
-					"(chain upgrade):\nan executor that replays such a call stops.")
-		}
-		if err != nil {
-			return err
-		}
-		id, _ := n.ChainNamed(name)
-		c := &crew{in: in, chain: id, program: program, nodes: map[sig.PublicKey]*localnet.Node{}}
-		return errors.Join(c.run(newDebugger(in, name)), c.stop())
-	})
+	}, func(in *Invocation, args []string) error { return r.run(in, args[0], nil) })
 	r.addKeyFlag(cmd)
-	r.settings.addFlags(cmd)
+	r.addFirstFlags(cmd)
 	r.source.addFlags(cmd)
 	return cmd
+}
+
+// run registers a chain if it is new, and runs its executors. guest, if not nil, begins once they are ready, and its end is theirs.
+func (r *registration) run(in *Invocation, name string, guest func(context.Context) error) error {
+	n := in.client.Network()
+	if err := checkChainName(name); err != nil {
+		return err
+	}
+	if _, err := in.client.Refresh(in.ctx); err != nil {
+		return err
+	}
+	folder := layout.ChainDir(home(in), name)
+	before, _ := os.ReadFile(filepath.Join(folder, name))
+	program, err := r.build(in, name, folder)
+	if _, listed := n.ChainNamed(name); err == nil && !listed {
+		err = r.register(in, name, program)
+	} else if after, _ := os.ReadFile(filepath.Join(folder, name)); !bytes.Equal(before, after) && before != nil {
+		in.note(
+			"The program has changed. If a call that has run would now end otherwise, make that a new version " +
+				"(chain upgrade):\nan executor that replays such a call stops.")
+	}
+	if err != nil {
+		return err
+	}
+	id, _ := n.ChainNamed(name)
+	c := &crew{in: in, chain: id, program: program, guest: guest, nodes: map[sig.PublicKey]*localnet.Node{}}
+	return errors.Join(c.run(newDebugger(in, name)), c.stop())
 }
 
 // crew is a chain's executors on this machine.
@@ -73,6 +78,7 @@ type crew struct {
 	chain   wire.ChainID
 	program string
 	nodes   map[sig.PublicKey]*localnet.Node
+	guest   func(context.Context) error
 	ready   bool // they all have been
 }
 
@@ -87,14 +93,27 @@ func (c *crew) stop() error {
 }
 
 func (c *crew) run(debug *debugger) error {
-	ctx := c.in.ctx
+	group, ctx := errgroup.WithContext(c.in.ctx)
+	group.Go(func() error {
+		return c.tend(ctx, debug, func() error {
+			if c.guest == nil {
+				return c.greet()
+			}
+			group.Go(func() error { return c.guest(ctx) })
+			return nil
+		})
+	})
+	return group.Wait()
+}
+
+func (c *crew) tend(ctx context.Context, debug *debugger, onReady func() error) error {
 	for pause := tendStarting; ctx.Err() == nil; {
 		if err := errors.Join(c.followRegistry(), c.restart()); err != nil {
 			return err
 		}
 		if !c.ready && !slices.ContainsFunc(c.net().Nodes, func(n *localnet.Node) bool { return !n.Ready(ctx) }) {
 			c.ready, pause = true, tendRunning
-			if err := c.greet(); err != nil {
+			if err := onReady(); err != nil {
 				return err
 			}
 		}

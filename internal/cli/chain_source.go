@@ -24,7 +24,10 @@ import (
 )
 
 // source is the flags that say where a chain's program and genesis data come from.
-type source struct{ module, program, data string }
+type source struct {
+	module, program, data string
+	defaultData           []byte // if not nil, it takes the place of the module's
+}
 
 func (s *source) addDataFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.module, "module", "", "the folder of the chain's main package (default ./NAME, or else .)")
@@ -91,6 +94,9 @@ func checkGenesis(in *Invocation, program string, data []byte) error {
 }
 
 func (s *source) genesisData(name string) ([]byte, error) {
+	if s.data == "" && s.defaultData != nil {
+		return s.defaultData, nil
+	}
 	data, err := os.ReadFile(cmp.Or(s.data, filepath.Join(s.folder(name), scaffold.GenesisFile)))
 	if err != nil {
 		return nil, badInput("the genesis data, which may be an empty file: %w", err)

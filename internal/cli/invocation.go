@@ -22,6 +22,8 @@ import (
 // LocalDir is where a local network lives, unless a flag says otherwise.
 const LocalDir = ".harborline"
 
+const defaultTimeout = 30 * time.Second
+
 // The environment variables that stand in for flags and prompts.
 const (
 	envDir        = "HARBORLINE_DIR"
@@ -93,7 +95,7 @@ func Online(cmd *cobra.Command, run func(in *Invocation, args []string) error) *
 // remote is Online without a client, for a command that needs no gateway.
 func remote(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
 	cmd.Flags().String("genesis", "", "any network's genesis file (default $"+envGenesis+")")
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "the longest wait for an answer")
+	timeout := cmd.Flags().Duration("timeout", defaultTimeout, "the longest wait for an answer")
 	Local(cmd, func(in *Invocation, args []string) error {
 		if in.timeout = *timeout; in.timeout <= 0 {
 			return badInput("--timeout must be positive")

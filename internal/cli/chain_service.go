@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/layout"
+)
+
+// Service is a server for one chain. It gives a chain's program commands of its own.
+type Service struct {
+	DefaultName string
+	// DefaultData is the genesis data of a new chain on a local network, unless --data names some.
+	DefaultData func(*client.Network) ([]byte, error)
+	// Run returns nil once its context ends.
+	Run func(context.Context, *Invocation, ServedChain) error
+}
+
+// ServedChain is the chain that a Service runs for.
+type ServedChain struct {
+	Client  *client.Client
+	Name    string
+	Genesis []byte // its genesis data, which match the registry
+	Dir     string // its folder on this machine, which need not exist
+}
+
+func (s *Service) nameIn(args []string) string {
+	if len(args) == 0 {
+		return s.DefaultName
+	}
+	return args[0]
+}
+
+func (s *Service) serve(ctx context.Context, in *Invocation, name string, from *source) error {
+	if _, err := in.chainID(name); err != nil {
+		return err
+	}
+	data, err := from.registeredGenesisData(in, name)
+	if err != nil {
+		return err
+	}
+	return s.Run(ctx, in, ServedChain{Client: in.client, Name: name, Genesis: data, Dir: layout.ChainDir(home(in), name)})
+}
+
+// ServeCommand completes a command that runs the service for a registered chain.
+func (s *Service) ServeCommand(cmd *cobra.Command) *cobra.Command {
+	from := source{defaultData: []byte{}}
+	cmd.Args = cobra.MaximumNArgs(1)
+	cmd.Flags().StringVar(&from.data, "data", "", "the chain's genesis data (default the copy of an executor here)")
+	return Online(cmd, func(in *Invocation, args []string) error { return s.serve(in.ctx, in, s.nameIn(args), &from) })
+}
+
+// UpCommand completes a command that does what "chain run" does, with this program, and runs the service beside the executors.
+func (s *Service) UpCommand(cmd *cobra.Command) *cobra.Command {
+	var r registration
+	cmd.Args = cobra.MaximumNArgs(1)
+	r.addKeyFlag(cmd)
+	r.addFirstFlags(cmd)
+	cmd.Flags().StringVar(&r.data, "data", "", "a new chain's genesis data (default one for tests)")
+	return Local(cmd, func(in *Invocation, args []string) (err error) {
+		in.timeout = defaultTimeout
+		if err := in.connect(); err != nil {
+			return err
+		}
+		if r.program, err = os.Executable(); err != nil {
+			return err
+		}
+		if r.defaultData, err = s.DefaultData(in.client.Network()); err != nil {
+			return err
+		}
+		name := s.nameIn(args)
+		return in.explain(r.run(in, name, func(ctx context.Context) error { return s.serve(ctx, in, name, &r.source) }))
+	})
+}
