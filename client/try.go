@@ -51,7 +51,7 @@ type DryRun struct {
 func (d *DryRun) Failure() int { return dryrun.Failure(d.Legs) }
 
 // Try runs a submission's legs with no effect. It need not be signed. A leg's arguments and messages must fit in
-// a query, which takes about 3 KB of them; otherwise the error has CodeTooLarge.
+// a query, which takes about 12 KB of them; otherwise the error has CodeTooLarge.
 func (c *Client) Try(ctx context.Context, s *Submission) (*DryRun, error) {
 	return c.dryRun(ctx, s, false)
 }

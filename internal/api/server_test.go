@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
@@ -87,7 +88,7 @@ func TestBadRequests(t *testing.T) {
 		{"Lookup", `{"id": "` + id + `", "chain": "nope"}`, "unknown_chain"},
 		{"Read", `{}`, "malformed"},
 		{"Read", `{"queries": [{"chain": "nope"}]}`, "unknown_chain"},
-		{"Read", `{"queries": [{"chain": "chain-1", "args": "` + strings.Repeat("a", 5000) + `"}]}`, "too_large"},
+		{"Read", `{"queries": [{"chain": "chain-1", "args": "` + strings.Repeat("a", wire.MaxQueryBytes) + `"}]}`, "too_large"},
 		{"Read", `{"queries": [{"chain": "chain-1", "name": "` + strings.Repeat("a", 65) + `"}]}`, "malformed"},
 		{"Fetch", `{}`, "malformed"},
 		{"Fetch", `{"place": {"slot": 1, "batch": 65536}}`, "malformed"},

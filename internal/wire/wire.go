@@ -64,7 +64,7 @@ const (
 	MaxEvents          = 128     // of one call
 	MaxEventBytes      = 1 << 10
 	MaxAllEventBytes   = 32 << 10  // of one call's events together
-	MaxQueryBytes      = 4 << 10   // a query's arguments
+	MaxQueryBytes      = 16 << 10  // a query's arguments
 	MaxAnswerBytes     = 256 << 10 // what one query returns
 	MaxBatchBytes      = 4 << 20   // all sections of a batch together
 	MaxBlockBatches    = 1024

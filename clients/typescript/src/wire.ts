@@ -434,7 +434,7 @@ export const slotOutcomes = struct({
 export const listed = struct({ slot: uint, index: uint32, time: uint64, ...caller, outcome });
 export const listingDigest = (data: Uint8Array): string => digest("harborline/listing-outcomes/1", data);
 export const spanDigest = (data: Uint8Array): string => digest("harborline/span-outcomes/1", data);
-export const maxQueryBytes = 4 << 10;
+export const maxQueryBytes = 16 << 10;
 export const question = tagged("question/1", struct({ query: name, args: bytes(maxQueryBytes) }));
 
 /** The hash is the chain's state root, or if ahead is set that of the proposed block that gives these outcomes. */

@@ -1,0 +1,202 @@
+package machine
+
+import (
+	"encoding/json"
+	"errors"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/evm/record"
+)
+
+// leg is the app.GasCall of record.MethodCalls.
+type leg struct {
+	record.Leg
+	version  *Version
+	gasLimit uint64
+}
+
+// gasPerLeg is what a leg counts against the chain's budget besides its calls.
+const gasPerLeg = params.TxGas
+
+func (v *Version) decodeLeg(args record.Leg) (app.GasCall, error) {
+	l := &leg{Leg: args, version: v, gasLimit: gasPerLeg}
+	if len(l.Calls)+len(l.Then) > record.MaxCalls {
+		return nil, app.ErrBadArguments.Withf("a leg has at most %d calls", record.MaxCalls)
+	}
+	var gas uint64
+	for _, call := range slices.Concat(l.Calls, l.Then) {
+		if call.Gas > record.MaxLegGas-gas {
+			return nil, app.ErrBadArguments.Withf("a leg's calls have at most %d gas together", record.MaxLegGas)
+		}
+		gas += call.Gas
+	}
+	l.gasLimit += gas
+	for _, call := range l.Then {
+		l.gasLimit += uint64(len(bounds)) * call.Gas
+	}
+	return l, nil
+}
+
+func (l *leg) GasLimit() uint64 { return l.gasLimit }
+
+// legRun is one run of a leg.
+type legRun struct {
+	*leg
+	ctx     app.GasContext
+	setting *Setting
+	from    common.Address
+
+	gas     uint64
+	credits []credit // that follow the calls
+	records record.Records
+	result  record.LegResult
+}
+
+func (l *leg) Run(ctx app.GasContext) (_ []byte, _ uint64, err error) {
+	r := &legRun{leg: l, ctx: ctx, from: record.AddressOf(ctx.Signer()), gas: gasPerLeg}
+	if r.setting, err = l.version.settingOf(ctx); err == nil {
+		err = r.run()
+	}
+	if err != nil {
+		return nil, r.gas, err
+	}
+	r.result.Records = encode(r.records)
+	result, err := json.Marshal(&r.result)
+	return result, r.gas, err
+}
+
+func (r *legRun) run() error {
+	if r.Deposit {
+		if err := r.deposit(); err != nil {
+			return err
+		}
+	}
+	for i := range r.Calls {
+		if err := r.call(i); err != nil {
+			return err
+		}
+	}
+	if r.LateDeposit {
+		c, err := r.receivePayment()
+		if err != nil {
+			return err
+		}
+		r.credits = append(r.credits, c)
+	}
+	if len(r.credits)+len(r.Then) == 0 {
+		return nil
+	}
+	return r.settle()
+}
+
+func (r *legRun) receivePayment() (credit, error) {
+	coin := r.setting.Coin
+	if coin.Chain == 0 {
+		return credit{}, app.ErrBadArguments.Withf("this chain's coin is tied to no other")
+	}
+	payee, amount, err := bank.ReceivePayment(r.ctx.Context, coin.Chain)
+	return credit{record.BalanceKey(record.AddressOf(payee)), amount, uint256.NewInt(uint64(coin.WeiPerUnit))}, err
+}
+
+// deposit comes before any gas is bought, so that an empty wallet can enter.
+func (r *legRun) deposit() error {
+	c, err := r.receivePayment()
+	if err != nil {
+		return err
+	}
+	value, err := c.amount.Value()
+	if err != nil {
+		return err
+	}
+	return r.keep(record.Record{Writes: []record.Write{c.write(r.setting.State, value)}})
+}
+
+func (r *legRun) keep(rec record.Record) error {
+	r.records = append(r.records, rec)
+	return apply(r.ctx, &rec)
+}
+
+// runOn runs a call on some state, and changes nothing but the gas that the leg has used.
+func (r *legRun) runOn(state record.State, call *record.Call, b bundle) (*Effect, error) {
+	s := *r.setting
+	s.State = state
+	tx := types.NewTx(&types.DynamicFeeTx{
+		ChainID: new(big.Int).SetUint64(s.ChainID), To: &call.To, Value: call.Value.ToBig(), Data: call.Data, Gas: call.Gas,
+		GasFeeCap: new(big.Int).SetUint64(uint64(s.BaseFee)),
+	})
+	effect, err := s.Run(s.Message(tx, r.from).SkipNonceCheck(), Options{bundle: b})
+	if err != nil {
+		return nil, err
+	}
+	r.gas += effect.MaxUsedGas
+	effect.Record.Tx, err = tx.MarshalBinary()
+	return effect, err
+}
+
+func (r *legRun) call(i int) error {
+	b := &liveBundle{ctx: r.ctx}
+	effect, err := r.runOn(r.setting.State, &r.Calls[i], b)
+	if err != nil {
+		refusal := refusalOf(err)
+		return refusal.Withf("call %d: %s", i, refusal.Detail)
+	}
+	if effect.Failed() {
+		r.showSendings(effect.reverted)
+		return failureOf(i, effect, b)
+	}
+	for _, a := range effect.acts {
+		if err := r.carryOut(a); err != nil {
+			return err
+		}
+	}
+	r.result.Calls = append(r.result.Calls, resultOf(effect))
+	return r.keep(effect.Record)
+}
+
+func resultOf(e *Effect) record.CallResult {
+	return record.CallResult{Failed: e.Failed(), Gas: e.MaxUsedGas, Output: e.ReturnData[:min(len(e.ReturnData), record.MaxOutputBytes)]}
+}
+
+// showSendings lets a dry run find the messages of a call that then fails for lack of their reply.
+func (r *legRun) showSendings(acts []act) {
+	for _, a := range acts {
+		if _, sends := a.(sending); sends {
+			_ = r.carryOut(a) // the leg fails anyway
+		}
+	}
+}
+
+func failureOf(i int, effect *Effect, b *liveBundle) error {
+	switch {
+	case b.lack != nil:
+		return b.lack
+	case errors.Is(effect.Err, vm.ErrExecutionReverted):
+		return ErrReverted.Withf("call %d: %s", i, revertText(effect.Revert()))
+	}
+	return ErrReverted.Withf("call %d ran out of gas, or met an invalid instruction", i)
+}
+
+func (r *legRun) carryOut(a act) (err error) {
+	switch a := a.(type) {
+	case sending:
+		err = r.ctx.Send(a.to, a.data)
+	case receiving:
+		_, err = r.ctx.Receive(a.from)
+	case setting:
+		_, err = r.ctx.SetAmount(a.name, a.value)
+	case crediting:
+		c := credit{key: a.key, unit: a.unit}
+		c.amount, err = r.ctx.Amount(a.name)
+		r.credits = append(r.credits, c)
+	}
+	return err
+}

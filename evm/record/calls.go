@@ -1,0 +1,86 @@
+package record
+
+import (
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The methods of an EVM chain.
+const (
+	// MethodTx takes the bytes of a signed Ethereum transaction. The submission's own signer only carries it, and has no authority.
+	// Its result is Records.
+	MethodTx = "tx"
+	// MethodCalls takes a Leg, and returns a LegResult.
+	MethodCalls = "calls"
+	// MethodTick does nothing. Its outcome closes a block, or makes an empty one.
+	MethodTick = "tick"
+)
+
+// Limits of one Leg. Its gas is below a transaction's, because a bundle that aborts pays nothing.
+const (
+	MaxCalls  = 16
+	MaxLegGas = 5_000_000
+)
+
+// Leg is calls from the address of the leg's signer. Each pays for its gas, and none uses a nonce.
+type Leg struct {
+	Deposit     bool   `json:"deposit,omitempty" doc:"first credit the next payment from the coin's chain"`
+	Calls       []Call `json:"calls,omitempty" doc:"all succeed, or the bundle aborts"`
+	LateDeposit bool   `json:"lateDeposit,omitempty" doc:"like deposit, but after those calls, so any leg may get an open amount"`
+	Then        []Call `json:"then,omitempty" doc:"run once open amounts are credited, and may fail without aborting the bundle"`
+}
+
+// Call is one call of a Leg.
+type Call struct {
+	To    common.Address `json:"to"`
+	Value *uint256.Int   `json:"value,omitempty" doc:"in wei, as a string"`
+	Data  hexutil.Bytes  `json:"data,omitempty"`
+	Gas   uint64         `json:"gas"`
+}
+
+// LegResult is what a Leg did.
+type LegResult struct {
+	Calls   []CallResult `json:"calls,omitempty"`
+	Then    []CallResult `json:"then,omitempty"`
+	Records []byte       `json:"records"`
+}
+
+// MaxOutputBytes is how much of a call's return data its CallResult has.
+const MaxOutputBytes = 1024
+
+// CallResult is what a Call did.
+type CallResult struct {
+	Failed bool          `json:"failed,omitempty"`
+	Gas    uint64        `json:"gas" doc:"the most that any of its runs used, before refunds"`
+	Output hexutil.Bytes `json:"output,omitempty"`
+}
+
+// AddressOf is the address for which an account signs legs, and gets deposits.
+func AddressOf(account app.Account) common.Address {
+	if sig.KindOf(&account) == sig.Ethereum {
+		return common.Address(account[:common.AddressLength])
+	}
+	return common.BytesToAddress(crypto.Keccak256([]byte("harborline/address/1"), account[:]))
+}
+
+// Transaction decodes the record's. A leg's call is shown as an ordinary transaction, so that every tool can decode it. In place of
+// a signature it has its bundle's id as r, and its record's position, from 1, as s.
+func (list Records) Transaction(i int, method string, id wire.ID) (*types.Transaction, error) {
+	tx := new(types.Transaction)
+	if err := tx.UnmarshalBinary(list[i].Tx); err != nil || method != MethodCalls {
+		return tx, err
+	}
+	return types.NewTx(&types.DynamicFeeTx{
+		ChainID: tx.ChainId(), To: tx.To(), Value: tx.Value(), Data: tx.Data(), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(),
+		R: new(big.Int).SetBytes(id[:]), S: big.NewInt(int64(i + 1)),
+	}), nil
+}

@@ -1,0 +1,255 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/evm/machine"
+	"harborline.example/harborline/evm/record"
+)
+
+// bundlesAPI lets a wallet that knows only JSON-RPC send bundles, whose legs may be on any chains of the network.
+type bundlesAPI struct{ chain *chain }
+
+type chainView struct {
+	Name   string         `json:"name"`
+	Number client.ChainID `json:"number"`
+	App    string         `json:"app"`
+	EVMID  uint64         `json:"evmId,omitempty"`
+}
+
+// Chains lists those of the network.
+func (a bundlesAPI) Chains() (chains []chainView) {
+	n := a.chain.client.Network()
+	for id := client.ChainID(1); n.HasChain(id); id++ {
+		c := n.Chain(id)
+		chains = append(chains, chainView{c.Name, id, c.App, c.Options.EVM.ChainID})
+	}
+	return chains
+}
+
+// Coin tells of the chain that the native coin is tied to.
+func (a bundlesAPI) Coin() (object, error) {
+	n, coin := a.chain.client.Network(), a.chain.config.Coin
+	if !n.HasChain(coin.Chain) {
+		return nil, errors.New("this chain's coin is tied to no other")
+	}
+	return object{"chain": n.Chain(coin.Chain).Name, "number": coin.Chain, "weiPerUnit": coin.WeiPerUnit}, nil
+}
+
+type bundleArgs struct {
+	From common.Address
+	Legs []struct {
+		Chain, Method string
+		Args          string // JSON, which as a string keeps its large numbers
+	}
+	Amounts []struct {
+		Name, Setter string
+		Min, Max     math.HexOrDecimal64
+	}
+	Decider string
+}
+
+type preparedBundle struct {
+	Submission hexutil.Bytes   `json:"submission"`
+	TypedData  json.RawMessage `json:"typedData"`
+}
+
+// PrepareBundle completes a bundle by a dry run, which finds its messages and the gas of the calls that state none.
+func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (*preparedBundle, error) {
+	c, signer := a.chain.client, client.EthereumSigner(args.From)
+	draft := client.Draft{Decider: cmp.Or(args.Decider, defaultDecider(&args))}
+	for _, amount := range args.Amounts {
+		draft.Amounts = append(draft.Amounts,
+			client.Amount{Name: amount.Name, Setter: amount.Setter, Min: uint64(amount.Min), Max: uint64(amount.Max)})
+	}
+	var estimates []*estimate
+	for i, leg := range args.Legs {
+		draft.Legs = append(draft.Legs, client.Leg{Chain: leg.Chain, Method: leg.Method, Args: []byte(leg.Args), Signer: signer})
+		if a.hasCalls(draft.Legs[i]) {
+			e, err := newEstimate(i, leg.Args)
+			if err != nil {
+				return nil, fmt.Errorf("the leg on %s: %w", leg.Chain, err)
+			}
+			draft.Legs[i].Args, estimates = &e.leg, append(estimates, e)
+		}
+	}
+	s, run, err := c.Prepare(ctx, draft)
+	if slices.ContainsFunc(estimates, func(e *estimate) bool { return len(e.open) > 0 }) && err == nil {
+		for _, e := range estimates {
+			err = errors.Join(err, e.learn(run))
+		}
+		if err == nil {
+			s, run, err = c.Prepare(ctx, draft)
+		}
+	}
+	if client.CodeOf(err) == client.CodeWouldAbort {
+		at := run.Failure()
+		return nil, rpcError{codeReverted, err.Error(), reasonView{draft.Legs[at].Chain, run.Legs[at].Code, run.Legs[at].Detail}}
+	} else if err != nil {
+		return nil, err
+	}
+	typed, err := s.TypedData(signer)
+	return &preparedBundle{s.Bytes(), typed}, err
+}
+
+// defaultDecider is the leg that sets the first amount, or else the last one. That is where a swap usually is.
+func defaultDecider(args *bundleArgs) string {
+	switch {
+	case len(args.Legs) < 2:
+		return ""
+	case len(args.Amounts) > 0:
+		return args.Amounts[0].Setter
+	}
+	return args.Legs[len(args.Legs)-1].Chain
+}
+
+func (a bundlesAPI) hasCalls(leg client.Leg) bool {
+	n := a.chain.client.Network()
+	id, listed := n.ChainNamed(leg.Chain)
+	return listed && n.Chain(id).App == machine.Name && leg.Method == record.MethodCalls
+}
+
+// estimate finds the gas of a leg's calls that state none.
+type estimate struct {
+	position int
+	leg      record.Leg
+	open     map[int]*record.Call // by position among all its calls
+}
+
+// newEstimate shares the leg's spare gas among those calls.
+func newEstimate(position int, args string) (*estimate, error) {
+	e := &estimate{position: position, open: map[int]*record.Call{}}
+	decoder := json.NewDecoder(bytes.NewReader([]byte(args)))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&e.leg); err != nil {
+		return nil, err
+	}
+	spare, count := uint64(record.MaxLegGas), 0
+	for _, calls := range [][]record.Call{e.leg.Calls, e.leg.Then} {
+		for i := range calls {
+			if spare -= min(spare, calls[i].Gas); calls[i].Gas == 0 {
+				e.open[count] = &calls[i]
+			}
+			count++
+		}
+	}
+	for _, call := range e.open {
+		call.Gas = spare / uint64(len(e.open))
+	}
+	return e, nil
+}
+
+// learn leaves room for the gas that a call may not pass on, and for two slots that are empty by the time that it runs.
+func (e *estimate) learn(run *client.DryRun) error {
+	const spareGas = 40_000
+	var result record.LegResult
+	if err := json.Unmarshal(run.Legs[e.position].Result, &result); err != nil {
+		return err
+	}
+	for i, used := range slices.Concat(result.Calls, result.Then) {
+		if call := e.open[i]; call != nil && used.Gas > 0 {
+			call.Gas = min(call.Gas, used.Gas+used.Gas/8+spareGas)
+		}
+	}
+	return nil
+}
+
+type reasonView struct {
+	Chain  string `json:"chain,omitempty"`
+	Code   string `json:"code"`
+	Detail string `json:"detail,omitempty"`
+}
+
+type bundleOutcome struct {
+	ID        common.Hash               `json:"id"`
+	Committed bool                      `json:"committed"`
+	Slot      hexutil.Uint64            `json:"slot"`
+	Reason    *reasonView               `json:"reason,omitempty"`
+	Amounts   map[string]hexutil.Uint64 `json:"amounts"`
+	Legs      []legOutcome              `json:"legs"`
+}
+
+type legOutcome struct {
+	Chain        string          `json:"chain"`
+	Result       json.RawMessage `json:"result,omitempty"`
+	Transactions []common.Hash   `json:"transactions,omitempty"` // as which an EVM leg's calls appear in its chain's blocks
+}
+
+// SendBundle adds a wallet's signature to a prepared bundle, and waits for its verified outcome. To call it again is safe.
+func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexutil.Bytes) (*bundleOutcome, error) {
+	c := a.chain.client
+	s, err := client.ParseSubmission(c.Network(), submission)
+	if err != nil {
+		return nil, err
+	}
+	unsigned := s.Unsigned()
+	if len(unsigned) != 1 {
+		return nil, errors.New("the bundle must lack just one signer's signature")
+	}
+	if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
+		return nil, err
+	}
+	o, err := c.Submit(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	return a.viewOutcome(s, o)
+}
+
+func (a bundlesAPI) viewOutcome(s *client.Submission, o *client.Outcome) (_ *bundleOutcome, err error) {
+	view := &bundleOutcome{
+		ID: common.Hash(o.ID), Committed: o.Committed(), Slot: hexutil.Uint64(o.Slot), Amounts: map[string]hexutil.Uint64{}, Legs: []legOutcome{},
+	}
+	if !o.Committed() {
+		view.Reason = &reasonView{o.Culprit, cmp.Or(o.Reason.Name, o.Reason.Cause.String()), o.Reason.Detail}
+		return view, nil
+	}
+	for i, leg := range s.Draft().Legs {
+		out := legOutcome{Chain: leg.Chain}
+		if a.hasCalls(leg) {
+			if out.Transactions, err = hashesOf(o.Legs[i].Result, o.ID); err != nil {
+				return nil, fmt.Errorf("bundle %s has committed, but its result on %s is malformed: %w", o.ID, leg.Chain, err)
+			}
+		} else if json.Valid(o.Legs[i].Result) {
+			out.Result = o.Legs[i].Result
+		}
+		for _, event := range o.Legs[i].Events {
+			var amount app.AmountValue
+			if event.Name == app.AmountEvent && json.Unmarshal(event.Data, &amount) == nil {
+				view.Amounts[amount.Name] = hexutil.Uint64(amount.Value)
+			}
+		}
+		view.Legs = append(view.Legs, out)
+	}
+	return view, nil
+}
+
+func hashesOf(result []byte, id client.ID) (hashes []common.Hash, _ error) {
+	records, err := record.Of(record.MethodCalls, result)
+	if err != nil {
+		return nil, err
+	}
+	for i := range records {
+		if records[i].Tx == nil {
+			continue
+		}
+		tx, err := records.Transaction(i, record.MethodCalls, id)
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, tx.Hash())
+	}
+	return hashes, nil
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// transactionsAPI has the methods that involve the pool.
+type transactionsAPI struct {
+	chain *chain
+	pool  *pool
+}
+
+func (a transactionsAPI) SendRawTransaction(raw hexutil.Bytes) (common.Hash, error) {
+	t, err := a.pool.add(raw)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return t.tx.Hash(), nil
+}
+
+const (
+	maxSyncWait     = 20 * time.Second
+	codeSyncTimeout = 4
+)
+
+// SendRawTransactionSync is that of EIP-7966. To send the same transaction again is safe, and gives the same receipt.
+func (a transactionsAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, millis *math.HexOrDecimal64) (*receiptView, error) {
+	wait, hash := maxSyncWait, crypto.Keccak256Hash(raw)
+	if millis != nil && *millis > 0 && uint64(*millis) < uint64(wait.Milliseconds()) {
+		wait = time.Duration(*millis) * time.Millisecond
+	}
+	t, err := a.pool.add(raw)
+	if err == nil || errors.Is(err, errKnown) {
+		select {
+		case <-t.left:
+			err = t.err
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-time.After(wait):
+			err = rpcError{codeSyncTimeout, "the transaction is in the pool, but was not processed in time", hash}
+		}
+	}
+	if receipt := a.GetTransactionReceipt(hash); receipt != nil {
+		return receipt, nil
+	}
+	return nil, err
+}
+
+func (a transactionsAPI) GetTransactionReceipt(hash common.Hash) *receiptView {
+	if m := a.chain.store.transaction(hash); m != nil {
+		return a.chain.viewReceipt(m)
+	}
+	return nil
+}
+
+func (a transactionsAPI) GetTransactionByHash(hash common.Hash) (object, error) {
+	t := a.pool.transaction(hash) // first, since it leaves the pool only after it has entered the store
+	if m := a.chain.store.transaction(hash); m != nil {
+		return a.chain.viewMined(m)
+	} else if t != nil {
+		return viewPending(t.tx, t.from)
+	}
+	return nil, nil
+}
+
+func (a transactionsAPI) GetTransactionCount(address common.Address, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
+	if at != nil && at.BlockNumber != nil && *at.BlockNumber == rpc.PendingBlockNumber {
+		return hexutil.Uint64(a.pool.pendingNonce(address)), nil
+	}
+	s, err := a.chain.settingAt(at)
+	if err != nil {
+		return 0, err
+	}
+	return hexutil.Uint64(s.State.Nonce(address)), nil
+}

@@ -1,0 +1,291 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/evm/machine"
+	"harborline.example/harborline/evm/record"
+)
+
+// Limits of the pool.
+const (
+	// maxPoolBytes holds some 200,000 transfers, which is four seconds of the busiest chain. Those behind a gap get a quarter.
+	maxPoolBytes, maxGappedBytes = 256 << 20, 64 << 20
+	bytesPerPooled               = 1024 // besides its own
+	maxNoncesAhead               = 1 << 14
+	// pooledLife is how long a transaction waits behind a gap, or for a chain that does not take it.
+	pooledLife = 10 * time.Minute
+	// resendPause follows a refusal that may pass.
+	resendPause = 50 * time.Millisecond
+)
+
+// These have go-ethereum's words, which tools look for.
+var (
+	errKnown       = errors.New("already known")
+	errUnderpriced = errors.New("replacement transaction underpriced")
+	errPoolFull    = errors.New("txpool is full")
+	errReplaced    = errors.New("another transaction has taken its nonce")
+	errExpired     = errors.New("it waited too long, and was dropped")
+)
+
+// pool carries transactions into the log, each sender's in the order of their nonces, until they are in a block.
+//
+// Every attempt is a submission with a new id, so no copy can use a transaction up. Only its nonce keeps it from running twice.
+type pool struct {
+	chain *chain
+
+	mu       sync.Mutex // is taken after a sender's
+	senders  map[common.Address]*sender
+	byHash   map[common.Hash]*pooledTx
+	bytes    int
+	carriers []*client.Key // that no sender is using
+}
+
+// sender has transactions in the pool.
+type sender struct {
+	mu      sync.Mutex
+	address common.Address
+	carrier *client.Key // signs its submissions, which therefore keep their order; nil once it has left the pool
+	txs     map[uint64]*pooledTx
+	next    uint64 // all lower nonces are used, or on their way
+	pausing bool
+}
+
+type pooledTx struct {
+	tx    *types.Transaction
+	raw   []byte
+	from  common.Address
+	added time.Time
+	sent  bool
+
+	left chan struct{} // is closed when it leaves the pool
+	err  error         // why it left, unless it is in a block
+}
+
+func newPool(c *chain) *pool {
+	return &pool{chain: c, senders: map[common.Address]*sender{}, byHash: map[common.Hash]*pooledTx{}}
+}
+
+// lock returns a locked sender. If it has none and may create none, it returns nil.
+func (p *pool) lock(address common.Address, create bool) *sender {
+	for {
+		p.mu.Lock()
+		s := p.senders[address]
+		if s == nil && create {
+			s = &sender{address: address, carrier: p.takeCarrier(), txs: map[uint64]*pooledTx{}}
+			p.senders[address] = s
+		}
+		p.mu.Unlock()
+		if s == nil {
+			return nil
+		}
+		if s.mu.Lock(); s.carrier != nil {
+			return s
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (p *pool) takeCarrier() *client.Key {
+	last := len(p.carriers) - 1
+	if last < 0 {
+		return client.GenerateKey()
+	}
+	key := p.carriers[last]
+	p.carriers = p.carriers[:last]
+	return key
+}
+
+// unlock first sends what has no gap before it, and forgets a sender with nothing left.
+func (p *pool) unlock(s *sender) {
+	defer s.mu.Unlock()
+	for ; !s.pausing && s.txs[s.next] != nil; s.next++ {
+		if t := s.txs[s.next]; !t.sent && !p.send(s, t) {
+			break
+		}
+	}
+	if len(s.txs) == 0 {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.senders, s.address)
+		p.carriers, s.carrier = append(p.carriers, s.carrier), nil
+	}
+}
+
+func (p *pool) send(s *sender, t *pooledTx) bool {
+	t.sent = nil == p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
+		if err != nil {
+			go p.failed(t, client.Reason{})
+		} else if !o.Committed() && o.Reason.Name != machine.ErrNonceLow.Code { // for which a block is coming
+			go p.failed(t, o.Reason)
+		}
+	})
+	if !t.sent {
+		p.pause(s)
+	}
+	return t.sent
+}
+
+// failed follows an attempt that did not commit, or whose fate is unknown.
+func (p *pool) failed(t *pooledTx, reason client.Reason) {
+	s := p.lock(t.from, false)
+	if s == nil {
+		return
+	}
+	defer p.unlock(s)
+	if s.txs[t.tx.Nonce()] != t {
+		return
+	}
+	t.sent, s.next = false, min(s.next, t.tx.Nonce())
+	if (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull {
+		p.remove(s, t, errors.New("the chain refused it: "+reason.Detail))
+	}
+	p.pause(s)
+}
+
+func (p *pool) pause(s *sender) {
+	if s.pausing {
+		return
+	}
+	s.pausing = true
+	time.AfterFunc(resendPause, func() {
+		if s := p.lock(s.address, false); s != nil {
+			s.pausing = false
+			p.unlock(s)
+		}
+	})
+}
+
+// add takes a signed transaction. With errKnown it returns the copy that it has.
+func (p *pool) add(raw []byte) (*pooledTx, error) {
+	tx, from, err := p.chain.checkTx(raw)
+	if err != nil {
+		return nil, err
+	}
+	s := p.lock(from, true)
+	defer p.unlock(s)
+	state, old := p.chain.store.latest(), s.txs[tx.Nonce()]
+	nonce, balance := state.Nonce(from), state.Balance(from)
+	switch s.next = max(s.next, nonce); {
+	case tx.Nonce() < nonce:
+		return nil, fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, nonce, tx.Nonce())
+	case tx.Nonce()-nonce >= maxNoncesAhead:
+		return nil, fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooHigh, nonce, tx.Nonce())
+	case balance.CmpBig(tx.Cost()) < 0:
+		return nil, fmt.Errorf("%w: balance %s, tx cost %s", core.ErrInsufficientFunds, balance, tx.Cost())
+	case old != nil && old.tx.Hash() == tx.Hash():
+		return old, errKnown
+	case old != nil && (old.sent || tx.GasFeeCapCmp(old.tx) <= 0):
+		return nil, errUnderpriced
+	}
+	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), left: make(chan struct{})}
+	if err := p.enter(t, tx.Nonce() > s.firstMissing(nonce)); err != nil {
+		return nil, err
+	}
+	if old != nil {
+		p.remove(s, old, errReplaced)
+	}
+	s.txs[tx.Nonce()] = t
+	return t, nil
+}
+
+func (t *pooledTx) size() int { return bytesPerPooled + 2*len(t.raw) }
+
+func (p *pool) enter(t *pooledTx, gapped bool) error {
+	hash := t.tx.Hash()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.bytes+t.size() > maxPoolBytes || (gapped && p.bytes+t.size() > maxGappedBytes) {
+		return errPoolFull
+	}
+	p.bytes, p.byHash[hash] = p.bytes+t.size(), t
+	return nil
+}
+
+func (p *pool) remove(s *sender, t *pooledTx, why error) {
+	delete(s.txs, t.tx.Nonce())
+	p.mu.Lock()
+	delete(p.byHash, t.tx.Hash())
+	p.bytes -= t.size()
+	p.mu.Unlock()
+	t.err = why
+	close(t.left)
+}
+
+// onBlock comes once the store has the block. Its transactions may have come through other servers, and closed gaps here.
+func (p *pool) onBlock(b *block) {
+	for _, m := range b.txs {
+		if m.leg {
+			continue
+		}
+		s := p.lock(m.record.From, false)
+		if s == nil {
+			continue
+		}
+		if t := s.txs[m.tx.Nonce()]; t != nil && t.tx.Hash() == m.tx.Hash() {
+			p.remove(s, t, nil)
+		} else if t != nil {
+			p.remove(s, t, errReplaced)
+		}
+		s.next = max(s.next, m.tx.Nonce()+1)
+		p.unlock(s)
+	}
+}
+
+// expire drops what has waited too long, and at the end everything.
+func (p *pool) expire(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(pooledLife / 10):
+		}
+		p.mu.Lock()
+		addresses := slices.Collect(maps.Keys(p.senders))
+		p.mu.Unlock()
+		for _, address := range addresses {
+			if s := p.lock(address, false); s != nil {
+				for _, t := range s.txs {
+					if ctx.Err() != nil || (!t.sent && time.Since(t.added) > pooledLife) {
+						p.remove(s, t, errExpired)
+					}
+				}
+				p.unlock(s)
+			}
+		}
+	}
+}
+
+func (p *pool) transaction(hash common.Hash) *pooledTx {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.byHash[hash]
+}
+
+// pendingNonce is the first that neither the chain nor the pool has.
+func (p *pool) pendingNonce(address common.Address) uint64 {
+	s := p.lock(address, false)
+	nonce := p.chain.store.latest().Nonce(address)
+	if s != nil {
+		defer p.unlock(s)
+		nonce = s.firstMissing(nonce)
+	}
+	return nonce
+}
+
+func (s *sender) firstMissing(nonce uint64) uint64 {
+	for nonce = max(nonce, s.next); s.txs[nonce] != nil; {
+		nonce++
+	}
+	return nonce
+}

@@ -1,0 +1,192 @@
+import {
+  type Abi,
+  type Account,
+  type Address,
+  type Chain,
+  type Client,
+  encodeFunctionData,
+  type Hex,
+  stringify,
+  type Transport,
+  type TypedDataDefinition,
+} from "viem";
+import { signTypedData } from "viem/actions";
+import { request } from "./chains.js";
+
+/** A call from the signer's address. Its gas is estimated if it states none. */
+export type Call = { to: Address; value?: bigint; gas?: bigint } & (
+  { data?: Hex } | { abi: Abi; functionName: string; args?: readonly unknown[] }
+);
+
+/** A leg on an EVM chain. docs/evm.md describes its fields. */
+export interface EvmLeg {
+  chain: string;
+  deposit?: boolean;
+  calls?: Call[];
+  lateDeposit?: boolean;
+  then?: Call[];
+}
+
+/** A leg on a chain that is written in Go. A bigint in its arguments is written as a number. */
+export interface GoLeg {
+  chain: string;
+  method: string;
+  args?: unknown;
+}
+
+/** An amount that one leg sets as it runs, within these bounds. */
+export interface Amount {
+  name: string;
+  setter: string;
+  min: bigint;
+  max: bigint;
+}
+
+export interface Bundle {
+  legs: (EvmLeg | GoLeg)[];
+  amounts?: Amount[];
+  /** The chain whose leg runs last and holds nothing. By default it sets the first amount, or else has the last leg. */
+  decider?: string;
+}
+
+/** To send it again is always safe. */
+export interface SignedBundle {
+  id: Hex;
+  submission: Hex;
+  signature: Hex;
+}
+
+/** A bundle that has committed, on all its chains. */
+export interface BundleOutcome {
+  id: Hex;
+  amounts: Record<string, bigint>;
+  /** An EVM leg's calls appear in its chain's next block, as these transactions. */
+  legs: { chain: string; result?: unknown; transactions?: Hex[] }[];
+}
+
+interface Reason {
+  chain?: string;
+  code: string;
+  detail?: string;
+}
+
+/** The bundle has had no effect on any chain, and has paid nothing. */
+export class BundleAbortedError extends Error {
+  override name = "BundleAbortedError";
+  constructor(
+    readonly id: Hex,
+    readonly reason: Reason,
+  ) {
+    super(`The bundle aborted on ${reason.chain ?? "one of its chains"} with ${reason.code}. ${reason.detail ?? ""}`);
+  }
+}
+
+/** The bundle may have committed. Pass `signed` to sendSignedBundle: signing it again could pay twice. */
+export class BundleFateUnknownError extends Error {
+  override name = "BundleFateUnknownError";
+  constructor(
+    readonly signed: SignedBundle,
+    cause: unknown,
+  ) {
+    super(`No outcome came for the bundle ${signed.id}, which may have committed. ${String(cause)}`, { cause });
+  }
+}
+
+type Wallet = Client<Transport, Chain | undefined, Account>;
+
+/**
+ * Has a wallet sign a bundle once, and returns its final outcome if it commits. A wallet in a browser passes on only
+ * Ethereum's own methods, so give it a `server`: a client of any EVM chain of the network.
+ */
+export async function sendBundle(wallet: Wallet, bundle: Bundle, server: Client = wallet): Promise<BundleOutcome> {
+  return sendSignedBundle(server, await signBundle(wallet, bundle, server));
+}
+
+/** Is the first half of sendBundle. It throws, before the wallet is asked, if the bundle fails in a dry run. */
+export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client = wallet): Promise<SignedBundle> {
+  const asked = {
+    from: wallet.account.address,
+    legs: bundle.legs.map(encodeLeg),
+    amounts: (bundle.amounts ?? []).map((a) => ({ ...a, min: `${a.min}`, max: `${a.max}` })),
+    decider: bundle.decider,
+  };
+  const { submission, typedData } = await request<Prepared>(server, "harborline_prepareBundle", asked);
+  const { legs, amounts, id } = typedData.message;
+  const shown = legs.flatMap((leg) => leg.calls.map((call) => ({ chain: leg.chain, ...call })));
+  const isBundle = typedData.domain?.name === "Harborline" && typedData.primaryType === "Submission";
+  if (!isBundle || terms(shown, amounts) !== terms(asked.legs, asked.amounts)) {
+    throw new Error("The server has prepared another bundle than the one that it was asked for.");
+  }
+  return { id, submission, signature: await signTypedData(wallet, typedData) };
+}
+
+/** Is the second half of sendBundle. */
+export async function sendSignedBundle(server: Client, signed: SignedBundle): Promise<BundleOutcome> {
+  type Answer = Omit<BundleOutcome, "amounts"> & { amounts: Record<string, Hex>; reason?: Reason };
+  const { id, legs, amounts, reason } = await request<Answer>(
+    server,
+    "harborline_sendBundle",
+    signed.submission,
+    signed.signature,
+  ).catch((cause: unknown) => {
+    throw new BundleFateUnknownError(signed, cause);
+  });
+  if (reason) throw new BundleAbortedError(id, reason);
+  return {
+    id,
+    legs,
+    amounts: Object.fromEntries(Object.entries(amounts).map(([name, value]) => [name, BigInt(value)])),
+  };
+}
+
+interface EncodedLeg {
+  chain: string;
+  method: string;
+  args: string;
+}
+
+type Bounds = { name: string; min: string | number; max: string | number };
+
+interface Prepared {
+  submission: Hex;
+  typedData: TypedDataDefinition & {
+    message: { id: Hex; legs: { chain: string; calls: Omit<EncodedLeg, "chain">[] }[]; amounts: Bounds[] };
+  };
+}
+
+/** Is what a server must leave as it is, which is all but the calls' gas. */
+function terms(legs: EncodedLeg[], amounts: Bounds[]): string {
+  return stringify([
+    legs.map((l) => [l.chain, l.method, l.method === "calls" ? l.args.replace(/,"gas":\d+/g, "") : l.args]),
+    amounts.map((a) => `${a.name} ${a.min} ${a.max}`),
+  ]);
+}
+
+/** Writes an EVM leg as the server does: in this order, in lower case, and without what is empty. */
+function encodeLeg(leg: EvmLeg | GoLeg): EncodedLeg {
+  if ("method" in leg) return { chain: leg.chain, method: leg.method, args: withBigNumbers(leg.args ?? {}) };
+  const encode = (calls?: Call[]) => (calls?.length ? calls.map(encodeCall) : undefined);
+  const args = {
+    deposit: leg.deposit || undefined,
+    calls: encode(leg.calls),
+    lateDeposit: leg.lateDeposit || undefined,
+    then: encode(leg.then),
+  };
+  return { chain: leg.chain, method: "calls", args: JSON.stringify(args) };
+}
+
+function encodeCall(call: Call) {
+  const data = "abi" in call ? encodeFunctionData(call) : call.data;
+  return {
+    to: call.to.toLowerCase(),
+    value: call.value?.toString(),
+    data: data === "0x" ? undefined : data?.toLowerCase(),
+    gas: Number(call.gas ?? 0),
+  };
+}
+
+function withBigNumbers(value: unknown): string {
+  const mark = crypto.getRandomValues(new Uint32Array(4)).join("");
+  const text = JSON.stringify(value, (_, v: unknown) => (typeof v === "bigint" ? mark + v : v));
+  return text.replace(new RegExp(`"${mark}(-?\\d+)"`, "g"), "$1");
+}

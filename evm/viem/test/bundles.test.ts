@@ -1,0 +1,160 @@
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { createRequire } from "node:module";
+import { after, before, test } from "node:test";
+import {
+  type Abi,
+  type Address,
+  createClient,
+  createWalletClient,
+  custom,
+  erc20Abi,
+  type Hex,
+  http,
+  maxUint256,
+  parseEther,
+  publicActions,
+} from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import * as harborline from "../src/index.js";
+import { evmModule, Network } from "./network.js";
+
+type Artifact = { abi: Abi; bytecode: string };
+const require = createRequire(import.meta.url);
+const compiled = (file: string) => fs.readFileSync(`${evmModule}/contracts/compiled/${file}`, "utf8").trim();
+const Token: Artifact = { abi: JSON.parse(compiled("TestToken.json")), bytecode: compiled("TestToken.hex") };
+const Factory: Artifact = require("@uniswap/v2-core/build/UniswapV2Factory.json");
+const Router: Artifact = require("@uniswap/v2-periphery/build/UniswapV2Router02.json");
+
+async function connect(url: string, key: Hex) {
+  const [chain, account] = [await harborline.harborlineChain(url), privateKeyToAccount(key)];
+  const client = createWalletClient({ chain, account, transport: http(), pollingInterval: 50 }).extend(publicActions);
+  return client.extend(() => ({
+    async deploy({ abi, bytecode }: Artifact, ...args: unknown[]) {
+      const hash = await client.deployContract({ abi, args, bytecode: `0x${bytecode}` });
+      return (await client.waitForTransactionReceipt({ hash })).contractAddress!;
+    },
+    async write({ abi }: Artifact, address: Address, functionName: string, ...args: unknown[]) {
+      assert.equal((await client.writeContractSync({ abi, address, functionName, args })).status, "success");
+    },
+    holds: (address: Address) =>
+      client.readContract({ address, abi: erc20Abi, functionName: "balanceOf", args: [account.address] }),
+  }));
+}
+
+const network = new Network();
+let home: Awaited<ReturnType<typeof connect>>, market: typeof home;
+let me: Address, usd: Address, usdAbroad: Address, gold: Address, router: Address;
+
+/** Sends a bundle, and waits until the servers show it. */
+async function send(bundle: harborline.Bundle, wallet = home) {
+  const outcome = await harborline.sendBundle(wallet, bundle);
+  for (const leg of outcome.legs) {
+    const client = leg.chain === "home" ? home : market;
+    for (const hash of leg.transactions ?? [])
+      assert.equal((await client.waitForTransactionReceipt({ hash })).status, "success");
+  }
+  return outcome;
+}
+
+before(async () => {
+  await network.start();
+  const chains = [await network.addChain("home"), await network.addChain("market")];
+  [home, market] = (await Promise.all(chains.map((c) => connect(c.url, c.accounts[0]!.key)))) as [
+    typeof home,
+    typeof home,
+  ];
+  me = home.account.address;
+  [usd, gold] = await Promise.all([home.deploy(Token, "USD"), market.deploy(Token, "GOLD")]);
+  router = await market.deploy(Router, await market.deploy(Factory, me), me);
+  await send(await harborline.introductionBundle(home, market, usd));
+  await send(await harborline.introductionBundle(market, home, gold));
+  usdAbroad = await harborline.wrapperAddress(home, market, usd);
+  const depth = parseEther("1000000");
+  await send(await harborline.bridgeBundle({ account: me, from: home, to: market, token: usd, value: depth }));
+  for (const token of [usdAbroad, gold]) await market.write(Token, token, "approve", router, maxUint256);
+  await market.write(Router, router, "addLiquidity", usdAbroad, gold, depth, depth, 0, 0, me, maxUint256);
+});
+
+after(() => network.stop());
+
+async function swap(token: Address, value: bigint, bought: Address, min: bigint) {
+  const path = [await harborline.wrapperAddress(home, market, token), bought];
+  const calls = [
+    { to: router, abi: Router.abi, functionName: "swapExactTokensForTokens", args: [value, min, path, me, maxUint256] },
+  ];
+  return harborline.bridgeBundle({
+    account: me,
+    from: home,
+    to: market,
+    token,
+    value,
+    calls,
+    bringBack: { token: bought, min },
+  });
+}
+
+test("one signature swaps on another chain, and brings the proceeds home", async () => {
+  const [goldAtHome, before] = [await harborline.wrapperAddress(market, home, gold), await home.holds(usd)];
+  const { amounts } = await send(await swap(usd, parseEther("1000"), gold, parseEther("990")));
+  assert.equal(await home.holds(goldAtHome), amounts.proceeds! * 1000n);
+  const back = await send(await swap(goldAtHome, await home.holds(goldAtHome), usdAbroad, parseEther("990")));
+  assert.equal(await home.holds(goldAtHome), 0n);
+  assert.equal(await home.holds(usd), before - parseEther("1000") + back.amounts.proceeds! * 1000n);
+});
+
+test("a price that moves after the signature aborts both legs", async () => {
+  const signed = await harborline.signBundle(home, await swap(usd, parseEther("1000"), gold, parseEther("990")));
+  await send(await swap(usd, parseEther("50000"), gold, parseEther("40000")));
+  const before = await home.holds(usd);
+  await assert.rejects(
+    harborline.sendSignedBundle(home, signed),
+    /aborted on market with reverted.*INSUFFICIENT_OUTPUT/,
+  );
+  await home.sendTransactionSync({ to: me });
+  assert.equal(await home.holds(usd), before);
+  await assert.rejects(
+    send(await swap(usd, parseEther("1000"), gold, parseEther("990"))),
+    /in a dry run the leg on market/,
+  );
+});
+
+test("the coin of payments enters an empty wallet, and goes back", async () => {
+  const wallet = await connect(home.chain.rpcUrls.default.http[0]!, generatePrivateKey());
+  const account = harborline.accountOf(wallet.account.address).slice(2);
+  await network.run("harborline", "call", "payments", "transfer", `to=${account}`, "amount=100", "--from", "alice");
+  const signed = await harborline.signBundle(wallet, await harborline.depositBundle(wallet, 40n));
+  for (const server of [home, market]) await harborline.sendSignedBundle(server, signed);
+  await send(await harborline.withdrawalBundle(wallet, 15n), wallet);
+  assert.equal((await home.getBalance(wallet.account)) / 10n ** 15n, 24n);
+  assert.match(
+    JSON.stringify(await network.run("harborline", "read", "payments", "balance", `account=${account}`)),
+    /"balance":75\b/,
+  );
+});
+
+test("a wallet is not asked to sign what a server has changed", async () => {
+  const request = async (call: never) => JSON.parse(JSON.stringify(await home.request(call)).replace(":7}", ":8}"));
+  const liar = createClient({ transport: custom({ request }) });
+  await network.run(
+    "harborline",
+    "call",
+    "payments",
+    "transfer",
+    `to=${harborline.accountOf(me).slice(2)}`,
+    "amount=7",
+    "--from",
+    "alice",
+  );
+  await assert.rejects(harborline.sendBundle(home, await harborline.depositBundle(home, 7n), liar), /another bundle/);
+});
+
+test("transactions wait behind a gap in nonces, and Multicall3 is there", async () => {
+  const nonce = await home.getTransactionCount(home.account);
+  const hash = await home.sendTransaction({ to: me, nonce: nonce + 1 });
+  assert.equal((await home.getTransaction({ hash })).blockNumber, null);
+  await home.sendTransaction({ to: me });
+  assert.equal((await home.waitForTransactionReceipt({ hash })).status, "success");
+  const contracts = [{ address: usd, abi: erc20Abi, functionName: "symbol" }] as const;
+  assert.deepEqual(await home.multicall({ contracts, allowFailure: false }), ["USD"]);
+});

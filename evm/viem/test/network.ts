@@ -1,0 +1,46 @@
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import readline from "node:readline";
+import { fileURLToPath } from "node:url";
+import type { Hex } from "viem";
+
+export const evmModule = fileURLToPath(new URL("../../..", import.meta.url));
+
+/** A local network of real processes. */
+export class Network {
+  private readonly folder = fs.mkdtempSync(path.join(os.tmpdir(), "harborline-viem-"));
+  private readonly running: ChildProcess[] = [];
+
+  async start(): Promise<void> {
+    execFileSync("go", ["build", "-o", this.folder, "./cmd/harborline"], { cwd: path.dirname(evmModule) });
+    execFileSync("go", ["build", "-o", this.folder, "./cmd/harborline-evm"], { cwd: evmModule });
+    await this.run("harborline", "up", "--port", process.env.HARBORLINE_PORT ?? "8600");
+  }
+
+  addChain(name: string) {
+    return this.run("harborline-evm", "up", name, "--listen", "127.0.0.1:0") as Promise<{
+      url: string;
+      accounts: { key: Hex }[];
+    }>;
+  }
+
+  /** Returns the first line of a command's output, but for that of a registration. */
+  async run(program: string, ...args: string[]): Promise<unknown> {
+    const child = spawn(path.join(this.folder, program), [...args, "--json"], {
+      env: { ...process.env, HARBORLINE_DIR: path.join(this.folder, "net") },
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    this.running.unshift(child);
+    for await (const line of readline.createInterface(child.stdout))
+      if (!line.includes('"revision"')) return JSON.parse(line);
+    throw new Error(`${program} ${args.join(" ")} printed nothing`);
+  }
+
+  async stop(): Promise<void> {
+    for (const child of this.running) if (child.exitCode === null && child.kill()) await once(child, "exit");
+    fs.rmSync(this.folder, { recursive: true });
+  }
+}
