@@ -52,6 +52,8 @@ install_s3_server() {
 install_npm_packages() {
 	npm --prefix clients/typescript ci --no-audit --no-fund
 	npm --prefix checker ci --no-audit --no-fund
+	npm --prefix evm/contracts ci --no-audit --no-fund
+	npm --prefix evm/viem ci --no-audit --no-fund
 }
 
 build() {
@@ -66,14 +68,22 @@ lint() {
 	npm --prefix clients/typescript run lint
 	npm --prefix clients/typescript run build # the checker's linter needs its types
 	npm --prefix checker run lint
+	go -C evm mod tidy -diff
+	(cd evm && ../bin/golangci-lint run --timeout 10m ./...)
+	npm --prefix evm/viem run lint
+	npm --prefix evm/contracts run build
+	git diff --exit-code evm/contracts/compiled
 }
 
 tests() {
 	go test ./...
+	go test -C evm ./...
+	CGO_ENABLED=0 go test -C evm ./machine # results must not depend on the library that checks signatures
 }
 
 short_tests() {
 	go test -short ./...
+	go test -C evm -short ./...
 }
 
 # Roots must not depend on which encoding/json a program is built with.
@@ -94,6 +104,7 @@ race() {
 # The client and the explorer against a running network, in Node and in the browser.
 typescript() {
 	npm --prefix clients/typescript test
+	npm --prefix evm/viem test
 	go run ./scripts/later-rules 8200 # it needs the client that those tests have built
 }
 

@@ -168,7 +168,7 @@ func largeSteps(u *user) {
 	u.run(exitBadInput, "bundle - --from alice", "too_large")
 
 	u.stdin = `{"legs": [{"chain": "cards", "call": "send"}, {"chain": "points", "call": "send", "args": {"send": [` +
-		strings.Repeat(`{"chain": "cards", "amount": 1},`, 200) + `{"chain": "cards", "amount": 1}]}}]}`
+		strings.Repeat(`{"chain": "cards", "amount": 1},`, 800) + `{"chain": "cards", "amount": 1}]}}]}`
 	u.run(exitBadInput, "bundle - --from alice", "too large to try", "messages = []")
 }
 

@@ -182,7 +182,7 @@ test("a read that a browser's socket has cut short is repeated as a call", async
 
 test("a query or a dry run past the limit is too_large", async () => {
   const client = fake.dial({ read: () => assert.fail("it is sent") });
-  const args = { text: "x".repeat(4 << 10) };
+  const args = { text: "x".repeat(16 << 10) };
   await assert.rejects(client.read([{ chain: "chain-1", name: "balance", args }]), { code: "too_large" });
   const large = Submission.build(fake.network, { legs: [{ chain: "chain-1", method: "pay", args }] }, Key.generate());
   await assert.rejects(client.try(large), { code: "too_large" });
