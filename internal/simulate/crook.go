@@ -19,6 +19,7 @@ type crook struct {
 	machine *machine
 	storing map[sig.Hash]*wire.Certificate
 	lies    map[sig.Hash]string // what is wrong with each batch
+	kept    []*submission       // to be reordered
 }
 
 func (r *run) castCrook(seat wire.NodeID) {
@@ -28,6 +29,10 @@ func (r *run) castCrook(seat wire.NodeID) {
 }
 
 func (c *crook) take(s *submission) {
+	if s.Legs[0].Lane != 0 && c.Chance(0.6) {
+		c.reorder(s)
+		return
+	}
 	pick(c.run, c.miscode, c.split, c.garble, c.replay, c.smuggle)(s)
 }
 

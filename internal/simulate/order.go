@@ -44,6 +44,7 @@ type ranked struct {
 type senders struct {
 	ranks       map[turn]ranked
 	commits     map[sig.PublicKey][]ranked
+	ended       []ended   // of those with a position
 	contendedAt wire.Slot // the last slot in which the chain was contended
 }
 
@@ -57,6 +58,7 @@ func (t *twin) rank(id wire.ID, place wire.Place) {
 
 // checkOrder holds each commit of a slot against the earlier commits of its signer.
 func (t *twin) checkOrder(out *resolve.Output) {
+	t.checkSending(out)
 	if t.state.Registry().ChainAt(t.chain, out.Slot).Contended {
 		t.senders.contendedAt = out.Slot
 	}

@@ -28,11 +28,11 @@ func expected() []string {
 	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
 		"perjurer", "perjurer approves a section", "forger is late", "forger says no", "forger misnames a bundle",
 		"forger equivocates", "forger floods", "forger gives false values",
-		"crook miscodes", "crook splits", "crook garbles", "crook replays",
+		"crook miscodes", "crook splits", "crook garbles", "crook replays", "crook reorders",
 		"crook smuggles", "forger signs an abort", "forger signs an absence", "forger names a future slot", "swindler",
 		"swindler signs with retired keys")
 	add("outcome/", "committed", "committed by a deciding leg", "committed with an open amount",
-		"failed", "timeout", "lagging", "conflict", "no_hold",
+		"failed", "timeout", "lagging", "conflict", "no_hold", "overtaken",
 		"expired", "state_full", "proven by the log")
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "log ahead of the clocks", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
@@ -43,7 +43,7 @@ func expected() []string {
 	for _, lie := range falsehoods {
 		add("lie/", lie.name)
 	}
-	add("checked/", sameAsTwin, sendersOrder, onlyFinal, dropsAbortNothing, onlyAHint)
+	add("checked/", sameAsTwin, sendersOrder, orderOfSending, onlyFinal, dropsAbortNothing, onlyAHint)
 	add("checked/", noConflictingVotes, durableBeforeSent, oneLog, logRules, sameWord, savedWhenFinal, trueAnswers,
 		malformedSkipped, noNeedlessStop, sameTrace)
 	for c := range (check.Report{}).Checked {

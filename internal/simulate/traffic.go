@@ -200,7 +200,7 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 	}
 	signed := &submission{Submission: body, id: body.Header.ID(), plan: plan}
 	for i, leg := range plan.Legs {
-		body.Legs[i].Signature = s.users[leg.User].Sign(signed.id)
+		s.signLeg(&body.Legs[i], s.users[leg.User], signed)
 	}
 	s.submissions, s.byID[signed.id] = append(s.submissions, signed), signed
 	return signed
