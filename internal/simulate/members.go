@@ -174,7 +174,9 @@ func (r *run) teach(m, teacher *machine, path string) {
 		r.saw(path)
 		known := m.learnt.Clone()
 		err := known.Learn(teacher.learnt.Prove(known.Registry().Changes))
+		if err == nil {
+			err = node.Teach(m.Core, m.learnt, known)
+		}
 		r.holds(trueAnswers, err == nil, "%s cannot learn the registry of %s: %v", m, teacher, err)
-		node.Teach(m.Core, m.learnt, known)
 	}
 }
