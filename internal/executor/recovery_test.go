@@ -3,6 +3,7 @@ package executor_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"strings"
 	"syscall"
 	"testing"
@@ -189,9 +190,7 @@ func (w *world) forgeCheckpoint(n *sim.Node) {
 	owner := recovery.OwnerOf(w.Network, n.ID.Chain)
 	saved, err := checkpoint.Open(n.Disk.FS, n.Disk.FS.PathJoin(sim.Dir, "chain"), owner)
 	require.NoError(w.t, err)
-	parts, _ := saved.Parts()
-	image, err := checkpoint.Load(len(parts), func(i int) ([]byte, error) { return saved.Read(parts[i]) },
-		func() (*state.Table, error) { return state.NewTable(), nil })
+	image, err := saved.Load(math.MaxInt, func(*state.Loader) error { return nil })
 	require.NoError(w.t, err)
 	_, _, err = saved.Save(&checkpoint.Checkpoint{
 		End: saved.End(), Head: image.Head, Walk: state.Changes{}.Add([]byte("forged"), []byte{1}),

@@ -205,7 +205,7 @@ func (s *seat) checkMode() ingest.Mode {
 
 // wantsProposals reports whether this replica should be shown proposed slices.
 func (s *seat) wantsProposals() bool {
-	if s.of.RunAhead == node.NeverAhead || s.withholding || s.of.runner.Behind() || s.of.runner.OwesJournal() {
+	if s.of.RunAhead == node.NeverAhead || s.withholding || s.of.runner.Behind() || s.of.runner.OwesJournal() || s.of.runner.OnDisk() {
 		return false
 	}
 	return s.of.RunAhead == node.AlwaysAhead || s.of.follower.Wide()

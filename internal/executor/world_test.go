@@ -151,7 +151,7 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 	if cfg.Self.Index == 1 { // so that every test has both ways of running a slot
 		cfg.LargeSlot = 1
 	}
-	if w.configure != nil {
+	if cfg.StateMemory = w.stateMemory(); w.configure != nil {
 		w.configure(&cfg)
 	}
 	if w.apps[cfg.Self] == nil {

@@ -29,7 +29,7 @@ var askedLimit = debug.SetMemoryLimit(-1)
 func newMemoryGovernor() memoryGovernor { return memoryGovernor{asked: askedLimit, outer: outerLimit} }
 
 // UsableMemory is how many bytes the process may fill.
-func UsableMemory() uint64 { return uint64(outerLimit()) }
+func UsableMemory() uint64 { return uint64(min(askedLimit, outerLimit())) }
 
 // outerLimit is the usable memory of the process, the container or the machine, whichever has least.
 func outerLimit() int64 {

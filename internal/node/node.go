@@ -170,6 +170,8 @@ type Config struct {
 	LargeSlot int
 	// Memory is the bytes that the process may use, or zero if that is not known.
 	Memory uint64
+	// StateMemory is how much of that an executor's state may keep. Zero stands for the usual share. Only tests set it.
+	StateMemory int
 	// BatchSlots is once in how many slots a busy gateway seals a batch. Zero stands for 1.
 	BatchSlots uint8
 	// ConfirmedTime, unless it is zero, has come by the word of a sequencer's operator.

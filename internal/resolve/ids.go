@@ -37,7 +37,9 @@ func (c *Chain) Remembers(id wire.ID, expiry wire.Time) bool { return c.ids.Has(
 func (c *Chain) IDs() []IDChunk { return c.ids.Chunks() }
 
 // IDMemory is the most that a chain's ids and marks take, given its limits of IDBytes and on state.
-func IDMemory(idBytes int, stateLimit uint64) uint64 { return uint64(idBytes) + stateLimit/2 }
+func IDMemory(idBytes int, stateLimit uint64) uint64 {
+	return uint64(idBytes) + min(stateLimit, wire.MaxScaledState)/2
+}
 
 // idLimits returns how many entries the chain may remember: in all, and among those that expire over wire.ShortLife ahead.
 func (c *Chain) idLimits() (all, far int) {

@@ -126,11 +126,11 @@ func (p *path) postVerdicts(slot wire.Slot, plan *traffic.Plan, h *wire.Header) 
 // Read implements resolve.Store.
 func (p *path) Read(key string) ([]byte, error) {
 	p.key = append(p.key[:0], key...)
-	return p.state.Get(p.key), nil
+	return p.state.Read(p.key)
 }
 
 // Prefetch implements resolve.Prefetcher.
-func (p *path) Prefetch(keys [][]byte) { p.state.Table().Prefetch(keys) }
+func (p *path) Prefetch(keys [][]byte) { p.state.Prefetch(keys) }
 
 func (p *path) check(section []byte) []resolve.Entry {
 	p.frame = append(p.frame[:0], section...) // as a link would, which brings it into the cache

@@ -44,10 +44,13 @@ func (o *Overlay) Set(key string, value []byte) {
 }
 
 // Change implements app.Host.
-func (o *Overlay) Change(key string, delta int64) *app.Error {
-	value, err := changeCounter(o.Get(key), delta)
+func (o *Overlay) Change(key string, delta int64) *app.Error { return Change(o, key, delta) }
+
+// Change is app.Host's, for a host without holds. It uses only the host's other methods.
+func Change(host app.Host, key string, delta int64) *app.Error {
+	value, err := changeCounter(host.Get(key), delta)
 	if err == nil {
-		o.Set(key, value)
+		host.Set(key, value)
 	}
 	return err
 }

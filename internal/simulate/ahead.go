@@ -23,6 +23,9 @@ func (r *run) drawRunAhead() {
 func (r *run) startExecutor(cfg node.Config) (node.Core, error) {
 	cfg.RunAhead = pick(r, r.runAhead...)
 	cfg.LargeSlot = pick(r, 0, 1, 3)
+	if r.onDisk {
+		cfg.StateMemory = pick(r, stateMemories...)
+	}
 	cfg.Watchdog = func(step func()) {
 		if r.invented == 0 { // only a made-up call can be stuck
 			step()

@@ -54,6 +54,9 @@ func (r *run) scheduleFaults() {
 		r.weather.add(&link{name: "dropped push", drops: true, hits: ofKind(new(wire.Push))})
 	}
 	r.favourSnapshots()
+	if r.onDisk && !r.drops.alone {
+		r.schedulePageFaults()
+	}
 	if r.absences {
 		r.scheduleAbsences()
 	}

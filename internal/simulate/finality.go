@@ -140,8 +140,10 @@ func (r *run) auditCheckpoint(m *machine, dir string) {
 		t, end := r.log.twin(m.ID.Chain), series.End()
 		parts, _ := series.Parts()
 		t.checkRoot(m, "a checkpoint", end.Slot, end.Root)
-		_, err = t.origin.FromParts(end.SlotRoot, len(parts), func(i int) ([]byte, error) { return series.Read(parts[i]) })
-		r.saw("path/checkpoint")
+		_, err = t.origin.FromParts(nil, end.SlotRoot, len(parts), func(i int) ([]byte, error) { return series.Read(parts[i]) })
+		if r.saw("path/checkpoint"); series.OnDisk() {
+			r.saw("path/checkpoint with pages")
+		}
 	}
-	r.holds(onlyFinal, err == nil, "the checkpoint of %s is not the state of its slot: %v", m, err)
+	r.holds(onlyFinal, err == nil || m.isRot(err), "the checkpoint of %s is not the state of its slot: %v", m, err)
 }

@@ -48,8 +48,10 @@ type machine struct {
 	snapshots int           // that it had adopted when it last became ready or unready
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
 	diskFailed bool
-	loss       *loss  // the latest, if its disk was ever wiped, rewound or rotten
-	audited    string // the files of its latest checkpoint, and the life that had them
+	// rottenPages counts the pages that have rotted, and rotStops the stops for that.
+	rottenPages, rotStops int
+	loss                  *loss  // the latest, if its disk was ever wiped, rewound or rotten
+	audited               string // the files of its latest checkpoint, and the life that had them
 }
 
 func newRun(seed uint64, log io.Writer) *run {
@@ -91,6 +93,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	if r.absences = seed%dropsEvery == absencesAt; r.absences {
 		r.calmAt += longestAbsence
 	}
+	r.onDisk = seed%onDiskEvery == onDiskAt
 	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
@@ -223,7 +226,11 @@ func (r *run) honest(role wire.Role) []*machine {
 func (r *run) start(m *machine) {
 	if m.Err != nil && m.liar == nil {
 		rotten := m.loss != nil && m.loss.rot
-		r.holds(noNeedlessStop, m.diskFailed || rotten || r.replaced(m) || errors.Is(m.Err, errStuck), "%v", m.Err)
+		caused := m.diskFailed || rotten || r.replaced(m) || errors.Is(m.Err, errStuck)
+		if !caused {
+			caused = m.stopsForRot()
+		}
+		r.holds(noNeedlessStop, caused, "%v", m.Err)
 		if r.note("%v", m.Err); rotten && !m.diskFailed && !r.replaced(m) {
 			r.saw("path/stopped for rot")
 			r.loseDisk(m, m.Wipe) // as its error advises

@@ -92,6 +92,7 @@ type run struct {
 	drops         *drops
 	runAhead      []node.RunAhead            // the settings that executors may start with
 	absences      bool                       // executors are kept from the log for long
+	onDisk        bool                       // executors may have too little memory for their states
 	clocksSetBack bool                       // so slots may be dated long ago
 	clocksBehind  time.Duration              // the last time in the calm that a sequencer doubted a step forward
 	invented      int                        // submissions, for forged proposals

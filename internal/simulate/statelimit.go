@@ -29,8 +29,8 @@ func (r *run) limitState(time.Duration) func() {
 
 // checkStateSize holds the size by which a chain refuses calls to that of its table.
 func (t *twin) checkStateSize(slot wire.Slot) {
-	table, counted := t.replica.State.Table(), t.replica.Chain.StateUsage().Bytes
-	size := uint64(table.Bytes() + wire.StateBytesPerKey*table.Len())
+	held, counted := t.replica.State.Size(), t.replica.Chain.StateUsage().Bytes
+	size := uint64(held.Bytes + wire.StateBytesPerKey*held.Keys)
 	t.holds(sameAsTwin, counted == size, "after slot %d chain %d counts %d bytes of state, and has %d",
 		slot, t.chain, counted, size)
 }

@@ -134,7 +134,7 @@ func (l *finalLog) twin(chain wire.ChainID) *twin {
 		origin := replica.Origin{
 			Rules: versioned.ConfigFor(l.Network, chain, 0, tokens), Entry: l.Network.Chain(chain), Data: noGenesisData,
 		}
-		start, _ := origin.FromGenesis() // the executors would stop as well
+		start, _ := origin.FromGenesis(nil) // the executors would stop as well
 		l.twins[chain] = &twin{
 			finalLog: l, chain: chain, origin: origin, replica: start, roots: []wire.SlotRoot{start.Last.SlotRoot},
 			records: map[wire.Slot]*history.Record{}, reports: map[wire.Slot]*wire.Report{}, places: map[wire.ID][]wire.Place{},
@@ -206,7 +206,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	}
 	t.checkStateSize(slot)
 	t.checkOrder(out)
-	if record := t.replica.Commitment.Add(out, changes); record != nil {
+	if record, _ := t.replica.Commitment.Add(out, changes); record != nil { // memory cannot fail
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}
 	t.reports[slot] = out.Report

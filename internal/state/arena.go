@@ -157,7 +157,7 @@ func (a *arena) extend(size int) ref {
 func (a *arena) addPage(size int) {
 	place := a.end % ringPages
 	if a.end-a.first == ringPages {
-		panic("state: the chain has outgrown 32 GB") // no state within wire.MaxStateLimit does
+		panic("state: the chain has outgrown 32 GB") // a state moves to the disk long before
 	} else if place == len(a.pages) {
 		a.pages, a.owners = append(a.pages, nil), append(a.owners, nil)
 	}
@@ -192,8 +192,11 @@ func (a *arena) release(r ref) {
 	}
 }
 
-// Cursor is a position in a walk over a table. The zero value is the start.
-type Cursor struct{ large, page, offset, extended int }
+// Cursor is a position in a walk. The zero value is the start.
+type Cursor struct {
+	large, page, offset, extended int
+	path                          path // in a state on disk
+}
 
 // next returns the first record in use at or past the cursor, or nil at the end.
 func (a *arena) next(c *Cursor) record {

@@ -21,7 +21,7 @@ func TestLargeSlotsGiveTheRootOfItsDefinition(t *testing.T) {
 			}
 			changes = changes.Add(key, now[string(key)])
 		}
-		tree.Apply(changes)
+		check(tree.Apply(changes))
 		require.Equal(t, now.root(), tree.Root())
 	}
 }

@@ -75,33 +75,33 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 			for _, key := range written {
 				changes = changes.Add(key, now[string(key)])
 			}
-			s.Apply(uint64(slot), changes)
+			check(s.Apply(uint64(slot), changes))
 			for _, key := range written {
-				require.Equal(t, now[string(key)], s.Get(key))
+				require.Equal(t, now[string(key)], must(s.Read(key)))
 			}
 			past, slots = append(past, now), append(slots, changes)
-			tree.Apply(changes)
+			check(tree.Apply(changes))
 			root := tree.Root()
 			require.Equal(t, now.root(), root)
 			if walked.Apply(changes); slot < 3 {
 				walked = NewTable()
 			} else if !walkedAll {
 				var part Changes
-				part, walkedAll = s.Table().Walk(&cursor, 20*keys)
+				part, walkedAll = s.table.Walk(&cursor, 20*keys)
 				walked.Apply(part)
 			}
 			for range 10 {
 				key, then := anyKey(), random.IntN(slot+1)
 				view, ok := s.At(uint64(then))
 				require.True(t, ok)
-				require.Equal(t, past[then][string(key)], view.Get(key))
+				require.Equal(t, past[then][string(key)], must(view.Read(key)))
 			}
 		}
 		merged := NewTable()
 		for key, value := range Merge(slots) {
 			merged.Set(key, value)
 		}
-		for _, table := range []*Table{s.Table(), walked, merged} {
+		for _, table := range []*Table{s.table, walked, merged} {
 			require.Equal(t, tree.Root(), Build(table).Root())
 			require.Len(t, past[len(past)-1], table.Len())
 		}
@@ -113,8 +113,8 @@ func TestSpaceIsReusedAndOldViewsAreRefused(t *testing.T) {
 	const last = 5 * ViewSlots
 	for slot := uint64(1); slot <= last; slot++ {
 		changes := Changes{}.Add(numbered(slot), make([]byte, 100)).Add(numbered(slot-10), nil)
-		s.Apply(slot, changes)
-		tree.Apply(changes)
+		check(s.Apply(slot, changes))
+		check(tree.Apply(changes))
 	}
 	require.Len(t, s.table.records.pages, 1)
 	require.Len(t, tree.nodes.pages, 1)
@@ -122,8 +122,8 @@ func TestSpaceIsReusedAndOldViewsAreRefused(t *testing.T) {
 	require.False(t, ok)
 	view, ok := s.At(last - ViewSlots)
 	require.True(t, ok)
-	require.NotNil(t, view.Get(numbered(last-ViewSlots)))
-	require.Nil(t, view.Get(numbered(last-ViewSlots+1)))
+	require.NotNil(t, must(view.Read(numbered(last-ViewSlots))))
+	require.Nil(t, must(view.Read(numbered(last-ViewSlots+1))))
 }
 
 func TestLargeStateGrowsAndShrinks(t *testing.T) {
@@ -134,10 +134,10 @@ func TestLargeStateGrowsAndShrinks(t *testing.T) {
 		for i := range uint64(keys) {
 			changes = changes.Add(numbered(i+uint64(slot)), value)
 		}
-		s.Apply(uint64(slot+1), changes)
-		tree.Apply(changes)
+		check(s.Apply(uint64(slot+1), changes))
+		check(tree.Apply(changes))
 		runtime.GC()
-		require.Equal(t, Build(s.Table()).Root(), tree.Root())
+		require.Equal(t, Build(s.table).Root(), tree.Root())
 	}
 	require.Equal(t, twin{string(numbered(0)): []byte("value")}.root(), tree.Root())
 }
@@ -148,7 +148,7 @@ func FuzzChanges(f *testing.F) {
 		table, tree := NewTable(), new(Tree)
 		table.Apply(data)
 		for key, value := range Changes(data).All() {
-			tree.Apply(Changes{}.Add(key, value))
+			check(tree.Apply(Changes{}.Add(key, value)))
 		}
 		require.Equal(t, Build(table).Root(), tree.Root())
 	})
@@ -182,7 +182,7 @@ func BenchmarkSlotOf100Writes(b *testing.B) {
 		for range 100 {
 			changes = changes.Add(numbered(rand.Uint64N(million)), numbered(slot)[26:])
 		}
-		s.Apply(slot, changes)
-		tree.Apply(changes)
+		check(s.Apply(slot, changes))
+		check(tree.Apply(changes))
 	}
 }

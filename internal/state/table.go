@@ -57,6 +57,8 @@ func (t *Table) Len() int { return t.count }
 // Bytes is the length of all keys and values.
 func (t *Table) Bytes() int { return t.bytes }
 
+func (t *Table) size() Size { return Size{t.count, t.bytes} }
+
 // Get returns a key's value, or nil. The bytes are valid until the next Set, and while the table is in use.
 func (t *Table) Get(key []byte) []byte {
 	_, r := t.find(t.hash(key), key)

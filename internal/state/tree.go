@@ -2,8 +2,10 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sig"
@@ -20,13 +22,13 @@ const (
 	forkBytes     = forkHashBytes + fanOut*4
 )
 
-// leaf stands for one key: its path, which is the first 160 bits of its SHA-256, and the SHA-256 of its value.
+// leaf stands for one key: its path, and the SHA-256 of its value.
 type leaf [leafBytes]byte
 
-func leafOf(key, value []byte) (l leaf) {
-	path := sha256.Sum256(key)
-	copy(l[:], path[:pathBytes])
-	*(*[sha256.Size]byte)(l[pathBytes:]) = sha256.Sum256(value)
+func leafOf(key, value []byte) leaf { return newLeaf(pathOf(key), sha256.Sum256(value)) }
+
+func newLeaf(p path, value sig.Hash) (l leaf) {
+	*(*path)(l[:]), *(*sig.Hash)(l[pathBytes:]) = p, value
 	return l
 }
 
@@ -36,7 +38,7 @@ func (l *leaf) path() [pathBytes]byte { return [pathBytes]byte(l[:]) }
 func (l *leaf) deletes() bool         { return [sha256.Size]byte(l[pathBytes:]) == noValue }
 
 // digit picks the child at a depth.
-func (l *leaf) digit(depth int) int { return int(l[depth/4]>>(6-depth%4*2)) % fanOut }
+func (l *leaf) digit(depth int) int { return (*path)(l[:]).digit(depth) }
 
 func byPath(a, b leaf) int { return bytes.Compare(a[:pathBytes], b[:pathBytes]) }
 
@@ -71,7 +73,11 @@ func (n node) child(digit int) ref { return ref(binary.LittleEndian.Uint32(n[for
 
 func (n node) setChild(digit int, s subtree) {
 	copy(n[digit*sha256.Size:], s.hash[:])
-	binary.LittleEndian.PutUint32(n[forkHashBytes+4*digit:], uint32(s.at))
+	n.setRef(digit, s.at)
+}
+
+func (n node) setRef(digit int, at ref) {
+	binary.LittleEndian.PutUint32(n[forkHashBytes+4*digit:], uint32(at))
 }
 
 func (n node) hash() sig.Hash {
@@ -109,9 +115,12 @@ type subtree struct {
 // bits. It takes about 75 bytes a key, and the zero value is empty.
 type Tree struct {
 	root     subtree
-	nodes    nodeStore
+	nodes    *nodeStore
 	updaters [fanOut]updater // one for each child of the root; the first also serves the whole tree
 	changed  []leaf          // for reuse
+
+	files  *Files                 // have the subtrees that are unloaded
+	newest *atomic.Pointer[Files] // those of the State, if that has a folder
 }
 
 // Build returns the tree of a table.
@@ -135,25 +144,40 @@ const (
 	parallelLeaves = 1024
 )
 
-// Apply makes changes, which must not give a key two values. It hashes each node above them once.
-func (t *Tree) Apply(changes Changes) {
+// Apply makes changes, which must not give a key two values. It hashes each node above them once. It blocks, and can fail, only if the
+// state is on disk. The tree is then of no further use.
+func (t *Tree) Apply(changes Changes) error {
+	if t.newest != nil && t.newest.Load() != t.files {
+		t.follow(t.newest.Load())
+	}
 	for key, value := range changes.All() {
 		if t.changed = append(t.changed, leafOf(key, value)); len(t.changed) == applyLeaves {
-			t.flush()
+			if err := t.flush(); err != nil {
+				return err
+			}
 		}
 	}
-	if len(t.changed) > 0 {
-		t.flush()
-	}
+	return t.flush()
 }
 
-func (t *Tree) flush() {
-	if u := t.updater(0); len(t.changed) >= parallelLeaves && u.node(t.root.at).isFork() {
+func (t *Tree) flush() (err error) {
+	if len(t.changed) == 0 {
+		return nil
+	}
+	u := t.updater(0)
+	if t.root.at == unloaded {
+		t.root.at = u.load(prefix{}, t.root.hash)
+	}
+	if len(t.changed) >= parallelLeaves && u.node(t.root.at).isFork() {
 		t.root = t.updateInParallel()
 	} else {
 		t.root = u.update(t.root.at, t.changed, 0, false)
 	}
 	t.changed = t.changed[:0]
+	for i := range t.updaters {
+		err = cmp.Or(err, t.updaters[i].err)
+	}
+	return err
 }
 
 func (t *Tree) updateInParallel() subtree {
@@ -164,10 +188,10 @@ func (t *Tree) updateInParallel() subtree {
 	}
 	parallel.For(fanOut, func(digit int) {
 		if len(parts[digit]) > 0 {
-			root.setChild(digit, updaters[digit].update(root.child(digit), parts[digit], 1, false))
+			root.setChild(digit, updaters[digit].updateChild(root, digit, parts[digit], 0, false))
 		}
 	})
-	if u := t.updater(0); u.fitsInBucket(root) {
+	if u := t.updater(0); u.fitsInBucket(root, new(leaf), 0) {
 		return u.collapse(t.root.at, 0)
 	}
 	return subtree{t.root.at, root.hash()}
@@ -176,6 +200,9 @@ func (t *Tree) updateInParallel() subtree {
 // updater returns one that sees all the nodes so far. No updater may be running.
 func (t *Tree) updater(i int) *updater {
 	u := &t.updaters[i]
-	u.store, u.pages = &t.nodes, t.nodes.pages
+	if t.nodes == nil {
+		t.nodes = new(nodeStore)
+	}
+	u.store, u.pages, u.files = t.nodes, t.nodes.pages, t.files
 	return u
 }

@@ -20,13 +20,18 @@ type updater struct {
 	merged   []leaf // for reuse
 	touched  byte   // keeps the compiler from dropping prefetch's reads
 
+	files   *Files
+	reader  reader
+	loading node  // for reuse
+	err     error // of the first load that failed
+
 	_ [lineBytes]byte // keeps the next updater out of this one's cache lines
 }
 
 func (u *updater) record(at ref) record { return u.pages[at.page()][at.offset():] }
 
 func (u *updater) node(at ref) node {
-	if at == 0 {
+	if at == 0 || at == unloaded {
 		return nil
 	}
 	return u.record(at).value()
@@ -67,7 +72,7 @@ func (u *updater) prefetch(top ref, group []leaf, depth int) {
 	for moved := top != 0; moved; depth++ {
 		moved = false
 		for _, r := range at[:len(group)] {
-			if r != 0 {
+			if r != 0 && r != unloaded {
 				u.touched += u.record(r)[0]
 			}
 		}
@@ -103,18 +108,22 @@ func (u *updater) update(at ref, changed []leaf, depth int, prefetched bool) sub
 	}
 	if len(changed) == 1 {
 		digit := changed[0].digit(depth)
-		n.setChild(digit, u.update(n.child(digit), changed, depth+1, prefetched))
+		n.setChild(digit, u.updateChild(n, digit, changed, depth, prefetched))
 	} else {
 		for digit, part := range split(changed, depth) {
 			if len(part) > 0 {
-				n.setChild(digit, u.update(n.child(digit), part, depth+1, prefetched))
+				n.setChild(digit, u.updateChild(n, digit, part, depth, prefetched))
 			}
 		}
 	}
-	if u.removals != removals && u.fitsInBucket(n) {
+	if u.removals != removals && u.fitsInBucket(n, &changed[0], depth) {
 		return u.collapse(at, depth)
 	}
 	return subtree{at, n.hash()}
+}
+
+func (u *updater) updateChild(fork node, digit int, changed []leaf, depth int, prefetched bool) subtree {
+	return u.update(u.child(fork, digit, &changed[0], depth), changed, depth+1, prefetched)
 }
 
 // updateBucket overwrites leaves in place, and builds the subtree anew only if some come or go.
@@ -141,10 +150,16 @@ func (u *updater) updateBucket(at ref, changed []leaf, depth int) subtree {
 	return u.build(slices.Compact(u.merged), depth)
 }
 
-func (u *updater) fitsInBucket(fork node) bool {
+// fitsInBucket is for a fork at a depth on a leaf's path. It loads children only if it cannot tell without them.
+func (u *updater) fitsInBucket(fork node, l *leaf, depth int) bool {
+	for digit := range fanOut {
+		if u.node(fork.child(digit)).isFork() {
+			return false
+		}
+	}
 	size := 0
 	for digit := range fanOut {
-		child := u.node(fork.child(digit))
+		child := u.node(u.child(fork, digit, l, depth))
 		if size += len(child); child.isFork() || size > bucketLeaves*leafBytes {
 			return false
 		}

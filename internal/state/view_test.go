@@ -21,7 +21,7 @@ func TestAViewStaysTheSameWhileSlotsAreApplied(t *testing.T) {
 				changes = changes.Add(numbered(key), numbered(slot))
 			}
 		}
-		s.Apply(slot, changes)
+		check(s.Apply(slot, changes))
 		applied.Store(slot)
 	}
 	apply(1)
@@ -31,7 +31,7 @@ func TestAViewStaysTheSameWhileSlotsAreApplied(t *testing.T) {
 			for slot := uint64(0); slot < slots; {
 				slot = applied.Load()
 				view, _ := s.At(slot)
-				even, odd := view.Get(numbered(0)), view.Get(numbered(keys-1))
+				even, odd := must(view.Read(numbered(0))), must(view.Read(numbered(keys-1)))
 				assert.Equal(t, numbered(slot), even)
 				assert.Equal(t, numbered(slot-1+slot%2), odd)
 			}
@@ -48,19 +48,19 @@ func TestASlotThatDeletesMuchKeepsNoCopyOfIt(t *testing.T) {
 	s, value := New(NewTable(), 0), bytes.Repeat([]byte{1}, MaxValueBytes)
 	var deletes Changes
 	for key := range uint64(keys) {
-		s.Apply(key+1, Changes{}.Add(numbered(key), value))
+		check(s.Apply(key+1, Changes{}.Add(numbered(key), value)))
 		deletes = deletes.Add(numbered(key), nil)
 	}
-	s.Apply(keys+1, deletes)
+	check(s.Apply(keys+1, deletes))
 	assert.Less(t, cap(s.scratch), maxUndoBytes*3/2)
 	_, kept := s.At(keys)
 	assert.False(t, kept)
 
-	s.Apply(keys+2, Changes{}.Add(numbered(keys-1), value))
+	check(s.Apply(keys+2, Changes{}.Add(numbered(keys-1), value)))
 	view, kept := s.At(keys + 1)
 	assert.True(t, kept)
 	for key := range uint64(keys) {
-		assert.Nil(t, view.Get(numbered(key)))
+		assert.Nil(t, must(view.Read(numbered(key))))
 	}
 }
 
@@ -73,10 +73,10 @@ func BenchmarkOldView(b *testing.B) {
 		for range perSlot {
 			changes = changes.Add(numbered(rand.Uint64N(keys)), numbered(slot))
 		}
-		s.Apply(slot+1, changes)
+		check(s.Apply(slot+1, changes))
 	}
 	view, _ := s.At(0)
 	for b.Loop() {
-		view.Get(numbered(rand.Uint64N(keys)))
+		must(view.Read(numbered(rand.Uint64N(keys))))
 	}
 }

@@ -10,9 +10,10 @@ import (
 const (
 	StateBytesPerKey  = 64
 	DefaultStateLimit = 2 << 30
-	// MaxStateLimit fits an executor's table of 32 GiB even at its emptiest: keys and values fill 60% of a page or more,
-	// and free space adds 41% at most.
-	MaxStateLimit = 12 << 30
+	// MaxStateLimit has an executor keep up to some 16,000 files of pages open.
+	MaxStateLimit = 128 << 30
+	// MaxScaledState bounds what grows with a state by itself: its default limit, and the room for ids. Results depend on it.
+	MaxScaledState = 12 << 30
 	// StateWarningShare of the limit is where executors and the status begin to warn.
 	StateWarningShare = 0.8
 )
@@ -20,7 +21,7 @@ const (
 // DefaultStateLimitFor is the limit of a chain whose entry states none, given what it held when the limit came into
 // force. It leaves room to a chain that was upgraded, or whose genesis is large.
 func DefaultStateLimitFor(held uint64) uint64 {
-	return max(DefaultStateLimit, min(2*held, MaxStateLimit), held+held/8)
+	return max(DefaultStateLimit, min(2*held, MaxScaledState), held+held/8)
 }
 
 // StateUsage is a chain's state and its limit, in bytes. The limit is zero while there is none.

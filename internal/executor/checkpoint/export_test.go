@@ -28,12 +28,11 @@ func FuzzImport(f *testing.F) {
 		var image *Image
 		export, err := NewImport(bytes.NewReader(data), sig.Hash{})
 		if err == nil {
-			image, err = Load(int(export.Parts), func(int) ([]byte, error) { return export.Next() },
-				func() (*state.Table, error) { return state.NewTable(), nil })
+			image, err = load(int(export.Parts), func(int) ([]byte, error) { return export.Next() })
 		}
 		if bytes.Equal(data, whole.Bytes()) {
 			require.NoError(t, err)
-			require.Equal(t, "value", string(image.Table.Get([]byte("key"))))
+			require.Equal(t, "value", string(image.State.Get([]byte("key"))))
 		} else if bytes.HasPrefix(whole.Bytes(), data) {
 			require.Error(t, err)
 		}

@@ -32,6 +32,7 @@ const (
 	kindFences             // history, likewise
 	kindState              // state: changes, and a part of a walk
 	kindHead               // state: the rest of the chain
+	kindPages              // state: the files of a state on disk; in a snapshot, some of their keys
 	kindCount
 )
 
@@ -81,10 +82,18 @@ func (d folder) path(n name) string { return d.fs.PathJoin(d.dir, n.String()) }
 
 // Code implements codec.Value.
 func (f *file) Code(c *codec.Coder) {
-	c.Version(formatVersion)
+	version, kinds := uint8(formatVersion), kindPages
+	if f.counts[kindPages] > 0 {
+		version = pagedVersion
+	}
+	if c.VersionUpTo(&version, pagedVersion); version == pagedVersion {
+		kinds = kindCount
+	} else if version != formatVersion {
+		c.Fail("no release has written format version %d", version)
+	}
 	codec.Uint(c, &f.name.number)
 	codec.Uint(c, &f.offsets)
-	for k := range kindCount {
+	for k := range kinds {
 		codec.Uint(c, &f.counts[k])
 		codec.Uint(c, &f.bytes[k])
 	}

@@ -64,7 +64,7 @@ func TestInterruptedSavesLoseNothing(t *testing.T) {
 
 func readAll(a *Series) error {
 	parts, _ := a.Parts()
-	_, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
+	_, err := load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) })
 	return err
 }
 

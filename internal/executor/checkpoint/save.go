@@ -36,6 +36,11 @@ type Checkpoint struct {
 	// Walk is the next part of a walk over the state at End.
 	Walk                 state.Changes
 	WalkBegins, WalkEnds bool
+	// Flush is that of a state on disk. It must have begun at End, ahead of the walk.
+	Flush *state.Flush
+	// SweepThrough is a PagesBatch. The files up to it that no checkpoint needs are deleted, so it must come before those of any
+	// state that is being loaded.
+	SweepThrough uint64
 	// Replaces says that the checkpoint does not follow from the last. Walk and IDs must then be complete.
 	Replaces bool
 }
@@ -58,6 +63,15 @@ func (a *Series) Save(c *Checkpoint, inUse bool) (*Series, int, error) {
 			return nil, 0, err
 		}
 	}
+	if err := a.pagesFolder.Sweep(c.SweepThrough, a.pages.files, c.Flush.Files()); err != nil {
+		return nil, 0, err
+	}
+	if err := c.Flush.Write(); err != nil {
+		return nil, 0, err
+	}
+	if next.pages = a.pages.followedBy(c.Flush.Files(), number); next.pages.files != nil {
+		next.stateFrom, next.onGenesis = max(next.stateFrom, slices.Min(next.pages.since)), false
+	}
 	if c.Replaces {
 		next.historyFrom = number
 	}
@@ -65,7 +79,7 @@ func (a *Series) Save(c *Checkpoint, inUse bool) (*Series, int, error) {
 		next.walkFrom = number
 	}
 	if c.WalkEnds || c.Replaces {
-		next.stateFrom, next.onGenesis = next.walkFrom, false
+		next.stateFrom, next.onGenesis = max(next.stateFrom, next.walkFrom), false
 	}
 	next.since, next.forgetIDs, next.effort = c.End, c.Head.ForgetIDs, c.Head.Effort
 	next.prune()
@@ -123,6 +137,7 @@ func (a *Series) addState(number uint64, c *Checkpoint) (int, error) {
 		for part := range slices.Chunk(codec.Encode(c.Head.with(&a.onGenesis)), partBytes) {
 			w.put(kindHead, part)
 		}
+		w.pages(&a.pages)
 	})
 	if err != nil {
 		return 0, err

@@ -6,6 +6,9 @@
 // whole state to each segment: once a walk has ended, no earlier segment's state is needed. Loading therefore reads a
 // small multiple of the state's size, however long the history.
 //
+// A state on disk has its pages in a folder within. Each file of state then names the files of pages, and the changes and the
+// walk are only of the keys that differ from those.
+//
 // A checkpoint counts once both its files have their names, and the state's gets its name only when both are
 // synced. So a crash takes the series back to the last Save that returned, or forward to the one that was running.
 //
@@ -24,9 +27,11 @@ import (
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
 )
 
-const formatVersion = 3
+// The label of a file that names pages has pagedVersion.
+const formatVersion, pagedVersion = 3, 4
 
 // ErrForeign says that a store is sound, but not this chain's.
 var ErrForeign = errors.New("the store belongs to another chain or network; give this executor a folder of its own")
@@ -77,6 +82,9 @@ type Series struct {
 	states   []*file    // since stateFrom
 	segments []*segment // since historyFrom
 
+	pagesFolder *state.Folder
+	pages       pages
+
 	walkFrom uint64 // the segment in which the present walk began
 	obsolete []name // files that only earlier series refer to
 	spared   int    // saves since those were last deleted
@@ -91,7 +99,19 @@ func New(fs vfs.FS, dir string, owner sig.Hash, genesis history.Mark) (*Series, 
 		return nil, err
 	}
 	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, onGenesis: true, since: genesis}
-	return &Series{manifest: first, folder: folder{fs, dir}}, nil
+	return newSeries(fs, dir, first)
+}
+
+func newSeries(fs vfs.FS, dir string, m manifest) (*Series, error) {
+	pages, err := state.OpenFolder(fs, fs.PathJoin(dir, pagesName))
+	return &Series{manifest: m, folder: folder{fs, dir}, pagesFolder: pages}, err
+}
+
+// From returns a series without checkpoints that starts at another mark.
+func (a *Series) From(first history.Mark) *Series {
+	next := *a
+	next.since = first
+	return &next
 }
 
 // Clear empties a folder durably. The folder itself stays, since a full disk could not make it again.
@@ -106,9 +126,12 @@ func Clear(fs vfs.FS, dir string) error {
 
 // Peek is Open for a folder that another process may be saving to. It changes nothing, and its series is only for reading.
 func Peek(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
-	a := &Series{folder: folder{fs, dir}}
-	_, newest, err := a.list()
+	_, newest, err := folder{fs, dir}.list()
 	if err != nil || newest == 0 {
+		return nil, err
+	}
+	a, err := newSeries(fs, dir, manifest{})
+	if err != nil {
 		return nil, err
 	}
 	r := a.reader()
@@ -120,6 +143,7 @@ func Peek(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
 	if a.owner != owner {
 		return nil, ErrForeign
 	}
+	a.pages, err = r.pages(last, a.pagesFolder)
 	for number := a.stateFrom; number <= newest && err == nil; number++ {
 		f := &file{name: name{number, stateSuffix}}
 		a.states, err = append(a.states, f), r.label(f, new(manifest).with(f))

@@ -15,12 +15,30 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-func genesis() (*state.Table, error) {
-	table := state.NewTable()
+func firstKeys() (keys state.Changes) {
 	for i := range 400 {
-		table.Set([]byte(strconv.Itoa(i)), []byte("genesis"))
+		keys = keys.Add([]byte(strconv.Itoa(i)), []byte("genesis"))
 	}
-	return table, nil
+	return keys
+}
+
+func genesis(into *state.Loader) error {
+	into.Apply(firstKeys())
+	return into.Err()
+}
+
+// load builds an image in memory.
+func load(count int, read func(int) ([]byte, error)) (*Image, error) {
+	image := NewImage((*state.Folder)(nil).Load(nil), genesis)
+	return image, image.AddAll(count, read)
+}
+
+func rootOf(image *Image) (sig.Hash, error) {
+	_, tree, err := image.State.Finish(0)
+	if err != nil {
+		return sig.Hash{}, err
+	}
+	return tree.Root(), nil
 }
 
 func idOf(slot int) wire.ID { return sig.DigestBytes("id", []byte(strconv.Itoa(slot))) }
@@ -34,7 +52,8 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 	random, fs, owner := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), sig.Hash{1}
 	a, err := New(fs, "store", owner, history.Mark{})
 	require.NoError(t, err)
-	table, _ := genesis()
+	table := state.NewTable()
+	table.Apply(firstKeys())
 	walks := 0
 	var walk *state.Cursor
 	for slot := 1; slot <= slots; slot++ {
@@ -78,10 +97,12 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 
 func requireHolds(t *testing.T, a *Series, want *state.Table, slot int) {
 	parts, _ := a.Parts()
-	image, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
+	image, err := load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) })
 	require.NoError(t, err)
 	require.Equal(t, []byte{byte(slot)}, image.Head.Chain)
-	require.Equal(t, state.Build(want).Root(), state.Build(image.Table).Root())
+	root, err := rootOf(image)
+	require.NoError(t, err)
+	require.Equal(t, state.Build(want).Root(), root)
 	require.Len(t, image.IDs, min(slot, lifetime+1))
 	require.Equal(t, wire.Slot(slot), a.End().Slot)
 }
@@ -90,8 +111,12 @@ func FuzzLoad(f *testing.F) {
 	head := func(onGenesis bool) []byte { return codec.Append([]byte{byte(kindHead)}, new(Head).with(&onGenesis)) }
 	f.Add(head(true), []byte{byte(kindState), 1, 'k', 1, 'v'})
 	f.Add(head(false), []byte{byte(kindIDs), 1, 0, 200})
+	f.Add(head(false), []byte{byte(kindPages), 1, 'k', 1, 'v'})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		image, err := Load(2, func(i int) ([]byte, error) { return [][]byte{first, second}[i], nil }, genesis)
-		require.True(t, err != nil || image.Table != nil)
+		image, err := load(2, func(i int) ([]byte, error) { return [][]byte{first, second}[i], nil })
+		if err == nil {
+			_, err = rootOf(image)
+			require.NoError(t, err)
+		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
@@ -72,8 +73,8 @@ type Replica interface {
 type State struct {
 	Rules resolve.Config // without an application if the program lacks it
 	resolve.Store
-	Size  interface{ Size() (keys, bytes int) } // nil for provisional state
-	Limit uint64                                // on that
+	Size  interface{ Size() state.Size } // nil for provisional state
+	Limit uint64                         // on that
 }
 
 // Outbox signs all statements of a turn at once, and then sends the messages that hold them.

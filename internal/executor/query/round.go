@@ -71,6 +71,10 @@ type round struct {
 	watched *query // running, at the last call of stop
 	stopped bool
 	cutOff  atomic.Bool
+
+	// steps counts the beginnings and ends of reads, and watchedSteps is that count at the last call of stop.
+	steps        atomic.Uint64
+	watchedSteps uint64
 }
 
 // Read implements resolve.Store for the running query.
@@ -82,7 +86,9 @@ func (r *round) Read(key string) ([]byte, error) {
 	if r.cutOff.Load() {
 		return nil, nil
 	}
+	r.steps.Add(1)
 	value, err := r.running.state.Read(key)
+	r.steps.Add(1)
 	r.running.cost += time.Duration(app.FuelPerAccess+len(key)+len(value)) * fuelCost
 	return value, err
 }
@@ -93,18 +99,21 @@ func (r *round) Usage() wire.StateUsage {
 	if s.Size == nil {
 		return wire.StateUsage{}
 	}
-	return wire.StateUsage{Bytes: uint64(resolve.StateSize(s.Size.Size())), Limit: s.Limit}
+	size := s.Size.Size()
+	return wire.StateUsage{Bytes: uint64(resolve.StateSize(size.Keys, size.Bytes)), Limit: s.Limit}
 }
 
-// stop keeps further queries from starting. If the same one is running as at the last call, it cuts that off.
+// stop keeps further queries from starting. If the same one is running as at the last call, it cuts that off. It spares one
+// that holds up no slot and is still reading, since fuel ends that however slow the disk is.
 func (r *round) stop() (cutOff bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.running != nil && r.running == r.watched {
+	steps := r.steps.Load()
+	if r.running != nil && r.running == r.watched && (r.kind == holding || (steps == r.watchedSteps && steps%2 == 0)) {
 		r.cutOff.Store(true)
 		r.culprit = r.running.asked.Question.Query
 	}
-	r.stopped, r.watched = true, r.running
+	r.stopped, r.watched, r.watchedSteps = true, r.running, steps
 	return r.cutOff.Load()
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -97,6 +98,10 @@ func (d *disk) unsaved() history.Run {
 
 // afterRead judges the error of a read from a series, which may have been pruned meanwhile.
 func (d *disk) afterRead(from *checkpoint.Series, err error) {
+	if errors.Is(err, state.ErrPages) { // memory has no copy of those
+		d.cfg.Stop(err)
+		return
+	}
 	if err == nil || refused(err) || d.broken || from != d.series || d.saving {
 		return
 	}
@@ -115,13 +120,14 @@ func (d *disk) review() {
 }
 
 // saveIfDue captures the replica now, and saves it once its slot is final.
-func (d *disk) saveIfDue(saved func()) {
-	if d.saving || (!d.due && d.unsavedBytes <= saveEarlyBytes) {
+func (d *disk) saveIfDue(sweepThrough uint64, saved func()) {
+	if d.saving || (!d.due && d.unsavedBytes <= saveEarlyBytes && !d.chain.Pressed()) {
 		return
 	}
 	d.saving, d.due = true, false
 	d.savedAt = d.cfg.Now()
 	c := d.capture()
+	c.SweepThrough = sweepThrough
 	d.chain.WhenFinal(func() {
 		d.complete(c)
 		series, records := d.series, d.unsaved()
@@ -195,22 +201,25 @@ func (d *disk) dropAside() {
 // capture copies what a checkpoint needs of the replica, which then moves on.
 func (d *disk) capture() *checkpoint.Checkpoint {
 	r := d.chain.Replica()
-	table := r.State.Table()
+	inMemory := !r.State.OnDisk()
 	c := &checkpoint.Checkpoint{
 		Head: checkpoint.Head{Chain: r.Chain.Snapshot(), ForgetIDs: r.ForgetIDs, Effort: r.Effort}, Replaces: d.broken,
 	}
-	c.End.Slot = r.Last.Slot
+	c.End.Slot, c.Flush = r.Last.Slot, r.State.Flush()
+	if inMemory && r.State.OnDisk() {
+		d.cfg.Log.Info("the chain's state has outgrown its memory, and moves to the disk", "keys", r.State.Size().Keys)
+	}
 	if c.Replaces {
-		c.Walk, _ = table.Walk(new(state.Cursor), math.MaxInt)
+		c.Walk, _ = r.State.Walk(new(state.Cursor), math.MaxInt)
 		c.IDs, d.walk = r.Chain.IDs(), nil
 		return c
 	}
-	c.WalkBegins = d.walk == nil && d.series.WalkDue(table.Bytes())
+	c.WalkBegins = d.walk == nil && d.series.WalkDue(r.State.WalkSize().Bytes)
 	if c.WalkBegins {
 		d.walk = new(state.Cursor)
 	}
 	if d.walk != nil {
-		c.Walk, c.WalkEnds = table.Walk(d.walk, max(walkBytes, d.changedBytes/2))
+		c.Walk, c.WalkEnds = r.State.Walk(d.walk, max(walkBytes, d.changedBytes/2))
 	}
 	if c.WalkEnds {
 		d.walk = nil

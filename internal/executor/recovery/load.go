@@ -5,16 +5,16 @@ import (
 	"io/fs"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -57,10 +57,10 @@ func rewindStores(cfg node.Config, kept wire.Slot) error {
 func load(cfg node.Config, o replica.Origin, m *metrics) (*replica.Replica, *checkpoint.Series, error) {
 	owner := OwnerOf(cfg.Network, cfg.Self.Chain)
 	dir, aside := cfg.FS.PathJoin(cfg.Dir, storeName), cfg.FS.PathJoin(cfg.Dir, asideName)
-	if err := takeBack(o, cfg.FS, dir, aside, owner); err != nil {
+	if err := takeBack(cfg, o, dir, aside, owner); err != nil {
 		return nil, nil, err
 	}
-	r, saved, err := restore(o, cfg.FS, dir, owner)
+	r, saved, err := restore(cfg, o, dir, owner)
 	if r != nil || refused(err) || errors.As(err, new(replica.GenesisError)) || errors.Is(err, checkpoint.ErrForeign) {
 		return r, saved, err
 	}
@@ -75,16 +75,28 @@ func load(cfg node.Config, o replica.Origin, m *metrics) (*replica.Replica, *che
 			return nil, nil, err
 		}
 	}
-	if r, err = firstState(cfg, o); err != nil {
+	return begin(cfg, dir, func(pages *state.Folder) (*replica.Replica, error) { return firstState(cfg, o, pages) })
+}
+
+// begin clears a store, and builds the state that it starts from.
+func begin(
+	cfg node.Config, dir string, build func(pages *state.Folder) (*replica.Replica, error),
+) (*replica.Replica, *checkpoint.Series, error) {
+	saved, err := checkpoint.New(cfg.FS, dir, OwnerOf(cfg.Network, cfg.Self.Chain), history.Mark{})
+	if err != nil {
 		return nil, nil, err
 	}
-	saved, err = checkpoint.New(cfg.FS, dir, owner, r.Last)
-	return r, saved, err
+	r, err := build(saved.Pages(run.StateMemory(cfg)))
+	if err != nil {
+		return nil, nil, err
+	}
+	return r, saved.From(r.Last), nil
 }
 
 // takeBack makes the store that is aside the chain's own again, if it can be loaded and is the later one.
-func takeBack(o replica.Origin, files vfs.FS, dir, aside string, owner sig.Hash) error {
-	r, _, _ := restore(o, files, aside, owner)
+func takeBack(cfg node.Config, o replica.Origin, dir, aside string, owner sig.Hash) error {
+	files := cfg.FS
+	r, _, _ := restore(cfg, o, aside, owner)
 	if r == nil {
 		return nil
 	}
@@ -100,13 +112,15 @@ func takeBack(o replica.Origin, files vfs.FS, dir, aside string, owner sig.Hash)
 }
 
 // restore returns nothing at all if the store is empty.
-func restore(o replica.Origin, files vfs.FS, dir string, owner sig.Hash) (*replica.Replica, *checkpoint.Series, error) {
-	saved, err := checkpoint.Open(files, dir, owner)
+func restore(cfg node.Config, o replica.Origin, dir string, owner sig.Hash) (*replica.Replica, *checkpoint.Series, error) {
+	saved, err := checkpoint.Open(cfg.FS, dir, owner)
 	if saved == nil || err != nil {
 		return nil, nil, err
 	}
-	parts, _ := saved.Parts()
-	read := func(i int) ([]byte, error) { return saved.Read(parts[i]) }
-	r, err := o.FromParts(saved.End().SlotRoot, len(parts), read)
+	image, err := saved.Load(run.StateMemory(cfg), o.Genesis)
+	if err != nil {
+		return nil, saved, err
+	}
+	r, err := o.FromImage(saved.End().SlotRoot, image)
 	return r, saved, err
 }

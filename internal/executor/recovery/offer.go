@@ -12,12 +12,16 @@ import (
 // offerLife is how long an offered snapshot stays on disk after its last use.
 const offerLife = 10 * time.Second
 
+// An offer keeps its pages open, and so on the disk. It is dropped forgetOfferAfter its last use.
+const forgetOfferAfter = 5 * time.Minute
+
 // offer serves one peer with snapshots and history.
 type offer struct {
 	disk    *disk
 	to      wire.NodeID
 	series  *checkpoint.Series
 	parts   []checkpoint.Part
+	usedAt  time.Time
 	reading int  // parts
 	serving bool // records are being read
 
@@ -33,10 +37,10 @@ func (o *offer) offerSnapshot() {
 	if len(parts) == 0 || d.broken {
 		return
 	}
-	o.series, o.parts = d.series, parts
+	o.series, o.parts, o.usedAt = d.series, parts, d.cfg.Now()
 	d.cfg.Send(&wire.Snapshot{
 		Slot: o.series.End().Slot, Parts: uint32(len(parts)), Bytes: bytes, Effort: o.series.Effort(),
-		LoadEffort: replica.LoadEffort(d.chain.Summary().Keys, bytes),
+		LoadEffort: replica.LoadEffort(d.chain.Summary().KeysInMemory, bytes),
 	}, o.to)
 }
 
@@ -45,7 +49,7 @@ func (o *offer) servePart(m *wire.AskSnapshotPart) {
 		return
 	}
 	d, answer := o.disk, &wire.SnapshotPart{AskSnapshotPart: *m}
-	d.keepUntil = d.cfg.Now().Add(offerLife)
+	o.usedAt, d.keepUntil = d.cfg.Now(), d.cfg.Now().Add(offerLife)
 	if int(m.Index) >= len(o.parts) {
 		if o.reading == 0 {
 			d.cfg.Send(answer, o.to)
@@ -99,8 +103,11 @@ func (o *offer) sendPiece(m *wire.AskRecords) {
 	o.disk.cfg.Send(&wire.Records{AskRecords: *m, Data: data, More: len(data) < len(rest)}, o.to)
 }
 
-// forgetExport frees an export that has not been asked for since the last call.
-func (o *offer) forgetExport() {
+// forgetUnused frees an old offer, and an export that has not been asked for since the last call.
+func (o *offer) forgetUnused() {
+	if o.disk.cfg.Now().Sub(o.usedAt).Abs() > forgetOfferAfter {
+		o.series, o.parts = nil, nil
+	}
 	if !o.exportUsed {
 		o.export = nil
 	}

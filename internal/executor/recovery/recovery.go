@@ -30,6 +30,7 @@ const ChoresEvery = 3 * time.Second
 type Chain interface {
 	Replica() *replica.Replica
 	Busy() bool
+	Pressed() bool
 	Summary() run.Summary
 	Ran() wire.Slot
 	Final() wire.Slot
@@ -79,7 +80,8 @@ func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept 
 	// A state from the shelf is not in the store yet.
 	parts, _ := saved.Parts()
 	c.disk.broken, c.insurer.disk = loaded.Last.Slot > 0 && len(parts) == 0, &c.disk
-	c.disk.due = c.disk.broken
+	c.disk.due = c.disk.broken || (loaded.State.OnDisk() && !saved.OnDisk()) // or the next start would write the pages again
+	c.transfer.disk = &c.disk
 	for _, seat := range seats {
 		c.offers = append(c.offers, offer{disk: &c.disk, to: seat})
 	}
@@ -131,8 +133,10 @@ func (c *Checkpointer) Keep(changes state.Changes, ids []resolve.IDChunk, record
 	c.disk.note(changes, ids, record)
 }
 
-// Holds reports whether no slot may run for now: too much is unsaved, or a snapshot waits for the stages to drain.
-func (c *Checkpointer) Holds() bool { return c.disk.full() || c.transfer.loaded != nil }
+// Holds reports whether no slot may run for now: too much is unsaved or in memory, or a snapshot waits for the stages to drain.
+func (c *Checkpointer) Holds() bool {
+	return c.disk.full() || c.disk.chain.Pressed() || c.transfer.loaded != nil
+}
 
 // Snapshot returns a verified snapshot that the caller must go on from, or nil. Nothing may be using the replica.
 func (c *Checkpointer) Snapshot() *replica.Replica {
@@ -174,7 +178,7 @@ func (c *Checkpointer) Chores() {
 	c.transfer.look()
 	c.tendHistory()
 	for i := range c.offers {
-		c.offers[i].forgetExport()
+		c.offers[i].forgetUnused()
 	}
 }
 
@@ -186,7 +190,7 @@ func (c *Checkpointer) tendHistory() {
 // EndTurn starts a checkpoint and compares roots, if either is due.
 func (c *Checkpointer) EndTurn() {
 	if c.transfer.loaded == nil && !c.disk.chain.Busy() {
-		c.disk.saveIfDue(c.tendHistory)
+		c.disk.saveIfDue(c.transfer.sweepThrough(), c.tendHistory)
 	}
 	c.transfer.fetcher.Pause(c.transfer.needsLink())
 	c.comparer.endTurn()

@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -109,16 +110,16 @@ func (r *Redoing) Finish() error {
 
 // firstState is what an executor with an empty store goes on from: its own checkpoint on the shelf, or the newest that the
 // log names, or the genesis.
-func firstState(cfg node.Config, o replica.Origin) (*replica.Replica, error) {
+func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replica.Replica, error) {
 	s, redos := shelfOf(cfg), cfg.Network.Redos(cfg.Self.Chain, 0)
 	if path, _ := s.newestOwn(cfg.Network, redos); path != "" {
-		r, err := s.load(o, path)
+		r, err := s.load(o, pages, path)
 		if err == nil || refused(err) {
 			return r, err
 		}
 		cfg.Log.Warn("the executor's own checkpoint is damaged, and is passed over", "error", err)
 	}
-	return s.loadNamed(o, redos.Checkpoint())
+	return s.loadNamed(o, pages, redos.Checkpoint())
 }
 
 // newestOwn returns no path if the shelf has none that still stands.

@@ -180,7 +180,7 @@ func (r *rerun) dir() string { return r.cfg.FS.PathJoin(r.cfg.Dir, replayName) }
 // checkpoint before the gap's end that the log names, or from the genesis.
 func (r *rerun) load(o replica.Origin) (err error) {
 	owner := OwnerOf(r.cfg.Network, r.cfg.Self.Chain)
-	r.Replica, r.series, _ = restore(o, r.cfg.FS, r.dir(), owner) // without it, the replay only takes longer
+	r.Replica, r.series, _ = restore(r.cfg, o, r.dir(), owner) // without it, the replay only takes longer
 	var base wire.Checkpoint
 	for _, redo := range r.cfg.Network.Redos(r.cfg.Self.Chain, 0) {
 		if c := redo.Checkpoint; c != nil && c.Slot < r.until.Slot {
@@ -188,13 +188,14 @@ func (r *rerun) load(o replica.Origin) (err error) {
 		}
 	}
 	if r.Replica == nil || r.Last.Slot > r.until.Slot || r.Last.Slot <= base.Slot || !r.store.Coverage().Has(base.Slot, r.Last.Slot) {
-		if r.Replica, err = shelfOf(r.cfg).loadNamed(o, &base); err != nil {
+		if r.Replica, r.series, err = begin(r.cfg, r.dir(), func(pages *state.Folder) (*replica.Replica, error) {
+			return shelfOf(r.cfg).loadNamed(o, pages, &base)
+		}); err != nil {
 			return err
 		}
-		r.series, err = checkpoint.New(r.cfg.FS, r.dir(), owner, r.Last)
 	}
 	r.unconfirmed.After = r.Last
-	return err
+	return nil
 }
 
 func (r *rerun) run(slots []oldSlot) error {
@@ -238,11 +239,12 @@ func (r *rerun) step(s oldSlot) error {
 	if err != nil {
 		return err
 	}
-	if record := r.Commitment.Add(out, changes); record != nil {
+	record, err := r.Commitment.Add(out, changes)
+	if record != nil {
 		record.Tree = nil
 		r.unconfirmed.Records, r.bytes = append(r.unconfirmed.Records, record), r.bytes+recordOverhead+record.Bytes()
 	}
-	return nil
+	return err
 }
 
 // confirm adds to history what the log has vouched for.
@@ -273,13 +275,14 @@ func (r *rerun) save() (err error) {
 		r.series, _, err = r.series.Save(c, false)
 		return err
 	}
-	table := r.State.Table()
-	cost := replica.LoadEffort(table.Len()+r.Chain.Stats().IDs, uint64(table.Bytes()))
-	if r.captured == nil && r.Effort-r.series.Effort() > 10*cost {
+	size := r.State.WalkSize()
+	cost := replica.LoadEffort(size.Keys+r.Chain.Stats().IDs, uint64(size.Bytes))
+	if r.captured == nil && (r.Effort-r.series.Effort() > 10*cost || r.State.Pressed()) {
 		c := &checkpoint.Checkpoint{End: r.Commitment.Mark, IDs: r.Chain.IDs(), Replaces: true, Head: checkpoint.Head{
 			Chain: r.Chain.Snapshot(), Link: r.Commitment.Link, ForgetIDs: r.ForgetIDs, Effort: r.Effort,
 		}}
-		c.Walk, _ = table.Walk(new(state.Cursor), math.MaxInt)
+		c.Flush, c.SweepThrough = r.State.Flush(), r.series.PagesBatch()
+		c.Walk, _ = r.State.Walk(new(state.Cursor), math.MaxInt)
 		c.End.Slot, r.captured = r.Last.Slot, c
 	}
 	return nil

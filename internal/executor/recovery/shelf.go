@@ -14,6 +14,7 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -80,11 +81,11 @@ func (s shelf) describe(path string) (c wire.Checkpoint, err error) {
 }
 
 // load refuses a state that does not have the root which its file states.
-func (s shelf) load(o replica.Origin, path string) (r *replica.Replica, err error) {
+func (s shelf) load(o replica.Origin, pages *state.Folder, path string) (r *replica.Replica, err error) {
 	err = s.read(path, func(file vfs.File) error {
 		export, err := checkpoint.NewImport(file, s.owner)
 		if err == nil {
-			r, err = o.FromParts(export.SlotRoot, int(export.Parts), func(int) ([]byte, error) { return export.Next() })
+			r, err = o.FromParts(pages, export.SlotRoot, int(export.Parts), func(int) ([]byte, error) { return export.Next() })
 		}
 		return err
 	})
@@ -92,12 +93,12 @@ func (s shelf) load(o replica.Origin, path string) (r *replica.Replica, err erro
 }
 
 // loadNamed builds the state of a checkpoint that the log names, or of the genesis if c is nil.
-func (s shelf) loadNamed(o replica.Origin, c *wire.Checkpoint) (*replica.Replica, error) {
+func (s shelf) loadNamed(o replica.Origin, pages *state.Folder, c *wire.Checkpoint) (*replica.Replica, error) {
 	if c == nil || c.Slot == 0 {
-		return o.FromGenesis()
+		return o.FromGenesis(pages)
 	}
 	path := s.named(c.Slot, c.File)
-	r, err := s.load(o, path)
+	r, err := s.load(o, pages, path)
 	if err == nil && r.Last.SlotRoot != (wire.SlotRoot{Slot: c.Slot, Root: c.Root}) {
 		err = fmt.Errorf("%s has another state than the log names", path)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/wire"
@@ -42,6 +43,7 @@ const (
 type transfer struct {
 	cfg     node.Config
 	chain   Chain
+	disk    *disk
 	origin  replica.Origin
 	fetcher *retrieval.Fetcher
 	metrics *metrics
@@ -55,6 +57,16 @@ type transfer struct {
 	askedAt time.Time
 	active  *download
 	loaded  *replica.Replica // verified, and waiting for the stages to drain
+	// firstBatch is the earliest in which those two can have written pages.
+	firstBatch uint64
+}
+
+// sweepThrough is that of a checkpoint that begins now.
+func (t *transfer) sweepThrough() uint64 {
+	if t.active != nil || t.loaded != nil {
+		return t.firstBatch - 1
+	}
+	return t.disk.series.PagesBatch()
 }
 
 type source struct {
@@ -105,10 +117,12 @@ func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 		t.cfg.Now().Before(t.sources[from.Index].shunnedUntil) {
 		return
 	}
+	saved := t.disk.series
+	t.firstBatch = saved.PagesBatch() + 1
 	t.active = &download{
 		from: from, offer: *m, claims: make([]*wire.SignedRoot, committee(t.cfg).Size()),
-		image: checkpoint.NewImage(t.origin.GenesisTable), parts: map[uint32][]byte{},
-		window: leastPartsInFlight, began: t.cfg.Now(),
+		image: checkpoint.NewImage(saved.Pages(run.StateMemory(t.cfg)).Load(nil), t.origin.Genesis),
+		parts: map[uint32][]byte{}, window: leastPartsInFlight, began: t.cfg.Now(),
 	}
 	t.tick(t.active)
 }

@@ -35,14 +35,14 @@ func BenchmarkMigration(b *testing.B) {
 		Entry: &wire.Chain{Genesis: wire.ChainGenesisDigest(nil)}, Data: func() ([]byte, error) { return nil, nil },
 	}
 	for b.Loop() {
-		r, err := origin.FromGenesis()
+		r, err := origin.FromGenesis(nil)
 		require.NoError(b, err)
 		var took []time.Duration
 		for slot := wire.Slot(1); slot == 1 || r.Chain.Migrating(); slot++ {
 			began := time.Now()
 			out, changes, _, err := r.Step(resolve.Input{Slot: slot}, 0)
 			require.NoError(b, err)
-			r.Commitment.Add(out, changes)
+			_, _ = r.Commitment.Add(out, changes)
 			took = append(took, time.Since(began))
 		}
 		b.ReportMetric(took[0].Seconds()*1000, "ms/first-slot")

@@ -14,30 +14,26 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// genesisWrites is how many writes of genesis gather before they go into the table.
-const genesisWrites = 256
-
-// genesisHost runs genesis into a table, so that the state is never held twice.
+// genesisHost runs genesis straight into a loader, so that the state is never held twice.
 type genesisHost struct {
-	*resolve.Overlay
-	table *state.Table
+	state *state.Loader
+	key   []byte
 }
 
-func (h *genesisHost) Set(key string, value []byte) {
-	h.Overlay.Set(key, value)
-	h.flush(genesisWrites)
+// use ends the genesis once the disk has failed.
+func (h *genesisHost) use(key string) []byte {
+	if h.state.Err() != nil {
+		panic(app.Halt{})
+	}
+	h.key = append(h.key[:0], key...)
+	return h.key
 }
+
+func (h *genesisHost) Get(key string) []byte        { return h.state.Get(h.use(key)) }
+func (h *genesisHost) Set(key string, value []byte) { h.state.Set(h.use(key), value) }
 
 func (h *genesisHost) Change(key string, delta int64) *app.Error {
-	defer h.flush(genesisWrites)
-	return h.Overlay.Change(key, delta)
-}
-
-func (h *genesisHost) flush(least int) {
-	if len(h.Writes()) >= least {
-		h.table.Apply(changesOf(h.Writes()))
-		h.Overlay = resolve.NewOverlay(&reader{source: h.table})
-	}
+	return resolve.Change(h, key, delta)
 }
 
 // Origin builds replicas. Its methods take long, and are safe in a Work.
@@ -50,37 +46,36 @@ type Origin struct {
 // GenesisError is a failure that no other source of state can mend.
 type GenesisError struct{ error }
 
-// GenesisTable runs the genesis data.
-func (o Origin) GenesisTable() (*state.Table, error) {
+// Genesis runs the genesis data.
+func (o Origin) Genesis(into *state.Loader) error {
 	data, err := o.Data()
 	if err == nil && wire.ChainGenesisDigest(data) != o.Entry.Genesis {
 		err = fmt.Errorf("its digest is %s, but the registry has %s", wire.ChainGenesisDigest(data), o.Entry.Genesis)
 	}
-	host := &genesisHost{table: state.NewTable()}
-	host.Overlay = resolve.NewOverlay(resolve.Map(nil))
 	if err == nil {
-		err = o.Rules.App.RunGenesis(host, o.Rules.Chain, data)
+		err = o.Rules.App.RunGenesis(&genesisHost{state: into}, o.Rules.Chain, data)
 	}
-	if err != nil {
-		return nil, GenesisError{fmt.Errorf("the genesis data of chain %s: %w", o.Entry.Name, err)}
+	if err != nil && into.Err() == nil {
+		return GenesisError{fmt.Errorf("the genesis data of chain %s: %w", o.Entry.Name, err)}
 	}
-	host.flush(0)
-	return host.table, nil
+	return into.Err()
 }
 
-// FromGenesis builds the replica of slot 0.
-func (o Origin) FromGenesis() (*Replica, error) {
-	table, err := o.GenesisTable()
-	if err != nil {
+// FromGenesis builds the replica of slot 0. Its state has its pages in a folder, if it comes to need any.
+func (o Origin) FromGenesis(pages *state.Folder) (*Replica, error) {
+	loader := pages.Load(nil)
+	if err := o.Genesis(loader); err != nil {
 		return nil, err
 	}
-	return newReplica(table, versioned.New(o.Rules), 0, sig.Hash{}), nil
+	return newReplica(loader, versioned.New(o.Rules), 0, sig.Hash{})
 }
 
 // FromParts loads a snapshot, and refuses it unless it has the given root.
-func (o Origin) FromParts(root wire.SlotRoot, count int, read func(index int) ([]byte, error)) (*Replica, error) {
-	image, err := checkpoint.Load(count, read, o.GenesisTable)
-	if err != nil {
+func (o Origin) FromParts(
+	pages *state.Folder, root wire.SlotRoot, count int, read func(index int) ([]byte, error),
+) (*Replica, error) {
+	image := checkpoint.NewImage(pages.Load(nil), o.Genesis)
+	if err := image.AddAll(count, read); err != nil {
 		return nil, err
 	}
 	return o.FromImage(root, image)
@@ -92,7 +87,10 @@ func (o Origin) FromImage(root wire.SlotRoot, image *checkpoint.Image) (*Replica
 	if err != nil {
 		return nil, err
 	}
-	r := newReplica(image.Table, chain, root.Slot, image.Head.Link)
+	r, err := newReplica(image.State, chain, root.Slot, image.Head.Link)
+	if err != nil {
+		return nil, err
+	}
 	if r.Last.Root != root.Root {
 		return nil, fmt.Errorf("the state of slot %d has the root %s, and not %s", root.Slot, r.Last.Root, root.Root)
 	}
@@ -105,16 +103,20 @@ func (o Origin) FromImage(root wire.SlotRoot, image *checkpoint.Image) (*Replica
 // tidyBytes is the size of state from which the garbage of loading it is worth returning to the system at once.
 const tidyBytes = 1 << 20
 
-func newReplica(table *state.Table, chain *versioned.Chain, slot wire.Slot, link sig.Hash) *Replica {
-	c := &Commitment{tree: state.Build(table), Link: link}
-	if table.Bytes() > tidyBytes {
+func newReplica(loader *state.Loader, chain *versioned.Chain, slot wire.Slot, link sig.Hash) (*Replica, error) {
+	loaded, tree, err := loader.Finish(uint64(slot))
+	if err != nil {
+		return nil, err
+	}
+	c, size := &Commitment{tree: tree, Link: link}, loaded.Size()
+	if size.Bytes > tidyBytes {
 		debug.FreeOSMemory()
 	}
-	chain.SetStateSize(table.Len(), table.Bytes())
+	chain.SetStateSize(size.Keys, size.Bytes)
 	if slot == 0 {
 		chain.Begin(c.tree.Root())
 	}
 	c.content = contentOf(c.tree.Root(), chain.Digest())
 	c.Mark = history.Mark{SlotRoot: wire.SlotRoot{Slot: slot, Root: history.RootOf(c.content, link)}, Time: chain.Time()}
-	return &Replica{State: state.New(table, uint64(slot)), Chain: chain, Commitment: c, Last: c.Mark}
+	return &Replica{State: loaded, Chain: chain, Commitment: c, Last: c.Mark}, nil
 }

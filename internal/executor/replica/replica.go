@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
 )
 
 // DivergedAdvice ends the error of a replica whose results differ from the chain's.
@@ -55,7 +56,10 @@ func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.
 	if err != nil {
 		return nil, nil, 0, fmt.Errorf("slot %d: %w", in.Slot, err)
 	}
-	changes := r.sealAndApply(out)
+	changes, err := r.sealAndApply(out)
+	if err != nil {
+		return nil, nil, 0, unreadable(in.Slot, err)
+	}
 	for i := range out.Outcomes {
 		for _, event := range out.Outcomes[i].Events {
 			bytes += len(event.Data)
@@ -71,20 +75,22 @@ func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.
 	return out, changes, effort, nil
 }
 
-func (r *Replica) sealAndApply(out *resolve.Output) state.Changes {
+func unreadable(slot wire.Slot, err error) error {
+	return fmt.Errorf("slot %d: %w: %w", slot, resolve.ErrUnreadable, err)
+}
+
+func (r *Replica) sealAndApply(out *resolve.Output) (changes state.Changes, err error) {
 	if len(out.Writes) < parallelWrites {
 		r.Chain.Seal()
 		return r.apply(out)
 	}
-	var changes state.Changes
-	parallel.Do(func() { changes = r.apply(out) }, r.Chain.Seal)
-	return changes
+	parallel.Do(func() { changes, err = r.apply(out) }, r.Chain.Seal)
+	return changes, err
 }
 
-func (r *Replica) apply(out *resolve.Output) state.Changes {
+func (r *Replica) apply(out *resolve.Output) (state.Changes, error) {
 	changes := changesOf(out.Writes)
-	r.State.Apply(uint64(out.Slot), changes)
-	return changes
+	return changes, r.State.Apply(uint64(out.Slot), changes)
 }
 
 // Commitment computes a chain's roots.
@@ -100,18 +106,20 @@ func contentOf(tree, chain sig.Hash) sig.Hash {
 	return sig.DigestHashes("harborline/chain-content/1", tree, chain)
 }
 
-// Add returns a slot's record, or nil if the slot changed nothing.
-func (c *Commitment) Add(out *resolve.Output, changes state.Changes) *history.Record {
-	c.tree.Apply(changes)
+// Add returns a slot's record, or nil if the slot changed nothing. Its only error is resolve.ErrUnreadable.
+func (c *Commitment) Add(out *resolve.Output, changes state.Changes) (*history.Record, error) {
+	if err := c.tree.Apply(changes); err != nil {
+		return nil, unreadable(out.Slot, err)
+	}
 	content := contentOf(c.tree.Root(), out.Digest)
 	if content == c.content {
-		return nil
+		return nil, nil
 	}
 	r := history.NewRecord(c.Mark, content, out.SlotOutcomes())
 	r.Tree = out.Tree
 	c.Mark = history.Mark{SlotRoot: r.SlotRoot, Time: out.Time}
 	c.content, c.Link = content, r.Link
-	return r
+	return r, nil
 }
 
 func changesOf(writes []resolve.Write) state.Changes {
@@ -127,35 +135,38 @@ func changesOf(writes []resolve.Write) state.Changes {
 	return changes
 }
 
-// Reader shows a state, a view or a table to resolve. It is for one goroutine.
-func Reader(source interface{ Get(key []byte) []byte }) resolve.Store { return &reader{source: source} }
+// Source is a state or a view.
+type Source interface {
+	Read(key []byte) ([]byte, error)
+}
+
+// Reader shows a source to resolve. It is for one goroutine.
+func Reader(source Source) resolve.Store { return &reader{source: source} }
 
 type reader struct {
-	source interface{ Get(key []byte) []byte }
+	source Source
 	key    []byte
 }
 
-// Read implements resolve.Store. Memory cannot fail.
-func (f *reader) Read(key string) ([]byte, error) { return f.Get(key), nil }
-
-func (f *reader) Get(key string) []byte {
+// Read implements resolve.Store.
+func (f *reader) Read(key string) ([]byte, error) {
 	f.key = append(f.key[:0], key...)
-	return f.source.Get(f.key)
+	return f.source.Read(f.key)
 }
 
 // Keys implements resolve.Lister for a State. It reads all of that.
-func (f *reader) Keys(prefix string) (keys []string, _ error) {
-	for key := range f.source.(*state.State).Table().All() {
+func (f *reader) Keys(prefix string) (keys []string, err error) {
+	err = f.source.(*state.State).EachKey(func(key []byte) {
 		if len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
 			keys = append(keys, string(key))
 		}
-	}
-	return keys, nil
+	})
+	return keys, err
 }
 
 // Prefetch implements resolve.Prefetcher.
 func (f *reader) Prefetch(keys [][]byte) {
 	if s, ok := f.source.(*state.State); ok {
-		s.Table().Prefetch(keys)
+		s.Prefetch(keys)
 	}
 }

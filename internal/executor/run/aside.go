@@ -14,7 +14,7 @@ const (
 	entryCost = 6 * time.Microsecond
 )
 
-// aside is a large slot that runs beside the events. Links, checks, roots and reads then go on meanwhile, and only the
+// aside is a large slot, or any of a state on disk, that runs beside the events. Links, checks, roots and reads then go on meanwhile, and only the
 // calls themselves limit the chain. The slot stays in the queue until it has run.
 type aside struct {
 	running bool
@@ -29,8 +29,9 @@ type Summary struct {
 	Confirmed wire.Slot
 	// Unresolved says that provisional state may differ from final state.
 	Unresolved bool
-	Keys       int
-	Effort     uint64
+	// KeysInMemory is zero for a state on disk.
+	KeysInMemory int
+	Effort       uint64
 	// DefaultStateLimit is as in resolve.Chain.
 	DefaultStateLimit uint64
 }
@@ -42,7 +43,10 @@ func (r *Runner) summarize() {
 	chain := r.replica.Chain
 	r.summary = Summary{
 		Time: chain.Time(), Confirmed: chain.Confirmed(), Unresolved: chain.Unresolved(),
-		Keys: r.replica.State.Table().Len(), Effort: r.replica.Effort, DefaultStateLimit: chain.DefaultStateLimit(),
+		Effort: r.replica.Effort, DefaultStateLimit: chain.DefaultStateLimit(),
+	}
+	if !r.OnDisk() {
+		r.summary.KeysInMemory = r.replica.State.Size().Keys
 	}
 }
 
@@ -69,12 +73,28 @@ func (r *Runner) isLarge(in *resolve.Input) bool {
 	return entriesOf(in) >= cmp.Or(r.cfg.LargeSlot, largeSlot)
 }
 
-func (r *Runner) stepAside(next *resolve.Input, bytes int) {
-	in, on, s := *next, r.replica, &Slot{bounds: bounds{next.Time, next.Time}}
+// OnDisk reports whether the state is. No event may then run a call or compute a root.
+func (r *Runner) OnDisk() bool { return r.replica.State.OnDisk() }
+
+// Pressed is that of the state.
+func (r *Runner) Pressed() bool { return r.replica.State.Pressed() }
+
+// compute runs work that uses the state or its tree.
+func (r *Runner) compute(cost time.Duration, work, done func()) {
+	if r.OnDisk() {
+		r.cfg.Work(work, done)
+	} else {
+		r.cfg.Compute(cost, work, done)
+	}
+}
+
+// stepAside steps the oldest queued slot, or a timer before it.
+func (r *Runner) stepAside(in resolve.Input, bytes int, when bounds) {
+	on, s := r.replica, &Slot{bounds: when}
 	var err error
 	began := r.cfg.Now()
 	r.aside.running = true
-	r.cfg.Compute(time.Duration(entriesOf(next))*entryCost, func() { err = s.run(on, in, bytes) }, func() {
+	r.compute(time.Duration(entriesOf(&in))*entryCost, func() { err = s.run(on, in, bytes) }, func() {
 		r.metrics.asideSeconds.Add(max(r.cfg.Now().Sub(began), 0).Seconds())
 		waiting := r.aside.waiting
 		r.aside = aside{justEnded: true}
@@ -82,7 +102,9 @@ func (r *Runner) stepAside(next *resolve.Input, bytes int) {
 			r.cfg.Stop(err)
 			return
 		}
-		r.pop()
+		if r.queue.Next().Slot == in.Slot {
+			r.pop()
+		}
 		r.observe()
 		for _, event := range waiting {
 			event()

@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -17,6 +18,10 @@ type metrics struct {
 	outcomes, runs, rollbacks, conflicts, panics                            prometheus.Counter
 	asideSeconds                                                            prometheus.Counter
 	refusals                                                                *prometheus.CounterVec
+
+	onDisk                     prometheus.Gauge
+	pageReads, pageBytes       prometheus.Counter
+	countedReads, countedBytes uint64
 
 	counted      resolve.Stats // what the counters have been told
 	mostOpenLegs int
@@ -40,6 +45,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		conflicts:        family.Counter("conflicts", "Calls that failed since they waited too long for a key."),
 		panics:           family.Counter("panics", "Slots in which the application panicked."),
 		asideSeconds:     family.Counter("large_slot_seconds", "Time in which large slots ran. A chain is full when that is all its time."),
+		onDisk:           family.Gauge("state_on_disk", "1 if the state has outgrown its memory, and lies in pages on the disk."),
+		pageReads:        family.Counter("page_reads", "Reads of those pages."),
+		pageBytes:        family.Counter("page_written_bytes", "Bytes of those pages that were written."),
 		refusals:         family.CounterBy("limit", "refusals", "Calls that met a limit."),
 	}
 }
@@ -68,7 +76,8 @@ func (m *metrics) observe(r *replica.Replica, slot wire.Slot) {
 	m.provisionalCalls.Set(float64(s.Provisional))
 	m.backlogBytes.Set(float64(s.BacklogBytes))
 	m.ids.Set(float64(s.IDs))
-	m.keys.Set(float64(r.State.Table().Len()))
+	m.keys.Set(float64(r.State.Size().Keys))
+	m.observeDisk(r.State)
 	m.runs.Add(float64(s.Runs - m.counted.Runs))
 	m.rollbacks.Add(float64(s.Rollbacks - m.counted.Rollbacks))
 	m.conflicts.Add(float64(s.Conflicts - m.counted.Conflicts))
@@ -78,6 +87,18 @@ func (m *metrics) observe(r *replica.Replica, slot wire.Slot) {
 	m.refused("state_bytes", s.StateFull-m.counted.StateFull)
 	m.refused("heavy_writes", s.TooHeavy-m.counted.TooHeavy)
 	m.counted = s
+}
+
+func (m *metrics) observeDisk(s *state.State) {
+	if !s.OnDisk() {
+		m.onDisk.Set(0)
+		return
+	}
+	reads, written := s.DiskUse()
+	m.onDisk.Set(1)
+	m.pageReads.Add(float64(reads - m.countedReads))
+	m.pageBytes.Add(float64(written - m.countedBytes))
+	m.countedReads, m.countedBytes = reads, written
 }
 
 func (m *metrics) refused(limit string, calls uint64) {

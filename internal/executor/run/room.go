@@ -2,6 +2,7 @@ package run
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,11 +11,12 @@ import (
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
-	// An executor needs memoryPerState times its state, since it holds it twice while it loads or copies all of it, and
+	// An executor needs memoryPerState times what its state has in memory, since it holds that twice while it loads or copies it, and
 	// memoryBeside for its queues and unresolved work. Remembered ids come on top.
 	memoryPerState, memoryBeside = 2, 768 << 20
 	// mostCallsPerSecond is what a chain's limits are sized for. At that rate, spareIDs come before the next review has reached
@@ -45,8 +47,22 @@ func NewRoom(cfg node.Config) *Room {
 	}
 }
 
+func idMemory(stateLimit uint64) uint64 {
+	return resolve.IDMemory(resolve.DefaultLimits()[resolve.IDBytes], stateLimit)
+}
+
 func neededMemory(stateLimit uint64) uint64 {
-	return memoryPerState*stateLimit + memoryBeside + resolve.IDMemory(resolve.DefaultLimits()[resolve.IDBytes], stateLimit)
+	return memoryPerState*state.NeededMemory(stateLimit) + memoryBeside + idMemory(stateLimit)
+}
+
+// StateMemory is how many bytes an executor's state may keep in memory. It leaves half as much for the ids that such a state allows.
+func StateMemory(cfg node.Config) int {
+	const least = 64 << 20
+	if cfg.StateMemory != 0 || cfg.Memory == 0 {
+		return cmp.Or(cfg.StateMemory, math.MaxInt)
+	}
+	free := cfg.Memory - min(cfg.Memory, memoryBeside+idMemory(0))
+	return int(min(max(free/(2*memoryPerState+1)*2, least), math.MaxInt))
 }
 
 // idsFull is what gateways must be told of a chain with this resolve.Chain.IDRoom, or nil.

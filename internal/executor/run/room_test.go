@@ -17,7 +17,7 @@ import (
 )
 
 func idLimit(stateLimit uint64) int {
-	return int(neededMemory(stateLimit)-memoryPerState*stateLimit-memoryBeside) / idset.MemoryPerEntry
+	return int(idMemory(stateLimit)) / idset.MemoryPerEntry
 }
 
 // leastRoom runs a chain at its full rate for half an hour. Callers take a lifetime of so many seconds whenever gateways let

@@ -162,11 +162,16 @@ func (r *Runner) startRoots(slots []*Slot) {
 	}
 	r.roots.working = true
 	piece, commitment := slices.Clone(slots[:count]), r.replica.Commitment
-	r.cfg.Compute(cost, func() {
-		for _, s := range piece {
-			s.Record = commitment.Add(s.Output, s.Changes)
+	var err error
+	r.compute(cost, func() {
+		for i := 0; i < len(piece) && err == nil; i++ {
+			piece[i].Record, err = commitment.Add(piece[i].Output, piece[i].Changes)
 		}
 	}, func() {
+		if err != nil {
+			r.cfg.Stop(err)
+			return
+		}
 		r.roots.rooted, r.roots.working = r.roots.rooted+count, false
 		r.finishReady()
 	})

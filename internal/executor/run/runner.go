@@ -203,18 +203,21 @@ func (r *Runner) runNext() (ran bool, err error) {
 	if loaded := &r.roots.marks[0]; loaded.latest == 0 {
 		loaded.latest = next.Time
 	}
-	if slot < next.Slot {
+	if slot < next.Slot && r.OnDisk() {
+		r.stepAside(resolve.Input{Slot: slot}, 0, bounds{r.time, next.Time})
+		return false, nil
+	} else if slot < next.Slot {
 		err = r.step(resolve.Input{Slot: slot}, 0, bounds{r.time, next.Time})
 		return err == nil, err
 	}
 	bytes, ready := r.queue.Fill(rules.App)
-	switch {
+	switch steps := len(next.Batches) > 0 || len(next.Reports) > 0 || timer == slot; {
 	case !ready:
 		return false, nil
-	case r.isLarge(next):
-		r.stepAside(next, bytes)
+	case steps && (r.isLarge(next) || r.OnDisk()):
+		r.stepAside(*next, bytes, bounds{next.Time, next.Time})
 		return false, nil
-	case len(next.Batches) > 0 || len(next.Reports) > 0 || timer == slot:
+	case steps:
 		err = r.step(*next, bytes, bounds{next.Time, next.Time})
 	default:
 		err = r.moveTo(slot)

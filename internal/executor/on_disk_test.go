@@ -1,0 +1,148 @@
+package executor_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// littleMemory holds a tenth of a world's first state. someMemory holds all of it, and a few more keys.
+const littleMemory, someMemory = 400, 4400
+
+// stateMemory is little for the tests that TestWithStateOnDisk runs.
+func (w *world) stateMemory() int {
+	if strings.HasPrefix(w.t.Name(), "TestWithStateOnDisk/") {
+		return littleMemory
+	}
+	return 0
+}
+
+func TestWithStateOnDisk(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T){
+		"restarts":                 TestRestartsChangeNoRoot,
+		"snapshots":                TestSnapshotIsCheckedAgainstSignedRoots,
+		"random faults":            TestRandomFaultsChangeNoRoot,
+		"a full disk":              TestFullDiskOnlyDelaysCheckpoints,
+		"a replay for history":     TestAReplayThatFoundNoRoomIsSoonTriedAgain,
+		"a new era":                TestExecutorsGoBackToTheKeptBlock,
+		"a power cut in a new era": TestAPowerCutWhileGoingBackLeavesNoLostOutcome,
+		"an owner's checkpoint":    TestAChainGoesOnFromItsOwnersCheckpoint,
+		"a wrong checkpoint":       TestAWrongCheckpointContradictsNothingAndCanBeUndone,
+		"a lost batch":             TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun,
+		"a dry run":                TestADryRunFailsWhereTheStateIsFull,
+	} {
+		t.Run(name, test)
+	}
+}
+
+// withMemory starts a world whose first executor has so much for its state. The others keep theirs in memory.
+func withMemory(t *testing.T, seed uint64, memory int) (*world, *sim.Node) {
+	w := newWorld(t, seed, 1)
+	n := w.executor(1, 0)
+	w.configure = func(cfg *node.Config) {
+		if cfg.Self == n.ID {
+			cfg.StateMemory = memory
+		}
+	}
+	n.Kill()
+	require.NoError(t, n.Start())
+	w.Run(time.Second)
+	return w, n
+}
+
+func isPage(path string) bool { return strings.Contains(path, "/pages") }
+
+func TestAStateMovesToTheDiskWhileItRuns(t *testing.T) {
+	t.Parallel()
+	w, n := withMemory(t, 1, someMemory)
+	require.Zero(t, w.metric(n, "state_on_disk"))
+	for range 12 {
+		all := w.load(200*time.Millisecond, 5)
+		w.Run(13 * time.Second)
+		w.requireTold(n, all[0])
+		copies := map[string]int{}
+		for _, path := range n.Disk.Files() {
+			if _, subtree, _ := strings.Cut(path, "-"); isPage(path) {
+				copies[subtree]++
+				require.LessOrEqual(t, copies[subtree], 2, "it keeps the files of two checkpoints")
+			}
+		}
+	}
+	w.requireSameRoots(1)
+	require.EqualValues(t, 1, w.metric(n, "state_on_disk"))
+	require.Greater(t, w.metric(n, "page_written_bytes_total"), 10_000.0)
+}
+
+func TestRottenPagesStopAnExecutorOnceAndFailNoCall(t *testing.T) {
+	t.Parallel()
+	w, n := withMemory(t, 2, littleMemory)
+	for _, path := range n.Disk.Files() {
+		if isPage(path) {
+			n.Disk.WriteFile(path, []byte{0xff, 0xff})
+		}
+	}
+	all := w.load(100*time.Millisecond, 2)
+	for _, s := range all {
+		require.Equal(t, wire.Committed, w.outcome(0, s).Reason.Cause)
+	}
+	require.ErrorIs(t, n.Err, resolve.ErrUnreadable)
+	require.NoError(t, n.Start())
+	w.load(100*time.Millisecond, 2)
+	w.requireSameRoots(1)
+	require.EqualValues(t, 1, w.metric(n, "rebuilds_total"))
+	w.requireTold(n, all[0])
+}
+
+// Each kind of operation on pages meets each kind of fault, while a state moves to the disk, runs, restarts and is rebuilt.
+func TestNoFaultOfPagesChangesARoot(t *testing.T) {
+	t.Parallel()
+	errPowerCut := errors.New("power cut")
+	kinds := []errorfs.OpKind{
+		errorfs.OpCreate, errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpRemove, errorfs.OpMkdirAll, errorfs.OpList, errorfs.OpStat,
+		errorfs.OpFileReadAt, errorfs.OpFileWrite, errorfs.OpFileStat, errorfs.OpFileSync,
+	}
+	for _, kind := range kinds {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			t.Parallel()
+			w, n := withMemory(t, uint64(kind), someMemory)
+			faults, struck := []error{syscall.EIO, errPowerCut, syscall.ENOSPC, syscall.EMFILE}, 0
+			for round := range 12 {
+				passing := w.Rand.IntN(1 << (round / len(faults) * 2))
+				n.DiskFault = func(op errorfs.Op) error {
+					if op.Kind != kind || !isPage(op.Path) {
+						return nil
+					}
+					if passing--; passing != -1 {
+						return nil
+					}
+					fault := faults[round%len(faults)]
+					if struck++; errors.Is(fault, errPowerCut) {
+						n.Crash()
+					}
+					return fault
+				}
+				[]func(){func() {}, n.Crash, n.Wipe}[round%3]()
+				require.NoError(t, n.Start())
+				w.load(100*time.Millisecond, 8)
+				w.Run(15 * time.Second)
+				require.NotErrorIs(t, n.Err, resolve.ErrDiverged)
+				n.DiskFault = nil
+				require.NoError(t, n.Start())
+				w.requireSameRoots(1)
+			}
+			require.GreaterOrEqual(t, struck, 2)
+		})
+	}
+}

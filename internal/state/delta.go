@@ -1,0 +1,111 @@
+package state
+
+import (
+	"iter"
+
+	"harborline.example/harborline/internal/parallel"
+)
+
+// delta is how keys differ from what files have. The nil one is empty.
+type delta struct {
+	values *Table
+	gone   *Table // the keys that were deleted, each with the value present
+}
+
+var present = []byte{1}
+
+func newDelta() *delta { return &delta{NewTable(), NewTable()} }
+
+// get returns false if the key has not changed. The bytes are as those of Table.Get.
+func (d *delta) get(key []byte) (value []byte, changed bool) {
+	if d == nil {
+		return nil, false
+	}
+	value = d.values.Get(key)
+	return value, value != nil || (d.gone.Len() > 0 && d.gone.Get(key) != nil)
+}
+
+func (d *delta) set(key, value []byte) {
+	if d.values.Set(key, value); len(value) == 0 {
+		d.gone.Set(key, present)
+	} else if d.gone.Len() > 0 {
+		d.gone.Set(key, nil)
+	}
+}
+
+func (d *delta) size() Size {
+	if d == nil {
+		return Size{}
+	}
+	return d.values.size().plus(d.gone.size())
+}
+
+// memory is what the changes take, in a State and in its Tree.
+func (d *delta) memory() int {
+	size := d.size()
+	return size.Bytes + changedKeyBytes*size.Keys
+}
+
+// all yields no value for a key that was deleted.
+func (d *delta) all() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		if d == nil {
+			return
+		}
+		for key := range d.gone.All() {
+			if !yield(key, nil) {
+				return
+			}
+		}
+		d.values.All()(yield)
+	}
+}
+
+// group is the changes with one prefix. It is valid while the delta does not change.
+type group struct {
+	prefix       prefix
+	of           *delta
+	values, gone [1 << shardBits][]ref
+}
+
+// groups has one for each subtree so many levels below a prefix. It takes four bytes a key.
+func (d *delta) groups(p prefix, levels int) []group {
+	groups := make([]group, 1<<(2*levels))
+	for i := range groups {
+		groups[i].prefix, groups[i].of = p.descendant(levels, i), d
+	}
+	deal := func(t *Table, shard int, list func(*group) *[]ref) {
+		for _, c := range t.shards[shard].cells {
+			if c.ref == 0 {
+				continue
+			}
+			index := 0
+			if levels > 0 {
+				path := pathOf(t.records.at(c.ref).key())
+				for level := range levels {
+					index = fanOut*index + path.digit(p.depth+level)
+				}
+			}
+			refs := list(&groups[index])
+			*refs = append(*refs, c.ref)
+		}
+	}
+	parallel.For(1<<shardBits, func(shard int) {
+		deal(d.values, shard, func(g *group) *[]ref { return &g.values[shard] })
+		deal(d.gone, shard, func(g *group) *[]ref { return &g.gone[shard] })
+	})
+	return groups
+}
+
+func (g *group) appendEntries(list []entry) []entry {
+	for shard := range g.values {
+		for _, at := range g.values[shard] {
+			r := g.of.values.records.at(at)
+			list = append(list, entryOf(r.key(), r.value()))
+		}
+		for _, at := range g.gone[shard] {
+			list = append(list, entryOf(g.of.gone.records.at(at).key(), nil))
+		}
+	}
+	return list
+}
