@@ -2,6 +2,8 @@ package bank
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,6 +30,14 @@ type Genesis struct {
 	Trusted  []app.ChainID `json:"trusted"` // the chains that it exchanges value with
 	Balance  uint64        `json:"balance"` // of each account
 	Accounts []app.Account `json:"-"`
+	// Keyless is how many of KeylessAccount get the balance too. They make a large state from little data, for tests of
+	// capacity. The audit leaves them out.
+	Keyless uint64 `json:"keyless,omitempty" legacy:"-"`
+}
+
+// KeylessAccount returns an account whose key nobody has. They are numbered from 0.
+func KeylessAccount(number uint64) app.Account {
+	return sha256.Sum256(binary.BigEndian.AppendUint64([]byte("harborline/keyless/1"), number))
 }
 
 type genesisHeader struct {
@@ -112,7 +122,7 @@ func (e Extension) load(ctx *app.Context, data []byte) error {
 const MaxGenesisValue = 4_000_000_000_000_000_000
 
 func (g *Genesis) fund(ctx *app.Context) error {
-	if n := uint64(len(g.Accounts)); n > 0 && g.Balance > MaxGenesisValue/n && !quirk.Of(ctx).UnboundedGenesis {
+	if n := uint64(len(g.Accounts)) + min(g.Keyless, MaxGenesisValue); n > 0 && g.Balance > MaxGenesisValue/n && !quirk.Of(ctx).UnboundedGenesis {
 		return fmt.Errorf("%d accounts with %d each have more than %d in all", n, g.Balance, MaxGenesisValue)
 	}
 	for _, account := range g.Accounts {
@@ -120,6 +130,11 @@ func (g *Genesis) fund(ctx *app.Context) error {
 			return fmt.Errorf("account %s is listed twice", account)
 		}
 		if err := Balances.Add(ctx, account, g.Balance); err != nil {
+			return err
+		}
+	}
+	for number := range g.Keyless {
+		if err := Balances.Add(ctx, KeylessAccount(number), g.Balance); err != nil {
 			return err
 		}
 	}

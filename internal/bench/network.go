@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -27,13 +28,14 @@ var shape = localnet.Shape{
 }
 
 func newSource(w *workload.Workload) (*traffic.Generator, error) {
-	t := w.Traffic
+	t, count := w.Traffic, w.Schedule().Count()
 	return traffic.New(traffic.Config{
 		Seed: uint64(w.Seed), Users: w.Users, UserSkew: w.UserSkew, KeySkew: w.KeySkew, ChainSkew: t.ChainSkew,
 		Exchange: w.Chains.Exchange, Cards: w.Chains.Cards, Payments: w.Chains.Payments, Points: w.Chains.Points,
 		BundleShare: t.BundleShare, Legs: t.Legs, HotShare: t.HotShare, CrossTradeShare: t.CrossTradeShare,
 		FailingShare: t.FailingShare, ResendShare: t.ResendShare, SizeMedian: t.SizeMedian, SizeP99: t.SizeP99,
 		TightShare: t.TightShare, RandomArrivals: t.RandomArrivals,
+		Payees: w.Payees, Submissions: uint64(count), Reads: uint64(math.Ceil(float64(count) * t.ReadsPerWrite)),
 	})
 }
 

@@ -81,7 +81,7 @@ func (g *Generator) tally(chain wire.ChainID, stretchAccounts int, ask Ask) (*ba
 	for _, stretch := range stretches {
 		total.Merge(stretch)
 	}
-	return total, g.countTight(chain, ask, total)
+	return total, g.countUnlisted(chain, ask, total)
 }
 
 func tallyStretch(chain wire.ChainID, next bank.Page, ask Ask) (*bank.Tally, error) {
@@ -101,7 +101,7 @@ func tallyStretch(chain wire.ChainID, next bank.Page, ask Ask) (*bank.Tally, err
 }
 
 func (g *Generator) checkTally(chain Chain, t *bank.Tally) error {
-	want := big.NewInt(int64(g.accountCount(chain.ID)))
+	want := big.NewInt(int64(g.accountCount(chain.ID) + len(g.namedKeyless()[chain.ID])))
 	want.Mul(want, big.NewInt(int64(g.funds(chain.ID)))).Sub(want, big.NewInt(t.Locked))
 	if chain.App == exchange.Name {
 		want.Add(want, big.NewInt(exchange.OperatorFunds))

@@ -29,7 +29,10 @@ func (g *Generator) NewModel(chain wire.ChainID) (*Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := g.Genesis(chain)
+	if g.keyless(chain) > 0 {
+		application = g.withNamedKeyless(chain)
+	}
+	data, err := g.genesisWith(chain, 0)
 	if err != nil {
 		return nil, err
 	}

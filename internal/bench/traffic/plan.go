@@ -28,6 +28,8 @@ type Plan struct {
 	Tight       bool // it spends from a nearly empty account on the Culprit, so it may also commit
 	Resend      bool // to be sent again through another gateway
 	Size        int  // of the encoded submission, unless it is larger without any padding
+
+	keyless chainAccount // that it pays
 }
 
 // Leg is one call of a plan.
@@ -92,7 +94,7 @@ func (g *Generator) Plan(i uint64) *Plan {
 		user := g.sender(chain, &own)
 		leg = g.leg(chain, user, cards.CallMove, g.move(user, &own))
 	case g.chains[chain].App != exchange.Name:
-		payment := bank.Payment{To: g.recipient(g.payee(chain, &own), i, 0), Amount: drawAmount(&own)}
+		payment := bank.Payment{To: g.recipient(g.payee(chain, &own, &plan.keyless), i, 0), Amount: drawAmount(&own)}
 		leg = g.leg(chain, g.sender(chain, &own), bank.CallTransfer, payment)
 	case !shared.chance(passiveShare):
 		leg = g.leg(chain, g.sender(chain, &own), exchange.CallOrder, g.takingOrder(&own))
@@ -121,12 +123,6 @@ func drawAmount(r *random) uint64 { return uint64(1 + r.below(maxAmount)) }
 
 func (g *Generator) sender(chain int, r *random) int {
 	return g.members[chain].near(g.users.draw(r), r)
-}
-
-// payee draws one of the chain's payees. Each is a member, so that the audit finds what it is paid.
-func (g *Generator) payee(chain int, r *random) sig.PublicKey {
-	fixed := newRandom(g.config.Seed, streamPayee, uint64(chain*payees+g.keysOf.draw(r)))
-	return g.keys.public(g.members[chain].near(fixed.below(g.config.Users), &fixed))
 }
 
 // move takes a turn, and reveals if that fills the round. All players have the same secret, so the sixth move

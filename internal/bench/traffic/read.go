@@ -23,6 +23,8 @@ type Read struct {
 type Question struct {
 	Chain wire.ChainID
 	wire.Question
+
+	keyless chainAccount // that it asks about
 }
 
 // Read returns read number i. It asks about what the submissions change, with their skews.
@@ -45,6 +47,7 @@ func (g *Generator) Read(i uint64) Read {
 func (g *Generator) drawQuestion(r *random) Question {
 	chain := g.anyChain.draw(r)
 	holder := bank.Holder{Account: g.keys.public(g.sender(chain, r))}
+	var keyless chainAccount
 	switch name, own := g.chains[chain].App, r.chance(0.5); {
 	case name == exchange.Name && own:
 		return g.question(chain, exchange.QueryPositions, holder)
@@ -53,9 +56,11 @@ func (g *Generator) drawQuestion(r *random) Question {
 	case name == cards.Name && !own:
 		return g.question(chain, cards.QueryTable, cards.At{Table: uint32(g.keysOf.draw(r))})
 	case !own:
-		holder.Account = g.payee(chain, r)
+		holder.Account = g.payee(chain, r, &keyless)
 	}
-	return g.question(chain, bank.QueryBalance, holder)
+	q := g.question(chain, bank.QueryBalance, holder)
+	q.keyless = keyless
+	return q
 }
 
 func (g *Generator) question(chain int, query string, args any) Question {

@@ -1,8 +1,6 @@
 package traffic
 
 import (
-	"encoding/json"
-
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/exchange"
@@ -36,7 +34,7 @@ func (g *Generator) recipient(usual sig.PublicKey, number uint64, leg int) sig.P
 func (g *Generator) planTight(plan *Plan, bundle bool, r *random) {
 	user := g.tightAccount(r)
 	pay := func(chain int) bank.Payment {
-		p := bank.Payment{To: g.payee(chain, r), Amount: drawAmount(r)}
+		p := bank.Payment{To: g.payee(chain, r, &plan.keyless), Amount: drawAmount(r)}
 		if r.chance(tightCircle) {
 			p.To = g.keys.public(g.tightAccount(r))
 		}
@@ -69,20 +67,9 @@ func (g *Generator) planTight(plan *Plan, bundle bool, r *random) {
 	plan.Legs[payer] = g.leg(ranks[payer], user, bank.CallSend, paid)
 }
 
-// countTight adds the tight accounts to a chain's tally, which covers only the accounts of genesis.
-func (g *Generator) countTight(chain wire.ChainID, ask Ask, total *bank.Tally) error {
+func (g *Generator) tightAccounts() (list []sig.PublicKey) {
 	for user := g.config.Users; g.config.TightShare > 0 && user < g.config.Users+tightAccounts; user++ {
-		holder := bank.Holder{Account: g.keys.public(user)}
-		answer, err := ask(chain, wire.Question{Query: bank.QueryBalance, Args: encode(holder)})
-		if err != nil {
-			return err
-		}
-		var balance bank.Balance
-		if err := json.Unmarshal(answer, &balance); err != nil {
-			return err
-		}
-		total.Accounts++
-		total.Count(int64(balance.Balance), 0)
+		list = append(list, g.keys.public(user))
 	}
-	return nil
+	return list
 }

@@ -14,11 +14,14 @@
 package traffic
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/cards"
@@ -31,7 +34,6 @@ import (
 const (
 	// mostFunds is an account's balance. A submission costs its signer under 2,000, so this lasts for 5e9 of them.
 	mostFunds = 10_000_000_000_000
-	payees    = 10_000 // per chain
 )
 
 // Config is the part of a workload that shapes its traffic. Each field means what the file's key of that name does.
@@ -47,6 +49,9 @@ type Config struct {
 	SizeMedian, SizeP99               int
 	TightShare                        float64
 	RandomArrivals                    bool
+	Payees                            int // zero stands for UsualPayees
+	// Submissions and Reads are how many the run has. They matter only if there are more payees than usual.
+	Submissions, Reads uint64
 }
 
 func (c *Config) check() error {
@@ -97,7 +102,9 @@ type Generator struct {
 
 	users, anyChain zipf
 	keysOf, markets zipf // keysOf draws payees and card tables
+	payees          zipf // of a payments chain
 	sizeSigma       float64
+	namedKeyless    func() map[wire.ChainID][]app.Account
 }
 
 // New checks a config.
@@ -109,14 +116,17 @@ func New(c Config) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Generator{
+	g := &Generator{
 		config: c, keys: keyring{c.Seed, make([]lazyKey, c.Users+tightAccounts)}, chains: chains,
 		members: allot(c.Users, len(chains), c.ChainSkew),
 		shapes:  newShapes(c, len(chains)),
 		users:   newZipf(0, c.Users, c.UserSkew), anyChain: newZipf(0, len(chains), c.ChainSkew),
-		keysOf: newZipf(0, min(payees, cards.Tables), c.KeySkew), markets: newZipf(0, exchange.Markets, c.KeySkew),
+		keysOf: newZipf(0, min(UsualPayees, cards.Tables), c.KeySkew), markets: newZipf(0, exchange.Markets, c.KeySkew),
 		sizeSigma: math.Log(float64(c.SizeP99)/float64(c.SizeMedian)) / normalP99,
-	}, nil
+		payees:    newZipf(0, cmp.Or(c.Payees, UsualPayees), c.KeySkew),
+	}
+	g.namedKeyless = sync.OnceValue(g.listNamedKeyless)
+	return g, nil
 }
 
 // rankChains lets the applications take turns, the exchange first.
@@ -162,6 +172,10 @@ func (g *Generator) Chains() []Chain { return slices.Clone(g.chains) }
 
 // Genesis makes a chain's genesis data. Every chain trusts all the others.
 func (g *Generator) Genesis(chain wire.ChainID) ([]byte, error) {
+	return g.genesisWith(chain, g.keyless(chain))
+}
+
+func (g *Generator) genesisWith(chain wire.ChainID, keyless int) ([]byte, error) {
 	name := g.chains[chain-1].App
 	var users []int
 	g.members[chain-1].each(func(user int) { users = append(users, user) })
@@ -169,12 +183,16 @@ func (g *Generator) Genesis(chain wire.ChainID) ([]byte, error) {
 	if name == exchange.Name {
 		accounts = slices.Insert(accounts, 0, g.keys.operator())
 	}
+	if keyless > 0 {
+		first := bank.Genesis{Trusted: others(g.chains, chain), Accounts: accounts, Keyless: uint64(keyless), Balance: g.funds(chain)}
+		return first.Encode()
+	}
 	return apps.Genesis(name, others(g.chains, chain), accounts, g.funds(chain))
 }
 
 // funds is each account's balance on a chain, which is less where a bank could not hold them all.
 func (g *Generator) funds(chain wire.ChainID) uint64 {
-	return min(mostFunds, bank.MaxGenesisValue/uint64(max(g.accountCount(chain), 1)))
+	return min(mostFunds, bank.MaxGenesisValue/uint64(max(g.accountCount(chain)+g.keyless(chain), 1)))
 }
 
 func (g *Generator) accountCount(chain wire.ChainID) (count int) {

@@ -72,6 +72,7 @@ func (w *Workload) check() error {
 	p.need(w.Name != "", "name", w.Name, "the workload a name")
 	p.within("users", float64(w.Users), 1, math.MaxInt32)
 	p.within("user_skew", w.UserSkew, 0, 100)
+	p.within("payees", float64(w.Payees), 1, 1e9)
 	p.within("key_skew", w.KeySkew, 0, 100)
 	c := w.Chains
 	p.within("chains.exchange", float64(c.Exchange), 0, wire.MaxChains)

@@ -22,6 +22,7 @@ type Workload struct {
 	Users    int     `toml:"users"`
 	UserSkew float64 `toml:"user_skew"` // Zipf exponent over senders
 	KeySkew  float64 `toml:"key_skew"`  // Zipf exponent over what they touch
+	Payees   int     `toml:"payees"`    // funded accounts of each payments chain that are paid
 	Chains   Chains  `toml:"chains"`
 	Traffic  Traffic `toml:"traffic"`
 	Phases   []Phase `toml:"phase"`
@@ -76,7 +77,7 @@ func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * fl
 // Defaults are the values of workloads/peak.toml, without its name and phase.
 func Defaults() *Workload {
 	return &Workload{
-		Seed: 1, Users: 2_000_000, UserSkew: 0.9, KeySkew: 1.1,
+		Seed: 1, Users: 2_000_000, UserSkew: 0.9, KeySkew: 1.1, Payees: 10_000,
 		Chains: Chains{Exchange: 1, Cards: 9, Payments: 20, Points: 10},
 		Traffic: Traffic{
 			ChainSkew: 1, BundleShare: 0.06, Legs: []float64{0.6, 0.3, 0.1}, HotShare: 0.3,
