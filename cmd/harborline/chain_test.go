@@ -207,7 +207,7 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	require.Contains(t, a.run(3, "bundle buy.toml"), "sold_out")
 	a.requireHoldings(2)
 
-	a.run(2, "chain set tickets --key bob --state-limit 13GiB")
+	a.run(2, "chain set tickets --key bob --state-limit 129GiB")
 	a.run(0, "chain set tickets --key bob --state-limit 1")
 	require.Contains(t, a.run(0, "status"), "harborline chain set tickets --state-limit")
 	a.run(0, "chain set tickets --key bob --state-limit 3GiB")
