@@ -167,9 +167,9 @@ func (p *path) step(slot wire.Slot, section []byte) {
 	}
 	at = p.lap("seal", at)
 	changes := changesOf(out.Writes)
-	p.state.Apply(uint64(slot), changes)
+	require.NoError(p.tb, p.state.Apply(uint64(slot), changes))
 	at = p.lap("apply", at)
-	p.tree.Apply(changes)
+	require.NoError(p.tb, p.tree.Apply(changes))
 	at = p.lap("tree", at)
 	record := history.NewRecord(p.next.End, history.RootOf(p.tree.Root(), out.Digest), out.SlotOutcomes())
 	p.lap("record", at)
