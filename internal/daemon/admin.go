@@ -19,9 +19,9 @@ import (
 // maxScrapes bounds the requests for metrics that are answered at once. More get a 503.
 const maxScrapes = 4
 
-// adminServer serves what operators and their tools ask of any node. Profiles cost CPU and show what is in memory,
+// AdminServer serves what operators and their tools ask of any node. Profiles cost CPU and show what is in memory,
 // so they exist only on an address that other hosts cannot reach.
-func adminServer(address net.Addr, metrics prometheus.Gatherer, ready func() bool) *http.Server {
+func AdminServer(address net.Addr, metrics prometheus.Gatherer, ready func() bool) *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics",
 		promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: maxScrapes}))

@@ -15,7 +15,7 @@ func TestProfilesAreServedOnLoopbackOnly(t *testing.T) {
 		"127.0.0.1": http.StatusOK, "::1": http.StatusOK, "0.0.0.0": http.StatusNotFound,
 		"192.0.2.1": http.StatusNotFound,
 	} {
-		server := adminServer(&net.TCPAddr{IP: net.ParseIP(ip)}, prometheus.NewRegistry(), func() bool { return false })
+		server := AdminServer(&net.TCPAddr{IP: net.ParseIP(ip)}, prometheus.NewRegistry(), func() bool { return false })
 		for path, want := range map[string]int{
 			"/debug/pprof/heap": profiles, "/metrics": http.StatusOK, "/healthz": http.StatusOK,
 			"/readyz": http.StatusServiceUnavailable,

@@ -33,10 +33,7 @@ func Command(roles Roles) *cobra.Command {
 			defer func() { signals.release() }()
 			signal.Ignore(syscall.SIGPIPE) // or Go would end the node at its next line of log once their reader has gone
 			if supervised {
-				go func() {
-					_, _ = io.Copy(io.Discard, os.Stdin)
-					os.Exit(1)
-				}()
+				go ExitWithSupervisor()
 			}
 			options := &slog.HandlerOptions{Level: slog.LevelInfo}
 			if verbose {
@@ -53,6 +50,12 @@ func Command(roles Roles) *cobra.Command {
 	cmd.Flags().BoolVar(&supervised, "supervised", false, "exit when standard input closes")
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log details")
 	return cmd
+}
+
+// ExitWithSupervisor ends the process once its standard input closes.
+func ExitWithSupervisor() {
+	_, _ = io.Copy(io.Discard, os.Stdin)
+	os.Exit(1)
 }
 
 // ExitForGood is the exit status of a node that it would not help to start again.

@@ -72,7 +72,7 @@ func startServers(
 	}
 	listener, err := listen(folder, "admin", folder.Settings.Admin)
 	if err == nil {
-		serve(adminServer(listener.Addr(), metrics, h.Ready), listener)
+		serve(AdminServer(listener.Addr(), metrics, h.Ready), listener)
 	}
 	return stop, err
 }
