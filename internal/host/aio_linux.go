@@ -37,14 +37,17 @@ type aioEvent struct {
 // maxWrites may be on their way at once. Each log has one at a time.
 const maxWrites = 4
 
-// aio has the kernel do direct writes while no thread waits for them. It uses io_submit, which unlike io_uring is
-// allowed in containers. The calls are raw for the reason given in package socket.
+// aio has the kernel do direct writes while no thread waits for the disk. It uses io_submit, which unlike io_uring is
+// allowed in containers. The loop's calls are raw for the reason given in package socket.
 type aio struct {
-	context uintptr
-	eventFD uint32
-	wakeups *os.File // of eventFD
-	writes  [maxWrites]pendingWrite
-	pending int
+	context   uintptr
+	submitter *submitter
+	requests  chan *aioRequest
+	eventFD   uint32
+	wakeups   *os.File // of eventFD
+	writes    [maxWrites]pendingWrite
+	pending   int
+	refused   chan uintptr // the addresses of requests that the kernel did not take
 }
 
 type pendingWrite struct {
@@ -52,6 +55,8 @@ type pendingWrite struct {
 	data    []byte
 	done    func(error)
 }
+
+var submitFrom = os.Getenv("HARBORLINE_SUBMIT_FROM")
 
 // newAIO calls wake on a goroutine of its own whenever a write has ended.
 func newAIO(wake func()) (*aio, error) {
@@ -62,9 +67,24 @@ func newAIO(wake func()) (*aio, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	a := &aio{eventFD: uint32(fd), wakeups: os.NewFile(uintptr(fd), "aio")}
+	a := &aio{eventFD: uint32(fd), wakeups: os.NewFile(uintptr(fd), "aio"), refused: make(chan uintptr, maxWrites)}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxWrites, uintptr(unsafe.Pointer(&a.context)), 0); errno != 0 {
 		return nil, errors.Join(os.NewSyscallError("io_setup", errno), a.wakeups.Close())
+	}
+	a.submitter, err = newSubmitter(a.context, func(request uintptr) {
+		a.refused <- request
+		go wake()
+	})
+	if err != nil {
+		return nil, errors.Join(err, a.destroy())
+	}
+	if submitFrom == "goroutine" {
+		a.requests = make(chan *aioRequest, maxWrites)
+		go func() {
+			for request := range a.requests {
+				_, _, _ = unix.Syscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&request)))
+			}
+		}()
 	}
 	raw, _ := a.wakeups.SyscallConn() // it fails only for a nil file
 	go func() {
@@ -77,8 +97,7 @@ func newAIO(wake func()) (*aio, error) {
 	return a, nil
 }
 
-// submit reports whether the kernel has taken a write. With RWF_NOWAIT it ends the write with EAGAIN rather than wait
-// for a lock, for blocks to be allocated, or for a congested disk.
+// submit reports whether a write is on its way.
 func (a *aio) submit(fd uintptr, data []byte, offset int64, done func(error)) bool {
 	for id := range a.writes {
 		w := &a.writes[id]
@@ -87,12 +106,15 @@ func (a *aio) submit(fd uintptr, data []byte, offset int64, done func(error)) bo
 		}
 		w.data = data
 		w.request = aioRequest{
-			id: uint64(id), opcode: aioWrite, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, fd: uint32(fd),
+			id: uint64(id), opcode: aioWrite, writeFlags: unix.RWF_DSYNC, fd: uint32(fd),
 			data: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint64(len(data)), start: uint64(offset),
 			flags: aioWakeEventFD, eventFD: a.eventFD,
 		}
-		request := &w.request
-		if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		if request := &w.request; submitFrom == "loop" {
+			_, _, _ = unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&request)))
+		} else if submitFrom == "goroutine" {
+			a.requests <- request
+		} else if !a.submitter.submit(&w.request) {
 			*w = pendingWrite{}
 			return false
 		}
@@ -108,6 +130,10 @@ func (a *aio) reap(stopped *bool) {
 	if a.pending == 0 {
 		return
 	}
+	for len(a.refused) > 0 {
+		first := uintptr(unsafe.Pointer(&a.writes[0].request))
+		a.finish(uint64((<-a.refused-first)/unsafe.Sizeof(a.writes[0])), node.ErrWouldBlock, stopped)
+	}
 	var events [maxWrites]aioEvent
 	var noWait unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, maxWrites,
@@ -116,20 +142,25 @@ func (a *aio) reap(stopped *bool) {
 		return
 	}
 	for _, event := range events[:count] {
-		w := a.writes[event.id]
-		a.writes[event.id] = pendingWrite{}
-		a.pending--
-		if !*stopped {
-			w.done(event.outcome(len(w.data)))
-		}
+		a.finish(event.id, event.outcome(len(a.writes[event.id].data)), stopped)
 	}
 }
 
+func (a *aio) finish(id uint64, err error, stopped *bool) {
+	done := a.writes[id].done
+	a.writes[id] = pendingWrite{}
+	a.pending--
+	if !*stopped {
+		done(err)
+	}
+}
+
+// outcome leaves a write that found no room to a Work, which can tell a refused write from a failed sync.
 func (e aioEvent) outcome(length int) error {
 	switch errno := syscall.Errno(-e.result); {
 	case e.result == int64(length):
 		return nil
-	case e.result >= 0, errno == unix.EAGAIN, errno == unix.EOPNOTSUPP, errno == unix.EINVAL:
+	case e.result >= 0, errno == unix.EAGAIN, errno == unix.EOPNOTSUPP, errno == unix.EINVAL, errno == unix.ENOSPC, errno == unix.EDQUOT:
 		return node.ErrWouldBlock
 	default:
 		return os.NewSyscallError("direct write", errno)
@@ -138,6 +169,11 @@ func (e aioEvent) outcome(length int) error {
 
 // close waits for the writes that are on their way, and for a running wake.
 func (a *aio) close() error {
+	a.submitter.close()
+	return a.destroy()
+}
+
+func (a *aio) destroy() error {
 	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0); errno != 0 {
 		return errors.Join(os.NewSyscallError("io_destroy", errno), a.wakeups.Close())
 	}

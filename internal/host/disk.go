@@ -6,7 +6,7 @@ import (
 	"harborline.example/harborline/internal/node"
 )
 
-// disk is the host's direct writes. The kernel is asked for them at the first one, since most roles have none.
+// disk is the host's direct writes. The kernel is asked for them at the first one, since a gateway has none.
 type disk struct {
 	asked bool
 	aio   *aio // nil unless the kernel has agreed

@@ -98,7 +98,7 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 // closeSockets is called once the node has stopped, after which no turn touches them.
 func (h *Host) closeSockets() error {
 	h.awaitTurn()
-	return errors.Join(h.links.Close(), h.alarm.close(), h.disk.close())
+	return errors.Join(h.links.Close(), h.alarm.close())
 }
 
 // Receive implements transport.Loop.
@@ -140,7 +140,7 @@ func (h *Host) Connected() (connected bool) {
 // Outdated reports whether a peer runs an older release. It may be called outside events.
 func (h *Host) Outdated(peer wire.NodeID) bool { return h.links.Outdated(peer) }
 
-// closePatience bounds a stop's wait for Works, since an application's query may never return.
+// closePatience bounds a stop's wait for Works and writes, since an application's query may never return, and a disk may hang.
 const closePatience = 15 * time.Second
 
 // ErrWorkHangs says that the core was not closed, so its files may still be in use until the process ends.
@@ -168,17 +168,17 @@ func (h *Host) Close() error {
 }
 
 func (h *Host) closeCore() error {
-	idle := make(chan struct{})
+	idle := make(chan error, 1)
 	go func() {
 		h.working.Wait()
-		close(idle)
+		idle <- h.disk.close()
 	}()
 	select {
-	case <-idle:
+	case err := <-idle:
+		return errors.Join(err, h.core.Close())
 	case <-time.After(closePatience):
 		return ErrWorkHangs
 	}
-	return h.core.Close()
 }
 
 // Now implements node.Env.

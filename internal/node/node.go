@@ -114,8 +114,8 @@ type Env interface {
 	// Compute is Work for what never blocks, and takes about cost. The host runs small ones between its turns, which
 	// saves waking a thread.
 	Compute(cost time.Duration, work, done func())
-	// WriteDirect writes whole blocks durably, without a thread that waits, and then runs done as an event. The file
-	// must be in direct mode and have those blocks, and data must be aligned and stay unchanged. After ErrWouldBlock
+	// WriteDirect writes whole blocks durably, at far less cost than a Work, and then runs done as an event. The file
+	// must be in direct mode, and data must be aligned and stay unchanged. After ErrWouldBlock
 	// the caller must do the whole write in a Work.
 	WriteDirect(file vfs.File, data []byte, offset int64, done func(error))
 	// Rand is the node's source of randomness, which differs on each start.

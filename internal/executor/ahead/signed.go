@@ -82,22 +82,31 @@ func (r *Runner) startNotes() {
 	if s.noting || len(s.waiting) == 0 {
 		return
 	}
-	var err error
 	group := s.waiting
 	s.waiting, s.noting = nil, true
-	r.cfg.Work(func() { err = s.note(group) }, func() {
+	done := func(err error) {
 		for i := 0; i < len(group) && err == nil; i++ {
 			r.results.SendAhead(group[i].Output, group[i].block)
 		}
 		s.noting = false
 		r.startNotes()
-	})
+	}
+	if len(group) == 1 {
+		s.notes.Commit(r.cfg, placeOf(group[0].Slot), group[0].entry(), func() error { return s.note(group) }, done)
+		return
+	}
+	var err error // the disk is slower than the slots, so they share a sync
+	r.cfg.Work(func() { err = s.note(group) }, func() { done(err) })
+}
+
+func (p proposedOutcomes) entry() []byte {
+	e := binary.BigEndian.AppendUint64(make([]byte, 0, packedBytes), uint64(p.Slot))
+	return append(append(e, p.block[:]...), p.Digest[:]...)
 }
 
 func (s *signedBlocks) note(group []proposedOutcomes) error {
 	for _, p := range group {
-		e := binary.BigEndian.AppendUint64(make([]byte, 0, packedBytes), uint64(p.Slot))
-		if err := s.notes.Write(placeOf(p.Slot), append(append(e, p.block[:]...), p.Digest[:]...)); err != nil {
+		if err := s.notes.Write(placeOf(p.Slot), p.entry()); err != nil {
 			return err
 		}
 	}

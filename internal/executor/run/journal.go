@@ -191,11 +191,10 @@ func (j *AnswerJournal) Note(slot wire.Slot, digest sig.Hash, noted func()) {
 	if j.noting {
 		return
 	}
-	var err error
-	note := answered{slot, digest, j.newest}
+	note, place := answered{slot, digest, j.newest}, j.next
 	j.noting = true
 	j.stall.Begin(j.cfg)
-	j.cfg.Work(func() { err = j.write(note) }, func() {
+	done := func(err error) {
 		if disklog.IsShortage(err) {
 			j.cfg.Log.Warn("the note of what is answered cannot be written; trying again", "error", err)
 			j.cfg.After(noteAgainAfter, func() { j.noting = false })
@@ -206,8 +205,17 @@ func (j *AnswerJournal) Note(slot wire.Slot, digest sig.Hash, noted func()) {
 		}
 		j.noted, j.noting = slot, false
 		j.stall.End()
+		if j.name == journalName {
+			j.next = 1 - place
+		}
 		noted()
-	})
+	}
+	if j.name == journalName {
+		j.notes.Commit(j.cfg, place*NoteBlock, note.encode(), func() error { return j.write(note) }, done)
+		return
+	}
+	var err error // the file has yet to get its plain name back
+	j.cfg.Work(func() { err = j.write(note) }, func() { done(err) })
 }
 
 // Noted implements Journal.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
 )
 
 // NoteBlock is how far apart notes must lie, so that a power cut during the write of one cannot harm another.
@@ -17,12 +18,13 @@ const NoteBlock = 4096
 
 const checksumBytes = 8
 
-// Notes is a file of short records at fixed places, each followed by its checksum. Its methods use the disk, so they
-// belong in a Work.
+// Notes is a file of short records at fixed places, each followed by its checksum. Its methods use the disk, so all but
+// Commit belong in a Work.
 type Notes struct {
-	fs   vfs.FS
-	path string
-	file vfs.File // nil until there is room to create it
+	fs     vfs.FS
+	path   string
+	file   vfs.File // nil until there is room to create it
+	direct *disklog.BlockWriter
 }
 
 // OpenNotes opens or creates a file. If the disk has no room for a new one, each Write tries again.
@@ -52,7 +54,7 @@ func (n *Notes) open() error {
 	if err != nil && !disklog.IsFull(err) {
 		return errors.Join(err, file.Close())
 	}
-	n.file = file
+	n.file, n.direct = file, disklog.OpenBlockWriter(n.fs, n.path)
 	return nil
 }
 
@@ -80,8 +82,22 @@ func (n *Notes) Write(offset int, note []byte) error {
 			return err
 		}
 	}
-	_, err := n.file.WriteAt(binary.BigEndian.AppendUint64(note, xxhash.Sum64(note)), int64(offset))
+	_, err := n.file.WriteAt(withChecksum(note), int64(offset))
 	return err
+}
+
+func withChecksum(note []byte) []byte { return binary.BigEndian.AppendUint64(note, xxhash.Sum64(note)) }
+
+// Commit is Write and Sync for an event, of a note that is alone in its block. If a direct write cannot do that, it has
+// slowly do it in a Work. It runs done as a later event, and nothing else may use the file until then.
+func (n *Notes) Commit(env node.Env, offset int, note []byte, slowly func() error, done func(error)) {
+	n.direct.Write(env, withChecksum(note), int64(offset), func(err error) {
+		if errors.Is(err, node.ErrWouldBlock) || disklog.IsFull(err) {
+			env.Work(func() { err = slowly() }, func() { done(err) })
+		} else {
+			done(err)
+		}
+	})
 }
 
 // Sync makes what was written or read outlast a power cut.
@@ -92,5 +108,5 @@ func (n *Notes) Close() error {
 	if !n.exists() {
 		return nil
 	}
-	return n.file.Close()
+	return errors.Join(n.file.Close(), n.direct.Close())
 }
