@@ -150,6 +150,7 @@ func (s *seat) SlotRan(slot *run.Slot) {
 
 // SlotFinal implements run.Observer.
 func (s *seat) SlotFinal(slot *run.Slot) {
+	s.standby.Unanswered(s.of.Now().Sub(slot.Happened))
 	if s.withholding {
 		s.results.Withhold(slot)
 	} else {
@@ -175,6 +176,9 @@ func (s *seat) afterSlots(now time.Time) (deadline time.Time) {
 func (s *seat) endTurn(now time.Time) (deadline time.Time) {
 	if !s.of.queries.AnswersSoon() {
 		s.Flush()
+	}
+	if runner := s.of.runner; !runner.Idle() { // a disk may hang for good
+		s.standby.Unanswered(now.Sub(runner.Oldest().Happened))
 	}
 	s.roots.EndTurn(now)
 	s.of.follower.SetAhead(s.wantsProposals())

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -235,4 +237,72 @@ func TestTheStandbyIsCalledWithinAShortReportAge(t *testing.T) {
 	w.submit(0, bundle)
 	w.load(400*time.Millisecond, 2)
 	require.Equal(t, wire.Committed, w.outcome(0, bundle).Reason.Cause)
+}
+
+func TestAStandbyKeepsServingWhileAPrimaryIsUneven(t *testing.T) {
+	t.Parallel()
+	for name, halfSecond := range map[string]func(*world, *sim.Node){
+		"pauses": func(w *world, primary *sim.Node) {
+			primary.Pause()
+			w.load(100*time.Millisecond, 10)
+			primary.Resume()
+			w.load(400*time.Millisecond, 10)
+		},
+		"a slow disk": func(w *world, primary *sim.Node) {
+			w.slowNotes = primary.ID
+			w.load(500*time.Millisecond, 10)
+			w.slowNotes = wire.NodeID{}
+		},
+		"a slow source": func(w *world, primary *sim.Node) {
+			w.Distance = func(from, to *sim.Node) time.Duration {
+				if from.ID.Role == wire.RoleSequencer && to == primary {
+					return 80 * time.Millisecond
+				}
+				return 0
+			}
+			w.load(500*time.Millisecond, 10)
+			w.Distance = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, primary, _, standby := restingWorld(t, 11, 1)
+			halfSecond(w, primary)
+			for range 10 {
+				halfSecond(w, primary)
+				require.Zero(t, w.metric(standby, "resting"))
+			}
+			require.EqualValues(t, 1, w.metric(standby, "takeovers_total"), "though no gateway has called")
+			w.load(5*time.Second, 10)
+			require.EqualValues(t, 1, w.metric(standby, "resting"))
+		})
+	}
+}
+
+func TestAStandbyRestsThroughPausesThatBothPrimariesShare(t *testing.T) {
+	t.Parallel()
+	w, first, second, standby := restingWorld(t, 12, 1)
+	for i := range 10 {
+		first.Pause()
+		second.Pause()
+		w.load(100*time.Millisecond, 10)
+		first.Resume()
+		second.Resume()
+		w.load(time.Duration(400+20*i)*time.Millisecond, 10)
+	}
+	require.Zero(t, w.metric(standby, "takeovers_total"))
+}
+
+// notingEnv delays the direct writes of the world's slowNotes.
+type notingEnv struct {
+	node.Env
+	slow func() bool
+}
+
+func (e notingEnv) WriteDirect(file vfs.File, data []byte, offset int64, done func(error)) {
+	if e.slow() {
+		e.After(300*time.Millisecond, func() { e.Env.WriteDirect(file, data, offset, done) })
+	} else {
+		e.Env.WriteDirect(file, data, offset, done)
+	}
 }

@@ -95,8 +95,9 @@ type world struct {
 	apps   map[wire.NodeID]*app.Application
 
 	configure   func(*node.Config) // of each executor that starts
-	keyless     wire.NodeID        // starts without its seat
-	provisional bool               // pushes ask for such results
+	slowNotes   wire.NodeID
+	keyless     wire.NodeID // starts without its seat
+	provisional bool        // pushes ask for such results
 
 	salt     uint64
 	heard    []heard
@@ -151,6 +152,7 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 	if cfg.Self.Index == 1 { // so that every test has both ways of running a slot
 		cfg.LargeSlot = 1
 	}
+	cfg.Env = notingEnv{cfg.Env, func() bool { return w.slowNotes == cfg.Self }}
 	if cfg.StateMemory = w.stateMemory(); w.configure != nil {
 		w.configure(&cfg)
 	}

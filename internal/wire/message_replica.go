@@ -20,7 +20,11 @@ func RootDigest(n *Network, chain ChainID, root SlotRoot) sig.Hash {
 }
 
 // WellFormed says that the sender has itself checked every entry of the sections with these roots, and all are.
-type WellFormed struct{ Roots []sig.Hash }
+type WellFormed struct {
+	Roots []sig.Hash
+	// LateMillis is the greatest age that a slot has reached before the sender could answer for it, since its last WellFormed.
+	LateMillis uint16
+}
 
 // MaxWellFormed is the most roots in one WellFormed.
 const MaxWellFormed = 256
@@ -91,7 +95,10 @@ func (r *SignedRoot) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (w *WellFormed) Code(c *codec.Coder) { codec.List(c, &w.Roots, MaxWellFormed) }
+func (w *WellFormed) Code(c *codec.Coder) {
+	codec.List(c, &w.Roots, MaxWellFormed)
+	codec.Uint(c, &w.LateMillis)
+}
 
 // Code implements codec.Value.
 func (a *AskSignedRoot) Code(c *codec.Coder) { codec.Uint(c, &a.Slot) }

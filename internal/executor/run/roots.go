@@ -51,6 +51,9 @@ func (r *Runner) Final() wire.Slot {
 	return r.roots.slots[0].Slot - 1
 }
 
+// Oldest returns the first slot that has run and is not final. The runner must not be Idle.
+func (r *Runner) Oldest() *Slot { return r.roots.slots[0] }
+
 // Idle reports whether the two cursors are equal.
 func (r *Runner) Idle() bool { return len(r.roots.slots) == 0 }
 

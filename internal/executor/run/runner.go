@@ -37,6 +37,8 @@ type Queue interface {
 type Slot struct {
 	*resolve.Output
 	Changes state.Changes
+	// Happened is when it came about, by the local clock.
+	Happened time.Time
 	// Fresh says that gateways may still be waiting to hear of it unasked.
 	Fresh bool
 	// Watchers are the gateways that have asked for its outcomes, by the index of an outcome.
@@ -268,7 +270,7 @@ func (r *Runner) stepped(slot wire.Slot, s *Slot, err error) error {
 		return err
 	}
 	r.summarize()
-	s.Fresh = !r.clock.Stale(s.latest)
+	s.Happened, s.Fresh = r.clock.Local(s.latest), !r.clock.Stale(s.latest)
 	r.roots.slots = append(r.roots.slots, s)
 	r.roots.backlog += s.effort
 	r.metrics.count(r.cfg, s.Output)

@@ -3,7 +3,8 @@
 // A quorum of primaries checks every signature, and answers gateways and sequencers. A standby at rest still codes
 // every section, runs every call and computes every root, but late and in bulk. It takes the primaries' word for the
 // signatures, and sends no results or reports. It takes over, and then works as a primary does, when that word is
-// late or when another node misses a primary's answer. Nothing here can change a result, only when it is known.
+// late, when another node misses a primary's answer, or for a while after one primary has been much slower than the other.
+// Nothing here can change a result, only when it is known.
 package standby
 
 import (
@@ -71,114 +72,120 @@ func watch(root sig.Hash, now time.Time) watched {
 // New returns the state of a replica that has just started. A standby serves until it has seen the primaries at work.
 func New(cfg node.Config) *State {
 	family := metric.Of(cfg.Metrics, "executor")
-	d := &State{
+	s := &State{
 		cfg: cfg, words: words{cfg: cfg}, reports: reportWatch{params: cfg.Network.Params},
 		atRest:    family.Gauge("resting", "1 while this replica is a standby that leaves the answers to its peers."),
 		takeovers: family.CounterBy("caller", "takeovers", "Times that this standby stopped resting, since a primary was late."),
 	}
-	d.takeovers.WithLabelValues("self")
-	return d
+	s.takeovers.WithLabelValues("self")
+	return s
 }
 
 // Resting reports whether the replica leaves checks, results and reports to its peers.
-func (d *State) Resting() bool { return d.resting }
+func (s *State) Resting() bool { return s.resting }
 
 // Checked is told of each section in which this replica has itself found every entry well formed.
 //
 // A primary that is catching up checks the newest sections long before it can answer for them. It keeps its word back,
 // or the standby would go to rest too soon.
-func (d *State) Checked(root sig.Hash, entries int) {
-	if !d.peers().Standby(d.cfg.Self.Index) {
-		if !d.reports.overtaken(d.cfg.Network.Params.Heartbeat) {
-			d.note(root, entries)
+func (s *State) Checked(root sig.Hash, entries int) {
+	if !s.peers().Standby(s.cfg.Self.Index) {
+		if !s.reports.overtaken(s.cfg.Network.Params.Heartbeat) {
+			s.note(root, entries)
 		}
-	} else if d.watched.since.IsZero() && !d.resting {
-		d.watched = watch(root, d.cfg.Now())
+	} else if s.watched.since.IsZero() && !s.resting {
+		s.watched = watch(root, s.cfg.Now())
 	}
 }
 
-// TakeOver ends the rest. The caller is a role, or "self".
-func (d *State) TakeOver(caller string) {
-	if !d.resting {
+// TakeOver ends the rest. The caller is a role, "self" or "lateness".
+func (s *State) TakeOver(caller string) {
+	if !s.resting {
 		return
 	}
-	now := d.cfg.Now()
-	if now.Sub(d.restedAt) < relapse {
-		d.relapses++
+	now := s.cfg.Now()
+	if now.Sub(s.restedAt) < relapse {
+		s.relapses++
 	} else {
-		d.relapses = 0
+		s.relapses = 0
 	}
-	d.resting, d.serveUntil = false, now.Add(service.Pause(d.relapses))
-	d.watched = watched{}
-	d.atRest.Set(0)
-	d.takeovers.WithLabelValues(caller).Inc()
+	s.resting, s.serveUntil = false, now.Add(service.Pause(s.relapses))
+	s.watched = watched{}
+	s.atRest.Set(0)
+	s.takeovers.WithLabelValues(caller).Inc()
 }
 
 // Review decides whether to rest in this turn.
-func (d *State) Review(now time.Time) {
-	if !d.peers().Standby(d.cfg.Self.Index) { // the committee may have changed
-		d.TakeOver("self")
+func (s *State) Review(now time.Time) {
+	if !s.peers().Standby(s.cfg.Self.Index) { // the committee may have changed
+		s.TakeOver("self")
 		return
 	}
-	w := &d.watched
+	if s.lateness.advance(now, s.reports.stretch) {
+		s.TakeOver("lateness")
+		if until := now.Add(unevenFor); until.After(s.serveUntil) {
+			s.serveUntil = until
+		}
+	}
+	w := &s.watched
 	if w.since.IsZero() {
 		return
 	}
-	if d.count(w.root) == 0 && now.Sub(w.since) < silenceTimeout {
+	if s.count(w.root) == 0 && now.Sub(w.since) < silenceTimeout {
 		w.unheard = now
 	}
 	switch skew := now.Sub(w.unheard); {
-	case d.resting:
-		if !d.Vouched(w.root) && skew >= wordTimeout {
-			d.TakeOver("self")
+	case s.resting:
+		if !s.Vouched(w.root) && skew >= wordTimeout {
+			s.TakeOver("self")
 		}
 	case skew > wordInTime:
 		*w = watched{}
-	case d.Vouched(w.root):
+	case s.Vouched(w.root):
 		*w = watched{}
-		if !now.Before(d.serveUntil) && d.peersAreNear() {
-			d.resting, d.restedAt = true, now
-			d.atRest.Set(1)
+		if !now.Before(s.serveUntil) && s.peersAreNear() {
+			s.resting, s.restedAt = true, now
+			s.atRest.Set(1)
 		}
 	}
 }
 
 // EndTurn sends a primary's word, and its call for the standbys, if they are due. unvouched is the root of the oldest
 // section that waits for the primaries' word, or zero.
-func (d *State) EndTurn(now time.Time, unvouched sig.Hash) (deadline time.Time) {
-	if d.resting && unvouched != d.watched.root {
-		d.watched = watch(unvouched, now)
+func (s *State) EndTurn(now time.Time, unvouched sig.Hash) (deadline time.Time) {
+	if s.resting && unvouched != s.watched.root {
+		s.watched = watch(unvouched, now)
 	}
-	if d.resting && !d.watched.since.IsZero() {
-		deadline = d.watched.unheard.Add(wordTimeout)
+	if s.resting && !s.watched.since.IsZero() {
+		deadline = s.watched.unheard.Add(wordTimeout)
 	}
-	if timing.Due(d.reports.due(), now) {
-		d.reports.called = now
-		d.cfg.Send(&wire.TakeOver{}, d.standbys...)
+	if timing.Due(s.reports.due(), now) {
+		s.reports.called = now
+		s.cfg.Send(&wire.TakeOver{}, s.standbys...)
 	}
-	return timing.Earliest(d.tell(now), d.reports.due(), deadline)
+	return timing.Earliest(s.tell(now), s.reports.due(), deadline)
 }
 
 // Reported is told of each report that this replica sends as soon as its slot has run.
-func (d *State) Reported(slot wire.Slot) {
-	if !d.peers().Standby(d.cfg.Self.Index) {
-		d.reports.sent(slot, d.cfg.Now())
+func (s *State) Reported(slot wire.Slot) {
+	if !s.peers().Standby(s.cfg.Self.Index) {
+		s.reports.sent(slot, s.cfg.Now())
 	}
 }
 
 // Delivered takes the reports of a delivered slice, and by how much slots are stretched.
-func (d *State) Delivered(reports []wire.Report, stretch time.Duration) {
-	d.reports.stretch, d.reports.heard = stretch, d.cfg.Now()
+func (s *State) Delivered(reports []wire.Report, stretch time.Duration) {
+	s.reports.stretch, s.reports.heard = stretch, s.cfg.Now()
 	for i := range reports {
-		if reports[i].Chain == d.cfg.Self.Chain {
-			d.reports.admitted(reports[i].Slot, d.cfg.Now())
+		if reports[i].Chain == s.cfg.Self.Chain {
+			s.reports.admitted(reports[i].Slot, s.cfg.Now())
 		}
 	}
 }
 
-func (d *State) peersAreNear() bool {
-	for _, peer := range d.peers().Nodes {
-		if peer != d.cfg.Self && d.cfg.RoundTrip(peer) > nearby {
+func (s *State) peersAreNear() bool {
+	for _, peer := range s.peers().Nodes {
+		if peer != s.cfg.Self && s.cfg.RoundTrip(peer) > nearby {
 			return false
 		}
 	}

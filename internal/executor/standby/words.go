@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/harborline/internal/node"
@@ -28,6 +29,7 @@ type words struct {
 	committee *wire.Committee // whose members said what is in heard
 	standbys  []wire.NodeID
 	heard     []recentRoots // by seat, so that a flood from one evicts nobody else's
+	lateness  lateness
 
 	untold        wire.WellFormed
 	untoldEntries int
@@ -51,7 +53,7 @@ func (w *words) peers() *wire.Committee {
 	present := w.cfg.Network.Executors(w.cfg.Self.Chain)
 	if present != w.committee {
 		w.committee, w.heard = present, make([]recentRoots, present.Size())
-		w.standbys = nil
+		w.standbys, w.lateness.worst = nil, make([][3]time.Duration, present.Size())
 		for _, id := range present.Nodes {
 			if present.Standby(id.Index) {
 				w.standbys = append(w.standbys, id)
@@ -65,6 +67,7 @@ func (w *words) peers() *wire.Committee {
 func (w *words) Hear(seat uint8, m *wire.WellFormed) {
 	if int(seat) < w.peers().Size() {
 		w.heard[seat].at = w.cfg.Now()
+		w.lateness.hear(seat, time.Duration(m.LateMillis)*time.Millisecond)
 		for _, root := range m.Roots {
 			w.heard[seat].add(root)
 		}
@@ -108,6 +111,11 @@ func (w *words) note(root sig.Hash, entries int) {
 	}
 }
 
+// Unanswered is told the age of a slot for which this replica could not answer until now.
+func (w *words) Unanswered(age time.Duration) {
+	w.untold.LateMillis = max(w.untold.LateMillis, uint16(min(max(age.Milliseconds(), 0), math.MaxUint16)))
+}
+
 func (w *words) tell(now time.Time) (deadline time.Time) {
 	if len(w.untold.Roots) == 0 {
 		return time.Time{}
@@ -121,6 +129,6 @@ func (w *words) tell(now time.Time) (deadline time.Time) {
 
 func (w *words) send(now time.Time) {
 	w.cfg.SendLazy(&w.untold, w.standbys...)
-	w.untold.Roots = w.untold.Roots[:0]
+	w.untold = wire.WellFormed{Roots: w.untold.Roots[:0]}
 	w.untoldEntries, w.toldAt = 0, now
 }
