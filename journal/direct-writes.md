@@ -10,7 +10,7 @@ such a thread, and found little. The hand-overs were the cost.
 |---|---|
 | a raw direct write on the loop | The prototype. A disk that takes 5 ms stops the node for 5 ms. |
 | io_uring | Docker's default filter refuses it, so the fallback would be the usual case. Not built. |
-| **`io_submit` with `RWF_DSYNC` and `RWF_NOWAIT`, and an eventfd in Go's poller** | One call to start and one to reap. What would wait is refused, and goes to a Work. |
+| **`io_submit` with `RWF_DSYNC` and `RWF_NOWAIT`, and an eventfd in Go's poller** | [A thread](#a-thread-for-io_submit) has since replaced that flag. One call to start and one to reap. What would wait is refused, and goes to a Work. |
 
 By io_submit(2), `RWF_NOWAIT` refuses to wait for locks, a congested disk or the allocation of blocks. ext4 also refuses
 a write that grows the file. So one group in 30 or so takes a Work, and prepares room for the next ones: zeros after a
@@ -40,6 +40,26 @@ twelve such nodes, from a profile.
 | 1.17, 1.21 | 1.69, 1.86 | 1.03, 1.36 | 1.17, 1.20 | 1.12, 1.19 | 1.11, 1.13 |
 
 Only the direct write stands out from the noise. The other steps are kept for the wakeups or the waiting that they save.
+
+## A thread for `io_submit`
+
+**Problem.** `RWF_NOWAIT` did not keep its promise. `aio_write` waits for a frozen file system whatever the flags say, so under
+`fsfreeze` a node's loop stood still, and it answered no `/healthz`. XFS refused 21 of 21 writes at a light load, since the
+file's time had to change. Executors were about to use the same writer for their notes, which as Works cost 2.5 cores at peak.
+
+Cores of all nodes at `peak`, with direct notes, in three rounds of 8 s in turn on a quiet machine of 32 cores. Before the
+change, another such machine had 15.7, 16.1 and 16.3 cores, and 3.5 wakeups a submission. The first three rows are in the commit
+"Write an executor's notes directly, and try three threads for io_submit".
+
+| who calls `io_submit` | cores | wakeups a submission | verdict |
+|---|---|---|---|
+| the loop, by a raw call | 14.3, 13.5, 13.1 | 1.5 | a frozen disk freezes the node |
+| a goroutine, by `Syscall` | 16.0, 14.9, 14.2 | 2.2 | each call wakes the runtime's monitor, which gives half of the gain back |
+| **a thread that stays in one system call, as the runtime sees it, and reads requests from a pipe** | 15.0, 13.8, 13.5 | 1.8 | chosen: safety costs one wakeup a write, or 0.4 cores |
+| io_uring with `IOSQE_ASYNC` | not built | | the same one wakeup. But Docker refuses it, and a write ends only when the thread that began it is out of the kernel, which Go may have sent to a hung archive meanwhile |
+
+That thread may wait, so `RWF_NOWAIT` is gone, and XFS takes the writes as ext4 does. A write that finds no room is done again in a Work, which
+already knew how to wait for room.
 
 ## Torn blocks
 

@@ -71,6 +71,24 @@ the calls for some of the rest. So that chain was near its serial limit.
 **Cost.** A primary that vouches for sections and withholds its answers is found out only by resting. Each try delays a
 slot by 20 to 60 ms, at intervals that double up to 32 s. Any gateway can keep a standby serving, which costs what every replica cost before.
 
+### A primary that says how late it is
+
+**Problem.** A takeover lasted 0.1 s, so a primary that paused for 100 ms in every 500 was waited for each time. One whose syncs took
+300 ms more was worse. It vouched on time, so the standby went back to rest. And slow disks stretch the slots, which
+gateways take for a lack of CPU time, so they waited 0.3 s before each call.
+
+| option | verdict |
+|---|---|
+| all three replicas always answer | a quarter more CPU time, in an earlier prototype |
+| every call keeps the standby for seconds | not built: on a starved machine calls come at random, as above |
+| **each primary's word says how old a slot got before it could answer, and the standby compares the two** | chosen. One fact covers pauses, disks and sources, and a delay that both share calls nobody |
+
+| | before | after |
+|---|---|---|
+| `short-pauses`, bundles' p99 while executors pause, and in the calm phase (ms) | 96 to 101; 76 to 94 (an earlier machine) | 76, 75, 81; 76, 73, 74 |
+| payments' median and p99, with syncs of 10 ms everywhere and 300 ms at one primary; about 130 and 160 without that (a busy machine, one run each) | 240, 655 | 141, 169 |
+| takeovers for lateness in 8 s of `peak`, three runs | | 0, 0, 0 |
+
 ## Heavy calls
 
 Effort counted 50 µs for a call whatever it wrote, so 20,000 calls of 14,000 writes each could run ahead of their roots,

@@ -31,7 +31,7 @@ func disableReadAhead(file vfs.File) {
 	}
 }
 
-// suitsDirect reports whether a file is on ext4 or XFS, which refuse a direct write that would make its caller wait.
+// suitsDirect reports whether a file is on ext4 or XFS, where direct writes are known to be durable and cheap.
 func suitsDirect(file vfs.File) bool {
 	var stat unix.Statfs_t
 	return unix.Fstatfs(int(file.Fd()), &stat) == nil &&

@@ -42,7 +42,6 @@ const maxWrites = 4
 type aio struct {
 	context   uintptr
 	submitter *submitter
-	requests  chan *aioRequest
 	eventFD   uint32
 	wakeups   *os.File // of eventFD
 	writes    [maxWrites]pendingWrite
@@ -55,8 +54,6 @@ type pendingWrite struct {
 	data    []byte
 	done    func(error)
 }
-
-var submitFrom = os.Getenv("HARBORLINE_SUBMIT_FROM")
 
 // newAIO calls wake on a goroutine of its own whenever a write has ended.
 func newAIO(wake func()) (*aio, error) {
@@ -77,14 +74,6 @@ func newAIO(wake func()) (*aio, error) {
 	})
 	if err != nil {
 		return nil, errors.Join(err, a.destroy())
-	}
-	if submitFrom == "goroutine" {
-		a.requests = make(chan *aioRequest, maxWrites)
-		go func() {
-			for request := range a.requests {
-				_, _, _ = unix.Syscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&request)))
-			}
-		}()
 	}
 	raw, _ := a.wakeups.SyscallConn() // it fails only for a nil file
 	go func() {
@@ -110,11 +99,7 @@ func (a *aio) submit(fd uintptr, data []byte, offset int64, done func(error)) bo
 			data: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint64(len(data)), start: uint64(offset),
 			flags: aioWakeEventFD, eventFD: a.eventFD,
 		}
-		if request := &w.request; submitFrom == "loop" {
-			_, _, _ = unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&request)))
-		} else if submitFrom == "goroutine" {
-			a.requests <- request
-		} else if !a.submitter.submit(&w.request) {
+		if !a.submitter.submit(&w.request) {
 			*w = pendingWrite{}
 			return false
 		}
