@@ -113,6 +113,7 @@ workloads() {
 	for workload in workloads/*-small.toml; do
 		bin/harborline-bench run "$workload" --read-back 0 --json | tee "bin/$(basename "$workload" .toml).json"
 	done
+	bin/harborline-bench run workloads/evm-faults.toml --json
 	# Restarting every node in turn must fail no submission.
 	node -e 'assert.deepEqual(Object.keys(require("./bin/rolling-restart-small.json").outcomes).sort(),
 		["aborted:failed_as_planned", "committed"])'

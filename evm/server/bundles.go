@@ -96,7 +96,7 @@ func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (*prepar
 	}
 	if client.CodeOf(err) == client.CodeWouldAbort {
 		at := run.Failure()
-		return nil, rpcError{codeReverted, err.Error(), reasonView{draft.Legs[at].Chain, run.Legs[at].Code, run.Legs[at].Detail}}
+		return nil, rpcError{codeReverted, err.Error(), reasonView{draft.Legs[at].Chain, client.Failed.String(), run.Legs[at].Code, run.Legs[at].Detail}}
 	} else if err != nil {
 		return nil, err
 	}
@@ -168,7 +168,8 @@ func (e *estimate) learn(run *client.DryRun) error {
 
 type reasonView struct {
 	Chain  string `json:"chain,omitempty"`
-	Code   string `json:"code"`
+	Cause  string `json:"cause"`
+	Code   string `json:"code"` // the application's, or else the cause
 	Detail string `json:"detail,omitempty"`
 }
 
@@ -213,7 +214,7 @@ func (a bundlesAPI) viewOutcome(s *client.Submission, o *client.Outcome) (_ *bun
 		ID: common.Hash(o.ID), Committed: o.Committed(), Slot: hexutil.Uint64(o.Slot), Amounts: map[string]hexutil.Uint64{}, Legs: []legOutcome{},
 	}
 	if !o.Committed() {
-		view.Reason = &reasonView{o.Culprit, cmp.Or(o.Reason.Name, o.Reason.Cause.String()), o.Reason.Detail}
+		view.Reason = &reasonView{o.Culprit, o.Reason.Cause.String(), cmp.Or(o.Reason.Name, o.Reason.Cause.String()), o.Reason.Detail}
 		return view, nil
 	}
 	for i, leg := range s.Draft().Legs {

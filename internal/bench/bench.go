@@ -56,6 +56,8 @@ type Options struct {
 	SlotMicros uint32
 	BatchSlots uint8
 	RunAhead   string
+	// NewEVM is needed if the workload has EVM chains.
+	NewEVM NewEVM
 }
 
 // run is one run's state.
@@ -65,6 +67,7 @@ type run struct {
 	source   *traffic.Generator
 	network  *wire.Network
 	local    *localRun // nil if the network is not the run's own
+	evm      EVM       // nil without EVM chains
 	began    time.Time
 	logging  sync.Mutex
 
@@ -122,7 +125,14 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := load.New(b.workload, b.source, b.network, b.Part)
+	if b.evm != nil {
+		b.log("deploying contracts, and signing transactions")
+		if err := b.evm.Prepare(ctx, c, b.local.servers); err != nil {
+			return nil, fmt.Errorf("preparing the EVM chains: %w", err)
+		}
+	}
+	ofGo, _ := b.workload.Split()
+	l, err := load.New(ofGo, b.source, b.network, b.Part)
 	if err != nil {
 		return nil, err
 	}
@@ -167,26 +177,33 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 		}
 		b.inspect(ctx, inspector, rec, roots, start)
 	}
+	ofEVM := b.checkEVM(ctx)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	return b.judge(rec, source), nil
+	return b.judge(rec, source, ofEVM), nil
 }
 
 // guest reports whether another part does the checking.
 func (b *run) guest() bool { return b.Meet != "" && b.Part.Index > 0 }
 
 func (b *run) load(ctx context.Context, l *load.Load, start time.Time) {
-	b.log("sending %d submissions and %d reads in %v", len(l.Record.Submissions), len(l.Record.Reads),
-		b.workload.Duration())
+	submissions, reads := len(l.Record.Submissions), len(l.Record.Reads)
+	if b.evm != nil {
+		more, moreReads := b.evm.Rows()
+		submissions, reads = submissions+len(more), reads+len(moreReads)
+	}
+	b.log("sending %d submissions and %d reads in %v", submissions, reads, b.workload.Duration())
 	reporting, stop := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { b.report(reporting, l) })
+	drainEVM := b.runEVM(ctx, l.Record, start)
 	l.Run(ctx, start)
 	if b.local != nil {
 		b.local.endLoad()
 	}
 	b.fail(l.Drain(ctx, drainPatience))
+	drainEVM()
 	stop()
 	reporter.Wait()
 }
@@ -200,6 +217,9 @@ func (b *run) report(ctx context.Context, l *load.Load) {
 		case <-time.After(progressInterval):
 		}
 		now := l.Progress()
+		if b.evm != nil {
+			now = now.Plus(b.evm.Progress())
+		}
 		rate := func(now, last int64) float64 { return float64(now-last) / progressInterval.Seconds() }
 		b.log("sent %6.0f/s  final %6.0f/s  unserved %6.0f/s  waiting %d",
 			rate(now.Sent, last.Sent), rate(now.Final, last.Final), rate(now.Unserved, last.Unserved), now.Waiting)
@@ -241,15 +261,23 @@ func (b *run) inspect(
 	b.fail(unread)
 }
 
-func (b *run) judge(rec *record.Record, source check.Source) *result.Result {
+func (b *run) judge(rec *record.Record, source check.Source, ofEVM *check.Report) *result.Result {
 	if b.local != nil {
 		rec.Outages = b.local.finish()
 	}
 	b.log("checking")
 	var r *result.Result
 	var summing sync.WaitGroup
-	summing.Go(func() { r = result.Summarize(b.workload, rec) })
+	sum := func() { r = result.Summarize(b.workload, rec) }
+	if b.evm == nil {
+		summing.Go(sum)
+	}
 	report := check.Run(rec, source)
+	if b.evm != nil { // whose rows those checks must not see
+		rec.AddRows(b.evm.Rows())
+		report.Merge(ofEVM)
+		sum()
+	}
 	summing.Wait()
 	r.AddChecks(report)
 	if b.local != nil {
@@ -258,7 +286,7 @@ func (b *run) judge(rec *record.Record, source check.Source) *result.Result {
 	if r.FinalTPS == 0 && len(rec.Submissions) > 0 && r.Checked[check.ExpectedOutcome.String()] == 0 {
 		b.fail(errors.New("no submission got an outcome, so nothing was tested"))
 	}
-	if read := r.Checked[check.SavedData.String()]; read < r.SavedCount && len(b.failures) == 0 {
+	if read := r.Checked[check.SavedData.String()]; read < r.SavedCount && len(b.failures) == 0 && b.evm == nil {
 		b.notes = append(b.notes, fmt.Sprintf(
 			"a random %d of %d saved submissions were read back in %v; --read-back 0 reads all",
 			read, r.SavedCount, b.ReadBack))

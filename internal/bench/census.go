@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"harborline.example/harborline/internal/bench/proc"
+	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/result"
 	"harborline.example/harborline/internal/localnet"
 )
@@ -33,7 +34,7 @@ func takeCensus(nodes []*localnet.Node) census {
 			if counts, err := proc.NodeCounts(ctx, pid, node.AdminURL()); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				all[process{node.ID.Role.String(), pid}] = counts
+				all[process{record.RoleOf(node.ID), pid}] = counts
 			}
 		})
 	}

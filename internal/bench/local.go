@@ -35,6 +35,7 @@ type localRun struct {
 	*run
 	dir       string
 	net       *localnet.Net
+	servers   []string // the address of each EVM chain's
 	faults    *fault.Injector
 	meter     *meter
 	grown     map[string]int64 // bytes on disk by role, less those at the start
@@ -60,6 +61,16 @@ func (l *localRun) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if _, ofEVM := l.workload.Split(); ofEVM.Chains.EVM > 0 {
+		if l.evm, err = l.NewEVM(ctx, ofEVM, l.source); err != nil {
+			return err
+		}
+		more, err := l.evm.Chains()
+		if err != nil {
+			return err
+		}
+		chains = append(chains, more...)
+	}
 	topology, err := shape.Scratch("bench", chains)
 	if err != nil {
 		return err
@@ -72,21 +83,30 @@ func (l *localRun) open(ctx context.Context) (err error) {
 	if l.dir, err = os.MkdirTemp(l.Dir, "harborline-bench-"); err != nil {
 		return err
 	}
+	if l.dir, err = filepath.Abs(l.dir); err != nil {
+		return err
+	}
 	if l.net, err = localnet.Create(filepath.Join(l.dir, "network"), topology); err != nil {
 		return err
 	}
 	l.network = l.net.Network
+	members := *l.net
+	if err := l.addServers(); err != nil {
+		return err
+	}
 	if l.faults, err = fault.New(l.workload, l.net, l.dir, l.log); err != nil {
 		return err
 	}
 	l.log("starting %d nodes in %s", len(l.net.Nodes), l.dir)
-	if err := l.net.Start(); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, readyPatience)
 	defer cancel()
-	if err := l.net.WaitReady(ctx); err != nil {
-		return err
+	for _, nodes := range []*localnet.Net{&members, l.net} { // the servers are clients of the others
+		if err := nodes.Start(); err != nil {
+			return err
+		}
+		if err := nodes.WaitReady(ctx); err != nil {
+			return err
+		}
 	}
 	l.grown = map[string]int64{}
 	l.addDisks(-1)
@@ -95,7 +115,7 @@ func (l *localRun) open(ctx context.Context) (err error) {
 
 func (l *localRun) addDisks(sign int64) {
 	for _, node := range l.net.Nodes {
-		l.grown[node.ID.Role.String()] += sign * proc.DiskBytes(node.DataDir())
+		l.grown[record.RoleOf(node.ID)] += sign * proc.DiskBytes(node.DataDir())
 	}
 }
 

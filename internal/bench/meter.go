@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/bench/proc"
+	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/result"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/wire"
@@ -44,7 +45,7 @@ func startMeter(nodes []*localnet.Node, start time.Time, interval time.Duration)
 	m := &meter{roles: map[string]result.Usage{}, start: start, stopping: make(chan struct{})}
 	processes := []*metered{{role: result.Generator, cpu: proc.CPUMeter{PID: os.Getpid}}}
 	for _, node := range nodes {
-		processes = append(processes, &metered{role: node.ID.Role.String(), cpu: proc.CPUMeter{PID: node.PID}})
+		processes = append(processes, &metered{role: record.RoleOf(node.ID), cpu: proc.CPUMeter{PID: node.PID}})
 	}
 	m.running.Go(func() {
 		m.sleep(time.Until(start) - censusLead)

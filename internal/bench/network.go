@@ -34,7 +34,7 @@ func newSource(w *workload.Workload) (*traffic.Generator, error) {
 		Exchange: w.Chains.Exchange, Cards: w.Chains.Cards, Payments: w.Chains.Payments, Points: w.Chains.Points,
 		BundleShare: t.BundleShare, Legs: t.Legs, HotShare: t.HotShare, CrossTradeShare: t.CrossTradeShare,
 		FailingShare: t.FailingShare, ResendShare: t.ResendShare, SizeMedian: t.SizeMedian, SizeP99: t.SizeP99,
-		TightShare: t.TightShare, RandomArrivals: t.RandomArrivals,
+		EVM: w.Chains.EVM, SwapShare: t.SwapShare, TightShare: t.TightShare, RandomArrivals: t.RandomArrivals,
 		Payees: w.Payees, Submissions: uint64(count), Reads: uint64(math.Ceil(float64(count) * t.ReadsPerWrite)),
 	})
 }
@@ -64,6 +64,9 @@ const TopologyFile = "topology.toml"
 
 // Prepare writes a workload's chain genesis files and a topology that places its nodes on a fleet.
 func Prepare(w *workload.Workload, dir string, fleet Fleet) error {
+	if w.Chains.EVM > 0 {
+		return errEVMElsewhere
+	}
 	source, err := newSource(w)
 	if err != nil {
 		return err
@@ -94,6 +97,9 @@ func Prepare(w *workload.Workload, dir string, fleet Fleet) error {
 
 // join points the run at a running network, which must have been made for its workload.
 func (b *run) join() (err error) {
+	if b.workload.Chains.EVM > 0 {
+		return errEVMElsewhere
+	}
 	if len(b.workload.Faults) > 0 {
 		return errors.New("faults need a network that the run starts: remove the [[fault]] tables, or --genesis")
 	}

@@ -57,7 +57,7 @@ func Find(dir string, network *wire.Network, id wire.NodeID) (path string, found
 	default:
 		path = ExecutorDir(dir, network.Chain(id.Chain).Name, key)
 		// An owner can list any key, so a folder among the nodes' must also be an executor's.
-		if other := findKey(dir, key); !has(path, keyFile) && has(other, chainGenesisFile) {
+		if other := findKey(dir, key); !has(path, keyFile) && has(other, ChainGenesisFile) {
 			path = other
 		}
 	}
@@ -79,7 +79,7 @@ func InGenesis(network *wire.Network, key sig.PublicKey) bool {
 func FindChainGenesis(dir string, network *wire.Network, chain wire.ChainID) ([]byte, bool) {
 	for _, id := range network.Executors(chain).Nodes {
 		path, _ := Find(dir, network, id)
-		if data, err := os.ReadFile(filepath.Join(path, chainGenesisFile)); err == nil {
+		if data, err := os.ReadFile(filepath.Join(path, ChainGenesisFile)); err == nil {
 			return data, true
 		}
 	}

@@ -68,7 +68,7 @@ func writeChainGenesis(dir string, data []byte) error {
 	if err := durable.MkdirAll(durable.OS, dir, 0o755); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dir, chainGenesisFile), data, 0o644)
+	return durable.WriteFile(filepath.Join(dir, ChainGenesisFile), data, 0o644)
 }
 
 // NodeDir is a node's folder in a network's.

@@ -18,14 +18,16 @@ import (
 // GenesisFile is the name of the genesis in a network's folder and in each node's.
 const GenesisFile = "genesis.json"
 
+// ChainGenesisFile has the genesis data in an executor's folder.
+const ChainGenesisFile = "chain-genesis"
+
 const (
-	nodesDir         = "nodes"
-	settingsFile     = "node.toml"
-	keyFile          = "node.key"
-	chainGenesisFile = "chain-genesis"
-	lockFile         = "lock"
-	dataDir          = "data"
-	ownerFile        = "owner.json" // in dataDir
+	nodesDir     = "nodes"
+	settingsFile = "node.toml"
+	keyFile      = "node.key"
+	lockFile     = "lock"
+	dataDir      = "data"
+	ownerFile    = "owner.json" // in dataDir
 
 	// dataVersion goes up with any format in dataDir, so that older programs refuse the folder.
 	dataVersion = 3
@@ -97,7 +99,7 @@ func (f *Folder) Close() error { return f.lock.Close() }
 
 // ChainGenesis reads an executor's genesis data.
 func (f *Folder) ChainGenesis() ([]byte, error) {
-	data, err := os.ReadFile(filepath.Join(f.Dir, chainGenesisFile))
+	data, err := os.ReadFile(filepath.Join(f.Dir, ChainGenesisFile))
 	if err != nil {
 		return nil, fmt.Errorf("%w: copy the chain's genesis data there", err)
 	}

@@ -106,7 +106,7 @@ func (f *draftFolder) write(dir string) error {
 		files[GenesisFile] = f.genesis
 	}
 	if f.chainGenesis != nil {
-		files[chainGenesisFile] = f.chainGenesis
+		files[ChainGenesisFile] = f.chainGenesis
 	}
 	if err := durable.MkdirAll(durable.OS, DataDir(dir), 0o700); err != nil {
 		return err

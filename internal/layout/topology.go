@@ -73,6 +73,8 @@ type Chain struct {
 	// GenesisFile holds the application's genesis data. Its path is relative to the topology file.
 	GenesisFile string `toml:"genesis"`
 	Genesis     []byte `toml:"-"`
+	// EVM is not in a topology's file, since users register such chains once the network runs.
+	EVM wire.EVMOptions `toml:"-"`
 	// Accounts, each with Balance, take the place of GenesisFile for an application that comes with Harborline. The
 	// chain then exchanges value with all others that are made this way.
 	Accounts []sig.PublicKey `toml:"accounts,omitempty"`

@@ -30,6 +30,8 @@ type Node struct {
 	Dir      string
 	Settings layout.Settings
 	Program  string // that runs it; this one if empty
+	// Args, if set, are those of a process that is no node. It runs in its DataDir, and must exit when its standard input closes.
+	Args []string
 
 	mu      sync.Mutex
 	process *process // the latest
@@ -94,6 +96,9 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(cmp.Or(n.Program, program), "node", "--supervised", n.Dir)
+	if n.Args != nil {
+		cmd.Args, cmd.Dir = append(cmd.Args[:1], n.Args...), n.DataDir()
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	// In a group of its own the child misses the terminal's Ctrl-C, and is hung up if it is orphaned while paused.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

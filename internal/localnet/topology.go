@@ -47,12 +47,12 @@ func (s Shape) Scratch(name string, chains []layout.Chain) (*layout.Topology, er
 	}
 	t := s.Place(name, chains, next)
 	var err error
-	t.FirstPort, err = freePorts(t.Gateways[0], ports)
+	t.FirstPort, err = FreePorts(t.Gateways[0], ports)
 	return t, err
 }
 
-// freePorts returns the first of a run of free ports, below those that systems hand to outgoing connections.
-func freePorts(host string, count int) (int, error) {
+// FreePorts returns the first of a run of free ports, below those that systems hand to outgoing connections.
+func FreePorts(host string, count int) (int, error) {
 	for range 20 {
 		if first := 10_000 + rand.IntN(20_000); PortsFree(host, first, count) {
 			return first, nil

@@ -104,12 +104,13 @@ func Run(rec *record.Record, source Source) *Report {
 	all.Wait()
 	report := &Report{Violations: []Violation{}}
 	for i := range checkers {
-		report.merge(&checkers[i].Report)
+		report.Merge(&checkers[i].Report)
 	}
 	return report
 }
 
-func (r *Report) merge(other *Report) {
+// Merge adds what other checks have found.
+func (r *Report) Merge(other *Report) {
 	examples := r.Broken
 	for _, v := range other.Violations {
 		if examples[v.Check]++; examples[v.Check] <= maxExamples {
@@ -134,9 +135,16 @@ func (c *checker) breaks(check Check, holds bool) bool {
 	return !holds
 }
 
-func (c *checker) fail(check Check, format string, args ...any) {
-	if c.Broken[check]++; c.Broken[check] <= maxExamples {
-		c.Violations = append(c.Violations, Violation{Check: check, Detail: fmt.Sprintf(format, args...)})
+// Require counts a case, and describes it if it does not hold.
+func (r *Report) Require(check Check, holds bool, format string, args ...any) {
+	if r.Checked[check]++; !holds {
+		r.fail(check, format, args...)
+	}
+}
+
+func (r *Report) fail(check Check, format string, args ...any) {
+	if r.Broken[check]++; r.Broken[check] <= maxExamples {
+		r.Violations = append(r.Violations, Violation{Check: check, Detail: fmt.Sprintf(format, args...)})
 	}
 }
 

@@ -138,7 +138,7 @@ func (c *checker) answerAll(model *traffic.Model, chain string, queries []query)
 	}
 	all.Wait()
 	for i := range checkers {
-		c.merge(&checkers[i].Report)
+		c.Report.Merge(&checkers[i].Report)
 	}
 }
 

@@ -116,6 +116,11 @@ func (l *Load) close() (err error) {
 // Progress counts the distinct submissions so far.
 type Progress struct{ Sent, Final, Unserved, Waiting int64 }
 
+// Plus adds up two loads.
+func (p Progress) Plus(q Progress) Progress {
+	return Progress{p.Sent + q.Sent, p.Final + q.Final, p.Unserved + q.Unserved, p.Waiting + q.Waiting}
+}
+
 // Progress may be called at any time.
 func (l *Load) Progress() Progress {
 	final, unserved, sent := l.final.Load(), l.unserved.Load(), l.sent.Load()
@@ -235,8 +240,13 @@ func (l *Load) prepare(ctx context.Context, s stream, queues []chan chunk, ahead
 }
 
 func (l *Load) sleepUntil(ctx context.Context, at record.Time) bool {
+	return SleepUntil(ctx, l.start, at)
+}
+
+// SleepUntil waits until a time of a load, and reports whether ctx has lasted.
+func SleepUntil(ctx context.Context, start time.Time, at record.Time) bool {
 	const longestNap = 100 * time.Millisecond // Sleeping is cheaper than a timer that ctx could end.
-	for wait := at - l.now(); wait > 0 && ctx.Err() == nil; wait = at - l.now() {
+	for wait := at - time.Since(start); wait > 0 && ctx.Err() == nil; wait = at - time.Since(start) {
 		time.Sleep(min(wait, longestNap))
 	}
 	return ctx.Err() == nil

@@ -35,7 +35,7 @@ type replica struct {
 // WatchRoots asks nothing until Follow or Finish. healthy says which replicas are worth asking.
 func (in Inspector) WatchRoots(start time.Time, healthy func(wire.NodeID) bool) *RootWatch {
 	w := &RootWatch{client: in.Client, start: start, healthy: healthy, stop: func() {}}
-	chains := len(in.Source.Chains()) // the network may have more, which are not the workload's
+	chains := in.Source.ChainCount() // the network may have more, which are not the workload's
 	for _, id := range in.Client.Network().Nodes() {
 		if id.Role == wire.RoleExecutor && int(id.Chain) <= chains {
 			w.replicas = append(w.replicas, &replica{id: id})

@@ -14,6 +14,20 @@ type Outage struct {
 	From, Until Time
 }
 
+// ServerOf stands for an EVM chain's JSON-RPC server, which has no seat in the registry.
+func ServerOf(chain wire.ChainID) wire.NodeID { return wire.NodeID{Chain: chain} }
+
+// RoleOf names the role of a node or a server.
+func RoleOf(id wire.NodeID) string { return cmp.Or(id.Role.String(), "server") }
+
+// NameOf names a node or a server.
+func NameOf(n *wire.Network, id wire.NodeID) string {
+	if id == ServerOf(id.Chain) {
+		return RoleOf(id) + ":" + n.Chain(id.Chain).Name
+	}
+	return n.Name(id)
+}
+
 // Blackout is a time in which faults left a committee without a quorum of healthy nodes.
 type Blackout struct {
 	Chain       wire.ChainID // zero for sequencers or storage nodes, which every chain needs
@@ -37,7 +51,8 @@ func Blackouts(n *wire.Network, outages []Outage) (list []Blackout) {
 		committees = append(committees, n.Group(group))
 	}
 	for chain := range n.ChainCount() {
-		committees = append(committees, n.Executors(wire.ChainID(chain+1)))
+		id := wire.ChainID(chain + 1)
+		committees = append(committees, n.Executors(id), &wire.Committee{Nodes: []wire.NodeID{ServerOf(id)}, Quorum: 1})
 	}
 	for _, committee := range committees {
 		since := Never

@@ -7,7 +7,9 @@
 package record
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +48,13 @@ type Record struct {
 		numbers map[string]Code
 		texts   []string
 	}
+}
+
+// AddRows adds rows that use the record's tables.
+func (r *Record) AddRows(submissions []Submission, reads []Read) {
+	r.Submissions, r.Reads = append(r.Submissions, submissions...), append(r.Reads, reads...)
+	slices.SortFunc(r.Submissions, func(a, b Submission) int { return cmp.Compare(a.Due, b.Due) })
+	slices.SortFunc(r.Reads, func(a, b Read) int { return cmp.Compare(a.Due, b.Due) })
 }
 
 // Purpose is why an attempt was made.

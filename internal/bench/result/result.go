@@ -132,7 +132,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	r.Recovery, r.MostOpenLegs = t.recovery, t.mostOpenLegs(rec.OpenLegs)
 	r.LongestSlotGap = longestSlotGap(rec, length)
 	for _, o := range rec.Outages {
-		r.Faults = append(r.Faults, Fault{o.Action, rec.Network.Name(o.Node), millis(o.From), between(0, o.Until)})
+		r.Faults = append(r.Faults, Fault{o.Action, record.NameOf(rec.Network, o.Node), millis(o.From), between(0, o.Until)})
 	}
 	return r
 }

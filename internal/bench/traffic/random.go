@@ -19,6 +19,8 @@ const (
 	streamTight
 	streamTightIncome
 	streamArrivals
+	streamEVMPlan
+	streamEVMRead
 )
 
 // random is SplitMix64. It starts anywhere for the cost of a few multiplications, so that each submission can have

@@ -42,6 +42,8 @@ type Config struct {
 	Users                             int
 	UserSkew, KeySkew, ChainSkew      float64
 	Exchange, Cards, Payments, Points int // chains per application
+	EVM                               int
+	SwapShare                         float64
 	BundleShare                       float64
 	Legs                              []float64 // the shares of bundles with 2, 3, ... legs
 	HotShare, CrossTradeShare         float64
@@ -62,7 +64,7 @@ func (c *Config) check() error {
 	switch {
 	case c.Users < 1:
 		return errors.New("there must be a user")
-	case min(c.Exchange, c.Cards, c.Payments, c.Points) < 0 || chains < 1 || chains > wire.MaxChains:
+	case min(c.Exchange, c.Cards, c.Payments, c.Points) < 0 || chains+c.EVM < 1 || chains > wire.MaxChains:
 		return fmt.Errorf("there must be 1 to %d chains", wire.MaxChains)
 	case !(slices.Min(skews) >= 0) || math.IsInf(slices.Max(skews), 0):
 		return errors.New("a skew must be a number from 0")
@@ -167,7 +169,10 @@ func others(chains []Chain, except wire.ChainID) []wire.ChainID {
 	return ids
 }
 
-// Chains lists the workload's chains, busiest first.
+// ChainCount includes the EVM chains.
+func (g *Generator) ChainCount() int { return len(g.chains) + g.config.EVM }
+
+// Chains lists the workload's Go chains, busiest first.
 func (g *Generator) Chains() []Chain { return slices.Clone(g.chains) }
 
 // Genesis makes a chain's genesis data. Every chain trusts all the others.

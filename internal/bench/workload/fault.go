@@ -47,6 +47,10 @@ func (w *Workload) Nodes() []string {
 	for _, chain := range w.Chains.Ranked() {
 		add("executor:"+chain.Name, ExecutorsPerChain)
 	}
+	for _, chain := range w.Chains.EVMNames() {
+		add("executor:"+chain, ExecutorsPerChain)
+		nodes = append(nodes, "server:"+chain)
+	}
 	return nodes
 }
 

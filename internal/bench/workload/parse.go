@@ -79,7 +79,9 @@ func (w *Workload) check() error {
 	p.within("chains.cards", float64(c.Cards), 0, wire.MaxChains)
 	p.within("chains.payments", float64(c.Payments), 0, wire.MaxChains)
 	p.within("chains.points", float64(c.Points), 0, wire.MaxChains)
-	p.within("the sum of chains", float64(c.Exchange+c.Cards+c.Payments+c.Points), 1, wire.MaxChains)
+	p.within("chains.evm", float64(c.EVM), 0, maxEVMChains)
+	p.within("chains.evm_block_ms", float64(c.EVMBlockMillis), 0, wire.MaxBlockMillis)
+	p.within("the sum of chains", float64(c.Exchange+c.Cards+c.Payments+c.Points+c.EVM), 1, wire.MaxChains)
 	p = append(p, prefixed("traffic.", w.Traffic.check()))
 	p.need(len(w.Phases) > 0, "the number of phases", 0, "at least one [[phase]] with seconds and rate")
 	for i, phase := range w.Phases {
@@ -107,6 +109,7 @@ func (t *Traffic) check() error {
 	p.within("bundle_share", t.BundleShare, 0, 1)
 	p.within("hot_share", t.HotShare, 0, 1)
 	p.within("cross_trade_share", t.CrossTradeShare, 0, 1)
+	p.within("swap_share", t.SwapShare, 0, 1)
 	p.within("failing_share", t.FailingShare, 0, 1)
 	p.within("resend_share", t.ResendShare, 0, 1)
 	p.within("tight_share", t.TightShare, 0, 1)

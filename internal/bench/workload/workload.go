@@ -5,6 +5,8 @@ package workload
 import (
 	"fmt"
 	"time"
+
+	"harborline.example/harborline/internal/wire"
 )
 
 // The network that a workload runs on.
@@ -35,6 +37,9 @@ type Chains struct {
 	Cards    int `toml:"cards"`
 	Payments int `toml:"payments"`
 	Points   int `toml:"points"`
+	EVM      int `toml:"evm"`
+	// EVMBlockMillis is the time between an EVM chain's blocks.
+	EVMBlockMillis uint32 `toml:"evm_block_ms"`
 }
 
 // Traffic is the mix of submissions and reads.
@@ -44,6 +49,7 @@ type Traffic struct {
 	Legs            []float64 `toml:"legs"` // the shares of bundles with 2, 3 and 4 legs
 	HotShare        float64   `toml:"hot_share"`
 	CrossTradeShare float64   `toml:"cross_trade_share"`
+	SwapShare       float64   `toml:"swap_share"` // of EVM transactions
 	FailingShare    float64   `toml:"failing_share"`
 	ResendShare     float64   `toml:"resend_share"`
 	SizeMedian      int       `toml:"size_median"`
@@ -78,9 +84,9 @@ func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * fl
 func Defaults() *Workload {
 	return &Workload{
 		Seed: 1, Users: 2_000_000, UserSkew: 0.9, KeySkew: 1.1, Payees: 10_000,
-		Chains: Chains{Exchange: 1, Cards: 9, Payments: 20, Points: 10},
+		Chains: Chains{Exchange: 1, Cards: 9, Payments: 20, Points: 10, EVMBlockMillis: wire.DefaultBlockMillis},
 		Traffic: Traffic{
-			ChainSkew: 1, BundleShare: 0.06, Legs: []float64{0.6, 0.3, 0.1}, HotShare: 0.3,
+			ChainSkew: 1, BundleShare: 0.06, Legs: []float64{0.6, 0.3, 0.1}, HotShare: 0.3, SwapShare: 0.2,
 			FailingShare: 0.02, ResendShare: 0.01, SizeMedian: 1550, SizeP99: 8200, ReadsPerWrite: 0.2,
 		},
 	}
@@ -92,7 +98,7 @@ const HotChain = "exchange-0"
 // Chain is one chain of a workload.
 type Chain struct{ Name, App string }
 
-// Ranked lists the chains from the busiest down: exchange-0, and then the applications in turn.
+// Ranked lists the Go chains from the busiest down: exchange-0, and then the applications in turn.
 func (c Chains) Ranked() []Chain {
 	turns := []struct {
 		app   string
