@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"harborline.example/harborline/internal/api/sections"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -197,11 +198,19 @@ func (c *Client) Overview(ctx context.Context, slot Slot) (*Overview, error) {
 // ProveBatch has every section of a batch in a verified overview rebuilt from storage, and codes it again to check
 // it. It returns how many are proven to be invalid, which executors take for empty.
 func (c *Client) ProveBatch(ctx context.Context, o *Overview, batch int) (invalid int, _ error) {
+	valid, err := c.provenSections(ctx, o, batch, nil)
+	if err != nil {
+		return 0, err
+	}
+	return len(o.Slice.Batches[batch].Header.Sections) - len(valid), nil
+}
+
+// provenSections returns the valid sections of these chains, or of all if there are none.
+func (c *Client) provenSections(ctx context.Context, o *Overview, batch int, chains []ChainID) (sections.Sections, error) {
 	b := &o.Slice.Batches[batch]
-	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(o.Header.Slot), Batch: uint32(b.Index)}}
-	return fetchVerified(ctx, c, req, &failover{patient: true}, func(reply *pb.FetchResponse) (int, error) {
-		valid, err := proveSections(&b.Header, nil, reply.GetSections())
-		return len(b.Header.Sections) - len(valid), err
+	req := c.fetchRequest(Place{Slot: o.Header.Slot, Batch: b.Index}, chains)
+	return fetchVerified(ctx, c, req, &failover{patient: true}, func(reply *pb.FetchResponse) (sections.Sections, error) {
+		return proveSections(&b.Header, chains, reply.GetSections())
 	})
 }
 

@@ -65,6 +65,8 @@ type Draft struct {
 	Salt [8]byte
 	// ZeroSalt makes a Salt of zeros count as set. Submission.Draft sets it where another client has signed such a salt.
 	ZeroSalt bool
+	// Passes are for the chains that have sponsors, as in Submission.AddPasses. They are no part of the id.
+	Passes []Pass
 }
 
 func (d *Draft) hasSalt() bool { return d.Salt != [8]byte{} || d.ZeroSalt }
@@ -88,6 +90,9 @@ func build(n *Network, d Draft, keys []*Key) (*Submission, error) {
 	}
 	if err := s.body.Header.Check(n); err != nil {
 		return nil, badSubmission(err)
+	}
+	if err := addPasses(&s.body, d.Passes); err != nil {
+		return nil, err
 	}
 	s.id = s.body.Bind(n)
 	s.addKeys(keys)

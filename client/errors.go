@@ -32,6 +32,7 @@ const (
 	CodeNotFound       = Code(refusal.NotFound)
 	CodeChangeRefused  = Code(refusal.ChangeRefused)
 	CodeChainSuspended = Code(refusal.ChainSuspended)
+	CodeNoPass         = Code(refusal.NoPass)
 	CodeOtherLog       = Code(refusal.OtherLog)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
 )
@@ -42,6 +43,7 @@ const (
 	CodeChainLagging   = Code(refusal.ChainLagging)
 	CodeOverQuota      = Code(refusal.OverQuota)
 	CodeSenderOverload = Code(refusal.SenderOverload)
+	CodePassUsedUp     = Code(refusal.PassUsedUp)
 	CodeOverloaded     = Code(refusal.Overloaded)
 	CodeUnavailable    = Code(refusal.Unavailable)
 	CodeStorageFull    = Code(refusal.StorageFull)
@@ -131,9 +133,11 @@ func (e *Error) ofGateway() bool {
 
 // shed reports whether e says that there is too much load, as against an outage.
 func (e *Error) shed() bool {
-	return e.Code == CodeOverloaded || e.Code == CodeChainLagging || e.Code == CodeOverQuota ||
-		e.Code == CodeSenderOverload
+	return e.Code == CodeOverloaded || e.Code == CodeChainLagging || e.Code == CodeOverQuota || e.ofSender()
 }
+
+// ofSender reports whether e sheds the load of one signer alone.
+func (e *Error) ofSender() bool { return e.Code == CodeSenderOverload || e.Code == CodePassUsedUp }
 
 func badSubmission(err error) *Error {
 	no := refusal.OfSubmission(err)

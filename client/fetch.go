@@ -60,12 +60,17 @@ func (c *Client) submissionOf(found *sections.Found) *Submission {
 	return s
 }
 
-// fetch returns the sections of these chains, or of all if there are none.
-func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (sections.Sections, error) {
+func (c *Client) fetchRequest(place Place, chains []ChainID) *pb.FetchRequest {
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(place.Slot), Batch: uint32(place.Batch)}}
 	for _, chain := range chains {
 		req.Chains = append(req.Chains, c.network.Chain(chain).Name)
 	}
+	return req
+}
+
+// fetch returns the sections of these chains, or of all if there are none.
+func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (sections.Sections, error) {
+	req := c.fetchRequest(place, chains)
 	return fetchVerified(ctx, c, req, new(failover), func(reply *pb.FetchResponse) (sections.Sections, error) {
 		return verifySections(c.network, place, chains, reply)
 	})

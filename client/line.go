@@ -225,7 +225,7 @@ func (d *dispatcher) noteRefusal(r *request, e *Error, now time.Duration) {
 // chargeQueue has those that wait just behind r pay for its refusal, which they would have met too, or end with it. To wait
 // is all that sender_overload asks of them.
 func (d *dispatcher) chargeQueue(r *request, e *Error, now time.Duration) {
-	if e.Code == CodeSenderOverload || (!e.shed() && !e.ofGateway()) {
+	if e.ofSender() || (!e.shed() && !e.ofGateway()) {
 		return
 	}
 	for i := range r.spots {

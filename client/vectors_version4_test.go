@@ -32,7 +32,8 @@ func version4Vectors(t *testing.T) object {
 			"private_key": sig.Seed(wallet), "address": hex.EncodeToString(address[:]), "account": wallet.Signer(),
 		},
 		"passkey": object{"public_key": hex.EncodeToString(passkey.PublicKey()), "account": passkey.Signer()},
-		"bundle":  v.mixedBundle(), "entries": v.entries(), "pass_digest": pass.Digest(v.n, 1, alice.Public()),
+		"bundle":  v.mixedBundle(), "entries": v.entries(), "pass": v.issuedPass(),
+		"pass_digest": pass.Digest(v.n, 1, alice.Public()),
 		"later_rules": object{"same_format": v.laterRules(wire.ClientFormat), "newer_format": v.laterRules(1000)},
 	}
 }
@@ -81,6 +82,14 @@ func (v vectors) pass() *wire.Pass {
 	return p
 }
 
+// issuedPass is the same pass as text.
+func (v vectors) issuedPass() client.Pass {
+	terms := client.PassTerms{Chain: v.n.Chain(1).Name, Signer: alice.Public(), Expiry: vectorTime, Calls: 100, Bytes: 1 << 20, Period: time.Minute}
+	issued, err := client.IssuePass(v.n, bob, terms)
+	require.NoError(v.t, err)
+	return issued
+}
+
 // entries are sections of chain 1 with one transaction each, and whether that takes a place.
 func (v vectors) entries() object {
 	type edit = func(*wire.Leg)
@@ -105,7 +114,7 @@ func (v vectors) entries() object {
 		add("unsupported_account_"+kind.String(), kind, wiretest.UnsupportedParts["account"], none, false)
 		add("unsupported_calls_"+kind.String(), kind, wiretest.UnsupportedParts["calls"], none, false)
 	}
-	add("unsupported_pass", sig.Ed25519, none, func(l *wire.Leg) { l.Pass = v.pass() }, false)
+	add("with_pass", sig.Ed25519, none, func(l *wire.Leg) { l.Pass = v.pass() }, true)
 	add("number_without_lane", sig.Ed25519, none, func(l *wire.Leg) { l.Number = 1 }, false)
 	add("needless_assertion", sig.Ed25519, none, func(l *wire.Leg) { l.Assertion = new(sig.Assertion) }, false)
 	add("ethereum_method_not_text", sig.Ethereum, func(l *wire.Leg) { l.Method = "\xff" }, none, true)

@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/node", "internal/quirk", "app"},
 	{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
-		"internal/resolve", "internal/state",
+		"internal/resolve", "internal/pass", "internal/state",
 		"internal/disklog", "internal/follower", "internal/quorum", "internal/fitness", "internal/dryrun", "internal/recovery",
 	},
 	{"app/apptest", "apps"},

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -44,6 +45,7 @@ type Network struct {
 	now     wire.Time
 	reports []wire.Report // for the next slot
 	uses    []keyUse
+	meter   pass.Meter
 }
 
 // Chain is one chain of a Network.
@@ -54,7 +56,8 @@ type Chain struct {
 	net      *Network
 	config   resolve.Config
 	replicas [2]replica
-	highest  uint32 // of its earlier versions
+	highest  uint32                     // of its earlier versions
+	passes   map[app.Account]*wire.Pass // by key; nil unless it is Sponsored
 }
 
 type replica struct {
@@ -63,17 +66,17 @@ type replica struct {
 }
 
 // Option changes a chain's entry in the registry.
-type Option struct{ apply func(*resolve.Config) }
+type Option struct{ apply func(*Chain) }
 
 // Contended marks a chain with hot keys. A leg on it that does not decide may only add to and take from
 // counters and read constants, unless all the bundle's other chains are among holdsFor.
 func Contended(holdsFor ...app.ChainID) Option {
-	return Option{func(c *resolve.Config) { c.Contended, c.HoldsFor = true, holdsFor }}
+	return Option{func(c *Chain) { c.config.Contended, c.config.HoldsFor = true, holdsFor }}
 }
 
 // EVM gives a chain an EIP-155 id, a block for each slot, and a budget of gas.
 func EVM(chainID, gasPerSecond uint64) Option {
-	return Option{func(c *resolve.Config) { c.EVM = wire.EVMOptions{ChainID: chainID, GasPerSecond: gasPerSecond} }}
+	return Option{func(c *Chain) { c.config.EVM = wire.EVMOptions{ChainID: chainID, GasPerSecond: gasPerSecond} }}
 }
 
 // New starts a network without chains.
@@ -85,7 +88,7 @@ func (n *Network) Add(name string, application *app.Application, genesis []byte,
 	c := &Chain{ID: app.ChainID(len(n.chains) + 1), Name: name, net: n}
 	c.config = resolve.Config{Chain: c.ID, App: application, Params: n.params, Limits: resolve.DefaultLimits()}
 	for _, option := range options {
-		option.apply(&c.config)
+		option.apply(c)
 	}
 	for i := range c.replicas {
 		writes, err := resolve.Genesis(application, c.ID, genesis)

@@ -107,6 +107,10 @@ func (n *Network) RunTogether(bundles ...Bundle) []*Outcome {
 	byID, entries, open := map[wire.ID]int{}, map[*Chain][]resolve.Entry{}, 0
 	for i, b := range bundles {
 		header := n.header(b, i)
+		if refused := n.chargePasses(b, &header); refused != nil {
+			refused.Legs, outcomes = make([]LegOutcome, len(b.Legs)), append(outcomes, refused)
+			continue
+		}
 		id := header.ID()
 		byID[id], open = i, open+len(b.Legs)
 		outcomes = append(outcomes, &Outcome{Legs: make([]LegOutcome, len(b.Legs)), t: n.t})

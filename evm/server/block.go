@@ -24,6 +24,7 @@ type chain struct {
 	options wire.EVMOptions
 	config  machine.Config
 	store   *store
+	sponsor sponsor
 }
 
 // block never changes once it is sealed. Its header's nonce is its last slot, and it has no state root.

@@ -202,6 +202,9 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 	if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
 		return nil, err
 	}
+	if err := a.chain.sponsorBundle(ctx, s, unsigned[0]); err != nil {
+		return nil, err
+	}
 	o, err := c.Submit(ctx, s)
 	if err != nil {
 		return nil, err

@@ -100,7 +100,11 @@ func (f *follower) tick(ctx context.Context) {
 
 // send starts one call on the chain, under a new id.
 func (c *chain) send(method string, args any, key *client.Key, final func(*client.Outcome, error)) error {
-	s, err := client.Build(c.client.Network(), client.Draft{Legs: []client.Leg{{Chain: c.name, Method: method, Args: args}}}, key)
+	passes, err := c.passesOf(key.Public())
+	if err != nil {
+		return err
+	}
+	s, err := client.Build(c.client.Network(), client.Draft{Legs: []client.Leg{{Chain: c.name, Method: method, Args: args}}, Passes: passes}, key)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type Config struct {
 	Client  *client.Client
 	Chain   string
 	Genesis []byte // the chain's genesis data
+	// Sponsor, if not nil, gives passes to what the server sends. It is for a chain that lists this key among its sponsors.
+	Sponsor *client.Key
 	// Ready is called once the server has caught up with the chain, and answers.
 	Ready func()
 }
@@ -75,6 +77,7 @@ func openChain(cfg Config) (*chain, error) {
 		return nil, err
 	}
 	c := &chain{client: cfg.Client, name: cfg.Chain, id: id, options: n.Chain(id).Options.EVM, config: genesis.Config}
+	c.sponsor.key = cfg.Sponsor
 	c.store = newStore(c.firstBlock(), genesis)
 	return c, nil
 }

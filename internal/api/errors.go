@@ -26,6 +26,8 @@ func statusOf(r *refusal.Error) connect.Code {
 		return connect.CodeUnauthenticated
 	case refusal.ChainSuspended, refusal.SlotTooOld, refusal.OutcomeUnknown, refusal.RolledBack, refusal.OtherLog:
 		return connect.CodeFailedPrecondition
+	case refusal.NoPass:
+		return connect.CodePermissionDenied
 	case refusal.Unavailable, refusal.SlotNotReached:
 		return connect.CodeUnavailable
 	default:

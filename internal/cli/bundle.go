@@ -28,6 +28,7 @@ func (b *building) addFlags(cmd *cobra.Command) *cobra.Command {
 	flags.StringVar(&b.out, "out", "", "write it to a file for others to sign, and do not send it")
 	flags.DurationVar(&b.expires, "expires", 0, "how long it may be ordered (default 1m, or 9m with --out)")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "out")
+	addPassFlag(cmd)
 	return cmd
 }
 

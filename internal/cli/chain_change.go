@@ -28,6 +28,8 @@ type settings struct {
 	quota      uint64
 	stateLimit string
 	owner      string
+	sponsors   []string
+	maxLeg     string
 	evm        wire.EVMOptions
 }
 
@@ -40,6 +42,8 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 		"the most state that calls may grow it to, such as 8GiB (at first 2GiB, or twice what it starts with)")
 	s.flags.StringVar(&s.owner, "owner", "",
 		"who signs its later changes, by name or account; a new owner signs too (at first, the first --key)")
+	s.flags.StringSliceVar(&s.sponsors, "sponsors", nil, `the keys whose passes let others write to the chain, or "" to let anyone`)
+	s.flags.StringVar(&s.maxLeg, "max-leg-bytes", "", "the largest leg that it takes, with its header, such as 4KiB; 0 for no limit")
 	s.flags.Uint64Var(&s.evm.GasPerSecond, "gas-per-second", wire.DefaultGasPerSecond, "an EVM chain's budget of gas")
 }
 
@@ -70,7 +74,30 @@ func (s *settings) applyEVM(in *Invocation, chain *wire.Chain) error {
 }
 
 func (s *settings) given() bool {
-	return slices.ContainsFunc([]string{"contended", "holds-for", "quota", "state-limit", "owner", "gas-per-second"}, s.flags.Changed)
+	return slices.ContainsFunc(settingFlags, s.flags.Changed)
+}
+
+var settingFlags = []string{"contended", "holds-for", "quota", "state-limit", "sponsors", "max-leg-bytes", "gas-per-second", "owner"}
+
+// applyWriters sets who may write to the chain, and how much at once.
+func (s *settings) applyWriters(in *Invocation, options *wire.ChainOptions) (err error) {
+	if s.flags.Changed("max-leg-bytes") {
+		size := parseSize(s.maxLeg)
+		if s.maxLeg != "0" && (size < wire.MinLegBytesLimit || size > wire.MaxSubmissionBytes) {
+			return badInput("--max-leg-bytes needs 0, or a size from %d to %s, and not %q",
+				wire.MinLegBytesLimit, humanize.IBytes(wire.MaxSubmissionBytes), s.maxLeg)
+		}
+		options.MaxLegBytes = uint32(size)
+	}
+	if len(s.sponsors) > wire.MaxSponsors {
+		return badInput("a chain has at most %d sponsors", wire.MaxSponsors)
+	} else if s.flags.Changed("sponsors") {
+		options.Sponsors = make([]client.PublicKey, len(s.sponsors))
+	}
+	for i := 0; i < len(s.sponsors) && err == nil; i++ {
+		options.Sponsors[i], err = in.keys.account(s.sponsors[i])
+	}
+	return err
 }
 
 // apply sets those that were given.
@@ -82,9 +109,7 @@ func (s *settings) apply(in *Invocation, chain *wire.Chain) (err error) {
 		chain.Quota = s.quota
 	}
 	if s.flags.Changed("state-limit") {
-		chain.StateLimit, err = humanize.ParseBytes(s.stateLimit)
-		comma := strings.Contains(s.stateLimit, ",") // which that drops, though it may be a decimal one
-		if err != nil || comma || chain.StateLimit == 0 || chain.StateLimit > wire.MaxStateLimit {
+		if chain.StateLimit = parseSize(s.stateLimit); chain.StateLimit == 0 || chain.StateLimit > wire.MaxStateLimit {
 			return badInput("--state-limit needs a size such as 500MiB or 8GiB, of at most %s, and not %q",
 				humanize.IBytes(wire.MaxStateLimit), s.stateLimit)
 		}
@@ -98,7 +123,7 @@ func (s *settings) apply(in *Invocation, chain *wire.Chain) (err error) {
 	if s.flags.Changed("owner") && err == nil {
 		chain.Owner, err = in.keys.account(s.owner)
 	}
-	return cmp.Or(err, s.applyEVM(in, chain))
+	return cmp.Or(err, s.applyWriters(in, &chain.Options), s.applyEVM(in, chain))
 }
 
 // registration is the flags of a new chain.
@@ -216,7 +241,7 @@ func chainSetCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}, func(in *Invocation, r *revision, _ []string) error {
 		if !s.given() {
-			return badInput("say what to set: --contended, --holds-for, --quota, --state-limit, --gas-per-second or --owner")
+			return badInput("say what to set: --%s", strings.Join(settingFlags, ", --"))
 		}
 		if err := s.apply(in, &r.chain); err != nil {
 			return err

@@ -91,6 +91,9 @@ func (in *Invocation) writeSigned(s *client.Submission, path string) error {
 }
 
 func (in *Invocation) save(s *client.Submission, path string) error {
+	if err := in.addPasses(s); err != nil {
+		return err
+	}
 	if err := in.writeSigned(s, path); err != nil {
 		return err
 	}
@@ -163,6 +166,7 @@ func signCommand() *cobra.Command {
 	cmd.Flags().StringVar(&from, "from", "", "who signs (default $"+envFrom+")")
 	cmd.Flags().StringVar(&out, "out", "", "where to write it (default: over FILE)")
 	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
+	addPassFlag(cmd)
 	return cmd
 }
 
@@ -213,5 +217,6 @@ func sendCommand() *cobra.Command {
 		return in.submit(s)
 	})
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what would happen now, even if it is not signed yet")
+	addPassFlag(cmd)
 	return cmd
 }

@@ -87,6 +87,8 @@ func failureOf(err error) *failure {
 		f.Message += hintWrongGenesis
 	} else if f.Code == string(client.CodeUnauthorized) {
 		f.Message += "\nThe key is taken from $" + envAPIKey + "."
+	} else if f.Code == string(client.CodeNoPass) {
+		f.Message += "\nAsk the chain's sponsor for a pass, and give it with --pass or in $" + envPasses + "."
 	}
 	return f
 }
@@ -107,7 +109,7 @@ func exitOf(code client.Code) int {
 	case client.CodeUnverified:
 		return exitUnverified
 	case client.CodeUnavailable, client.CodeTimeout, client.CodeSlotNotReached, client.CodeOverloaded,
-		client.CodeChainLagging, client.CodeOverQuota, client.CodeSenderOverload, client.CodeChainSuspended:
+		client.CodeChainLagging, client.CodeOverQuota, client.CodeSenderOverload, client.CodeChainSuspended, client.CodePassUsedUp:
 		return exitUnavailable
 	}
 	return exitFailed

@@ -10,7 +10,7 @@ import (
 
 // mayBeEmpty are the flags for which no text means something. For any other it is taken for a slip, such as a shell
 // variable that is not set, and must not count as leaving the flag out: --out "" would send.
-var mayBeEmpty = []string{"memo", "cursor", "holds-for"}
+var mayBeEmpty = []string{"memo", "cursor", "holds-for", "sponsors"}
 
 func refuseEmpty(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(flag *pflag.Flag) {

@@ -32,6 +32,7 @@ const (
 	envKeys       = "HARBORLINE_KEYS"
 	envPort       = "HARBORLINE_PORT"
 	envAPIKey     = "HARBORLINE_API_KEY"
+	envPasses     = "HARBORLINE_PASSES"
 	envCA         = "HARBORLINE_CA"
 	envPassphrase = "HARBORLINE_PASSPHRASE"
 )

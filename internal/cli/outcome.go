@@ -135,6 +135,9 @@ func viewOutcome(o *client.Outcome) outcomeView {
 
 // submit sends s, and prints its outcome. tried is the dry run that found its messages, if one did.
 func (in *Invocation) submit(s *client.Submission, tried ...app.Tried) error {
+	if err := in.addPasses(s); err != nil {
+		return err
+	}
 	defer in.outlastHangUp()()
 	sent := time.Now()
 	outcome, err := in.client.Submit(in.ctx, s)

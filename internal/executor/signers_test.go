@@ -21,12 +21,12 @@ func TestNoSpoiltCopyUsesUpAnID(t *testing.T) {
 			func(l *wire.Leg) { l.Lane = 1 },
 			func(l *wire.Leg) { l.Number = 1 },
 			func(l *wire.Leg) { l.Assertion = new(sig.Assertion) },
-			wiretest.UnsupportedParts["pass"],
 		} {
 			spoilt := &wire.Submission{Header: s.Header, Legs: []wire.Leg{s.Legs[0]}}
 			spoil(&spoilt.Legs[0])
 			w.requireNoPlace(spoilt)
 		}
+		s.Legs[0].Pass = new(wire.Pass) // which its signer has not signed, and so changes nothing
 		w.submit(0, s)
 		require.Equal(t, wire.Committed, w.outcome(0, s).Reason.Cause, kind)
 	}
@@ -35,12 +35,12 @@ func TestNoSpoiltCopyUsesUpAnID(t *testing.T) {
 
 func TestALegWithAnUnsupportedPartNeverRuns(t *testing.T) {
 	w := newWorld(t, 1, 1)
-	for _, name := range []string{"account", "calls", "pass"} {
+	for _, name := range []string{"account", "calls"} {
 		s := w.pay(1)
 		wiretest.UnsupportedParts[name](&s.Legs[0])
 		w.requireNoPlace(wiretest.Sign(w.Network, s, sig.Ed25519))
 	}
-	require.InDelta(t, 3, w.metric(w.executor(1, 0), "malformed_entries_total"), 0)
+	require.InDelta(t, 2, w.metric(w.executor(1, 0), "malformed_entries_total"), 0)
 	w.requireSameRoots(1)
 }
 

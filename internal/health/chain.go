@@ -30,9 +30,17 @@ type Chain struct {
 	Lagging    bool              `json:"lagging"`
 	Shed       float64           `json:"shed"`
 	Suspended  bool              `json:"suspended,omitempty"`
+	Sponsored  bool              `json:"sponsored"` // or else anyone may write to it
 	StateBytes uint64            `json:"state_bytes"`
 	StateLimit uint64            `json:"state_limit_bytes"`
 	Migration  *client.Migration `json:"migration,omitempty"`
+}
+
+func (c *Chain) writers() string {
+	if c.Sponsored {
+		return "with a pass"
+	}
+	return "anyone"
 }
 
 func (c *Chain) state(stalled bool) ChainState {

@@ -74,6 +74,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 			v.addChain(Chain{
 				Group: executors, LagSlots: c.LagSlots, Lagging: c.Lagging, Shed: c.Shed, Suspended: n.Suspended(id),
 				StateBytes: c.StateBytes, StateLimit: c.StateLimit, Migration: c.Migration,
+				Sponsored: len(n.Chain(id).Options.Sponsors) > 0,
 			}, v.LogStands || !stores || !open)
 			if a := n.Appointed(id); a != nil {
 				v.Warn("The admins have appointed %s.", a.Describe(c.Name))

@@ -71,9 +71,9 @@ func (v *Report) Write(w io.Writer) {
 	for _, g := range v.Roles {
 		fmt.Fprintf(table, "%s\t%d of %d\t%d\n", g.Name, g.Answering, g.Size, g.Needed)
 	}
-	fmt.Fprint(table, "\nchain\texecutors\tneeded\tslots behind\tstate\n")
+	fmt.Fprint(table, "\nchain\texecutors\tneeded\tslots behind\twho may write\tstate\n")
 	for _, c := range v.Chains {
-		fmt.Fprintf(table, "%s\t%d of %d\t%d\t%d\t%s\n", c.Name, c.Answering, c.Size, c.Needed, c.LagSlots, c.State)
+		fmt.Fprintf(table, "%s\t%d of %d\t%d\t%d\t%s\t%s\n", c.Name, c.Answering, c.Size, c.Needed, c.LagSlots, c.writers(), c.State)
 	}
 	_ = table.Flush()
 }

@@ -56,7 +56,7 @@ func (p *plan) addChain(chain *Chain) (err error) {
 	entry := wire.Chain{
 		Name: chain.Name, App: chain.App, AppVersion: chain.AppVersion, Contended: chain.Contended,
 		Genesis: wire.ChainGenesisDigest(chain.Genesis), Quota: wire.DefaultChainQuota, Owner: chain.Owner,
-		Options: wire.ChainOptions{EVM: chain.EVM},
+		Options: wire.ChainOptions{Sponsors: chain.Sponsors, EVM: chain.EVM},
 	}
 	if entry.Executors, err = p.addNodes("executors", chain.Executors); err != nil {
 		return err

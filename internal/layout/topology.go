@@ -70,6 +70,8 @@ type Chain struct {
 	HoldsFor   []string `toml:"holds_for,omitempty"`
 	// Owner may change the chain. Without one, the admins may.
 	Owner sig.PublicKey `toml:"owner,omitempty"`
+	// Sponsors are the keys whose passes let others write to the chain. Without any, anyone may.
+	Sponsors []sig.PublicKey `toml:"sponsors,omitempty"`
 	// GenesisFile holds the application's genesis data. Its path is relative to the topology file.
 	GenesisFile string `toml:"genesis"`
 	Genesis     []byte `toml:"-"`

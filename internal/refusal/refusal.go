@@ -31,6 +31,7 @@ const (
 	SlotTooOld     Code = "slot_too_old"    // the executors no longer keep that slot's state
 	ChangeRefused  Code = "change_refused"  // the registry does not allow the change
 	ChainSuspended Code = "chain_suspended" // by the admins
+	NoPass         Code = "no_pass"         // the chain has sponsors, and the leg has no valid pass from one
 	RolledBack     Code = "rolled_back"     // the cursor lies past slots that a recovery has lost
 	OtherLog       Code = "other_log"       // the cursor is not of this log
 	// OutcomeUnknown says that a submission's call ended before its answer came, or that it has expired and executors
@@ -43,6 +44,7 @@ const (
 	ChainLagging   Code = "chain_lagging"    // the chain is behind, and some or all of its traffic is shed
 	OverQuota      Code = "over_quota"       // the caller's, the chain's or the gateway's quota is used up
 	SenderOverload Code = "sender_overload"  // the sender has more than its share of a strained gateway or chain
+	PassUsedUp     Code = "pass_used_up"     // the signer has sent all that its pass allows for now
 	Overloaded     Code = "overloaded"       // the gateway has all the work that it can finish promptly
 	Unavailable    Code = "unavailable"      // too few of the nodes that the request needs are answering
 	StorageFull    Code = "storage_full"     // too many storage nodes have no room for a batch

@@ -76,6 +76,7 @@ func newRun(seed uint64, log io.Writer) *run {
 		if r.drawGenesis(g); seed%legacyEvery == 0 {
 			g.Version = uint8(wire.LegacyRules)
 		}
+		r.drawSponsors(g)
 		if g.Params.StorageGroups = uint8(groups); regions { // long enough for sequencers to work many views ahead
 			g.Params.ReportAge, g.Params.Deadline = 4*g.Params.ReportAge, 4*g.Params.Deadline
 			g.Params.BatchLife *= 4

@@ -92,6 +92,7 @@ func (r *run) offer(s *submission) {
 	if r.Chance(0.2) {
 		r.callLater(s, r.Upto(pick(r, 0, 30*ms, 2*time.Second)))
 	}
+	r.rideFree(s.Header.Legs[0].Chain)
 }
 
 // draw makes a submission that conserves the sum of all purses. In a bundle the first leg pays the others.
@@ -201,6 +202,7 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 	signed := &submission{Submission: body, id: body.Header.ID(), plan: plan}
 	for i, leg := range plan.Legs {
 		s.signLeg(&body.Legs[i], s.users[leg.User], signed)
+		s.givePass(body, i)
 	}
 	s.submissions, s.byID[signed.id] = append(s.submissions, signed), signed
 	return signed

@@ -197,6 +197,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 			place := wire.Place{Slot: slot, Batch: in.Batches[i].Index}
 			t.places[e.ID] = append(t.places[e.ID], place)
 			t.rank(e.ID, place)
+			t.checkSponsored(&e.Leg)
 		}
 	}
 	out, changes, _, err := t.replica.Step(in, 0)

@@ -79,8 +79,6 @@ func (l *Leg) check() error {
 		return fmt.Errorf("a leg that names an account apart from its signer is %w", ErrUnsupported)
 	case len(l.MoreCalls) > 0:
 		return fmt.Errorf("a leg of several calls is %w", ErrUnsupported)
-	case l.Pass != nil:
-		return fmt.Errorf("a leg with a sponsor's pass is %w", ErrUnsupported)
 	}
 	return nil
 }

@@ -114,7 +114,7 @@ func TestALegWithAnUnsupportedPartIsRefusedAndTakesNoPlace(t *testing.T) {
 		for _, kind := range wiretest.Kinds {
 			s := signedBy(onFirstLeg(edit), kind)
 			require.True(t, s.Header.SignedBy(s.Header.ID(), &s.Legs[0]))
-			require.Equal(t, name == "pass", s.Header.ID() == signedBy(nil, kind).Header.ID(), name)
+			require.NotEqual(t, s.Header.ID(), signedBy(nil, kind).Header.ID(), name)
 			err := new(wire.Splitter).Split(network, codec.Encode(s), new(wire.RawSubmission))
 			require.ErrorIs(t, err, wire.ErrUnsupported)
 			require.ErrorContains(t, err, name)

@@ -36,3 +36,17 @@ func (p *Pass) Code(c *codec.Coder) {
 	p.codeTerms(c)
 	p.Signature.Code(c)
 }
+
+// IssuedPass is a Pass as its sponsor hands it out, with what a leg would say itself.
+type IssuedPass struct {
+	Signer sig.PublicKey
+	Chain  ChainID
+	Pass   Pass
+}
+
+// Code implements codec.Value.
+func (p *IssuedPass) Code(c *codec.Coder) {
+	p.Signer.Code(c)
+	codec.Uint(c, &p.Chain)
+	p.Pass.Code(c)
+}

@@ -20,6 +20,14 @@ type RawLeg struct {
 	Number uint32
 	Lane   uint64
 	Bytes  []byte
+	Pass   *SignedDigest // if its owner sets this, the leg's signature holds only if this one does too
+}
+
+// SignedDigest is an Ed25519 signature with all that it takes to check it.
+type SignedDigest struct {
+	Key       sig.PublicKey
+	Digest    sig.Hash
+	Signature sig.Signature
 }
 
 // Signer is the key with which the leg begins.
@@ -34,6 +42,9 @@ func (l RawLeg) Signature() sig.Signature {
 func (s *RawSubmission) SignatureWeight() (weight int) {
 	for _, leg := range s.Legs {
 		weight += sig.KindOf(leg.Signer()).Weight()
+		if leg.Pass != nil {
+			weight += sig.Ed25519.Weight()
+		}
 	}
 	return weight
 }
@@ -46,19 +57,22 @@ func (s *RawSubmission) AppendEntry(section []byte, leg int) []byte {
 	return append(append(section, s.Header...), s.Legs[leg].Bytes...)
 }
 
-// laneBytes is the most that a lane and a number add to a leg.
-const laneBytes = 20
+// laneBytes is the most that a lane and a number add to a leg, and passBytes the most that a pass does.
+const laneBytes, passBytes = 20, 140
 
 // CheckSize holds an encoded submission to MaxSubmissionBytes. Each leg with a lane may add laneBytes, since a client
-// numbers a submission only when it sends it.
+// numbers a submission only when it sends it. Each with a pass may add passBytes, since anyone can put that on a signed leg.
 func CheckSize(data []byte) error {
 	limit := MaxSubmissionBytes
-	if len(data) > limit && len(data) <= limit+MaxLegs*laneBytes {
+	if len(data) > limit && len(data) <= limit+MaxLegs*(laneBytes+passBytes) {
 		var s Submission
 		_ = codec.Decode(data, &s) // whatever fails here is refused later, if not for its size
 		for i := range s.Legs {
 			if s.Legs[i].Lane != 0 {
 				limit += laneBytes
+			}
+			if s.Legs[i].Pass != nil {
+				limit += passBytes
 			}
 		}
 	}
@@ -114,7 +128,7 @@ func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
 		if err := s.Header.checkLeg(n, i, leg); err != nil {
 			return err
 		}
-		into.Legs, rest = append(into.Legs, RawLeg{ref.Chain, leg.Number, leg.Lane, rest[:len(rest)-len(after)]}), after
+		into.Legs, rest = append(into.Legs, RawLeg{ref.Chain, leg.Number, leg.Lane, rest[:len(rest)-len(after)], nil}), after
 	}
 	return nil
 }

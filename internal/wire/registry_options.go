@@ -12,6 +12,9 @@ import (
 // MaxSponsors is the most that one chain names.
 const MaxSponsors = 16
 
+// MinLegBytesLimit is the lowest ChainOptions.MaxLegBytes. It has room for a short call with a pass.
+const MinLegBytesLimit = 512
+
 // ChainOptions are the parts of a chain's entry that a client needs for no signature or proof.
 type ChainOptions struct {
 	// Sponsors are those of whom each leg needs a Pass, if there are any.
@@ -60,24 +63,21 @@ func (r *roster) checkEVM(old *entry, o EVMOptions) error {
 }
 
 // IsZero reports whether no option is set.
-func (o ChainOptions) IsZero() bool { return o.firstUnsupported() == "" && o.EVM == EVMOptions{} }
-
-func (o ChainOptions) firstUnsupported() string {
-	switch {
-	case len(o.Sponsors) > 0:
-		return "sponsors"
-	case o.MaxLegBytes != 0:
-		return "max_leg_bytes"
-	case len(o.Unknown) > 0:
-		return "unknown"
-	}
-	return ""
+func (o ChainOptions) IsZero() bool {
+	return len(o.Sponsors) == 0 && o.MaxLegBytes == 0 && o.EVM == EVMOptions{} && len(o.Unknown) == 0
 }
 
-// check refuses the options that no node acts on. An owner would otherwise rely on a guard that is not there.
 func (o ChainOptions) check() error {
-	if name := o.firstUnsupported(); name != "" {
-		return fmt.Errorf("a chain's option %q is %w", name, ErrUnsupported)
+	if len(o.Unknown) > 0 { // an owner would otherwise rely on a guard that is not there
+		return fmt.Errorf("a chain's unknown options are %w", ErrUnsupported)
+	}
+	if o.MaxLegBytes != 0 && o.MaxLegBytes < MinLegBytesLimit {
+		return fmt.Errorf("a chain's limit on a leg is at least %d bytes", MinLegBytesLimit)
+	}
+	for i, key := range o.Sponsors {
+		if key == (sig.PublicKey{}) || sig.KindOf(&key) != sig.Ed25519 || slices.Contains(o.Sponsors[:i], key) || i == MaxSponsors {
+			return fmt.Errorf("a chain's sponsors are at most %d different Ed25519 keys", MaxSponsors)
+		}
 	}
 	return nil
 }

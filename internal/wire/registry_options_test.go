@@ -16,20 +16,24 @@ var eachOption = map[string]wire.ChainOptions{
 	"unknown": {Unknown: []byte{0}},
 }
 
-func TestNodesAdmitNoOptionAndNoUnknownChange(t *testing.T) {
-	for name, options := range eachOption {
+func TestNodesAdmitNoBadOptionAndNoUnknownChange(t *testing.T) {
+	for name, options := range map[string]wire.ChainOptions{
+		"unknown options": {Unknown: []byte{0}}, "limit on a leg": {MaxLegBytes: wire.MinLegBytesLimit - 1},
+		"sponsors": {Sponsors: []sig.PublicKey{{}}}, "different": {Sponsors: []sig.PublicKey{{1}, {1}}},
+		"Ed25519": {Sponsors: []sig.PublicKey{sig.EthereumSigner([20]byte{1})}},
+	} {
 		change := wire.Change{Revision: 1, Chain: *network.Chain(1)}
 		plain := change.Digest(network)
 		change.Chain.Options = options
 		require.NotEqual(t, plain, change.Digest(network))
 		err := network.Allows(&wire.SignedChange{Change: change}, 1, 0)
-		require.ErrorIs(t, err, wire.ErrUnsupported)
+		require.ErrorIs(t, err, wire.ErrChange)
 		require.ErrorContains(t, err, name)
 
 		g := *network.Genesis
 		g.Chains = []wire.Chain{change.Chain}
 		_, err = wire.NewNetwork(&g)
-		require.ErrorIs(t, err, wire.ErrUnsupported)
+		require.ErrorContains(t, err, name)
 	}
 	unknown := wire.SignedChange{Change: wire.Change{Revision: 1, Unknown: &wire.UnknownChange{Kind: 200}}}
 	require.ErrorContains(t, network.Allows(&unknown, 1, 0), "kind 200")

@@ -44,6 +44,8 @@ func (h *Header) SignedBy(id ID, l *Leg) bool {
 type Signatures struct {
 	ed25519 sig.Batch
 	others  []checkedSignature
+	passes  sig.Batch
+	passOf  []int // for each of those, the index of its leg's signature
 }
 
 type checkedSignature struct {
@@ -66,6 +68,10 @@ func (s *Signatures) Add(h *Header, id ID, l *Leg) {
 // AddRaw takes all the legs of a submission that has been split.
 func (s *Signatures) AddRaw(raw *RawSubmission) {
 	for _, leg := range raw.Legs {
+		if p := leg.Pass; p != nil {
+			s.passes.Add(p.Key, p.Digest, p.Signature)
+			s.passOf = append(s.passOf, s.ed25519.Len()+len(s.others))
+		}
 		if sig.KindOf(leg.Signer()) == sig.Ed25519 {
 			s.ed25519.Add(*leg.Signer(), InLane(raw.ID, leg.Lane, leg.Number), leg.Signature())
 			continue
@@ -78,6 +84,16 @@ func (s *Signatures) AddRaw(raw *RawSubmission) {
 
 // Verify says which signatures hold, in the order that they were added.
 func (s *Signatures) Verify() []bool {
+	valid := s.verifyLegs()
+	if len(s.passOf) > 0 {
+		for i, holds := range s.passes.Verify() {
+			valid[s.passOf[i]] = valid[s.passOf[i]] && holds
+		}
+	}
+	return valid
+}
+
+func (s *Signatures) verifyLegs() []bool {
 	batched := s.ed25519.Verify()
 	if len(s.others) == 0 {
 		return batched

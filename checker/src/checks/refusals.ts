@@ -8,9 +8,10 @@ const ERRORS = new Map(
     invalid_argument:
       "malformed too_large wrong_network unknown_chain duplicate_chain unsupported bad_signature expiry_too_far",
     unauthenticated: "unauthorized",
+    permission_denied: "no_pass",
     not_found: "not_found",
     failed_precondition: "chain_suspended slot_too_old outcome_unknown chain_suspended",
-    resource_exhausted: "chain_lagging over_quota sender_overload overloaded storage_full not_yet_valid",
+    resource_exhausted: "chain_lagging over_quota sender_overload overloaded storage_full pass_used_up not_yet_valid",
     unavailable: "unavailable slot_not_reached",
   }).flatMap(([status, codes]) => {
     const retry = status === "resource_exhausted" || status === "unavailable";

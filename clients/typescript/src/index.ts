@@ -5,6 +5,7 @@ export { HarborlineError, type Rollback } from "./errors.js";
 export { parseJson, stringifyJson } from "./json.js";
 export { type Chain, type Genesis, Network } from "./network.js";
 export type * from "./options.js";
+export { issuePass, passTerms, type PassTerms } from "./pass.js";
 export { ethereumAccount, passkeyAccount, type PasskeyAssertion } from "./signers.js";
 export { type Amount, type Draft, type Leg, type Message, Submission } from "./submission.js";
 export type { TypedData } from "./typed.js";

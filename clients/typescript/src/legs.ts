@@ -33,7 +33,6 @@ export function checkLeg(network: Network, { legs, wallets = 0 }: wire.Header, a
   if (leg.assertion && kindOf(leg.signer) !== "passkey") throw malformed("only a passkey's leg has an assertion");
   if (leg.account) throw unsupported("a leg that names an account apart from its signer");
   if (leg.moreCalls?.length) throw unsupported("a leg of several calls");
-  if (leg.pass) throw unsupported("a leg with a sponsor's pass");
 }
 
 /** Refuses the key of zeros. Anyone can sign for it, and an application finds it in an account that was never set. */

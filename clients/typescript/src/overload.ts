@@ -73,7 +73,7 @@ export const outage: Account = { name: "outage", most: 8192 };
 /** This rides out a short time of shedding. */
 const shedding = (chain = ""): Account => ({ name: `shedding ${chain}`, most: 4096 });
 
-const shedCodes = ["overloaded", "chain_lagging", "over_quota", "sender_overload"];
+const shedCodes = ["overloaded", "chain_lagging", "over_quota", "sender_overload", "pass_used_up"];
 
 /** Reports whether an error says that there is too much load, as against an outage. */
 export const isShed = ({ code }: HarborlineError): boolean => shedCodes.includes(code);

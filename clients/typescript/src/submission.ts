@@ -10,6 +10,7 @@ import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
 import { idleLanes, noPosition, type Position } from "./lane.js";
 import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
+import { withPasses } from "./pass.js";
 import { type Binary, ethereumSignature, kindOf, type PasskeyAssertion, passkeySignature } from "./signers.js";
 import { type TypedData, typedData } from "./typed.js";
 import * as wire from "./wire.js";
@@ -67,6 +68,8 @@ export interface Draft {
   notBefore?: Date;
   /** Eight bytes that set it apart from other submissions of the same calls. The default is random. */
   salt?: Uint8Array;
+  /** For the chains that have sponsors, as in addPasses. They are no part of the id. */
+  passes?: string[];
   /** From toDraft: the microseconds, 0 to 999, that the two Dates have no room for. */
   micros?: { expiry: number; notBefore: number };
 }
@@ -118,6 +121,7 @@ export class Submission {
     try {
       return checkingInput(() => {
         const submission = new Submission(network, encode(wire.submission, bodyOf(network, draft, keys[0])));
+        if (draft.passes?.length) submission.addPasses(...draft.passes);
         submission.#sign(keys);
         if (isRepeatable(draft)) submission.copies++; // an earlier build may have given this id
         return submission;
@@ -250,7 +254,7 @@ export class Submission {
    * chain might read them otherwise. With rawArgs they stay bytes too, and it never throws. Building the result gives
    * the same id, so the submission then counts as having left this process.
    */
-  toDraft({ rawArgs = false } = {}): Required<Omit<Draft, "micros">> & Draft {
+  toDraft({ rawArgs = false } = {}): Required<Omit<Draft, "micros" | "passes">> & Draft {
     this.copies++;
     const { header, legs } = structuredClone(this.#body);
     const micros = { expiry: Number(header.expiry % 1000n), notBefore: Number(header.notBefore % 1000n) };
@@ -276,6 +280,15 @@ export class Submission {
   /** Signs the legs whose signers are among the keys. A signature covers the whole bundle, so read toDraft first. */
   sign(...keys: Key[]): this {
     if (!this.#sign(keys)) throw new HarborlineError("bad_signature", "no leg has one of these keys as its signer");
+    return this;
+  }
+
+  /**
+   * Gives each leg the last of the passes that is for its chain and signer, in place of any that it has. It ignores the
+   * others. The id and the signatures stay as they are.
+   */
+  addPasses(...passes: string[]): this {
+    this.#recode(withPasses(this.#body, passes));
     return this;
   }
 
@@ -404,7 +417,8 @@ function argsOf({ args, signedArgs }: Leg): Uint8Array {
 }
 
 /** Copies a draft, with its JSON as bytes, so that its caller may change it while it waits to be built. */
-export function ownDraft({ legs, messages, amounts, decider, expiry, notBefore, salt, micros }: Draft): Draft {
+export function ownDraft(draft: Draft): Draft {
+  const { legs, messages, amounts, decider, expiry, notBefore, salt, passes, micros } = draft;
   const ownLeg = (leg: Leg): Leg => {
     const { chain, method, memo, signer } = leg;
     return { chain, method, args: ownBytes(argsOf(leg)), memo: ownBytes(memo), signer };
@@ -417,6 +431,7 @@ export function ownDraft({ legs, messages, amounts, decider, expiry, notBefore, 
     expiry: expiry && new Date(expiry.getTime()),
     notBefore: notBefore && new Date(notBefore.getTime()),
     salt: ownBytes(salt),
+    passes: passes?.slice(),
     micros: micros && { expiry: micros.expiry, notBefore: micros.notBefore },
   };
 }

@@ -288,6 +288,8 @@ export type Assertion = Decoded<typeof assertion>;
 const passTerms = { sponsor: hex32, expiry: uint64, calls: uint64, bytes: uint64, periodSeconds: uint32 };
 /** What a sponsor signs, with the network's id. */
 export const pass = tagged("pass/1", struct({ signer: hex32, chain: uint32, ...passTerms }));
+/** A pass as its sponsor hands it out. */
+export const issuedPass = struct({ signer: hex32, chain: uint32, ...passTerms, signature });
 
 const shortPart = struct(firstCall);
 const longPart = struct({
@@ -351,12 +353,16 @@ export type Entry = Decoded<typeof entry>;
 
 /** The most that a lane and a number add to a leg. */
 const laneBytes = 20;
+/** The most that a pass adds. */
+const passBytes = 140;
 
-/** The size that maxSubmissionBytes bounds. Lanes are free, since a client numbers a submission only when it sends it. */
+/** The size that maxSubmissionBytes bounds. Lanes and passes are free, since they are added to a built submission. */
 export function countedBytes(data: Uint8Array): number {
-  if (data.length <= maxSubmissionBytes || data.length > maxSubmissionBytes + maxLegs * laneBytes) return data.length;
+  const excess = data.length - maxSubmissionBytes;
+  if (excess <= 0 || excess > maxLegs * (laneBytes + passBytes)) return data.length;
   try {
-    return data.length - laneBytes * decode(submission, data).legs.filter(({ lane }) => lane).length;
+    const free = ({ lane, pass }: Leg) => (lane ? laneBytes : 0) + (pass ? passBytes : 0);
+    return decode(submission, data).legs.reduce((size, leg) => size - free(leg), data.length);
   } catch {
     return data.length;
   }

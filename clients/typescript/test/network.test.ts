@@ -9,6 +9,7 @@ import { testFailover } from "./network/failover.js";
 import { testLiars } from "./network/liars.js";
 import { testMembers } from "./network/members.js";
 import { testPackage } from "./network/package.js";
+import { testPasses } from "./network/passes.js";
 import { testSigners } from "./network/signers.js";
 import { testStream } from "./network/stream.js";
 import { startNetwork } from "./support.js";
@@ -18,6 +19,7 @@ after(net.stop);
 
 describe("calls", () => testCalls(net));
 describe("wallets and passkeys", () => testSigners(net));
+describe("sponsors", () => testPasses(net));
 describe("the stream", () => testStream(net));
 describe("failover", () => testFailover(net));
 describe("a lying gateway", () => testLiars(net));

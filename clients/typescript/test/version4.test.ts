@@ -9,7 +9,7 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { privateKeyToAccount } from "viem/accounts";
 
 import { decode, encode, toUtf8 } from "../src/codec.js";
-import { ethereumAccount, Key, Network, passkeyAccount, Submission } from "../src/index.js";
+import { ethereumAccount, issuePass, Key, Network, passkeyAccount, passTerms, Submission } from "../src/index.js";
 import { gather } from "../src/proof/saved.js";
 import * as wire from "../src/wire.js";
 
@@ -24,6 +24,7 @@ const file = JSON.parse(readFileSync(new URL("../../../vectors.json", import.met
     bundle: Record<"id" | "partly_signed" | "wallet_signature" | "bytes", string> &
       Record<"authenticator_data" | "client_data" | "passkey_signature", string> & { typed_data: unknown };
     entries: Record<string, { section: string; counts: boolean }>;
+    pass: string;
     pass_digest: string;
     later_rules: Record<"same_format" | "newer_format", string>;
   };
@@ -107,8 +108,12 @@ test("no byte of an entry can be changed, and each has one encoding", async () =
 });
 
 test("a sponsor's pass", () => {
-  const { signer, pass = assert.fail() } = decode(wire.entry, section("unsupported_pass")).leg;
+  const { signer, pass = assert.fail() } = decode(wire.entry, section("with_pass")).leg;
   assert.equal(wire.pass.digest({ ...pass, signer, chain: 1 }, network.id), vectors.pass_digest);
+  const [terms, sponsor] = [passTerms(network, vectors.pass), Key.fromSeed(file.seeds[1])];
+  assert.equal(issuePass(network, sponsor, terms), vectors.pass);
+  assert.throws(() => issuePass(network, sponsor, { ...terms, calls: 0 }), { code: "malformed" });
+  assert.throws(() => passTerms(network, vectors.pass.slice(0, -4)), { code: "malformed" });
 });
 
 test("later rules stop a client only if they need a newer format", async () => {

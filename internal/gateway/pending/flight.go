@@ -21,6 +21,7 @@ type flight struct {
 	queued            time.Duration // for that chain's turn, or for its sender's earlier submissions
 	number            uint64        // in the order of admission
 	legs              []leg
+	passes            *passes
 	claims            []admission.Claim
 
 	waits     bool // for its sender's earlier submissions, or for a hot key

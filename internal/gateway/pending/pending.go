@@ -21,6 +21,7 @@ import (
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/refusal"
@@ -73,6 +74,7 @@ type Table struct {
 	admitted uint64 // flights so far
 
 	fullIDs  fullIDs
+	meter    pass.Meter
 	holds    *admission.Holds[*flight]
 	outcomes *outcomes
 	words    words
@@ -161,6 +163,9 @@ func (t *Table) Deliver() {
 
 // queue has a submission wait if its sender has much in flight, and then if it may hold a hot key. It admits any other at once.
 func (t *Table) queue(f *flight, now time.Time) {
+	if !t.screenPasses(f, now) {
+		return
+	}
 	if !t.needsBatch(f) {
 		t.queueForKey(f, now)
 	} else if first := t.waiting.original(f); first != nil {
@@ -219,7 +224,7 @@ func (t *Table) serveQueued(now time.Time) (served bool) {
 			f.queued = now.Sub(f.arrived)
 			t.admit(f, now)
 		} else if len(f.watchers) > 0 {
-			t.refuseUnlessSaved(f, no)
+			t.refuseUnlessSaved(f, f.held, no, nil)
 		}
 		t.dropIfUnwatched(f)
 	})
@@ -316,21 +321,27 @@ func (t *Table) recall(f *flight, no *refusal.Error) {
 	}
 }
 
-// refuseUnlessSaved is for a bundle that has waited too long for its turn at a hot key. One that was saved before needs no turn.
-func (t *Table) refuseUnlessSaved(f *flight, no *refusal.Error) {
-	held := f.held
-	f.dropBytes()
-	f.held, f.passive = 0, true
-	started := t.cfg.Log.AskSaved(f.claims[0].Caller().String(), f.subject(), held, func(place wire.Place, _ error) {
+// refuseUnlessSaved is for a flight that lacks a turn at a chain's hot key, or a pass. One that was saved before needs neither.
+func (t *Table) refuseUnlessSaved(f *flight, chain wire.ChainID, no *refusal.Error, holds func() bool) {
+	t.makePassive(f)
+	started := t.cfg.Log.AskSaved(f.claims[0].Caller().String(), f.subject(), chain, func(place wire.Place, _ error) {
 		if place.Slot != 0 {
 			t.adopt(f, place)
 		} else if !f.over {
-			t.refuse(f, no)
+			t.refuseIf(f, no, holds)
 		}
 	})
 	if !started {
-		t.refuse(f, no)
+		t.refuseIf(f, no, holds)
 	}
+}
+
+// makePassive keeps a flight out of all batches. It must be in none.
+func (t *Table) makePassive(f *flight) {
+	if t.unbatch(f); f.held != 0 {
+		t.holds.Leave(f, f.held, f.claims)
+	}
+	f.held, f.passive = 0, true
 }
 
 // adopt follows a passive flight, which is saved at a place unless that is zero.
@@ -359,13 +370,16 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	case f.over:
 		return t.stillWanted(f)
 	case badLeg >= 0:
-		name := t.cfg.Network.Chain(f.legs[badLeg].chain).Name
-		t.refuse(f, refusal.New(refusal.BadSignature, "the signature of leg %d does not hold", badLeg).On(name))
+		t.refuse(f, t.badSignature(f, badLeg))
 		return false
 	case first != nil && !first.merelyAsked():
 		t.join(first, f)
 		return false
-	case first != nil:
+	}
+	if charged := t.chargePasses(f); !charged {
+		return false
+	}
+	if first != nil {
 		t.join(f, first)
 	}
 	t.list(f)
@@ -449,6 +463,7 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 		if f.atKey = f.held != 0; f.atKey {
 			t.atKey = append(t.atKey, f)
 		}
+		t.noteSavedPasses(f, o.Place)
 		t.saved(f, o.Place, o.Saved)
 		t.dropIfUnwatched(f)
 		waiting = append(waiting, f)

@@ -119,6 +119,7 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
 	f.held = admission.HeldChain(n, &splitter.Header)
+	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
 		f.Size += f.EntryBytes(i)
 		f.claims = append(f.claims, admission.NewClaim(s.caller, leg.Signer(), leg.Chain, f.EntryBytes(i)))

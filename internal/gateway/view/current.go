@@ -39,7 +39,7 @@ func (c Current) Vouch(no *refusal.Error) *refusal.Error {
 // as current for seconds after it is cut off, so such a refusal needs the proof of a barrier.
 func RestsOnTheLog(no *refusal.Error) bool {
 	return no != nil && (no.Code == refusal.UnknownChain || no.Code == refusal.ExpiryTooFar || no.Code == refusal.ChainSuspended ||
-		no.Code == refusal.OtherLog)
+		no.Code == refusal.OtherLog || no.Code == refusal.NoPass)
 }
 
 // SameRegistry returns a test of whether the registry is still as it is now.

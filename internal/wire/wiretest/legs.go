@@ -21,7 +21,17 @@ var Kinds = []sig.Kind{sig.Ed25519, sig.Ethereum, sig.Passkey}
 var UnsupportedParts = map[string]func(*wire.Leg){
 	"account": func(l *wire.Leg) { l.Account = &sig.PublicKey{7} },
 	"calls":   func(l *wire.Leg) { l.MoreCalls = l.Calls() },
-	"pass":    func(l *wire.Leg) { l.Pass = &wire.Pass{Sponsor: sig.PublicKey{8}, Calls: 1} },
+}
+
+// Sponsor signs the passes of GivePass.
+var Sponsor = sig.NewKey(sig.Seed{0, 0, 1})
+
+// GivePass signs a pass for one of a submission's legs, and puts it there. It returns s.
+func GivePass(n *wire.Network, s *wire.Submission, leg int, p wire.Pass) *wire.Submission {
+	p.Sponsor = Sponsor.Public()
+	p.Signature = Sponsor.Sign(p.Digest(n, s.Header.Legs[leg].Chain, s.Legs[leg].Signer))
+	s.Legs[leg].Pass = &p
+	return s
 }
 
 // Sign gives each leg in turn to the user of a kind, binds the submission, and has them sign it. It returns s.

@@ -1,0 +1,114 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/wire/wiretest"
+)
+
+// sponsored is a world whose first chain has a sponsor.
+type sponsored struct {
+	*world
+	stores int // messages that have brought storage a batch
+}
+
+func newSponsored(t *testing.T) *sponsored {
+	w := &sponsored{world: newWorld(t, func(g *wire.Genesis) {
+		g.Chains[0].Options = wire.ChainOptions{Sponsors: []sig.PublicKey{wiretest.Sponsor.Public()}, MaxLegBytes: 8000}
+	})}
+	w.sender = wiretest.Key
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Store); ok {
+			w.stores++
+		}
+		return m
+	}
+	return w
+}
+
+// withPass allows three calls and 4,000 bytes in 30 seconds.
+func (w *sponsored) withPass(lasts time.Duration, calls ...call) *wire.Submission {
+	p := wire.Pass{Expiry: wire.TimeOf(w.Now().Add(lasts)), Calls: 3, Bytes: 4000, PeriodSeconds: 30}
+	return wiretest.GivePass(w.Network, w.sign(time.Minute, calls...), 0, p)
+}
+
+func (w *sponsored) refuses(code refusal.Code, s *wire.Submission) (retryAfter time.Duration) {
+	w.t.Helper()
+	no := w.await(3*time.Second, w.submit(0, s)).Refusal
+	require.NotNil(w.t, no)
+	require.Equal(w.t, []any{code, w.Network.Chain(1).Name}, []any{no.Code, no.Chain}, no)
+	return no.RetryAfter
+}
+
+func TestALegWithoutAValidPassIsNeverStored(t *testing.T) {
+	w := newSponsored(t)
+	first := w.withPass(time.Hour, add(1))
+	w.commits(time.Second, w.submit(0, first))
+	w.stores = 0
+	spoilt := func(spoil func(*wire.Pass)) *wire.Submission {
+		s := w.sign(time.Minute, add(1))
+		s.Legs[0].Pass = new(*first.Legs[0].Pass)
+		spoil(s.Legs[0].Pass)
+		return s
+	}
+	w.refuses(refusal.NoPass, w.sign(time.Minute, add(1)))
+	w.refuses(refusal.NoPass, w.sign(time.Minute, add(2), add(1)))
+	w.refuses(refusal.NoPass, w.withPass(-time.Second, add(1)))
+	w.refuses(refusal.NoPass, spoilt(func(p *wire.Pass) { p.Sponsor = wiretest.Key.Public() }))
+	w.refuses(refusal.NoPass, spoilt(func(p *wire.Pass) { p.PeriodSeconds = 0 }))
+	w.refuses(refusal.BadSignature, spoilt(func(p *wire.Pass) { p.Expiry++ }))
+	w.refuses(refusal.BadSignature, spoilt(func(p *wire.Pass) { p.Signature[3] ^= 1 }))
+	w.refuses(refusal.TooLarge, w.withPass(time.Hour, call{1, "add", 4000}))
+	w.sender = sig.NewKey(sig.Seed{9})
+	w.refuses(refusal.BadSignature, spoilt(func(*wire.Pass) {}))
+	w.sender = wiretest.Sponsor
+	w.refuses(refusal.TooLarge, w.sign(time.Minute, call{1, "add", 8000}))
+	require.Zero(t, w.stores)
+	w.commits(time.Second, w.send(add(1)))
+}
+
+func TestAPassCountsAbortsAndOutlastsItsRenewal(t *testing.T) {
+	w := newSponsored(t)
+	for range 5 { // a stranger who has seen the pass cannot spend it
+		forged := w.withPass(time.Hour, add(1))
+		forged.Legs[0].Signature[0] ^= 1
+		w.refuses(refusal.BadSignature, forged)
+	}
+	var burst []*attempt
+	for range 8 {
+		burst = append(burst, w.submit(0, w.withPass(time.Hour, call{chain: 1, method: "fail"})))
+	}
+	for i, a := range burst {
+		require.Equal(t, i < 3, w.await(time.Second, a).Stage == gateway.Final, i)
+	}
+	w.Run(w.refuses(refusal.PassUsedUp, w.withPass(2*time.Hour, add(1))))
+	w.commits(time.Second, w.submit(0, w.withPass(time.Hour, add(1), add(2))))
+	w.refuses(refusal.PassUsedUp, w.withPass(time.Hour, add(1)))
+
+	w.sender = sig.NewKey(sig.Seed{9})
+	w.commits(time.Second, w.submit(0, w.withPass(time.Hour, call{1, "add", 2000})))
+	w.refuses(refusal.PassUsedUp, w.withPass(time.Hour, call{1, "add", 2000}))
+}
+
+func TestACopyCostsItsPassNothingAndNeedsNone(t *testing.T) {
+	w := newSponsored(t)
+	s := w.withPass(2*time.Second, add(1))
+	w.commits(time.Second, w.submit(0, s))
+	w.stores = 0
+	for range 5 {
+		w.commits(time.Second, w.submit(0, s))
+	}
+	w.Run(3 * time.Second)
+	w.commits(time.Second, w.submit(1, s))
+	require.Zero(t, w.stores)
+	w.commits(time.Second, w.submit(0, w.withPass(time.Hour, add(1))), w.submit(0, w.withPass(time.Hour, add(1))))
+	require.Equal(t, gateway.Expired, w.await(3*time.Second, w.submit(0, w.sign(-time.Second, add(1)))).Stage)
+}

@@ -1,0 +1,91 @@
+package pending
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/gateway/view"
+	"harborline.example/harborline/internal/pass"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// passes is what the options of a flight's chains make of it. Most flights have none.
+type passes struct {
+	charges []pass.Charge
+	no      *refusal.Error
+	current func() bool // reports whether the registry is still the one that judged it
+}
+
+// passesOf judges a submission that has just been split.
+func passesOf(n *wire.Network, s *wire.RawSubmission, legs []wire.Leg, now wire.Time) *passes {
+	var found *passes
+	for i, raw := range s.Legs {
+		if options := &n.Chain(raw.Chain).Options; len(options.Sponsors) == 0 && options.MaxLegBytes == 0 {
+			continue
+		}
+		if found == nil {
+			found = &passes{current: view.SameRegistry(n)}
+		}
+		chain := n.Chain(raw.Chain)
+		if found.no = pass.Check(chain, &legs[i], s.EntryBytes(i), now); found.no != nil {
+			break
+		}
+		if pass.Needed(chain, &legs[i]) {
+			found.charges = append(found.charges, pass.ChargeOf(n, raw.Chain, chain.Name, i, &legs[i], s.EntryBytes(i)))
+		}
+	}
+	return found
+}
+
+// screenPasses reports whether a new flight may go on to admission. If not, it has been dealt with.
+func (t *Table) screenPasses(f *flight, now time.Time) bool {
+	p := f.passes
+	if p == nil || t.expired(f) {
+		return true
+	}
+	for i := range p.charges {
+		if c := &p.charges[i]; !t.meter.Verified(c) {
+			f.Legs[c.Leg].Pass = &c.Signed
+		}
+	}
+	return !t.needsBatch(f) || t.holdToPasses(f, now, t.meter.Refusal)
+}
+
+// chargePasses reports whether a flight whose signatures hold may go on to a batch. If not, it has been dealt with.
+func (t *Table) chargePasses(f *flight) bool {
+	return f.passes == nil || t.expired(f) || t.holdToPasses(f, t.cfg.Now(), t.meter.Charge)
+}
+
+func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge, wire.Time) *refusal.Error) bool {
+	p := f.passes
+	if place := t.meter.Saved(p.charges, f.ID); place.Slot != 0 {
+		t.makePassive(f)
+		t.adopt(f, place)
+		return false
+	}
+	no := p.no
+	if no == nil {
+		no = meter(p.charges, t.timeAt(now))
+	}
+	if no != nil {
+		chain, _ := t.cfg.Network.ChainNamed(no.Chain)
+		t.refuseUnlessSaved(f, chain, no, p.current)
+	}
+	return no == nil
+}
+
+// noteSavedPasses follows a flight's batch into the log.
+func (t *Table) noteSavedPasses(f *flight, place wire.Place) {
+	if f.passes != nil {
+		t.meter.NoteSaved(f.passes.charges, f.ID, place)
+	}
+}
+
+// badSignature is the refusal of a flight with a leg whose check has failed.
+func (t *Table) badSignature(f *flight, leg int) *refusal.Error {
+	text := "the signature of leg %d does not hold"
+	if f.Legs[leg].Pass != nil {
+		text = "the signature of leg %d, or that of its pass, does not hold"
+	}
+	return refusal.New(refusal.BadSignature, text, leg).On(t.cfg.Network.Chain(f.legs[leg].chain).Name)
+}
