@@ -86,7 +86,7 @@ func (c *Client) findStart(ctx context.Context) (start wire.Cursor, _ error) {
 		}
 		var passed Slot // at most, while the gateways were asked
 		if took := time.Since(began); took > currentWithin {
-			passed = Slot(took / c.network.Params.SlotInterval())
+			passed = Slot(took / c.network.Params.LeastGap())
 		}
 		start.Slot = max(start.Slot, head.Slot+1-min(passed, head.Slot))
 		if time.Since(head.Time.Std()) <= proof.MaxAge {

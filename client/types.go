@@ -174,7 +174,7 @@ type (
 	//		Heartbeat Slot
 	//		// BatchLife is how far past the slot that orders a batch its last slot may be.
 	//		BatchLife Slot
-	//		// SlotMicros is the least time between slots.
+	//		// SlotMicros is the time between slots under full load.
 	//		SlotMicros uint32
 	//		// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
 	//		LifetimeSeconds uint32
@@ -183,6 +183,10 @@ type (
 	//		// ObjectionSeconds is how long a chain's owner may object to one that the admins appoint, or zero for the default.
 	//		// Only a genesis of version 4 or later can state it, and it is the Genesis that codes it.
 	//		ObjectionSeconds uint32
+	//		// SteadySlots keeps slots from coming sooner under a light load. It is coded likewise.
+	//		// It is off because it doubles the waits there. Turn it on to save up to two fifths of the CPU time that such a load
+	//		// takes (journal/light-load.md).
+	//		SteadySlots bool
 	//	}
 	//
 	//	// Registry lists the network's nodes and chains.
@@ -243,7 +247,7 @@ type (
 	//		Heartbeat Slot
 	//		// BatchLife is how far past the slot that orders a batch its last slot may be.
 	//		BatchLife Slot
-	//		// SlotMicros is the least time between slots.
+	//		// SlotMicros is the time between slots under full load.
 	//		SlotMicros uint32
 	//		// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
 	//		LifetimeSeconds uint32
@@ -252,6 +256,10 @@ type (
 	//		// ObjectionSeconds is how long a chain's owner may object to one that the admins appoint, or zero for the default.
 	//		// Only a genesis of version 4 or later can state it, and it is the Genesis that codes it.
 	//		ObjectionSeconds uint32
+	//		// SteadySlots keeps slots from coming sooner under a light load. It is coded likewise.
+	//		// It is off because it doubles the waits there. Turn it on to save up to two fifths of the CPU time that such a load
+	//		// takes (journal/light-load.md).
+	//		SteadySlots bool
 	//	}
 	Network = wire.Network
 	// Chain is a chain's entry in the registry.

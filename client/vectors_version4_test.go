@@ -24,7 +24,7 @@ var wallet, passkey = wiretest.Wallet, wiretest.Passkey
 // version4Vectors are those of all that version 4 of the rules has added, on a network that starts with that version.
 func version4Vectors(t *testing.T) object {
 	v := vectors{t, sim.NewNetwork(sim.Shape{Sequencers: 1, Storage: 1, Gateways: 1, Chains: 3, Executors: 1},
-		func(g *wire.Genesis) { g.Version, g.Params.ObjectionSeconds = 4, 3600 })}
+		func(g *wire.Genesis) { g.Version, g.Params.ObjectionSeconds, g.Params.SteadySlots = 4, 3600, true })}
 	address, pass := wallet.Address(), v.pass()
 	return object{
 		"genesis": v.n.Genesis, "network_id": v.n.ID,

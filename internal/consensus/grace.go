@@ -39,8 +39,8 @@ func (g *grace) slotted(block *wire.Block, now time.Time) {
 
 // graceOver reports whether a block that was due at a moment has nothing more to wait for. Far apart, too much is
 // always on its way.
-func (p *pacemaker) graceOver(parent *candidate, due, now time.Time) bool {
-	sixteenth := min(p.interval(), mostGraced) / 16
+func (p *pacemaker) graceOver(r *round, parent *candidate, due, now time.Time) bool {
+	sixteenth := min(r.pause, p.interval(), mostGraced) / 16
 	if parent.state.View+1 < p.view {
 		due = latest(due, p.entered) // a leader that a timeout made is still checking the certificates
 	}
@@ -48,7 +48,10 @@ func (p *pacemaker) graceOver(parent *candidate, due, now time.Time) bool {
 	switch {
 	case p.wide() || parent.block == nil:
 		return true
-	case p.awaitsBatch(parent) || p.pool.AwaitsShare(parent.state):
+	case p.pool.AwaitsShare(parent.state):
+		// However short the beat is, a bundle's reports should share a block.
+		end = latest(end, r.workSince.Add(min(p.interval(), mostGraced)/16))
+	case p.awaitsBatch(parent):
 	case len(parent.block.Body.Batches)+len(parent.block.Body.Reports) == 0:
 		return true
 	case parent.state.Slot == p.grace.slot:

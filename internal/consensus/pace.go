@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,7 +59,7 @@ func (p *pacemaker) lateChains(block *wire.Block) (late, chains int) {
 			continue
 		}
 		chains++
-		if missed := block.Header.Slot - reports[i].Slot - 1; time.Duration(missed)*p.interval() >= reportTime {
+		if missed := block.Header.Slot - reports[i].Slot - 1; time.Duration(missed)*p.beat() >= reportTime {
 			late++
 		}
 	}
@@ -70,19 +71,33 @@ func (p *pacemaker) interval() time.Duration {
 	return max(p.needed, p.cfg.Network.Params.SlotInterval())
 }
 
+// beat is the time between slots that have work. It is under the interval while the load is light.
+func (p *pacemaker) beat() time.Duration {
+	if p.wide() {
+		return p.interval()
+	}
+	return max(p.load.Beat(p.interval(), p.cfg.Network.Params), p.cfg.Network.Params.LeastGap())
+}
+
+// dateAfter returns the time of a block that follows its parent by a pause.
+func (p *pacemaker) dateAfter(parent *candidate, pause time.Duration, now time.Time) wire.Time {
+	at := parent.state.Time.Add(pause)
+	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
+	// Far apart, each move of the lead makes a block late. It then keeps the phase, by which gateways seal.
+	if late := now.Sub(p.clock.moment(at)) - p.datesBack(now); p.wide() && late > 0 {
+		return at.Add(late.Truncate(pause))
+	} else if late > pause/2 {
+		return at.Add(late)
+	}
+	return at
+}
+
 // schedule works out when a view's block is due, and returns its time. owed says that the engine needs a block, whatever
 // the pool holds.
 func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Time) wire.Time {
 	p.clock.accepted(parent.state.Time)
-	pause, lead := p.interval(), p.datesBack(now)
-	at := parent.state.Time.Add(pause)
-	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
-	// Far apart, each move of the lead makes a block late. It then keeps the phase, by which gateways seal.
-	if late := now.Sub(p.clock.moment(at)) - lead; p.wide() && late > 0 {
-		at = at.Add(late.Truncate(pause))
-	} else if late > pause/2 {
-		at = at.Add(late)
-	}
+	pause := p.interval()
+	at := p.dateAfter(parent, pause, now)
 	switch {
 	case owed || parent.state.Busy(p.cfg.Network) || p.pool.HasWork(parent.state, at):
 		if p.urgentSince.IsZero() {
@@ -95,13 +110,21 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 	}
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
 	r.due, r.pause = latest(parent.seen.Add(p.span(pause)), p.entered, p.urgentSince), pause
+	// Voters do not count on a shorter beat either.
+	if beat := p.beat(); r.leader == p.cfg.Self.Index && beat < p.interval() {
+		beat = max(beat, parent.state.LeastGap())
+		if sooner := p.dateAfter(parent, beat, now); p.pool.HasWork(parent.state, sooner) {
+			r.pause, at = beat, sooner
+			r.workSince = cmp.Or(r.workSince, now)
+		}
+	}
 	return at
 }
 
 // proposes reports whether the moment has come for this node's block, which is scheduled.
 func (p *pacemaker) proposes(r *round, parent *candidate, now time.Time) bool {
 	due := earliest(p.clock.moment(parent.state.Time).Add(r.pause+p.datesBack(now)), r.due)
-	return p.reached(now, due) && p.graceOver(parent, due, now)
+	return p.reached(now, due) && p.graceOver(r, parent, due, now)
 }
 
 // tellClock lets gateways find the phase of slots, whatever their own clocks say.

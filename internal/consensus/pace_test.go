@@ -30,7 +30,7 @@ func pace(p *pacemaker, blocks, late, chains int) time.Duration {
 
 func TestSlotsStretchWhileManyChainsReportLate(t *testing.T) {
 	const least = 16 * time.Millisecond
-	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Params.SlotMicros = 16_000 })
+	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Params.SlotMicros, g.Params.SteadySlots = 16_000, true })
 	p := &pacemaker{cfg: node.Config{Network: n}, metrics: &metrics{interval: prometheus.NewGauge(prometheus.GaugeOpts{})}}
 
 	require.Equal(t, least, pace(p, 100, 7, 7), "a few slow chains do not slow the others")

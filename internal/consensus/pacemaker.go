@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -24,6 +25,7 @@ type pacemaker struct {
 
 	needed       time.Duration // the interval that the machines need, which may be under the least
 	busy         bool          // many chains were late in the last block
+	load         ledger.Load
 	hurriedUntil wire.Slot
 	urgentSince  time.Time // zero while nothing calls for a block
 
@@ -108,9 +110,13 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 		}
 	case r.verdict == checking || (notarize.own != nil && notarize.released.IsZero()):
 		// A busy processor or disk is no fault of the leader's, and would hold up the vote to nullify just as long.
-	case p.reached(now, latest(r.proposedAt, notarize.grew, p.entered).Add(2*timeout+min(p.leaders.voting, 2*timeout))):
-		// While votes trickle in, or if they were slow last time, the voters are slow and the leader is not.
-		reason, blamed = "timeout", true
+	default:
+		// While votes trickle in, or if they were slow last time or this node's was now, the voters are slow and the leader is not.
+		began := latest(r.proposedAt, p.entered)
+		voting := max(p.leaders.voting, notarize.released.Sub(began))
+		if p.reached(now, latest(began, notarize.grew).Add(2*timeout+min(voting, 2*timeout))) {
+			reason, blamed = "timeout", true
+		}
 	}
 	// A view in which votes may be spent fails under any leader and any timeout.
 	if blamed && p.view > p.spentUntil {

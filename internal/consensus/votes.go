@@ -38,14 +38,15 @@ func (r *Record) Code(c *codec.Coder) {
 
 // round is what is known of one view.
 type round struct {
-	leader   uint8            // as far as the likely parent tells
-	*offer                    // the leader's
-	offers   map[uint8]*offer // by member, of the few who may lead the view
-	due      time.Time        // when the proposal was expected
-	pause    time.Duration    // that its block was to leave after its parent
-	heldBack bool             // a vote had to wait for the block's time
-	prompts  int              // how many of those who voted to finalize were asked for the notarization
-	polls    [wire.Finalize + 1]poll
+	leader    uint8            // as far as the likely parent tells
+	*offer                     // the leader's
+	offers    map[uint8]*offer // by member, of the few who may lead the view
+	due       time.Time        // when the proposal was expected
+	pause     time.Duration    // that its block was to leave after its parent
+	workSince time.Time        // when this node, as its leader under a light load, first had something to order
+	heldBack  bool             // a vote had to wait for the block's time
+	prompts   int              // how many of those who voted to finalize were asked for the notarization
+	polls     [wire.Finalize + 1]poll
 }
 
 // offer is a member's first proposal in a view. It is empty until that comes.

@@ -51,6 +51,12 @@ func (f *Follower) Leader() wire.NodeID {
 	return f.Source()
 }
 
+// SecondLeader returns the leader after Leader, if a share should go there too. Slots that come sooner than their interval
+// overlap, so the next may have been proposed already.
+func (f *Follower) SecondLeader() (_ wire.NodeID, needed bool) {
+	return f.leaderIn(2 + len(f.shown)), f.inTurn() && f.gap < f.cfg.Network.Params.SlotInterval()*2/3
+}
+
 // Leaders is where a new certificate should go: to the next few leaders while slots come at full pace, and otherwise
 // to all sequencers, since those that know of no work give a leader more time. Resends go to all.
 func (f *Follower) Leaders() []wire.NodeID {

@@ -28,7 +28,7 @@ func (w *world) holdFromManyCallers(callers int, method string, each func(i int)
 
 func TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
 	skipIfShort(t)
-	w := newHoldingWorld(t, shippedSlots)
+	w := newHoldingWorld(t, shippedSlots, fullPace)
 	var neighbours []*attempt
 	flood := w.holdFromManyCallers(200, "trade", func(i int) {
 		if w.caller, w.sender = "neighbour", sig.NewKey(sig.Seed{2}); i >= 1500 {

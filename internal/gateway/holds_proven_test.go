@@ -14,9 +14,9 @@ import (
 
 // turnToAHotKey has 200 callers prove themselves on free keys and then trade, while a busy neighbour stays with free keys.
 // It returns how many trades were saved, and then aborted.
-func turnToAHotKey(t *testing.T, every time.Duration) (aborted int) {
+func turnToAHotKey(t *testing.T, every time.Duration, edits ...func(*wire.Genesis)) (aborted int) {
 	skipIfShort(t)
-	w := newHoldingWorld(t, shippedSlots)
+	w := newHoldingWorld(t, append(edits, shippedSlots)...)
 	var trades, neighbours []*attempt
 	for i := range 1600 {
 		w.caller, w.sender = fmt.Sprint(i%200), sig.NewKey(sig.Seed{3, byte(i % 200)})
@@ -43,13 +43,15 @@ func turnToAHotKey(t *testing.T, every time.Duration) (aborted int) {
 }
 
 func TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort(t *testing.T) {
-	require.Zero(t, turnToAHotKey(t, time.Millisecond))
+	t.Parallel()
+	t.Run("light load", func(t *testing.T) { require.Zero(t, turnToAHotKey(t, time.Millisecond)) })
+	t.Run("full pace", func(t *testing.T) { require.Zero(t, turnToAHotKey(t, time.Millisecond, fullPace)) })
 }
 
 // More are sent than the key has places for, before the first could be late.
 func TestCallersThatTurnToAHotKeyAllAtOnceDoNotAbort(t *testing.T) {
 	var broken error
-	if aborted := turnToAHotKey(t, time.Millisecond/2); aborted > 0 {
+	if aborted := turnToAHotKey(t, time.Millisecond/2, fullPace); aborted > 0 {
 		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for lack of room at their key", aborted)
 	}
 	knownbug.Shows(t, broken)

@@ -31,7 +31,7 @@ func (w *world) holding(method string) *attempt {
 
 func TestBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
 	skipIfShort(t)
-	w := newHoldingWorld(t)
+	w := newHoldingWorld(t, fullPace)
 	var flood []*attempt
 	for i := range 3000 {
 		w.sender = sig.NewKey(sig.Seed{1, byte(i)}) // one signer's legs would form no groups

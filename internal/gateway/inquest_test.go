@@ -223,7 +223,7 @@ func TestALogProofMustCoverEveryPlaceThatTheChainCanGive(t *testing.T) {
 }
 
 func TestAPageWithAGapOrAChangeIsRefused(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, fullPace)
 	attempts := w.stream(500*time.Millisecond, 5*time.Millisecond, add(1), add(2))
 	w.commits(time.Second, attempts...)
 	slot := attempts[80].last().Place.Slot

@@ -24,10 +24,13 @@ func (w *world) longestWait(attempts []*attempt) (longest time.Duration) {
 	return longest
 }
 
-// requireNoDelay calls trouble in each tick, beside traffic on chain 2. That may wait twice as long as it did alone.
+// requireNoDelay calls trouble in each tick, beside traffic on chain 2. That may wait twice as long as it does alone at
+// full pace, since any load ends the haste of an idle log.
 func (w *world) requireNoDelay(ticks int, trouble func()) {
 	w.t.Helper()
-	alone := w.longestWait(w.stream(time.Second, tick, add(2))[20:]) // the first ones wake an idle log
+	calm := startWorld(w.t, func(g *wire.Genesis) { g.Params = w.Network.Params }, fullPace)
+	alone := calm.longestWait(calm.stream(time.Second, tick, add(2))[20:]) // the first ones wake an idle log
+	require.Less(w.t, w.longestWait(w.stream(time.Second, tick, add(2))[20:]), alone)
 	require.Less(w.t, alone, 3*w.Network.Params.SlotInterval())
 	var bystanders []*attempt
 	for range ticks {
@@ -39,6 +42,9 @@ func (w *world) requireNoDelay(ticks int, trouble func()) {
 }
 
 func shippedSlots(g *wire.Genesis) { g.Params.SlotMicros = wire.DefaultParams().SlotMicros }
+
+// fullPace has slots come as under the load of many chains, which a small world cannot bring.
+func fullPace(g *wire.Genesis) { g.Params.SteadySlots = true }
 
 func TestFloodsDelayNoOtherChain(t *testing.T) {
 	t.Parallel()

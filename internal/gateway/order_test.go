@@ -270,7 +270,7 @@ func TestAForgeryThatWaitsForAHotKeyDoesNotTakeTheTrueBundleWithIt(t *testing.T)
 }
 
 func TestBundlesWhoseCallerHasHungUpDoNotOverfillAHotKey(t *testing.T) {
-	w := newHoldingWorld(t, shippedSlots)
+	w := newHoldingWorld(t, shippedSlots, fullPace)
 	var flood, others []*attempt
 	for range 2000 {
 		flood = append(flood, w.holding("trade"))

@@ -48,7 +48,7 @@ func (r *reader) beside(d time.Duration) (write, read time.Duration) {
 }
 
 func TestReadsOfABusyChainWakeNoExecutorAndNeedNoSignatureOfTheirOwn(t *testing.T) {
-	w := newWorld(t, shippedSlots)
+	w := newWorld(t, shippedSlots, fullPace)
 	r := &reader{w: w, chain: 2}
 	r.beside(time.Second)
 	asked := map[bool]int{}

@@ -17,7 +17,7 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 	const interval = 15 * time.Millisecond
 	for _, skew := range []time.Duration{0, -40 * time.Millisecond, 67 * time.Millisecond} {
 		t.Run(fmt.Sprint("clock off by ", skew), func(t *testing.T) {
-			w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
+			w := newWorld(t, fullPace, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
 			w.Node(w.Network.Gateways().Nodes[0]).Skew = skew
 			w.stream(2*time.Second, interval/4, add(1))
 			attempts := w.stream(200*interval, interval/7, add(1))
@@ -44,7 +44,7 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 
 func TestSlotsBetweenBatchesCarryReports(t *testing.T) {
 	const interval = 8 * time.Millisecond
-	w := newWorld(t, func(g *wire.Genesis) { g.Params = g.Params.WithInterval(uint32(interval.Microseconds())) })
+	w := newWorld(t, fullPace, func(g *wire.Genesis) { g.Params = g.Params.WithInterval(uint32(interval.Microseconds())) })
 	w.batchSlots = 2
 	restarted := w.Node(w.Network.Gateways().Nodes[0])
 	restarted.Kill()
@@ -67,7 +67,7 @@ func TestSlotsBetweenBatchesCarryReports(t *testing.T) {
 
 func TestSealingIsAsTimelyAfterHiccupsAndBesideWrongClocks(t *testing.T) {
 	const interval = 15 * time.Millisecond
-	w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
+	w := newWorld(t, fullPace, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
 	typicalOrdering := func() time.Duration {
 		attempts := w.stream(40*interval, interval/7, add(1))
 		w.commits(time.Second, attempts...)

@@ -33,7 +33,7 @@ func newPlan(t *Topology) (_ *plan, err error) {
 	}
 	g.Params.StorageGroups = cmp.Or(t.StorageGroups, g.Params.StorageGroups)
 	g.Params = g.Params.WithInterval(cmp.Or(t.SlotMicros, g.Params.SlotMicros))
-	g.Params.ObjectionSeconds = t.ObjectionSeconds
+	g.Params.ObjectionSeconds, g.Params.SteadySlots = t.ObjectionSeconds, t.SteadySlots
 	g.Params.LifetimeSeconds = cmp.Or(t.LifetimeSeconds, g.Params.LifetimeSeconds)
 	if err := p.addGateways(); err != nil {
 		return nil, err

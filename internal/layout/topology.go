@@ -52,6 +52,8 @@ type Topology struct {
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
 	// LifetimeSeconds does too.
 	LifetimeSeconds uint32 `toml:"lifetime_seconds,omitempty"`
+	// SteadySlots is that of wire.Params.
+	SteadySlots bool `toml:"steady_slots,omitempty"`
 	// ObjectionSeconds, if set, is how long a chain's owner has to object when the admins appoint another.
 	ObjectionSeconds uint32 `toml:"objection_seconds,omitempty"`
 	// RunAhead, if set, goes into the settings of each executor whose folder is made from the topology.

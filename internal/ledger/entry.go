@@ -39,6 +39,9 @@ func (e *Entry) Bytes() int {
 // Touches reports whether a topic's slice is not empty.
 func (e *Entry) Touches(id wire.ChainID) bool { return !e.slices[id].Empty() }
 
+// Batches are those of the overview.
+func (e *Entry) Batches() []wire.OrderedBatch { return e.slices[wire.Overview].Batches }
+
 // Prove returns a topic's slice of a final entry.
 func (e *Entry) Prove(id wire.ChainID) *wire.ProvenSlice {
 	return &wire.ProvenSlice{

@@ -35,7 +35,7 @@ func TestApplyRefusesEachBrokenRule(t *testing.T) {
 		want  error
 		spoil func(*wire.Block)
 	}{
-		"early":        {ledger.ErrOrder, func(b *wire.Block) { b.Header.Time-- }},
+		"early":        {ledger.ErrOrder, func(b *wire.Block) { b.Header.Time -= 7501 }}, // of 10 ms, a quarter must be left
 		"old view":     {ledger.ErrOrder, func(b *wire.Block) { b.Header.View-- }},
 		"skipped slot": {ledger.ErrHeader, func(b *wire.Block) { b.Header.Slot++ }},
 		"false flag":   {ledger.ErrHeader, func(b *wire.Block) { b.Header.Lagging = []wire.ChainID{1} }},

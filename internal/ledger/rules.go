@@ -62,13 +62,12 @@ func NewDraft(parent *State, view wire.View, at wire.Time) *Draft {
 // Apply checks a block against its parent. If that was decoded, n must have learnt its registry.
 func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, error) {
 	h := &block.Header
-	if h.View <= parent.View || h.View.Epoch() != parent.View.Epoch() ||
-		h.Time < parent.Time.Add(n.Params.SlotInterval()) {
-		return nil, nil, ErrOrder
-	}
 	parent, err := parent.withRegistry(n)
 	if err != nil {
 		return nil, nil, err
+	}
+	if h.View <= parent.View || h.View.Epoch() != parent.View.Epoch() || h.Time < parent.Time.Add(parent.LeastGap()) {
+		return nil, nil, ErrOrder
 	}
 	d := NewDraft(parent, h.View, h.Time)
 	d.body.Reports = slices.Grow(d.body.Reports, len(block.Body.Reports))

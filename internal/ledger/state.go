@@ -2,8 +2,8 @@
 //
 // The rules are a pure function from a parent's State and a body to the next State, header and slices. They
 // guarantee that each lane is extended only from where the parent left it, that each chain's reports form one chain
-// and are at most ReportAge old, that quotas hold for batches and for verdicts, and that slot times lie at least one
-// interval apart. A leader builds with the very code that voters check with. The rules assume that the signatures of
+// and are at most ReportAge old, that quotas hold for batches and for verdicts, and that slot times lie at least
+// LeastGap apart. A leader builds with the very code that voters check with. The rules assume that the signatures of
 // the batches and reports were checked, which is the job of the sequencer's pool.
 package ledger
 
@@ -87,9 +87,11 @@ func (s *State) Owes(id wire.ChainID, through wire.Slot) bool {
 
 // Busy reports whether a chain owes a report on which a bundle may depend, so that slots are needed at full pace.
 func (s *State) Busy(n *wire.Network) bool {
-	return slices.ContainsFunc(s.topics, func(t topic) bool {
-		return len(t.unreported) > 0 && t.unreported[len(t.unreported)-1]+n.Params.Deadline+n.Params.ReportAge >= s.Slot
-	})
+	return slices.ContainsFunc(s.topics, func(t topic) bool { return t.awaited(n, s.Slot) })
+}
+
+func (t *topic) awaited(n *wire.Network, slot wire.Slot) bool {
+	return len(t.unreported) > 0 && t.unreported[len(t.unreported)-1]+n.Params.Deadline+n.Params.ReportAge >= slot
 }
 
 // CompareLanes orders lanes by gateway, then nonce.

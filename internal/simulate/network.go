@@ -74,7 +74,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	regions = regions || (r.drops.alone && r.Chance(0.3))
 	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, func(g *wire.Genesis) {
 		if r.drawGenesis(g); seed%legacyEvery == 0 {
-			g.Version = uint8(wire.LegacyRules)
+			g.Version, g.Params.SteadySlots = uint8(wire.LegacyRules), false
 		}
 		r.drawSponsors(g)
 		if g.Params.StorageGroups = uint8(groups); regions { // long enough for sequencers to work many views ahead
@@ -145,6 +145,7 @@ func (r *run) drawGenesis(g *wire.Genesis) {
 		BatchLife:       between(12, 80),
 		SlotMicros:      pick[uint32](r, 10_000, wire.DefaultParams().SlotMicros, 30_000, 50_000),
 		LifetimeSeconds: pick[uint32](r, 120, 600),
+		SteadySlots:     age%3 == 0,
 	}
 	g.Admins = wire.Admins{Keys: []sig.PublicKey{operator.Public()}, Threshold: 1}
 	for i := range g.Chains {

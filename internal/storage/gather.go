@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/timing"
 )
 
@@ -13,6 +14,7 @@ const gatherShare = 8
 // first batch waits a little for those of the others. It does not wait for a gateway that has sent nothing lately, so
 // at low load it does not wait at all.
 type gathering struct {
+	load    ledger.Load
 	arrived []time.Time // by gateway: its latest batch
 	since   time.Time   // when the first batch that waits arrived, or zero
 }

@@ -197,7 +197,9 @@ func (n *Node) EndTurn() time.Time {
 		n.tickAt = now.Add(tickEvery + max(min(wait, 0), -2*tickSlack))
 		n.tick()
 	}
-	gatherUntil := n.gathering.endTurn(now, n.cfg.Network.Params.IntervalOf(n.repairs.pace.gap.Mean(), false))
+	params := n.cfg.Network.Params
+	beat := n.gathering.load.Beat(params.IntervalOf(n.repairs.pace.gap.Mean(), false), params)
+	gatherUntil := n.gathering.endTurn(now, beat)
 	n.writer.Pause(!gatherUntil.IsZero())
 	n.signAhead()
 	n.reviewHorizon()

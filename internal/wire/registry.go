@@ -24,8 +24,8 @@ type Genesis struct {
 // checkVersion refuses fields that the id of a genesis of this version does not cover.
 func (g *Genesis) checkVersion() error {
 	hasOptions := slices.ContainsFunc(g.Chains, func(ch Chain) bool { return !ch.Options.IsZero() })
-	if !Rules(g.Version).Since4() && (hasOptions || g.Params.ObjectionSeconds != 0) {
-		return fmt.Errorf("version %d has no objection_seconds, and no options of a chain", g.Version)
+	if !Rules(g.Version).Since4() && (hasOptions || g.Params.ObjectionSeconds != 0 || g.Params.SteadySlots) {
+		return fmt.Errorf("version %d has no objection_seconds or steady_slots, and no options of a chain", g.Version)
 	}
 	return nil
 }
@@ -49,7 +49,7 @@ type Params struct {
 	Heartbeat Slot `json:"heartbeat_slots"`
 	// BatchLife is how far past the slot that orders a batch its last slot may be.
 	BatchLife Slot `json:"batch_life_slots"`
-	// SlotMicros is the least time between slots.
+	// SlotMicros is the time between slots under full load.
 	SlotMicros uint32 `json:"slot_micros"`
 	// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
 	LifetimeSeconds uint32 `json:"lifetime_seconds"`
@@ -58,6 +58,10 @@ type Params struct {
 	// ObjectionSeconds is how long a chain's owner may object to one that the admins appoint, or zero for the default.
 	// Only a genesis of version 4 or later can state it, and it is the Genesis that codes it.
 	ObjectionSeconds uint32 `json:"objection_seconds,omitempty"`
+	// SteadySlots keeps slots from coming sooner under a light load. It is coded likewise.
+	// It is off because it doubles the waits there. Turn it on to save up to two fifths of the CPU time that such a load
+	// takes (journal/light-load.md).
+	SteadySlots bool `json:"steady_slots,omitempty"`
 }
 
 // DefaultParams are those of a new network.
@@ -68,7 +72,7 @@ func DefaultParams() Params {
 	}
 }
 
-// WithInterval returns the parameters for another least time between slots. If that is shorter, every number of slots
+// WithInterval returns the parameters for another SlotMicros. If that is shorter, every number of slots
 // grows so that it lasts as long as before. If it is longer they stay, since a report still takes some slots to land.
 func (p Params) WithInterval(micros uint32) Params {
 	if micros < p.SlotMicros {
@@ -96,6 +100,17 @@ const IdleInterval = 250 * time.Millisecond
 
 // MaxStretch is how many times SlotInterval busy sequencers may leave between slots under load.
 const MaxStretch = 3
+
+// maxHaste is how many slots may come in one SlotInterval while the load is light.
+const maxHaste = 4
+
+// LeastGap is the least time between any two slots.
+func (p Params) LeastGap() time.Duration {
+	if p.SteadySlots {
+		return p.SlotInterval()
+	}
+	return p.SlotInterval() / maxHaste
+}
 
 // SlotInterval is SlotMicros as a duration.
 func (p Params) SlotInterval() time.Duration { return time.Duration(p.SlotMicros) * time.Microsecond }
@@ -207,6 +222,7 @@ func (g *Genesis) Code(c *codec.Coder) {
 	g.Admins.Code(c)
 	if Rules(g.Version).Since4() {
 		codec.Uint(c, &g.Params.ObjectionSeconds)
+		c.Bool(&g.Params.SteadySlots)
 		for i := range g.Chains {
 			g.Chains[i].Options.Code(c)
 		}

@@ -17,6 +17,9 @@ const downloadPatienceMs = 24_000;
 /** How long a follower waits on one gateway in all, to reach a slot that it knows to be final. */
 const catchUpPatienceMs = 10_000;
 
+/** How many slots may come in one slot_micros. */
+const maxHaste = 4;
+
 /** Returns a cursor no later than the first after the present. It waits out any outage. */
 export async function findStart(caller: Caller, signal: AbortSignal | undefined): Promise<Cursor> {
   const began = performance.now();
@@ -25,7 +28,8 @@ export async function findStart(caller: Caller, signal: AbortSignal | undefined)
       const { era, slot, timeMs } = await caller.findHead({ signal }, true);
       const tookMs = performance.now() - began;
       // At most so many slots have passed while the gateways were asked.
-      const passed = tookMs > currentWithinMs ? (tookMs * 1000) / caller.network.genesis.params.slot_micros : 0;
+      const passed =
+        tookMs > currentWithinMs ? (tookMs * 1000 * maxHaste) / caller.network.genesis.params.slot_micros : 0;
       const origin = originOf({ era });
       if (origin !== start.origin && slot > 0) start = { slot: 1, index: 0, origin };
       start.slot = Math.max(start.slot, slot + 1 - Math.floor(passed));

@@ -123,7 +123,7 @@ const genesisStart = struct({
 
 /** Version 4 has added the optional fields, which follow all others. */
 type Genesis = Omit<Decoded<typeof genesisStart>, "chains"> & {
-  params: { objection_seconds?: number };
+  params: { objection_seconds?: number; steady_slots?: boolean };
   chains: (Decoded<typeof chain> & { options?: Partial<ChainOptions> })[];
 };
 
@@ -132,12 +132,14 @@ export const genesis = tagged<Genesis>("genesis/1", {
     genesisStart.write(out, value);
     if (value.version < 4) return;
     uint32.write(out, value.params.objection_seconds ?? 0);
+    bool.write(out, value.params.steady_slots ?? false);
     for (const { options } of value.chains) chainOptions.write(out, { ...noOptions, ...options });
   },
   read(input) {
     const value: Genesis = genesisStart.read(input);
     if (value.version < 4) return value;
     value.params.objection_seconds = uint32.read(input);
+    value.params.steady_slots = bool.read(input);
     for (const entry of value.chains) entry.options = chainOptions.read(input);
     return value;
   },

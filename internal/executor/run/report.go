@@ -33,6 +33,7 @@ const (
 type Log interface {
 	Head() wire.Slot
 	Leader() wire.NodeID
+	SecondLeader() (_ wire.NodeID, needed bool)
 	Source() wire.NodeID
 	Reach() time.Duration
 }
@@ -144,6 +145,9 @@ func (r *Reporter) sendOnce(report *wire.Report, basis wire.Basis) {
 		leader := r.log.Leader()
 		if r.cfg.Send(share, leader); leader != r.log.Source() {
 			r.entrusted = report.Slot
+		}
+		if second, needed := r.log.SecondLeader(); needed {
+			r.cfg.Send(share, second)
 		}
 	}
 }

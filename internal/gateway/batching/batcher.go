@@ -155,7 +155,7 @@ func (b *Batcher) clocked(leader wire.NodeID, reading wire.Time) {
 
 // Observe takes each slot's overview.
 func (b *Batcher) Observe(p *wire.ProvenSlice) {
-	b.schedule.observe(p, b.cfg.Network.Params)
+	b.schedule.observe(p, b.cfg.Network.Params, b.view.Wide)
 	for _, l := range b.lanes {
 		for i := range p.Slice.Batches {
 			if ordered := &p.Slice.Batches[i]; ordered.Header.Lane == l.id {

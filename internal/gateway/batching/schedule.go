@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,9 +17,11 @@ import (
 type schedule struct {
 	every     wire.Slot // batches are for the slots that are multiples of this
 	newest    wire.Time
-	batched   bool             // the newest slot has batches
-	past      wire.Slot        // how far the newest slot is past such a one
-	interval  time.Duration    // the median of intervals, since busy sequencers stretch it
+	batched   bool          // the newest slot has batches
+	past      wire.Slot     // how far the newest slot is past such a one
+	interval  time.Duration // the median of intervals, since busy sequencers stretch it
+	load      ledger.Load
+	beat      time.Duration    // the interval, or less while the load is light
 	intervals [5]time.Duration // before the latest slots
 
 	// An offset turns our time of sending into the slots' time of arrival at a leader: the difference of the clocks,
@@ -27,7 +30,7 @@ type schedule struct {
 	offset  time.Duration
 }
 
-func (s *schedule) observe(p *wire.ProvenSlice, params wire.Params) {
+func (s *schedule) observe(p *wire.ProvenSlice, params wire.Params, wide bool) {
 	t := p.Header.Time
 	s.past = p.Header.Slot % s.every
 	copy(s.intervals[:], s.intervals[1:])
@@ -36,10 +39,14 @@ func (s *schedule) observe(p *wire.ProvenSlice, params wire.Params) {
 	sorted := s.intervals
 	slices.Sort(sorted[:])
 	s.newest, s.interval = t, cmp.Or(sorted[len(sorted)/2], s.interval)
+	s.load.Observe(p.Slice.Batches)
+	if s.beat = s.interval; !wide {
+		s.beat = s.load.Beat(s.interval, params)
+	}
 }
 
 // period is the time between the seals of a busy lane.
-func (s *schedule) period() time.Duration { return time.Duration(s.every) * s.interval }
+func (s *schedule) period() time.Duration { return time.Duration(s.every) * cmp.Or(s.beat, s.interval) }
 
 func (s *schedule) setOffset(seat uint8, offset time.Duration, seats int) {
 	s.offsets[seat] = offset
@@ -64,7 +71,7 @@ func (s *schedule) sealAfter(now, last time.Time, storing time.Duration) time.Ti
 	}
 	// The phase may have moved a little since the last seal, which must not make that one come twice.
 	from := last.Add(max(since, period/2))
-	aimed := s.newest.Std().Add(-time.Duration(s.past) * s.interval)
+	aimed := s.newest.Std().Add(-time.Duration(s.past) * s.beat)
 	past := from.Add(storing+s.offset).Sub(aimed) % period
 	return from.Add(period - (past+period)%period)
 }

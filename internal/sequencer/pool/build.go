@@ -20,7 +20,7 @@ const maxReceiptMACBytes = 1 << 20
 // A lane still keeps up while each view takes a round trip of 250 ms.
 const maxLaneBatches = 16
 
-// Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
+// Build makes the block that follows parent. The time must lie at least the LeastGap past the parent's, and the
 // nonces must be in order.
 func (p *Pool) Build(
 	parent *ledger.State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,

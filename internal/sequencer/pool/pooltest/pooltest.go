@@ -46,7 +46,7 @@ func (l *Log) Check() (count int) {
 	return count
 }
 
-// NextTime is the earliest time of the next block.
+// NextTime is that of the next block under full load.
 func (l *Log) NextTime() wire.Time { return l.State.Time.Add(l.Network.Params.SlotInterval()) }
 
 // Next builds a block and makes it final.

@@ -1,0 +1,40 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestUnderALightLoadABundleTakesUnderHalfAsLong(t *testing.T) {
+	t.Parallel()
+	longest := func(edits ...func(*wire.Genesis)) time.Duration {
+		w := startWorld(t, append(edits, shippedSlots)...)
+		w.sender = bob
+		var bundles []*attempt
+		for range 60 {
+			bundles = append(bundles, w.submit(0, w.decidedBy(1, add(1), add(2))))
+			w.Run(23 * time.Millisecond)
+		}
+		return w.longestWait(bundles[10:])
+	}
+	require.Less(t, longest(), longest(fullPace)/2)
+}
+
+func TestAChainMayPauseForMostOfItsDeadlineUnderALightLoad(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) { g.Params = wire.DefaultParams() })
+	w.stream(200*time.Millisecond, 3*time.Millisecond, add(2))
+	executors := w.Network.Executors(1).Nodes
+	for _, id := range executors {
+		w.Node(id).Pause()
+	}
+	bundle := w.send(add(1), add(2))
+	w.stream(2700*time.Millisecond, 3*time.Millisecond, add(2))
+	for _, id := range executors {
+		w.Node(id).Resume()
+	}
+	w.commits(time.Second, bundle)
+}

@@ -1,0 +1,69 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/sequencer/pool/pooltest"
+	"harborline.example/harborline/internal/wire"
+)
+
+// requireLeastGap requires that an empty block may follow after a gap, and no sooner.
+func requireLeastGap(t *testing.T, l *pooltest.Log, gap time.Duration) {
+	t.Helper()
+	for after, want := range map[time.Duration]error{gap: nil, gap - time.Microsecond: ledger.ErrOrder} {
+		entry, _ := ledger.NewDraft(l.State, l.State.View+1, l.State.Time.Add(after)).Seal(nil, wire.InTurn)
+		_, _, err := ledger.Apply(l.Network, l.State, &entry.Block)
+		require.ErrorIs(t, err, want, "slot %d", l.State.Slot)
+	}
+}
+
+func TestSlotsComeSoonerOnlyWhileNoChainIsLate(t *testing.T) {
+	l := pooltest.New(t)
+	params := l.Network.Params
+	l.Submit(l.Certificate(wire.Lane{}, 0, 100, 1))
+	work := l.Next().Slot()
+	for range params.Heartbeat + ledger.ReportSlots {
+		requireLeastGap(t, l, params.SlotInterval()/4)
+		l.Next()
+	}
+	for l.State.Slot < work+params.Deadline {
+		requireLeastGap(t, l, params.SlotInterval())
+		l.Next()
+	}
+	l.Report(wire.Report{Chain: 1, Slot: l.State.Slot})
+	l.Next()
+	requireLeastGap(t, l, params.SlotInterval()/4)
+}
+
+func TestSlotsKeepTheirIntervalIfSteadyOrOfOldRules(t *testing.T) {
+	for _, edit := range []func(*wire.Genesis){
+		func(g *wire.Genesis) { g.Params.SteadySlots = true },
+		func(g *wire.Genesis) { g.Version = 3 },
+	} {
+		l := pooltest.New(t, edit)
+		requireLeastGap(t, l, l.Network.Params.SlotInterval())
+	}
+}
+
+func TestTheBeatFollowsTheLoad(t *testing.T) {
+	params := wire.DefaultParams()
+	interval := params.SlotInterval()
+	var load ledger.Load
+	beatAfter := func(slots, batches, sections int, bytes uint32) time.Duration {
+		batch := wire.OrderedBatch{Header: wire.BatchHeader{Sections: slices.Repeat([]wire.SectionRef{{Length: bytes}}, sections)}}
+		for range slots {
+			load.Observe(slices.Repeat([]wire.OrderedBatch{batch}, batches))
+		}
+		return load.Beat(interval, params)
+	}
+	require.Less(t, beatAfter(100, 1, 2, 2000), params.LeastGap())
+	require.Equal(t, 2*interval, load.Beat(2*interval, params), "busy machines get no more to do")
+	require.Equal(t, interval, beatAfter(8, 4, 15, 14_000), "many chains")
+	require.Less(t, beatAfter(16, 0, 0, 0), params.LeastGap())
+	require.Equal(t, interval, beatAfter(2, 1, 1, 4<<20), "many bytes")
+}
