@@ -85,6 +85,11 @@ The simulator's disasters then found two more.
   knew that. The check of MACs did not, so one lying sequencer could feed executors and storage the other block. Both now go through `SequencersOf`.
 - A gateway that joined at the kept block answered beside a header of the earlier era, which clients take for a lie. It now waits for the era's first slot.
 
+Sweeps of 1,200 and 1,500 seeds from 1,000,000,000 and 1,000,002,000 in the fast build then failed in four, all on `progress_returns`. In one, the era kept slots whose batches
+the restored storage lacked, and the simulated admins give no batch up. In three, a bundle with a leg on a lying chain had no answer in time. Two of those were traced: honest
+gateways shed the resends for that chain's lag, while an honest chain already had an outcome. The simulator now excuses that until the expiry, and lets the storm's late
+messages pass before it restores storage.
+
 ## What remains
 
 - A gateway that has just started, an empty node and a client have no slot by which to refuse a drill's era.

@@ -61,7 +61,7 @@ func startNetwork(t *testing.T, s archive.Settings) *network {
 	n.Net, err = localnet.Create(filepath.Join(t.TempDir(), "net"), topology)
 	require.NoError(t, err)
 	t.Cleanup(n.Kill)
-	s.Keep, s.Segment, s.AcceptSharedLoss = "0", "4KiB", true
+	s.Keep, s.Segment, s.AcceptSharedLoss = "0", "4KiB", s.Folder != ""
 	for _, node := range append(n.of(wire.RoleStorage), n.of(wire.RoleSequencer)...) {
 		node.Settings.Archive = &s
 		text, err := toml.Marshal(node.Settings)

@@ -70,6 +70,7 @@ func (d *Disk) WriteFile(path string, data []byte) {
 	defer f.Close()
 	must(f.WriteAt(slices.Clone(data), 0))
 	check(f.Sync())
+	d.syncDir(d.FS.PathDir(path))
 }
 
 // Durable reports whether some file would hold these bytes after any crash.

@@ -44,11 +44,20 @@ func accountOfUpdate(m *machine, g *gateway.Gateway) account {
 	return account{m.learnt, g.FinalHeader(), m.learnt}
 }
 
+// learn takes the file that the operators have handed out, if any, and then what a gateway proves.
+func (b *believer) learn(shown *wire.Network) error {
+	if b.registryFile != nil && b.network.Era() != b.registry.Era() {
+		_ = b.network.RestoreAsClient(b.registryFile) // it may know a later era
+	}
+	if proven := shown.ProveTo(b.network.Era(), b.network.Registry().Changes); proven != nil {
+		return b.network.LearnAsClient(proven)
+	}
+	return nil
+}
+
 func (b *believer) judge(from account) (*proof.Judge, error) {
-	if proven := from.registry.Prove(b.network.Registry().Changes); proven != nil {
-		if err := b.network.Learn(proven); err != nil {
-			return nil, err
-		}
+	if err := b.learn(from.registry); err != nil {
+		return nil, err
 	}
 	return b.verifier.Judge(from.finalHeader, b.Now().Add(b.later))
 }
@@ -56,12 +65,16 @@ func (b *believer) judge(from account) (*proof.Judge, error) {
 // expects fails the run if an honest gateway's answer did not hold, unless it may just have been too old: the gateway had
 // yet to hear of a hand-over or of new executors that the client knows, or its header is stale. The client then asks again.
 func (b *believer) expects(from account, err error, chains []wire.ChainID, what string) {
+	if from.registry.Era() != b.network.Era() {
+		b.holds(lostStaysLost, err != nil, "a client believes a gateway of an earlier era about the %s", what)
+		return
+	}
 	handedOver := errors.Is(err, wire.ErrRetiredBlock) && from.registry.Epoch() < b.network.Epoch()
 	replaced := errors.Is(err, wire.ErrNoQuorum) && slices.ContainsFunc(chains, func(chain wire.ChainID) bool {
 		return !slices.Equal(b.network.Chain(chain).Executors, from.gathered.Chain(chain).Executors)
 	})
 	_, stale := errors.AsType[*proof.StaleError](err)
-	if replaced || handedOver || (stale && (b.clocksSetBack || (b.Elapsed() > proof.MaxAge && !b.calm()))) {
+	if replaced || handedOver || (stale && (b.clocksSetBack || b.disaster != nil || (b.Elapsed() > proof.MaxAge && !b.calm()))) {
 		b.saw("path/outdated answer")
 		return
 	}
@@ -91,6 +104,9 @@ func (b *believer) ending(from account, s *submission, chains []wire.ChainID, u 
 		return nil, err
 	}
 	for i := range e.Legs {
+		if b.hoarder != nil {
+			b.hoarder.outcomes = append(b.hoarder.outcomes, u.Outcomes[i].Attestation)
+		}
 		chain, slot := e.Legs[i].Attestation.Subject()
 		b.holds(trueAnswers, slot <= b.witness.head, "a client believes chain %d about slot %d", chain, slot)
 		if a := e.Legs[i].Attestation; a.Ahead() {
@@ -99,7 +115,7 @@ func (b *believer) ending(from account, s *submission, chains []wire.ChainID, u 
 			b.saw("outcome/signed ahead")
 		}
 		if chain != b.forged {
-			b.witness.agree(trueAnswers, fact{"outcome of a submission", chain, s.plan.Number}, e.Legs[i].Outcome.Digest())
+			b.witness.agree(trueAnswers, outcomeFact(chain, s), e.Legs[i].Outcome.Digest())
 			s.proven = &e.Legs[i]
 		}
 	}
@@ -116,6 +132,9 @@ func (b *believer) hear(from account, s *submission, u *gateway.Update, done fun
 	}
 	var settle func()
 	settle = func() {
+		if e.Era != b.network.Era() {
+			return
+		}
 		abort, err := e.Settle(b.logReader)
 		if errors.Is(err, errNotFetched) {
 			b.After(100*ms, settle)
@@ -163,6 +182,10 @@ type logReader struct {
 	pages    proof.Pages
 	sections map[sectionPlace][]byte
 	asked    map[sectionPlace]time.Duration // until when not to ask again; a page has no batch
+}
+
+func newLogReader(r *run) *logReader {
+	return &logReader{run: r, sections: map[sectionPlace][]byte{}, asked: map[sectionPlace]time.Duration{}}
 }
 
 type sectionPlace struct {

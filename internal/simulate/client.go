@@ -33,10 +33,12 @@ func (c *call) committed() bool { return c.byLog || (len(c.outcomes) > 0 && comm
 
 func committed(o gateway.ChainOutcome) bool { return o.Outcome.Reason.Cause == wire.Committed }
 
-// onGateway runs an event on an honest gateway. It is lost if that one is down.
+// onGateway runs an event on an honest gateway. It is lost if that one is down, or in an earlier era.
 func (r *run) onGateway(event func(m *machine, g *gateway.Gateway)) {
 	m := pick(r, r.gateways...)
-	m.Do(func() { event(m, m.Core.(*gateway.Gateway)) })
+	if !r.inEarlierEra(m) {
+		m.Do(func() { event(m, m.Core.(*gateway.Gateway)) })
+	}
 }
 
 func (r *run) call(s *submission) *call { return r.callLater(s, 0) }
@@ -64,8 +66,9 @@ func (r *run) try(s *submission, c *call) {
 			}
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
-			stage = u.Stage
-			r.hear(accountOfUpdate(m, g), s, c, u)
+			if stage = u.Stage; stage.Last() || !r.inEarlierEra(m) {
+				r.hear(accountOfUpdate(m, g), s, c, u)
+			}
 		}
 		session := g.Open("", func(updates []gateway.Update) {
 			for _, u := range updates {
@@ -90,12 +93,21 @@ func (r *run) try(s *submission, c *call) {
 		r.lookUp(s, r.honestLegs(s)[0], func(reply *gateway.LookupReply, no *refusal.Error) {
 			if reply != nil && reply.Outcome != nil && committed(*reply.Outcome) {
 				r.end(c, record.Unknown)
-			} else if no != nil && no.Code == refusal.NotFound && c.shed && wire.TimeOf(r.Now()) < s.Header.Expiry {
+			} else if r.awaitsLiar(reply, no) && c.shed && wire.TimeOf(r.Now()) < s.Header.Expiry {
 				c.excused = r.Elapsed()
 			}
 		})
 	}
 	r.After(wait, func() { r.try(s, c) })
+}
+
+// awaitsLiar reports whether an honest chain's answer leaves a call that is being shed with nothing but to wait. A disaster leaves a
+// lying chain so far behind that gateways also shed the resends of a bundle which a lying gateway has ordered, and which has aborted.
+func (r *run) awaitsLiar(reply *gateway.LookupReply, no *refusal.Error) bool {
+	if no != nil {
+		return no.Code == refusal.NotFound
+	}
+	return hasDisasters(r.result.Seed) && reply.Outcome != nil
 }
 
 func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
@@ -251,6 +263,9 @@ func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*ga
 		g.Read(req, func(reply *gateway.ReadReply, no *refusal.Error) {
 			if no != nil {
 				r.saw("refusal/" + string(no.Code))
+				return
+			}
+			if r.inEarlierEra(m) {
 				return
 			}
 			r.holds(trueAnswers, fits(req, reply), "the read %+v got %+v", req, reply)

@@ -38,6 +38,9 @@ func (r *run) scheduleFaults() {
 	} else if r.Chance(0.4) {
 		kinds = append(kinds, dropFaults...)
 	}
+	if hasDisasters(r.result.Seed) {
+		kinds = some(r, slices.DeleteFunc(slices.Concat(faults, dropFaults), func(f fault) bool { return !slices.Contains(disasterFaults, f.name) }))
+	}
 	for range pick(r, 3, 6, 12, 24) {
 		f, at := pick(r, kinds...), 50*ms+r.Upto(r.calmAt-100*ms)
 		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 2*time.Second, r.calmAt/2)), r.calmAt-at-ms)

@@ -8,6 +8,8 @@ import (
 
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/recovery"
+	executorrun "harborline.example/harborline/internal/executor/run"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -126,11 +128,17 @@ func (r *run) auditCheckpoints() {
 	for _, m := range r.honest(wire.RoleExecutor) {
 		dir := m.Disk.FS.PathJoin(sim.Dir, "chain")
 		names, _ := m.Disk.FS.List(dir) // there are none before the first start
-		if files := fmt.Sprint(len(m.lives), slices.Sorted(slices.Values(names))); len(names) > 0 && files != m.audited {
+		if files := fmt.Sprint(len(m.lives), slices.Sorted(slices.Values(names))); len(names) > 0 && files != m.audited && r.hasEnteredEra(m) {
 			m.audited = files
 			r.auditCheckpoint(m, dir)
 		}
 	}
+}
+
+// hasEnteredEra reports whether an executor's folder is of the present era.
+func (r *run) hasEnteredEra(m *machine) bool {
+	kept, err := executorrun.LastKept(node.Config{FS: m.Disk.FS, Dir: sim.Dir, Network: r.registry})
+	return err == nil && kept == executorrun.AllKept
 }
 
 // auditCheckpoint reads what a power cut would leave. Opening the disk itself would sync it, and delete files.

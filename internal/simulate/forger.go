@@ -122,7 +122,7 @@ func (f *forger) plan(yes wire.Verdict, amounts wire.OpenAmounts) {
 func (f *forger) sign(report wire.Report) {
 	sequencers := shuffled(f.run, f.Network.Sequencers().Nodes)
 	send := func(to []wire.NodeID) {
-		digest := report.Digest(f.Network)
+		digest := report.Digest(f.registry)
 		for _, seat := range f.Network.Executors(f.forged).Nodes {
 			signature := wire.Endorsement{Index: seat.Index, Signature: sim.Key(seat).Sign(digest)}
 			f.Node(seat).Send(&wire.ReportShare{Report: report, Endorsement: signature}, to...)
@@ -173,6 +173,6 @@ func (f *forger) tell(gateway wire.NodeID, id wire.ID) {
 // signAll has each of the chain's executors send its signature of a statement.
 func (f *forger) signAll(to wire.NodeID, s wire.Statement, message func(wire.TreeSignature) wire.Message) {
 	for _, seat := range f.Network.Executors(f.forged).Nodes {
-		f.Node(seat).Send(message(f.Network.Sign(seat.Index, sim.Key(seat), s)), to)
+		f.Node(seat).Send(message(f.registry.Sign(seat.Index, sim.Key(seat), s)), to)
 	}
 }

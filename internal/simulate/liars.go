@@ -165,7 +165,7 @@ func (r *run) misinformer(seat wire.NodeID) {
 			m.View = pick[wire.View](r, 0, 1<<40)
 		case *wire.Vote:
 			m.Ballot.View += pick[wire.View](r, 0, 1, 1000)
-			m.Endorsement.Signature = sim.Key(seat).Sign(m.Ballot.Digest(r.Network))
+			m.Endorsement.Signature = sim.Key(seat).Sign(m.Ballot.Digest(r.registry))
 			m.Endorsement.Signature[0] ^= pick[byte](r, 0, 1)
 		case *wire.AskViews:
 			m.Joining, m.Nonce = true, r.Rand.Uint64()
@@ -256,7 +256,7 @@ func (r *run) garbler(seat wire.NodeID) {
 
 // perjurer is an executor that signs the opposite of what happened, and calls every pushed section well formed.
 func (r *run) perjurer(seat wire.NodeID) {
-	n, key, rate := r.Network, sim.Key(seat), pick(r, 0.3, 1)
+	n, key, rate := r.registry, sim.Key(seat), pick(r, 0.3, 1)
 	approve := func(_ *sim.Node, m wire.Message) bool {
 		if push, ok := m.(*wire.Push); ok && r.lie("perjurer approves a section", 1) {
 			word := &wire.WellFormed{Roots: []sig.Hash{push.Root}}
@@ -324,7 +324,7 @@ func (r *run) perjureResults(seat wire.NodeID, m *wire.Results) {
 	if m.Outcomes = codec.Encode(&outcomes); r.Chance(0.5) {
 		tree := outcomes.Tree()
 		m.Excerpt, m.Attestation.Outcomes, m.Attestation.Count = outcomes.Excerpt(tree, all), tree.Root(), uint32(len(all))
-		m.Signature = r.Network.Sign(seat.Index, sim.Key(seat), &m.Attestation)
+		m.Signature = r.registry.Sign(seat.Index, sim.Key(seat), &m.Attestation)
 	}
 }
 

@@ -170,7 +170,7 @@ func (m *machine) knows(other *machine) bool {
 }
 
 func (r *run) teach(m, teacher *machine, path string) {
-	if teacher.learnt.LineupRevision() > m.learnt.LineupRevision() {
+	if teacher.learnt.Era() == m.learnt.Era() && teacher.learnt.LineupRevision() > m.learnt.LineupRevision() {
 		r.saw(path)
 		known := m.learnt.Clone()
 		err := known.Learn(teacher.learnt.Prove(known.Registry().Changes))

@@ -66,7 +66,9 @@ func newRun(seed uint64, log io.Writer) *run {
 		Gateways: pick(r, 1, 2, 2, 3), Chains: pick(r, 2, 3, 3, 4), Executors: pick(r, 1, 3, 3, 3, 3, 3, 3, 5),
 	}
 	groups := 1
-	if seed%groupsEvery == 0 && shape.Gateways > 1 {
+	if hasDisasters(seed) { // with other sizes, losing the quorum can lose a batch
+		shape.Storage = pick(r, 5, 5, 5, 12)
+	} else if seed%groupsEvery == 0 && shape.Gateways > 1 {
 		groups, shape.Storage = 2, 2*min(shape.Storage, 7)+int(seed%2)
 	}
 	regions := seed%regionsEvery == 0
@@ -80,6 +82,9 @@ func newRun(seed uint64, log io.Writer) *run {
 		if g.Params.StorageGroups = uint8(groups); regions { // long enough for sequencers to work many views ahead
 			g.Params.ReportAge, g.Params.Deadline = 4*g.Params.ReportAge, 4*g.Params.Deadline
 			g.Params.BatchLife *= 4
+		}
+		if hasDisasters(seed) {
+			g.Params.LifetimeSeconds = disasterLifetime
 		}
 		if usual := wire.DefaultParams(); r.drops.alone {
 			g.Params.ReportAge, g.Params.Deadline, g.Params.BatchLife = usual.ReportAge, usual.Deadline, usual.BatchLife
@@ -99,7 +104,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
 	r.client, r.log = newBeliever(r), newFinalLog(r)
-	r.logReader = &logReader{run: r, sections: map[sectionPlace][]byte{}, asked: map[sectionPlace]time.Duration{}}
+	r.logReader = newLogReader(r)
 	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.heldBack
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v, links %v",
 		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms),
@@ -113,6 +118,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	if r.drawRunAhead(); r.drops.alone {
 		r.drops.uncontended = r.Chance(0.5)
 		r.result.Setup += ", only dropped blocks"
+	}
+	if hasDisasters(seed) {
+		r.result.Setup += ", disasters"
 	}
 	if r.absences {
 		r.result.Setup += ", long absences"
@@ -226,7 +234,7 @@ func (r *run) honest(role wire.Role) []*machine {
 
 // start starts a node that is down. If it had stopped itself, that needs a cause.
 func (r *run) start(m *machine) {
-	if m.Err != nil && m.liar == nil {
+	if m.Err != nil && m.liar == nil && !errors.Is(m.Err, wire.ErrNewEra) {
 		rotten := m.loss != nil && m.loss.rot
 		caused := m.diskFailed || rotten || r.replaced(m) || errors.Is(m.Err, errStuck)
 		if !caused {

@@ -6,7 +6,8 @@
 // of an honest node as it is sent; what clients were told goes to the benchmark's checker at the end.
 //
 // A run stays within the fault model: any number of nodes may be down or cut off, but liars and lost disks together
-// never pass what their committee bears. So every violation is a bug. Nothing here may depend on map order, since a
+// never pass what their committee bears. Some seeds go further, with disasters from which the admins must be able to
+// recover (disasters.go). So every violation is a bug. Nothing here may depend on map order, since a
 // seed has to replay.
 package simulate
 
@@ -43,6 +44,9 @@ const (
 	malformedSkipped   = "malformed_skipped"    // a miscoded or badly signed entry has no outcome
 	noNeedlessStop     = "no_needless_stop"     // an honest node stops only for its disk, and never panics
 	progressReturns    = "progress_returns"     // once the faults have ended
+	eraKeeps           = "era_keeps"            // all that was final, if enough honest sequencers are left or its record says so
+	lostStaysLost      = "lost_stays_lost"      // no client verifies a slot or an outcome that a recovery has given up
+	exactIndex         = "exact_index"          // a follower with a cursor ends with just the chain's outcomes
 	sameTrace          = "same_trace"           // from the same seed
 	runEnds            = "run_ends"             // within a sweep's limit of real time
 )
@@ -109,6 +113,12 @@ type run struct {
 	crook        *crook     // nil unless a gateway lies
 	swindler     *swindler  // likewise
 	forged       wire.ChainID
+
+	// These are set only in a run with disasters.
+	disaster     *disaster // the one that is under way
+	hoarder      *hoarder
+	indexer      *indexer
+	registryFile []byte // that the operators have given to clients
 }
 
 // Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
@@ -151,10 +161,18 @@ func (r *run) play() {
 	r.scheduleFaults()
 	r.supervise()
 	r.auditCheckpoints()
-	r.RunUntil(r.calmAt, r.broken)
+	if hasDisasters(r.result.Seed) {
+		r.hoarder, r.indexer = newHoarder(r), newIndexer(r)
+		r.spreadEras()
+		r.sufferDisasters()
+	}
+	r.runTo(r.calmAt)
 	r.note("calm")
 	if r.recovers() {
 		r.inspect()
+	}
+	if r.indexer != nil {
+		r.indexer.check()
 	}
 	r.tally()
 }

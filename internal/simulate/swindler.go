@@ -16,12 +16,12 @@ import (
 // been replaced. It makes up answers, of which a client may believe only those that happen to be true.
 type swindler struct {
 	*run
-	eras  []era // the last is the present
+	terms []term // the last is the present
 	ahead map[wire.Attestation]*overheard
 }
 
-// era is a registry, and the newest final header that has it.
-type era struct {
+// term is a registry, and the newest final header that has it.
+type term struct {
 	registry *wire.Network
 	last     wire.FinalHeader
 }
@@ -32,10 +32,10 @@ func (w *swindler) follow(p *wire.ProvenSlice) {
 	if p.Header.Registry != w.registry.Registry() {
 		return
 	}
-	if len(w.eras) == 0 || w.eras[len(w.eras)-1].last.Header.Registry != p.Header.Registry {
-		w.eras = append(w.eras, era{registry: w.registry.Clone()})
+	if len(w.terms) == 0 || w.terms[len(w.terms)-1].last.Header.Registry != p.Header.Registry {
+		w.terms = append(w.terms, term{registry: w.registry.Clone()})
 	}
-	if last := &w.eras[len(w.eras)-1].last; p.Header.Slot > last.Header.Slot {
+	if last := &w.terms[len(w.terms)-1].last; p.Header.Slot > last.Header.Slot {
 		*last = wire.FinalHeader{Header: p.Header, Finality: p.Finality}
 	}
 }
@@ -45,17 +45,17 @@ func (w *swindler) target(s *submission) {
 	p := w.Network.Params
 	for range 4 {
 		w.After(w.Upto(pick(w.run, 100*ms, 3*time.Duration(p.Deadline)*p.SlotInterval(), w.calmAt)), func() {
-			if len(w.eras) > 0 {
+			if len(w.terms) > 0 {
 				pick(w.run, w.falseEnding, w.falseEnding, w.falseEnding, w.falseRead)(s)
 			}
 		})
 	}
 }
 
-// scene draws the era whose keys are to sign, a victim, and what that is shown of the log.
-func (w *swindler) scene() (keys era, victim *believer, shown account) {
-	present := w.eras[len(w.eras)-1]
-	keys, victim = pick(w.run, w.eras...), pick(w.run, w.client, newBeliever(w.run))
+// scene draws the term whose keys are to sign, a victim, and what that is shown of the log.
+func (w *swindler) scene() (keys term, victim *believer, shown account) {
+	present := w.terms[len(w.terms)-1]
+	keys, victim = pick(w.run, w.terms...), pick(w.run, w.client, newBeliever(w.run))
 	shown = account{registry: w.registry, finalHeader: codec.Encode(&present.last)}
 	if victim == w.client || keys.registry == present.registry {
 		return keys, victim, shown
@@ -70,13 +70,13 @@ func (w *swindler) scene() (keys era, victim *believer, shown account) {
 	return keys, victim, shown
 }
 
-// sign returns a quorum's signatures, with the keys of an era as far as the swindler has them, and whether it had.
-func (w *swindler) sign(keys era, statement wire.Statement) (signatures []wire.TreeSignature, ok bool) {
+// sign returns a quorum's signatures, with the keys of a term as far as the swindler has them, and whether it had.
+func (w *swindler) sign(keys term, statement wire.Statement) (signatures []wire.TreeSignature, ok bool) {
 	chain, _ := statement.Subject()
 	committee := keys.registry.Executors(chain)
 	for _, seat := range committee.Nodes {
 		if key := w.stolen(seat, keys.registry.Member(seat).Key); key != nil && len(signatures) < committee.Quorum {
-			signatures = append(signatures, w.Network.Sign(seat.Index, key, statement))
+			signatures = append(signatures, w.registry.Sign(seat.Index, key, statement))
 		}
 	}
 	if ok = len(signatures) == committee.Quorum; ok && chain != w.forged {

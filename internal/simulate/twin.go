@@ -3,6 +3,7 @@ package simulate
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/executor/history"
@@ -22,12 +23,14 @@ func noGenesisData() ([]byte, error) { return nil, nil }
 // finalLog rebuilds the log from the messages that pass, and has a twin run each honest chain on it.
 type finalLog struct {
 	*run
-	state     *ledger.State // after the newest final block
-	proposed  map[sig.Hash]*wire.Proposal
-	undecided map[wire.Slot][]sig.Hash         // the proposed blocks past state
-	shards    map[sig.Hash][]wire.IndexedShard // that storage nodes were sent, by their section's root
-	twins     map[wire.ChainID]*twin
-	values    map[ballot][]uint64 // in the first verdict that counts
+	state        *ledger.State // after the newest final block
+	proposed     map[sig.Hash]*wire.Proposal
+	everProposed map[sig.Hash]*wire.Proposal      // only in a run with disasters
+	finalAt      []time.Duration                  // when each slot, from the first, became final
+	undecided    map[wire.Slot][]sig.Hash         // the proposed blocks past state
+	shards       map[sig.Hash][]wire.IndexedShard // that storage nodes were sent, by their section's root
+	twins        map[wire.ChainID]*twin
+	values       map[ballot][]uint64 // in the first verdict that counts
 }
 
 // ballot is one chain's say on one copy of a bundle.
@@ -41,7 +44,7 @@ func newFinalLog(r *run) *finalLog {
 	return &finalLog{
 		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Proposal{},
 		undecided: map[wire.Slot][]sig.Hash{}, shards: map[sig.Hash][]wire.IndexedShard{}, twins: map[wire.ChainID]*twin{},
-		values: map[ballot][]uint64{},
+		values: map[ballot][]uint64{}, everProposed: map[sig.Hash]*wire.Proposal{},
 	}
 }
 
@@ -58,6 +61,9 @@ func (l *finalLog) overhear(to wire.NodeID, m wire.Message) {
 func (l *finalLog) propose(p *wire.Proposal) {
 	if hash, slot := p.Block.Header.Hash(), p.Block.Header.Slot; l.proposed[hash] == nil && slot > l.state.Slot {
 		l.proposed[hash], l.undecided[slot] = copyOf(p), append(l.undecided[slot], hash)
+		if hasDisasters(l.result.Seed) {
+			l.everProposed[hash] = l.proposed[hash]
+		}
 	}
 }
 
@@ -78,14 +84,14 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	}
 	block := &proposal.Block
 	l.finalize(slot-1, block.Header.Parent)
-	entry, next, err := ledger.Apply(l.state.Registry(), l.state, block)
+	entry, next, err := ledger.Apply(l.registry, l.state, block)
 	if l.holds(logRules, err == nil, "slot %d: %v", slot, err); err != nil {
 		return
 	}
 	if slot > 1 {
 		l.witness.longestPause = max(l.witness.longestPause, next.Time.Std().Sub(l.state.Time.Std()))
 	}
-	l.state = next
+	l.state, l.finalAt = next, append(l.finalAt, l.Elapsed())
 	l.noteValues(block)
 	for _, rival := range l.undecided[slot] {
 		if rival != hash {
@@ -169,7 +175,7 @@ type twin struct {
 // follow takes the next slot, and the bases on which its reports were signed.
 func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	slot, registry := entry.Slot(), t.state.Registry()
-	basis := wire.Basis{Block: t.bases[slot-1].Block, Changes: entry.Block.Header.Registry.Changes}
+	basis := wire.Basis{Block: t.bases[slot-1].Block, Changes: registry.Registry().Changes}
 	if entry.Touches(t.chain) {
 		basis.Block = entry.Block.Header.Hash()
 	}

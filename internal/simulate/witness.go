@@ -45,6 +45,12 @@ type fact struct {
 	number uint64
 }
 
+const outcomeOfSubmission, reportOnBasis, blockOfBatch = "outcome of a submission", "report on the basis ", "block of the batch "
+
+func outcomeFact(chain wire.ChainID, s *submission) fact {
+	return fact{outcomeOfSubmission, chain, s.plan.Number}
+}
+
 type vote struct {
 	voter wire.NodeID
 	view  wire.View
@@ -72,6 +78,10 @@ func (w *witness) agree(check string, f fact, value sig.Hash) {
 
 func (w *witness) watch(from *sim.Node, m wire.Message) {
 	sender, chain := w.byNode[from], from.ID.Chain
+	if w.inEarlierEra(sender) {
+		w.watchEarlierEra(sender, m)
+		return
+	}
 	// A lying sequencer's messages are changed only later, so the slots that it sends here are true.
 	switch m := m.(type) {
 	case *wire.ProvenSlice:
@@ -124,7 +134,7 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 func (w *witness) report(share *wire.ReportShare) {
 	share = copyOf(share)
 	r, digest := &share.Report, share.Digest(w.Network)
-	w.agree(sameWord, fact{fmt.Sprint("report on the basis ", share.Basis), r.Chain, uint64(r.Slot)}, digest)
+	w.agree(sameWord, fact{fmt.Sprint(reportOnBasis, share.Basis), r.Chain, uint64(r.Slot)}, digest)
 	w.log.twin(r.Chain).checkShare(share)
 	if len(r.Verdicts) > 0 {
 		w.lastShare[r.Chain] = share
@@ -184,7 +194,7 @@ func (w *witness) slice(p *wire.ProvenSlice) {
 	for i := range p.Slice.Batches {
 		root := p.Slice.Batches[i].Root
 		w.lastBatch = max(w.lastBatch, h.Slot)
-		w.agree(oneLog, fact{what: "block of the batch " + root.String()}, h.Hash())
+		w.agree(oneLog, fact{what: blockOfBatch + root.String()}, h.Hash())
 		if w.crook != nil && w.crook.lies[root] != "" {
 			w.saw("lie/crook " + w.crook.lies[root])
 			delete(w.crook.lies, root)

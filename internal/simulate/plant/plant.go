@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/harborline/internal/simulate"
 	"harborline.example/harborline/internal/tomlfile"
 )
 
@@ -27,6 +28,9 @@ var aheadFile []byte
 
 //go:embed losses.toml
 var lossesFile []byte
+
+//go:embed eras.toml
+var erasFile []byte
 
 // maxSeeds is how many seeds the simulator gets to catch a bug.
 const maxSeeds = 500
@@ -55,22 +59,27 @@ type Bug struct {
 	// Workload completes the one that shows the bug on real processes, unless WhyNoWorkload says that none can.
 	Workload      string `toml:"workload"`
 	WhyNoWorkload string `toml:"why_no_workload"`
+
+	firstSeed uint64
 }
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses struct {
+	var file, ahead, losses, eras struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
-		tomlfile.Decode("losses.toml", lossesFile, &losses))
+		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
 	for i := range losses.Bugs {
 		losses.Bugs[i].WhyNoWorkload = "no workload waits for one node to be ready before it harms the next"
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs), err
+	for i := range eras.Bugs {
+		eras.Bugs[i].WhyNoWorkload, eras.Bugs[i].firstSeed = "no workload has a disaster", simulate.FirstDisaster
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs), err
 }
 
 // Edits lists all that the bug changes.
@@ -105,7 +114,7 @@ func (b *Bug) Simulate(ctx context.Context, root, dir string) (string, error) {
 		return "", err
 	}
 	out, err := run(ctx, root, dir, append(b.Edits(), fast...), "harborline-sim",
-		"sweep", "--seeds", fmt.Sprint(maxSeeds), "--until", strings.Join(b.Checks, ","))
+		"sweep", "--first", fmt.Sprint(max(b.firstSeed, 1)), "--seeds", fmt.Sprint(maxSeeds), "--until", strings.Join(b.Checks, ","))
 	if err != nil {
 		return "", err
 	}
