@@ -54,7 +54,7 @@ func callWithin[T any](
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		end := d.beginCall(l, openCall{cancel, f})
-		value, e = try.at(ctx, l)
+		value, e = withSpares(ctx, d, r, l, try)
 		if lost := end(); lost != nil && e != nil && e.ofGateway() && ctx.Err() != nil {
 			return unreachable(lost) // the call was cut short for that reason
 		}
@@ -120,6 +120,7 @@ func (d *dispatcher) beginCall(l *link, call openCall) (end func() (lost error))
 	defer d.unlock()
 	tag := d.newTag()
 	l.calls[tag] = call
+	d.use(l, now)
 	d.expectSpeech(now)
 	return func() error {
 		d.lock()
@@ -145,6 +146,9 @@ func (d *dispatcher) allowFor(l *link, wait time.Duration) time.Duration {
 
 // streamFailure waits for the first try to open a gateway's stream, and returns why it has none now, or nil.
 func (d *dispatcher) streamFailure(ctx context.Context, l *link) error {
+	d.lock()
+	l.open()
+	d.unlock()
 	select {
 	case <-l.tried:
 	case <-ctx.Done():

@@ -4,9 +4,9 @@
 // about refusals, saved and provisional news, roots and status. One that is dead, silent, makes
 // no progress or fails verification is left, and the same bytes go to another, which is always safe.
 //
-// Submissions and reads share one stream to each gateway. A pending one costs an entry in a map and in a heap, and
-// no goroutine or timer. The dispatcher decides where each goes and when, a connection moves one gateway's frames, the
-// verifier checks answers, and the caller makes the unary calls.
+// Submissions, reads and watches share one stream: to one gateway, or to each while the client is busy. A pending request costs an
+// entry in a map and in a heap, and no goroutine or timer. The dispatcher decides where each goes and when, a connection moves one
+// gateway's frames, the verifier checks answers, and the caller makes the unary calls.
 package client
 
 import (
@@ -27,6 +27,9 @@ type Options struct {
 	// Gateways lists the gateways to use, by their position in the registry. Empty means all, also those that are
 	// added later.
 	Gateways []int
+	// AllGateways keeps a stream to each of them from the start. Otherwise the client has one stream, until it makes 50 requests
+	// in a second. Set it on a server that is to meet its first burst at full speed.
+	AllGateways bool
 	// URLs replaces the registry's URLs of some gateways, for instance with those of a proxy.
 	URLs map[int]string
 	// APIKey goes to every gateway that is used, but only over TLS or loopback. Space around it is dropped.
@@ -78,7 +81,7 @@ func Open(genesisPath string, options Options) (*Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, openPatience)
 	defer cancel()
-	_, _ = c.Refresh(ctx)
+	_, _ = c.findHead(ctx, c.dispatcher.fleet().home, new(failover))
 	return c, nil
 }
 
@@ -99,7 +102,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c := &Client{network: n, options: options, lane: clientLane{first: NewLane()}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
-	c.dispatcher.brief.start = func(l, first *link, r *request) { c.running.Go(func() { c.callBriefly(l, first, r) }) }
+	c.dispatcher.spares.forRead = c.readAsSpare
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
 	c.verifier = newVerifier(n, c.caller)

@@ -13,9 +13,9 @@ import (
 )
 
 // greetingPatience bounds the wait for a new connection's first reply. It doubles for a gateway that has missed it.
-var greetingPatience = timing.Backoff{Least: 2 * time.Second, Most: 16 * time.Second}
+var greetingPatience = timing.Backoff{Least: reconnectAfter, Most: 16 * time.Second}
 
-// connection keeps a stream to one gateway open. One goroutine connects and receives, and another sends.
+// connection keeps a stream to one gateway open while it is needed. One goroutine connects and receives, and another sends.
 type connection struct {
 	link       *link
 	dispatcher *dispatcher
@@ -27,12 +27,20 @@ type connection struct {
 func (c *connection) run() {
 	l, tried := c.link, sync.OnceFunc(func() { close(c.link.tried) })
 	for failures, missed := 0, 0; ; failures++ {
+		select {
+		case <-l.wanted:
+		case <-l.ctx.Done():
+		}
 		began := time.Now()
 		err := c.serve(greetingPatience.Pause(missed)+l.slack, tried)
 		if greeted := l.socket.Swap(nil) != nil; greeted && time.Since(began) > reconnectAfter {
 			failures = 0
 		} else if !greeted && errors.Is(err, errSilent) {
 			missed++
+		}
+		if errors.Is(err, errUnused) {
+			failures = 0
+			continue
 		}
 		answersCalls := refusalIn(err) != nil || errors.Is(err, frame.ErrNoUpgrade)
 		c.dispatcher.disconnected(l, err, answersCalls)
@@ -41,6 +49,7 @@ func (c *connection) run() {
 		}
 		select {
 		case <-time.After(backoff(failures, 0) / 2):
+			c.dispatcher.giveUpOn(l)
 		case <-l.ctx.Done():
 			return
 		}
@@ -63,12 +72,13 @@ func (c *connection) serve(patience time.Duration, greeted func()) error {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	defer socket.Break()
-	_ = socket.Send(&frame.Request{Ping: c.dispatcher.connecting(l, hangUp)}) // Receive tells of a failure
+	_ = socket.Send(&frame.Request{Ping: c.dispatcher.connecting(l, hangUp), WantsRegistry: true}) // Receive tells of a failure
 	c.replies.finalHeader = nil
 	for first := true; err == nil; first = false {
 		var reply frame.Reply
 		err = socket.Receive(frame.MaxReplyBytes, nil,
 			func(message []byte) error { return codec.Decode(bytes.Clone(message), &reply) })
+		l.whole.Store(socket.Received())
 		if err == nil && reply.End != nil {
 			err = fromFrame(reply.End)
 		}
@@ -93,7 +103,7 @@ func (c *connection) serve(patience time.Duration, greeted func()) error {
 func (c *connection) handle(ctx context.Context, reply *frame.Reply) error {
 	c.link.handling.Store(true)
 	defer c.link.handling.Store(false)
-	err := c.registry.keepUp(ctx, c.link, reply.Changes)
+	err := c.registry.keepUp(ctx, c.link, reply.Changes, reply.Registry)
 	if err == nil && c.replies.finalHeader == nil && len(reply.FinalHeader) > 0 { // a stream lives in one era
 		err = c.registry.followHeader(ctx, c.link, reply.FinalHeader)
 	}
@@ -106,6 +116,8 @@ func (c *connection) handle(ctx context.Context, reply *frame.Reply) error {
 // send writes until the stream fails, or this machine's clock jumps too far ahead.
 func (c *connection) send(ctx context.Context, socket *frame.Socket, logTime sighting) error {
 	var f frame.Request
+	look := time.NewTicker(unusedFor)
+	defer look.Stop()
 	for {
 		began := time.Now()
 		if err := logTime.checkLead(began); err != nil {
@@ -113,7 +125,7 @@ func (c *connection) send(ctx context.Context, socket *frame.Socket, logTime sig
 		}
 		busy, more := c.dispatcher.fill(c.link, &f)
 		requests := len(f.Submits) + len(f.Reads) + len(f.Cancels)
-		if requests > 0 || f.Ping != 0 {
+		if requests+len(f.Watches)+len(f.Credits) > 0 || f.Ping != 0 {
 			if err := socket.Send(&f); err != nil {
 				return err
 			}
@@ -124,8 +136,21 @@ func (c *connection) send(ctx context.Context, socket *frame.Socket, logTime sig
 		if busy && requests > 0 {
 			time.Sleep(frame.Pace(len(c.dispatcher.fleet().usual())) - time.Since(began))
 		}
+		if err := c.awaitWork(ctx, look.C); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) awaitWork(ctx context.Context, look <-chan time.Time) error {
+	for {
 		select {
 		case <-c.link.woken:
+			return nil
+		case <-look:
+			if c.dispatcher.closeIfUnused(c.link) {
+				return errUnused
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}

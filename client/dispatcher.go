@@ -40,7 +40,8 @@ type dispatcher struct {
 	lines        map[lineKey]*line
 	lastTag      uint64
 	budget       retryBudget
-	brief        briefCalls
+	spares       spares
+	usage        usage
 	ended        []*request      // whose last callback is due when mu is released
 	latency      timing.Estimate // from sending an attempt to its commit
 	span         time.Duration   // the median round trip to the gateways, which stands for that between the nodes
@@ -85,6 +86,7 @@ func (d *dispatcher) admit(r *request) *Error {
 		return newError(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
 	}
 	r.deadline = now + min(d.options.Timeout, math.MaxInt64-now)
+	d.noteRequest(r, now)
 	d.join(r)
 	l, rank := d.fleet().choose(r.route, 0, now)
 	lead, ok := r.lead()
@@ -176,6 +178,7 @@ func (d *dispatcher) newTag() uint64 {
 // attach begins an attempt.
 func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
 	r.attempt, r.rank = attempt{link: l, tag: d.newTag(), began: now, known: d.network.Registry().Changes}, rank
+	d.use(l, now)
 	l.add(r)
 	r.noteAttempt()
 	d.wakeNext(r, now)
@@ -329,6 +332,11 @@ func (d *dispatcher) finish(r *request, err error, now time.Duration) {
 	r.abandon()
 	d.leaveLines(r, now)
 	r.dropKept()
+	if r.read != nil {
+		for _, end := range r.read.endSpares {
+			end()
+		}
+	}
 	r.finished, r.err = true, err
 	d.pendingBytes -= r.size
 	d.pending.remove(r)
@@ -356,6 +364,9 @@ func (d *dispatcher) step() (sleep time.Duration, busy bool) {
 func (d *dispatcher) revisit(r *request, now time.Duration) {
 	switch {
 	case now >= r.deadline:
+		if r.read != nil && r.link != nil {
+			r.link.stall(now)
+		}
 		d.fail(r, newError(CodeTimeout, "no answer within %v", d.options.Timeout).after(firstBackoff), now)
 	case r.link == nil:
 		d.dispatch(r, now)
@@ -368,7 +379,7 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
 		d.schedule(r, r.began+d.patienceFor(r))
 	case d.awaitsDownload(r, now):
-		d.askBriefly(r, now)
+		d.spareRead(r, now)
 		d.schedule(r, now+leastSilence)
 	case d.awaitsUpload(r, now):
 		r.leavingAt = now

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +20,13 @@ import (
 // maxCallConnections bounds those for unary calls to one gateway. Over HTTP/1.1 each carries one call at a time.
 const maxCallConnections = 128
 
+// idleCallsFor is how long such a connection is kept unused. It takes one of the gateway's places meanwhile, and a balancer that has
+// forgotten it would leave the next call unanswered.
+const idleCallsFor = 2 * time.Second
+
+// assumedTrip is the round trip to a gateway that has yet to take a connection.
+const assumedTrip = 50 * time.Millisecond
+
 // endpoint reaches one gateway. Without TLS it speaks HTTP/1.1, which every proxy passes.
 type endpoint struct {
 	url     string
@@ -25,43 +34,48 @@ type endpoint struct {
 
 	unary    harborlinev1connect.GatewayServiceClient
 	registry harborlinev1connect.RegistryServiceClient
-	watcher  harborlinev1connect.GatewayServiceClient // has its own connections, since each Watch keeps one
 
-	transports [2]*http.Transport
+	transport *http.Transport
+	dialling  atomic.Int64 // how long its last connection took to make, or zero
 }
 
 func newEndpoint(url string, options *Options) *endpoint {
 	e := &endpoint{url: url, options: options}
-	for i := range e.transports {
-		e.transports[i] = &http.Transport{
-			DialContext: e.dial, TLSClientConfig: options.TLS.Clone(), ForceAttemptHTTP2: true, DisableCompression: true,
-			MaxIdleConnsPerHost: maxCallConnections, IdleConnTimeout: time.Minute,
-			HTTP2: &http.HTTP2Config{
-				MaxReadFrameSize: 1 << 20, MaxReceiveBufferPerStream: 4<<20 - 1, // the most that it allows
-				SendPingTimeout: reconnectAfter,
-			},
-		}
+	e.transport = &http.Transport{
+		DialContext: e.dial, TLSClientConfig: options.TLS.Clone(), ForceAttemptHTTP2: true, DisableCompression: true,
+		MaxConnsPerHost: maxCallConnections, MaxIdleConnsPerHost: maxCallConnections, IdleConnTimeout: idleCallsFor,
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: 1 << 20, MaxReceiveBufferPerStream: 4<<20 - 1, // the most that it allows
+			SendPingTimeout: reconnectAfter,
+		},
 	}
-	e.transports[0].MaxConnsPerHost = maxCallConnections
-	calls, watches := keyedTransport{e.transports[0], e}, keyedTransport{e.transports[1], e}
+	calls := keyedTransport{e.transport, e}
 	plain := connect.WithClientOptions(
 		connect.WithReadMaxBytes(frame.MaxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	e.unary = harborlinev1connect.NewGatewayServiceClient(calls, url, plain)
 	e.registry = harborlinev1connect.NewRegistryServiceClient(calls, url, plain)
-	e.watcher = harborlinev1connect.NewGatewayServiceClient(watches, url, plain)
 	return e
 }
 
 func (e *endpoint) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	if e.options.dial != nil {
-		return e.options.dial(ctx, network, address)
+	dial, began := e.options.dial, time.Now()
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
 	}
-	began := time.Now()
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if time.Since(began) > farBy { // a backlog stays here, where it can still be ordered
+	conn, err := dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	took := time.Since(began)
+	if e.dialling.Store(int64(took) + 1); took > farBy { // a backlog stays here, where it can still be ordered
 		socket.LimitUnsent(conn, farFrameBytes)
 	}
-	return socket.Quiet(conn), err
+	return socket.Quiet(conn), nil
+}
+
+// timeToOpen allows for the round trips of TCP, TLS, the upgrade and a ping.
+func (e *endpoint) timeToOpen() time.Duration {
+	return 4 * cmp.Or(time.Duration(e.dialling.Load()), assumedTrip)
 }
 
 // openStream returns a socket that breaks when ctx ends.
@@ -88,9 +102,7 @@ func (e *endpoint) checkSecrecy() error {
 }
 
 func (e *endpoint) closeIdleConnections() {
-	for _, t := range e.transports {
-		t.CloseIdleConnections()
-	}
+	e.transport.CloseIdleConnections()
 }
 
 // keyedTransport follows no redirect, so that a gateway cannot send the client, or its key, elsewhere.

@@ -13,10 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/proof"
@@ -71,12 +71,11 @@ func (g *eraGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.Registr
 	return reply, nil
 }
 
-func (g *eraGateway) Watch(_ context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
-	slot := wire.Slot(req.GetFromSlot())
+func (g *eraGateway) watch(_ context.Context, slot wire.Slot, _ uint32, send func(*pb.WatchResponse) error) error {
 	data := codec.Encode(&wire.SlotOutcomes{Slot: slot, Outcomes: wire.Outcomes{{}}})
 	span := wire.Span{Chain: 1, From: slot, Until: slot, Outcomes: wire.SpanDigest(data)}
 	signed := wire.SignedSpan{Statement: span, Signatures: vouch(g.signers(), &span)}
-	return out.Send(&pb.WatchResponse{SignedSpan: codec.Encode(&signed), Data: data, FinalHeader: g.header()})
+	return send(&pb.WatchResponse{SignedSpan: codec.Encode(&signed), Data: data, FinalHeader: g.header()})
 }
 
 func (g *eraGateway) History(_ context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
@@ -109,6 +108,7 @@ func (g *eraGateway) dial(t *testing.T, known, era *wire.Network) *client.Client
 	mux := http.NewServeMux()
 	mux.Handle(harborlinev1connect.NewGatewayServiceHandler(g))
 	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(g))
+	mux.Handle(frame.Path, watchServer(g.watch))
 	url := servePipes(t, mux).url
 	c, err := client.New(known.Clone(), client.Options{URLs: map[int]string{0: url, 1: url}}.Dialling(dialPipe))
 	require.NoError(t, err)

@@ -6,12 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
-	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 const (
@@ -61,29 +61,47 @@ type ChainOutcome struct {
 // It moves between gateways by itself and outlasts any outage. It ends with one error: that of ctx, CodeClosed, CodeRolledBack, or
 // what every gateway said, such as CodeUnverified. Nothing piles up behind a slow loop.
 func (c *Client) Follow(ctx context.Context, chain, cursor string) iter.Seq2[*Span, error] {
+	return c.FollowMatching(ctx, chain, cursor, Filter{})
+}
+
+// Filter chooses some of a chain's outcomes. An outcome must meet both conditions, and the zero value keeps all.
+type Filter struct {
+	// Account, unless it is zero, keeps the outcomes that it signed, or that have an event which names it.
+	Account PublicKey
+	// Events, unless it is empty, keeps the outcomes that have an event of one of these names. It has at most 16.
+	Events []string
+}
+
+// FollowMatching is Follow for the outcomes that a filter keeps. The gateway sends no others, so an idle follower costs next to
+// nothing. While there are none, an empty span comes every few seconds.
+//
+// Each outcome is proven, in order and given once. That none is left out is the gateway's word: History and Follow prove that too.
+func (c *Client) FollowMatching(ctx context.Context, chain, cursor string, filter Filter) iter.Seq2[*Span, error] {
+	wanted := wire.Filter{Account: filter.Account, Events: slices.Clone(filter.Events)}
 	from, err := wire.ParseWatchCursor(cursor)
-	if err != nil {
+	if err = cmp.Or(err, wanted.Check()); err != nil {
 		return func(yield func(*Span, error) bool) { yield(nil, newError(CodeMalformed, "%v", err)) }
 	}
-	return c.followFrom(ctx, chain, from)
+	return c.followFrom(ctx, chain, from, wanted)
 }
 
 // Events is Follow from a slot, or from the next if that is zero. A number does not say which log it was reached in. So once
 // a recovery has lost slots, a number past those that it kept gives CodeRolledBack, and only Follow can start there.
 func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[*Span, error] {
-	return c.followFrom(ctx, chain, wire.Cursor{Position: wire.Position{Slot: from}})
+	return c.followFrom(ctx, chain, wire.Cursor{Position: wire.Position{Slot: from}}, wire.Filter{})
 }
 
-func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor) iter.Seq2[*Span, error] {
+func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor, filter wire.Filter) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
 		f := &follower{verifier: c.verifier, registry: c.registry, dispatcher: c.dispatcher, chain: id, told: from, yield: yield}
-		f.failover = following()
+		f.failover, f.filter = following(), filter
+		way := c.dispatcher.routeForWatch(id, !filter.KeepsAll())
 		if err == nil && from.Slot == 0 {
 			f.told, err = c.findStart(ctx)
 		}
 		if f.next = f.told; err == nil {
-			err = c.caller.pursue(ctx, c.routeTo(id), &f.failover, f.follow)
+			err = c.caller.pursue(ctx, way, &f.failover, f.follow)
 		}
 		if err != nil {
 			yield(nil, err)
@@ -103,50 +121,60 @@ type follower struct {
 	stalls     int // gateways in a row that gave no span in time
 	cuts       int // spans that were given up while they were arriving
 	chain      ChainID
+	filter     wire.Filter
 	yield      func(*Span, error) bool
 
 	told wire.Cursor // after all that the caller has got
 	// The next span begins at this page of this slot.
 	next wire.Cursor
 	page uint32
-	// gathered is the spans so far of a slot that takes several, and gatheredBytes the size of their data.
+	// gathered is the spans that the caller has yet to get, as one, and gatheredBytes their weight.
 	gathered      *Span
 	gatheredBytes int
 }
 
-// follow passes on one gateway's spans. It returns nil if the caller's loop has ended.
+// follow is one attempt. It returns nil if the caller's loop has ended.
 func (f *follower) follow(ctx context.Context, l *link) *Error {
 	n := f.verifier.network
-	if err := checkCursor(n, f.told); err != nil {
-		f.yield(nil, err)
-		return nil
+	if checkCursor(n, f.told) == nil {
+		if e := f.passOn(ctx, l); e == nil || checkCursor(n, f.told) == nil { // a new stream may have brought a new era
+			return e
+		}
 	}
+	f.yield(nil, checkCursor(n, f.told))
+	return nil
+}
+
+// passOn gives the caller one gateway's spans.
+func (f *follower) passOn(ctx context.Context, l *link) *Error {
+	n := f.verifier.network
 	if n.RollbackOf(f.reached()) != nil {
 		f.next, f.page, f.gathered, f.gatheredBytes = f.told, 0, nil, 0
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	usual := f.dispatcher.allowFor(l, spanPatience)
-	limit := usual << min(f.stalls, maxDoublings/2)
-	ctx, wait := newSpanWait(ctx, cancel, limit, downloadPatience<<min(f.cuts, 2*maxDoublings))
-	defer wait.timer.Stop()
-	stream, err := l.watcher.Watch(ctx, &pb.WatchRequest{
-		Chain: n.Chain(f.chain).Name, FromSlot: uint64(f.next.Slot), FromPage: f.page, Cursor: f.namedCursor(), CanonicalOnly: true,
-	})
-	if err != nil {
-		return fromCall(err)
+	if !f.filter.KeepsAll() {
+		usual += frame.ProgressEvery
 	}
-	defer func() { cancel(); stream.Close() }()
+	limit := usual << min(f.stalls, maxDoublings/2)
+	wait := spanWait{limit: limit, longest: downloadPatience << min(f.cuts, 2*maxDoublings)}
+	watch := f.dispatcher.subscribe(l, frame.Watch{Chain: f.chain, Cursor: f.next.String(), Page: f.page, Filter: f.filter})
+	defer watch.close()
 	var goal Slot           // was the newest when the follower had last caught up
 	var spent time.Duration // on waiting for this gateway since then
-	for stream.Receive() {
-		if wait.arriving.Store(false); len(stream.Msg().GetSignedSpan()) == 0 {
-			continue
+	for ctx.Err() == nil {
+		began := time.Now()
+		piece, finalHeader, e := watch.next(ctx, &wait)
+		if wait.missed && wait.cut {
+			f.cuts++
+		} else if wait.missed {
+			f.stalls++
 		}
-		wait.timer.Stop()
-		waited := wait.waited()
+		if e != nil {
+			return e
+		}
+		waited := time.Since(began)
 		spent += waited
-		span, err := f.takeLate(ctx, l, stream.Msg())
+		span, err := f.takeLate(ctx, l, piece, finalHeader, watch.hasNext())
 		if _, stale := errors.AsType[*proof.StaleError](err); stale {
 			return unreachable(err) // the log stands, or the gateway is cut off
 		} else if err != nil {
@@ -162,14 +190,9 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		} else if spent > catchUpPatience && len(f.dispatcher.fleet().links) > 1 {
 			return unreachable(errors.New("its spans do not catch up"))
 		}
-		wait.start(min(limit, max(usual, 2*waited))) // what earlier stalls have added lasts only while spans need it
+		wait.limit = min(limit, max(usual, 2*waited)) // what earlier stalls have added lasts only while spans need it
 	}
-	if wait.cutShort.Load() {
-		f.cuts++
-	} else if ctx.Err() != nil {
-		f.stalls++
-	}
-	return fromCall(errors.Join(errors.New("the stream ended"), stream.Err()))
+	return unreachable(ctx.Err())
 }
 
 // reached lies inside the next slot if some of its pages have been gathered.
@@ -179,17 +202,10 @@ func (f *follower) reached() wire.Cursor {
 	return at
 }
 
-func (f *follower) namedCursor() string {
-	if f.next.Bare() {
-		return ""
-	}
-	return f.next.String()
-}
-
 // takeLate is take, with a new final header if the span's own has aged on a slow line or behind a slow loop. The same span
 // would age again if it were sent again.
-func (f *follower) takeLate(ctx context.Context, l *link, reply *pb.WatchResponse) (*Span, error) {
-	span, err := f.take(reply)
+func (f *follower) takeLate(ctx context.Context, l *link, piece *frame.Span, finalHeader []byte, more bool) (*Span, error) {
+	span, err := f.take(piece, finalHeader, more)
 	if _, stale := errors.AsType[*proof.StaleError](err); !stale {
 		return span, err
 	}
@@ -201,41 +217,36 @@ func (f *follower) takeLate(ctx context.Context, l *link, reply *pb.WatchRespons
 	} else if _, failure = f.verifier.judge(news.GetFinalHeader()); failure != nil {
 		return nil, err
 	}
-	return f.take(reply)
+	return f.take(piece, finalHeader, more)
 }
 
-// take verifies the next span and moves past it. It returns nil while a slot is incomplete, since callers resume by slot.
-func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
-	n, chain := f.verifier.network, f.chain
-	judge, err := f.verifier.judge(reply.GetFinalHeader())
-	var signed wire.SignedSpan
-	if err := errors.Join(err, codec.Decode(reply.GetSignedSpan(), &signed)); err != nil {
-		return nil, err
-	}
-	s := &signed.Statement
-	if s.Chain != chain || !s.Continues(f.next.Slot, f.page) {
-		return nil, errors.New("the span is of another chain, or does not start where the last one ended")
-	}
-	if s.Outcomes != wire.SpanDigest(reply.GetData()) {
-		return nil, errors.New("the outcomes are not those of the span")
-	}
-	if f.gatheredBytes+len(reply.GetData()) > maxSlotBytes {
+// take verifies the next span and moves past it. It returns nil while a slot is incomplete, since callers resume by slot. It also
+// does so if more have come already, so that a slow loop gets them as one.
+func (f *follower) take(piece *frame.Span, finalHeader []byte, more bool) (*Span, error) {
+	n := f.verifier.network
+	if f.gatheredBytes+len(piece.Data) > maxSlotBytes {
 		return nil, errors.New("one slot has over 1 GiB of outcomes")
 	}
-	slots, err := wire.SplitSpan(reply.GetData())
-	if err = errors.Join(err, judge.Check(&signed)[0], followsCursor(n, f.reached())); err != nil {
+	judge, err := f.verifier.judge(finalHeader)
+	if err != nil {
 		return nil, err
 	}
-	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(chain).Name, From: f.next.Slot})
-	span.Until = s.Until
-	list := s.List(slots)
-	for i := range list {
-		if list[i].Slot >= f.next.Slot {
-			span.Outcomes = append(span.Outcomes, chainOutcomeOf(n, &list[i]))
-		}
+	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(f.chain).Name, From: f.next.Slot})
+	want := proof.WantedSpan{Chain: f.chain, Filter: &f.filter, From: wire.Position{Slot: f.next.Slot}, Page: f.page}
+	if last := len(span.Outcomes) - 1; last >= 0 && span.Outcomes[last].Slot == f.next.Slot {
+		want.From.Index = span.Outcomes[last].Index + 1
 	}
-	if f.next, f.page = judge.CursorAt(wire.Position{Slot: s.Until + 1}), s.NextPage; f.page > 0 {
-		f.gathered, f.gatheredBytes = span, f.gatheredBytes+len(reply.GetData())
+	list, err := judge.Span(want, &piece.Piece)
+	if err = errors.Join(err, followsCursor(n, f.reached())); err != nil {
+		return nil, err
+	}
+	span.Until, span.Outcomes = piece.Until, slices.Grow(span.Outcomes, len(list))
+	for i := range list {
+		span.Outcomes = append(span.Outcomes, chainOutcomeOf(n, &list[i]))
+	}
+	f.next, f.page = judge.CursorAt(wire.Position{Slot: piece.Until + 1}), piece.NextPage
+	if f.page > 0 || (more && f.gatheredBytes+piece.Weight() < wire.SpanBytes) {
+		f.gathered, f.gatheredBytes = span, f.gatheredBytes+piece.Weight()
 		return nil, nil
 	}
 	f.gathered, f.gatheredBytes = nil, 0

@@ -2,17 +2,17 @@ package client_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"testing/synctest"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
-	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 // spanAt is a true span of one slot, with one outcome.
@@ -24,31 +24,33 @@ func spanAt(chain wire.ChainID, slot wire.Slot) *pb.WatchResponse {
 func signSpan(span wire.Span) *pb.WatchResponse {
 	slot := span.From
 	data := codec.Encode(&wire.SlotOutcomes{Slot: slot, Outcomes: wire.Outcomes{{ID: wire.ID{byte(slot)}}}})
-	span.Outcomes = wire.SpanDigest(data)
+	span.Outcomes, span.First = wire.SpanDigest(data), span.FromPage
 	signed := wire.SignedSpan{Statement: span, Signatures: vouch(network, &span)}
 	return &pb.WatchResponse{SignedSpan: codec.Encode(&signed), Data: data, FinalHeader: present()}
 }
 
 // spanGateway sends one span for each call, and hangs up.
-type spanGateway struct {
-	harborlinev1connect.UnimplementedGatewayServiceHandler
-	span func(wire.Slot, uint32) *pb.WatchResponse
+func spanGateway(span func(wire.Slot, uint32) *pb.WatchResponse) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(frame.Path, watchServer(func(_ context.Context, from wire.Slot, page uint32, send func(*pb.WatchResponse) error) error {
+		return send(span(from, page))
+	}))
+	return mux
 }
 
-func (g spanGateway) Watch(_ context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
-	return out.Send(g.span(wire.Slot(req.GetFromSlot()), req.GetFromPage()))
+func watchThrough(t *testing.T, gateways ...func(wire.Slot, uint32) *pb.WatchResponse) ([]wire.Slot, error) {
+	return matchThrough(t, client.Filter{}, gateways...)
 }
 
-func watchThrough(t *testing.T, gateways ...func(wire.Slot, uint32) *pb.WatchResponse) (slots []wire.Slot, _ error) {
+func matchThrough(t *testing.T, filter client.Filter, gateways ...func(wire.Slot, uint32) *pb.WatchResponse) (slots []wire.Slot, _ error) {
 	options := client.Options{URLs: map[int]string{}}
 	for i, span := range gateways {
-		_, handler := harborlinev1connect.NewGatewayServiceHandler(spanGateway{span: span})
-		options.URLs[i] = servePipes(t, handler).url
+		options.URLs[i] = servePipes(t, spanGateway(span)).url
 	}
 	c, err := client.New(network, options.Dialling(dialPipe))
 	require.NoError(t, err)
 	defer c.Close()
-	for span, err := range c.Events(t.Context(), "chain-1", 5) {
+	for span, err := range c.FollowMatching(t.Context(), "chain-1", "5", filter) {
 		if err != nil {
 			return slots, err
 		}
@@ -89,6 +91,58 @@ func TestEventsResumeAndRejectForgedSpans(t *testing.T) {
 			require.Empty(t, slots)
 		})
 	}
+}
+
+// matchesAt proves some of a slot's three outcomes, of which Alice signed the second.
+func matchesAt(slot wire.Slot, edit func(*wire.Matches), leaves ...uint32) *pb.WatchResponse {
+	pages := []wire.SlotOutcomes{{
+		Slot: slot, Outcomes: make(wire.Outcomes, 3), Calls: wire.Calls{{Signer: bob.Public()}, {Signer: alice.Public()}, {}},
+	}}
+	span := wire.Span{Chain: 1, From: slot, Until: slot}
+	span.Seal(nil, pages)
+	list := span.List(pages)
+	matches := wire.ProveMatches(list, wire.SpanTree(list), leaves)
+	edit(matches)
+	signed := wire.SignedSpan{Statement: span, Signatures: vouch(network, &span)}
+	return &pb.WatchResponse{SignedSpan: codec.Encode(&signed), Data: codec.Encode(matches), FinalHeader: present()}
+}
+
+func TestAFollowerWithAFilterTakesOnlyProvenOutcomesOfItsOwn(t *testing.T) {
+	edited := func(leaf uint32, edit func(*wire.Matches)) func(wire.Slot, uint32) *pb.WatchResponse {
+		return func(slot wire.Slot, _ uint32) *pb.WatchResponse { return matchesAt(slot, edit, leaf) }
+	}
+	honest := edited(1, func(*wire.Matches) {})
+	for name, liar := range map[string]func(wire.Slot, uint32) *pb.WatchResponse{
+		"another's outcome": edited(0, func(*wire.Matches) {}),
+		"another signer":    edited(0, func(m *wire.Matches) { m.Outcomes[0].Signer = alice.Public() }),
+		"another result":    edited(1, func(m *wire.Matches) { m.Outcomes[0].Outcome.Result = []byte("1") }),
+		"one outcome twice": edited(1, func(m *wire.Matches) { m.Outcomes = append(m.Outcomes, m.Outcomes[0]) }),
+		"an earlier span as this one": func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+			again := honest(slot-1, 0)
+			again.UntilSlot = uint64(slot)
+			return again
+		},
+		"progress past the log's end": func(wire.Slot, uint32) *pb.WatchResponse {
+			return &pb.WatchResponse{UntilSlot: finalSlot + 1, FinalHeader: present()}
+		},
+	} {
+		run(t, name, func(t *testing.T) {
+			filter := client.Filter{Account: alice.Public()}
+			slots, err := matchThrough(t, filter, liar, honest)
+			require.NoError(t, err)
+			require.Equal(t, []wire.Slot{5, 6, 7}, slots)
+			slots, err = matchThrough(t, filter, liar, liar)
+			require.Equal(t, client.CodeUnverified, client.CodeOf(err))
+			require.Empty(t, slots)
+		})
+	}
+	run(t, "progress without a proof is no answer to a follower of all", func(t *testing.T) {
+		bare := func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+			return &pb.WatchResponse{UntilSlot: uint64(slot), FinalHeader: present()}
+		}
+		_, err := watchThrough(t, bare, bare)
+		require.Equal(t, client.CodeUnverified, client.CodeOf(err))
+	})
 }
 
 func TestEventsGatherASlotThatTakesSeveralSpans(t *testing.T) {

@@ -56,7 +56,7 @@ func TestUsualGatewaysShareZipfTraffic(t *testing.T) {
 
 func TestDistancesAreKnownBeforeTheFirstRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := dial(t, newFakes(t, commits, commits), client.Options{})
+		c := dial(t, newFakes(t, commits, commits), client.Options{AllGateways: true})
 		settle()
 		require.True(t, c.KnowsDistances())
 	})
@@ -91,7 +91,7 @@ func TestLeavesAFrozenGatewayAndReturns(t *testing.T) {
 		gateways := newFakes(t, commits, commits)
 		s := build(t, "chain-1")
 		gateways[0].lookup, gateways[1].lookup = commitOf(bodyOf(t, s))[0], commitOf(bodyOf(t, s))[0]
-		c := dial(t, gateways, client.Options{Timeout: 10 * time.Second})
+		c := dial(t, gateways, client.Options{AllGateways: true, Timeout: 10 * time.Second})
 		returns := func() {
 			gateways[0].frozen.Store(false)
 			settle()
@@ -241,7 +241,7 @@ func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		out := refuses(client.CodeUnavailable, 30*time.Second)
 		gateways := newFakes(t, out, out)
-		c := dial(t, gateways, client.Options{})
+		c := dial(t, gateways, client.Options{AllGateways: true})
 		const submissions = 10
 		for range submissions {
 			_, err := c.Submit(t.Context(), build(t, "chain-1"))

@@ -138,6 +138,7 @@ type fakeGateway struct {
 	received  atomic.Int64 // submissions
 	resent    atomic.Int64 // those that said so
 	frames    atomic.Int64
+	streams   atomic.Int64 // that are open
 	frozen    atomic.Bool
 	lag       atomic.Int64 // the time that replies spend in a queue, while heartbeats keep coming
 
@@ -173,6 +174,8 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer socket.Break()
+	g.streams.Add(1)
+	defer g.streams.Add(-1)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	replies := make(chan *frame.Reply, 1<<10)

@@ -7,11 +7,14 @@ import (
 	"time"
 )
 
-// fleet is the gateways in use. It is replaced whole when the registry's gateways change, or which are near.
+// fleet is the gateways in use. It is replaced whole when the registry's gateways change, which are near, or which is the home.
 type fleet struct {
 	revision uint32 // of the members
 	links    []*link
 	homes    [][]*link // by ChainID: the usual gateways of each chain in the genesis
+	busy     bool
+	home     route // of a client that is not busy
+	settled  bool  // all its requests go there
 }
 
 // usual returns the gateways that are near enough to be some chain's.
@@ -26,7 +29,7 @@ func (d *dispatcher) follow(connect func(index int, url string) *link) {
 	d.lock()
 	defer d.unlock()
 	n, old := d.network.Clone(), d.fleet()
-	next := &fleet{revision: n.LineupRevision()}
+	next := &fleet{revision: n.LineupRevision(), busy: old.busy || d.options.AllGateways, home: old.home, settled: old.settled}
 	for _, id := range n.Gateways().Held() {
 		index := int(id.Index)
 		url := cmp.Or(d.options.URLs[index], n.Gateway(id.Index).URL)
@@ -40,7 +43,7 @@ func (d *dispatcher) follow(connect func(index int, url string) *link) {
 		next.links = old.links
 	}
 	next.homes = spread(len(n.Genesis.Chains), near(next.links))
-	d.current.Store(next)
+	d.changeFleet(func(f *fleet) { *f = *next })
 	for _, l := range old.links {
 		if !slices.Contains(next.links, l) {
 			l.retire()
@@ -94,12 +97,15 @@ func near(links []*link) []*link {
 
 // rehome runs with mu held, when a gateway has turned out to be nearer than was known.
 func (d *dispatcher) rehome() {
-	f := *d.fleet()
+	f := d.fleet()
 	byDistance := func(a, b *link) int { return cmp.Compare(a.leastTrip, b.leastTrip) }
 	d.span = slices.SortedFunc(slices.Values(f.links), byDistance)[len(f.links)/2].leastTrip
 	if usual := near(f.links); !slices.Equal(usual, f.usual()) {
-		f.homes = spread(len(f.homes)-1, usual)
-		d.current.Store(&f)
+		d.changeFleet(func(f *fleet) {
+			if f.homes = spread(len(f.homes)-1, usual); !slices.Contains(usual, f.home.home) {
+				f.leaveHome()
+			}
+		})
 	}
 }
 
@@ -108,6 +114,9 @@ func (d *dispatcher) rehome() {
 //
 // One of the first chains can be all of a gateway's load. So if that is lost, its senders do not all move to the same one.
 func (f *fleet) routeFor(chain ChainID, sender uint16) route {
+	if f.settled && !f.busy {
+		return f.home
+	}
 	if int(chain) >= len(f.homes) {
 		return route{home: f.usual()[int(chain)%len(f.usual())], step: int(chain)}
 	}

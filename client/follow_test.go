@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -59,25 +59,24 @@ func (g *logGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.Registr
 	}, nil
 }
 
-func (g *logGateway) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
+func (g *logGateway) watch(ctx context.Context, from wire.Slot, _ uint32, send func(*pb.WatchResponse) error) error {
 	if g.watches.Add(1); g.refusal != nil {
 		return g.refusal()
 	} else if time.Since(g.born) < g.away {
 		return (&script{answers: []string{"unavailable 100"}}).call()
 	}
 	newest, _ := g.head()
-	for next := cmp.Or(wire.Slot(req.GetFromSlot()), newest+1); ctx.Err() == nil; {
+	for next := cmp.Or(from, newest+1); ctx.Err() == nil; {
 		time.Sleep(g.drip)
 		newest, header := g.head()
-		reply := new(pb.WatchResponse)
 		if next > newest || time.Since(g.born) < g.mute || (g.deafFrom > 0 && time.Since(g.born) >= g.deafFrom) {
 			time.Sleep(time.Second / 2)
-		} else {
-			reply = spanAt(1, next)
-			reply.FinalHeader, reply.Outcomes = header, []*pb.WatchResponse_Outcome{{Method: string(make([]byte, g.padding))}}
-			next++
+			continue
 		}
-		if err := out.Send(reply); err != nil {
+		reply := spanAt(1, next)
+		reply.FinalHeader, reply.Outcomes = header, []*pb.WatchResponse_Outcome{{Method: string(make([]byte, g.padding))}}
+		next++
+		if err := send(reply); err != nil {
 			return err
 		}
 	}
@@ -91,6 +90,7 @@ func dialLogs(t *testing.T, gateways ...*logGateway) *client.Client {
 		mux := http.NewServeMux()
 		mux.Handle(harborlinev1connect.NewGatewayServiceHandler(g))
 		mux.Handle(harborlinev1connect.NewRegistryServiceHandler(g))
+		mux.Handle(frame.Path, watchServer(g.watch))
 		server := servePipes(t, mux)
 		server.byteTime = g.byteTime
 		fakes = append(fakes, &fakeGateway{server: server})

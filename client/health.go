@@ -127,8 +127,12 @@ func (h *health) judgeProgress(patience, lastProgressOfAny, now time.Duration) {
 	case h.suspected == 0 && lastProgressOfAny > h.starvedSince+patience/2:
 		h.suspected = now
 	case h.suspected != 0 && now-h.suspected > h.silenceLimit():
-		h.stalledUntil = now + stallPenalty.Pause(h.stalls)
-		h.starvedSince, h.suspected = 0, 0
-		h.stalls++
+		h.stall(now)
 	}
+}
+
+func (h *health) stall(now time.Duration) {
+	h.stalledUntil = now + stallPenalty.Pause(h.stalls)
+	h.starvedSince, h.suspected = 0, 0
+	h.stalls++
 }

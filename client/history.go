@@ -57,11 +57,11 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 	if cursor.Bare() && !want.OldestFirst { // going backwards from a slot skips nothing
 		cursor = wire.Cursor{}
 	}
-	var rolledBack error
 	page, err := call(ctx, c.caller, c.routeTo(id), func(ctx context.Context, l *link) (*Page, error) {
-		if rolledBack = checkCursor(c.network, cursor); rolledBack != nil {
+		if checkCursor(c.network, cursor) != nil {
 			return nil, nil //nolint:nilnil,nilerr // no other gateway is to be asked
 		}
+		want := want
 		want.AtLeast = min(want.AtLeast, c.verifier.Newest()) // which falls in a new era
 		reply, err := l.unary.History(ctx, req)
 		if err != nil {
@@ -73,7 +73,10 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 		}
 		return page, nil
 	})
-	return page, cmp.Or(rolledBack, err)
+	if page == nil && err == nil {
+		err = checkCursor(c.network, cursor)
+	}
+	return page, err
 }
 
 func (v *verifier) verifyPage(want proof.WantedListing, reply *pb.HistoryResponse) (*Page, error) {

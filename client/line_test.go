@@ -150,7 +150,7 @@ func TestATransactionDoesNotPassItsSignersBundleThroughAnotherGateway(t *testing
 		s := newSender(t)
 		gateways := newFakes(t, s.saves, s.saves)
 		gateways[1].roundTrip = 10 * time.Millisecond
-		c := dial(t, gateways, client.Options{})
+		c := dial(t, gateways, client.Options{AllGateways: true})
 		require.Equal(t, 1, c.UsualGateway(s.send(c, "chain-1", "chain-2")))
 		require.Equal(t, 0, c.UsualGateway(s.send(c, "chain-1")))
 		s.requireAllInOrder()

@@ -25,15 +25,21 @@ type link struct {
 	tried    chan struct{}                // closed once a stream has opened, or has failed to
 	socket   atomic.Pointer[frame.Socket] // once the gateway has answered on it
 	handling atomic.Bool                  // it is busy with a reply, so it cannot hear the next
+	whole    atomic.Uint64                // the socket's bytes at the end of its last reply
 	// slowRegistry counts the times that its registry did not arrive in time. Only the connection uses it.
 	slowRegistry int
 
 	// The dispatcher's mutex guards the rest.
 	health
+	resting       bool          // it has no stream, and needs none
+	wanted        chan struct{} // closed when its rest ends. Only the link's connection begins one
+	used          bool          // since closeIfUnused last looked
 	pauses        pauses
 	received      uint64        // by the socket, at the last check
 	arrivingSince time.Duration // of a reply that is not whole yet, or zero. It may be the answer to any attempt
+	arrivedAt     time.Duration // when more last came of a reply that takes a while
 	readUpTo      time.Duration // the gateway has read all that was sent by then, as its last pong shows
+	opening       time.Duration // how long its stream has been waited for
 	hangUp        context.CancelCauseFunc
 	attempts      map[uint64]*request // by tag
 	kept          map[uint64]*request // by the tag of their kept attempts
@@ -44,6 +50,10 @@ type link struct {
 	unsent        []uint64  // tags, some of which may have ended
 	held          []uint64  // tags that join unsent when the gateway next speaks
 	cancels       []uint64
+	subscriptions map[uint64]*subscription // by tag
+	watches       []frame.Watch            // unsent, like the credits
+	credits       []frame.Credit
+	probed        bool // it owes a reply, though no request may be open
 	calls         map[uint64]openCall
 	answersCalls  bool // though its last stream has ended
 }
@@ -58,10 +68,10 @@ func newLink(ctx context.Context, index int, e *endpoint) *link {
 	l := &link{
 		index: index, endpoint: e, woken: make(chan struct{}, 1), tried: make(chan struct{}),
 		attempts: map[uint64]*request{}, kept: map[uint64]*request{}, calls: map[uint64]openCall{},
-		hearings: map[ChainID]*hearing{},
+		hearings: map[ChainID]*hearing{}, subscriptions: map[uint64]*subscription{},
 	}
 	l.ctx, l.retire = context.WithCancel(ctx)
-	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways
+	l.rest() // it counts as connected until a connection fails, so that the first requests go to their usual gateways
 	return l
 }
 
@@ -118,7 +128,7 @@ func (l *link) find(tag uint64, read bool) *request {
 
 // expected reports whether the gateway should be speaking.
 func (l *link) expected() bool {
-	return l.connected && (len(l.attempts)+len(l.calls) > 0 || l.isSilent)
+	return l.connected && (len(l.attempts)+len(l.calls) > 0 || l.isSilent || l.probed)
 }
 
 // judgeSilence is one check of whether the gateway speaks. A reply that is still arriving counts.
@@ -132,8 +142,13 @@ func (l *link) judgeSilence(now time.Duration) {
 		l.quiet = 0
 	case socket != nil && socket.Received() != l.received:
 		l.received, l.arrivingSince = socket.Received(), cmp.Or(l.arrivingSince, now)
+		if l.arrivingSince < now {
+			l.arrivedAt = now
+		}
 		l.hear()
 	case l.handling.Load():
+	case socket == nil && l.opening < l.timeToOpen():
+		l.opening += checkEvery
 	case l.waitInVain(checkEvery, longest) && socket != nil: // opening a stream has its own patience
 		l.hangUp(errSilent)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -15,8 +16,6 @@ import (
 const (
 	// logReadsAtOnce bounds the calls for pages and sections.
 	logReadsAtOnce = 16
-	// logPatience is how long one gateway may take over either, before another is asked too.
-	logPatience = 2 * time.Second
 	// longestLogCall bounds a call whose reply keeps arriving, as Timeout does.
 	longestLogCall = time.Hour
 )
@@ -28,7 +27,6 @@ type logCache struct {
 	caller     *caller
 	pageReads  singleflight.Group
 	turns      chan struct{}
-	doubling   chan struct{} // is held by the one read that has two calls open, since their answers may share a line
 	unfinished proof.Unfinished
 
 	mu       sync.Mutex
@@ -41,7 +39,7 @@ type logCache struct {
 
 func newLogCache(n *Network, c *caller) *logCache {
 	return &logCache{
-		network: n, era: n.Era(), caller: c, turns: make(chan struct{}, logReadsAtOnce), doubling: make(chan struct{}, 1),
+		network: n, era: n.Era(), caller: c, turns: make(chan struct{}, logReadsAtOnce),
 		sections: map[sectionKey]*sectionRead{},
 	}
 }
@@ -87,57 +85,18 @@ type logShed struct{ wait time.Duration }
 
 func (logShed) Error() string { return "the gateways have no room for a read of the log" }
 
-// askForLog gets a part of the log. A slow call stays open, since the line may be what is slow. But no gateway is to keep the
-// log from the client, so meanwhile the others are given a short time each.
+// askForLog gets a part of the log. A slow call stays open, since the line may be what is slow. It passes no refusal on, which
+// would seem to be about the submission.
 func askForLog[T any](cache *logCache, slot Slot, try unaryCall[T]) (T, error) {
-	ctx, cancel := context.WithCancel(cache.caller.ctx)
-	defer cancel()
-	d := cache.caller.dispatcher
-	links := d.fleet().links
-	home := int(slot / wire.MaxFoundSlices % Slot(len(links)))
-	other := make(chan T, 1)
-	go func() {
-		for len(links) > 1 && cache.awaitDoubling(ctx, d.allowFor(links[home], logPatience)) {
-			value, err := askInTurn(ctx, cache, links[(home+1)%len(links)], logPatience, try)
-			if <-cache.doubling; err == nil {
-				other <- value
-				cancel()
-				return
-			}
-		}
-	}()
-	value, err := askInTurn(ctx, cache, links[home], longestLogCall, try)
-	if len(other) > 0 {
-		return <-other, nil
-	}
-	return value, err
-}
-
-// awaitDoubling takes doubling after a delay, unless ctx ends first.
-func (c *logCache) awaitDoubling(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-		return false
-	}
-	select {
-	case c.doubling <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// askInTurn calls one gateway after another. It passes no refusal on, which would seem to be about the submission.
-func askInTurn[T any](ctx context.Context, cache *logCache, home *link, patience time.Duration, try unaryCall[T]) (T, error) {
-	c := cache.caller
-	var shed *Error
-	denied := false
-	value, err := callWithin(ctx, c, route{home: home}, &failover{distrustful: true}, patience,
+	c, ctx, links := cache.caller, cache.caller.ctx, cache.caller.dispatcher.fleet().links
+	var shed atomic.Pointer[Error]
+	var denied atomic.Bool
+	home := links[slot/wire.MaxFoundSlices%Slot(len(links))]
+	value, err := callWithin(ctx, c, route{home: home}, &failover{distrustful: true}, longestLogCall,
 		func(ctx context.Context, l *link) (T, error) {
 			ctx, hangUp := context.WithCancel(ctx)
 			defer hangUp()
-			ctx, wait := newSpanWait(ctx, hangUp, c.dispatcher.allowFor(l, callPatience), patience)
+			ctx, wait := newReplyWait(ctx, hangUp, c.dispatcher.allowFor(l, callPatience), longestLogCall)
 			defer wait.timer.Stop()
 			value, e := try.at(ctx, l)
 			switch {
@@ -146,15 +105,15 @@ func askInTurn[T any](ctx context.Context, cache *logCache, home *link, patience
 			case e.Code == CodeUnverified:
 				return value, e
 			case e.final():
-				denied = true
+				denied.Store(true)
 			case e.shed():
-				shed = e
+				shed.Store(e)
 				cache.noteShed(e)
 			}
 			return value, newError(CodeUnavailable, "the log cannot be read: %v", e).after(e.RetryAfter)
 		})
-	if err != nil && shed != nil && !denied && ctx.Err() == nil {
-		return value, logShed{backoff(maxDoublings, min(shed.RetryAfter, maxRetryAfter))}
+	if err != nil && shed.Load() != nil && !denied.Load() && ctx.Err() == nil {
+		return value, logShed{backoff(maxDoublings, min(shed.Load().RetryAfter, maxRetryAfter))}
 	}
 	return value, err
 }

@@ -142,6 +142,7 @@ func (c *Client) ending(ctx context.Context, id ID, header *wire.Header) (*Outco
 		if err != nil {
 			return nil, err
 		}
+		noteAnswered(asking)
 		outcome, err := c.verifier.verifyProgress(reading, l, proof.SubjectOf(c.network, id, header), reply.GetProgress())
 		if err != nil && errors.Is(context.Cause(reading), errReadTooLong) {
 			stop(c.verifier.log().tooLong(timeout))

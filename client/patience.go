@@ -7,25 +7,28 @@ import (
 	"time"
 )
 
-// spanWait ends a Watch whose gateway gives no span in time. A span that is still arriving gets longer.
-type spanWait struct {
-	limit, longest time.Duration // the second is for a span that is arriving
+// replyWait ends a call whose gateway gives no reply in time. A reply that is still arriving gets longer.
+type replyWait struct {
+	limit, longest time.Duration // the second is for a reply that is arriving
 	timer          *time.Timer
 	began          atomic.Pointer[time.Time]
 	arriving       atomic.Bool // bytes have come since the last whole message, and since the last look
-	cutShort       atomic.Bool // it ended a span that was arriving
+	cutShort       atomic.Bool // it ended a reply that was arriving
 }
 
 type arrivingKey struct{}
 
 // onBytes returns a context whose calls tell of each piece of a reply.
 func onBytes(ctx context.Context, note func(bytes int)) context.Context {
+	if outer, ok := ctx.Value(arrivingKey{}).(func(int)); ok {
+		return context.WithValue(ctx, arrivingKey{}, func(bytes int) { outer(bytes); note(bytes) })
+	}
 	return context.WithValue(ctx, arrivingKey{}, note)
 }
 
-// newSpanWait returns the context for the call, which it ends with hangUp.
-func newSpanWait(ctx context.Context, hangUp func(), limit, longest time.Duration) (context.Context, *spanWait) {
-	w := &spanWait{limit: limit, longest: longest}
+// newReplyWait returns the context for the call, which it ends with hangUp.
+func newReplyWait(ctx context.Context, hangUp func(), limit, longest time.Duration) (context.Context, *replyWait) {
+	w := &replyWait{limit: limit, longest: longest}
 	w.timer = time.AfterFunc(time.Hour, func() {
 		if w.arriving.Swap(false) {
 			if w.waited() < w.longest {
@@ -40,13 +43,13 @@ func newSpanWait(ctx context.Context, hangUp func(), limit, longest time.Duratio
 	return onBytes(ctx, func(int) { w.arriving.Store(true) }), w
 }
 
-// start begins the wait for a span, with its first look after so long.
-func (w *spanWait) start(limit time.Duration) {
+// start begins the wait for a reply, with its first look after so long.
+func (w *replyWait) start(limit time.Duration) {
 	w.began.Store(new(time.Now()))
 	w.timer.Reset(limit)
 }
 
-func (w *spanWait) waited() time.Duration { return time.Since(*w.began.Load()) }
+func (w *replyWait) waited() time.Duration { return time.Since(*w.began.Load()) }
 
 // notedBytes is the most that one read waits for. A read of a chunked body returns only once it is full, or the chunk ends.
 const notedBytes = 4 << 10

@@ -16,9 +16,12 @@ const maxReadBytes, maxQueries = 1 << 20, 1024
 // read is what a request for a Snapshot asks, and what the answer is held to.
 type read struct {
 	proof.Read
-	frame  frame.Read // but for its tag
-	done   func(*Snapshot, error)
-	called []*link // briefly. The dispatcher's mutex guards it
+	frame frame.Read // but for its tag
+	done  func(*Snapshot, error)
+
+	// The dispatcher's mutex guards these.
+	sparing
+	endSpares []context.CancelFunc
 }
 
 // Read asks one or several chains at one slot.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/proof"
@@ -34,18 +35,21 @@ func (c *Client) Refresh(ctx context.Context, options ...SendOption) (Slot, erro
 // Newest is Refresh that also returns the slot's time. If that is old, then the log stands or every gateway that answers
 // is cut off, and the registry may have changed since.
 func (c *Client) Newest(ctx context.Context) (Slot, time.Time, error) {
-	head, err := c.findHead(ctx, new(failover))
+	head, err := c.findHead(ctx, c.routeTo(0), new(failover))
 	return head.Slot, timeOf(head.Time), err
 }
 
 // findHead returns the newest final block that the gateways prove. It is zero if they prove none.
-func (c *Client) findHead(ctx context.Context, f *failover) (proof.Tip, error) {
-	var first *link
+func (c *Client) findHead(ctx context.Context, r route, f *failover) (proof.Tip, error) {
+	var first atomic.Pointer[link] // that has answered
 	try := func(ctx context.Context, l *link) (proof.Tip, error) {
-		first = l
-		return c.registry.head(ctx, l)
+		head, err := c.registry.head(ctx, l)
+		if err == nil {
+			first.CompareAndSwap(nil, l)
+		}
+		return head, err
 	}
-	head, err := callWithin(ctx, c.caller, c.routeTo(0), f, callPatience, try)
+	head, err := callWithin(ctx, c.caller, r, f, callPatience, try)
 	if err != nil || time.Since(head.Time.Std()).Abs() < currentWithin {
 		return head, err
 	}
@@ -53,7 +57,7 @@ func (c *Client) findHead(ctx context.Context, f *failover) (proof.Tip, error) {
 	heads, errs := make([]proof.Tip, len(links)), make([]error, len(links))
 	var asking sync.WaitGroup
 	for i, l := range links {
-		if l != first {
+		if l != first.Load() {
 			asking.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, c.dispatcher.allowFor(l, othersPatience))
 				defer cancel()
@@ -77,7 +81,7 @@ func (c *Client) findHead(ctx context.Context, f *failover) (proof.Tip, error) {
 func (c *Client) findStart(ctx context.Context) (start wire.Cursor, _ error) {
 	began := time.Now()
 	for retries := 0; ; retries++ {
-		head, err := c.findHead(ctx, new(following()))
+		head, err := c.findHead(ctx, c.routeTo(0), new(following()))
 		if err != nil {
 			return start, err
 		}
@@ -109,7 +113,7 @@ func (c *Client) followLogTime() {
 		select {
 		case <-ticker.C:
 			if _, ahead := logsAhead.Load(c.network.ID); ahead {
-				_, _ = c.findHead(c.ctx, new(failover)) // there is always a next time
+				_, _ = c.findHead(c.ctx, c.routeTo(0), new(failover)) // there is always a next time
 			}
 		case <-c.ctx.Done():
 			return

@@ -353,7 +353,10 @@ func (r *registry) refreshWithin(ctx context.Context, l *link, patience time.Dur
 }
 
 // keepUp learns the registry that a gateway says it has, since what it sends may be signed by new keys.
-func (r *registry) keepUp(ctx context.Context, l *link, changes uint32) error {
+func (r *registry) keepUp(ctx context.Context, l *link, changes uint32, news []byte) error {
+	if proven := new(wire.ProvenRegistry); len(news) > 0 && wire.DecodeUntrusted(news, proven) == nil {
+		_ = r.network.LearnAsClient(proven) // if that fails, asking for the registry tells why
+	}
 	if changes <= r.network.Registry().Changes {
 		r.learnt() // another client of the same Network may have
 		return nil

@@ -23,11 +23,14 @@ type replies struct {
 
 func (h *replies) handle(reply *frame.Reply) {
 	defer h.to.reset()
-	h.dispatcher.hear(h.link, reply, &h.to)
-	h.tellProgress(reply)
 	if len(reply.FinalHeader) > 0 {
 		h.finalHeader = reply.FinalHeader
 	}
+	if len(reply.Spans) > 0 { // before the refusals that end their watches
+		h.dispatcher.queueSpans(h.link, reply.Spans, h.finalHeader)
+	}
+	h.dispatcher.hear(h.link, reply, &h.to)
+	h.tellProgress(reply)
 	if len(reply.Endings)+len(reply.Answers) == 0 {
 		return
 	}

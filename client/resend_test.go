@@ -21,7 +21,7 @@ func TestAFarGatewayIsSentBundlesFirstButBehindTheirSignersCalls(t *testing.T) {
 			commits(m, tag, s)
 		})
 		gateways[1].roundTrip = 30 * time.Millisecond
-		c := dial(t, gateways, client.Options{})
+		c := dial(t, gateways, client.Options{AllGateways: true})
 		settle()
 		gateways[0].frozen.Store(true)
 		byBob, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-1", Method: "call"}}}, bob)

@@ -23,18 +23,16 @@ func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
 	return r.link.readUpTo < r.sentAt && (len(d.fleet().links) == 1 || now < r.began+longest)
 }
 
-// awaitsDownload is for a reply that is arriving. Beside other gateways it must be a read's own long answer, as far as
-// can be told, and not a backlog. A long read waits in any case, since a full line hides whose bytes it carries, and for how long.
+// awaitsDownload is for a reply that is arriving. Beside other gateways only a read waits for one, and has spares meanwhile. A long
+// read does so in any case, since a full line hides whose bytes it carries, and for how long.
 func (d *dispatcher) awaitsDownload(r *request, now time.Duration) bool {
 	if len(d.fleet().links) == 1 {
 		return r.link.arrivingSince != 0
 	}
-	arriving := func(a attempt) bool {
-		l := a.link
-		return l != nil && a.began <= l.arrivingSince && l.arrivingSince <= a.began+d.patience(l) && l.quiet < longestGap
-	}
-	return r.read != nil && now < r.began+r.longestTransfer() &&
-		((len(r.read.Questions) >= longRead && r.sent()) || arriving(r.attempt) || arriving(r.kept))
+	sharesLine := d.spares.breaks > 0 // so another gateway would only take half of it
+	arriving := func(l *link) bool { return l != nil && l.arrivedAt != 0 && now-l.arrivedAt < longestGap }
+	return r.read != nil && (sharesLine || now < r.began+r.longestTransfer()) &&
+		((len(r.read.Questions) >= longRead && r.sent()) || arriving(r.link) || arriving(r.kept.link))
 }
 
 // longestTransfer leaves half of the request's time to the next gateway.

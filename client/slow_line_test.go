@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -135,7 +134,7 @@ func behindLines(t *testing.T, size int, lines ...*sharedLine) (*client.Client, 
 			*r = *signReading(r.Statement)
 		}
 	}
-	c := dial(t, gateways, client.Options{})
+	c := dial(t, gateways, client.Options{AllGateways: true})
 	time.Sleep(5 * time.Second)
 	return c, gateways
 }
@@ -199,18 +198,7 @@ func TestLongAnswersToFewQueriesShareAThinLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line := &sharedLine{byteTime: 20 * time.Microsecond}
 		c, _ := behindLines(t, wire.MaxAnswerBytes, line, line)
-		errs := make([]error, 6)
-		var calls sync.WaitGroup
-		for i := range errs {
-			calls.Go(func() {
-				if errs[i] = readWithin(t, c, time.Hour, "long", 1); errs[i] != nil {
-					assert.Equal(t, client.CodeTimeout, client.CodeOf(errs[i]))
-				}
-			})
-			time.Sleep(100 * time.Millisecond)
-		}
-		calls.Wait()
-		knownbug.Shows(t, errors.Join(errs...)) // the line carries them in 31 s, unless those that queue are asked for again
+		require.Less(t, readTogether(t, c, 6, 1), 38*time.Second) // the line carries them in 31 s
 	})
 }
 
@@ -244,5 +232,29 @@ func TestASubmissionDoesNotWaitOutACongestedGateway(t *testing.T) {
 	run(t, "but is seldom resent if all are congested", func(t *testing.T) {
 		_, copies := submit(t, 3*time.Second, 3*time.Second)
 		require.Less(t, copies, int64(60))
+	})
+}
+
+func TestAnAnswerThatTakesOverHalfOfTheTimeoutArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &sharedLine{byteTime: 20 * time.Microsecond}
+		c, _ := behindLines(t, 21_000, line, line)
+		// The line carries it in 55 s, of the 90. After a minute no answer is fresh enough to be believed.
+		require.NoError(t, readWithin(t, c, time.Hour, "long", 128))
+	})
+}
+
+func TestALookupDoesNotWaitOutAGatewayThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits, commits)
+		gateways[1].lookup = prove(1, finalSlot, wire.Outcome{ID: wire.ID{7}})
+		gateways[0].refusal = func() error {
+			time.Sleep(10 * time.Second)
+			return errors.New("too few executors answer")
+		}
+		began := time.Now()
+		_, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), wire.ID{7}, "chain-1")
+		require.NoError(t, err)
+		require.Less(t, time.Since(began), 1500*time.Millisecond)
 	})
 }

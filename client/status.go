@@ -18,6 +18,9 @@ type Status struct {
 	Nodes    []NodeStatus
 	Outdated bool   // the gateway runs an older release than this library
 	Closed   *Error // why the gateway now refuses all submissions, or nil
+	// Connections counts those of the gateway's clients. Full says why it turns new ones away, or is nil.
+	Connections, ConnectionLimit int
+	Full                         *Error
 	// Clock is when the gateway answered, by its own clock. Received is when the answer came, by this machine's.
 	Clock, Received time.Time
 }
@@ -66,6 +69,9 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 	}
 	if reply.GetClosed() != nil {
 		s.Closed = fromRefusal(reply.GetClosed())
+	}
+	if s.Connections, s.ConnectionLimit = int(reply.GetConnections()), int(reply.GetConnectionLimit()); reply.GetFull() != nil {
+		s.Full = fromRefusal(reply.GetFull())
 	}
 	for _, c := range reply.GetChains() {
 		s.Chains = append(s.Chains, ChainStatus{

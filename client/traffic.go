@@ -14,6 +14,8 @@ const (
 	// frameBytes is the size at which a frame is full, counting itemBytes for each request and question.
 	frameBytes = 512 << 10
 	itemBytes  = 48
+	// frameWatches with the longest filters add less than that again.
+	frameWatches = 256
 )
 
 // fill moves what waits for a gateway into a frame, whose lists it reuses. It reports whether several requests are
@@ -57,9 +59,17 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 		})
 	}
 	l.unsent = l.unsent[:copy(l.unsent, l.unsent[taken:])]
-	cancels := min(len(l.cancels), frame.MaxItems)
-	f.Cancels, l.cancels = l.cancels[:cancels:cancels], l.cancels[cancels:]
-	return len(l.attempts) > 1, len(l.unsent)+len(l.cancels) > 0
+	f.Watches, f.Credits = takeUpTo(&l.watches, frameWatches), takeUpTo(&l.credits, frame.MaxItems)
+	if len(l.watches) == 0 { // a cancel must not pass its watch
+		f.Cancels = takeUpTo(&l.cancels, frame.MaxItems)
+	}
+	return len(l.attempts) > 1, len(l.unsent)+len(l.cancels)+len(l.watches)+len(l.credits) > 0
+}
+
+func takeUpTo[T any](list *[]T, most int) (first []T) {
+	count := min(len(*list), most)
+	first, *list = (*list)[:count:count], (*list)[count:]
+	return first
 }
 
 // addressees are the requests that a reply's items speak of, in their order. That of an attempt that has ended is nil.
@@ -75,6 +85,9 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		if l.measure(now - sent); l.leastTrip != least || l.trips == farTrips {
 			d.rehome()
 		}
+		if l.trips == farTrips {
+			d.survey(l)
+		}
 		if l.nextPing == 0 {
 			wake(l.woken)
 		}
@@ -83,7 +96,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		l.received, l.arrivingSince = socket.Received(), 0
 	}
 	l.hear()
-	l.connected = true
+	l.connected, l.probed = true, false
 	l.sendHeld()
 	for _, saved := range reply.Saved {
 		for _, tag := range saved.Tags {
@@ -116,6 +129,8 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		for _, tag := range refused.Tags {
 			if r := l.attempts[tag]; r != nil {
 				d.refuse(r, e, now)
+			} else if s := l.subscriptions[tag]; s != nil {
+				s.fail(new(*e))
 			}
 		}
 	}
@@ -159,7 +174,9 @@ func (d *dispatcher) conclude(l *link, verdicts []verdict) {
 			}
 			r.release()
 		}
-		d.budget.answers++
+		if d.budget.answers++; r.overdue > 0 {
+			d.moveHome(l)
+		}
 		if r.outcome, r.snapshot = v.outcome, v.snapshot; v.snapshot == nil {
 			l.progress(now)
 		}
@@ -234,6 +251,13 @@ func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	l.arrivingSince = 0
 	for _, r := range l.kept {
 		r.dropKept()
+	}
+	for _, s := range l.subscriptions {
+		s.fail(l.absenceForWatches())
+	}
+	l.watches, l.credits = nil, nil
+	if next, _ := d.fleet().choose(d.fleet().home, 0, now); next != nil && l == d.fleet().home.home {
+		d.moveHome(next)
 	}
 	d.leave(l, now)
 	if l.unsent, l.held, l.cancels = nil, nil, nil; !answersCalls {

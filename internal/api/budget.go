@@ -21,6 +21,8 @@ const (
 
 	// What it costs to send a span, each byte of its data, and each byte if its outcomes are shown too.
 	spanCost, sentByteCost, shownByteCost = 30 * time.Microsecond, 4 * time.Nanosecond, 200 * time.Nanosecond
+	// What it costs to decode a byte of a span, and to find a filter's outcomes in it.
+	searchedByteCost = 8 * time.Nanosecond
 	// What it costs to go through a byte of a request or of an application's JSON, and to decode an item of a request.
 	jsonByteCost, itemCost = 20 * time.Nanosecond, time.Microsecond
 )

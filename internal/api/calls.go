@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/sections"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
@@ -231,7 +232,14 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	reply := &pb.StatusResponse{
 		NetworkId: s.network.ID.String(), Ready: status.Ready, Slot: uint64(status.Slot),
 		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight), LinkVersion: wire.LinkVersion,
-		Clock: timestamppb.Now(),
+		Clock: timestamppb.Now(), Connections: uint32(s.guard.Connections()), ConnectionLimit: uint32(s.guard.Room().Connections),
+	}
+	no := access.Refusal(ctx) // the last places are kept for other addresses
+	if no == nil || no.Code != refusal.Overloaded {
+		no = s.guard.Full()
+	}
+	if no != nil {
+		reply.Full = showRefusal(no)
 	}
 	if status.Closed != nil {
 		reply.Closed = showRefusal(status.Closed)

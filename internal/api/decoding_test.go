@@ -25,7 +25,7 @@ func TestACallersLongRequestsAreDecodedOneAtATime(t *testing.T) {
 	short, long := read(1), read(400) // both too light for the budget
 	synctest.Test(t, func(t *testing.T) {
 		registry := prometheus.NewRegistry()
-		guard := access.New(access.Settings{}, registry, newMetrics(registry).limited)
+		guard := access.New(access.Settings{}, access.Room{}, registry, newMetrics(registry).limited)
 		decode := func(caller *access.Caller, data []byte) error {
 			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, caller), time.Minute)
 			defer cancel()

@@ -36,7 +36,8 @@ func TestTheExplorersCallsHaveACaller(t *testing.T) {
 		network: network, core: f, do: f.do, log: slog.New(slog.DiscardHandler), metrics: newMetrics(registry),
 		heavyCalls: newBudget(callCores), outdated: func(wire.NodeID) bool { return false },
 	}
-	source := explorerSource{s, access.New(access.Settings{}, registry, s.metrics.limited).Internal("the explorer")}
+	s.guard = access.New(access.Settings{}, access.Room{}, registry, s.metrics.limited)
+	source := explorerSource{s, s.guard.Internal("the explorer")}
 	large := &pb.Query{Chain: "chain-1", Name: "large"}
 	reply, err := source.Read(t.Context(), &pb.ReadRequest{Queries: []*pb.Query{large, large}, CanonicalOnly: true})
 	require.NoError(t, err)

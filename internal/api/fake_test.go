@@ -41,7 +41,7 @@ type fakeCore struct {
 }
 
 func serve(t testing.TB) *fakeCore {
-	return serveTo(t, access.Settings{Quota: access.Quota{Calls: 2 * access.MaxCalls, Streams: 2 * maxStreams}})
+	return serveTo(t, access.Settings{Quota: access.Quota{Calls: 2 * access.MaxCalls}})
 }
 
 func serveTo(t testing.TB, clients access.Settings) *fakeCore {
@@ -51,7 +51,7 @@ func serveTo(t testing.TB, clients access.Settings) *fakeCore {
 	f.server, err = newServer(f,
 		Config{
 			Network: network, Do: f.do, Post: f.do, Clients: clients, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-			Outdated: func(wire.NodeID) bool { return false },
+			Outdated: func(wire.NodeID) bool { return false }, Memory: 4 << 30,
 		})
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

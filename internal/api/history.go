@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -76,21 +77,27 @@ func (e explorerSource) Listing(ctx context.Context, chain wire.ChainID, wanted 
 	return e.listing(ctx, lease.Caller(), chain, wanted)
 }
 
-func parseSelection(req *pb.HistoryRequest, from wire.Position) (wanted wire.Selection, _ *refusal.Error) {
+func parseSelection(req *pb.HistoryRequest, from wire.Position) (wanted wire.Selection, no *refusal.Error) {
 	wanted = wire.Selection{OldestFirst: req.GetOldestFirst(), Cursor: from, Limit: cmp.Or(req.GetLimit(), wire.DefaultListed)}
 	if wanted.Limit > wire.MaxListed {
 		return wanted, refusal.New(refusal.TooLarge, "a page has at most %d outcomes, not %d", wire.MaxListed, wanted.Limit)
 	}
-	if req.GetAccount() == "" {
-		return wanted, nil
+	wanted.Account, no = parseAccount(req.GetAccount())
+	return wanted, no
+}
+
+// parseAccount gives zeros for the empty text.
+func parseAccount(text string) (account sig.PublicKey, _ *refusal.Error) {
+	if text == "" {
+		return account, nil
 	}
-	if err := wanted.Account.UnmarshalText([]byte(req.GetAccount())); err != nil {
-		return wanted, refusal.New(refusal.Malformed, "account: %v", err)
+	if err := account.UnmarshalText([]byte(text)); err != nil {
+		return account, refusal.New(refusal.Malformed, "account: %v", err)
 	}
-	if wanted.Account == (wire.Selection{}).Account {
-		return wanted, refusal.New(refusal.Malformed, "account: it is all zeros")
+	if account == (sig.PublicKey{}) {
+		return account, refusal.New(refusal.Malformed, "account: it is all zeros")
 	}
-	return wanted, nil
+	return account, nil
 }
 
 func (s *service) showListed(l *wire.Listed) *pb.WatchResponse_Outcome {

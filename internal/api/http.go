@@ -49,16 +49,3 @@ func refuse(w http.ResponseWriter, r *http.Request, no *refusal.Error) {
 }
 
 var errorWriter = connect.NewErrorWriter()
-
-func (s *service) limitCalls(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller := callerOf(r.Context())
-		if !caller.StartCall() {
-			refuse(w, r, s.metrics.full("calls"))
-			return
-		}
-		s.metrics.calls.Inc()
-		defer func() { caller.EndCall(); s.metrics.calls.Dec() }()
-		next.ServeHTTP(w, r)
-	})
-}

@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	calls, streams, openTags, queuedBytes prometheus.Gauge
-	limited                               *prometheus.CounterVec
+	calls, streams, watches, openTags, queuedBytes prometheus.Gauge
+	limited                                        *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -19,6 +19,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return &metrics{
 		calls:       family.Gauge("calls", "Calls in progress."),
 		streams:     family.Gauge("streams", "Open streams and Watches."),
+		watches:     family.Gauge("watches", "Open watches, on streams and as calls."),
 		openTags:    family.Gauge("open_tags", "Unanswered submissions and reads on all streams."),
 		queuedBytes: family.Gauge("queued_bytes", "Replies that wait for their streams' readers."),
 		limited: family.CounterBy("limit", "limited",

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 )
@@ -16,17 +17,19 @@ const (
 	replyBytes = 512 << 10
 	// itemBytes is about what a piece of news, an outcome or a reading takes without its results.
 	itemBytes = 256
-	// leaseStep is how much an outbox takes beyond its need, so that most news takes nothing.
+	// leaseStep is the most that an outbox takes beyond its need, so that most news takes nothing.
 	leaseStep = 32 << 10
 	// maxSpareNews is the longest queue whose memory is kept for the next.
 	maxSpareNews = 1 << 16
 )
 
-// news is an update, or else a tag with the answer to its read.
+// news is an update, a tag with the answer to its read, or a span.
 type news struct {
 	gateway.Update
-	read *gateway.ReadReply
-	size int // about
+	read    *gateway.ReadReply
+	span    *frame.Span
+	written chan<- struct{} // is signalled once the span is
+	size    int             // about
 }
 
 func updateBytes(u *gateway.Update) int {
@@ -49,6 +52,7 @@ type batch struct {
 	news []news
 	pong uint64
 	open int  // requests whose last news is still to come
+	used bool // the client has sent something, or gets an answer
 	last bool // nothing follows
 }
 
@@ -57,6 +61,7 @@ type outbox struct {
 	woken    chan struct{}
 	memory   *access.Lease
 	metrics  *metrics
+	write    func() // is the writer. It runs until rest allows it to return, or else is not started again
 	overflow func()
 
 	mu      sync.Mutex
@@ -66,14 +71,16 @@ type outbox struct {
 	leased  int
 	ping    uint64
 	open    int
-	allRead bool
+	used    bool
+	writing bool
+	ending  bool
 	closed  bool
 
 	counted struct{ bytes, open int } // in the metrics
 }
 
-func newOutbox(memory *access.Lease, m *metrics, overflow func()) *outbox {
-	return &outbox{woken: make(chan struct{}, 1), memory: memory, metrics: m, overflow: overflow}
+func newOutbox(memory *access.Lease, m *metrics, write, overflow func()) *outbox {
+	return &outbox{woken: make(chan struct{}, 1), memory: memory, metrics: m, write: write, overflow: overflow}
 }
 
 // expect counts requests that were read, or cancelled if negative, and takes a ping if it is not zero.
@@ -84,17 +91,41 @@ func (o *outbox) expect(requests int, ping uint64) {
 		o.ping = ping
 	}
 	// The first request wakes the writer of an idle stream, so that heartbeats begin.
-	if ping != 0 || o.open == 0 {
+	if ping != 0 || (o.open == 0 && requests > 0) {
+		o.used = true
 		o.wake()
 	}
 	o.open += requests
 }
 
-// expectNoMore says that the client has closed its side.
-func (o *outbox) expectNoMore() {
+// endWhenAnswered says that no more requests are taken.
+func (o *outbox) endWhenAnswered() {
 	o.mu.Lock()
 	defer o.unlock()
-	o.allRead = true
+	o.ending = true
+	o.wake()
+}
+
+// poke has the writer send a reply, or see that the stream has ended.
+func (o *outbox) poke() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.wake()
+}
+
+// putSpan and putRefusal are for watches, which do not count as open requests: a client that only watches gets no heartbeats.
+
+func (o *outbox) putSpan(span *frame.Span, written chan<- struct{}) {
+	o.mu.Lock()
+	defer o.unlock()
+	o.put(news{span: span, written: written, size: span.Weight()})
+	o.wake()
+}
+
+func (o *outbox) putRefusal(tag uint64, no *refusal.Error) {
+	o.mu.Lock()
+	defer o.unlock()
+	o.put(news{Update: gateway.Update{Tag: tag, Stage: gateway.Refused, Refusal: no}, size: itemBytes})
 	o.wake()
 }
 
@@ -149,10 +180,11 @@ func (o *outbox) lease(size int) bool {
 	if lacking <= 0 {
 		return true
 	}
-	if o.memory.Overdraw(lacking+leaseStep) != nil {
+	more := lacking + min(o.leased, leaseStep)
+	if o.memory.Overdraw(more) != nil {
 		return false
 	}
-	o.leased += lacking + leaseStep
+	o.leased += more
 	return true
 }
 
@@ -160,8 +192,8 @@ func (o *outbox) lease(size int) bool {
 func (o *outbox) take(spare []news) batch {
 	o.mu.Lock()
 	defer o.unlock()
-	b := batch{news: o.queue, pong: o.ping, open: o.open, last: o.allRead && o.open == 0 && !o.closed}
-	o.queue, o.ping = spare[:0], 0
+	b := batch{news: o.queue, pong: o.ping, open: o.open, used: o.used, last: o.ending && o.open == 0 && !o.closed}
+	o.queue, o.ping, o.used = spare[:0], 0, o.open > 0
 	o.sending, o.bytes = o.bytes, 0
 	return b
 }
@@ -169,6 +201,11 @@ func (o *outbox) take(spare []news) batch {
 // sent gives back the memory of the queue that was taken. While the stream is busy, the queue's room is kept as a
 // spare, and stays leased.
 func (o *outbox) sent(queue []news) (spare []news) {
+	for i := range queue {
+		if queue[i].span != nil {
+			signal(queue[i].written)
+		}
+	}
 	if len(queue) > 0 && cap(queue) <= maxSpareNews {
 		clear(queue)
 		spare = queue
@@ -183,16 +220,31 @@ func (o *outbox) sent(queue []news) (spare []news) {
 	return spare
 }
 
+// rest reports whether the writer may return, and then gives all memory back.
+func (o *outbox) rest() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.woken) > 0 {
+		return false
+	}
+	o.memory.Free(o.leased)
+	o.queue, o.leased, o.writing = nil, 0, false
+	return true
+}
+
 func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.unlock()
 	o.closed, o.queue = true, nil
 }
 
+// wake is called with mu held.
 func (o *outbox) wake() {
-	select {
-	case o.woken <- struct{}{}:
-	default:
+	if o.writing {
+		signal(o.woken)
+	} else {
+		o.writing = true
+		go o.write()
 	}
 }
 

@@ -19,30 +19,67 @@ func callerOf(ctx context.Context) *access.Caller { return ctx.Value(callerKey{}
 // nameOf is the name under which the core's budgets count a call.
 func nameOf(ctx context.Context) string { return meterOf(ctx).lease.Caller() }
 
-// limitCallers holds each call to its caller's quota, before its body is read.
-func limitCallers(guard *access.Guard, next http.Handler) http.Handler {
+// limitCallers holds each call to its caller's quota and to the gateway's room, before its body is read.
+func (s *service) limitCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, key := frame.Offer(r); key != "" {
-			r.Header.Set("Authorization", "Bearer "+key)
+		if offered, _ := frame.Offer(r); offered && r.URL.Path == frame.Path {
+			s.serveSocket(w, r)
+			return
 		}
-		// A new node has no key, and learns from the registry where its peers are.
-		caller, done, no := guard.Identify(r, r.URL.Path == harborlinev1connect.RegistryServiceRegistryProcedure)
-		if no == nil {
-			defer done()
-			no = spend(caller, 1, nil)
-		}
-		if no == nil {
-			no = caller.Calls.Take()
-		}
+		ctx, ended, no := s.admit(r.Context(), w, r)
 		if no != nil {
 			refuse(w, r, no)
 			return
 		}
-		defer caller.Calls.Free()
-		ctx, ended := caller.Bind(r.Context())
 		defer ended()
-		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, caller)))
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+// admit returns a context with the request's caller, and a function to call when the call has ended.
+func (s *service) admit(ctx context.Context, w http.ResponseWriter, r *http.Request) (_ context.Context, ended func(), _ *refusal.Error) {
+	// A new node has no key, and learns from the registry where its peers are.
+	public := r.URL.Path == harborlinev1connect.RegistryServiceRegistryProcedure
+	if no := access.Refusal(r.Context()); no != nil {
+		if w.Header().Set("Connection", "close"); !public && r.URL.Path != harborlinev1connect.GatewayServiceStatusProcedure {
+			return nil, nil, no
+		}
+	}
+	if _, key := frame.Offer(r); key != "" {
+		r.Header.Set("Authorization", "Bearer "+key)
+	}
+	caller, done, no := s.guard.Identify(r, public)
+	if no != nil {
+		return nil, nil, no
+	}
+	ctx, unbind := caller.Bind(context.WithValue(ctx, callerKey{}, caller))
+	var leave func()
+	if no = spend(caller, 1, nil); no == nil {
+		ctx, leave, no = s.takePlace(ctx, caller, r.URL.Path)
+	}
+	if no != nil {
+		unbind()
+		done()
+		return nil, nil, no
+	}
+	return ctx, func() { leave(); unbind(); done() }, nil
+}
+
+// takePlace counts a call among the streams if it lasts, and otherwise among the calls. So neither kind can keep the other out.
+func (s *service) takePlace(ctx context.Context, caller *access.Caller, path string) (_ context.Context, leave func(), _ *refusal.Error) {
+	switch path {
+	case frame.Path, harborlinev1connect.GatewayServiceStreamProcedure, harborlinev1connect.GatewayServiceWatchProcedure:
+		return s.streams.open(ctx, caller)
+	}
+	if no := caller.Calls.Take(); no != nil {
+		return nil, nil, no
+	}
+	if !caller.StartCall() {
+		caller.Calls.Free()
+		return nil, nil, s.metrics.full("calls")
+	}
+	s.metrics.calls.Inc()
+	return ctx, func() { caller.EndCall(); caller.Calls.Free(); s.metrics.calls.Dec() }, nil
 }
 
 // spend charges for so many requests and a submission. One that is too large is left to be refused as that.

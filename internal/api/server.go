@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +22,7 @@ import (
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/api/message"
+	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/explorer"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -31,8 +33,6 @@ import (
 const (
 	// maxRequestBytes is the largest message. A larger one ends its call.
 	maxRequestBytes = frame.MaxRequestBytes
-	// maxStreams bounds the calls in progress that are streams or Watches.
-	maxStreams = 1024
 	// transferTimeout is how long a client may take over a handshake, and over a request before frame.Extend adds to that.
 	transferTimeout = 10 * time.Second
 	// windowBytes is the most that http.HTTP2Config allows. One connection can send 50 MB/s over a round trip of 80 ms.
@@ -71,7 +71,15 @@ type service struct {
 	log      *slog.Logger
 	metrics  *metrics
 
-	streams streams
+	// serving ends with Close, and draining with Drain too.
+	serving, draining context.Context
+	lastCall          atomic.Int64 // when it came, in nanoseconds since 1970
+
+	guard   *access.Guard
+	streams *streams
+	hub     *watch.Hub
+	// room is what the process has for clients, with the present registry.
+	room func() access.Room
 	// heavyCalls is for decoding large requests, and showing large answers.
 	watchers, heavyCalls *budget
 	// approving keeps the signatures of changes, which anyone may send, to one processor.
@@ -89,6 +97,8 @@ type Config struct {
 	// Outdated reports whether a peer runs an older release. It is called outside events.
 	Outdated func(peer wire.NodeID) bool
 	Clients  access.Settings
+	// Memory is how many bytes the process may fill.
+	Memory uint64
 	// ReadKeys, if it is set, gives the present API keys, which replace those of Clients.
 	ReadKeys func() ([]access.Key, error)
 	Log      *slog.Logger
@@ -97,20 +107,27 @@ type Config struct {
 
 // Server is a gateway's API.
 type Server struct {
-	http  *http.Server
-	guard *access.Guard
-	stop  context.CancelFunc
+	http             *http.Server
+	guard            *access.Guard
+	service          *service
+	stop, beginDrain context.CancelFunc
 }
 
-// NewServer returns a server that is ready to Serve. It fails only on a certificate that cannot be loaded.
+// NewServer returns a server that is ready to Serve. It fails on a certificate that cannot be loaded.
 func NewServer(core *gateway.Gateway, cfg Config) (*Server, error) { return newServer(core, cfg) }
 
 // Serve serves the connections for which there is room, over TLS if there is a certificate.
-func (s *Server) Serve(listener net.Listener) error {
+func (s *Server) Serve(listener net.Listener) (err error) {
+	defer context.AfterFunc(s.service.draining, func() { listener.Close() })()
 	if s.http.TLSConfig != nil {
-		return s.http.ServeTLS(s.guard.Listen(listener), "", "")
+		err = s.http.ServeTLS(s.guard.Listen(listener), "", "")
+	} else {
+		err = s.http.Serve(s.guard.Listen(listener))
 	}
-	return s.http.Serve(s.guard.Listen(listener))
+	if s.service.draining.Err() != nil {
+		return http.ErrServerClosed
+	}
+	return err
 }
 
 // Close ends all calls and connections. Clients send what was open again, to another gateway.
@@ -126,8 +143,14 @@ func newServer(c core, cfg Config) (*Server, error) {
 		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 	}
 	s.watchers, s.heavyCalls = newBudget(watchCores), newBudget(callCores)
-	s.streams = streams{metrics: s.metrics, held: map[*access.Caller][]*place{}}
-	guard := access.New(cfg.Clients, cfg.Metrics, s.metrics.limited)
+	descriptors, err := descriptorLimit()
+	if err != nil {
+		return nil, err
+	}
+	s.room = func() access.Room { return roomFor(n, cfg.Memory, descriptors) }
+	guard := access.New(cfg.Clients, s.room(), cfg.Metrics, s.metrics.limited)
+	s.guard, s.hub = guard, watch.NewHub(n, watchSource{s})
+	s.streams = newStreams(s.metrics, func() int { return guard.Room().Connections })
 	secure, err := cfg.Clients.TLS(log, cfg.Metrics)
 	if err != nil {
 		return nil, err
@@ -141,11 +164,14 @@ func newServer(c core, cfg Config) (*Server, error) {
 	mux.Handle(explainEncoding(harborlinev1connect.NewRegistryServiceHandler(s, options)))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
-	mux.HandleFunc("GET "+frame.Path, s.serveSocket)
+	mux.HandleFunc("GET "+frame.Path, demandUpgrade)
 	explorer.Mount(mux, n, cfg.Seat, explorerSource{s, guard.Internal("the explorer")},
 		s.metrics.limited.WithLabelValues("searches").Inc)
 
 	ctx, stop := context.WithCancel(context.Background())
+	draining, beginDrain := context.WithCancel(ctx)
+	s.serving, s.draining = ctx, draining
+	go s.followRegistry(ctx)
 	if cfg.Clients.RequireKey && len(cfg.Clients.Keys) == 0 {
 		log.Warn(`require_key is set and there is no key, so nobody can call: add one with "harborline api-key"`)
 	}
@@ -153,9 +179,10 @@ func newServer(c core, cfg Config) (*Server, error) {
 		go guard.FollowKeys(ctx, cfg.ReadKeys, log)
 	}
 	server := &http.Server{
-		Handler:           limitTransfers(allowBrowsers(limitCallers(guard, s.limitCalls(s.limitMemory(mux))))),
+		Handler:           limitTransfers(allowBrowsers(s.noteCalls(s.limitCallers(s.limitMemory(mux))))),
 		TLSConfig:         secure,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       access.ConnContext,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: transferTimeout,
 		IdleTimeout:       2 * time.Minute,
@@ -170,7 +197,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(secure != nil)
 	server.Protocols.SetUnencryptedHTTP2(secure == nil)
-	return &Server{server, guard, stop}, nil
+	return &Server{server, guard, s, stop, beginDrain}, nil
 }
 
 // start runs an event that starts something in the core. It returns the function that ends the caller's interest.

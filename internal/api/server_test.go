@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
@@ -236,8 +237,10 @@ func openStream(t *testing.T, service harborlinev1connect.GatewayServiceClient) 
 	return err
 }
 
+const maxStreams = 64
+
 func TestStreamsAreLimited(t *testing.T) {
-	f := serve(t)
+	f := serveTo(t, access.Settings{Connections: maxStreams})
 	service := f.grpc(t)
 	for range maxStreams {
 		require.NoError(t, openStream(t, service))

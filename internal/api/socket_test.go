@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 func (f *fakeCore) socket(t *testing.T, apiKey string) *frame.Socket {
@@ -115,7 +117,7 @@ func TestAPageOfAnyOriginIsToldWhyItIsRefused(t *testing.T) {
 
 func TestIdleStreamsKeepNoNewcomerOut(t *testing.T) {
 	secret, entry := access.NewKey("shop")
-	f := serveTo(t, access.Settings{Quota: access.Quota{Streams: 2 * maxStreams}, Keys: []access.Key{entry}})
+	f := serveTo(t, access.Settings{Connections: maxStreams, Keys: []access.Key{entry}})
 	service := f.grpc(t)
 	for range maxStreams - 1 {
 		require.NoError(t, openStream(t, service))
@@ -132,10 +134,11 @@ func TestOnlyATrustedProxyIsBelievedAboutTheCaller(t *testing.T) {
 		f := serveTo(t, access.Settings{
 			Quota: access.Quota{Calls: 1}, TrustedProxies: []netip.Prefix{netip.MustParsePrefix(proxies)},
 		})
-		ws, _, err := websocket.Dial(t.Context(), f.url+frame.Path, &websocket.DialOptions{ //nolint:bodyclose // Dial does
-			Subprotocols: []string{frame.Protocol}, HTTPHeader: http.Header{"X-Forwarded-For": {"198.51.100.1"}},
-		})
+		ctx, call := connect.NewClientContext(t.Context())
+		call.RequestHeader().Set("X-Forwarded-For", "198.51.100.1")
+		_, err := f.grpc(t).Follow(ctx, &pb.FollowRequest{Submission: transaction(t, "chain-1", 0).Bytes()})
 		require.NoError(t, err)
+		f.awaitOpen(t, 1)
 		status := func(forwarded string) int {
 			req, err := http.NewRequest(http.MethodPost, f.url+"/harborline.v1.GatewayService/Status", strings.NewReader("{}"))
 			require.NoError(t, err)
@@ -147,7 +150,6 @@ func TestOnlyATrustedProxyIsBelievedAboutTheCaller(t *testing.T) {
 		}
 		require.Equal(t, want, status("198.51.100.2"))
 		require.Equal(t, http.StatusTooManyRequests, status("198.51.100.2, 198.51.100.1"), "a caller's own claim")
-		require.NoError(t, ws.CloseNow())
 	}
 }
 

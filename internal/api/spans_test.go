@@ -17,6 +17,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/watch"
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
@@ -28,13 +30,19 @@ import (
 // noOutcomes has the size of a short span, and takes no real time to show.
 var noOutcomes = bytes.Repeat([]byte{0xff}, wire.ShortSpanBytes)
 
-// longPast is a core that always has a next span.
+// longPast is a core that always has a next span of its past.
 type longPast struct{ core }
 
-func (longPast) FinalHeader() []byte { return nil }
+const present = 1 << 20
 
-func (longPast) Span(_ gateway.SpanRequest, done func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel {
-	done(&gateway.SpanReply{Data: noOutcomes}, nil)
+func (longPast) FinalHeader() []byte {
+	return codec.Encode(&wire.FinalHeader{Header: wire.BlockHeader{Slot: present}})
+}
+
+func (longPast) Span(req gateway.SpanRequest, done func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel {
+	if req.From < present {
+		done(&gateway.SpanReply{Data: noOutcomes}, nil)
+	}
 	return func() {}
 }
 
@@ -77,8 +85,8 @@ func TestOneCallersWatchersLeaveAStarvedGatewayItsTurns(t *testing.T) {
 				network: network, core: longPast{}, do: func(event func()) { event() }, metrics: newMetrics(registry),
 				watchers: &budget{cores: 2 * budgetShare},
 			}
-			s.streams = streams{metrics: s.metrics, held: map[*access.Caller][]*place{}}
-			caller := access.New(access.Settings{}, registry, s.metrics.limited).Internal("neighbour")
+			s.hub, s.draining = watch.NewHub(network, watchSource{s}), t.Context()
+			caller := access.New(access.Settings{}, access.Room{}, registry, s.metrics.limited).Internal("neighbour")
 			_, handler := harborlinev1connect.NewGatewayServiceHandler(s, connect.WithCodec(codec))
 			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, caller), 5*time.Second)
 			defer cancel()

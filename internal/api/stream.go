@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -25,17 +26,19 @@ const (
 	maxPostedBytes = 4 << 20
 	// heartbeat is the longest silence on a stream that has open tags, or that was used within the last linger.
 	heartbeat, linger = 40 * time.Millisecond, time.Second
-	// idleCheck is how soon an idle stream is told of a change to the registry. A client must not depend for that on
-	// the gateway that it uses, which might hide the change and go on with answers signed by retired keys.
-	idleCheck = 500 * time.Millisecond
+	// greetAfter is how long the first reply waits for a ping to answer.
+	greetAfter = 5 * time.Millisecond
 	// keepAlive is the longest silence on an idle stream. Proxies commonly cut one off after a minute.
 	keepAlive = 20 * time.Second
+	// mostToldChanges is how many amendments a reply carries. A client asks for more than that.
+	mostToldChanges = 16
 )
 
 // carrier is a protocol that a stream runs over.
 type carrier interface {
 	// receive returns the next message, or io.EOF if the client has closed its side and waits for its answers.
-	receive() (*request, error)
+	// It calls begun if a message takes a while to come.
+	receive(begun func()) (*request, error)
 	// receiving reports whether a message is on its way in, as far as is known. Any goroutine may call it.
 	receiving() bool
 	// send writes one message.
@@ -44,10 +47,13 @@ type carrier interface {
 
 // request is one message from a client.
 type request struct {
-	ping    uint64
-	submits []gateway.Submission
-	reads   []taggedRead
-	cancels []uint64
+	ping          uint64
+	submits       []gateway.Submission
+	reads         []taggedRead
+	cancels       []uint64
+	watches       []frame.Watch
+	credits       []frame.Credit
+	wantsRegistry bool
 }
 
 type taggedRead struct {
@@ -60,65 +66,82 @@ type taggedRead struct {
 // reply is one message to a client.
 type reply struct {
 	changes     uint32 // of the registry
+	registry    []byte // the proof of those since the last reply, if it is wanted
 	pong        uint64
 	finalHeader []byte // if any of the news needs it
 	news        []news
 }
 
-// stream serves many submissions and reads at once. One goroutine hands requests to the core, in the order in which
-// they came, and another writes replies.
+// stream serves many submissions, reads and watches at once. One goroutine hands requests to the core, in the order in which
+// they came. Another writes replies, and exists only while the stream is in use.
 type stream struct {
 	*service
 	carrier
-	caller  *access.Caller
-	session gateway.Session
-	outbox  *outbox
-	memory  *access.Lease
-	posted  atomic.Int64 // bytes
+	ctx           context.Context
+	end           context.CancelCauseFunc
+	ended         func(error)
+	caller        *access.Caller
+	session       gateway.Session
+	outbox        *outbox
+	memory        *access.Lease
+	posted        atomic.Int64 // bytes
+	watches       streamWatches
+	wantsRegistry atomic.Bool
 
-	reads   map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
-	greeted bool                      // it has had its first reply; only the sender uses this
+	reads map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
+
+	// Only the writer uses these.
+	greeted bool        // it has had its first reply
+	told    uint32      // the registry's changes, as the last reply gave them
+	silence *time.Timer // starts the writer after keepAlive
 }
 
-// serveStream returns nil once the client has closed its side and has had all its answers. If the gateway ends the
-// stream, the error is a *refusal.Error. The caller must then make the carrier's receive return.
-func (s *service) serveStream(ctx context.Context, c carrier) error {
-	ctx, end, no := s.streams.open(ctx, callerOf(ctx))
-	if no != nil {
-		return no
-	}
-	defer end(nil)
-	st := &stream{service: s, carrier: c, caller: callerOf(ctx), reads: map[uint64]gateway.Cancel{}}
-	st.memory = meterOf(ctx).lease
-	st.outbox = newOutbox(st.memory, s.metrics, func() { end(s.metrics.full("unread replies")) })
-	defer st.outbox.close()
+// startStream calls ended once it has written its last reply. The error is nil if the client has closed its side and has had all
+// its answers. If the gateway ends the stream, it is a *refusal.Error. Ended must make the carrier's receive return.
+func (s *service) startStream(ctx context.Context, c carrier, ended func(error)) {
+	st := &stream{service: s, carrier: c, ended: ended, caller: callerOf(ctx), memory: meterOf(ctx).lease}
+	st.ctx, st.end = context.WithCancelCause(ctx)
+	st.reads, st.watches.open = map[uint64]gateway.Cancel{}, map[uint64]*streamWatcher{}
+	st.outbox = newOutbox(st.memory, s.metrics, st.write, func() { st.end(s.metrics.full("unread replies")) })
 	st.session = s.core.Open(st.caller, st.outbox.putUpdates)
-	go func() {
-		if err := st.read(ctx); errors.Is(err, io.EOF) {
-			st.outbox.expectNoMore()
-		} else {
-			end(err)
-		}
-	}()
+	st.silence = time.AfterFunc(math.MaxInt64, st.outbox.poke)
+	st.silence.Reset(greetAfter) // only now can the writer see the timer
+	if s.streams.add(st); s.draining.Err() != nil {
+		st.outbox.endWhenAnswered()
+	}
 	// The writer may be held up by its client for a while yet, and the core should not work for it meanwhile.
-	context.AfterFunc(ctx, func() { s.post(st.cancelAll) })
-	return st.write(ctx)
+	context.AfterFunc(st.ctx, func() {
+		s.streams.forget(st)
+		st.outbox.poke()
+		s.post(st.cancelAll)
+	})
+	go st.read()
 }
 
-func (st *stream) read(ctx context.Context) error {
-	for ctx.Err() == nil {
-		req, err := st.receive()
-		if err != nil {
-			return err
+func (st *stream) read() {
+	for st.ctx.Err() == nil {
+		req, err := st.receive(st.outbox.poke)
+		if errors.Is(err, io.EOF) {
+			st.outbox.endWhenAnswered()
+			return
+		} else if err != nil {
+			st.end(err)
+			return
+		}
+		if req.wantsRegistry {
+			st.wantsRegistry.Store(true)
 		}
 		items := len(req.submits) + len(req.reads)
 		st.outbox.expect(items, req.ping)
-		if items == 0 && !st.caller.Spend(1, 0) {
-			time.Sleep(frame.LeastPace) // pings and cancels cannot be refused, so they are slowed
+		if items+len(req.watches) == 0 && !st.caller.Spend(1, 0) {
+			time.Sleep(frame.LeastPace) // pings, credits and cancels cannot be refused, so they are slowed
 		}
-		st.enter(req)
+		st.handleWatches(req)
+		if st.enter(req); items == 1 {
+			go st.read() // the core's turn may have grown this stack, which a client that sends little would keep for minutes
+			return
+		}
 	}
-	return nil
 }
 
 // enter hands a message to the core, as one event. It refuses what a slow core has no room for, and does not wait:
@@ -187,25 +210,28 @@ func (st *stream) release(bytes int) {
 	}
 }
 
-// afford refuses the requests for which the caller has no quota left, and takes them out.
+// afford refuses the requests for which the caller has no quota left, or all if the gateway is stopping, and takes them out.
 func (st *stream) afford(req *request) {
 	bytes := 0
 	for _, s := range req.submits {
 		bytes += len(s.Bytes)
 	}
-	if st.caller.Spend(len(req.submits)+len(req.reads), bytes) {
+	charge := func(submission []byte) *refusal.Error { return spend(st.caller, 1, submission) }
+	if st.draining.Err() != nil {
+		charge = func([]byte) *refusal.Error { return errStopping }
+	} else if st.caller.Spend(len(req.submits)+len(req.reads), bytes) {
 		return
 	}
 	submits, reads := req.submits[:0], req.reads[:0]
 	for _, r := range req.reads {
-		if no := spend(st.caller, 1, nil); no != nil {
+		if no := charge(nil); no != nil {
 			st.outbox.putAnswer(r.tag, nil, no)
 		} else {
 			reads = append(reads, r)
 		}
 	}
 	for _, s := range req.submits {
-		if no := spend(st.caller, 1, s.Bytes); no != nil {
+		if no := charge(s.Bytes); no != nil {
 			st.outbox.putAnswer(s.Tag, nil, no)
 		} else {
 			submits = append(submits, s)
@@ -268,62 +294,71 @@ func (st *stream) cancelAll() {
 	st.session.Close()
 }
 
-// write sends news as it comes, and heartbeats.
-func (st *stream) write(ctx context.Context) error {
-	timer := time.NewTimer(heartbeat)
-	defer timer.Stop()
-	var batch batch
-	var told uint32
-	var sent time.Time
-	for used, idle := time.Now(), false; ; {
-		select {
-		case <-st.outbox.woken:
-			used = time.Now()
-		case <-timer.C:
-			if st.receiving() {
-				used = time.Now() // so that a client on a slow link hears heartbeats
-			} else if idle && told == st.network.Registry().Changes && time.Since(sent) < keepAlive {
-				timer.Reset(idleCheck)
-				continue
-			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		sent, batch = time.Now(), st.outbox.take(batch.news)
-		var err error
-		if told, err = st.sendAll(batch); err != nil || batch.last {
-			return err
-		}
-		batch.news = st.outbox.sent(batch.news)
-		if idle = batch.open == 0 && sent.Sub(used) > linger; idle {
-			timer.Reset(idleCheck)
-		} else {
-			timer.Reset(heartbeat)
-		}
-		if batch.open > 1 {
-			time.Sleep(frame.Pace(st.network.Gateways().Size()) - time.Since(sent))
-		}
+// write runs until the stream is idle, or has ended. The outbox starts it.
+func (st *stream) write() {
+	if resting, err := st.writeWhileUsed(); !resting {
+		st.silence.Stop()
+		st.end(err)
+		st.outbox.close()
+		st.ended(err)
 	}
 }
 
-// sendAll writes at least one message, and returns the registry's changes as the last one gave them.
-func (st *stream) sendAll(b batch) (changes uint32, _ error) {
+// writeWhileUsed sends news as it comes, and heartbeats.
+func (st *stream) writeWhileUsed() (resting bool, _ error) {
+	var batch batch
+	var used time.Time
+	for st.ctx.Err() == nil {
+		sent := time.Now()
+		if batch = st.outbox.take(batch.news); batch.used || st.receiving() { // a client on a slow link is to hear heartbeats
+			used = sent
+		}
+		if err := st.sendAll(batch); err != nil {
+			return false, err
+		} else if batch.last && st.draining.Err() != nil {
+			return false, errStopping
+		} else if batch.last {
+			return false, nil
+		}
+		batch.news = st.outbox.sent(batch.news)
+		if batch.open == 0 && sent.Sub(used) > linger {
+			if st.silence.Reset(keepAlive); st.outbox.rest() {
+				return true, nil
+			}
+		} else if batch.open > 1 {
+			time.Sleep(frame.Pace(st.network.Gateways().Size()) - time.Since(sent))
+		}
+		select {
+		case <-st.outbox.woken:
+		case <-time.After(heartbeat):
+		}
+	}
+	return false, context.Cause(st.ctx)
+}
+
+// sendAll writes at least one message.
+func (st *stream) sendAll(b batch) error {
 	for r, rest := (reply{pong: b.pong}), b.news; ; r = (reply{}) {
 		count, judged := 0, false
 		for size := 0; count < len(rest) && size < replyBytes; count++ {
 			n := &rest[count]
 			size += n.size
-			judged = judged || n.read != nil || n.Stage == gateway.Final || n.Stage == gateway.Expired
+			judged = judged || n.read != nil || n.span != nil || n.Stage == gateway.Final || n.Stage == gateway.Expired
 		}
 		if r.news, rest = rest[:count], rest[count:]; judged {
 			r.finalHeader = st.core.FinalHeader()
 		} else if !st.greeted && isCurrent(st.core.FinalHeader()) {
 			r.finalHeader = st.core.FinalHeader() // by which the client checks its clock before it sends anything
 		}
-		st.greeted = true
 		r.changes = st.network.Registry().Changes // after the header, which must not have more
+		if st.greeted && r.changes > st.told && r.changes-st.told <= mostToldChanges && st.wantsRegistry.Load() {
+			if proven := st.network.Prove(st.told); proven != nil {
+				r.registry = codec.Encode(proven)
+			}
+		}
+		st.greeted, st.told = true, r.changes
 		if err := st.send(&r); err != nil || len(rest) == 0 {
-			return r.changes, err
+			return err
 		}
 	}
 }

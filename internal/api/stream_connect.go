@@ -18,7 +18,9 @@ import (
 const eventItems = 2048
 
 func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
-	err := s.serveStream(ctx, &connectCarrier{conn: conn, service: s, memory: meterOf(ctx).lease})
+	ended := make(chan error, 1)
+	s.startStream(ctx, &connectCarrier{conn: conn, service: s, memory: meterOf(ctx).lease}, func(err error) { ended <- err })
+	err := <-ended
 	if no, refused := errors.AsType[*refusal.Error](err); refused {
 		return connectError(no)
 	}
@@ -33,7 +35,7 @@ type connectCarrier struct {
 	rest    *pb.StreamRequest // what is left of the last message, or nil
 }
 
-func (c *connectCarrier) receive() (_ *request, err error) {
+func (c *connectCarrier) receive(func()) (_ *request, err error) {
 	if c.rest == nil {
 		if c.rest, err = c.conn.Receive(); err != nil {
 			return nil, err

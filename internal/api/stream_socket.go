@@ -2,10 +2,12 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
@@ -21,21 +23,32 @@ var readModes = [...]gateway.ReadMode{
 	frame.Newest: gateway.ReadProvisional,
 }
 
-// serveSocket serves a stream over a WebSocket.
+func demandUpgrade(w http.ResponseWriter, _ *http.Request) {
+	http.Error(w, frame.ErrNoUpgrade.Error(), http.StatusUpgradeRequired)
+}
+
+// serveSocket starts a stream over a WebSocket. It returns at once, and keeps nothing of the request, so that the HTTP server's
+// goroutine and buffers are freed.
 func (s *service) serveSocket(w http.ResponseWriter, r *http.Request) {
-	if offered, _ := frame.Offer(r); !offered {
-		http.Error(w, frame.ErrNoUpgrade.Error(), http.StatusUpgradeRequired)
+	ctx, ended, no := s.admit(s.serving, w, r)
+	if no != nil {
+		refuse(w, r, no)
 		return
 	}
 	socket, err := frame.Accept(w, r, transferTimeout)
 	if err != nil {
+		ended()
 		return // which has answered
 	}
-	err = s.serveStream(r.Context(), &socketCarrier{socket: socket, meter: meterOf(r.Context())})
-	if no, refused := errors.AsType[*refusal.Error](err); refused {
-		endSocket(socket, no)
-	}
-	socket.Break()
+	m := &meter{lease: callerOf(ctx).Lease()}
+	s.startStream(context.WithValue(ctx, meterKey{}, m), &socketCarrier{socket: socket, meter: m}, func(err error) {
+		if no, refused := errors.AsType[*refusal.Error](err); refused {
+			endSocket(socket, no)
+		}
+		socket.Break()
+		m.lease.Close()
+		ended()
+	})
 }
 
 // endSocket tells the client why its stream ends. A browser would show neither an HTTP status nor a body.
@@ -54,12 +67,19 @@ type socketCarrier struct {
 	finalHeader []byte // the last that was sent
 }
 
-func (c *socketCarrier) receive() (req *request, _ error) {
+func (c *socketCarrier) receive(begun func()) (req *request, _ error) {
 	c.meter.nextMessage()
-	defer c.midway.Store(false)
+	var slow *time.Timer
+	defer func() {
+		if c.midway.Store(false); slow != nil {
+			slow.Stop()
+		}
+	}()
 	err := c.socket.Receive(frame.MaxRequestBytes,
 		func(bytes int) error {
-			c.midway.Store(true)
+			if !c.midway.Swap(true) {
+				slow = time.AfterFunc(heartbeat, begun)
+			}
 			return c.charge(bytes * requestCopies)
 		},
 		func(message []byte) error {
@@ -95,7 +115,7 @@ func (c *socketCarrier) charge(bytes int) error {
 // which no limit would count.
 func (c *socketCarrier) adopt(f *frame.Request) *request {
 	req := &request{
-		ping: f.Ping, cancels: f.Cancels,
+		ping: f.Ping, cancels: f.Cancels, watches: f.Watches, credits: f.Credits, wantsRegistry: f.WantsRegistry,
 		submits: make([]gateway.Submission, len(f.Submits)), reads: make([]taggedRead, len(f.Reads)),
 	}
 	for i, s := range f.Submits {
@@ -119,7 +139,7 @@ func (c *socketCarrier) adopt(f *frame.Request) *request {
 func (c *socketCarrier) send(r *reply) error {
 	b := &c.builder
 	defer b.Reset()
-	b.Changes, b.Pong = r.changes, r.pong
+	b.Changes, b.Pong, b.Registry = r.changes, r.pong, r.registry
 	if r.finalHeader != nil && !bytes.Equal(r.finalHeader, c.finalHeader) {
 		b.FinalHeader, c.finalHeader = r.finalHeader, r.finalHeader
 	}
@@ -133,6 +153,10 @@ func (c *socketCarrier) send(r *reply) error {
 }
 
 func addNews(b *frame.Builder, n *news) {
+	if n.span != nil {
+		b.Spans = append(b.Spans, *n.span)
+		return
+	}
 	if n.read != nil {
 		b.Answers = append(b.Answers, frame.Answer{Tag: n.Tag, Readings: encodeReadings(n.read)})
 		return

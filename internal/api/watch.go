@@ -8,6 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -18,96 +20,169 @@ import (
 // watchHeartbeat is the longest silence on a Watch.
 const watchHeartbeat = time.Second
 
-// Watch asks for a span only once the last one is written, so a slow reader holds one span and falls behind alone.
-// All watchers together are held to a budget.
+// Watch takes a span only once the last one is written, so a slow reader holds one span and falls behind alone.
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
-	chain, err := s.findChain(ctx, req.GetChain())
+	wanted, err := s.parseWatch(ctx, req)
 	if err != nil {
 		return err
 	}
-	ctx, end, no := s.streams.open(ctx, callerOf(ctx))
-	if no != nil {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	defer context.AfterFunc(s.draining, func() { end(errStopping) })()
+	w := &callWatcher{
+		payer: payer{service: s, caller: callerOf(ctx), shown: !req.GetCanonicalOnly()},
+		fail:  end, pieces: make(chan *watch.Piece), written: make(chan struct{}, 1),
+	}
+	s.startWatch(ctx, wanted, w)
+	for err == nil {
+		var piece *watch.Piece
+		if piece, err = receive(ctx, w.pieces, func() error { return out.Send(new(pb.WatchResponse)) }); err == nil {
+			err = out.Send(s.showPiece(piece, !wanted.Filter.KeepsAll(), w.shown))
+			signal(w.written)
+		}
+	}
+	if no, refused := errors.AsType[*refusal.Error](context.Cause(ctx)); refused {
 		return connectError(no)
 	}
-	defer end(nil)
-	from, err := s.startOf(ctx, req)
-	if err != nil {
-		return err
+	return err
+}
+
+func (s *service) parseWatch(ctx context.Context, req *pb.WatchRequest) (wanted watch.Request, err error) {
+	wanted = watch.Request{Page: req.GetFromPage(), Filter: wire.Filter{Events: req.GetEvents()}}
+	var no *refusal.Error
+	if wanted.Filter.Account, no = parseAccount(req.GetAccount()); no != nil {
+		return wanted, connectError(no)
 	}
-	heartbeat := func() error { return out.Send(new(pb.WatchResponse)) }
-	shown := !req.GetCanonicalOnly()
-	next := gateway.SpanRequest{Chain: chain, From: from, Page: req.GetFromPage(), Short: shown}
-	for {
-		reply, err := s.nextSpan(ctx, next, heartbeat)
-		if err == nil {
-			err = s.watchers.wait(ctx, callerOf(ctx), costOfSpan(len(reply.Data), shown), heartbeat)
-		}
-		if err == nil {
-			err = out.Send(s.showSpan(reply, next.From, req.GetCanonicalOnly()))
-		}
-		if no, displaced := errors.AsType[*refusal.Error](context.Cause(ctx)); displaced {
-			return connectError(no)
-		} else if err != nil {
-			return err
-		}
-		next.From, next.Page = reply.Span.Statement.Until+1, reply.Span.Statement.NextPage
-		next.Short = shown && s.watchers.busy() // so that no span keeps a scarce processor for long
+	if wanted.Chain, err = s.findChain(ctx, req.GetChain()); err == nil {
+		err = s.resume(ctx, &wanted, req.GetCursor(), wire.Slot(req.GetFromSlot()))
+	}
+	return wanted, err
+}
+
+// resume checks a watch, and has it begin at a cursor, or else at a slot.
+func (s *service) resume(ctx context.Context, wanted *watch.Request, text string, slot wire.Slot) error {
+	cursor, err := wire.ParseWatchCursor(text)
+	if err = cmp.Or(err, wanted.Filter.Check()); err != nil {
+		return connectError(refusal.New(refusal.Malformed, "%v", err))
+	}
+	wanted.From = cmp.Or(cursor.Slot, slot)
+	cursor.Position = wire.Position{Slot: wanted.From, Index: wanted.Page} // a page counts only as being inside the slot
+	return s.checkCursor(ctx, cursor)
+}
+
+func (s *service) startWatch(ctx context.Context, wanted watch.Request, to watch.Watcher) {
+	s.metrics.watches.Inc()
+	context.AfterFunc(ctx, s.metrics.watches.Dec)
+	s.hub.Start(ctx, wanted, to)
+}
+
+// payer holds a watcher to its caller's share of the budget that all watchers have.
+type payer struct {
+	service *service
+	caller  *access.Caller
+	shown   bool // its outcomes are made readable
+	paid    bool // for some span, so that the budget knows of it
+}
+
+func (p *payer) Caller() string { return p.caller.ID() }
+
+func (p *payer) Turn(ctx context.Context) (short bool, done func(), _ error) {
+	select {
+	case p.caller.Behind <- struct{}{}:
+		// No span is to keep a scarce processor for long.
+		return p.shown && (!p.paid || p.service.watchers.busy()), func() { <-p.caller.Behind }, nil
+	case <-ctx.Done():
+		return false, nil, ctx.Err()
 	}
 }
 
-// startOf returns the slot at which a Watch begins, or zero for the next.
-func (s *service) startOf(ctx context.Context, req *pb.WatchRequest) (wire.Slot, error) {
-	cursor, err := wire.ParseWatchCursor(req.GetCursor())
-	if err != nil {
-		return 0, connectError(refusal.New(refusal.Malformed, "%v", err))
-	}
-	cursor.Slot = cmp.Or(cursor.Slot, wire.Slot(req.GetFromSlot()))
-	cursor.Index = req.GetFromPage() // which counts only as being inside the slot
-	return cursor.Slot, s.checkCursor(ctx, cursor)
+func (p *payer) Pay(ctx context.Context, searched, sent int) error {
+	p.paid = true
+	return p.service.watchers.wait(ctx, p.caller, time.Duration(searched)*searchedByteCost+costOfSpan(sent, p.shown), noHeartbeat)
 }
 
-// nextSpan sends heartbeats while it waits.
-func (s *service) nextSpan(
-	ctx context.Context, req gateway.SpanRequest, heartbeat func() error,
-) (*gateway.SpanReply, error) {
-	var reply *gateway.SpanReply
-	answered := make(chan *refusal.Error, 1)
-	cancel := s.start(func() gateway.Cancel {
-		return s.core.Span(req, func(span *gateway.SpanReply, no *refusal.Error) {
-			reply = span
-			answered <- no
-		})
-	})
-	no, err := receive(ctx, answered, heartbeat)
-	switch {
-	case err != nil:
-		cancel()
-		return nil, err
-	case no != nil:
-		return nil, connectError(no)
-	}
-	return reply, nil
+// callWatcher hands pieces to the goroutine of a Watch call.
+type callWatcher struct {
+	payer
+	fail    context.CancelCauseFunc
+	pieces  chan *watch.Piece
+	written chan struct{}
 }
 
-func (s *service) showSpan(reply *gateway.SpanReply, from wire.Slot, canonicalOnly bool) *pb.WatchResponse {
-	span := &reply.Span.Statement
+func (w *callWatcher) Deliver(ctx context.Context, piece *watch.Piece) error {
+	select {
+	case w.pieces <- piece:
+		return awaitSignal(ctx, w.written)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *callWatcher) Fail(err error) { w.fail(err) }
+
+// watchSource implements watch.Source.
+type watchSource struct{ *service }
+
+func (s watchSource) Newest() wire.Slot {
+	var header wire.BlockHeader
+	_, _ = codec.DecodePrefix(s.core.FinalHeader(), &header) // it fails only before there is one
+	return header.Slot
+}
+
+func (s watchSource) Span(ctx context.Context, req gateway.SpanRequest) (*gateway.SpanReply, error) {
+	return await(ctx, s.service, func(done func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel { return s.core.Span(req, done) })
+}
+
+func (s watchSource) Listing(ctx context.Context, caller string, chain wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
+	return s.listing(ctx, caller, chain, wanted)
+}
+
+func (s *service) showPiece(p *watch.Piece, filtered, readable bool) *pb.WatchResponse {
 	shown := &pb.WatchResponse{
-		FromSlot: uint64(max(span.From, from)), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span),
-		NextPage: span.NextPage, Data: reply.Data, FinalHeader: s.core.FinalHeader(),
+		FromSlot: uint64(p.From), UntilSlot: uint64(p.Until), NextPage: p.NextPage, SignedSpan: p.Signed, Data: p.Data,
+		FinalHeader: s.core.FinalHeader(),
 	}
-	if canonicalOnly {
+	if !readable {
 		return shown
 	}
 	if final := new(wire.FinalHeader); codec.Decode(shown.FinalHeader, final) == nil {
-		shown.Next = s.cursorAt(wire.Position{Slot: span.Until + 1}, &final.Header)
+		shown.Next = s.cursorAt(wire.Position{Slot: p.Until + 1}, &final.Header)
 	}
-	slots, _ := wire.SplitSpan(reply.Data) // a quorum signed it; if all of them lie, the client finds out
-	for _, slot := range slots {
-		for i, o := range slot.Outcomes {
-			shown.Outcomes = append(shown.Outcomes, s.showListed(&wire.Listed{
-				Position: wire.Position{Slot: slot.Slot}, Time: slot.Time, Call: slot.Calls.At(i), Outcome: o,
-			}))
+	list := listOf(p, filtered)
+	for i := range list {
+		if list[i].Slot >= p.From {
+			shown.Outcomes = append(shown.Outcomes, s.showListed(&list[i]))
 		}
 	}
 	return shown
+}
+
+// listOf gives as much as decodes. A quorum signed it; if all of them lie, the client finds out.
+func listOf(p *watch.Piece, filtered bool) (list []wire.Listed) {
+	if matches := new(wire.Matches); filtered && codec.Decode(p.Data, matches) == nil {
+		for i := range matches.Outcomes {
+			list = append(list, matches.Outcomes[i].Listed)
+		}
+	} else if signed := new(wire.SignedSpan); !filtered && codec.Decode(p.Signed, signed) == nil {
+		pages, _ := wire.SplitSpan(p.Data)
+		list = signed.Statement.List(pages)
+	}
+	return list
+}
+
+// signal leaves a token in a channel with room for one.
+func signal(ch chan<- struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}
+
+func awaitSignal(ctx context.Context, ch <-chan struct{}) error {
+	select {
+	case <-ch:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -28,13 +28,8 @@ func historyCommand() *cobra.Command {
 		if _, err := in.chainID(args[0]); err != nil {
 			return err
 		}
-		if len(args) > 1 {
-			if options.Account, err = in.keys.account(args[1]); err != nil {
-				return err
-			}
-			if options.Account == (client.PublicKey{}) { // to the client it stands for all accounts
-				return badInput("the account is all zeros, which is nobody's: leave it out to list all outcomes")
-			}
+		if options.Account, err = in.optionalAccount(args[1:]); err != nil {
+			return err
 		}
 		page, err := in.client.History(in.ctx, args[0], options)
 		if err != nil {
@@ -46,6 +41,17 @@ func historyCommand() *cobra.Command {
 	cmd.Flags().IntVar(&options.Limit, "limit", 20, "the most outcomes to list, up to 100")
 	cmd.Flags().BoolVar(&options.OldestFirst, "oldest-first", false, "go forwards in time")
 	return cmd
+}
+
+// optionalAccount returns zeros if there is no argument, which to the client stands for all accounts.
+func (in *Invocation) optionalAccount(args []string) (account client.PublicKey, err error) {
+	if len(args) == 0 {
+		return account, nil
+	}
+	if account, err = in.keys.account(args[0]); err == nil && account == (client.PublicKey{}) {
+		err = badInput("the account is all zeros, which is nobody's: leave it out to list all outcomes")
+	}
+	return account, err
 }
 
 func (in *Invocation) printPage(chain string, page *client.Page) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/health"
 	"harborline.example/harborline/internal/sim"
@@ -28,7 +29,7 @@ type oneSlotGateway struct {
 	network *wire.Network
 	age     time.Duration
 	refusal string
-	watch   http.HandlerFunc
+	watch   func() // is called when a watch begins
 }
 
 func (g *oneSlotGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.RegistryResponse, error) {
@@ -47,11 +48,24 @@ func (g *oneSlotGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.Reg
 	return &pb.RegistryResponse{Slot: 9, FinalHeader: codec.Encode(&final)}, nil
 }
 
+func (g *oneSlotGateway) serveStream(w http.ResponseWriter, r *http.Request) {
+	socket, err := frame.Accept(w, r, 0)
+	for err == nil {
+		err = socket.Receive(frame.MaxRequestBytes, nil, func(message []byte) error {
+			var req frame.Request
+			if codec.Decode(message, &req) == nil && len(req.Watches) > 0 {
+				g.watch()
+			}
+			return socket.Send(&frame.Reply{Pong: req.Ping})
+		})
+	}
+}
+
 func userOf(t *testing.T, g *oneSlotGateway) *user {
 	u, mux := newUser(t), http.NewServeMux()
 	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(g))
 	if g.watch != nil {
-		mux.Handle(harborlinev1connect.GatewayServiceWatchProcedure, g.watch)
+		mux.HandleFunc(frame.Path, g.serveStream)
 	}
 	server := httptest.NewUnstartedServer(mux)
 	g.network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 3},

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -29,14 +28,17 @@ type watchedView struct {
 
 func watchCommand() *cobra.Command {
 	var until uint64
-	var start, event string
+	var start string
+	var filter wire.Filter
+	var wholeChain bool
 	var count uint
 	cmd := Online(&cobra.Command{
-		Use:   "watch CHAIN",
-		Short: "Follow a chain's final outcomes and events, verified and without gaps",
+		Use:   "watch CHAIN [ACCOUNT]",
+		Short: "Follow a chain's final outcomes and events, or one account's, verified",
 		Example: "  harborline watch payments\n" +
+			"  harborline watch payments bob\n" +
 			"  harborline watch cards --event payout --from-slot 1200 --json",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.RangeArgs(1, 2),
 	}, func(in *Invocation, args []string) error {
 		if in.stale != nil { // the stream would wait for the network in silence
 			return in.stale
@@ -48,6 +50,16 @@ func watchCommand() *cobra.Command {
 		if err != nil {
 			return badInput("--from-slot: %v", err)
 		}
+		if filter.Account, err = in.optionalAccount(args[1:]); err != nil {
+			return err
+		}
+		if err := filter.Check(); err != nil {
+			return badInput("--event: %v", err)
+		}
+		asked, keeps := client.Filter(filter), filter.Matcher()
+		if wholeChain {
+			asked = client.Filter{}
+		}
 		if from.Slot == 0 { // so that there is always a slot to go on from
 			newest, err := in.client.Refresh(in.ctx)
 			if err != nil {
@@ -56,7 +68,7 @@ func watchCommand() *cobra.Command {
 			from.Slot, from.Era = newest+1, wire.Shorten(in.client.Network().EraAt(newest+1))
 		}
 		shown := uint(0)
-		for span, err := range in.client.Follow(in.ctx, args[0], from.String()) {
+		for span, err := range in.client.FollowMatching(in.ctx, args[0], from.String(), asked) {
 			if code := client.CodeOf(err); code == client.CodeRolledBack || code == client.CodeOtherLog {
 				return err
 			} else if err != nil && in.ctx.Err() == nil {
@@ -66,8 +78,7 @@ func watchCommand() *cobra.Command {
 			}
 			from, _ = wire.ParseCursor(span.Next) // the client has made it
 			for _, o := range span.Outcomes {
-				wanted := event == "" ||
-					slices.ContainsFunc(o.Events, func(e client.Event) bool { return e.Name == event })
+				wanted := keeps(&wire.Listed{Call: wire.Call{Signer: o.Signer}, Outcome: wire.Outcome{Events: o.Events}})
 				if !wanted || (until != 0 && uint64(o.Slot) > until) {
 					continue
 				}
@@ -94,7 +105,9 @@ func watchCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&start, "from-slot", "", "start at this slot, or at a cursor that an earlier watch has printed (default: the next)")
 	cmd.Flags().Uint64Var(&until, "until-slot", 0, "stop after this slot")
-	cmd.Flags().StringVar(&event, "event", "", "show only the outcomes that have an event of this name")
+	cmd.Flags().StringSliceVar(&filter.Events, "event", nil, "show only the outcomes that have an event of one of these names")
+	cmd.Flags().BoolVar(&wholeChain, "whole-chain", false,
+		"with an account or events, download all outcomes, which proves that the gateway leaves none out")
 	cmd.Flags().UintVar(&count, "count", 0, "stop after this many outcomes")
 	return cmd
 }

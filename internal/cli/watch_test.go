@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,7 +68,7 @@ func (u *user) requireWatchResumesAfter(chain string, slot client.Slot) {
 func TestAWatchThatHasShownNothingNamesItsFirstSlot(t *testing.T) {
 	for from, want := range map[string]client.Slot{"": 10, "--from-slot 4": 4} {
 		ctx, interrupt := context.WithCancel(t.Context())
-		u := userOf(t, &oneSlotGateway{watch: func(http.ResponseWriter, *http.Request) { interrupt() }})
+		u := userOf(t, &oneSlotGateway{watch: interrupt})
 		require.Equal(t, want, u.watchUntil(ctx, io.Discard, strings.Fields("chain-1 "+from)...))
 	}
 }
@@ -77,7 +76,7 @@ func TestAWatchThatHasShownNothingNamesItsFirstSlot(t *testing.T) {
 func TestAWatchThatIsInterruptedBeforeItsEndFails(t *testing.T) {
 	for _, end := range []string{"--count=1", "--until-slot=20"} {
 		ctx, interrupt := context.WithCancel(t.Context())
-		userOf(t, &oneSlotGateway{watch: func(http.ResponseWriter, *http.Request) { interrupt() }})
+		userOf(t, &oneSlotGateway{watch: interrupt})
 		var out bytes.Buffer
 		exit, notes := watch(ctx, &out, "chain-1", end, "--json")
 		require.Equal(t, exitFailed, exit, end)

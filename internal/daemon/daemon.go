@@ -72,15 +72,17 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 		retired <- watch.run(ctx, h)
 	}()
 	observeNode(metrics, folder, h.Ready)
-	stopServers, err := startServers(folder, role, h, log, metrics)
-	defer stopServers()
+	servers, err := startServers(folder, role, h, log, metrics)
+	defer servers.close()
 	if err != nil {
 		h.Do(func() { h.Stop(err) })
 	}
 	announcing, stopAnnouncing := context.WithCancel(ctx)
 	defer stopAnnouncing()
 	go announce(announcing, h, role, log)
-	err = h.Wait(ctx)
+	drained, forgetDrain := servers.afterDrain(ctx)
+	err = h.Wait(drained)
+	forgetDrain()
 	stop()
 	reason := watch.excuse(ctx, cmp.Or(err, <-retired))
 	if err = conclude(folder, log, reason); !errors.Is(err, errAgain) {

@@ -23,7 +23,7 @@ type Role struct {
 	// the executors, which all wake at once.
 	Turn time.Duration
 	// API, if set, makes the server for clients once Start has run.
-	API func(*host.Host, *slog.Logger, *prometheus.Registry) (Server, error)
+	API func(*host.Host, *slog.Logger, *prometheus.Registry) (API, error)
 }
 
 // Roles gives a folder its role. Each program has its own, so that it links only the roles that it can run.

@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +20,37 @@ import (
 type Server interface {
 	Serve(net.Listener) error
 	Close() error
+}
+
+// API is the server of a node's clients.
+type API interface {
+	Server
+	// Drain takes nothing new, and waits a few seconds at most for the answers to what it has taken.
+	Drain()
+}
+
+// servers are those that a node has started.
+type servers struct {
+	started  []Server
+	api      API // nil unless the node has clients
+	draining atomic.Bool
+}
+
+func (s *servers) close() {
+	for _, server := range s.started {
+		server.Close()
+	}
+}
+
+// afterDrain returns a context that ends once ctx has, and the node's clients have their answers. Until then the node is not ready.
+func (s *servers) afterDrain(ctx context.Context) (_ context.Context, forget func() bool) {
+	drained, stop := context.WithCancel(context.WithoutCancel(ctx))
+	return drained, context.AfterFunc(ctx, func() {
+		defer stop()
+		if s.draining.Store(true); s.api != nil {
+			s.api.Drain()
+		}
+	})
 }
 
 // listen opens the address that a key of the node's settings gives.
@@ -40,18 +73,13 @@ func awaitLinks(h *host.Host) {
 }
 
 // startServers starts a gateway's API and then the admin server, so that a node that says it is ready takes calls.
-// A server that fails stops the node. Whatever the error, call stop in the end.
+// A server that fails stops the node. Whatever the error, close them in the end.
 func startServers(
 	folder *layout.Folder, r Role, h *host.Host, log *slog.Logger, metrics *prometheus.Registry,
-) (stop func(), _ error) {
-	var started []Server
-	stop = func() {
-		for _, s := range started {
-			s.Close()
-		}
-	}
+) (*servers, error) {
+	all := new(servers)
 	serve := func(s Server, listener net.Listener) {
-		started = append(started, s)
+		all.started = append(all.started, s)
 		go func() {
 			if err := s.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 				h.Do(func() { h.Stop(err) })
@@ -61,18 +89,19 @@ func startServers(
 	if r.API != nil {
 		public, err := r.API(h, log, metrics)
 		if err != nil {
-			return stop, fmt.Errorf("%s: [clients] %w", layout.SettingsPath(folder.Dir), err)
+			return all, fmt.Errorf("%s: [clients] %w", layout.SettingsPath(folder.Dir), err)
 		}
 		listener, err := listen(folder, "api", folder.Settings.API)
 		if err != nil {
-			return stop, err
+			return all, err
 		}
 		awaitLinks(h)
+		all.api = public
 		serve(public, listener)
 	}
 	listener, err := listen(folder, "admin", folder.Settings.Admin)
 	if err == nil {
-		serve(AdminServer(listener.Addr(), metrics, h.Ready), listener)
+		serve(AdminServer(listener.Addr(), metrics, func() bool { return h.Ready() && !all.draining.Load() }), listener)
 	}
-	return stop, err
+	return all, err
 }

@@ -88,18 +88,27 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	return v
 }
 
-// checkGateways names those that answer, and yet take no submissions.
+// checkGateways names those that answer, and yet take no submissions or no new clients.
 func (v *Report) checkGateways(n *client.Network, statuses []*client.Status) {
-	say, closed := v.fault, map[string][]string{}
+	v.checkRefusals(n, statuses, "All submissions", func(s *client.Status) *client.Error { return s.Closed })
+	v.checkRefusals(n, statuses, "New clients", func(s *client.Status) *client.Error { return s.Full })
+}
+
+// checkRefusals only warns while some gateway does not refuse.
+func (v *Report) checkRefusals(n *client.Network, statuses []*client.Status, what string, refusal func(*client.Status) *client.Error) {
+	say, refusing := v.fault, map[string][]string{}
 	for i, s := range statuses {
-		if s != nil && s.Closed == nil {
+		if s == nil {
+			continue
+		}
+		if no := refusal(s); no == nil {
 			say = v.Warn
-		} else if s != nil {
-			closed[s.Closed.Message] = append(closed[s.Closed.Message], n.Name(n.Gateways().Nodes[i]))
+		} else {
+			refusing[no.Message] = append(refusing[no.Message], n.Name(n.Gateways().Nodes[i]))
 		}
 	}
-	for _, why := range slices.Sorted(maps.Keys(closed)) {
-		say("All submissions are refused by %s: %s.", display.SomeOf(closed[why]), display.Safe(why))
+	for _, why := range slices.Sorted(maps.Keys(refusing)) {
+		say("%s are refused by %s: %s.", what, display.SomeOf(refusing[why]), display.Safe(why))
 	}
 }
 

@@ -42,7 +42,7 @@ func TestARemovedKeyIsRevokedThoughTheSettingsHaveAnError(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				dir := t.TempDir()
 				require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(c.text), 0o600))
-				g := access.New(access.Settings{RequireKey: true, Keys: []access.Key{leaked, stays}}, prometheus.NewRegistry(),
+				g := access.New(access.Settings{RequireKey: true, Keys: []access.Key{leaked, stays}}, access.Room{}, prometheus.NewRegistry(),
 					prometheus.NewCounterVec(prometheus.CounterOpts{Name: "limited"}, []string{"limit"}))
 				go g.FollowKeys(t.Context(), func() ([]access.Key, error) { return readKeys(dir, true) }, slog.New(slog.DiscardHandler))
 				time.Sleep(c.lasts)
@@ -63,7 +63,7 @@ func TestTheLastKeyIsRevokedByAnEditThatAlsoTurnsRequireKeyOff(t *testing.T) {
 			dir := t.TempDir()
 			settings := "listen = '127.0.0.1:7400'\nadmin = '127.0.0.1:7401'\napi = '127.0.0.1:7402'\n" + clients
 			require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(settings), 0o600))
-			g := access.New(access.Settings{RequireKey: true, Keys: []access.Key{last}}, prometheus.NewRegistry(),
+			g := access.New(access.Settings{RequireKey: true, Keys: []access.Key{last}}, access.Room{}, prometheus.NewRegistry(),
 				prometheus.NewCounterVec(prometheus.CounterOpts{Name: "limited"}, []string{"limit"}))
 			go g.FollowKeys(t.Context(), func() ([]access.Key, error) { return readKeys(dir, true) }, slog.New(slog.DiscardHandler))
 			time.Sleep(2 * time.Second)

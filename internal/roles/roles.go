@@ -61,9 +61,10 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 			core, err = gateway.New(cfg)
 			return core, err
 		},
-		API: func(h *host.Host, log *slog.Logger, metrics *prometheus.Registry) (daemon.Server, error) {
+		API: func(h *host.Host, log *slog.Logger, metrics *prometheus.Registry) (daemon.API, error) {
 			cfg := api.Config{
 				Network: folder.Network, Seat: folder.Self.Index, Do: h.Do, Post: h.Post, Outdated: h.Outdated, Log: log, Metrics: metrics,
+				Memory: host.UsableMemory(),
 			}
 			if folder.Settings.Clients != nil {
 				cfg.Clients = *folder.Settings.Clients

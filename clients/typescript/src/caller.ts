@@ -2,11 +2,11 @@
 
 import { platform } from "#platform";
 
-import { BriefCalls } from "./brief.js";
 import { defaultLifetimeMs, isLogAhead, noteFinalTime } from "./clock.js";
 import { fromAttempt, HarborlineError, outdated, unverified } from "./errors.js";
 import { turnedAway } from "./fate.js";
 import { byPreference, Gateway, type Route } from "./gateways.js";
+import { Home } from "./home.js";
 import { Lines, type Member } from "./line.js";
 import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
@@ -14,6 +14,7 @@ import { RetryBudget, type Traffic } from "./overload.js";
 import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
 import { type Attempt, pursue } from "./pursuit.js";
 import { currentWithinMs, type Head, othersPatienceMs, Registry } from "./registry.js";
+import { Spares } from "./spare.js";
 import type { Submission } from "./submission.js";
 
 const leastPatienceMs = 400;
@@ -36,8 +37,9 @@ export class Caller {
   readonly registry: Registry;
   readonly #verifier: Verifier;
   readonly #budget = new RetryBudget();
+  readonly #home = new Home();
   readonly #lines = new Lines();
-  readonly #briefCalls = new BriefCalls();
+  readonly #spares = new Spares();
   #known: Gateway[] = [];
   /** The registry's revision when the gateways were listed. */
   #listedAt = -1;
@@ -65,18 +67,33 @@ export class Caller {
     const { network, options } = this;
     if (this.#listedAt === network.revision) return this.#known;
     this.#known = (options.gateways ?? network.gateways).map(
-      (url) => this.#known.find((known) => known.url === url) ?? new Gateway(url, network, options),
+      (url) =>
+        this.#known.find((known) => known.url === url) ??
+        new Gateway(url, network, options, (...news) => this.registry.hear(...news)),
     );
     this.#listedAt = network.revision;
     return this.#known;
   }
 
   gatewaysFor(route: Route): Gateway[] {
-    return byPreference(this.#gateways, route, this.network.genesis.chains.length);
+    return this.#home.order(this.#gateways) ?? byPreference(this.#gateways, route, this.network.genesis.chains.length);
   }
 
-  /** Asks for the registry's news, if that is due. */
+  /** Spreads the watchers that have a filter over all gateways, since they cost only their connections. */
+  settleAnywhere(): void {
+    this.#home.settleAnywhere(this.#gateways);
+  }
+
+  moveHome(gateway: Gateway): void {
+    this.#home.settle([gateway, ...this.gatewaysFor({ chain: 0 })]);
+  }
+
+  /** Asks for the registry's news, if that is due. A light client leaves that to its stream, while it has one. */
   async keepUp(): Promise<void> {
+    if (!this.#home.order(this.#gateways)?.[0]?.carrier.isOpen) await this.askForNews();
+  }
+
+  async askForNews(): Promise<void> {
     await this.registry.current(this.#gateways);
   }
 
@@ -124,9 +141,10 @@ export class Caller {
         submission,
       );
     }
+    if (traffic) this.#home.noteRequest(gateways);
     const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
     // Asked now, the news is there when the outcome is. It is also how gateways that come and go are followed.
-    if (submission ?? !this.options.gateways) void this.registry.current(this.#gateways);
+    if (submission ?? !this.options.gateways) void this.keepUp();
     this.#pending++;
     this.#pendingBytes += bytes;
     try {
@@ -140,7 +158,7 @@ export class Caller {
         bytes,
         network: this.network,
         budget: this.#budget,
-        briefCalls: this.#briefCalls,
+        spares: this.#spares,
         patienceMs,
         retryForMs,
         timeoutMs,
@@ -178,6 +196,7 @@ export class Caller {
   async verified<T>(source: Source, check: () => T | Promise<T>): Promise<T> {
     await this.keepUp();
     const { gateway } = source;
+    await this.registry.heard(gateway);
     const known = this.network.revision;
     try {
       return await check();
@@ -203,6 +222,6 @@ function followLogTime(held: WeakRef<Caller>, everyMs: number): void {
   const stop = platform.every(everyMs, () => {
     const caller = held.deref();
     if (!caller) stop();
-    else if (isLogAhead(caller.network)) void caller.keepUp();
+    else if (isLogAhead(caller.network)) void caller.askForNews();
   });
 }

@@ -8,10 +8,13 @@ import { Greeting } from "./clock.js";
 import { Unsent } from "./errors.js";
 import { type GatewayService, type Progress, type ReadRequest, Stage } from "./gen/harborline/v1/gateway_pb.js";
 import type { Network } from "./network.js";
+import type { ReplyWait } from "./patience.js";
+import { type Cursor, showCursor } from "./proof/cursor.js";
 import type { Claim } from "./proof/ending.js";
 import { modes, type Read } from "./stream/frames.js";
 import type { Submission } from "./submission.js";
 import { placeOf, provisionalOf } from "./unverified.js";
+import { type Filter, zeroHash } from "./wire.js";
 
 /** The life of an attempt. A signal costs more than the rest of a small request, so it is made only if it is read. */
 export interface Life {
@@ -26,7 +29,7 @@ export interface Life {
   /** The carrier sets this for a read on a stream. It gives the bytes that the stream has brought, if that shows them. */
   streamed?: () => number | undefined;
   /** The read is to be a call, which can be broken off. */
-  readonly isBrief?: boolean;
+  readonly isSpare?: boolean;
 }
 
 export interface Ending {
@@ -43,7 +46,30 @@ export interface Answer {
   finalHeader: Uint8Array;
 }
 
+export interface Watch {
+  chain: number;
+  /** Its index counts pages. */
+  from: Cursor;
+  filter: Filter;
+}
+
+/** Takes a follower through the slot until, and the first nextPage pages of the next. */
+export interface Arrival {
+  until: number;
+  nextPage: number;
+  /** Proves the data. Both are empty if a filter keeps nothing of these slots. */
+  signedSpan: Uint8Array;
+  data: Uint8Array;
+  finalHeader: Uint8Array;
+  /** The next one has come already. */
+  hasNext?: boolean;
+}
+
 export interface Carrier {
+  /** It has a stream, which tells of each change to the registry. */
+  readonly isOpen?: boolean;
+  /** Lasts until the wait hangs up, or the loop is left. */
+  watch(watch: Watch, wait: ReplyWait): AsyncIterable<Arrival>;
   /** Sends a submission, and returns what waits for its next report. */
   follow(submission: Submission, provisional: boolean, life: Life): () => Promise<Report>;
   read(read: Read, life: Life): Promise<Answer>;
@@ -102,6 +128,22 @@ export class Calls implements Carrier {
     const request = { queries, state: states[mode], sign: mode !== modes.provisional, canonicalOnly: true };
     const { readings, finalHeader } = await this.rpc.read(request, { signal });
     return { readings: readings.map(({ signedReading }) => signedReading), finalHeader };
+  }
+
+  async *watch({ chain, from, filter }: Watch, wait: ReplyWait): AsyncGenerator<Arrival> {
+    const request = {
+      chain: this.network.chain(chain).name,
+      fromSlot: BigInt(from.slot),
+      fromPage: from.index,
+      cursor: from.origin && showCursor({ ...from, index: 0 }),
+      account: filter.account === zeroHash ? "" : filter.account,
+      events: filter.events,
+      canonicalOnly: true,
+    };
+    for await (const reply of this.rpc.watch(request, { signal: wait.signal })) {
+      wait.arriving = false;
+      if (reply.finalHeader.length > 0) yield { ...reply, until: Number(reply.untilSlot) };
+    }
   }
 
   probe(): Promise<void> {

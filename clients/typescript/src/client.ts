@@ -23,6 +23,7 @@ import type { Judge } from "./proof/judge.js";
 import { resumes, verifyListing, wantListing } from "./proof/listing.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
+import { filterOf, keepsAll } from "./proof/span.js";
 import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { prepare } from "./prepare.js";
@@ -195,17 +196,23 @@ export class Client {
    *
    * By default it starts after the slot that refresh gives as the loop begins. If that takes over a second, it starts
    * earlier by as many slots as may have passed.
+   *
+   * With an account or events, the gateway sends only the outcomes that meet both, and an empty span every few seconds. Each is
+   * proven, but that none is left out is then the gateway's word.
    */
-  async *watch(chain: string, { from = 0, signal }: WatchOptions = {}): AsyncGenerator<Span, void> {
+  async *watch(chain: string, options: WatchOptions = {}): AsyncGenerator<Span, void> {
+    const { from = 0, signal } = options;
+    const filter = checkingInput(() => filterOf(options));
     const given = checkingInput(() => {
       const cursor =
         typeof from === "string" ? parseCursor(from) : { slot: Number(slotOf(from)), index: 0, origin: "" };
       must(cursor.index === 0, "the cursor is of a page of history, and lies inside a slot");
       return cursor;
     });
+    if (!keepsAll(filter)) this.#caller.settleAnywhere();
     const start = given.slot === 0 ? await findStart(this.#caller, signal) : given;
     await this.#know([chain], { signal });
-    yield* new Follower(this.#caller, this.network.chain(chain), start, signal).spans();
+    yield* new Follower(this.#caller, this.network.chain(chain), start, filter, signal).spans();
   }
 
   /** Gives a page of a chain's final outcomes, verified, also that none is left out. It is as fresh as a default read. */

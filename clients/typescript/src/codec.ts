@@ -283,6 +283,22 @@ export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }
   };
 }
 
+/** A part that begins with a mark, and is left out if it is undefined. What follows must be unable to start with the mark. */
+export function marked<T>(mark: number, part: Codec<T>): Codec<T | undefined> {
+  return {
+    write(out, value) {
+      if (value === undefined) return;
+      out.byte(mark);
+      part.write(out, value);
+    },
+    read(input) {
+      if (input.next !== mark) return undefined;
+      input.byte();
+      return part.read(input);
+    },
+  };
+}
+
 /** A value that may be missing. It is coded like a list of none or one. */
 export const optional = <T>(item: Codec<T>): Codec<T | undefined> =>
   map(

@@ -31,12 +31,17 @@ export class Gateway {
     readonly url: string,
     network: Network,
     options: Pick<ClientOptions, "transport" | "apiKey">,
+    changed: (gateway: Gateway, changes: number, proof: Uint8Array | undefined) => void = () => undefined,
   ) {
     const transport = options.transport?.(url) ?? defaultTransport(url, options.apiKey);
     this.rpc = createClient(GatewayService, transport);
     this.registry = createClient(RegistryService, transport);
     const calls = new Calls(network, this.rpc);
-    const events = { heard: () => this.hear(), silent: () => this.#fallSilent() };
+    const events = {
+      heard: () => this.hear(),
+      silent: () => this.#fallSilent(),
+      changed: changed.bind(undefined, this),
+    };
     this.carrier = options.transport ? calls : new Stream(url, options.apiKey, events, calls);
   }
 

@@ -74,4 +74,8 @@ export interface WatchOptions extends CallOptions {
    * so once a recovery has lost slots, a number past those that it kept gives rolled_back.
    */
   from?: string | number;
+  /** Keeps the outcomes that this account signed, or that have an event which names it. */
+  account?: string;
+  /** Keeps the outcomes that have an event of one of these names. At most 16. */
+  events?: string[];
 }

@@ -1,7 +1,7 @@
 // One request's way to its answer. An attempt that is overdue, or whose gateway falls silent, stays open while the next
 // gateway is tried. The first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
-import type { BriefCalls } from "./brief.js";
+import type { Spares } from "./spare.js";
 import type { Life } from "./carrier.js";
 import { fromAttempt, HarborlineError } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
@@ -17,7 +17,7 @@ const attemptLifeMs = 15_000;
 const maxPatienceMs = 10_000;
 /** The slowest that a request may leave before another gateway is tried. */
 const leastBytesPerMs = 4;
-/** What a brief call allows for its request. */
+/** What a spare allows for its request. */
 const slowBytesPerMs = 128;
 /** How often a refused submission looks whether its signer's later ones have been answered. */
 const passedCheckMs = 5;
@@ -32,7 +32,7 @@ export class Attempt implements Life {
   isLeaving?: () => boolean;
   isArriving?: () => boolean;
   streamed?: () => number | undefined;
-  isBrief = false;
+  isSpare = false;
   /** The bytes that its calls have brought. */
   received = 0;
   /** Its answer is being verified from the log, which any other attempt would have to read too. */
@@ -115,7 +115,7 @@ export interface Plan<T> {
   network: { revision: number };
   budget: RetryBudget;
   /** Without it a read makes none. */
-  briefCalls?: BriefCalls;
+  spares?: Spares;
   patienceMs: number;
   retryForMs: number;
   timeoutMs: number;
@@ -152,7 +152,7 @@ class Pursuit<T> implements Member {
   /** A gateway has said that the submission is saved. */
   #taken = false;
   readonly #isResend: boolean;
-  /** A read's brief calls, of which only the last may be open. */
+  /** A read's spares, of which only the last may be open. */
   #called?: Attempt[];
   #turn: Turn | undefined;
   /** An attempt is due, and waits for earlier submissions. */
@@ -288,7 +288,7 @@ class Pursuit<T> implements Member {
     } else if (now < this.#launchAt) {
       this.#arm(now);
     } else if (this.#hasNext(now) && this.#isAtWork(now)) {
-      this.#schedule(this.#askBriefly(now) ? leastSilenceMs : this.plan.patienceMs, true);
+      this.#schedule(this.#beginSpare(now) ? leastSilenceMs : this.plan.patienceMs, true);
     } else if (!this.#hasNext(now)) {
       this.#schedule(this.plan.patienceMs, true);
     } else if (this.#hasTurn(now)) {
@@ -306,30 +306,31 @@ class Pursuit<T> implements Member {
 
   /**
    * Another attempt would share the line with one that reads the log, or whose bytes are on their way. Those leave half
-   * of the request's time to the next gateway.
+   * of the request's time to the next gateway, unless a spare has shown that it shares the line.
    */
   #isAtWork(now: number): boolean {
     if (this.#open.some(({ readsLog }) => readsLog)) return true;
     const last = this.#open.at(-1);
-    if (!last || now > (last.began + this.#endsAt) / 2) return false;
+    const isArriving = this.#open.some((attempt) => attempt.isArriving?.());
+    if (!last || now > (last.began + this.#endsAt) / 2) return isArriving && !!this.plan.spares?.shareLine;
     const inTime = now < last.began + (this.plan.bytes ?? 0) / leastBytesPerMs;
     if (inTime && last.isLeaving?.() && !last.gateway.isSilent(now)) return true;
-    return this.#open.some((attempt) => attempt.isArriving?.());
+    return isArriving;
   }
 
-  /** Begins a brief call for a read, if it is time for one. It asks each gateway once, and reports whether one is left. */
-  #askBriefly(now: number): boolean {
-    const { briefCalls, traffic, network, bytes = 0 } = this.plan;
+  /** Begins a spare for a read, if it is time for one. It asks each gateway once, and reports whether one is left. */
+  #beginSpare(now: number): boolean {
+    const { spares, traffic, network, bytes = 0 } = this.plan;
     const first = this.#open.find(({ streamed }) => streamed);
-    if (!first || !briefCalls || traffic?.kind !== "reads") return false;
+    if (!first || !spares || traffic?.kind !== "reads") return false;
     const called = (this.#called ??= []);
     const gateway = this.#idle.find((idle) => !called.some((call) => call.gateway === idle));
-    if (!gateway || !briefCalls.isDue(now) || gateway.pauses.find(traffic, now)) return !!gateway;
+    if (!gateway || !spares.isDue(now) || gateway.pauses.find(traffic, now)) return !!gateway;
     const ignore = () => undefined;
     const call = new Attempt(gateway, network.revision, ignore, this.#giveUp, ignore);
     called.push(call);
     // Anything but an answer that holds leaves the read as it is.
-    briefCalls.make(call, first, bytes / slowBytesPerMs, this.plan.attempt).then((value) => {
+    spares.make(call, first, bytes / slowBytesPerMs, this.plan.attempt).then((value) => {
       if (this.#open.length === 0) return;
       this.#open.push(call);
       this.#succeed(call, value);

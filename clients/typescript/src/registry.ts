@@ -1,5 +1,6 @@
 // Keeps a client's registry current. A gateway could hide a change, and go on with answers that retired keys have
-// signed. So an answer is judged only after two gateways, taken in turn, have lately been asked for news.
+// signed, until its last final header is a minute old. A client that uses all gateways does better: it judges an answer only after two
+// of them, taken in turn, have lately been asked for news.
 
 import { inFuture, noteFinalTime, noteLogTime } from "./clock.js";
 import { decode } from "./codec.js";
@@ -36,6 +37,7 @@ export class Registry {
   #askedAt = -Infinity;
   #asked: Promise<unknown> = Promise.resolve();
   #turn = 0;
+  readonly #told = new WeakMap<Gateway, Promise<unknown>>();
   readonly #late = new WeakSet<Gateway>();
   /** Those whose news is on its way. Asking again would only share a slow link among copies of it. */
   readonly #asking = new WeakSet<Gateway>();
@@ -87,6 +89,20 @@ export class Registry {
   async learnInTime(gateway: Gateway): Promise<void> {
     const wait = new ReplyWait(registryPatienceMs, downloadPatienceMs);
     await this.learn(gateway, wait.signal).finally(() => wait.stop());
+  }
+
+  /** Learns what a gateway's stream has told of. A proof that does not hold is asked for again, which tells why. */
+  hear(gateway: Gateway, changes: number, proof: Uint8Array | undefined): void {
+    const learn = async () => {
+      if (proof) await this.network.learn(proof).catch(() => undefined);
+      if (changes > this.network.changes) await this.#ask(gateway);
+    };
+    if (changes > this.network.changes) this.#told.set(gateway, learn());
+  }
+
+  /** Waits for that. It never fails. */
+  heard(gateway: Gateway): Promise<unknown> | undefined {
+    return this.#told.get(gateway);
   }
 
   /** Asks for news if that is due. It never fails. */

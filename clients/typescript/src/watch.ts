@@ -5,13 +5,16 @@ import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
 import { backoffMs } from "./overload.js";
 import { ReplyWait } from "./patience.js";
-import { checkFollows, type Cursor, originOf, rollbackOf, showCursor } from "./proof/cursor.js";
+import { checkFollows, type Cursor, originOf, rollbackOf } from "./proof/cursor.js";
 import { maxAgeMs, Stale } from "./proof/judge.js";
-import { Joiner, verifySpan } from "./proof/span.js";
+import { Joiner, keepsAll, verifyMatches, verifySpan } from "./proof/span.js";
 import { currentWithinMs } from "./registry.js";
+import type { Filter } from "./wire.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
 const spanPatienceMs = 3_000;
+/** How much longer it may if there is a filter. */
+const progressEveryMs = 5_000;
 /** How long one span may take to arrive. It doubles each time that it was too short. */
 const downloadPatienceMs = 24_000;
 /** How long a follower waits on one gateway in all, to reach a slot that it knows to be final. */
@@ -54,6 +57,7 @@ export class Follower {
     private readonly caller: Caller,
     private readonly chain: { id: number; name: string },
     from: Cursor,
+    private readonly filter: Filter,
     private readonly signal: AbortSignal | undefined,
   ) {
     this.#joiner = new Joiner(from);
@@ -74,12 +78,13 @@ export class Follower {
       this.#checkEra();
       const gateway = next ?? inTurn(listed())[0];
       if (!gateway) throw new HarborlineError("unavailable", "the registry has no gateway");
+      caller.moveHome(gateway);
       const error = fromAttempt(yield* this.#spansOf(gateway));
       signal?.throwIfAborted();
       gateway.blame(error);
       left.delete(gateway);
       left.add(gateway);
-      await caller.keepUp(); // gateways may have come and gone
+      await caller.askForNews(); // gateways may have come and gone
       if (error.code === "unverified") await caller.registry.learnInTime(gateway).catch(() => undefined);
       if (this.#checkEra()) continue;
       const prospects = { gateways: inTurn(listed()), distrustful: true, persistent: true, retryForMs: 0 };
@@ -102,29 +107,28 @@ export class Follower {
 
   /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
   async *#spansOf(gateway: Gateway): AsyncGenerator<Span, unknown> {
-    const [{ caller, chain, signal }, joiner] = [this, this.#joiner];
-    const wait = new ReplyWait(spanPatienceMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
+    const [{ caller, chain, filter, signal }, joiner] = [this, this.#joiner];
+    const usualMs = spanPatienceMs + (keepsAll(filter) ? 0 : progressEveryMs);
+    const wait = new ReplyWait(usualMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
     signal?.addEventListener("abort", wait.hangUp);
     try {
       const source = { gateway, known: caller.network.revision };
-      const { slot, index, origin } = joiner.next;
-      const cursor = origin && showCursor({ slot, index: 0, origin });
-      const request = { chain: chain.name, fromSlot: BigInt(slot), fromPage: index, cursor, canonicalOnly: true };
+      const wanted = () => ({ chain: chain.id, from: joiner.next, filter });
       // The newest slot when the follower had last caught up, and its wait for this gateway since.
       let [goal, spentMs] = [0, 0];
-      for await (const { finalHeader, signedSpan, data } of gateway.rpc.watch(request, { signal: wait.signal })) {
-        wait.arriving = false;
-        if (signedSpan.length === 0) continue;
+      for await (const arrival of gateway.carrier.watch(wanted(), wait)) {
         const waitedMs = wait.stop();
         spentMs += waitedMs;
         const take = (header: Uint8Array) =>
           caller.judged(source, header, async (judge) => {
-            const piece = await verifySpan(judge, chain.id, signedSpan, data);
+            const piece = await (keepsAll(filter)
+              ? verifySpan(judge, chain.id, arrival.signedSpan, arrival.data)
+              : verifyMatches(judge, wanted(), arrival));
             checkFollows(caller.network, joiner.next);
-            return joiner.take(piece);
+            return joiner.take(piece, arrival.hasNext);
           });
         // Its header may have aged on a slow line or behind a slow loop, and would again if the span were sent again.
-        const span = await take(finalHeader).catch(async (error: unknown) => {
+        const span = await take(arrival.finalHeader).catch(async (error: unknown) => {
           if (!isStale(error)) throw error;
           const header = await this.#newestHeader(gateway).catch(() => undefined);
           if (!header?.length) throw error;
@@ -138,7 +142,7 @@ export class Follower {
         else if (spentMs > catchUpPatienceMs && caller.gatewaysFor({ chain: 0 }).length > 1) {
           return new Error("its spans do not catch up");
         }
-        wait.start(Math.max(spanPatienceMs, 2 * waitedMs)); // what earlier stalls have added lasts only while spans need it
+        wait.start(Math.max(usualMs, 2 * waitedMs)); // what earlier stalls have added lasts only while spans need it
       }
       return new Error("the stream ended");
     } catch (error) {

@@ -439,7 +439,15 @@ export const slotOutcomes = struct({
   outcomes: list(outcome, maxList),
   calls: list(struct(caller), 4096),
 });
-export const listed = struct({ slot: uint, index: uint32, time: uint64, ...caller, outcome });
+export const listed = tagged("listed/1", struct({ slot: uint, index: uint32, time: uint64, ...caller, outcome }));
+export const maxFilterEvents = 16;
+/** An account of zeros, or no events, is no condition. */
+export const filter = struct({ account: hex32, events: list(text(64), maxFilterEvents) });
+export type Filter = Decoded<typeof filter>;
+export const matches = struct({
+  outcomes: list(struct({ leaf: uint32, listed }), maxList),
+  proof: list(hex32, maxList),
+});
 export const listingDigest = (data: Uint8Array): string => digest("harborline/listing-outcomes/1", data);
 export const spanDigest = (data: Uint8Array): string => digest("harborline/span-outcomes/1", data);
 export const maxQueryBytes = 16 << 10;

@@ -1,4 +1,4 @@
-// Serves the stream from the calls Follow and Read, so that a test can play a gateway one request at a time.
+// Serves the stream from the calls Follow, Read and Watch, so that a test can play a gateway one request at a time.
 
 import { once } from "node:events";
 import { createServer, type RequestListener } from "node:http";
@@ -12,6 +12,8 @@ import { Calls, endingOf } from "../src/carrier.js";
 import { decode, encode } from "../src/codec.js";
 import { type GatewayService, type Progress, RefusalSchema, Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import type { Network } from "../src/index.js";
+import { ReplyWait } from "../src/patience.js";
+import { parseCursor } from "../src/proof/cursor.js";
 import { groupOfOne } from "../src/proof/ending.js";
 import * as frames from "../src/stream/frames.js";
 import { placeOf } from "../src/unverified.js";
@@ -56,12 +58,23 @@ export function bridge(socket: WebSocket, network: Network, rpc: Client<typeof G
     const { readings, finalHeader } = await new Calls(network, rpc).read(asked, life);
     send({ answers: [{ tag, readings }], finalHeader });
   };
+  const watch = async (tag: number, { chain, cursor, page, filter }: frames.Watch) => {
+    const wait = new ReplyWait(60_000, 60_000);
+    wait.stop();
+    closed.signal.addEventListener("abort", wait.hangUp);
+    const from = { ...parseCursor(cursor), index: page };
+    for await (const arrival of new Calls(network, rpc).watch({ chain, from, filter }, wait)) {
+      send({ spans: [{ tag, ...arrival }], finalHeader: arrival.finalHeader });
+    }
+    socket.close();
+  };
   socket.on("close", () => closed.abort());
   socket.on("message", (message: Buffer) => {
-    const { ping, submits, reads } = decode(frames.request, message);
+    const { ping, submits, reads, watching } = decode(frames.request, message);
     if (ping) send({ pong: ping });
     for (const { tag, submission } of submits) follow(tag, submission).catch(failure(tag));
     for (const asked of reads) read(asked.tag, asked).catch(failure(asked.tag));
+    for (const asked of watching?.watches ?? []) watch(asked.tag, asked).catch(failure(asked.tag));
   });
 }
 

@@ -9,6 +9,7 @@ import { Caller } from "../src/caller.js";
 import { GatewayService, WatchResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
 import { RegistryResponseSchema, RegistryService } from "../src/gen/harborline/v1/registry_pb.js";
 import { Client, Key, Network } from "../src/index.js";
+import { defaultTransport } from "../src/transport.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
 import { refusing, rejectsWith } from "./support.js";
@@ -166,7 +167,11 @@ function overFetch(t: TestContext, method: string, pieces: () => AsyncGenerator<
   });
   return {
     seen,
-    client: new Client(Network.parse(fake.genesis), { gateways: ["http://gateway.test"], retryForMs: 0 }),
+    client: new Client(Network.parse(fake.genesis), {
+      gateways: ["http://gateway.test"],
+      retryForMs: 0,
+      transport: defaultTransport,
+    }),
   };
 }
 

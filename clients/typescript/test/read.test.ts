@@ -72,8 +72,13 @@ test("a read does not wait behind an earlier answer", async (t) => {
   };
   for (let sent = 0; sent < gateways.length; sent++) await read(300); // a gateway that seems silent is avoided
   asked.length = 0;
+  let spares = 0;
+  t.mock.method(globalThis, "fetch", (url: string) => {
+    if (url.endsWith("/Read")) spares++;
+    return Promise.reject(new Error("it takes no calls"));
+  });
   await read(2_000);
-  assert.equal(asked.length, gateways.length);
+  assert.equal(asked.length + spares, gateways.length);
 });
 
 /** Carries one packet of 1,000 bytes at a time, for any of its connections. */
@@ -143,6 +148,16 @@ test("long reads that queue on one line to all gateways take little more than th
   takesUnder(38_000, await readTogether(t, [shared, shared, shared], 6, 64));
 });
 
+test("so do reads of one query with long answers", async (t) => {
+  const shared = line(20);
+  takesUnder(38_000, await readTogether(t, [shared, shared, shared], 6, 1));
+});
+
+test("an answer that takes over half of the timeout arrives", async (t) => {
+  const shared = line(216);
+  takesUnder(60_000, await readTogether(t, [shared, shared], 1, 64));
+});
+
 test("one long read on a line to all gateways takes little more than its bytes", async (t) => {
   const shared = line(120);
   takesUnder(38_000, await readTogether(t, [shared, shared, shared], 1, 64));
@@ -172,7 +187,7 @@ test("a read that a browser's socket has cut short is repeated as a call", async
   const within = simulateTime(t);
   slowSockets(t, 40_000, false);
   const answer = { readings: [], finalHeader: new Uint8Array() };
-  const events = { heard: () => undefined, silent: () => undefined };
+  const events = { heard: () => undefined, silent: () => undefined, changed: () => undefined };
   const stream = new Stream(url, undefined, events, { read: () => Promise.resolve(answer) });
   const read = { mode: frames.modes.final, slot: 0, questions: [] };
   const life = { signal: new AbortController().signal, onEnd: () => undefined };

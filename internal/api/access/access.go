@@ -27,8 +27,10 @@ const (
 	// forgetAfter is how long an address without connections is remembered: until its quota has filled up again,
 	// so that reconnecting gains nothing.
 	forgetAfter = 2 * time.Second
-	// maxIdleAddresses bounds those. Past it, connections from new addresses are closed.
+	// maxIdleAddresses bounds those. Past it, new addresses are refused.
 	maxIdleAddresses = 1 << 16
+	// fullRetryAfter is the advice to a client that finds no room for its connection.
+	fullRetryAfter = time.Second
 )
 
 // Guard holds every caller to its quota. It is safe for concurrent use.
@@ -37,11 +39,12 @@ type Guard struct {
 	keys                atomic.Pointer[keyring]
 	requests            *prometheus.CounterVec
 	limited             *prometheus.CounterVec
-	gauge               prometheus.Gauge
+	gauge, roomGauge    prometheus.Gauge
 	keyless             prometheus.Counter
 	memory              memory
 	calls, keylessCalls pool
 	callers             atomic.Uint64 // ever made
+	room                atomic.Pointer[Room]
 
 	mu          sync.Mutex
 	connections int
@@ -56,9 +59,8 @@ type address struct {
 }
 
 // New returns a guard for settings that have passed Check. It counts what it refuses in limited, by the limit's name.
-func New(s Settings, registry prometheus.Registerer, limited *prometheus.CounterVec) *Guard {
+func New(s Settings, room Room, registry prometheus.Registerer, limited *prometheus.CounterVec) *Guard {
 	s.Quota = s.or(defaultQuota)
-	s.Connections = cmp.Or(s.Connections, defaultConnections)
 	s.ConnectionsPerAddress = cmp.Or(s.ConnectionsPerAddress, defaultConnectionsPerAddress)
 	family := metric.Of(registry, "api")
 	requests := family.CounterBy("key", "requests", "Requests within their quota, by API key.")
@@ -66,12 +68,50 @@ func New(s Settings, registry prometheus.Registerer, limited *prometheus.Counter
 		settings: s, requests: requests, addresses: map[netip.Addr]*address{},
 		calls: pool{limit: MaxCalls}, keylessCalls: pool{limit: MaxCalls},
 		limited: limited, keyless: requests.WithLabelValues(""),
-		gauge:  family.Gauge("connections", "Clients' open connections."),
-		memory: memory{gauge: family.Gauge("memory_bytes", "Memory that calls hold for their requests and replies.")},
+		gauge:     family.Gauge("connections", "Clients' open connections."),
+		roomGauge: family.Gauge("connection_limit", "How many connections the gateway has room for."),
+		memory:    memory{gauge: family.Gauge("memory_bytes", "Memory that calls hold for their requests and replies.")},
 	}
 	g.keys.Store(new(keyring))
 	g.setKeys(s.Keys)
+	g.SetRoom(room)
 	return g
+}
+
+// SetRoom says what the process has room for, which the settings may lower. Connections past it stay open.
+func (g *Guard) SetRoom(room Room) {
+	if most := g.settings.Connections; most > 0 && most < room.Connections {
+		room.Connections, room.Bound = most, `its setting "connections"`
+	}
+	g.room.Store(&room)
+	g.roomGauge.Set(float64(room.Connections))
+}
+
+// Room returns the room that is in force.
+func (g *Guard) Room() Room { return *g.room.Load() }
+
+// Connections counts those that have a place.
+func (g *Guard) Connections() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.connections
+}
+
+// Full returns the refusal that any new connection would get, or nil.
+func (g *Guard) Full() *refusal.Error {
+	if used := g.Connections(); used >= g.Room().Connections {
+		return g.full(used)
+	}
+	return nil
+}
+
+func (g *Guard) full(used int) *refusal.Error {
+	room, rest := g.Room(), ""
+	if used < room.Connections {
+		rest = ", and keeps the rest for addresses that have few"
+	}
+	return refusal.New(refusal.Overloaded, "the gateway is full: it has %d of the %d connections that %s allows%s",
+		used, room.Connections, room.Bound, rest).After(fullRetryAfter)
 }
 
 // Internal returns a caller for what the gateway asks of itself.
@@ -161,27 +201,27 @@ func (g *Guard) entry(ip netip.Addr) *address {
 	return g.addresses[ip]
 }
 
-// connect returns the entry that now counts the connection, or nil if there is no room for it.
-func (g *Guard) connect(remote string) *address {
+// connect returns the entry that now counts the connection, or else why there is no room for it.
+func (g *Guard) connect(remote string) (*address, *refusal.Error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	ip := ipOf(remote)
+	ip, limit := ipOf(remote), g.Room().Connections
 	var a *address
-	if g.connections < g.settings.Connections {
+	if g.connections < limit {
 		a = g.entry(ip)
 	}
 	switch {
-	case a == nil || (!hasRoom(a.connections, g.connections, g.settings.Connections) && !g.trusts(ip)):
+	case a == nil || (!hasRoom(a.connections, g.connections, limit) && !g.trusts(ip)):
 		g.limited.WithLabelValues("connections").Inc()
-		return nil
+		return nil, g.full(g.connections)
 	case a.connections >= g.settings.ConnectionsPerAddress && !g.trusts(ip):
 		g.limited.WithLabelValues("connections of one address").Inc()
-		return nil
+		return nil, refusal.New(refusal.OverQuota, "this address may have %d connections at once", a.connections).After(fullRetryAfter)
 	}
 	a.connections++
 	g.connections++
 	g.gauge.Inc()
-	return a
+	return a, nil
 }
 
 func (g *Guard) disconnect(a *address) {

@@ -16,6 +16,9 @@ import (
 // retryAfter is the advice to a caller that is over its quota.
 const retryAfter = 100 * time.Millisecond
 
+// mostBehind is a quarter of what one chain takes.
+const mostBehind = 8
+
 // Caller is an API key or an address, with what it has used. It is safe for concurrent use.
 type Caller struct {
 	// Calls and Streams count those in progress.
@@ -24,6 +27,8 @@ type Caller struct {
 	Turn chan struct{}
 	// Decoding holds a token while none of its long requests is being decoded.
 	Decoding chan struct{}
+	// Behind has a token for each of its watches whose older outcomes are being read.
+	Behind chan struct{}
 
 	id      string // no other caller has had it
 	name    string
@@ -48,12 +53,16 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 	}
 	c.id = strconv.FormatUint(g.callers.Add(1), 10)
 	c.Turn, c.Decoding = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.Behind = make(chan struct{}, mostBehind)
 	c.Decoding <- struct{}{}
 	c.Turn <- struct{}{}
 	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}
 	c.Streams = Places{c, "streams", make(chan struct{}, q.Streams)}
 	return c
 }
+
+// ID tells the caller from all others.
+func (c *Caller) ID() string { return c.id }
 
 // Spend takes from the caller's rates: all that is asked for, or nothing.
 func (c *Caller) Spend(requests, bytes int) bool {

@@ -1,44 +1,82 @@
 package access
 
 import (
+	"container/list"
+	"context"
+	"crypto/tls"
 	"net"
 	"sync"
+	"time"
 
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/socket"
 )
 
-// unsentBytes is what the kernel may hold beside the bytes on their way. With its megabytes, a slow reader would seem stalled.
-const unsentBytes = 128 << 10
+const (
+	// unsentBytes is what the kernel may hold beside the bytes on their way. With its megabytes, a slow reader would seem stalled.
+	unsentBytes = 128 << 10
+	// turnedAwayFor is how long a connection without a place has to be told so.
+	turnedAwayFor = 3 * time.Second
+)
 
-// Listen returns a listener that closes at once the connections for which there is no room.
-func (g *Guard) Listen(inner net.Listener) net.Listener { return &listener{inner, g} }
+// Room is how many connections a gateway can hold.
+type Room struct {
+	Connections int
+	Bound       string // what sets that number, such as "its memory"
+	// TurnedAway is how many more may be open for a moment, to be told that there is no room. Past it the oldest is closed.
+	TurnedAway int
+}
+
+// Listen returns a listener that counts its connections. Those without a place are short-lived, and Refusal tells them apart.
+func (g *Guard) Listen(inner net.Listener) net.Listener { return &listener{Listener: inner, guard: g} }
 
 type listener struct {
 	net.Listener
 	guard *Guard
+
+	mu         sync.Mutex
+	turnedAway list.List // of *countedConn, oldest first
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if a := l.guard.connect(conn.RemoteAddr().String()); a != nil {
-			socket.LimitUnsent(conn, unsentBytes)
-			return &countedConn{socket.Quiet(conn), sync.OnceFunc(func() { l.guard.disconnect(a) })}, nil
-		}
-		conn.Close()
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	a, no := l.guard.connect(conn.RemoteAddr().String())
+	if no != nil {
+		return l.turnAway(conn, no), nil
+	}
+	socket.LimitUnsent(conn, unsentBytes)
+	return &countedConn{Conn: socket.Quiet(conn), closed: sync.OnceFunc(func() { l.guard.disconnect(a) })}, nil
+}
+
+func (l *listener) turnAway(conn net.Conn, no *refusal.Error) net.Conn {
+	c := &countedConn{Conn: conn, refusal: no}
+	l.mu.Lock()
+	place, oldest := l.turnedAway.PushBack(c), l.turnedAway.Front().Value.(*countedConn)
+	c.closed = func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.turnedAway.Remove(place)
+	}
+	over := l.turnedAway.Len() > l.guard.Room().TurnedAway
+	l.mu.Unlock()
+	if over {
+		oldest.Close()
+	}
+	time.AfterFunc(turnedAwayFor, func() { c.Close() })
+	return c
 }
 
 type countedConn struct {
 	net.Conn
-	closed func()
+	closed  func()
+	refusal *refusal.Error // if it has no place
 }
 
 func (c *countedConn) Close() error {
-	c.closed()
+	defer c.closed() // its descriptor is free by then
 	return c.Conn.Close()
 }
 
@@ -48,4 +86,23 @@ func (c *countedConn) CloseWrite() error {
 		return tcp.CloseWrite()
 	}
 	return nil
+}
+
+type refusalKey struct{}
+
+// ConnContext is that of an http.Server whose connections come from Listen.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if c, ok := conn.(*countedConn); ok && c.refusal != nil {
+		return context.WithValue(ctx, refusalKey{}, c.refusal)
+	}
+	return ctx
+}
+
+// Refusal says why a request's connection has no place, or is nil if it has one.
+func Refusal(ctx context.Context) *refusal.Error {
+	no, _ := ctx.Value(refusalKey{}).(*refusal.Error)
+	return no
 }

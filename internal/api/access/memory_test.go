@@ -11,7 +11,7 @@ import (
 
 func TestGreedyCallersLeaveMemoryForALightOne(t *testing.T) {
 	limited := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "limited"}, []string{"limit"})
-	g := New(Settings{}, prometheus.NewRegistry(), limited)
+	g := New(Settings{}, Room{}, prometheus.NewRegistry(), limited)
 	var leases []*Lease
 	for range 32 {
 		lease, taken := g.Internal("greedy").Lease(), 0

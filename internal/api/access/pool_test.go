@@ -10,7 +10,8 @@ import (
 )
 
 func newGuard(s Settings) *Guard {
-	return New(s, prometheus.NewRegistry(), prometheus.NewCounterVec(prometheus.CounterOpts{Name: "limited"}, []string{"limit"}))
+	return New(s, Room{Connections: 16_384}, prometheus.NewRegistry(),
+		prometheus.NewCounterVec(prometheus.CounterOpts{Name: "limited"}, []string{"limit"}))
 }
 
 func remote(address int) string { return fmt.Sprintf("192.0.2.%d:1", address) }
@@ -30,7 +31,7 @@ func TestAHundredAddressesLeaveANewcomerCallsAndConnections(t *testing.T) {
 	for address := range 100 {
 		require.GreaterOrEqual(t, fillCalls(t, g, address), lightHolder)
 		connections := 0
-		for g.connect(remote(address)) != nil {
+		for _, no := g.connect(remote(address)); no == nil; _, no = g.connect(remote(address)) {
 			connections++
 		}
 		require.GreaterOrEqual(t, connections, lightHolder)

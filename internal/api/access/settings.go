@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"regexp"
 
@@ -19,7 +20,7 @@ type Settings struct {
 	TLSKey         string `toml:"tls_key,omitempty"`
 	// RequireKey refuses callers without one of Keys.
 	RequireKey bool `toml:"require_key,omitempty"`
-	// Connections bounds all that are open, and ConnectionsPerAddress those of one address.
+	// Connections bounds all that are open, below what memory and descriptors allow. ConnectionsPerAddress bounds those of one address.
 	Connections           int `toml:"connections,omitempty"`
 	ConnectionsPerAddress int `toml:"connections_per_address,omitempty"`
 	// TrustedProxies are the networks whose X-Forwarded-For header is believed. ConnectionsPerAddress spares them.
@@ -31,7 +32,7 @@ type Settings struct {
 
 // Quota is what one caller may use. Zero stands for the default.
 type Quota struct {
-	// Calls bounds those in progress, and Streams those of them that are a Stream or a Watch.
+	// Streams bounds the WebSockets and the calls of Stream and Watch that are open, and Calls all other calls in progress.
 	Calls   int `toml:"calls,omitempty"`
 	Streams int `toml:"streams,omitempty"`
 	// RequestsPerSecond counts each call, and each submission or read on a stream. A second's worth may come at once.
@@ -48,11 +49,12 @@ type Key struct {
 	Quota
 }
 
-// The defaults leave three quarters of a gateway's calls and streams to other callers. The rates are a little over
-// what one gateway can take, since one caller may be a whole exchange; the gateway shares out its capacity by sender.
-const defaultConnections, defaultConnectionsPerAddress = 16_384, 1024
+const defaultConnectionsPerAddress = 1024
 
-var defaultQuota = Quota{Calls: 4096, Streams: 256, RequestsPerSecond: 250_000, BytesPerSecond: 256 << 20}
+// The defaults leave three quarters of a gateway's calls to other callers. The rates are a little over what one gateway can
+// take, since one caller may be a whole exchange; the gateway shares out its capacity by sender. All visitors of a page may
+// share a key, so streams have no quota: a gateway that is full takes one from the caller who has most.
+var defaultQuota = Quota{Calls: 4096, Streams: math.MaxInt32, RequestsPerSecond: 250_000, BytesPerSecond: 256 << 20}
 
 func (q Quota) or(other Quota) Quota {
 	return Quota{

@@ -22,7 +22,7 @@ type Reply struct {
 	// Changes is how many amendments the gateway's registry has. A client with fewer fetches them before it goes on.
 	Changes uint32
 	Pong    uint64
-	// FinalHeader is the encoded wire.FinalHeader by which to judge endings and answers. If it is empty, the last one
+	// FinalHeader is the encoded wire.FinalHeader by which to judge endings, answers and spans. If it is empty, the last one
 	// on this stream stands.
 	FinalHeader []byte
 	Saved       []Saved
@@ -33,7 +33,11 @@ type Reply struct {
 	Answers     []Answer
 	Refused     []Refused
 	// End, if set, says why the gateway closes the stream. It refuses none of the open tags: their fate is unknown.
-	End *Refusal
+	End   *Refusal
+	Spans []Span
+	// Registry, unless it is empty, is a wire.ProvenRegistry with the amendments since the last reply. It spares a gateway a
+	// call from each of its clients after every change.
+	Registry []byte
 }
 
 // Saved lists submissions that were ordered at one place.
@@ -119,6 +123,8 @@ func (r *Reply) Code(c *codec.Coder) {
 		}
 		codeRefusal(c, r.End)
 	}
+	r.codeSpans(c)
+	codePart(c, registryMark, func() bool { return len(r.Registry) > 0 }, func() { c.Bytes(&r.Registry, MaxReplyBytes) })
 }
 
 func (r *Reply) codeEnding(c *codec.Coder, e *Ending) {

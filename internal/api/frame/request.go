@@ -10,18 +10,22 @@ import (
 // Limits of a Request. One that is past any ends its stream.
 const (
 	MaxRequestBytes = 2 << 20
-	// MaxItems bounds its submissions, its reads and its cancels, each.
+	// MaxItems bounds each of its lists.
 	MaxItems = 4096
 	// MaxQuestions bounds those of all its reads together.
 	MaxQuestions = 16_384
 )
 
-// Request is what a client sends. A tag names a submission or a read until its last reply, or until it is cancelled.
+// Request is what a client sends. A tag names a submission, a read or a watch until its last reply, or until it is cancelled.
 type Request struct {
 	Ping    uint64 // if not zero, comes back as Reply.Pong
 	Submits []Submit
 	Reads   []Read
 	Cancels []uint64 // tags of no more interest. This withdraws no submission
+	Watches []Watch
+	Credits []Credit
+	// WantsRegistry asks for Reply.Registry from now on.
+	WantsRegistry bool
 }
 
 // Submit is an encoded submission.
@@ -82,4 +86,6 @@ func (r *Request) Code(c *codec.Coder) {
 		questionsLeft -= len(read.Questions)
 	})
 	codec.Uints(c, &r.Cancels, MaxItems)
+	r.codeWatches(c)
+	c.Mark(registryMark, &r.WantsRegistry)
 }

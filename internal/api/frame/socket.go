@@ -124,8 +124,10 @@ func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		return nil, nil, err
 	}
 	h.conn = newBufferedConn(conn)
-	buffered.Writer.Reset(h.conn)
-	return h.conn, buffered, nil
+	if buffered.Reader.Buffered() == 0 {
+		buffered.Reader = bufio.NewReaderSize(h.conn, smallBuffer)
+	}
+	return h.conn, bufio.NewReadWriter(buffered.Reader, bufio.NewWriterSize(h.conn, smallBuffer)), nil
 }
 
 // Send writes one message.

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"iter"
@@ -57,15 +56,6 @@ func appendAccountEntries(entries []entry, accounts []key, page key) []entry {
 		entries = append(entries, entry{k, disklog.Position(page)})
 	}
 	return entries
-}
-
-// matcher returns a function that reports whether an account signed an outcome, or stands in one of its events.
-func matcher(account sig.PublicKey) func(*wire.Listed) bool {
-	quoted := []byte(`"` + account.String() + `"`)
-	return func(l *wire.Listed) bool {
-		return account == sig.PublicKey{} || l.Signer == account ||
-			slices.ContainsFunc(l.Outcome.Events, func(e wire.Event) bool { return bytes.Contains(e.Data, quoted) })
-	}
 }
 
 // pagesOf yields the keys of the saved pages that have an account's key, from a page on. The step is 1 or -1.

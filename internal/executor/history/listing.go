@@ -58,7 +58,7 @@ type lister struct {
 }
 
 func newLister(ask wire.AskListing) *lister {
-	l := &lister{Listing: wire.Listing{AskListing: ask}, start: ask.Cursor, matches: matcher(ask.Account)}
+	l := &lister{Listing: wire.Listing{AskListing: ask}, start: ask.Cursor, matches: (&wire.Filter{Account: ask.Account}).Matcher()}
 	oldest, newest := wire.Position{Slot: 1}, wire.Position{Slot: ask.Newest + 1}
 	if ask.OldestFirst {
 		l.step, l.start = 1, cmp.Or(l.start, oldest)

@@ -1541,7 +1541,11 @@ type WatchRequest struct {
 	// To resume inside a very large slot, give the last next_page.
 	FromPage uint32 `protobuf:"varint,4,opt,name=from_page,json=fromPage,proto3" json:"from_page,omitempty"`
 	// To resume, give the last span's next. It takes the place of from_slot.
-	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If set, only the outcomes that this account signed, or that have an event which names it.
+	Account string `protobuf:"bytes,6,opt,name=account,proto3" json:"account,omitempty"`
+	// If set, only the outcomes that have an event of one of these names. At most 16.
+	Events        []string `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1611,6 +1615,20 @@ func (x *WatchRequest) GetCursor() string {
 	return ""
 }
 
+func (x *WatchRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetEvents() []string {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // WatchResponse is a span: every outcome that became final in some slots, which may be none. Each span starts where
 // the last one ended. An empty message is a heartbeat.
 type WatchResponse struct {
@@ -1619,9 +1637,11 @@ type WatchResponse struct {
 	UntilSlot uint64                 `protobuf:"varint,2,opt,name=until_slot,json=untilSlot,proto3" json:"until_slot,omitempty"`
 	// In the order of the chain's serial history.
 	Outcomes []*WatchResponse_Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// Canonical: the slots and the digest of the data, signed by a quorum of the chain's executors.
+	// Canonical: the slots and the digest of the data, signed by a quorum of the chain's executors. It may begin before
+	// from_slot. With an account or events it may also begin later, and is empty if there are no outcomes.
 	SignedSpan []byte `protobuf:"bytes,4,opt,name=signed_span,json=signedSpan,proto3" json:"signed_span,omitempty"`
-	// Canonical: for each page of outcomes, its slot and time, the outcomes, and their calls.
+	// Canonical: for each page of outcomes, its slot and time, the outcomes, and their calls. With an account or events, the
+	// outcomes that match and their Merkle proof.
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// Canonical: the gateway's newest final header, by which to judge the span.
 	FinalHeader []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
@@ -2797,7 +2817,12 @@ type StatusResponse struct {
 	// The time by the gateway's own clock.
 	Clock *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Why the gateway now refuses all submissions, if it does.
-	Closed        *Refusal `protobuf:"bytes,10,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed *Refusal `protobuf:"bytes,10,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Its clients' open connections, and how many it has room for.
+	Connections     uint32 `protobuf:"varint,20,opt,name=connections,proto3" json:"connections,omitempty"`
+	ConnectionLimit uint32 `protobuf:"varint,21,opt,name=connection_limit,json=connectionLimit,proto3" json:"connection_limit,omitempty"`
+	// Why it now turns new connections away, if it does.
+	Full          *Refusal `protobuf:"bytes,22,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2898,6 +2923,27 @@ func (x *StatusResponse) GetClock() *timestamppb.Timestamp {
 func (x *StatusResponse) GetClosed() *Refusal {
 	if x != nil {
 		return x.Closed
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetConnections() uint32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetConnectionLimit() uint32 {
+	if x != nil {
+		return x.ConnectionLimit
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFull() *Refusal {
+	if x != nil {
+		return x.Full
 	}
 	return nil
 }
@@ -3810,13 +3856,15 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05label\x18\x01 \x01(\x0e2\x14.harborline.v1.LabelR\x05label\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x122\n" +
 	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\x12!\n" +
-	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\x9d\x01\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xcf\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12%\n" +
 	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\x12\x1b\n" +
 	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\xf9\x04\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x18\n" +
+	"\aaccount\x18\x06 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06events\x18\a \x03(\tR\x06events\"\xf9\x04\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfrom_slot\x18\x01 \x01(\x04R\bfromSlot\x12\x1d\n" +
 	"\n" +
@@ -3920,7 +3968,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\boutdated\x18\x03 \x01(\bR\boutdated\x12\x18\n" +
 	"\aunready\x18\x04 \x01(\bR\aunready\x12#\n" +
 	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\x12'\n" +
-	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\"\x90\x03\n" +
+	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\"\x89\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -3933,7 +3981,10 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\flink_version\x18\b \x01(\rR\vlinkVersion\x120\n" +
 	"\x05clock\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12.\n" +
 	"\x06closed\x18\n" +
-	" \x01(\v2\x16.harborline.v1.RefusalR\x06closed\"\xe3\x02\n" +
+	" \x01(\v2\x16.harborline.v1.RefusalR\x06closed\x12 \n" +
+	"\vconnections\x18\x14 \x01(\rR\vconnections\x12)\n" +
+	"\x10connection_limit\x18\x15 \x01(\rR\x0fconnectionLimit\x12*\n" +
+	"\x04full\x18\x16 \x01(\v2\x16.harborline.v1.RefusalR\x04full\"\xe3\x02\n" +
 	"\rStreamRequest\x12=\n" +
 	"\asubmits\x18\x01 \x03(\v2#.harborline.v1.StreamRequest.SubmitR\asubmits\x127\n" +
 	"\x05reads\x18\x02 \x03(\v2!.harborline.v1.StreamRequest.ReadR\x05reads\x12\x18\n" +
@@ -4118,51 +4169,52 @@ var file_harborline_v1_gateway_proto_depIdxs = []int32{
 	37, // 37: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
 	51, // 38: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
 	2,  // 39: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
-	42, // 40: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	43, // 41: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	44, // 42: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	45, // 43: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	46, // 44: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	47, // 45: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	48, // 46: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	49, // 47: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 48: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 49: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	50, // 50: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 51: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	51, // 52: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
-	18, // 53: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 54: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	9,  // 55: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
-	9,  // 56: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
-	2,  // 57: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	11, // 58: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	13, // 59: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	39, // 60: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	15, // 61: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	18, // 62: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	21, // 63: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	23, // 64: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
-	25, // 65: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	28, // 66: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
-	30, // 67: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	34, // 68: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	12, // 69: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	14, // 70: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	40, // 71: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	16, // 72: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	20, // 73: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	22, // 74: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	24, // 75: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
-	27, // 76: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	29, // 77: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
-	33, // 78: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	38, // 79: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	69, // [69:80] is the sub-list for method output_type
-	58, // [58:69] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	2,  // 40: harborline.v1.StatusResponse.full:type_name -> harborline.v1.Refusal
+	42, // 41: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	43, // 42: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	44, // 43: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	45, // 44: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	46, // 45: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	47, // 46: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	48, // 47: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	49, // 48: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 49: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 50: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	50, // 51: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 52: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	51, // 53: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
+	18, // 54: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 55: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	9,  // 56: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
+	9,  // 57: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
+	2,  // 58: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	11, // 59: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	13, // 60: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	39, // 61: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	15, // 62: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	18, // 63: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	21, // 64: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	23, // 65: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
+	25, // 66: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	28, // 67: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
+	30, // 68: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	34, // 69: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	12, // 70: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	14, // 71: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	40, // 72: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	16, // 73: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	20, // 74: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	22, // 75: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	24, // 76: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
+	27, // 77: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	29, // 78: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
+	33, // 79: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	38, // 80: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	70, // [70:81] is the sub-list for method output_type
+	59, // [59:70] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }

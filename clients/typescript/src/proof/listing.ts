@@ -23,14 +23,19 @@ export interface WantedListing {
 /** Reports whether the cursor must be of the present log. Going backwards from a slot skips nothing. */
 export const resumes = ({ oldestFirst, cursor }: WantedListing): boolean => oldestFirst || cursor.origin !== "";
 
+/** Zeros stand for all accounts, so they cannot be given. */
+export function accountOrZeros(account: string | undefined): string {
+  must(account === undefined || /^(?!0+$)[\da-f]{64}$/i.test(account), "an account is 64 hex digits, not all zeros");
+  return account?.toLowerCase() ?? wire.zeroHash;
+}
+
 /** Throws if the options are malformed. */
 export function wantListing(chain: number, options: HistoryOptions, atLeast: number): WantedListing {
   const { account, oldestFirst = false, cursor = "", limit = 20 } = options;
-  must(account === undefined || /^(?!0+$)[\da-f]{64}$/i.test(account), "an account is 64 hex digits, not all zeros");
   must(Number.isInteger(limit) && limit >= 1 && limit <= maxListed, `a page has 1 to ${maxListed} outcomes`);
   return {
     chain,
-    account: account?.toLowerCase() ?? wire.zeroHash,
+    account: accountOrZeros(account),
     oldestFirst,
     cursor: parseCursor(cursor),
     limit,

@@ -43,7 +43,12 @@ export type News =
   | { kind: "refused"; refusal: frames.Refusal }
   | { kind: "lost"; refusal: frames.Refusal; sent: boolean; unseen?: boolean }; // unseen: a reply may have been arriving
 
+/** A watch ends with any of these but the first. */
+export type WatchNews = { kind: "span"; span: frames.Span; finalHeader: Uint8Array } | News;
+
 export interface ConnectionEvents {
+  /** The gateway's registry has so many amendments, which is news on this connection. The proof of the latest may come along. */
+  changed(changes: number, proof: Uint8Array | undefined): void;
   heard(): void;
   /** It has work, and has said nothing for longer than it may. */
   silent(): void;
@@ -55,6 +60,12 @@ export class Connection {
   readonly #socket: Socket;
   readonly #stopChecks: () => void;
   readonly #listeners = new Map<number, (news: News) => void>();
+  readonly #watchers = new Map<number, (news: WatchNews) => void>();
+  /** What has yet to be sent for them. */
+  #watching: NonNullable<frames.Request["watching"]> = { watches: [], credits: [] };
+  /** A watch has begun, and the gateway has not spoken since. */
+  #probed = false;
+  #changes = 0;
   /** In the order in which they were asked. */
   readonly #unsent = new Map<number, Ask>();
   #unsentBytes = 0;
@@ -76,6 +87,7 @@ export class Connection {
   #receivedWhole: number | undefined;
   #stopListening: (() => void) | undefined;
   #pingedAt = 0;
+  #longReplyAt = -Infinity;
   #quietMs = 0;
   #mostQuietMs = leastSilenceMs;
 
@@ -88,10 +100,12 @@ export class Connection {
     this.#socket = platform.connect(streamUrl(url), protocols, {
       opened: () => {
         this.#pingedAt = performance.now();
-        this.#socket.send(encode(frames.request, { ping: this.#ping, submits: [], reads: [], cancels: [] }));
+        this.#socket.send(
+          encode(frames.request, { ping: this.#ping, submits: [], reads: [], cancels: [], wantsRegistry: {} }),
+        );
       },
       received: (message) => this.#receive(message),
-      closed: (why) => this.#break(why),
+      closed: (why) => this.break(why),
     });
     this.#stopChecks = platform.every(checkEveryMs, () => this.#check());
   }
@@ -109,9 +123,30 @@ export class Connection {
     return tag;
   }
 
-  /** Ends a request unless it has ended. That withdraws no submission that was sent. */
+  /** Starts a watch soon, and returns its tag. A gateway may be silent while only watches are open. */
+  watch(watch: frames.Watch, listener: (news: WatchNews) => void): number {
+    const tag = ++this.#lastTag;
+    this.#watchers.set(tag, listener);
+    this.#watching.watches.push({ tag, ...watch });
+    [this.#idle, this.#probed] = [0, true];
+    this.#flushSoon();
+    return tag;
+  }
+
+  credit(tag: number, bytes: number): void {
+    this.#watching.credits.push({ tag, bytes });
+    this.#flushSoon();
+  }
+
+  get isOpen(): boolean {
+    return this.#state === "open";
+  }
+
+  /** Ends a request or a watch unless it has ended. That withdraws no submission that was sent. */
   cancel(tag: number): void {
-    if (!this.#listeners.delete(tag)) return;
+    if (this.#watchers.delete(tag))
+      this.#watching.watches = this.#watching.watches.filter((watch) => watch.tag !== tag);
+    else if (!this.#listeners.delete(tag)) return;
     const ask = this.#unsent.get(tag);
     if (ask) {
       this.#unsent.delete(tag);
@@ -121,7 +156,7 @@ export class Connection {
       this.#flushSoon();
     }
     // An upgrade that hangs would keep the process alive.
-    if (this.#state === "greeting" && this.#listeners.size === 0) this.#close();
+    if (this.#state === "greeting" && this.#listeners.size + this.#watchers.size === 0) this.#close();
   }
 
   /** Reports whether a request is in or behind a long frame that the gateway has yet to read. */
@@ -129,10 +164,9 @@ export class Connection {
     return this.#pong < this.#ping && this.#pong <= tag && this.#listeners.has(tag);
   }
 
-  /** Returns what tells whether the answer to a read that is asked now is on its way. A reply that has begun is another's. */
-  watchArrival(): () => boolean {
-    const earlier = this.#hasPart ? this.#receivedWhole : undefined;
-    return () => this.#isArriving && this.#receivedWhole !== earlier;
+  /** A long reply is on its way, or the next of several may be. */
+  get isBusy(): boolean {
+    return this.#isArriving || performance.now() - this.#longReplyAt < checkEveryMs;
   }
 
   get received(): number | undefined {
@@ -166,6 +200,11 @@ export class Connection {
     }
     while (this.#unsent.size + this.#cancels.length > 0 && this.#socket.backlog() < maxBacklogBytes) {
       this.#socket.send(encode(frames.request, this.#takeFrame()));
+    }
+    for (const { watches, credits } = this.#watching; watches.length + credits.length > 0;) {
+      const ping = watches.length > 0 ? this.#pong : 0;
+      const watching = { watches: watches.splice(0, frameItems), credits: credits.splice(0, frames.maxItems) };
+      this.#socket.send(encode(frames.request, { ping, submits: [], reads: [], cancels: [], watching }));
     }
   }
 
@@ -203,9 +242,11 @@ export class Connection {
       return;
     }
     if (this.#state === "greeting") this.#mostQuietMs += 2 * (performance.now() - this.#pingedAt);
+    if (this.#isArriving && (this.received ?? 0) - (this.#receivedWhole ?? 0) >= longFrameBytes)
+      this.#longReplyAt = performance.now();
     // A silence that proves false, as on a slow link, raises the limit for this connection.
     this.#mostQuietMs = Math.max(this.#mostQuietMs, Math.min(this.#quietMs, checkEveryMs));
-    this.#state = "open";
+    [this.#state, this.#probed] = ["open", false];
     this.#silent = this.#quietMs = 0;
     this.#received = this.#receivedWhole = this.#socket.received?.();
     this.events.heard();
@@ -216,6 +257,8 @@ export class Connection {
     if (reply.finalHeader.length > 0) this.#finalHeader = reply.finalHeader;
     this.#pong = Math.max(this.#pong, reply.pong);
     const finalHeader = this.#finalHeader;
+    if (reply.changes > this.#changes) this.events.changed((this.#changes = reply.changes), reply.registry);
+    for (const span of reply.spans ?? []) this.#watchers.get(span.tag)?.({ kind: "span", span, finalHeader });
     for (const { place, tags } of reply.saved) for (const tag of tags) this.#tell(tag, { kind: "saved", place });
     for (const leg of reply.provisional) this.#tell(leg.tag, { kind: "provisional", leg });
     for (const ending of reply.endings) {
@@ -227,12 +270,12 @@ export class Connection {
 
   #tell(tag: number, news: News): void {
     must(!this.#unsent.has(tag), "it answers a request that was not sent");
-    this.#listeners.get(tag)?.(news);
+    (this.#listeners.get(tag) ?? this.#watchers.get(tag))?.(news);
   }
 
   #end(tag: number, news: News): void {
     this.#tell(tag, news);
-    this.#listeners.delete(tag);
+    if (!this.#listeners.delete(tag)) this.#watchers.delete(tag);
   }
 
   /** Both this and #check count calls, not time, so that a pause of this process is not taken for the gateway's. */
@@ -250,14 +293,15 @@ export class Connection {
     if (this.#state === "open" && received !== this.#received) {
       [this.#received, this.#silent] = [received, 0];
       for (const listener of this.#listeners.values()) listener({ kind: "arriving" });
+      for (const listener of this.#watchers.values()) listener({ kind: "arriving" });
     }
-    if (this.#listeners.size > 0) this.#silent++;
-    else this.#idle++;
-    if (this.#silent > silentChecks) this.#break("it is silent");
+    if (this.#listeners.size > 0 || this.#probed) this.#silent++;
+    else if (this.#watchers.size === 0) this.#idle++;
+    if (this.#silent > silentChecks) this.break("it is silent");
     else if (this.#idle > idleChecks) this.#close();
   }
 
-  #break(why: string): void {
+  break(why: string): void {
     this.#close(unreachable(this.url, why));
   }
 
@@ -270,10 +314,11 @@ export class Connection {
     this.#socket.close();
     this.events.closed(refusal);
     if (!refusal) return;
-    for (const [tag, listener] of this.#listeners) {
+    for (const [tag, listener] of [...this.#listeners, ...this.#watchers]) {
       listener({ kind: "lost", refusal, sent: !this.#unsent.has(tag), unseen });
     }
     this.#listeners.clear();
+    this.#watchers.clear();
   }
 }
 

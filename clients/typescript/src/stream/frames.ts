@@ -1,6 +1,6 @@
 // The stream's two kinds of message, field for field as in the Go package internal/api/frame.
 
-import { bool, bytes, type Decoded, list, struct, text, uint, uint32 } from "../codec.js";
+import { bool, bytes, type Codec, type Decoded, list, marked, struct, text, uint, uint32 } from "../codec.js";
 import { maxReplyBytes } from "../platform/platform.js";
 import * as wire from "../wire.js";
 
@@ -15,13 +15,31 @@ export const modes = { final: 0, atLeast: 1, exactly: 2, provisional: 3 };
 const question = struct({ chain: uint32, query: text(maxRequestBytes), args: bytes(maxRequestBytes) });
 const submit = struct({ tag: uint, provisional: bool, resent: bool, submission: bytes(maxRequestBytes) });
 const read = struct({ tag: uint, mode: uint, slot: uint, questions: list(question, maxQuestions) });
-export const request = struct({
+const watch = struct({
+  tag: uint,
+  chain: uint32,
+  cursor: text(128),
+  page: uint32,
+  filter: wire.filter,
+  credit: uint32,
+});
+const [watchMark, registryMark] = [1, 2];
+/** The marked parts of a frame may be left out. */
+type Frame<T, Marked extends keyof T> = Omit<T, Marked> & Partial<Pick<T, Marked>>;
+const wholeRequest = struct({
   ping: uint,
   submits: list(submit, maxItems),
   reads: list(read, maxItems),
   cancels: list(uint, maxItems),
+  watching: marked(
+    watchMark,
+    struct({ watches: list(watch, maxItems), credits: list(struct({ tag: uint, bytes: uint32 }), maxItems) }),
+  ),
+  wantsRegistry: marked(registryMark, struct({})),
 });
-export type Request = Decoded<typeof request>;
+export type Request = Frame<Decoded<typeof wholeRequest>, "watching" | "wantsRegistry">;
+export const request: Codec<Request> = wholeRequest;
+export type Watch = Omit<Decoded<typeof watch>, "tag">;
 export type Read = Omit<Decoded<typeof read>, "tag">;
 
 const tags = list(uint, maxReplyItems);
@@ -45,7 +63,18 @@ const ending = struct({
   logProofs: list(struct({ chain: uint32, copy: wire.place, until: uint }), wire.maxLegs),
 });
 
-export const reply = struct({
+const span = struct({
+  tag: uint,
+  until: uint,
+  nextPage: uint32,
+  signedSpan: bytes(1 << 16),
+  data: bytes(maxReplyBytes),
+});
+export type Span = Decoded<typeof span>;
+/** What a span takes of its watch's credit. */
+export const weightOf = ({ data }: { data: Uint8Array }): number => 1024 + data.length;
+
+const wholeReply = struct({
   changes: uint32,
   pong: uint,
   finalHeader: bytes(maxReplyBytes),
@@ -57,5 +86,8 @@ export const reply = struct({
   answers: list(struct({ tag: uint, readings: list(bytes(maxReplyBytes, 32), maxQuestions) }), maxReplyItems),
   refused: list(struct({ refusal, tags }), maxReplyItems),
   end: list(refusal, 1), // an option is coded like a list of at most one
+  spans: marked(watchMark, list(span, maxReplyItems)),
+  registry: marked(registryMark, bytes(maxReplyBytes, 1)),
 });
-export type Reply = Decoded<typeof reply>;
+export type Reply = Frame<Decoded<typeof wholeReply>, "spans" | "registry">;
+export const reply: Codec<Reply> = wholeReply;

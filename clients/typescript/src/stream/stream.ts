@@ -1,15 +1,18 @@
 // A gateway's stream. It connects when it has a request, and turns each request's news into its reports.
 
 import type { ProvisionalLeg } from "../answers.js";
-import type { Answer, Carrier, Life, Report } from "../carrier.js";
+import type { Answer, Arrival, Carrier, Life, Report, Watch } from "../carrier.js";
 import { fromRefusal, type HarborlineError, messageOf, Unsent, unverified } from "../errors.js";
 import { fromJsonBytes } from "../json.js";
 import { backoffMs } from "../overload.js";
+import type { ReplyWait } from "../patience.js";
+import { maxReplyBytes } from "../platform/platform.js";
+import { showCursor } from "../proof/cursor.js";
 import { showPlace, showReason } from "../proof/show.js";
 import type { Submission } from "../submission.js";
 import { isPrivate, keyInTheClear } from "../transport.js";
 import { type Ask, Connection, type ConnectionEvents, type News, unreachable } from "./connection.js";
-import { modes, type Read, type Refusal } from "./frames.js";
+import { modes, type Read, type Refusal, weightOf } from "./frames.js";
 
 export class Stream implements Carrier {
   #connection: Connection | undefined;
@@ -50,7 +53,7 @@ export class Stream implements Carrier {
   }
 
   read(read: Read, life: Life): Promise<Answer> {
-    if (life.isBrief || this.#cutShort.has(read)) {
+    if (life.isSpare || this.#cutShort.has(read)) {
       life.isArriving = () => true;
       return this.calls.read(read, life);
     }
@@ -62,6 +65,46 @@ export class Stream implements Carrier {
       else inbox.fail(this.#errorOf(news));
     });
     return inbox.take();
+  }
+
+  get isOpen(): boolean {
+    return this.#connection?.isOpen ?? false;
+  }
+
+  async *watch({ chain, from, filter }: Watch, wait: ReplyWait): AsyncGenerator<Arrival, never> {
+    const connection = this.#connection ?? this.#connect();
+    if (!(connection instanceof Connection)) throw this.#errorOf({ kind: "lost", refusal: connection, sent: false });
+    const credit = connection.received === undefined ? blindWatchWindow : watchWindow;
+    const inbox = new Inbox<Omit<Arrival, "finalHeader">>();
+    let [finalHeader, queuedBytes]: [Uint8Array, number] = [new Uint8Array(), 0];
+    const asked = { chain, cursor: showCursor({ ...from, index: 0 }), page: from.index, filter, credit };
+    const tag = connection.watch(asked, (news) => {
+      if (news.kind === "arriving") wait.arriving = true;
+      else if (news.kind !== "span") inbox.fail(this.#errorOf(news));
+      else if ((queuedBytes += weightOf(news.span) + news.span.signedSpan.length) > 4 * credit + maxReplyBytes) {
+        connection.cancel(tag);
+        inbox.fail(unverified(this.url, "it sends more spans than were asked for"));
+      } else {
+        finalHeader = news.finalHeader;
+        // One small span must not hold its whole frame.
+        inbox.put({ ...news.span, signedSpan: news.span.signedSpan.slice(), data: news.span.data.slice() });
+      }
+    });
+    wait.signal.addEventListener("abort", () => inbox.fail(new Error("it gave no span in time")));
+    try {
+      for (let taken = 0; ;) {
+        const span = await inbox.take();
+        queuedBytes -= weightOf(span) + span.signedSpan.length;
+        if ((taken += weightOf(span)) >= credit / 8) {
+          connection.credit(tag, taken);
+          taken = 0;
+        }
+        yield { ...span, finalHeader, hasNext: queuedBytes > 0 };
+      }
+    } finally {
+      connection.cancel(tag);
+      if (wait.cutShort) connection.break("a span took too long"); // nothing else frees the line of it
+    }
   }
 
   /** Sends a read without questions. Any reply to it will do, even a refusal. */
@@ -84,7 +127,7 @@ export class Stream implements Carrier {
     life.isLeaving = () => connection.isLeaving(tag);
     if ("questions" in ask) {
       // A full line hides whose bytes it carries, and for how long.
-      life.isArriving = ask.questions.length >= longRead ? () => true : connection.watchArrival();
+      life.isArriving = () => ask.questions.length >= longRead || connection.isBusy;
       life.streamed = () => connection.received;
     }
     life.onEnd(() => {
@@ -121,6 +164,10 @@ export class Stream implements Carrier {
 
 /** The answer to so many queries or more is long whatever they ask, since each reading has its signatures. */
 const longRead = 64;
+/** The credit of a watch: what may be on its way, or wait for the caller's loop. */
+const watchWindow = 2 << 20;
+/** A browser sees only whole messages. With so little credit, the gateway keeps them short enough for a slow line. */
+const blindWatchWindow = 192 << 10;
 /** A connection that has lasted this long is replaced at once. */
 const steadyAfterMs = 3_000;
 const over = new Error("the attempt is over");

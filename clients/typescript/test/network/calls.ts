@@ -5,6 +5,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { noteLogTime } from "../../src/clock.js";
 import { Client, type Draft, Key, type Place, Submission } from "../../src/index.js";
+import { defaultTransport } from "../../src/transport.js";
 import { asSent, balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
 
 export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
@@ -224,6 +225,34 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
         );
         break;
       }
+    }
+  });
+
+  test("a watch by account and event gives just those outcomes, on the stream and as a call", async () => {
+    const [{ account }, from] = [Key.generate(), (await client.refresh()) + 1];
+    const pay = async (to: string) =>
+      (
+        await client.submit(
+          client.build({ legs: [{ chain: "points", method: "transfer", args: { to, amount: 1 } }] }, alice),
+        )
+      ).id;
+    const paid = [await pay(account)];
+    for (const watcher of [client, new Client(client.network, { transport: defaultTransport })]) {
+      const [got, count] = [[] as string[], paid.length + 1];
+      let next = from;
+      for await (const span of watcher.watch("points", { from, account, events: ["other", "transfer"] })) {
+        assert.equal(span.from, next);
+        next = span.until + 1;
+        if (got.push(...span.outcomes.map(({ id }) => id)) >= count) break;
+        if (paid.length < count) paid.push(await pay(Key.generate().account).then(() => pay(account)));
+      }
+      assert.deepEqual(got, paid);
+      const none = watcher.watch("points", { from, account, events: ["other"] });
+      assert.deepEqual((await none.next()).value?.outcomes, []);
+      await none.return();
+    }
+    for (const wrong of [{ account: "bob" }, { events: [""] }, { events: "transfer" as unknown as string[] }]) {
+      await rejectsWith(client.watch("points", wrong).next(), "malformed");
     }
   });
 

@@ -52,7 +52,13 @@ export function testStream({ client: { network }, url, alice, genesis }: LocalNe
         const outcomes = await Promise.all(Array.from({ length: 100 }, () => client.submit(pay())));
         return [...new Set(outcomes.map(({ reason }) => reason.cause))].join();
       })(harborline)`);
-    assert.equal(await payThrough(await plainProxy(t, passUpgrade)), "committed");
+    const proxied = await plainProxy(t, passUpgrade);
+    // A browser has six connections for the calls of all its tabs, and watches must leave them free.
+    await page.evaluate(`Promise.all(Array.from({ length: 8 }, async () => {
+      const client = await harborline.Client.connect(${JSON.stringify(genesis)}, { gateways: ["${proxied}"] });
+      await client.watch("payments").next();
+    }))`);
+    assert.equal(await payThrough(proxied), "committed");
     await assert.rejects(payThrough(await plainProxy(t)), /unavailable.*WebSocket.*proxy/);
   });
 

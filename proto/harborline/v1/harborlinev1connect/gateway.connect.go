@@ -71,7 +71,7 @@ type GatewayServiceClient interface {
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	// Read asks one or several chains at one slot.
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
-	// Watch streams a chain's final outcomes and their events, from a slot on.
+	// Watch streams a chain's final outcomes and their events from a slot on: all of them, or those of an account or of some events.
 	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 	// History gives a page of a chain's final outcomes and their events: all of them, or those of one account.
 	History(context.Context, *v1.HistoryRequest) (*v1.HistoryResponse, error)
@@ -287,7 +287,7 @@ type GatewayServiceHandler interface {
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	// Read asks one or several chains at one slot.
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
-	// Watch streams a chain's final outcomes and their events, from a slot on.
+	// Watch streams a chain's final outcomes and their events from a slot on: all of them, or those of an account or of some events.
 	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error
 	// History gives a page of a chain's final outcomes and their events: all of them, or those of one account.
 	History(context.Context, *v1.HistoryRequest) (*v1.HistoryResponse, error)

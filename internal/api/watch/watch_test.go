@@ -1,0 +1,207 @@
+package watch_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/api/watch"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 3})
+
+const firstSlot, slotTime, accounts = 1000, 100 * time.Millisecond, 200
+
+func account(i int) sig.PublicKey { return sig.PublicKey{1, byte(i)} }
+
+// chain has slot 1,000 as a test begins. Every seventh slot is too large for one span.
+type chain struct {
+	born  time.Time
+	spans atomic.Int64 // that were asked for
+}
+
+func pagesOf(slot wire.Slot) (pages []wire.SlotOutcomes) {
+	r := rand.New(rand.NewPCG(uint64(slot), 0))
+	for len(pages) == 0 || (slot%7 == 0 && len(pages) == 1) {
+		page := wire.SlotOutcomes{Slot: slot, Time: 1}
+		for range 2 {
+			event := wire.Event{Name: fmt.Sprint("event-", r.IntN(20)), Data: fmt.Appendf(nil, `{"to":"%s"}`, account(r.IntN(accounts)))}
+			page.Outcomes = append(page.Outcomes, wire.Outcome{Events: []wire.Event{event}})
+			page.Calls = append(page.Calls, wire.Call{Signer: account(r.IntN(accounts))})
+		}
+		pages = append(pages, page)
+	}
+	return pages
+}
+
+// kept is what a filter keeps of some slots.
+func kept(filter wire.Filter, from, until wire.Slot) (list []wire.Listed) {
+	keeps := filter.Matcher()
+	for slot := from; slot <= until; slot++ {
+		list = append(list, slices.DeleteFunc(new(wire.Span).List(pagesOf(slot)), func(l wire.Listed) bool { return !keeps(&l) })...)
+	}
+	return list
+}
+
+func (c *chain) Newest() wire.Slot { return firstSlot + wire.Slot(time.Since(c.born)/slotTime) }
+
+func (c *chain) timeOf(slot wire.Slot) time.Time {
+	return c.born.Add((time.Duration(slot) - firstSlot) * slotTime)
+}
+
+func (c *chain) Span(ctx context.Context, req gateway.SpanRequest) (*gateway.SpanReply, error) {
+	c.spans.Add(1)
+	select {
+	case <-time.After(max(time.Until(c.timeOf(req.From)), time.Millisecond)):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	pages, span := pagesOf(req.From), wire.Span{Chain: 1, From: req.From, Until: req.From, FromPage: req.Page, First: 2 * req.Page}
+	if int(req.Page)+1 < len(pages) {
+		span.Until, span.NextPage = req.From-1, req.Page+1
+	}
+	data := codec.Encode(&pages[req.Page])
+	span.Seal(data, pages[req.Page:][:1])
+	return &gateway.SpanReply{Span: wire.SignedSpan{Statement: span}, Data: data}, nil
+}
+
+func (c *chain) Listing(_ context.Context, _ string, _ wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
+	reply := new(gateway.ListingReply)
+	reply.Listing.Statement.Next.Slot = c.Newest() + 1
+	for i, l := range kept(wire.Filter{Account: wanted.Account}, wanted.Cursor.Slot, c.Newest()) {
+		if i == 10 { // a page may be short
+			reply.Listing.Statement.Next = l.Position
+			break
+		}
+		reply.Data = codec.Append(reply.Data, &l)
+	}
+	return reply, nil
+}
+
+// watcher checks that its pieces join up and hold, and keeps their outcomes' positions.
+type watcher struct {
+	t *testing.T
+	watch.Request
+	chain *chain
+	pause time.Duration // after each piece
+
+	mu            sync.Mutex
+	next          wire.Slot
+	got           []wire.Position
+	pieces        int
+	lastPiece     time.Time
+	gap, lateness time.Duration // the longest
+}
+
+func (*watcher) Caller() string                             { return "" }
+func (*watcher) Turn(context.Context) (bool, func(), error) { return false, func() {}, nil }
+func (*watcher) Pay(context.Context, int, int) error        { return nil }
+func (w *watcher) Fail(err error)                           { w.t.Error(err) }
+
+func (w *watcher) Deliver(_ context.Context, p *watch.Piece) error {
+	defer time.Sleep(w.pause)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	assert.Equal(w.t, w.next, p.From)
+	w.next, w.pieces, w.gap, w.lastPiece = p.Until+1, w.pieces+1, max(w.gap, time.Since(w.lastPiece)), time.Now()
+	if len(p.Signed) == 0 {
+		return nil
+	}
+	var signed wire.SignedSpan
+	assert.NoError(w.t, codec.Decode(p.Signed, &signed))
+	var list []wire.Listed
+	var err error
+	if matches := new(wire.Matches); w.Filter.KeepsAll() {
+		pages, _ := wire.SplitSpan(p.Data)
+		list = signed.Statement.List(pages)
+	} else if err = codec.Decode(p.Data, matches); err == nil {
+		list, err = matches.Verify(&signed.Statement, &w.Filter)
+	}
+	for i := range list {
+		w.got, w.lateness = append(w.got, list[i].Position), max(w.lateness, time.Since(w.chain.timeOf(list[i].Slot)))
+	}
+	return err
+}
+
+// watchFor runs some watchers, and requires that each got just what its filter keeps of the slots that it was told of.
+func watchFor(t *testing.T, long time.Duration, watchers ...*watcher) *chain {
+	c := &chain{born: time.Now()}
+	hub := watch.NewHub(network, c)
+	ctx, cancel := context.WithCancel(t.Context())
+	for _, w := range watchers {
+		w.t, w.chain, w.Chain, w.next, w.lastPiece = t, c, 1, w.From, c.born
+		hub.Start(ctx, w.Request, w)
+	}
+	time.Sleep(long)
+	newest := c.Newest()
+	cancel()
+	time.Sleep(time.Minute)
+	for _, w := range watchers {
+		w.mu.Lock()
+		var want []wire.Position
+		for _, l := range kept(w.Filter, w.From, w.next-1) {
+			want = append(want, l.Position)
+		}
+		require.Equal(t, want, append([]wire.Position(nil), slices.DeleteFunc(w.got, func(p wire.Position) bool { return p.Slot == w.next })...))
+		require.True(t, w.pause > 0 || c.timeOf(newest).Sub(c.timeOf(w.next)) <= frame.ProgressEvery, "it has only reached slot %d", w.next)
+		w.mu.Unlock()
+	}
+	return c
+}
+
+func TestAWatcherGetsJustItsOutcomesFromAnySlotAtAnyPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var watchers []*watcher
+		events := []string{"event-1", "event-2", "event-1"}
+		for _, filter := range []wire.Filter{{}, {Account: account(1)}, {Events: events}, {Account: account(2), Events: events}} {
+			for _, from := range []wire.Slot{1, firstSlot - 6, firstSlot, firstSlot + 1, firstSlot + 100} {
+				for _, pause := range []time.Duration{0, time.Second, 15 * time.Second} {
+					watchers = append(watchers, &watcher{Request: watch.Request{From: from, Filter: filter}, pause: pause})
+				}
+			}
+		}
+		watchFor(t, time.Minute, watchers...)
+	})
+}
+
+func TestWatchersThatKeepUpShareOneFollowerAndWaitForNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slots = 280
+		var watchers []*watcher
+		for i := range accounts + 1 { // the last has no outcomes
+			watchers = append(watchers, &watcher{Request: watch.Request{From: firstSlot, Filter: wire.Filter{Account: account(i)}}})
+		}
+		c := watchFor(t, slots*slotTime, watchers...)
+		require.LessOrEqual(t, int(c.spans.Load()), slots+slots/7+2, "nor is the chain followed after the last watcher")
+		for _, w := range watchers {
+			require.LessOrEqual(t, w.lateness, time.Millisecond)
+			require.LessOrEqual(t, w.gap, frame.ProgressEvery+3*slotTime)
+		}
+		require.LessOrEqual(t, watchers[accounts].pieces, 8)
+	})
+}
+
+func TestAnAccountCatchesUpWithoutTheRestOfItsChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &watcher{Request: watch.Request{From: 1, Filter: wire.Filter{Account: account(3)}}}
+		c := watchFor(t, time.Second, w)
+		require.Greater(t, len(w.got), 10)
+		require.Less(t, int(c.spans.Load()), 2*len(w.got)+15)
+		require.Greater(t, w.next, wire.Slot(firstSlot), "it is told at once that it has caught up")
+	})
+}
