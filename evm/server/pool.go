@@ -26,6 +26,9 @@ const (
 	maxNoncesAhead               = 1 << 14
 	// pooledLife is how long a transaction waits behind a gap, or for a chain that does not take it.
 	pooledLife = 10 * time.Minute
+	// A sender's window is how many of its transactions may be sent and not yet in a block. One that is refused takes all later ones
+	// down with it. So the window halves at a refusal, and grows by one with each transaction that reaches a block.
+	firstWindow, leastWindow = 1024, 4
 	// resendPause follows a refusal that may pass.
 	resendPause = 50 * time.Millisecond
 )
@@ -43,7 +46,7 @@ var (
 //
 // Every attempt is a submission with a new id, so no copy can use a transaction up. Only its nonce keeps it from running twice.
 type pool struct {
-	chain *chain
+	chain destination
 
 	mu       sync.Mutex // is taken after a sender's
 	senders  map[common.Address]*sender
@@ -52,6 +55,15 @@ type pool struct {
 	carriers []*client.Key // that no sender is using
 }
 
+// destination is the chain, as the pool needs it.
+type destination interface {
+	checkTx(raw []byte) (*types.Transaction, common.Address, error)
+	latest() record.State
+	send(method string, args any, carrier *client.Key, final func(*client.Outcome, error)) error
+}
+
+func (c *chain) latest() record.State { return c.store.latest() }
+
 // sender has transactions in the pool.
 type sender struct {
 	mu      sync.Mutex
@@ -59,6 +71,9 @@ type sender struct {
 	carrier *client.Key // signs its submissions, which therefore keep their order; nil once it has left the pool
 	txs     map[uint64]*pooledTx
 	next    uint64 // all lower nonces are used, or on their way
+	mined   uint64 // all lower nonces are in blocks
+	gapless uint64 // all lower nonces are in blocks, or in txs
+	window  uint64
 	pausing bool
 }
 
@@ -73,7 +88,7 @@ type pooledTx struct {
 	err  error         // why it left, unless it is in a block
 }
 
-func newPool(c *chain) *pool {
+func newPool(c destination) *pool {
 	return &pool{chain: c, senders: map[common.Address]*sender{}, byHash: map[common.Hash]*pooledTx{}}
 }
 
@@ -83,7 +98,7 @@ func (p *pool) lock(address common.Address, create bool) *sender {
 		p.mu.Lock()
 		s := p.senders[address]
 		if s == nil && create {
-			s = &sender{address: address, carrier: p.takeCarrier(), txs: map[uint64]*pooledTx{}}
+			s = &sender{address: address, carrier: p.takeCarrier(), txs: map[uint64]*pooledTx{}, window: firstWindow}
 			p.senders[address] = s
 		}
 		p.mu.Unlock()
@@ -110,7 +125,7 @@ func (p *pool) takeCarrier() *client.Key {
 // unlock first sends what has no gap before it, and forgets a sender with nothing left.
 func (p *pool) unlock(s *sender) {
 	defer s.mu.Unlock()
-	for ; !s.pausing && s.txs[s.next] != nil; s.next++ {
+	for ; !s.pausing && s.next < s.mined+s.window && s.txs[s.next] != nil; s.next++ {
 		if t := s.txs[s.next]; !t.sent && !p.send(s, t) {
 			break
 		}
@@ -144,21 +159,21 @@ func (p *pool) failed(t *pooledTx, reason client.Reason) {
 		return
 	}
 	defer p.unlock(s)
-	if s.txs[t.tx.Nonce()] != t {
+	if s.txs[t.tx.Nonce()] != t || t.tx.Nonce() < s.mined {
 		return
 	}
+	p.pause(s)
 	t.sent, s.next = false, min(s.next, t.tx.Nonce())
 	if (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull {
 		p.remove(s, t, errors.New("the chain refused it: "+reason.Detail))
 	}
-	p.pause(s)
 }
 
 func (p *pool) pause(s *sender) {
 	if s.pausing {
 		return
 	}
-	s.pausing = true
+	s.pausing, s.window = true, max((s.next-s.mined)/2, leastWindow)
 	time.AfterFunc(resendPause, func() {
 		if s := p.lock(s.address, false); s != nil {
 			s.pausing = false
@@ -175,9 +190,9 @@ func (p *pool) add(raw []byte) (*pooledTx, error) {
 	}
 	s := p.lock(from, true)
 	defer p.unlock(s)
-	state, old := p.chain.store.latest(), s.txs[tx.Nonce()]
+	state, old := p.chain.latest(), s.txs[tx.Nonce()]
 	nonce, balance := state.Nonce(from), state.Balance(from)
-	switch s.next = max(s.next, nonce); {
+	switch s.reach(nonce); {
 	case tx.Nonce() < nonce:
 		return nil, fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, nonce, tx.Nonce())
 	case tx.Nonce()-nonce >= maxNoncesAhead:
@@ -214,7 +229,9 @@ func (p *pool) enter(t *pooledTx, gapped bool) error {
 }
 
 func (p *pool) remove(s *sender, t *pooledTx, why error) {
-	delete(s.txs, t.tx.Nonce())
+	if delete(s.txs, t.tx.Nonce()); why != nil {
+		s.gapless = min(s.gapless, t.tx.Nonce())
+	}
 	p.mu.Lock()
 	delete(p.byHash, t.tx.Hash())
 	p.bytes -= t.size()
@@ -238,7 +255,8 @@ func (p *pool) onBlock(b *block) {
 		} else if t != nil {
 			p.remove(s, t, errReplaced)
 		}
-		s.next = max(s.next, m.tx.Nonce()+1)
+		s.reach(m.tx.Nonce() + 1)
+		s.window++
 		p.unlock(s)
 	}
 }
@@ -275,7 +293,7 @@ func (p *pool) transaction(hash common.Hash) *pooledTx {
 // pendingNonce is the first that neither the chain nor the pool has.
 func (p *pool) pendingNonce(address common.Address) uint64 {
 	s := p.lock(address, false)
-	nonce := p.chain.store.latest().Nonce(address)
+	nonce := p.chain.latest().Nonce(address)
 	if s != nil {
 		defer p.unlock(s)
 		nonce = s.firstMissing(nonce)
@@ -283,9 +301,13 @@ func (p *pool) pendingNonce(address common.Address) uint64 {
 	return nonce
 }
 
+// reach notes the sender's nonce after a block.
+func (s *sender) reach(nonce uint64) { s.mined, s.next = max(s.mined, nonce), max(s.next, nonce) }
+
+// firstMissing is the first nonce, from the chain's on, that the pool lacks.
 func (s *sender) firstMissing(nonce uint64) uint64 {
-	for nonce = max(nonce, s.next); s.txs[nonce] != nil; {
-		nonce++
+	for s.gapless = max(s.gapless, nonce); s.txs[s.gapless] != nil; {
+		s.gapless++
 	}
-	return nonce
+	return s.gapless
 }

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/evm/machine"
+	"harborline.example/harborline/evm/record"
+)
+
+// fakeDestination has one rich sender, and ends attempts when it is told to.
+type fakeDestination struct {
+	*pool
+	mu       sync.Mutex
+	nonce    uint64
+	flying   []attempt
+	attempts int
+}
+
+type attempt struct {
+	tx    *types.Transaction
+	final func(*client.Outcome, error)
+}
+
+func newFakeDestination() *fakeDestination {
+	d := new(fakeDestination)
+	d.pool = newPool(d)
+	return d
+}
+
+func (d *fakeDestination) checkTx(raw []byte) (*types.Transaction, common.Address, error) {
+	tx := new(types.Transaction)
+	return tx, common.Address{}, tx.UnmarshalBinary(raw)
+}
+
+func (d *fakeDestination) latest() record.State {
+	return func(key string) []byte {
+		if key == record.NonceKey(common.Address{}) {
+			return uint256.NewInt(d.nonce).Bytes()
+		}
+		return common.MaxHash[:]
+	}
+}
+
+func (d *fakeDestination) send(_ string, args any, _ *client.Key, final func(*client.Outcome, error)) error {
+	tx, _, err := d.checkTx(args.([]byte))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.flying, d.attempts = append(d.flying, attempt{tx, final}), d.attempts+1
+	return err
+}
+
+func (d *fakeDestination) offer(nonce uint64, fee int64, dataBytes int) (*pooledTx, error) {
+	raw, err := types.NewTx(&types.DynamicFeeTx{Nonce: nonce, GasFeeCap: big.NewInt(fee), Data: make([]byte, dataBytes)}).MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	return d.add(raw)
+}
+
+// mine makes a block of the attempts that are not shed, and lets a block's time pass.
+func (d *fakeDestination) mine(shed func() bool) {
+	d.mu.Lock()
+	flying, b := d.flying, new(block)
+	d.flying = nil
+	d.mu.Unlock()
+	for _, a := range flying {
+		switch {
+		case shed():
+			a.final(nil, errors.New("overloaded"))
+		case a.tx.Nonce() > d.nonce:
+			a.final(&client.Outcome{Reason: client.Reason{Cause: client.Failed, Name: machine.ErrNonceHigh.Code}}, nil)
+		default:
+			a.final(new(client.Outcome), nil)
+			d.nonce, b.txs = d.nonce+1, append(b.txs, &minedTx{tx: a.tx, record: new(record.Record)})
+		}
+	}
+	synctest.Wait()
+	d.onBlock(b)
+	time.Sleep(250 * time.Millisecond)
+}
+
+func never() bool { return false }
+
+func TestALongQueueGetsThroughShedLoadWithFewAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 5000
+		d, random := newFakeDestination(), rand.New(rand.NewPCG(1, 1))
+		for _, nonce := range random.Perm(count) {
+			_, err := d.offer(uint64(nonce), 1, 0)
+			require.NoError(t, err)
+		}
+		for blocks := 0; d.nonce < count && blocks < count; blocks++ {
+			d.mine(func() bool { return random.IntN(20) == 0 })
+		}
+		require.EqualValues(t, count, d.nonce)
+		require.Less(t, d.attempts, 4*count)
+		require.Empty(t, d.senders)
+		require.Zero(t, d.bytes)
+	})
+}
+
+func TestATransactionBehindAGapCanBeReplacedAndExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newFakeDestination()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go d.expire(ctx)
+		offer := func(nonce uint64, fee int64, want error) *pooledTx {
+			pooled, err := d.offer(nonce, fee, 0)
+			require.ErrorIs(t, err, want)
+			return pooled
+		}
+		cheap, stranded := offer(1, 2, nil), offer(3, 1, nil)
+		offer(1, 2, errKnown)
+		offer(1, 1, errUnderpriced)
+		dear := offer(1, 3, nil)
+		offer(maxNoncesAhead, 1, core.ErrNonceTooHigh)
+		require.Zero(t, d.attempts)
+		require.Zero(t, d.pendingNonce(common.Address{}))
+
+		offer(0, 1, nil)
+		offer(1, 4, errUnderpriced)
+		require.EqualValues(t, 2, d.pendingNonce(common.Address{}))
+		d.mine(never)
+		offer(1, 5, core.ErrNonceTooLow)
+		for pooled, want := range map[*pooledTx]error{cheap: errReplaced, dear: nil, stranded: errExpired} {
+			<-pooled.left
+			require.ErrorIs(t, pooled.err, want)
+		}
+	})
+}
+
+func TestTransactionsBehindGapsLeaveRoomForOthers(t *testing.T) {
+	d := newFakeDestination()
+	var err error
+	for nonce := uint64(2); err == nil; nonce++ {
+		_, err = d.offer(nonce, 1, 100<<10)
+	}
+	require.ErrorIs(t, err, errPoolFull)
+	_, err = d.offer(0, 1, 100<<10)
+	require.NoError(t, err)
+}
