@@ -90,6 +90,9 @@ the restored storage lacked, and the simulated admins give no batch up. In three
 gateways shed the resends for that chain's lag, while an honest chain already had an outcome. The simulator now excuses that until the expiry, and lets the storm's late
 messages pass before it restores storage.
 
+After that, 4 of 2,000 seeds from 1,000,010,000 failed. One was the simulator's own mistake, which forgot that a backup can hold a rotten page. Three were again unanswered
+bundles with a leg on a lying chain, and were not traced: 1000010088, 1000010649 and 1000011654.
+
 ## What remains
 
 - A gateway that has just started, an empty node and a client have no slot by which to refuse a drill's era.

@@ -148,13 +148,14 @@ func (d *disaster) loseStorage() {
 type backup struct {
 	disk     *sim.Disk
 	registry *wire.Network
+	rotStops int // so far, since the copy may have a rotten page that stops its node again
 }
 
 func (d *disaster) backUp() map[*machine]backup {
 	d.note("  a backup is taken")
 	all := map[*machine]backup{}
 	for _, m := range d.machines {
-		b := backup{m.Backup(), m.Network}
+		b := backup{m.Backup(), m.Network, m.rotStops}
 		if files := b.disk.FS; files.Remove(files.PathJoin(sim.Dir, node.NewDiskMark)) == nil { // no backup has that mark
 			_ = durable.SyncDir(files, sim.Dir) // which cannot fail in memory
 		}
@@ -165,7 +166,7 @@ func (d *disaster) backUp() map[*machine]backup {
 
 func (d *disaster) putBack(m *machine, b backup) {
 	m.Rewind(b.disk)
-	m.Network, m.Err = b.registry, nil
+	m.Network, m.Err, m.rotStops = b.registry, nil, b.rotStops
 	d.start(m)
 }
 
