@@ -76,6 +76,7 @@ func (s *service) takePlace(ctx context.Context, caller *access.Caller, path str
 	}
 	if !caller.StartCall() {
 		caller.Calls.Free()
+		access.SlowDown(ctx)
 		return nil, nil, s.metrics.full("calls")
 	}
 	s.metrics.calls.Inc()

@@ -48,7 +48,10 @@ func (l *listener) Accept() (net.Conn, error) {
 		return l.turnAway(conn, no), nil
 	}
 	socket.LimitUnsent(conn, unsentBytes)
-	return &countedConn{Conn: socket.Quiet(conn), closed: sync.OnceFunc(func() { l.guard.disconnect(a) })}, nil
+	return &countedConn{
+		Conn: socket.Quiet(conn), closed: sync.OnceFunc(func() { l.guard.disconnect(a) }),
+		ofProxy: l.guard.trusts(ipOf(conn.RemoteAddr().String())),
+	}, nil
 }
 
 func (l *listener) turnAway(conn net.Conn, no *refusal.Error) net.Conn {
@@ -73,6 +76,13 @@ type countedConn struct {
 	net.Conn
 	closed  func()
 	refusal *refusal.Error // if it has no place
+	ofProxy bool
+	delay   readDelay
+}
+
+func (c *countedConn) Read(p []byte) (int, error) {
+	c.delay.wait()
+	return c.Conn.Read(p)
 }
 
 func (c *countedConn) Close() error {
@@ -95,8 +105,11 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	if c, ok := conn.(*countedConn); ok && c.refusal != nil {
+	switch c, ok := conn.(*countedConn); {
+	case ok && c.refusal != nil:
 		return context.WithValue(ctx, refusalKey{}, c.refusal)
+	case ok && !c.ofProxy:
+		return context.WithValue(ctx, delayKey{}, &c.delay)
 	}
 	return ctx
 }
