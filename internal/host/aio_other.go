@@ -4,7 +4,7 @@ package host
 
 import "errors"
 
-type aio struct{}
+type aio struct{ pending int }
 
 func newAIO(func()) (*aio, error)                            { return nil, errors.ErrUnsupported }
 func (*aio) submit(uintptr, []byte, int64, func(error)) bool { return false }

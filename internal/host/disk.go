@@ -35,9 +35,18 @@ func (d *disk) reap(stopped *bool) {
 	}
 }
 
-func (d *disk) close() error {
-	if d.aio == nil {
+// closeIfIdle is close, unless that could wait for a disk that hangs.
+func (d *disk) closeIfIdle() error {
+	if d.aio == nil || d.aio.pending > 0 {
 		return nil
 	}
-	return d.aio.close()
+	return d.close()
+}
+
+func (d *disk) close() error {
+	a := d.aio
+	if d.aio = nil; a == nil {
+		return nil
+	}
+	return a.close()
 }

@@ -98,7 +98,7 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 // closeSockets is called once the node has stopped, after which no turn touches them.
 func (h *Host) closeSockets() error {
 	h.awaitTurn()
-	return errors.Join(h.links.Close(), h.alarm.close())
+	return errors.Join(h.links.Close(), h.alarm.close(), h.disk.closeIfIdle())
 }
 
 // Receive implements transport.Loop.

@@ -69,6 +69,6 @@ func TestAWriteThatTheKernelRefusesIsLeftToAWork(t *testing.T) {
 		require.ErrorIs(t, <-ended, node.ErrWouldBlock)
 	}
 	h.Do(func() { h.Stop(nil) })
-	require.NoError(t, h.Wait(t.Context()))
 	require.Zero(t, h.disk.aio.pending)
+	require.NoError(t, h.Wait(t.Context()))
 }

@@ -218,6 +218,9 @@ func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadl
 				if len(queries) == roundReads || !takes(r) {
 					return false
 				}
+				if queries == nil {
+					queries = make([]query, 0, min(len(s.open), roundReads))
+				}
 				queries = append(queries, s.prepare(c, r))
 				c.running++
 				return true
