@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -146,6 +147,11 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 			return nil, fmt.Errorf("meeting the other parts: %w", err)
 		}
 	}
+	clients, err := b.gatherCrowd(ctx, c)
+	defer clients.Close()
+	if err != nil {
+		return nil, fmt.Errorf("connecting the clients: %w", err)
+	}
 	l.Presign(ctx, b.StartAt)
 
 	healthy := func(wire.NodeID) bool { return true }
@@ -176,6 +182,7 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 			source.start()
 		}
 		b.inspect(ctx, inspector, rec, roots, start)
+		b.fail(b.disperseCrowd(ctx, c, clients, rec, start))
 	}
 	ofEVM := b.checkEVM(ctx)
 	if ctx.Err() != nil {
@@ -273,13 +280,16 @@ func (b *run) judge(rec *record.Record, source check.Source, ofEVM *check.Report
 		summing.Go(sum)
 	}
 	report := check.Run(rec, source)
+	ofGo := rec.Submissions
 	if b.evm != nil { // whose rows those checks must not see
+		ofGo = slices.Clone(ofGo)
 		rec.AddRows(b.evm.Rows())
 		report.Merge(ofEVM)
 		sum()
 	}
 	summing.Wait()
 	r.AddChecks(report)
+	r.AddCrowd(rec, ofGo, b.source.Plan)
 	if b.local != nil {
 		b.local.addCost(r)
 	}

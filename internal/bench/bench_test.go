@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/apps"
+	"harborline.example/harborline/internal/bench/crowd"
 	"harborline.example/harborline/internal/bench/load"
 	"harborline.example/harborline/internal/bench/result"
 	"harborline.example/harborline/internal/bench/workload"
@@ -24,6 +25,7 @@ import (
 
 func TestMain(m *testing.M) {
 	roles.RunIfChild()
+	crowd.RunIfChild()
 	os.Exit(m.Run())
 }
 

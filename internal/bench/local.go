@@ -71,7 +71,9 @@ func (l *localRun) open(ctx context.Context) (err error) {
 		}
 		chains = append(chains, more...)
 	}
-	topology, err := shape.Scratch("bench", chains)
+	size := shape
+	size.Gateways = l.workload.Gateways
+	topology, err := size.Scratch("bench", chains)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ func runShortened(t *testing.T, name string, share workload.Seconds) *result.Res
 	}
 	w, err := workload.Load(filepath.Join("..", "..", "workloads", name+".toml"))
 	require.NoError(t, err)
+	w.Clients, w.Users = 120, min(w.Users, 2000)
 	for i := range w.Phases {
 		w.Phases[i].Seconds *= share
 		w.Phases[i].Rate = min(w.Phases[i].Rate, 200)
@@ -31,6 +32,8 @@ func runShortened(t *testing.T, name string, share workload.Seconds) *result.Res
 	require.NoError(t, err)
 	requirePassed(t, r)
 	require.Equal(t, r.SavedCount, r.Checked["saved_data"])
+	require.Equal(t, w.Clients, r.ClientsServed)
+	require.Positive(t, r.Watch.Count)
 	return r
 }
 

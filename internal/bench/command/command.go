@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/internal/bench"
+	"harborline.example/harborline/internal/bench/crowd"
 	"harborline.example/harborline/internal/bench/fault"
 	"harborline.example/harborline/internal/bench/load"
 	"harborline.example/harborline/internal/bench/workload"
@@ -28,6 +29,7 @@ var errFailed = errors.New("the run failed: see its violations and failures")
 // Main is the whole program. Without evm, it hands a workload with EVM chains to a program that has one.
 func Main(evm bench.NewEVM) {
 	roles.RunIfChild()
+	crowd.RunIfChild()
 	// A closed pipe, as after "| head", must not end the program before it has removed its data.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)

@@ -97,7 +97,7 @@ func New(w *workload.Workload, source *traffic.Generator, network *client.Networ
 // connect makes enough clients for a rate.
 func connect(clients *[]*client.Client, network *client.Network, rate float64) error {
 	for range min(1+int(rate/clientRate), maxClients) {
-		c, err := client.New(network, client.Options{})
+		c, err := client.New(network, client.Options{AllGateways: true})
 		if err != nil {
 			return err
 		}

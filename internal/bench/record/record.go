@@ -41,6 +41,7 @@ type Record struct {
 	Outages  []Outage
 	OpenLegs []OpenLegs
 	Roots    []Roots
+	Watchers []Watcher
 	Audit    *Audit // nil if none was made
 
 	codes struct {

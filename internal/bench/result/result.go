@@ -32,6 +32,7 @@ type Result struct {
 	MostSlotsToResolve    wire.Slot      `json:"most_slots_to_resolve"`
 	MostSlotsForBundle    wire.Slot      `json:"most_slots_to_resolve_bundle"`
 	SlowestBundles        []Millis       `json:"slowest_bundle_by_second_ms"`
+	Crowd
 	*Cost
 
 	Chains  map[string]Chain `json:"chains"`

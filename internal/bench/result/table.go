@@ -27,6 +27,11 @@ func (r *Result) WriteTable(out io.Writer) error {
 		100*r.ValidBundlesCommitted, r.WorstWindow)
 	fmt.Fprintf(w, "longest slot gap (ms)\t%v\nrecovery (ms)\t%v\n", r.LongestSlotGap, r.Recovery)
 	fmt.Fprintf(w, "most open legs\t%d\nmost slots to resolve\t%d\n", r.MostOpenLegs, r.MostSlotsToResolve)
+	if r.Clients > 0 {
+		fmt.Fprintf(w, "clients served\t%d of %d\nclients that moved\t%d\nlongest move (ms)\t%v\n",
+			r.ClientsServed, r.Clients, r.ClientsMoved, r.LongestMove)
+		writeTimes(w, "wait of the clients (ms)", []Stage{{"watch", r.Watch}})
+	}
 	if len(r.Faults) > 0 {
 		r.writeSeconds(w)
 	}

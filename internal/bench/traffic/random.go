@@ -21,6 +21,7 @@ const (
 	streamArrivals
 	streamEVMPlan
 	streamEVMRead
+	streamCrowd
 )
 
 // random is SplitMix64. It starts anywhere for the cost of a few multiplications, so that each submission can have

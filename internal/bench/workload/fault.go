@@ -43,7 +43,7 @@ func (w *Workload) Nodes() []string {
 	}
 	add("sequencer", Sequencers)
 	add("storage", StorageNodes)
-	add("gateway", Gateways)
+	add("gateway", w.Gateways)
 	for _, chain := range w.Chains.Ranked() {
 		add("executor:"+chain.Name, ExecutorsPerChain)
 	}

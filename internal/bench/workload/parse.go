@@ -74,7 +74,10 @@ func (w *Workload) check() error {
 	p.within("user_skew", w.UserSkew, 0, 100)
 	p.within("payees", float64(w.Payees), 1, 1e9)
 	p.within("key_skew", w.KeySkew, 0, 100)
+	p.within("clients", float64(w.Clients), 0, 10_000_000)
+	p.within("gateways", float64(w.Gateways), 1, 64)
 	c := w.Chains
+	p.need(w.Clients == 0 || c.Exchange+c.Cards+c.Payments+c.Points > 0, "clients", w.Clients, "them a Go chain to watch")
 	p.within("chains.exchange", float64(c.Exchange), 0, wire.MaxChains)
 	p.within("chains.cards", float64(c.Cards), 0, wire.MaxChains)
 	p.within("chains.payments", float64(c.Payments), 0, wire.MaxChains)

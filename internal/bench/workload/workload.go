@@ -25,6 +25,8 @@ type Workload struct {
 	UserSkew float64 `toml:"user_skew"` // Zipf exponent over senders
 	KeySkew  float64 `toml:"key_skew"`  // Zipf exponent over what they touch
 	Payees   int     `toml:"payees"`    // funded accounts of each payments chain that are paid
+	Clients  int     `toml:"clients"`   // that each watch the account of a user
+	Gateways int     `toml:"gateways"`
 	Chains   Chains  `toml:"chains"`
 	Traffic  Traffic `toml:"traffic"`
 	Phases   []Phase `toml:"phase"`
@@ -83,7 +85,7 @@ func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * fl
 // Defaults are the values of workloads/peak.toml, without its name and phase.
 func Defaults() *Workload {
 	return &Workload{
-		Seed: 1, Users: 2_000_000, UserSkew: 0.9, KeySkew: 1.1, Payees: 10_000,
+		Seed: 1, Users: 2_000_000, UserSkew: 0.9, KeySkew: 1.1, Payees: 10_000, Gateways: Gateways,
 		Chains: Chains{Exchange: 1, Cards: 9, Payments: 20, Points: 10, EVMBlockMillis: wire.DefaultBlockMillis},
 		Traffic: Traffic{
 			ChainSkew: 1, BundleShare: 0.06, Legs: []float64{0.6, 0.3, 0.1}, HotShare: 0.3, SwapShare: 0.2,
