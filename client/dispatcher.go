@@ -439,6 +439,7 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 			wake(l.woken)
 		}
 	}
+	d.judgeStutter(now)
 	for _, l := range f.links {
 		if best, _ := f.choose(route{home: l}, 0, now); best != nil && best != l {
 			if d.leave(l, now); !l.connected || l.isSilent { // one that speaks may be the only one with a call's answer

@@ -94,6 +94,7 @@ func TestLeavesAFrozenGatewayAndReturns(t *testing.T) {
 		c := dial(t, gateways, client.Options{AllGateways: true, Timeout: 10 * time.Second})
 		returns := func() {
 			gateways[0].frozen.Store(false)
+			time.Sleep(5 * time.Second) // for which it might pause again
 			settle()
 			before := gateways[0].received.Load()
 			mustCommit(t, c, build(t, "chain-1"))

@@ -138,6 +138,7 @@ type fakeGateway struct {
 	received  atomic.Int64 // submissions
 	resent    atomic.Int64 // those that said so
 	frames    atomic.Int64
+	open      atomic.Int64 // submissions that it has not ended at once
 	streams   atomic.Int64 // that are open
 	frozen    atomic.Bool
 	lag       atomic.Int64 // the time that replies spend in a queue, while heartbeats keep coming
@@ -200,7 +201,7 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 		select {
 		case reply = <-replies:
 		case reply = <-g.unasked:
-		case <-time.After(40 * time.Millisecond):
+		case <-time.After(frame.Heartbeat(int(g.open.Load()))):
 		}
 		if first && g.greeting != nil {
 			reply.FinalHeader = g.greeting()
@@ -223,6 +224,7 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 			(*g.behaviour.Load())(m, submit.Tag, &s)
 		}
 	}
+	g.open.Add(int64(len(req.Submits) - len(m.Endings) - len(m.Refused)))
 	for _, read := range req.Reads {
 		answer := frame.Answer{Tag: read.Tag}
 		for i, question := range read.Questions {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// checkEvery is how often the gateways' health is judged, while any has work.
-	checkEvery = 25 * time.Millisecond
+	checkEvery = 10 * time.Millisecond
 	// leastSilence is how long a gateway with work may say nothing: three of its heartbeats.
 	leastSilence = 120 * time.Millisecond
 	// reconnectAfter is the further silence after which a connection is replaced, since TCP's own retries grow slow.
@@ -36,7 +36,7 @@ const (
 	down    condition = iota // not connected
 	forged                   // it has lately failed verification
 	silent                   // connected, but not heard from
-	stalled                  // it has lately made no progress while others did
+	stalled                  // it has lately made no progress while others did, or has stuttered
 	sound
 )
 
@@ -64,6 +64,9 @@ type health struct {
 	stalledUntil time.Duration
 	forgedUntil  time.Duration
 
+	leastOpen                int           // the fewest requests that it has had during its present silence
+	stuttersUntil, leftUntil time.Duration // the second is zero unless it is avoided for that
+
 	refusingUntil time.Duration // it has said that it is unavailable, and to come back then
 }
 
@@ -75,7 +78,7 @@ func (h *health) condition(now time.Duration) condition {
 		return forged
 	case h.isSilent:
 		return silent
-	case now < h.stalledUntil:
+	case now < max(h.stalledUntil, h.leftUntil):
 		return stalled
 	}
 	return sound

@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
@@ -201,7 +202,7 @@ func TestHeartbeatsGoOnForTheLastTagOfAClosedStream(t *testing.T) {
 	require.NoError(t, stream.Send(&pb.StreamRequest{Submits: []*pb.StreamRequest_Submit{only}}))
 	require.NoError(t, stream.CloseRequest())
 	defer time.AfterFunc(time.Minute, f.finish).Stop() // which ends a stream that has fallen silent
-	for range 2 * linger / heartbeat {
+	for range 2 * linger / frame.Heartbeat(1) {
 		_, err := stream.Receive()
 		require.NoError(t, err)
 	}

@@ -24,8 +24,8 @@ const (
 	// maxPostedBytes bounds the reads and cancels that wait for the core. Past it, reads are refused. The session bounds
 	// the submissions.
 	maxPostedBytes = 4 << 20
-	// heartbeat is the longest silence on a stream that has open tags, or that was used within the last linger.
-	heartbeat, linger = 40 * time.Millisecond, time.Second
+	// linger is how long a stream has heartbeats after it was last used.
+	linger = time.Second
 	// greetAfter is how long the first reply waits for a ping to answer.
 	greetAfter = 5 * time.Millisecond
 	// keepAlive is the longest silence on an idle stream. Proxies commonly cut one off after a minute.
@@ -330,7 +330,7 @@ func (st *stream) writeWhileUsed() (resting bool, _ error) {
 		}
 		select {
 		case <-st.outbox.woken:
-		case <-time.After(heartbeat):
+		case <-time.After(frame.Heartbeat(batch.open) - time.Since(sent)):
 		}
 	}
 	return false, context.Cause(st.ctx)

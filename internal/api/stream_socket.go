@@ -78,7 +78,7 @@ func (c *socketCarrier) receive(begun func()) (req *request, _ error) {
 	err := c.socket.Receive(frame.MaxRequestBytes,
 		func(bytes int) error {
 			if !c.midway.Swap(true) {
-				slow = time.AfterFunc(heartbeat, begun)
+				slow = time.AfterFunc(frame.Heartbeat(0), begun)
 			}
 			return c.charge(bytes * requestCopies)
 		},

@@ -19,3 +19,12 @@ func Extend(deadline time.Time, bytes int) time.Time {
 	}
 	return earned
 }
+
+// Heartbeat is the longest that a gateway is silent on a stream that is in use, and has so many requests open. With many, a pause of
+// the gateway holds up enough of them to be worth noticing early.
+func Heartbeat(open int) time.Duration {
+	if open >= 32 {
+		return 10 * time.Millisecond
+	}
+	return 40 * time.Millisecond
+}
