@@ -148,10 +148,10 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 		}
 	}
 	clients, err := b.gatherCrowd(ctx, c)
-	defer clients.Close()
 	if err != nil {
 		return nil, fmt.Errorf("connecting the clients: %w", err)
 	}
+	defer clients.Close()
 	l.Presign(ctx, b.StartAt)
 
 	healthy := func(wire.NodeID) bool { return true }

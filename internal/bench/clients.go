@@ -17,7 +17,7 @@ func (b *run) gatherCrowd(ctx context.Context, c *client.Client) (*crowd.Crowd, 
 	b.log("connecting %d clients", b.workload.Clients)
 	newest, err := c.Refresh(ctx)
 	if err != nil {
-		return new(crowd.Crowd), err
+		return nil, err
 	}
 	return crowd.Gather(ctx, b.network, b.network.CursorAt(newest), b.source.Crowd(b.workload.Clients))
 }

@@ -51,13 +51,12 @@ type child struct {
 }
 
 // Gather returns once each client watches its account from a cursor on, or has had its time. The program must call RunIfChild.
-// Whatever the error, call Close in the end.
 func Gather(ctx context.Context, n *client.Network, cursor string, clients []traffic.Watched) (*Crowd, error) {
 	c := new(Crowd)
 	var limit syscall.Rlimit
 	genesis, err := json.Marshal(n.Genesis)
 	if err = errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)); err != nil {
-		return c, err
+		return nil, err
 	}
 	each := int(min(limit.Cur/4*3, mostPerChild))
 	for first := 0; first < len(clients) && err == nil; first += each {
@@ -66,7 +65,11 @@ func Gather(ctx context.Context, n *client.Network, cursor string, clients []tra
 	for i := 0; i < len(c.children) && err == nil; i++ {
 		err = c.children[i].answers.Decode(new(bool))
 	}
-	return c, err
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
 }
 
 func (c *Crowd) start(ctx context.Context, o *orders) error {
