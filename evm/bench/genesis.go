@@ -18,6 +18,9 @@ import (
 // funds is how many whole coins, and how many dollars, each account starts with on each chain.
 const funds = 1e13
 
+// version is the one that the chains run.
+var version = machine.Versions[len(machine.Versions)-1]
+
 var dollar = common.HexToAddress("0xd011a4")
 
 // Where OpenZeppelin's ERC-20 keeps these.
@@ -34,10 +37,10 @@ func tokenCreation(name string) []byte {
 func (r *run) accounts() []common.Address { return append(slices.Clip(r.users), r.operator) }
 
 func (r *run) Chains() (chains []layout.Chain, _ error) {
-	genesis, newest := r.genesis(), machine.Versions[len(machine.Versions)-1]
+	genesis := r.genesis()
 	for _, c := range r.chains {
 		c.genesis = genesis
-		chains = append(chains, layout.Chain{Name: c.name, App: machine.Name, AppVersion: newest.Number, Genesis: genesis, EVM: c.options})
+		chains = append(chains, layout.Chain{Name: c.name, App: machine.Name, AppVersion: version.Number, Genesis: genesis, EVM: c.options})
 	}
 	return chains, nil
 }
@@ -67,7 +70,7 @@ func (r *run) genesis() []byte {
 
 // tokenCode is what creating a token leaves.
 func tokenCode() []byte {
-	s := machine.Setting{Version: machine.Versions[0], Config: machine.Config{GasLimit: setupGas}, State: resolve.Map{}.Get}
+	s := machine.Setting{Version: version, Config: machine.Config{GasLimit: setupGas}, State: resolve.Map{}.Get}
 	creation := types.NewTx(&types.DynamicFeeTx{Gas: setupGas, Data: tokenCreation("")})
 	return must(s.Run(s.Message(creation, dollar), machine.Options{})).ReturnData
 }

@@ -55,7 +55,6 @@ func (r *run) newReplay(c *chain) *replay {
 	}
 	genesis := must(machine.ParseGenesis(c.genesis))
 	genesis.FirstState(p.set)
-	version := machine.VersionNumbered(r.client.Network().Chain(c.id).AppVersion)
 	p.setting = machine.Setting{Version: version, Config: genesis.Config, ChainID: c.options.ChainID, State: p.keys.Get}
 	for _, account := range r.accounts() {
 		p.noteHolder(dollar, account)
