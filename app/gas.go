@@ -13,6 +13,8 @@ import (
 type GasCall interface {
 	// GasLimit is positive, and no run uses more.
 	GasLimit() uint64
+	// MayGoUnpaid reports whether it can use its gas and then fail, and so pay nothing.
+	MayGoUnpaid() bool
 	// Run returns the gas that it used even if it fails.
 	Run(GasContext) (result []byte, gas uint64, _ error)
 }
@@ -46,6 +48,12 @@ func decodedGasCall(call GasCall, err error) *Decoded {
 }
 
 type gasBody struct{ GasCall }
+
+// MayGoUnpaid is that of a GasCall, and false for any other call.
+func MayGoUnpaid(call Runnable) bool {
+	d, ok := call.(*Decoded)
+	return ok && d.gasLimit > 0 && d.body.(gasBody).MayGoUnpaid()
+}
 
 func (b gasBody) run(ctx *Context) (result []byte, err error) {
 	fuel := ctx.fuel

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"math/big"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -33,11 +32,15 @@ func (v *Version) decodeLeg(args record.Leg) (app.GasCall, error) {
 		return nil, app.ErrBadArguments.Withf("a leg has at most %d calls", record.MaxCalls)
 	}
 	var gas uint64
-	for _, call := range slices.Concat(l.Calls, l.Then) {
+	for i, call := range l.AllCalls() {
 		if call.Gas > record.MaxLegGas-gas {
 			return nil, app.ErrBadArguments.Withf("a leg's calls have at most %d gas together", record.MaxLegGas)
 		}
-		gas += call.Gas
+		input, err := call.Input()
+		if err != nil {
+			return nil, app.ErrBadArguments.Withf("call %d: %v", i, err)
+		}
+		gas, call.Data, call.Args = gas+call.Gas, input, nil
 	}
 	l.gasLimit += gas
 	for _, call := range l.Then {
@@ -46,7 +49,8 @@ func (v *Version) decodeLeg(args record.Leg) (app.GasCall, error) {
 	return l, nil
 }
 
-func (l *leg) GasLimit() uint64 { return l.gasLimit }
+func (l *leg) GasLimit() uint64  { return l.gasLimit }
+func (l *leg) MayGoUnpaid() bool { return true }
 
 // legRun is one run of a leg.
 type legRun struct {

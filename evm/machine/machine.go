@@ -77,7 +77,8 @@ func (v *Version) decodeTx(raw []byte) (app.GasCall, error) {
 	return &signedTx{v, raw, tx, from}, nil
 }
 
-func (t *signedTx) GasLimit() uint64 { return t.tx.Gas() }
+func (t *signedTx) GasLimit() uint64  { return t.tx.Gas() }
+func (t *signedTx) MayGoUnpaid() bool { return false }
 
 // gasOfInvalid is what a transaction that cannot begin counts against the chain's budget: a look at its sender.
 const gasOfInvalid = params.ColdAccountAccessCostEIP2929

@@ -88,6 +88,7 @@ func TestLargeCallsAndLegsLeaveGasForOrdinaryTransactions(t *testing.T) {
 		n.send(doomed...).MustFail(machine.ErrFunds)
 	}
 	n.send(doomed...).MustFail(errBusy)
+	n.send(doomed[0]).MustFail(errBusy)
 	c.transact(small())
 
 	for range 2 {
@@ -95,6 +96,9 @@ func TestLargeCallsAndLegsLeaveGasForOrdinaryTransactions(t *testing.T) {
 	}
 	c.submit(small()).MustFail(errBusy)
 	n.Advance(time.Second)
+	large := c.calls(ann, record.Call{To: somewhere, Gas: 1.5e6})
+	n.send(large).MustCommit()
+	n.send(large).MustFail(errBusy)
 	c.transact(c.sign(ann, &somewhere, nil, withGas(2e6)))
 }
 

@@ -39,12 +39,24 @@ type Leg struct {
 	Then        []Call `json:"then,omitempty" doc:"run once open amounts are credited, and may fail without aborting the bundle"`
 }
 
+// AllCalls lists its Calls and its Then.
+func (l *Leg) AllCalls() (all []*Call) {
+	for _, calls := range [][]Call{l.Calls, l.Then} {
+		for i := range calls {
+			all = append(all, &calls[i])
+		}
+	}
+	return all
+}
+
 // Call is one call of a Leg.
 type Call struct {
-	To    common.Address `json:"to"`
-	Value *uint256.Int   `json:"value,omitempty" doc:"in wei, as a string"`
-	Data  hexutil.Bytes  `json:"data,omitempty"`
-	Gas   uint64         `json:"gas"`
+	To       common.Address `json:"to"`
+	Value    *uint256.Int   `json:"value,omitempty" doc:"in wei, as a string"`
+	Function string         `json:"function,omitempty" doc:"such as transfer(address,uint256)"`
+	Args     []any          `json:"args,omitempty" doc:"of the function: strings, and lists for arrays and tuples"`
+	Data     hexutil.Bytes  `json:"data,omitempty" doc:"in place of function and args, which a wallet's user can read"`
+	Gas      uint64         `json:"gas"`
 }
 
 // LegResult is what a Leg did.

@@ -136,13 +136,10 @@ func newEstimate(position int, args string) (*estimate, error) {
 	if err := decoder.Decode(&e.leg); err != nil {
 		return nil, err
 	}
-	spare, count := uint64(record.MaxLegGas), 0
-	for _, calls := range [][]record.Call{e.leg.Calls, e.leg.Then} {
-		for i := range calls {
-			if spare -= min(spare, calls[i].Gas); calls[i].Gas == 0 {
-				e.open[count] = &calls[i]
-			}
-			count++
+	spare := uint64(record.MaxLegGas)
+	for i, call := range e.leg.AllCalls() {
+		if spare -= min(spare, call.Gas); call.Gas == 0 {
+			e.open[i] = call
 		}
 	}
 	for _, call := range e.open {

@@ -14,9 +14,10 @@ import (
 const (
 	// lightGas is what a run may use without drawing on the share of large calls.
 	lightGas = 1_000_000
-	// legShare leaves half of the budget to transactions, since a bundle that aborts pays nothing.
-	legShare = 2
-	// largeShare is small because gas takes up to ten times as long in a loop as in an ordinary call.
+	// unpaidShare is for the calls that pay nothing if they abort. It leaves half of the budget to the others.
+	unpaidShare = 2
+	// largeShare is small because gas takes up to ten times as long in a loop as in an ordinary call. Calls that may go
+	// unpaid have one of their own.
 	largeShare = 32
 	// gasBurst is how far ahead of the chain's time a share may be spent.
 	gasBurst = 250 * time.Millisecond
@@ -27,41 +28,50 @@ const (
 var outOfGas = wire.Reason{Cause: wire.Busy, Detail: "the chain is at its budget of gas"}
 
 // gasBudget has, for each share, the chain's time up to which it is spent, in nanoseconds.
-type gasBudget struct{ all, legs, large uint64 }
+type gasBudget struct{ all, large, unpaid, largeUnpaid uint64 }
 
 func (b *gasBudget) Code(c *codec.Coder) {
 	codec.Uint(c, &b.all)
-	codec.Uint(c, &b.legs)
 	codec.Uint(c, &b.large)
+	codec.Uint(c, &b.unpaid)
+	codec.Uint(c, &b.largeUnpaid)
 }
 
 func (c *Chain) nanos() uint64 { return uint64(c.time) * uint64(time.Microsecond) }
 
-func (c *Chain) affordsGas(it *item, limit uint64) bool {
-	until := c.nanos() + uint64(gasBurst)
-	return c.gas.all <= until && (!it.isLeg() || c.gas.legs <= until) && (limit <= lightGas || c.gas.large <= until)
-}
-
-func (c *Chain) spendGas(it *item, gas uint64) {
-	if gas == 0 || !c.cfg.runsEVM() {
-		return
-	}
-	spend := func(until *uint64, gas uint64) {
-		*until = max(*until, c.nanos()) + gas*uint64(time.Second)/c.cfg.EVM.GasPerSecond
-	}
-	spend(&c.gas.all, gas)
-	if it.isLeg() {
-		spend(&c.gas.legs, gas*legShare)
+// eachShare visits the shares that a run of so much gas draws on, with what it counts as there.
+func (c *call) eachShare(gas uint64, visit func(spentUntil *uint64, gas uint64)) {
+	budget := &c.chain.gas
+	visit(&budget.all, gas)
+	large := &budget.large
+	if c.item.isLeg() || app.MayGoUnpaid(c.gasCall) {
+		visit(&budget.unpaid, gas*unpaidShare)
+		large = &budget.largeUnpaid
 	}
 	if gas > lightGas {
-		spend(&c.gas.large, (gas-lightGas)*largeShare)
+		visit(large, (gas-lightGas)*largeShare)
 	}
+}
+
+func (c *call) affordsGas() bool {
+	var latest uint64
+	c.eachShare(c.gasCall.GasLimit(), func(spentUntil *uint64, _ uint64) { latest = max(latest, *spentUntil) })
+	return latest <= c.chain.nanos()+uint64(gasBurst)
+}
+
+func (c *Chain) spendGas(run *call) {
+	if run.result.Gas == 0 || !c.cfg.runsEVM() {
+		return
+	}
+	run.eachShare(run.result.Gas, func(spentUntil *uint64, gas uint64) {
+		*spentUntil = max(*spentUntil, c.nanos()) + gas*uint64(time.Second)/c.cfg.EVM.GasPerSecond
+	})
 }
 
 // runOnGas runs a call whose gas pays for its reads and writes too. If the budget has no room for it, the run is overspent.
 func (c *call) runOnGas(decoded app.Runnable, in app.Invocation) {
 	c.gasCall = decoded
-	if c.paidByItem() && !c.chain.affordsGas(c.item, decoded.GasLimit()) {
+	if c.paidByItem() && !c.affordsGas() {
 		c.fuel, c.maxFuel = 1, 0
 		return
 	}

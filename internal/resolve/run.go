@@ -107,7 +107,7 @@ func (c *Chain) absorb(run *call) {
 		c.keys.keepLoaded(l.cell, l.value)
 	}
 	if run.gasCall != nil {
-		c.spendGas(run.item, run.result.Gas)
+		c.spendGas(run)
 	} else if run.paidByItem() && !run.overspent() {
 		c.spend(run.item, run.fuel)
 	}

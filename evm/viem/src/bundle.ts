@@ -1,12 +1,18 @@
 import {
   type Abi,
+  type AbiFunction,
   type Account,
   type Address,
   type Chain,
   type Client,
+  decodeAbiParameters,
   encodeFunctionData,
+  getAbiItem,
   type Hex,
+  parseAbiItem,
+  slice,
   stringify,
+  toFunctionSignature,
   type Transport,
   type TypedDataDefinition,
 } from "viem";
@@ -156,8 +162,9 @@ interface Prepared {
 
 /** Is what a server must leave as it is, which is all but the calls' gas. */
 function terms(legs: EncodedLeg[], amounts: Bounds[]): string {
+  const withoutGas = (name: string, value: unknown) => (name === "gas" ? undefined : value);
   return stringify([
-    legs.map((l) => [l.chain, l.method, l.method === "calls" ? l.args.replace(/,"gas":\d+/g, "") : l.args]),
+    legs.map((l) => [l.chain, l.method, l.method === "calls" ? JSON.parse(l.args, withoutGas) : l.args]),
     amounts.map((a) => `${a.name} ${a.min} ${a.max}`),
   ]);
 }
@@ -176,13 +183,25 @@ function encodeLeg(leg: EvmLeg | GoLeg): EncodedLeg {
 }
 
 function encodeCall(call: Call) {
-  const data = "abi" in call ? encodeFunctionData(call) : call.data;
+  const input =
+    "abi" in call
+      ? spellOut(call.abi, encodeFunctionData(call))
+      : { data: call.data === "0x" ? undefined : call.data?.toLowerCase() };
   return {
     to: call.to.toLowerCase(),
     value: call.value?.toString(),
-    data: data === "0x" ? undefined : data?.toLowerCase(),
+    ...input,
     gas: Number(call.gas ?? 0),
   };
+}
+
+/** Gives a call's data as a function and its arguments, which a wallet's user can read. */
+function spellOut(abi: Abi, data: Hex) {
+  const item = getAbiItem({ abi, name: slice(data, 0, 4) }) as AbiFunction;
+  const signature = toFunctionSignature(item);
+  const { inputs } = parseAbiItem<string>(`function ${signature}`) as AbiFunction; // without names, so that tuples are lists
+  const asText = (value: unknown): unknown => (Array.isArray(value) ? value.map(asText) : String(value));
+  return { function: signature, args: inputs.length ? asText(decodeAbiParameters(inputs, slice(data, 4))) : undefined };
 }
 
 function withBigNumbers(value: unknown): string {
