@@ -50,7 +50,13 @@ func (s *Service) ServeCommand(cmd *cobra.Command) *cobra.Command {
 	from := source{defaultData: []byte{}}
 	cmd.Args = cobra.MaximumNArgs(1)
 	cmd.Flags().StringVar(&from.data, "data", "", "the chain's genesis data (default the copy of an executor here)")
-	return Online(cmd, func(in *Invocation, args []string) error { return s.serve(in.ctx, in, s.nameIn(args), &from) })
+	return remote(cmd, func(in *Invocation, args []string) error {
+		in.serves = true
+		if err := in.connect(); err != nil {
+			return err
+		}
+		return in.explain(s.serve(in.ctx, in, s.nameIn(args), &from))
+	})
 }
 
 // UpCommand completes a command that does what "chain run" does, with this program, and runs the service beside the executors.
@@ -61,7 +67,7 @@ func (s *Service) UpCommand(cmd *cobra.Command) *cobra.Command {
 	r.addFirstFlags(cmd)
 	cmd.Flags().StringVar(&r.data, "data", "", "a new chain's genesis data (default one for tests)")
 	return Local(cmd, func(in *Invocation, args []string) (err error) {
-		in.timeout = defaultTimeout
+		in.timeout, in.serves = defaultTimeout, true
 		if err := in.connect(); err != nil {
 			return err
 		}

@@ -48,7 +48,8 @@ type Invocation struct {
 	cmd       *cobra.Command
 	genesis   string
 	timeout   time.Duration
-	fileBytes int // raises the limit on the files that it reads
+	serves    bool // it runs a Service
+	fileBytes int  // raises the limit on the files that it reads
 	keys      *keyring
 	client    *client.Client
 	stale     error // why the registry could not be brought up to date
@@ -138,6 +139,7 @@ func NearestDir() string {
 
 func (in *Invocation) connect() (err error) {
 	options := client.Options{Timeout: in.timeout, RetryFor: min(in.timeout, time.Second), APIKey: os.Getenv(envAPIKey)}
+	options.AllGateways = in.serves
 	if path := os.Getenv(envCA); path != "" {
 		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
 		if pem, err := textfile.Read(path); err != nil {
