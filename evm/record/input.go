@@ -70,9 +70,10 @@ func encode(kind string, value any, depth int) (_ []byte, dynamic bool, _ error)
 func membersOf(tuple string) (members []string) {
 	depth, start := 0, 1
 	for i, c := range tuple {
-		if c == '(' {
+		switch c {
+		case '(':
 			depth++
-		} else if c == ')' {
+		case ')':
 			depth--
 		}
 		if (c == ',' && depth == 1) || (i == len(tuple)-1 && i > 1) {
