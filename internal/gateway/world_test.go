@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -21,6 +22,8 @@ import (
 	"harborline.example/harborline/internal/storage"
 	"harborline.example/harborline/internal/wire"
 )
+
+var worldSeed = flag.Uint64("seed", 1, "of the simulated worlds, to see whether a test passes by luck")
 
 // counting is an application with one counter, which "add" raises, "fail" does not, and "total" reads. Every
 // "trade" depends on the one before.
@@ -80,7 +83,7 @@ func startWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
 			g.Chains[i].App, g.Chains[i].AppVersion = "counting", 1
 		}
 	})...)
-	w := &world{World: sim.NewWorld(1, network), t: t}
+	w := &world{World: sim.NewWorld(*worldSeed, network), t: t}
 	starts := map[wire.Role]node.Start{
 		wire.RoleSequencer: sequencer.Start,
 		wire.RoleStorage:   storage.Start,

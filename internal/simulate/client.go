@@ -70,7 +70,7 @@ func (r *run) try(s *submission, c *call) {
 				r.hear(accountOfUpdate(m, g), s, c, u)
 			}
 		}
-		session := g.Open("", func(updates []gateway.Update) {
+		session := g.Open(s.caller, func(updates []gateway.Update) {
 			for _, u := range updates {
 				hear(u)
 			}

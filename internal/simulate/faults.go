@@ -42,16 +42,7 @@ func (r *run) scheduleFaults() {
 		kinds = some(r, slices.DeleteFunc(slices.Concat(faults, dropFaults), func(f fault) bool { return !slices.Contains(disasterFaults, f.name) }))
 	}
 	for range pick(r, 3, 6, 12, 24) {
-		f, at := pick(r, kinds...), 50*ms+r.Upto(r.calmAt-100*ms)
-		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 2*time.Second, r.calmAt/2)), r.calmAt-at-ms)
-		r.After(at, func() {
-			r.note("%s begins, for %v", f.name, lasts)
-			end := f.begin(r, lasts)
-			r.After(lasts, func() {
-				r.note("%s ends", f.name)
-				end()
-			})
-		})
+		r.scheduleFault(pick(r, kinds...))
 	}
 	if r.Chance(0.25) {
 		r.weather.add(&link{name: "dropped push", drops: true, hits: ofKind(new(wire.Push))})
@@ -63,6 +54,20 @@ func (r *run) scheduleFaults() {
 	if r.absences {
 		r.scheduleAbsences()
 	}
+}
+
+// scheduleFault has a fault begin and end within the storm.
+func (r *run) scheduleFault(f fault) {
+	at := 50*ms + r.Upto(r.calmAt-100*ms)
+	lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 2*time.Second, r.calmAt/2)), r.calmAt-at-ms)
+	r.After(at, func() {
+		r.note("%s begins, for %v", f.name, lasts)
+		end := f.begin(r, lasts)
+		r.After(lasts, func() {
+			r.note("%s ends", f.name)
+			end()
+		})
+	})
 }
 
 // victims draws one node, some or all of a committee, or some of all nodes.

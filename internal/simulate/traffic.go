@@ -19,6 +19,8 @@ type submission struct {
 	id    wire.ID
 	plan  *traffic.Plan
 	calls []*call // the first, and perhaps a copy
+	// caller hands it to gateways.
+	caller int
 
 	places  []wire.Place   // at which it was called saved
 	beliefs []bool         // for each ending that a client believed, whether it was a commit
