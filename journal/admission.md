@@ -1,5 +1,7 @@
 # Shedding a lagging chain
 
+The design on this page was replaced, last by [one queue and one kind of window](one-admission.md).
+
 **Problem.** A chain that can carry part of its load should keep finalizing that part, with short waits. Every
 gateway has to shed it alike without talking to the others, and a pause of 200 ms must refuse nothing.
 

@@ -248,7 +248,7 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 	v.RoundTrip, v.Wide = g.follower.Reach(), g.follower.Wide()
 	v.Nearest, v.LinesFull = g.follower.Source().Index, g.batcher.LinesFull()
 	g.admission.Observe(p, v.Arrived)
-	v.Overloaded = g.admission.Overloaded()
+	v.Overloaded = g.admission.Overloaded(v.Arrived)
 	for id := 1; id < len(v.Chains); id++ {
 		v.Chains[id] = g.admission.Health(wire.ChainID(id))
 	}

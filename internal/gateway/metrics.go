@@ -16,7 +16,7 @@ import (
 type metrics struct {
 	refusals                                           *prometheus.CounterVec
 	slot, inFlight, watchers, attestations, signatures prometheus.Gauge
-	unsaved, unsavedLimit, unsavedBytes                prometheus.Gauge
+	queued, unsaved, unsavedLimit, unsavedBytes        prometheus.Gauge
 
 	lags, sheds *prometheus.GaugeVec
 	chains      []chainMetrics // from chain 1
@@ -33,6 +33,7 @@ func newMetrics(cfg node.Config) *metrics {
 		watchers:     family.Gauge("watchers", "Callers waiting for submissions."),
 		attestations: family.Gauge("attestations", "Attestations held."),
 		signatures:   family.Gauge("signatures_queued", "Nodes' signatures to check."),
+		queued:       family.Gauge("queued", "Cost of the submissions that wait in the gateway, before a batch."),
 		unsaved:      family.Gauge("unsaved", "Cost of the submissions that are accepted and not yet ordered."),
 		unsavedLimit: family.Gauge("unsaved_limit", "The gateway's window for that."),
 		unsavedBytes: family.Gauge("unsaved_bytes", "Their bytes."),
@@ -52,15 +53,16 @@ func (m *metrics) addChains(n *wire.Network) {
 func (m *metrics) refused(no *refusal.Error) { m.refusals.WithLabelValues(string(no.Code)).Inc() }
 
 func (m *metrics) observe(v *view.View, control *admission.Control, counts pending.Counts, signatures int) {
-	cost, bytes, limit := control.Unsaved()
+	load := control.Load()
 	m.slot.Set(float64(v.Header.Slot))
 	m.inFlight.Set(float64(counts.Submissions))
 	m.watchers.Set(float64(counts.Watchers))
 	m.attestations.Set(float64(counts.Attestations))
 	m.signatures.Set(float64(signatures))
-	m.unsaved.Set(float64(cost))
-	m.unsavedLimit.Set(float64(limit))
-	m.unsavedBytes.Set(float64(bytes))
+	m.queued.Set(float64(load.Queued))
+	m.unsaved.Set(float64(load.Unsaved))
+	m.unsavedLimit.Set(float64(load.UnsavedLimit))
+	m.unsavedBytes.Set(float64(load.UnsavedBytes))
 	for i, chain := range v.Chains[1:] {
 		m.chains[i].lag.Set(float64(chain.Lag))
 		m.chains[i].shed.Set(chain.Shed)

@@ -1,13 +1,38 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
+
+// The flood is large or small, and at the customer's gateway or another.
+func TestOneCallerDoesNotTakeAChainsWholeQuota(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ via, bytes, count int }{{0, 250_000, 1}, {1, 250_000, 1}, {0, 10_000, 5}, {1, 10_000, 5}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Quota = 1_000_000 })
+			var flood, customer []*attempt
+			for range 100 {
+				for w.caller = "flood"; len(flood) <= c.count*len(customer); {
+					flood = append(flood, w.submit(c.via, w.sign(time.Minute, call{1, "add", c.bytes})))
+				}
+				w.caller = "customer"
+				customer = append(customer, w.send(call{1, "add", 1000}))
+				w.Run(25 * time.Millisecond)
+			}
+			require.Less(t, w.longestWait(customer), 100*time.Millisecond)
+			served, refused := split(flood)
+			require.Equal(t, refusal.OverQuota, refused[0].Code)
+			require.InEpsilon(t, 3_400_000, len(served)*c.bytes, 0.1, "the flood gets what is left")
+		})
+	}
+}
 
 // A gateway that has restarted knows of no debt, and the sequencers would hold up its lane with every chain in it.
 func TestRaisingAQuotaEndsTheDebtOfTheOldOne(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 	"harborline.example/harborline/internal/wire/wiretest"
 )
 
@@ -26,6 +27,34 @@ func TestEachKindOfSignatureIsCheckedBesideTheOthers(t *testing.T) {
 	for i := range honest {
 		require.Equal(t, refusal.BadSignature, w.await(time.Second, forged[i]).Refusal.Code)
 		w.commits(time.Second, honest[i])
+	}
+}
+
+func TestACallerPaysForItsBadSignaturesOfTheCostlyKinds(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []sig.Kind{sig.Ethereum, sig.Passkey} {
+		t.Run(kind.String(), func(t *testing.T) {
+			w := newWorld(t)
+			signed := func() *wire.Submission { return wiretest.Sign(w.Network, w.sign(time.Minute, add(1)), kind) }
+			forged, codes := signed(), map[refusal.Code]int{}
+			forged.Legs[0].Signature[5] ^= 1
+			var flood []*attempt
+			for w.caller = "forger"; len(flood) < 2000; w.Run(time.Millisecond / 4) {
+				flood = append(flood, w.submit(0, forged))
+			}
+			plain := w.send(add(1))
+			w.caller = "another"
+			w.commits(time.Second, plain, w.submit(0, signed()))
+			for _, a := range flood {
+				codes[w.await(0, a).Refusal.Code]++
+			}
+			require.Less(t, codes[refusal.BadSignature]*kind.Weight(), 2000)
+			require.Equal(t, len(flood), codes[refusal.BadSignature]+codes[refusal.OverQuota])
+
+			w.Run(time.Second)
+			w.caller = "forger"
+			w.commits(time.Second, w.submit(0, signed()))
+		})
 	}
 }
 

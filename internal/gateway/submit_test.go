@@ -1,7 +1,7 @@
 package gateway_test
 
 import (
-	"slices"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -177,10 +177,10 @@ func TestCancelledSubmissionGoesOnAndLeavesNothing(t *testing.T) {
 func TestOverloadIsRefusedBeforeSignaturesAreChecked(t *testing.T) {
 	w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Quota = 1 << 30 })
 	forged := w.sign(time.Minute, call{1, "add", 250 << 10})
-	forged.Legs[0].Signature[0]++
-	list := slices.Repeat([]gateway.Submission{{Bytes: codec.Encode(forged)}}, 600)
-	for i := range list {
-		list[i].Tag = uint64(i)
+	list := make([]gateway.Submission, 600)
+	for i := range list { // equal copies would share one check
+		binary.BigEndian.PutUint64(forged.Legs[0].Signature[:], uint64(i))
+		list[i] = gateway.Submission{Tag: uint64(i), Bytes: codec.Encode(forged)}
 	}
 	codes := map[refusal.Code]int{}
 	count := func(updates []gateway.Update) {

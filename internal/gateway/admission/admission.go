@@ -1,29 +1,26 @@
-// Package admission decides which submissions a gateway takes. It has no clock and sends nothing.
+// Package admission decides which submissions a gateway takes, and when. It has no clock and sends nothing.
 //
-// There are three rules:
+// A submission goes on at once if there is room for it in three places:
 //
 //  1. The gateway's window limits the work that has been accepted and is not yet saved.
-//  2. Each chain's window limits its work from accepted to final.
-//  3. The registry's quotas limit the bytes of each chain, and of the gateway.
+//  2. Each chain's window limits its work from accepted until the chain has run it.
+//  3. The registry's quotas limit the bytes of each chain, and of the gateway (quota.go).
 //
-// Beside them, a chain that stands still or is suspended gets nothing. A window is wide until its work is late, and then
-// narrows to what leaves it within a target delay (window.go). The gateway's also narrows while its lines are full
-// (lines.go). Callers share each window equally (shares.go).
+// Otherwise it waits in its chains' queues, where callers take turns, and it is refused if that wait would be too long
+// (queue.go). A window starts small, and follows what its stage gets done (window.go). The gateway's also narrows while its
+// lines are full (lines.go). A chain that stands still or is suspended gets nothing (chain.go).
 //
-// Before all that, a bundle that may hold a hot key waits for its turn (holds.go), and a burst waits until its chain has
-// shown that it can run so much, whether it is one sender's (ramps.go) or has many keys (bursts.go).
+// A bundle that may hold a hot key also waits for its turn at that key (holds.go).
 package admission
 
 import (
-	"hash/maphash"
 	"slices"
-	"strconv"
 	"time"
 
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -33,84 +30,42 @@ var ErrOverloaded = refusal.New(refusal.Overloaded, "the gateway has all the wor
 var (
 	errStalled = refusal.New(refusal.Unavailable, "storage or the sequencers are not answering").After(2 * retryAfter)
 	errSender  = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retryAfter)
-	errQuota   = refusal.New(refusal.OverQuota, "the byte quota is used up").After(retryAfter)
 )
 
-// seed keeps anyone from choosing whose account to share. Only the equality of hashes matters, so runs still replay.
-var seed = maphash.MakeSeed()
-
-// Caller is whoever hands submissions in: an API key or an address.
-type Caller uint64
-
-// CallerOf gives equal names the same Caller.
-func CallerOf(name any) Caller { return Caller(maphash.Comparable(seed, name)) }
-
-// String is a name that no other caller has.
-func (c Caller) String() string { return "#" + strconv.FormatUint(uint64(c), 36) }
-
-// costOf is what so many bytes of a submission count for in a window.
-func costOf(bytes int) int { return 1 + bytes/costBytes }
-
-func costOfAll(claims []Claim) (cost int) {
-	for _, claim := range claims {
-		cost += costOf(int(claim.bytes))
-	}
-	return cost
-}
-
-// Claim is what one leg takes of the gateway's window and of its chain's.
-type Claim struct {
-	caller Caller
-	// The signer is not verified yet. A forger gains nothing by that, since each caller's senders are its own.
-	sender uint64
-	chain  wire.ChainID
-	bytes  int32
-}
-
-// NewClaim weighs a leg. It is safe for concurrent use.
-func NewClaim(caller Caller, signer *sig.PublicKey, chain wire.ChainID, bytes int) Claim {
-	return Claim{caller, maphash.Bytes(seed, signer[:]) + uint64(caller), chain, int32(bytes)}
-}
-
-// Caller is whoever handed the leg in.
-func (c Claim) Caller() Caller { return c.caller }
-
-// Sender is equal for the legs that one caller hands in for one signer and chain.
-func (c Claim) Sender() uint64 { return c.sender + uint64(c.chain) }
-
-func (c Claim) atGateway() charge {
-	return charge{c.caller, uint64(c.caller) + uint64(c.chain), costOf(int(c.bytes))}
-}
-
-func (c Claim) atChain() charge { return charge{c.caller, c.sender, costOf(int(c.bytes))} }
-
 // Control applies the rules. The claims that Admit takes come back either through Withdraw, or through Saved and then
-// Finished or ReleaseWhenRun.
+// Answered or ReleaseWhenRun.
 type Control struct {
 	net  *wire.Network
 	self uint8
 	view *view.View
 
-	gate         gate
-	window       window
-	unsavedBytes int
-	moved        time.Time // when something was last saved, or nothing was unsaved
-	chains       []*chain  // by wire.ChainID, so the first is nil
-	ramps        []*ramp   // of all chains, oldest first
-	watched      []*ramp   // those whose first waiter may wait for nothing but them
-	bursts       []*burst  // of all chains, oldest first
-	inBursts     map[Caller]backlog
-	ramped       shares // what waits in ramps
-	quotas       ledger.Quotas
-	quoted       *wire.Network // the registry that quotas last followed
+	gate     gate
+	window   window
+	saving   timing.Estimate
+	moved    time.Time // when something was last saved, or nothing was unsaved
+	parked   int       // the cost that is
+	chains   []*chain  // by wire.ChainID, so the first is nil
+	accounts map[Caller]*account
+	swept    time.Time // when callers were last forgotten
+
+	backlog  backlog // of all chains
+	turns    []*flow // those with a submission that waits for its turn
+	changed  bool    // one of those may have become free to go since the last Release
+	arrivals uint64  // the last rank given
+
+	quota  quota // the gateway's
+	quotas ledger.Quotas
+	quoted *wire.Network // the registry that quotas last followed
 }
 
-// New returns the control of a gateway, with open windows.
+// New returns the control of an idle gateway.
 func New(n *wire.Network, gateway uint8, v *view.View) *Control {
 	c := &Control{
 		net: n, self: gateway, view: v, window: newWindow(gatewayWindow), chains: []*chain{nil},
-		ramped: newShares(), inBursts: map[Caller]backlog{}, quotas: ledger.NewQuotas(n), quoted: n.Clone(),
+		accounts: map[Caller]*account{}, quotas: ledger.NewQuotas(n), quoted: n.Clone(),
 	}
+	c.gate.floods = map[*flow]*gateRoom{}
+	c.gate.publish()
 	c.gate.intake.Store(MaxUnsaved)
 	c.NoteRegistry()
 	return c
@@ -119,14 +74,15 @@ func New(n *wire.Network, gateway uint8, v *view.View) *Control {
 // NoteRegistry must follow each change of the registry.
 func (c *Control) NoteRegistry() {
 	for id := wire.ChainID(len(c.chains)); c.net.HasChain(id); id++ {
-		c.chains = append(c.chains, newChain(c.net.Chain(id).Name))
+		c.chains = append(c.chains, newChain(id, c.net.Chain(id).Name))
 	}
-	for i, chain := range c.chains[1:] {
-		chain.suspended = c.net.Suspended(wire.ChainID(i + 1))
+	for _, chain := range c.chains[1:] {
+		chain.suspended = c.net.Suspended(chain.id)
 	}
 	now := c.net.Clone()
 	c.quotas.Amend(c.quoted, now)
-	c.quoted = now
+	c.quoted, c.changed = now, true
+	c.followQuotas()
 }
 
 // Observe takes each slot's overview.
@@ -140,48 +96,52 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 			c.chains[section.Chain].ordered(slot, params)
 		}
 	}
+	c.followQuotas()
 	for _, report := range p.Slice.Reports {
-		c.chains[report.Chain].reported(slot, report.Slot, now)
+		chain := c.chains[report.Chain]
+		chain.reported(slot, report.Slot)
+		c.release(chain, min(chain.ran, chain.unfollowed), now)
 	}
 	// Saving takes about three round trips and two slots, and so does the way from there to final.
 	base := 3*c.view.RoundTrip + 2*c.view.Interval
-	c.window.base = base
+	c.window.own = base
 	c.window.adjust(now, c.view.LinesFull)
 	bounds := lagBoundsOf(params, c.view.RoundTrip)
-	for i, chain := range c.chains[1:] {
-		_, flagged := slices.BinarySearch(p.Header.Lagging, wire.ChainID(i+1))
-		chain.window.base, chain.window.before = base, c.window.delay.Mean()
-		if chain.window.allowance = 0; !chain.lagged {
-			chain.window.allowance = max(chain.window.before-base, 0)
+	for _, chain := range c.chains[1:] {
+		_, flagged := slices.BinarySearch(p.Header.Lagging, chain.id)
+		w := &chain.window
+		w.first = chainWindow.first + int(time.Duration(chainWindow.first)*c.view.RoundTrip/firstTrip)
+		// While a chain keeps up with the log, a delay like that of saving is the network's, and no queue.
+		if w.own, w.before = base, c.saving.Mean(); !chain.lagged {
+			w.own = max(base, w.before)
 		}
-		chain.trial.advance(&chain.window, chain.answered, c.view.RoundTrip, now)
 		chain.advance(slot, now, flagged, bounds)
 	}
-	c.forgetRamps(now)
-	c.reviewBursts(now)
+	c.forgetCallers(now)
+	c.changed = true
 }
 
 // Late returns the refusal of a submission that has had to wait for its first turn, if there is one.
 //
-// A late turn shows that the gateway is busy, but not with whose work. So it costs only those that have much in its window.
+// A late turn shows that the gateway is busy, but not with whose work. So it costs only those that have much in the gateway.
 func (c *Control) Late(claims []Claim, arrived, now time.Time) *refusal.Error {
-	heavy := func(claim Claim) bool { return c.window.hasShareOf(claim.atGateway(), gatewayWindow.least) }
-	if now.Sub(arrived) > c.window.wait() && slices.ContainsFunc(claims, heavy) {
-		return ErrOverloaded
+	if waited := now.Sub(arrived); waited <= leastPatience || (waited <= lateTurn && !c.window.refusing(now)) {
+		return nil
+	}
+	for _, claim := range claims {
+		if f := c.flowOf(claim); (f.unsaved+f.waiting)*len(c.accounts)*f.account.flows >= gatewayWindow.least {
+			return f.chain.errFull
+		}
 	}
 	return nil
 }
 
 // Stalled returns the refusal of all submissions while nothing is being saved, or nil.
 func (c *Control) Stalled(now time.Time) *refusal.Error {
-	if c.stalled(now) {
+	if c.window.held > 0 && now.Sub(c.moved) >= stalledAfter+c.window.own {
 		return errStalled
 	}
 	return nil
-}
-
-func (c *Control) stalled(now time.Time) bool {
-	return c.window.held > 0 && now.Sub(c.moved) >= stalledAfter+c.window.base
 }
 
 // Stop returns the refusal of a chain that gets nothing, or nil.
@@ -195,167 +155,124 @@ func (c *Control) Stop(id wire.ChainID) *refusal.Error {
 	return nil
 }
 
-// Admit takes all of a submission's claims, or none. One that goes in no batch is not held to the quotas, nor to its
-// chains' windows: a dead chain's stays full, and an expired bundle is owed its answer all the same.
-func (c *Control) Admit(claims []Claim, batched bool, now time.Time) *refusal.Error {
+// Admit takes the claims of a submission that Wait or Release has let go.
+func (c *Control) Admit(claims []Claim, now time.Time) {
+	if c.window.held == 0 {
+		c.moved = now
+	}
+	for i, claim := range claims {
+		f, cost := c.flowOf(claim), claim.cost()
+		claims[i].mark = mark{c.window.left, max(now.Sub(c.moved), 0)}
+		c.window.enter(cost)
+		f.chain.window.enter(cost)
+		f.chain.admitted++
+		f.chain.legs++
+		f.flying += cost
+		f.spent, f.account.spent = f.spent+spending(claim.bytes), f.account.spent+spending(claim.bytes)
+		c.countUnsaved(f, claim, 1)
+	}
+}
+
+// AdmitUnbatched is Admit for a submission that goes in no batch, or else returns its refusal. It needs only the gateway's
+// room: a dead chain's window stays full, and an expired bundle is owed its answer all the same.
+func (c *Control) AdmitUnbatched(claims []Claim, now time.Time) *refusal.Error {
 	for _, claim := range claims {
-		if no := c.judge(claim, batched, now); no != nil {
-			return no
+		switch f := c.flowOf(claim); {
+		case f.account.owesForForgeries(claim, now):
+			return errForged
+		case !c.gatewayAdmits(f, claim):
+			return f.chain.errFull
 		}
-		if no := c.overQuota(claim.chain); no != nil && batched {
-			return no
-		}
 	}
-	c.enterGateway(claims, now)
-	for _, claim := range claims {
-		chain := c.chains[claim.chain]
-		chain.window.add(claim.atChain())
-		chain.admitted++
-		chain.trial.unrun++
-	}
+	c.Admit(claims, now)
 	return nil
 }
 
-func (c *Control) judge(claim Claim, batched bool, now time.Time) *refusal.Error {
-	chain, atChain := c.chains[claim.chain], fits
-	if batched {
-		atChain = chain.window.judge(claim.atChain(), now)
-	}
-	switch atChain {
-	case memberFull:
-		chain.refused++
-		return errSender
-	case callerFull:
-		return chain.refuseCaller()
-	case fits:
-	}
-	switch verdict := c.judgeAtGateway(claim, now); {
-	case verdict == memberFull:
-		return chain.errFull
-	case verdict == callerFull || c.window.held >= MaxUnsaved:
-		return ErrOverloaded
-	}
-	return nil
-}
-
-func (c *Control) judgeAtGateway(claim Claim, now time.Time) verdict {
-	w, leg := &c.window, claim.atGateway()
-	v := w.shares.judge(leg, w.limit())
-	if v == fits || leg.cost <= c.reserve(claim.caller, claim.chain) {
-		return fits
-	}
-	w.refuse(claim.caller, now)
-	return v
-}
-
-// reserve is the cost that a caller may add to the gateway's window for a chain, however full that is. Each pair of caller
-// and chain can have an equal share of the narrowest window, and at most half of it. A window can narrow to less than a
-// flood already holds, and the caller's other chains must not pay for that.
-func (c *Control) reserve(caller Caller, chain wire.ChainID) int {
-	w := &c.window
-	pairs, held := len(w.members), w.members[Claim{caller: caller, chain: chain}.atGateway().member].cost
-	if held == 0 {
-		pairs++
-	}
-	return min(w.limit(), w.least)/max(pairs, 2) - held
-}
-
-func (c *Control) overQuota(id wire.ChainID) *refusal.Error {
-	// spent reports whether a bucket has no burst left once our unsaved bytes are charged to it.
-	spent := func(bucket ledger.Bucket, unsaved int, quota uint64) bool {
-		now := c.view.Header.Time
-		return bucket.Charge(now, uint64(unsaved), quota).Debt(now) >= ledger.QuotaBurst
-	}
-	switch chain := c.chains[id]; {
-	case spent(c.quotas.Gateway(c.self), c.unsavedBytes, c.net.Gateway(c.self).Quota):
-		return errQuota
-	case spent(c.quotas.Chain(id), chain.unsavedBytes, c.net.Chain(id).Quota):
-		return chain.errQuota
-	}
-	return nil
-}
-
-// OverQuota reports whether one of the quotas that these claims count against is used up.
-func (c *Control) OverQuota(claims []Claim) bool {
-	return slices.ContainsFunc(claims, func(claim Claim) bool { return c.overQuota(claim.chain) != nil })
+func (c *Control) countUnsaved(f *flow, claim Claim, sign int) {
+	f.unsaved += sign * claim.cost()
+	c.quota.unsaved += sign * int(claim.bytes)
+	f.chain.quota.unsaved += sign * int(claim.bytes)
 }
 
 // Withdraw gives back the claims of a submission that will not be saved.
 func (c *Control) Withdraw(claims []Claim) {
-	c.Park(claims)
-	c.WithdrawParked(claims)
-}
-
-// Park has an unsaved submission count in its chains' windows alone, until Unpark or WithdrawParked.
-func (c *Control) Park(claims []Claim) {
 	for _, claim := range claims {
-		c.leaveGateway(claim)
+		f, cost := c.flowOf(claim), claim.cost()
+		c.window.enter(-cost)
+		f.chain.window.enter(-cost)
+		f.chain.legs--
+		f.flying -= cost
+		c.countUnsaved(f, claim, -1)
 	}
+	c.changed = true
 }
 
-// Unpark undoes Park, unless a quota is used up or the gateway's window has no room.
+// Park has an unsaved submission count in no window, until Unpark or WithdrawParked. A caller with much parked is refused.
+func (c *Control) Park(claims []Claim) {
+	c.Withdraw(claims)
+	c.countParked(claims, 1)
+}
+
+// Unpark undoes Park, unless a quota is used up or a window has no room.
 func (c *Control) Unpark(claims []Claim, now time.Time) bool {
-	full := func(claim Claim) bool { return c.judgeAtGateway(claim, now) != fits }
-	if c.OverQuota(claims) || c.window.held >= MaxUnsaved || slices.ContainsFunc(claims, full) {
+	full := func(claim Claim) bool { // it has had its turn, and a queue would always take the chain's room first
+		f := c.flowOf(claim)
+		return f.flying >= 2*f.chain.window.limit || !c.gatewayAdmits(f, claim)
+	}
+	if c.OverQuota(claims) || slices.ContainsFunc(claims, full) {
 		return false
 	}
-	c.enterGateway(claims, now)
+	c.WithdrawParked(claims)
+	c.Admit(claims, now)
 	return true
 }
 
 // WithdrawParked is Withdraw after Park.
-func (c *Control) WithdrawParked(claims []Claim) {
+func (c *Control) WithdrawParked(claims []Claim) { c.countParked(claims, -1) }
+
+func (c *Control) countParked(claims []Claim, sign int) {
 	for _, claim := range claims {
-		c.chains[claim.chain].window.remove(claim.atChain())
-		c.chains[claim.chain].trial.unrun--
+		c.flowOf(claim).parked += sign * claim.cost()
+		c.parked += sign * claim.cost()
 	}
 }
 
-// Saved ends a submission's time in the gateway's window.
-func (c *Control) Saved(claims []Claim, arrived, now time.Time) {
-	if c.stalled(now) {
-		c.window.resume(now)
-		for _, chain := range c.chains[1:] {
-			chain.window.resume(now)
-		}
-	}
+// Saved moves a submission from the gateway's window on to its chains. It must be in the newest slot.
+func (c *Control) Saved(claims []Claim, admitted, now time.Time) {
+	took := now.Sub(admitted)
 	for _, claim := range claims {
-		c.leaveGateway(claim)
-		c.chains[claim.chain].trial.ordered(c.view.Header.Slot)
+		f := c.flowOf(claim)
+		c.countUnsaved(f, claim, -1)
+		c.window.pass(claim.cost(), claim.mark, took, c.view.Interval, now)
+		f.chain.saved(f, claim.cost(), c.view.Header.Slot, now)
 	}
-	c.window.passed(costOfAll(claims), now.Sub(arrived), now)
-	c.moved = now
+	c.saving.Observe(took)
+	c.moved, c.changed = now, true
 }
 
-func (c *Control) enterGateway(claims []Claim, now time.Time) {
-	if c.window.held == 0 {
-		c.moved = now
-	}
-	for _, claim := range claims {
-		c.window.add(claim.atGateway())
-		c.unsavedBytes += int(claim.bytes)
-		c.chains[claim.chain].unsavedBytes += int(claim.bytes)
-	}
+// Answered takes the outcome of a transaction that was saved in a slot. It shows that the chain has run all up to there.
+func (c *Control) Answered(id wire.ChainID, slot wire.Slot, now time.Time) {
+	c.chains[id].answered = true
+	c.release(c.chains[id], slot, now)
 }
 
-func (c *Control) leaveGateway(claim Claim) {
-	c.window.remove(claim.atGateway())
-	c.unsavedBytes -= int(claim.bytes)
-	c.chains[claim.chain].unsavedBytes -= int(claim.bytes)
+// ReleaseWhenRun has the chain's report on a slot stand for Answered. That is for a bundle, which may then wait for a dead
+// chain, and for what nobody follows to its outcome.
+func (c *Control) ReleaseWhenRun(id wire.ChainID, slot wire.Slot, now time.Time) {
+	chain := c.chains[id]
+	chain.unfollowed = max(chain.unfollowed, slot)
+	c.release(chain, min(chain.ran, chain.unfollowed), now)
 }
 
-// Finished ends a saved leg's time in its chain's window.
-func (c *Control) Finished(claim Claim, saved, now time.Time) {
-	c.chains[claim.chain].finish(claim, saved, now)
-}
-
-// ReleaseWhenRun has a saved leg count until the log shows that its chain has run a slot. That is for a bundle, which
-// may then wait for a dead chain, and for what nobody follows to its outcome.
-func (c *Control) ReleaseWhenRun(claim Claim, slot wire.Slot, saved, now time.Time) {
-	if chain := c.chains[claim.chain]; slot <= chain.ran {
-		chain.finish(claim, saved, now)
-	} else {
-		chain.unrun = append(chain.unrun, unrun{claim, slot, saved})
+// release ends the time in a chain's window of all that was saved up to a slot.
+func (c *Control) release(chain *chain, through wire.Slot, now time.Time) {
+	for len(chain.unrun) > 0 && chain.unrun[0].slot <= through {
+		run := chain.unrun[0]
+		chain.unrun[0], chain.unrun = unrun{}, chain.unrun[1:]
+		run.flow.flying, chain.legs = run.flow.flying-run.cost, chain.legs-run.legs
+		chain.window.pass(run.cost, run.mark, now.Sub(run.saved), c.view.Interval, now)
+		chain.window.setLimits()
+		chain.answered, chain.began, c.changed = true, now, true
 	}
 }
 
@@ -369,15 +286,21 @@ func (c *Control) Health(id wire.ChainID) view.Chain {
 	return health
 }
 
-// Overloaded reports whether work queues in the gateway's window. A flood fills that before any of it is late.
-func (c *Control) Overloaded() bool {
-	return c.window.queued || c.window.held > gatewayWindow.leastOpen/2
+// Overloaded reports whether more comes than the gateway can save. A flood fills its window before any of it is late.
+func (c *Control) Overloaded(now time.Time) bool {
+	return c.window.refusing(now) || c.window.held >= gatewayWindow.first
 }
 
-// Queued reports whether work queues in a chain's window.
-func (c *Control) Queued(id wire.ChainID) bool { return c.chains[id].window.queued }
+// Queued reports whether work queues at a chain.
+func (c *Control) Queued(id wire.ChainID) bool {
+	chain := c.chains[id]
+	return chain.window.saturated && chain.lag > 0
+}
 
-// Unsaved returns the cost and the bytes in the gateway's window, and its limit.
-func (c *Control) Unsaved() (cost, bytes, limit int) {
-	return c.window.held, c.unsavedBytes, c.window.limit()
+// Load is how much a gateway has taken and not yet saved. All but the bytes are costs.
+type Load struct{ Queued, Unsaved, UnsavedBytes, UnsavedLimit int }
+
+// Load returns it.
+func (c *Control) Load() Load {
+	return Load{c.backlog.cost + c.parked, c.window.held, c.quota.unsaved, c.window.limit}
 }

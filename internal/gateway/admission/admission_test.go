@@ -39,10 +39,10 @@ type model struct {
 }
 
 type job struct {
-	from                    *source
-	claims                  []Claim
-	offered, arrived, saved time.Time
-	slot                    wire.Slot
+	from             *source
+	claims           []Claim
+	offered, arrived time.Time
+	slot             wire.Slot
 }
 
 // source offers transactions in each slot.
@@ -93,38 +93,48 @@ func (m *model) offer(s *source) {
 	}
 	c, claims := m.gateways[s.gateway], []Claim{NewClaim(s.caller, &key, 1, s.bytes)}
 	no := c.Stalled(m.now)
-	if no == nil && !c.MayEnter(s.caller, s.bytes, legsOn(1)) {
-		no = ErrOverloaded
+	if no == nil {
+		no = c.MayEnter(s.caller, s.bytes, legsOn(1))
 	}
 	if no == nil {
 		no = c.Stop(1)
 	}
-	j, waits := job{from: s, claims: claims, offered: m.now}, false
+	var waiter *Waiter
+	j := job{from: s, claims: claims, offered: m.now}
 	if no == nil {
-		waits, no = c.Wait(j, claims, 0, m.now)
+		waiter, no = c.Wait(j, claims, m.now)
 	}
-	if no != nil {
-		s.refused[no.Code]++
-	} else if !waits {
-		m.admit(j)
+	if waiter == nil {
+		m.admit(j, no)
 	}
 }
 
-func (m *model) admit(submission any) {
+func (m *model) admit(submission any, no *refusal.Error) {
 	j := submission.(job)
-	if no := m.gateways[j.from.gateway].Admit(j.claims, true, m.now); no != nil {
+	if no != nil {
 		j.from.refused[no.Code]++
 		return
 	}
+	m.gateways[j.from.gateway].Admit(j.claims, m.now)
 	j.arrived = m.now
 	m.unsaved = append(m.unsaved, j)
+}
+
+// answered is the last slot that the chain has wholly run, when it has just run a job.
+func (m *model) answered(j job) wire.Slot {
+	if len(m.saved) > 0 && m.saved[0].slot == j.slot {
+		return j.slot - 1
+	}
+	return j.slot
 }
 
 func (m *model) nextSlot() {
 	for i := 0; i < m.runs && len(m.saved) > 0; i++ {
 		j := m.saved[0]
 		m.saved = m.saved[1:]
-		m.gateways[j.from.gateway].Finished(j.claims[0], j.saved, m.now)
+		for _, c := range m.gateways {
+			c.Answered(1, m.answered(j), m.now)
+		}
 		j.from.served, j.from.longest = j.from.served+1, max(j.from.longest, m.now.Sub(j.arrived))
 		j.from.longestInAll = max(j.from.longestInAll, m.now.Sub(j.offered))
 	}
@@ -132,9 +142,10 @@ func (m *model) nextSlot() {
 		m.ran = m.saved[0].slot - 1
 	}
 	p := &wire.ProvenSlice{Header: wire.BlockHeader{Slot: m.view.Header.Slot + 1, Time: wire.TimeOf(m.now)}}
+	m.view.Header = p.Header
 	for i := 0; i < m.saves && len(m.unsaved) > 0 && m.now.Sub(m.unsaved[0].arrived) >= m.latency; i++ {
 		j := m.unsaved[0]
-		j.saved, j.slot = m.now, p.Header.Slot
+		j.slot = p.Header.Slot
 		m.unsaved, m.saved = m.unsaved[1:], append(m.saved, j)
 		m.gateways[j.from.gateway].Saved(j.claims, j.arrived, m.now)
 		if i == 0 {
@@ -148,7 +159,6 @@ func (m *model) nextSlot() {
 	if m.gateways[0].Health(1).Lag >= m.params.ReportAge {
 		p.Header.Lagging = []wire.ChainID{1}
 	}
-	m.view.Header = p.Header
 	for _, c := range m.gateways {
 		c.Observe(p, m.now)
 		c.Release(m.now, m.admit)
@@ -168,7 +178,7 @@ func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
 		require.Less(t, flood.longest, 300*time.Millisecond+slot, "to be saved, and a slot to run")
 
 		m.run(2*time.Second, &source{count: 100})
-		require.False(t, m.gateways[0].Overloaded())
+		require.False(t, m.gateways[0].Overloaded(m.now))
 	}
 }
 
@@ -343,9 +353,9 @@ func TestOnlyAFloodingCallerIsRefusedBeforeItsTurn(t *testing.T) {
 	m.saves = 400
 	m.run(4*time.Second, &source{count: 1000, caller: 1})
 	c, entered := m.gateways[0], 0
-	for c.MayEnter(1, 0, legsOn(1)) {
+	for c.MayEnter(1, 0, legsOn(1)) == nil {
 		entered++
 	}
-	require.Equal(t, c.window.limit()-c.window.held, entered)
-	require.True(t, c.MayEnter(2, 0, legsOn(1)))
+	require.InDelta(t, c.window.room-c.backlog.cost, entered, 1)
+	require.Nil(t, c.MayEnter(2, 0, legsOn(1)))
 }

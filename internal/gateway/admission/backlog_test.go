@@ -25,7 +25,7 @@ func TestASlowLogLetsNoLongBacklogInForASlowChain(t *testing.T) {
 			}
 			m.now = m.now.Add(gap)
 			m.nextSlot()
-			inBurst, inWindow = max(inBurst, c.inBursts[s.caller].cost), max(inWindow, c.chains[1].window.held)
+			inBurst, inWindow = max(inBurst, c.backlog.cost), max(inWindow, c.chains[1].window.held)
 		}
 		require.Positive(t, s.refused[refusal.ChainLagging])
 		require.Greater(t, s.served, 40*240/2)

@@ -33,7 +33,7 @@ func TestACallerThatGoesOnAfterItsLumpIsServedAndItsBacklogEnds(t *testing.T) {
 	m.run(4*time.Second, after)
 	require.Less(t, after.refused[refusal.ChainLagging]+after.refused[refusal.Overloaded], 16*4*perSecond*4/5)
 	m.run(12*time.Second, &source{count: 16})
-	require.Zero(t, m.gateways[0].ramped.held)
+	require.Less(t, m.gateways[0].backlog.cost, 4*m.runs)
 	m.run(time.Second, after)
 	require.Less(t, after.longestInAll, 500*time.Millisecond)
 }
@@ -53,7 +53,7 @@ func TestSteadyWorkDoesNotWaitInAHiccup(t *testing.T) {
 		*stage = 0
 		for range 25 {
 			m.run(slot, s)
-			require.Zero(t, m.gateways[0].ramped.held)
+			require.Zero(t, m.gateways[0].backlog.cost)
 		}
 		*stage = plenty
 		m.run(2*time.Second, s)
@@ -64,9 +64,9 @@ func TestABurstForADeadChainEnds(t *testing.T) {
 	m := newModel(1)
 	m.runs = 0
 	m.run(slot, &source{count: 1000})
-	require.Equal(t, 1000-firstBurst, m.gateways[0].ramped.held)
+	require.Equal(t, 1000-chainWindow.first, m.gateways[0].backlog.cost)
 	m.run(2 * time.Second)
-	require.Zero(t, m.gateways[0].ramped.held)
+	require.Zero(t, m.gateways[0].backlog.cost)
 }
 
 // Two callers send transactions and bundles, from many light senders and a heavy one.
@@ -80,13 +80,14 @@ func TestBurstsKeepEachSendersOrderAndLeaveNothingBehind(t *testing.T) {
 		}
 		var flying [][]Claim
 		newest := map[uint64]int{}
-		admit := func(submission any) {
+		admit := func(submission any, no *refusal.Error) {
+			require.Nil(t, no)
 			s := submission.(numbered)
 			for _, claim := range s.claims {
 				require.Less(t, newest[claim.Sender()], s.number)
 				newest[claim.Sender()] = s.number
 			}
-			require.Nil(t, c.Admit(s.claims, true, m.now))
+			c.Admit(s.claims, m.now)
 			flying, taken = append(flying, s.claims), taken+1
 		}
 		const count = 5000
@@ -97,9 +98,8 @@ func TestBurstsKeepEachSendersOrderAndLeaveNothingBehind(t *testing.T) {
 					key := sig.PublicKey{byte(max(random.IntN(120)-20, 0))}
 					s.claims = append(s.claims, NewClaim(caller, &key, chain, 100))
 				}
-				waits, no := c.Wait(s, s.claims, 0, m.now)
-				if require.Nil(t, no); !waits {
-					admit(s)
+				if waiter, no := c.Wait(s, s.claims, m.now); waiter == nil {
+					admit(s, no)
 				}
 			}
 			before, done := taken+len(flying), (len(flying)+1)/2
@@ -115,8 +115,8 @@ func TestBurstsKeepEachSendersOrderAndLeaveNothingBehind(t *testing.T) {
 			c.Withdraw(claims)
 		}
 		m.run(2 * calmAfter)
-		require.Zero(t, c.ramped.held)
-		require.Zero(t, len(c.ramps)+len(c.watched)+len(c.bursts)+len(c.inBursts)+len(c.chains[1].bursts))
+		require.Zero(t, c.backlog.cost)
+		require.Zero(t, len(c.turns)+len(c.accounts)+len(c.chains[1].flows)+c.backlog.flows)
 	}
 }
 
@@ -127,12 +127,27 @@ func TestTransactionsThatWaitForAKeyHoldBackNoOthers(t *testing.T) {
 	for i := range 200 {
 		for j := range 5 {
 			claims := []Claim{NewClaim(others.caller, &sig.PublicKey{byte(i), byte(j), 31: 1}, 1, 100)}
-			waits, _ := c.Wait(nil, claims, 0, m.now)
-			require.False(t, waits, "after %d slots", i)
-			require.Nil(t, c.Admit(claims, true, m.now))
+			waiter, _ := c.Wait(nil, claims, m.now)
+			require.Nil(t, waiter, "after %d slots", i)
+			c.Admit(claims, m.now)
 			c.Saved(claims, m.now, m.now)
 		}
 		m.run(slot, others)
 		require.Empty(t, others.refused)
 	}
+}
+
+func TestAWindowFullOfTransactionsThatWaitForAKeyHoldsBackNoOthers(t *testing.T) {
+	m := newModel(1)
+	c := m.gateways[0]
+	m.run(time.Second)
+	for range chainWindow.first {
+		claims := []Claim{NewClaim(0, new(sig.PublicKey), 1, 100)}
+		c.Admit(claims, m.now)
+		c.Saved(claims, m.now, m.now)
+	}
+	others := &source{count: 2}
+	m.run(time.Second, others)
+	require.Greater(t, others.served, 100)
+	require.LessOrEqual(t, others.longestInAll, time.Duration(m.params.Heartbeat+3)*slot)
 }

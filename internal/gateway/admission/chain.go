@@ -11,12 +11,17 @@ import (
 // chain is one chain's window, and its progress as the log shows it. Lag counts slots, so a pause of the sequencers is
 // no lag.
 type chain struct {
-	window       window
-	unsavedBytes int
-	unrun        []unrun
-	ramps        map[uint64]*ramp // by sender
-	bursts       map[Caller]*burst
-	trial        trial
+	id       wire.ChainID
+	window   window
+	legs     int // in the window
+	quota    quota
+	flows    map[Caller]*flow
+	lastFlow *flow // the one that was last asked for
+	backlog  backlog
+
+	unrun      []unrun   // oldest first
+	began      time.Time // when the chain could begin with the oldest
+	unfollowed wire.Slot // the newest slot with work whose outcome may not come
 
 	work  []wire.Slot // that gave it sections which no admitted report covers, ascending
 	ran   wire.Slot   // reports cover all up to here
@@ -27,7 +32,7 @@ type chain struct {
 
 	flagged, suspended bool
 	stuck              bool // it is flagged, or has stood still for too long
-	lagged             bool // since its window narrowed
+	lagged             bool // since it became saturated
 
 	admitted, refused int // legs since counted
 	counted           time.Time
@@ -36,19 +41,20 @@ type chain struct {
 	errFull, errLagging, errStuck, errSuspended, errQuota *refusal.Error
 }
 
-// unrun is a leg that counts until a report covers its slot.
+// unrun is some of a flow's legs in one slot, which count until the chain has run that.
 type unrun struct {
-	claim Claim
-	slot  wire.Slot
-	saved time.Time
+	flow       *flow
+	cost, legs int
+	mark       mark
+	slot       wire.Slot
+	saved      time.Time
 }
 
-func newChain(name string) *chain {
+func newChain(id wire.ChainID, name string) *chain {
 	full := refusal.New(refusal.Overloaded, "the chain has all the work that it can take")
 	lagging := refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed").On(name)
 	return &chain{
-		window: newWindow(chainWindow), ramps: map[uint64]*ramp{}, bursts: map[Caller]*burst{},
-		trial:   trial{first: firstBurst},
+		id: id, window: newWindow(chainWindow), flows: map[Caller]*flow{},
 		errFull: full.On(name).After(retryAfter), errQuota: errQuota.On(name),
 		errLagging: lagging.After(retryAfter), errStuck: lagging.After(2 * retryAfter),
 		errSuspended: refusal.New(refusal.ChainSuspended, "the admins of the network have suspended the chain").On(name),
@@ -81,37 +87,33 @@ func (c *chain) ordered(slot wire.Slot, params wire.Params) {
 }
 
 // reported notes that a slot admitted the chain's report on all its work up to covered.
-func (c *chain) reported(slot, covered wire.Slot, now time.Time) {
+func (c *chain) reported(slot, covered wire.Slot) {
 	c.ran = max(c.ran, covered)
-	c.trial.reported(covered)
 	if done, _ := slices.BinarySearch(c.work, covered+1); done > 0 {
 		c.work, c.moved = slices.Delete(c.work, 0, done), slot
 	}
-	waiting := c.unrun[:0]
-	for _, leg := range c.unrun {
-		if leg.slot <= covered {
-			c.finish(leg.claim, leg.saved, now)
-		} else {
-			waiting = append(waiting, leg)
-		}
-	}
-	c.unrun = waiting
 }
 
-func (c *chain) finish(claim Claim, saved, now time.Time) {
-	charge := claim.atChain()
-	c.answered = true
-	c.window.remove(charge)
-	c.window.passed(charge.cost, now.Sub(saved), now)
-	c.trial.finished(&c.window, now.Sub(saved))
-	if r := c.ramps[claim.sender]; r != nil {
-		r.finished(now.Sub(saved), now)
-	}
+// admits counts the first limit in legs, or large submissions would start one at a time.
+func (c *chain) admits(f *flow, claim Claim) bool {
+	return c.window.admits(f.flying+claim.cost(), len(c.flows)) || (!c.window.saturated && c.legs < c.window.first)
 }
 
-// refuseCaller counts and returns the refusal of a caller who has its share.
-func (c *chain) refuseCaller() *refusal.Error {
-	if c.refused++; c.lagged {
+// saved takes a leg of the newest slot.
+func (c *chain) saved(f *flow, cost int, slot wire.Slot, now time.Time) {
+	if len(c.unrun) == 0 {
+		c.began = now
+	}
+	if n := len(c.unrun); n == 0 || c.unrun[n-1].slot != slot || c.unrun[n-1].flow != f {
+		c.unrun = append(c.unrun, unrun{flow: f, mark: mark{c.window.left, max(now.Sub(c.began), 0)}, slot: slot, saved: now})
+	}
+	last := &c.unrun[len(c.unrun)-1]
+	last.cost, last.legs = last.cost+cost, last.legs+1
+}
+
+// refusal is that of a caller whose wait would be too long.
+func (c *chain) refusal() *refusal.Error {
+	if c.lagged {
 		return c.errLagging
 	}
 	return c.errFull
@@ -126,15 +128,15 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	if c.answered {
 		c.moved = slot
 	}
-	c.flagged, c.answered, c.window.heldBack = flagged, false, len(c.bursts) > 0
+	c.flagged, c.answered = flagged, false
 	c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > bounds.still)
-	c.lagged = c.lag > bounds.healthy || (c.lagged && c.window.narrowed > 0)
-	if c.stuck { // its window empties only because it gets nothing
-		c.window.full = now
-	} else {
-		c.window.adjust(now, false)
+	c.lagged = c.lag > bounds.healthy || (c.lagged && c.window.saturated)
+	c.window.passed = 0
+	for i := 0; i < len(c.unrun) && c.unrun[i].slot <= c.ran; i++ { // transactions that wait for a key
+		c.window.passed += c.unrun[i].cost
 	}
-	if now.Sub(c.counted).Abs() >= sampleSpan {
+	c.window.adjust(now, false)
+	if now.Sub(c.counted).Abs() >= 2*spanLasts {
 		c.shed = float64(c.refused) / float64(c.admitted+c.refused+1)
 		c.admitted, c.refused = 0, 0
 		c.counted = now

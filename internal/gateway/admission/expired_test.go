@@ -11,11 +11,12 @@ import (
 func TestWhatGoesInNoBatchNeedsNoRoomAtADeadChain(t *testing.T) {
 	m := newModel(1)
 	c, claims := m.gateways[0], []Claim{NewClaim(1, new(sig.PublicKey), 1, 100)}
-	for c.Admit(claims, true, m.now) == nil {
+	for range chainWindow.first {
+		c.Admit(claims, m.now)
 		c.Saved(claims, m.now, m.now)
-		c.ReleaseWhenRun(claims[0], 1, m.now, m.now)
 	}
-	require.Nil(t, c.Admit(claims, false, m.now))
+	require.Nil(t, c.AdmitUnbatched(claims, m.now))
 	c.Withdraw(claims)
-	require.NotNil(t, c.Admit(claims, true, m.now))
+	waiter, _ := c.Wait(claims, claims, m.now)
+	require.NotNil(t, waiter)
 }

@@ -9,9 +9,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// HeldChain returns the first contended chain on which a bundle may hold a hot key, since that chain lists the others
+// HotChain returns the first contended chain on which a bundle may hold a hot key, since that chain lists the others
 // and its leg does not decide. It is zero for most submissions.
-func HeldChain(n *wire.Network, h *wire.Header) wire.ChainID {
+func HotChain(n *wire.Network, h *wire.Header) wire.ChainID {
 	if len(h.Legs) == 1 {
 		return 0
 	}
@@ -32,14 +32,15 @@ const (
 	provenAfter = firstHolds
 	// With recallAt callers overdue, all that have no recent prompt commit return to it.
 	recallAt = 8
-	// maxHoldsQueued is the cost that may wait, for all chains together.
-	maxHoldsQueued = 8192
+	// maxHoldsQueued is the cost that may wait, for all chains together. No queue may have more than stays free.
+	maxHoldsQueued = 16_384
+	holdsWait      = time.Second
 )
 
 var errHolds = refusal.New(refusal.Overloaded,
 	"too many bundles wait to hold the chain's keys; fewer would if its leg decided, or used only counters").After(retryAfter)
 
-// Holds paces the bundles that have a HeldChain. A hot key serves only a few of them in a round, and those that wait too
+// Holds paces the bundles that have a HotChain. A hot key serves only a few of them in a round, and those that wait too
 // long for it abort. So they wait here instead, before they are saved. B is a bundle.
 //
 // For each caller and chain it lets so many be in flight. That limit doubles in a round trip while they end promptly and
@@ -54,7 +55,7 @@ type Holds[B comparable] struct {
 	pools   map[wire.ChainID]*holdPool
 	turns   uint64          // bundles let go so far
 	waiting []*holdQueue[B] // those with waiters
-	queued  shares          // of maxHoldsQueued
+	queued  int             // their cost
 	slot    wire.Slot
 }
 
@@ -68,6 +69,7 @@ type holdQueue[B comparable] struct {
 	limit   float64
 	flying  map[B]holdFlight
 	waiters []waiter[B] // oldest first
+	waiting int         // their cost
 	used    wire.Slot
 
 	pool   *holdPool // its chain's
@@ -102,13 +104,13 @@ func (q *holdQueue[B]) land(bundle B) {
 
 type waiter[B comparable] struct {
 	bundle B
-	charge charge
+	cost   int
 	since  time.Time
 }
 
 // NewHolds returns empty queues.
 func NewHolds[B comparable](n *wire.Network) *Holds[B] {
-	return &Holds[B]{net: n, queues: map[holdKey]*holdQueue[B]{}, pools: map[wire.ChainID]*holdPool{}, queued: newShares()}
+	return &Holds[B]{net: n, queues: map[holdKey]*holdQueue[B]{}, pools: map[wire.ChainID]*holdPool{}}
 }
 
 // use returns the queue of a bundle with these claims, and keeps it for a while longer.
@@ -126,15 +128,15 @@ func (h *Holds[B]) use(chain wire.ChainID, claims []Claim) *holdQueue[B] {
 	return q
 }
 
-// Join queues a bundle for its HeldChain, or refuses it. One that goes in this turn is taken however many others wait.
+// Join queues a bundle for its HotChain, or refuses it. One that goes in this turn is taken however many others wait.
 func (h *Holds[B]) Join(bundle B, chain wire.ChainID, claims []Claim, now time.Time) *refusal.Error {
-	w := waiter[B]{bundle, charge{claims[0].caller, uint64(claims[0].caller) + uint64(chain), costOfAll(claims)}, now}
+	w := waiter[B]{bundle, costOfAll(claims), now}
 	q := h.use(chain, claims)
 	waits := len(q.flying)+len(q.waiters) >= int(q.limit) || (q.pooled && q.pool.full())
-	if waits && (h.queued.judge(w.charge, maxHoldsQueued) != fits || h.queued.held >= 2*maxHoldsQueued) {
+	if waits && q.waiting >= maxHoldsQueued-h.queued {
 		return errHolds.On(h.net.Chain(chain).Name)
 	}
-	h.queued.add(w.charge)
+	h.queued, q.waiting = h.queued+w.cost, q.waiting+w.cost
 	if q.waiters = append(q.waiters, w); len(q.waiters) == 1 {
 		h.waiting = append(h.waiting, q)
 	}
@@ -168,7 +170,7 @@ func (h *Holds[B]) Serve(now time.Time, serve func(B, *refusal.Error)) {
 	}
 	for _, q := range h.waiting {
 		q.pool.needed = q.pool.needed || q.ready()
-		for len(q.waiters) > 0 && now.Sub(q.waiters[0].since).Abs() >= openWait {
+		for len(q.waiters) > 0 && now.Sub(q.waiters[0].since).Abs() >= holdsWait {
 			serve(h.take(q), errHolds.On(h.net.Chain(q.chain).Name))
 		}
 	}
@@ -189,7 +191,7 @@ func (h *Holds[B]) letGo(q *holdQueue[B]) B {
 func (h *Holds[B]) take(q *holdQueue[B]) B {
 	w := q.waiters[0]
 	q.waiters[0], q.waiters = waiter[B]{}, q.waiters[1:]
-	h.queued.remove(w.charge)
+	h.queued, q.waiting = h.queued-w.cost, q.waiting-w.cost
 	return w.bundle
 }
 

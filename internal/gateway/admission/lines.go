@@ -13,6 +13,8 @@ const (
 	// that long to show a change.
 	lineCut, lineCutEvery = 0.7, 500 * time.Millisecond
 	leastCeiling          = 32
+	// It doubles in doublesIn while they are not full.
+	doublesIn = 500 * time.Millisecond
 	// For lineCareFor after that it doubles only in lineDoublesIn, and so regains about one cut.
 	lineCareFor, lineDoublesIn = 3 * time.Second, 6 * time.Second
 )

@@ -20,47 +20,57 @@ func legsOn(chains ...wire.ChainID) func() []wire.LegRef {
 	}
 }
 
-// hand has one caller send so many transactions to a chain, each with a new key, and returns the last refusal.
-func (m *model) hand(count int, chain wire.ChainID) (last *refusal.Error) {
+// hand has one caller send so many transactions to a chain, each with a new key. It returns how many have to wait, and the
+// last refusal.
+func (m *model) hand(count int, chain wire.ChainID) (waiting int, last *refusal.Error) {
 	c := m.gateways[0]
 	for range count {
 		m.keys++
-		claims := []Claim{NewClaim(0, &sig.PublicKey{byte(m.keys), byte(m.keys >> 8)}, chain, 100)}
-		waits, no := false, ErrOverloaded
-		if c.MayEnter(0, 100, legsOn(chain)) {
-			waits, no = c.Wait(nil, claims, 0, m.now)
+		claims := []Claim{NewClaim(0, &sig.PublicKey{byte(m.keys), byte(m.keys >> 8), 31: 1}, chain, 100)}
+		var waiter *Waiter
+		no := c.MayEnter(0, 100, legsOn(chain))
+		if no == nil {
+			waiter, no = c.Wait(claims, claims, m.now)
 		}
-		if no == nil && !waits {
-			no = c.Admit(claims, true, m.now)
-		}
-		if no != nil {
+		switch {
+		case no != nil:
 			last = no
+		case waiter != nil:
+			waiting++
+		default:
+			c.Admit(claims, m.now)
 		}
 	}
-	return last
+	return waiting, last
 }
 
-// The gateway's window narrows while a caller's flood for chain 1 is in it, or waits for that chain.
+// requireRoomOnChain2 requires that 800 calls of the caller go in at once.
+func (m *model) requireRoomOnChain2(t *testing.T) {
+	t.Helper()
+	w := &m.gateways[0].chains[2].window
+	w.limit, w.perSlot = 3000, 3000
+	waiting, no := m.hand(800, 2)
+	require.Nil(t, no)
+	require.Zero(t, waiting)
+}
+
+// On starved cores a turn is long. The caller's flood for chain 1 has filled the gateway's window, and shuts its gate in this turn.
 func TestAFloodForOneChainLeavesItsCallerRoomForAnother(t *testing.T) {
-	for name, shown := range map[string]float64{"it waits": 0, "it is unsaved": 3000} {
-		t.Run(name, func(t *testing.T) {
-			m := newModel(1)
-			c := m.gateways[0]
-			c.chains[1].trial.shown = shown
-			require.Nil(t, m.hand(3000, 1))
-			c.window.narrowed = float64(gatewayWindow.least)
-			for range 2 * firstBurst {
-				c.EndTurn(m.now)
-				require.NotNil(t, m.hand(5, 1))
-				require.Nil(t, m.hand(1, 2))
-			}
-			for range 3000 {
-				c.EndTurn(m.now)
-				_ = m.hand(2, 2)
-			}
-			require.LessOrEqual(t, c.window.held+c.ramped.held, 2*3000, "but no more than the flood has")
-		})
-	}
+	m := newModel(1)
+	c := m.gateways[0]
+	m.saves = 100
+	m.run(4*time.Second, &source{count: 300})
+	require.Equal(t, gatewayWindow.least, c.window.limit)
+	_, no := m.hand(1000, 1)
+	require.Same(t, c.chains[1].errFull, no)
+	require.NotNil(t, c.MayEnter(0, 100, legsOn(1)))
+	require.NotNil(t, c.MayEnter(0, 100, legsOn(2, 1)))
+
+	flood := c.window.held + c.backlog.cost
+	m.requireRoomOnChain2(t)
+	_, no = m.hand(6000, 2)
+	require.NotNil(t, no, "a second flood is refused too")
+	require.LessOrEqual(t, c.window.held+c.backlog.cost, 2*flood)
 }
 
 // On starved cores every answer is late, however little is asked.
@@ -78,36 +88,15 @@ func TestAChainThatKeepsUpWithASlowLogIsNotShed(t *testing.T) {
 	require.LessOrEqual(t, s.longestInAll, 3*gap)
 }
 
-// On starved cores a turn is long.
-func TestAFloodInOneLongTurnDoesNotShutTheGateToAnotherChain(t *testing.T) {
-	m := newModel(1)
-	c := m.gateways[0]
-	c.chains[1].trial.shown, c.window.narrowed = 3000, float64(gatewayWindow.least)
-	require.Nil(t, m.hand(1300, 1))
-	c.EndTurn(m.now)
-	require.NotNil(t, m.hand(1000, 1))
-	require.Nil(t, c.judge(NewClaim(0, &sig.PublicKey{}, 2, 100), true, m.now), "the windows have room")
-	require.Nil(t, m.hand(800, 2))
-	require.False(t, c.MayEnter(0, 100, legsOn(1)))
-	require.False(t, c.MayEnter(0, 100, legsOn(2, 1)))
-	require.Same(t, ErrOverloaded, m.hand(800, 2), "a second flood is shut out too")
-}
-
 // The window narrows below what a flood holds. The flood has ended or backed off, so none of it has been refused.
 func TestAFloodThatWasNeverRefusedLeavesItsCallerRoomForAnotherChain(t *testing.T) {
-	for name, shown := range map[string]float64{"the other chain's work waits": 0, "it goes in at once": 3000} {
-		t.Run(name, func(t *testing.T) {
-			m := newModel(1)
-			c := m.gateways[0]
-			for range 30 {
-				require.Nil(t, c.Admit([]Claim{NewClaim(0, &sig.PublicKey{}, 1, 255<<10)}, true, m.now))
-			}
-			c.chains[2].trial.shown, c.window.narrowed = shown, float64(gatewayWindow.least)
-			for range 800 {
-				c.EndTurn(m.now)
-				require.Nil(t, m.hand(1, 2))
-			}
-			require.NotNil(t, m.hand(1, 1))
-		})
+	m := newModel(1)
+	c := m.gateways[0]
+	for range 30 {
+		c.Admit([]Claim{NewClaim(0, &sig.PublicKey{}, 1, 255<<10)}, m.now)
 	}
+	c.window.saturated, c.window.limit, c.window.room = true, gatewayWindow.least, 0
+	m.requireRoomOnChain2(t)
+	_, no := m.hand(2, 1)
+	require.NotNil(t, no)
 }

@@ -33,7 +33,7 @@ func (s *Session) refuseLater(d doubt) {
 		s.put(&update.Update{Tag: d.tag, ID: d.id, Stage: update.Refused, Refusal: no})
 		return
 	}
-	f := &flight{passive: true}
+	f := &flight{state: passive}
 	f.ID = d.id
 	t.watch(f, watcher{session: s, tag: d.tag})
 	t.refuseIf(f, d.no, d.holds)

@@ -203,15 +203,15 @@ func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.
 	} else {
 		t.toFinal.Observe(min(f.timing.Final-f.timing.Saved, longestSample))
 	}
-	if f.holds == running {
-		t.cfg.Admission.Finished(f.claims[0], f.orderedAt, now)
-		f.holds = nothing
+	if f.state == running && slot >= f.orderedIn { // an earlier copy's outcome says nothing of this one's slot
+		t.cfg.Admission.Answered(f.legs[0].chain, f.orderedIn, now)
+		f.state = loose
 	}
-	if f.held != 0 {
-		t.holds.Resolved(f.held, f.claims, slot-min(slot, place.Slot), cause, t.cfg.View.RoundTrip)
+	if f.hotChain != 0 {
+		t.holds.Resolved(f.hotChain, f.claims, slot-min(slot, place.Slot), cause, t.cfg.View.RoundTrip)
 	}
 	// A question about an id, or a copy of a submission that had ended when it came, is no new outcome.
-	if !f.passive && slot > f.cameAfter {
+	if f.state != passive && slot > f.cameAfter {
 		t.record(f, slot, cause, now)
 	}
 	t.tell(f, u)

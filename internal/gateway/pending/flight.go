@@ -16,28 +16,23 @@ type flight struct {
 	validFrom, expiry wire.Time
 	decider           wire.ChainID
 	amounts           wire.OpenAmounts
-	held              wire.ChainID // its admission.HeldChain, if it had to queue for that
+	hotChain          wire.ChainID // its admission.HotChain, if it had to queue for that
 	arrived           time.Time
-	queued            time.Duration // for that chain's turn, or for its sender's earlier submissions
+	admitted          time.Duration // after its arrival, when it last entered the gateway's window
 	number            uint64        // in the order of admission
 	legs              []leg
 	passes            *passes
 	claims            []admission.Claim
 
-	waits     bool // for its sender's earlier submissions, or for a hot key
-	batched   bool // the batcher has it, or it is parked
-	atKey     bool // it was ordered in its turn at a hot key, and so lately that the turn may still last
-	inOrder   bool // it is linked to its senders' other unsaved flights
-	entered   bool // it is checked, and in a lane
-	passive   bool // it is never to be batched, and has only a header's facts
-	listed    bool // in the table, by its id
-	over      bool // it has had its last update, or nobody is left to tell
-	suspected bool // it is, or has been, the subject of an inquest
-	holds     holding
+	state     state
+	waiter    *admission.Waiter // while it is queued
+	inOrder   bool              // it is linked to its senders' other unsaved flights
+	suspected bool              // it is, or has been, the subject of an inquest
+	// over says that it has had its last update, or that nobody is left to tell. Its batch may still be on its way.
+	over      bool
 	cameAfter wire.Slot // the newest when it was admitted
 	orderedIn wire.Slot // by this gateway
-	orderedAt time.Time
-	lastLarge *flight // itself if it is large, or else a large one that it follows into that lane
+	lastLarge *flight   // itself if it is large, or else a large one that it follows into that lane
 
 	stage    update.Stage // the last one told
 	place    wire.Place
@@ -53,15 +48,26 @@ type flight struct {
 	}
 }
 
-// holding says in which windows a flight's claims count.
-type holding uint8
+// state is who has a flight, and so where its claims count.
+type state uint8
 
 const (
-	nothing holding = iota
-	unsaved         // the gateway's and its chains'
-	parked          // its chains' alone, though it is not saved
-	running         // its chain's. Only a transaction that is not over has this
+	loose    state = iota // nothing counts it. It has just come, or only its outcome is awaited
+	passive               // it is never to be batched, and has only a header's facts
+	running               // it is an ordered transaction, whose outcome its chain's window awaits
+	atKey                 // it was ordered in its turn at a hot key, and so lately that the turn may still last
+	queued                // for admission, or for the gateway to recover from a pause
+	parked                // see parked.go
+	checking              // the batcher has it, for the check of its signatures
+	batched               // it is in one of the batcher's lanes
 )
+
+// needsWatcher reports whether a flight ends when its last watcher leaves. The others stay, so that a resend joins them and
+// does not become a copy, or since their outcome ends a turn at a hot key.
+func (s state) needsWatcher() bool { return s <= running }
+
+// unsaved reports whether a flight has been admitted, and is on its way to the log.
+func (s state) unsaved() bool { return s >= parked }
 
 // leg is what is known of one chain's part. Each pointer is nil until there is such word.
 type leg struct {
@@ -106,13 +112,13 @@ func (f *flight) describe(h *wire.Header, params wire.Params, arrived time.Time)
 // dropBytes lets go of the client's message.
 func (f *flight) dropBytes() {
 	f.Header, f.Legs = nil, nil
-	f.inline.raw[0], f.batched = wire.RawLeg{}, false
+	f.inline.raw[0] = wire.RawLeg{}
 }
 
 func (f *flight) bundle() bool { return len(f.legs) > 1 }
 
 // merelyAsked reports whether nothing shows that the id has been ordered, or is on its way to be.
-func (f *flight) merelyAsked() bool { return f.passive && f.stage < update.Saved }
+func (f *flight) merelyAsked() bool { return f.state == passive && f.stage < update.Saved }
 
 func (f *flight) subject() proof.Subject {
 	s := proof.Subject{ID: f.ID, Decider: f.decider, Amounts: f.amounts, From: f.validFrom, Expiry: f.expiry}

@@ -76,7 +76,7 @@ func (t *Table) chooseLane(f *flight) bool {
 	f.FollowsLarge = f.lastLarge != nil
 	for i := range f.legs {
 		before := f.legs[i].before
-		if before != nil && (!before.entered || before.FollowsLarge != f.FollowsLarge || before.validFrom > t.cfg.View.Header.Time) {
+		if before != nil && (before.state != batched || before.FollowsLarge != f.FollowsLarge || before.validFrom > t.cfg.View.Header.Time) {
 			return false
 		}
 	}

@@ -8,20 +8,21 @@ import (
 
 // A flight is parked while a batch would do harm or no good: executors skip an entry that is not valid yet, sequencers
 // hold back a whole lane for one that is over a quota, and none may pass its senders' earlier ones (order.go). Its
-// signatures hold, and it is no longer refused. It counts in its chains' windows, which bound all that is parked, but not
-// in the gateway's.
+// signatures hold, and it is no longer refused. It counts in no window.
 
 func (t *Table) park(f *flight) {
 	t.cfg.Admission.Park(f.claims)
-	f.holds, f.entered, t.parked = parked, false, append(t.parked, f)
+	f.state, t.parked = parked, append(t.parked, f)
 }
 
 // enterOrPark reports whether a flight may enter a batch now, as far as its senders' order goes.
 func (t *Table) enterOrPark(f *flight) bool {
-	if f.entered = t.chooseLane(f); !f.entered {
+	if !t.chooseLane(f) {
 		t.park(f)
+		return false
 	}
-	return f.entered
+	f.state = batched
+	return true
 }
 
 // early reports whether the next slot may well be before a flight's time of validity.
@@ -31,7 +32,7 @@ func (t *Table) early(f *flight, now time.Time) bool {
 		(f.validFrom.Std().After(now) || f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+clockSlack))
 }
 
-// unpark batches the flights whose time has come, as far as the quotas and the gateway's window allow.
+// unpark batches the flights whose time has come, as far as the quotas and the windows allow.
 func (t *Table) unpark(now time.Time) {
 	// Each lane checks by itself, so a flight can be parked before the one that it waits for.
 	slices.SortFunc(t.parked, func(a, b *flight) int { return cmp.Compare(a.number, b.number) })
@@ -42,7 +43,7 @@ func (t *Table) unpark(now time.Time) {
 		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
 			return false
 		}
-		f.holds, f.queued, f.entered = unsaved, now.Sub(f.arrived), true
+		f.state, f.admitted = batched, now.Sub(f.arrived)
 		t.cfg.Batch(&f.Submission)
 		return true
 	})

@@ -68,7 +68,7 @@ type Table struct {
 	waiting waiting
 	order   order
 	parked  []*flight
-	atKey   []*flight  // those that are marked so, oldest first
+	atKey   []*flight  // those in that state, oldest first
 	told    []*Session // those with updates in this turn
 
 	admitted uint64 // flights so far
@@ -130,7 +130,7 @@ func (t *Table) NoteSlot() {
 	t.outcomes.release()
 	t.holds.NoteSlot(t.cfg.View.Header.Slot, t.cfg.View.RoundTrip)
 	for len(t.atKey) > 0 && t.holds.Outlived(t.atKey[0].orderedIn) {
-		t.atKey[0].atKey = false
+		t.atKey[0].state = loose
 		t.dropIfUnwatched(t.atKey[0])
 		t.atKey[0], t.atKey = nil, t.atKey[1:]
 	}
@@ -161,23 +161,39 @@ func (t *Table) Deliver() {
 	t.told = t.told[:0]
 }
 
-// queue has a submission wait if its sender has much in flight, and then if it may hold a hot key. It admits any other at once.
+// queue admits a submission at once, has it wait, or refuses it.
 func (t *Table) queue(f *flight, now time.Time) {
 	if !t.screenPasses(f, now) {
 		return
 	}
 	if !t.needsBatch(f) {
-		t.queueForKey(f, now)
+		f.hotChain = 0
+		t.admit(f, now)
 	} else if first := t.waiting.original(f); first != nil {
 		first.Provisional = first.Provisional || f.Provisional
 		t.join(first, f)
-	} else if waits, no := t.cfg.Admission.Wait(f, f.claims, f.held, now); no != nil {
+	} else if waiter, no := t.wait(f, now); no != nil {
 		t.refuse(f, no)
-	} else if waits {
-		t.waiting.add(f)
+	} else if waiter != nil {
+		t.waiting.add(f, waiter)
 	} else {
-		t.queueForKey(f, now)
+		t.admit(f, now)
 	}
+}
+
+// wait is admission's, and also has a bundle that may hold a hot key wait for its turn there.
+func (t *Table) wait(f *flight, now time.Time) (*admission.Waiter, *refusal.Error) {
+	if f.hotChain == 0 {
+		return t.cfg.Admission.Wait(f, f.claims, now)
+	}
+	waiter, no := t.cfg.Admission.Detain(f, f.claims, now)
+	if no != nil {
+		return nil, no
+	}
+	if no = t.holds.Join(f, f.hotChain, f.claims, now); no != nil {
+		t.cfg.Admission.Drop(waiter)
+	}
+	return waiter, no
 }
 
 // needsBatch is false for a submission that goes in none, and may be owed an outcome.
@@ -185,50 +201,30 @@ func (t *Table) needsBatch(f *flight) bool {
 	return t.underWay(f.ID) == nil && !t.expired(f) && t.stopOf(f) == nil
 }
 
-// queueForKey is the part of queue that follows the wait for the sender.
-func (t *Table) queueForKey(f *flight, now time.Time) {
-	if f.held == 0 || !t.needsBatch(f) {
-		f.held = 0
-		t.admit(f, now)
-	} else if no := t.holds.Join(f, f.held, f.claims, now); no != nil {
-		t.refuse(f, no)
-	} else {
-		t.cfg.Admission.Detain(f.claims, f.held)
-		t.waiting.add(f)
-	}
-}
-
 // ServeQueued admits the submissions whose turn has come. It comes before the batcher's end of the turn.
 func (t *Table) ServeQueued(now time.Time) {
 	t.decide(now) // what ends makes room
 	t.serveWoken(now)
-	for again := true; again; {
-		again = t.serveQueued(now)
-	}
-}
-
-// serveQueued reports whether a bundle has left the queue for its key, which may end its sender's other waits.
-func (t *Table) serveQueued(now time.Time) (served bool) {
-	t.cfg.Admission.Release(now, func(submission any) {
-		f := submission.(*flight)
-		t.waiting.remove(f)
-		f.queued = now.Sub(f.arrived)
-		t.queueForKey(f, now)
-		t.dropIfUnwatched(f)
-	})
 	t.holds.Serve(now, func(f *flight, no *refusal.Error) {
-		served = true
-		t.cfg.Admission.Discharge(f.claims)
-		t.waiting.remove(f)
 		if no == nil {
-			f.queued = now.Sub(f.arrived)
-			t.admit(f, now)
-		} else if len(f.watchers) > 0 {
-			t.refuseUnlessSaved(f, f.held, no, nil)
+			t.cfg.Admission.Discharge(f.waiter)
+			return
+		}
+		t.cfg.Admission.Drop(f.waiter)
+		if t.waiting.remove(f); len(f.watchers) > 0 {
+			t.refuseUnlessSaved(f, f.hotChain, no, nil)
 		}
 		t.dropIfUnwatched(f)
 	})
-	return served
+	t.cfg.Admission.Release(now, func(submission any, no *refusal.Error) {
+		f := submission.(*flight)
+		if t.waiting.remove(f); no != nil {
+			t.refuse(f, no)
+			return
+		}
+		t.admit(f, now)
+		t.dropIfUnwatched(f)
+	})
 }
 
 // admit takes a flight in, or refuses it.
@@ -245,13 +241,16 @@ func (t *Table) admit(f *flight, now time.Time) {
 	if no == nil {
 		no = cmp.Or(t.tooEarlyInEra(f), t.tooLongLived(f, now))
 	}
-	if no == nil {
-		no = t.cfg.Admission.Admit(f.claims, !expired, now)
+	first := t.underWay(f.ID)
+	if no == nil && (expired || first != nil) {
+		no = t.cfg.Admission.AdmitUnbatched(f.claims, now)
+	} else if no == nil {
+		t.cfg.Admission.Admit(f.claims, now)
 	}
-	switch first := t.underWay(f.ID); {
+	switch {
 	case no == nil:
 		t.admitted++
-		f.holds, f.batched, f.number = unsaved, true, t.admitted
+		f.state, f.number, f.admitted = checking, t.admitted, f.timing.Accepted
 		t.takePlace(f, now)
 		t.cfg.Batch(&f.Submission)
 	case first != nil: // following that costs nothing
@@ -298,7 +297,7 @@ func (t *Table) stopOf(f *flight) *refusal.Error {
 // no batch, and its sender is owed the outcome.
 func (t *Table) recall(f *flight, no *refusal.Error) {
 	f.dropBytes()
-	f.passive = true
+	f.state = passive
 	subject := f.subject()
 	stopped := func(chain wire.ChainID) bool { return t.cfg.Admission.Stop(chain) != nil }
 	lagging := subject.Chains[slices.IndexFunc(subject.Chains, stopped)]
@@ -338,10 +337,10 @@ func (t *Table) refuseUnlessSaved(f *flight, chain wire.ChainID, no *refusal.Err
 
 // makePassive keeps a flight out of all batches. It must be in none.
 func (t *Table) makePassive(f *flight) {
-	if t.unbatch(f); f.held != 0 {
-		t.holds.Leave(f, f.held, f.claims)
+	if t.unbatch(f); f.hotChain != 0 {
+		t.holds.Leave(f, f.hotChain, f.claims)
 	}
-	f.held, f.passive = 0, true
+	f.hotChain, f.state = 0, passive
 }
 
 // adopt follows a passive flight, which is saved at a place unless that is zero.
@@ -353,15 +352,13 @@ func (t *Table) adopt(f *flight, place wire.Place) {
 		t.join(first, f)
 		f = first
 	default:
-		t.list(f)
+		t.byID[f.ID] = f
 		t.askAbout(f)
 	}
 	if place.Slot != 0 {
 		t.saved(f, place, t.cfg.Now())
 	}
 }
-
-func (t *Table) list(f *flight) { t.byID[f.ID], f.listed = f, true }
 
 // Checked implements batching.Owner.
 func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
@@ -370,6 +367,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	case f.over:
 		return t.stillWanted(f)
 	case badLeg >= 0:
+		t.cfg.Admission.Forged(f.claims, t.cfg.Now())
 		t.refuse(f, t.badSignature(f, badLeg))
 		return false
 	case first != nil && !first.merelyAsked():
@@ -382,7 +380,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	if first != nil {
 		t.join(f, first)
 	}
-	t.list(f)
+	t.byID[f.ID] = f
 	if t.early(f, t.cfg.Now()) {
 		t.park(f)
 		return false
@@ -403,15 +401,12 @@ func (t *Table) stillLive(f *flight) bool {
 
 // unbatch is for a flight that the batcher has given back for good.
 func (t *Table) unbatch(f *flight) {
-	switch f.holds {
-	case unsaved:
-		t.cfg.Admission.Withdraw(f.claims)
-		f.holds = nothing
-	case parked:
+	if f.state == parked {
 		t.cfg.Admission.WithdrawParked(f.claims)
-		f.holds = nothing
-	case nothing, running:
+	} else if f.state.unsaved() {
+		t.cfg.Admission.Withdraw(f.claims)
 	}
+	f.state = loose
 	t.order.remove(f)
 	f.dropBytes()
 }
@@ -452,16 +447,15 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 		if !t.stillLive(f) { // executors skip this entry, so it is no place to be saved in
 			continue
 		}
-		t.cfg.Admission.Saved(f.claims, f.arrived.Add(f.queued), o.Saved)
-		f.holds, f.orderedIn = running, o.Place.Slot
-		f.orderedAt = o.Saved
+		t.cfg.Admission.Saved(f.claims, f.arrived.Add(f.admitted), o.Saved)
+		f.state, f.orderedIn = running, o.Place.Slot
 		if f.bundle() || f.over {
 			t.releaseWhenRun(f, o.Saved)
 		}
 		t.order.remove(f)
 		f.dropBytes()
-		if f.atKey = f.held != 0; f.atKey {
-			t.atKey = append(t.atKey, f)
+		if f.hotChain != 0 {
+			f.state, t.atKey = atKey, append(t.atKey, f)
 		}
 		t.noteSavedPasses(f, o.Place)
 		t.saved(f, o.Place, o.Saved)
@@ -472,10 +466,10 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 }
 
 func (t *Table) releaseWhenRun(f *flight, now time.Time) {
-	for _, claim := range f.claims {
-		t.cfg.Admission.ReleaseWhenRun(claim, f.orderedIn, f.orderedAt, now)
+	for i := range f.legs {
+		t.cfg.Admission.ReleaseWhenRun(f.legs[i].chain, f.orderedIn, now)
 	}
-	f.holds = nothing
+	f.state = loose
 }
 
 // Answering implements batching.Owner.
@@ -523,10 +517,8 @@ func (t *Table) unwatch(w watch) {
 	t.dropIfUnwatched(f)
 }
 
-// dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become
-// a copy. It also keeps one that is at a hot key, since its outcome ends its turn and sets its caller's pace.
 func (t *Table) dropIfUnwatched(f *flight) {
-	if len(f.watchers) == 0 && !f.batched && !f.waits && !f.atKey {
+	if len(f.watchers) == 0 && f.state.needsWatcher() {
 		t.end(f)
 	}
 }
@@ -536,14 +528,14 @@ func (t *Table) end(f *flight) {
 	if f.over {
 		return
 	}
-	if f.held != 0 {
-		t.holds.Leave(f, f.held, f.claims)
+	if f.hotChain != 0 {
+		t.holds.Leave(f, f.hotChain, f.claims)
 	}
-	if f.listed {
+	if t.byID[f.ID] == f {
 		delete(t.byID, f.ID)
 	}
 	t.order.remove(f)
-	if f.holds == running {
+	if f.state == running {
 		t.releaseWhenRun(f, t.cfg.Now())
 	}
 	for _, w := range f.watchers {

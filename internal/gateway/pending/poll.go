@@ -99,7 +99,7 @@ func (t *Table) poll(now time.Time, asked *questions) {
 
 func (t *Table) pollOne(f *flight, tries int, asked *questions) {
 	t.suspect(f)
-	insist := tries%insistEvery == insistEvery-1 || (f.passive && tries == 0)
+	insist := tries%insistEvery == insistEvery-1 || (f.state == passive && tries == 0)
 	for i := range f.legs {
 		if l := &f.legs[i]; l.silent() && (insist || t.overdue(l.chain, f.place.Slot)) {
 			asked.add(f, l.chain)

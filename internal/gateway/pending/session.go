@@ -89,8 +89,9 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 	if err := wire.CheckSize(one.Bytes); err != nil {
 		return nil, wire.ID{}, refusal.New(refusal.TooLarge, "%v", err)
 	}
-	if !s.table.cfg.Admission.MayEnter(s.caller, len(one.Bytes), func() []wire.LegRef { return legsOf(one.Bytes, &splitter.Header) }) {
-		return nil, wire.ID{}, admission.ErrOverloaded
+	legs := func() []wire.LegRef { return legsOf(one.Bytes, &splitter.Header) }
+	if no := s.table.cfg.Admission.MayEnter(s.caller, len(one.Bytes), legs); no != nil {
+		return nil, wire.ID{}, no
 	}
 	f, id, no := s.decode(splitter, arrived, one)
 	if no != nil && !view.RestsOnTheLog(no) {
@@ -118,7 +119,7 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
-	f.held = admission.HeldChain(n, &splitter.Header)
+	f.hotChain = admission.HotChain(n, &splitter.Header)
 	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
 		f.Size += f.EntryBytes(i)
@@ -176,7 +177,7 @@ func (s *Session) submit(arrived time.Time, list []tagged, doubts []doubt) {
 		}
 		t.queue(one.flight, now)
 		// Far apart, the chains tell an earlier copy's outcome in two hops, where ordering another takes six.
-		if one.resent && one.flight.batched && t.cfg.View.Wide {
+		if one.resent && one.flight.state.unsaved() && t.cfg.View.Wide {
 			t.askAbout(one.flight)
 		}
 	}
@@ -265,7 +266,7 @@ func (t *Table) Ending(caller any, h *wire.Header, done func(*update.Update, *re
 			})
 		}
 	})
-	f := &flight{passive: true}
+	f := &flight{state: passive}
 	f.ID = h.ID()
 	f.describe(h, t.cfg.Network.Params, t.cfg.Now())
 	t.watch(f, watcher{session: s})

@@ -8,7 +8,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// waiting has the flights that wait to be admitted, for their senders or for a hot key. Each keeps its place without a
+// waiting has the flights that wait to be admitted. Each keeps its place without a
 // watcher, and its copies join it. A copy that waited by itself would not hear that the first was refused.
 type waiting map[waitingKey]*flight
 
@@ -20,14 +20,14 @@ type waitingKey struct {
 
 func (f *flight) waitingKey() waitingKey { return waitingKey{f.claims[0].Caller(), f.ID} }
 
-func (w waiting) add(f *flight) {
-	if f.waits = true; w[f.waitingKey()] == nil {
+func (w waiting) add(f *flight, waiter *admission.Waiter) {
+	if f.state, f.waiter = queued, waiter; w[f.waitingKey()] == nil {
 		w[f.waitingKey()] = f
 	}
 }
 
 func (w waiting) remove(f *flight) {
-	if f.waits = false; w[f.waitingKey()] == f {
+	if f.state, f.waiter = loose, nil; w[f.waitingKey()] == f {
 		delete(w, f.waitingKey())
 	}
 }

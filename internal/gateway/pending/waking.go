@@ -36,7 +36,7 @@ func (w *waking) waitsOut(closed *refusal.Error, now time.Time) bool {
 }
 
 func (w *waking) add(f *flight) {
-	f.waits, w.flights, w.bytes = true, append(w.flights, f), w.bytes+f.Size
+	f.state, w.flights, w.bytes = queued, append(w.flights, f), w.bytes+f.Size
 }
 
 func (w *waking) deadline() time.Time {
@@ -67,7 +67,7 @@ func (t *Table) serveWoken(now time.Time) {
 	}
 	t.waking.flights, t.waking.bytes = nil, 0
 	for _, f := range flights {
-		f.waits, f.queued = false, now.Sub(f.arrived)
+		f.state = loose
 		if closed != nil {
 			t.refuse(f, closed)
 		} else {

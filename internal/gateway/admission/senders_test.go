@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -27,18 +28,14 @@ func TestOneSendersLumpDoesNotShutItsNeighboursOut(t *testing.T) {
 	require.Equal(t, lump.count, lump.served, "a burst waits, and is not refused")
 }
 
+// The chain slows down, so its window's limit falls to a fraction of what one sender holds.
 func TestANarrowedWindowHasRoomBesideASenderThatOverfillsIt(t *testing.T) {
-	const limit = 100
-	s, heavy := newShares(), charge{member: 0, cost: 1}
-	for range 5 * limit {
-		s.add(heavy)
-	}
-	require.Equal(t, memberFull, s.judge(heavy, limit))
-	other := charge{member: 1, cost: 1}
-	for ; s.judge(other, limit) == fits; other.member++ {
-		s.add(other)
-	}
-	require.Equal(t, 2*5*limit, s.held, "the others have as much together, and free keys get no more")
+	m, heavy, others := newModel(1), &source{count: 100, key: 1}, &source{count: 2}
+	m.run(time.Second, heavy)
+	m.runs = 50
+	m.run(3*time.Second, heavy, others)
+	require.Positive(t, heavy.refused[refusal.SenderOverload])
+	require.Empty(t, others.refused)
 }
 
 func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
@@ -46,22 +43,22 @@ func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
 	c, flying, waiting := m.gateways[0], [][]Claim(nil), 0
 	offer := func(caller Caller) bool {
 		claims := []Claim{NewClaim(caller, new(sig.PublicKey), 1, 100)}
-		switch waits, no := c.Wait(claims, claims, 0, m.now); {
+		switch waiter, no := c.Wait(claims, claims, m.now); {
 		case no != nil:
 			require.Equal(t, errSender, no)
 			return false
-		case waits:
+		case waiter != nil:
 			waiting++
 		default:
-			require.Nil(t, c.Admit(claims, true, m.now))
+			c.Admit(claims, m.now)
 			flying = append(flying, claims)
 		}
 		return true
 	}
 	for offer(1) {
 	}
-	require.Len(t, flying, firstFlight)
-	require.Equal(t, chainWindow.leastOpen*memberFactor/(memberFactor+1), firstFlight+waiting)
+	require.Len(t, flying, chainWindow.first)
+	require.Equal(t, chainWindow.lump+1, chainWindow.first+waiting)
 	require.True(t, offer(2))
 
 	for len(flying) > 0 {
@@ -69,17 +66,18 @@ func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
 			c.Withdraw(claims)
 		}
 		flying = nil
-		c.Release(m.now, func(claims any) {
-			require.Nil(t, c.Admit(claims.([]Claim), true, m.now))
+		c.Release(m.now, func(claims any, no *refusal.Error) {
+			require.Nil(t, no)
+			c.Admit(claims.([]Claim), m.now)
 			flying, waiting = append(flying, claims.([]Claim)), waiting-1
 		})
-		require.LessOrEqual(t, len(flying), firstFlight, "only work that the chain has run widens the limit")
+		require.LessOrEqual(t, len(flying), chainWindow.first, "only work that the chain has run widens the limit")
 	}
 	require.Zero(t, waiting)
-	require.Zero(t, c.ramped.held)
+	require.Zero(t, c.backlog.cost)
 	m.run(2 * calmAfter)
-	require.Empty(t, c.ramps)
-	require.Empty(t, c.chains[1].ramps)
+	require.Empty(t, c.accounts)
+	require.Empty(t, c.chains[1].flows)
 }
 
 func TestLateWorkFarApartIsNoQueue(t *testing.T) {
@@ -103,32 +101,32 @@ func TestNoCallPassesItsSendersWaitingBundleOnAnotherChain(t *testing.T) {
 	var admitted []string
 	var flying [][]Claim
 	claims := map[string][]Claim{}
-	admit := func(name any) {
-		require.Nil(t, c.Admit(claims[name.(string)], true, m.now))
+	admit := func(name any, no *refusal.Error) {
+		require.Nil(t, no)
+		c.Admit(claims[name.(string)], m.now)
 		admitted, flying = append(admitted, name.(string)), append(flying, claims[name.(string)])
 	}
 	offer := func(name string, signer sig.PublicKey, chains ...wire.ChainID) {
 		for _, chain := range chains {
 			claims[name] = append(claims[name], NewClaim(1, &signer, chain, 100))
 		}
-		waits, no := c.Wait(name, claims[name], 0, m.now)
-		if require.Nil(t, no); !waits {
-			admit(name)
+		if waiter, no := c.Wait(name, claims[name], m.now); waiter == nil {
+			admit(name, no)
 		}
 	}
-	for i := range firstFlight + 10 {
+	for i := range chainWindow.first + 10 {
 		offer(fmt.Sprint(i), alice, 1)
 	}
 	offer("bundle", alice, 2, 1)
 	offer("later", alice, 2)
 	offer("bob's", bob, 2)
 	c.Release(m.now, admit)
-	require.Equal(t, []string{"bob's"}, admitted[firstFlight:], "only her own calls wait")
+	require.Equal(t, []string{"bob's"}, admitted[chainWindow.first:], "only her own calls wait")
 
 	for _, claims := range flying {
 		c.Withdraw(claims)
 	}
 	c.Release(m.now, admit)
-	require.Equal(t, []string{"bundle", "later"}, admitted[firstFlight+1+10:])
-	require.Zero(t, c.ramped.held)
+	require.Equal(t, []string{"bundle", "later"}, admitted[chainWindow.first+1+10:])
+	require.Zero(t, c.backlog.cost)
 }

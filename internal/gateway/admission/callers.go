@@ -1,0 +1,142 @@
+package admission
+
+import (
+	"hash/maphash"
+	"math"
+	"strconv"
+	"time"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// seed keeps anyone from choosing whose account to share. Only the equality of hashes matters, so runs still replay.
+var seed = maphash.MakeSeed()
+
+// Caller is whoever hands submissions in: an API key or an address.
+type Caller uint64
+
+// CallerOf gives equal names the same Caller.
+func CallerOf(name any) Caller { return Caller(maphash.Comparable(seed, name)) }
+
+// String is a name that no other caller has.
+func (c Caller) String() string { return "#" + strconv.FormatUint(uint64(c), 36) }
+
+// Claim is what one leg takes of the gateway's window and of its chain's.
+type Claim struct {
+	caller Caller
+	// The signer is not verified yet. A forger gains nothing by that, since each caller's senders are its own.
+	sender uint64
+	mark   mark // in the gateway's window
+	bytes  int32
+	chain  wire.ChainID
+	weight uint8 // of its signature
+}
+
+// NewClaim weighs a leg. It is safe for concurrent use.
+func NewClaim(caller Caller, signer *sig.PublicKey, chain wire.ChainID, bytes int) Claim {
+	return Claim{
+		caller: caller, sender: maphash.Bytes(seed, signer[:]),
+		bytes: int32(bytes), chain: chain, weight: uint8(sig.KindOf(signer).Weight()),
+	}
+}
+
+// Caller is whoever handed the leg in.
+func (c Claim) Caller() Caller { return c.caller }
+
+// Sender is equal for the legs that one caller hands in for one signer and chain.
+func (c Claim) Sender() uint64 { return c.sender + uint64(c.caller) + uint64(c.chain) }
+
+func (c Claim) cost() int { return int(c.weight) + int(c.bytes)/costBytes }
+
+func costOfAll(claims []Claim) (cost int) {
+	for _, claim := range claims {
+		cost += claim.cost()
+	}
+	return cost
+}
+
+// account is what is kept of a caller beside its flows.
+type account struct {
+	flows  int
+	spent  spending      // of the gateway's quota
+	forged ledger.Bucket // the weight of its costly signatures that did not hold
+}
+
+// flow is one caller's work for one chain. Windows, queues and quotas are shared among flows.
+type flow struct {
+	chain   *chain
+	caller  Caller
+	account *account
+
+	// Its cost in the gateway's window, in the chain's, and in neither since it is parked.
+	unsaved, flying, parked int
+	spent                   spending // of the chain's quota
+	queue
+}
+
+// flowOf gives a claim's caller one, unless it has one.
+func (c *Control) flowOf(claim Claim) *flow {
+	chain := c.chains[claim.chain]
+	if f := chain.lastFlow; f != nil && f.caller == claim.caller {
+		return f
+	}
+	f := chain.flows[claim.caller]
+	if f == nil {
+		f = &flow{chain: chain, caller: claim.caller, account: c.accounts[claim.caller]}
+		if f.account == nil {
+			f.account = new(account)
+			c.accounts[claim.caller] = f.account
+		}
+		f.account.flows++
+		chain.flows[claim.caller] = f
+	}
+	chain.lastFlow = f
+	return f
+}
+
+// forgetCallers lets what callers have spent fade, and forgets those that have nothing left to their name.
+func (c *Control) forgetCallers(now time.Time) {
+	elapsed := now.Sub(c.swept).Abs()
+	if elapsed < spanLasts {
+		return
+	}
+	c.swept = now
+	kept := spending(math.Exp(-float64(elapsed) / float64(ledger.QuotaBurst)))
+	for _, chain := range c.chains[1:] {
+		chain.lastFlow = nil
+		for caller, f := range chain.flows {
+			if f.spent *= kept; f.flying+f.parked+f.waiting == 0 && f.spent.negligible(chain.quota) {
+				f.account.flows--
+				delete(chain.flows, caller)
+			}
+		}
+	}
+	for caller, a := range c.accounts {
+		if a.spent *= kept; a.flows == 0 && a.spent.negligible(c.quota) && a.forged.Debt(wire.TimeOf(now)) == 0 {
+			delete(c.accounts, caller)
+		}
+	}
+}
+
+// forgedWeight is how much a caller's bad signatures of the costly kinds may weigh in a second: about 2% of a core.
+const forgedWeight = 1000
+
+var errForged = refusal.New(refusal.OverQuota, "too many of the caller's wallet and passkey signatures do not hold").After(time.Second)
+
+// Forged charges the check of a submission with a bad signature to its caller. Ed25519 is checked in groups, and is left
+// to the windows.
+func (c *Control) Forged(claims []Claim, now time.Time) {
+	for _, claim := range claims {
+		if a := c.flowOf(claim).account; claim.weight > 1 {
+			a.forged = a.forged.Charge(wire.TimeOf(now), uint64(claim.weight), forgedWeight)
+		}
+	}
+}
+
+// owesForForgeries reports whether a leg's signature is of a costly kind, and its caller has had too many bad ones.
+func (a *account) owesForForgeries(claim Claim, now time.Time) bool {
+	return claim.weight > 1 && a.forged.Debt(wire.TimeOf(now)) > time.Second
+}

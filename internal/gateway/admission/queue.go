@@ -1,0 +1,278 @@
+package admission
+
+import (
+	"container/heap"
+	"time"
+
+	"harborline.example/harborline/internal/refusal"
+)
+
+// A chain's queue has a part for each caller, and the callers take turns. Within a caller's part, submissions go in the
+// order of their arrival, but a sender that has had a long turn goes to the back. No submission passes an earlier one of
+// its sender on any of its chains.
+
+// queue is a flow's part of its chain's queue.
+type queue struct {
+	waiting int              // the cost of its legs
+	lines   map[uint64]*line // by sender
+	heads   heads            // those that are first in all their lines, and wait for their turn on this chain
+	refused time.Time        // when it last had no room, and one sender was not the cause
+	listed  bool             // in Control.turns
+	// credit is the cost that has lately left. Half as much may join however long the wait is, or else a long burst would
+	// shut out its caller's other work until its end.
+	credit int
+}
+
+func (q *queue) floods(now time.Time) bool { return now.Sub(q.refused).Abs() < calmAfter }
+
+// line is a sender's legs in a queue.
+type line struct {
+	waiting int // their cost
+	last    *place
+	served  int    // the cost that has left in its present turn
+	rank    uint64 // the least that its further submissions have
+}
+
+// place is where one leg waits.
+type place struct {
+	flow *flow
+	line *line
+	next *Waiter
+}
+
+// Waiter is a submission in the queues of its chains. All lines are in the order of arrival, so the oldest submission is
+// first in each of its own.
+type Waiter struct {
+	submission any // nil once it has been dropped
+	claims     []Claim
+	places     []place // by claim
+	rank       uint64
+	behind     int // the lines in which it is not first, and one more while it is detained
+	turns      int // that it has had, on its chains in order
+}
+
+// heads is a heap by rank.
+type heads []*Waiter
+
+func (h heads) Len() int           { return len(h) }
+func (h heads) Less(i, j int) bool { return h[i].rank < h[j].rank }
+func (h heads) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *heads) Push(w any)        { *h = append(*h, w.(*Waiter)) }
+
+func (h *heads) Pop() any {
+	last := &(*h)[len(*h)-1]
+	w := *last
+	*last, *h = nil, (*h)[:len(*h)-1]
+	return w
+}
+
+// Wait returns neither a waiter nor a refusal if a submission may be admitted at once. A waiter is kept until Release.
+func (c *Control) Wait(submission any, claims []Claim, now time.Time) (*Waiter, *refusal.Error) {
+	if waits, no := c.judgeArrival(claims, now); no != nil || !waits {
+		return nil, no
+	}
+	w := c.join(submission, claims)
+	c.Discharge(w)
+	return w, nil
+}
+
+// Detain is Wait for a submission that also waits for something else, until Discharge or Drop. Its senders' later ones wait
+// behind it.
+func (c *Control) Detain(submission any, claims []Claim, now time.Time) (*Waiter, *refusal.Error) {
+	if _, no := c.judgeArrival(claims, now); no != nil {
+		return nil, no
+	}
+	return c.join(submission, claims), nil
+}
+
+// Discharge ends one of the reasons for which a waiter takes no turn.
+func (c *Control) Discharge(w *Waiter) {
+	if w.behind--; w.behind == 0 {
+		c.awaitTurn(w)
+	}
+}
+
+// Drop is Discharge for a submission that is not to be handed back.
+func (c *Control) Drop(w *Waiter) {
+	w.submission = nil
+	c.Discharge(w)
+}
+
+func (c *Control) judgeArrival(claims []Claim, now time.Time) (waits bool, _ *refusal.Error) {
+	for _, claim := range claims {
+		f := c.flowOf(claim)
+		fits, no := c.judge(f, claim, now)
+		if f.parked > 0 && f.parked >= MaxUnsaved-c.parked {
+			no = f.chain.errFull
+		}
+		if no == nil && (!fits || len(f.heads) > 0 || (f.waiting > 0 && f.lines[claim.sender] != nil)) {
+			waits, no = true, c.findRoom(f, claim, now)
+		}
+		if no != nil {
+			return false, no
+		}
+	}
+	return waits, nil
+}
+
+// judge reports whether the windows and quotas have room for a leg. If not it has to wait, or else is refused.
+func (c *Control) judge(f *flow, claim Claim, now time.Time) (fits bool, _ *refusal.Error) {
+	if f.account.owesForForgeries(claim, now) {
+		return false, errForged
+	}
+	allowed, no := c.judgeQuotas(f, claim)
+	return allowed && f.chain.admits(f, claim) && c.gatewayAdmits(f, claim), no
+}
+
+// gatewayAdmits shares the gateway's window among callers, and a caller's share among its chains.
+func (c *Control) gatewayAdmits(f *flow, claim Claim) bool {
+	return c.window.held < MaxUnsaved && c.window.admits(f.unsaved+claim.cost(), len(c.accounts)*f.account.flows)
+}
+
+// backlog is what waits in some flows' queues.
+type backlog struct{ cost, flows int }
+
+// ahead is about how much of it goes before a leg whose own flow has so much to let go first, itself included.
+func (b backlog) ahead(own int) int { return min(b.cost, own*b.flows) }
+
+// ahead is the same among a flow's senders. It includes a new leg with this cost.
+func (q *queue) ahead(sender, cost int) int { return cost + min(q.waiting, (sender+cost)*len(q.lines)) }
+
+// findRoom returns the refusal of a leg that would wait too long, or nil. A flood makes only its own wait long, since those
+// who want less pass it.
+func (c *Control) findRoom(f *flow, claim Claim, now time.Time) *refusal.Error {
+	chain, cost, sender := f.chain, claim.cost(), 0
+	if l := f.lines[claim.sender]; l != nil {
+		sender = l.waiting
+	}
+	own, heavySender := f.ahead(sender, cost), sender > cost && sender*senderDivisor > f.waiting
+	floods := heavySender || f.floods(now)
+	atChain, atGateway := chain.window.hasRoom(chain.backlog.ahead(own), floods), c.window.hasRoom(c.backlog.ahead(own), floods)
+	switch {
+	case c.backlog.cost >= maxQueued:
+		return ErrOverloaded
+	case f.waiting >= maxQueued-c.backlog.cost:
+		return chain.errFull
+	case (atChain && atGateway) || f.credit >= 2*cost:
+		f.credit = max(f.credit-2*cost, 0)
+		return nil
+	case !heavySender:
+		f.refused = now
+	}
+	if atChain {
+		c.window.refused = now
+		c.gate.watch(f, now)
+		return chain.errFull
+	}
+	chain.window.refused = now
+	if chain.refused++; heavySender {
+		return errSender
+	}
+	return chain.refusal()
+}
+
+// join returns a detained waiter.
+func (c *Control) join(submission any, claims []Claim) *Waiter {
+	c.arrivals++
+	w := &Waiter{submission: submission, claims: claims, places: make([]place, len(claims)), rank: c.arrivals, behind: 1}
+	for i, claim := range claims {
+		f := c.flowOf(claim)
+		l := f.lines[claim.sender]
+		if l != nil {
+			l.last.next, w.behind = w, w.behind+1
+		} else {
+			if f.lines == nil {
+				f.lines = map[uint64]*line{}
+			}
+			l = new(line)
+			f.lines[claim.sender] = l
+		}
+		w.places[i], l.last = place{flow: f, line: l}, &w.places[i]
+		c.count(w.places[i], claim.cost())
+	}
+	return w
+}
+
+// count adds a cost, which may be negative, to all sums of what waits.
+func (c *Control) count(p place, cost int) {
+	flows := min(p.flow.waiting+cost, 1) - min(p.flow.waiting, 1)
+	p.line.waiting, p.flow.waiting = p.line.waiting+cost, p.flow.waiting+cost
+	for _, b := range []*backlog{&c.backlog, &p.flow.chain.backlog} {
+		b.cost, b.flows = b.cost+cost, b.flows+flows
+	}
+}
+
+func (c *Control) awaitTurn(w *Waiter) {
+	for _, p := range w.places {
+		w.rank = max(w.rank, p.line.rank)
+	}
+	f := w.places[w.turns].flow
+	if heap.Push(&f.heads, w); !f.listed {
+		f.listed, c.turns, c.changed = true, append(c.turns, f), true
+	}
+}
+
+// Release hands back the submissions whose wait is over. The function must Admit each that comes without a refusal, or end it.
+func (c *Control) Release(now time.Time, release func(submission any, no *refusal.Error)) {
+	if !c.changed || len(c.turns) == 0 {
+		return
+	}
+	var blocked []*flow // those that had no turn come first
+	for len(c.turns) > 0 {
+		f := c.turns[0]
+		c.turns = c.turns[1:]
+		switch {
+		case !c.serve(f, now, release):
+			blocked = append(blocked, f)
+		case len(f.heads) > 0:
+			c.turns = append(c.turns, f)
+		default:
+			f.listed = false
+		}
+	}
+	c.turns, c.changed = blocked, false
+}
+
+// serve gives a flow's first submission its turn, unless that has to wait on.
+func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error)) bool {
+	w := f.heads[0]
+	pointless := w.submission == nil || f.chain.flagged || f.chain.suspended
+	var no *refusal.Error
+	if !pointless {
+		var fits bool
+		if fits, no = c.judge(f, w.claims[w.turns], now); no == nil && (!fits || f.chain.stuck) {
+			return false
+		}
+	}
+	heap.Pop(&f.heads)
+	if w.turns++; !pointless && no == nil {
+		if w.turns < len(w.claims) {
+			c.awaitTurn(w)
+			return true
+		}
+		if c.OverQuota(w.claims) { // since its first turn
+			no = errQuota
+		}
+	}
+	if c.leave(w); w.submission != nil {
+		release(w.submission, no)
+	}
+	return true
+}
+
+func (c *Control) leave(w *Waiter) {
+	for i, p := range w.places {
+		f, l, cost := p.flow, p.line, w.claims[i].cost()
+		c.count(p, -cost)
+		turn := f.chain.window.limit / turnDivisor
+		if f.credit = min(f.credit+cost, max(turn, 2*cost)); p.next == nil {
+			delete(f.lines, w.claims[i].sender)
+			continue
+		}
+		if l.served += cost; l.served >= turn {
+			c.arrivals++
+			l.served, l.rank = 0, c.arrivals
+		}
+		c.Discharge(p.next)
+	}
+}

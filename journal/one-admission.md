@@ -1,0 +1,43 @@
+# One queue for each chain, and one kind of window
+
+**Problem.** Admission had seven adaptive limits: a window's narrowing, its foresight, the line's ceiling, ramps for senders, bursts for callers, and two for hot keys.
+They passed flags to each other, and [each fix had to be made three times](pauses-and-floods-at-a-gateway.md). A burst was refused once 0.85 s of it had piled up,
+and one caller could take a chain's whole quota.
+
+**The judge came first.** The simulator ran 28% of the code for bursts. `TestStormsOfLoad` now runs 90% of the package under all of the simulator's checks. The
+queue model in `admission` and the simulated networks in `gateway` kept their loads and limits.
+
+## The design
+
+- **A window is computed, and not steered.** Work that leaves shows how much its stage did while it was there. The limit is the best such rate of late, times the
+  delay that we want. That replaces narrowing, foresight, widening, the ramp's limit and the chain's trial.
+- **A full window refuses nothing.** Work waits in its chain's queue, and only an arrival is refused, by the wait that it can expect. Callers take turns, so that wait is
+  short for all but a flood. Nobody has to find the heaviest party.
+- **Patience grows with time.** It is 0.7 s, and a third of the time for which the stage has had a queue. A steep flood reaches it within half a second, and a mild
+  excess only after seconds. No rate of arrivals is measured.
+- **An outcome speaks for its slot and all before.** So a chain's window is a short list of slots, and a submission that need not wait touches no table of senders.
+- **Quotas.** Thrift earns half a burst more. Every gateway sees the same debt, so that works across gateways, and stays within what sequencers allow.
+
+The line's ceiling stays, since it answers to lost packets and not to delay.
+
+## What was rejected on paper
+
+| option | why |
+|---|---|
+| refuse by the age of the queue's head | at twenty times the capacity, the last one taken waits twenty times that age |
+| drop what has waited too long | a lump of 6,000 for a slow chain is legitimate, and must not depend on retries |
+| a credit for bursts, earned by steady traffic | it gives a flood after a calm hour the longest waits, and a burst from idle nothing |
+| senders strictly in turn | the busiest 150 senders of `peak.toml` would carry a burst's whole backlog (reasoned). So a turn lasts an eighth of the window |
+| a flood stops at half a quota's burst | a lone caller lost part of the burst that the manual promises. This one was built, and two tests failed |
+
+## What failed in the models
+
+| tried | what happened | now |
+|---|---|---|
+| rate = what left during a leg's delay, over that delay | a slot's outcomes come at once. A leg that came just before 256 left made a chain of 625 a second look 25 times as quick, and 512 of a neighbour's 937 calls were refused | the time counts from when the stage could begin with that work |
+| two spans of 100 ms to show a queue | a flood's first waits were 1.1 to 2 s | one span |
+| the best rate of 400 ms for the limit, also with a queue | one lucky sample let 1.5 s of work in, and the chain was flagged | the limit goes by the last span, and only the room to wait by all four |
+| half a window in one slot | outcomes came in clumps, and a sender's neighbours were refused | a saturated chain's work is spread over the slots |
+| back to the first limit after one prompt span | four gateways' first flights filled a chain of 250 a second for 3.5 s | not while work is being refused |
+
+Behind a log that takes 900 ms, a flood's longest wait at a slow chain fell from 16 s to 6.9 s. The test asks for 5, and is still expected to fail.
