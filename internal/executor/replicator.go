@@ -319,6 +319,7 @@ func (r *replicator) noteRegistry(header *wire.BlockHeader) {
 // SlotRan implements run.Observer.
 func (r *replicator) SlotRan(s *run.Slot) {
 	s.Watchers = r.queries.TakeWatchers(s.Output)
+	r.queries.SlotRan(s.Output)
 	r.signer.SlotRan(s)
 }
 

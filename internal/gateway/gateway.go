@@ -6,6 +6,7 @@
 // This package only follows the log and wires the parts, which are packages of their own:
 //
 //	admission  decides which submissions are taken
+//	tickets    has bundles wait for room at hot keys
 //	batching   checks their signatures, and takes them through storage into the log
 //	pending    follows each to its outcome, and tells its session
 //	query      answers reads and other questions

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -77,13 +76,8 @@ func TestCallersThatBeginAtFourGatewaysAtOnceDoNotAbort(t *testing.T) {
 	require.Zero(t, beginAtGateways(t, 4))
 }
 
-// Each gateway lets in a quarter of the key's places.
 func TestCallersThatBeginAtFiveGatewaysAtOnceDoNotAbort(t *testing.T) {
-	var broken error
-	if busy := beginAtGateways(t, 5); busy > 0 {
-		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for lack of room at their key", busy)
-	}
-	knownbug.Shows(t, broken)
+	require.Zero(t, beginAtGateways(t, 5))
 }
 
 // beginBesideSlowExecutors has 40 new callers trade, while both chains' executors run for 20 ms between pauses.
@@ -131,9 +125,5 @@ func TestCallersThatBeginAtAHotKeyWithPromptExecutorsDoNotAbort(t *testing.T) {
 }
 
 func TestCallersThatBeginAtAHotKeyWithSlowExecutorsDoNotAbort(t *testing.T) {
-	var broken error
-	if late := beginBesideSlowExecutors(t, 200*time.Millisecond); late > 0 {
-		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for their wait at their key", late)
-	}
-	knownbug.Shows(t, broken)
+	require.Zero(t, beginBesideSlowExecutors(t, 200*time.Millisecond))
 }

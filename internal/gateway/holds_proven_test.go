@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -50,9 +49,5 @@ func TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort(t *testing.T) {
 
 // More are sent than the key has places for, before the first could be late.
 func TestCallersThatTurnToAHotKeyAllAtOnceDoNotAbort(t *testing.T) {
-	var broken error
-	if aborted := turnToAHotKey(t, time.Millisecond/2, fullPace); aborted > 0 {
-		broken = fmt.Errorf("%d valid bundles were saved, and then aborted for lack of room at their key", aborted)
-	}
-	knownbug.Shows(t, broken)
+	require.Zero(t, turnToAHotKey(t, time.Millisecond/2, fullPace))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -222,11 +221,7 @@ func TestSlowReportsAreNotTakenForAHotKey(t *testing.T) {
 	w.Run(2 * time.Second)
 	served, refused := split(attempts)
 	w.commits(0, served...)
-	var broken error
-	if len(refused) > 0 {
-		broken = fmt.Errorf("%d of %d bundles that hold no key were refused", len(refused), len(attempts))
-	}
-	knownbug.Shows(t, broken)
+	require.Empty(t, refused)
 }
 
 func TestSlowReportsHideNoHotKey(t *testing.T) {

@@ -225,7 +225,7 @@ func (w *world) trade() *wire.Submission {
 func TestABundleThatWaitsForAHotKeyKeepsItsPlaceWhenItIsResent(t *testing.T) {
 	for name, ahead := range map[string]int{"at the key": 0, "still behind its sender's earlier call": 1} {
 		t.Run(name, func(t *testing.T) {
-			w := newHoldingWorld(t)
+			w := newHoldingWorld(t, fullPace)
 			w.crowd(40)
 			for range ahead {
 				w.holding("trade")

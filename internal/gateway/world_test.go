@@ -263,11 +263,15 @@ func (w *world) status() *gateway.Status {
 }
 
 // metric sums a counter or gauge of the first gateway.
-func (w *world) metric(name string) (sum float64) {
-	families, err := w.Node(w.Network.Gateways().Nodes[0]).Metrics.Gather()
+func (w *world) metric(name string) float64 {
+	return w.metricOf(w.Network.Gateways().Nodes[0], "gateway_"+name)
+}
+
+func (w *world) metricOf(id wire.NodeID, name string) (sum float64) {
+	families, err := w.Node(id).Metrics.Gather()
 	require.NoError(w.t, err)
 	for _, family := range families {
-		if family.GetName() == "harborline_gateway_"+name {
+		if family.GetName() == "harborline_"+name {
 			for _, m := range family.GetMetric() {
 				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
 			}

@@ -96,7 +96,7 @@ func (c *Chain) holdsAlone(it *item) bool {
 }
 
 // queueFactor widens LegsPerKey for a leg that may wait about so many times as long as others. It does so too on a
-// contended chain, whose holding legs gateways pace by how long they wait: that must show before the queue is full.
+// contended chain, whose tickets follow how long legs wait: that must show before the queue is full.
 func (c *Chain) queueFactor(it *item) int {
 	if c.holdsAlone(it) || c.cfg.Contended {
 		return 4

@@ -1,4 +1,4 @@
-// Package query answers gateways' questions to an executor: reads, lookups, spans, listings and roots.
+// Package query answers gateways' questions to an executor: reads, lookups, spans, listings, roots and tickets.
 //
 // Anyone can cause these, so none may take the time in which the chain runs. Each kind has a bounded queue, one Work at
 // a time (reads have two), and at most half of that Work's time.
@@ -88,6 +88,7 @@ type Service struct {
 	reads   reads
 	lookups lookups
 	spans   spans
+	tickets *tickets
 }
 
 // base is what all parts of the service are given.
@@ -102,7 +103,9 @@ type base struct {
 func New(cfg node.Config, replica Replica, outbox Outbox) *Service {
 	family := metric.Of(cfg.Metrics, "executor")
 	b := &base{cfg, replica, outbox, family.Counter("lookups_dropped", "Questions about ids or roots that were over a limit.")}
-	return &Service{reads: newReads(b, family), lookups: newLookups(b), spans: spans{base: b}}
+	s := &Service{reads: newReads(b, family), lookups: newLookups(b), spans: spans{base: b}}
+	s.tickets = newTickets(b, &s.reads, family)
+	return s
 }
 
 // Receive takes a gateway's message, and passes over those that are no questions.
@@ -110,6 +113,8 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.AskReads:
 		s.reads.ask(from.Index, m.Reads)
+	case *wire.AskTickets:
+		s.tickets.ask(from.Index, m)
 	case *wire.AskOutcomes:
 		s.lookups.whenFree(len(m.IDs), func() { s.lookups.ask(from.Index, m.IDs, true) })
 	case *wire.AskRoots:
@@ -128,8 +133,13 @@ func (s *Service) TakeSlice(from wire.NodeID, p *wire.ProvenSlice) bool {
 
 // EndTurn follows the turn's slots, and comes before its signature. It returns when it must be called again.
 func (s *Service) EndTurn(now time.Time) time.Time {
-	return timing.Earliest(s.reads.endTurn(now), s.lookups.endTurn(now), s.spans.endTurn(now))
+	deadline := timing.Earliest(s.reads.endTurn(now), s.lookups.endTurn(now), s.spans.endTurn(now))
+	s.tickets.endTurn(now)
+	return deadline
 }
+
+// SlotRan takes each slot as soon as it has run.
+func (s *Service) SlotRan(out *resolve.Output) { s.tickets.slotRan(out) }
 
 // HoldsState reports whether queries are running on unresolved work, so that no slot may.
 func (s *Service) HoldsState() bool { return s.reads.rounds[holding] != nil }

@@ -17,6 +17,8 @@ type read struct {
 	wire.Read
 	gateway uint8
 	since   time.Time
+	// rehearsal is set if the read is the dry run for a ticket. That gets the answer.
+	rehearsal *rehearsal
 }
 
 type readKey struct {
@@ -35,13 +37,14 @@ type caller struct {
 // reads queues each caller's reads, and serves the callers that have used least first.
 type reads struct {
 	*base
-	open      map[readKey]*read
-	byGateway map[uint8]int
-	early     []*read // whose slots are not final, or wait for their time
-	dates     dates
-	callers   []*caller
-	byKey     map[readKey]*caller
-	sweep     time.Time // when old reads are next looked for
+	open       map[readKey]*read
+	byGateway  map[uint8]int
+	early      []*read // whose slots are not final, or wait for their time
+	dates      dates
+	callers    []*caller
+	byKey      map[readKey]*caller
+	sweep      time.Time // when old reads are next looked for
+	rehearsals uint64    // so far
 
 	rounds  [kinds]*round  // or nil
 	overdue map[string]int // rounds that were cut off, by the name of their query
@@ -65,7 +68,7 @@ func (s *reads) ask(gateway uint8, asked []wire.Read) {
 	var refused []answer
 	for i := range asked {
 		r, key := &made[i], readKey{gateway, asked[i].Request}
-		*r = read{asked[i], gateway, now}
+		*r = read{Read: asked[i], gateway: gateway, since: now}
 		switch first := s.open[key]; {
 		case first != nil: // the gateway has asked again, and may know the slot's time by now
 			if first.Ahead && !r.Ahead {
@@ -74,12 +77,16 @@ func (s *reads) ask(gateway uint8, asked []wire.Read) {
 		case s.byGateway[gateway] >= wire.MaxOpenReads || (catchingUp && (r.Provisional || r.Slot > s.replica.Ran())):
 			refused = append(refused, r.refusal(wire.ReadBusy))
 		default:
-			s.open[key] = r
-			s.byGateway[gateway]++
-			s.early = append(s.early, r)
+			s.add(r)
 		}
 	}
 	s.send(refused)
+}
+
+func (s *reads) add(r *read) {
+	s.open[readKey{r.gateway, r.Request}] = r
+	s.byGateway[r.gateway]++
+	s.early = append(s.early, r)
 }
 
 func (s *reads) close(r *read) {
@@ -350,15 +357,22 @@ func (s *reads) charge(r *round) {
 // answer is a wire.Answer and the gateway that gets it.
 type answer struct {
 	wire.Answer
-	gateway uint8
+	gateway   uint8
+	rehearsal *rehearsal
 }
 
 func (r *read) refusal(status wire.ReadStatus) answer {
-	return answer{wire.Answer{Request: r.Request, Status: status}, r.gateway}
+	return answer{wire.Answer{Request: r.Request, Status: status}, r.gateway, r.rehearsal}
 }
 
 // send gives each gateway one message.
 func (s *reads) send(answers []answer) {
+	for i := range answers {
+		if a := &answers[i]; a.rehearsal != nil {
+			a.rehearsal.done(a.Status == wire.ReadServed, a.Reading.Reason.Cause != wire.Committed)
+		}
+	}
+	answers = slices.DeleteFunc(answers, func(a answer) bool { return a.rehearsal != nil })
 	var gateways wire.MemberSet
 	for i := range answers {
 		gateways.Add(answers[i].gateway)

@@ -133,7 +133,10 @@ func (r *round) run() {
 	for q := r.next(); q != nil && r.err == nil; q = r.next() {
 		if reading := &q.Reading; q.Status == wire.ReadServed {
 			reading.Question = q.asked.Question.Digest()
-			if same := r.earlier(reading); same != nil {
+			if q.rehearsal != nil {
+				q.state.Rules.App = rehearsing{q.state.Rules.App, q.rehearsal}
+			}
+			if same := r.earlier(reading); same != nil && q.rehearsal == nil {
 				*reading = *same
 			} else {
 				reading.Result, reading.Reason, r.err = resolve.Query(q.state.Rules, r, reading.Time, q.asked.Question)

@@ -9,8 +9,6 @@
 // Otherwise it waits in its chains' queues, where callers take turns, and it is refused if that wait would be too long
 // (queue.go). A window starts small, and follows what its stage gets done (window.go). The gateway's also narrows while its
 // lines are full (lines.go). A chain that stands still or is suspended gets nothing (chain.go).
-//
-// A bundle that may hold a hot key also waits for its turn at that key (holds.go).
 package admission
 
 import (

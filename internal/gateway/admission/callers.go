@@ -51,13 +51,6 @@ func (c Claim) Sender() uint64 { return c.sender + uint64(c.caller) + uint64(c.c
 
 func (c Claim) cost() int { return int(c.weight) + int(c.bytes)/costBytes }
 
-func costOfAll(claims []Claim) (cost int) {
-	for _, claim := range claims {
-		cost += claim.cost()
-	}
-	return cost
-}
-
 // account is what is kept of a caller beside its flows.
 type account struct {
 	flows  int

@@ -207,9 +207,6 @@ func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.
 		t.cfg.Admission.Answered(f.legs[0].chain, f.orderedIn, now)
 		f.state = loose
 	}
-	if f.hotChain != 0 {
-		t.holds.Resolved(f.hotChain, f.claims, slot-min(slot, place.Slot), cause, t.cfg.View.RoundTrip)
-	}
 	// A question about an id, or a copy of a submission that had ended when it came, is no new outcome.
 	if f.state != passive && slot > f.cameAfter {
 		t.record(f, slot, cause, now)

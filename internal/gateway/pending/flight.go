@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/batching"
+	"harborline.example/harborline/internal/gateway/tickets"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
@@ -16,7 +17,7 @@ type flight struct {
 	validFrom, expiry wire.Time
 	decider           wire.ChainID
 	amounts           wire.OpenAmounts
-	hotChain          wire.ChainID // its admission.HotChain, if it had to queue for that
+	ticket            *tickets.Ticket // if it needs one
 	arrived           time.Time
 	admitted          time.Duration // after its arrival, when it last entered the gateway's window
 	number            uint64        // in the order of admission
@@ -55,7 +56,6 @@ const (
 	loose    state = iota // nothing counts it. It has just come, or only its outcome is awaited
 	passive               // it is never to be batched, and has only a header's facts
 	running               // it is an ordered transaction, whose outcome its chain's window awaits
-	atKey                 // it was ordered in its turn at a hot key, and so lately that the turn may still last
 	queued                // for admission, or for the gateway to recover from a pause
 	parked                // see parked.go
 	checking              // the batcher has it, for the check of its signatures
@@ -63,7 +63,7 @@ const (
 )
 
 // needsWatcher reports whether a flight ends when its last watcher leaves. The others stay, so that a resend joins them and
-// does not become a copy, or since their outcome ends a turn at a hot key.
+// does not become a copy.
 func (s state) needsWatcher() bool { return s <= running }
 
 // unsaved reports whether a flight has been admitted, and is on its way to the log.

@@ -17,6 +17,7 @@ import (
 	"harborline.example/harborline/internal/gateway/batching"
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/recent"
+	"harborline.example/harborline/internal/gateway/tickets"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/metric"
@@ -68,14 +69,13 @@ type Table struct {
 	waiting waiting
 	order   order
 	parked  []*flight
-	atKey   []*flight  // those in that state, oldest first
 	told    []*Session // those with updates in this turn
 
 	admitted uint64 // flights so far
 
 	fullIDs  fullIDs
 	meter    pass.Meter
-	holds    *admission.Holds[*flight]
+	tickets  *tickets.Office
 	outcomes *outcomes
 	words    words
 	toFinal  timing.Estimate // from saved
@@ -95,7 +95,7 @@ func New(cfg Config) *Table {
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
 	}}
 	t.tags = ask.NewBudget[admission.Caller](maxWatchers)
-	t.holds = admission.NewHolds[*flight](cfg.Network)
+	t.tickets = tickets.New(cfg.Config)
 	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t.resolved)
 	return t
 }
@@ -111,6 +111,7 @@ func (t *Table) Receive(from wire.NodeID, m wire.Message) {
 	if from.Role != wire.RoleExecutor {
 		return
 	}
+	t.tickets.Receive(from, m)
 	switch m := m.(type) {
 	case *wire.Results:
 		t.provisional(from.Chain, m.Provisional)
@@ -128,12 +129,6 @@ func (t *Table) Receive(from wire.NodeID, m wire.Message) {
 func (t *Table) NoteSlot() {
 	t.logTime.Store(uint64(t.cfg.View.Header.Time))
 	t.outcomes.release()
-	t.holds.NoteSlot(t.cfg.View.Header.Slot, t.cfg.View.RoundTrip)
-	for len(t.atKey) > 0 && t.holds.Outlived(t.atKey[0].orderedIn) {
-		t.atKey[0].state = loose
-		t.dropIfUnwatched(t.atKey[0])
-		t.atKey[0], t.atKey = nil, t.atKey[1:]
-	}
 	t.unpark(t.cfg.Now())
 }
 
@@ -148,12 +143,13 @@ func (t *Table) EndTurn(now time.Time) {
 
 // Deadline is when EndTurn has work again. It is asked last in a turn, since the Log's answers may move it.
 func (t *Table) Deadline() time.Time {
-	return timing.Earliest(t.polls.next, t.inquests.next, t.outcomes.deadline(), t.waking.deadline())
+	return timing.Earliest(t.polls.next, t.inquests.next, t.outcomes.deadline(), t.waking.deadline(), t.tickets.Deadline())
 }
 
 // Deliver gives each session its updates of this turn.
 func (t *Table) Deliver() {
 	t.decide(t.cfg.Now())
+	t.tickets.Send()
 	for _, s := range t.told {
 		s.flush()
 	}
@@ -167,7 +163,6 @@ func (t *Table) queue(f *flight, now time.Time) {
 		return
 	}
 	if !t.needsBatch(f) {
-		f.hotChain = 0
 		t.admit(f, now)
 	} else if first := t.waiting.original(f); first != nil {
 		first.Provisional = first.Provisional || f.Provisional
@@ -181,19 +176,31 @@ func (t *Table) queue(f *flight, now time.Time) {
 	}
 }
 
-// wait is admission's, and also has a bundle that may hold a hot key wait for its turn there.
+// wait is admission's, and also has a bundle that may hold a hot key wait for its ticket.
 func (t *Table) wait(f *flight, now time.Time) (*admission.Waiter, *refusal.Error) {
-	if f.hotChain == 0 {
+	if f.ticket == nil {
 		return t.cfg.Admission.Wait(f, f.claims, now)
 	}
 	waiter, no := t.cfg.Admission.Detain(f, f.claims, now)
 	if no != nil {
 		return nil, no
 	}
-	if no = t.holds.Join(f, f.hotChain, f.claims, now); no != nil {
+	if no = t.tickets.Ask(f.ticket, f.claims[0].Caller(), now, func(no *refusal.Error) { t.ticketAnswered(f, no) }); no != nil {
 		t.cfg.Admission.Drop(waiter)
 	}
 	return waiter, no
+}
+
+func (t *Table) ticketAnswered(f *flight, no *refusal.Error) {
+	if no == nil {
+		t.cfg.Admission.Discharge(f.waiter)
+		return
+	}
+	t.cfg.Admission.Drop(f.waiter)
+	if t.waiting.remove(f); len(f.watchers) > 0 {
+		t.refuseUnlessSaved(f, f.ticket.Chain, no, nil)
+	}
+	t.dropIfUnwatched(f)
 }
 
 // needsBatch is false for a submission that goes in none, and may be owed an outcome.
@@ -205,17 +212,7 @@ func (t *Table) needsBatch(f *flight) bool {
 func (t *Table) ServeQueued(now time.Time) {
 	t.decide(now) // what ends makes room
 	t.serveWoken(now)
-	t.holds.Serve(now, func(f *flight, no *refusal.Error) {
-		if no == nil {
-			t.cfg.Admission.Discharge(f.waiter)
-			return
-		}
-		t.cfg.Admission.Drop(f.waiter)
-		if t.waiting.remove(f); len(f.watchers) > 0 {
-			t.refuseUnlessSaved(f, f.hotChain, no, nil)
-		}
-		t.dropIfUnwatched(f)
-	})
+	t.tickets.Review(now)
 	t.cfg.Admission.Release(now, func(submission any, no *refusal.Error) {
 		f := submission.(*flight)
 		if t.waiting.remove(f); no != nil {
@@ -320,7 +317,7 @@ func (t *Table) recall(f *flight, no *refusal.Error) {
 	}
 }
 
-// refuseUnlessSaved is for a flight that lacks a turn at a chain's hot key, or a pass. One that was saved before needs neither.
+// refuseUnlessSaved is for a flight that lacks a chain's ticket, or a pass. One that was saved before needs neither.
 func (t *Table) refuseUnlessSaved(f *flight, chain wire.ChainID, no *refusal.Error, holds func() bool) {
 	t.makePassive(f)
 	started := t.cfg.Log.AskSaved(f.claims[0].Caller().String(), f.subject(), chain, func(place wire.Place, _ error) {
@@ -337,10 +334,8 @@ func (t *Table) refuseUnlessSaved(f *flight, chain wire.ChainID, no *refusal.Err
 
 // makePassive keeps a flight out of all batches. It must be in none.
 func (t *Table) makePassive(f *flight) {
-	if t.unbatch(f); f.hotChain != 0 {
-		t.holds.Leave(f, f.hotChain, f.claims)
-	}
-	f.hotChain, f.state = 0, passive
+	t.unbatch(f)
+	f.state = passive
 }
 
 // adopt follows a passive flight, which is saved at a place unless that is zero.
@@ -454,9 +449,6 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 		}
 		t.order.remove(f)
 		f.dropBytes()
-		if f.hotChain != 0 {
-			f.state, t.atKey = atKey, append(t.atKey, f)
-		}
 		t.noteSavedPasses(f, o.Place)
 		t.saved(f, o.Place, o.Saved)
 		t.dropIfUnwatched(f)
@@ -528,11 +520,12 @@ func (t *Table) end(f *flight) {
 	if f.over {
 		return
 	}
-	if f.hotChain != 0 {
-		t.holds.Leave(f, f.hotChain, f.claims)
-	}
 	if t.byID[f.ID] == f {
 		delete(t.byID, f.ID)
+	}
+	// An executor ends a ticket when the bundle has its outcome. None is to come if this flight was not ordered, or was a copy.
+	if f.ticket != nil && (f.orderedIn == 0 || f.place.Slot < f.orderedIn) && t.underWay(f.ID) == nil {
+		t.tickets.Return(f.ticket)
 	}
 	t.order.remove(f)
 	if f.state == running {

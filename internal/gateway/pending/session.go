@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/query"
+	"harborline.example/harborline/internal/gateway/tickets"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
@@ -119,7 +120,7 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
-	f.hotChain = admission.HotChain(n, &splitter.Header)
+	f.ticket = tickets.Needed(n, f.ID, &splitter.Header, splitter.Legs)
 	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
 		f.Size += f.EntryBytes(i)

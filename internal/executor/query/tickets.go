@@ -1,0 +1,331 @@
+package query
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A hot key serves only a few legs in a round, and those that wait too long for it abort. So a gateway asks for a ticket before it
+// saves a bundle that may hold one. A dry run finds the leg's keys, and the ticket is granted while each of them has room.
+
+const (
+	// A key has room for firstTickets until outcomes show how many it serves within the patience. With leastTickets one leg is
+	// always ready for the next round, and mostTickets fill half of the places at a contended chain's key.
+	firstTickets, leastTickets, mostTickets = 4, 2, 48
+	// A ticket lapses so long after it was asked for, in case its gateway has gone.
+	ticketLife = 3 * wire.TicketWait
+)
+
+// ticketKey is a key's hash, with a signer for the room that one signer has there: its legs form no group, so the key serves
+// fewer of them. The zero value is for all legs whose keys are unknown.
+type ticketKey struct {
+	key    uint64
+	signer sig.PublicKey
+}
+
+// keyRoom lasts for as long as a ticket needs it.
+type keyRoom struct {
+	ticketKey
+	users, writers, granted, limit int
+}
+
+// learn takes the slots from a leg's place to its outcome, and how many tickets were out when it got its own.
+func (k *keyRoom) learn(out int, slots, patience wire.Slot, cause wire.Cause) {
+	served := min(max(out*int(patience)/int(max(slots, 1)), leastTickets), mostTickets)
+	switch {
+	case cause == wire.Busy:
+		k.limit = max(k.limit/2, leastTickets)
+	case slots > patience:
+		k.limit = served
+	case cause == wire.Committed:
+		k.limit = max(k.limit, served)
+	}
+}
+
+type ticketState uint8
+
+const (
+	ticketRehearsing ticketState = iota
+	ticketWaiting
+	ticketGranted
+	ticketEnded
+)
+
+// ticket is shared by all gateways that ask for its id.
+type ticket struct {
+	id       wire.ID
+	state    ticketState
+	since    time.Time
+	sender   ticketSender // that asked first
+	gateways []uint8      // that have not given it back
+	before   *ticket      // its sender's last that was waiting. Its gateway would not let this one pass that
+	uses     []keyUse
+}
+
+type ticketSender struct {
+	caller readKey
+	signer sig.PublicKey
+}
+
+type keyUse struct {
+	*keyRoom
+	writes bool
+	out    int // tickets, with this one, when it was granted
+}
+
+func (t *ticket) fits() bool {
+	return (t.before == nil || t.before.state != ticketWaiting) &&
+		!slices.ContainsFunc(t.uses, func(u keyUse) bool { return u.granted >= u.limit })
+}
+
+// ticketLine is one caller's waiting tickets, oldest first.
+type ticketLine struct {
+	caller  readKey
+	tickets []*ticket
+	tried   int // of those, in this turn
+}
+
+// tickets grants them, to callers in turn.
+type tickets struct {
+	*base
+	reads *reads
+	seed  maphash.Seed // only the equality of hashes matters
+
+	byID      map[wire.ID]*ticket
+	byAge     []*ticket
+	byGateway map[uint8]int
+	rooms     map[ticketKey]*keyRoom
+	newest    map[ticketSender]*ticket // that waits
+	lines     []*ticketLine            // the one whose turn it is comes first
+	byCaller  map[readKey]*ticketLine
+	freed     bool // a ticket has ended since the lines were served
+
+	answers                    [wire.MaxMembers]*wire.Tickets // of this turn, by gateway
+	answered                   wire.MemberSet
+	waitingGauge, grantedGauge prometheus.Gauge
+}
+
+func newTickets(b *base, reads *reads, family metric.Family) *tickets {
+	return &tickets{
+		base: b, reads: reads, seed: maphash.MakeSeed(), byID: map[wire.ID]*ticket{}, byGateway: map[uint8]int{},
+		rooms: map[ticketKey]*keyRoom{}, newest: map[ticketSender]*ticket{}, byCaller: map[readKey]*ticketLine{},
+		waitingGauge: family.Gauge("waiting_tickets", "Bundles that wait in gateways for room at this chain's keys."),
+		grantedGauge: family.Gauge("granted_tickets", "Bundles that were given room at this chain's keys, and have no outcome yet."),
+	}
+}
+
+func (s *tickets) ask(gateway uint8, m *wire.AskTickets) {
+	for _, id := range m.Returned {
+		if t := s.byID[id]; t != nil {
+			if t.gateways = slices.DeleteFunc(t.gateways, func(g uint8) bool { return g == gateway }); len(t.gateways) == 0 {
+				s.end(t)
+			}
+		}
+	}
+	for i := range m.Wanted {
+		switch t := s.byID[m.Wanted[i].ID]; {
+		case t != nil:
+			if !slices.Contains(t.gateways, gateway) {
+				t.gateways = append(t.gateways, gateway)
+			}
+			s.tell(t, gateway)
+		case s.byGateway[gateway] < 2*wire.MaxOpenTickets:
+			s.open(gateway, &m.Wanted[i])
+		}
+	}
+}
+
+func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
+	t := &ticket{id: w.ID, since: s.Now(), sender: ticketSender{readKey{gateway, w.Caller}, w.Signer}, gateways: []uint8{gateway}}
+	s.byID[t.id] = t
+	s.byGateway[gateway]++
+	if len(w.Trial) == 0 {
+		s.use(t, ticketKey{}, true)
+		s.enter(t)
+		return
+	}
+	r := new(rehearsal)
+	r.done = func(ran, failed bool) {
+		switch {
+		case t.state == ticketEnded:
+		case !ran: // its gateway asks another executor
+			s.end(t)
+		case failed:
+			s.use(t, ticketKey{}, true)
+			s.enter(t)
+		default:
+			s.useKeys(t, r)
+			s.enter(t)
+		}
+	}
+	s.reads.rehearse(gateway, w, r)
+}
+
+// useKeys counts a key that is only read if others want to write it.
+func (s *tickets) useKeys(t *ticket, r *rehearsal) {
+	for _, key := range r.written {
+		hash := maphash.String(s.seed, key)
+		s.use(t, ticketKey{key: hash}, true)
+		s.use(t, ticketKey{hash, t.sender.signer}, true)
+	}
+	for _, key := range r.read {
+		if k := (ticketKey{key: maphash.String(s.seed, key)}); s.rooms[k] != nil && s.rooms[k].writers > 0 && !slices.Contains(r.written, key) {
+			s.use(t, k, false)
+		}
+	}
+}
+
+func (s *tickets) use(t *ticket, key ticketKey, writes bool) {
+	room := s.rooms[key]
+	if room == nil {
+		room = &keyRoom{ticketKey: key, limit: firstTickets}
+		s.rooms[key] = room
+	}
+	if room.users++; writes {
+		room.writers++
+	}
+	t.uses = append(t.uses, keyUse{keyRoom: room, writes: writes})
+}
+
+// enter grants a ticket whose keys are known, or has it wait.
+func (s *tickets) enter(t *ticket) {
+	if len(t.uses) == 0 {
+		s.grant(t)
+		s.end(t)
+		return
+	}
+	if s.byAge, t.before = append(s.byAge, t), s.newest[t.sender]; t.fits() {
+		s.grant(t)
+		return
+	}
+	line := s.byCaller[t.sender.caller]
+	if line == nil {
+		line = &ticketLine{caller: t.sender.caller}
+		s.byCaller[line.caller], s.lines = line, append(s.lines, line)
+	}
+	t.state, s.newest[t.sender], line.tickets = ticketWaiting, t, append(line.tickets, t)
+	s.waitingGauge.Inc()
+	s.tell(t, t.gateways...)
+}
+
+func (s *tickets) stopWaiting(t *ticket) {
+	if t.before = nil; t.state != ticketWaiting {
+		return
+	}
+	if s.waitingGauge.Dec(); s.newest[t.sender] == t {
+		delete(s.newest, t.sender)
+	}
+}
+
+func (s *tickets) grant(t *ticket) {
+	s.stopWaiting(t)
+	for i := range t.uses {
+		t.uses[i].granted++
+		t.uses[i].out = t.uses[i].granted
+	}
+	t.state = ticketGranted
+	s.grantedGauge.Inc()
+	s.tell(t, t.gateways...)
+}
+
+func (s *tickets) end(t *ticket) {
+	if s.stopWaiting(t); t.state == ticketGranted {
+		s.grantedGauge.Dec()
+	}
+	for _, u := range t.uses {
+		if t.state == ticketGranted {
+			u.granted--
+		}
+		if u.writes {
+			u.writers--
+		}
+		if u.users--; u.users == 0 {
+			delete(s.rooms, u.ticketKey)
+		}
+	}
+	delete(s.byID, t.id)
+	s.byGateway[t.sender.caller.gateway]--
+	t.state, t.uses, s.freed = ticketEnded, nil, s.freed || len(t.uses) > 0
+}
+
+func (s *tickets) tell(t *ticket, gateways ...uint8) {
+	if t.state == ticketRehearsing {
+		return
+	}
+	for _, gateway := range gateways {
+		if s.answered.Add(gateway) {
+			s.answers[gateway] = new(wire.Tickets)
+		}
+		if a := s.answers[gateway]; t.state == ticketGranted {
+			a.Granted = append(a.Granted, t.id)
+		} else {
+			a.Queued = append(a.Queued, t.id)
+		}
+	}
+}
+
+// slotRan ends the tickets of the bundles that a slot has resolved.
+func (s *tickets) slotRan(out *resolve.Output) {
+	for i := 0; i < len(out.Outcomes) && len(s.byID) > 0; i++ {
+		o := &out.Outcomes[i]
+		t := s.byID[o.ID]
+		if t == nil {
+			continue
+		}
+		if t.state == ticketGranted {
+			for _, u := range t.uses {
+				u.learn(u.out, out.Slot-o.Place.Slot, s.Network.Params.Patience, o.Reason.Cause)
+			}
+		} else { // a copy takes no room
+			s.grant(t)
+		}
+		s.end(t)
+	}
+}
+
+func (s *tickets) endTurn(now time.Time) {
+	for len(s.byAge) > 0 && (s.byAge[0].state == ticketEnded || now.Sub(s.byAge[0].since).Abs() >= ticketLife) {
+		if s.byAge[0].state != ticketEnded {
+			s.end(s.byAge[0])
+		}
+		s.byAge[0], s.byAge = nil, s.byAge[1:]
+	}
+	if s.freed {
+		s.serve()
+	}
+	for index := range s.answered.All() {
+		s.Send(s.answers[index], gateway(index))
+		s.answers[index] = nil
+	}
+	s.freed, s.answered = false, wire.MemberSet{}
+}
+
+// serve grants each caller one ticket in turn, for as long as any fits.
+func (s *tickets) serve() {
+	var passed []*ticketLine // those that had no turn come first
+	for len(s.lines) > 0 {
+		line := s.lines[0]
+		s.lines = s.lines[1:]
+		if at := slices.IndexFunc(line.tickets[line.tried:], func(t *ticket) bool { return t.state == ticketWaiting && t.fits() }); at >= 0 {
+			line.tried += at + 1
+			s.grant(line.tickets[line.tried-1])
+			s.lines = append(s.lines, line)
+			continue
+		}
+		line.tickets, line.tried = slices.DeleteFunc(line.tickets, func(t *ticket) bool { return t.state != ticketWaiting }), 0
+		if len(line.tickets) > 0 {
+			passed = append(passed, line)
+		} else {
+			delete(s.byCaller, line.caller)
+		}
+	}
+	s.lines = passed
+}

@@ -1,0 +1,112 @@
+package gateway_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestOneCallersBundlesOnFreeKeysPassItsBundlesOnAHotOne(t *testing.T) {
+	w := newHoldingWorld(t)
+	var hot, free []*attempt
+	for range 600 {
+		w.sender = ann
+		hot = append(hot, w.holding("trade"))
+		w.sender = bob
+		free = append(free, w.holding("add"))
+		w.Run(2 * time.Millisecond)
+	}
+	require.Less(t, w.longestWait(free[50:]), 100*time.Millisecond)
+	w.Run(2 * time.Second)
+	served, refused := split(hot)
+	w.commits(0, served...)
+	require.NotEmpty(t, refused)
+}
+
+func TestAGatewayLeavesAnExecutorThatGivesNoTickets(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		answer func(*wire.Tickets) wire.Message
+		lost   int
+	}{
+		"it is silent":         {func(*wire.Tickets) wire.Message { return nil }, 0},
+		"it has them all wait": {func(m *wire.Tickets) wire.Message { return &wire.Tickets{Queued: m.Granted} }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHoldingWorld(t)
+			var first, last *sim.Node
+			faulty := true
+			w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+				if answer, ok := m.(*wire.Tickets); ok {
+					if last = from; faulty && (first == nil || from == first) {
+						first = from
+						return c.answer(answer)
+					}
+				}
+				return m
+			}
+			send := func(count int) (attempts []*attempt) {
+				for range count {
+					attempts = append(attempts, w.holding("add"))
+					w.Run(100 * time.Millisecond)
+				}
+				return attempts
+			}
+			w.commits(time.Second, send(20)[c.lost:]...)
+			require.NotEqual(t, first.ID, last.ID)
+
+			faulty = false
+			w.commits(time.Second, send(50)...)
+			require.Equal(t, first.ID, last.ID, "all gateways must come to ask the same one")
+		})
+	}
+}
+
+func TestTheTicketsOfForgedAndResentBundlesAreGivenBack(t *testing.T) {
+	w := newHoldingWorld(t)
+	trade := func() *wire.Submission { return w.decidedBy(2, call{chain: 1, method: "trade"}, add(2)) }
+	for range 10 {
+		s := trade()
+		w.commits(300*time.Millisecond, w.submit(0, s))
+		w.commits(300*time.Millisecond, w.submit(1, s))
+		forged := trade()
+		forged.Legs[0].Signature[0]++
+		require.Equal(t, refusal.BadSignature, w.await(300*time.Millisecond, w.submit(0, forged)).Refusal.Code)
+	}
+	w.Run(100 * time.Millisecond)
+	for _, id := range w.Network.Executors(1).Nodes {
+		require.Zero(t, w.metricOf(id, "executor_granted_tickets")+w.metricOf(id, "executor_waiting_tickets"))
+	}
+}
+
+func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
+	w := newHoldingWorld(t)
+	var flood []*attempt
+	for i := range 200 {
+		w.sender = sig.NewKey(sig.Seed{1, byte(i)})
+		s := w.decidedBy(2, call{chain: 1, method: "trade"}, add(2))
+		s.Legs[0].Args = append(bytes.Repeat([]byte(" "), wire.MaxQueryBytes), "{}"...)
+		s.Header.Legs[0].Digest = s.Legs[0].Digest()
+		for i := range s.Legs {
+			s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
+		}
+		flood = append(flood, w.submit(0, s))
+	}
+	w.Run(3 * time.Second)
+	served, _ := split(flood)
+	require.Greater(t, len(served), 20)
+	w.commits(0, served...)
+}
+
+func TestABundleForAContendedChainThatIsDownIsNotToldOfAHotKey(t *testing.T) {
+	w := newHoldingWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	require.Equal(t, wire.TimedOut, w.await(10*time.Second, w.holding("trade")).Abort.Reason.Cause)
+}

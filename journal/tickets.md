@@ -1,0 +1,26 @@
+# Tickets for hot keys
+
+**Problem.** A leg that waits too long for a key aborts, after its client has been told that it is saved. So gateways paced such bundles. But a gateway cannot
+tell a bundle's keys, and judged by how long each took, with a limit for each caller, a pool for each chain, and rules for leaving the pool and for being recalled to it. Four tests were
+expected to fail. A fifth, `TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort`, passed by its seed's luck: with `-seed`, saved bundles aborted in 3 worlds of 16.
+
+| option | result |
+|---|---|
+| Tell the gateway how long each bundle waited for its key | Not built. A burst fills the key before any outcome is back, and each gateway still gives out the whole room |
+| Let the rules queue any number of legs | Not built. Their bundles hold keys on other chains meanwhile |
+| **Ask the chain first.** An executor finds the keys by a dry run, and counts what it has promised | All five tests pass, and so do all tests of hot keys in 16 more worlds |
+
+**The room of a key** is computed as [a window's limit](one-admission.md) is. A bundle that was one of n with a ticket, and took s slots, shows that the key serves
+n × patience / s within the patience. That needs no knowledge of rounds or groups. One signer's legs form no group, so each signer has such a room at each key as well.
+Without that, a room that groups had earned could be filled by one signer, with twelve times the wait (reasoned).
+
+**The dry run is a read.** It shares the reads' queue, their allowance for each caller and their guard against a call that never returns. So tickets take no time from
+the chain's slots, and a contended chain's executor spends at most what readers could already make it spend.
+
+**The price** is one round trip to the executor and one more run of the leg, for those bundles alone. No bundle of `peak.toml` needs a ticket.
+
+**A slip,** found by the simulator: a chain whose executors never answer had its bundles refused for good, as if a key were hot. Since nothing was ordered for it,
+it was never flagged either. A ticket is advice, so after a second of silence from all of them the bundle now goes on.
+
+**Left out.** A bundle with holding legs on two contended chains gets a ticket of the first only. A dry run sees final state, so a leg that depends on its sender's
+unresolved calls may stop before it reaches its hot key, and then gets its ticket at once.
