@@ -7,7 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 
 	"harborline.example/harborline/client"
@@ -24,25 +24,53 @@ type chain struct {
 	options wire.EVMOptions
 	config  machine.Config
 	store   *store
-	sponsor sponsor
+	sponsor *sponsor
+	// versionAt gives the application's.
+	versionAt func(client.Slot) uint32
 }
 
 // block never changes once it is sealed. Its header's nonce is its last slot, and it has no state root.
 type block struct {
-	header  *types.Header
-	hash    common.Hash
-	records []*record.Record // in order, credits included
-	txs     []*minedTx
+	header *types.Header
+	hash   common.Hash
+	// count is that of its transactions, and txBytes their size in its RLP.
+	count, txBytes uint64
+	closedBy       client.Slot // its last, or else the first of the next block
+	next           position
+
+	stored bool // it was read from disk, without the fields below: ask the store
+	txs    []*minedTx
+	body   struct {
+		credits credits
+		byHash  map[common.Hash]*minedTx
+		changes map[string][]byte
+	}
+}
+
+// position is where a follower goes on.
+type position struct {
+	cursor string
+	blocks wire.EVMBlocks
 }
 
 // minedTx is a transaction in a block, or a leg's call.
 type minedTx struct {
-	record  *record.Record
-	leg     bool
-	tx      *types.Transaction
-	receipt *types.Receipt
-	block   *block
+	record *record.Record
+	leg    bool
+	tx     *types.Transaction
+	block  *block
+	// These count the block's earlier transactions, their gas and their logs.
+	index, gasBefore, logsBefore uint64
+	bloom                        *types.Bloom // nil if it was read from disk
 }
+
+// credit is a change of the state that no transaction shows.
+type credit struct {
+	before uint64 // the index of the next transaction
+	record record.Record
+}
+
+type credits []credit
 
 func (b *block) number() uint64 { return b.header.Number.Uint64() }
 
@@ -55,23 +83,25 @@ func (c *chain) newBlock(number, time uint64) *block {
 	}}
 }
 
-// firstBlock has a hash that no other chain's has.
-func (c *chain) firstBlock() *block {
-	b := c.newBlock(0, 0)
-	b.header.Extra = crypto.Keccak256(c.client.Network().ID[:], []byte(c.name))
+// firstBlock takes a digest of all that makes this chain differ from others.
+func (c *chain) firstBlock(genesis *machine.Genesis, identity []byte) *block {
+	b, state := c.newBlock(0, 0), overlayOn(nil)
+	genesis.FirstState(state.set)
+	b.header.Extra, b.body.changes = identity, state.changes
 	b.seal(common.Hash{})
 	return b
 }
 
-// add takes the next outcome of a block that is open.
-func (b *block) add(o *client.ChainOutcome) error {
+// add takes the next outcome of a block that is open, and applies it to the state.
+func (b *block) add(o *client.ChainOutcome, state *overlay) error {
 	b.header.Nonce = types.EncodeNonce(uint64(o.Slot))
 	records, err := record.Of(o.Method, o.Result)
 	for i := 0; i < len(records) && err == nil; i++ {
-		if b.records = append(b.records, &records[i]); records[i].Tx == nil {
+		if state.apply(&records[i]); records[i].Tx == nil {
+			b.body.credits = append(b.body.credits, credit{b.count, records[i]})
 			continue
 		}
-		m := &minedTx{record: &records[i], leg: o.Method == record.MethodCalls, block: b}
+		m := &minedTx{record: &records[i], leg: o.Method == record.MethodCalls}
 		if m.tx, err = records.Transaction(i, o.Method, o.ID); err == nil {
 			b.addTx(m)
 		}
@@ -80,26 +110,47 @@ func (b *block) add(o *client.ChainOutcome) error {
 }
 
 func (b *block) addTx(m *minedTx) {
-	b.header.GasUsed += m.record.GasUsed
-	r := &types.Receipt{
-		Type: m.tx.Type(), CumulativeGasUsed: b.header.GasUsed, GasUsed: m.record.GasUsed, Logs: m.record.Logs, TxHash: m.tx.Hash(),
-		BlockNumber: b.header.Number, TransactionIndex: uint(len(b.txs)),
+	m.block, m.index, m.gasBefore, m.bloom = b, b.count, b.header.GasUsed, m.logsBloom()
+	if b.count == 0 {
+		b.body.byHash = map[common.Hash]*minedTx{}
+	} else {
+		last := b.txs[b.count-1]
+		m.logsBefore = last.logsBefore + uint64(len(last.record.Logs))
 	}
-	if !m.record.Failed {
-		r.Status = types.ReceiptStatusSuccessful
+	size := m.tx.Size()
+	if m.tx.Type() != types.LegacyTxType {
+		size = rlp.ListSize(size) // it is wrapped as a string, whose head is as long as a list's
 	}
-	if m.tx.To() == nil {
-		r.ContractAddress = crypto.CreateAddress(m.record.From, m.tx.Nonce())
-	}
-	r.Bloom = types.CreateBloom(r)
-	m.receipt, b.txs = r, append(b.txs, m)
+	b.txs, b.body.byHash[m.tx.Hash()] = append(b.txs, m), m
+	b.count, b.txBytes, b.header.GasUsed = b.count+1, b.txBytes+size, m.gasBefore+m.record.GasUsed
 }
 
-// seal completes the header, and gives the receipts and logs their places.
+func (m *minedTx) logsBloom() *types.Bloom {
+	if m.bloom != nil {
+		return m.bloom
+	}
+	return new(types.CreateBloom(&types.Receipt{Logs: m.record.Logs}))
+}
+
+func (m *minedTx) status() uint64 {
+	if m.record.Failed {
+		return types.ReceiptStatusFailed
+	}
+	return types.ReceiptStatusSuccessful
+}
+
+// receipt has only the fields that a header commits to.
+func (m *minedTx) receipt() *types.Receipt {
+	return &types.Receipt{
+		Type: m.tx.Type(), Status: m.status(), CumulativeGasUsed: m.gasBefore + m.record.GasUsed, Logs: m.record.Logs, Bloom: *m.logsBloom(),
+	}
+}
+
+// seal completes the header.
 func (b *block) seal(parent common.Hash) {
 	txs, receipts := make(types.Transactions, len(b.txs)), make(types.Receipts, len(b.txs))
 	for i, m := range b.txs {
-		txs[i], receipts[i] = m.tx, m.receipt
+		txs[i], receipts[i] = m.tx, m.receipt()
 	}
 	h := b.header
 	var roots sync.WaitGroup
@@ -107,20 +158,11 @@ func (b *block) seal(parent common.Hash) {
 	h.ParentHash, h.ReceiptHash = parent, types.DeriveSha(receipts, trie.NewStackTrie(nil))
 	roots.Wait()
 	b.hash = h.Hash()
-	var index uint
-	for _, r := range receipts {
-		r.BlockHash = b.hash
-		for _, l := range r.Logs {
-			l.BlockNumber, l.BlockHash, l.BlockTimestamp = b.number(), b.hash, h.Time
-			l.TxHash, l.TxIndex, l.Index = r.TxHash, r.TransactionIndex, index
-			index++
-		}
-	}
 }
 
 // settingAfter is that of a run on the state after a block.
 func (c *chain) settingAfter(b *block) (*machine.Setting, error) {
-	number := c.client.Network().Chain(c.id).VersionAt(client.Slot(b.header.Nonce.Uint64()))
+	number := c.versionAt(client.Slot(b.header.Nonce.Uint64()))
 	version := machine.VersionNumbered(number)
 	if version == nil {
 		return nil, fmt.Errorf("this server lacks version %d of the EVM", number)

@@ -17,6 +17,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
 // bundlesAPI lets a wallet that knows only JSON-RPC send bundles, whose legs may be on any chains of the network.
@@ -96,7 +97,8 @@ func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (*prepar
 	}
 	if client.CodeOf(err) == client.CodeWouldAbort {
 		at := run.Failure()
-		return nil, rpcError{codeReverted, err.Error(), reasonView{draft.Legs[at].Chain, client.Failed.String(), run.Legs[at].Code, run.Legs[at].Detail}}
+		reason := reasonView{draft.Legs[at].Chain, client.Failed.String(), run.Legs[at].Code, run.Legs[at].Detail}
+		return nil, &jsonrpc.Error{Code: codeReverted, Message: err.Error(), Data: reason}
 	} else if err != nil {
 		return nil, err
 	}

@@ -8,16 +8,22 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
 var errNoBlock = errors.New("header not found")
 
-// blockNumbered gives the newest for latest, safe, finalized and pending alike.
-func (c *chain) blockNumbered(number rpc.BlockNumber) *block {
+// numberOf gives newest for latest, safe, finalized and pending alike.
+func numberOf(number rpc.BlockNumber, newest uint64) uint64 {
 	if number < 0 && number != rpc.EarliestBlockNumber {
-		return c.store.head()
+		return newest
 	}
-	return c.store.numbered(uint64(max(number, 0)))
+	return uint64(max(number, 0))
+}
+
+func (c *chain) blockNumbered(number rpc.BlockNumber) *block {
+	return c.store.numbered(numberOf(number, c.store.head().number()))
 }
 
 func (c *chain) blockAt(at *rpc.BlockNumberOrHash) *block {
@@ -32,17 +38,41 @@ func (c *chain) blockAt(at *rpc.BlockNumberOrHash) *block {
 	return nil
 }
 
-// blocksAPI has the methods on blocks and fees.
+// headersAPI has the methods on blocks whose cost does not grow with the block.
+type headersAPI struct{ chain *chain }
+
+func (a headersAPI) GetHeaderByNumber(number rpc.BlockNumber) object {
+	return viewHeader(a.chain.blockNumbered(number))
+}
+func (a headersAPI) GetHeaderByHash(hash common.Hash) object {
+	return viewHeader(a.chain.store.hashed(hash))
+}
+
+func countOf(b *block) *quantity {
+	if b == nil {
+		return nil
+	}
+	return (*quantity)(&b.count)
+}
+
+func (a headersAPI) GetBlockTransactionCountByNumber(number rpc.BlockNumber) *quantity {
+	return countOf(a.chain.blockNumbered(number))
+}
+
+func (a headersAPI) GetBlockTransactionCountByHash(hash common.Hash) *quantity {
+	return countOf(a.chain.store.hashed(hash))
+}
+
+func (a headersAPI) GetTransactionByBlockNumberAndIndex(number rpc.BlockNumber, index hexutil.Uint) *txView {
+	return a.chain.viewMined(a.chain.store.transactionAt(a.chain.blockNumbered(number), uint(index)))
+}
+
+func (a headersAPI) GetTransactionByBlockHashAndIndex(hash common.Hash, index hexutil.Uint) *txView {
+	return a.chain.viewMined(a.chain.store.transactionAt(a.chain.store.hashed(hash), uint(index)))
+}
+
+// blocksAPI has the methods that read whole blocks, or many.
 type blocksAPI struct{ chain *chain }
-
-//nolint:revive // the name is that of the method
-func (a blocksAPI) ChainId() hexutil.Uint64 { return hexutil.Uint64(a.chain.options.ChainID) }
-
-func (a blocksAPI) BlockNumber() hexutil.Uint64        { return hexutil.Uint64(a.chain.store.head().number()) }
-func (a blocksAPI) GasPrice() hexutil.Uint64           { return hexutil.Uint64(a.chain.config.BaseFee) }
-func (blocksAPI) MaxPriorityFeePerGas() hexutil.Uint64 { return 0 }
-func (blocksAPI) Syncing() bool                        { return false }
-func (blocksAPI) Accounts() []common.Address           { return []common.Address{} }
 
 func (a blocksAPI) GetBlockByNumber(number rpc.BlockNumber, full bool) (object, error) {
 	return a.chain.viewBlock(a.chain.blockNumbered(number), full)
@@ -52,40 +82,34 @@ func (a blocksAPI) GetBlockByHash(hash common.Hash, full bool) (object, error) {
 	return a.chain.viewBlock(a.chain.store.hashed(hash), full)
 }
 
-func (a blocksAPI) GetBlockReceipts(at rpc.BlockNumberOrHash) []*receiptView {
-	b := a.chain.blockAt(&at)
-	if b == nil {
-		return nil
-	}
-	receipts := make([]*receiptView, len(b.txs))
-	for i, m := range b.txs {
-		receipts[i] = a.chain.viewReceipt(m)
-	}
-	return receipts
+func (a blocksAPI) GetBlockReceipts(at rpc.BlockNumberOrHash) ([]*receiptView, error) {
+	return viewEach(a.chain.store, a.chain.blockAt(&at), a.chain.viewReceipt)
 }
-
-const maxFeeHistoryBlocks, maxFeeHistoryPercentiles = 1024, 100
 
 // FeeHistory shows no tips, since none buys an earlier place.
 func (a blocksAPI) FeeHistory(count math.HexOrDecimal64, newest rpc.BlockNumber, percentiles *[]float64) (object, error) {
+	const maxBlocks, maxPercentiles = 1024, 100
 	last := a.chain.blockNumbered(newest)
 	if last == nil {
 		return nil, errNoBlock
 	}
-	ratios := make([]float64, min(uint64(count), last.number()+1, maxFeeHistoryBlocks))
+	ratios := make([]float64, min(uint64(count), last.number()+1, maxBlocks))
 	oldest := last.number() + 1 - uint64(len(ratios))
 	for i := range ratios {
 		header := a.chain.store.numbered(oldest + uint64(i)).header
 		ratios[i] = min(float64(header.GasUsed)/float64(header.GasLimit), 1)
 	}
 	history := object{
-		"oldestBlock": hexutil.Uint64(oldest), "gasUsedRatio": ratios,
-		"baseFeePerGas": slices.Repeat([]hexutil.Uint64{a.GasPrice()}, len(ratios)+1),
+		"oldestBlock": quantity(oldest), "gasUsedRatio": ratios,
+		"baseFeePerGas": slices.Repeat([]quantity{quantity(a.chain.config.BaseFee)}, len(ratios)+1),
 	}
-	if percentiles != nil && len(*percentiles) > maxFeeHistoryPercentiles {
-		return nil, errors.New("there may be at most 100 percentiles")
-	} else if percentiles != nil {
-		history["reward"] = slices.Repeat([][]hexutil.Uint64{make([]hexutil.Uint64, len(*percentiles))}, len(ratios))
+	if percentiles == nil || len(*percentiles) == 0 {
+		return history, nil
 	}
+	wanted := *percentiles
+	if len(wanted) > maxPercentiles || !slices.IsSorted(wanted) || wanted[0] < 0 || wanted[len(wanted)-1] > 100 {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "give up to %d percentiles from 0 to 100, in rising order", maxPercentiles)
+	}
+	history["reward"] = slices.Repeat([][]quantity{make([]quantity, len(wanted))}, len(ratios))
 	return history, nil
 }

@@ -10,16 +10,27 @@ import (
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
 // transactionsAPI has the methods that involve the pool.
 type transactionsAPI struct {
-	chain *chain
-	pool  *pool
+	chain    *chain
+	pool     *pool
+	arrivals *arrivals
+}
+
+func (a transactionsAPI) add(raw []byte) (*pooledTx, error) {
+	t, err := a.pool.add(raw)
+	if err == nil {
+		a.arrivals.add(t.tx.Hash())
+	}
+	return t, err
 }
 
 func (a transactionsAPI) SendRawTransaction(raw hexutil.Bytes) (common.Hash, error) {
-	t, err := a.pool.add(raw)
+	t, err := a.add(raw)
 	if err != nil {
 		return common.Hash{}, err
 	}
@@ -31,13 +42,16 @@ const (
 	codeSyncTimeout = 4
 )
 
+// syncAPI has the method that waits for a receipt.
+type syncAPI struct{ transactions transactionsAPI }
+
 // SendRawTransactionSync is that of EIP-7966. To send the same transaction again is safe, and gives the same receipt.
-func (a transactionsAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, millis *math.HexOrDecimal64) (*receiptView, error) {
+func (a syncAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, millis *math.HexOrDecimal64) (*receiptView, error) {
 	wait, hash := maxSyncWait, crypto.Keccak256Hash(raw)
 	if millis != nil && *millis > 0 && uint64(*millis) < uint64(wait.Milliseconds()) {
 		wait = time.Duration(*millis) * time.Millisecond
 	}
-	t, err := a.pool.add(raw)
+	t, err := a.transactions.add(raw)
 	if err == nil || errors.Is(err, errKnown) {
 		select {
 		case <-t.left:
@@ -45,10 +59,10 @@ func (a transactionsAPI) SendRawTransactionSync(ctx context.Context, raw hexutil
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-time.After(wait):
-			err = rpcError{codeSyncTimeout, "the transaction is in the pool, but was not processed in time", hash}
+			err = &jsonrpc.Error{Code: codeSyncTimeout, Message: "the transaction is in the pool, but was not processed in time", Data: hash}
 		}
 	}
-	if receipt := a.GetTransactionReceipt(hash); receipt != nil {
+	if receipt := a.transactions.GetTransactionReceipt(hash); receipt != nil {
 		return receipt, nil
 	}
 	return nil, err
@@ -61,14 +75,14 @@ func (a transactionsAPI) GetTransactionReceipt(hash common.Hash) *receiptView {
 	return nil
 }
 
-func (a transactionsAPI) GetTransactionByHash(hash common.Hash) (object, error) {
+func (a transactionsAPI) GetTransactionByHash(hash common.Hash) *txView {
 	t := a.pool.transaction(hash) // first, since it leaves the pool only after it has entered the store
 	if m := a.chain.store.transaction(hash); m != nil {
 		return a.chain.viewMined(m)
 	} else if t != nil {
 		return viewPending(t.tx, t.from)
 	}
-	return nil, nil
+	return nil
 }
 
 func (a transactionsAPI) GetTransactionCount(address common.Address, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sort"
 	"sync"
 	"time"
 
@@ -21,25 +23,33 @@ type follower struct {
 	caughtUp chan struct{} // is closed once it has all that was final at its start
 
 	blocks wire.EVMBlocks
+	cursor wire.Cursor // after the span that it is taking
 	open   *block
+	state  *overlay // with the open block's changes
 	// nextTick fires when only an outcome is lacking to close a block.
 	nextTick *time.Timer
 }
 
 func newFollower(c *chain, onBlock func(*block)) *follower {
-	return &follower{chain: c, onBlock: onBlock, caughtUp: make(chan struct{}), nextTick: time.NewTimer(0)}
+	return &follower{
+		chain: c, onBlock: onBlock, caughtUp: make(chan struct{}), blocks: c.store.head().next.blocks, nextTick: time.NewTimer(0),
+	}
 }
 
-func (f *follower) run(ctx context.Context) error {
+// run goes on after the store's newest block. It ends with an error.
+func (f *follower) run(ctx context.Context) (err error) {
+	defer catchReadFailure(&err)
 	c := f.chain
 	newest, err := c.client.Refresh(ctx)
 	if err != nil {
 		return err
 	}
+	n := c.client.Network()
+	cursor := cmp.Or(c.store.head().next.cursor, n.CursorAt(max(n.Registered(c.id), 1)))
 	catchUp := sync.OnceFunc(func() { close(f.caughtUp) })
-	for span, err := range c.client.Events(ctx, c.name, max(c.client.Network().Registered(c.id), 1)) {
+	for span, err := range c.client.Follow(ctx, c.name, cursor) {
 		if err == nil {
-			err = f.take(span.Outcomes)
+			err = f.take(ctx, span)
 		}
 		if err != nil {
 			return fmt.Errorf("following %s: %w", c.name, err)
@@ -51,37 +61,50 @@ func (f *follower) run(ctx context.Context) error {
 	return nil
 }
 
-// take takes the outcomes of whole slots.
-func (f *follower) take(outcomes []client.ChainOutcome) error {
-	for len(outcomes) > 0 {
-		slot, now := outcomes[0].Slot, outcomes[0].Time
-		number := f.blocks.Add(wire.TimeOf(now), f.chain.options)
-		if f.open != nil && f.open.number() < number {
-			f.close()
-		}
-		if f.open == nil {
-			f.open = f.chain.newBlock(number, uint64(now.Unix()))
-		}
-		for ; len(outcomes) > 0 && outcomes[0].Slot == slot; outcomes = outcomes[1:] {
-			if err := f.open.add(&outcomes[0]); err != nil {
-				return fmt.Errorf("the outcome of %s: %w", outcomes[0].ID, err)
-			}
-		}
-		if f.blocks.Closed == number {
-			f.nextTick.Reset(idleBlockInterval)
-			f.close()
-		} else {
-			f.nextTick.Reset(f.blocks.DueAt(f.chain.options).Std().Sub(now))
-		}
+func (f *follower) take(ctx context.Context, span *client.Span) (err error) {
+	f.cursor, err = wire.ParseCursor(span.Next)
+	for rest := span.Outcomes; len(rest) > 0 && err == nil; {
+		count := sort.Search(len(rest), func(i int) bool { return rest[i].Slot > rest[0].Slot })
+		err, rest = f.takeSlot(ctx, rest[:count]), rest[count:]
 	}
-	return nil
+	return err
 }
 
-func (f *follower) close() {
-	f.open.seal(f.chain.store.head().hash)
-	f.chain.store.add(f.open)
-	f.onBlock(f.open)
-	f.open = nil
+func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome) error {
+	slot, now, before := outcomes[0].Slot, outcomes[0].Time, f.blocks
+	number := f.blocks.Add(wire.TimeOf(now), f.chain.options)
+	if f.open != nil && f.open.number() < number {
+		if err := f.close(ctx, slot, slot, before); err != nil {
+			return err
+		}
+	}
+	if head := f.chain.store.head(); head.number() == number { // a recovery has lost just the slot that closed it
+		return &client.Error{Code: client.CodeRolledBack, Rollback: &client.Rollback{Kept: head.closedBy - 1}}
+	}
+	if f.open == nil {
+		f.open, f.state = f.chain.newBlock(number, uint64(now.Unix())), overlayOn(f.chain.store.latest())
+	}
+	for i := range outcomes {
+		if err := f.open.add(&outcomes[i], f.state); err != nil {
+			return fmt.Errorf("the outcome of %s: %w", outcomes[i].ID, err)
+		}
+	}
+	if f.blocks.Closed < number {
+		f.nextTick.Reset(f.blocks.DueAt(f.chain.options).Std().Sub(now))
+		return nil
+	}
+	f.nextTick.Reset(idleBlockInterval)
+	return f.close(ctx, slot, slot+1, f.blocks)
+}
+
+// close takes the slot that closes the open block, the one with which to go on, and the count of blocks before that one.
+func (f *follower) close(ctx context.Context, by, next client.Slot, blocks wire.EVMBlocks) error {
+	b, cursor := f.open, f.cursor
+	cursor.Position = wire.Position{Slot: next}
+	f.open, b.closedBy, b.next, b.body.changes = nil, by, position{cursor.String(), blocks}, f.state.changes
+	b.seal(f.chain.store.head().hash)
+	defer f.onBlock(b)
+	return f.chain.store.add(ctx, b)
 }
 
 // tick gives the chain an outcome whenever a block is due. A chain's time moves only with the slots that have something for it.

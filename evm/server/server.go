@@ -1,7 +1,7 @@
 // Package server answers Ethereum's JSON-RPC for one EVM chain.
 //
 // It is an ordinary client of the network, so anyone may run one. It follows the chain's verified outcomes, makes blocks of them,
-// and applies their records to a copy of the state. All that it shows is final, but for the pending transactions in its own pool.
+// and applies their records to a copy of the state on its disk. All that it shows is final, but for the pending transactions in its own pool.
 // Its users trust whoever runs it.
 package server
 
@@ -9,12 +9,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/client"
@@ -27,111 +30,92 @@ type Config struct {
 	Client  *client.Client
 	Chain   string
 	Genesis []byte // the chain's genesis data
+	Dir     string // for the server alone; all in it can be made again
 	// Sponsor, if not nil, gives passes to what the server sends. It is for a chain that lists this key among its sponsors.
 	Sponsor *client.Key
-	// Ready is called once the server has caught up with the chain, and answers.
-	Ready func()
+	Metrics prometheus.Registerer
+	// Ready is told whether the server has caught up with the chain, and answers.
+	Ready func(bool)
 }
 
-// Limits of one request.
-const maxBatchCalls, maxBatchAnswerBytes = 1000, 25 << 20
+// Further connections wait, so that descriptors are left for the store and the gateways.
+const maxConnections = 16384
 
 // Run serves on a listener until the context ends, and then returns nil.
 func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer listener.Close()
-	c, err := openChain(cfg)
+	c, first, err := openChain(cfg)
 	if err != nil {
 		return err
 	}
-	p := newPool(c)
-	f := newFollower(c, p.onBlock)
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.run(running) })
-	group.Go(func() error {
-		select {
-		case <-f.caughtUp:
-		case <-running.Done():
-			return nil
-		}
-		group.Go(func() error { f.tick(running); return nil })
-		group.Go(func() error { p.expire(running); return nil })
-		return serve(running, listener, c, p, cfg.Ready)
-	})
-	if err := group.Wait(); ctx.Err() == nil {
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	d, err := openDisk(vfs.Default, cfg.Dir, first, fail)
+	if err != nil {
 		return err
 	}
-	return nil
+	entry, meters := newDoor(cfg.Ready), newMetrics(cfg.Metrics)
+	web := &http.Server{Handler: entry, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	defer web.Close()
+	go func() { fail(web.Serve(netutil.LimitListener(listener, maxConnections))) }()
+	for running.Err() == nil {
+		err := serveUntilRollback(running, *c, d, entry, meters)
+		if back := client.RollbackOf(err); back != nil {
+			slog.Warn("a recovery has lost slots, so the server takes their blocks back", "kept", back.Kept)
+			meters.rollbacks.Inc()
+			err = d.rewind(back.Kept)
+		}
+		if err != nil {
+			fail(err)
+		}
+	}
+	if err = d.db.Close(); ctx.Err() == nil {
+		err = errors.Join(context.Cause(running), err)
+	}
+	return err
 }
 
-func openChain(cfg Config) (*chain, error) {
+// serveUntilRollback leaves nothing that knows of a block but the disk: no cache, pool, filter or subscription.
+func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, meters *metrics) (err error) {
+	defer catchReadFailure(&err)
+	c.store = newStore(d)
+	p := newPool(&c)
+	f := newFollower(&c, func(b *block) {
+		p.onBlock(b)
+		meters.onBlock(b, p)
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.run(ctx) })
+	group.Go(func() error { return c.store.write(ctx) })
+	select {
+	case <-f.caughtUp:
+		go f.tick(ctx)
+		go p.expire(ctx)
+		methods := newMethods(&c, p)
+		methods.Observe = meters.onCall
+		entry.open(ctx, methods)
+		methods.Close()
+	case <-ctx.Done():
+	}
+	return group.Wait()
+}
+
+// openChain gives the chain no store yet.
+func openChain(cfg Config) (_ *chain, first *block, _ error) {
 	n := cfg.Client.Network()
 	id, listed := n.ChainNamed(cfg.Chain)
 	switch {
 	case !listed || n.Chain(id).App != machine.Name || n.Chain(id).Options.EVM.ChainID == 0:
-		return nil, fmt.Errorf("the network has no EVM chain named %q", cfg.Chain)
+		return nil, nil, fmt.Errorf("the network has no EVM chain named %q", cfg.Chain)
 	case wire.ChainGenesisDigest(cfg.Genesis) != n.Chain(id).Genesis:
-		return nil, fmt.Errorf("that is not the genesis data that %s was registered with", cfg.Chain)
+		return nil, nil, fmt.Errorf("that is not the genesis data that %s was registered with", cfg.Chain)
 	}
 	genesis, err := machine.ParseGenesis(cfg.Genesis)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c := &chain{client: cfg.Client, name: cfg.Chain, id: id, options: n.Chain(id).Options.EVM, config: genesis.Config}
-	c.sponsor.key = cfg.Sponsor
-	c.store = newStore(c.firstBlock(), genesis)
-	return c, nil
+	c.sponsor = &sponsor{key: cfg.Sponsor}
+	c.versionAt = func(slot client.Slot) uint32 { return n.Chain(id).VersionAt(slot) }
+	return c, c.firstBlock(genesis, crypto.Keccak256(n.ID[:], n.Chain(id).Genesis[:], []byte(c.name))), nil
 }
-
-func serve(ctx context.Context, listener net.Listener, c *chain, p *pool, ready func()) error {
-	methods := rpc.NewServer()
-	defer methods.Stop()
-	methods.SetBatchLimits(maxBatchCalls, maxBatchAnswerBytes)
-	err := errors.Join(
-		methods.RegisterName("eth", blocksAPI{c}), methods.RegisterName("eth", stateAPI{c}),
-		methods.RegisterName("eth", transactionsAPI{c, p}), methods.RegisterName("net", netAPI{c}),
-		methods.RegisterName("web3", web3API{}), methods.RegisterName("harborline", bundlesAPI{c}),
-	)
-	if err != nil {
-		return err
-	}
-	server := &http.Server{Handler: handler(methods), ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	ready()
-	return server.Serve(listener)
-}
-
-// handler lets pages of any origin call, since the server holds no user's key and takes no cookie.
-func handler(methods *rpc.Server) http.Handler {
-	sockets := methods.WebsocketHandler([]string{"*"})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		switch {
-		case r.Method == http.MethodOptions:
-			w.Header().Set("Access-Control-Allow-Headers", "*")
-		case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-			sockets.ServeHTTP(w, r)
-		default:
-			methods.ServeHTTP(w, r)
-		}
-	})
-}
-
-// rpcError is an error with a code of JSON-RPC's, and data.
-type rpcError struct {
-	code int
-	text string
-	data any
-}
-
-func (e rpcError) Error() string  { return e.text }
-func (e rpcError) ErrorCode() int { return e.code }
-func (e rpcError) ErrorData() any { return e.data }
-
-type netAPI struct{ chain *chain }
-
-func (a netAPI) Version() string { return fmt.Sprint(a.chain.options.ChainID) }
-func (netAPI) Listening() bool   { return true }
-
-type web3API struct{}
-
-func (web3API) ClientVersion() string { return "Harborline" }

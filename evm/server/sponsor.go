@@ -27,7 +27,7 @@ type sponsor struct {
 
 // passesOf returns the passes of one of the server's own keys. They set no rate, since the pool has checked that each transaction pays.
 func (c *chain) passesOf(carrier client.PublicKey) ([]client.Pass, error) {
-	s, n := &c.sponsor, c.client.Network()
+	s, n := c.sponsor, c.client.Network()
 	if s.key == nil {
 		return nil, nil
 	}

@@ -38,7 +38,24 @@ const (
 //
 // Opening for writes needs room. So on a full disk a store is opened for reading, and again at its first write.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (kv.Store, error) {
-	s := &pebbleStore{fs: waitingFS{fs, log, new(atomic.Int32)}, dir: dir}
+	return openSized(fs, dir, log, false)
+}
+
+// OpenLarge is Open for a store that takes tens of megabytes a second, and is read all the time. It uses about 256 MiB of memory.
+func OpenLarge(fs vfs.FS, dir string, log *slog.Logger) (kv.Store, error) {
+	return openSized(fs, dir, log, true)
+}
+
+func enlarge(options *pebble.Options) {
+	options.MemTableSize, options.CacheSize, options.LBaseMaxBytes, options.MaxOpenFiles = 32<<20, 256<<20, 128<<20, 1024
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 3, 3 }
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] *= 4
+	}
+}
+
+func openSized(fs vfs.FS, dir string, log *slog.Logger, large bool) (kv.Store, error) {
+	s := &pebbleStore{fs: waitingFS{fs, log, new(atomic.Int32)}, dir: dir, large: large}
 	if err := s.open(!s.fs.hasRoom(dir)); err != nil {
 		return nil, err
 	}
@@ -46,8 +63,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (kv.Store, error) {
 }
 
 type pebbleStore struct {
-	fs  waitingFS
-	dir string
+	fs    waitingFS
+	dir   string
+	large bool
 
 	mu       sync.RWMutex // held for writing while db is replaced
 	db       *pebble.DB   // nil after that has failed, until the next write
@@ -80,6 +98,9 @@ func (s *pebbleStore) open(readOnly bool) (err error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = firstFileBytes << (level / 2)
+	}
+	if s.large {
+		enlarge(options)
 	}
 	if s.db, err = pebble.Open(s.dir, options); err != nil {
 		s.openErr = fmt.Errorf("opening the store %s: %w", s.dir, err)

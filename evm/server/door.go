@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// catchUpWait is how long a request waits for the server to catch up, so that a restart fails none that has connected.
+const catchUpWait = 5 * time.Second
+
+// door passes requests on while the server has caught up.
+type door struct {
+	tell func(open bool)
+
+	mu      sync.Mutex
+	handler http.Handler  // nil while it is shut
+	opened  chan struct{} // is closed while it is open
+}
+
+func newDoor(tell func(open bool)) *door { return &door{tell: tell, opened: make(chan struct{})} }
+
+// open returns when the context has ended, and the door is shut again.
+func (d *door) open(ctx context.Context, handler http.Handler) {
+	d.mu.Lock()
+	d.handler = handler
+	close(d.opened)
+	d.mu.Unlock()
+	d.tell(true)
+	<-ctx.Done()
+	d.tell(false)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.handler, d.opened = nil, make(chan struct{})
+}
+
+func (d *door) state() (http.Handler, <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.handler, d.opened
+}
+
+// ServeHTTP lets pages of any origin call, since the server holds no user's key and takes no cookie.
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	if r.Method == http.MethodOptions {
+		w.Header().Set("Access-Control-Allow-Headers", "*")
+		w.Header().Set("Access-Control-Max-Age", "7200")
+		return
+	}
+	handler, opened := d.state()
+	if handler == nil {
+		select {
+		case <-opened:
+		case <-time.After(catchUpWait):
+		}
+		handler, _ = d.state()
+	}
+	if handler == nil {
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, "the server is catching up with the chain", http.StatusServiceUnavailable)
+		return
+	}
+	handler.ServeHTTP(w, r)
+}

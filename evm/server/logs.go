@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth/filters"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"harborline.example/harborline/evm/server/jsonrpc"
+)
+
+const (
+	maxQueryAddresses = 1000 // go-ethereum's decoder allows as many topics in each position
+	// maxLogsBytes is room for some 50,000 transfers. One block's logs may fill a whole answer, since no query could split them.
+	maxLogsBytes, bytesPerLog = 32 << 20, 600
+)
+
+// logQuery chooses logs.
+type logQuery struct{ filters.FilterCriteria }
+
+func (q *logQuery) UnmarshalJSON(text []byte) error {
+	err := q.FilterCriteria.UnmarshalJSON(text)
+	if len(q.Addresses) > maxQueryAddresses {
+		return errors.New("a filter has at most 1000 addresses")
+	}
+	return err
+}
+
+func (q *logQuery) matches(l *types.Log) bool {
+	if len(q.Topics) > len(l.Topics) || (len(q.Addresses) > 0 && !slices.Contains(q.Addresses, l.Address)) {
+		return false
+	}
+	for i, wanted := range q.Topics {
+		if len(wanted) > 0 && !slices.Contains(wanted, l.Topics[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *logQuery) conditions() []condition {
+	all := make([]condition, 1+len(q.Topics))
+	for _, address := range q.Addresses {
+		all[0] = append(all[0], termCursor{term: termOf(0, address[:])})
+	}
+	for i, topics := range q.Topics {
+		for _, topic := range topics {
+			all[1+i] = append(all[1+i], termCursor{term: termOf(1+i, topic[:])})
+		}
+	}
+	return slices.DeleteFunc(all, func(c condition) bool { return c == nil })
+}
+
+// boundOf gives one end of a query's range, or newest if that is left out or is a tag for the newest block.
+func boundOf(bound *big.Int, newest uint64) uint64 {
+	if bound == nil {
+		return newest
+	}
+	return numberOf(rpc.BlockNumber(bound.Int64()), newest)
+}
+
+// eachLog visits a query's logs in a range of blocks that the chain has, in order.
+func (s *store) eachLog(ctx context.Context, q *logQuery, from, to uint64, visit func(logView) error) error {
+	visitTx := func(m *minedTx) (err error) {
+		for i, l := range m.record.Logs {
+			if err == nil && q.matches(l) {
+				err = visit(viewLog(m, i))
+			}
+		}
+		return err
+	}
+	if end := min(s.inMemory()[0].number(), to+1); from < end {
+		if conditions := q.conditions(); len(conditions) > 0 {
+			if err := s.disk.candidates(ctx, conditions, from, end, visitTx); err != nil {
+				return err
+			}
+			from = end
+		}
+	}
+	for ; from <= to && ctx.Err() == nil; from++ {
+		for m := range s.transactions(s.numbered(from)) {
+			if err := visitTx(m); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// logs returns those of as many whole blocks as an answer has room for, and the last of those blocks.
+func (s *store) logs(ctx context.Context, q *logQuery, from, to uint64) (logs []logView, last uint64, err error) {
+	logs, size := []logView{}, 0
+	err = s.eachLog(ctx, q, from, to, func(l logView) error {
+		logs, size = append(logs, l), size+bytesPerLog+2*len(l.Data)
+		if size > jsonrpc.MaxAnswerBytes || (size > maxLogsBytes && l.BlockNumber != logs[0].BlockNumber) {
+			return jsonrpc.ErrTooLarge
+		}
+		return nil
+	})
+	if errors.Is(err, jsonrpc.ErrTooLarge) {
+		cut := logs[len(logs)-1].BlockNumber
+		if whole := slices.IndexFunc(logs, func(l logView) bool { return l.BlockNumber == cut }); whole > 0 {
+			return logs[:whole], uint64(cut) - 1, nil
+		}
+	}
+	return logs, to, err
+}
+
+var errRange = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
+
+// logsAPI has the methods that search logs.
+type logsAPI struct {
+	chain   *chain
+	filters *filterSet
+}
+
+func (a logsAPI) GetLogs(ctx context.Context, q logQuery) ([]logView, error) {
+	s := a.chain.store
+	newest := s.head().number()
+	from, to := boundOf(q.FromBlock, newest), boundOf(q.ToBlock, newest)
+	switch {
+	case q.BlockHash != nil:
+		b := s.hashed(*q.BlockHash)
+		if b == nil {
+			return nil, errors.New("unknown block")
+		}
+		from, to = b.number(), b.number()
+	case to > newest: // an answer would tell an indexer that those blocks have no logs
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "block range extends beyond current head block")
+	case from > to:
+		return nil, errRange
+	}
+	logs, last, err := s.logs(ctx, &q, from, to)
+	if last < to { // indexers look for these words
+		return nil, jsonrpc.Errorf(jsonrpc.CodeLimit, "Log response size exceeded: this block range should work: [%#x, %#x]", from, last)
+	}
+	return logs, err
+}

@@ -1,0 +1,140 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/codec"
+)
+
+func noteCall(slot, value int) object {
+	return object{"to": notepads[0], "data": hexutil.Bytes(noteOf(slot, value))}
+}
+
+func withCode(code *program.Program) object {
+	return object{notepads[0].Hex(): object{"code": hexutil.Bytes(code.Bytes())}}
+}
+
+func TestCallsSeeOldBlocksAndOverrides(t *testing.T) {
+	l, s := newTestLog(t), newTestServer(t)
+	for value := range 50 {
+		l.slot(time.Second, l.note(0, 1, value+1))
+	}
+	s.follow(l)
+	read := func(args ...any) common.Hash {
+		return answerTo[common.Hash](s, "eth_call", append([]any{noteCall(1, 0)}, args...)...)
+	}
+	storage := func(kind string, slot int) object {
+		return object{notepads[0].Hex(): object{kind: object{word(slot).Hex(): word(99)}}}
+	}
+	require.Equal(t, word(50), read())
+	require.Equal(t, word(0), read("earliest"))
+	require.Equal(t, word(3), read(quantity(3)))
+	require.Equal(t, word(4), read(object{"blockHash": s.store.numbered(4).hash}))
+	require.Equal(t, word(99), read("latest", storage("stateDiff", 1)))
+	require.Equal(t, word(50), read("latest", storage("stateDiff", 2)))
+	require.Equal(t, word(0), read("latest", storage("state", 2)))
+	require.Equal(t, word(7), read("latest", withCode(program.New().Op(vm.TIMESTAMP).Push(0).Op(vm.MSTORE).Return(0, 32)), object{"time": "0x7"}))
+	require.ErrorContains(t, s.Call(nil, "eth_call", noteCall(1, 0), quantity(51)), "header not found")
+	require.ErrorContains(t, s.Call(nil, "eth_estimateGas", object{"to": testSender, "gasPrice": "0xffffffff"}), "insufficient funds")
+
+	call := noteCall(2, 1)
+	gas := answerTo[quantity](s, "eth_estimateGas", call)
+	call["gas"] = gas
+	s.ask("eth_call", call)
+	call["gas"] = gas - gas/50
+	require.ErrorContains(t, s.Call(nil, "eth_call", call), "out of gas")
+}
+
+func TestATraceSeesEarlierTransactionsAndCreditsOfItsBlock(t *testing.T) {
+	l, s := newTestLog(t), newTestServer(t)
+	l.slot(time.Second, l.note(0, 1, 5), l.note(0, 1, 6), l.leg(0, 1, 7, 8))
+	s.follow(l)
+	for i, before := range []int{0, 5, 7} {
+		hash := s.store.head().txs[i].tx.Hash()
+		frame := answerTo[struct {
+			Output common.Hash
+			Logs   []struct{ Index quantity }
+		}](s, "debug_traceTransaction", hash, object{"tracer": "callTracer", "tracerConfig": object{"withLog": true}})
+		require.Equal(t, word(before), frame.Output)
+		require.EqualValues(t, i, frame.Logs[0].Index)
+		for _, name := range tracerNames {
+			s.ask("debug_traceTransaction", hash, object{"tracer": name})
+		}
+		require.ErrorContains(t, s.Call(nil, "debug_traceTransaction", hash, object{"tracer": "{step(){}}"}), "no JavaScript")
+	}
+}
+
+func TestATraceOfGigabytesIsRefused(t *testing.T) {
+	loop, start := program.New().Jumpdest()
+	code := withCode(loop.StaticCall(nil, testSender, 0, 1<<20, 0, 0).Op(vm.POP).Jump(start))
+	s := newTestServer(t)
+	for _, tracer := range []string{"", "callTracer", "flatCallTracer", "erc7562Tracer"} {
+		config := object{"tracer": tracer, "enableMemory": true, "stateOverrides": code}
+		require.EqualError(t, s.Call(nil, "debug_traceCall", noteCall(0, 0), "latest", config), errTraceTooLarge.Error())
+	}
+}
+
+func TestSimulatedCallsFollowEachOther(t *testing.T) {
+	s := newTestServer(t)
+	pay := object{"from": testSender, "to": common.Address{7}, "value": "0x5"}
+	blocks := answerTo[[]struct {
+		Calls []struct {
+			ReturnData hexutil.Bytes
+			Logs       []types.Log
+		}
+	}](s, "eth_simulateV1", object{"traceTransfers": true, "blockStateCalls": []object{
+		{"calls": []object{noteCall(1, 5), pay}}, {"calls": []object{noteCall(1, 6)}, "blockOverrides": object{"number": "0x3"}},
+	}})
+	require.Len(t, blocks, 3)
+	require.Equal(t, word(5).Bytes(), blocks[0].Calls[1].Logs[0].Data)
+	require.EqualValues(t, word(5).Bytes(), blocks[2].Calls[0].ReturnData)
+	require.Equal(t, word(0), answerTo[common.Hash](s, "eth_getStorageAt", notepads[0], "0x1"))
+	pay["nonce"] = "0x1"
+	require.ErrorContains(t, s.Call(nil, "eth_simulateV1", object{"validation": true, "blockStateCalls": []object{{"calls": []object{pay}}}}), "too high")
+}
+
+func TestFiltersAndSubscriptionsGiveEachLogOnce(t *testing.T) {
+	l, s := newTestLog(t), newTestServer(t)
+	query, pushed := object{"address": notepads[1]}, make(chan types.Log)
+	filter, blockFilter := answerTo[string](s, "eth_newFilter", query), answerTo[string](s, "eth_newBlockFilter")
+	subscription, err := s.EthSubscribe(t.Context(), pushed, "logs", query)
+	require.NoError(t, err)
+	defer subscription.Unsubscribe()
+	for _, count := range []int{1, 0, 100} {
+		for value := range count {
+			l.slot(time.Second, l.note(0, 1, 1), l.note(1, 1, value))
+		}
+		s.follow(l)
+		polled := answerTo[[]types.Log](s, "eth_getFilterChanges", filter)
+		require.Len(t, polled, count)
+		require.Len(t, answerTo[[]common.Hash](s, "eth_getFilterChanges", blockFilter), count)
+		for value, log := range polled {
+			require.Equal(t, word(value), log.Topics[1])
+			require.Equal(t, log, <-pushed)
+		}
+	}
+	require.Equal(t, "true", s.ask("eth_uninstallFilter", filter))
+	require.ErrorContains(t, s.Call(nil, "eth_getFilterChanges", filter), "filter not found")
+}
+
+func TestTooManyLogsAreSplitAtABlock(t *testing.T) {
+	l, s := newTestLog(t), newTestServer(t)
+	for range 20 {
+		r := l.run(notepads[0], nil, false)
+		r.Logs[0].Data = make([]byte, 1<<20)
+		l.slot(time.Second, client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{r})})
+	}
+	s.follow(l)
+	require.ErrorContains(t, s.Call(nil, "eth_getLogs", object{"fromBlock": "0x2"}), "should work: [0x2, 0x10]")
+	require.ErrorContains(t, s.Call(nil, "eth_getLogs", object{"toBlock": "0x15"}), "beyond current head")
+}

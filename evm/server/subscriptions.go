@@ -1,0 +1,112 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"harborline.example/harborline/evm/server/jsonrpc"
+)
+
+// subscriptionsAPI has streams that read the store at their subscribers' pace. So nothing piles up for a slow one, and it misses nothing.
+type subscriptionsAPI struct {
+	chain        *chain
+	transactions transactionsAPI
+}
+
+type notifier = func(any) error
+
+func (a subscriptionsAPI) Subscribe(kind string, options *json.RawMessage) (jsonrpc.Stream, error) {
+	switch kind {
+	case "newHeads":
+		return a.eachBlock(func(_ context.Context, b *block, notify notifier) error { return notify(viewHeader(b)) }), nil
+	case "logs":
+		return withOptions(options, a.logs)
+	case "transactionReceipts":
+		return withOptions(options, a.receipts)
+	case "newPendingTransactions":
+		return withOptions(options, a.pending)
+	}
+	return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "the subscriptions are newHeads, logs, transactionReceipts and newPendingTransactions")
+}
+
+func (subscriptionsAPI) Unsubscribe(id string) jsonrpc.EndOfStream { return jsonrpc.EndOfStream(id) }
+
+func withOptions[T any](text *json.RawMessage, begin func(T) (jsonrpc.Stream, error)) (jsonrpc.Stream, error) {
+	var options T
+	if text != nil {
+		if err := json.Unmarshal(*text, &options); err != nil {
+			return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument 1: %v", err)
+		}
+	}
+	return begin(options)
+}
+
+func (a subscriptionsAPI) eachBlock(tell func(context.Context, *block, notifier) error) jsonrpc.Stream {
+	next := a.chain.store.head().number() + 1
+	return func(ctx context.Context, notify notifier) error {
+		for ; ; next++ {
+			b, err := a.chain.store.await(ctx, next)
+			if err == nil {
+				err = tell(ctx, b, notify)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (a subscriptionsAPI) logs(q logQuery) (jsonrpc.Stream, error) {
+	return a.eachBlock(func(ctx context.Context, b *block, notify notifier) error {
+		if b.number() < boundOf(q.FromBlock, 0) || b.number() > boundOf(q.ToBlock, noBlock) {
+			return nil
+		}
+		return a.chain.store.eachLog(ctx, &q, b.number(), b.number(), func(l logView) error { return notify(l) })
+	}), nil
+}
+
+func (a subscriptionsAPI) receipts(only struct{ TransactionHashes []common.Hash }) (jsonrpc.Stream, error) {
+	const maxHashes = 200
+	if len(only.TransactionHashes) > maxHashes {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "a subscription names at most %d transactions", maxHashes)
+	}
+	return a.eachBlock(func(_ context.Context, b *block, notify notifier) error {
+		const perNotice = 64 // which bounds the memory of each subscriber
+		var receipts []*receiptView
+		for m := range a.chain.store.transactions(b) {
+			if len(only.TransactionHashes) == 0 || slices.Contains(only.TransactionHashes, m.tx.Hash()) {
+				receipts = append(receipts, a.chain.viewReceipt(m))
+			}
+			if len(receipts) == perNotice || (len(receipts) > 0 && m.index+1 == b.count) {
+				if err := notify(receipts); err != nil {
+					return err
+				}
+				receipts = nil
+			}
+		}
+		return nil
+	}), nil
+}
+
+func (a subscriptionsAPI) pending(full bool) (jsonrpc.Stream, error) {
+	const pace = 50 * time.Millisecond
+	news := a.transactions.arrivals.follow()
+	return func(ctx context.Context, notify notifier) (err error) {
+		for ; err == nil && ctx.Err() == nil; time.Sleep(pace) {
+			for _, hash := range news() {
+				if err != nil {
+					break
+				} else if !full {
+					err = notify(hash)
+				} else if view := a.transactions.GetTransactionByHash(hash); view != nil {
+					err = notify(view)
+				}
+			}
+		}
+		return err
+	}, nil
+}

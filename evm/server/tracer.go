@@ -1,0 +1,148 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/eth/tracers"
+	"github.com/ethereum/go-ethereum/eth/tracers/logger"
+	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // has the tracers below
+
+	"harborline.example/harborline/evm/machine"
+	"harborline.example/harborline/evm/server/jsonrpc"
+)
+
+var tracerNames = []string{"callTracer", "flatCallTracer", "prestateTracer", "4byteTracer", "erc7562Tracer", "noopTracer"}
+
+const maxTraceBytes = 32 << 20
+
+var errTraceTooLarge error = jsonrpc.Errorf(jsonrpc.CodeLimit, "the trace has over %d bytes: set a limit, or use another tracer", maxTraceBytes)
+
+// traceConfig is go-ethereum's. Without a tracer, it logs each instruction.
+type traceConfig struct {
+	logger.Config
+	Tracer       string
+	TracerConfig json.RawMessage
+	Timeout      string
+}
+
+func (c traceConfig) tracer(s *machine.Setting, place *tracers.Context) (*tracers.Tracer, error) {
+	if slices.Contains(tracerNames, c.Tracer) {
+		return tracers.DefaultDirectory.New(c.Tracer, place, c.TracerConfig, s.Version.ChainConfig(s.ChainID))
+	} else if c.Tracer != "" {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "the server runs no JavaScript, and its tracers are %v", tracerNames)
+	}
+	c.Limit = min(cmp.Or(c.Limit, maxTraceBytes), maxTraceBytes) // it stops just past this
+	l := logger.NewStructLogger(&c.Config)
+	return &tracers.Tracer{Hooks: l.Hooks(), GetResult: l.GetResult, Stop: l.Stop}, nil
+}
+
+// trace never returns a part of a trace, unless the caller has set a limit.
+func (c traceConfig) trace(
+	ctx context.Context, s *machine.Setting, place *tracers.Context, logsBefore uint64, run func(machine.Options) error,
+) (json.RawMessage, error) {
+	timeout, err := time.ParseDuration(cmp.Or(c.Timeout, "1m")) // the request's own is shorter
+	if err != nil {
+		return nil, err
+	}
+	tracer, err := c.tracer(s, place)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	watch := &traceWatch{inner: tracer.Hooks, logs: liveLogs{first: logsBefore}, stop: func() {
+		tracer.Stop(errTraceTooLarge)
+		cancel()
+	}}
+	var result json.RawMessage
+	if err = run(machine.Options{Until: ctx, Tracer: watch.hooks()}); err == nil {
+		result, err = tracer.GetResult()
+	}
+	if max(watch.bytes, len(result)) > maxTraceBytes {
+		return nil, errTraceTooLarge
+	}
+	return result, err
+}
+
+// traceWatch stops a tracer that copies too much: gas does not pay for a call's input. It also numbers the logs.
+type traceWatch struct {
+	inner *tracing.Hooks
+	logs  liveLogs
+	bytes int
+	stop  func()
+}
+
+func (w *traceWatch) count(data []byte) {
+	const bytesPerEvent = 100
+	if w.bytes += bytesPerEvent + 2*len(data); w.bytes > maxTraceBytes {
+		w.stop()
+	}
+}
+
+func (w *traceWatch) hooks() *tracing.Hooks {
+	hooks := *w.inner
+	if hooks.OnEnter == nil || hooks.OnExit == nil {
+		return w.inner // it keeps no frames
+	}
+	hooks.OnEnter = func(depth int, kind byte, from, to common.Address, input []byte, gas uint64, value *big.Int) {
+		w.count(input)
+		w.logs.enter(depth, kind, from, to, input, gas, value)
+		w.inner.OnEnter(depth, kind, from, to, input, gas, value)
+	}
+	hooks.OnExit = func(depth int, output []byte, gasUsed uint64, err error, reverted bool) {
+		w.count(output)
+		w.logs.exit(depth, output, gasUsed, err, reverted)
+		w.inner.OnExit(depth, output, gasUsed, err, reverted)
+	}
+	if hooks.OnLog != nil {
+		hooks.OnLog = func(l *types.Log) {
+			w.logs.add(l)
+			w.inner.OnLog(l)
+		}
+	}
+	return &hooks
+}
+
+// liveLogs follows the logs of a run that no frame has reverted.
+type liveLogs struct {
+	first     uint64 // the index of the first in its block
+	transfers bool   // of the native coin are logged like a token's, as in ERC-7528
+	logs      []*types.Log
+	frames    []int // how many logs came before each
+}
+
+var (
+	coinAsToken   = common.HexToAddress("0xeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeeee")
+	transferTopic = crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)"))
+)
+
+func (v *liveLogs) add(l *types.Log) {
+	l.Index = uint(v.first) + uint(len(v.logs))
+	v.logs = append(v.logs, l)
+}
+
+func (v *liveLogs) enter(_ int, kind byte, from, to common.Address, _ []byte, _ uint64, value *big.Int) {
+	v.frames = append(v.frames, len(v.logs))
+	if op := vm.OpCode(kind); v.transfers && op != vm.DELEGATECALL && op != vm.CALLCODE && value != nil && value.Sign() > 0 {
+		topics := []common.Hash{transferTopic, common.BytesToHash(from[:]), common.BytesToHash(to[:])}
+		v.add(&types.Log{Address: coinAsToken, Topics: topics, Data: common.BigToHash(value).Bytes()})
+	}
+}
+
+func (v *liveLogs) exit(_ int, _ []byte, _ uint64, _ error, reverted bool) {
+	last := len(v.frames) - 1
+	if reverted {
+		v.logs = v.logs[:v.frames[last]]
+	}
+	v.frames = v.frames[:last]
+}
