@@ -105,7 +105,7 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 		// Too few are left to finalize the view.
 		reason, blamed = "followed", now.Sub(r.due) > timeout/2
 	case r.proposal == nil:
-		if p.reached(now, r.due.Add(timeout)) {
+		if p.reached(now, p.proposalDeadline(r, timeout)) {
 			reason, blamed = "timeout", true
 		}
 	case r.verdict == checking || (notarize.own != nil && notarize.released.IsZero()):
@@ -123,6 +123,16 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 		p.leaders.timedOut(r.leader, now)
 	}
 	return reason, blamed
+}
+
+// proposalDeadline is a timeout after a block was due. For a leader that has already missed the last view's votes, most of
+// that counts from its last vote. Far apart, those votes may only be on their way.
+func (p *pacemaker) proposalDeadline(r *round, timeout time.Duration) time.Time {
+	leader := &p.leaders.members[r.leader]
+	if p.wide() || leader.heard+1 >= p.view {
+		return r.due.Add(timeout)
+	}
+	return latest(earliest(leader.spokeAt, r.due).Add(timeout), r.due.Add(timeout/4+p.leaders.reach))
 }
 
 // notarized learns from a view that was notarized how long views take, and how its leader did.

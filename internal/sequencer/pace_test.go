@@ -194,3 +194,9 @@ func TestLeaderWithForgedReceiptsGetsNoVote(t *testing.T) {
 	c.tamper = nil
 	c.awaitProgress(time.Second)
 }
+
+func TestALeaderThatMissedTheLastVotesIsNotWaitedForLong(t *testing.T) {
+	c := loaded(t)
+	c.sequencers[(int(c.metric(c.sequencers[0], "leader"))+2)%7].Pause()
+	require.Less(t, c.longestGap(200*ms), 30*ms)
+}
