@@ -39,8 +39,9 @@ type Host interface {
 	Fetch(peer wire.NodeID)
 	// Backing says that Branch has changed. The vote behind that is not on disk yet.
 	Backing()
-	// Finalizing says that a vote to finalize is on disk, and about to be sent.
-	Finalizing(b wire.Ballot)
+	// Finalizing says that a vote to finalize is on disk, and about to be sent. concerned is as in ledger.State, or
+	// empty if the block is missing.
+	Finalizing(b wire.Ballot, concerned []wire.ChainID)
 	// Turned says that Coming may have changed.
 	Turned()
 }

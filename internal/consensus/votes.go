@@ -126,7 +126,11 @@ func (e *Engine) gate(v *wire.Vote) {
 	e.record.Votes = append(e.record.Votes, *v)
 	e.persist(func() {
 		if v.Ballot.Kind == wire.Finalize {
-			e.host.Finalizing(v.Ballot)
+			var concerned []wire.ChainID
+			if c := e.blocks[v.Ballot.Block]; c != nil && c.entry != nil {
+				concerned = c.state.Concerned()
+			}
+			e.host.Finalizing(v.Ballot, concerned)
 		}
 		e.cfg.Send(v, e.audience()...)
 		e.release(p)

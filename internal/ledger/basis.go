@@ -26,7 +26,7 @@ func (m marks) after(slot wire.Slot) int {
 // Basis returns a chain's basis in a slot, if the chain had a slice by then. It is known for every report that this
 // state's block or a later one can admit.
 func (s *State) Basis(id wire.ChainID, slot wire.Slot) (wire.Basis, bool) {
-	m := s.topics[id].marks
+	m := s.topics.at(id).marks
 	at := m.after(slot)
 	if at == 0 || slot > s.Slot {
 		return wire.Basis{}, false
@@ -39,7 +39,7 @@ func (s *State) Gives(r *wire.Report, signed wire.Basis) bool {
 	if signed.Final() {
 		return true
 	}
-	if int(r.Chain) >= len(s.topics) {
+	if !s.topics.has(r.Chain) {
 		return false
 	}
 	basis, known := s.Basis(r.Chain, r.Slot)
@@ -53,9 +53,10 @@ func (d *Draft) mark(e *Entry) {
 	}
 	s := d.next
 	block, tooOld := &mark{s.Slot, s.Hash}, s.Slot-min(s.Slot, d.n.Params.ReportAge)
-	for id := 1; id < len(e.slices); id++ {
-		if t := &s.topics[id]; !e.slices[id].Empty() {
-			first := max(t.marks.after(max(d.parent.topics[id].lastReport, tooOld))-1, 0)
+	for _, id := range e.slicing.touched {
+		if id != wire.Overview {
+			t := s.topics.edit(id)
+			first := max(t.marks.after(max(d.parent.topics.at(id).lastReport, tooOld))-1, 0)
 			t.marks = append(slices.Clip(t.marks[first:]), block) // the parent shares the array
 		}
 	}

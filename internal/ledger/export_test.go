@@ -8,4 +8,4 @@ var CreditPeriod = creditPeriod
 
 func (s *State) Lanes() []lane { return s.lanes }
 
-func (s *State) Unreported(id wire.ChainID) []wire.Slot { return s.topics[id].unreported }
+func (s *State) Unreported(id wire.ChainID) []wire.Slot { return s.topics.at(id).unreported }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -14,10 +13,10 @@ const ReportSlots = 4
 // SlotInterval only while no chain is late with a report. The state must have its registry.
 func (s *State) LeastGap() time.Duration {
 	n := s.registry
-	isLate := func(t topic) bool {
+	isLate := func(t *topic) bool {
 		return t.awaited(n, s.Slot) && t.unreported[0]+n.Params.Heartbeat+ReportSlots <= s.Slot
 	}
-	if !n.Rules().Since4() || slices.ContainsFunc(s.topics, isLate) {
+	if !n.Rules().Since4() || s.topics.anyOwing(isLate) {
 		return n.Params.SlotInterval()
 	}
 	return n.Params.LeastGap()

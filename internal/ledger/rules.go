@@ -48,12 +48,12 @@ func NewDraft(parent *State, view wire.View, at wire.Time) *Draft {
 	next := &State{
 		Slot: parent.Slot + 1, View: view, Time: at,
 		ref: parent.ref, registry: parent.registry,
-		topics: slices.Clone(parent.topics), quotas: parent.quotas.Clone(),
+		topics: parent.topics.child(), quotas: parent.quotas.Clone(),
 	}
 	next.lanes = slices.DeleteFunc(slices.Clone(parent.lanes), func(l lane) bool { return l.until < next.Slot })
 	if next.Slot%creditPeriod(parent.registry.Params) == 0 {
-		for i := range next.topics {
-			next.topics[i].credit.lapse()
+		for id := range next.topics.count {
+			next.topics.edit(wire.ChainID(id)).credit.lapse()
 		}
 	}
 	return &Draft{n: parent.registry, parent: parent, next: next}
@@ -121,7 +121,7 @@ func (d *Draft) AddReport(r *wire.Report) error {
 	if !d.n.HasChain(r.Chain) {
 		return ErrReport
 	}
-	t, size := &d.next.topics[r.Chain], ReportBytes(r)
+	t, size := d.next.topics.edit(r.Chain), ReportBytes(r)
 	inTime := r.Slot < d.next.Slot && d.next.Slot-r.Slot <= d.n.Params.ReportAge
 	if r.Prev != t.lastReport || r.Slot <= r.Prev || !inTime {
 		return ErrReport
@@ -174,24 +174,13 @@ func (d *Draft) AddBatch(batch wire.CertifiedBatch) error {
 	s.lanes[at].next, s.lanes[at].until = h.Sequence+1, max(s.lanes[at].until, h.LastSlot)
 	s.quotas.Charge(d.n, s.Time, h, acceptedSince(d.n, s.Slot))
 	for _, section := range h.Sections {
-		t := &s.topics[section.Chain]
+		t := s.topics.edit(section.Chain)
 		if t.noteWork(s.Slot, params.ReportAge); !d.n.Rules().Legacy() {
 			t.credit.earn(section.Length)
 		}
 	}
 	d.body.Batches, d.batchBytes = append(d.body.Batches, batch), d.batchBytes+size
 	return nil
-}
-
-func (t *topic) noteWork(slot, reportAge wire.Slot) {
-	work := t.unreported
-	if len(work) > 0 && work[len(work)-1] == slot {
-		return
-	}
-	for len(work) > 1 && slot-work[1] > reportAge {
-		work = work[1:]
-	}
-	t.unreported = append(slices.Clip(work), slot) // the parent shares the array
 }
 
 // BatchBytes bounds the encoded size of a header, more cheaply than encoding it.
@@ -227,7 +216,7 @@ func (s *State) Allows(n *wire.Network, c *wire.SignedChange, slot wire.Slot) er
 		return err
 	}
 	return c.Change.Loss.CheckReports(n, func(id wire.ChainID) wire.Slot {
-		if int(id) >= len(s.topics) { // this block registers it
+		if !s.topics.has(id) { // this block registers it
 			return 0
 		}
 		return s.LastReport(id)

@@ -30,9 +30,11 @@ type State struct {
 	ref wire.RegistryRef
 	// registry is what ref names. It is not stored, so a decoded state lacks it.
 	registry *wire.Network
+	// slicing is the block's, from which the next one's is made. It is not stored either.
+	slicing slicing
 
-	lanes  []lane  // in the order of CompareLanes
-	topics []topic // the overview, then the chains
+	lanes  []lane // in the order of CompareLanes
+	topics topics // the overview, then the chains
 	quotas Quotas
 }
 
@@ -42,20 +44,12 @@ type lane struct {
 	until wire.Slot // the latest LastSlot of its batches; past it none can be replayed, so the lane is forgotten
 }
 
-type topic struct {
-	lastSlice  wire.Slot
-	lastReport wire.Slot
-	// unreported lists the slots with work that no admitted report covers, ascending. Of those older than
-	// ReportAge it keeps one, since any report that can still be admitted covers them all.
-	unreported []wire.Slot
-	credit     verdictCredit
-	marks      marks
-}
-
 // Genesis is the state before slot 1.
 func Genesis(n *wire.Network) *State {
 	n = n.After(0)
-	return &State{Hash: n.ID, registry: n, topics: make([]topic, n.ChainCount()+1), quotas: NewQuotas(n)}
+	s := &State{Hash: n.ID, registry: n, quotas: NewQuotas(n)}
+	s.topics.growTo(n.ChainCount() + 1)
+	return s
 }
 
 // Registry is the one in force in the next slot. The caller must not let it learn anything.
@@ -74,24 +68,32 @@ func (s *State) withRegistry(n *wire.Network) (*State, error) {
 }
 
 // LastSlice is the last slot in which a topic's slice was not empty.
-func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics[id].lastSlice }
+func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics.at(id).lastSlice }
 
 // LastReport is the slot of a chain's newest admitted report.
-func (s *State) LastReport(id wire.ChainID) wire.Slot { return s.topics[id].lastReport }
+func (s *State) LastReport(id wire.ChainID) wire.Slot { return s.topics.at(id).lastReport }
 
 // Owes reports whether a chain has work in a slot up to this one that no admitted report covers.
 func (s *State) Owes(id wire.ChainID, through wire.Slot) bool {
-	unreported := s.topics[id].unreported
+	unreported := s.topics.at(id).unreported
 	return len(unreported) > 0 && unreported[0] <= through
 }
 
 // Busy reports whether a chain owes a report on which a bundle may depend, so that slots are needed at full pace.
 func (s *State) Busy(n *wire.Network) bool {
-	return slices.ContainsFunc(s.topics, func(t topic) bool { return t.awaited(n, s.Slot) })
+	return s.topics.anyOwing(func(t *topic) bool { return t.awaited(n, s.Slot) })
 }
 
-func (t *topic) awaited(n *wire.Network, slot wire.Slot) bool {
-	return len(t.unreported) > 0 && t.unreported[len(t.unreported)-1]+n.Params.Deadline+n.Params.ReportAge >= slot
+// Concerned lists in order the chains that have to run this slot: those with a slice, and in a heartbeat those that owe a report.
+func (s *State) Concerned() []wire.ChainID {
+	concerned := slices.DeleteFunc(slices.Clone(s.slicing.touched), func(id wire.ChainID) bool { return id == wire.Overview })
+	if s.Slot%s.registry.Params.Heartbeat == 0 {
+		for id := range s.topics.owing() {
+			concerned = append(concerned, id)
+		}
+		slices.Sort(concerned)
+	}
+	return slices.Compact(concerned)
 }
 
 // CompareLanes orders lanes by gateway, then nonce.
@@ -132,15 +134,7 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Uint(c, &l.next)
 		codec.Uint(c, &l.until)
 	})
-	codec.Each(c, &s.topics, wire.MaxChains+1, func(c *codec.Coder, t *topic) {
-		codec.Uint(c, &t.lastSlice)
-		codec.Uint(c, &t.lastReport)
-		codec.Uints(c, &t.unreported, wire.MaxList)
-		if version > 1 {
-			t.credit.Code(c)
-			t.marks.Code(c)
-		}
-	})
+	s.topics.code(c, version)
 	s.quotas.Code(c)
 	s.ref.Code(c)
 }

@@ -49,7 +49,7 @@ func (s *State) Refuses(n *wire.Network, slot wire.Slot, r *wire.Report) error {
 	switch {
 	case n.Suspended(r.Chain):
 		return ErrSuspended
-	case metered(n, slot) && !s.topics[r.Chain].credit.covers(r):
+	case metered(n, slot) && !s.topics.at(r.Chain).credit.covers(r):
 		return ErrVerdicts
 	}
 	return nil

@@ -337,7 +337,9 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 func (s *sequencer) Backing() { s.toShow = true }
 
 // Finalizing implements consensus.Host.
-func (s *sequencer) Finalizing(b wire.Ballot) { s.feed.macs.announce(b) }
+func (s *sequencer) Finalizing(b wire.Ballot, concerned []wire.ChainID) {
+	s.feed.macs.announce(b, concerned)
+}
 
 // Fetch implements consensus.Host.
 func (s *sequencer) Fetch(peer wire.NodeID) { s.history.catchUp(peer) }

@@ -45,10 +45,17 @@ type ClockReading struct {
 	BehindMicros uint64
 }
 
-// VoteMACs goes ahead of a vote to finalize. It has the ballot's MAC for each node, in the order of Network.Nodes.
+// VoteMACs goes ahead of a vote to finalize. It has the ballot's MACs for the followers that the block concerns.
 type VoteMACs struct {
-	View View
-	MACs sig.MACs
+	View              View
+	Storage, Gateways sig.MACs
+	Chains            []ChainMACs // ascending
+}
+
+// ChainMACs are those for a chain's executors.
+type ChainMACs struct {
+	Chain ChainID
+	MACs  sig.MACs
 }
 
 // Decision is a quorum of votes for one ballot: a notarization, a nullification or a finalization.
@@ -141,7 +148,12 @@ func (r *ClockReading) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (v *VoteMACs) Code(c *codec.Coder) {
 	codec.Uint(c, &v.View)
-	v.MACs.Code(c)
+	v.Storage.Code(c)
+	v.Gateways.Code(c)
+	codec.Each(c, &v.Chains, MaxChains, func(c *codec.Coder, m *ChainMACs) {
+		codec.Uint(c, &m.Chain)
+		m.MACs.Code(c)
+	})
 }
 
 // Code implements codec.Value.

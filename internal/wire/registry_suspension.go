@@ -38,6 +38,9 @@ func (r *roster) checkSuspension(s *Suspension) error {
 // Suspended reports whether the admins have suspended a chain.
 func (n *Network) Suspended(id ChainID) bool { return slices.Contains(n.lineup().suspended, id) }
 
+// SuspendedChains lists them all. The caller must not change the list.
+func (n *Network) SuspendedChains() []ChainID { return n.lineup().suspended }
+
 // AbortsCallsOf reports whether a slot ends every call that it orders for a chain, because that is suspended. Gateways
 // refuse such calls, but some may have been on their way. Before version 3 only bundles were aborted.
 func (n *Network) AbortsCallsOf(id ChainID, slot Slot) bool {
