@@ -20,6 +20,20 @@ type Host interface {
 	Change(key string, delta int64) *Error
 }
 
+// ChangeCounter is a Host's Change, for a value that nobody else has a claim on. With an error it returns the value as it was.
+func ChangeCounter(value []byte, delta int64) ([]byte, *Error) {
+	count, ok := DecodeCounter(value)
+	switch {
+	case !ok:
+		return value, ErrWrongType
+	case -delta > int64(count):
+		return value, ErrInsufficient
+	case delta > MaxCounter-int64(count):
+		return value, ErrOverflow
+	}
+	return EncodeCounter(count + uint64(delta)), nil
+}
+
 // Halt is the panic with which a Host or the meter unwinds a call. Whoever raises it remembers why, so an
 // application gains nothing by recovering it.
 type Halt struct{}

@@ -27,7 +27,7 @@ var layers = [][]string{
 		"internal/display",
 	},
 	{"internal/wire", "internal/proof", "internal/refusal"},
-	{"internal/node", "internal/quirk", "app"},
+	{"internal/node", "internal/quirk", "internal/speculate", "app"},
 	{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
 		"internal/resolve", "internal/pass", "internal/state",

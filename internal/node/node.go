@@ -19,6 +19,7 @@ import (
 
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -172,6 +173,8 @@ type Config struct {
 	Memory uint64
 	// StateMemory is how much of that an executor's state may keep. Zero stands for the usual share. Only tests set it.
 	StateMemory int
+	// Speculator, unless it is nil, runs an executor's costly calls in parallel. No other core may have the same one.
+	Speculator *speculate.Speculator
 	// BatchSlots is once in how many slots a busy gateway seals a batch. Zero stands for 1.
 	BatchSlots uint8
 	// ConfirmedTime, unless it is zero, has come by the word of a sequencer's operator.

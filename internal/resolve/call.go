@@ -212,7 +212,7 @@ func (c *call) get(key string) []byte {
 	}
 	value := c.value(t.cell)
 	if c.sees == rehearsedState && t.delta != 0 {
-		changed, err := changeCounter(value, t.delta)
+		changed, err := app.ChangeCounter(value, t.delta)
 		if err != nil { // there was no room after all, and the call must not see an impossible value
 			c.block(t.cell, Read)
 		}
@@ -236,7 +236,7 @@ func (c *call) Change(key string, delta int64) *app.Error {
 	c.weigh(0)
 	if t.written {
 		var err *app.Error
-		t.value, err = changeCounter(t.value, delta)
+		t.value, err = app.ChangeCounter(t.value, delta)
 		return err
 	}
 	stored, ok := app.DecodeCounter(c.value(t.cell))
@@ -277,20 +277,6 @@ func (c *call) Change(key string, delta int64) *app.Error {
 	t.delta += delta
 	t.dip, t.peak = min(t.dip, t.delta), max(t.peak, t.delta)
 	return nil
-}
-
-// changeCounter changes a value that nobody else has a claim on. With an error it returns the value as it was.
-func changeCounter(value []byte, delta int64) ([]byte, *app.Error) {
-	count, ok := app.DecodeCounter(value)
-	switch {
-	case !ok:
-		return value, app.ErrWrongType
-	case -delta > int64(count):
-		return value, app.ErrInsufficient
-	case delta > app.MaxCounter-int64(count):
-		return value, app.ErrOverflow
-	}
-	return app.EncodeCounter(count + uint64(delta)), nil
 }
 
 func reasonOf(err *app.Error) wire.Reason {

@@ -70,7 +70,8 @@ type Chain struct {
 	spare        []*item
 	hasher       sig.Hasher
 	slabs        slabs
-	guesser      guesser
+	predictor    predictor
+	guessing     guessing
 
 	counts  Stats
 	failure error
@@ -157,13 +158,19 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 		return nil, err
 	}
 	c.tryReady(lastPhaseHolding)
+	c.admitBatches(final, &in)
+	c.tryReady(phaseDeciding)
+	return c.finish(), nil
+}
+
+func (c *Chain) admitBatches(final Store, in *Input) {
+	c.beginGuessing(final, in.Batches)
+	defer c.endGuessing()
 	for i := range in.Batches {
 		c.lastWork = c.slot
 		c.boundGrowth()
 		c.admitBatch(&in.Batches[i], final, in.Lagging)
 	}
-	c.tryReady(phaseDeciding)
-	return c.finish(), nil
 }
 
 // phase orders the work of a slot. Within a phase, items go in log order.

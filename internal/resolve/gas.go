@@ -76,7 +76,7 @@ func (c *call) runOnGas(decoded app.Runnable, in app.Invocation) {
 		return
 	}
 	c.maxFuel, c.onlyLight = math.MaxInt, false
-	c.result = decoded.Run(c, in)
+	c.result = c.perform(decoded, in)
 	c.fuel, c.weight = fuelPerGas*int(c.result.Gas), 0
 }
 

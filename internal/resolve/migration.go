@@ -265,7 +265,7 @@ func (h *migrationHost) Set(key string, value []byte) {
 
 // Change implements app.Host.
 func (h *migrationHost) Change(key string, delta int64) *app.Error {
-	value, err := changeCounter(h.Get(key), delta)
+	value, err := app.ChangeCounter(h.Get(key), delta)
 	if err == nil {
 		h.Set(key, value)
 	}

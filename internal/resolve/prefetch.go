@@ -7,7 +7,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// prefetchEntries is how many calls are guessed for at once.
+// prefetchEntries is how many calls are prefetched for at once.
 const prefetchEntries = idset.MaxPrefetch
 
 // prefetch has the processor wait for the memory of several entries at once, and not for each in turn.
@@ -21,16 +21,16 @@ func (c *Chain) prefetch(final Store, entries []Entry, lanes []idset.Lane) {
 	}
 	c.ids.PrefetchIDs(ids[:len(entries)], entries[0].Header.Expiry)
 	c.ids.PrefetchLanes(lanes)
-	c.guesser.prefetch(final, entries)
+	c.predictor.prefetch(final, entries)
 }
 
-// guesser guesses the key that a call will read: its signer's, in the table in which the last call read its own.
-type guesser struct {
+// predictor predicts the key that a call will read: its signer's, in the table in which the last call read its own.
+type predictor struct {
 	prefix string
 	keys   [prefetchEntries][]byte
 }
 
-func (g *guesser) learn(it *item, touches []touch) {
+func (g *predictor) learn(it *item, touches []touch) {
 	for i := range touches {
 		if prefix, own := strings.CutSuffix(touches[i].key, string(it.signer[:])); own {
 			g.prefix = prefix
@@ -39,7 +39,7 @@ func (g *guesser) learn(it *item, touches []touch) {
 	}
 }
 
-func (g *guesser) prefetch(final Store, entries []Entry) {
+func (g *predictor) prefetch(final Store, entries []Entry) {
 	p, ok := final.(Prefetcher)
 	if !ok || g.prefix == "" {
 		return

@@ -15,8 +15,9 @@ import (
 type terms struct {
 	setting      setting
 	sees         basis
-	onlyCounters bool // the chain grants this leg no other hold
-	onlyLight    bool // it ends once it has written much
+	onlyCounters bool      // the chain grants this leg no other hold
+	onlyLight    bool      // it ends once it has written much
+	guessing     *guessing // nil for a run beside others
 }
 
 // paidByItem reports whether the run counts toward its item's own allowance of fuel.
@@ -45,7 +46,11 @@ func (c *Chain) invoke(it *item, t terms) app.Result {
 		panic(errGivenUp)
 	}
 	c.cfg.Running.Begin(it.id, it.method)
-	c.call.run(c, c.keys.base, it, it.call, t)
+	t.guessing = &c.guessing
+	if c.call.run(c, c.keys.base, it, it.call, t); c.guessing.missed {
+		c.guessing.missed = false
+		c.call.run(c, c.keys.base, it, it.call, t)
+	}
 	it.call = c.call.gasCall // the run of any other call may have changed its arguments
 	c.guard.haltIfFailed()
 	c.absorb(&c.call)
@@ -73,7 +78,7 @@ func (c *call) run(chain *Chain, final State, it *item, decoded app.Runnable, t 
 		c.runOnGas(decoded, in)
 		return
 	}
-	c.result = decoded.Run(c, in)
+	c.result = c.perform(decoded, in)
 	for _, event := range c.result.Events {
 		c.fuel += fuelPerEventByte * (entryBytes + len(event.Data))
 	}
@@ -113,7 +118,8 @@ func (c *Chain) absorb(run *call) {
 	}
 	c.counts.Runs++
 	c.out.Fuel += min(run.fuel, max(run.maxFuel, 0))
-	c.guesser.learn(run.item, run.touches)
+	c.predictor.learn(run.item, run.touches)
+	c.guessing.note(run.touches)
 	if c.out.Panic == "" {
 		c.out.Panic = run.result.Panic
 	}

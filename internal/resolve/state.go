@@ -48,7 +48,7 @@ func (o *Overlay) Change(key string, delta int64) *app.Error { return Change(o, 
 
 // Change is app.Host's, for a host without holds. It uses only the host's other methods.
 func Change(host app.Host, key string, delta int64) *app.Error {
-	value, err := changeCounter(host.Get(key), delta)
+	value, err := app.ChangeCounter(host.Get(key), delta)
 	if err == nil {
 		host.Set(key, value)
 	}

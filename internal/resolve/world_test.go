@@ -15,6 +15,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
+	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -63,10 +64,12 @@ type replica struct {
 	*versioned.Chain
 	state resolve.Map
 	ids   []resolve.IDChunk
+
+	speculator *speculate.Speculator // or nil
 }
 
 func (r *replica) step(in resolve.Input) (*resolve.Output, error) {
-	out, err := r.Step(r.state, in)
+	out, err := r.Step(guessed{r.state, r.speculator}, in)
 	if err == nil {
 		r.state.Apply(out.Writes)
 		r.ids = slices.DeleteFunc(append(r.ids, out.NewIDs...), func(c resolve.IDChunk) bool {
@@ -144,6 +147,7 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 		c.beforeStep(in)
 	}
 	ahead, aheadErr := c.stepFork(in)
+	c.dense.speculator = speculate.Seeded(uint64(in.Slot)) // the other two run their calls serially
 	out, err := c.dense.step(in)
 	if err != nil {
 		c.stopped = err

@@ -3,6 +3,7 @@ package simulate
 import (
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/speculate"
 )
 
 // drawRunAhead chooses from what each start of an executor draws its setting.
@@ -23,6 +24,9 @@ func (r *run) drawRunAhead() {
 func (r *run) startExecutor(cfg node.Config) (node.Core, error) {
 	cfg.RunAhead = pick(r, r.runAhead...)
 	cfg.LargeSlot = pick(r, 0, 1, 3)
+	if seed := r.result.Seed + uint64(cfg.Self.Index); seed%2 == 0 { // the twin never guesses
+		cfg.Speculator = speculate.Seeded(seed)
+	}
 	if r.onDisk {
 		cfg.StateMemory = pick(r, stateMemories...)
 	}

@@ -295,6 +295,7 @@ var paths = map[string]string{
 	slotsRunAhead:                              "slot run ahead",
 	"harborline_executor_ahead_undos_total":    "undo",
 	"harborline_executor_ahead_failures_total": "proposed slot given up",
+	"harborline_executor_right_guesses_total":  "right guess",
 }
 
 // tally adds to the result what the world and the cores have counted.

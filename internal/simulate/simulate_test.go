@@ -36,7 +36,7 @@ func expected() []string {
 		"expired", "state_full", "proven by the log")
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "log ahead of the clocks", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
-	add("", "path/checkpoint with pages", "fault/failing pages", "fault/power cut in pages", "fault/rotten page")
+	add("", "path/right guess", "path/checkpoint with pages", "fault/failing pages", "fault/power cut in pages", "fault/rotten page")
 	add("drop/", "shown, and its votes are lost", "shown, and its leader withholds it", "shown, and its leader dies",
 		"amendment", "upgrade", "report")
 	add("path/", "slot run ahead", "report made ahead", "undo", "proposed slot given up", "restart for a stuck call")

@@ -49,8 +49,11 @@ func TestMain(m *testing.M) {
 func application() *app.Application {
 	a := app.New("trial", 1)
 	var free time.Time
+	var toiling sync.Mutex
 	app.Call(a, "rest", "Does nothing.", func(*app.Context, app.None) (none app.None, _ error) { return none, nil })
 	app.Call(a, "toil", "Takes its time.", func(*app.Context, app.None) (none app.None, _ error) {
+		toiling.Lock()
+		defer toiling.Unlock()
 		const oversleep = 5 * time.Millisecond // is made up for
 		if earliest := time.Now().Add(-oversleep); free.Before(earliest) {
 			free = earliest

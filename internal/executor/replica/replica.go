@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
@@ -27,7 +28,23 @@ type Replica struct {
 	ForgetIDs uint64
 	Effort    uint64 // of all slots so far
 
-	final reader // of State, for the calls
+	// Speculator, unless it is nil, lets costly calls run in parallel.
+	Speculator *speculate.Speculator
+
+	final finalState // for the calls
+}
+
+// finalState is a resolve.Speculating.
+type finalState struct {
+	reader
+	of *Replica
+}
+
+func (f *finalState) Speculator() *speculate.Speculator { return f.of.Speculator }
+
+func (f *finalState) Shared() speculate.State {
+	view, _ := f.of.State.At(uint64(f.of.Last.Slot))
+	return speculate.State{Read: func(key string) ([]byte, error) { return view.Read([]byte(key)) }, OnDisk: f.of.State.OnDisk()}
 }
 
 // Effort is an estimate of CPU time in microseconds. It bounds how far calls run ahead of their roots, and decides when
@@ -51,7 +68,7 @@ const parallelWrites = 1024
 
 // Step runs a slot whose sections have so many bytes, and applies its changes.
 func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.Changes, effort int, _ error) {
-	r.final.source = r.State
+	r.final.source, r.final.of = r.State, r
 	out, err := r.Chain.Run(&r.final, in)
 	if err != nil {
 		return nil, nil, 0, fmt.Errorf("slot %d: %w", in.Slot, err)

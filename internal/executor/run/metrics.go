@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
@@ -22,6 +23,10 @@ type metrics struct {
 	onDisk                     prometheus.Gauge
 	pageReads, pageBytes       prometheus.Counter
 	countedReads, countedBytes uint64
+
+	guessedCalls, rightGuesses prometheus.Counter
+	overdueGuess               prometheus.Gauge
+	countedGuesses             speculate.Stats
 
 	counted      resolve.Stats // what the counters have been told
 	mostOpenLegs int
@@ -48,6 +53,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		onDisk:           family.Gauge("state_on_disk", "1 if the state has outgrown its memory, and lies in pages on the disk."),
 		pageReads:        family.Counter("page_reads", "Reads of those pages."),
 		pageBytes:        family.Counter("page_written_bytes", "Bytes of those pages that were written."),
+		guessedCalls:     family.Counter("guessed_calls", "Calls of the slots in which calls also ran ahead of their turn, on other cores."),
+		rightGuesses:     family.Counter("right_guesses", "Those of them that did not have to run again at their turn."),
+		overdueGuess:     family.Gauge("overdue_guess", "1 while such a run has not returned, so that calls run on one core."),
 		refusals:         family.CounterBy("limit", "refusals", "Calls that met a limit."),
 	}
 }
@@ -78,6 +86,7 @@ func (m *metrics) observe(r *replica.Replica, slot wire.Slot) {
 	m.ids.Set(float64(s.IDs))
 	m.keys.Set(float64(r.State.Size().Keys))
 	m.observeDisk(r.State)
+	m.observeGuesses(r.Speculator.Stats())
 	m.runs.Add(float64(s.Runs - m.counted.Runs))
 	m.rollbacks.Add(float64(s.Rollbacks - m.counted.Rollbacks))
 	m.conflicts.Add(float64(s.Conflicts - m.counted.Conflicts))
@@ -99,6 +108,18 @@ func (m *metrics) observeDisk(s *state.State) {
 	m.pageReads.Add(float64(reads - m.countedReads))
 	m.pageBytes.Add(float64(written - m.countedBytes))
 	m.countedReads, m.countedBytes = reads, written
+}
+
+func (m *metrics) observeGuesses(s speculate.Stats) {
+	if s == m.countedGuesses {
+		return
+	}
+	m.guessedCalls.Add(float64(s.Calls - m.countedGuesses.Calls))
+	m.rightGuesses.Add(float64(s.Replayed - m.countedGuesses.Replayed))
+	if m.overdueGuess.Set(0); s.Overdue {
+		m.overdueGuess.Set(1)
+	}
+	m.countedGuesses = s
 }
 
 func (m *metrics) refused(limit string, calls uint64) {

@@ -120,6 +120,7 @@ func (r *Runner) Install(loaded *replica.Replica) {
 		r.time = loaded.Last.Time
 	}
 	r.replica, r.run = loaded, loaded.Last.Slot
+	loaded.Speculator = r.cfg.Speculator
 	r.roots.marks, r.roots.link = []timedMark{{Mark: loaded.Last}}, loaded.Commitment.Link
 	r.metrics.counted = resolve.Stats{}
 	r.summarize()

@@ -1,0 +1,127 @@
+package resolve_test
+
+import (
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/speculate"
+	"harborline.example/harborline/internal/wire"
+)
+
+// guessed is a resolve.Speculating.
+type guessed struct {
+	resolve.Map
+	speculator *speculate.Speculator
+}
+
+func (g guessed) Speculator() *speculate.Speculator { return g.speculator }
+func (g guessed) Shared() speculate.State           { return speculate.State{Read: maps.Clone(g.Map).Read} }
+
+// orderAll gives transactions one slot. Each has a signer of its own.
+func (l *lone) orderAll(method string, args ...any) {
+	var entries []resolve.Entry
+	for i, arg := range args {
+		h := wire.Header{Expiry: timeOf(l.slot + 500), Salt: [8]byte{byte(i)}, Legs: []wire.LegRef{{Chain: 1}}}
+		data, _ := json.Marshal(arg)
+		leg := wire.Leg{Signer: app.Account{byte(i + 1)}, Method: method, Args: data}
+		entries = append(entries, resolve.Entry{ID: h.ID(), Entry: &wire.Entry{Header: h, Leg: leg}})
+	}
+	l.step(resolve.Input{Batches: []resolve.Batch{{Entries: entries}}})
+}
+
+func TestNoNumberOfWorkersChangesAResult(t *testing.T) {
+	t.Parallel()
+	a := app.New("mixer", 1)
+	app.Call(a, "mix", "", func(ctx *app.Context, keys [2]int) (int, error) {
+		seen := len(ctx.Get(strconv.Itoa(keys[0])))
+		time.Sleep(10 * time.Microsecond) // which lets workers run on one core too
+		ctx.Set(strconv.Itoa(keys[1]+seen%2), make([]byte, (seen+keys[0])%7))
+		ctx.Emit("seen", seen)
+		switch seen {
+		case 1, 2:
+			return seen, ctx.Take("pot", 3)
+		case 6:
+			panic("six")
+		}
+		return seen, ctx.Add("pot", 1)
+	})
+	run := func(s *speculate.Speculator) *lone {
+		l, random := newLone(t, a, resolve.Map{}), rand.New(rand.NewPCG(1, 2))
+		l.replica.speculator = s
+		for _, keys := range []int{1, 5, 40, 1000, 5, 40} {
+			args := make([]any, 80)
+			for i := range args {
+				args[i] = [2]int{random.IntN(keys), random.IntN(keys)}
+			}
+			l.orderAll("mix", args...)
+		}
+		return l
+	}
+	serial, replayed := run(nil), uint64(0)
+	for _, s := range []*speculate.Speculator{speculate.Always(1), speculate.Always(3), speculate.Always(32), speculate.New(), speculate.Seeded(1)} {
+		l := run(s)
+		require.Equal(t, serial.outcomes, l.outcomes)
+		require.Equal(t, serial.replica.Digest(), l.replica.Digest())
+		replayed += s.Stats().Replayed
+	}
+	require.Greater(t, replayed, uint64(100))
+}
+
+// A guess sees the state between two calls, so what every call keeps true is true for it too.
+func TestAGuessSeesNoMixtureOfStates(t *testing.T) {
+	t.Parallel()
+	a := app.New("pair", 1)
+	app.Call(a, "raise", "", func(ctx *app.Context, _ int) (app.None, error) {
+		left := ctx.Count("left")
+		time.Sleep(10 * time.Microsecond)
+		if right := ctx.Count("right"); right != left {
+			t.Errorf("a run saw %d and %d", left, right)
+		}
+		_ = ctx.Add("left", 1)
+		return app.None{}, ctx.Add("right", 1)
+	})
+	l := newLone(t, a, resolve.Map{})
+	l.replica.speculator = speculate.Always(8)
+	l.orderAll("raise", slices.Repeat([]any{0}, 200)...)
+	require.EqualValues(t, 200, l.count("right"))
+}
+
+func TestAGuessThatLoopsOrPanicsHarmsNothing(t *testing.T) {
+	t.Parallel()
+	a, stuck, panicked, release := app.New("gate", 1), make(chan bool, 1), make(chan bool, 1), make(chan bool)
+	app.Call(a, "do", "", func(ctx *app.Context, what string) (app.None, error) {
+		switch closed := ctx.Get("open") == nil; {
+		case what == "open":
+			<-stuck
+			<-panicked
+			ctx.Set("open", []byte{1})
+		case closed && what == "loop":
+			stuck <- true
+			<-release
+		case closed:
+			panicked <- true
+			panic("closed")
+		}
+		return app.None{}, nil
+	})
+	l, s := newLone(t, a, resolve.Map{}), speculate.Always(2)
+	l.replica.speculator = s
+	l.orderAll("do", "open", "loop", "panic")
+	require.Len(t, l.outcomes, 3)
+	for _, o := range l.outcomes {
+		require.Equal(t, wire.Committed, o.Reason.Cause)
+	}
+	require.Eventually(t, func() bool { return !s.Wants(3) }, time.Minute, time.Millisecond, "no further core is risked")
+	require.True(t, s.Stats().Overdue)
+	close(release)
+	require.Eventually(t, func() bool { return s.Wants(3) }, time.Minute, time.Millisecond)
+}

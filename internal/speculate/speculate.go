@@ -1,0 +1,150 @@
+// Package speculate runs a slot's costly calls ahead of their turn, on other cores.
+//
+// A guess is such a run, with a record of all that it asked of its host and was told. At the call's turn, the record is replayed on
+// the real host. If every answer is the same, so is the result, since a machine is deterministic. Otherwise the call runs as it would
+// have without a guess. So no result depends on a guess, on the number of workers or on the clock, and a core may use this package.
+//
+// A guess sees the state as it was between two calls, and never a mixture. The chain waits for one only about as long as a call
+// takes, so a guess that never returns costs a core, and stops nothing.
+package speculate
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"harborline.example/harborline/app"
+)
+
+const (
+	// Guessing costs a few microseconds a call, and waking the workers about 100 a slot. It begins when a call takes leastCallCost and
+	// a slot's calls leastSlotCost.
+	leastCallCost, leastSlotCost = 15 * time.Microsecond, 500 * time.Microsecond
+	// One call in timeEvery is timed, and counts for one part in costSamples. A time over mostCallCost counts as that, since it may be
+	// that of a pause.
+	timeEvery, costSamples, mostCallCost = 8, 32, 200 * time.Microsecond
+
+	// Guessing is judged each time that its slots have taken trialTime. If it has saved less than a quarter of that, it rests
+	// for restFactor times as long.
+	trialTime, restFactor = 30 * time.Millisecond, 30
+
+	// mostWorkers keep a chain's own core busy with replays of calls of 100 µs. diskWorkers keep a disk busy.
+	mostWorkers, diskWorkers = 12, 24
+	// While a guess goes on for overdueAfter its slot, no other is made.
+	overdueAfter = 100 * time.Millisecond
+)
+
+// Call is one of a slot's. The zero value is one that is not to be guessed at.
+type Call struct {
+	// Prepare is called on any goroutine before the slot ends. It returns a function that decodes the call, or gives nil, and that may be
+	// called at any later time. So that must use copies of the slot's bytes.
+	Prepare func() (decode func() app.Runnable)
+	In      app.Invocation
+}
+
+// State is what a slot begins with.
+type State struct {
+	// Read may be called on any goroutines, also after the slot. Its bytes must never change.
+	Read   func(key string) ([]byte, error)
+	OnDisk bool
+}
+
+// Stats count from a Speculator's start.
+type Stats struct {
+	Calls    uint64 // of the slots with guesses
+	Replayed uint64 // those of them whose guess was right
+	Overdue  bool   // a guess has not returned, so no others are made
+}
+
+// Speculator decides when one chain's calls are worth guessing at. It is for one goroutine at a time. A nil one never guesses.
+type Speculator struct {
+	workers  int        // if set, it always guesses, with so many
+	schedule *rand.Rand // if set, it always guesses, between the calls
+
+	cost      time.Duration // of a call, lately
+	untimed   int
+	trial     struct{ took, saved time.Duration }
+	restUntil time.Time
+	lingering []*Slot // that have ended while guesses were running
+	stats     Stats
+}
+
+// New returns one that guesses while that makes its chain faster.
+func New() *Speculator { return new(Speculator) }
+
+// Always returns one for tests, which guesses with so many workers whatever that gains.
+func Always(workers int) *Speculator { return &Speculator{workers: workers} }
+
+// Seeded returns one for simulations. It has no goroutines, and draws how far the guesses get ahead of the calls.
+func Seeded(seed uint64) *Speculator { return &Speculator{schedule: rand.New(rand.NewPCG(seed, 0))} }
+
+// Stats returns the counts.
+func (s *Speculator) Stats() Stats {
+	if s == nil {
+		return Stats{}
+	}
+	return s.stats
+}
+
+// Wants reports whether a slot with so many calls should Begin.
+func (s *Speculator) Wants(calls int) bool {
+	switch {
+	case s == nil || calls == 0:
+		return false
+	case s.schedule != nil:
+		return true
+	case s.reviewLingering():
+		return false
+	}
+	return s.workers > 0 ||
+		(s.cost >= leastCallCost && time.Duration(calls-1)*s.cost >= leastSlotCost && time.Now().After(s.restUntil))
+}
+
+func (s *Speculator) reviewLingering() (overdue bool) {
+	for len(s.lingering) > 0 && s.lingering[0].idle() {
+		s.lingering[0], s.lingering = nil, s.lingering[1:]
+	}
+	s.stats.Overdue = len(s.lingering) > 0 && time.Since(s.lingering[0].ended) > overdueAfter
+	return s.stats.Overdue
+}
+
+// Run runs a call at its turn, and learns what calls cost.
+func (s *Speculator) Run(call app.Runnable, host app.Host, in app.Invocation) app.Result {
+	if s == nil {
+		return call.Run(host, in)
+	}
+	if s.untimed++; s.untimed < timeEvery {
+		return call.Run(host, in)
+	}
+	began := time.Now()
+	result := call.Run(host, in)
+	s.untimed = 0
+	s.learn(time.Since(began))
+	return result
+}
+
+func (s *Speculator) learn(cost time.Duration) {
+	s.cost += (min(cost, mostCallCost) - s.cost) / costSamples
+}
+
+func (s *Speculator) workersFor(state State) int {
+	switch {
+	case s.workers > 0 || s.schedule != nil:
+		return s.workers
+	case state.OnDisk:
+		return diskWorkers
+	}
+	return min(max(runtime.GOMAXPROCS(0)-1, 1), mostWorkers)
+}
+
+// judge follows a slot with guesses.
+func (s *Speculator) judge(now time.Time, took, saved time.Duration) {
+	t := &s.trial
+	if t.took, t.saved = t.took+took, t.saved+saved; t.took < trialTime {
+		return
+	}
+	if t.saved < t.took/4 {
+		s.restUntil = now.Add(restFactor * min(t.took, 2*trialTime))
+	}
+	t.took, t.saved = 0, 0
+}
