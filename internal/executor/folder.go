@@ -10,6 +10,8 @@ import (
 
 // folder is what an executor has in its data folder.
 type folder struct {
+	opening *recovery.Opening
+
 	checkpointer *recovery.Checkpointer
 	loaded       *replica.Replica
 	journal      run.Journal
@@ -35,7 +37,7 @@ func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Pr
 	if err := redo.Begin(); err != nil {
 		return err
 	}
-	if f.checkpointer, f.loaded, err = recovery.Open(cfg, origin, program, redo.Kept); err != nil {
+	if f.checkpointer, f.loaded, err = f.opening.Open(origin, program, redo.Kept); err != nil {
 		return err
 	}
 	if f.journal, err = signer.open(redo.Kept); err != nil {

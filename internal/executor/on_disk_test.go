@@ -146,3 +146,27 @@ func TestNoFaultOfPagesChangesARoot(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptiedExecutorDoesNotWaitForALongGenesis(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 1)
+	w.configure = func(cfg *node.Config) { cfg.StateMemory = littleMemory }
+	for _, n := range w.executors() {
+		n.Kill()
+		require.NoError(t, n.Start())
+	}
+	w.Run(time.Second)
+	first := w.load(200*time.Millisecond, 5)[0]
+	w.Run(16 * time.Second)
+	n := w.executor(1, 0)
+	n.Wipe()
+	n.WorkTime = 2 * time.Minute // of the Work that opens its disk
+	require.NoError(t, n.Start())
+	n.WorkTime = 0
+	require.True(t, w.RunUntil(3*time.Minute, n.Core.Ready))
+	require.EqualValues(t, 1, w.metric(n, "snapshots_total"))
+	require.Zero(t, w.metric(n, "outcomes_total"), "it has run none of the log")
+	w.load(100*time.Millisecond, 2)
+	w.requireSameRoots(1)
+	w.requireTold(n, first)
+}

@@ -34,6 +34,7 @@ type replicator struct {
 	clock   *run.Clock
 	fetcher *retrieval.Fetcher
 	inbox   *ingest.Inbox
+	opening *recovery.Opening
 	courier *recovery.Courier
 	acts    *acts
 
@@ -117,19 +118,22 @@ func startReplicator(
 	}
 	r.signer = newSigner(r)
 	r.inbox = ingest.New(cfg, rules.App, r.fetcher, r.signer)
-	r.open(replica.Origin{Rules: rules, Entry: chain, Data: genesis})
+	origin := replica.Origin{Rules: rules, Entry: chain, Data: genesis}
+	r.opening = recovery.BeginOpening(r.Config, origin, r.fetcher)
+	r.open(origin)
 	return r, nil
 }
 
 // open reads the disk, and then starts following the log.
 func (r *replicator) open(origin replica.Origin) {
-	var f folder
+	f := folder{opening: r.opening}
 	var err error
 	r.Work(func() { err = f.open(r.Config, origin, r.program, r.acts.redos, r.signer) }, func() {
 		if f.missing != nil {
 			r.courier.Fetch(f.missing, func() { r.open(origin) })
 			return
 		}
+		r.opening.End()
 		r.checkpointer = f.checkpointer
 		if errors.Is(err, wire.ErrLaterEra) {
 			r.Log.Warn("this executor waits to be told of the network's era", "error", err)
@@ -186,6 +190,7 @@ func (r *replicator) isPeer(id wire.NodeID) bool {
 func (r *replicator) Receive(from wire.NodeID, m wire.Message) {
 	if r.isPeer(from) {
 		r.courier.Receive(from, m)
+		r.opening.Receive(from, m)
 	}
 	if !r.running() {
 		return

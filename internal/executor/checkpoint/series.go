@@ -104,7 +104,10 @@ func New(fs vfs.FS, dir string, owner sig.Hash, genesis history.Mark) (*Series, 
 
 func newSeries(fs vfs.FS, dir string, m manifest) (*Series, error) {
 	pages, err := state.OpenFolder(fs, fs.PathJoin(dir, pagesName))
-	return &Series{manifest: m, folder: folder{fs, dir}, pagesFolder: pages}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Series{manifest: m, folder: folder{fs, dir}, pagesFolder: pages}, nil
 }
 
 // From returns a series without checkpoints that starts at another mark.
@@ -122,6 +125,12 @@ func Clear(fs vfs.FS, dir string) error {
 		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
 	}
 	return errors.Join(err, durable.SyncDir(fs, dir))
+}
+
+// Empty reports whether a folder is known to have no checkpoint.
+func Empty(fs vfs.FS, dir string) bool {
+	_, newest, err := folder{fs, dir}.list()
+	return err == nil && newest == 0
 }
 
 // Peek is Open for a folder that another process may be saving to. It changes nothing, and its series is only for reading.

@@ -54,7 +54,8 @@ func rewindStores(cfg node.Config, kept wire.Slot) error {
 }
 
 // load reads the disk, in the first Work.
-func load(cfg node.Config, o replica.Origin, m *metrics) (*replica.Replica, *checkpoint.Series, error) {
+func load(opening *Opening, o replica.Origin) (*replica.Replica, *checkpoint.Series, error) {
+	cfg, m := opening.cfg, opening.metrics
 	owner := OwnerOf(cfg.Network, cfg.Self.Chain)
 	dir, aside := cfg.FS.PathJoin(cfg.Dir, storeName), cfg.FS.PathJoin(cfg.Dir, asideName)
 	if err := takeBack(cfg, o, dir, aside, owner); err != nil {
@@ -75,7 +76,15 @@ func load(cfg node.Config, o replica.Origin, m *metrics) (*replica.Replica, *che
 			return nil, nil, err
 		}
 	}
-	return begin(cfg, dir, func(pages *state.Folder) (*replica.Replica, error) { return firstState(cfg, o, pages) })
+	o.Superseded = opening.arrived.Load
+	r, saved, err = begin(cfg, dir, func(pages *state.Folder) (*replica.Replica, error) { return firstState(cfg, o, pages) })
+	if !opening.arrived.Load() {
+		return r, saved, err
+	}
+	if err := opening.adopt(dir); err != nil {
+		return nil, nil, err
+	}
+	return restore(cfg, o, dir, owner)
 }
 
 // begin clears a store, and builds the state that it starts from.

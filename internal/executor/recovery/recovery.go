@@ -53,12 +53,12 @@ type Checkpointer struct {
 }
 
 // Open reads the disk, so it belongs in a Work. It durably forgets the slots past kept, and returns the replica to go on from.
-func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept wire.Slot) (*Checkpointer, *replica.Replica, error) {
+func (o *Opening) Open(origin replica.Origin, program replica.Program, kept wire.Slot) (*Checkpointer, *replica.Replica, error) {
+	cfg, m := o.cfg, o.metrics
 	if err := rewindStores(cfg, kept); err != nil {
 		return nil, nil, err
 	}
-	m := newMetrics(cfg.Metrics)
-	loaded, saved, err := load(cfg, origin, m)
+	loaded, saved, err := load(o, origin)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -70,7 +70,7 @@ func Open(cfg node.Config, origin replica.Origin, program replica.Program, kept 
 	c := &Checkpointer{
 		cfg:      cfg,
 		disk:     disk{cfg: cfg, past: past, metrics: m, series: saved, after: loaded.Last},
-		transfer: transfer{cfg: cfg, origin: origin, metrics: m, patience: firstPatience, sources: make([]source, len(seats))},
+		transfer: newTransfer(cfg, origin, m),
 		backfill: backfill{
 			cfg: cfg, past: past, origin: origin, program: program, metrics: m,
 			length: firstPieceBytes, allowance: firstAllowance,
@@ -101,26 +101,26 @@ func committee(cfg node.Config) *wire.Committee { return cfg.Network.Executors(c
 
 // Receive takes a message from one of the chain's executors.
 func (c *Checkpointer) Receive(from wire.NodeID, m wire.Message) {
+	c.transfer.receive(from, m)
 	switch m := m.(type) {
 	case *wire.SignedRoot:
-		if c.cfg.Network.Redos(c.cfg.Self.Chain, m.Slot).Voids(m.Slot) { // the peer may not know of that yet
-			return
+		if stands(c.cfg, m) {
+			c.comparer.hearRoot(from.Index, m)
 		}
-		c.transfer.vouch(from.Index, m)
-		c.comparer.hearRoot(from.Index, m)
 	case *wire.AskSnapshot:
 		c.offers[from.Index].offerSnapshot()
 	case *wire.AskSnapshotPart:
 		c.offers[from.Index].servePart(m)
 	case *wire.AskRecords:
 		c.offers[from.Index].serveRecords(m)
-	case *wire.Snapshot:
-		c.transfer.consider(from, m)
-	case *wire.SnapshotPart:
-		c.transfer.takePart(from, m)
 	case *wire.Records:
 		c.backfill.takeRecords(from, m)
 	}
+}
+
+// stands is false for the root of a slot that is to be redone. Its peer may not know of that yet.
+func stands(cfg node.Config, m *wire.SignedRoot) bool {
+	return !cfg.Network.Redos(cfg.Self.Chain, m.Slot).Voids(m.Slot)
 }
 
 // TakeSlice reports whether a FoundSlice was for the checkpointer.

@@ -278,14 +278,19 @@ func (r *rerun) save() (err error) {
 	size := r.State.WalkSize()
 	cost := replica.LoadEffort(size.Keys+r.Chain.Stats().IDs, uint64(size.Bytes))
 	if r.captured == nil && (r.Effort-r.series.Effort() > 10*cost || r.State.Pressed()) {
-		c := &checkpoint.Checkpoint{End: r.Commitment.Mark, IDs: r.Chain.IDs(), Replaces: true, Head: checkpoint.Head{
-			Chain: r.Chain.Snapshot(), Link: r.Commitment.Link, ForgetIDs: r.ForgetIDs, Effort: r.Effort,
-		}}
-		c.Flush, c.SweepThrough = r.State.Flush(), r.series.PagesBatch()
-		c.Walk, _ = r.State.Walk(new(state.Cursor), math.MaxInt)
-		c.End.Slot, r.captured = r.Last.Slot, c
+		r.captured = wholeCheckpoint(r.Replica, r.series)
 	}
 	return nil
+}
+
+// wholeCheckpoint is for a replica whose slots all have their roots, and that is its series's only one.
+func wholeCheckpoint(r *replica.Replica, series *checkpoint.Series) *checkpoint.Checkpoint {
+	c := &checkpoint.Checkpoint{End: r.Commitment.Mark, IDs: r.Chain.IDs(), Replaces: true, Head: checkpoint.Head{
+		Chain: r.Chain.Snapshot(), Link: r.Commitment.Link, ForgetIDs: r.ForgetIDs, Effort: r.Effort,
+	}}
+	c.End.Slot, c.Flush, c.SweepThrough = r.Last.Slot, r.State.Flush(), series.PagesBatch()
+	c.Walk, _ = r.State.Walk(new(state.Cursor), math.MaxInt)
+	return c
 }
 
 var errOtherPast = errors.New("this program does not run the chain's past as it was run")

@@ -42,7 +42,7 @@ const (
 // So a peer that stalls from the start delays the log by two seconds.
 type transfer struct {
 	cfg     node.Config
-	chain   Chain
+	chain   progress
 	disk    *disk
 	origin  replica.Origin
 	fetcher *retrieval.Fetcher
@@ -59,6 +59,30 @@ type transfer struct {
 	loaded  *replica.Replica // verified, and waiting for the stages to drain
 	// firstBatch is the earliest in which those two can have written pages.
 	firstBatch uint64
+}
+
+// progress is how far a Chain has come.
+type progress interface {
+	Ran() wire.Slot
+	Behind() bool
+	Summary() run.Summary
+}
+
+func newTransfer(cfg node.Config, origin replica.Origin, m *metrics) transfer {
+	return transfer{cfg: cfg, origin: origin, metrics: m, patience: firstPatience, sources: make([]source, committee(cfg).Size())}
+}
+
+func (t *transfer) receive(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.SignedRoot:
+		if stands(t.cfg, m) {
+			t.vouch(from.Index, m)
+		}
+	case *wire.Snapshot:
+		t.consider(from, m)
+	case *wire.SnapshotPart:
+		t.takePart(from, m)
+	}
 }
 
 // sweepThrough is that of a checkpoint that begins now.

@@ -16,13 +16,14 @@ import (
 
 // genesisHost runs genesis straight into a loader, so that the state is never held twice.
 type genesisHost struct {
-	state *state.Loader
-	key   []byte
+	state      *state.Loader
+	superseded func() bool
+	key        []byte
 }
 
-// use ends the genesis once the disk has failed.
+// use ends the genesis once the disk has failed, or nobody needs it.
 func (h *genesisHost) use(key string) []byte {
-	if h.state.Err() != nil {
+	if h.state.Err() != nil || (h.superseded != nil && h.superseded()) {
 		panic(app.Halt{})
 	}
 	h.key = append(h.key[:0], key...)
@@ -41,6 +42,8 @@ type Origin struct {
 	Rules resolve.Config // of the first slot
 	Entry *wire.Chain
 	Data  func() ([]byte, error)
+	// Superseded, unless it is nil, can end a genesis early.
+	Superseded func() bool
 }
 
 // GenesisError is a failure that no other source of state can mend.
@@ -53,7 +56,7 @@ func (o Origin) Genesis(into *state.Loader) error {
 		err = fmt.Errorf("its digest is %s, but the registry has %s", wire.ChainGenesisDigest(data), o.Entry.Genesis)
 	}
 	if err == nil {
-		err = o.Rules.App.RunGenesis(&genesisHost{state: into}, o.Rules.Chain, data)
+		err = o.Rules.App.RunGenesis(&genesisHost{state: into, superseded: o.Superseded}, o.Rules.Chain, data)
 	}
 	if err != nil && into.Err() == nil {
 		return GenesisError{fmt.Errorf("the genesis data of chain %s: %w", o.Entry.Name, err)}
