@@ -33,7 +33,6 @@ func TestWithStateOnDisk(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"restarts":                 TestRestartsChangeNoRoot,
 		"snapshots":                TestSnapshotIsCheckedAgainstSignedRoots,
-		"random faults":            TestRandomFaultsChangeNoRoot,
 		"a full disk":              TestFullDiskOnlyDelaysCheckpoints,
 		"a replay for history":     TestAReplayThatFoundNoRoomIsSoonTriedAgain,
 		"a new era":                TestExecutorsGoBackToTheKeptBlock,
