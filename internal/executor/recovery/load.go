@@ -62,6 +62,9 @@ func load(opening *Opening, o replica.Origin) (*replica.Replica, *checkpoint.Ser
 		return nil, nil, err
 	}
 	r, saved, err := restore(cfg, o, dir, owner)
+	if r != nil {
+		_ = cfg.FS.RemoveAll(opening.dir()) // left by a crash; or else the next start does
+	}
 	if r != nil || refused(err) || errors.As(err, new(replica.GenesisError)) || errors.Is(err, checkpoint.ErrForeign) {
 		return r, saved, err
 	}

@@ -30,6 +30,8 @@ type Opening struct {
 	metrics  *metrics
 	transfer transfer
 	incoming disk // only its series is used, which is nil until there is a store
+	timer    node.Timer
+	looked   bool
 	working  bool
 	ended    bool
 	arrived  atomic.Bool // the store has the snapshot
@@ -74,12 +76,13 @@ func (o *Opening) tick(count int) {
 	case count%lookEvery == 0 && download == nil && !o.arrived.Load():
 		o.look()
 	}
-	o.cfg.After(openingTick, func() { o.tick(count + 1) })
+	o.timer = o.cfg.After(openingTick, func() { o.tick(count + 1) })
 }
 
 // look asks for snapshots, unless the executor has a checkpoint of its own.
 func (o *Opening) look() {
 	var series *checkpoint.Series
+	o.looked = true
 	o.work(func() {
 		if checkpoint.Empty(o.cfg.FS, o.cfg.FS.PathJoin(o.cfg.Dir, storeName)) {
 			series, _ = checkpoint.New(o.cfg.FS, o.dir(), OwnerOf(o.cfg.Network, o.cfg.Self.Chain), history.Mark{})
@@ -120,4 +123,8 @@ func (o *Opening) adopt(dir string) error {
 }
 
 // End drops a snapshot that has come too late.
-func (o *Opening) End() { o.ended = true }
+func (o *Opening) End() {
+	if o.ended = true; !o.looked {
+		o.timer.Cancel()
+	}
+}
