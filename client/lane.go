@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/harborline/internal/wire"
 )
 
 // Position is a signed place in a sender's order. A chain aborts a leg as Overtaken if a higher Number of the same signer and
@@ -28,8 +30,8 @@ func NewLane() Position {
 func (p Position) Next() Position { return p.plus(1) }
 
 func (p Position) plus(steps uint64) Position {
-	steps += uint64(p.Number)
-	return Position{p.Lane + steps>>32, uint32(steps)}
+	steps += uint64(p.Number &^ wire.LastingBit)
+	return Position{p.Lane + steps/wire.LastingBit, uint32(steps % wire.LastingBit)}
 }
 
 // NextPosition returns a position in the client's lane, after all that it has sent. It is for Submission.SignAt, since

@@ -278,3 +278,47 @@ func TestWhatGoesToAChosenGatewayOvertakesNothing(t *testing.T) {
 func TestALaneWhoseNumbersAreUsedUpIsFollowedByAnother(t *testing.T) {
 	require.Equal(t, client.Position{Lane: 8}, client.Position{Lane: 7, Number: math.MaxUint32}.Next())
 }
+
+func TestNumbersLastJustWhileALongLivedCallOfTheirSignerIsOpen(t *testing.T) {
+	for name, sign := range map[string]func(*client.Client, *client.Submission, *client.Key) error{
+		"plainly": func(_ *client.Client, s *client.Submission, key *client.Key) error { return s.Sign(key) },
+		"with its bytes stored first": func(_ *client.Client, s *client.Submission, key *client.Key) error {
+			defer s.Bytes()
+			return s.Sign(key)
+		},
+		"on a device": func(c *client.Client, s *client.Submission, key *client.Key) error {
+			return s.SignAt(c.NextPosition(), key.Public(), func(h client.Hash) (client.Signature, error) { return key.Sign(h), nil })
+		},
+		"elsewhere": func(_ *client.Client, s *client.Submission, key *client.Key) error {
+			challenge, _ := s.Challenge(key.Public())
+			return s.AddSignature(key.Public(), key.Sign(challenge))
+		},
+	} {
+		run(t, name, func(t *testing.T) {
+			s, hoard, key := newSender(t), make(chan *wire.Submission, 1), client.GenerateKey()
+			gateways := newFakes(t, hoarding(hoard, swallows))
+			c := dial(t, gateways, client.Options{})
+			signed := func(key *client.Key, life time.Duration) *client.Submission {
+				legs := []client.Leg{{Chain: "chain-1", Method: "call", Signer: key.Public()}}
+				submission, err := client.Build(network, client.Draft{Legs: legs, Expiry: time.Now().Add(life)})
+				require.NoError(t, err)
+				require.NoError(t, sign(c, submission, key))
+				return submission
+			}
+			lasts := func(submission *client.Submission) bool {
+				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				defer cancel()
+				_, _ = c.Submit(ctx, submission)
+				return (<-hoard).Legs[0].Number&wire.LastingBit != 0
+			}
+			long := signed(key, 5*time.Minute)
+			require.False(t, lasts(long))
+			gateways[0].set(hoarding(hoard, s.saves))
+			require.True(t, lasts(signed(key, time.Minute)))
+			require.False(t, lasts(signed(client.GenerateKey(), time.Minute)))
+			lasts(long) // which now gets its outcome
+			require.False(t, lasts(signed(key, time.Minute)))
+			require.Len(t, s.saved, 3)
+		})
+	}
+}

@@ -73,7 +73,8 @@ func (s *sender) places(submission *wire.Submission) bool {
 			s.Errorf("the signature of leg %d does not hold", i)
 		}
 		lane := signersLane{submission.Header.Legs[i].Chain, leg.Signer, leg.Lane}
-		late, s.marks[lane] = late || s.marks[lane] > leg.Number, max(s.marks[lane], leg.Number)
+		number := leg.Number &^ wire.LastingBit
+		late, s.marks[lane] = late || s.marks[lane] > number, max(s.marks[lane], number)
 	}
 	if s.late[id] = late; !late {
 		s.saved = append(s.saved, id)

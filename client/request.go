@@ -146,6 +146,9 @@ func (r *request) tellProvisional(leg int, p Provisional) {
 }
 
 func (r *request) tellEnd() {
+	if r.outcome != nil {
+		r.submission.noteOutcome()
+	}
 	// Outcomes prove it even if no gateway said so, but one chain alone can name any place.
 	if o := r.outcome; o != nil && len(o.Legs) == len(r.submission.body.Legs) &&
 		!slices.ContainsFunc(o.Legs, func(leg LegOutcome) bool { return leg.Place != o.Place }) {

@@ -19,6 +19,8 @@ type signing struct {
 	borrowed []Position // for each key, until they are sent
 
 	asked map[PublicKey]Position // what outside signers have been asked to sign, until it is sent
+
+	countedIn []*openCalls // if it lives long, until it has an outcome
 }
 
 // Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
@@ -72,7 +74,7 @@ func (s *Submission) ask(signer PublicKey) (Position, error) {
 	if s.asked == nil {
 		s.asked = map[PublicKey]Position{}
 	}
-	at = idleLanes.borrow(signer)
+	at = s.takePosition(signer, idleLanes.borrow(signer))
 	s.asked[signer] = at
 	return at, s.setLegsOf(&wire.Leg{Signer: signer, Lane: at.Lane, Number: at.Number})
 }
@@ -96,6 +98,9 @@ func (s *Submission) SignAt(at Position, signer PublicKey, sign func(digest Hash
 	if at.Lane == 0 && at.Number != 0 {
 		return newError(CodeMalformed, "a position with a number needs a lane")
 	}
+	s.mu.Lock()
+	at = s.takePosition(signer, at)
+	s.mu.Unlock()
 	signature, err := sign(wire.InLane(s.id, at.Lane, at.Number))
 	if err != nil {
 		return err
@@ -167,6 +172,7 @@ func (s *Submission) signAt(at Position) {
 		if s.borrowed != nil {
 			at = s.borrowed[k]
 		}
+		at := s.takePosition(key.Public(), at)
 		signature := key.Sign(wire.InLane(s.id, at.Lane, at.Number))
 		for i := range body.Legs {
 			if leg := &body.Legs[i]; leg.Signer == key.Public() {

@@ -28,8 +28,19 @@ These options were reasoned through, and only the last was built.
 | A co-signer is offered its own lane with the highest number | `TestACosignerCannotBeMadeToOvertakeItsOwnCalls`. The first TypeScript client would have signed that |
 
 **Expiries.** The first plan had a client begin a new lane whenever an expiry would fall. That silently drops the order of calls that are built in one order and sent in
-another. So a chain keeps a number for at least 70 s, and clients keep their lane. A call that lives longer than that, and longer than all that overtook it, can still run late.
-To keep every number for the whole lifetime would close that, and take about nine times the memory for them (computed). The manual states the limit.
+another. So a chain keeps a number for at least 70 s, and clients keep their lane. That left a wrong answer, shown on processes in Go, TypeScript and the command line: a call
+with a life of five minutes was given up, the next one committed, and 75 s later the first committed too.
+
+| way to close it | what speaks against it |
+|---|---|
+| Keep every number for a lifetime | About nine times the memory for them (computed) |
+| Keep only each lane's last number that long | A chain could take only about 25,000 new senders a second (computed) |
+| A position is good for only 70 s | A user who is slow at a wallet's prompt gets an abort |
+| Hold later calls until the long-lived one has ended | A lost call stops its sender for ten minutes |
+| **The later call's number has a bit that says "keep me for a lifetime"** | Clients must count their open long-lived calls by signer |
+
+Only the client knows that such a call is open, and it sets the bit just until that one's outcome. So usual traffic takes no more memory. A lasting number uses the room of far expiries.
+Without room its call aborts as `busy`. Skipping it would close the cohort of short-lived bundles.
 
 ## When a submission gets its position
 
@@ -53,6 +64,9 @@ We took each part out by itself. No call ran late in the runs on processes.
 | one gateway | 600, 600, 600 | 600, 600, 600 |
 | all sequencers | 600, 600, 600 | 273, 348, 358 |
 | all executors | 540, 600, 600 | 255, 259, 251 |
+
+The calls that did not commit behind paused executors were not overtaken. In four further rounds, 0 to 20 of 600 ended with the refusal `chain_lagging`, since gateways shed a chain
+that is behind and clients give up after `RetryFor`, which is as long as the pause.
 
 Without `gateway/pending/order.go`, and with no fault at all, 272 of a sender's 1,000 calls were overtaken on a simulated network. A quarter of them were large, and so took the
 batcher's other lane. With it, such a stream all commits in order.

@@ -47,6 +47,9 @@ func takeLane(account client.PublicKey, now, expiry time.Time) *commandLane {
 	var earlier keptLane
 	if text, err := os.ReadFile(l.path); err == nil && json.Unmarshal(text, &earlier) == nil && earlier.Last.Lane != 0 && earlier.OpenUntil.After(now) {
 		l.kept = keptLane{earlier.Last.Next(), earlier.OpenUntil}
+		if earlier.OpenUntil.After(expiry) {
+			l.kept.Last = l.kept.Last.Lasting()
+		}
 	}
 	if expiry.After(l.kept.OpenUntil) {
 		l.write(keptLane{l.kept.Last, expiry})

@@ -56,3 +56,13 @@ func TestACallThatWasGivenUpDoesNotRunAfterTheNextCommand(t *testing.T) {
 	u.run(exitAborted, "send "+told.Error.File, "overtaken")
 	require.NoError(t, os.Remove(told.Error.File))
 }
+
+func TestACommandsNumberOutlastsAnEarlierCommandThatIsOpen(t *testing.T) {
+	useOwnCache(t)
+	account, now := client.GenerateKey().Public(), time.Now()
+	long := takeLane(account, now, now.Add(5*time.Minute))
+	long.release(true)
+	next := takeLane(account, now, now.Add(time.Minute))
+	next.release(false)
+	require.Equal(t, long.kept.Last.Next().Lasting(), next.kept.Last)
+}

@@ -66,9 +66,17 @@ func (c *Chain) skips(e *Entry) bool {
 		return false
 	}
 	_, closed := slices.BinarySearch(c.closed, cohortOf(h, c.cfg.Params))
-	horizon := c.time.Add(wire.ShortLife)
-	full := count >= all || (idset.SecondOf(h.Expiry) > idset.SecondOf(horizon) && c.ids.LenPast(horizon) >= far)
+	full := count >= all || (c.isFar(h.Expiry) && c.lacksFarRoom())
 	return (full || (closed && len(h.Legs) > 1)) && !c.ids.Has(e.ID, h.Expiry)
+}
+
+func (c *Chain) isFar(expiry wire.Time) bool {
+	return idset.SecondOf(expiry) > idset.SecondOf(c.time.Add(wire.ShortLife))
+}
+
+func (c *Chain) lacksFarRoom() bool {
+	_, far := c.idLimits()
+	return c.ids.Len() >= far && c.ids.LenPast(c.time.Add(wire.ShortLife)) >= far
 }
 
 // skip passes over an entry, and closes its cohort if it is a leg.

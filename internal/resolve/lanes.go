@@ -7,7 +7,8 @@ import (
 
 // A client numbers a signer's calls in a lane, in the order in which it sends them. A call that takes its place after a higher
 // number of its lane never runs. So a gateway that reorders calls can make the earlier one abort, but never make it run late.
-// Numbers may be skipped, so a call that is refused or lost holds up no other.
+// Numbers may be skipped, so a call that is refused or lost holds up no other. A number that must keep out a long-lived
+// call has wire.LastingBit, since only the client knows of that call.
 //
 // This rule only decides which calls may run. sender_order.go keeps those in the order of the log.
 
@@ -18,8 +19,18 @@ func (c *Chain) advanceLane(e *Entry, lane idset.Lane) wire.Reason {
 	if e.Leg.Lane == 0 {
 		return wire.Reason{}
 	}
-	if advanced := c.ids.Advance(lane, e.Leg.Number, c.time, e.Header.Expiry); !advanced {
+	until, cramped := e.Header.Expiry, false
+	if e.Leg.Number&wire.LastingBit != 0 {
+		// An entry with a far expiry has had its room checked already.
+		if cramped = !c.isFar(until) && c.lacksFarRoom(); !cramped {
+			until = c.time.Add(c.cfg.Params.Lifetime() + wire.ShortLife)
+		}
+	}
+	if advanced := c.ids.Advance(lane, e.Leg.Number&^wire.LastingBit, c.time, until); !advanced {
 		return overtaken
+	}
+	if cramped { // if it ran, an earlier call could run after it
+		return c.busy(IDBytes)
 	}
 	return wire.Reason{}
 }

@@ -155,3 +155,28 @@ func TestMarksAreForgotten(t *testing.T) {
 	s.run(1)
 	require.Equal(t, 2, s.first().Stats().IDs, "one long-lived call does not keep the later marks of its lane")
 }
+
+func TestALastingNumberOutlastsAnyEarlierCall(t *testing.T) {
+	s := newStory(t)
+	life := wire.Slot(s.params.Lifetime()/time.Second) * slotsPerSecond
+	s.tx(1).numbered(2 | wire.LastingBit).expiringIn(1)
+	next := s.tx(1).numbered(3).expiringIn(1)
+	s.run(int(life - 1))
+	earlier := s.tx(1).numbered(1).expiringIn(life)
+	s.run(1)
+	s.expect(next, wire.Committed, 1)
+	s.expect(earlier, wire.Overtaken, life)
+}
+
+func TestACallDoesNotRunWithoutRoomForItsLastingNumber(t *testing.T) {
+	s := newCrampedStory(t)
+	var calls []*submission
+	for number := range uint32(mostFarIDs + 1) {
+		calls = append(calls, s.validFor(usualLife, s.tx(1).numbered(number|wire.LastingBit)))
+	}
+	usual := s.validFor(usualLife, s.tx(2).numbered(1))
+	s.run(1)
+	s.expect(calls[mostFarIDs-1], wire.Committed, 1)
+	s.expect(calls[mostFarIDs], wire.Busy, 1)
+	s.expect(usual, wire.Committed, 1)
+}

@@ -36,6 +36,9 @@ type IDsFull struct {
 // ShortLife covers the clients' default expiry, and a clock that is somewhat ahead. It is a part of the rules.
 const ShortLife = 70 * time.Second
 
+// LastingBit in a leg's Number has the chain remember that number for a whole lifetime. It is no part of the order.
+const LastingBit = 1 << 31
+
 // IDsFullFor outlasts two of those messages that are lost.
 const IDsFullFor = 10 * time.Second
 

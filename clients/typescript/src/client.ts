@@ -338,6 +338,7 @@ export class Client {
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
         if (!outcome) return "expired";
+        submission.longevity.noteOutcome();
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;

@@ -11,13 +11,16 @@ export interface Position {
 /** States no order. */
 export const noPosition: Position = { lane: 0n, number: 0 };
 
-const lastNumber = 2 ** 32 - 1;
+/** Added to a number, this has the chain remember it for the longest life of a submission. It is no part of the order. */
+export const lastingBit = 2 ** 31;
 
 /** Only one signer's lanes must differ, so five bytes are enough. */
 export const newLane = (): Position => ({ lane: 1n + BigInt(`0x${bytesToHex(randomBytes(5))}`), number: 0 });
 
-export const nextPosition = ({ lane, number }: Position): Position =>
-  number < lastNumber ? { lane, number: number + 1 } : { lane: lane + 1n, number: 0 };
+export function nextPosition(last: Position): Position {
+  const number = (last.number + 1) % lastingBit;
+  return { lane: number > 0 ? last.lane : last.lane + 1n, number };
+}
 
 /** How long an idle lane is kept at least, which is the default limit on a submission's life. */
 const idleLaneLifeMs = 600_000;

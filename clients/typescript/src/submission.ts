@@ -8,6 +8,7 @@ import { checkingInput, HarborlineError } from "./errors.js";
 import { isRepeatable, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
 import { idleLanes, noPosition, type Position } from "./lane.js";
+import { Longevity } from "./lasting.js";
 import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
 import { withPasses } from "./pass.js";
@@ -103,6 +104,8 @@ export class Submission {
   #hasBorrowed = false;
   /** What outside signers have been asked to sign, until it is sent. */
   #asked: Map<string, Position> | undefined;
+  /** @internal */
+  readonly longevity = new Longevity();
 
   private constructor(
     private readonly network: Network,
@@ -176,9 +179,13 @@ export class Submission {
   #moveTo(at: Position | undefined): void {
     if (this.#keys.length === 0) return;
     if (this.#isDatedAhead) at = noPosition;
-    const positions = new Map(this.#keys.map(({ account }) => [account, at ?? idleLanes.borrow(account)]));
+    const positions = new Map(this.#keys.map(({ account }) => [account, this.#takePosition(account, at)]));
     this.#recode(this.#body.legs.map((leg) => ({ ...leg, ...positions.get(leg.signer) })));
     [this.#owing, this.#hasBorrowed] = [[...this.#keys], !at];
+  }
+
+  #takePosition(account: string, at = idleLanes.borrow(account)): Position {
+    return this.longevity.takePosition(account, at, timeOf(nowMs(this.network)), this.header.expiry);
   }
 
   #positionOf(account: string): Position {
@@ -333,7 +340,7 @@ export class Submission {
   #ask(account: string): Position {
     const asked = this.#asked?.get(account);
     if (asked || this.copies > 0 || this.#isDatedAhead) return asked ?? noPosition;
-    const at = idleLanes.borrow(account);
+    const at = this.#takePosition(account);
     (this.#asked ??= new Map()).set(account, at);
     this.#setLegsOf({ signer: account, ...at });
     return at;

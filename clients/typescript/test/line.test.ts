@@ -44,8 +44,8 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     if (saved.has(id) || overtaken.has(id)) return saved.has(id);
     legs.forEach(({ signer, lane = 0n, number = 0 }, i) => {
       const key = `${header.legs[i]?.chain} ${signer} ${lane}`;
-      if ((marks.get(key) ?? 0) > number) overtaken.add(id);
-      else marks.set(key, number);
+      if ((marks.get(key) ?? 0) > number % 2 ** 31) overtaken.add(id);
+      else marks.set(key, number % 2 ** 31);
     });
     if (!overtaken.has(id)) saved.add(id);
     return saved.has(id);
@@ -494,4 +494,20 @@ test("with a transport of the program's, calls in turn share a lane, and calls a
     [lane, 1],
   ]);
   assert.notEqual(positions[2]?.[0], lane);
+});
+
+test("numbers last just while a long-lived call of their signer is open", () => {
+  const key = Key.generate();
+  const build = (signer: Key, lifeMs: number) =>
+    Submission.build(fake.network, { legs: [legOf(signer)], expiry: new Date(Date.now() + lifeMs) }, signer);
+  const lasts = (submission: Submission) =>
+    (decode(wire.submission, submission.toBytes()).legs[0]?.number ?? 0) >= 2 ** 31;
+  const long = build(key, 300_000);
+  const elsewhere = Submission.build(fake.network, { legs: [legOf(key)] });
+  assert.ok(!lasts(long));
+  assert.ok(lasts(build(key, 60_000)));
+  assert.ok(lasts(elsewhere.addSignature(key.account, key.sign(bytesToHex(elsewhere.challenge(key.account))))));
+  assert.ok(!lasts(build(Key.generate(), 60_000)));
+  long.longevity.noteOutcome();
+  assert.ok(!lasts(build(key, 60_000)));
 });
