@@ -91,7 +91,8 @@ gateways shed the resends for that chain's lag, while an honest chain already ha
 messages pass before it restores storage.
 
 After that, 4 of 2,000 seeds from 1,000,010,000 failed. One was the simulator's own mistake, which forgot that a backup can hold a rotten page. Three were again unanswered
-bundles with a leg on a lying chain, and were not traced: 1000010088, 1000010649 and 1000011654.
+bundles with a leg on a lying chain, namely 1000010088, 1000010649 and 1000011654. Seed 1000000153 failed in the same way, and the cause was in the simulator. It excused a shed call only if
+the refusal came before an honest chain's answer to a lookup. A gateway first looks whether a stopped chain's bundle is saved, so there the refusal always came second. Now either order counts.
 
 ## What remains
 

@@ -25,6 +25,7 @@ type call struct {
 	tries, refusals int
 	over            bool
 	shed            bool // its last try was refused because the lying chain lags
+	awaitsLiar      bool // by an honest chain's answer during that try, which can come before the refusal or after it
 	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired.
 	excused time.Duration
 }
@@ -55,7 +56,7 @@ func (r *run) try(s *submission, c *call) {
 	if c.over {
 		return
 	}
-	c.tries, c.shed = c.tries+1, false
+	c.tries, c.shed, c.awaitsLiar = c.tries+1, false, false
 	hangUp, wait := r.Chance(0.5), 200*ms+r.Upto(time.Second)
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
 		var stage gateway.Stage
@@ -93,12 +94,18 @@ func (r *run) try(s *submission, c *call) {
 		r.lookUp(s, r.honestLegs(s)[0], func(reply *gateway.LookupReply, no *refusal.Error) {
 			if reply != nil && reply.Outcome != nil && committed(*reply.Outcome) {
 				r.end(c, record.Unknown)
-			} else if r.awaitsLiar(reply, no) && c.shed && wire.TimeOf(r.Now()) < s.Header.Expiry {
-				c.excused = r.Elapsed()
 			}
+			c.awaitsLiar = r.awaitsLiar(reply, no)
+			r.excuse(s, c)
 		})
 	}
 	r.After(wait, func() { r.try(s, c) })
+}
+
+func (r *run) excuse(s *submission, c *call) {
+	if c.shed && c.awaitsLiar && wire.TimeOf(r.Now()) < s.Header.Expiry {
+		c.excused = r.Elapsed()
+	}
 }
 
 // awaitsLiar reports whether an honest chain's answer leaves a call that is being shed with nothing but to wait. A disaster leaves a
@@ -140,6 +147,7 @@ func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 			s.plan.Number, u.Refusal)
 		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&
 			u.Refusal.Chain == r.Network.Chain(r.forged).Name
+		r.excuse(s, c)
 		if c.refusals++; c.refusals == c.tries && (c.tries >= maxRefusals || suspended) {
 			r.end(c, record.Refused)
 		} else if suspended {
