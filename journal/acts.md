@@ -30,6 +30,10 @@ So the loss names the chains that take it as empty, and the log refuses that for
 so the command also asks its executors. It asks storage nodes at their own ports, and a silent node counts as having its shards. A batch that turns up again
 stays empty. Both clients skip such a section when they prove an abort from the log, since a copy in it uses up no id.
 
+The first version let the admins give a batch up at once. On real processes, with both chains of a bundle down, the log proved its abort to the client. The batch
+was then lost and given up, both chains forgot the id, and the same bytes committed. So the commands now wait until every copy has expired and passed its deadline, as an era
+does. A network of one chain has no bundles, and needs no wait. The log cannot enforce the wait, since the ledger does not keep old slots' times.
+
 A chain that has run a lost batch cannot be replayed any more. Each of its executors therefore exports a checkpoint to a folder outside `data`, which the
 runbooks tell operators to empty.
 

@@ -45,6 +45,8 @@ type Finding struct {
 	Chains []ChainLoss `json:"chains"`
 	// Silent names the storage nodes that gave no answer, and so count as having their shards.
 	Silent []string `json:"silent"`
+	// LiveUntil is zero once the loss can be given up. Before that, it is when the submissions in its unrun batches have expired.
+	LiveUntil wire.Time `json:"live_until,omitempty"`
 }
 
 // ChainLoss counts a chain's lost sections.
@@ -68,6 +70,7 @@ type search struct {
 	chains map[wire.ChainID]*ChainLoss
 	open   map[uint8]int // by storage group: the span that its next lost batches extend
 	read   wire.Slot     // the last slot that was taken
+	unrun  wire.Time     // of the last slot with a lost section that its chain has not run
 }
 
 // FindLoss finds the batches of which so many storage nodes say that they lack them that the rest cannot rebuild them. A node
@@ -92,7 +95,23 @@ func FindLoss(ctx context.Context, w Witnesses, n *wire.Network, newest wire.Slo
 			s.Unrun = append(s.Unrun, wire.Unrun{Chain: id, From: s.chains[id].from})
 		}
 	}
+	if err := s.noteLiveCopies(ctx); err != nil {
+		return nil, err
+	}
 	return &s.Finding, ctx.Err()
+}
+
+// noteLiveCopies sets LiveUntil. The log may have proven to a client that a bundle in an unrun batch has aborted. Chains that
+// take the batch as empty forget that id, so every other copy must first be expired or past its deadline.
+func (s *search) noteLiveCopies(ctx context.Context) error {
+	if len(s.Unrun) == 0 || s.n.ChainCount() == 1 {
+		return nil
+	}
+	o, err := s.Overview(ctx, s.newest-min(s.newest-1, s.n.Params.Deadline))
+	if until := s.unrun.Add(s.n.Params.Lifetime()); err == nil && o.Header.Time <= until {
+		s.LiveUntil = until
+	}
+	return err
 }
 
 // debtors has, for each batch, the seats of the storage nodes that say they lack it.
@@ -210,7 +229,7 @@ func (s *search) take(ctx context.Context, o *client.Overview, lacking debtors) 
 			s.open[group], s.Spans = len(s.Spans), append(s.Spans, wire.LostSpan{Group: group, First: slot, Last: slot})
 		}
 		for _, section := range b.Header.Sections {
-			if err := s.charge(ctx, section.Chain, slot); err != nil {
+			if err := s.charge(ctx, section.Chain, slot, o.Header.Time); err != nil {
 				return err
 			}
 		}
@@ -229,7 +248,7 @@ func (s *search) isLost(b *wire.OrderedBatch, lacking []uint8) bool {
 }
 
 // charge counts a chain's lost section.
-func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot) (err error) {
+func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot, at wire.Time) (err error) {
 	c := s.chains[id]
 	if c == nil {
 		c = &ChainLoss{Chain: s.n.Chain(id).Name}
@@ -248,7 +267,7 @@ func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot) (e
 	if c.from == 0 {
 		c.Run++
 	} else {
-		c.Unrun++
+		c.Unrun, s.unrun = c.Unrun+1, at
 	}
 	return nil
 }
@@ -280,14 +299,14 @@ func (s *search) quorumRan(ctx context.Context, id wire.ChainID, slot wire.Slot)
 	return ran >= executors.Quorum, nil
 }
 
-// Covers reports whether a loss gives up only what the finding has, and empties only what it says was not run.
+// Covers reports whether a loss gives up only what the finding has, empties only what it says was not run, and is not early.
 func (f *Finding) Covers(l *wire.Loss) bool {
 	inSpan := func(s wire.LostSpan) bool {
 		return slices.ContainsFunc(f.Spans, func(own wire.LostSpan) bool {
 			return own.Group == s.Group && own.First <= s.First && s.Last <= own.Last
 		})
 	}
-	return !slices.ContainsFunc(l.Spans, func(s wire.LostSpan) bool { return !inSpan(s) }) &&
+	return f.LiveUntil == 0 && !slices.ContainsFunc(l.Spans, func(s wire.LostSpan) bool { return !inSpan(s) }) &&
 		!slices.ContainsFunc(l.Batches, func(b wire.LostBatch) bool { return !slices.Contains(f.Batches, b) }) &&
 		!slices.ContainsFunc(l.Unrun, func(u wire.Unrun) bool { return !slices.Contains(f.Unrun, u) })
 }

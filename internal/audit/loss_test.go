@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,8 +25,10 @@ type ruin struct {
 	heads    []*client.Roots
 }
 
-func newRuin() *ruin {
-	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 8, Gateways: 2, Chains: 1, Executors: 3},
+func newRuin() *ruin { return newRuinOf(1) }
+
+func newRuinOf(chains int) *ruin {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 8, Gateways: 2, Chains: chains, Executors: 3},
 		func(g *wire.Genesis) { g.Params.StorageGroups = 2 })
 	return &ruin{n: n, slots: make([]client.Overview, 1), lacking: map[wire.LostBatch]int{}, heads: []*client.Roots{{}, {}, {}}}
 }
@@ -124,6 +127,27 @@ func TestASilentNodeHasItsShardsUnlessItIsGone(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, all.Spans, found.Spans)
 	require.True(t, found.Covers(all))
+}
+
+func TestNoBatchIsEmptiedWhileACopyOfItsBundlesCanCommit(t *testing.T) {
+	r := newRuinOf(2)
+	r.order(ruined{0, 4})
+	canBeGivenUp := func() bool {
+		found, err := r.find(t)
+		require.NoError(t, err)
+		return found.Covers(&found.Loss)
+	}
+	r.reported = 1
+	require.True(t, canBeGivenUp(), "a chain that has run the batch remembers its ids")
+	r.reported = 0
+	for _, age := range []time.Duration{r.n.Params.Lifetime(), r.n.Params.Lifetime() + time.Second} {
+		for range r.n.Params.Deadline + 1 {
+			require.False(t, canBeGivenUp())
+			r.order()
+			r.slots[len(r.slots)-1].Header.Time = wire.Time(0).Add(age)
+		}
+	}
+	require.True(t, canBeGivenUp())
 }
 
 func TestAChainEmptiesOnlyWhatNoClientCanHaveBeenToldOf(t *testing.T) {

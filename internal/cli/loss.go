@@ -72,7 +72,7 @@ func lossGiveUpCommand() *cobra.Command {
 		found, n, err := in.findLoss()
 		if err != nil {
 			return err
-		} else if found.Count == 0 {
+		} else if found.Count == 0 || found.LiveUntil != 0 {
 			return refusedChange("%s", describeFinding(found))
 		}
 		in.note("%s", describeFinding(found))
@@ -117,7 +117,8 @@ func (in *Invocation) checkStillLost(c *wire.Change) error {
 	}
 	found, _, err := in.findLoss()
 	if err == nil && !found.Covers(c.Loss) {
-		return refusedChange("the change gives up a batch that can be rebuilt, or empties one that its chain has run\n%s", describeFinding(found))
+		return refusedChange("the change comes too early, gives up a batch that can be rebuilt, or empties one that its chain has run\n%s",
+			describeFinding(found))
 	}
 	return err
 }
@@ -148,6 +149,10 @@ func describeFinding(f *audit.Finding) string {
 		if c.Unrun > 0 {
 			lines = append(lines, fmt.Sprintf("%s has not run %d of them, and takes them as empty once they are given up.", c.Chain, c.Unrun))
 		}
+	}
+	if f.LiveUntil != 0 {
+		lines = append(lines, fmt.Sprintf("They can be given up only once their bundles have expired, at %s, and a deadline has passed.",
+			f.LiveUntil.Text()))
 	}
 	if len(f.Silent) > 0 {
 		lines = append(lines, "These did not answer, and count as having their shards unless --gone names them: "+strings.Join(f.Silent, ", "))
