@@ -26,6 +26,10 @@ const (
 	// minGCPercent.
 	minHeadroom, maxHeadroom = 8 << 20, 512 << 20
 	minGCPercent             = 20
+	// A collection that follows the pointers of over longScan bytes, as those of many clients, takes tenths of a second. The heap
+	// may then grow by as much as is scanned, up to longScanSeconds of allocation. The node also gets longScanProcs, with which
+	// Go gives the collector a processor of its own, and not slices of the loop's.
+	longScan, longScanSeconds, longScanProcs = 128 << 20, 4, 4
 )
 
 // A node gets enough processors to keep each under targetLoad busy. It gets more only past fullLoad, since every further
@@ -61,6 +65,7 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 		return
 	}
 	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
+		g.procs.least = g.gc.leastProcs
 		g.procs.adjust(cputime.Used(), delayed)
 	}
 	if now.Sub(g.gc.allocation.at) > gcEvery {
@@ -85,6 +90,7 @@ func (r *peakRate) update(total float64) float64 {
 // Either governor's change stops the world for a moment, so neither makes small ones.
 
 type procsGovernor struct {
+	least  int
 	most   int // what Go would use by itself
 	mostAt time.Time
 	cores  peakRate
@@ -100,7 +106,7 @@ func (g *procsGovernor) adjust(used, delayed time.Duration) {
 	wanted := used - g.used + min(delayed-g.delayed, (used-g.used)/2)
 	g.used, g.delayed = used, delayed
 	procs, load := float64(runtime.GOMAXPROCS(0)), g.cores.update(g.cores.total+wanted.Seconds())
-	if want := load / targetLoad; load > fullLoad*procs || want < min(procs-1, 0.8*procs) {
+	if want := max(load/targetLoad, float64(g.least)); load > fullLoad*procs || procs < float64(min(g.least, g.most)) || want < min(procs-1, 0.8*procs) {
 		if g.most == 0 || (want > procs && time.Since(g.mostAt) > limitEvery) {
 			// Once GOMAXPROCS has been set, only this makes Go read the machine's or the container's limit again.
 			runtime.SetDefaultGOMAXPROCS()
@@ -115,13 +121,19 @@ type gcGovernor struct {
 	percent    float64
 	memory     memoryGovernor
 	allocation peakRate
+	leastProcs int
 }
 
 func (g *gcGovernor) adjust() {
 	const leastLive = 4 << 20 // the runtime treats a smaller heap as if it had this size
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	headroom := min(max(g.allocation.update(float64(samples[0].Value.Uint64())), minHeadroom), maxHeadroom)
+	headroom := g.allocation.update(float64(samples[0].Value.Uint64()))
+	g.leastProcs = 0
+	if scanned := float64(min(samples[1].Value.Uint64(), samples[2].Value.Uint64())); scanned > longScan {
+		headroom, g.leastProcs = max(headroom, min(scanned, longScanSeconds*headroom)), longScanProcs
+	}
+	headroom = min(max(headroom, minHeadroom), maxHeadroom)
 	want := max(100*headroom/max(float64(samples[1].Value.Uint64()), leastLive), minGCPercent)
 	g.memory.adjust(g.allocation.at, int64(samples[1].Value.Uint64()))
 	if g.setPercent && math.Abs(want-g.percent) > g.percent/4 {
