@@ -79,9 +79,12 @@ func Open(genesisPath string, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, openPatience)
-	defer cancel()
-	_, _ = c.findHead(ctx, c.dispatcher.fleet().home, new(failover))
+	waiting, refreshed := context.WithTimeout(c.ctx, openPatience)
+	c.running.Go(func() { // it goes on after that, so that no part of a long registry is fetched twice
+		defer refreshed()
+		_, _ = c.findHead(c.ctx, c.dispatcher.fleet().home, new(failover))
+	})
+	<-waiting.Done()
 	return c, nil
 }
 

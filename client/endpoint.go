@@ -53,7 +53,7 @@ func newEndpoint(url string, options *Options) *endpoint {
 	plain := connect.WithClientOptions(
 		connect.WithReadMaxBytes(frame.MaxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	e.unary = harborlinev1connect.NewGatewayServiceClient(calls, url, plain)
-	e.registry = harborlinev1connect.NewRegistryServiceClient(calls, url, plain)
+	e.registry = harborlinev1connect.NewRegistryServiceClient(calls, url, connect.WithReadMaxBytes(frame.MaxReplyBytes))
 	return e
 }
 

@@ -26,6 +26,8 @@ type link struct {
 	socket   atomic.Pointer[frame.Socket] // once the gateway has answered on it
 	handling atomic.Bool                  // it is busy with a reply, so it cannot hear the next
 	whole    atomic.Uint64                // the socket's bytes at the end of its last reply
+	// learning counts the calls for its registry, and registryBytes what they have brought.
+	learning, registryBytes atomic.Int64
 	// slowRegistry counts the times that its registry did not arrive in time. Only the connection uses it.
 	slowRegistry int
 

@@ -329,7 +329,12 @@ func (r *registry) confirmEra(ctx context.Context, l *link, finalHeader []byte) 
 }
 
 func (r *registry) learn(ctx context.Context, l *link) (*pb.RegistryResponse, error) {
-	reply, err := amend.AsClient(ctx, l.registry, r.network)
+	l.learning.Add(1)
+	reply, err := amend.AsClient(onBytes(ctx, func(bytes int) {
+		l.registryBytes.Add(int64(bytes))
+		noteAnswered(ctx) // a spare would bring a second copy
+	}), l.registry, r.network)
+	l.learning.Add(-1)
 	if reply.GetTimeUs() != 0 {
 		noteLogTime(r.network, wire.Time(reply.GetTimeUs()))
 	}
@@ -357,6 +362,9 @@ func (r *registry) keepUp(ctx context.Context, l *link, changes uint32, news []b
 	if proven := new(wire.ProvenRegistry); len(news) > 0 && wire.DecodeUntrusted(news, proven) == nil {
 		_ = r.network.LearnAsClient(proven) // if that fails, asking for the registry tells why
 	}
+	if changes > r.network.Registry().Changes {
+		l.awaitRegistry(ctx)
+	}
 	if changes <= r.network.Registry().Changes {
 		r.learnt() // another client of the same Network may have
 		return nil
@@ -369,6 +377,16 @@ func (r *registry) keepUp(ctx context.Context, l *link, changes uint32, news []b
 		err = unverified(l, errors.New("it cannot prove the registry that it claims"))
 	}
 	return err
+}
+
+// awaitRegistry waits for the calls that are getting the gateway's registry, while they bring bytes. Another would share their line.
+func (l *link) awaitRegistry(ctx context.Context) {
+	bytes, heard := l.registryBytes.Load(), time.Now()
+	for began := heard; l.learning.Load() > 0 && ctx.Err() == nil && time.Since(heard) < longestGap && time.Since(began) < callPatience; {
+		if time.Sleep(checkEvery); l.registryBytes.Load() != bytes {
+			bytes, heard = l.registryBytes.Load(), time.Now()
+		}
+	}
 }
 
 // followHeader learns the registry if a gateway's final header has another. In a new era that need not have more amendments.

@@ -2,13 +2,35 @@ package api
 
 import (
 	"context"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
+
+// A reply of packFrom bytes or more is compressed, at packedByteCost for each.
+const packFrom, packedByteCost = 8 << 10, 20 * time.Nanosecond
+
+// registryHandler compresses a long registry, whose amendments mostly repeat earlier entries. No request may be compressed, since
+// its memory is counted as it arrives.
+func (s *service) registryHandler(plain, packing connect.HandlerOption) (string, http.Handler) {
+	path, all := harborlinev1connect.NewRegistryServiceHandler(s, plain)
+	_, packed := harborlinev1connect.NewRegistryServiceHandler(s, packing, connect.WithCompressMinBytes(packFrom))
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && r.Header.Get("Content-Encoding")+r.Header.Get("Grpc-Encoding") == "" {
+			packed.ServeHTTP(w, r)
+		} else {
+			all.ServeHTTP(w, r)
+		}
+	})
+}
 
 func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.RegistryResponse, error) {
 	era := s.network.ID
@@ -36,7 +58,7 @@ func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.Re
 			Contended: chain.Contended,
 		})
 	}
-	return reply, nil
+	return reply, s.heavyCalls.waitIfHeavy(ctx, time.Duration(len(reply.ProvenRegistry))*packedByteCost)
 }
 
 func (s *service) ChangeRegistry(

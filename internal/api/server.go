@@ -155,13 +155,13 @@ func newServer(c core, cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := connect.WithHandlerOptions(
-		message.Codecs(), connect.WithInterceptors(coding{}, metering{}), connect.WithCompression("gzip", nil, nil))
+	packing := connect.WithHandlerOptions(message.Codecs(), connect.WithInterceptors(coding{}, metering{}))
+	options := connect.WithHandlerOptions(packing, connect.WithCompression("gzip", nil, nil))
 	reflector := grpcreflect.NewStaticReflector(
 		harborlinev1connect.GatewayServiceName, harborlinev1connect.RegistryServiceName)
 	mux := http.NewServeMux()
 	mux.Handle(explainEncoding(harborlinev1connect.NewGatewayServiceHandler(s, options)))
-	mux.Handle(explainEncoding(harborlinev1connect.NewRegistryServiceHandler(s, options)))
+	mux.Handle(explainEncoding(s.registryHandler(options, packing)))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.HandleFunc("GET "+frame.Path, demandUpgrade)
