@@ -2,6 +2,7 @@ package api
 
 import (
 	"sync"
+	"time"
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/frame"
@@ -19,6 +20,8 @@ const (
 	itemBytes = 256
 	// leaseStep is the most that an outbox takes beyond its need, so that most news takes nothing.
 	leaseStep = 32 << 10
+	// gatherProgress is how long a span without outcomes waits for those of the stream's other watches.
+	gatherProgress = 5 * time.Millisecond
 	// maxSpareNews is the longest queue whose memory is kept for the next.
 	maxSpareNews = 1 << 16
 )
@@ -119,7 +122,11 @@ func (o *outbox) putSpan(span *frame.Span, written chan<- struct{}) {
 	o.mu.Lock()
 	defer o.unlock()
 	o.put(news{span: span, written: written, size: span.Weight()})
-	o.wake()
+	if len(span.Data) > 0 || o.writing {
+		o.wake()
+	} else if len(o.queue) == 1 {
+		time.AfterFunc(gatherProgress, o.poke)
+	}
 }
 
 func (o *outbox) putRefusal(tag uint64, no *refusal.Error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +103,7 @@ func (s *service) startStream(ctx context.Context, c carrier, ended func(error))
 	st := &stream{service: s, carrier: c, ended: ended, caller: callerOf(ctx), memory: meterOf(ctx).lease}
 	st.ctx, st.end = context.WithCancelCause(ctx)
 	st.reads, st.watches.open = map[uint64]gateway.Cancel{}, map[uint64]*streamWatcher{}
+	st.watches.phase = rand.N(frame.ProgressEvery)
 	st.outbox = newOutbox(st.memory, s.metrics, st.write, func() { st.end(s.metrics.full("unread replies")) })
 	st.session = s.core.Open(st.caller, st.outbox.putUpdates)
 	st.silence = time.AfterFunc(math.MaxInt64, st.outbox.poke)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/api/watch"
@@ -18,8 +19,9 @@ const freeWatches, watchBytes = 4, 8 << 10
 
 // streamWatches are a stream's open watches, by tag.
 type streamWatches struct {
-	mu   sync.Mutex
-	open map[uint64]*streamWatcher
+	mu    sync.Mutex
+	open  map[uint64]*streamWatcher
+	phase time.Duration // of them all, so that their news of progress shares a reply
 }
 
 // streamWatcher puts a watch's pieces into its stream's outbox, as far as the client has given credit.
@@ -87,7 +89,7 @@ func (st *stream) openWatch(asked frame.Watch) *refusal.Error {
 
 // start may wait for the sequencers, to be sure of a refusal.
 func (w *streamWatcher) start(ctx context.Context, asked frame.Watch) {
-	s, wanted := w.service, watch.Request{Chain: asked.Chain, Page: asked.Page, Filter: asked.Filter}
+	s, wanted := w.service, watch.Request{Chain: asked.Chain, Page: asked.Page, Filter: asked.Filter, Phase: w.stream.watches.phase}
 	if same := view.SameRegistry(s.network); !s.network.HasChain(asked.Chain) {
 		w.Fail(s.confirm(ctx, refusal.New(refusal.UnknownChain, "there is no chain %d", asked.Chain), same))
 	} else if err := s.resume(ctx, &wanted, asked.Cursor, 0); err != nil {

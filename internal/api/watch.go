@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
@@ -48,7 +50,7 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 }
 
 func (s *service) parseWatch(ctx context.Context, req *pb.WatchRequest) (wanted watch.Request, err error) {
-	wanted = watch.Request{Page: req.GetFromPage(), Filter: wire.Filter{Events: req.GetEvents()}}
+	wanted = watch.Request{Page: req.GetFromPage(), Filter: wire.Filter{Events: req.GetEvents()}, Phase: rand.N(frame.ProgressEvery)}
 	var no *refusal.Error
 	if wanted.Filter.Account, no = parseAccount(req.GetAccount()); no != nil {
 		return wanted, connectError(no)

@@ -29,6 +29,8 @@ type Request struct {
 	From   wire.Slot // zero for the next
 	Page   uint32
 	Filter wire.Filter
+	// Phase shifts the times at which it tells of mere progress. Watches with the same phase do so together.
+	Phase time.Duration
 }
 
 // Piece takes a watcher on from a slot. Its bytes are shared, and never change.
@@ -77,7 +79,7 @@ func (h *Hub) Start(ctx context.Context, req Request, to Watcher) {
 	if req.From == 0 {
 		w.next = position{slot: newest + 1}
 	}
-	w.told, w.keys = w.next, keysOf(&w.filter)
+	w.told, w.keys, w.phase = w.next, keysOf(&w.filter), req.Phase
 	w.timer = time.AfterFunc(progressEvery, func() { w.feed.wake(w) })
 	w.feed.add(w)
 	context.AfterFunc(ctx, func() {

@@ -1,8 +1,8 @@
 package watch
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"harborline.example/harborline/internal/api/frame"
@@ -28,6 +28,7 @@ type watch struct {
 	to     Watcher
 	filter wire.Filter
 	keys   []key
+	phase  time.Duration
 
 	parked     bool
 	live       bool        // the watcher has been told of all slots up to the feed's end, once
@@ -46,7 +47,7 @@ func (w *watch) run() {
 		untold := w.told.before(w.next)
 		owed := untold && !time.Now().Before(w.due)
 		if !owed && !w.filter.KeepsAll() {
-			w.timer.Reset(max(time.Until(w.due), lookAgain))
+			w.timer.Reset(cmp.Or(max(time.Until(w.due), 0), lookAgain))
 		}
 		var piece *Piece
 		var err error
@@ -74,7 +75,8 @@ func (w *watch) run() {
 // deliver has a piece reach from all that was told to next.
 func (w *watch) deliver(p *Piece) error {
 	p.From, p.Until, p.NextPage = w.told.slot, w.next.slot-1, w.next.page
-	w.told, w.due = w.next, time.Now().Add(progressEvery-rand.N(progressEvery/5)) // watchers that came together drift apart
+	now := time.Now()
+	w.told, w.due = w.next, now.Add(progressEvery-(time.Duration(now.UnixNano())+w.phase)%progressEvery)
 	return w.to.Deliver(w.ctx, p)
 }
 
