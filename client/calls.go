@@ -109,6 +109,9 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 		return nil, unverified(l, errors.New("it serves another network"))
 	}
 	s := StatusOf(l.index, reply)
+	if s.Outdated { // which explains more than its lack of a stream does
+		return s, nil
+	}
 	lost := c.dispatcher.streamFailure(ctx, l)
 	if errors.Is(lost, frame.ErrNoUpgrade) || errors.Is(lost, errSilent) {
 		return nil, newError(CodeUnavailable, "gateway %d takes calls but no stream: %v", l.index, lost).after(maxBackoff)

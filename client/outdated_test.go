@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 // needsNewerFormat is a gateway's registry whose rules this client must not go on under.
@@ -87,5 +89,23 @@ func TestAProvisionalReadOfALogThatStandsIsUnavailable(t *testing.T) {
 		requireError(t, err, client.CodeUnavailable, false)
 		require.ErrorContains(t, err, "the network has stopped")
 		require.False(t, c.Distrusts(0))
+	})
+}
+
+// firstRelease has no WebSocket.
+type firstRelease struct {
+	harborlinev1connect.UnimplementedGatewayServiceHandler
+}
+
+func (firstRelease) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	return &pb.StatusResponse{NetworkId: network.ID.String()}, nil
+}
+
+func TestStatusNamesAGatewayThatIsTooOldToHaveAStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, handler := harborlinev1connect.NewGatewayServiceHandler(firstRelease{})
+		status, err := dial(t, []*fakeGateway{{server: servePipes(t, handler)}}, client.Options{}).Status(t.Context(), client.Via(0))
+		require.NoError(t, err)
+		require.True(t, status.Outdated)
 	})
 }
