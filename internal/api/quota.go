@@ -44,6 +44,7 @@ func (s *service) admit(ctx context.Context, w http.ResponseWriter, r *http.Requ
 		if w.Header().Set("Connection", "close"); !public && r.URL.Path != harborlinev1connect.GatewayServiceStatusProcedure {
 			return nil, nil, no
 		}
+		access.ServeAnyway(r.Context())
 	}
 	if _, key := frame.Offer(r); key != "" {
 		r.Header.Set("Authorization", "Bearer "+key)

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
@@ -57,7 +58,10 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) turnAway(conn net.Conn, no *refusal.Error) net.Conn {
 	c := &countedConn{Conn: conn, refusal: no}
 	l.mu.Lock()
-	place, oldest := l.turnedAway.PushBack(c), l.turnedAway.Front().Value.(*countedConn)
+	place, oldest := l.turnedAway.PushBack(c), l.turnedAway.Front()
+	for passed := 1; passed < l.turnedAway.Len()/2 && oldest.Value.(*countedConn).served.Load(); passed++ {
+		oldest = oldest.Next()
+	}
 	c.closed = func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -66,7 +70,7 @@ func (l *listener) turnAway(conn net.Conn, no *refusal.Error) net.Conn {
 	over := l.turnedAway.Len() > l.guard.Room().TurnedAway
 	l.mu.Unlock()
 	if over {
-		oldest.Close()
+		oldest.Value.(*countedConn).Close()
 	}
 	time.AfterFunc(turnedAwayFor, func() { c.Close() })
 	return c
@@ -76,6 +80,7 @@ type countedConn struct {
 	net.Conn
 	closed  func()
 	refusal *refusal.Error // if it has no place
+	served  atomic.Bool    // all the same
 	ofProxy bool
 	delay   readDelay
 }
@@ -107,7 +112,7 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	}
 	switch c, ok := conn.(*countedConn); {
 	case ok && c.refusal != nil:
-		return context.WithValue(ctx, refusalKey{}, c.refusal)
+		return context.WithValue(ctx, refusalKey{}, c)
 	case ok && !c.ofProxy:
 		return context.WithValue(ctx, delayKey{}, &c.delay)
 	}
@@ -116,6 +121,11 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 
 // Refusal says why a request's connection has no place, or is nil if it has one.
 func Refusal(ctx context.Context) *refusal.Error {
-	no, _ := ctx.Value(refusalKey{}).(*refusal.Error)
-	return no
+	if c, turnedAway := ctx.Value(refusalKey{}).(*countedConn); turnedAway {
+		return c.refusal
+	}
+	return nil
 }
+
+// ServeAnyway keeps the clients that a full gateway turns away from displacing a request that has a Refusal.
+func ServeAnyway(ctx context.Context) { ctx.Value(refusalKey{}).(*countedConn).served.Store(true) }
