@@ -16,7 +16,7 @@ const (
 	watchCores, callCores = 2, 1
 	// budgetBurst is how far its users may run ahead of that.
 	budgetBurst = 5 * time.Millisecond
-	// Work that costs at most lightWork, such as the span of a watcher who keeps up, does not wait for its caller's other work.
+	// Work that costs at most lightWork, such as the span of a watcher who keeps up, does not wait for its caller's heavy work.
 	lightWork = time.Millisecond
 
 	// What it costs to send a span, each byte of its data, and each byte if its outcomes are shown too.
@@ -28,7 +28,8 @@ const (
 )
 
 // budget is the processor time for one kind of work that callers can cause in any amount, and that would otherwise delay
-// the core's turns. Each caller has one place in its queue, so callers take turns however many calls they have.
+// the core's turns. Each caller has one place in its queue, and a few for light work, so callers take turns however many calls
+// or watches they have.
 // Work is charged when it is let through, so a call that ends while it waits costs the others nothing.
 type budget struct {
 	cores float64
@@ -113,6 +114,13 @@ func (b *budget) wait(ctx context.Context, caller *access.Caller, cost time.Dura
 			return err
 		}
 		defer func() { caller.Turn <- struct{}{} }()
+	} else {
+		select {
+		case caller.Light <- struct{}{}:
+			defer func() { <-caller.Light }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	w := &work{cost, make(chan struct{})}
 	defer b.leave(b.join(w))

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/api/access"
@@ -53,5 +55,22 @@ func TestWorkThatIsGivenUpLeavesNoDebt(t *testing.T) {
 		began := time.Now()
 		require.NoError(t, b.wait(t.Context(), nil, lightWork, noHeartbeat))
 		require.LessOrEqual(t, time.Since(began), cost)
+	})
+}
+
+func TestOneCallersManyWatchesKeepAnotherWaitingLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := prometheus.NewRegistry()
+		b, guard := &budget{cores: 1}, access.New(access.Settings{}, access.Room{}, registry, newMetrics(registry).limited)
+		greedy, cost := guard.Internal("greedy"), costOfSpan(0, false)
+		var watches sync.WaitGroup
+		defer watches.Wait()
+		for range 3000 {
+			watches.Go(func() { _ = b.wait(t.Context(), greedy, cost, noHeartbeat) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		require.NoError(t, b.wait(t.Context(), guard.Internal("neighbour"), cost, noHeartbeat))
+		require.Less(t, time.Since(began), 2*time.Millisecond)
 	})
 }

@@ -19,6 +19,9 @@ const retryAfter = 100 * time.Millisecond
 // mostBehind is a quarter of what one chain takes.
 const mostBehind = 8
 
+// mostLight spans of the least cost take about a millisecond.
+const mostLight = 32
+
 // Caller is an API key or an address, with what it has used. It is safe for concurrent use.
 type Caller struct {
 	// Calls and Streams count those in progress.
@@ -27,6 +30,8 @@ type Caller struct {
 	Turn chan struct{}
 	// Decoding holds a token while none of its long requests is being decoded.
 	Decoding chan struct{}
+	// Light has a token for each piece of its light work that waits for processor time.
+	Light chan struct{}
 	// Behind has a token for each of its watches whose older outcomes are being read.
 	Behind chan struct{}
 
@@ -53,7 +58,7 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 	}
 	c.id = strconv.FormatUint(g.callers.Add(1), 10)
 	c.Turn, c.Decoding = make(chan struct{}, 1), make(chan struct{}, 1)
-	c.Behind = make(chan struct{}, mostBehind)
+	c.Light, c.Behind = make(chan struct{}, mostLight), make(chan struct{}, mostBehind)
 	c.Decoding <- struct{}{}
 	c.Turn <- struct{}{}
 	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}

@@ -69,14 +69,17 @@ func (f *feed) publish(s *span) {
 	index := s.index()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for w := range f.byKey[keyOfAll] {
-		f.unpark(w)
-	}
-	for i, e := range index {
-		if i == 0 || e.key() != index[i-1].key() {
-			for w := range f.byKey[e.key()] {
+	wake := func(k key) {
+		for w := range f.byKey[k] {
+			if w.parked && w.next.before(s.end()) {
 				f.unpark(w)
 			}
+		}
+	}
+	wake(keyOfAll)
+	for i, e := range index {
+		if i == 0 || e.key() != index[i-1].key() {
+			wake(e.key())
 		}
 	}
 	f.forgetOld(s.came)

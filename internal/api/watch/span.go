@@ -122,21 +122,25 @@ func indexOf(list []wire.Listed) []entry {
 	return slices.Compact(index)
 }
 
-// matches returns the encoded wire.Matches of a filter with these keys, or nil if it keeps nothing.
-func (s *span) matches(f *wire.Filter, keys []key) []byte {
-	var leaves []uint32
+// leavesWith returns those of the outcomes that have one of some keys, in ascending order.
+func (s *span) leavesWith(keys []key) (leaves []uint32) {
 	index := s.index()
 	for _, k := range keys {
 		for at, _ := slices.BinarySearch(index, entryOf(k, 0)); at < len(index) && index[at].key() == k; at++ {
 			leaves = append(leaves, uint32(index[at]))
 		}
 	}
+	slices.Sort(leaves)
+	return slices.Compact(leaves)
+}
+
+// matches returns the encoded wire.Matches of those of some leaves that a filter keeps, or nil if it keeps none.
+func (s *span) matches(f *wire.Filter, leaves []uint32) []byte {
 	if len(leaves) == 0 {
 		return nil
 	}
-	slices.Sort(leaves)
 	o, keeps := s.outcomes(), f.Matcher()
-	if leaves = slices.DeleteFunc(slices.Compact(leaves), func(leaf uint32) bool { return !keeps(&o.list[leaf]) }); len(leaves) == 0 {
+	if leaves = slices.DeleteFunc(leaves, func(leaf uint32) bool { return !keeps(&o.list[leaf]) }); len(leaves) == 0 {
 		return nil
 	}
 	return codec.Encode(wire.ProveMatches(o.list, o.tree(), leaves))

@@ -31,10 +31,11 @@ type watch struct {
 	phase  time.Duration
 
 	parked     bool
-	live       bool        // the watcher has been told of all slots up to the feed's end, once
-	told, next position    // the filter keeps nothing between the two
-	due        time.Time   // when to tell the watcher so
-	timer      *time.Timer // wakes it then
+	live       bool          // the watcher has been told of all slots up to the feed's end, once
+	told, next position      // the filter keeps nothing between the two
+	due        time.Time     // when to tell the watcher so
+	timer      *time.Timer   // wakes it then
+	pause      time.Duration // before it looks again, if there is no progress by then
 
 	// An account's history has shown that it has outcomes only in these slots before listedUntil.
 	listed      []wire.Slot
@@ -43,11 +44,12 @@ type watch struct {
 
 // run serves the watcher until the watch is parked, or ends.
 func (w *watch) run() {
+	w.pause = min(max(2*w.pause, lookAgain), progressEvery)
 	for w.ctx.Err() == nil {
 		untold := w.told.before(w.next)
 		owed := untold && !time.Now().Before(w.due)
 		if !owed && !w.filter.KeepsAll() {
-			w.timer.Reset(cmp.Or(max(time.Until(w.due), 0), lookAgain))
+			w.timer.Reset(cmp.Or(max(time.Until(w.due), 0), w.pause))
 		}
 		var piece *Piece
 		var err error
@@ -76,6 +78,7 @@ func (w *watch) run() {
 func (w *watch) deliver(p *Piece) error {
 	p.From, p.Until, p.NextPage = w.told.slot, w.next.slot-1, w.next.page
 	now := time.Now()
+	w.pause = 0
 	w.told, w.due = w.next, now.Add(progressEvery-(time.Duration(now.UnixNano())+w.phase)%progressEvery)
 	return w.to.Deliver(w.ctx, p)
 }
@@ -86,12 +89,14 @@ func (w *watch) cut(s *span, searched int) (*Piece, error) {
 	if w.next = s.end(); w.filter.KeepsAll() {
 		return piece, w.to.Pay(w.ctx, 0, sent)
 	}
-	piece.Data = s.matches(&w.filter, w.keys)
+	leaves := s.leavesWith(w.keys)
+	if searched+len(leaves) == 0 {
+		return nil, nil
+	}
+	searched += len(s.data) * len(leaves) / max(int(s.statement.Count), len(leaves), 1)
+	piece.Data = s.matches(&w.filter, leaves)
 	if sent = len(piece.Data); sent == 0 {
 		piece = nil
-	}
-	if searched+sent == 0 {
-		return nil, nil
 	}
 	return piece, w.to.Pay(w.ctx, searched, sent)
 }
