@@ -66,6 +66,10 @@ func callSteps(u *user) {
 	u.run(0, "call points transfer to=bob amount=30 --from dana", "Committed")
 	u.run(exitAborted, `call points transfer {"to":"bob","amount":2000000} --from carol`, "insufficient")
 	u.run(0, "history points bob", "transfer by dana", `event transfer {"to":bob,"amount":30}`, "There is no more")
+	for _, flags := range []string{"", " --whole-chain"} {
+		u.run(0, "watch points bob --event other,transfer --from-slot 1 --count 1"+flags, `event transfer {"to":bob,"amount":30}`)
+		u.run(0, "watch points carol --from-slot 1 --count 1"+flags, "aborted", "transfer by carol")
+	}
 	u.run(0, "history points carol", "aborted", "transfer by carol", "insufficient")
 	newest := runJSON[pageView](u, 0, "history points dana --limit 1")
 	older := runJSON[pageView](u, 0, "history points dana --cursor "+newest.Next)

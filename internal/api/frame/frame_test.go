@@ -67,8 +67,11 @@ func TestAReplyNamesOnlyWhatItHas(t *testing.T) {
 func FuzzFramesHaveOneEncoding(f *testing.F) {
 	f.Add(codec.Encode(&frame.Request{Submits: make([]frame.Submit, 1), Reads: []frame.Read{{Questions: make([]frame.Question, 1)}}}))
 	f.Add(codec.Encode(&frame.Reply{Timings: []frame.Timing{{}}, Endings: []frame.Ending{{}}, End: new(frame.Refusal)}))
+	f.Add(codec.Encode(&frame.Request{Watches: []frame.Watch{{Filter: wire.Filter{Events: []string{"paid"}}}}, WantsRegistry: true}))
+	f.Add(codec.Encode(&frame.Reply{Spans: make([]frame.Span, 1), Registry: []byte{1}}))
+	f.Add(codec.Encode(&wire.Matches{Outcomes: make([]wire.Match, 1)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, v := range []codec.Value{new(frame.Request), new(frame.Reply)} {
+		for _, v := range []codec.Value{new(frame.Request), new(frame.Reply), new(wire.Matches)} {
 			if codec.Decode(data, v) == nil {
 				require.Equal(t, data, codec.Encode(v))
 			}

@@ -194,6 +194,18 @@ export function testLiars(net: LocalNetwork): void {
   );
 
   foundOut(
+    "gives a watcher another account's outcomes",
+    (honest) => ({ watch: (request, { signal }) => honest.watch({ ...request, account: alice.account }, { signal }) }),
+    async (client) => {
+      const newest = await net.client.refresh();
+      for await (const { until, outcomes } of client.watch("payments", { from: 1, account: "1".repeat(64) })) {
+        assert.deepEqual(outcomes, []);
+        if (until >= newest) break;
+      }
+    },
+  );
+
+  foundOut(
     "skips slots of an event stream",
     (honest) => ({
       watch: (request, { signal }) => honest.watch({ ...request, fromSlot: request.fromSlot + 1n }, { signal }),
