@@ -45,7 +45,7 @@ func TestWatchersShareTheirBudgetByCaller(t *testing.T) {
 func TestWorkThatIsGivenUpLeavesNoDebt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost = 100 * time.Millisecond
-		b, caller := &budget{cores: 1}, &access.Caller{Turn: make(chan struct{}, 1)}
+		b, caller := &budget{cores: 1}, &access.Caller{Turn: make(chan struct{}, 1), Light: make(chan struct{}, 1)}
 		caller.Turn <- struct{}{}
 		for range 1000 {
 			ctx, cancel := context.WithTimeout(t.Context(), cost/10)
@@ -53,7 +53,7 @@ func TestWorkThatIsGivenUpLeavesNoDebt(t *testing.T) {
 			cancel()
 		}
 		began := time.Now()
-		require.NoError(t, b.wait(t.Context(), nil, lightWork, noHeartbeat))
+		require.NoError(t, b.wait(t.Context(), caller, lightWork, noHeartbeat))
 		require.LessOrEqual(t, time.Since(began), cost)
 	})
 }
