@@ -136,6 +136,7 @@ func New(name string, version uint32) *Application {
 		return a.Describe(), nil
 	})
 	Query(a, TryQuery, "Runs a call with no effect.", a.try)
+	p.declareKeys(new(Description))
 	return a
 }
 

@@ -143,6 +143,8 @@ func (v *View) stop(err *Error) {
 type Context struct {
 	View
 	signer   Account
+	key      Account
+	session  bool
 	messages []Message
 	handled  uint64 // a bit for each message that was sent or received
 	events   []Event
@@ -150,10 +152,13 @@ type Context struct {
 	genesis  bool
 	gas      uint64 // that a GasCall has used
 
+	begun                   []wire.LegCall // in a leg of several calls: those up to the one that is running
+	claimed, claimedEarlier uint64
+
 	discovered *[]TrialMessage // in a trial that takes whatever is sent
 }
 
-// Signer is the account that signed this leg.
+// Signer is the account that makes this call, whichever of its keys has signed the leg.
 func (c *Context) Signer() Account { return c.signer }
 
 // Set stores a copy of a value. An empty one deletes the key.
@@ -190,12 +195,33 @@ func (c *Context) Take(key string, amount uint64) error {
 }
 
 func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Error) error {
+	return c.changeBy(key, Fixed(amount), sign, outOfRange)
+}
+
+func (c *Context) changeBy(key string, a Amount, sign int64, outOfRange *Error) error {
 	c.accessToWrite(key)
+	if err := c.move(key, a, sign, outOfRange); err != nil {
+		return c.fail(err)
+	}
+	if c.session {
+		c.spend(key, a, sign)
+	}
+	return nil
+}
+
+// move is a change of a counter once the call may use its key.
+func (c *Context) move(key string, a Amount, sign int64, outOfRange *Error) *Error {
+	amount := a.fixed
+	if a.open != nil && !a.open.readable {
+		return c.moveUnknown(key, a, sign, outOfRange)
+	} else if a.open != nil {
+		amount = a.open.value
+	}
 	if amount > MaxCounter {
-		return c.fail(outOfRange)
+		return outOfRange
 	}
 	if err := c.host.Change(key, sign*int64(amount)); err != nil {
-		return c.fail(err)
+		return err
 	}
 	return c.reserveMost(key)
 }

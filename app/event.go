@@ -29,3 +29,14 @@ func (c *Context) Emit(name string, value any) {
 	}
 	c.events = append(c.events, Event{Name: clip(name, wire.MaxNameBytes), Data: data})
 }
+
+// EmitUnlessZero is Emit for the event of a payment. A payment of nothing needs no funds, so with an event anyone could fill any
+// account's history.
+func (c *Context) EmitUnlessZero(amount Amount, name string, value any) {
+	if amount.Max() > 0 && (amount.open == nil || !amount.open.readable || amount.open.value > 0) {
+		if amount.open != nil {
+			c.open.used(amount.open)
+		}
+		c.Emit(name, value)
+	}
+}

@@ -44,6 +44,8 @@ type Invocation struct {
 	Time     wire.Time
 	EVM      EVMSetting
 	Signer   Account
+	Key      Account      // that acts for the Signer, or zero for its first. The host has judged its authority
+	Session  bool         // the Key is a session's, and spends its allowance
 	Messages []Message    // all of the header's
 	Amounts  []OpenAmount // all of the header's
 	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
@@ -94,6 +96,12 @@ func (a *Application) DecodeCall(name string, args []byte) *Decoded {
 }
 
 func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
+	switch {
+	case name == wire.SeveralCalls:
+		return a.decodeSeveral(wire.CallsOf(name, args), limit)
+	case name == SetKeysCall && quirk.Of(quirk.Under(a.rules)).NoKeys:
+		return &Decoded{err: ErrUnknownMethod}
+	}
 	return a.decode(a.callsInForce()[name], args, wire.MaxResultBytes, limit)
 }
 
@@ -170,7 +178,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 	}
 	*ctx = Context{
 		View:   View{host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept},
-		signer: in.Signer, messages: in.Messages,
+		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages,
 	}
 	if len(in.Amounts) > 0 {
 		ctx.open = newOpenRun(ctx, in.Amounts, in.Values, in.Values != nil)
@@ -192,6 +200,9 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 			} else if ctx.doom != nil {
 				result.Err = ctx.haltedBy()
 			}
+		}
+		if result.Err != nil && ctx.begun != nil {
+			result.Err = callFailed(result.Err, ctx.begun, len(ctx.begun)-1)
 		}
 		result.Fuel, result.Gas, result.ReadTime, ctx.host = fuel-ctx.fuel, ctx.gas, ctx.readTime, nil
 	}()

@@ -18,7 +18,7 @@ type Machine interface {
 	MachineUnder(wire.Rules) Machine
 
 	// DecodeCallWithin does the part of a call that needs no state. If that fails, so does the run. It gives up and returns nil
-	// where the result would take more than limit bytes.
+	// where the result would take more than limit bytes. A leg of several calls comes as one, as wire.Leg.AsOneCall gives it.
 	DecodeCallWithin(name string, args []byte, limit int) Runnable
 	// RunQuery answers a question. The host discards its writes.
 	RunQuery(host Host, in Invocation, name string, args []byte) Result

@@ -37,16 +37,9 @@ func newOpenRun(ctx *Context, declared wire.OpenAmounts, values []uint64, readab
 
 func (r *openRun) used(v *openValue) { r.partial = r.partial || !v.readable }
 
-func (c *Context) changeBy(key string, a Amount, sign int64, outOfRange *Error) error {
-	if a.open == nil {
-		return c.change(key, a.fixed, sign, outOfRange)
-	}
-	if a.open.readable {
-		return c.change(key, a.open.value, sign, outOfRange)
-	}
-	c.accessToWrite(key)
+func (c *Context) moveUnknown(key string, a Amount, sign int64, outOfRange *Error) *Error {
 	if a.open.max > MaxCounter {
-		return c.fail(outOfRange)
+		return outOfRange
 	}
 	c.open.used(a.open)
 	counter := c.open.counter(key)
@@ -59,10 +52,10 @@ func (c *Context) changeBy(key string, a Amount, sign int64, outOfRange *Error) 
 		width = -width
 	}
 	if width > MaxCounter-counter.spread {
-		return c.fail(outOfRange)
+		return outOfRange
 	}
 	if err := c.host.Change(key, least); err != nil {
-		return c.fail(err)
+		return err
 	}
 	counter.times[a.open] += sign
 	counter.spread += width
@@ -88,11 +81,11 @@ func (r *openRun) spread(key string) int64 {
 }
 
 // reserveMost follows each change of a counter.
-func (c *Context) reserveMost(key string) error {
+func (c *Context) reserveMost(key string) *Error {
 	if spread := c.open.spread(key); spread > 0 {
 		for _, delta := range [...]int64{spread, -spread} {
 			if err := c.host.Change(key, delta); err != nil {
-				return c.fail(err)
+				return err
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,12 +17,20 @@ const TryQuery = "_try"
 // Trial is a call to be run alone on the state that a query sees, with no signature and no effect.
 type Trial struct {
 	Signer   Account        `json:"signer"`
+	Account  Account        `json:"account,omitzero" doc:"for which the signer acts, if not its own"`
 	Call     string         `json:"call"`
 	Args     []byte         `json:"args" doc:"the call's JSON, byte for byte"`
+	Then     []TrialCall    `json:"then,omitempty" doc:"the leg's further calls"`
 	Messages []TrialMessage `json:"messages,omitempty" doc:"as the bundle's header would list them"`
 	Discover bool           `json:"discover,omitempty" doc:"let the call send anything, and return what it sends"`
 	Amounts  []TrialAmount  `json:"amounts,omitempty" doc:"the bundle's open amounts"`
 	Decides  bool           `json:"decides,omitempty" doc:"run it as the deciding leg, which can read the amounts' values"`
+}
+
+// TrialCall is one of a leg's further calls.
+type TrialCall struct {
+	Method string `json:"call"`
+	Args   []byte `json:"args"`
 }
 
 // TrialAmount is an OpenAmount in JSON, with a value to suppose for it.
@@ -49,6 +58,7 @@ type Tried struct {
 	Sent   []TrialMessage  `json:"sent,omitempty" doc:"with discover: what it sent, even if it then failed"`
 	Set    []AmountValue   `json:"set,omitempty" doc:"the open amounts that it set, even if it then failed"`
 	Holds  []string        `json:"holds,omitempty" doc:"tables that it used other than as counters or constants"`
+	Shared bool            `json:"shared,omitempty" doc:"it wrote a key that does not have its account in it, so others' bundles may want that too"`
 	Fuel   int64           `json:"fuel"`
 }
 
@@ -66,8 +76,21 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	if len(t.Messages) > wire.MaxMessages {
 		return Tried{}, ErrBadArguments.Withf("a bundle has at most %d messages", wire.MaxMessages)
 	}
-	host := &holdRecorder{Host: view.host}
-	ctx := newContext(host, Invocation{Chain: view.chain, Time: view.time, EVM: view.evm, Signer: t.Signer, Earlier: view.earlier}, MaxFuel)
+	leg, err := t.leg()
+	if err != nil {
+		return Tried{}, err
+	}
+	account := cmp.Or(t.Account, t.Signer)
+	keys := view.keysOf(account)
+	role, denied := keys.Judge(t.Signer, leg.Calls(), view.time)
+	if role == 0 {
+		return Tried{Code: ErrNotAuthorized.Code, Detail: denied.Error()}, nil
+	}
+	host := &holdRecorder{Host: view.host, account: string(account[:])}
+	ctx := newContext(host, Invocation{
+		Chain: view.chain, Time: view.time, EVM: view.evm, Earlier: view.earlier,
+		Signer: account, Key: t.Signer, Session: role == authority.Session,
+	}, MaxFuel)
 	for _, m := range t.Messages {
 		if !t.Discover || m.From != view.chain {
 			ctx.messages = append(ctx.messages, Message(m))
@@ -80,8 +103,8 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	if t.Discover {
 		ctx.discovered = &tried.Sent
 	}
-	result := a.Under(view.rules).DecodeCall(t.Call, t.Args).run(ctx)
-	tried.Result, tried.Holds, tried.Fuel = result.Value, host.tables, result.Fuel
+	result := a.Under(view.rules).DecodeCall(leg.AsOneCall()).run(ctx)
+	tried.Result, tried.Holds, tried.Shared, tried.Fuel = result.Value, host.tables, host.shared, result.Fuel
 	if result.Err != nil {
 		tried.Code, tried.Detail = cmp.Or(result.Err.Code, ErrFailed.Code), result.Err.Detail // an empty code means success
 	}
@@ -94,6 +117,19 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 		}
 	}
 	return tried, nil
+}
+
+// leg has the trial's calls.
+func (t *Trial) leg() (wire.Leg, error) {
+	leg := wire.Leg{Method: t.Call, Args: t.Args}
+	for _, call := range t.Then {
+		leg.MoreCalls = append(leg.MoreCalls, wire.LegCall(call))
+	}
+	long := func(call wire.LegCall) bool { return len(call.Method) > wire.MaxNameBytes }
+	if len(t.Then) >= wire.MaxLegCalls || slices.ContainsFunc(leg.Calls(), long) {
+		return leg, ErrBadArguments.Withf("a leg has at most %d calls, with names of at most %d bytes", wire.MaxLegCalls, wire.MaxNameBytes)
+	}
+	return leg, nil
 }
 
 // suppose gives a run the trial's amounts. Unless it decides, it needs room for the worst case as a real leg would, and
@@ -124,7 +160,9 @@ func (c *Context) discover(to ChainID, data []byte) error {
 // holdRecorder notes the tables in which a prepared leg would need more than a counter's shared hold.
 type holdRecorder struct {
 	Host
-	tables []string
+	account string
+	tables  []string
+	shared  bool
 }
 
 func (h *holdRecorder) Get(key string) []byte {
@@ -134,13 +172,14 @@ func (h *holdRecorder) Get(key string) []byte {
 
 func (h *holdRecorder) Set(key string, value []byte) {
 	h.note(key)
+	h.shared = h.shared || !strings.Contains(key, h.account)
 	h.Host.Set(key, value)
 }
 
 func (h *holdRecorder) note(key string) {
 	table, _, _ := strings.Cut(key, "/")
 	table = clip(table, wire.MaxNameBytes)
-	if !IsConstant(key) && len(h.tables) < maxTrialHolds && !slices.Contains(h.tables, table) {
+	if !IsConstant(key) && !authority.IsKey(key) && len(h.tables) < maxTrialHolds && !slices.Contains(h.tables, table) {
 		h.tables = append(h.tables, table)
 	}
 }

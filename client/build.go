@@ -20,7 +20,7 @@ func defaultLifetime(n *Network) time.Duration { return min(DefaultLifetime, n.P
 // NoDecider is the Draft.Decider of a bundle without a deciding leg.
 const NoDecider = "-"
 
-// Leg is one call on one chain.
+// Leg is a call on one chain, or several.
 type Leg struct {
 	Chain  string
 	Method string
@@ -30,6 +30,16 @@ type Leg struct {
 	Memo []byte
 	// Signer makes the call. If zero, it is the first key given to Build. See also EthereumSigner and PasskeySigner.
 	Signer PublicKey
+	// Account is the one for which the Signer acts, as one of its further keys. If zero, it is the Signer's own.
+	Account PublicKey
+	// Then has up to 63 further calls. They all take effect or none does, and the leg's result is a list of theirs.
+	Then []Call
+}
+
+// Call is one of a leg's further calls, with Args as in a Leg.
+type Call struct {
+	Method string
+	Args   any
 }
 
 // Message is what the leg on one chain must send and the leg on another must receive.
@@ -154,11 +164,27 @@ func (l Leg) unsigned(keys []*Key) (wire.Leg, error) {
 		}
 		l.Signer = keys[0].Public()
 	}
-	if !validName(l.Method) {
-		return wire.Leg{}, newError(CodeMalformed, "a method's name is text of at most %d bytes", wire.MaxNameBytes)
+	if len(l.Then) >= wire.MaxLegCalls {
+		return wire.Leg{}, newError(CodeTooLarge, "a leg has at most %d calls", wire.MaxLegCalls)
 	}
-	args, err := marshalArgs(l.Args)
-	return wire.Leg{Signer: l.Signer, Method: l.Method, Args: args, Memo: l.Memo}, err
+	call, err := Call{l.Method, l.Args}.encode()
+	leg := wire.Leg{Signer: l.Signer, Method: call.Method, Args: call.Args, Memo: l.Memo}
+	if l.Account != (PublicKey{}) && l.Account != l.Signer {
+		leg.Account = new(l.Account)
+	}
+	for i := 0; i < len(l.Then) && err == nil; i++ {
+		call, err = l.Then[i].encode()
+		leg.MoreCalls = append(leg.MoreCalls, call)
+	}
+	return leg, err
+}
+
+func (c Call) encode() (wire.LegCall, error) {
+	if !validName(c.Method) {
+		return wire.LegCall{}, newError(CodeMalformed, "a method's name is text of at most %d bytes", wire.MaxNameBytes)
+	}
+	args, err := marshalArgs(c.Args)
+	return wire.LegCall{Method: c.Method, Args: args}, err
 }
 
 func validName(name string) bool { return len(name) <= wire.MaxNameBytes && utf8.ValidString(name) }

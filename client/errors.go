@@ -25,7 +25,6 @@ const (
 	CodeWrongNetwork   = Code(refusal.WrongNetwork)
 	CodeUnknownChain   = Code(refusal.UnknownChain)
 	CodeDuplicateChain = Code(refusal.DuplicateChain)
-	CodeUnsupported    = Code(refusal.Unsupported)
 	CodeBadSignature   = Code(refusal.BadSignature)
 	CodeExpiryTooFar   = Code(refusal.ExpiryTooFar)
 	CodeUnauthorized   = Code(refusal.Unauthorized)

@@ -50,7 +50,7 @@ func (c *Client) bestRun(ctx context.Context, d Draft, s *Submission) (*DryRun, 
 		return c.dryRun(ctx, s, discover)
 	}
 	runs := map[ChainID]*DryRun{}
-	best, err := dryrun.ChooseDecider(&s.body.Header, n.Chain, func(decider ChainID) ([]app.Tried, error) {
+	best, err := dryrun.ChooseDecider(&s.body.Header, n.Chain, d.repeatable(), func(decider ChainID) ([]app.Tried, error) {
 		attempt := &Submission{network: n, body: s.body} // a dry run needs no id or signatures
 		attempt.body.Header.Decider = decider
 		run, err := c.dryRun(ctx, attempt, discover)

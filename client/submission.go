@@ -101,6 +101,12 @@ func (s *Submission) Draft() Draft {
 			Chain: name(h.Legs[i].Chain), Method: leg.Method, Args: json.RawMessage(leg.Args),
 			Memo: leg.Memo, Signer: leg.Signer,
 		})
+		if leg.Account != nil {
+			d.Legs[i].Account = *leg.Account
+		}
+		for _, call := range leg.MoreCalls {
+			d.Legs[i].Then = append(d.Legs[i].Then, Call{call.Method, json.RawMessage(call.Args)})
+		}
 	}
 	for _, m := range h.Messages {
 		d.Messages = append(d.Messages, Message{From: name(m.From), To: name(m.To), Data: m.Data})

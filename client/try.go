@@ -139,10 +139,9 @@ func (c *Client) try(ctx context.Context, s *Submission, slot Slot, whole app.Tr
 	queries := make([]Query, len(s.body.Legs))
 	for i, leg := range s.body.Legs {
 		chain := s.body.Header.Legs[i].Chain
-		trial := app.Trial{
-			Signer: leg.Signer, Call: leg.Method, Args: leg.Args, Discover: whole.Discover, Amounts: whole.Amounts,
-			Decides: len(whole.Amounts) > 0 && chain == s.body.Header.Decider,
-		}
+		trial := dryrun.TrialOf(&leg, app.Trial{
+			Discover: whole.Discover, Amounts: whole.Amounts, Decides: len(whole.Amounts) > 0 && chain == s.body.Header.Decider,
+		})
 		for _, m := range whole.Messages {
 			if m.To == chain || (m.From == chain && !whole.Discover) {
 				trial.Messages = append(trial.Messages, m)

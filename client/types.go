@@ -119,7 +119,7 @@ type (
 	//
 	//	func (Cause) String() string
 	Cause = wire.Cause
-	// Reason is a Cause with the application's error, if there is one.
+	// Reason is a Cause with the application's error, if there is one. The error's code is the field Name.
 	//
 	// Its definition:
 	//

@@ -111,10 +111,11 @@ func (v vectors) entries() object {
 		add(kind.String()+"_in_lane", kind, inLane, none, true)
 		add(kind.String()+"_renumbered", kind, inLane, func(l *wire.Leg) { l.Number++ }, false)
 		add(kind.String()+"_unsigned", kind, none, func(l *wire.Leg) { l.Signature = sig.Signature{} }, false)
-		add("unsupported_account_"+kind.String(), kind, wiretest.UnsupportedParts["account"], none, false)
-		add("unsupported_calls_"+kind.String(), kind, wiretest.UnsupportedParts["calls"], none, false)
+		add(kind.String()+"_for_an_account", kind, wiretest.LongTerms["account"], none, true)
+		add(kind.String()+"_with_two_calls", kind, wiretest.LongTerms["calls"], none, true)
 	}
 	add("with_pass", sig.Ed25519, none, func(l *wire.Leg) { l.Pass = v.pass() }, true)
+	add("needless_account", sig.Ed25519, func(l *wire.Leg) { l.Account = new(wiretest.Key.Public()) }, none, false)
 	add("number_without_lane", sig.Ed25519, none, func(l *wire.Leg) { l.Number = 1 }, false)
 	add("needless_assertion", sig.Ed25519, none, func(l *wire.Leg) { l.Assertion = new(sig.Assertion) }, false)
 	add("ethereum_method_not_text", sig.Ethereum, func(l *wire.Leg) { l.Method = "\xff" }, none, true)

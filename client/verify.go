@@ -99,7 +99,7 @@ func (v *verifier) settleSent(ctx context.Context, s *Submission, e *proof.Endin
 		if !e.Committed {
 			leg = &s.body.Legs[s.body.Header.LegOn(e.Legs[i].Attestation.Chain)]
 		}
-		outcome.Legs[i].Signer, outcome.Legs[i].Method = leg.Signer, leg.Method
+		outcome.Legs[i].Signer, outcome.Legs[i].Method = leg.ActsFor(), leg.Method
 	}
 	return outcome, err
 }

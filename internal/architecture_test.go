@@ -26,7 +26,7 @@ var layers = [][]string{
 		"internal/cputime", "internal/durable", "internal/textfile", "internal/slab", "internal/parallel", "internal/knownbug",
 		"internal/display",
 	},
-	{"internal/wire", "internal/proof", "internal/refusal"},
+	{"internal/wire", "internal/proof", "internal/refusal", "internal/authority"},
 	{"internal/node", "internal/quirk", "internal/speculate", "app"},
 	{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",

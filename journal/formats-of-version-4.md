@@ -39,7 +39,7 @@ Fuzzing found one panic, in the Go client: for a point off the curve, `x509.Pars
 
 ## Parts without a meaning
 
-Another account, several calls and a pass make a leg ill-formed, in the one check that gateways, executors and clients share. An abort
+Until [accounts](accounts.md) and [passes](passes.md) got their rules, another account, several calls and a pass made a leg ill-formed, in the one check that gateways, executors and clients share. An abort
 with an outcome was the alternative. It lost because the signer does not sign the pass, so any gateway could have added one to use up an id.
 
 ## Cost

@@ -22,6 +22,16 @@ func (c *Chain) Call(signer app.Account, method string, args any) Leg {
 	return Leg{c, wire.Leg{Signer: signer, Method: method, Args: c.net.encode(args)}}
 }
 
+// Then adds a further call to the leg. They take effect together or not at all, and the leg's result lists theirs.
+func (l Leg) Then(method string, args any) Leg {
+	n := l.chain.net
+	if n.t.Helper(); len(l.leg.MoreCalls) == wire.MaxLegCalls-1 {
+		n.t.Fatalf("a leg has at most %d calls", wire.MaxLegCalls)
+	}
+	l.leg.MoreCalls = append(slices.Clip(l.leg.MoreCalls), wire.LegCall{Method: method, Args: n.encode(args)})
+	return l
+}
+
 // Message makes a message from this chain's leg to another's. value is as the args of Call.
 func (c *Chain) Message(to *Chain, value any) app.Message {
 	c.net.t.Helper()

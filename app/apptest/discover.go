@@ -18,7 +18,7 @@ func (n *Network) Prepare(b Bundle) Bundle {
 		return n.Discover(b)
 	}
 	h, attempts := n.header(b, 0), map[app.ChainID]Bundle{}
-	best, _ := dryrun.ChooseDecider(&h, n.entry, func(decider app.ChainID) (legs []app.Tried, _ error) {
+	best, _ := dryrun.ChooseDecider(&h, n.entry, false, func(decider app.ChainID) (legs []app.Tried, _ error) {
 		if h.Decider = decider; decider != 0 {
 			b.Decider = n.chains[decider-1]
 		}
@@ -57,10 +57,9 @@ func (n *Network) discover(b Bundle) (_ Bundle, legs []app.Tried) {
 		}
 		legs = nil
 		for _, leg := range b.Legs {
-			tried := Query[app.Tried](leg.chain, app.TryQuery, app.Trial{
-				Signer: leg.leg.Signer, Call: leg.leg.Method, Args: leg.leg.Args, Discover: true,
-				Messages: known.Messages, Amounts: known.Amounts, Decides: leg.chain == b.Decider,
-			})
+			tried := Query[app.Tried](leg.chain, app.TryQuery, dryrun.TrialOf(&leg.leg, app.Trial{
+				Discover: true, Messages: known.Messages, Amounts: known.Amounts, Decides: leg.chain == b.Decider,
+			}))
 			legs = append(legs, tried)
 			found.Messages = append(found.Messages, tried.Sent...)
 			for _, set := range tried.Set {

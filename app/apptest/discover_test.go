@@ -32,6 +32,8 @@ func TestPrepareChoosesTheDecidingLeg(t *testing.T) {
 	net.Run(net.Prepare(b)).MustFail(&app.Error{Code: "no_hold"})
 
 	calm := []apptest.Leg{net.Add("third", counting, nil).Call(ann, "go", nil), net.Add("fourth", writing, nil).Call(ann, "go", nil)}
+	require.Equal(t, "fourth", net.Prepare(apptest.Bundle{Legs: calm}).Decider.Name, "all callers write one key there")
+	calm[1] = net.Add("fifth", counting, nil).Call(ann, "go", nil)
 	require.Nil(t, net.Prepare(apptest.Bundle{Legs: calm}).Decider, "without one it ends a slot sooner")
 }
 

@@ -59,7 +59,7 @@ type keyUse struct {
 func (c *Chain) holds(id wire.ID, leg *wire.Leg) []Hold {
 	holds := c.replicas[0].core.Holds(id)
 	for _, hold := range holds {
-		c.net.uses = append(c.net.uses, keyUse{HotKey{c, hold.Key, leg.Method}, leg.Signer, hold.Mode})
+		c.net.uses = append(c.net.uses, keyUse{HotKey{c, hold.Key, leg.Method}, leg.ActsFor(), hold.Mode})
 	}
 	return holds
 }

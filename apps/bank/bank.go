@@ -129,7 +129,7 @@ func lock(ctx *app.Context, to app.ChainID, n note) error {
 }
 
 func receive(ctx *app.Context, list []Remittance) error {
-	claimed := uint64(0)
+	claimed := min(ctx.Claim(0), MaxClaim)
 	for _, r := range list {
 		if r.All {
 			return app.ErrBadArguments.Withf("all is only for what a leg sends")
@@ -155,6 +155,7 @@ func receive(ctx *app.Context, list []Remittance) error {
 			return ErrClaimLimit.Withf("a leg may receive %d from trusted chains; use several bundles", MaxClaim)
 		default:
 			claimed += amount.Max()
+			ctx.Claim(amount.Max())
 		}
 		if err := issue(ctx, n.To, amount); err != nil {
 			return err
@@ -213,7 +214,7 @@ func Pay(ctx *app.Context, p Payment) error {
 	if err := Spend(ctx, p.Amount); err != nil {
 		return err
 	}
-	Announce(ctx, EventTransfer, p)
+	announcePayment(ctx, app.Fixed(p.Amount), EventTransfer, p)
 	return Balances.Add(ctx, p.To, p.Amount)
 }
 

@@ -6,6 +6,7 @@ import (
 )
 
 // The events of every application with a bank, with the types of their data. Who paid is the outcome's signer.
+// A payment of 0 emits none.
 const (
 	EventTransfer = "transfer" // Payment
 	EventSend     = "send"     // Remittance, whose Chain is the receiving one
@@ -19,6 +20,14 @@ func Announce(ctx *app.Context, name string, value any) {
 	}
 }
 
+func announcePayment(ctx *app.Context, amount app.Amount, name string, value any) {
+	if quirk.Of(ctx).ZeroEvents {
+		Announce(ctx, name, value)
+	} else {
+		ctx.EmitUnlessZero(amount, name, value)
+	}
+}
+
 // move is the data of an EventSend or an EventReceive. It reads as a Remittance of a plain amount.
 type move[A uint64 | app.Amount] struct {
 	Chain  app.ChainID `json:"chain"`
@@ -28,9 +37,9 @@ type move[A uint64 | app.Amount] struct {
 
 func announceMove(ctx *app.Context, name string, other app.ChainID, n note, amount app.Amount) {
 	if n.Open == "" { // a number is quicker to write
-		Announce(ctx, name, move[uint64]{other, n.To, n.Amount})
+		announcePayment(ctx, amount, name, move[uint64]{other, n.To, n.Amount})
 	} else {
-		Announce(ctx, name, move[app.Amount]{other, n.To, amount})
+		announcePayment(ctx, amount, name, move[app.Amount]{other, n.To, amount})
 	}
 }
 

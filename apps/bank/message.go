@@ -76,6 +76,9 @@ func ReceivePayment(ctx *app.Context, from app.ChainID) (payee app.Account, _ ap
 		return payee, app.Amount{}, err
 	}
 	amount, err := n.amount(ctx)
+	if earlier := ctx.Claim(amount.Max()); earlier > 0 && amount.Max() > MaxClaim-min(earlier, MaxClaim) {
+		err = ErrClaimLimit.Withf("the calls of one leg may receive %d in all; use several bundles", MaxClaim)
+	}
 	return n.To, amount, err
 }
 

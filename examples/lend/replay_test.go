@@ -21,10 +21,11 @@ func TestOldSlotsReplayAsTheyRan(t *testing.T) {
 		w, rng, digest := newWorldWith(t, market), rand.New(rand.NewPCG(1, 2)), sha256.New()
 		for range 300 {
 			who := w.users[rng.IntN(2)]
-			o := w.Run(w.Prepare([]apptest.Bundle{
-				w.supply(who, 1+rng.Uint64N(3000)), w.borrow(who, 2000, 1180), w.repay(who), w.withdraw(who, nil),
+			o := w.Run([]apptest.Bundle{ // with the deciding legs that they had then
+				w.Discover(w.supply(who, 1+rng.Uint64N(3000))), w.Prepare(w.borrow(who, 2000, 1180)),
+				w.Discover(w.repay(who)), w.Prepare(w.withdraw(who, nil)),
 				{Legs: []apptest.Leg{w.lend.Call(who, "accrue", nil)}},
-			}[rng.IntN(5)]))
+			}[rng.IntN(5)])
 			if fmt.Fprintln(digest, o.Err == nil); o.Err == nil {
 				fmt.Fprintln(digest, o.Legs, apptest.Query[Market](w.lend, "market", nil))
 			}

@@ -197,7 +197,9 @@ func (in *Invocation) describe(chains ...string) error {
 	}
 	descriptions, err := in.client.Describe(in.ctx, missing...)
 	for i := range descriptions {
-		in.described[missing[i]] = &descriptions[i]
+		d, keys := &descriptions[i], app.DescribeKeys()
+		d.Calls, d.Queries = append(d.Calls, keys.Calls...), append(d.Queries, keys.Queries...)
+		in.described[missing[i]] = d
 	}
 	return err
 }
@@ -218,7 +220,9 @@ func (in *Invocation) argsFor(chain, name string, methods []app.Method, value an
 }
 
 // builtIn reports whether every chain has the method.
-func builtIn(m app.Method) bool { return m.Name == app.DescribeQuery || m.Name == app.TryQuery }
+func builtIn(m app.Method) bool {
+	return slices.Contains([]string{app.DescribeQuery, app.TryQuery, app.KeysQuery, app.SetKeysCall}, m.Name)
+}
 
 func methodNames(methods []app.Method) (list []string) {
 	for _, m := range methods {

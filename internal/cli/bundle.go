@@ -15,15 +15,16 @@ import (
 
 // building is the flags of the commands that make a submission.
 type building struct {
-	from, out     string
-	dryRun, force bool
-	tried         []app.Tried // by the dry run that found the messages
-	expires       time.Duration
+	from, account, out string
+	dryRun, force      bool
+	tried              []app.Tried // by the dry run that found the messages
+	expires            time.Duration
 }
 
 func (b *building) addFlags(cmd *cobra.Command) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&b.from, "from", "", "who signs, unless a leg names another (default $"+envFrom+")")
+	flags.StringVar(&b.account, "account", "", "the account for which that key acts (default its own)")
 	flags.BoolVar(&b.dryRun, "dry-run", false, "show what would happen now; sign and send nothing")
 	flags.StringVar(&b.out, "out", "", "write it to a file for others to sign, and do not send it")
 	flags.DurationVar(&b.expires, "expires", 0, "how long it may be ordered (default 1m, or 9m with --out)")
@@ -36,20 +37,37 @@ func callCommand() *cobra.Command {
 	var b building
 	var memo string
 	cmd := Online(&cobra.Command{
-		Use:   "call CHAIN CALL [FIELD=VALUE... | JSON | @FILE]",
-		Short: "Make one call on one chain, and wait until it is final",
+		Use:   "call CHAIN CALL [FIELD=VALUE... | JSON | @FILE] [+ CALL ...]",
+		Short: "Make a call on one chain, or several that take effect together, and wait for the outcome",
 		Example: "  harborline call payments transfer to=bob amount=30 --from alice\n" +
+			"  harborline call payments transfer to=bob amount=30 + transfer to=carol amount=1 --from alice\n" +
 			"  harborline call cards offer card.edition=alice card.number=7 price=90 --from alice --dry-run",
 		Args: cobra.MinimumNArgs(2),
 	}, func(in *Invocation, words []string) error {
-		args, err := in.parseArgs(words[2:])
+		calls, err := in.parseCalls(words[1:])
 		if err != nil {
 			return err
 		}
-		return b.run(in, &bundleFile{Legs: []fileLeg{{Chain: words[0], Call: words[1], Args: args, Memo: memo}}})
+		return b.run(in, &bundleFile{Legs: []fileLeg{{Chain: words[0], Call: calls[0].Call, Args: calls[0].Args, Then: calls[1:], Memo: memo}}})
 	})
 	cmd.Flags().StringVar(&memo, "memo", "", "text that is signed and stored, but not shown to the chain")
 	return b.addFlags(cmd)
+}
+
+// parseCalls reads calls with their arguments, and a plus between them.
+func (in *Invocation) parseCalls(words []string) (calls []fileCall, _ error) {
+	for rest := append(slices.Clip(words), "+"); len(rest) > 0; {
+		end := slices.Index(rest, "+")
+		if end == 0 {
+			return nil, badInput("a + needs a call on each side")
+		}
+		args, err := in.parseArgs(rest[1:end])
+		if err != nil {
+			return nil, err
+		}
+		calls, rest = append(calls, fileCall{rest[0], args}), rest[end+1:]
+	}
+	return calls, nil
 }
 
 func bundleCommand() *cobra.Command {
@@ -108,7 +126,7 @@ func (b *building) run(in *Invocation, file *bundleFile) error {
 	if err := in.refuseEmpty("from", "out"); err != nil {
 		return err
 	}
-	file.Signer = cmp.Or(b.from, file.Signer, os.Getenv(envFrom))
+	file.Signer, file.Account = cmp.Or(b.from, file.Signer, os.Getenv(envFrom)), cmp.Or(b.account, file.Account)
 	draft, err := in.draft(file)
 	if err != nil {
 		return err

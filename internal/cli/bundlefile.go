@@ -15,6 +15,7 @@ import (
 // bundleFile is a submission as people write it.
 type bundleFile struct {
 	Signer  string       `json:"signer" toml:"signer"`
+	Account string       `json:"account" toml:"account"`
 	Decider string       `json:"decider" toml:"decider"`
 	Legs    []fileLeg    `json:"legs" toml:"legs"`
 	Amounts []fileAmount `json:"amounts" toml:"amounts"`
@@ -23,11 +24,18 @@ type bundleFile struct {
 }
 
 type fileLeg struct {
-	Chain  string `json:"chain" toml:"chain"`
-	Call   string `json:"call" toml:"call"`
-	Args   any    `json:"args" toml:"args"`
-	Signer string `json:"signer" toml:"signer"`
-	Memo   string `json:"memo" toml:"memo"`
+	Chain   string     `json:"chain" toml:"chain"`
+	Call    string     `json:"call" toml:"call"`
+	Args    any        `json:"args" toml:"args"`
+	Signer  string     `json:"signer" toml:"signer"`
+	Memo    string     `json:"memo" toml:"memo"`
+	Account string     `json:"account" toml:"account"`
+	Then    []fileCall `json:"then" toml:"then"`
+}
+
+type fileCall struct {
+	Call string `json:"call" toml:"call"`
+	Args any    `json:"args" toml:"args"`
 }
 
 type fileAmount struct {
@@ -72,7 +80,7 @@ func parseBundleFile(path string, text []byte) (*bundleFile, error) {
 	return file, nil
 }
 
-// emptyName returns the key of a signer or decider that is empty or null, in a file or its legs. Decoding cannot tell
+// emptyName returns the key of a signer, account or decider that is empty or null, in a file or its legs. Decoding cannot tell
 // that from a missing one, so a default would be signed in its place.
 func emptyName(written any) string {
 	inner, _ := written.([]any)
@@ -81,7 +89,7 @@ func emptyName(written any) string {
 		switch key = strings.ToLower(strings.ToUpper(key)); {
 		case key == "legs":
 			inner = append(inner, value)
-		case (key == "signer" || key == "decider") && (value == nil || value == ""):
+		case (key == "signer" || key == "account" || key == "decider") && (value == nil || value == ""):
 			return key
 		}
 	}
@@ -89,6 +97,14 @@ func emptyName(written any) string {
 		if key := emptyName(item); key != "" {
 			return key
 		}
+	}
+	return ""
+}
+
+// accountOf returns the file's account if that applies to a leg, which it does only together with the file's signer.
+func (f *bundleFile) accountOf(leg *fileLeg) string {
+	if leg.Signer == "" || leg.Signer == f.Signer {
+		return f.Account
 	}
 	return ""
 }
@@ -115,6 +131,16 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 		}
 		if d.Legs[i].Args, err = in.argsFor(leg.Chain, leg.Call, in.described[leg.Chain].Calls, leg.Args); err != nil {
 			return d, err
+		}
+		if d.Legs[i].Account, err = in.keys.account(cmp.Or(leg.Account, file.accountOf(&leg), signer)); err != nil {
+			return d, fmt.Errorf("the account on %s: %w", leg.Chain, err)
+		}
+		for _, call := range leg.Then {
+			args, err := in.argsFor(leg.Chain, call.Call, in.described[leg.Chain].Calls, call.Args)
+			if err != nil {
+				return d, err
+			}
+			d.Legs[i].Then = append(d.Legs[i].Then, client.Call{Method: call.Call, Args: args})
 		}
 	}
 	for _, a := range file.Amounts {

@@ -21,7 +21,7 @@ func Commands() []*cobra.Command {
 		describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
 		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(), lossCommand(),
-		backupCommand(), restoreCommand(), recoverCommand(), passCommand(), usageCommand(),
+		backupCommand(), restoreCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(),
 	}
 }
 

@@ -97,8 +97,7 @@ func failureOf(err error) *failure {
 func exitOf(code client.Code) int {
 	switch code {
 	case client.CodeMalformed, client.CodeTooLarge, client.CodeWrongNetwork, client.CodeUnknownChain,
-		client.CodeDuplicateChain, client.CodeBadSignature, client.CodeExpiryTooFar, client.CodeUnauthorized,
-		client.CodeUnsupported:
+		client.CodeDuplicateChain, client.CodeBadSignature, client.CodeExpiryTooFar, client.CodeUnauthorized:
 		return exitBadInput
 	case client.CodeNotFound, client.CodeSlotTooOld:
 		return exitNotFound

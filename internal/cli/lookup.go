@@ -135,7 +135,7 @@ func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*clie
 		var outcome *client.Outcome
 		if outcome, err = in.client.Lookup(in.ctx, said.ID, chains...); err == nil {
 			for i := 0; outcome.Committed() && i < len(legs); i++ {
-				outcome.Legs[i].Signer, outcome.Legs[i].Method = legs[i].Signer, legs[i].Method
+				outcome.Legs[i].Signer, outcome.Legs[i].Method = cmp.Or(legs[i].Account, legs[i].Signer), legs[i].Method
 			}
 			return outcome, nil
 		}

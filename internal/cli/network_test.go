@@ -25,6 +25,7 @@ func TestCommandsOnALocalNetwork(t *testing.T) {
 	step("a bundle that fails", failingSteps)
 	step("co-signing", cosigningSteps)
 	step("a large bundle", largeSteps)
+	step("an account's keys", accountSteps)
 	step("sponsors", sponsorSteps)
 	step("only a genesis file", genesisSteps)
 	step("failures", func(u *user) { outageSteps(u, net) })

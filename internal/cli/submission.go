@@ -12,13 +12,20 @@ import (
 )
 
 type legView struct {
-	Chain   string           `json:"chain"`
-	ChainID client.ChainID   `json:"chain_id"`
-	Call    string           `json:"call"`
-	Args    json.RawMessage  `json:"args,omitempty"`
-	Memo    string           `json:"memo,omitempty"`
-	Signer  client.PublicKey `json:"signer"`
-	Signed  bool             `json:"signed"`
+	Chain   string            `json:"chain"`
+	ChainID client.ChainID    `json:"chain_id"`
+	Call    string            `json:"call"`
+	Args    json.RawMessage   `json:"args,omitempty"`
+	Memo    string            `json:"memo,omitempty"`
+	Signer  client.PublicKey  `json:"signer"`
+	Signed  bool              `json:"signed"`
+	Account *client.PublicKey `json:"account,omitempty"`
+	Then    []callView        `json:"then,omitempty"`
+}
+
+type callView struct {
+	Call string          `json:"call"`
+	Args json.RawMessage `json:"args,omitempty"`
 }
 
 // submissionView is all that a signature agrees to.
@@ -53,7 +60,10 @@ func (in *Invocation) viewSubmission(s *client.Submission) submissionView {
 		chain := d.Legs[i].Chain
 		id, _ := in.chainID(chain)
 		signed := body.Header.SignedBy(v.ID, &leg)
-		v.Legs = append(v.Legs, legView{chain, id, leg.Method, rawJSON(leg.Args), string(leg.Memo), leg.Signer, signed})
+		v.Legs = append(v.Legs, legView{chain, id, leg.Method, rawJSON(leg.Args), string(leg.Memo), leg.Signer, signed, leg.Account, nil})
+		for _, call := range leg.MoreCalls {
+			v.Legs[i].Then = append(v.Legs[i].Then, callView{call.Method, rawJSON(call.Args)})
+		}
 	}
 	return v
 }
@@ -65,10 +75,16 @@ func (in *Invocation) writeSubmission(w io.Writer, v submissionView) {
 			state = "NOT YET signed by"
 		}
 		fmt.Fprintf(w, "%s (chain %d), %s %s", leg.Chain, leg.ChainID, state, in.keys.nameOf(leg.Signer))
+		if leg.Account != nil {
+			fmt.Fprintf(w, " for the account %s", in.keys.nameOf(*leg.Account))
+		}
 		if leg.Chain == v.Decider {
 			fmt.Fprint(w, ", decides")
 		}
 		fmt.Fprintf(w, "\n  %s %s\n", safe(leg.Call), in.readable(leg.Args))
+		for _, call := range leg.Then {
+			fmt.Fprintf(w, "  %s %s\n", safe(call.Call), in.readable(call.Args))
+		}
 		if leg.Memo != "" {
 			fmt.Fprintf(w, "  memo of %d bytes: %.200q\n", len(leg.Memo), leg.Memo)
 		}

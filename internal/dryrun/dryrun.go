@@ -12,6 +12,18 @@ import (
 // Registry gives a chain's entry.
 type Registry func(wire.ChainID) *wire.Chain
 
+// TrialOf returns a trial with the signer, the account and the calls of a leg.
+func TrialOf(leg *wire.Leg, t app.Trial) app.Trial {
+	t.Signer, t.Call, t.Args = leg.Signer, leg.Method, leg.Args
+	if leg.Account != nil {
+		t.Account = *leg.Account
+	}
+	for _, call := range leg.MoreCalls {
+		t.Then = append(t.Then, app.TrialCall(call))
+	}
+	return t
+}
+
 // Failure is the position of the leg that would abort the submission, or -1. A leg that only missed a message is
 // blamed last, since the leg that should have sent it may have failed first.
 func Failure(legs []app.Tried) int {
@@ -67,9 +79,9 @@ func DefaultDecider(h *wire.Header, entry Registry) (decider wire.ChainID) {
 }
 
 // ChooseDecider calls try with the default deciding leg, and then with each that might do better. It returns the best.
-// If none works, that is the one whose failure says most.
+// If none works, that is the one whose failure says most. With keepID it leaves the default only for a contended chain's sake.
 func ChooseDecider(
-	h *wire.Header, entry Registry, try func(decider wire.ChainID) ([]app.Tried, error),
+	h *wire.Header, entry Registry, keepID bool, try func(decider wire.ChainID) ([]app.Tried, error),
 ) (best wire.ChainID, _ error) {
 	runs := map[wire.ChainID][]app.Tried{}
 	for decider := DefaultDecider(h, entry); ; {
@@ -82,6 +94,9 @@ func ChooseDecider(
 		}
 		runs[decider] = legs
 		next := betterDecider(h, entry, decider, legs)
+		if next < 0 && !keepID {
+			next = sharedWriter(h, decider, legs)
+		}
 		if next < 0 || runs[h.Legs[next].Chain] != nil {
 			return best, nil
 		}
@@ -93,6 +108,15 @@ func ChooseDecider(
 func lacksTurn(legs []app.Tried) bool {
 	at := Failure(legs)
 	return at >= 0 && (legs[at].Code == wire.NoHold.String() || legs[at].Code == app.ErrUnknownAmount.Code)
+}
+
+// sharedWriter returns the position of the first leg that writes a key which other accounts may write too, unless the deciding leg
+// has need of its turn, and otherwise -1. Bundles would queue for that key if the leg held it.
+func sharedWriter(h *wire.Header, decider wire.ChainID, legs []app.Tried) int {
+	if at := h.LegOn(decider); len(legs) == 1 || Failure(legs) >= 0 || (at >= 0 && len(legs[at].Holds) > 0) {
+		return -1
+	}
+	return slices.IndexFunc(legs, func(leg app.Tried) bool { return leg.Shared })
 }
 
 // betterDecider returns the position of a leg that might do better as the deciding one, or -1.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 	"harborline.example/harborline/internal/wire/wiretest"
@@ -33,14 +34,12 @@ func TestNoSpoiltCopyUsesUpAnID(t *testing.T) {
 	w.requireSameRoots(1)
 }
 
-func TestALegWithAnUnsupportedPartNeverRuns(t *testing.T) {
+func TestALegForAnothersAccountNeverRuns(t *testing.T) {
 	w := newWorld(t, 1, 1)
-	for _, name := range []string{"account", "calls"} {
-		s := w.pay(1)
-		wiretest.UnsupportedParts[name](&s.Legs[0])
-		w.requireNoPlace(wiretest.Sign(w.Network, s, sig.Ed25519))
-	}
-	require.InDelta(t, 2, w.metric(w.executor(1, 0), "malformed_entries_total"), 0)
+	s := w.pay(1)
+	wiretest.LongTerms["account"](&s.Legs[0])
+	w.submit(0, wiretest.Sign(w.Network, s, sig.Ed25519))
+	require.Equal(t, app.ErrNotAuthorized.Code, w.outcome(0, s).Reason.Name)
 	w.requireSameRoots(1)
 }
 

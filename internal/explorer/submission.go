@@ -61,11 +61,26 @@ type leg struct {
 }
 
 type call struct {
-	Signer    sig.PublicKey `json:"signer"`
-	Method    string        `json:"method"`
-	Args      string        `json:"args"`
-	Memo      string        `json:"memo"`
-	MemoBytes int           `json:"memo_bytes"`
+	Signer    sig.PublicKey  `json:"signer"`
+	Method    string         `json:"method"`
+	Args      string         `json:"args"`
+	Memo      string         `json:"memo"`
+	MemoBytes int            `json:"memo_bytes"`
+	Account   *sig.PublicKey `json:"account,omitempty"`
+	Then      []furtherCall  `json:"then,omitempty"`
+}
+
+type furtherCall struct {
+	Method string `json:"method"`
+	Args   string `json:"args"`
+}
+
+func callOf(leg *wire.Leg) *call {
+	c := &call{leg.Signer, leg.Method, excerpt(leg.Args), excerpt(leg.Memo), len(leg.Memo), leg.Account, nil}
+	for _, further := range leg.MoreCalls {
+		c.Then = append(c.Then, furtherCall{further.Method, excerpt(further.Args)})
+	}
+	return c
 }
 
 type legOutcome struct {
@@ -186,7 +201,7 @@ func (e *explorer) describe(shown *submission, found *sections.Found, progress m
 	for i, chain := range header.Chains() {
 		l := leg{Chain: e.chainName(chain), Decides: chain == header.Decider}
 		if signed := &found.Legs[i]; !slices.Contains(found.Missing, chain) {
-			l.Call = &call{signed.Signer, signed.Method, excerpt(signed.Args), excerpt(signed.Memo), len(signed.Memo)}
+			l.Call = callOf(signed)
 		}
 		for _, o := range progress[chain].GetOutcomes() {
 			l.Outcome = &legOutcome{o.GetSlot(), commits(o.GetReason()), o.GetResult().AsInterface(), o.GetEvents()}

@@ -58,14 +58,10 @@ func TestACallerPaysForItsBadSignaturesOfTheCostlyKinds(t *testing.T) {
 	}
 }
 
-func TestUnsupportedPartsOfALegAreRefusedByName(t *testing.T) {
+func TestALegOfSeveralCallsRunsThemAll(t *testing.T) {
 	w := newWorld(t)
-	for name, addPart := range wiretest.UnsupportedParts {
-		s := w.sign(time.Minute, add(1), add(2))
-		addPart(&s.Legs[1])
-		no := w.await(time.Second, w.submit(0, wiretest.Sign(w.Network, s, sig.Ed25519, sig.Ed25519))).Refusal
-		require.Equal(t, refusal.Unsupported, no.Code)
-		require.Contains(t, no.Message, name)
-		require.False(t, no.Retryable())
-	}
+	s := w.sign(time.Minute, add(1), add(2))
+	wiretest.LongTerms["calls"](&s.Legs[1])
+	w.commits(time.Second, w.submit(0, wiretest.Sign(w.Network, s, sig.Ed25519, sig.Ethereum)))
+	w.requireTotal(0, 2, 2)
 }

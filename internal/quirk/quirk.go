@@ -17,10 +17,12 @@ type Set struct {
 	ShortKeys         bool // a table's name counts toward the limit on a key
 	UnclippedErrors   bool // the text of an error that unwinds a call may be too long for a report
 	FewEvents         bool // a call may emit 16
+	NoKeys            bool // no call changes an account's keys
 	UntypedValues     bool // a stored value has no hash of its layout
 
 	// Of the bundled applications.
 	Unannounced      bool // payments, trades and sales emit no events
+	ZeroEvents       bool // a payment of nothing emits its event
 	UnboundedClaims  bool // a leg may receive any amount from trusted chains
 	TerseUntrusted   bool // the refusal of an untrusted chain names no query
 	UnboundedGenesis bool // the first balances may add up to any amount
@@ -32,7 +34,9 @@ type Set struct {
 
 // table has each version as it differs from the next.
 var table = func() (t [wire.NewestRules + 1]Set) {
+	t[3] = Set{NoKeys: true, ZeroEvents: true}
 	t[2] = Set{
+		NoKeys: true, ZeroEvents: true,
 		RoundedJSON: true, UnboundedDecoding: true, UnguardedNames: true, ShortKeys: true, UnclippedErrors: true,
 		UnboundedGenesis: true, LoosePayments: true, NoPadding: true, Unrepaired: true,
 	}

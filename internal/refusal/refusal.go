@@ -23,7 +23,6 @@ const (
 	WrongNetwork   Code = "wrong_network"
 	UnknownChain   Code = "unknown_chain"
 	DuplicateChain Code = "duplicate_chain"
-	Unsupported    Code = "unsupported" // it uses a part of the formats that this release gives no meaning
 	BadSignature   Code = "bad_signature"
 	ExpiryTooFar   Code = "expiry_too_far"
 	Unauthorized   Code = "unauthorized" // the API key is missing or unknown
@@ -76,8 +75,6 @@ func OfSubmission(err error) *Error {
 		code = UnknownChain
 	case errors.Is(err, wire.ErrDuplicateChain):
 		code = DuplicateChain
-	case errors.Is(err, wire.ErrUnsupported):
-		code = Unsupported
 	}
 	return New(code, "%s", strings.TrimPrefix(err.Error(), wire.ErrShape.Error()+": ")) // which the code says
 }

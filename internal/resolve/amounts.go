@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 )
@@ -40,6 +41,9 @@ func (a *amounts) judge(chain wire.ChainID, v *wire.Verdict) wire.Reason {
 // A forecast is made with their upper bounds.
 func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages}
+	if a := it.agent; a != nil {
+		run.Signer, run.Key, run.Session = a.account, a.key, a.role == authority.Session
+	}
 	run.EVM = app.EVMSetting{ChainID: c.cfg.EVM.ChainID, Block: in.block}
 	if sees != finalState { // a leg that has said yes must not fail for a version that came since
 		run.Earlier = c.cfg.Earlier

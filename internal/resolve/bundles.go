@@ -151,7 +151,10 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	}
 	c.ended = append(c.ended, outcome)
 	c.endedFor = append(c.endedFor, it.gateway)
-	c.endedBy = append(c.endedBy, wire.Call{Signer: it.signer, Method: it.method})
+	c.endedBy = append(c.endedBy, wire.Call{Signer: it.account(), Method: it.method})
+	if it.changesKeys() {
+		c.unretired.forget(it.account())
+	}
 	it.stage = done
 	if it.kept {
 		delete(c.items, it.id)

@@ -49,6 +49,7 @@ type Chain struct {
 	uncovered    bool // after Restore: the cells do not show the stack yet
 	backlogBytes int
 	largeBytes   int
+	unretired    unretired
 	itemHashes   merkle.Trie
 	digest       sig.Hash
 
@@ -193,6 +194,7 @@ func (c *Chain) tryReady(until phase) {
 	for len(c.ready) > 0 && c.ready[0].due <= until {
 		it := c.ready[0].item
 		c.ready.removeAt(it.phase, it)
+		c.reauthorize(it)
 		c.try(it)
 	}
 }

@@ -39,7 +39,8 @@ func decodedRoom(args []byte) int { return 512 + 4*len(args) }
 
 // DecodeAhead gives an Entry its Call, or nil if that would take many times the leg's own memory.
 func DecodeAhead(version app.Machine, leg *wire.Leg) app.Runnable {
-	return version.DecodeCallWithin(leg.Method, leg.Args, decodedRoom(leg.Args))
+	method, args := leg.AsOneCall()
+	return version.DecodeCallWithin(method, args, decodedRoom(args))
 }
 
 func (it *item) inputBytes() int {

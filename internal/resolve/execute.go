@@ -48,8 +48,10 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 	it := c.newItem()
 	it.position, it.id, it.gateway = c.position, e.ID, batch.Gateway
 	it.place = wire.Place{Slot: c.slot, Batch: batch.Index}
-	it.signer, it.method, it.args, it.call = e.Leg.Signer, e.Leg.Method, e.Leg.Args, e.Call
+	it.signer, it.method, it.several, it.call = e.Leg.Signer, e.Leg.Method, len(e.Leg.MoreCalls) > 0, e.Call
+	_, it.args = e.Leg.AsOneCall()
 	it.refusal = c.advanceLane(e, lane)
+	c.authorize(it, &e.Leg)
 	if len(h.Legs) == 1 && c.cfg.Suspended {
 		it.refusal = wire.Reason{Cause: wire.Lagging}
 	}
@@ -141,7 +143,7 @@ func (c *Chain) awaitsTurn(it *item) bool { return it.decider == c.cfg.Chain && 
 func (c *Chain) takesHolds(it *item) bool { return it.isLeg() && it.decider != c.cfg.Chain }
 
 func (c *Chain) holdsAnyKeyFor(it *item) bool {
-	return !c.cfg.Contended || !slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool {
+	return !c.cfg.Contended || it.changesKeys() || !slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool {
 		return chain != c.cfg.Chain && !slices.Contains(c.cfg.HoldsFor, chain)
 	})
 }

@@ -31,9 +31,11 @@ type item struct {
 	id       wire.ID
 	place    wire.Place
 	gateway  uint8
-	signer   app.Account
-	method   string
+	signer   app.Account // whose line it stands in
+	agent    *agent
+	method   string // of its first call
 	args     []byte
+	several  bool           // args has all its calls
 	chains   []wire.ChainID // nil for a transaction
 	decider  wire.ChainID
 	messages []wire.LegMessage
@@ -82,6 +84,14 @@ type item struct {
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }
+
+// methodToRun goes with args.
+func (it *item) methodToRun() string {
+	if it.several {
+		return wire.SeveralCalls
+	}
+	return it.method
+}
 
 func (it *item) refused() bool { return it.refusal.Cause != wire.Committed }
 

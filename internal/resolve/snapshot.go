@@ -146,12 +146,23 @@ func (it *item) Code(c *codec.Coder) {
 // itemEntry is the part of an item that never changes.
 type itemEntry item
 
+// longItemMark comes before the parts that most items lack. No method is so long.
+const longItemMark = 127
+
 func (it *itemEntry) Code(c *codec.Coder) {
 	codec.Uint(c, &it.position)
 	it.id.Code(c)
 	it.place.Code(c)
 	codec.Uint(c, &it.gateway)
 	it.signer.Code(c)
+	long := it.agent != nil || it.several
+	if c.Mark(longItemMark, &long); long {
+		codec.Optional(c, &it.agent)
+		c.Bool(&it.several)
+		if it.agent == nil && !it.several {
+			c.Fail("an item has a needless mark")
+		}
+	}
 	c.String(&it.method, wire.MaxNameBytes)
 	c.Bytes(&it.args, wire.MaxSubmissionBytes)
 	codec.Uints(c, &it.chains, wire.MaxLegs)

@@ -3,6 +3,7 @@ package resolve
 import (
 	"math/bits"
 
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -153,7 +154,7 @@ func (c *Chain) joinWaiters(it *item) {
 	if it.rival {
 		k.rivals++
 	}
-	if !it.isLeg() && k.mode != Count {
+	if !it.isLeg() && k.mode != Count && !authority.IsKey(k.key) {
 		c.heldUp.add(it)
 	}
 	c.tidy(k)

@@ -35,11 +35,15 @@ type submission struct {
 	scripts map[wire.ChainID]script
 	lane    uint64
 	number  uint32
+	edit    func(*wire.Leg)
 }
 
 func (s *submission) entry(chain wire.ChainID) resolve.Entry {
 	args, _ := json.Marshal(s.scripts[chain])
 	leg := wire.Leg{Signer: app.Account{s.sender}, Method: "run", Args: args, Memo: []byte("a memo"), Lane: s.lane, Number: s.number}
+	if s.edit != nil {
+		s.edit(&leg)
+	}
 	return resolve.Entry{ID: s.id, Entry: &wire.Entry{Header: s.header, Leg: leg}}
 }
 

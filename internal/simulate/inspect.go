@@ -305,7 +305,7 @@ func (in *inspection) wordsOf(s *submission, c *call) []gateway.ChainOutcome {
 func (in *inspection) mayFail(o wire.Outcome) bool {
 	return o.Reason.Cause == wire.Failed && (o.Culprit == in.forged || slices.Contains([]string{
 		app.ErrInsufficient.Code, app.ErrOverflow.Code, app.ErrOutOfBounds.Code, app.ErrUnknownAmount.Code,
-	}, o.Reason.Name))
+	}, o.Reason.Name) || (in.traffic.hasKeys() && (o.Reason.Name == app.ErrNotAuthorized.Code || o.Reason.Name == app.ErrOverCap.Code)))
 }
 
 func outcomeRows(rec *record.Record, outcomes []gateway.ChainOutcome) (rows []record.Outcome) {

@@ -68,8 +68,8 @@ func (t *twin) checkOrder(out *resolve.Output) {
 			continue
 		}
 		leg := call.Legs[call.Header.LegOn(t.chain)]
-		call.uses = usesOf(leg.Args)
-		for _, ahead := range t.senders.commits[leg.Signer] {
+		call.uses = usesOf(leg.Calls())
+		for _, ahead := range t.senders.commits[leg.ActsFor()] {
 			if !call.inOrder || !dependent(call.uses, ahead.uses) {
 				continue
 			}
@@ -78,14 +78,18 @@ func (t *twin) checkOrder(out *resolve.Output) {
 				"on chain %d submission %d committed before %d of the same signer, which was ordered first, at %v",
 				t.chain, ahead.plan.Number, call.plan.Number, o.Place)
 		}
-		t.senders.commits[leg.Signer] = append(t.senders.commits[leg.Signer], call)
+		t.senders.commits[leg.ActsFor()] = append(t.senders.commits[leg.ActsFor()], call)
 	}
 }
 
 // usesOf lists the keys of a call that has committed, and so has taken all its steps.
-func usesOf(args []byte) map[stateKey]access {
+func usesOf(calls []wire.LegCall) map[stateKey]access {
 	var steps []step
-	_ = json.Unmarshal(args, &steps) // the application has decoded them too
+	for _, call := range calls {
+		var own []step
+		_ = json.Unmarshal(call.Args, &own) // a change of keys has none
+		steps = append(steps, own...)
+	}
 	uses := map[stateKey]access{}
 	for _, s := range steps {
 		switch s.Op {

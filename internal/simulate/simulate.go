@@ -36,6 +36,7 @@ const (
 	sameAsTwin         = "same_as_twin"         // and the same as an executor that never runs ahead
 	sendersOrder       = "senders_order"        // a sender's calls that depend on each other commit in the order of the log
 	orderOfSending     = "order_of_sending"     // a call is overtaken just if a later one of its sender was ordered first
+	keysAuthority      = "keys_authority"       // a key acts for an account just while the chain lists it
 	onlyFinal          = "only_final"           // what an executor tells or stores, but for reports and provisional answers
 	dropsAbortNothing  = "drops_abort_nothing"  // dropped blocks alone make no report miss the log
 	onlyAHint          = "only_a_hint"          // nor does an executor take itself to be behind for them

@@ -32,6 +32,7 @@ const (
 	opCount   op = "count"
 	opPeek    op = "peek"
 	opStir    op = "stir"
+	opSpend   op = "spend"
 	opStamp   op = "stamp"
 	opHoard   op = "hoard" // so many bytes, which no query shows
 	opSend    op = "send"
@@ -58,6 +59,7 @@ type state struct {
 }
 
 var (
+	pockets    = app.NewCounters[app.Account]("pocket") // always empty between calls
 	counters   = app.NewCounters[uint8]("counter")
 	register   = app.NewTable[uint8, uint64]("register")
 	moved      = app.NewTable[uint8, uint64]("moved") // the registers of version 2
@@ -147,6 +149,8 @@ func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error)
 		if *seen = append(*seen, value); s.Op == opStir {
 			registersOf(version).Set(ctx, s.Key, value*1_000_003+s.Amount)
 		}
+	case opSpend:
+		return errors.Join(pockets.Add(ctx, ctx.Signer(), s.Amount), pockets.Take(ctx, ctx.Signer(), s.Amount))
 	case opStamp:
 		if stampGoesBack(ctx, version) {
 			*seen = append(*seen, math.MaxUint64)

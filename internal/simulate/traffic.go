@@ -1,8 +1,8 @@
 package simulate
 
 import (
+	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -74,6 +74,9 @@ func (r *run) scheduleTraffic() {
 		for range 1 + r.Rand.IntN(burst) {
 			r.After(at+r.Upto(30*ms), func() { r.offer(r.traffic.draw(r.Chance(bundles))) })
 		}
+		if r.traffic.hasKeys() {
+			r.After(r.Upto(at), r.traffic.offerKeyChange)
+		}
 		for range 2 {
 			r.After(at+r.Upto(300*ms), r.drawRead)
 		}
@@ -134,7 +137,7 @@ func (s *source) draw(bundle bool) *submission {
 		steps[leg], plan.Culprit, plan.FailureCode = append(steps[leg], flaw.step), chains[leg], flaw.err.Code
 	}
 	return s.sign(plan, chains, steps,
-		pick(s.run, 60*ms, time.Second, 4*time.Second, time.Minute, time.Minute, time.Minute))
+		pick(s.run, 60*ms, time.Second, 4*time.Second, time.Minute, time.Minute, time.Minute), s.vary)
 }
 
 // invent makes a transaction that is no part of the traffic, so that not even a lying gateway orders it.
@@ -177,7 +180,7 @@ func (s *source) drawStep() step {
 		step{Op: opHoard, Key: s.key(registers), Amount: pick(s.run, 0, 10*amount)})
 }
 
-func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step, life time.Duration) *submission {
+func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step, life time.Duration, edits ...legEdit) *submission {
 	plan.Number = uint64(len(s.submissions))
 	body := &wire.Submission{Header: wire.Header{
 		Network: s.Network.ID, Expiry: wire.TimeOf(s.clientTime().Add(life)), Decider: plan.Decider, Messages: plan.Messages,
@@ -187,23 +190,26 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 		body.Header.NotBefore = wire.TimeOf(s.Now().Add(-pick(s.run, 0, 2*time.Second)))
 	}
 	binary.BigEndian.PutUint64(body.Header.Salt[:], plan.Number)
+	var keys []*sig.Key
 	for i, chain := range chains {
 		user := s.Rand.IntN(len(s.users))
-		args, _ := json.Marshal(steps[i]) // steps hold only numbers and strings
-		leg := wire.Leg{Signer: s.users[user].Public(), Method: callDo, Args: args}
+		leg, key := wire.Leg{Method: callDo, Args: asJSON(steps[i])}, s.users[user]
+		for _, edit := range edits {
+			key = cmp.Or(edit(&leg, steps[i]), key)
+		}
+		leg.Signer, keys = key.Public(), append(keys, key)
 		if s.Chance(0.01) {
 			leg.Memo = make([]byte, 40<<10) // enough for a lane of its own
 		} else if chain == s.forged {
 			leg.Memo = make([]byte, 2<<10) // so that the log takes several verdicts on it
 		}
-		plan.Legs = append(plan.Legs,
-			traffic.Leg{Chain: chain, User: user, Signer: leg.Signer, Method: callDo, Args: args})
+		plan.Legs = append(plan.Legs, planned(chain, user, &leg))
 		body.Legs, body.Header.Legs = append(body.Legs, leg),
 			append(body.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
 	}
 	signed := &submission{Submission: body, id: body.Header.ID(), plan: plan}
-	for i, leg := range plan.Legs {
-		s.signLeg(&body.Legs[i], s.users[leg.User], signed)
+	for i, key := range keys {
+		s.signLeg(&body.Legs[i], key, signed)
 		s.givePass(body, i)
 	}
 	s.submissions, s.byID[signed.id] = append(s.submissions, signed), signed

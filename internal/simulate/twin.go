@@ -159,14 +159,15 @@ type twin struct {
 	origin  replica.Origin
 	replica *replica.Replica
 
-	roots   []wire.SlotRoot // at genesis, and after each slot that changed it
-	records map[wire.Slot]*history.Record
-	reports map[wire.Slot]*wire.Report
-	places  map[wire.ID][]wire.Place // of all well-formed entries
-	bases   []wire.Basis             // by slot
-	early   []*wire.ReportShare      // of slots that are not final yet
-	missed  uint64                   // reports
-	senders senders
+	roots      []wire.SlotRoot // at genesis, and after each slot that changed it
+	records    map[wire.Slot]*history.Record
+	reports    map[wire.Slot]*wire.Report
+	places     map[wire.ID][]wire.Place // of all well-formed entries
+	bases      []wire.Basis             // by slot
+	early      []*wire.ReportShare      // of slots that are not final yet
+	missed     uint64                   // reports
+	senders    senders
+	keyChanges []keyChange
 
 	migrating     map[wire.Slot]bool // after the slot
 	earlyOutcomes []wire.Attestation // signed ahead, of slots that are not final yet
@@ -213,6 +214,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	}
 	t.checkStateSize(slot)
 	t.checkOrder(out)
+	t.checkAuthority(out)
 	if record, _ := t.replica.Commitment.Add(out, changes); record != nil { // memory cannot fail
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"errors"
 	"fmt"
 
 	"harborline.example/harborline/internal/codec"
@@ -14,9 +13,6 @@ const MaxLegCalls = 64
 // longLegMark follows the signer of a leg in the long form, which version 4 of the rules added. A short leg has the
 // length of its method there, which is at most MaxNameBytes.
 const longLegMark = 127
-
-// ErrUnsupported refuses what the formats have room for, and the rules give no meaning.
-var ErrUnsupported = errors.New("not supported by this release")
 
 // Leg is what one signer asks of one chain.
 type Leg struct {
@@ -47,8 +43,13 @@ type LegCall struct {
 	Args   []byte
 }
 
-// Calls lists all the leg's calls in order.
-func (l *Leg) Calls() []LegCall { return append([]LegCall{{l.Method, l.Args}}, l.MoreCalls...) }
+// ActsFor is the account that the leg names, or else its signer's own.
+func (l *Leg) ActsFor() sig.PublicKey {
+	if l.Account == nil {
+		return l.Signer
+	}
+	return *l.Account
+}
 
 // Digest commits to the leg's terms, in a submission that no Ethereum wallet signs. Submission.Bind serves for any.
 func (l *Leg) Digest() sig.Hash {
@@ -75,10 +76,8 @@ func (l *Leg) check() error {
 		return fmt.Errorf("%w: a leg with a number needs a lane", ErrShape)
 	case l.Assertion != nil && sig.KindOf(&l.Signer) != sig.Passkey:
 		return fmt.Errorf("%w: only a passkey's leg has an assertion", ErrShape)
-	case l.Account != nil:
-		return fmt.Errorf("a leg that names an account apart from its signer is %w", ErrUnsupported)
-	case len(l.MoreCalls) > 0:
-		return fmt.Errorf("a leg of several calls is %w", ErrUnsupported)
+	case l.Account != nil && (*l.Account == l.Signer || *l.Account == sig.PublicKey{}): // so that a draft has one id
+		return fmt.Errorf("%w: a leg names an account only if that is neither its signer nor all zeros", ErrShape)
 	}
 	return nil
 }

@@ -109,17 +109,17 @@ func onFirstLeg(edit func(*wire.Leg)) func(*wire.Submission) {
 	return func(s *wire.Submission) { edit(&s.Legs[0]) }
 }
 
-func TestALegWithAnUnsupportedPartIsRefusedAndTakesNoPlace(t *testing.T) {
-	for name, edit := range wiretest.UnsupportedParts {
+func TestTheIDCoversALegsAccountAndAllItsCalls(t *testing.T) {
+	for name, edit := range wiretest.LongTerms {
 		for _, kind := range wiretest.Kinds {
-			s := signedBy(onFirstLeg(edit), kind)
-			require.True(t, s.Header.SignedBy(s.Header.ID(), &s.Legs[0]))
-			require.NotEqual(t, s.Header.ID(), signedBy(nil, kind).Header.ID(), name)
-			err := new(wire.Splitter).Split(network, codec.Encode(s), new(wire.RawSubmission))
-			require.ErrorIs(t, err, wire.ErrUnsupported)
-			require.ErrorContains(t, err, name)
-			require.ErrorIs(t, wire.Entries(s.AppendEntry(nil, 0))[0].Check(network, 1), wire.ErrUnsupported)
+			require.True(t, accepted(t, codec.Encode(signedBy(onFirstLeg(edit), kind))), name)
+			changed := signedBy(nil, kind)
+			edit(&changed.Legs[0])
+			require.False(t, accepted(t, codec.Encode(changed)), name)
 		}
+	}
+	for _, account := range []sig.PublicKey{{}, wiretest.Key.Public()} {
+		require.ErrorIs(t, signedBy(onFirstLeg(func(l *wire.Leg) { l.Account = &account }), sig.Ed25519).Check(network), wire.ErrShape)
 	}
 }
 
@@ -164,11 +164,28 @@ func TestASectionEndsAtTheFirstEntryThatItsRulesCannotRead(t *testing.T) {
 func FuzzSignedSubmissions(f *testing.F) {
 	seeds := [][]byte{codec.Encode(mixedBundle()), codec.Encode(signedBy(inLanes, sig.Ed25519))}
 	signed := map[string]bool{string(seeds[0]): true, string(seeds[1]): true}
-	for _, edit := range wiretest.UnsupportedParts {
+	for _, edit := range wiretest.LongTerms {
 		seeds = append(seeds, codec.Encode(signedBy(onFirstLeg(edit), sig.Ethereum)))
+		signed[string(seeds[len(seeds)-1])] = true
 	}
 	codectest.Fuzz(f, func(t testing.TB, data []byte) {
 		wire.Entries(data)
-		require.Equal(t, signed[string(data)], accepted(t, data))
+		var s wire.Submission
+		decodes := codec.Decode(data, &s) == nil
+		for i := range s.Legs {
+			s.Legs[i].Pass = nil // which no signer signs
+		}
+		require.Equal(t, decodes && signed[string(codec.Encode(&s))], accepted(t, data))
 	}, seeds...)
+}
+
+func FuzzSeveralCalls(f *testing.F) {
+	_, seed := (&wire.Leg{Method: "a", MoreCalls: []wire.LegCall{{Method: "b", Args: []byte("{}")}}}).AsOneCall()
+	codectest.Fuzz(f, func(t testing.TB, data []byte) {
+		_ = codec.Decode(data, new(wire.IssuedPass))
+		if calls := wire.CallsOf(wire.SeveralCalls, data); len(calls) > 1 {
+			_, again := (&wire.Leg{Method: calls[0].Method, Args: calls[0].Args, MoreCalls: calls[1:]}).AsOneCall()
+			require.Equal(t, data, again)
+		}
+	}, seed, codec.Encode(new(wire.IssuedPass)))
 }

@@ -69,7 +69,7 @@ func (o ChainOptions) IsZero() bool {
 
 func (o ChainOptions) check() error {
 	if len(o.Unknown) > 0 { // an owner would otherwise rely on a guard that is not there
-		return fmt.Errorf("a chain's unknown options are %w", ErrUnsupported)
+		return errors.New("this release admits no unknown options of a chain")
 	}
 	if o.MaxLegBytes != 0 && o.MaxLegBytes < MinLegBytesLimit {
 		return fmt.Errorf("a chain's limit on a leg is at least %d bytes", MinLegBytesLimit)

@@ -131,7 +131,7 @@ func (h *Header) checkForm(n *Network) error {
 			return fmt.Errorf("%w: %d", ErrUnknownChain, leg.Chain)
 		}
 		if h.LegOn(leg.Chain) != i {
-			return fmt.Errorf("%w: legs %d and %d", ErrDuplicateChain, h.LegOn(leg.Chain), i)
+			return fmt.Errorf("%w: legs %d and %d; give one leg both calls", ErrDuplicateChain, h.LegOn(leg.Chain), i)
 		}
 	}
 	if h.Decider != 0 && (len(h.Legs) == 1 || h.LegOn(h.Decider) < 0) {

@@ -5,8 +5,7 @@ import { type Check, committed, turnedAway } from "./evidence.js";
 /** Docs/api.md's table of errors: each code's status, and whether it is worth a retry. */
 const ERRORS = new Map(
   Object.entries({
-    invalid_argument:
-      "malformed too_large wrong_network unknown_chain duplicate_chain unsupported bad_signature expiry_too_far",
+    invalid_argument: "malformed too_large wrong_network unknown_chain duplicate_chain bad_signature expiry_too_far",
     unauthenticated: "unauthorized",
     permission_denied: "no_pass",
     not_found: "not_found",

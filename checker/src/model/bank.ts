@@ -29,7 +29,7 @@ export const bank: Application = {
     transfer({ state, signer, events }, { to, amount }: { to: string; amount: number }) {
       state.take(balance(signer), amount);
       state.add(balance(to), amount);
-      events.push({ name: "transfer", data: { to, amount } });
+      if (amount > 0) events.push({ name: "transfer", data: { to, amount } });
     },
     send: () => undefined,
     receive: () => undefined,
@@ -65,7 +65,7 @@ export function withFlow(
     const { to, amount, open } = message.data;
     if (to !== (payment.to ?? signer) || amount !== payment.amount || open !== payment.open) throw new Refusal(ifOther);
     const data = { chain: payment.chain, to, amount: amountOf(payment) };
-    events.push({ name: end === "from" ? "receive" : "send", data });
+    if (data.amount > 0) events.push({ name: end === "from" ? "receive" : "send", data });
   };
 
   // The guest trusts every chain, and none trusts it.

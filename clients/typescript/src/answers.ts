@@ -111,6 +111,8 @@ export interface TriedLeg {
   events: Event[];
   /** The tables in which it would hold keys, unless it is the deciding leg. */
   holds: string[];
+  /** It wrote a key that does not have its account in it, so others' bundles may want that too. */
+  shared?: boolean;
   fuel: number;
 }
 

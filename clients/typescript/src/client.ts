@@ -5,6 +5,7 @@ import type { Key } from "./crypto.js";
 import { Endings } from "./endings.js";
 import { checkingInput, fromAttempt, HarborlineError, must, neverSent, Unsent, unverified } from "./errors.js";
 import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
+import { type Grant, grantsOf } from "./keys.js";
 import { newLane, nextPosition } from "./lane.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
@@ -103,7 +104,7 @@ export class Client {
     const { chains, signers, methods } = submission;
     for (const leg of outcome.legs) {
       const at = chains.indexOf(leg.chain);
-      Object.assign(leg, { signer: signers[at], method: methods[at] });
+      Object.assign(leg, { signer: submission.body.legs[at]?.account ?? signers[at], method: methods[at] });
     }
     return outcome;
   }
@@ -134,6 +135,12 @@ export class Client {
         : this.#caller.judged(attempt, finalHeader, (judge) => verifyReadings(judge, expected, readings));
     };
     return this.#caller.call(chains[0], options, ask, { traffic: { kind: "reads", chains }, bytes });
+  }
+
+  /** Gives the keys that may act for an account on each chain, verified, and all as of one slot. */
+  async keys(account: string, chains: string[], options: CallOptions = {}): Promise<Grant[][]> {
+    const queries = chains.map((chain) => ({ chain, name: "_keys", args: { account } }));
+    return (await this.read(queries, { signal: options.signal })).readings.map(grantsOf);
   }
 
   /** Runs a submission's legs with no effect, verified. It need not be signed. */

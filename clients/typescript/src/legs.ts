@@ -20,7 +20,6 @@ export const walletsOf = (legs: wire.Leg[]): number => legs.reduce((bits, leg, a
 /** Holds the leg at a position of a header to every rule but its signature. */
 export function checkLeg(network: Network, { legs, wallets = 0 }: wire.Header, at: number, leg: wire.Leg): void {
   const malformed = (message: string) => new HarborlineError("malformed", message);
-  const unsupported = (what: string) => new HarborlineError("unsupported", `${what} is not supported by this release`);
   const listed = legs[at];
   if (!listed || listed.digest !== legDigest(network, wallets, listed.chain, leg)) {
     throw malformed("the legs differ from their digests in the header");
@@ -31,8 +30,9 @@ export function checkLeg(network: Network, { legs, wallets = 0 }: wire.Header, a
   checkSigner(leg);
   if (leg.number && !leg.lane) throw malformed("a leg with a number needs a lane");
   if (leg.assertion && kindOf(leg.signer) !== "passkey") throw malformed("only a passkey's leg has an assertion");
-  if (leg.account) throw unsupported("a leg that names an account apart from its signer");
-  if (leg.moreCalls?.length) throw unsupported("a leg of several calls");
+  if (leg.account === leg.signer || leg.account === wire.zeroHash) {
+    throw malformed("a leg names an account only if that is neither its signer nor all zeros");
+  }
 }
 
 /** Refuses the key of zeros. Anyone can sign for it, and an application finds it in an account that was never set. */

@@ -14,7 +14,7 @@ export async function prepare(network: Network, read: Read, draft: Draft, keys: 
   let run = await attempt(draft);
   let best = run;
   for (const tried = [run.decider]; draft.decider === undefined; tried.push(run.decider)) {
-    const decider = betterDecider(network, draft, run);
+    const decider = betterDecider(network, draft, run) ?? (isRepeatable(draft) ? undefined : sharedWriter(run));
     if (decider === undefined || tried.includes(decider)) break;
     run = await attempt({ ...draft, decider });
     if (!run.failure || (lacksTurn(best) && !lacksTurn(run))) best = run;
@@ -38,6 +38,15 @@ export async function prepare(network: Network, read: Read, draft: Draft, keys: 
 
 /** Reports whether a run failed only because a leg was not the deciding one. */
 const lacksTurn = ({ failure }: DryRun) => failure?.code === "no_hold" || failure?.code === "unknown_amount";
+
+/**
+ * Returns the first chain whose leg writes a key that other accounts may write too, unless the deciding leg has need of
+ * its turn. Bundles would queue for that key if the leg held it.
+ */
+function sharedWriter({ legs, failure, decider }: DryRun): string | undefined {
+  const needed = legs.some(({ chain, holds }) => chain === decider && holds.length > 0);
+  return legs.length === 1 || failure || needed ? undefined : legs.find(({ shared }) => shared)?.chain;
+}
 
 /** Returns the chain of a leg that might do better as the deciding one. */
 function betterDecider(network: Network, { amounts = [] }: Draft, run: DryRun): string | undefined {

@@ -16,18 +16,26 @@ import { type Binary, ethereumSignature, kindOf, type PasskeyAssertion, passkeyS
 import { type TypedData, typedData } from "./typed.js";
 import * as wire from "./wire.js";
 
-/** One call on one chain. */
-export interface Leg {
-  chain: string;
+/** A method with its arguments. */
+export interface Call {
   method: string;
   /** Written as JSON, in which a bigint is a number. A Uint8Array is taken to be JSON already. The default is {}. */
   args?: unknown;
   /** From toDraft: the signed bytes of args, if this client writes them otherwise. It is ignored once args are changed. */
   signedArgs?: Uint8Array;
+}
+
+/** A call on one chain, or several. */
+export interface Leg extends Call {
+  chain: string;
   /** Signed and stored, but not shown to the application. */
   memo?: Uint8Array;
-  /** The account that makes the call. The default is that of the first key given to build. */
+  /** Who signs the leg. The default is the first key given to build. */
   signer?: string;
+  /** The account for which the signer acts, as one of its further keys. The default is the signer's own. */
+  account?: string;
+  /** Up to 63 further calls. They all take effect or none does, and the leg's result is a list of theirs. */
+  then?: Call[];
 }
 
 /** What the leg on one chain must send, and the leg on another must receive. */
@@ -266,13 +274,18 @@ export class Submission {
     const { header, legs } = structuredClone(this.#body);
     const micros = { expiry: Number(header.expiry % 1000n), notBefore: Number(header.notBefore % 1000n) };
     const name = (chain = 0) => this.network.chain(chain).name;
+    const shownCall = ({ method, args }: Pick<wire.Leg, "method" | "args">): Call => ({
+      method: fromUtf8(method),
+      ...(rawArgs ? { args } : checkingInput(() => shownArgs(args))),
+    });
     return {
-      legs: legs.map(({ method, args, memo, signer }, i) => ({
+      legs: legs.map(({ memo, signer, account, moreCalls = [], ...first }, i) => ({
         chain: name(header.legs[i]?.chain),
-        method: fromUtf8(method),
-        ...(rawArgs ? { args } : checkingInput(() => shownArgs(args))),
+        ...shownCall(first),
         memo,
         signer,
+        ...(account && { account }),
+        ...(moreCalls.length > 0 && { then: moreCalls.map(shownCall) }),
       })),
       messages: header.messages.map(({ from, to, data }) => ({ from: name(from), to: name(to), data })),
       amounts: header.amounts.map((amount) => ({ ...amount, setter: name(amount.setter) })),
@@ -419,16 +432,17 @@ function shownArgs(signedArgs: Uint8Array): Pick<Leg, "args" | "signedArgs"> {
   return { args, signedArgs };
 }
 
-function argsOf({ args, signedArgs }: Leg): Uint8Array {
+function argsOf({ args, signedArgs }: Call): Uint8Array {
   return signedArgs && isSameJson(parseArguments(signedArgs), args) ? signedArgs : toJsonBytes(args);
 }
 
 /** Copies a draft, with its JSON as bytes, so that its caller may change it while it waits to be built. */
 export function ownDraft(draft: Draft): Draft {
   const { legs, messages, amounts, decider, expiry, notBefore, salt, passes, micros } = draft;
+  const ownCall = (call: Call): Call => ({ method: call.method, args: ownBytes(argsOf(call)) });
   const ownLeg = (leg: Leg): Leg => {
-    const { chain, method, memo, signer } = leg;
-    return { chain, method, args: ownBytes(argsOf(leg)), memo: ownBytes(memo), signer };
+    const { chain, memo, signer, account, then } = leg;
+    return { chain, ...ownCall(leg), memo: ownBytes(memo), signer, account, then: then?.map(ownCall) };
   };
   return {
     legs: legs.map(ownLeg),
@@ -448,17 +462,31 @@ function timeOf(ms: number, micros = 0): bigint {
   return BigInt(ms) * 1000n + BigInt(micros);
 }
 
+function callOf(call: Call) {
+  const { method } = call;
+  if (typeof method !== "string" || /\p{Surrogate}/u.test(method)) throw new Error("a method's name must be text");
+  return { method: toUtf8(method), args: argsOf(call) };
+}
+
+function legOf(given: Leg, firstKey?: Key): wire.Leg {
+  const { chain, memo = noMemo, signer = firstKey?.account, account, then = [] } = given;
+  if (signer === undefined) throw new Error(`the leg on ${chain} has no signer`);
+  if (account === wire.zeroHash) throw new Error(`the account of the leg on ${chain} is all zeros`);
+  if (then.length >= wire.maxLegCalls)
+    throw new HarborlineError("too_large", `a leg has at most ${wire.maxLegCalls} calls`);
+  const { method, args } = callOf(given);
+  const leg: wire.Leg = { signer, method, args, memo, signature: blank };
+  if (account !== undefined && account.toLowerCase() !== signer.toLowerCase()) leg.account = account;
+  if (then.length > 0) leg.moreCalls = then.map(callOf);
+  const further = leg.moreCalls?.reduce((size, call) => size + call.args.length, 0) ?? 0;
+  checkSize(`the leg on ${chain}`, args.length + memo.length + further, wire.maxSubmissionBytes);
+  return leg;
+}
+
 function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   if (draft.legs.length > wire.maxLegs) throw new Error(`a bundle has at most ${wire.maxLegs} legs`);
   const id = (chain: string) => network.chain(chain).id;
-  const legs = draft.legs.map((given) => {
-    const { chain, method, memo = noMemo, signer = firstKey?.account } = given;
-    if (signer === undefined) throw new Error(`the leg on ${chain} has no signer`);
-    if (typeof method !== "string" || /\p{Surrogate}/u.test(method)) throw new Error("a method's name must be text");
-    const leg = { signer, method: toUtf8(method), args: argsOf(given), memo, signature: blank };
-    checkSize(`the leg on ${chain}`, leg.args.length + memo.length, wire.maxSubmissionBytes);
-    return { leg, chain: id(chain) };
-  });
+  const legs = draft.legs.map((given) => ({ leg: legOf(given, firstKey), chain: id(given.chain) }));
   const wallets = walletsOf(legs.map(({ leg }) => leg));
   const messages = (draft.messages ?? []).map(({ from, to, data }) => {
     const message = { from: id(from), to: id(to), data: toJsonBytes(data) };

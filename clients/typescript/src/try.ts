@@ -64,11 +64,13 @@ function triedIn(chain: string, answer: unknown): Tried {
 }
 
 function trials(network: Network, body: wire.Body, all: Messages, amounts: Amounts, discover: boolean): Query[] {
-  return body.legs.map(({ signer, method, args }, i) => {
+  const callOf = ({ method, args }: Pick<wire.Leg, "method" | "args">) => ({ call: fromUtf8(method), args });
+  return body.legs.map(({ signer, account, moreCalls = [], ...first }, i) => {
     const { id, name } = network.chain(body.header.legs[i]?.chain ?? 0);
     const messages = all.filter(({ from, to }) => to === id || (from === id && !discover));
     const open = amounts.length > 0 && { amounts, decides: id === body.header.decider };
-    return { chain: name, name: "_try", args: { signer, call: fromUtf8(method), args, messages, discover, ...open } };
+    const leg = { signer, account, ...callOf(first), ...(moreCalls.length > 0 && { then: moreCalls.map(callOf) }) };
+    return { chain: name, name: "_try", args: { ...leg, messages, discover, ...open } };
   });
 }
 
@@ -103,11 +105,11 @@ function show(network: Network, header: wire.Header, snapshot: Snapshot, tried: 
   const [{ slot }, chains] = [snapshot, header.legs.map(({ chain }) => name(chain))];
   const decider = header.decider === 0 ? null : name(header.decider);
   const legs = chains.map((chain, i): TriedLeg => {
-    const { code = "", detail = "", result, events = [], holds = [], fuel = 0 } = tried[i] ?? {};
+    const { code = "", detail = "", result, events = [], holds = [], shared, fuel = 0 } = tried[i] ?? {};
     const needsHolds = code === "" && holds.length > 0 && chains.length > 1 && chain !== decider;
     const refusal =
       needsHolds && !grantsHolds((other) => network.chain(other), chain, chains) ? denied : { code, detail };
-    return { chain, ...refusal, result, events, holds, fuel };
+    return { chain, ...refusal, result, events, holds, fuel, ...(shared && { shared }) };
   });
   const failed = legs.filter(({ code }) => code !== "");
   return {

@@ -30,6 +30,7 @@ import { digest } from "./crypto.js";
 
 export const maxSubmissionBytes = 256 << 10;
 export const maxLegs = 8;
+export const maxLegCalls = 64;
 export const maxMessages = 32;
 export const maxMessageBytes = 1 << 10;
 export const newestRules = 4;
@@ -284,7 +285,7 @@ export const header = tagged<Header>("submission/1", {
 
 const call = { method: name, args: bytes(maxSubmissionBytes) };
 const firstCall = { ...call, memo: bytes(maxSubmissionBytes) };
-const furtherTerms = { account: optional(hex32), moreCalls: list(struct(call), 63) };
+const furtherTerms = { account: optional(hex32), moreCalls: list(struct(call), maxLegCalls - 1) };
 const assertion = struct({ key: fixed(33), authenticatorData: bytes(1 << 10), clientData: bytes(2 << 10) });
 export type Assertion = Decoded<typeof assertion>;
 const passTerms = { sponsor: hex32, expiry: uint64, calls: uint64, bytes: uint64, periodSeconds: uint32 };

@@ -88,9 +88,9 @@ test("just the entries that take a place on a chain count", async () => {
     assert.equal(await countIn(section(name)), Number(counts), name);
     const { header, leg } = decode(wire.entry, section(name));
     assert.deepEqual(encode(wire.entry, { header, leg }), section(name), name);
-    if (name.startsWith("unsupported")) {
-      const parse = () => Submission.parse(network, encode(wire.submission, { header, legs: [leg] }));
-      assert.throws(parse, { code: "unsupported" }, name);
+    if (/for_an_account|two_calls/.test(name)) {
+      const parsed = Submission.parse(network, encode(wire.submission, { header, legs: [leg] }));
+      assert.equal(Submission.build(network, parsed.toDraft()).id, parsed.id, name);
     }
   }
 });

@@ -120,7 +120,8 @@ export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client 
   const { legs, amounts, id } = typedData.message;
   const shown = legs.flatMap((leg) => leg.calls.map((call) => ({ chain: leg.chain, ...call })));
   const isBundle = typedData.domain?.name === "Harborline" && typedData.primaryType === "Submission";
-  if (!isBundle || terms(shown, amounts) !== terms(asked.legs, asked.amounts)) {
+  const forAnother = legs.some(({ account }) => account !== "0x"); // the wallet may be a key of other accounts
+  if (!isBundle || forAnother || terms(shown, amounts) !== terms(asked.legs, asked.amounts)) {
     throw new Error("The server has prepared another bundle than the one that it was asked for.");
   }
   return { id, submission, signature: await signTypedData(wallet, typedData) };
@@ -156,7 +157,7 @@ type Bounds = { name: string; min: string | number; max: string | number };
 interface Prepared {
   submission: Hex;
   typedData: TypedDataDefinition & {
-    message: { id: Hex; legs: { chain: string; calls: Omit<EncodedLeg, "chain">[] }[]; amounts: Bounds[] };
+    message: { id: Hex; legs: { chain: string; account: Hex; calls: Omit<EncodedLeg, "chain">[] }[]; amounts: Bounds[] };
   };
 }
 

@@ -58,6 +58,7 @@ func (m *Model) call(plan *Plan) (in app.Invocation, method string, args []byte)
 	for _, leg := range plan.Legs {
 		if leg.Chain == m.chain {
 			in = app.Invocation{Chain: m.chain, Signer: leg.Signer, Messages: plan.Messages, Amounts: plan.Amounts, Values: plan.Values}
+			in.Key, in.Session, in.Time = leg.Key, leg.Session, leg.Time
 			return in, leg.Method, leg.Args
 		}
 	}

@@ -39,6 +39,11 @@ type Leg struct {
 	Signer sig.PublicKey
 	Method string
 	Args   []byte // JSON
+
+	// As in app.Invocation:
+	Key     sig.PublicKey
+	Session bool
+	Time    wire.Time
 }
 
 // Bundle reports whether the plan has several legs.

@@ -117,7 +117,9 @@ function legPanel({ chain, decides, call, outcome }, committed) {
       "dl",
       fact("Call", h("code", call.method)),
       fact("Signer", hexLink("account", call.signer)),
+      call.account && fact("For the account", hexLink("account", call.account)),
       fact("Arguments", json(call.args)),
+      call.then?.map(({ method, args }) => fact("Then", h("div", h("code", method), json(args)))),
       call.memo_bytes > 0 &&
         fact("Memo", call.memo ? h("code", call.memo) : h("span.dim", `${bytes(call.memo_bytes)}, not text`)),
       result && result !== "{}" ? fact("Result", json(result)) : null,

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/dryrun"
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
@@ -70,10 +71,10 @@ func Needed(n *wire.Network, id wire.ID, h *wire.Header, legs []wire.Leg) *Ticke
 
 // trialOf returns the arguments of a leg's dry run, or nil if they are too large.
 func trialOf(h *wire.Header, chain wire.ChainID, leg *wire.Leg) []byte {
-	if len(leg.Args) > wire.MaxQueryBytes {
+	if _, args := leg.AsOneCall(); len(args) > wire.MaxQueryBytes {
 		return nil
 	}
-	trial := app.Trial{Signer: leg.Signer, Call: leg.Method, Args: leg.Args}
+	trial := dryrun.TrialOf(leg, app.Trial{})
 	for _, m := range h.Messages {
 		if m.From == chain || m.To == chain {
 			trial.Messages = append(trial.Messages, app.TrialMessage(m))

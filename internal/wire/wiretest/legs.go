@@ -17,8 +17,8 @@ var (
 // Kinds lists all kinds of signer.
 var Kinds = []sig.Kind{sig.Ed25519, sig.Ethereum, sig.Passkey}
 
-// UnsupportedParts each give a leg a part that has bytes, and no meaning under the rules.
-var UnsupportedParts = map[string]func(*wire.Leg){
+// LongTerms each give a leg one of the terms that only the long form has.
+var LongTerms = map[string]func(*wire.Leg){
 	"account": func(l *wire.Leg) { l.Account = &sig.PublicKey{7} },
 	"calls":   func(l *wire.Leg) { l.MoreCalls = l.Calls() },
 }

@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
-import { ethereumAccount, Key, passkeyAccount, type Submission } from "../../src/index.js";
+import { changeKeys, ethereumAccount, Key, type KeyChange, passkeyAccount, type Submission } from "../../src/index.js";
 import { needsBrowser, openPage } from "../browser.js";
 import { balances, type LocalNetwork, serve } from "../support.js";
 
@@ -92,6 +92,44 @@ export function testSigners({ client, alice }: LocalNetwork): void {
       assert.equal((await client.submit(first)).reason.cause, "overtaken");
     });
   }
+
+  test("a passkey grants a session, is lost, and a wallet recovers its account", needsBrowser, async (t) => {
+    const [passkey, wallet, game, next, shop] = [
+      await newPasskey(t),
+      newWallet(),
+      Key.generate(),
+      Key.generate(),
+      Key.generate(),
+    ];
+    const [{ account }, chains] = [passkey, ["exchange", "payments", "points"]];
+    const change = async (by: typeof wallet, what: Partial<KeyChange>) =>
+      client.submit(await by.sign(client.build(changeKeys({ account, chains, signer: by.account, ...what }))));
+    const purchase = (signer: string) => {
+      const then = [{ method: "transfer", args: { to: shop.account, amount: 1 } }];
+      return {
+        legs: [
+          { ...pay("payments", signer, shop.account, 30), account, then },
+          { ...pay("points", signer, shop.account, 5), account },
+        ],
+      };
+    };
+    await fund(account);
+    const expires = new Date(Math.round(Date.now() / 1000 + 600) * 1000);
+    const session = { key: game.account, role: "session" as const, methods: ["transfer"], expires, spend: 50 };
+    assert.ok((await change(passkey, { add: [session, { key: wallet.account, role: "recovery" }] })).committed);
+    const { legs } = await client.submit(await client.prepare(purchase(game.account), game));
+    assert.deepEqual([legs[0]?.result, legs[0]?.signer], [[null, null], account]);
+    assert.deepEqual((await client.keys(account, ["payments"]))[0]?.[1], { ...session, spend: 19 });
+    await assert.rejects(client.prepare(purchase(game.account), game), /would_abort.*over_cap/);
+
+    assert.ok((await change(wallet, { removeAll: true, add: [{ key: next.account, role: "owner" }] })).committed);
+    assert.equal(
+      (await client.submit(await passkey.sign(client.build(purchase(account))))).reason.code,
+      "not_authorized",
+    );
+    assert.ok((await client.submit(client.build(purchase(next.account), next))).committed);
+    assert.deepEqual(await balancesOf(shop), [{ balance: 62 }, { balance: 10 }]);
+  });
 
   test("a passkey pays alone, and in one bundle with a wallet and a key", needsBrowser, async (t) => {
     const [passkey, wallet, shop] = [await newPasskey(t), newWallet(), Key.generate()];

@@ -1,0 +1,150 @@
+// Package authority is the table in which each chain lists the keys that may act for an account, and what each may do.
+//
+// An account is named by its first key. Without an entry in the table, that key is its one owner. The table's keys in the state
+// are too long for an application, so no call but SetKeys can reach them, and no earlier state can hold one.
+package authority
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// SetKeys is the call that changes an account's entry.
+const SetKeys = "_set_keys"
+
+// Limits of one account's entry. It is read, unmetered, for each leg that names the account.
+const (
+	MaxKeys       = 32
+	MaxEntryBytes = 4 << 10
+)
+
+const entryVersion = 1
+
+// prefix makes each key longer than an application's 256 bytes.
+var prefix = strings.Repeat("\x02", 256)
+
+// EntryKey is where an account's Entry is stored.
+func EntryKey(account sig.PublicKey) string { return prefix + string(account[:]) + "e" }
+
+// AllowanceKey is the counter of what a session key may still spend.
+func AllowanceKey(account, key sig.PublicKey) string {
+	return prefix + string(account[:]) + string(key[:]) + "a"
+}
+
+// RetiredKey counts how often a first key has ceased to be an owner, among the accounts that start with some bytes: none, or
+// BucketBytes. It never falls. While it is zero, those accounts' own legs need no look at the table.
+func RetiredKey(start []byte) string { return prefix + string(start) + "r" }
+
+// BucketBytes is the length of the longer start.
+const BucketBytes = 2
+
+// IsKey reports whether a key of the state is one of this package's.
+func IsKey(key string) bool { return len(key) > len(prefix) && strings.HasPrefix(key, prefix) }
+
+// Role is what a key may do for an account.
+type Role uint8
+
+// The roles.
+const (
+	Owner    Role = iota + 1 // any call
+	Session                  // some calls, for some time, and up to an allowance
+	Recovery                 // only SetKeys
+)
+
+// Grant is one key's part of an Entry.
+type Grant struct {
+	Key  sig.PublicKey
+	Role Role
+
+	// Of a session:
+	Methods []byte // each followed by a zero byte
+	Expires uint64 // the first second since 1970 in which it does not count
+	Spends  bool   // it was given an allowance
+}
+
+// Expired reports whether a session has ended.
+func (g *Grant) Expired(now wire.Time) bool {
+	return g.Role == Session && uint64(now.Std().Unix()) >= g.Expires
+}
+
+func (g *Grant) lists(method string) bool {
+	for rest := g.Methods; len(rest) > 0; {
+		var listed []byte
+		if listed, rest, _ = bytes.Cut(rest, []byte{0}); string(listed) == method {
+			return true
+		}
+	}
+	return false
+}
+
+// Entry is an account's keys.
+type Entry struct {
+	Grants []Grant
+	// Ended are the sessions whose allowances have yet to be deleted. Their legs may hold those, so a revocation that deleted one
+	// would have to wait for the key that it revokes.
+	Ended []sig.PublicKey
+}
+
+// Decode reads what is stored at an account's EntryKey, which may be nothing. The entry shares its bytes.
+func Decode(account sig.PublicKey, stored []byte) (e Entry) {
+	if stored == nil {
+		return Entry{Grants: []Grant{{Key: account, Role: Owner}}}
+	}
+	if err := codec.Decode(stored, &e); err != nil {
+		panic("authority: an account's keys are damaged: " + err.Error())
+	}
+	return e
+}
+
+// Find returns a key's grant, whose role is zero if it has none.
+func (e *Entry) Find(key sig.PublicKey) Grant {
+	if at := slices.IndexFunc(e.Grants, func(g Grant) bool { return g.Key == key }); at >= 0 {
+		return e.Grants[at]
+	}
+	return Grant{}
+}
+
+// Judge returns the role in which a key may make a leg's calls at a time, or else why it may not.
+func (e *Entry) Judge(key sig.PublicKey, calls []wire.LegCall, now wire.Time) (Role, error) {
+	g := e.Find(key)
+	switch {
+	case g.Role == 0:
+		return 0, errors.New("the signer is not one of the account's keys on this chain")
+	case g.Expired(now):
+		return 0, fmt.Errorf("the session ended at %s", time.Unix(int64(g.Expires), 0).UTC().Format(time.RFC3339))
+	}
+	for _, call := range calls {
+		if g.Role == Session && !g.lists(call.Method) {
+			return 0, fmt.Errorf("the session may not call %+.20q", call.Method)
+		}
+		if g.Role == Recovery && call.Method != SetKeys {
+			return 0, errors.New("a recovery key may only change the account's keys")
+		}
+	}
+	return g.Role, nil
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Coder) {
+	c.Version(entryVersion)
+	codec.List(c, &e.Grants, MaxKeys)
+	codec.List(c, &e.Ended, MaxKeys)
+}
+
+// Code implements codec.Value.
+func (g *Grant) Code(c *codec.Coder) {
+	g.Key.Code(c)
+	if codec.Uint(c, &g.Role); g.Role == Session {
+		c.Bytes(&g.Methods, wire.MaxSubmissionBytes)
+		codec.Uint(c, &g.Expires)
+		c.Bool(&g.Spends)
+	}
+}

@@ -1,0 +1,242 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/client"
+)
+
+func accountCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "account",
+		Short:   "Show and change the keys that may act for an account",
+		Example: "  harborline account add paper --role recovery --from dana\n  harborline account show dana",
+	}
+	cmd.AddCommand(accountShowCommand(), accountAddCommand(), accountSessionCommand(), accountRemoveCommand(), accountReplaceCommand())
+	return cmd
+}
+
+const chainsUsage = "the chains, with commas (default all that are neither EVM chains nor suspended)"
+
+// chainsWithKeys returns the named chains, or else all on which an account's keys can be changed.
+func (in *Invocation) chainsWithKeys(named []string) (all []string, _ error) {
+	for i, name := range named {
+		if _, err := in.chainID(name); err != nil {
+			return nil, err
+		} else if slices.Contains(named[:i], name) {
+			return nil, badInput("%s is named twice", name)
+		}
+	}
+	if len(named) > 0 {
+		return named, nil
+	}
+	for id, n := client.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
+		if n.Chain(id).Options.EVM.ChainID == 0 && !n.Suspended(id) {
+			all = append(all, n.Chain(id).Name)
+		}
+	}
+	return all, cmp.Or(in.stale, in.old) // or else a newer chain would be left out
+}
+
+type chainKeys struct {
+	Chain string      `json:"chain"`
+	Keys  []app.Grant `json:"keys"`
+}
+
+func accountShowCommand() *cobra.Command {
+	var named []string
+	cmd := Online(&cobra.Command{
+		Use:     "show ACCOUNT",
+		Short:   "List an account's keys on each chain, verified",
+		Example: "  harborline account show dana",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *Invocation, args []string) error {
+		account, err := in.keys.account(args[0])
+		if err != nil {
+			return err
+		}
+		chains, err := in.chainsWithKeys(named)
+		if err != nil {
+			return err
+		}
+		var all []chainKeys
+		for group := range slices.Chunk(chains, client.MaxLegs) {
+			grants, err := in.client.Keys(in.ctx, account, group...)
+			if err != nil {
+				return err
+			}
+			for i, chain := range group {
+				all = append(all, chainKeys{chain, grants[i]})
+			}
+		}
+		return in.Print(all, func(w io.Writer) { in.writeKeys(w, all) })
+	})
+	cmd.Flags().StringSliceVar(&named, "chains", nil, chainsUsage)
+	return cmd
+}
+
+func (in *Invocation) writeKeys(w io.Writer, all []chainKeys) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CHAIN\tKEY\tROLE")
+	for _, chain := range all {
+		for _, g := range chain.Keys {
+			role := string(g.Role)
+			if g.Role == app.SessionKey {
+				role += fmt.Sprintf(": may call %s and spend %d more, until %s",
+					strings.Join(g.Methods, ", "), g.Spend, time.Unix(g.Expires, 0).UTC().Format(time.RFC3339))
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\n", chain.Chain, in.keys.nameOf(g.Key), safe(role))
+		}
+	}
+	_ = table.Flush() // w is a buffer
+}
+
+// keyChanging is the flags of a command that changes an account's keys.
+type keyChanging struct {
+	building
+	chains []string
+}
+
+// changingKeys makes such a command. Its arguments are keys.
+func changingKeys(cmd *cobra.Command, plan func(*Invocation, *keyChanging, []client.PublicKey) (app.KeyChange, error)) *cobra.Command {
+	k := new(keyChanging)
+	cmd.Flags().StringSliceVar(&k.chains, "chains", nil, chainsUsage)
+	return k.addFlags(Online(cmd, func(in *Invocation, args []string) (err error) {
+		keys := make([]client.PublicKey, len(args))
+		for i := 0; i < len(args) && err == nil; i++ {
+			keys[i], err = in.keys.account(args[i])
+		}
+		if err != nil {
+			return err
+		}
+		if k.chains, err = in.chainsWithKeys(k.chains); err != nil {
+			return err
+		}
+		change, err := plan(in, k, keys)
+		if err != nil {
+			return err
+		}
+		return k.send(in, change)
+	}))
+}
+
+// send makes one bundle for every eight chains.
+func (k *keyChanging) send(in *Invocation, change app.KeyChange) error {
+	if k.out != "" && len(k.chains) > client.MaxLegs {
+		return badInput("a file holds one bundle: name at most %d --chains", client.MaxLegs)
+	}
+	var args strings.Builder
+	if err := encodeJSON(&args, change); err != nil {
+		return err
+	}
+	for left := k.chains; len(left) > 0; {
+		file := &bundleFile{Decider: client.NoDecider, Messages: new([]fileMessage)}
+		for _, chain := range left[:min(len(left), client.MaxLegs)] {
+			file.Legs = append(file.Legs, fileLeg{Chain: chain, Call: app.SetKeysCall, Args: word(args.String())})
+		}
+		if err := k.run(in, file); err != nil {
+			if len(left) < len(k.chains) {
+				in.note("To go on where this stopped, add: --chains %s", strings.Join(left, ","))
+			}
+			return err
+		}
+		left = left[len(file.Legs):]
+	}
+	return nil
+}
+
+func accountAddCommand() *cobra.Command {
+	var role string
+	cmd := changingKeys(&cobra.Command{
+		Use:   "add KEY --role owner|recovery",
+		Short: "Give an account a further owner, or a recovery key",
+		Long: "Give an account a further owner, or a recovery key. A recovery key can take the account over, and only a recovery key can\n" +
+			"remove it or add another.",
+		Example: "  harborline account add phone --role owner --from dana\n  harborline account add paper --role recovery --from dana",
+		Args:    cobra.ExactArgs(1),
+	}, func(_ *Invocation, _ *keyChanging, keys []client.PublicKey) (none app.KeyChange, _ error) {
+		if app.Role(role) != app.OwnerKey && app.Role(role) != app.RecoveryKey {
+			return none, badInput("--role is owner or recovery. For a limited key, see: harborline account session --help")
+		}
+		return app.KeyChange{Add: []app.Grant{{Key: keys[0], Role: app.Role(role)}}}, nil
+	})
+	cmd.Flags().StringVar(&role, "role", "", "owner or recovery")
+	return cmd
+}
+
+func accountSessionCommand() *cobra.Command {
+	grant, life := app.Grant{Role: app.SessionKey}, time.Duration(0)
+	cmd := changingKeys(&cobra.Command{
+		Use:     "session KEY --chains CHAINS --methods CALLS",
+		Short:   "Let a key make some calls for an account, for a while and up to a cap",
+		Example: "  harborline account session game --chains cards,payments --methods buy_in,send --spend 500 --for 2h --from dana",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *Invocation, k *keyChanging, keys []client.PublicKey) (none app.KeyChange, _ error) {
+		if life < time.Second || life > app.MaxSession {
+			return none, badInput("--for needs a time from 1s to %v", app.MaxSession)
+		}
+		grant.Key, grant.Expires = keys[0], client.Now(in.client.Network()).Add(life).Unix()
+		return app.KeyChange{Add: []app.Grant{grant}}, in.checkMethods(k.chains, grant.Methods)
+	})
+	cmd.Flags().StringSliceVar(&grant.Methods, "methods", nil, "the calls that it may make, with commas")
+	cmd.Flags().Uint64Var(&grant.Spend, "spend", 0, "the most that it may spend on each of the chains")
+	cmd.Flags().DurationVar(&life, "for", time.Hour, "how long it lasts")
+	cmd.Flags().Lookup("chains").Usage = "the chains, with commas"
+	for _, name := range []string{"chains", "methods"} {
+		_ = cmd.MarkFlagRequired(name) // it has been declared
+	}
+	return cmd
+}
+
+// checkMethods wants each to be a call of one of the chains.
+func (in *Invocation) checkMethods(chains, methods []string) error {
+	var calls []string
+	for _, chain := range chains {
+		if err := in.describe(chain); err != nil {
+			return err
+		}
+		calls = append(calls, methodNames(in.described[chain].Calls)...)
+	}
+	slices.Sort(calls)
+	for _, method := range methods {
+		if !slices.Contains(calls, method) {
+			return badInput("none of those chains has the call %q; they have %s", method, someOf(slices.Compact(calls)))
+		}
+	}
+	return nil
+}
+
+func accountRemoveCommand() *cobra.Command {
+	return changingKeys(&cobra.Command{
+		Use:     "remove KEY...",
+		Short:   "Revoke some of an account's keys",
+		Example: "  harborline account remove game --from dana",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(_ *Invocation, _ *keyChanging, keys []client.PublicKey) (app.KeyChange, error) {
+		return app.KeyChange{Remove: keys}, nil
+	})
+}
+
+func accountReplaceCommand() *cobra.Command {
+	return changingKeys(&cobra.Command{
+		Use:   "replace KEY",
+		Short: "Make a key an account's only owner, and end all its sessions, as after a loss or a theft",
+		Example: "  harborline account replace dana2 --from dana\n" +
+			"  harborline account replace dana2 --account dana --from paper",
+		Args: cobra.ExactArgs(1),
+	}, func(in *Invocation, _ *keyChanging, keys []client.PublicKey) (none app.KeyChange, _ error) {
+		if !in.keys.canSign(keys[0]) { // one wrong digit would lose the account
+			return none, badInput("the key of %s is not here. Add it as an owner, and have it sign the replacement itself", in.keys.nameOf(keys[0]))
+		}
+		return app.KeyChange{RemoveAll: true, Add: []app.Grant{{Key: keys[0], Role: app.OwnerKey}}}, nil
+	})
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"github.com/stretchr/testify/require"
+)
+
+func accountSteps(u *user) {
+	u.run(0, "keys new erin")
+	u.run(0, "faucet erin")
+	u.run(exitBadInput, "account add carol --from erin", "--role")
+	u.run(0, "account add carol --role recovery --from erin")
+	u.run(exitBadInput, "account session bob --chains payments --methods transfr --from erin", `"transfr"`)
+	u.run(0, "account session bob --chains payments --methods transfer --spend 50 --from erin")
+
+	const pay = "call payments transfer to=dana amount=30 + transfer to=dana amount=1 --account erin --from "
+	u.run(exitBadInput, "call payments transfer to=dana amount=30 + --from bob", "each side")
+	u.run(0, pay+"bob --out two.json")
+	u.run(0, "show two.json", "signed by bob for the account erin", `"amount":30`, `"amount":1`)
+	sent := runJSON[outcomeView](u, 0, "send two.json")
+	require.Equal(u, sent.Legs, runJSON[outcomeView](u, 0, "lookup "+sent.ID.String()).Legs)
+	u.run(exitAborted, pay+"bob --dry-run", "over_cap (call 1, transfer")
+	u.run(0, "account show erin", "recovery", "may call transfer and spend 19 more")
+	u.run(exitAborted, pay+"alice", "not_authorized")
+	require.Equal(u, sent.ID, runJSON[pageView](u, 0, "history payments erin").Outcomes[0].ID)
+
+	u.run(0, "account replace alice --account erin --from carol", `"removed":2`)
+	u.run(exitAborted, pay+"erin", "not_authorized")
+	u.write("two.toml", `signer = "alice"
+		account = "erin"
+		[[legs]]
+		chain = "payments"
+		call = "transfer"
+		args = { to = "dana", amount = 900 }
+		then = [{ call = "transfer", args = { to = "dana", amount = 60 } }]`)
+	u.run(0, "bundle two.toml")
+	u.requireBalance("payments", "erin", 9)
+	u.run(exitAborted, "account remove carol --account erin --from alice", "only a recovery key")
+}

@@ -1,0 +1,49 @@
+# Accounts apart from their keys
+
+A customer who lost his passkey lost his money on `payments`, since an application's own recovery stops at its chain. Every chain needed a table
+of further keys, with no code from its author, and at most 2% more cost for ordinary calls.
+
+## Where authority is judged
+
+| option | result |
+|---|---|
+| Inside the call, as a read of the table | The first plan, given up before it was built. Every leg would hold a key that is no counter, so a contended chain would refuse it, and no call would be known to touch only counters. A removal would wait for the holds of the key that it removes, which a thief can renew |
+| Once, when the leg takes its place | Simple. But a thief's parked leg could spend what arrives after the removal |
+| At its place and after each wait, on final state, without a hold | Chosen. Only a leg that has said yes outlasts a removal, and that yes cannot be taken back in any design |
+
+So authority is no part of a call's run, and a serial replay does not judge it. A cap is part of the run: it is a counter, and open legs reserve it as they
+do a balance. `_set_keys` judges its signer once more under a hold, or two owners could remove each other.
+
+## What a thief could otherwise do
+
+- Fill the account's line, so that the removal is `busy`. Changes of keys stand in a line of their own key.
+- Hold his allowance, so that its deletion waits. A removal leaves the counter, and the account's next grant deletes it.
+- Claim an account to fill its line or history. A leg gets its account only once it is judged, and lanes always go by the key.
+- Hold his own entry on a contended chain, with a transaction behind it, to make the chain drain. Waits for these keys do not count for that.
+
+A thief with an owner's key can still delay a recovery, by holding the entry in bundles that never commit. He can also take all the money at once, so
+this was left.
+
+## The cost of an ordinary call
+
+A first key may be retired, so every call needs an answer. A lookup for each would be a read of the disk on a large chain. So the state has counters of
+retirements, for the whole chain and for each of 65,536 buckets of accounts, and an executor remembers which are zero.
+
+The table's keys are over 256 bytes long, which no application can name. A reserved prefix would be shorter, but an old chain that lets users choose
+raw keys might already hold a planted entry.
+
+## Several calls
+
+A leg of several calls reaches the program as one call, under a name that is too long for a real one. So the queues, limits and snapshots needed one flag.
+The bank's `MaxClaim` was counted for each call, and 32 calls could have claimed 32 times as much. It is now counted for the leg.
+
+## Payments of 0
+
+A refusal would have broken every program that sells something for nothing. Such a payment now commits without an event, so it is only in its
+signer's history. A payment of 1, or the gift of a card, still reaches anyone's history, and sponsors are the guard against that.
+
+## The deciding leg
+
+Of 200 bids at once, 174 aborted unless the author named the deciding leg. Choosing any leg that holds a key would cost a slot also where the key is the
+signer's own. So a dry run says whether a leg has written a key without its account in it, and `Prepare` picks the first such leg. All 200 then commit in
+`apptest`. A draft with a salt and an expiry keeps its old choice, since its id must not change.
