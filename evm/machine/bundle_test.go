@@ -97,6 +97,14 @@ func TestALyingChainGetsNoTokensThatWereLockedForAnother(t *testing.T) {
 	require.ErrorContains(t, n.send(forged, accept(b.ID)).Err, "not from the bridge")
 }
 
+func TestCallsThatStateNoGasShareTheLegs(t *testing.T) {
+	c := newNetwork(t).evm("a", withCode(somewhere, program.New().Push(1_000_000).Op(vm.MLOAD).Bytes())) // two million gas
+	small, large := record.Call{To: bob.address}, record.Call{To: somewhere}
+	c.net.send(c.calls(ann, small, small, large, small, large)).MustCommit()
+	require.ErrorContains(t, c.net.send(c.calls(ann, large, large, large)).Err, "call 2 ran out of gas")
+	c.net.send(c.calls(pauper, small)).MustFail(machine.ErrFunds)
+}
+
 // forward passes its input on to a contract in some way, and then ends in some way.
 func forward(call vm.OpCode, to common.Address, end ...vm.OpCode) []byte {
 	p := program.New().Op(vm.CALLDATASIZE).Push(0).Push(0).Op(vm.CALLDATACOPY).Push(0).Push(0).Op(vm.CALLDATASIZE).Push(0)

@@ -21,6 +21,7 @@ type leg struct {
 	record.Leg
 	version  *Version
 	gasLimit uint64
+	spareGas uint64 // for its calls that state no gas
 }
 
 // gasPerLeg is what a leg counts against the chain's budget besides its calls.
@@ -42,11 +43,19 @@ func (v *Version) decodeLeg(args record.Leg) (app.GasCall, error) {
 		}
 		gas, call.Data, call.Args = gas+call.Gas, input, nil
 	}
-	l.gasLimit += gas
-	for _, call := range l.Then {
-		l.gasLimit += uint64(len(bounds)) * call.Gas
-	}
+	l.spareGas = record.MaxLegGas - gas
+	l.gasLimit += l.mostGasOf(l.Calls) + uint64(1+len(bounds))*l.mostGasOf(l.Then)
 	return l, nil
+}
+
+func (l *leg) mostGasOf(calls []record.Call) (gas uint64) {
+	var open uint64
+	for _, call := range calls {
+		if gas += call.Gas; call.Gas == 0 {
+			open = l.spareGas
+		}
+	}
+	return gas + open
 }
 
 func (l *leg) GasLimit() uint64  { return l.gasLimit }
@@ -60,13 +69,14 @@ type legRun struct {
 	from    common.Address
 
 	gas     uint64
+	spare   uint64   // what is left of spareGas
 	credits []credit // that follow the calls
 	records record.Records
 	result  record.LegResult
 }
 
 func (l *leg) Run(ctx app.GasContext) (_ []byte, _ uint64, err error) {
-	r := &legRun{leg: l, ctx: ctx, from: record.AddressOf(ctx.Signer()), gas: gasPerLeg}
+	r := &legRun{leg: l, ctx: ctx, from: record.AddressOf(ctx.Signer()), gas: gasPerLeg, spare: l.spareGas}
 	if r.setting, err = l.version.settingOf(ctx); err == nil {
 		err = r.run()
 	}
@@ -129,26 +139,46 @@ func (r *legRun) keep(rec record.Record) error {
 	return apply(r.ctx, &rec)
 }
 
-// runOn runs a call on some state, and changes nothing but the gas that the leg has used.
-func (r *legRun) runOn(state record.State, call *record.Call, b bundle) (*Effect, error) {
+// runOn runs a call on some state, and changes nothing but the gas that the leg has used. A call that states no gas gets all
+// of the spare gas that its sender can pay for.
+func (r *legRun) runOn(state record.State, call *record.Call, spare *uint64, b bundle) (*Effect, error) {
 	s := *r.setting
 	s.State = state
+	gas := call.Gas
+	if gas == 0 {
+		gas = s.payableGas(r.from, call.Value, *spare)
+	}
 	tx := types.NewTx(&types.DynamicFeeTx{
-		ChainID: new(big.Int).SetUint64(s.ChainID), To: &call.To, Value: call.Value.ToBig(), Data: call.Data, Gas: call.Gas,
+		ChainID: new(big.Int).SetUint64(s.ChainID), To: &call.To, Value: call.Value.ToBig(), Data: call.Data, Gas: gas,
 		GasFeeCap: new(big.Int).SetUint64(uint64(s.BaseFee)),
 	})
 	effect, err := s.Run(s.Message(tx, r.from).SkipNonceCheck(), Options{bundle: b})
 	if err != nil {
 		return nil, err
 	}
-	r.gas += effect.MaxUsedGas
+	if r.gas += effect.MaxUsedGas; call.Gas == 0 {
+		*spare -= effect.MaxUsedGas
+	}
 	effect.Record.Tx, err = tx.MarshalBinary()
 	return effect, err
 }
 
+// payableGas is never so little that a lack of funds would pass for a lack of gas.
+func (s *Setting) payableGas(from common.Address, value *uint256.Int, most uint64) uint64 {
+	const least = 100_000
+	funds := s.State.Balance(from)
+	if value != nil && value.Lt(funds) {
+		funds.Sub(funds, value)
+	}
+	if funds.Div(funds, uint256.NewInt(uint64(s.BaseFee))); s.BaseFee == 0 || funds.GtUint64(most) {
+		return most
+	}
+	return min(max(funds.Uint64(), least), most)
+}
+
 func (r *legRun) call(i int) error {
 	b := &liveBundle{ctx: r.ctx}
-	effect, err := r.runOn(r.setting.State, &r.Calls[i], b)
+	effect, err := r.runOn(r.setting.State, &r.Calls[i], &r.spare, b)
 	if err != nil {
 		refusal := refusalOf(err)
 		return refusal.Withf("call %d: %s", i, refusal.Detail)

@@ -91,9 +91,10 @@ func (r *legRun) settleWith(valueOf func(app.Amount) uint64, used *reach, trial 
 	if len(r.credits) > 0 {
 		s.take(&Effect{Record: credited})
 	}
+	spare := r.spare
 	for i := range r.Then {
 		s.strayed = false
-		effect, err := r.runOn(s.get, &r.Then[i], new(recordedBundle))
+		effect, err := r.runOn(s.get, &r.Then[i], &spare, new(recordedBundle))
 		if err != nil || s.strayed || (!trial && !used.covers(effect)) {
 			s.results = append(s.results, record.CallResult{Failed: true})
 			continue

@@ -56,7 +56,7 @@ type Call struct {
 	Function string         `json:"function,omitempty" doc:"such as transfer(address,uint256)"`
 	Args     []any          `json:"args,omitempty" doc:"of the function: strings, and lists for arrays and tuples"`
 	Data     hexutil.Bytes  `json:"data,omitempty" doc:"in place of function and args, which a wallet's user can read"`
-	Gas      uint64         `json:"gas"`
+	Gas      uint64         `json:"gas,omitempty" doc:"by default all that the leg has left"`
 }
 
 // LegResult is what a Leg did.

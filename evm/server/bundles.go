@@ -123,14 +123,13 @@ func (a bundlesAPI) hasCalls(leg client.Leg) bool {
 	return listed && n.Chain(id).App == machine.Name && leg.Method == record.MethodCalls
 }
 
-// estimate finds the gas of a leg's calls that state none.
+// estimate finds the gas of a leg's calls that state none. Without it the leg would count as a large one.
 type estimate struct {
 	position int
 	leg      record.Leg
 	open     map[int]*record.Call // by position among all its calls
 }
 
-// newEstimate shares the leg's spare gas among those calls.
 func newEstimate(position int, args string) (*estimate, error) {
 	e := &estimate{position: position, open: map[int]*record.Call{}}
 	decoder := json.NewDecoder(bytes.NewReader([]byte(args)))
@@ -138,14 +137,10 @@ func newEstimate(position int, args string) (*estimate, error) {
 	if err := decoder.Decode(&e.leg); err != nil {
 		return nil, err
 	}
-	spare := uint64(record.MaxLegGas)
 	for i, call := range e.leg.AllCalls() {
-		if spare -= min(spare, call.Gas); call.Gas == 0 {
+		if call.Gas == 0 {
 			e.open[i] = call
 		}
-	}
-	for _, call := range e.open {
-		call.Gas = spare / uint64(len(e.open))
 	}
 	return e, nil
 }
@@ -159,7 +154,16 @@ func (e *estimate) learn(run *client.DryRun) error {
 	}
 	for i, used := range slices.Concat(result.Calls, result.Then) {
 		if call := e.open[i]; call != nil && used.Gas > 0 {
-			call.Gas = min(call.Gas, used.Gas+used.Gas/8+spareGas)
+			call.Gas = used.Gas + used.Gas/8 + spareGas
+		}
+	}
+	var total uint64
+	for _, call := range e.leg.AllCalls() {
+		total += call.Gas
+	}
+	for _, call := range e.open {
+		if total > record.MaxLegGas { // then they have to share what is left
+			call.Gas = 0
 		}
 	}
 	return nil

@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,6 +23,7 @@ const (
 	maxPoolBytes, maxGappedBytes = 256 << 20, 64 << 20
 	bytesPerPooled               = 1024 // besides its own
 	maxNoncesAhead               = 1 << 14
+	maxIdleCarriers              = 1 << 15
 	// pooledLife is how long a transaction waits behind a gap, or for a chain that does not take it.
 	pooledLife = 10 * time.Minute
 	// A sender's window is how many of its transactions may be sent and not yet in a block. One that is refused takes all later ones
@@ -48,11 +48,11 @@ var (
 type pool struct {
 	chain destination
 
-	mu       sync.Mutex // is taken after a sender's
-	senders  map[common.Address]*sender
-	byHash   map[common.Hash]*pooledTx
-	bytes    int
-	carriers []*client.Key // that no sender is using
+	// It has no lock of its own, behind which thousands of calls would queue with the follower.
+	senders      sync.Map // of *sender, by address
+	byHash       sync.Map // of *pooledTx
+	bytes, total atomic.Int64
+	carriers     chan *client.Key // that no sender is using
 }
 
 // destination is the chain, as the pool needs it.
@@ -68,13 +68,14 @@ func (c *chain) latest() record.State { return c.store.latest() }
 type sender struct {
 	mu      sync.Mutex
 	address common.Address
-	carrier *client.Key // signs its submissions, which therefore keep their order; nil once it has left the pool
+	carrier *client.Key // signs its submissions, which therefore keep their order; nil before the first
 	txs     map[uint64]*pooledTx
 	next    uint64 // all lower nonces are used, or on their way
 	mined   uint64 // all lower nonces are in blocks
 	gapless uint64 // all lower nonces are in blocks, or in txs
 	window  uint64
 	pausing bool
+	left    bool // the pool has forgotten it
 }
 
 type pooledTx struct {
@@ -89,23 +90,20 @@ type pooledTx struct {
 }
 
 func newPool(c destination) *pool {
-	return &pool{chain: c, senders: map[common.Address]*sender{}, byHash: map[common.Hash]*pooledTx{}}
+	return &pool{chain: c, carriers: make(chan *client.Key, maxIdleCarriers)}
 }
 
 // lock returns a locked sender. If it has none and may create none, it returns nil.
 func (p *pool) lock(address common.Address, create bool) *sender {
 	for {
-		p.mu.Lock()
-		s := p.senders[address]
-		if s == nil && create {
-			s = &sender{address: address, carrier: p.takeCarrier(), txs: map[uint64]*pooledTx{}, window: firstWindow}
-			p.senders[address] = s
-		}
-		p.mu.Unlock()
-		if s == nil {
+		found, ok := p.senders.Load(address)
+		if !ok && !create {
 			return nil
+		} else if !ok {
+			found, _ = p.senders.LoadOrStore(address, &sender{address: address, txs: map[uint64]*pooledTx{}, window: firstWindow})
 		}
-		if s.mu.Lock(); s.carrier != nil {
+		s := found.(*sender)
+		if s.mu.Lock(); !s.left {
 			return s
 		}
 		s.mu.Unlock()
@@ -113,13 +111,29 @@ func (p *pool) lock(address common.Address, create bool) *sender {
 }
 
 func (p *pool) takeCarrier() *client.Key {
-	last := len(p.carriers) - 1
-	if last < 0 {
+	select {
+	case key := <-p.carriers:
+		return key
+	default:
 		return client.GenerateKey()
 	}
-	key := p.carriers[last]
-	p.carriers = p.carriers[:last]
-	return key
+}
+
+func (p *pool) forget(s *sender) {
+	p.senders.Delete(s.address)
+	if s.left = true; s.carrier != nil {
+		select {
+		case p.carriers <- s.carrier:
+		default:
+		}
+	}
+}
+
+func (p *pool) addresses() (all []common.Address) {
+	for address := range p.senders.Range {
+		all = append(all, address.(common.Address))
+	}
+	return all
 }
 
 // unlock first sends what has no gap before it, and forgets a sender with nothing left.
@@ -131,14 +145,14 @@ func (p *pool) unlock(s *sender) {
 		}
 	}
 	if len(s.txs) == 0 {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		delete(p.senders, s.address)
-		p.carriers, s.carrier = append(p.carriers, s.carrier), nil
+		p.forget(s)
 	}
 }
 
 func (p *pool) send(s *sender, t *pooledTx) bool {
+	if s.carrier == nil {
+		s.carrier = p.takeCarrier()
+	}
 	t.sent = nil == p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
 		if err != nil {
 			go p.failed(t, client.Reason{})
@@ -215,16 +229,15 @@ func (p *pool) add(raw []byte) (*pooledTx, error) {
 	return t, nil
 }
 
-func (t *pooledTx) size() int { return bytesPerPooled + 2*len(t.raw) }
+func (t *pooledTx) size() int64 { return int64(bytesPerPooled + 2*len(t.raw)) }
 
 func (p *pool) enter(t *pooledTx, gapped bool) error {
-	hash := t.tx.Hash()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.bytes+t.size() > maxPoolBytes || (gapped && p.bytes+t.size() > maxGappedBytes) {
+	if bytes := p.bytes.Add(t.size()); bytes > maxPoolBytes || (gapped && bytes > maxGappedBytes) {
+		p.bytes.Add(-t.size())
 		return errPoolFull
 	}
-	p.bytes, p.byHash[hash] = p.bytes+t.size(), t
+	p.total.Add(1)
+	p.byHash.Store(t.tx.Hash(), t)
 	return nil
 }
 
@@ -232,10 +245,9 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 	if delete(s.txs, t.tx.Nonce()); why != nil {
 		s.gapless = min(s.gapless, t.tx.Nonce())
 	}
-	p.mu.Lock()
-	delete(p.byHash, t.tx.Hash())
-	p.bytes -= t.size()
-	p.mu.Unlock()
+	p.byHash.Delete(t.tx.Hash())
+	p.bytes.Add(-t.size())
+	p.total.Add(-1)
 	t.err = why
 	close(t.left)
 }
@@ -268,10 +280,7 @@ func (p *pool) expire(ctx context.Context) {
 		case <-ctx.Done():
 		case <-time.After(pooledLife / 10):
 		}
-		p.mu.Lock()
-		addresses := slices.Collect(maps.Keys(p.senders))
-		p.mu.Unlock()
-		for _, address := range addresses {
+		for _, address := range p.addresses() {
 			if s := p.lock(address, false); s != nil {
 				for _, t := range s.txs {
 					if ctx.Err() != nil || (!t.sent && time.Since(t.added) > pooledLife) {
@@ -285,9 +294,9 @@ func (p *pool) expire(ctx context.Context) {
 }
 
 func (p *pool) transaction(hash common.Hash) *pooledTx {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.byHash[hash]
+	found, _ := p.byHash.Load(hash)
+	t, _ := found.(*pooledTx)
+	return t
 }
 
 // pendingNonce is the first that neither the chain nor the pool has.

@@ -108,8 +108,8 @@ func TestALongQueueGetsThroughShedLoadWithFewAttempts(t *testing.T) {
 		}
 		require.EqualValues(t, count, d.nonce)
 		require.Less(t, d.attempts, 4*count)
-		require.Empty(t, d.senders)
-		require.Zero(t, d.bytes)
+		require.Empty(t, d.addresses())
+		require.Zero(t, d.bytes.Load())
 	})
 }
 

@@ -1,28 +1,15 @@
 package server
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/ethereum/go-ethereum/common"
 
 	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
-func (p *pool) count() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.byHash)
-}
+func (p *pool) count() int { return int(p.total.Load()) }
 
 // poolAPI lists this server's pool. A transaction is queued if it is behind a gap in nonces, and otherwise pending.
 type poolAPI struct{ pool *pool }
-
-func (a poolAPI) senders() []common.Address {
-	a.pool.mu.Lock()
-	defer a.pool.mu.Unlock()
-	return slices.Collect(maps.Keys(a.pool.senders))
-}
 
 func (a poolAPI) each(from common.Address, visit func(part string, t *pooledTx)) {
 	s := a.pool.lock(from, false)
@@ -41,7 +28,7 @@ func (a poolAPI) each(from common.Address, visit func(part string, t *pooledTx))
 
 func (a poolAPI) Status() map[string]quantity {
 	counts := map[string]quantity{"pending": 0, "queued": 0}
-	for _, from := range a.senders() {
+	for _, from := range a.pool.addresses() {
 		a.each(from, func(part string, _ *pooledTx) { counts[part]++ })
 	}
 	return counts
@@ -57,7 +44,7 @@ func (a poolAPI) contentFrom(from common.Address, room *int) (map[string]txsByNo
 	content := map[string]txsByNonce{"pending": {}, "queued": {}}
 	a.each(from, func(part string, t *pooledTx) {
 		content[part][t.tx.Nonce()] = viewPending(t.tx, from)
-		*room -= t.size()
+		*room -= int(t.size())
 	})
 	if *room < 0 {
 		return nil, jsonrpc.ErrTooLarge
@@ -67,7 +54,7 @@ func (a poolAPI) contentFrom(from common.Address, room *int) (map[string]txsByNo
 
 func (a poolAPI) Content() (any, error) {
 	all, room := map[string]map[string]txsByNonce{"pending": {}, "queued": {}}, jsonrpc.MaxAnswerBytes
-	for _, from := range a.senders() {
+	for _, from := range a.pool.addresses() {
 		content, err := a.contentFrom(from, &room)
 		if err != nil {
 			return nil, err

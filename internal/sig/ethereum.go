@@ -51,10 +51,20 @@ func VerifyEthereum(signer PublicKey, digest Hash, signature Signature) bool {
 	if s.SetByteSlice(signature[32:]); s.IsOverHalfOrder() {
 		return false
 	}
-	key, _, err := ecdsa.RecoverCompact(append([]byte{recoveryBase + parity}, signature[:]...), digest[:])
+	key, err := RecoverEthereum(digest[:], append(signature[:], parity))
 	if err != nil {
 		return false
 	}
-	hash := Keccak(key.SerializeUncompressed()[1:])
+	hash := Keccak(key[1:])
 	return signer == tagged(hash[len(hash)-addressBytes:], ethereumTag)
+}
+
+// RecoverEthereum returns the uncompressed key that has signed a digest, from r, s and the parity. A program that links a
+// faster library may replace it as it starts.
+var RecoverEthereum = func(digest, signature []byte) ([]byte, error) {
+	key, _, err := ecdsa.RecoverCompact(append([]byte{recoveryBase + signature[64]}, signature[:64]...), digest)
+	if err != nil {
+		return nil, err
+	}
+	return key.SerializeUncompressed(), nil
 }

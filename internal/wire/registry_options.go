@@ -42,6 +42,11 @@ const (
 	MinGasPerSecond     = 1_000_000
 )
 
+// RunsEVM reports whether the network has the chain, with an EVM id.
+func (n *Network) RunsEVM(chain ChainID) bool {
+	return n.HasChain(chain) && n.Chain(chain).Options.EVM.ChainID != 0
+}
+
 // checkEVM holds a chain's EVMOptions to their rules. old is the entry that it replaces.
 func (r *roster) checkEVM(old *entry, o EVMOptions) error {
 	switch {

@@ -18,14 +18,26 @@ import (
 const (
 	// maxChecks is how many checks run at once. Half of them are kept for ordered sections.
 	maxChecks = 8
-	// One check takes sections until they pass groupCost, by when a larger group would save little. A section with
-	// pieceEntries or more is only split there, so that all its pieces can be checked at once.
-	groupCost    = 6 * time.Millisecond
-	pieceEntries = 512
 	// From cheapGroup signatures on, each costs within a tenth of what it does in the largest groups.
 	cheapGroup = 128
-	// What an entry costs to check, or only to decode, and a kilobyte to code and hash.
-	checkCost, decodeCost, kilobyteCost = 30 * time.Microsecond, 3 * time.Microsecond, 3 * time.Microsecond
+	// kilobyteCost is for coding and hashing.
+	kilobyteCost = 3 * time.Microsecond
+)
+
+// grain says how a chain's checks are divided.
+type grain struct {
+	// What an entry costs to check, or only to decode.
+	checkCost, decodeCost time.Duration
+	// One check takes sections until they pass groupCost, by when a larger group would save little. A section with
+	// pieceEntries or more is only split there, so that all its pieces can be checked at once.
+	groupCost    time.Duration
+	pieceEntries int
+}
+
+var (
+	usualGrain = grain{30 * time.Microsecond, 3 * time.Microsecond, 6 * time.Millisecond, 512}
+	// An EVM chain recovers a transaction's sender as it decodes it, which no group makes cheaper.
+	evmGrain = grain{90 * time.Microsecond, 60 * time.Microsecond, 2 * time.Millisecond, 48}
 )
 
 // body is the bytes of a section on their way to checked entries.
@@ -52,10 +64,10 @@ type contents struct {
 
 func (b *body) ready() bool { return b.opened && !b.wrong && b.pieces == 0 }
 
-func (b *body) cost() time.Duration {
-	each := checkCost
+func (b *body) cost(g grain) time.Duration {
+	each := g.checkCost
 	if b.vouched {
-		each = decodeCost
+		each = g.decodeCost
 	}
 	return time.Duration(b.guess)*each + time.Duration(len(b.data)>>10)*kilobyteCost
 }
@@ -71,6 +83,7 @@ type checker struct {
 	cfg   node.Config
 	app   app.Machine // the version that ran last
 	peers Peers
+	grain
 
 	waiting     []*body
 	waitingCost time.Duration
@@ -81,8 +94,12 @@ type checker struct {
 }
 
 func newChecker(cfg node.Config, first app.Machine, peers Peers, family metric.Family) checker {
+	g := usualGrain
+	if cfg.Network.RunsEVM(cfg.Self.Chain) {
+		g = evmGrain
+	}
 	return checker{
-		cfg: cfg, app: first, peers: peers,
+		grain: g, cfg: cfg, app: first, peers: peers,
 		malformed: family.Counter("malformed_entries", "Entries that were not well formed."),
 		spared:    family.Counter("vouched_entries", "Entries that a quorum of peers checked in this replica's place."),
 	}
@@ -91,11 +108,11 @@ func newChecker(cfg node.Config, first app.Machine, peers Peers, family metric.F
 func (c *checker) add(b *body) {
 	b.started = true
 	c.waiting = append(c.waiting, b)
-	c.waitingCost += b.cost()
+	c.waitingCost += b.cost(c.grain)
 }
 
 func (c *checker) hasRoomAhead() bool {
-	return c.running+len(c.pieces)+int(c.waitingCost/groupCost) < maxChecks/2
+	return c.running+len(c.pieces)+int(c.waitingCost/c.groupCost) < maxChecks/2
 }
 
 func (c *checker) start() {
@@ -111,7 +128,7 @@ func (c *checker) start() {
 func (c *checker) startPiece() {
 	next := c.pieces[0]
 	c.pieces = slices.Delete(c.pieces, 0, 1)
-	c.cfg.Compute(time.Duration(len(next.entries))*checkCost, func() {
+	c.cfg.Compute(time.Duration(len(next.entries))*c.checkCost, func() {
 		check(c.cfg.Network, c.cfg.Self.Chain, next.body.app, next.entries)
 	}, func() {
 		c.running--
@@ -123,8 +140,8 @@ func (c *checker) startPiece() {
 func (c *checker) startGroup() {
 	var count int
 	var cost time.Duration
-	for ; count < len(c.waiting) && cost < groupCost; count++ {
-		cost += c.waiting[count].cost()
+	for ; count < len(c.waiting) && cost < c.groupCost; count++ {
+		cost += c.waiting[count].cost(c.grain)
 	}
 	// The work has copies, since events read the bodies meanwhile.
 	type job struct {
@@ -141,7 +158,7 @@ func (c *checker) startGroup() {
 	c.cfg.Compute(cost, func() {
 		whole := make([][]resolve.Entry, 0, count)
 		for i := range group {
-			if b := &group[i].body; b.open(version) && len(b.entries) < pieceEntries {
+			if b := &group[i].body; b.open(version) && len(b.entries) < c.pieceEntries {
 				whole = append(whole, b.entries)
 			}
 		}
@@ -151,7 +168,7 @@ func (c *checker) startGroup() {
 		for i := range group {
 			b := group[i].into
 			*b = group[i].body
-			if !b.vouched && len(b.entries) >= pieceEntries {
+			if !b.vouched && len(b.entries) >= c.pieceEntries {
 				c.addPieces(b)
 			}
 			c.finish(b)
@@ -179,7 +196,7 @@ func (b *body) open(version app.Machine) (unchecked bool) {
 
 // addPieces cuts equal pieces, since a short group of signatures is dear.
 func (c *checker) addPieces(b *body) {
-	count := len(b.entries)/pieceEntries + 1
+	count := len(b.entries)/c.pieceEntries + 1
 	for entries := range slices.Chunk(b.entries, (len(b.entries)+count-1)/count) {
 		c.pieces = append(c.pieces, piece{b, entries})
 		b.pieces++

@@ -10,8 +10,8 @@ import (
 
 const (
 	// largeSlot is how many entries take about 2 ms, against which two further turns and a wakeup count for little.
-	largeSlot = 320
-	entryCost = 6 * time.Microsecond
+	largeSlot, largeEVMSlot = 320, 24
+	entryCost               = 6 * time.Microsecond
 )
 
 // aside is a large slot, or any of a state on disk, that runs beside the events. Links, checks, roots and reads then go on meanwhile, and only the
@@ -70,6 +70,13 @@ func entriesOf(in *resolve.Input) (count int) {
 }
 
 func (r *Runner) isLarge(in *resolve.Input) bool {
+	if r.cfg.Network.RunsEVM(r.cfg.Self.Chain) { // where a verdict may give a costly leg its turn
+		calls := entriesOf(in)
+		for i := range in.Reports {
+			calls += len(in.Reports[i].Verdicts)
+		}
+		return calls >= cmp.Or(r.cfg.LargeSlot, largeEVMSlot)
+	}
 	return entriesOf(in) >= cmp.Or(r.cfg.LargeSlot, largeSlot)
 }
 
