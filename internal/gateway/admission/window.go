@@ -143,7 +143,7 @@ func (w *window) setLimits() {
 	} else {
 		w.limit = max(worth(rate, aim), w.first) + w.passed
 		w.perSlot = max(w.limit/2, w.first)
-		w.room = max(int(rate*(way+mostPatience).Seconds())-w.limit, w.least)
+		w.room = max(int(rate*(way+stalledAfter).Seconds())-w.limit, w.least)
 	}
 	if bound := w.lines.bound(w.limit); bound < w.limit {
 		w.limit, w.room = bound, bound
