@@ -41,6 +41,7 @@ func (v *Verifier) EndTurn() {
 	idle := v.running == 0
 	for v.queued > 0 && v.running < maxChecks && (idle || v.queued >= groupSize) {
 		var batch sig.Batch
+		batch.Grow(min(v.queued, groupSize))
 		var taken []*Collector
 		for i, queue := range v.queues {
 			count := 0

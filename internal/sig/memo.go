@@ -16,12 +16,20 @@ type Memo struct {
 func (m *Memo) Verify(b *Batch) []bool {
 	valid := make([]bool, len(b.claims))
 	var unknown Batch
-	position := map[signed]int{} // in unknown
+	byPrefix := map[[8]byte]int{}          // of its signature: the last claim added to unknown
+	position := make([]int, len(b.claims)) // in unknown
 	m.mu.Lock()
-	for i, c := range b.claims {
-		valid[i] = m.young[c.signed] || m.old[c.signed]
-		if _, queued := position[c.signed]; !valid[i] && !queued {
-			position[c.signed], unknown.claims = unknown.Len(), append(unknown.claims, c)
+	for i := range b.claims {
+		c := &b.claims[i]
+		if valid[i] = m.young[c.signed] || m.old[c.signed]; valid[i] {
+			continue
+		}
+		prefix := [8]byte(c.signature[:])
+		at, seen := byPrefix[prefix]
+		if position[i] = at; !seen || unknown.claims[at].signed != c.signed {
+			position[i], byPrefix[prefix] = unknown.Len(), unknown.Len()
+			unknown.Grow(len(b.claims) - i)
+			unknown.claims = append(unknown.claims, *c)
 		}
 	}
 	m.mu.Unlock()
@@ -32,11 +40,14 @@ func (m *Memo) Verify(b *Batch) []bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.young == nil || len(m.young) >= memoGeneration {
-		m.young, m.old = map[signed]bool{}, m.young
+		if m.young, m.old = m.old, m.young; m.young == nil {
+			m.young = map[signed]bool{}
+		}
+		clear(m.young)
 	}
-	for i, c := range b.claims {
-		if !valid[i] && held[position[c.signed]] {
-			valid[i], m.young[c.signed] = true, true
+	for i := range b.claims {
+		if !valid[i] && held[position[i]] {
+			valid[i], m.young[b.claims[i].signed] = true, true
 		}
 	}
 	return valid

@@ -65,6 +65,7 @@ type Batcher struct {
 	sequencerFull [wire.MaxMembers]time.Time // when each last refused a certificate for lack of room
 
 	recipients [2][]wire.NodeID // scratch
+	spare      []*coded
 
 	toCertify, toOrder timing.Estimate
 	nextResend         time.Time // zero if no batch is pending

@@ -2,7 +2,6 @@ package batching
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/dispersal"
@@ -65,7 +64,16 @@ type part struct {
 	section        int // its index
 }
 
-var codedPool = sync.Pool{New: func() any { return new(coded) }}
+// takeCoded does not use a sync.Pool, which each change of the number of processors would empty.
+func (b *Batcher) takeCoded() *coded {
+	last := len(b.spare) - 1
+	if last < 0 {
+		return new(coded)
+	}
+	c := b.spare[last]
+	b.spare[last], b.spare = nil, b.spare[:last]
+	return c
+}
 
 func (b *Batcher) renew(l *lane) {
 	l.id = wire.Lane{Gateway: b.cfg.Self.Index, Nonce: b.cfg.Rand().Uint64()}
@@ -142,7 +150,7 @@ func (b *Batcher) seal(l *lane, due time.Time) {
 // store codes a batch, and then disperses it.
 func (b *Batcher) store(batch *batch) {
 	n, header, list := b.cfg.Network, batch.header, detach(batch.list)
-	c := codedPool.Get().(*coded)
+	c := b.takeCoded()
 	c.parts = append(c.parts[:0], make([]part, n.ChainCount()+1)...)
 	var cost time.Duration
 	for _, s := range batch.list {
@@ -180,7 +188,9 @@ func (c *coded) code(header *wire.BatchHeader, list []wire.RawSubmission) {
 	for _, p := range c.parts {
 		total += p.bytes + dispersal.SpareBytes(header.Coding, p.bytes)
 	}
-	c.arena, c.sections = slices.Grow(c.arena[:0], total), c.sections[:0]
+	if c.sections = c.sections[:0]; total > cap(c.arena) { // batches' sizes vary, and fresh memory is slow
+		c.arena = make([]byte, total+min(total, fullBatchBytes))
+	}
 	free := c.arena[:total]
 	take := func(n int) (taken []byte) {
 		taken, free = free[:0:n], free[n:]

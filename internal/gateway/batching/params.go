@@ -15,6 +15,8 @@ const (
 	// maxTimedBatches is how many unordered batches a lane may have before it seals only full ones, so that an outage
 	// leaves a few large batches to resend and not many small ones.
 	maxTimedBatches = 64
+	// maxSpareCoded batches' memory is kept for later ones: about 4 MiB each after a flood.
+	maxSpareCoded = 16
 	// What coding and hashing take for each byte and each section.
 	byteCost, sectionCost = 3 * time.Nanosecond, 10 * time.Microsecond
 )

@@ -178,8 +178,9 @@ func (b *Batcher) certify(batch *batch, receipts []wire.Endorsement) {
 func (b *Batcher) endStoring(batch *batch) {
 	if batch.coded != nil {
 		delete(b.storing, batch.root)
-		batch.coded.stores = nil
-		codedPool.Put(batch.coded)
+		if batch.coded.stores = nil; len(b.spare) < maxSpareCoded {
+			b.spare = append(b.spare, batch.coded)
+		}
 		batch.coded = nil
 	}
 }

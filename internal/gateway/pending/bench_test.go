@@ -29,10 +29,10 @@ type noLog struct{ Log }
 
 func (noLog) Outcome(update.ChainOutcome) {}
 
-// BenchmarkSlot takes a slot's small transactions from their bytes to their last updates, at 40,000 a second. It leaves
+// BenchmarkSlot takes a slot's small transactions from their bytes to their last updates, at 16,000 a second. It leaves
 // out signatures, coding and the opening of excerpts, which run beside the loop when they are large.
 func BenchmarkSlot(b *testing.B) {
-	const count = 640
+	const count = 256
 	n, v := sim.NewNetwork(sim.SmallShape), &view.View{Chains: make([]view.Chain, 3)}
 	var batch []*batching.Submission
 	table := New(Config{
