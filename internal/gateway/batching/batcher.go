@@ -27,7 +27,11 @@ type Submission struct {
 	Handle       any // the Owner's
 
 	checked bool
+	weight  int // of its signatures
 }
+
+// Weigh must follow each change of its legs, before Batcher.Add. It reads their bytes, which by then have left the cache.
+func (s *Submission) Weigh() { s.weight = s.SignatureWeight() }
 
 // Owner is told what becomes of submissions.
 type Owner interface {

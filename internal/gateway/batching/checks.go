@@ -26,7 +26,7 @@ type check struct {
 
 func (c *checker) add(s *Submission) {
 	c.waiting = append(c.waiting, s)
-	c.signatures += s.SignatureWeight()
+	c.signatures += s.weight
 	c.bytes += s.Size
 }
 
@@ -46,7 +46,7 @@ func (c *checker) startDue(left time.Duration) {
 func (c *checker) start() {
 	count, signatures := 0, 0
 	for ; count < len(c.waiting) && signatures < fullGroup; count++ {
-		signatures += c.waiting[count].SignatureWeight()
+		signatures += c.waiting[count].weight
 		c.bytes -= c.waiting[count].Size
 	}
 	group := &check{list: c.waiting[:count:count]}

@@ -44,7 +44,7 @@ const (
 	// standbyAnswers is how long after its last results a standby counts as having taken over.
 	standbyAnswers = time.Second
 	// openCost is about what opening an excerpt takes for each byte. Up to openAtOnce, it is done in the same event.
-	openCost, openAtOnce = 5 * time.Nanosecond, 100 * time.Microsecond
+	openCost, openAtOnce = 12 * time.Nanosecond, 100 * time.Microsecond
 	// longestSample caps a measured wait: an outage is no measure of a chain, and must not slow the recovery from it.
 	longestSample = 400 * time.Millisecond
 	// gatherFor is how long a question waits for others to share a message with.

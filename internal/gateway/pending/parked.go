@@ -26,10 +26,13 @@ func (t *Table) enterOrPark(f *flight) bool {
 }
 
 // early reports whether the next slot may well be before a flight's time of validity.
-func (t *Table) early(f *flight, now time.Time) bool {
+func (t *Table) early(f *flight) bool {
 	v := t.cfg.View
-	return f.validFrom > v.Header.Time &&
-		(f.validFrom.Std().After(now) || f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+clockSlack))
+	if f.validFrom <= v.Header.Time {
+		return false
+	}
+	now := t.cfg.Now()
+	return f.validFrom.Std().After(now) || f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+clockSlack)
 }
 
 // unpark batches the flights whose time has come, as far as the quotas and the windows allow.

@@ -46,6 +46,7 @@ func (t *Table) screenPasses(f *flight, now time.Time) bool {
 	for i := range p.charges {
 		if c := &p.charges[i]; !t.meter.Verified(c) {
 			f.Legs[c.Leg].Pass = &c.Signed
+			f.Weigh()
 		}
 	}
 	return !t.needsBatch(f) || t.holdToPasses(f, now, t.meter.Refusal)

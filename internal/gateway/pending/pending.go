@@ -376,7 +376,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 		t.join(f, first)
 	}
 	t.byID[f.ID] = f
-	if t.early(f, t.cfg.Now()) {
+	if t.early(f) {
 		t.park(f)
 		return false
 	}

@@ -120,6 +120,7 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
+	f.Weigh()
 	f.ticket = tickets.Needed(n, f.ID, &splitter.Header, splitter.Legs)
 	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
