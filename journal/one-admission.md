@@ -41,3 +41,23 @@ The line's ceiling stays, since it answers to lost packets and not to delay.
 | back to the first limit after one prompt span | four gateways' first flights filled a chain of 250 a second for 3.5 s | not while work is being refused |
 
 Behind a log that takes 900 ms, a flood's longest wait at a slow chain fell from 16 s to 6.9 s. The test asks for 5, and is still expected to fail.
+
+Review found one more fault. A few calls that wait for a key make a quiet chain seem slow, and another caller's lump was then refused. A caller that has just
+begun to use a chain now has the room of one that has been prompt.
+
+## On processes
+
+These are single runs on an otherwise idle machine of 32 cores, each in turn with the commit before.
+
+| workload | before | after |
+|---|---|---|
+| `bursts.toml`, in a spell when cores waited for the host (94 s before, 24 s after) | 36,520 refused, and 94.4% of valid bundles committed | all committed, with a bundle p99 of 1,150 ms |
+| `bursts.toml`, in a calm one | all committed; 347 ms | all committed; 385 ms |
+| `many-bundles.toml`, cut to 8 s | all committed; 126 ms | all committed; 146 ms |
+| `full-small.toml`, cut to 8 s, which that machine did not keep up with | 29 refused; transactions' p99 844 ms | none refused; 2,125 ms |
+| `overload.toml`, cut to 16 s: final a second in the flood; p99 of all that was served | 48,000; 2.9 s | 70,000; 5.1 s |
+
+In those runs a stage that had been prompt took 3 s of work before it refused any. That is now a second.
+
+**The cost of fairness** shows in `full-small.toml`. Where one caller offers more than the network carries, its busiest chain and senders now wait for the others, and nothing is refused
+until that takes seconds. We take that for the cause of the longer p99, beside an equal median, but did not trace it.

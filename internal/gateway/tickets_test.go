@@ -110,3 +110,17 @@ func TestABundleForAContendedChainThatIsDownIsNotToldOfAHotKey(t *testing.T) {
 	w.isolate(w.Network.Executors(1), true)
 	require.Equal(t, wire.TimedOut, w.await(10*time.Second, w.holding("trade")).Abort.Reason.Cause)
 }
+
+func TestAGatewaysOwnPauseDoesNotCountAsAWaitForATicket(t *testing.T) {
+	w := newHoldingWorld(t)
+	gate := w.Node(w.Network.Gateways().Nodes[0])
+	var trades []*attempt
+	for range 20 {
+		trades = append(trades, w.holding("trade"))
+	}
+	w.Run(5 * time.Millisecond)
+	gate.Pause()
+	w.Run(4 * time.Second)
+	gate.Resume()
+	w.commitInOrder(2*time.Second, trades...)
+}

@@ -151,3 +151,15 @@ func TestAWindowFullOfTransactionsThatWaitForAKeyHoldsBackNoOthers(t *testing.T)
 	require.Greater(t, others.served, 100)
 	require.LessOrEqual(t, others.longestInAll, time.Duration(m.params.Heartbeat+3)*slot)
 }
+
+// The chain seems slow, since all its outcomes are of one caller's calls that wait for a key.
+func TestOneCallersLateOutcomesGetNoOtherCallersLumpRefused(t *testing.T) {
+	m, lump := newModel(1), &source{count: 3000, caller: 1}
+	m.runs = 1
+	m.run(slot, &source{count: 20})
+	m.run(time.Second, &source{count: 1})
+	m.runs = plenty
+	m.run(slot, lump)
+	m.run(time.Second)
+	require.Equal(t, lump.count, lump.served)
+}

@@ -63,6 +63,7 @@ type flow struct {
 	chain   *chain
 	caller  Caller
 	account *account
+	spans   int // that have ended since it began
 
 	// Its cost in the gateway's window, in the chain's, and in neither since it is parked.
 	unsaved, flying, parked int
@@ -101,6 +102,7 @@ func (c *Control) forgetCallers(now time.Time) {
 	for _, chain := range c.chains[1:] {
 		chain.lastFlow = nil
 		for caller, f := range chain.flows {
+			f.spans++
 			if f.spent *= kept; f.flying+f.parked+f.waiting == 0 && f.spent.negligible(chain.quota) {
 				f.account.flows--
 				delete(chain.flows, caller)

@@ -148,6 +148,9 @@ func (c *Control) findRoom(f *flow, claim Claim, now time.Time) *refusal.Error {
 	own, heavySender := f.ahead(sender, cost), sender > cost && sender*senderDivisor > f.waiting
 	floods := heavySender || f.floods(now)
 	atChain, atGateway := chain.window.hasRoom(chain.backlog.ahead(own), floods), c.window.hasRoom(c.backlog.ahead(own), floods)
+	if f.spans <= 1 && f.flying+f.waiting < chainWindow.lump { // others' calls say little of how long a newcomer's will take
+		atChain = true
+	}
 	if chain.window.saturated != c.window.saturated { // the other stage gets only what that one lets through, and its rate says nothing
 		atChain, atGateway = atChain || c.window.saturated, atGateway || chain.window.saturated
 	}

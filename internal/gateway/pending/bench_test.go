@@ -65,6 +65,7 @@ func BenchmarkSlot(b *testing.B) {
 			table.Checked(s, -1)
 		}
 		table.Ordered(batch, batching.Order{Place: wire.Place{Slot: 1}, Saved: now})
+		table.cfg.Admission.Observe(new(wire.ProvenSlice), now)
 		table.Deliver()
 		table.resolved(outcomes)
 		table.EndTurn(now)

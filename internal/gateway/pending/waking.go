@@ -18,12 +18,13 @@ type waking struct {
 	bytes   int       // of those
 }
 
-// notice is called in each turn, before anything is refused.
-func (w *waking) notice(now time.Time) {
-	if !w.turnDue.IsZero() && now.Sub(w.turnDue) >= leastPause {
+// notice is called in each turn, before anything is refused. It reports whether a pause has just ended.
+func (w *waking) notice(now time.Time) (woke bool) {
+	if woke = !w.turnDue.IsZero() && now.Sub(w.turnDue) >= leastPause; woke {
 		w.until = now.Add(wakingLasts)
 	}
 	w.turnDue = now.Add(leastPause)
+	return woke
 }
 
 // waitsOut reports whether the refusal of a closed gateway may be due to its pause. Nil is that of an open one.
@@ -56,7 +57,9 @@ func (t *Table) closed(now time.Time) *refusal.Error {
 
 // serveWoken takes or refuses all the flights that have waited since a pause, unless they are to wait on.
 func (t *Table) serveWoken(now time.Time) {
-	t.waking.notice(now)
+	if woke := t.waking.notice(now); woke {
+		t.tickets.Excuse(now)
+	}
 	flights := t.waking.flights
 	if len(flights) == 0 {
 		return

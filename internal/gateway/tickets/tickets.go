@@ -242,13 +242,13 @@ func (o *Office) move(d *desk, skipped int, now time.Time) {
 	}
 }
 
-// Excuse has a pause of the gateway count against no ticket and no executor.
+// Excuse has a pause of the gateway count against no ticket and no executor. It asks again, since requests may have lapsed.
 func (o *Office) Excuse(now time.Time) {
 	for _, d := range o.desks {
-		d.served = now
 		for _, t := range d.waiting {
-			t.since, t.asked = now, now
+			t.since = now
 		}
+		o.move(d, d.skipped, now)
 	}
 }
 
