@@ -131,7 +131,9 @@ func TestOnlyAPlainCallInALegActsOnABundle(t *testing.T) {
 		adds := c.transact(c.sign(ann, &somewhere, c.system().call("add", common.Hash{}, common.Big1).Data)).Adds
 		require.Equal(t, call == vm.CALL, len(adds) > 0, call)
 	}
-	c := newNetwork(t).evm("a")
+	inner := common.Address{0xbb}
+	c := newNetwork(t).evm("a", withCode(somewhere, forward(vm.STATICCALL, inner)), withCode(inner, forward(vm.CALL, contracts.System)))
+	require.Empty(t, c.transact(c.sign(ann, &somewhere, c.system().call("add", common.Hash{}, common.Big1).Data)).Adds)
 	send := c.bridge().call("send", uint32(2), c.newToken("USD").address, ann.address, ether(1))
 	require.True(t, c.transact(c.sign(ann, &send.To, send.Data)).Failed)
 }

@@ -91,8 +91,10 @@ func (c *chain) follow(method string, result []byte) record.Records {
 	require.NoError(t, err)
 	for i := range records {
 		if r := &records[i]; r.Tx != nil {
-			tx, err := records.Transaction(i, method, wire.ID{})
+			tx, err := records.Transaction(i, method, wire.ID{31: 1}) // which is a valid r
 			require.NoError(t, err)
+			_, err = types.NewPragueSigner(tx.ChainId()).Sender(tx)
+			require.Equal(t, method == record.MethodTx, err == nil, "only a transaction has a signature")
 			again, err := c.setting.Replay(r, tx, method == record.MethodCalls, machine.Options{})
 			require.NoError(t, err)
 			require.Equal(t, codec.Encode(r), codec.Encode(&again.Record))

@@ -175,7 +175,7 @@ func (s *Setting) engine(o *Options) (e *engine) {
 	block.BaseFee.SetUint64(uint64(s.BaseFee))
 	e.evm.ChainConfig().ChainID.SetUint64(s.ChainID)
 	e.db.get, e.db.hooks, e.db.keepNonce = s.State, o.Tracer, o.bundle != nil
-	e.db.system.config, e.db.system.bundle = &s.Config, o.bundle
+	e.db.system.evm, e.db.system.config, e.db.system.bundle = e.evm, &s.Config, o.bundle
 	return e
 }
 

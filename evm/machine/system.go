@@ -22,6 +22,7 @@ import (
 
 // system is the precompile through which contracts take part in bundles. contracts/Harborline.sol describes its functions.
 type system struct {
+	evm    *vm.EVM
 	db     *stateDB
 	config *Config
 	bundle bundle // nil in a transaction
@@ -112,8 +113,8 @@ func (y *system) call(name [4]byte, args *arguments) ([]byte, error) {
 	switch {
 	case f.run == nil:
 		return nil, errors.New("no such function")
-	case !f.view && !y.called:
-		return nil, errors.New("this function needs a plain CALL")
+	case !f.view && (!y.called || y.inStaticCall()):
+		return nil, errors.New("this function needs a plain CALL, outside any STATICCALL")
 	case !f.payable && y.called && !y.value.IsZero():
 		return nil, errors.New("this function takes no value")
 	case f.leg && (y.bundle == nil || !y.note(y.bundle.open()).Found):
@@ -124,6 +125,16 @@ func (y *system) call(name [4]byte, args *arguments) ([]byte, error) {
 		return nil, errors.New("the arguments are malformed or too long")
 	}
 	return output, err
+}
+
+// inStaticCall tries a write that changes nothing, since go-ethereum does not tell a precompile.
+func (y *system) inStaticCall() bool {
+	defer func(tracer *tracing.Hooks) { y.evm.Config.Tracer = tracer }(y.evm.Config.Tracer)
+	y.evm.Config.Tracer = nil
+	probe := vm.NewContract(y.caller, contracts.System, new(uint256.Int), vm.NewGasBudget(gasPerFunction, 0), jumpDests)
+	probe.Code = []byte{byte(vm.PUSH0), byte(vm.PUSH0), byte(vm.TSTORE)}
+	_, err := y.evm.Run(probe, nil, false)
+	return err != nil
 }
 
 func (y *system) note(a record.Answer) record.Answer {

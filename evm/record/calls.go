@@ -84,8 +84,12 @@ func AddressOf(account app.Account) common.Address {
 	return common.BytesToAddress(crypto.Keccak256([]byte("harborline/address/1"), account[:]))
 }
 
-// Transaction decodes the record's. A leg's call is shown as an ordinary transaction, so that every tool can decode it. In place of
-// a signature it has its bundle's id as r, and its record's position, from 1, as s.
+// unsignable is an s that tools decode, since it is in range and lacks the top bit. It is over half of the curve's order, so no signed
+// transaction can have the hash of a leg's call.
+var unsignable = new(big.Int).Rsh(common.MaxHash.Big(), 1)
+
+// Transaction decodes the record's. A leg's call is shown as an ordinary transaction, so that every tool can decode it. It has
+// its bundle's id as r, and its record's position as its nonce.
 func (list Records) Transaction(i int, method string, id wire.ID) (*types.Transaction, error) {
 	tx := new(types.Transaction)
 	if err := tx.UnmarshalBinary(list[i].Tx); err != nil || method != MethodCalls {
@@ -93,6 +97,6 @@ func (list Records) Transaction(i int, method string, id wire.ID) (*types.Transa
 	}
 	return types.NewTx(&types.DynamicFeeTx{
 		ChainID: tx.ChainId(), To: tx.To(), Value: tx.Value(), Data: tx.Data(), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(),
-		R: new(big.Int).SetBytes(id[:]), S: big.NewInt(int64(i + 1)),
+		R: new(big.Int).SetBytes(id[:]), S: unsignable, Nonce: uint64(i),
 	}), nil
 }

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"strings"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -15,6 +17,15 @@ type State func(key string) []byte
 
 // NonceKey has an account's nonce.
 func NonceKey(a common.Address) string { return "n/" + string(a[:]) }
+
+// Nonce returns the account and its new nonce, if that is what the write is of.
+func (w Write) Nonce() (_ common.Address, nonce uint64, ok bool) {
+	address, ok := strings.CutPrefix(w.Key, "n/")
+	if !ok {
+		return common.Address{}, 0, false
+	}
+	return common.BytesToAddress([]byte(address)), new(uint256.Int).SetBytes(w.Value).Uint64(), true
+}
 
 // BalanceKey has an account's balance.
 func BalanceKey(a common.Address) string { return "b/" + string(a[:]) }

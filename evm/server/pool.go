@@ -47,6 +47,7 @@ var (
 // Every attempt is a submission with a new id, so no copy can use a transaction up. Only its nonce keeps it from running twice.
 type pool struct {
 	chain destination
+	crew  crew
 
 	// It has no lock of its own, behind which thousands of calls would queue with the follower.
 	senders      sync.Map // of *sender, by address
@@ -70,6 +71,7 @@ type sender struct {
 	address common.Address
 	carrier *client.Key // signs its submissions, which therefore keep their order; nil before the first
 	txs     map[uint64]*pooledTx
+	lowest  uint64 // txs has no lower nonce
 	next    uint64 // all lower nonces are used, or on their way
 	mined   uint64 // all lower nonces are in blocks
 	gapless uint64 // all lower nonces are in blocks, or in txs
@@ -90,7 +92,7 @@ type pooledTx struct {
 }
 
 func newPool(c destination) *pool {
-	return &pool{chain: c, carriers: make(chan *client.Key, maxIdleCarriers)}
+	return &pool{chain: c, crew: newCrew(), carriers: make(chan *client.Key, maxIdleCarriers)}
 }
 
 // lock returns a locked sender. If it has none and may create none, it returns nil.
@@ -197,7 +199,12 @@ func (p *pool) pause(s *sender) {
 }
 
 // add takes a signed transaction. With errKnown it returns the copy that it has.
-func (p *pool) add(raw []byte) (*pooledTx, error) {
+func (p *pool) add(raw []byte) (t *pooledTx, err error) {
+	p.crew.do(func() { t, err = p.checkAndAdd(raw) })
+	return t, err
+}
+
+func (p *pool) checkAndAdd(raw []byte) (*pooledTx, error) {
 	tx, from, err := p.chain.checkTx(raw)
 	if err != nil {
 		return nil, err
@@ -206,6 +213,9 @@ func (p *pool) add(raw []byte) (*pooledTx, error) {
 	defer p.unlock(s)
 	state, old := p.chain.latest(), s.txs[tx.Nonce()]
 	nonce, balance := state.Nonce(from), state.Balance(from)
+	if len(s.txs) == 0 {
+		s.lowest = nonce
+	}
 	switch s.reach(nonce); {
 	case tx.Nonce() < nonce:
 		return nil, fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, nonce, tx.Nonce())
@@ -252,24 +262,30 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 	close(t.left)
 }
 
-// onBlock comes once the store has the block. Its transactions may have come through other servers, and closed gaps here.
+// onBlock comes once the store has the block. It goes by the nonces that were written, since another server's transaction, an
+// authorization or a creation may have used one.
 func (p *pool) onBlock(b *block) {
 	for _, m := range b.txs {
-		if m.leg {
-			continue
+		for _, w := range m.record.Writes {
+			if address, nonce, ok := w.Nonce(); ok {
+				p.dropUsed(address, nonce, m.tx.Hash())
+			}
 		}
-		s := p.lock(m.record.From, false)
-		if s == nil {
-			continue
-		}
-		if t := s.txs[m.tx.Nonce()]; t != nil && t.tx.Hash() == m.tx.Hash() {
+	}
+}
+
+func (p *pool) dropUsed(address common.Address, nonce uint64, mined common.Hash) {
+	s := p.lock(address, false)
+	if s == nil {
+		return
+	}
+	defer p.unlock(s)
+	for s.reach(nonce); s.lowest < nonce && len(s.txs) > 0; s.lowest++ {
+		if t := s.txs[s.lowest]; t != nil && t.tx.Hash() == mined {
 			p.remove(s, t, nil)
 		} else if t != nil {
 			p.remove(s, t, errReplaced)
 		}
-		s.reach(m.tx.Nonce() + 1)
-		s.window++
-		p.unlock(s)
 	}
 }
 

@@ -35,7 +35,8 @@ type attempt struct {
 	final func(*client.Outcome, error)
 }
 
-func newFakeDestination() *fakeDestination {
+func newFakeDestination(t *testing.T) *fakeDestination {
+	t.Cleanup(func() { time.Sleep(time.Second) }) // until its crew has ended
 	d := new(fakeDestination)
 	d.pool = newPool(d)
 	return d
@@ -83,9 +84,13 @@ func (d *fakeDestination) mine(shed func() bool) {
 			a.final(nil, errors.New("overloaded"))
 		case a.tx.Nonce() > d.nonce:
 			a.final(&client.Outcome{Reason: client.Reason{Cause: client.Failed, Name: machine.ErrNonceHigh.Code}}, nil)
+		case a.tx.Nonce() < d.nonce:
+			a.final(&client.Outcome{Reason: client.Reason{Cause: client.Failed, Name: machine.ErrNonceLow.Code}}, nil)
 		default:
 			a.final(new(client.Outcome), nil)
-			d.nonce, b.txs = d.nonce+1, append(b.txs, &minedTx{tx: a.tx, record: new(record.Record)})
+			d.nonce += 1 + uint64(len(a.tx.Data())) // a byte stands for an authorization
+			write := record.Write{Key: record.NonceKey(common.Address{}), Value: uint256.NewInt(d.nonce).Bytes()}
+			b.txs = append(b.txs, &minedTx{tx: a.tx, record: &record.Record{Writes: []record.Write{write}}})
 		}
 	}
 	synctest.Wait()
@@ -98,7 +103,7 @@ func never() bool { return false }
 func TestALongQueueGetsThroughShedLoadWithFewAttempts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const count = 5000
-		d, random := newFakeDestination(), rand.New(rand.NewPCG(1, 1))
+		d, random := newFakeDestination(t), rand.New(rand.NewPCG(1, 1))
 		for _, nonce := range random.Perm(count) {
 			_, err := d.offer(uint64(nonce), 1, 0)
 			require.NoError(t, err)
@@ -115,7 +120,7 @@ func TestALongQueueGetsThroughShedLoadWithFewAttempts(t *testing.T) {
 
 func TestATransactionBehindAGapCanBeReplacedAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newFakeDestination()
+		d := newFakeDestination(t)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go d.expire(ctx)
@@ -144,8 +149,22 @@ func TestATransactionBehindAGapCanBeReplacedAndExpires(t *testing.T) {
 	})
 }
 
+func TestNoncesThatAuthorizationsUseAreNoGapAndKeepNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newFakeDestination(t)
+		for nonce, authorizations := range map[uint64]int{0: 2, 1: 0, 3: 0} {
+			_, err := d.offer(nonce, 1, authorizations)
+			require.NoError(t, err)
+		}
+		d.mine(never)
+		d.mine(never)
+		require.EqualValues(t, 4, d.nonce)
+		require.Zero(t, d.bytes.Load())
+	})
+}
+
 func TestTransactionsBehindGapsLeaveRoomForOthers(t *testing.T) {
-	d := newFakeDestination()
+	d := newFakeDestination(t)
 	var err error
 	for nonce := uint64(2); err == nil; nonce++ {
 		_, err = d.offer(nonce, 1, 100<<10)

@@ -81,7 +81,7 @@ func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, mete
 	c.store = newStore(d)
 	p := newPool(&c)
 	f := newFollower(&c, func(b *block) {
-		p.onBlock(b)
+		go p.onBlock(b) // which may have many transactions to sign
 		meters.onBlock(b, p)
 	})
 	group, ctx := errgroup.WithContext(ctx)

@@ -179,7 +179,9 @@ func (s *store) stateAfter(number uint64) record.State {
 			}
 		}
 		bytes := s.disk.value(key, number)
-		s.mu.Lock()
+		if !s.mu.TryLock() { // to wait would hold up all readers, and the follower
+			return bytes
+		}
 		defer s.mu.Unlock()
 		if s.recent[len(s.recent)-1].number() == number {
 			s.newest.put(key, value{number, bytes})
