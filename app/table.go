@@ -121,9 +121,11 @@ var legacyHeader = []byte{1}
 
 // NewTable declares a table. No other table or counters of the application may have the name. It panics if K or
 // V cannot be stored.
-func NewTable[K, V any](name string) Table[K, V] {
+func NewTable[K, V any](name string) Table[K, V] { return newTable[K, V](name, "entries ") }
+
+func newTable[K, V any](name, kind string) Table[K, V] {
 	t := Table[K, V]{keyspace: newKeyspace[K](name), value: newTypeCoder[V]()}
-	fields := t.declare(name, "entries "+fieldsOf(reflect.TypeFor[V]()))
+	fields := t.declare(name, kind+fieldsOf(reflect.TypeFor[V]()))
 	hash := sha256.Sum256([]byte(fields))
 	t.header = append([]byte{tableFormat}, hash[:layoutHashBytes]...)
 	return t
