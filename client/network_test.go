@@ -98,6 +98,7 @@ func TestOnARealNetwork(t *testing.T) {
 	t.Run("largest", l.largest)
 	t.Run("bad input", l.badInput)
 	t.Run("status and roots", l.statusAndRoots)
+	t.Run("proofs of keys", l.keyProofs)
 	t.Run("events", l.events)
 	t.Run("history", l.history)
 	t.Run("a commit beside a silent chain", l.silentChain)

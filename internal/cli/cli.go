@@ -19,7 +19,8 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		upCommand(), demoCommand(), chainCommand(), memberCommand(), statusCommand(), targetsCommand(),
 		describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
-		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
+		showCommand(), signCommand(), sendCommand(), readCommand(), proveCommand(), verifyCommand(),
+		lookupCommand(), fetchCommand(), watchCommand(),
 		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(), lossCommand(),
 		backupCommand(), restoreCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(),
 	}

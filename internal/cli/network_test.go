@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/localnet"
 )
@@ -75,6 +79,7 @@ func callSteps(u *user) {
 	newest := runJSON[pageView](u, 0, "history points dana --limit 1")
 	older := runJSON[pageView](u, 0, "history points dana --cursor "+newest.Next)
 	require.Equal(u, []any{true, false, 1, funded.ID}, []any{newest.More, older.More, len(older.Outcomes), older.Outcomes[0].ID})
+	proofSteps(u)
 	u.run(exitBadInput, "history points nobody", "known name")
 	u.run(exitAborted, "call points transfer to=bob amount=971 --from dana --dry-run", "insufficient")
 	u.run(exitBadInput, "call points transfer to=bob amount=1", "--from")
@@ -93,6 +98,17 @@ func callSteps(u *user) {
 	u.run(exitAborted, "read exchange book market=99", "no_such_market")
 	u.run(0, "describe cards", "call sell", "query seat")
 	u.run(0, "describe exchange order", "receive[].chain", "in lots")
+}
+
+func proofSteps(u *user) {
+	p, path := runJSON[client.KeyProof](u, 0, "prove points balance 0x2f account=dana"), filepath.Join(u.TempDir(), "proof.json")
+	require.EqualValues(u, app.EncodeCounter(970), p.Value)
+	text, err := json.Marshal(p)
+	require.NoError(u, errors.Join(err, os.WriteFile(path, text, 0o600)))
+	u.run(0, "verify "+path+" "+p.Root.String(), "The proof holds")
+	u.run(exitOf(client.CodeUnverified), "verify "+path+" "+client.Hash{1}.String(), "does not lead")
+	u.run(0, "prove points nothing", "value  none")
+	u.run(exitBadInput, "prove points 0xf", "two hex digits")
 }
 
 func failingSteps(u *user) {

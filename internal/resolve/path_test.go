@@ -16,6 +16,7 @@ import (
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -171,7 +172,7 @@ func (p *path) step(slot wire.Slot, section []byte) {
 	at = p.lap("apply", at)
 	require.NoError(p.tb, p.tree.Apply(changes))
 	at = p.lap("tree", at)
-	record := history.NewRecord(p.next.End, history.RootOf(p.tree.Root(), out.Digest), out.SlotOutcomes())
+	record := history.NewRecord(p.next.End, proof.RootOf(p.tree.Root(), out.Digest), out.SlotOutcomes())
 	p.lap("record", at)
 	p.next.End = history.Mark{SlotRoot: record.SlotRoot, Time: out.Time}
 	p.next.Changes, p.next.IDs = append(p.next.Changes, changes), append(p.next.IDs, out.NewIDs...)

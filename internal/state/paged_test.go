@@ -15,7 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/codec/codectest"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/sig"
 )
 
 func check(err error) {
@@ -68,6 +71,17 @@ func (m twin) requireLoaded(t require.TestingT, l *Loader, keys int) (*State, *T
 	require.Equal(t, m.root(), tree.Root())
 	m.require(t, s, keys)
 	return s, tree
+}
+
+func (m twin) requireProven(t require.TestingT, tree *Tree, undo Changes, key string) {
+	siblings, bucket, err := tree.Prove([]byte(key), undo)
+	require.NoError(t, err)
+	root := proof.RootOf(proof.ContentOf(m.root(), sig.Hash{}), sig.Hash{})
+	path := codec.Encode(&proof.KeyPath{Siblings: siblings, Bucket: bucket})
+	for _, value := range [][]byte{m[key], nil, []byte("another")} {
+		answer := proof.KeyAnswer{Value: value, Path: path}
+		require.Equal(t, bytes.Equal(value, m[key]), answer.Verify(root, []byte(key)) == nil)
+	}
 }
 
 func sendPages(from *Files, to *Loader) {
@@ -128,7 +142,9 @@ func TestNoMemoryChangesARoot(t *testing.T) {
 				key, then := strconv.Itoa(random.IntN(keys)), random.IntN(slot+1)
 				view, _ := s.At(uint64(then))
 				require.Equal(t, past[then][key], must(view.Read([]byte(key))))
-				require.Equal(t, past[then].size(), view.Size())
+				if require.Equal(t, past[then].size(), view.Size()); then <= rooted && random.IntN(4) == 0 {
+					past[then].requireProven(t, tree, must(view.Undo(uint64(rooted))), key)
+				}
 			}
 		}
 	})
@@ -310,7 +326,8 @@ func FuzzPages(f *testing.F) {
 	b.build(entries, 0)
 	codectest.Fuzz(f, func(_ testing.TB, data []byte) {
 		_, _ = decodeLabels(data)
+		_ = (&proof.KeyAnswer{Path: data}).Verify(sig.Hash{}, present)
 		packed(data).each(func(_, _ []byte) {})
 		packed(data).hasItsLongValues()
-	}, s.paged.files.Encode(), b.out)
+	}, s.paged.files.Encode(), b.out, codec.Encode(&proof.KeyPath{Siblings: make([]byte, 96), Bucket: make([]byte, leafBytes)}))
 }

@@ -8,15 +8,12 @@ import (
 	"sync/atomic"
 
 	"harborline.example/harborline/internal/parallel"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sig"
 )
 
 const (
-	pathBytes = 20
-	leafBytes = pathBytes + sha256.Size
-	// bucketLeaves is the most leaves that are hashed as one list.
-	bucketLeaves = 8
-	fanOut       = 4
+	pathBytes, leafBytes, bucketLeaves, fanOut = proof.PathBytes, proof.LeafBytes, proof.BucketLeaves, proof.FanOut
 	// A fork is its children's hashes and then their refs. No bucket has the length of the first or of both.
 	forkHashBytes = fanOut * sha256.Size
 	forkBytes     = forkHashBytes + fanOut*4

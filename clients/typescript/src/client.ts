@@ -1,4 +1,18 @@
-import type { DryRun, Outcome, Page, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+
+import type {
+  DryRun,
+  Outcome,
+  Page,
+  Place,
+  ProvisionalLeg,
+  Query,
+  Reading,
+  Roots,
+  Snapshot,
+  Span,
+  Status,
+} from "./answers.js";
 import { type Attempt, Caller } from "./caller.js";
 import { forgetFinalTime, noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
@@ -21,6 +35,7 @@ import type {
 } from "./options.js";
 import { parseCursor, rollbackOf, showCursor } from "./proof/cursor.js";
 import type { Judge } from "./proof/judge.js";
+import { type KeyProof, keyQuery, verifyKeyProof } from "./proof/key.js";
 import { resumes, verifyListing, wantListing } from "./proof/listing.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
@@ -141,6 +156,18 @@ export class Client {
   async keys(account: string, chains: string[], options: CallOptions = {}): Promise<Grant[][]> {
     const queries = chains.map((chain) => ({ chain, name: "_keys", args: { account } }));
     return (await this.read(queries, { signal: options.signal })).readings.map(grantsOf);
+  }
+
+  /** Gets the verified proof of a key in final state, under a root that the chain's executors have signed. */
+  async proveKey(chain: string, key: Uint8Array, options: Omit<ReadOptions, "provisional"> = {}): Promise<KeyProof> {
+    const args = { key: checkingInput(() => bytesToHex(key)) };
+    const { readings } = await this.read([{ chain, name: keyQuery, args }], options);
+    const { slot, root, reason, result } = readings[0] as Reading;
+    if (reason) throw new HarborlineError(reason.code, reason.detail, { chain });
+    const { value, path } = { ...(result as KeyProof) };
+    const proof = { chain, slot, root, key: args.key, value, path };
+    if (!verifyKeyProof(proof, root)) throw new HarborlineError("unverified", "the proof does not hold", { chain });
+    return proof;
   }
 
   /** Runs a submission's legs with no effect, verified. It need not be signed. */

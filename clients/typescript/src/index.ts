@@ -7,6 +7,7 @@ export { changeKeys, type Grant, type KeyChange } from "./keys.js";
 export { type Chain, type Genesis, Network } from "./network.js";
 export type * from "./options.js";
 export { issuePass, passTerms, type PassTerms } from "./pass.js";
+export { type KeyProof, verifyKeyProof } from "./proof/key.js";
 export { ethereumAccount, passkeyAccount, type PasskeyAssertion } from "./signers.js";
 export { type Amount, type Call, type Draft, type Leg, type Message, Submission } from "./submission.js";
 export type { TypedData } from "./typed.js";

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -71,11 +72,6 @@ func (p *Page) decode() (outcomes wire.Outcomes, calls wire.Calls, err error) {
 		err = codec.Decode(p.Calls, &calls)
 	}
 	return outcomes, calls, err
-}
-
-// RootOf is a chain's root. At genesis the link is zero.
-func RootOf(content, link sig.Hash) sig.Hash {
-	return sig.DigestHashes("harborline/chain-root/2", content, link)
 }
 
 // NewRecord describes a slot.
@@ -148,7 +144,7 @@ func (r *Record) seal() {
 		r.Before.Slot = 0 // only at genesis does a chain have no time
 	}
 	r.Link = sig.Digest("harborline/record/1", (*linked)(r))
-	r.Root = RootOf(r.Content, r.Link)
+	r.Root = proof.RootOf(r.Content, r.Link)
 }
 
 // Bytes is the size of the record's pages.

@@ -67,6 +67,8 @@ type Replica interface {
 	Backfilling() bool
 	// Progress is an answer to AskRoots, without roots.
 	Progress() wire.Roots
+	// ProverAt returns a function that belongs in a Work.
+	ProverAt(final wire.Slot) Prover
 }
 
 // State is what a query runs on.

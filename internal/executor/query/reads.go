@@ -189,7 +189,7 @@ func (s *reads) startRounds(now time.Time) (deadline time.Time) {
 	slices.SortStableFunc(s.callers, func(a, b *caller) int { return a.until.Compare(b.until) })
 	unresolved := s.replica.Unresolved()
 	holds := func(r *read) bool { return r.Provisional && unresolved }
-	old := func(r *read) bool { return s.age(r) > recentSlots }
+	old := func(r *read) bool { return s.age(r) > recentSlots || (isProof(r) && !r.Provisional) }
 	if s.mayHold() && slices.ContainsFunc(s.callers, func(c *caller) bool { return slices.ContainsFunc(c.due, holds) }) {
 		few := len(s.open) <= briefReads // and not worth a second Work
 		deadline = s.startRound(holding, now, func(r *read) bool { return (few && !old(r)) || holds(r) })
@@ -198,7 +198,8 @@ func (s *reads) startRounds(now time.Time) (deadline time.Time) {
 		deadline = timing.Earliest(deadline, s.startRound(viewing, now, func(r *read) bool { return !holds(r) && !old(r) }))
 	}
 	if s.rounds[lookingBack] == nil {
-		deadline = timing.Earliest(deadline, s.startRound(lookingBack, now, old))
+		rooted := func(r *read) bool { return !isProof(r) || r.Slot <= s.replica.Final() }
+		deadline = timing.Earliest(deadline, s.startRound(lookingBack, now, func(r *read) bool { return old(r) && rooted(r) }))
 	}
 	return deadline
 }
@@ -255,7 +256,9 @@ func (s *reads) prepare(c *caller, r *read) query {
 	if r.Provisional {
 		slot, time, q.state = s.replica.Ran(), s.replica.Time(), s.replica.ProvisionalState()
 	} else {
-		q.state = s.replica.FinalState(slot)
+		if q.state = s.replica.FinalState(slot); isProof(r) {
+			q.prover = s.replica.ProverAt(slot)
+		}
 	}
 	switch {
 	case !s.replica.Keeps(slot):

@@ -31,6 +31,7 @@ type query struct {
 	asked  *read
 	caller *caller
 	state  State
+	prover Prover // of a proof
 	cost   time.Duration
 }
 
@@ -43,7 +44,7 @@ const (
 	holding kind = iota
 	// A viewing round reads only views, and slots run beside it.
 	viewing
-	// A round that looks back is a viewing one for older slots. It may take far longer, so other reads do not wait for it.
+	// A round that looks back is a viewing one for older slots, and for proofs. It may take far longer, so other reads do not wait for it.
 	lookingBack
 	kinds
 )
@@ -138,6 +139,8 @@ func (r *round) run() {
 			}
 			if same := r.earlier(reading); same != nil && q.rehearsal == nil {
 				*reading = *same
+			} else if isProof(q.asked) {
+				r.err = r.prove(q)
 			} else {
 				reading.Result, reading.Reason, r.err = resolve.Query(q.state.Rules, r, reading.Time, q.asked.Question)
 			}

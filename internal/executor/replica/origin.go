@@ -7,6 +7,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
@@ -111,7 +112,7 @@ func newReplica(loader *state.Loader, chain *versioned.Chain, slot wire.Slot, li
 	if err != nil {
 		return nil, err
 	}
-	c, size := &Commitment{tree: tree, Link: link}, loaded.Size()
+	c, size := &Commitment{tree: tree, slot: slot, Link: link}, loaded.Size()
 	if size.Bytes > tidyBytes {
 		debug.FreeOSMemory()
 	}
@@ -119,7 +120,8 @@ func newReplica(loader *state.Loader, chain *versioned.Chain, slot wire.Slot, li
 	if slot == 0 {
 		chain.Begin(c.tree.Root())
 	}
-	c.content = contentOf(c.tree.Root(), chain.Digest())
-	c.Mark = history.Mark{SlotRoot: wire.SlotRoot{Slot: slot, Root: history.RootOf(c.content, link)}, Time: chain.Time()}
+	c.remember(chain.Digest())
+	c.content = proof.ContentOf(c.tree.Root(), chain.Digest())
+	c.Mark = history.Mark{SlotRoot: wire.SlotRoot{Slot: slot, Root: proof.RootOf(c.content, link)}, Time: chain.Time()}
 	return &Replica{State: loaded, Chain: chain, Commitment: c, Last: c.Mark}, nil
 }

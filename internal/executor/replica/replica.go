@@ -3,9 +3,11 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/parallel"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
@@ -114,21 +116,23 @@ func (r *Replica) apply(out *resolve.Output) (state.Changes, error) {
 type Commitment struct {
 	Mark    history.Mark // the last change of the root
 	Link    sig.Hash     // from that root to the earlier ones
-	tree    *state.Tree
 	content sig.Hash
-}
 
-// contentOf commits to a chain's final state, and to all else that resolve keeps.
-func contentOf(tree, chain sig.Hash) sig.Hash {
-	return sig.DigestHashes("harborline/chain-content/1", tree, chain)
+	mu    sync.Mutex // keeps proofs out during Add
+	tree  *state.Tree
+	slot  wire.Slot   // of the tree
+	parts []rootParts // of the recent roots
 }
 
 // Add returns a slot's record, or nil if the slot changed nothing. Its only error is resolve.ErrUnreadable.
 func (c *Commitment) Add(out *resolve.Output, changes state.Changes) (*history.Record, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slot = out.Slot
 	if err := c.tree.Apply(changes); err != nil {
 		return nil, unreadable(out.Slot, err)
 	}
-	content := contentOf(c.tree.Root(), out.Digest)
+	content := proof.ContentOf(c.tree.Root(), out.Digest)
 	if content == c.content {
 		return nil, nil
 	}
@@ -136,6 +140,7 @@ func (c *Commitment) Add(out *resolve.Output, changes state.Changes) (*history.R
 	r.Tree = out.Tree
 	c.Mark = history.Mark{SlotRoot: r.SlotRoot, Time: out.Time}
 	c.content, c.Link = content, r.Link
+	c.remember(out.Digest)
 	return r, nil
 }
 

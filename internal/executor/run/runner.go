@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -143,6 +144,12 @@ func (r *Runner) Replica() *replica.Replica {
 
 // ViewAt is the state after a slot that has run, if that is still kept. It can be read while later slots run.
 func (r *Runner) ViewAt(slot wire.Slot) (state.View, bool) { return r.replica.State.At(uint64(slot)) }
+
+// ProverAt is the replica's Prove for a final slot.
+func (r *Runner) ProverAt(slot wire.Slot) func(key []byte) (*proof.KeyPath, int, error) {
+	of := r.replica
+	return func(key []byte) (*proof.KeyPath, int, error) { return of.Prove(slot, key) }
+}
 
 // Ran is the run cursor.
 func (r *Runner) Ran() wire.Slot { return r.run }

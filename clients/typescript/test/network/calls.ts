@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { noteLogTime } from "../../src/clock.js";
-import { Client, type Draft, Key, type Place, Submission } from "../../src/index.js";
+import { Client, type Draft, Key, type Place, Submission, verifyKeyProof } from "../../src/index.js";
 import { defaultTransport } from "../../src/transport.js";
 import { asSent, balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
 
@@ -55,6 +55,23 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       clock.mock.restore();
     }
     assert.deepEqual(await amounts(shop), [0, 0]);
+  });
+
+  test("a key's value, or its absence, is proven under the chain's root", async () => {
+    const shop = Key.generate();
+    const key = Buffer.concat([Buffer.from("balance/"), Buffer.from(shop.account, "hex")]);
+    await Promise.all(
+      Array.from({ length: 50 }, () => client.submit(client.build(payTwice(Key.generate(), 1, 1), alice))),
+    );
+    const outcome = await client.submit(client.build(payTwice(shop, 30, 5), alice));
+    const proof = await client.proveKey("payments", key);
+    const before = await client.proveKey("payments", key, { exactly: outcome.slot - 1 });
+    assert.deepEqual([proof.value, before.value], ["000000000000001e", ""]);
+    assert.ok(verifyKeyProof(proof, proof.root));
+    for (const forged of [{ value: "" }, { value: "01" }, { key: "00" }, { path: "zz" }, before]) {
+      assert.ok(!verifyKeyProof({ ...proof, ...forged }, proof.root));
+    }
+    await rejectsWith(client.proveKey("payments", new Uint8Array()), "bad_arguments");
   });
 
   test("a failing leg aborts the bundle", async () => {

@@ -1,0 +1,59 @@
+package query
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxProvenBytes of a value fit in an answer, in hex and with the longest path.
+	maxProvenBytes = 112 << 10
+	// A proof costs proofCost, and undoneByteCost for each byte of the changes since its slot. Finding that those are too many
+	// costs tooOldCost.
+	proofCost, undoneByteCost, tooOldCost = 30 * time.Microsecond, 60 * time.Nanosecond, time.Millisecond
+)
+
+// Prover is that of a replica, for one slot.
+type Prover = func(key []byte) (_ *proof.KeyPath, undone int, _ error)
+
+func isProof(r *read) bool { return r.Question.Query == proof.KeyQuery }
+
+// prove answers a proof.KeyQuery. Its only error is resolve.ErrUnreadable.
+func (r *round) prove(q *query) error {
+	refuse := func(e *app.Error) error {
+		q.Reading.Reason = wire.Reason{Cause: wire.Failed, Name: e.Code, Detail: e.Detail}
+		return nil
+	}
+	var question proof.KeyQuestion
+	if q.asked.Provisional {
+		return refuse(app.ErrBadArguments.Withf("provisional state has no proofs"))
+	} else if json.Unmarshal(q.asked.Question.Args, &question) != nil || len(question.Key) == 0 {
+		return refuse(app.ErrBadArguments.Withf(`the arguments must be {"key": HEX}`))
+	}
+	r.steps.Add(1) // as for a read, so that a slow disk does not count as a loop
+	defer r.steps.Add(1)
+	value, err := q.state.Read(string(question.Key))
+	if err != nil {
+		return fmt.Errorf("%w: %w", resolve.ErrUnreadable, err)
+	} else if len(value) > maxProvenBytes {
+		return refuse(app.ErrTooLarge.Withf("a proven value may have %d bytes", maxProvenBytes))
+	}
+	path, undone, err := q.prover(question.Key)
+	if q.cost += proofCost + time.Duration(undone)*undoneByteCost; errors.Is(err, state.ErrTooOld) {
+		q.answer, q.cost = q.asked.refusal(wire.ReadTooOld), q.cost+tooOldCost
+		return nil
+	} else if err != nil {
+		return err
+	}
+	q.Reading.Result, _ = json.Marshal(proof.KeyAnswer{Value: value, Path: codec.Encode(path)}) // hex cannot fail
+	return nil
+}
