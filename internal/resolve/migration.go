@@ -41,7 +41,7 @@ type migration struct {
 
 	// left has at least the keys that the step has yet to visit, or is nil. It follows from the state, since a step
 	// cannot add to them, and so is in no snapshot.
-	left *keyHeap
+	left *keysLeft
 }
 
 func (m *migration) active() bool { return len(m.versions) > 0 }
@@ -65,7 +65,7 @@ func (c *Chain) Migration() (progress wire.Migration) {
 	if m := &c.migration; m.active() {
 		progress = wire.Migration{Since: m.since, Step: m.step + 1, Visited: m.visits}
 		if m.left != nil {
-			progress.Left = uint64(m.left.Len())
+			progress.Left = uint64(m.left.Len()) + m.left.further
 		}
 	}
 	return progress
@@ -214,12 +214,14 @@ func (m *migration) nextKey(step app.MigrationStep, host *migrationHost) (key st
 		return "", m.visits == 0
 	}
 	if m.left == nil {
-		keys := host.list(step.Prefix)
-		m.left = new(keyHeap(slices.DeleteFunc(keys, func(key string) bool { return key <= m.after })))
-		heap.Init(m.left)
+		m.left = host.list(step.Prefix, m.after)
 	}
 	for m.left.Len() > 0 {
-		if key := heap.Pop(m.left).(string); key > m.after && host.Get(key) != nil {
+		key := heap.Pop(m.left).(string)
+		if m.left.Len() == 0 && m.left.further > 0 {
+			m.left = host.list(step.Prefix, key)
+		}
+		if key > m.after && host.Get(key) != nil {
 			return key, true
 		}
 	}
@@ -237,14 +239,26 @@ type migrationHost struct {
 }
 
 // list may name a key twice, or one that has no value any more.
-func (h *migrationHost) list(prefix string) []string {
-	keys := h.final.Keys(prefix)
+func (h *migrationHost) list(prefix, after string) *keysLeft {
+	keys, further := h.final.firstKeys(prefix, after)
+	var last string
+	if further > 0 {
+		last = slices.Max(keys)
+	}
 	for _, k := range h.keys.written {
-		if strings.HasPrefix(k.key, prefix) {
+		if strings.HasPrefix(k.key, prefix) && (further == 0 || k.key < last) {
 			keys = append(keys, k.key)
 		}
 	}
-	return keys
+	left := &keysLeft{slices.DeleteFunc(keys, func(key string) bool { return key <= after }), further}
+	heap.Init(left)
+	return left
+}
+
+// keysLeft are the lowest of some keys, and the number of the others.
+type keysLeft struct {
+	keyHeap
+	further uint64
 }
 
 // Get implements app.Host.

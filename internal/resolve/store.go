@@ -20,6 +20,13 @@ type Lister interface {
 	Keys(prefix string) ([]string, error)
 }
 
+// PartLister is a Lister whose keys may not fit in memory.
+type PartLister interface {
+	// FirstKeys returns the lowest of the keys with a prefix that come after one, in any order, and how many further ones there are.
+	// It returns at least one if there are any.
+	FirstKeys(prefix, after string) (keys []string, further uint64, _ error)
+}
+
 // Prefetcher is a Store that can be told of keys that may soon be read. It must not keep them. No result depends on it.
 type Prefetcher interface{ Prefetch(keys [][]byte) }
 
@@ -69,6 +76,16 @@ func (g *Guard) Keys(prefix string) (keys []string) {
 	}
 	g.haltIfFailed()
 	return keys
+}
+
+func (g *Guard) firstKeys(prefix, after string) (keys []string, further uint64) {
+	lister, ok := g.store.(PartLister)
+	if !ok || g.err != nil {
+		return g.Keys(prefix), 0
+	}
+	keys, further, g.err = lister.FirstKeys(prefix, after)
+	g.haltIfFailed()
+	return keys, further
 }
 
 // Catch ends the unwinding after a failed read, and replaces a function's error. It does so also if the application has

@@ -3,6 +3,7 @@ package resolve_test
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -93,4 +95,32 @@ func TestAFailedReadIsNoAnswer(t *testing.T) {
 			return err
 		}))
 	}
+}
+
+// inParts lists three keys at a time.
+type inParts struct{ resolve.Map }
+
+func (s inParts) FirstKeys(prefix, after string) ([]string, uint64, error) {
+	keys, _ := s.Keys(prefix)
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key <= after })
+	slices.Sort(keys)
+	count := min(len(keys), 3)
+	return keys[:count], uint64(len(keys) - count), nil
+}
+
+func TestAMigrationIsTheSameIfItsKeysAreListedInParts(t *testing.T) {
+	migrate := func(store func(resolve.Map) resolve.Store) (digests []sig.Hash) {
+		l := newNotebook(t, 1000)
+		l.upgrade(notes(2))
+		for chain := resolve.New(l.config); digests == nil || chain.Migrating(); {
+			out, err := chain.Step(store(l.replica.state), resolve.Input{Slot: l.config.Upgraded + wire.Slot(len(digests))})
+			require.NoError(t, err)
+			l.replica.state.Apply(out.Writes)
+			digests = append(digests, out.Digest)
+		}
+		return digests
+	}
+	whole := migrate(func(m resolve.Map) resolve.Store { return m })
+	require.Greater(t, len(whole), 1)
+	require.Equal(t, whole, migrate(func(m resolve.Map) resolve.Store { return inParts{m} }))
 }

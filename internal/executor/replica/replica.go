@@ -176,16 +176,6 @@ func (f *reader) Read(key string) ([]byte, error) {
 	return f.source.Read(f.key)
 }
 
-// Keys implements resolve.Lister for a State. It reads all of that.
-func (f *reader) Keys(prefix string) (keys []string, err error) {
-	err = f.source.(*state.State).EachKey(func(key []byte) {
-		if len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
-			keys = append(keys, string(key))
-		}
-	})
-	return keys, err
-}
-
 // Prefetch implements resolve.Prefetcher.
 func (f *reader) Prefetch(keys [][]byte) {
 	if s, ok := f.source.(*state.State); ok {
