@@ -25,9 +25,8 @@ func (w *world) holdFromManyCallers(callers int, method string, each func(i int)
 	return attempts
 }
 
-func TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
-	skipIfShort(t)
-	w := newHoldingWorld(t, shippedSlots, fullPace)
+// tradeBesideANeighbour floods a hot key from 200 callers. A neighbour's bundles on free keys must commit promptly.
+func (w *world) tradeBesideANeighbour() []*attempt {
 	var neighbours []*attempt
 	flood := w.holdFromManyCallers(200, "trade", func(i int) {
 		if w.caller, w.sender = "neighbour", sig.NewKey(sig.Seed{2}); i >= 1500 {
@@ -36,10 +35,25 @@ func TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
 	})
 	w.commits(200*time.Millisecond, neighbours...)
 	w.Run(2 * time.Second)
-	served, refused := split(flood)
+	return flood
+}
+
+func TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
+	skipIfShort(t)
+	w := newHoldingWorld(t, shippedSlots, fullPace)
+	served, refused := split(w.tradeBesideANeighbour())
 	w.commits(0, served...)
 	require.Greater(t, len(served), 500)
 	require.NotEmpty(t, refused)
+}
+
+// Quick slots let a key serve more, so none of these need be refused.
+func TestManyCallersOfAHotKeyDoNotAbortUnderQuickSlots(t *testing.T) {
+	skipIfShort(t)
+	w := newHoldingWorld(t, shippedSlots)
+	served, _ := split(w.tradeBesideANeighbour())
+	w.commits(0, served...)
+	require.Greater(t, len(served), 500)
 }
 
 func TestManyNewCallersOfFreeKeysAreAllServed(t *testing.T) {
