@@ -33,6 +33,10 @@ export interface Leg {
   method: string;
   args: object;
   signer: string;
+  /** The one that the signer acts for, if that is not its own. */
+  account?: string;
+  /** Further calls. They have no flows. */
+  then?: { method: string; args: object }[];
 }
 export interface Draft {
   legs: Leg[];
@@ -53,6 +57,8 @@ export interface Sent extends Draft {
   probe?: number;
   /** Names the client library that numbered it. Those of one sender are recorded in the order of sending. */
   sender?: string;
+  /** The rate of its pass, if that is scarce. All such submissions have one signer and one chain. */
+  pass?: { calls: number; periodSeconds: number };
   /** It was sent beside a chain that misbehaves, and has nothing to do with that. */
   bystander?: boolean;
 }

@@ -20,11 +20,28 @@ const ran = (r: Recording, id: string) =>
 const belief = (r: Recording, index: number) => must(r.belief[index]);
 const faultNamed = (r: Recording, name: string) => must(r.fault.find((fault) => fault.name === name));
 const pages = (r: Recording) => must(belief(r, 6).walk).pages;
+const sentAs = (r: Recording, id: string) => must(r.sent.find((sent) => sent.id === id));
+const grant = (r: Recording) => must((must(sentAs(r, "granted").legs[0]).args as { add: object[] }).add[0]);
 const notFound = { code: "not_found", status: "not_found", message: "not_found", retryAfter: false };
 
 /** For each check, ways in which a network could break its promise. */
 const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   saved_is_never_lost: [(r) => (fetched(r, "end").digest = "other"), (r) => r.fetch.pop()],
+  keys_act_only_while_listed: [
+    (r) => Object.assign(grant(r), { key: "another" }),
+    (r) => Object.assign(grant(r), { methods: ["send"] }),
+    (r) => (outcome(r, "payments", "played").place.slot = 53),
+    (r) =>
+      Object.assign(outcome(r, "payments", "played"), { cause: "failed", code: "not_authorized", culprit: "payments" }),
+  ],
+  sessions_keep_their_caps: [(r) => Object.assign(grant(r), { spend: 7 })],
+  calls_of_a_leg_commit_together: [(r) => outcome(r, "payments", "played").events?.pop()],
+  passes_bind: [
+    (r) => {
+      sentAs(r, "granted").pass = sentAs(r, "played").pass;
+      r.fault = [];
+    },
+  ],
   saved_is_stored_when_told: [(r) => (fetched(r, "at once").error = notFound)],
   saved_outlasts_storage_nodes: [(r) => (fetched(r, "storage down").error = { message: "silence" })],
   saved_gets_an_outcome: [
@@ -130,7 +147,7 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
       (outcome(r, "exchange", "swept").events = [
         { name: "receive", data: { chain: 1, to: "operator", amount: 2000 } },
       ]),
-    (r) => (must(r.sent.at(-1)?.amounts?.[0]).max = 999),
+    (r) => (must(sentAs(r, "swept").amounts?.[0]).max = 999),
   ],
   failed_transactions_fit_the_run: [
     (r) => Object.assign(outcome(r, "payments", "paid"), { cause: "failed", code: "insufficient" }),

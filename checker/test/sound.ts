@@ -1,6 +1,6 @@
 // A small record, written by hand, that keeps every promise and gives every check a case.
 import { OPERATOR_BONUS } from "../src/model/exchange.js";
-import type { Attempt, Chain, Draft, Fault, Outcome, Read, Recording, Span, Stage } from "../src/record.js";
+import type { Attempt, Chain, Draft, Fault, Leg, Outcome, Read, Recording, Span, Stage } from "../src/record.js";
 import { VERSION } from "../src/record.js";
 import { ALL_FAULTS } from "../src/run/faults.js";
 import { must } from "../src/util.js";
@@ -62,6 +62,13 @@ const withGuest = (out: boolean): Draft => {
   };
 };
 
+const tip = { to: "ben", amount: 4 };
+const forBen = (signer: string, method: string, args: object, then?: Leg["then"]): Draft => ({
+  legs: [{ chain: "payments", method, args, then, signer, account: signer === "ben" ? undefined : "ben" }],
+  messages: [],
+  decider: null,
+});
+
 const drafts = {
   deposited: withGuest(false),
   minted: withGuest(true),
@@ -78,6 +85,11 @@ const drafts = {
   refused: pay(1),
   expired: pay(2),
   swept: sweep,
+  granted: forBen("ben", "_set_keys", { add: [{ key: "game", role: "session", methods: ["transfer"], spend: 9 }] }),
+  played: {
+    ...forBen("game", "transfer", tip, [{ method: "transfer", args: tip }]),
+    pass: { calls: 1, periodSeconds: 1 },
+  },
 };
 
 function ending(
@@ -88,10 +100,10 @@ function ending(
   more: Partial<Outcome> = {},
 ): Outcome[] {
   const outcome = { id, place: { slot: placed, batch: 0 }, slot, cause, ...more };
-  return drafts[id].legs.map(({ chain, signer, method }) => ({
+  return drafts[id].legs.map(({ chain, signer, account = signer, method }) => ({
     ...outcome,
     chain,
-    call: { signer, method },
+    call: { signer: account, method },
     result: chain !== "payments" ? more.result : undefined,
   }));
 }
@@ -128,6 +140,10 @@ const endings = [
   ending("stored", 50, 50, "committed", { result: { size: 0, version: 2 } }),
   ending("overfull", 51, 51, "state_full", { culprit: "guest" }),
   ending("shrunk", 52, 52, "committed", { result: { size: 60_000, version: 2 } }),
+  ending("granted", 54, 54, "committed").map((leg) => ({ ...leg, result: { added: 1, removed: 0 } })),
+  ending("played", 56, 56, "committed", { events: [tip, tip].map((data) => ({ name: "transfer", data })) }).map(
+    (leg) => ({ ...leg, result: [null, null] }),
+  ),
   ending("stranded", 60, 260, "timeout", { culprit: "exchange" }),
 ];
 
@@ -191,7 +207,9 @@ export function soundRecord(): Recording {
     outcomes: [],
     absences: 1,
   };
-  const attempts = endings.flatMap((outcomes) => [attemptOf(outcomes, 0), attemptOf(outcomes, 1)]);
+  const attempts = endings
+    .flatMap((outcomes) => [attemptOf(outcomes, 0), attemptOf(outcomes, 1)])
+    .filter(({ id, gateway }) => gateway === 0 || !["granted", "played"].includes(id));
   const genesis = {
     chains,
     accounts: ["operator", "ann", "ben"],
@@ -210,6 +228,7 @@ export function soundRecord(): Recording {
   ];
   const unverified = { code: "unverified", message: "" };
   const bens = [
+    { slot: 300, more: true, ids: ["played", "granted"] },
     { slot: 300, more: true, ids: ["minted", "deposited"] },
     { slot: 300, more: false, ids: ["paid"] },
   ];

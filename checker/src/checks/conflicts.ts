@@ -1,5 +1,6 @@
 // The conflicts that need no wait. From "Waiting" in docs/concepts.md.
 import type { Flow } from "../model/bank.js";
+import { accountOf } from "../model/keys.js";
 import type { Leg, Outcome } from "../record.js";
 import { range, sum } from "../util.js";
 import { committed, comparePlaces, type Evidence, type Story } from "./evidence.js";
@@ -47,7 +48,7 @@ export function needsNoWait(evidence: Evidence, story: Story, outcome: Outcome):
   const later = others
     .filter((other) => comparePlaces(other.place, place) >= 0 && other.place.slot <= slot)
     .flatMap(({ id }) => legOf(id) ?? [])
-    .filter(({ signer }) => signer === own.signer);
+    .filter((leg) => accountOf(leg) === accountOf(own));
   const app = evidence.setup.chains.find(({ name }) => name === culprit)?.app;
   const upgraded = evidence.record.fault.some(
     ({ name, versionSlot = 0 }) =>

@@ -1,5 +1,5 @@
 // The record, arranged for the checks.
-import type { Attempt, Outcome, Place, Recording, Sent, Setup, Stage } from "../record.js";
+import type { Attempt, Leg, Outcome, Place, Recording, Sent, Setup, Stage } from "../record.js";
 import { groupBy, must } from "../util.js";
 
 /** Counts one case, and a violation if it does not hold. */
@@ -69,6 +69,10 @@ export class Evidence {
 
   get bundles(): Story[] {
     return this.stories.filter(({ legs }) => legs.length > 1);
+  }
+
+  legOf({ id, chain }: Outcome): Leg | undefined {
+    return this.story(id)?.legs.find((leg) => leg.chain === chain);
   }
 
   story(id: string): Story | undefined {

@@ -48,7 +48,8 @@ export const historyChecks = {
   histories_name_each_call(evidence, expect) {
     for (const outcome of evidence.outcomes) {
       const leg = evidence.story(outcome.id)?.legs.find(({ chain }) => chain === outcome.chain);
-      expect(outcome.call?.signer === leg?.signer && outcome.call?.method === leg?.method, outcome.id, outcome, leg);
+      const names = [leg?.account ?? leg?.signer, ...(committed(outcome) ? [] : [leg?.signer])];
+      expect(names.includes(outcome.call?.signer) && outcome.call?.method === leg?.method, outcome.id, outcome, leg);
     }
   },
 

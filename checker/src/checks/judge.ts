@@ -1,5 +1,6 @@
 import type { Failure, Recording } from "../record.js";
 import { groupBy } from "../util.js";
+import { accessChecks } from "./access.js";
 import { beliefChecks } from "./beliefs.js";
 import { changeChecks } from "./changes.js";
 import { type Check, Evidence } from "./evidence.js";
@@ -17,6 +18,7 @@ export const checks = {
   ...historyChecks,
   ...replayChecks,
   ...orderChecks,
+  ...accessChecks,
   ...readChecks,
   ...beliefChecks,
   ...changeChecks,

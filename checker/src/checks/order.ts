@@ -1,5 +1,6 @@
 // A sender's calls on one chain, against their order of sending and that in the log. From docs/concepts.md.
 import { balance, readsItsBalance } from "../model/bank.js";
+import { accountOf } from "../model/keys.js";
 import type { Leg, Outcome } from "../record.js";
 import { must } from "../util.js";
 import { type Check, committed, comparePlaces, type Evidence, type Story } from "./evidence.js";
@@ -12,7 +13,7 @@ const CLASHES: Record<Use, Use> = { writes: "writes", counts: "reads", reads: "c
 
 function usesOf(leg: Leg, changed: string[]): [string, Use][] {
   const uses = changed.map((key): [string, Use] => [key, EXCLUSIVE.test(key) ? "writes" : "counts"]);
-  return readsItsBalance(leg) ? [...uses, [balance(leg.signer), "reads"]] : uses;
+  return readsItsBalance(leg) ? [...uses, [balance(accountOf(leg)), "reads"]] : uses;
 }
 
 /** The outcomes of the calls that a story's client sent after it. They all have one signer, and share a chain. */
@@ -47,12 +48,12 @@ export const orderChecks = {
           const uses = usesOf(leg, model.run(story).changed());
           for (const [key, use] of uses) {
             for (const other of mustWait) {
-              const ahead = last.get(`${leg.signer} ${key} ${CLASHES[use]} ${other}`);
+              const ahead = last.get(`${accountOf(leg)} ${key} ${CLASHES[use]} ${other}`);
               if (ahead) expect(comparePlaces(ahead.place, outcome.place) <= 0, key, { ahead, overtaken: outcome });
             }
           }
           for (const [key, use] of uses) {
-            const entry = `${leg.signer} ${key} ${use} ${kind}`;
+            const entry = `${accountOf(leg)} ${key} ${use} ${kind}`;
             if (comparePlaces((last.get(entry) ?? outcome).place, outcome.place) <= 0) last.set(entry, outcome);
           }
         },

@@ -59,7 +59,10 @@ function findFailures(evidence: Evidence, only: Set<string> | undefined, found: 
     const blamed = evidence.bundles.flatMap((story) => {
       const outcome = story.outcomes.find(({ cause, culprit }) => cause === "failed" && culprit === name);
       const own = story.outcomes.find(({ chain, cause }) => chain === name && cause === "failed");
-      return outcome && story.chains.includes(name) && (only?.has(story.id) ?? true)
+      return outcome &&
+        outcome.code !== "not_authorized" &&
+        story.chains.includes(name) &&
+        (only?.has(story.id) ?? true)
         ? [{ story, outcome: own ?? outcome }]
         : [];
     });
@@ -122,8 +125,8 @@ export const replayChecks = {
   /** A case is a commit, or a failed transaction, whose signer had next to nothing on that chain. */
   empty_accounts_are_not_overdrawn(evidence, expect) {
     serialRun(evidence, expect, (outcome, legs, model) => {
-      const { id, chain, cause } = outcome;
-      const account = evidence.story(id)?.legs.find((leg) => leg.chain === chain)?.signer;
+      const { chain, cause } = outcome;
+      const account = evidence.legOf(outcome)?.signer;
       const { balance } = model.ask({ chain, name: "balance", args: { account } }) as { balance: number };
       return chain !== "guest" && balance < 1000 && (committed(outcome) || (cause === "failed" && legs === 1));
     });
@@ -136,7 +139,20 @@ export const replayChecks = {
   },
 
   failed_transactions_fit_the_run(evidence, expect) {
-    serialRun(evidence, expect, ({ cause }, legs) => cause === "failed" && legs === 1);
+    serialRun(
+      evidence,
+      expect,
+      ({ cause, code }, legs) => cause === "failed" && legs === 1 && code !== "not_authorized",
+    );
+  },
+
+  /** A case is a commit by a further key of an account. */
+  sessions_keep_their_caps(evidence, expect) {
+    serialRun(evidence, expect, (outcome) => committed(outcome) && evidence.legOf(outcome)?.account !== undefined);
+  },
+
+  calls_of_a_leg_commit_together(evidence, expect) {
+    serialRun(evidence, expect, (outcome) => committed(outcome) && evidence.legOf(outcome)?.then !== undefined);
   },
 
   /**
@@ -173,11 +189,12 @@ export const replayChecks = {
         for (const trial of due.get(String(slot)) ?? []) {
           const said = trial.codes[trial.legs.findIndex(({ chain }) => chain === name)];
           if (said === undefined) continue;
-          const { code } = model.run(trial);
+          const leg = must(trial.legs.find(({ chain }) => chain === name));
+          const code = model.mayAct(leg) ? model.run(trial).code : "not_authorized";
           if (said === "migrating" && mayMigrate(evidence, name, slot)) continue;
           // No chain of the checker's network lists another that it holds keys for.
           const prepared = trial.legs.length > 1 && trial.decider !== name;
-          const denied = contended && prepared && !onlyCounts(must(trial.legs.find(({ chain }) => chain === name)));
+          const denied = contended && prepared && !onlyCounts(leg);
           const modelled = code === "" && denied ? "no_hold" : code;
           expect(said === modelled, `${name} at slot ${slot}`, trial, { modelled });
         }

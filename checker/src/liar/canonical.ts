@@ -87,7 +87,13 @@ export function signaturesIn(submission: Buffer): number[] {
     const isLong = submission[r.at] === 127;
     if (isLong) r.number();
     range(3).forEach(() => r.bytes());
-    if (isLong) skipNumbers(6); // its lane and number, and four fields that are empty
+    if (isLong) {
+      r.list(() => r.fixed(32)); // its account
+      r.list(() => [r.bytes(), r.bytes()]); // its further calls
+      skipNumbers(2); // its lane and number
+      r.list(() => [r.fixed(32), skipNumbers(4), r.fixed(64)]); // its pass
+      r.number(); // no assertion
+    }
     r.fixed(64);
     return r.at - 64;
   });

@@ -1,6 +1,7 @@
 // Balances and flows, from "What all four share" in docs/applications.md.
 import type { Chain, Draft, Leg } from "../record.js";
 import { must } from "../util.js";
+import { chargeSession, methodsOf, SET_KEYS } from "./keys.js";
 import { type Application, type Context, Refusal } from "./state.js";
 
 interface Payment {
@@ -20,14 +21,20 @@ export const balance = (account: string): string => `balance ${account}`;
 /** A leg that sends all of a balance has read it. */
 export const readsItsBalance = ({ args }: Leg): boolean => (args as Flow).send?.some(({ all }) => all) ?? false;
 
-/** From "What each leg holds": these only add to and take from counters. */
+/** From "What each leg holds": these only add to and take from counters. Any chain holds an account's keys too. */
 export const onlyCounts = (leg: Leg): boolean =>
-  ["send", "receive", "transfer"].includes(leg.method) && !readsItsBalance(leg);
+  methodsOf(leg).every((method) => ["send", "receive", "transfer", SET_KEYS].includes(method)) && !readsItsBalance(leg);
+
+function spend(context: Context, amount: number): void {
+  context.state.take(balance(context.signer), amount);
+  chargeSession(context, amount);
+}
 
 export const bank: Application = {
   calls: {
-    transfer({ state, signer, events }, { to, amount }: { to: string; amount: number }) {
-      state.take(balance(signer), amount);
+    transfer(context, { to, amount }: { to: string; amount: number }) {
+      const { state, events } = context;
+      spend(context, amount);
       state.add(balance(to), amount);
       if (amount > 0) events.push({ name: "transfer", data: { to, amount } });
     },
@@ -85,7 +92,7 @@ export function withFlow(
       values.set(name, value);
       events.push({ name: "amount", data: { name, value } });
     }
-    state.take(balance(signer), amountOf(payment));
+    spend(context, amountOf(payment));
     use("to", payment, "message_mismatch");
     if (untrusted(payment)) state.add("returnable", amountOf(payment));
   }

@@ -1,10 +1,11 @@
 // One chain as the manual describes it: calls run one after another, and a call that fails leaves nothing.
-import type { App, Chain, Draft, Outcome, Query, Setup } from "../record.js";
+import type { App, Chain, Draft, Leg, Outcome, Query, Setup } from "../record.js";
 import { must } from "../util.js";
 import { balance, bank, withFlow } from "./bank.js";
 import { cards } from "./cards.js";
 import { exchange, openExchange } from "./exchange.js";
 import { guest } from "./guest.js";
+import { accountOf, mayAct, SET_KEYS, setKeys } from "./keys.js";
 import { type Application, Refusal, State } from "./state.js";
 
 const applications: Record<App, Application> = { payments: bank, points: bank, exchange, cards, guest };
@@ -45,16 +46,20 @@ export class Model {
     return new Model(this.setup, this.chain, this.#state);
   }
 
-  /** Runs this chain's leg, and changes nothing until its effect is applied. */
+  mayAct(leg: Leg): boolean {
+    return mayAct(this.#state, leg);
+  }
+
+  /** Runs this chain's leg, whatever its key's authority, and changes nothing until its effect is applied. */
   run(draft: Draft & { outcomes?: Outcome[] }): Effect {
     const { chain } = this;
-    const { signer, method, args } = must(draft.legs.find((leg) => leg.chain === chain.name));
-    const context = { state: new State(this.#state), chain, signer, events: [] };
-    const call = must(applications[chain.app].calls[method]);
+    const leg = must(draft.legs.find((one) => one.chain === chain.name));
+    const context = { state: new State(this.#state), chain, signer: accountOf(leg), key: leg.signer, events: [] };
+    const call = ({ method, args }: Pick<Leg, "method" | "args">) =>
+      (method === SET_KEYS ? setKeys : must(applications[chain.app].calls[method]))(context, args as never);
     try {
-      const result = withFlow(context, this.setup.chains, draft, announced(draft.outcomes), args, () =>
-        call(context, args as never),
-      );
+      const first = withFlow(context, this.setup.chains, draft, announced(draft.outcomes), leg.args, () => call(leg));
+      const result = leg.then ? [first, ...leg.then.map(call)].map((one) => one ?? null) : first;
       const { state, events } = context;
       return { code: "", result, events, changed: () => state.changed, apply: () => state.merge() };
     } catch (error) {

@@ -46,7 +46,9 @@ export class State {
 export interface Context {
   state: State;
   chain: Chain;
+  /** The account, and the key that acts for it. */
   signer: string;
+  key: string;
   events: unknown[];
 }
 

@@ -18,6 +18,9 @@ export const CHAINS: Chain[] = [...apps, ...apps].map((app, i) => ({
   contended: i === apps.indexOf("exchange"),
 }));
 
+/** It takes a leg only with a pass. */
+export const SPONSORED = must(CHAINS.find(({ name }) => name === "points2"));
+
 /** A third party's chain, which only a local network has. */
 export const GUEST: Chain = { name: "guest", app: "guest", contended: false };
 
@@ -33,7 +36,9 @@ function quickKey(secret: Buffer): Key {
 }
 
 /** The genesis accounts. The first is the exchanges' operator. */
-export const keysOf = (seed: string): Key[] => range(64).map((i) => quickKey(sha256(`${seed}/account/${i}`)));
+export const keysOf = (seed: string): Key[] => range(70).map((i) => quickKey(sha256(`${seed}/account/${i}`)));
+
+export const sponsorOf = (seed: string): Key => quickKey(sha256(`${seed}/sponsor`));
 
 export interface Extras {
   /** The crowd's part of the topology. */
@@ -68,6 +73,7 @@ export function topology(seed: string, hosts: string[], firstPort: number, extra
       `balance = ${BALANCE}`,
       `accounts = ${accounts}`,
       `executors = ${nodes(3)}`,
+      ...(chain === SPONSORED ? [`sponsors = ["${sponsorOf(seed).account}"]`] : []),
     ]),
     ...(guest
       ? [

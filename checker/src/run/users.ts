@@ -8,6 +8,7 @@ import { must, Random, sha256 } from "../util.js";
 import { type Gateway, type RawProgress, stageOf } from "./gateway.js";
 import { CHAINS } from "./plan.js";
 import type { Session } from "./session.js";
+import { SCARCE, Sponsor } from "./sponsor.js";
 import { TagStream } from "./tags.js";
 import { Workload } from "./workload.js";
 
@@ -18,6 +19,7 @@ export class Users {
   readonly workload: Workload;
   readonly #random: Random;
   readonly #keys: Map<string, Key>;
+  readonly #sponsor: Sponsor;
   readonly #otherNetwork: Network;
   readonly #streams = new Map<Gateway, TagStream>();
   #state: "running" | "finishing" | "ended" = "running";
@@ -32,6 +34,7 @@ export class Users {
     this.#random = new Random(`${session.seed}/load`);
     this.#keys = new Map(keys.map((key) => [key.account, key]));
     this.workload = new Workload(this.#random, [...this.#keys.keys()], (chain) => session.idOf(chain));
+    this.#sponsor = new Sponsor(session, this.workload.rider);
     this.#otherNetwork = Network.parse(JSON.stringify({ ...(JSON.parse(session.genesis) as object), name: "other" }));
   }
 
@@ -86,7 +89,11 @@ export class Users {
   async sendSeries(sender: string, send: (unsigned: Submission[], key: Key) => Promise<Buffer[]>): Promise<void> {
     const [drafts, start] = [this.workload.series(), now()];
     const unsigned = drafts.map((draft) =>
-      Submission.build(this.session.network, { ...draft, expiry: new Date(Date.now() + 60_000) }),
+      Submission.build(this.session.network, {
+        ...draft,
+        expiry: new Date(Date.now() + 60_000),
+        passes: this.#sponsor.passesFor(draft),
+      }),
     );
     const sent = await this.#start(send(unsigned, must(this.#keys.get(must(drafts[0]?.legs[0]).signer))));
     for (const [i, draft] of drafts.entries()) {
@@ -123,15 +130,21 @@ export class Users {
     const own = new Random(String(random.fraction()));
     void this.#start(random.chance(0.02) ? this.#sendRubbish(draft, own) : this.#submit(draft, own));
     if (random.chance(0.01)) void this.#start(this.#try(draft));
+    if (random.chance(0.03)) void this.#start(this.#ride(this.workload.ride(), new Random(String(random.fraction()))));
     if (!random.chance(0.3)) return;
     const near = Math.max(1, this.session.slot + random.between(-20, 20));
     const want = random.pick([{}, {}, { provisional: true }, { atLeastSlot: near }, { exactlySlot: near }]);
     void this.#start(this.session.read(this.workload.queries(), want));
   }
 
-  #build(draft: Draft, lifeMs: number, network = this.session.network): Submission {
+  #build(
+    draft: Draft,
+    lifeMs: number,
+    network = this.session.network,
+    passes = this.#sponsor.passesFor(draft),
+  ): Submission {
     const keys = [...new Set(draft.legs.map(({ signer }) => must(this.#keys.get(signer))))];
-    return Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs) }, ...keys);
+    return Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs), passes }, ...keys);
   }
 
   #sign(draft: Draft, lifeMs: number, marks: Partial<Sent>, memo?: Uint8Array): { id: string; bytes: Buffer } {
@@ -170,6 +183,18 @@ export class Users {
     if (random.chance(0.05)) {
       await sleep(random.between(0, 5000));
       await this.#pursue(id, chain, bytes, random.pick(session.gateways), random);
+    }
+  }
+
+  /** The rider tries with its scarce pass, or with none. Its calls expire soon, so that they do not pile up. */
+  async #ride(draft: Draft, random: Random): Promise<void> {
+    const gateway = random.skewed(this.session.gateways);
+    if (random.chance(0.2)) {
+      const submission = this.#build(draft, 300_000, this.session.network, []);
+      await this.#attempt(submission.id, Buffer.from(submission.toBytes()), gateway, "Submit", "no_pass");
+    } else {
+      const { id, bytes } = this.#sign(draft, 3000, { pass: SCARCE });
+      await this.#pursue(id, must(draft.legs[0]).chain, bytes, gateway, random);
     }
   }
 

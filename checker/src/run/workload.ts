@@ -3,8 +3,9 @@ import type { App, Draft, Leg, Query } from "../record.js";
 import { hash, TURN_COST } from "../model/cards.js";
 import { firstMark } from "../model/exchange.js";
 import type { Entries } from "../model/guest.js";
+import { SET_KEYS } from "../model/keys.js";
 import { must, type Random, range } from "../util.js";
-import { BALANCE, type Chain, CHAINS, GUEST } from "./plan.js";
+import { BALANCE, type Chain, CHAINS, GUEST, SPONSORED } from "./plan.js";
 
 /** More than any account has. */
 const FORTUNE = BALANCE * 1000;
@@ -37,6 +38,13 @@ export class Workload {
   readonly #givingAway: Draft[];
   readonly #users: string[];
   readonly #collectors: string[];
+  /** These change their keys while they use them. They all have the same session key and recovery key. */
+  readonly #keepers: string[];
+  readonly #sessionKey: string;
+  readonly #recoveryKey: string;
+  readonly #sessionEnd = Math.floor(Date.now() / 1000) + 30 * 86_400;
+  /** This one wants to send more than its pass allows. */
+  readonly rider: string;
   readonly #resting: Leg[] = [];
 
   constructor(
@@ -51,7 +59,9 @@ export class Workload {
         alone(leg(chain, pauper, "transfer", { to: accounts[0], amount: BALANCE - POCKET })),
       ),
     );
-    this.#users = accounts.slice(10);
+    this.#users = accounts.slice(10, 64);
+    this.#keepers = accounts.slice(64, 67);
+    [this.#sessionKey, this.#recoveryKey, this.rider] = [must(accounts[67]), must(accounts[68]), must(accounts[69])];
     this.#collectors = this.#users.slice(0, 3);
   }
 
@@ -75,6 +85,11 @@ export class Workload {
       [2, () => this.#funded(this.#cardDeal())],
       [1, () => this.#funded(this.#chips())],
       [1, () => this.#spoilt()],
+      [
+        1,
+        () => this.#withFees(this.random.chance(0.5) ? this.#ring() : alone(this.#transfer(this.random.pick(CHAINS)))),
+      ],
+      [1, () => (this.random.chance(0.15) ? this.#changeOfKeys() : this.#forKeeper())],
       [this.#hasGuest ? 2 : 0, () => this.guestDraft()],
     ];
     return this.random.pick(mix.flatMap(([weight, make]) => range(weight).map(() => make)))();
@@ -85,6 +100,10 @@ export class Workload {
     const operator = must(this.accounts[0]);
     const legs = CHAINS.map((chain) => leg(chain, operator, "transfer", { to: this.#user(), amount: 1 }));
     return { legs, messages: [], decider: null };
+  }
+
+  ride(): Draft {
+    return alone(leg(SPONSORED, this.rider, "transfer", { to: this.#user(), amount: 1 }));
   }
 
   put(entries: Entries): Draft {
@@ -327,6 +346,55 @@ export class Workload {
 
   #transfers(): Draft {
     return this.#bundle(this.#width().map((chain) => this.#transfer(chain)));
+  }
+
+  /** Some legs go on to make further payments, which may be more than is left. */
+  #withFees(draft: Draft): Draft {
+    const fee = () => ({ method: "transfer", args: { to: this.#user(), amount: this.random.between(0, POCKET / 2) } });
+    for (const one of this.random.some(draft.legs, Math.min(draft.legs.length, 2)))
+      one.then = range(this.random.between(1, 3)).map(fee);
+    return draft;
+  }
+
+  #changeOfKeys(): Draft {
+    const { random } = this;
+    const account = random.pick(this.#keepers);
+    const [recovery, first] = [
+      { key: this.#recoveryKey, role: "recovery" },
+      { key: account, role: "owner" },
+    ];
+    const methods = random.skewed([["transfer", "send", "receive"], ["transfer"]]);
+    const session = { key: this.#sessionKey, role: "session", methods, expires: this.#sessionEnd, spend: 300 };
+    const args = random.skewed([
+      { add: [session, recovery, first] },
+      { remove: [session.key] },
+      { remove_all: true, add: [recovery] },
+    ]);
+    const by = random.pick([{ signer: account }, { signer: recovery.key, account }]);
+    const legs = random
+      .some(CHAINS, random.pick([1, 3, 8]))
+      .map((chain) => ({ ...leg(chain, account, SET_KEYS, args), ...by }));
+    return legs.length > 1 ? this.#bundle(legs) : alone(must(legs[0]));
+  }
+
+  /** A payment from a keeper's account, by a key that may or may not be listed. */
+  #forKeeper(): Draft {
+    const { random } = this;
+    const account = random.pick(this.#keepers);
+    const signer = random.pick([
+      account,
+      account,
+      this.#sessionKey,
+      this.#sessionKey,
+      this.#sessionKey,
+      this.#recoveryKey,
+    ]);
+    const by = (one: Leg) => (signer === account ? one : { ...one, account });
+    const [[source, target], amount] = [random.some(CHAINS, 2), random.between(1, 200)];
+    if (random.chance(0.5))
+      return this.#withFees(alone(by(leg(must(source), signer, "transfer", { to: this.#user(), amount }))));
+    const [from, to] = [by(leg(must(source), signer, "send", {})), by(leg(must(target), signer, "receive", {}))];
+    return this.#pay(this.#bundle([from, to]), from, to, amount, this.#user());
   }
 
   /** Another chain pays in before the call, or is paid after it. At times a second card changes hands as well. */
