@@ -29,6 +29,10 @@ this was left.
 A first key may be retired, so every call needs an answer. A lookup for each would be a read of the disk on a large chain. So the state has counters of
 retirements, for the whole chain and for each of 65,536 buckets of accounts, and an executor remembers which are zero.
 
+Decoding and running 397 steps of `BenchmarkTraffic/peak` took 565.2 million instructions before (e6b3e5ff) and 568.1 million after (4c392ee1), or
+0.5% more. Callgrind counted them once, with the collector off. That is the resolver alone. A whole network's time and throughput are unmeasured,
+as is the cost of a call by a session or with a pass.
+
 The table's keys are over 256 bytes long, which no application can name. A reserved prefix would be shorter, but an old chain that lets users choose
 raw keys might already hold a planted entry.
 

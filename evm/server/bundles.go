@@ -193,8 +193,7 @@ type legOutcome struct {
 
 // SendBundle adds a wallet's signature to a prepared bundle, and waits for its verified outcome. To call it again is safe.
 func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexutil.Bytes) (*bundleOutcome, error) {
-	c := a.chain.client
-	s, err := client.ParseSubmission(c.Network(), submission)
+	s, err := client.ParseSubmission(a.chain.client.Network(), submission)
 	if err != nil {
 		return nil, err
 	}
@@ -205,10 +204,7 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 	if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
 		return nil, err
 	}
-	if err := a.chain.sponsorBundle(ctx, s, unsigned[0]); err != nil {
-		return nil, err
-	}
-	o, err := c.Submit(ctx, s)
+	o, err := a.chain.submitBundle(ctx, s, unsigned[0])
 	if err != nil {
 		return nil, err
 	}

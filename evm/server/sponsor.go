@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -48,20 +49,33 @@ func (c *chain) passesOf(carrier client.PublicKey) ([]client.Pass, error) {
 	return s.passes[carrier], nil
 }
 
-// sponsorBundle gives a wallet's leg on this chain a pass. An abort pays nothing, so the bundle must first succeed in a dry run.
-func (c *chain) sponsorBundle(ctx context.Context, s *client.Submission, wallet client.PublicKey) error {
+// submitBundle submits a wallet's bundle, with a pass for its leg on this chain if the server is a sponsor.
+// An abort pays nothing, so only a bundle that succeeds in a dry run gets one.
+func (c *chain) submitBundle(ctx context.Context, s *client.Submission, wallet client.PublicKey) (*client.Outcome, error) {
 	if c.sponsor.key == nil {
-		return nil
+		return c.client.Submit(ctx, s)
 	}
-	if run, err := c.client.Try(ctx, s); err != nil || run.Failure() >= 0 {
-		return err // one that has been saved before gets its outcome without a pass
+	run, err := c.client.Try(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	if at := run.Failure(); at >= 0 {
+		o, err := c.client.Submit(ctx, s) // one that has been saved before gets its outcome without a pass
+		if leg := run.Legs[at]; client.CodeOf(err) == client.CodeNoPass {
+			err = fmt.Errorf("in a dry run the leg on %s fails with %s: %s. So the server gives no pass: %w",
+				s.Draft().Legs[at].Chain, leg.Code, leg.Detail, err)
+		}
+		return o, err
 	}
 	n := c.client.Network()
 	pass, err := client.IssuePass(n, c.sponsor.key, client.PassTerms{
 		Chain: c.name, Signer: wallet, Expiry: client.Now(n).Add(time.Minute), Calls: walletCalls, Bytes: walletBytes, Period: time.Minute,
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.AddPasses(pass)
+	if err := s.AddPasses(pass); err != nil {
+		return nil, err
+	}
+	return c.client.Submit(ctx, s)
 }

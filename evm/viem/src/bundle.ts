@@ -157,7 +157,11 @@ type Bounds = { name: string; min: string | number; max: string | number };
 interface Prepared {
   submission: Hex;
   typedData: TypedDataDefinition & {
-    message: { id: Hex; legs: { chain: string; account: Hex; calls: Omit<EncodedLeg, "chain">[] }[]; amounts: Bounds[] };
+    message: {
+      id: Hex;
+      legs: { chain: string; account: Hex; calls: Omit<EncodedLeg, "chain">[] }[];
+      amounts: Bounds[];
+    };
   };
 }
 

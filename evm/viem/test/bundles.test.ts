@@ -158,3 +158,14 @@ test("transactions wait behind a gap in nonces, and Multicall3 is there", async 
   const contracts = [{ address: usd, abi: erc20Abi, functionName: "symbol" }] as const;
   assert.deepEqual(await home.multicall({ contracts, allowFailure: false }), ["USD"]);
 });
+
+test("a sponsor's server passes transactions, and the bundles that would commit", async () => {
+  const { accounts } = await network.addChain("club");
+  const wallet = await connect((await network.sponsor("club")).url, accounts[1]!.key);
+  assert.equal((await wallet.sendTransactionSync({ to: me })).status, "success");
+  const account = harborline.accountOf(wallet.account.address).slice(2);
+  await network.run("harborline", "call", "payments", "transfer", `to=${account}`, "amount=100", "--from", "alice");
+  const stale = await harborline.signBundle(wallet, await harborline.depositBundle(wallet, 70n));
+  await harborline.sendBundle(wallet, await harborline.depositBundle(wallet, 60n));
+  await assert.rejects(harborline.sendSignedBundle(wallet, stale), /leg on payments fails with insufficient.*no_pass/);
+});

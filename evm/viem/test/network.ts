@@ -12,6 +12,7 @@ export const evmModule = fileURLToPath(new URL("../../..", import.meta.url));
 /** A local network of real processes. */
 export class Network {
   private readonly folder = fs.mkdtempSync(path.join(os.tmpdir(), "harborline-viem-"));
+  private readonly env = { ...process.env, HARBORLINE_DIR: path.join(this.folder, "net") };
   private readonly running: ChildProcess[] = [];
 
   async start(): Promise<void> {
@@ -27,10 +28,19 @@ export class Network {
     }>;
   }
 
+  /** Makes alice the chain's only sponsor, and starts a server with her key. */
+  async sponsor(name: string) {
+    execFileSync(path.join(this.folder, "harborline"), ["chain", "set", name, "--sponsors", "alice"], {
+      env: this.env,
+    });
+    const flags = ["--listen", "127.0.0.1:0", "--store", path.join(this.folder, name), "--sponsor-key", "alice"];
+    return (await this.run("harborline-evm", "serve", name, ...flags)) as { url: string };
+  }
+
   /** Returns the first line of a command's output, but for that of a registration. */
   async run(program: string, ...args: string[]): Promise<unknown> {
     const child = spawn(path.join(this.folder, program), [...args, "--json"], {
-      env: { ...process.env, HARBORLINE_DIR: path.join(this.folder, "net") },
+      env: this.env,
       stdio: ["ignore", "pipe", "inherit"],
     });
     this.running.unshift(child);
