@@ -1,0 +1,61 @@
+# State on disk
+
+## The problem
+
+A chain's state had to fit in memory twice. With 30 million balances an executor peaked at 7 GB and restarted in 50 s, and the limit on state
+ended at 12 GiB. The goal was 100 million keys at 25,000 calls a second in 3 GB, with the same root.
+
+## The options
+
+The first four rows are from prototypes outside an executor, with 100 million keys on five cores and reads past the kernel's cache. They were never committed.
+
+| store | Zipf; uniform, calls/s | why not |
+|---|---|---|
+| rows in Pebble, with the top of the tree in memory | 36,000; 16,000 | A miss costs three times the CPU. It has threads of its own, which the simulator cannot replay |
+| a lattice hash, with rows in Pebble | 48,000; 22,000 | It is another root, and has no proofs |
+| pages of six keys, appended to a log in every slot | 53,000–73,000; 26,000–32,000 | It needs a recovery of its own, and collects garbage. Its index takes 870 MB, and its files 1.6 times the state |
+| the same with 24 keys a page | 37,000; 21,000 | |
+| a tree that is copied on write at each checkpoint | not built | An estimated 2 KB written for each changed key every 3 s, hot keys too |
+| **files that never change, and the changed keys in memory** | below | |
+
+The last one is what checkpoints already were: changes, and a walk that makes old ones obsolete. A file is written whole, synced, and counts once a
+checkpoint names it. So power cuts, full disks, backups, going back and exports needed almost no new code, and Pebble was not needed for safety.
+A hot key costs no read and no write, however often it changes.
+
+The price is that freeing memory rewrites whole files. The bytes written for each newly changed key are about the state's size divided by twice the keys
+that memory holds, so that memory grows with a state of over 12 GiB. Uniform payments over 40 million keys wrote 2.3 KB each.
+
+## Details that mattered
+
+- A subtree's bytes do not depend on where they lie, and hold their forks' hashes. So one recursive merge builds, updates and splits files and pages, and
+  copies what has not changed. Keys that are aimed at one page only make it split.
+- Pages have up to 8 KiB, since a disk reads 4 KiB anyway. That keeps the index at about 1% of the files.
+- A value of over 512 bytes lies after its bucket. Otherwise anyone could put megabytes beside another's key.
+- There is no cache of pages but the kernel's.
+- A failed read leaves a mark, and the next start then reads every page. Without it, an executor would start quickly and stop at the same damage for ever.
+- A genesis comes in no order, and reads what it has written. It fills layers of draft files, with a Bloom filter, and merges them once. Merging each time
+  that memory was full would have written an estimated 50 GB for 100 million keys.
+
+## What went wrong
+
+The first network with 100 million keys took 199 s to be ready. The governor adds processors only in a turn, and an executor that opens its disk had none, so
+it now has one every 50 ms. An emptied executor also ran the whole genesis before it asked for a snapshot. It now does both at once.
+
+## The store alone
+
+`go run ./scripts/state-speed -memory 1073741824 -slots 500`: 10 million keys, 1,600 payments a slot, on four cores of a busy machine, with the files in the
+kernel's cache. The peer is go-ethereum 1.17.10's path-based trie on Pebble, with 1.25 GiB of caches, on the changes that `-dump` wrote. It was run once, between
+the two runs of ours. Its code is not in this repository.
+
+| payments a second; CPU µs each | this store, two runs | go-ethereum |
+|---|---|---|
+| Zipf | 154,000 and 183,000; 14 and 12 | 14,900; 170 |
+| uniform | 75,000 and 82,000; 29 and 27 | 7,100; 426 |
+
+Neither store wrote pages or nodes during the Zipf run. In the uniform one, ours wrote 455 bytes of pages for each payment, and the peer 830 in all.
+
+## Not done
+
+- Fuel does not price a cold read. A call may make 16,000, which would take an estimated 2 s.
+- An executor with its state on disk does not run ahead, since a fork runs among the events.
+- Files are split but never joined, and a state that shrinks stays on disk until its executor is rebuilt.
