@@ -61,3 +61,17 @@ In those runs a stage that had been prompt took 3 s of work before it refused an
 
 **The cost of fairness** shows in `full-small.toml`. Where one caller offers more than the network carries, its busiest chain and senders now wait for the others, and nothing is refused
 until that takes seconds. We take that for the cause of the longer p99, beside an equal median, but did not trace it.
+
+## A slow chain held up other chains
+
+The first version took the worst window of `hot-chain-lags.toml` from under 240 ms to 7.6 s, in one run. The old admission refused what a slowed chain had no room for. The new one let it
+wait, and no call passes a waiting bundle of its sender, so the busiest senders stood still on all their chains. No test had bundles beside a chain that slows down.
+
+| option | why |
+|---|---|
+| let calls pass the bundle | it would be saved, and abort as overtaken |
+| let no bundle wait for a chain that lags | in a burst the busiest chain lags, and its bundles would be refused |
+| **refuse a bundle once it holds up other chains' work, while its chain has slowed by a third, stands still or is being shed** | chosen. In simulated time such calls waited 3 s before, and under 150 ms after |
+
+**Left open.** While a chain is only a little short of capacity, a bundle may wait for it for up to the patience, and its signers' other calls with it. On starved cores a trace also showed
+quiet chains' windows fall to some 60 legs, since their reports were late.

@@ -93,3 +93,22 @@ func TestAnOverloadedChainDelaysNoOtherAndServesWhatItAdmitsWithinASecond(t *tes
 		})
 	}
 }
+
+// Ann's calls on chain 2 may not pass her bundles, so those must not wait for chain 1.
+func TestAChainThatSlowsDownDelaysNoSendersCallsOnAnother(t *testing.T) {
+	c := newSlowChain(t, 1)
+	for range 60 {
+		c.offer(5*capacity, nil)
+		c.Run(tick)
+	}
+	c.unsaved = nil
+	var calls []*attempt
+	for range 300 {
+		c.offer(5*capacity, nil)
+		c.offer(1, ann)
+		c.send(add(1), add(2))
+		calls = append(calls, c.send(call{chain: 2, method: "trade"}))
+		c.runTick()
+	}
+	require.Less(t, c.longestWait(calls), 150*time.Millisecond)
+}

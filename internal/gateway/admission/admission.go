@@ -46,10 +46,11 @@ type Control struct {
 	accounts map[Caller]*account
 	swept    time.Time // when callers were last forgotten
 
-	backlog  backlog // of all chains
-	turns    []*flow // those with a submission that waits for its turn
-	changed  bool    // one of those may have become free to go since the last Release
-	arrivals uint64  // the last rank given
+	backlog  backlog  // of all chains
+	turns    []*flow  // those with a submission that waits for its turn
+	changed  bool     // one of those may have become free to go since the last Release
+	shedding []*chain // whose waiting bundles Release has yet to review in this slot
+	arrivals uint64   // the last rank given
 
 	quota  quota // the gateway's
 	quotas ledger.Quotas
@@ -104,6 +105,7 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	base := 3*c.view.RoundTrip + 2*c.view.Interval
 	c.window.own = base
 	c.window.adjust(now, c.view.LinesFull)
+	c.shedding = c.shedding[:0]
 	bounds := lagBoundsOf(params, c.view.RoundTrip)
 	for _, chain := range c.chains[1:] {
 		_, flagged := slices.BinarySearch(p.Header.Lagging, chain.id)
@@ -114,6 +116,10 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 			w.own = max(base, w.before)
 		}
 		chain.advance(slot, now, flagged, bounds)
+		chain.bundles = slices.DeleteFunc(chain.bundles, func(w *Waiter) bool { return w.state == gone })
+		if len(chain.bundles) > 0 && chain.sheds(now) {
+			c.shedding = append(c.shedding, chain)
+		}
 	}
 	c.forgetCallers(now)
 	c.changed = true

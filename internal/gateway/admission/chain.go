@@ -18,6 +18,7 @@ type chain struct {
 	flows    map[Caller]*flow
 	lastFlow *flow // the one that was last asked for
 	backlog  backlog
+	bundles  []*Waiter // in its queue, oldest first
 
 	unrun      []unrun   // oldest first
 	began      time.Time // when the chain could begin with the oldest
@@ -33,6 +34,7 @@ type chain struct {
 	flagged, suspended bool
 	stuck              bool // it is flagged, or has stood still for too long
 	lagged             bool // since it became saturated
+	slowed             bool // its limit fell a third below what it held, and it still holds too much
 
 	admitted, refused int // legs since counted
 	counted           time.Time
@@ -111,6 +113,11 @@ func (c *chain) saved(f *flow, cost int, slot wire.Slot, now time.Time) {
 	last.cost, last.legs = last.cost+cost, last.legs+1
 }
 
+// sheds reports whether a wait for the chain may be long: it stands still, has slowed, or is flooded.
+func (c *chain) sheds(now time.Time) bool {
+	return c.stuck || c.slowed || (c.lagged && c.window.refusing(now))
+}
+
 // refusal is that of a caller whose wait would be too long.
 func (c *chain) refusal() *refusal.Error {
 	if c.lagged {
@@ -135,7 +142,9 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	for i := 0; i < len(c.unrun) && c.unrun[i].slot <= c.ran; i++ { // transactions that wait for a key
 		c.window.passed += c.unrun[i].cost
 	}
-	c.window.adjust(now, false)
+	w := &c.window
+	w.adjust(now, false)
+	c.slowed = c.lagged && (2*w.held > 3*w.limit || (c.slowed && w.held > w.limit))
 	if now.Sub(c.counted).Abs() >= 2*spanLasts {
 		c.shed = float64(c.refused) / float64(c.admitted+c.refused+1)
 		c.admitted, c.refused = 0, 0

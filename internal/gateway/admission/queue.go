@@ -2,6 +2,7 @@ package admission
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
@@ -28,16 +29,16 @@ func (q *queue) floods(now time.Time) bool { return now.Sub(q.refused).Abs() < c
 // line is a sender's legs in a queue.
 type line struct {
 	waiting int // their cost
-	last    *place
+	last    *Waiter
 	served  int    // the cost that has left in its present turn
 	rank    uint64 // the least that its further submissions have
 }
 
 // place is where one leg waits.
 type place struct {
-	flow *flow
-	line *line
-	next *Waiter
+	flow         *flow
+	line         *line
+	before, next *Waiter
 }
 
 // Waiter is a submission in the queues of its chains. All lines are in the order of arrival, so the oldest submission is
@@ -49,6 +50,24 @@ type Waiter struct {
 	rank       uint64
 	behind     int // the lines in which it is not first, and one more while it is detained
 	turns      int // that it has had, on its chains in order
+	state      waiterState
+}
+
+type waiterState uint8
+
+const (
+	detained waiterState = iota
+	inLine
+	gone // it may still be among a flow's heads, and its chains' bundles
+)
+
+func (w *Waiter) placeIn(l *line) *place {
+	return &w.places[slices.IndexFunc(w.places, func(p place) bool { return p.line == l })]
+}
+
+// legOn returns the index of its leg on a chain, or -1.
+func (w *Waiter) legOn(c *chain) int {
+	return slices.IndexFunc(w.places, func(p place) bool { return p.flow.chain == c })
 }
 
 // heads is a heap by rank.
@@ -85,8 +104,14 @@ func (c *Control) Detain(submission any, claims []Claim, now time.Time) (*Waiter
 	return c.join(submission, claims), nil
 }
 
-// Discharge ends one of the reasons for which a waiter takes no turn.
+// Discharge undoes Detain.
 func (c *Control) Discharge(w *Waiter) {
+	w.state = inLine
+	c.advance(w)
+}
+
+// advance ends one of the reasons for which a waiter takes no turn.
+func (c *Control) advance(w *Waiter) {
 	if w.behind--; w.behind == 0 {
 		c.awaitTurn(w)
 	}
@@ -185,7 +210,7 @@ func (c *Control) join(submission any, claims []Claim) *Waiter {
 		f := c.flowOf(claim)
 		l := f.lines[claim.sender]
 		if l != nil {
-			l.last.next, w.behind = w, w.behind+1
+			l.last.placeIn(l).next, w.behind = w, w.behind+1
 		} else {
 			if f.lines == nil {
 				f.lines = map[uint64]*line{}
@@ -193,8 +218,10 @@ func (c *Control) join(submission any, claims []Claim) *Waiter {
 			l = new(line)
 			f.lines[claim.sender] = l
 		}
-		w.places[i], l.last = place{flow: f, line: l}, &w.places[i]
-		c.count(w.places[i], claim.cost())
+		w.places[i], l.last = place{flow: f, line: l, before: l.last}, w
+		if c.count(w.places[i], claim.cost()); len(claims) > 1 {
+			f.chain.bundles = append(f.chain.bundles, w)
+		}
 	}
 	return w
 }
@@ -223,6 +250,10 @@ func (c *Control) Release(now time.Time, release func(submission any, no *refusa
 	if !c.changed || len(c.turns) == 0 {
 		return
 	}
+	for _, chain := range c.shedding {
+		c.giveWay(chain, release)
+	}
+	c.shedding = c.shedding[:0]
 	var blocked []*flow // those that had no turn come first
 	for len(c.turns) > 0 {
 		f := c.turns[0]
@@ -242,6 +273,10 @@ func (c *Control) Release(now time.Time, release func(submission any, no *refusa
 // serve gives a flow's first submission its turn, unless that has to wait on.
 func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error)) bool {
 	w := f.heads[0]
+	if w.state == gone {
+		heap.Pop(&f.heads)
+		return true
+	}
 	pointless := w.submission == nil || f.chain.flagged || f.chain.suspended
 	var no *refusal.Error
 	if !pointless {
@@ -266,19 +301,41 @@ func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error
 	return true
 }
 
+// giveWay refuses the bundles that wait for a chain which is being shed, if they hold up their senders' work for other chains.
+func (c *Control) giveWay(slow *chain, release func(any, *refusal.Error)) {
+	holdsUp := func(p place) bool { return p.next != nil && p.next.legOn(slow) < 0 }
+	for _, w := range slices.Backward(slow.bundles) {
+		if w.state == inLine && w.legOn(slow) >= w.turns && slices.ContainsFunc(w.places, holdsUp) {
+			if c.leave(w); w.submission != nil {
+				slow.refused++
+				release(w.submission, slow.errLagging)
+			}
+		}
+	}
+}
+
 func (c *Control) leave(w *Waiter) {
 	for i, p := range w.places {
 		f, l, cost := p.flow, p.line, w.claims[i].cost()
 		c.count(p, -cost)
-		turn := f.chain.window.limit / turnDivisor
-		if f.credit = min(f.credit+cost, max(turn, 2*cost)); p.next == nil {
+		if p.next != nil {
+			p.next.placeIn(l).before = p.before
+		} else if l.last = p.before; l.last == nil {
 			delete(f.lines, w.claims[i].sender)
+		}
+		if p.before != nil {
+			p.before.placeIn(l).next = p.next
 			continue
 		}
+		turn := f.chain.window.limit / turnDivisor
+		f.credit = min(f.credit+cost, max(turn, 2*cost))
 		if l.served += cost; l.served >= turn {
 			c.arrivals++
 			l.served, l.rank = 0, c.arrivals
 		}
-		c.Discharge(p.next)
+		if p.next != nil {
+			c.advance(p.next)
+		}
 	}
+	w.state, w.places = gone, nil
 }
