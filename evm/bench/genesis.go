@@ -40,7 +40,11 @@ func (r *run) Chains() (chains []layout.Chain, _ error) {
 	genesis := r.genesis()
 	for _, c := range r.chains {
 		c.genesis = genesis
-		chains = append(chains, layout.Chain{Name: c.name, App: machine.Name, AppVersion: version.Number, Genesis: genesis, EVM: c.options})
+		entry := layout.Chain{Name: c.name, App: machine.Name, AppVersion: version.Number, Genesis: genesis, EVM: c.options}
+		if r.workload.Traffic.Legs[0] < 1 && len(r.chains) > 2 { // some swaps do not decide, so gateways must pace them
+			entry.Contended, entry.HoldsFor = true, slices.Delete(r.workload.Chains.EVMNames(), c.rank, c.rank+1)
+		}
+		chains = append(chains, entry)
 	}
 	return chains, nil
 }

@@ -24,7 +24,7 @@ const transferGas, swapGas, bridgeGas = 70_000, 180_000, 180_000
 func (r *run) signTx(c *chain, user int, nonce uint64, call record.Call) []byte {
 	tx := &types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(c.options.ChainID), Nonce: nonce, Data: call.Data, Gas: call.Gas,
-		GasFeeCap: new(big.Int).SetUint64(2 * uint64(machine.DefaultConfig().BaseFee)),
+		GasFeeCap: new(big.Int).SetUint64(2 * uint64(machine.DefaultConfig().BaseFee)), GasTipCap: common.Big1,
 	}
 	if call.To != (common.Address{}) {
 		tx.To = &call.To

@@ -21,8 +21,9 @@ const (
 	largeShare = 32
 	// gasBurst is how far ahead of the chain's time a share may be spent.
 	gasBurst = 250 * time.Millisecond
-	// fuelPerGas converts for the limit on trials, and for the statistics.
-	fuelPerGas = 2
+	// fuelPerGas converts for the statistics. Trials pay more, so that they take about 2 ms of a slot: slow slots prolong
+	// holds, which would cause further trials.
+	fuelPerGas, fuelPerTriedGas = 2, 8
 )
 
 var outOfGas = wire.Reason{Cause: wire.Busy, Detail: "the chain is at its budget of gas"}
@@ -78,6 +79,9 @@ func (c *call) runOnGas(decoded app.Runnable, in app.Invocation) {
 	c.maxFuel, c.onlyLight = math.MaxInt, false
 	c.result = c.perform(decoded, in)
 	c.fuel, c.weight = fuelPerGas*int(c.result.Gas), 0
+	if c.sees == supposedState {
+		c.fuel = fuelPerTriedGas * int(c.result.Gas)
+	}
 }
 
 // overspending is the reason for refusing the call whose run was overspent.

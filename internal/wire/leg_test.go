@@ -78,6 +78,17 @@ func TestNoBitOfASignedBundleCanBeChanged(t *testing.T) {
 	}
 }
 
+func TestAWalletsSignatureCountsAgainOnlyForTheSameDigest(t *testing.T) {
+	for i, edit := range []func(*wire.Leg){
+		func(*wire.Leg) {}, func(l *wire.Leg) { l.Lane-- }, func(l *wire.Leg) { l.Number-- }, func(l *wire.Leg) { l.Signature[0]++ },
+	} {
+		s := signedBy(inLanes, sig.Ethereum, sig.Ethereum)
+		require.Equal(t, s.Legs[0].Signature, s.Legs[1].Signature)
+		edit(&s.Legs[1])
+		require.Equal(t, i == 0, accepted(t, codec.Encode(s)))
+	}
+}
+
 func TestALaneIsSignedAndLeavesTheIDAlone(t *testing.T) {
 	for _, kind := range wiretest.Kinds {
 		plain, numbered := signedBy(nil, kind), signedBy(inLanes, kind)

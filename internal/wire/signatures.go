@@ -67,7 +67,7 @@ func (s *Signatures) Add(h *Header, id ID, l *Leg) {
 
 // AddRaw takes all the legs of a submission that has been split.
 func (s *Signatures) AddRaw(raw *RawSubmission) {
-	for _, leg := range raw.Legs {
+	for i, leg := range raw.Legs {
 		if p := leg.Pass; p != nil {
 			s.passes.Add(p.Key, p.Digest, p.Signature)
 			s.passOf = append(s.passOf, s.ed25519.Len()+len(s.others))
@@ -76,10 +76,20 @@ func (s *Signatures) AddRaw(raw *RawSubmission) {
 			s.ed25519.Add(*leg.Signer(), InLane(raw.ID, leg.Lane, leg.Number), leg.Signature())
 			continue
 		}
+		if i > 0 && repeatsWallet(&raw.Legs[i-1], &leg) {
+			s.others = append(s.others, s.others[len(s.others)-1])
+			continue
+		}
 		var e Entry
 		decodes := codec.Decode(raw.Header, &e.Header) == nil && codec.Decode(leg.Bytes, &e.Leg) == nil
 		s.others = append(s.others, checkedSignature{s.ed25519.Len(), decodes && e.Header.SignedBy(raw.ID, &e.Leg)})
 	}
+}
+
+// repeatsWallet reports whether two legs have one wallet's signature of the same digest.
+func repeatsWallet(a, b *RawLeg) bool {
+	return sig.KindOf(a.Signer()) == sig.Ethereum && *a.Signer() == *b.Signer() && a.Lane == b.Lane && a.Number == b.Number &&
+		a.Signature() == b.Signature()
 }
 
 // Verify says which signatures hold, in the order that they were added.
