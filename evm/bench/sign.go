@@ -76,7 +76,7 @@ func (r *run) bundleOf(p *traffic.EVMPlan) *client.Submission {
 	if p.Failing == 0 {
 		sends = append(sends, transfer(user, abi.MaxUint256))
 	}
-	d.Legs = slices.Insert(d.Legs, 0, legOf(source, user, sends...))
+	d.Legs = append(d.Legs, legOf(source, user, sends...)) // gateways pace the first leg that holds, which should be a swap
 	return must(client.Build(r.client.Network(), d))
 }
 

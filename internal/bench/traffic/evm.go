@@ -1,5 +1,7 @@
 package traffic
 
+import "slices"
+
 // EVMPools is how many Uniswap pools an EVM chain has.
 const EVMPools = 20
 
@@ -13,7 +15,7 @@ type EVM struct {
 // EVMPlan is a transaction, or a bundle whose first chain sends tokens to each of the others, where they are swapped.
 type EVMPlan struct {
 	User        int
-	Chains      []int // the last decides
+	Chains      []int // the last decides, and is the busiest of those that swap
 	Swap        bool  // of a transaction, which otherwise is a transfer
 	Payee, Pool int
 	Amount      uint64
@@ -43,6 +45,7 @@ func (e *EVM) Plan(i uint64) EVMPlan {
 		p.Chains = e.shapes.draw(&r)
 		source := r.below(len(p.Chains))
 		p.Chains[0], p.Chains[source] = p.Chains[source], p.Chains[0]
+		slices.SortFunc(p.Chains[1:], func(a, b int) int { return b - a })
 		if r.chance(e.config.FailingShare) {
 			p.Failing = r.below(len(p.Chains))
 		}
