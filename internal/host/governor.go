@@ -26,6 +26,9 @@ const (
 	// minGCPercent.
 	minHeadroom, maxHeadroom = 8 << 20, 512 << 20
 	minGCPercent             = 20
+	// Even a tiny heap takes 3 ms to collect, which is a twentieth of a quiet executor's second. So up to smallHeadroom, it may
+	// grow by smallSeconds of allocation.
+	smallHeadroom, smallSeconds = 32 << 20, 4
 	// A collection that follows the pointers of over longScan bytes, as those of many clients, takes tenths of a second. The heap
 	// may then grow by as much as is scanned, up to longScanSeconds of allocation. The node also gets longScanProcs, with which
 	// Go gives the collector a processor of its own, and not slices of the loop's.
@@ -128,10 +131,11 @@ func (g *gcGovernor) adjust() {
 	const leastLive = 4 << 20 // the runtime treats a smaller heap as if it had this size
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	headroom := g.allocation.update(float64(samples[0].Value.Uint64()))
+	rate := g.allocation.update(float64(samples[0].Value.Uint64()))
+	headroom := max(rate, min(smallSeconds*rate, smallHeadroom))
 	g.leastProcs = 0
 	if scanned := float64(min(samples[1].Value.Uint64(), samples[2].Value.Uint64())); scanned > longScan {
-		headroom, g.leastProcs = max(headroom, min(scanned, longScanSeconds*headroom)), longScanProcs
+		headroom, g.leastProcs = max(headroom, min(scanned, longScanSeconds*rate)), longScanProcs
 	}
 	headroom = min(max(headroom, minHeadroom), maxHeadroom)
 	want := max(100*headroom/max(float64(samples[1].Value.Uint64()), leastLive), minGCPercent)

@@ -26,17 +26,25 @@ type share struct {
 	poll    time.Time
 	used    time.Duration
 	resumed time.Time
-	cpu     time.Duration // the process's when the share began, if its peer pays for overruns
+	cpu     time.Duration // the process's just before the share began, if its peer pays for overruns
 }
 
 // resume goes on with the link's share of a Poll, or begins it.
 func (l *link) resume(poll time.Time) {
 	if !poll.Equal(l.share.poll) {
 		if l.share = (share{poll: poll}); l.PaysForOverruns {
-			l.share.cpu = l.transport.cpuTime()
+			l.share.cpu = l.transport.recentCPUTime()
 		}
 	}
 	l.share.resumed = time.Time{}
+}
+
+// recentCPUTime lets the many links of one Poll share a reading, which is a system call over all threads.
+func (t *Transport) recentCPUTime() time.Duration {
+	if now := time.Now(); now.Sub(t.cpuReadAt) > shareOfTurn/4 {
+		t.cpuRead, t.cpuReadAt = t.cpuTime(), now
+	}
+	return t.cpuRead
 }
 
 // spent is asked before each message. The time counts from the first call, so a thread that is held up still handles one.

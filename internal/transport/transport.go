@@ -86,6 +86,9 @@ type Transport struct {
 	opening  opening
 	reader   reader
 
+	cpuRead   time.Duration // of cpuTime
+	cpuReadAt time.Time
+
 	frames   frameStore // of this turn, each encoded once however many peers get it
 	dirty    []*link    // with some of those to write
 	scratch  scratch
