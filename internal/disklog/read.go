@@ -76,14 +76,6 @@ func (l Reader) ReadPart(at Position, offset int, buf []byte) error {
 	return r.readFull(buf, at.Next(offset).offset())
 }
 
-// Uncache follows a ReadPart that is unlikely to be repeated. A long series of those then uses the same memory again.
-func (l *Log) Uncache(at Position, offset, length int) {
-	if r, _ := l.segments.acquireFile(at.Segment()); r != nil {
-		uncachePart(r.file, at.Next(offset).offset(), int64(length))
-		l.segments.release(r)
-	}
-}
-
 func (l Reader) corrupt(at Position) error {
 	return fmt.Errorf("%w: at %s in %s", ErrCorrupt, at, l.log.segments.dir)
 }

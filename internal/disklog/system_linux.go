@@ -24,13 +24,6 @@ func uncache(file vfs.File, bytes int64) bool {
 	return !inMemory(file) && bytes > 0 && unix.Fadvise(int(file.Fd()), 0, bytes, unix.FADV_DONTNEED) == nil
 }
 
-// uncachePart is uncache for the blocks that hold some bytes anywhere in a file.
-func uncachePart(file vfs.File, offset, length int64) {
-	if from := offset / diskBlockBytes * diskBlockBytes; !inMemory(file) {
-		_ = unix.Fadvise(int(file.Fd()), from, roundUp(offset+length, diskBlockBytes)-from, unix.FADV_DONTNEED) // only a hint
-	}
-}
-
 // disableReadAhead keeps blocks that are yet to be written out of the system's cache, which direct writes pass by.
 func disableReadAhead(file vfs.File) {
 	if !inMemory(file) {

@@ -14,7 +14,6 @@ const errBadStructure = syscall.EIO
 
 func freeFiles(vfs.FS, string) uint64       { return math.MaxUint64 }
 func uncache(vfs.File, int64) bool          { return false }
-func uncachePart(vfs.File, int64, int64)    {}
 func disableReadAhead(vfs.File)             {}
 func suitsDirect(vfs.File) bool             { return false }
 func setDirect(vfs.File, bool) error        { return errors.ErrUnsupported }

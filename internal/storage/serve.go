@@ -125,9 +125,6 @@ func (r *read) readAdjacent(log *disklog.Log, pieces []askedPiece) {
 	first := pieces[0]
 	data := make([]byte, pieces[len(pieces)-1].end()-first.start())
 	err := log.ReadPart(first.at, first.offset, data)
-	if r.from.Role == wire.RoleStorage { // a repair reads all once
-		log.Uncache(first.at, first.offset, len(data))
-	}
 	for i, p := range pieces {
 		switch {
 		case err == nil:
