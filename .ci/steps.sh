@@ -56,6 +56,12 @@ install_npm_packages() {
 	npm --prefix evm/viem ci --no-audit --no-fund
 }
 
+# Hardhat and Ponder need a later Node than the rest, which is tested on the oldest that it supports.
+install_evm_tools() {
+	[ -x bin/node/bin/node ] || micromamba create -q -y -r "$PWD/bin/mamba" -p "$PWD/bin/node" -c conda-forge nodejs=22
+	PATH=$PWD/bin/node/bin:$PATH npm --prefix evm/tools ci --no-audit --no-fund
+}
+
 build() {
 	go build ./...
 	go build -o bin/ ./cmd/harborline-bench
@@ -106,6 +112,12 @@ typescript() {
 	npm --prefix clients/typescript test
 	npm --prefix evm/viem test
 	go run ./scripts/later-rules 8200 # it needs the client that those tests have built
+}
+
+evm_tools() {
+	export PATH=$PWD/bin/node/bin:$PATH
+	npm --prefix evm/tools run lint
+	evm/tools/run
 }
 
 # Each fault workload on real processes, at a rate that a small machine can carry.

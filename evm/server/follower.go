@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"sort"
 	"sync"
 	"time"
@@ -40,11 +41,7 @@ func newFollower(c *chain, onBlock func(*block)) *follower {
 func (f *follower) run(ctx context.Context) (err error) {
 	defer catchReadFailure(&err)
 	c := f.chain
-	newest, err := c.client.Refresh(ctx)
-	if err != nil {
-		return err
-	}
-	n := c.client.Network()
+	n, newest := c.client.Network(), c.newestSlot(ctx)
 	cursor := cmp.Or(c.store.head().next.cursor, n.CursorAt(max(n.Registered(c.id), 1)))
 	catchUp := sync.OnceFunc(func() { close(f.caughtUp) })
 	for span, err := range c.client.Follow(ctx, c.name, cursor) {
@@ -59,6 +56,19 @@ func (f *follower) run(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// newestSlot outlasts an outage, as following does.
+func (c *chain) newestSlot(ctx context.Context) client.Slot {
+	for tries := 0; ; tries++ {
+		slot, err := c.client.Refresh(ctx)
+		if err == nil || ctx.Err() != nil {
+			return slot
+		} else if tries%30 == 0 {
+			slog.Warn("the server is waiting for the network", "error", err)
+		}
+		time.Sleep(time.Second)
+	}
 }
 
 func (f *follower) take(ctx context.Context, span *client.Span) (err error) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -184,4 +185,42 @@ func FuzzStoredEntries(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Each block has 5,000 transactions in 16 slots, and each of those writes a slot of its own.
+func BenchmarkBusyBlocks(b *testing.B) {
+	l := newTestLog(b)
+	for i := range 16 {
+		outcomes := make([]client.ChainOutcome, 5000/16)
+		for j := range outcomes {
+			outcomes[j] = l.note(0, i*len(outcomes)+j, 1)
+		}
+		l.slot(time.Millisecond, outcomes...)
+	}
+	s, stages := newTestServer(b), map[string]time.Duration{}
+	timed := func(stage string, run func()) {
+		began := time.Now()
+		run()
+		stages[stage] += time.Since(began)
+	}
+	for number := uint64(1); b.Loop(); number++ {
+		open, state := s.newBlock(number, 0), overlayOn(s.store.latest())
+		timed("add", func() {
+			for _, o := range slices.Concat(l.slots...) {
+				require.NoError(b, open.add(&o, state))
+			}
+		})
+		open.body.changes = state.changes
+		timed("seal", func() { open.seal(common.Hash{}) })
+		timed("write", func() { require.NoError(b, s.store.disk.write(open)) })
+		timed("receipts", func() {
+			for _, m := range open.txs {
+				_, err := json.Marshal(s.viewReceipt(m))
+				require.NoError(b, err)
+			}
+		})
+	}
+	for stage, took := range stages {
+		b.ReportMetric(took.Seconds()*1000/float64(b.N), "ms/"+stage)
+	}
 }

@@ -14,6 +14,13 @@ func section(t *testing.T, page, heading string) string {
 	return text
 }
 
+// publishRepository makes one afresh, so that it has the working tree and not the last commit.
+const publishRepository = `(export GIT_DIR=$SHELF/harborline.git; git init --quiet --bare; cd "$ROOT"
+	git --work-tree=. add --all
+	git --work-tree=. -c user.name=test -c user.email=test@example.com -c commit.gpgsign=false \
+		commit --quiet -m test)
+	export REPOSITORY=file://$SHELF/harborline.git`
+
 func TestTheTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
@@ -21,14 +28,9 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "client.md", "A first program")
 	deadline := section(t, "recipes.md", "A deadline")
 
-	// The repository is made afresh, so that it has the working tree and not the last commit.
 	for way, publish := range map[string]string{
 		"archive": `export ARCHIVE; ARCHIVE=$("$ROOT/scripts/release" "$SHELF")`,
-		"clone": `(export GIT_DIR=$SHELF/harborline.git; git init --quiet --bare; cd "$ROOT"
-			git --work-tree=. add --all
-			git --work-tree=. -c user.name=test -c user.email=test@example.com -c commit.gpgsign=false \
-				commit --quiet -m test)
-			export REPOSITORY=file://$SHELF/harborline.git`,
+		"clone": publishRepository,
 	} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()

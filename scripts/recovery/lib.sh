@@ -79,7 +79,7 @@ setting() { sed -n "s/^$2 = ['\"]\(.*\)['\"]/\1/p" "net/nodes/$1/node.toml"; }
 start() {
 	local n p
 	for n in "$@"; do
-		p=$H; [ -z "${SHIFT:-}" ] || p=$BIN/shifted; [[ $n != *shop* ]] || p=shop
+		p=$H; [ -z "${SHIFT:-}" ] || p=$BIN/shifted; [[ $n != *shop* ]] || p=shop; [[ $n != *evm* ]] || p=harborline-evm
 		"$p" node "net/nodes/$n" >> "$n.log" 2>&1 & PID[$n]=$!
 	done
 }
