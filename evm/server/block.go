@@ -3,12 +3,14 @@ package server
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
@@ -92,21 +94,48 @@ func (c *chain) firstBlock(genesis *machine.Genesis, identity []byte) *block {
 	return b
 }
 
-// add takes the next outcome of a block that is open, and applies it to the state.
-func (b *block) add(o *client.ChainOutcome, state *overlay) error {
-	b.header.Nonce = types.EncodeNonce(uint64(o.Slot))
-	records, err := record.Of(o.Method, o.Result)
-	for i := 0; i < len(records) && err == nil; i++ {
-		if state.apply(&records[i]); records[i].Tx == nil {
-			b.body.credits = append(b.body.credits, credit{b.count, records[i]})
-			continue
-		}
-		m := &minedTx{record: &records[i], leg: o.Method == record.MethodCalls}
-		if m.tx, err = records.Transaction(i, o.Method, o.ID); err == nil {
+// add takes the outcomes of the next slot of a block that is open, and applies them to the state.
+func (b *block) add(outcomes []client.ChainOutcome, state *overlay) error {
+	const perWorker = 64 // take half a millisecond
+	b.header.Nonce = types.EncodeNonce(uint64(outcomes[0].Slot))
+	parts := slices.Collect(slices.Chunk(outcomes, perWorker))
+	decoded := make([][]*minedTx, len(parts))
+	var workers errgroup.Group
+	for i := range parts {
+		workers.Go(func() (err error) {
+			decoded[i], err = decodeOutcomes(parts[i])
+			return err
+		})
+	}
+	err := workers.Wait()
+	for _, m := range slices.Concat(decoded...) {
+		if state.apply(m.record); m.tx == nil {
+			b.body.credits = append(b.body.credits, credit{b.count, *m.record})
+		} else {
 			b.addTx(m)
 		}
 	}
 	return err
+}
+
+// decodeOutcomes does all that needs no earlier outcome, such as hashing. It gives a credit no transaction.
+func decodeOutcomes(outcomes []client.ChainOutcome) (all []*minedTx, _ error) {
+	for _, o := range outcomes {
+		records, err := record.Of(o.Method, o.Result)
+		for i := 0; i < len(records) && err == nil; i++ {
+			m := &minedTx{record: &records[i], leg: o.Method == record.MethodCalls}
+			if all = append(all, m); m.record.Tx == nil {
+				continue
+			}
+			if m.tx, err = records.Transaction(i, o.Method, o.ID); err == nil {
+				m.bloom, _ = m.logsBloom(), m.tx.Hash() // which it keeps
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the outcome of %s: %w", o.ID, err)
+		}
+	}
+	return all, nil
 }
 
 func (b *block) addTx(m *minedTx) {

@@ -94,10 +94,8 @@ func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome)
 	if f.open == nil {
 		f.open, f.state = f.chain.newBlock(number, uint64(now.Unix())), overlayOn(f.chain.store.latest())
 	}
-	for i := range outcomes {
-		if err := f.open.add(&outcomes[i], f.state); err != nil {
-			return fmt.Errorf("the outcome of %s: %w", outcomes[i].ID, err)
-		}
+	if err := f.open.add(outcomes, f.state); err != nil {
+		return err
 	}
 	if f.blocks.Closed < number {
 		f.nextTick.Reset(f.blocks.DueAt(f.chain.options).Std().Sub(now))

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	maxQueryAddresses = 1000 // go-ethereum's decoder allows as many topics in each position
+	maxQueryTerms = 1024
 	// maxLogsBytes is room for some 50,000 transfers. One block's logs may fill a whole answer, since no query could split them.
 	maxLogsBytes, bytesPerLog = 32 << 20, 600
 )
@@ -24,8 +25,8 @@ type logQuery struct{ filters.FilterCriteria }
 
 func (q *logQuery) UnmarshalJSON(text []byte) error {
 	err := q.FilterCriteria.UnmarshalJSON(text)
-	if len(q.Addresses) > maxQueryAddresses {
-		return errors.New("a filter has at most 1000 addresses")
+	if len(q.Addresses)+len(slices.Concat(q.Topics...)) > maxQueryTerms {
+		return fmt.Errorf("a filter has at most %d addresses and topics", maxQueryTerms)
 	}
 	return err
 }

@@ -206,8 +206,8 @@ func BenchmarkBusyBlocks(b *testing.B) {
 	for number := uint64(1); b.Loop(); number++ {
 		open, state := s.newBlock(number, 0), overlayOn(s.store.latest())
 		timed("add", func() {
-			for _, o := range slices.Concat(l.slots...) {
-				require.NoError(b, open.add(&o, state))
+			for _, outcomes := range l.slots {
+				require.NoError(b, open.add(outcomes, state))
 			}
 		})
 		open.body.changes = state.changes

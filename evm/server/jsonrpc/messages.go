@@ -52,9 +52,19 @@ type call struct {
 
 var null = json.RawMessage("null")
 
+const maxIDBytes = 256
+
+// idOf decodes nothing else of a request. It gives nil for a batch.
+func idOf(request []byte) json.RawMessage {
+	var c struct{ ID json.RawMessage }
+	if json.Unmarshal(request, &c) != nil || len(c.ID) > maxIDBytes {
+		return nil
+	}
+	return c.ID
+}
+
 // parse returns a call that can be answered, even with an error.
 func (s *Server) parse(text []byte) (*call, error) {
-	const maxIDBytes = 256
 	c := new(call)
 	err := json.Unmarshal(text, c)
 	if _, malformed := errors.AsType[*json.SyntaxError](err); malformed {

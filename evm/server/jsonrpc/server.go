@@ -5,13 +5,10 @@
 package jsonrpc
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -27,6 +24,8 @@ const (
 	MaxRequestBytes = 5 << 20
 	MaxAnswerBytes  = 64 << 20
 	MaxBatchCalls   = 1000
+	// Values are counted by commas. One as short as {} may be decoded into a struct of hundreds of bytes.
+	maxValues, smallValues, bytesPerValue = 100_000, 256, 512
 
 	callTime, waitingTime = 10 * time.Second, 2 * time.Minute
 	// transferTime is for reading a request that has begun, or for writing an answer.
@@ -124,128 +123,4 @@ func (s *Server) servePost(ctx context.Context, w http.ResponseWriter, r *http.R
 		_ = control.SetWriteDeadline(time.Now().Add(transferTime))
 	}
 	_, _ = w.Write(answer)
-}
-
-// exchange is one request, which may be a batch, until its answer has been written.
-type exchange struct {
-	*Server
-	places *semaphore.Weighted
-	socket *socket // nil over HTTP
-
-	mu                   sync.Mutex
-	heldCalls, heldLarge int64
-	answerBytes          int
-	begun                []func() // streams, which must follow the answer
-}
-
-func (x *exchange) release() {
-	x.calls.Release(x.heldCalls)
-	if x.heldLarge > 0 {
-		x.large.Release(x.heldLarge)
-	}
-}
-
-// read takes room from the budget before it fills it.
-func (x *exchange) read(r io.Reader) ([]byte, error) {
-	var request bytes.Buffer
-	request.Grow(2 * bytes.MinRead)
-	for room := int64(smallBytes); ; x.heldLarge += room {
-		if _, err := io.CopyN(&request, r, room); errors.Is(err, io.EOF) {
-			return request.Bytes(), nil
-		} else if err != nil {
-			return nil, err
-		}
-		if room = int64(min(request.Len(), MaxRequestBytes+1-request.Len())); room == 0 {
-			return nil, Errorf(CodeLimit, "a request has at most %d bytes", MaxRequestBytes)
-		} else if !x.large.TryAcquire(room) {
-			return nil, ErrBusy
-		}
-	}
-}
-
-// answer returns nil if the request has only notifications.
-func (x *exchange) answer(ctx context.Context, request []byte) []byte {
-	request = bytes.TrimLeft(request, "\ufeff \t\r\n")
-	calls, batch := []json.RawMessage{request}, bytes.HasPrefix(request, []byte("["))
-	if batch {
-		var err error
-		if calls, err = splitBatch(request); err != nil {
-			return failure(nil, err)
-		}
-	}
-	admitted := x.calls.TryAcquire(int64(len(calls)) * smallBytes)
-	if admitted {
-		x.heldCalls = int64(len(calls)) * smallBytes
-	}
-	answers, deadline := make([][]byte, len(calls)), time.Now().Add(callTime)
-	var waiting sync.WaitGroup
-	for i, text := range calls {
-		switch c, err := x.parse(text); {
-		case err != nil:
-			answers[i] = c.answer(nil, err)
-		case !admitted:
-			answers[i] = c.answer(nil, ErrBusy)
-		case c.method.class == Waiting && batch:
-			waiting.Go(func() { answers[i] = c.answer(x.run(ctx, c, deadline)) })
-		default:
-			answers[i] = c.answer(x.run(ctx, c, deadline))
-		}
-	}
-	if waiting.Wait(); !batch {
-		return answers[0]
-	}
-	return joinBatch(answers)
-}
-
-func (x *exchange) run(ctx context.Context, c *call, deadline time.Time) (encoded []byte, err error) {
-	began := time.Now()
-	if c.method.class == Waiting {
-		deadline = began.Add(waitingTime)
-	}
-	if x.Observe != nil {
-		defer func() { x.Observe(c.Method, time.Since(began), err) }()
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	if c.method.class == Costly {
-		for _, turn := range []*semaphore.Weighted{x.places, x.workers} {
-			if turn.Acquire(ctx, 1) != nil {
-				return nil, ErrBusy
-			}
-			defer turn.Release(1)
-		}
-	}
-	if err := x.hold(0); err != nil { // so a batch whose answer is too large does no more work
-		return nil, err
-	}
-	err = guarded(func() error {
-		result, err := c.method.call(ctx, c.Params)
-		if err == nil {
-			result, err = x.onSocket(c.Method, result)
-		}
-		if err == nil {
-			encoded, err = json.Marshal(result)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return encoded, x.hold(len(encoded))
-}
-
-// hold counts a result against the limit of the answer, and against the budget.
-func (x *exchange) hold(size int) error {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.answerBytes += size; x.answerBytes > MaxAnswerBytes {
-		return ErrTooLarge
-	}
-	if size > smallBytes {
-		if !x.large.TryAcquire(int64(size)) {
-			return ErrBusy
-		}
-		x.heldLarge += int64(size)
-	}
-	return nil
 }

@@ -23,9 +23,10 @@ func (testAPI) Add(a int, b *int) int {
 	}
 	return a + *b
 }
-func (testAPI) Panic() int        { panic("planted") }
-func (testAPI) Megabyte() string  { return strings.Repeat("x", 1<<20) }
-func (testAPI) End(id string) any { return EndOfStream(id) }
+func (testAPI) Revert() (any, error) { return nil, &Error{Data: testAPI{}.Megabyte()} }
+func (testAPI) Panic() int           { panic("planted") }
+func (testAPI) Megabyte() string     { return strings.Repeat("x", 1<<20) }
+func (testAPI) End(id string) any    { return EndOfStream(id) }
 func (testAPI) Begin(fail bool) any {
 	return Stream(func(ctx context.Context, notify func(any) error) error {
 		if err := notify(1); fail || err != nil {
@@ -78,6 +79,7 @@ func TestAnswers(t *testing.T) {
 		{callOf("t_add", "null"), "missing value for required argument 0"},
 		{callOf("t_add", `1,"x"`), "invalid argument 1"},
 		{callOf("t_add", "1,2,3"), "at most 2 values"},
+		{callOf("t_add", batchOf("{}", 1e6)), "at most 100000 values"},
 		{callOf("t_other", ""), `"code":-32601`},
 		{callOf("t_never", ""), "does not exist here: it cannot"},
 		{callOf("t_panic", ""), `"code":-32603`},
@@ -92,8 +94,9 @@ func TestAnswers(t *testing.T) {
 	} {
 		require.Contains(t, post(s, "a", c[0]), c[1])
 	}
-	answer := post(s, "a", batchOf(callOf("t_megabyte", ""), MaxBatchCalls))
-	require.Equal(t, MaxBatchCalls-63, strings.Count(answer, ErrTooLarge.Message))
+	for _, method := range []string{"t_megabyte", "t_revert"} {
+		require.Equal(t, 100-63, strings.Count(post(s, "a", batchOf(callOf(method, ""), 100)), ErrTooLarge.Message))
+	}
 	require.True(t, s.calls.TryAcquire(callsBudget) && s.large.TryAcquire(largeBudget), "a budget has leaked")
 	require.Contains(t, post(s, "a", add), ErrBusy.Message)
 	s.calls.Release(callsBudget)

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -40,6 +41,7 @@ type socket struct {
 	ctx     context.Context
 	conn    *websocket.Conn
 	running sync.WaitGroup
+	notice  sync.Mutex // lets one stream at a time make a notification, so that a slow reader holds only one
 
 	mu      sync.Mutex
 	streams map[string]context.CancelFunc
@@ -147,11 +149,13 @@ func (x *exchange) begin(namespace string, stream Stream) (string, error) {
 	ctx, cancel := context.WithCancel(k.ctx)
 	k.streams[id] = cancel
 	notify := func(result any) error {
+		k.notice.Lock()
+		defer k.notice.Unlock()
+		room := &exchange{Server: x.Server}
+		defer room.release()
 		text, err := json.Marshal(result)
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err(), room.holdLarge(len(text))); err != nil {
 			return err
-		} else if ctx.Err() != nil {
-			return ctx.Err()
 		}
 		const format = `{"jsonrpc":"2.0","method":"%s_subscription","params":{"subscription":%q,"result":%s}}`
 		return k.write(fmt.Appendf(nil, format, namespace, id, text))

@@ -1,0 +1,167 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// exchange is one request, which may be a batch, until its answer has been written.
+type exchange struct {
+	*Server
+	places *semaphore.Weighted
+	socket *socket // nil over HTTP
+
+	heldCalls              int64
+	heldLarge, answerBytes atomic.Int64
+	begun                  []func() // streams, which must follow the answer
+}
+
+func (x *exchange) release() {
+	x.calls.Release(x.heldCalls)
+	if held := x.heldLarge.Load(); held > 0 {
+		x.large.Release(held)
+	}
+}
+
+// read takes room from the budget before it fills it.
+func (x *exchange) read(r io.Reader) ([]byte, error) {
+	var request bytes.Buffer
+	request.Grow(2 * bytes.MinRead)
+	for room := smallBytes; ; {
+		if _, err := io.CopyN(&request, r, int64(room)); errors.Is(err, io.EOF) {
+			return request.Bytes(), nil
+		} else if err != nil {
+			return nil, err
+		}
+		if room = min(request.Len(), MaxRequestBytes+1-request.Len()); room == 0 {
+			return nil, Errorf(CodeLimit, "a request has at most %d bytes", MaxRequestBytes)
+		} else if err := x.holdLarge(room); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// answer returns nil if the request has only notifications.
+func (x *exchange) answer(ctx context.Context, request []byte) []byte {
+	request = bytes.TrimLeft(request, "\ufeff \t\r\n")
+	if err := x.holdValues(bytes.Count(request, []byte(","))); err != nil {
+		return failure(idOf(request), err)
+	}
+	calls, batch := []json.RawMessage{request}, bytes.HasPrefix(request, []byte("["))
+	if batch {
+		var err error
+		if calls, err = splitBatch(request); err != nil {
+			return failure(nil, err)
+		}
+	}
+	admitted := x.calls.TryAcquire(int64(len(calls)) * smallBytes)
+	if admitted {
+		x.heldCalls = int64(len(calls)) * smallBytes
+	}
+	answers, deadline := make([][]byte, len(calls)), time.Now().Add(callTime)
+	var waiting sync.WaitGroup
+	for i, text := range calls {
+		switch c, err := x.parse(text); {
+		case err != nil:
+			answers[i] = c.answer(nil, err)
+		case !admitted:
+			answers[i] = c.answer(nil, ErrBusy)
+		case c.method.class == Waiting && batch:
+			waiting.Go(func() { answers[i] = x.answerCall(ctx, c, deadline) })
+		default:
+			answers[i] = x.answerCall(ctx, c, deadline)
+		}
+	}
+	if waiting.Wait(); !batch {
+		return answers[0]
+	}
+	return joinBatch(answers)
+}
+
+func (x *exchange) holdValues(count int) error {
+	if count > maxValues {
+		return Errorf(CodeLimit, "a request has at most %d values", maxValues)
+	} else if count > smallValues {
+		return x.holdLarge(count * bytesPerValue)
+	}
+	return nil
+}
+
+func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) (answer []byte) {
+	began := time.Now()
+	if c.method.class == Waiting {
+		deadline = began.Add(waitingTime)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var result []byte
+	var failed error
+	refused := x.inTurn(ctx, c.method.class, func() error {
+		if err := x.holdAnswer(0); err != nil { // so a batch whose answer is too large does no more work
+			return err
+		}
+		failed = guarded(func() (err error) {
+			result, err = x.run(ctx, c)
+			return err
+		})
+		answer = c.answer(result, failed)
+		return x.holdAnswer(len(answer))
+	})
+	if x.Observe != nil {
+		x.Observe(c.Method, time.Since(began), cmp.Or(refused, failed))
+	}
+	if refused != nil {
+		return c.answer(nil, refused)
+	}
+	return answer
+}
+
+func (x *exchange) inTurn(ctx context.Context, class Class, work func() error) error {
+	if class == Costly {
+		for _, turn := range []*semaphore.Weighted{x.places, x.workers} {
+			if turn.Acquire(ctx, 1) != nil {
+				return ErrBusy
+			}
+			defer turn.Release(1)
+		}
+	}
+	return work()
+}
+
+func (x *exchange) run(ctx context.Context, c *call) ([]byte, error) {
+	result, err := c.method.call(ctx, c.Params)
+	if err == nil {
+		result, err = x.onSocket(c.Method, result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(result)
+}
+
+// holdAnswer counts a call's answer against the limit of the whole, and against the budget.
+func (x *exchange) holdAnswer(size int) error {
+	if x.answerBytes.Add(int64(size)) > MaxAnswerBytes {
+		return ErrTooLarge
+	}
+	return x.holdLarge(size)
+}
+
+func (x *exchange) holdLarge(size int) error {
+	if size <= smallBytes {
+		return nil
+	} else if !x.large.TryAcquire(int64(size)) {
+		return ErrBusy
+	}
+	x.heldLarge.Add(int64(size))
+	return nil
+}
