@@ -63,11 +63,12 @@ export default function addTests() {
     }
     try {
       await indexed(payees.length);
+      const began = performance.now();
       await sendAtRate(transfers.slice(payees.length));
       const sent = performance.now();
       await indexed(transfers.length);
       t.diagnostic(
-        `after ${rate} a second for ${seconds} s, Ponder was ${Math.round(performance.now() - sent)} ms behind`,
+        `after ${rate * seconds} transfers in ${Math.round(sent - began)} ms, Ponder was ${Math.round(performance.now() - sent)} ms behind`,
       );
     } finally {
       ponder.kill("SIGKILL");
