@@ -53,13 +53,13 @@ func (a syncAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, 
 	}
 	t, err := a.transactions.add(raw)
 	if err == nil || errors.Is(err, errKnown) {
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
 		select {
 		case <-t.left:
 			err = t.err
 		case <-ctx.Done():
-			err = ctx.Err()
-		case <-time.After(wait):
-			err = &jsonrpc.Error{Code: codeSyncTimeout, Message: "the transaction is in the pool, but was not processed in time", Data: hash}
+			err = &jsonrpc.Error{Code: codeSyncTimeout, Message: "the transaction was not processed in time, but still may be", Data: hash}
 		}
 	}
 	if receipt := a.transactions.GetTransactionReceipt(hash); receipt != nil {

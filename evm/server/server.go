@@ -90,7 +90,9 @@ func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, mete
 	select {
 	case <-f.caughtUp:
 		go f.tick(ctx)
-		go p.expire(ctx)
+		pooling, empty := context.WithCancel(context.Background())
+		defer empty() // only after the last call, so that none hears that a transaction on its way was dropped
+		go p.expire(pooling)
 		methods := newMethods(&c, p)
 		methods.Observe = meters.onCall
 		entry.open(ctx, methods)
