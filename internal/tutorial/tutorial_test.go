@@ -30,7 +30,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 
 	for way, publish := range map[string]string{
 		"archive": `export ARCHIVE; ARCHIVE=$("$ROOT/scripts/release" "$SHELF")`,
-		"clone": publishRepository,
+		"clone":   publishRepository,
 	} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
