@@ -29,8 +29,8 @@ const (
 	// A sender's window is how many of its transactions may be sent and not yet in a block. One that is refused takes all later ones
 	// down with it. So the window halves at a refusal, and grows by one with each transaction that reaches a block.
 	firstWindow, leastWindow = 1024, 4
-	// resendPause follows a refusal that may pass.
-	resendPause = 50 * time.Millisecond
+	// A pause follows a refusal that may pass. It doubles until one of the sender's transactions is in a block.
+	firstPause, longestPause = 50 * time.Millisecond, 800 * time.Millisecond
 )
 
 // These have go-ethereum's words, which tools look for.
@@ -67,17 +67,18 @@ func (c *chain) latest() record.State { return c.store.latest() }
 
 // sender has transactions in the pool.
 type sender struct {
-	mu      sync.Mutex
-	address common.Address
-	carrier *client.Key // signs its submissions, which therefore keep their order; nil before the first
-	txs     map[uint64]*pooledTx
-	lowest  uint64 // txs has no lower nonce
-	next    uint64 // all lower nonces are used, or on their way
-	mined   uint64 // all lower nonces are in blocks
-	gapless uint64 // all lower nonces are in blocks, or in txs
-	window  uint64
-	pausing bool
-	left    bool // the pool has forgotten it
+	mu        sync.Mutex
+	address   common.Address
+	carrier   *client.Key // signs its submissions, which therefore keep their order; nil before the first
+	txs       map[uint64]*pooledTx
+	lowest    uint64 // txs has no lower nonce
+	next      uint64 // all lower nonces are used, or on their way
+	mined     uint64 // all lower nonces are in blocks
+	gapless   uint64 // all lower nonces are in blocks, or in txs
+	window    uint64
+	pausing   bool
+	lastPause time.Duration
+	left      bool // the pool has forgotten it
 }
 
 type pooledTx struct {
@@ -190,7 +191,8 @@ func (p *pool) pause(s *sender) {
 		return
 	}
 	s.pausing, s.window = true, max((s.next-s.mined)/2, leastWindow)
-	time.AfterFunc(resendPause, func() {
+	s.lastPause = min(max(2*s.lastPause, firstPause), longestPause)
+	time.AfterFunc(s.lastPause, func() {
 		if s := p.lock(s.address, false); s != nil {
 			s.pausing = false
 			p.unlock(s)
@@ -283,6 +285,7 @@ func (p *pool) dropUsed(address common.Address, nonce uint64, mined common.Hash)
 	for s.reach(nonce); s.lowest < nonce && len(s.txs) > 0; s.lowest++ {
 		if t := s.txs[s.lowest]; t != nil && t.tx.Hash() == mined {
 			p.remove(s, t, nil)
+			s.window, s.lastPause = s.window+1, 0
 		} else if t != nil {
 			p.remove(s, t, errReplaced)
 		}

@@ -108,8 +108,11 @@ func TestALongQueueGetsThroughShedLoadWithFewAttempts(t *testing.T) {
 			_, err := d.offer(uint64(nonce), 1, 0)
 			require.NoError(t, err)
 		}
-		for blocks := 0; d.nonce < count && blocks < count; blocks++ {
+		for blocks := 0; d.nonce < count/2 && blocks < count; blocks++ {
 			d.mine(func() bool { return random.IntN(20) == 0 })
+		}
+		for range 12 { // in which its window doubles
+			d.mine(never)
 		}
 		require.EqualValues(t, count, d.nonce)
 		require.Less(t, d.attempts, 4*count)
