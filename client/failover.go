@@ -43,16 +43,16 @@ type failover struct {
 	// patient retries shed load until Timeout.
 	patient bool
 
-	rank      int    // of the gateway that is tried, in the route
-	hop       *link  // is to have the next attempt, whatever its condition
-	words     []word // the last error of each gateway that has given one
-	retries   int    // waits
+	rank      int            // of the gateway that is tried, in the route
+	hop       *link          // is to have the next attempt, whatever its condition
+	words     []gatewayError // the last error of each gateway that has given one
+	retries   int            // waits
 	firstWait time.Duration
 	deniedAt  time.Duration // zero until a gateway has refused the request for good
 	staleEnd  time.Duration // zero until the weightiest word is an answer that is too old
 }
 
-type word struct {
+type gatewayError struct {
 	link *link
 	err  *Error
 }
@@ -115,7 +115,7 @@ func (f *failover) denialStands(now time.Duration) bool {
 
 // refusedForGood reports whether some gateway's last word is final.
 func (f *failover) refusedForGood() bool {
-	return slices.ContainsFunc(f.words, func(w word) bool { return w.err.final() })
+	return slices.ContainsFunc(f.words, func(w gatewayError) bool { return w.err.final() })
 }
 
 // betterOff reports whether an attempt at l should give way to one at a gateway in a better condition. It never goes
@@ -129,12 +129,12 @@ func (f *failover) betterOff(l *link, links []*link, now time.Duration) bool {
 }
 
 func (f *failover) note(l *link, e *Error) {
-	f.words = append(slices.DeleteFunc(f.words, func(w word) bool { return w.link == l }), word{l, e})
+	f.words = append(slices.DeleteFunc(f.words, func(w gatewayError) bool { return w.link == l }), gatewayError{l, e})
 }
 
 // wordOf returns a gateway's last error, or nil if it has yet to be asked.
 func (f *failover) wordOf(l *link, p prospects) *Error {
-	if at := slices.IndexFunc(f.words, func(w word) bool { return w.link == l }); at >= 0 {
+	if at := slices.IndexFunc(f.words, func(w gatewayError) bool { return w.link == l }); at >= 0 {
 		return f.words[at].err
 	}
 	if p.streamed && !l.connected {
@@ -187,7 +187,7 @@ func (f *failover) weigh(e *Error, p prospects) (weightiest *Error, retryAfter t
 
 // lastResort reports whether all but one of so many gateways have failed, with no word on the request itself.
 func (f *failover) lastResort(gateways int) bool {
-	return len(f.words) >= gateways-1 && !slices.ContainsFunc(f.words, func(w word) bool { return w.err.settles() })
+	return len(f.words) >= gateways-1 && !slices.ContainsFunc(f.words, func(w gatewayError) bool { return w.err.settles() })
 }
 
 // progress forgets the failures so far.

@@ -53,8 +53,8 @@ type spot struct {
 	prev, next *spot
 }
 
-// turn is a request's part in the lines.
-type turn struct {
+// placeInLine is a request's part in the lines.
+type placeInLine struct {
 	number uint64 // rises along each line
 	spots  []spot // one for each leg, or none once it has left
 	counts bool   // among those that its lines have sent
@@ -148,7 +148,7 @@ func (d *dispatcher) leaveLines(r *request, now time.Duration) {
 			l.refusal, l.lastExposed = nil, max(l.lastExposed, r.number)
 		}
 	}
-	r.turn = turn{}
+	r.placeInLine = placeInLine{}
 }
 
 // wakeNext has the requests after r see whether they should go, or follow it.
@@ -196,7 +196,7 @@ func (d *dispatcher) retriesEnd(r *request, now time.Duration) time.Duration {
 }
 
 // refusalAhead returns the refusal that holds up the requests before this one, or nil.
-func (t *turn) refusalAhead() *Error {
+func (t *placeInLine) refusalAhead() *Error {
 	for i := range t.spots {
 		if s := &t.spots[i]; s.prev != nil && s.line.refusal != nil {
 			return s.line.refusal
@@ -266,18 +266,18 @@ func (d *dispatcher) giveWay(r *request, refusal *Error, now time.Duration) {
 	d.fail(r, &last, now)
 }
 
-func (t *turn) stall() {
+func (t *placeInLine) stall() {
 	for i := range t.spots {
 		t.spots[i].line.stalled = true
 	}
 }
 
-func (t *turn) stalled() bool {
+func (t *placeInLine) stalled() bool {
 	return slices.ContainsFunc(t.spots, func(s spot) bool { return s.prev != nil && s.line.stalled })
 }
 
 // noteAttempt follows the start of one.
-func (t *turn) noteAttempt() {
+func (t *placeInLine) noteAttempt() {
 	t.behind, t.setback = false, nil
 	for i := range t.spots {
 		s, l := &t.spots[i], t.spots[i].line
@@ -304,7 +304,7 @@ func (r *request) seekRoom() bool {
 	return true
 }
 
-func (t *turn) noteExposure() {
+func (t *placeInLine) noteExposure() {
 	for i := range t.spots {
 		l := t.spots[i].line
 		l.lastExposed = max(l.lastExposed, t.number)
@@ -313,7 +313,7 @@ func (t *turn) noteExposure() {
 
 // lead returns the gateway that has the requests just before this one, or nil if there are none. It reports false
 // unless one gateway has them all.
-func (t *turn) lead() (at *link, ok bool) {
+func (t *placeInLine) lead() (at *link, ok bool) {
 	if t.original != nil {
 		return nil, !slices.ContainsFunc(t.original.spots, func(s spot) bool { return s.prev != nil })
 	}
@@ -342,12 +342,12 @@ func (r *request) followsOne() bool {
 }
 
 // passed reports whether a later request may be ordered.
-func (t *turn) passed() bool {
+func (t *placeInLine) passed() bool {
 	return slices.ContainsFunc(t.spots, func(s spot) bool { return s.line.lastExposed > t.number })
 }
 
 // mayBePassed reports whether a later request has an attempt.
-func (t *turn) mayBePassed() bool {
+func (t *placeInLine) mayBePassed() bool {
 	return slices.ContainsFunc(t.spots, func(s spot) bool {
 		l := s.line
 		for l.lastOpen != nil && l.lastOpen.request.link == nil {

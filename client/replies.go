@@ -18,7 +18,7 @@ type replies struct {
 
 	finalHeader []byte // the stream's last
 	to          addressees
-	verdicts    []verdict
+	verdicts    []checkedAnswer
 }
 
 func (h *replies) handle(reply *frame.Reply) {
@@ -40,7 +40,7 @@ func (h *replies) handle(reply *frame.Reply) {
 	} else {
 		for _, r := range append(h.to.endings, h.to.answers...) {
 			if r != nil {
-				h.verdicts = append(h.verdicts, verdict{request: r, forgery: err})
+				h.verdicts = append(h.verdicts, checkedAnswer{request: r, forgery: err})
 			}
 		}
 	}
@@ -81,7 +81,7 @@ func (h *replies) verifyEndings(judge *proof.Judge, reply *frame.Reply) {
 		if r == nil {
 			continue
 		}
-		e, s, v := &reply.Endings[i], r.submission, verdict{request: r}
+		e, s, v := &reply.Endings[i], r.submission, checkedAnswer{request: r}
 		legs = legs[:0]
 		for _, ref := range e.Outcomes {
 			legs = append(legs, reply.Groups[ref.Group].Leg(int(ref.Position)))
@@ -122,7 +122,7 @@ func (h *replies) readLog(r *request, ending proof.Ending, timing Timing) {
 		if _, unread := errors.AsType[*Error](err); unread || ctx.Err() != nil {
 			h.dispatcher.logUnread(ctx, r)
 		} else {
-			h.dispatcher.conclude(h.link, []verdict{{request: r, outcome: outcome, forgery: err}})
+			h.dispatcher.conclude(h.link, []checkedAnswer{{request: r, outcome: outcome, forgery: err}})
 		}
 	})
 }
@@ -134,7 +134,7 @@ func (h *replies) verifyAnswers(judge *proof.Judge, items []frame.Answer) {
 	first, answers := len(h.verdicts), make([]proof.Answer, 0, len(items))
 	for i, r := range h.to.answers {
 		if r != nil {
-			h.verdicts = append(h.verdicts, verdict{request: r})
+			h.verdicts = append(h.verdicts, checkedAnswer{request: r})
 			answers = append(answers, proof.Answer{Read: &r.read.Read, Encoded: items[i].Readings})
 		}
 	}

@@ -23,7 +23,7 @@ type request struct {
 	attempt
 	kept attempt // one that stepAside has left, and that may yet bring the ending or the answer
 	failover
-	turn
+	placeInLine
 	blocks   bool // its caller waits for its end
 	placed   bool // its caller has chosen its gateway
 	resend   bool // the submission was sent in an earlier call

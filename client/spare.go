@@ -175,7 +175,7 @@ func (c *Client) readAsSpare(l, first *link, r *request) {
 				snapshot = c.verifier.snapshotIn(reply, r.read)
 			}
 			if snapshot != nil {
-				c.dispatcher.conclude(l, []verdict{{request: r, snapshot: snapshot}})
+				c.dispatcher.conclude(l, []checkedAnswer{{request: r, snapshot: snapshot}})
 			}
 			return snapshot != nil
 		})

@@ -144,8 +144,8 @@ func (a *addressees) reset() {
 	}
 }
 
-// verdict is a gateway's last word on a request, once checked. With no outcome, snapshot or forgery, it is an expiry.
-type verdict struct {
+// checkedAnswer is a gateway's last word on a request, once checked. With no outcome, snapshot or forgery, it is an expiry.
+type checkedAnswer struct {
 	request  *request
 	outcome  *Outcome
 	snapshot *Snapshot
@@ -153,7 +153,7 @@ type verdict struct {
 }
 
 // conclude acts on verdicts. One that holds counts even if its request has moved on meanwhile.
-func (d *dispatcher) conclude(l *link, verdicts []verdict) {
+func (d *dispatcher) conclude(l *link, verdicts []checkedAnswer) {
 	now := d.lock()
 	defer d.unlock()
 	d.ended = slices.Grow(d.ended, len(verdicts))

@@ -141,7 +141,7 @@ func (k *keyChanging) send(in *Invocation, change app.KeyChange) error {
 	for left := k.chains; len(left) > 0; {
 		file := &bundleFile{Decider: client.NoDecider, Messages: new([]fileMessage)}
 		for _, chain := range left[:min(len(left), client.MaxLegs)] {
-			file.Legs = append(file.Legs, fileLeg{Chain: chain, Call: app.SetKeysCall, Args: word(args.String())})
+			file.Legs = append(file.Legs, fileLeg{Chain: chain, Call: app.SetKeysCall, Args: untypedValue(args.String())})
 		}
 		if err := k.run(in, file); err != nil {
 			if len(left) < len(k.chains) {

@@ -43,7 +43,7 @@ func (n names) encodeArgs(schema *app.Schema, value any) (json.RawMessage, error
 
 func (n names) conform(path string, schema *app.Schema, value any) (any, error) {
 	schema = cmp.Or(schema, &app.Schema{})
-	if w, ok := value.(word); ok {
+	if w, ok := value.(untypedValue); ok {
 		if value = string(w); schema.Type == "object" || schema.Type == "array" || schema.Type == "" {
 			if err := decodeJSON(cmp.Or(path, "the arguments"), []byte(w), &value); err != nil {
 				if strings.IndexAny(string(w), `{["`) == 0 {

@@ -99,8 +99,8 @@ func repeatsKey(tokens *json.Decoder) bool {
 	return false
 }
 
-// word is a value from the command line, whose type only a schema can tell.
-type word string
+// untypedValue is a value from the command line, whose type only a schema can tell.
+type untypedValue string
 
 // parseArgs reads FIELD=VALUE words, or one word that is JSON or @FILE.
 func (in *Invocation) parseArgs(words []string) (args any, err error) {
@@ -120,7 +120,7 @@ func (in *Invocation) parseArgs(words []string) (args any, err error) {
 			return args, err
 		}
 		if !strings.Contains(words[0], "=") || strings.IndexAny(words[0], "{[") == 0 {
-			return word(words[0]), nil
+			return untypedValue(words[0]), nil
 		}
 	}
 	fields := map[string]any{}
@@ -129,7 +129,7 @@ func (in *Invocation) parseArgs(words []string) (args any, err error) {
 		if !ok {
 			return nil, badInput("%q should be FIELD=VALUE", w)
 		}
-		if !setField(fields, path, word(value)) {
+		if !setField(fields, path, untypedValue(value)) {
 			return nil, badInput("%s is given twice", path)
 		}
 	}
@@ -140,7 +140,7 @@ func (in *Invocation) parseArgs(words []string) (args any, err error) {
 }
 
 // setField follows the dots of a path such as card.number. It reports false if something is already there.
-func setField(fields map[string]any, path string, value word) bool {
+func setField(fields map[string]any, path string, value untypedValue) bool {
 	name, rest, nested := strings.Cut(path, ".")
 	existing, taken := fields[name]
 	if !nested {

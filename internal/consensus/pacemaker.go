@@ -95,7 +95,7 @@ func (p *pacemaker) skips(member uint8, now time.Time) bool {
 func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason string, blamed bool) {
 	timeout, notarize := p.leaders.timeout(), &r.polls[wire.Notarize]
 	switch {
-	case r.verdict == rejected:
+	case r.check == rejected:
 		reason, blamed = "invalid", true
 	case r.proposal == nil && (p.skips(r.leader, now) || p.skipsAbsent(r.leader, now)):
 		reason = "skipped"
@@ -108,7 +108,7 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 		if p.reached(now, p.proposalDeadline(r, timeout)) {
 			reason, blamed = "timeout", true
 		}
-	case r.verdict == checking || (notarize.own != nil && notarize.released.IsZero()):
+	case r.check == checking || (notarize.own != nil && notarize.released.IsZero()):
 		// A busy processor or disk is no fault of the leader's, and would hold up the vote to nullify just as long.
 	default:
 		// While votes trickle in, or if they were slow last time or this node's was now, the voters are slow and the leader is not.

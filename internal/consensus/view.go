@@ -8,11 +8,11 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// verdict is how far the check of a proposal's signatures has come.
-type verdict uint8
+// checkState is how far the check of a proposal's signatures has come.
+type checkState uint8
 
 const (
-	unchecked verdict = iota
+	unchecked checkState = iota
 	checking
 	accepted
 	rejected
@@ -79,7 +79,7 @@ func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Ti
 		c.hash = c.block.Header.Hash()
 	}
 	e.blocks[c.hash] = c
-	r.proposal, r.proposed, r.proposedAt, r.verdict = proposal, c, c.seen, accepted
+	r.proposal, r.proposed, r.proposedAt, r.check = proposal, c, c.seen, accepted
 	e.host.Turned()
 }
 
@@ -101,24 +101,24 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 	o, c := r.offer, r.proposed
 	switch {
 	case c == nil || c.invalid:
-		r.verdict = rejected
+		r.check = rejected
 	case view > e.view && c.block.Header.Parent != e.round(view - 1).polls[wire.Notarize].own.Ballot.Block:
 		// Its turn comes with its view.
 	case (view == e.view && !e.extendsLog(c.block.Header.Parent)) || e.resolve(c.hash) == nil:
 		e.fetch.lacking, e.again = true, e.again || c.invalid
 	case c.entry != nil && c.state.Outdated(): // a filler has no entry, and may have to finalize an old hand-over
-		r.verdict = rejected
-	case r.verdict == unchecked:
-		r.verdict = checking
+		r.check = rejected
+	case r.check == unchecked:
+		r.check = checking
 		e.host.Check(r.proposal, c.state, func(valid bool) {
-			o.verdict, e.again = rejected, true
+			o.check, e.again = rejected, true
 			if valid {
-				o.verdict = accepted
+				o.check = accepted
 			}
 		})
-	case r.verdict != accepted:
+	case r.check != accepted:
 	case c.state.Time > e.pace.clock.time(now.Add(ClockMargin+maxTimeout)):
-		r.verdict, e.witnesses.disagree = rejected, true
+		r.check, e.witnesses.disagree = rejected, true
 	case !e.pace.timely(view, r, now):
 		e.witnesses.disagree = true
 	case !e.gapConfirmed(c):

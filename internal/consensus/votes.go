@@ -54,7 +54,7 @@ type offer struct {
 	proposal   *wire.Proposal
 	proposed   *candidate // its block
 	proposedAt time.Time
-	verdict    verdict
+	check      checkState
 }
 
 func (r *round) offerOf(member uint8) *offer {

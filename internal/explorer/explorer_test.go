@@ -158,8 +158,8 @@ func TestATraceCountsFirstVerdictsOfThePlace(t *testing.T) {
 	}
 	shown := &submission{Place: &pb.Place{Slot: 10}, Slot: 150, Legs: make([]leg, 2)}
 	require.NoError(t, (&explorer{network: network, source: f}).trace(t.Context(), shown, found, 1))
-	require.Equal(t, &verdict{10, 12, &pb.Reason{Cause: "committed"}}, shown.Legs[0].Verdict)
-	require.Equal(t, &verdict{148, 150, &pb.Reason{Cause: "conflict"}}, shown.Legs[1].Verdict)
+	require.Equal(t, &loggedVerdict{10, 12, &pb.Reason{Cause: "committed"}}, shown.Legs[0].Verdict)
+	require.Equal(t, &loggedVerdict{148, 150, &pb.Reason{Cause: "conflict"}}, shown.Legs[1].Verdict)
 	require.EqualValues(t, traceSlots+1, f.questions.Load())
 }
 

@@ -55,9 +55,9 @@ type leg struct {
 	Chain   string `json:"chain"`
 	Decides bool   `json:"decides,omitzero"`
 	// Call is nil if the batch lacks a well-formed entry for the chain.
-	Call    *call       `json:"call"`
-	Verdict *verdict    `json:"verdict"`
-	Outcome *legOutcome `json:"outcome"` // nil unless this chain has said that it is final
+	Call    *call          `json:"call"`
+	Verdict *loggedVerdict `json:"verdict"`
+	Outcome *legOutcome    `json:"outcome"` // nil unless this chain has said that it is final
 }
 
 type call struct {

@@ -21,7 +21,7 @@ type trace struct {
 	Partial bool `json:"partial,omitzero"`
 }
 
-type verdict struct {
+type loggedVerdict struct {
 	Ran    wire.Slot  `json:"ran_slot"`
 	Logged wire.Slot  `json:"logged_slot"`
 	Reason *pb.Reason `json:"reason"`
@@ -61,7 +61,7 @@ func (s *submission) noteVerdicts(proven *wire.ProvenSlice, found *sections.Foun
 			if at >= 0 && s.Legs[at].Verdict == nil && v.ID == found.ID && v.Place == place &&
 				slices.Equal(v.Chains, chains) {
 				reason := found.Header.Amounts.Judge(report.Chain, &v)
-				s.Legs[at].Verdict = &verdict{report.Slot, proven.Header.Slot, &pb.Reason{
+				s.Legs[at].Verdict = &loggedVerdict{report.Slot, proven.Header.Slot, &pb.Reason{
 					Cause: reason.Cause.String(), Code: reason.Name, Detail: reason.Detail,
 				}}
 				if reason.Cause == wire.Committed {

@@ -25,8 +25,8 @@ type stateKey struct {
 	key   uint8
 }
 
-// turn is a call's first copy in a batch.
-type turn struct {
+// firstCopy is a call's first copy in a batch.
+type firstCopy struct {
 	id    wire.ID
 	place wire.Place
 }
@@ -42,14 +42,14 @@ type ranked struct {
 
 // senders has what a twin needs to judge the order of commits.
 type senders struct {
-	ranks       map[turn]ranked
+	ranks       map[firstCopy]ranked
 	commits     map[sig.PublicKey][]ranked
 	ended       []ended   // of those with a position
 	contendedAt wire.Slot // the last slot in which the chain was contended
 }
 
 func (t *twin) rank(id wire.ID, place wire.Place) {
-	if at := (turn{id, place}); t.senders.ranks[at].submission == nil && t.traffic.byID[id] != nil {
+	if at := (firstCopy{id, place}); t.senders.ranks[at].submission == nil && t.traffic.byID[id] != nil {
 		t.senders.ranks[at] = ranked{
 			submission: t.traffic.byID[id], rank: len(t.senders.ranks), inOrder: t.state.Registry().Rules().Since3(),
 		}
@@ -63,7 +63,7 @@ func (t *twin) checkOrder(out *resolve.Output) {
 		t.senders.contendedAt = out.Slot
 	}
 	for _, o := range out.Outcomes {
-		call := t.senders.ranks[turn{o.ID, o.Place}]
+		call := t.senders.ranks[firstCopy{o.ID, o.Place}]
 		if call.submission == nil || o.Reason.Cause != wire.Committed {
 			continue
 		}

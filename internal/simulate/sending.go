@@ -49,7 +49,7 @@ func (t *twin) senderOf(s *submission) sender {
 // checkSending holds each outcome of a slot against the others of its sender.
 func (t *twin) checkSending(out *resolve.Output) {
 	for _, o := range out.Outcomes {
-		call := ended{t.senders.ranks[turn{o.ID, o.Place}], o.Reason.Cause == wire.Committed}
+		call := ended{t.senders.ranks[firstCopy{o.ID, o.Place}], o.Reason.Cause == wire.Committed}
 		if call.submission == nil || call.Legs[0].Lane == 0 {
 			continue
 		}

@@ -145,7 +145,7 @@ func (l *finalLog) twin(chain wire.ChainID) *twin {
 			finalLog: l, chain: chain, origin: origin, replica: start, roots: []wire.SlotRoot{start.Last.SlotRoot},
 			records: map[wire.Slot]*history.Record{}, reports: map[wire.Slot]*wire.Report{}, places: map[wire.ID][]wire.Place{},
 			bases: make([]wire.Basis, 1), migrating: map[wire.Slot]bool{},
-			senders: senders{ranks: map[turn]ranked{}, commits: map[sig.PublicKey][]ranked{}},
+			senders: senders{ranks: map[firstCopy]ranked{}, commits: map[sig.PublicKey][]ranked{}},
 		}
 	}
 	return l.twins[chain]

@@ -16,11 +16,11 @@ type Builder struct {
 
 	groups  map[*wire.SignedAttestation]uint32
 	timings map[Timing]uint32
-	words   []word
+	words   []outcomeRef
 }
 
-// word is an outcome of one of the endings.
-type word struct {
+// outcomeRef is an outcome of one of the endings.
+type outcomeRef struct {
 	group  uint32
 	ending int
 	proven *wire.ProvenOutcome
@@ -70,7 +70,7 @@ func (b *Builder) Prove(a *wire.SignedAttestation, p *wire.ProvenOutcome) {
 		group = uint32(len(b.Groups))
 		b.groups[a], b.Groups = group, append(b.Groups, proof.Group{Attestation: *a})
 	}
-	w := word{group: group, ending: len(b.Endings) - 1, proven: p}
+	w := outcomeRef{group: group, ending: len(b.Endings) - 1, proven: p}
 	if len(b.words) > 0 && b.words[len(b.words)-1].ending == w.ending {
 		w.leg = b.words[len(b.words)-1].leg + 1
 	}
@@ -83,7 +83,7 @@ func (b *Builder) Finish() *Reply {
 	for i, w := range b.words {
 		b.Endings[w.ending].Outcomes = refs[i-w.leg : i+1]
 	}
-	slices.SortFunc(b.words, func(x, y word) int {
+	slices.SortFunc(b.words, func(x, y outcomeRef) int {
 		return cmp.Or(cmp.Compare(x.group, y.group), cmp.Compare(x.proven.Index, y.proven.Index))
 	})
 	outcomes, paths := make([]proof.Indexed, 0, len(b.words)), make([]merkle.Path, 0, len(b.words))

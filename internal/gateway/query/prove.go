@@ -38,7 +38,7 @@ type Proven struct {
 // A proof whose last slot is not final yet fails with proof.ErrEarly. But all that is there to read for it has then been read and
 // kept, so that a second trial at that slot is quick.
 func (s *Service) Prove(c Case, done func(Proven, error)) {
-	t := &trial{Service: s, Case: c, done: done, early: c.Proof.Until > s.newest()}
+	t := &proofRequest{Service: s, Case: c, done: done, early: c.Proof.Until > s.newest()}
 	params := s.net.Params
 	if c.Proof.Copy.Slot == 0 && s.view.Header.Time > c.Subject.Expiry.Add(2*params.SlotInterval()*time.Duration(params.Deadline)) {
 		t.shorten(0, 1<<(bits.Len64(uint64(c.Proof.Until))-1))
@@ -47,8 +47,8 @@ func (s *Service) Prove(c Case, done func(Proven, error)) {
 	}
 }
 
-// trial is a call of Prove.
-type trial struct {
+// proofRequest is a call of Prove.
+type proofRequest struct {
 	*Service
 	Case
 	early   bool
@@ -60,7 +60,7 @@ type trial struct {
 // shorten ends a proof that rests on the expiry about a deadline after it, so that the time since then costs its readers
 // nothing. It is a binary search: live is a slot up to the expiry, and live + 2*step is past it. All searches ask for
 // the same round numbers, and so share their questions.
-func (t *trial) shorten(live, step wire.Slot) {
+func (t *proofRequest) shorten(live, step wire.Slot) {
 	deadline := t.net.Params.Deadline
 	for step > 1 && live+step >= t.Proof.Until {
 		step /= 2
@@ -82,7 +82,7 @@ func (t *trial) shorten(live, step wire.Slot) {
 	}})
 }
 
-func (t *trial) begin() {
+func (t *proofRequest) begin() {
 	open := proof.NewInquest
 	if t.Commit {
 		open = proof.NewCommitInquest
@@ -110,7 +110,7 @@ func (t *trial) begin() {
 }
 
 // page gets one of the proof's chain, or ends the trial.
-func (t *trial) page(slot wire.Slot, use func(*proof.Page)) {
+func (t *proofRequest) page(slot wire.Slot, use func(*proof.Page)) {
 	t.pages.get(t.Proof.Chain, slot, func(page *proof.Page) {
 		if page == nil || !t.Wanted() {
 			t.done(Proven{}, ErrLater)
@@ -121,7 +121,7 @@ func (t *trial) page(slot wire.Slot, use func(*proof.Page)) {
 }
 
 // read gives the inquest its pages, and concludes. data is the section of the proof's copy.
-func (t *trial) read(data []byte) {
+func (t *proofRequest) read(data []byte) {
 	if next := t.inquest.Next(); next != 0 {
 		t.page(next, func(page *proof.Page) {
 			t.inquest.Read(page)
@@ -145,7 +145,7 @@ func (t *trial) read(data []byte) {
 
 // seek looks for the chain's first copy: in some batches, and then in its slices from a slot back. It goes from the
 // newest to the oldest, so that it holds only a few pages at a time.
-func (t *trial) seek(slot wire.Slot, batches []proof.Batch, proven Proven) {
+func (t *proofRequest) seek(slot wire.Slot, batches []proof.Batch, proven Proven) {
 	switch count := proof.FitAtOnce(batches); {
 	case count < len(batches) || (count > 0 && slot == 0):
 		t.lookAt(batches[:count], func() { t.seek(slot, slices.Clone(batches[count:]), proven) })
@@ -170,7 +170,7 @@ func (t *trial) seek(slot wire.Slot, batches []proof.Batch, proven Proven) {
 }
 
 // lookAt reads some sections at once, and notes the earliest copy in them. It goes on with next, or ends the trial.
-func (t *trial) lookAt(batches []proof.Batch, next func()) {
+func (t *proofRequest) lookAt(batches []proof.Batch, next func()) {
 	missing, unread := len(batches), false
 	for _, b := range batches {
 		t.sections.getListed(b, func(found *section) {
