@@ -2,7 +2,7 @@
 
 ## The problem
 
-A chain remembers each id until it expires. [Only gateways held far expiries back](bug-remembered-ids.md), so one that lied could fill the executors' memory.
+A chain remembers each id until it expires. [Only gateways held far expiries back](bugs/remembered-ids.md), so one that lied could fill the executors' memory.
 A replay met the same ids, so the chain stayed down until its machines got more. This was shown in a test of the executor, and not on real processes.
 
 ## Options

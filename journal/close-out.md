@@ -31,4 +31,4 @@ has moved further than that. The operator still covers those that were unhealthy
 **The quotes of genesis** were a second gift: once the mark had passed one, a taker was paid the difference at once. Such a
 quote is now refunded.
 
-That bound [now ends](bug-upgraded-market-closes-out.md) once a market has no position without a counter.
+That bound [now ends](bugs/upgraded-market-closes-out.md) once a market has no position without a counter.

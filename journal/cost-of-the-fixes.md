@@ -17,7 +17,7 @@ Executors take about 3 more cores, and the other roles what they did. No fix was
 slot's note, which is the one new step for every executor in every slot. It stays: without it a power cut lets changed code change
 a final outcome. On a disk with slow syncs, outcomes wait for one more of them.
 
-The first attempt at this run did not start at all: see [the full balance](bug-full-balance-blocks-a-market.md).
+The first attempt at this run did not start at all: see [the full balance](bugs/full-balance-blocks-a-market.md).
 
 ## Again, after the later fixes
 

@@ -8,7 +8,7 @@ At da203992 a network had no act of recovery. Scripts on real processes showed f
 - A restore from a backup made a second log with the keys and views of the first. Proofs of each held in the other, so a client verified a lost commit,
   and one sequencer that was left out could stall the restored log.
 - Nodes told the two logs apart by their dates, and the later won. So a quorum that started on old disks by mistake stopped the nodes with the true log.
-- Each role had its own inference for this, and seven fixes to them had each left a new case (`bug-nodes-ahead-of-a-restored-log.md` and its neighbours).
+- Each role had its own inference for this, and seven fixes to them had each left a new case (`bugs/nodes-ahead-of-a-restored-log.md` and its neighbours).
 
 The cause was one missing fact: two logs could share one name.
 

@@ -36,7 +36,7 @@ showed about once in 7,000. None loses data or gives a wrong answer.
 
 | seed | cause, from [the earlier traces](seeds-past-a-bound.md) | now |
 |---|---|---|
-| 97,015,682 and 97,015,772 | A gateway [takes slow reports for a hot key](bug-slow-reports-look-like-a-hot-key.md) | It still does: its test has 181 of 200 bundles refused |
+| 97,015,682 and 97,015,772 | A gateway [takes slow reports for a hot key](bugs/slow-reports-look-like-a-hot-key.md) | It still does: its test has 181 of 200 bundles refused |
 | 95,002,069 | A lying chain's bundles hold keys until their deadline, so the gateway lets few in at once. One was refused 27 times, saved in slot 465, and ended just past the simulator's 20 s | That pacing is unchanged |
 | 97,010,800 | Traced since: a leg was placed in slot 118, waited for keys, and said yes in 209. Its report took 30 slots where `longestWait` leaves 20, and missed the deciding leg's last turn by one. The `timeout` is true | That rule is unchanged |
 

@@ -13,7 +13,7 @@ The two tests ran on two cores beside busy loops.
 window takes 12,000 legs before any is late. So the chain was given over 6 s of work, and all that came in the 4 s that the test measures
 was shed. The chain was not idle: it ran 543 calls in the last second that was counted.
 
-[It is fixed](bug-burst-from-many-keys-fills-a-window.md), and the test is unchanged.
+[It is fixed](bugs/burst-from-many-keys-fills-a-window.md), and the test is unchanged.
 
 The silent chain's one known failure was the harness's: it kept the last error of any code, and an `expired` names no chain. It keeps the
 awaited one. Such expiries came in 3 of the 7 runs, which then take over a minute. By reading, a client that has left a silent gateway
@@ -43,5 +43,5 @@ pursues its submission until it is proven to have expired.
 | a lying gateway's registry exhausts memory | mended in `api/amend`, which decodes within a bound |
 | an unreadable section is taken for "never saved" | mended: the refusal is then `unavailable` |
 | `--timeout` at the largest duration overflows | mended |
-| bytes that never decode use up the shared intake | true: see [its file](bug-garbage-takes-the-intake.md) |
+| bytes that never decode use up the shared intake | true: see [its file](bugs/garbage-takes-the-intake.md) |
 | a gateway starts with `require_key` and no key | meant: it refuses everybody and warns, and revoking the last key must not keep it from starting |

@@ -30,7 +30,7 @@ We read four of the 13. All were resends for chains that the run kept without a 
 
 ## The project's checker
 
-One round with all its faults broke one check, through [a mistake of the checker's](bug-checker-takes-a-stale-slot.md). With that mended, a round from a new seed passed.
+One round with all its faults broke one check, through [a mistake of the checker's](bugs/checker-takes-a-stale-slot.md). With that mended, a round from a new seed passed.
 
 ## Planted bugs
 

@@ -7,16 +7,16 @@ against the manual, by somebody who wrote none of them. A check follows the manu
 
 | check, and the commit that loosened it | today |
 |---|---|
-| `run_ends`, 9712355 | 2 minutes again. The slow seeds were [a gateway's loop](bug-early-submission-is-stored-again.md) |
-| `progress_returns` while clocks are doubted, 4a641f5 and 46c270d | the [fault is open](bug-corrected-clocks-are-doubted.md), and so the excuse stays, but only while a sequencer doubts a step forward. Without any, 1 of 800 seeds failed. `TestWorkResumesSoonAfterTheSequencersClocksAreSetRight` is expected to fail for clocks that boot behind |
+| `run_ends`, 9712355 | 2 minutes again. The slow seeds were [a gateway's loop](bugs/early-submission-is-stored-again.md) |
+| `progress_returns` while clocks are doubted, 4a641f5 and 46c270d | the [fault is open](bugs/corrected-clocks-are-doubted.md), and so the excuse stays, but only while a sequencer doubts a step forward. Without any, 1 of 800 seeds failed. `TestWorkResumesSoonAfterTheSequencersClocksAreSetRight` is expected to fail for clocks that boot behind |
 | `progress_returns` at a hot key, 48c0249 | no excuse: a refused bundle ends within 20 s of the calm |
 | `drops_abort_nothing`, 526b076 | no timeout in any run whose only fault is dropped blocks, but of a bundle that queues under the rules of 0.1.0. One of some 570 such seeds had that: ordered before the switch, it got its first yes after 103 slots |
 | `true_answers` and `expiry_too_far`, 3c0413c and 08d9999 | no excuse: a valid submission gets no final refusal |
 | `refused_no_effect`, df8382e | an expired submission has no outcome, bundle or not |
 | the benchmark's lookups, c3ac9fa | one patience for all, but for those of aborted bundles. See below |
-| the checker's model of an upgraded exchange, 5d0163c | went with [its fault](bug-upgraded-market-closes-out.md) |
-| isolation's bystanders, 4852c05 | it hid [a fault](bug-decoding-starves-the-gateway.md), which is fixed for requests, and open for watchers. They still resend on `unavailable` for a minute. See below |
-| isolation's shares, f15d0fa | a flooder's neighbours need two thirds again, with [their fault](bug-one-sender-crowds-out-its-chain.md) fixed. A slow chain still needs a third only with `-timed`, and in simulated time |
+| the checker's model of an upgraded exchange, 5d0163c | went with [its fault](bugs/upgraded-market-closes-out.md) |
+| isolation's bystanders, 4852c05 | it hid [a fault](bugs/decoding-starves-the-gateway.md), which is fixed for requests, and open for watchers. They still resend on `unavailable` for a minute. See below |
+| isolation's shares, f15d0fa | a flooder's neighbours need two thirds again, with [their fault](bugs/one-sender-crowds-out-its-chain.md) fixed. A slow chain still needs a third only with `-timed`, and in simulated time |
 | a flood's first waits, 079abf8 and 6032c08 | still 0.9 s, and not 450 ms. The manual says that an open window holds about a second of work, so that a burst waits and is not refused |
 
 On two idle cores no bystander resent in any test of isolation. Beside six busy loops they did, by the thousand, when a neighbour kept many long reads open. A gateway rightly says
@@ -43,7 +43,7 @@ No lookup failed. It is a bound on one client and no fault, and the manual promi
 | e6c1626, events and read times across the upgrade | as strict as a client can be. A leg keeps the rules of its yes, and no answer shows that slot. So work that was ordered before the switch and ends after it has either no events or exactly the model's. Until the last node is upgraded, a reading may come from 0.1.0 |
 | 1bb9129, 5d07a4c and 079abf8, narrowed waits | as strict. The manual says about 250 ms of queue, and the test's pipe adds its own latency |
 | 079abf8, gateways' shares of a flooded chain | no promise is behind it. The manual gives equal shares to the callers of one gateway |
-| eefbb0b, `status` right within a minute | it hid [a fault](bug-status-calls-well-nodes-silent.md), which is fixed. The first try is now asserted in simulated time. On real processes it would be a timed test, so the minute stays there |
+| eefbb0b, `status` right within a minute | it hid [a fault](bugs/status-calls-well-nodes-silent.md), which is fixed. The first try is now asserted in simulated time. On real processes it would be a timed test, so the minute stays there |
 | 106bc56, at most 8 takeovers | as strict. Rests that double from 0.1 s allow just 8 in the test's 15 s |
 
 The test of old networks skipped "goes on" if the machine's clock was behind the fixture's. It goes on, as we saw with a clock that was 400 days behind.
@@ -61,16 +61,16 @@ The test of old networks skipped "goes on" if the machine's clock was behind the
 | a commit by the log | as unknown | as a commit, with the silent chains' own outcomes from the end of the run |
 
 A wrong guess: we once excused replaced executors in any ending, if its gateway had first got the submission before the change (396450d), even in an
-earlier life. We took it that a gateway may gather signatures, learn of the change, and then answer. That was [a fault](bug-outcome-told-with-a-replaced-key.md).
+earlier life. We took it that a gateway may gather signatures, learn of the change, and then answer. That was [a fault](bugs/outcome-told-with-a-replaced-key.md).
 
 ### Loosened when a fix failed them
 
 | check, and the commit that loosened it | today |
 |---|---|
-| `TestBadSubmissionsHarmNoOther`, two slots for one, e39d38b | one slot again. The refusal's barrier [waited for a slot](bug-gateway-behind-refuses-for-good.md) |
+| `TestBadSubmissionsHarmNoOther`, two slots for one, e39d38b | one slot again. The refusal's barrier [waited for a slot](bugs/gateway-behind-refuses-for-good.md) |
 | `TestAGatewayThatIsCutOffGivesNoFinalRefusal`, 1 s for none, e39d38b | one round trip, 1 ms. See below |
-| `TestIDsOfTheLongestLifetimeNeedNoFurtherMemory`, only honest gateways, 9a7c75c | as it was, and expected to fail as it was: [the fault is open](bug-remembered-ids.md). The model of honest gateways has a name of its own |
-| a hand-over in the turn of an ending, 696a9d2 | no excuse, nor for replaced executors. [The gateway is fixed](bug-outcome-told-with-a-replaced-key.md) |
+| `TestIDsOfTheLongestLifetimeNeedNoFurtherMemory`, only honest gateways, 9a7c75c | as it was, and expected to fail as it was: [the fault is open](bugs/remembered-ids.md). The model of honest gateways has a name of its own |
+| a hand-over in the turn of an ending, 696a9d2 | no excuse, nor for replaced executors. [The gateway is fixed](bugs/outcome-told-with-a-replaced-key.md) |
 | `TestAProgramNeedsTheVersionsThatItsChainHasRun`, replaced in 97fc4c8 | back word for word, and it passes. It has a network of version 3 alone. Its successor stays for those that were upgraded |
 
 The wait of none was wrong by the manual. It was for the test's last step, a true `expiry_too_far` after the gateway is back. The manual allows that code only once the
@@ -97,7 +97,7 @@ Still loose: two calls of a signer that both move funds count as sharing a key, 
 
 ## A sender's order
 
-Neither checker held legs to [their sender's order](bug-own-order.md). Both do, by the manual's first rule: of two committed calls of a
+Neither checker held legs to [their sender's order](bugs/own-order.md). Both do, by the manual's first rule: of two committed calls of a
 signer, where one writes or counts on a key that the other reads or writes, the earlier in the log commits first. They know the keys from the
 calls' steps and from the model, and nothing of holds. The other rules are about what a waiting call might do, which a record does not show.
 

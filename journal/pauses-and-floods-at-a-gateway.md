@@ -38,7 +38,7 @@ came after seconds of `unavailable` had used up the client's 3 s of retries.
 
 **Fix.** Each pair of caller and chain has a reserve: an equal share of the narrowest window, and at most half of it. It is worked out from what the window holds, and remembers
 nothing. The window, the bursts and the gate all honour it. The gate reads a submission's header once its caller's room is used up, which also ends
-[its known fault](bug-late-turn-refuses-all-chains.md).
+[its known fault](bugs/late-turn-refuses-all-chains.md).
 
 ## What a redesign must know
 

@@ -12,9 +12,9 @@ We ran the seeds from 81,000,000 to 81,009,499, with hashes for signatures, on b
 | 81,009,038 at 64ed895 | `progress_returns`: a storage node not ready in 20 s | It waited out a batch's life for a lying gateway, at 2 to 4 slots a second. The log was 8 h ahead. Three sequencers had booted and read the slower floor, while two still doubted the step back. The blocks of those two got a second ahead, and their views timed out |
 | 81,008,567 at 64ed895 | `true_answers`: a client refused an honest gateway's ending | The gateway had proven it by outcomes signed ahead, and learnt of a hand-over later in the same turn, before the update left. The client rightly refuses that proof, as it does one that a hand-over overtakes on the way. The check excused only the latter |
 
-The second and fifth [are fixed](bug-saved-resend-is-paced.md). So [is the last](bug-outcome-told-with-a-replaced-key.md).
+The second and fifth [are fixed](bugs/saved-resend-is-paced.md). So [is the last](bugs/outcome-told-with-a-replaced-key.md).
 
-The third passes on its build with [the horizon](bug-gateway-hides-a-receipt.md) applied, which halves that wait. The fourth [is fixed](bug-short-patience-times-out-a-bundle.md).
+The third passes on its build with [the horizon](bugs/gateway-hides-a-receipt.md) applied, which halves that wait. The fourth [is fixed](bugs/short-patience-times-out-a-bundle.md).
 The sixth passes on its build with the consensus of a810b943, whose leaders date blocks by the time that a quorum reads.
 
 ## Later sweeps
@@ -23,7 +23,7 @@ The sixth passes on its build with the consensus of a810b943, whose leaders date
 
 | seed | what broke | cause | at 571740e9 |
 |---|---|---|---|
-| 93,002,971 | `progress_returns`: no answer in 20 s | The gateway [took slow reports for a hot key](bug-slow-reports-look-like-a-hot-key.md), and let a backlog through one or two bundles at a time. With more patience all had ended 25 s after the faults | It passed narrowly, with the same fault. A bundle whose caller hung up then [gave up its turn](bug-saved-bundle-gives-up-its-turn.md), so the backlog drained a little faster. 2226ef90 without that fix sends the same bytes as 571740e9 |
+| 93,002,971 | `progress_returns`: no answer in 20 s | The gateway [took slow reports for a hot key](bugs/slow-reports-look-like-a-hot-key.md), and let a backlog through one or two bundles at a time. With more patience all had ended 25 s after the faults | It passed narrowly, with the same fault. A bundle whose caller hung up then [gave up its turn](bugs/saved-bundle-gives-up-its-turn.md), so the backlog drained a little faster. 2226ef90 without that fix sends the same bytes as 571740e9 |
 | 93,004,640 | `only_a_hint`: an executor stopped being ready | The check was wrong. The log had paused for 9.4 s between slots 431 and 432, so the executor was truly behind, and the check is meant to hold only until such a pause. But it measured a pause only if the earlier slot was sent first, and here they became final together | It fails in the same way |
 
 The first is open: its fix let saved bundles abort, and we undid it. With that fix the seed's last ending came 19 s after the faults, most of which is a true backlog.
@@ -40,5 +40,5 @@ The simulator now measures pauses on the final log that it rebuilds, which has e
 
 | seed | what broke | cause |
 |---|---|---|
-| 97,015,682 and 97,015,772 | `progress_returns`: no answer in 20 s | [Slow reports taken for a hot key](bug-slow-reports-look-like-a-hot-key.md). Both pass with the fix that we undid. With more patience and no fix, their last submissions commit 27 and 23 s after the faults |
-| 97,010,800 | `drops_abort_nothing`: a bundle timed out | Not traced. It has regions 40 ms apart, a patience of 8 and long waits for keys, so we guess at what [an earlier fix](bug-short-patience-times-out-a-bundle.md) left: a report that takes over a quarter of the report age |
+| 97,015,682 and 97,015,772 | `progress_returns`: no answer in 20 s | [Slow reports taken for a hot key](bugs/slow-reports-look-like-a-hot-key.md). Both pass with the fix that we undid. With more patience and no fix, their last submissions commit 27 and 23 s after the faults |
+| 97,010,800 | `drops_abort_nothing`: a bundle timed out | Not traced. It has regions 40 ms apart, a patience of 8 and long waits for keys, so we guess at what [an earlier fix](bugs/short-patience-times-out-a-bundle.md) left: a report that takes over a quarter of the report age |

@@ -2,7 +2,7 @@
 
 **The problem.** One goroutine set a price 600 times while both gateways were frozen for 3 s. At da203992 up to 237 calls ran after later ones, all were told
 "committed", and once the price ended at 389. The order of sending was in no signed byte. The clients and the gateway each tried to keep it,
-[each fix](bug-clients-reorder-a-sender.md) [left a case](bug-call-passes-a-parked-or-large-one.md), and a lying gateway could reorder at will.
+[each fix](bugs/clients-reorder-a-sender.md) [left a case](bugs/call-passes-a-parked-or-large-one.md), and a lying gateway could reorder at will.
 
 **The decision.** A leg's signature covers a lane and a number. A chain aborts a lower number than it has placed as `overtaken`.
 [The formats](formats-of-version-4.md) has the bytes and their cost, which is 1.6% of a leg's checks.

@@ -11,4 +11,4 @@ the usual 10. It ran beside three other packages on 8 cores of a machine with a 
 | the newest chain's executor killed, or never started, as a clash of ports would leave it | the bundle aborts as `timeout`, so that is not it |
 
 By reading, neither a late `not_before` nor one bad reading of a clock explains it: a gateway judges the first by the log's time, and a sequencer drops the second at its next reading.
-A log that stood for a minute would. That has been seen [on cores that were far more starved](bug-unavailable-on-starved-cores.md). The cause is not known.
+A log that stood for a minute would. That has been seen [on cores that were far more starved](bugs/unavailable-on-starved-cores.md). The cause is not known.

@@ -14,5 +14,5 @@ change to the simulator was not committed.
 | 46,005,005 at 29de296 again, with each age from 8 to 11, and with real signatures too | all 8 pass. With hashes they pass even with a patience of 3 s, so none is close to the run that failed |
 
 **What follows.** Neither cause is known. Two ways to a missing answer have been mended since: a
-[commit beside a silent chain](bug-commit-without-an-answer.md), and [replicas' answers that miss each other](bug-answers-of-replicas-miss-each-other.md).
+[commit beside a silent chain](bugs/commit-without-an-answer.md), and [replicas' answers that miss each other](bugs/answers-of-replicas-miss-each-other.md).
 Nothing ties either to that seed.

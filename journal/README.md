@@ -1,0 +1,165 @@
+# The journal
+
+Each entry records one decision: the problem, what was tried, and why one way was chosen. It describes the code of its day, and its figures are of that code.
+The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has an entry for each bug that was fixed.
+
+## Ordering
+
+- [Timeouts, skipping and pace in Simplex](consensus-timing.md)
+- [When a slot comes](slot-pace.md)
+- [When a gateway seals](beat.md)
+- [Slots that follow events under a light load](light-load.md)
+- [Waiting less for a leader that has gone quiet](paused-leaders.md)
+- [What a slot costs the sequencers](sequencer-cpu.md)
+- [What an idle chain costs a sequencer](idle-chains.md)
+- [What a sequencer stores, and how it starts](sequencer-storage.md)
+- [MACs in place of signatures between nodes](macs.md)
+- [Changing the registry through the log](registry-in-the-log.md)
+- [Changing members through the log](members.md)
+- [Clocks that jump](clock-jumps.md)
+- [A gap of over an hour between slots](long-gaps.md)
+- [Catching up over a slow link](catching-up.md)
+- [What a node's return costs](returns.md)
+
+## Storage
+
+- [How a storage node knows what it owes](storage-node.md)
+- [Storage groups](storage-groups.md)
+- [What makes a sync cheap](fsync.md)
+- [Durable writes with no thread that waits](direct-writes.md)
+- [Moving history off the disk](archive.md)
+- [How many nodes may depend on one archive](shared-archives.md)
+- [Who checks that a node can be replaced](guarding-replacements.md)
+
+## Bundles
+
+- [Making a slot cost what changed in it](resolution-core.md)
+- [Limits on unresolved work](resolution-limits.md)
+- [Queues that fed themselves](waiting.md)
+- [Many legs on one held key](groups.md)
+- [Claims that nobody has funded](claims.md)
+- [Amounts that follow the run](open-amounts.md)
+- [Bundles on hot keys](hot-keys.md) (its pacing was replaced by [tickets](tickets.md))
+- [Tickets for hot keys](tickets.md)
+- [Two busy chains in one bundle](two-busy-chains.md)
+- [Time and versions must not go back for a call](time-and-holds.md)
+- [A sender's order is signed](senders-order.md)
+- [A bound on remembered ids, in the rules](bound-on-ids.md)
+
+## Executors and state
+
+- [Where the executors' time goes](executor-cpu.md)
+- [What is left in the executors once their notes are cheap](after-the-note.md)
+- [What a call costs a replica](cost-of-a-call.md)
+- [How fast one chain can go](one-chain.md)
+- [The executor's turn, and the standby](standby.md)
+- [Pushing sections against pulling them](executor-pushes.md)
+- [Queries run in rounds between slots](executor-reads.md)
+- [Executors save segments, not keys](executor-checkpoints.md)
+- [Each gateway gets its own outcomes](outcome-excerpts.md)
+- [Outcomes are kept for good](history.md)
+- [The state and its tree](state-tree.md)
+- [A chain bounds its own growth](state-and-writes.md)
+- [State on disk](state-on-disk.md)
+- [Calls in parallel](parallel-calls.md)
+
+## Gateways
+
+- [The gateway in parts, and overload in three rules](gateway.md) (its rules were replaced by [one admission](one-admission.md))
+- [One queue for each chain, and one kind of window](one-admission.md)
+- [Shedding a lagging chain](admission.md) (replaced by [one admission](one-admission.md))
+- [More load than the network can carry](overload.md) (replaced by [one admission](one-admission.md))
+- [A gateway refused work because of its own pause, or of another chain's flood](pauses-and-floods-at-a-gateway.md)
+- [A gateway's memory](gateway-memory.md)
+- [Resending batches without a storm](gateway-resends.md)
+- [Reads are asked ahead of their slot](reads-ahead.md)
+- [Who may use a gateway](access.md)
+- [Sponsors' passes](passes.md)
+- [Heavy neighbours on real processes](neighbours.md)
+
+## Clients and tools
+
+- [One paced stream to each gateway](client-stream.md)
+- [When the client leaves a gateway](client-failover.md)
+- [Judging statements by current keys](current-keys.md)
+- [Proving that a bundle did not commit](proven-aborts.md)
+- [A TypeScript client that verifies](typescript-client.md)
+- [An account's history](account-history.md)
+- [One command line for every chain](command-line.md)
+- [An explorer that costs the same for any number of viewers](explorer.md)
+- [One verdict on the network's health](one-verdict.md)
+- [What an author installs](installing.md)
+
+## Applications
+
+- [Keeping applications from breaking the rules](application-api.md)
+- [The JSON of applications](application-json.md)
+- [Keeping a table's layout fixed](table-layouts.md)
+- [Migrating a chain's state](migrations.md)
+- [Accounts apart from their keys](accounts.md)
+- [The order book in keys and values](order-book.md)
+- [A market is closed out before it runs into debt](close-out.md)
+- [Dealing cards on a chain without secrets](card-deal.md)
+- [EVM chains](evm.md)
+- [An EVM chain's server](evm-server.md)
+
+## Recovery
+
+- [Eras](eras.md)
+- [Signed acts end the stalls that were for good](acts.md)
+- [Power cuts on separate machines](power-cuts.md)
+
+## Formats and versions
+
+- [One small codec between nodes, Protobuf at the edge](encoding.md)
+- [Fixtures of the stored formats](fixtures.md)
+- [Versions of the rules, and a bound on reports](rules-versions.md)
+- [Version 2 was pinned before any fix](pinning-version-2.md)
+- [Old rules leave the live code, and execution gets three seams](frozen-rules.md)
+- [The formats of version 4](formats-of-version-4.md)
+- [Clients that outlive a version of the rules](clients-that-outlive-rules.md)
+
+## Processes, links and regions
+
+- [Cores, and what it costs to run 143 of them on one machine](cores-and-hosts.md)
+- [One loop, in turns](turns.md)
+- [What a signature costs, and the kernel that was not taken](signature-checks.md)
+- [Four regions](regions.md)
+- [Links that lose packets](lossy-links.md)
+- [Liars that slow the log across regions](slow-liars.md)
+- [Running ahead: the executor's side](running-ahead.md)
+- [Running ahead: the log's side](basis.md)
+
+## Measurements
+
+- [The benchmark's faults and checks](benchmark.md)
+- [Traffic that is valid in any order](traffic.md)
+- [Measuring cost and stalls](measuring.md)
+- [The first working version](baseline.md)
+- [The figures of release 0.1.0](first-release.md)
+- [The rebuilt main path, measured whole](rebuild.md)
+- [What limits capacity](capacity.md)
+- [The fault workloads at peak](fault-workloads.md)
+- [Half an hour at 25,000 a second](soak.md)
+- [Release 0.1.0 on separate machines](scaling.md)
+- [Ten times the peak](ten-times-peak.md)
+- [What the fixes for version 3 cost at peak](cost-of-the-fixes.md)
+
+## Tests and reviews
+
+- [One simulator for all four roles](simulator.md)
+- [A second checker, written from the manual](second-checker.md)
+- [Reviews of safety](review.md)
+- [What we assume of libraries and of the disk](assumptions.md)
+- [Caveats that were bugs](caveats.md)
+- [The checks that had been loosened](loosened-checks.md)
+- [The last check of version 3](last-check.md)
+- [Four small wrong answers](small-wrong-answers.md)
+- [Leads about the gateway and the clients, and what came of them](gateway-leads.md)
+- [Leads on applications and the resolution of bundles, and what came of them](leads-in-applications.md)
+- [Leads on sequencers and executors, and what came of them](leads-in-ordering-and-execution.md)
+- [Leads on storage, archives and operators' tools, and what came of them](leads-in-storage.md)
+- [Seven failures in 9,500 new seeds](seeds-past-a-bound.md)
+- [Two failures of the simulator that we could not bring back](unexplained-seeds.md)
+- [A bundle once expired on a network that had just grown to 400 chains](unexplained-expiry.md)
+- [Failures that da203992 left unexplained](failures-left-by-da203992.md)
