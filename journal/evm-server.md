@@ -22,6 +22,8 @@ After a rollback the server builds everything but the disk afresh. To tell each 
 something that happens once in years. The first test on processes found that the server then ended, because it asked for the newest slot while the network
 still stood. It now waits.
 
+On a full disk the store first waited for room, as a node's does. The server then gave one block as the latest for as long as that lasted, and ignored SIGTERM. It now ends.
+
 ## JSON-RPC
 
 | option | result |
@@ -45,7 +47,7 @@ go-ethereum's `callTracer` copies each call's input, for which gas does not pay.
 
 In another run, 11 users moved a token, its wrapper, that one's wrapper and the coin over three chains for 120 s: 2,299 bundles and 994 transactions. In 1,045 of the
 bundles each leg set an amount by the block, the time and a hot counter, and took the other's. Meanwhile 60 executors, 9 leaders and 9 servers were killed, and chains
-were paused. A ledger that was kept from the answers alone matched every balance on three servers of each chain, to the wei.
+were paused. A ledger that was kept from the answers alone matched every balance on three servers of each chain, to the wei. It caught a planted credit of one unit too many.
 
 Reading the code found other bugs, all since fixed:
 

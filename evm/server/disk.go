@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
@@ -79,6 +80,20 @@ func (d *disk) begin(first *block) (err error) {
 		return fmt.Errorf("%s has the blocks of another chain: name another folder, or delete it", d.dir)
 	}
 	return nil
+}
+
+// unlessFull abandons the work once a write waits for room. A server that waited too would give old blocks as the latest.
+func (d *disk) unlessFull(work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	for looks := time.Tick(time.Second); !d.db.Full(); {
+		select {
+		case err := <-done:
+			return err
+		case <-looks:
+		}
+	}
+	return fmt.Errorf("the disk of %s is full: make room, and start the server again", d.dir)
 }
 
 func (d *disk) check(err error) {

@@ -58,19 +58,24 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	web := &http.Server{Handler: entry, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
 	defer web.Close()
 	go func() { fail(web.Serve(netutil.LimitListener(listener, maxConnections))) }()
-	for running.Err() == nil {
-		err := serveUntilRollback(running, *c, d, entry, meters)
+	err = d.unlessFull(func() error {
+		fail(serve(running, c, d, entry, meters))
+		return d.db.Close()
+	})
+	if ctx.Err() == nil {
+		err = errors.Join(context.Cause(running), err)
+	}
+	return err
+}
+
+func serve(ctx context.Context, c *chain, d *disk, entry *door, meters *metrics) (err error) {
+	for err == nil && ctx.Err() == nil {
+		err = serveUntilRollback(ctx, *c, d, entry, meters)
 		if back := client.RollbackOf(err); back != nil {
 			slog.Warn("a recovery has lost slots, so the server takes their blocks back", "kept", back.Kept)
 			meters.rollbacks.Inc()
 			err = d.rewind(back.Kept)
 		}
-		if err != nil {
-			fail(err)
-		}
-	}
-	if err = d.db.Close(); ctx.Err() == nil {
-		err = errors.Join(context.Cause(running), err)
 	}
 	return err
 }

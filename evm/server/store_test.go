@@ -154,6 +154,16 @@ type failingStore struct{ kv.Store }
 
 func (failingStore) Scan([]byte, []byte, func(_, _ []byte) bool) error { return syscall.EIO }
 
+func (failingStore) Full() bool { return true }
+
+func TestAFullDiskEndsTheServer(t *testing.T) {
+	err := (&disk{db: failingStore{}}).unlessFull(func() error {
+		<-t.Context().Done()
+		return nil
+	})
+	require.ErrorContains(t, err, "is full")
+}
+
 func TestAFailedReadIsNoAnswer(t *testing.T) {
 	s, failures := newTestServer(t), make(chan error, 1)
 	s.store.disk.db, s.store.disk.onFailure = failingStore{s.store.disk.db}, func(err error) { failures <- err }
