@@ -199,12 +199,17 @@ func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Erro
 }
 
 func (c *Context) changeBy(key string, a Amount, sign int64, outOfRange *Error) error {
+	err := c.changeUncapped(key, a, sign, outOfRange)
+	if err == nil && c.session {
+		c.spend(key, a, sign)
+	}
+	return err
+}
+
+func (c *Context) changeUncapped(key string, a Amount, sign int64, outOfRange *Error) error {
 	c.accessToWrite(key)
 	if err := c.move(key, a, sign, outOfRange); err != nil {
 		return c.fail(err)
-	}
-	if c.session {
-		c.spend(key, a, sign)
 	}
 	return nil
 }

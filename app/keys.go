@@ -244,12 +244,29 @@ func (c *Context) Key() Account {
 
 // spend follows a session's change of a counter. If it takes from one whose key has the account in it, its allowance falls too.
 func (c *Context) spend(key string, a Amount, sign int64) {
-	if sign > 0 || !strings.Contains(key, string(c.signer[:])) {
-		return
+	if sign < 0 && strings.Contains(key, string(c.signer[:])) {
+		c.lowerAllowance(a)
 	}
+}
+
+// CountSpending counts value that the signer's account gives up other than by a Take, as from a table, against a session's cap.
+// Past the cap the call ends with ErrOverCap. It does nothing if another kind of key has signed.
+func (c *Context) CountSpending(amount uint64) {
+	if c.session && amount > 0 {
+		c.lowerAllowance(Fixed(amount))
+	}
+}
+
+// TakeUncapped is a Take that does not count against a session's cap. It is for counters that hold no value, such as a debt, and for
+// value that stays with its account.
+func (c Counters[K]) TakeUncapped(ctx *Context, key K, amount uint64) error {
+	return ctx.changeUncapped(c.keyIn(&ctx.View, key), Fixed(amount), -1, ErrInsufficient)
+}
+
+func (c *Context) lowerAllowance(a Amount) {
 	allowance := authority.AllowanceKey(c.signer, c.Key())
 	c.burn(FuelPerAccess + len(allowance))
-	if c.move(allowance, a, sign, ErrOverCap) != nil {
+	if c.move(allowance, a, -1, ErrOverCap) != nil {
 		c.stop(ErrOverCap) // so that no application calls it a low balance
 	}
 }

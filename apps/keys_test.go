@@ -12,6 +12,8 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/apps/cards"
+	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/payments"
 )
 
@@ -65,6 +67,39 @@ func TestASessionIsLimitedInMethodsTimeAndSpending(t *testing.T) {
 	w.Advance(time.Second)
 	w.Submit(w.payBob(game, 0)).MustFail(app.ErrNotAuthorized)
 	require.Equal(t, grant(alice, app.OwnerKey).Add, keysOf(w.payments))
+}
+
+func TestACapCountsWhatATradeLoses(t *testing.T) {
+	const market, lots = exchange.Markets - 1, 10
+	w, mark := newWorld(t), exchange.FirstMark(market)
+	order := func(key app.Account, side exchange.Side, price, size int64) apptest.Leg {
+		return w.exchange.Call(key, exchange.CallOrder, exchange.Order{Ticket: exchange.Ticket{Market: market, Side: side, Price: price}, Size: size})
+	}
+	left := func() int { return int(keysOf(w.exchange)[1].Spend) }
+	w.Submit(order(alice, exchange.Buy, mark+exchange.OperatorSpread, lots)).MustCommit()
+	w.Submit(order(bob, exchange.Buy, mark-19, lots)).MustCommit()
+	w.change(alice, session(game, 19*3-1, exchange.CallOrder)).MustCommit()
+	w.Submit(order(game, exchange.Sell, mark-19, 3).For(alice)).MustFail(app.ErrOverCap)
+
+	w.change(alice, session(game, 1000, exchange.CallOrder)).MustCommit()
+	w.Submit(order(game, exchange.Sell, mark-19, lots).For(alice)).MustCommit()
+	require.Equal(t, 1000-19*lots, left(), "closing a position costs only its loss")
+	before := balance(w.exchange, alice)
+	w.Submit(order(game, exchange.Buy, mark+exchange.OperatorSpread, 1).For(alice)).MustCommit()
+	require.Equal(t, before-balance(w.exchange, alice), 1000-19*lots-left(), "a loss that the balance pays counts once")
+}
+
+func TestACapCountsChipsAsTheyAreBoughtOrStaked(t *testing.T) {
+	w := newWorld(t)
+	move := func(buyIn uint64) *apptest.Outcome {
+		return w.Submit(w.cards.Call(game, cards.CallMove, cards.Move{BuyIn: buyIn, Commitment: cards.Bytes32{1}}).For(alice))
+	}
+	w.Submit(w.cards.Call(alice, cards.CallBuyIn, cards.BuyIn{Amount: 1000})).MustCommit()
+	w.change(alice, session(game, 2*cards.TurnCost, cards.CallMove, cards.CallCashOut)).MustCommit()
+	move(cards.TurnCost).MustCommit()
+	move(100).MustCommit()
+	move(0).MustFail(app.ErrOverCap)
+	w.Submit(w.cards.Call(game, cards.CallCashOut, cards.BuyIn{Amount: 850}).For(alice)).MustCommit()
 }
 
 func TestOpenBundlesCannotOutrunACap(t *testing.T) {

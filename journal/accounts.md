@@ -24,6 +24,23 @@ do a balance. `_set_keys` judges its signer once more under a hold, or two owner
 A thief with an owner's key can still delay a recovery, by holding the entry in bundles that never commit. He can also take all the money at once, so
 this was left.
 
+## What a cap counts
+
+The first rule was every take from a counter with the account in its key. On real processes it was wrong both ways.
+
+- A session with a cap of 0 sold 999 of its owner's lots to an accomplice at 19 under the mark. That moved 18,981 out of the position's equity, which is no counter.
+- A session with a cap of 100,000 could not close one lot in market 18, since the exchange keeps a bit for each market in a counter. A turn at cards
+  counted twice, and a session that had used its cap could not cash out.
+
+Refusing sessions all tables would rule out every game. Counting only a leg's net change of each counter would let it send on the margin that it releases. Counting only
+the bank's balances would leave an author's own counters open by default. So the rule stays the default, and `CountSpending` and `TakeUncapped` state the exceptions.
+
+## Changing keys on all chains
+
+The command first sent one bundle for every eight chains, and skipped suspended ones. A replacement then exited with 0, and the stolen key spent on a chain once
+that was resumed. And any one chain that was down, had sponsors, or was newer than the recovery key stopped a removal on all the others. Now each chain has a dry run of
+its own, the change goes to those that would take it, and the command fails with a list of the rest.
+
 ## The cost of an ordinary call
 
 A first key may be retired, so every call needs an answer. A lookup for each would be a read of the disk on a large chain. So the state has counters of

@@ -53,8 +53,9 @@ func buyChips(ctx *app.Context, table uint32, amount uint64) error {
 	return seats.Add(ctx, Seat{table, ctx.Signer()}, amount)
 }
 
+// takeChips leaves it to its caller to count them as spent.
 func takeChips(ctx *app.Context, table uint32, amount uint64) error {
-	if seats.Take(ctx, Seat{table, ctx.Signer()}, amount) != nil {
+	if seats.TakeUncapped(ctx, Seat{table, ctx.Signer()}, amount) != nil {
 		return ErrNoChips
 	}
 	return nil

@@ -63,6 +63,7 @@ func move(ctx *app.Context, m Move) (Moved, error) {
 	if err := takeChips(ctx, m.Table, TurnCost); err != nil {
 		return Moved{}, err
 	}
+	ctx.CountSpending(TurnCost - min(m.BuyIn, TurnCost)) // the buy-in is counted already
 	t, stored := loadTable(ctx, m.Table)
 	if err := checkTurn(m.Turn, t.Turns); err != nil {
 		return Moved{}, err

@@ -83,7 +83,7 @@ func (m *market) replace(ctx *app.Context, before holding, after position) error
 			return nil
 		}
 		ctx.Delete(key)
-		return held.Take(ctx, before.owner, 1<<m.ID)
+		return held.TakeUncapped(ctx, before.owner, 1<<m.ID)
 	}
 	ctx.Set(key, value)
 	if !before.stored {
@@ -140,12 +140,15 @@ func (m *market) take(ctx *app.Context, trade position) error {
 	if after.lots()+trade.lots() == before.lots() {
 		margin = m.maintenanceMargin()
 	}
-	if lacking := after.lots()*margin - m.equity(after); lacking > 0 {
+	lacking := max(after.lots()*margin-m.equity(after), 0)
+	if lacking > 0 {
 		if err := takeMargin(ctx, signer, lacking); err != nil {
 			return err
 		}
 		after.Cash += lacking
 	}
+	// A bad price pays the other side out of the position's equity. The part that the balance has covered is counted already.
+	ctx.CountSpending(uint64(max(-m.equity(trade)-lacking, 0)))
 	if err := m.release(ctx, signer, &after); err != nil {
 		return err
 	}

@@ -241,7 +241,8 @@ func lend(ctx *app.Context, loan, pledged app.Amount) error {
 
 func repay(ctx *app.Context, r Repayment) (app.None, error) {
 	c, signer := chainsOf(ctx), ctx.Signer()
-	owed, err := ctx.SetAmount(r.Debt, debt.Get(ctx, signer))
+	due := debt.Get(ctx, signer)
+	owed, err := ctx.SetAmount(r.Debt, due)
 	if err != nil {
 		return app.None{}, err
 	}
@@ -259,7 +260,7 @@ func repay(ctx *app.Context, r Repayment) (app.None, error) {
 	return app.None{}, errors.Join(
 		cash.AddAmount(ctx, app.None{}, owed),
 		allDebt.TakeAmount(ctx, app.None{}, owed),
-		debt.TakeAmount(ctx, signer, owed),
+		debt.TakeUncapped(ctx, signer, due),
 		collateral.TakeAmount(ctx, signer, pledged),
 		bank.SendPayment(ctx, c.Collateral, signer, pledged),
 	)

@@ -186,3 +186,15 @@ func TestLoansAtAMovingPriceDoNotWaitForEachOther(t *testing.T) {
 	require.Len(t, hot, 1)
 	require.Equal(t, unposted.Key(app.None{}), hot[0].Key, "only the supply reads what loans count")
 }
+
+func TestRepayingADebtIsNoSpendingOnTheMarket(t *testing.T) {
+	w := newWorld(t)
+	who, key := w.users[1], apptest.Account("session")
+	w.Run(w.supply(w.users[0], funds)).MustCommit()
+	w.Run(w.borrow(who, 2000, 1100)).MustCommit()
+	grant := app.Grant{Key: key, Role: app.SessionKey, Methods: []string{"repay"}, Spend: 2000, Expires: apptest.Start.Unix() + 3600}
+	w.ChangeKeys(who, who, app.KeyChange{Add: []app.Grant{grant}}, w.lend).MustCommit()
+	b := w.repay(who)
+	b.Legs[0] = w.lend.Call(key, "repay", Repayment{"debt", "pledged"}).For(who)
+	w.Run(b).MustCommit()
+}
