@@ -27,6 +27,8 @@ Saved submissions are public, with their passes.
   key over its rate costs no signature check and no room in a window.
 - A stranger can send a saved submission again. If copies were charged he could drain the pass, and if they were free he could fill the disks. So a gateway
   remembers the ids that it has saved with a pass, and follows a copy without a batch.
+- At first it remembered only those with a pass. A sponsor's own leg has none, so a stranger who resent one of 100 KB 50 times stored 5 MB, and `usage` showed
+  none of it as unsponsored. A gateway now remembers every id that it has saved for a chain with sponsors.
 - A user can ask for a new pass after each burst. So the count goes by the pass's terms without the expiry.
 
 The first meter froze a used-up pass when the clock was set back, until the clock had returned. A count now moves back with the clock.

@@ -112,3 +112,14 @@ func TestACopyCostsItsPassNothingAndNeedsNone(t *testing.T) {
 	w.commits(time.Second, w.submit(0, w.withPass(time.Hour, add(1))), w.submit(0, w.withPass(time.Hour, add(1))))
 	require.Equal(t, gateway.Expired, w.await(3*time.Second, w.submit(0, w.sign(-time.Second, add(1)))).Stage)
 }
+
+func TestACopyOfASponsorsOwnLegIsNotStored(t *testing.T) {
+	w := newSponsored(t)
+	w.sender = wiretest.Sponsor
+	for _, s := range []*wire.Submission{w.sign(time.Minute, add(1)), w.sign(time.Minute, add(2), add(1))} {
+		w.commits(time.Second, w.submit(0, s))
+		w.stores = 0
+		w.commits(time.Second, w.submit(0, s))
+		require.Zero(t, w.stores)
+	}
+}

@@ -127,18 +127,18 @@ func (m *Meter) Charge(charges []Charge, now wire.Time) *refusal.Error {
 	return nil
 }
 
-// NoteSaved remembers the place of a submission with passes. Anyone can fetch it from there, and could use up its passes with
-// copies if those were stored too.
-func (m *Meter) NoteSaved(charges []Charge, id wire.ID, place wire.Place) {
-	for i := range charges {
-		m.of(charges[i].chain).saved.set(short(id[:]), place, m.share())
+// NoteSaved remembers the place of a submission, for those of its chains that have sponsors. Anyone can fetch it from there. If
+// copies were stored too, they would use up its passes, or fill the disks if a sponsor has signed it.
+func (m *Meter) NoteSaved(chains []wire.ChainID, id wire.ID, place wire.Place) {
+	for _, chain := range chains {
+		m.of(chain).saved.set(short(id[:]), place, m.share())
 	}
 }
 
 // Saved returns that place, or zero.
-func (m *Meter) Saved(charges []Charge, id wire.ID) (place wire.Place) {
-	for i := 0; i < len(charges) && place.Slot == 0; i++ {
-		place = m.of(charges[i].chain).saved.get(short(id[:]))
+func (m *Meter) Saved(chains []wire.ChainID, id wire.ID) (place wire.Place) {
+	for i := 0; i < len(chains) && place.Slot == 0; i++ {
+		place = m.of(chains[i]).saved.get(short(id[:]))
 	}
 	return place
 }

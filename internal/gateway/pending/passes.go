@@ -11,9 +11,10 @@ import (
 
 // passes is what the options of a flight's chains make of it. Most flights have none.
 type passes struct {
-	charges []pass.Charge
-	no      *refusal.Error
-	current func() bool // reports whether the registry is still the one that judged it
+	sponsored []wire.ChainID
+	charges   []pass.Charge // none for a sponsor's own leg
+	no        *refusal.Error
+	current   func() bool // reports whether the registry is still the one that judged it
 }
 
 // passesOf judges a submission that has just been split.
@@ -29,6 +30,9 @@ func passesOf(n *wire.Network, s *wire.RawSubmission, legs []wire.Leg, now wire.
 		chain := n.Chain(raw.Chain)
 		if found.no = pass.Check(chain, &legs[i], s.EntryBytes(i), now); found.no != nil {
 			break
+		}
+		if len(chain.Options.Sponsors) > 0 {
+			found.sponsored = append(found.sponsored, raw.Chain)
 		}
 		if pass.Needed(chain, &legs[i]) {
 			found.charges = append(found.charges, pass.ChargeOf(n, raw.Chain, chain.Name, i, &legs[i], s.EntryBytes(i)))
@@ -59,7 +63,7 @@ func (t *Table) chargePasses(f *flight) bool {
 
 func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge, wire.Time) *refusal.Error) bool {
 	p := f.passes
-	if place := t.meter.Saved(p.charges, f.ID); place.Slot != 0 {
+	if place := t.meter.Saved(p.sponsored, f.ID); place.Slot != 0 {
 		t.makePassive(f)
 		t.adopt(f, place)
 		return false
@@ -78,7 +82,7 @@ func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge,
 // noteSavedPasses follows a flight's batch into the log.
 func (t *Table) noteSavedPasses(f *flight, place wire.Place) {
 	if f.passes != nil {
-		t.meter.NoteSaved(f.passes.charges, f.ID, place)
+		t.meter.NoteSaved(f.passes.sponsored, f.ID, place)
 	}
 }
 
