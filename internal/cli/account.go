@@ -25,28 +25,6 @@ func accountCommand() *cobra.Command {
 	return cmd
 }
 
-const chainsUsage = "the chains, with commas (default all that are neither EVM chains nor suspended)"
-
-// chainsWithKeys returns the named chains, or else all on which an account's keys can be changed.
-func (in *Invocation) chainsWithKeys(named []string) (all []string, _ error) {
-	for i, name := range named {
-		if _, err := in.chainID(name); err != nil {
-			return nil, err
-		} else if slices.Contains(named[:i], name) {
-			return nil, badInput("%s is named twice", name)
-		}
-	}
-	if len(named) > 0 {
-		return named, nil
-	}
-	for id, n := client.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
-		if n.Chain(id).Options.EVM.ChainID == 0 && !n.Suspended(id) {
-			all = append(all, n.Chain(id).Name)
-		}
-	}
-	return all, cmp.Or(in.stale, in.old) // or else a newer chain would be left out
-}
-
 type chainKeys struct {
 	Chain string      `json:"chain"`
 	Keys  []app.Grant `json:"keys"`
@@ -68,17 +46,19 @@ func accountShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var all []chainKeys
-		for group := range slices.Chunk(chains, client.MaxLegs) {
-			grants, err := in.client.Keys(in.ctx, account, group...)
-			if err != nil {
-				return err
+		all, missed := make([]chainKeys, len(chains)), leftOut{}
+		answers := askEach(chains, func(i int) error {
+			grants, err := in.client.Keys(in.ctx, account, chains[i])
+			if err == nil {
+				all[i] = chainKeys{chains[i], grants[0]}
 			}
-			for i, chain := range group {
-				all = append(all, chainKeys{chain, grants[i]})
-			}
+			return err
+		})
+		if len(missed.sift(answers, len(chains), false)) == 0 {
+			return missed[chains[0]]
 		}
-		return in.Print(all, func(w io.Writer) { in.writeKeys(w, all) })
+		all = slices.DeleteFunc(all, func(c chainKeys) bool { return c.Chain == "" })
+		return cmp.Or(in.Print(all, func(w io.Writer) { in.writeKeys(w, all) }), missed.failure())
 	})
 	cmd.Flags().StringSliceVar(&named, "chains", nil, chainsUsage)
 	return cmd
@@ -104,6 +84,8 @@ func (in *Invocation) writeKeys(w io.Writer, all []chainKeys) {
 type keyChanging struct {
 	building
 	chains []string
+	change string   // in JSON
+	done   []string // the chains that have it
 }
 
 // changingKeys makes such a command. Its arguments are keys.
@@ -118,6 +100,7 @@ func changingKeys(cmd *cobra.Command, plan func(*Invocation, *keyChanging, []cli
 		if err != nil {
 			return err
 		}
+		named := len(k.chains) > 0
 		if k.chains, err = in.chainsWithKeys(k.chains); err != nil {
 			return err
 		}
@@ -125,33 +108,15 @@ func changingKeys(cmd *cobra.Command, plan func(*Invocation, *keyChanging, []cli
 		if err != nil {
 			return err
 		}
-		return k.send(in, change)
-	}))
-}
-
-// send makes one bundle for every eight chains.
-func (k *keyChanging) send(in *Invocation, change app.KeyChange) error {
-	if k.out != "" && len(k.chains) > client.MaxLegs {
-		return badInput("a file holds one bundle: name at most %d --chains", client.MaxLegs)
-	}
-	var args strings.Builder
-	if err := encodeJSON(&args, change); err != nil {
-		return err
-	}
-	for left := k.chains; len(left) > 0; {
-		file := &bundleFile{Decider: client.NoDecider, Messages: new([]fileMessage)}
-		for _, chain := range left[:min(len(left), client.MaxLegs)] {
-			file.Legs = append(file.Legs, fileLeg{Chain: chain, Call: app.SetKeysCall, Args: untypedValue(args.String())})
-		}
-		if err := k.run(in, file); err != nil {
-			if len(left) < len(k.chains) {
-				in.note("To go on where this stopped, add: --chains %s", strings.Join(left, ","))
-			}
+		var text strings.Builder
+		if err := encodeJSON(&text, change); err != nil {
 			return err
 		}
-		left = left[len(file.Legs):]
-	}
-	return nil
+		if k.change = text.String(); named {
+			return k.send(in, k.chains)
+		}
+		return k.sendWhereItWorks(in)
+	}))
 }
 
 func accountAddCommand() *cobra.Command {

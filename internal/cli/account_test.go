@@ -35,4 +35,24 @@ func accountSteps(u *user) {
 	u.run(0, "bundle two.toml")
 	u.requireBalance("payments", "erin", 9)
 	u.run(exitAborted, "account remove carol --account erin --from alice", "only a recovery key")
+	leftOutSteps(u)
+}
+
+// One chain neither keeps a stolen key in use on the others, nor is passed over in silence.
+func leftOutSteps(u *user) {
+	u.run(0, "keys new fay")
+	u.run(0, "account add carol --role recovery --chains payments,cards,points --from fay")
+	u.run(0, "chain set points --sponsors bob")
+	defer u.run(0, "chain set points --sponsors=")
+	u.run(exitFailed, "account replace alice --account fay --from carol", "Committed", "exchange: not_authorized", "points: no_pass", "--chains exchange,points")
+	u.run(exitAborted, "call payments transfer to=bob amount=0 --from fay", "not_authorized")
+	u.write("carol.pass", u.run(0, "pass issue points carol --from bob"))
+	u.run(exitFailed, "account replace alice --account fay --from carol --pass @carol.pass", "--chains exchange\n")
+}
+
+func suspendedKeysSteps(u *user) {
+	u.run(0, "chain suspend exchange")
+	defer u.run(0, "chain resume exchange")
+	u.run(exitFailed, "account replace bob --account erin --from carol", "Committed", "exchange: chain_suspended", "--chains exchange")
+	require.Regexp(u, `exchange +alice +owner`, u.run(0, "account show erin"))
 }

@@ -32,6 +32,7 @@ func TestCommandsOnALocalNetwork(t *testing.T) {
 	step("an account's keys", accountSteps)
 	step("sponsors", sponsorSteps)
 	step("only a genesis file", genesisSteps)
+	step("keys on a suspended chain", suspendedKeysSteps)
 	step("failures", func(u *user) { outageSteps(u, net) })
 }
 
@@ -240,6 +241,8 @@ func outageSteps(u *user, net *localnet.Net) {
 	u.run(0, "lookup "+both+" points", "Committed")
 	code, stdout, _ := u.try("lookup " + both + " points cards --timeout 1s")
 	require.NotZero(u, code, "one chain's word is not that of both: %s", stdout)
+
+	u.run(exitFailed, "account remove bob --from alice --timeout 10s", "Committed", "cards: ")
 
 	u.run(0, "call points transfer to=bob amount=1 --from alice --out late.json")
 	for _, name := range []string{"sequencer:0", "sequencer:1", "sequencer:2"} {

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/client"
+)
+
+// By default the account commands are for all chains. No chain may then keep a stolen key in use on the others, by being down or by
+// refusing the change. Nor may one be passed over in silence, since the key still works there.
+
+const chainsUsage = "the chains, with commas (default all but EVM chains)"
+
+// stragglerWait is how long a change waits for further chains once one is ready. Slower chains get a bundle of their own.
+const stragglerWait = time.Second
+
+// chainsWithKeys returns the named chains, or else all on which an account can have further keys.
+func (in *Invocation) chainsWithKeys(named []string) (all []string, _ error) {
+	for i, name := range named {
+		if _, err := in.chainID(name); err != nil {
+			return nil, err
+		} else if slices.Contains(named[:i], name) {
+			return nil, badInput("%s is named twice", name)
+		}
+	}
+	if len(named) > 0 {
+		return named, nil
+	}
+	if err := cmp.Or(in.stale, in.old); err != nil { // or else a newer chain would be left out
+		return nil, err
+	}
+	for id, n := client.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
+		if n.Chain(id).Options.EVM.ChainID == 0 {
+			all = append(all, n.Chain(id).Name)
+		}
+	}
+	if len(all) == 0 {
+		return nil, badInput("the network has no chain on which an account can have further keys")
+	}
+	return all, nil
+}
+
+type chainAnswer struct {
+	chain string
+	err   error
+}
+
+// askEach asks all the chains at once, by their positions. It gives one answer for each.
+func askEach(chains []string, ask func(int) error) <-chan chainAnswer {
+	answers := make(chan chainAnswer, len(chains))
+	for i, chain := range chains {
+		go func() { answers <- chainAnswer{chain, ask(i)} }()
+	}
+	return answers
+}
+
+// leftOut has the reason for each chain that a command has passed over.
+type leftOut map[string]error
+
+// sift takes so many answers, and returns the chains that have no error. In a hurry it does not wait for stragglers.
+func (l leftOut) sift(answers <-chan chainAnswer, count int, hurry bool) (ready []string) {
+	var late <-chan time.Time
+	for range count {
+		select {
+		case a := <-answers:
+			if a.err != nil {
+				l[a.chain] = a.err
+			} else if ready = append(ready, a.chain); hurry && late == nil {
+				late = time.After(stragglerWait)
+			}
+		case <-late:
+			return ready
+		}
+	}
+	return ready
+}
+
+func (l leftOut) failure() error {
+	if len(l) == 0 {
+		return nil
+	}
+	var text strings.Builder
+	chains := slices.Sorted(maps.Keys(l))
+	text.WriteString("these chains were left out, and the account's keys there stay as they are:\n")
+	for _, chain := range chains {
+		fmt.Fprintf(&text, "  %s: %s\n", chain, safe(l[chain].Error()))
+	}
+	fmt.Fprintf(&text, "To try them again, add: --chains %s", strings.Join(chains, ","))
+	return &failure{Code: "chains_left_out", Message: text.String(), exit: exitFailed}
+}
+
+// sendWhereItWorks makes the change on each chain that would take it, and fails if there are others.
+func (k *keyChanging) sendWhereItWorks(in *Invocation) error {
+	passes, err := in.passes()
+	if err != nil {
+		return err
+	}
+	alone := make([]*client.Submission, len(k.chains))
+	for i, chain := range k.chains {
+		if alone[i], err = k.buildFor(in, chain); err != nil {
+			return err
+		}
+	}
+	answers := askEach(k.chains, func(i int) error { return k.wouldTake(in, alone[i], passes) })
+	missed := leftOut{}
+	for len(k.done)+len(missed) < len(k.chains) {
+		ready := missed.sift(answers, len(k.chains)-len(k.done)-len(missed), k.out == "" && !k.dryRun)
+		if len(missed) == len(k.chains) {
+			return missed[k.chains[0]]
+		}
+		inOrder := slices.DeleteFunc(slices.Clone(k.chains), func(chain string) bool { return !slices.Contains(ready, chain) })
+		if err := k.send(in, inOrder); err != nil {
+			if len(missed) > 0 {
+				in.note("Also, %v", missed.failure())
+			}
+			return err
+		}
+	}
+	return missed.failure()
+}
+
+// buildFor makes the change for one chain, unsigned. It asks that chain nothing.
+func (k *keyChanging) buildFor(in *Invocation, chain string) (_ *client.Submission, err error) {
+	from := cmp.Or(k.from, os.Getenv(envFrom))
+	if from == "" {
+		return nil, badInput("say who signs, with --from or in $%s", envFrom)
+	}
+	leg := client.Leg{Chain: chain, Method: app.SetKeysCall, Args: []byte(k.change)}
+	if leg.Signer, err = in.keys.account(from); err != nil {
+		return nil, err
+	}
+	if leg.Account, err = in.keys.account(cmp.Or(k.account, from)); err != nil {
+		return nil, err
+	}
+	return client.Build(in.client.Network(), client.Draft{Legs: []client.Leg{leg}})
+}
+
+// wouldTake returns why a transaction would not commit now, or nil. One for a file can get its pass later.
+func (k *keyChanging) wouldTake(in *Invocation, s *client.Submission, passes []client.Pass) error {
+	n, leg := in.client.Network(), s.Draft().Legs[0]
+	id, _ := n.ChainNamed(leg.Chain)
+	sponsors := n.Chain(id).Options.Sponsors
+	admits := func(p client.Pass) bool {
+		t, sponsor, err := p.Terms(n)
+		return err == nil && t.Chain == leg.Chain && t.Signer == leg.Signer && t.Expiry.After(client.Now(n)) && slices.Contains(sponsors, sponsor)
+	}
+	switch {
+	case n.Suspended(id):
+		return &client.Error{Code: client.CodeChainSuspended, Message: "its keys can be changed only once it is resumed"}
+	case k.out == "" && len(sponsors) > 0 && !slices.Contains(sponsors, leg.Signer) && !slices.ContainsFunc(passes, admits):
+		return &client.Error{Code: client.CodeNoPass, Message: "the signer needs a sponsor's pass"}
+	}
+	run, err := in.client.Try(in.ctx, s)
+	if err != nil || run.Failure() < 0 {
+		return err
+	}
+	return &failure{Code: string(client.CodeWouldAbort), Message: fmt.Sprintf("%s (%s)", run.Legs[0].Code, run.Legs[0].Detail), exit: exitAborted}
+}
+
+// send makes one bundle for every eight chains.
+func (k *keyChanging) send(in *Invocation, chains []string) error {
+	if k.out != "" && len(chains) > client.MaxLegs {
+		return badInput("a file holds one bundle: name at most %d --chains", client.MaxLegs)
+	}
+	for group := range slices.Chunk(chains, client.MaxLegs) {
+		file := &bundleFile{Decider: client.NoDecider, Messages: new([]fileMessage)}
+		for _, chain := range group {
+			file.Legs = append(file.Legs, fileLeg{Chain: chain, Call: app.SetKeysCall, Args: untypedValue(k.change)})
+		}
+		if err := k.run(in, file); err != nil {
+			if len(k.done) > 0 {
+				left := slices.DeleteFunc(slices.Clone(k.chains), func(chain string) bool { return slices.Contains(k.done, chain) })
+				in.note("To go on where this stopped, add: --chains %s", strings.Join(left, ","))
+			}
+			return err
+		}
+		k.done = append(k.done, group...)
+	}
+	return nil
+}
