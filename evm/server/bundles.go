@@ -191,6 +191,9 @@ type legOutcome struct {
 	Transactions []common.Hash   `json:"transactions,omitempty"` // as which an EVM leg's calls appear in its chain's blocks
 }
 
+// codeDeclined is EIP-1474's code for a rejected transaction. Its data is the client's code.
+const codeDeclined = -32003
+
 // SendBundle adds a wallet's signature to a prepared bundle, and waits for its verified outcome. To call it again is safe.
 func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexutil.Bytes) (*bundleOutcome, error) {
 	s, err := client.ParseSubmission(a.chain.client.Network(), submission)
@@ -205,7 +208,9 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 		return nil, err
 	}
 	o, err := a.chain.submitBundle(ctx, s, unsigned[0])
-	if err != nil {
+	if client.IsDeclined(err) || client.CodeOf(err) == client.CodeExpired {
+		return nil, &jsonrpc.Error{Code: codeDeclined, Message: err.Error(), Data: client.CodeOf(err)}
+	} else if err != nil {
 		return nil, err
 	}
 	return a.viewOutcome(s, o)

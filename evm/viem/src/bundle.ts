@@ -3,6 +3,7 @@ import {
   type AbiFunction,
   type Account,
   type Address,
+  BaseError,
   type Chain,
   type Client,
   decodeAbiParameters,
@@ -10,9 +11,11 @@ import {
   getAbiItem,
   type Hex,
   parseAbiItem,
+  RpcRequestError,
   slice,
   stringify,
   toFunctionSignature,
+  TransactionRejectedRpcError,
   type Transport,
   type TypedDataDefinition,
 } from "viem";
@@ -87,6 +90,21 @@ export class BundleAbortedError extends Error {
   }
 }
 
+/**
+ * No gateway took the bundle, for a reason such as `no_pass`. That has no proof, and it can be ordered until it expires.
+ * So pass `signed` to sendSignedBundle to try again, and sign anew only once the code is `expired`.
+ */
+export class BundleDeclinedError extends Error {
+  override name = "BundleDeclinedError";
+  constructor(
+    readonly signed: SignedBundle,
+    readonly code: string,
+    cause: RpcRequestError,
+  ) {
+    super(`No gateway took the bundle ${signed.id}: ${cause.details}`, { cause });
+  }
+}
+
 /** The bundle may have committed. Pass `signed` to sendSignedBundle: signing it again could pay twice. */
 export class BundleFateUnknownError extends Error {
   override name = "BundleFateUnknownError";
@@ -136,6 +154,10 @@ export async function sendSignedBundle(server: Client, signed: SignedBundle): Pr
     signed.submission,
     signed.signature,
   ).catch((cause: unknown) => {
+    const answer = cause instanceof BaseError && cause.walk((error) => error instanceof RpcRequestError);
+    if (answer instanceof RpcRequestError && answer.code === TransactionRejectedRpcError.code) {
+      throw new BundleDeclinedError(signed, String(answer.data), answer);
+    }
     throw new BundleFateUnknownError(signed, cause);
   });
   if (reason) throw new BundleAbortedError(id, reason);

@@ -1,6 +1,13 @@
 export { bridgeAbi, bridgeAddress, bridgeBundle, introductionBundle, wrapperAddress } from "./bridge.js";
 export type { Crossing, Proceeds } from "./bridge.js";
-export { BundleAbortedError, BundleFateUnknownError, sendBundle, sendSignedBundle, signBundle } from "./bundle.js";
+export {
+  BundleAbortedError,
+  BundleDeclinedError,
+  BundleFateUnknownError,
+  sendBundle,
+  sendSignedBundle,
+  signBundle,
+} from "./bundle.js";
 export type { Amount, Bundle, BundleOutcome, Call, EvmLeg, GoLeg, SignedBundle } from "./bundle.js";
 export { accountOf, harborlineChain, registeredChain, type RegisteredChain } from "./chains.js";
 export { depositBundle, systemAbi, systemAddress, withdrawalBundle } from "./coin.js";

@@ -167,5 +167,9 @@ test("a sponsor's server passes transactions, and the bundles that would commit"
   await network.run("harborline", "call", "payments", "transfer", `to=${account}`, "amount=100", "--from", "alice");
   const stale = await harborline.signBundle(wallet, await harborline.depositBundle(wallet, 70n));
   await harborline.sendBundle(wallet, await harborline.depositBundle(wallet, 60n));
-  await assert.rejects(harborline.sendSignedBundle(wallet, stale), /leg on payments fails with insufficient.*no_pass/);
+  await assert.rejects(harborline.sendSignedBundle(wallet, stale), {
+    name: "BundleDeclinedError",
+    code: "no_pass",
+    message: /leg on payments fails with insufficient.*no_pass/,
+  });
 });
