@@ -98,7 +98,8 @@ const mended = "ISOLATION_MENDED"
 var admin = sig.NewKey(sig.Seed{1})
 
 // start runs the chains "busy", "quiet" and "book", of which the last is contended.
-func start(t *testing.T) *localnet.Net {
+// start runs a network whose gateways have some lines under [clients].
+func start(t *testing.T, terms ...string) *localnet.Net {
 	if testing.Short() {
 		t.Skip("runs a network for seconds")
 	}
@@ -112,6 +113,12 @@ func start(t *testing.T) *localnet.Net {
 	topology.Admins = []sig.PublicKey{admin.Public()}
 	net, err := localnet.Create(filepath.Join(t.TempDir(), "net"), topology)
 	require.NoError(t, err)
+	for _, gateway := range []string{"gateway:0", "gateway:1"} {
+		path := layout.SettingsPath(net.Node(gateway).Dir)
+		settings, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, append(settings, "[clients]\n"+strings.Join(terms, "\n")...), 0o600))
+	}
 	localnettest.Start(t, net)
 	return net
 }

@@ -202,6 +202,7 @@ func TestAHeavyNeighbourGetsNoBystanderRefused(t *testing.T) {
 		shows string // an end that the neighbour must have had, if any
 		// writes says that it overloads chain "busy", whose other users may then wait for up to a second.
 		writes bool
+		terms  string // of the gateways
 	}{
 		{name: "one heavy read", work: repeats(1, 1, "Read", largestRead("scan", 12_000))},
 		{name: "four heavy readers", work: repeats(4, 1, "Read", largestRead("scan", 12_000))},
@@ -211,7 +212,7 @@ func TestAHeavyNeighbourGetsNoBystanderRefused(t *testing.T) {
 			fixed(`{"queries":[{"chain":"busy","name":"scan","args":[`+strings.Repeat("0,", 1_000_000)+`0]}]}`))},
 		{name: "unknown ids", work: repeats(1, 500, "Lookup", unknownID), shows: "not_found"},
 		{name: "resuming watchers", work: resumes, shows: "answered"},
-		{name: "all streams", work: takesAllStreams, shows: "turned away"},
+		{name: "all streams", work: takesAllStreams, shows: "turned away", terms: "connections = 1024"},
 		{name: "forged signatures", work: submits(20_000, calls("busy", "rest", 0), forged), shows: "bad_signature"},
 		{name: "large submissions", work: submits(100, calls("busy", "rest", 255<<10), asSigned), shows: "final"},
 		{name: "calls that write much", work: submits(400, fills(14_000), asSigned), shows: "final", writes: true},
@@ -219,7 +220,7 @@ func TestAHeavyNeighbourGetsNoBystanderRefused(t *testing.T) {
 		{name: "slow calls", work: submits(3*capacity, calls("busy", "toil", 0), asSigned), shows: "final", writes: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			net := start(t)
+			net := start(t, c.terms)
 			bystanders := func() []*stream {
 				legs := append(calls("quiet", "rest", 0).Legs, calls("book", "write", 0).Legs...)
 				streams := []*stream{
