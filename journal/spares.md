@@ -1,6 +1,6 @@
 # One kind of spare, and gateways that stutter
 
-**Problem.** An attempt that takes long cannot tell whether its gateway is slow, or the client's own line. Go had three answers: [brief calls](bug-long-reads-on-a-slow-line.md)
+**Problem.** An attempt that takes long cannot tell whether its gateway is slow, or the client's own line. Go had three answers: [brief calls](bugs/long-reads-on-a-slow-line.md)
 for reads of many queries, a resend for other reads, and a doubling patience for the log. The resends shared a thin line with the first answer, and all timed out.
 
 **Now the attempt stays open, and another gateway gets a spare,** in both clients. The spare is a call, so it can be broken off. It goes on only if it gets three times the bytes of the first attempt,

@@ -19,6 +19,7 @@ The first two were ruled out by estimate. A watcher that needs proof that nothin
 **Watches travel on the client's WebSocket.** As calls of their own, six of them used up a browser's connections to a host, and the seventh tab hung. Each has its own credit, so a slow
 reader holds up no payment. Mere progress goes out in one reply for all of a stream's watches.
 
-**One caller's watches could hold up another's,** since small spans went into one queue for processor time. A caller now has 32 places in it.
+**One caller's watches could hold up another's,** since small spans went into one queue for processor time. A caller now has 32 places in it. Likewise its watches of a chain
+that was down kept all its turns at catching up, so those are now counted by chain.
 
 [Performance](../docs/performance.md#a-crowd) has the figures.

@@ -46,6 +46,16 @@ func (longPast) Span(req gateway.SpanRequest, done func(*gateway.SpanReply, *ref
 	return func() {}
 }
 
+func serviceOf(t *testing.T, c core) (*service, *access.Caller) {
+	registry := prometheus.NewRegistry()
+	s := &service{
+		network: network, core: c, do: func(event func()) { event() }, metrics: newMetrics(registry),
+		watchers: &budget{cores: 2 * budgetShare},
+	}
+	s.hub, s.draining = watch.NewHub(network, watchSource{s}), t.Context()
+	return s, access.New(access.Settings{}, access.Room{}, registry, s.metrics.limited).Internal("neighbour")
+}
+
 // slowCodec encodes spans on one simulated processor, which takes so many times their estimated cost, in order of arrival.
 type slowCodec struct {
 	slowdown time.Duration
@@ -80,13 +90,7 @@ func TestOneCallersWatchersLeaveAStarvedGatewayItsTurns(t *testing.T) {
 	longestWait := func(watchers int, slowdown time.Duration) time.Duration {
 		codec := &slowCodec{slowdown: slowdown}
 		synctest.Test(t, func(t *testing.T) {
-			registry := prometheus.NewRegistry()
-			s := &service{
-				network: network, core: longPast{}, do: func(event func()) { event() }, metrics: newMetrics(registry),
-				watchers: &budget{cores: 2 * budgetShare},
-			}
-			s.hub, s.draining = watch.NewHub(network, watchSource{s}), t.Context()
-			caller := access.New(access.Settings{}, access.Room{}, registry, s.metrics.limited).Internal("neighbour")
+			s, caller := serviceOf(t, longPast{})
 			_, handler := harborlinev1connect.NewGatewayServiceHandler(s, connect.WithCodec(codec))
 			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callerKey{}, caller), 5*time.Second)
 			defer cancel()
@@ -108,4 +112,34 @@ func TestOneCallersWatchersLeaveAStarvedGatewayItsTurns(t *testing.T) {
 		broken = fmt.Errorf("with an eighth of a core, the gateway's turn waited behind %v of spans", wait)
 	}
 	knownbug.Shows(t, broken)
+}
+
+// firstChainDown has the past of all other chains.
+type firstChainDown struct{ longPast }
+
+func (c firstChainDown) Span(req gateway.SpanRequest, done func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel {
+	if req.Chain == 1 {
+		return func() {}
+	}
+	return c.longPast.Span(req, done)
+}
+
+func TestWatchesOfAChainThatIsDownHoldUpNoneOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, caller := serviceOf(t, firstChainDown{})
+		start := func(chain wire.ChainID) <-chan *watch.Piece {
+			w := &callWatcher{payer: payer{service: s, caller: caller}, fail: func(err error) { t.Error(err) }, pieces: make(chan *watch.Piece)}
+			s.startWatch(t.Context(), watch.Request{Chain: chain, From: 1}, w)
+			synctest.Wait()
+			return w.pieces
+		}
+		for range 100 {
+			start(1)
+		}
+		select {
+		case <-start(2):
+		case <-time.After(10 * time.Millisecond):
+			t.Fatal("the watch of the chain that runs got nothing")
+		}
+	})
 }

@@ -116,8 +116,8 @@ func (w *streamWatcher) whileOpen(tell func()) {
 }
 
 // Turn asks for short spans if the client has little room, as on a slow line.
-func (w *streamWatcher) Turn(ctx context.Context) (short bool, done func(), err error) {
-	_, done, err = w.payer.Turn(ctx)
+func (w *streamWatcher) Turn(ctx context.Context, chain wire.ChainID) (short bool, done func(), err error) {
+	_, done, err = w.payer.Turn(ctx, chain)
 	return w.credit.Load() < wire.SpanBytes, done, err
 }
 

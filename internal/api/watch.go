@@ -88,11 +88,12 @@ type payer struct {
 
 func (p *payer) Caller() string { return p.caller.ID() }
 
-func (p *payer) Turn(ctx context.Context) (short bool, done func(), _ error) {
+func (p *payer) Turn(ctx context.Context, chain wire.ChainID) (short bool, done func(), _ error) {
+	behind := p.caller.Behind(chain)
 	select {
-	case p.caller.Behind <- struct{}{}:
+	case behind <- struct{}{}:
 		// No span is to keep a scarce processor for long.
-		return p.shown && (!p.paid || p.service.watchers.busy()), func() { <-p.caller.Behind }, nil
+		return p.shown && (!p.paid || p.service.watchers.busy()), func() { <-behind }, nil
 	case <-ctx.Done():
 		return false, nil, ctx.Err()
 	}

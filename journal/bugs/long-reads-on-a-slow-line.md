@@ -33,4 +33,4 @@ as `TestAnAnswerThatTakesOverHalfOfTheTimeoutArrives` shows.
 **Tests.** `TestLongAnswersOnThinLines`, and the tests that use `readTogether` in `clients/typescript/test/read.test.ts`. They replace an expected failure that counted how often a read was asked.
 They bound the time on a shared line, since a brief call asks again by design.
 
-[Spares](spares.md) have since replaced brief calls, and closed what was left open here.
+[Spares](../spares.md) have since replaced brief calls, and closed what was left open here.

@@ -32,8 +32,6 @@ type Caller struct {
 	Decoding chan struct{}
 	// Light has a token for each piece of its light work that waits for processor time.
 	Light chan struct{}
-	// Behind has a token for each of its watches whose older outcomes are being read.
-	Behind chan struct{}
 
 	id      string // no other caller has had it
 	name    string
@@ -44,7 +42,8 @@ type Caller struct {
 	memory  *memory
 	held    int // of memory, under its lock
 	pool    *pool
-	pooled  int // its calls there, under its lock
+	pooled  int      // its calls there, under its lock
+	behind  sync.Map // a channel for each chain
 
 	mu              sync.Mutex // so that a request takes from both or from neither
 	requests, bytes *rate.Limiter
@@ -58,12 +57,18 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 	}
 	c.id = strconv.FormatUint(g.callers.Add(1), 10)
 	c.Turn, c.Decoding = make(chan struct{}, 1), make(chan struct{}, 1)
-	c.Light, c.Behind = make(chan struct{}, mostLight), make(chan struct{}, mostBehind)
+	c.Light = make(chan struct{}, mostLight)
 	c.Decoding <- struct{}{}
 	c.Turn <- struct{}{}
 	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}
 	c.Streams = Places{c, "streams", make(chan struct{}, q.Streams)}
 	return c
+}
+
+// Behind has a token for each of its watches of a chain whose older outcomes are being read. Those of a chain that is down keep theirs.
+func (c *Caller) Behind(chain wire.ChainID) chan struct{} {
+	tokens, _ := c.behind.LoadOrStore(chain, make(chan struct{}, mostBehind))
+	return tokens.(chan struct{})
 }
 
 // ID tells the caller from all others.

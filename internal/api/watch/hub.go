@@ -43,9 +43,9 @@ type Piece struct {
 type Watcher interface {
 	// Caller names whose budgets in the core count.
 	Caller() string
-	// Turn waits until the caller may have older outcomes read, which lasts until done is called. Short says that they
+	// Turn waits until the caller may have a chain's older outcomes read, which lasts until done is called. Short says that they
 	// should be few.
-	Turn(context.Context) (short bool, done func(), _ error)
+	Turn(context.Context, wire.ChainID) (short bool, done func(), _ error)
 	// Pay waits for the processor time to search so many bytes of outcomes, and to send so many.
 	Pay(ctx context.Context, searched, sent int) error
 	// Deliver returns once the watcher has room for the next piece.

@@ -103,7 +103,7 @@ func (w *watch) cut(s *span, searched int) (*Piece, error) {
 
 // catchUp takes one step through slots that the feed does not have.
 func (w *watch) catchUp() (*Piece, error) {
-	short, done, err := w.to.Turn(w.ctx)
+	short, done, err := w.to.Turn(w.ctx, w.feed.chain)
 	if err != nil {
 		return nil, err
 	}

@@ -108,10 +108,12 @@ type watcher struct {
 	gap, lateness time.Duration // the longest
 }
 
-func (*watcher) Caller() string                             { return "" }
-func (*watcher) Turn(context.Context) (bool, func(), error) { return false, func() {}, nil }
-func (*watcher) Pay(context.Context, int, int) error        { return nil }
-func (w *watcher) Fail(err error)                           { w.t.Error(err) }
+func (*watcher) Caller() string { return "" }
+func (*watcher) Turn(context.Context, wire.ChainID) (bool, func(), error) {
+	return false, func() {}, nil
+}
+func (*watcher) Pay(context.Context, int, int) error { return nil }
+func (w *watcher) Fail(err error)                    { w.t.Error(err) }
 
 func (w *watcher) Deliver(_ context.Context, p *watch.Piece) error {
 	defer time.Sleep(w.pause)
