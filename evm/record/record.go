@@ -5,7 +5,8 @@
 package record
 
 import (
-	"encoding/json"
+	"bytes"
+	"encoding/base64"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -63,16 +64,15 @@ func (r *Record) Apply(get State, set func(key string, value []byte)) {
 type Records []Record
 
 // Of returns the records in the result of a call with this method. They may share its bytes. An abort has none.
-func Of(method string, result []byte) (records Records, _ error) {
+func Of(method string, result []byte) (records Records, err error) {
 	if len(result) == 0 {
 		return nil, nil
 	}
 	if method == MethodCalls {
-		var leg LegResult
-		if err := json.Unmarshal(result, &leg); err != nil {
+		_, text, _ := bytes.Cut(result, []byte(`"records":"`)) // the last field of a LegResult, which followers need alone
+		if result, err = base64.StdEncoding.AppendDecode(nil, bytes.TrimSuffix(text, []byte(`"}`))); err != nil {
 			return nil, err
 		}
-		result = leg.Records
 	}
 	return records, codec.Decode(result, &records)
 }

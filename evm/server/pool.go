@@ -87,6 +87,8 @@ type pooledTx struct {
 	from  common.Address
 	added time.Time
 	sent  bool
+	// An attempt whose fate is unknown may commit until unsureUntil.
+	unsureUntil time.Time
 
 	left chan struct{} // is closed when it leaves the pool
 	err  error         // why it left, unless it is in a block
@@ -158,9 +160,9 @@ func (p *pool) send(s *sender, t *pooledTx) bool {
 	}
 	t.sent = nil == p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
 		if err != nil {
-			go p.failed(t, client.Reason{})
+			go p.failed(t, client.Reason{}, !client.IsRefused(err))
 		} else if !o.Committed() && o.Reason.Name != machine.ErrNonceLow.Code { // for which a block is coming
-			go p.failed(t, o.Reason)
+			go p.failed(t, o.Reason, false)
 		}
 	})
 	if !t.sent {
@@ -170,7 +172,7 @@ func (p *pool) send(s *sender, t *pooledTx) bool {
 }
 
 // failed follows an attempt that did not commit, or whose fate is unknown.
-func (p *pool) failed(t *pooledTx, reason client.Reason) {
+func (p *pool) failed(t *pooledTx, reason client.Reason, unknown bool) {
 	s := p.lock(t.from, false)
 	if s == nil {
 		return
@@ -179,7 +181,9 @@ func (p *pool) failed(t *pooledTx, reason client.Reason) {
 	if s.txs[t.tx.Nonce()] != t || t.tx.Nonce() < s.mined {
 		return
 	}
-	p.pause(s)
+	if p.pause(s); unknown {
+		t.unsureUntil = time.Now().Add(client.DefaultLifetime)
+	}
 	t.sent, s.next = false, min(s.next, t.tx.Nonce())
 	if (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull {
 		p.remove(s, t, errors.New("the chain refused it: "+reason.Detail))
@@ -227,7 +231,7 @@ func (p *pool) checkAndAdd(raw []byte) (*pooledTx, error) {
 		return nil, fmt.Errorf("%w: balance %s, tx cost %s", core.ErrInsufficientFunds, balance, tx.Cost())
 	case old != nil && old.tx.Hash() == tx.Hash():
 		return old, errKnown
-	case old != nil && (old.sent || tx.GasFeeCapCmp(old.tx) <= 0):
+	case old != nil && (old.mayCommit() || tx.GasFeeCapCmp(old.tx) <= 0):
 		return nil, errUnderpriced
 	}
 	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), left: make(chan struct{})}
@@ -240,6 +244,8 @@ func (p *pool) checkAndAdd(raw []byte) (*pooledTx, error) {
 	s.txs[tx.Nonce()] = t
 	return t, nil
 }
+
+func (t *pooledTx) mayCommit() bool { return t.sent || time.Now().Before(t.unsureUntil) }
 
 func (t *pooledTx) size() int64 { return int64(bytesPerPooled + 2*len(t.raw)) }
 
@@ -302,7 +308,7 @@ func (p *pool) expire(ctx context.Context) {
 		for _, address := range p.addresses() {
 			if s := p.lock(address, false); s != nil {
 				for _, t := range s.txs {
-					if ctx.Err() != nil || (!t.sent && time.Since(t.added) > pooledLife) {
+					if ctx.Err() != nil || (!t.mayCommit() && time.Since(t.added) > pooledLife) {
 						p.remove(s, t, errExpired)
 					}
 				}

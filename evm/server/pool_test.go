@@ -143,6 +143,9 @@ func TestATransactionBehindAGapCanBeReplacedAndExpires(t *testing.T) {
 		offer(0, 1, nil)
 		offer(1, 4, errUnderpriced)
 		require.EqualValues(t, 2, d.pendingNonce(common.Address{}))
+		d.flying[1].final(nil, errors.New("no answer"))
+		synctest.Wait()
+		offer(1, 4, errUnderpriced)
 		d.mine(never)
 		offer(1, 5, core.ErrNonceTooLow)
 		for pooled, want := range map[*pooledTx]error{cheap: errReplaced, dear: nil, stranded: errExpired} {
