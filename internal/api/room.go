@@ -1,9 +1,6 @@
 package api
 
 import (
-	"math"
-	"syscall"
-
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/wire"
 )
@@ -13,8 +10,8 @@ const (
 	// the memory.
 	clientBytes = 64 << 10
 	// The node keeps ownDescriptors for its files and health checks, linksPerPeer for each other node, and one in spareShare of
-	// all for striped links and for handshakes.
-	ownDescriptors, linksPerPeer, spareShare = 64, 3, 16
+	// all for striped links and for handshakes, but at least one for each node.
+	ownDescriptors, linksPerPeer, spareShare = 96, 3, 16
 	// One in turnedAwayShare is for connections that are told that there is no room, up to mostTurnedAway.
 	turnedAwayShare, mostTurnedAway = 64, 1024
 	// leastClients lets an operator ask a gateway whose limit is far too low.
@@ -28,17 +25,10 @@ func roomFor(n *wire.Network, memory uint64, descriptors int) access.Room {
 	for chain := wire.ChainID(1); n.HasChain(chain); chain++ {
 		peers += n.Executors(chain).Size()
 	}
-	free := descriptors - ownDescriptors - linksPerPeer*peers - descriptors/spareShare - turnedAway
+	free := descriptors - ownDescriptors - linksPerPeer*peers - max(descriptors/spareShare, peers) - turnedAway
 	room := access.Room{Connections: max(free, leastClients), Bound: "its limit on open files", TurnedAway: turnedAway}
 	if fit := memory / 2 / clientBytes; fit < uint64(room.Connections) {
 		room.Connections, room.Bound = int(fit), "its memory"
 	}
 	return room
-}
-
-// descriptorLimit is how many files the process may have open. Go has raised that as far as it can.
-func descriptorLimit() (int, error) {
-	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, math.MaxInt32)), err
 }

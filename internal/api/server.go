@@ -26,6 +26,7 @@ import (
 	"harborline.example/harborline/internal/explorer"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/socket"
 	"harborline.example/harborline/internal/wire"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
@@ -143,10 +144,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 	}
 	s.watchers, s.heavyCalls = newBudget(watchCores), newBudget(callCores)
-	descriptors, err := descriptorLimit()
-	if err != nil {
-		return nil, err
-	}
+	descriptors := socket.OpenFiles()
 	s.room = func() access.Room { return roomFor(n, cfg.Memory, descriptors) }
 	guard := access.New(cfg.Clients, s.room(), cfg.Metrics, s.metrics.limited)
 	s.guard, s.hub = guard, watch.NewHub(n, watchSource{s})

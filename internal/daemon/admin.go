@@ -13,11 +13,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/socket"
 	"harborline.example/harborline/internal/wire"
 )
 
 // maxScrapes bounds the requests for metrics that are answered at once. More get a 503.
 const maxScrapes = 4
+
+// maxIdle bounds the connections that have no request.
+const maxIdle = 32
 
 // AdminServer serves what operators and their tools ask of any node. Profiles cost CPU and show what is in memory,
 // so they exist only on an address that other hosts cannot reach.
@@ -36,8 +40,16 @@ func AdminServer(address net.Addr, metrics prometheus.Gatherer, ready func() boo
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
+	var idle socket.Lobby
 	return &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateNew || state == http.StateIdle {
+				idle.Enter(conn, maxIdle)
+			} else {
+				idle.Leave(conn)
+			}
+		},
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -134,4 +135,23 @@ func TestAStrangersLongHandshakeIsNotRead(t *testing.T) {
 	}))
 	require.Error(t, err)
 	require.Zero(t, counted.read, "it was not worth an answer, not even an alert")
+}
+
+func TestSilentStrangersCannotUseUpTheFiles(t *testing.T) {
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1024, Max: usual.Max}))
+	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) }()
+	listener := listen(t, "127.0.0.1:0")
+	open(t, networkWithReceiverOn(listener), sim.Key(receiver), listener)
+	var strangers []net.Conn
+	for range 128 {
+		socket, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		defer socket.Close()
+		require.NoError(t, socket.SetDeadline(time.Now().Add(9*time.Second))) // before its handshake times out
+		strangers = append(strangers, socket)
+	}
+	_, err := strangers[0].Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/socket"
 	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
 )
@@ -26,9 +27,9 @@ const (
 	connectTimeout = time.Second
 	// handshakeTimeout is long, since giving up on a peer that is short of CPU would only make it more work.
 	handshakeTimeout = 10 * time.Second
-	// maxStrangers bounds the connections whose key is not proven yet. Past it the oldest is closed, so that silent
-	// ones cannot keep a peer out.
-	maxStrangers = 4096
+	// Connections that are no link yet get one in strangerShare of the files, or one for each node if that is more, up to
+	// maxStrangers. A gateway keeps so many from its clients.
+	strangerShare, maxStrangers = 32, 4096
 	// maxHandshakeBytes is what each of those may send. A node sends under 1 KiB, and crypto/tls would hold 256.
 	maxHandshakeBytes = 8 << 10
 )
@@ -126,16 +127,15 @@ func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, err
 
 // accept takes connections until Close.
 func (t *Transport) accept() {
-	var dismiss [maxStrangers]context.CancelFunc // ends the handshakes of the latest connections
-	for turn := 0; t.ctx.Err() == nil; turn = (turn + 1) % maxStrangers {
-		socket, err := t.Listener.Accept()
+	var strangers socket.Lobby
+	for t.ctx.Err() == nil {
+		stranger, err := t.Listener.Accept()
 		if err == nil {
-			handshake, cancel := context.WithCancel(context.Background())
-			if dismiss[turn] != nil {
-				dismiss[turn]()
-			}
-			dismiss[turn] = cancel
-			go t.greet(handshake, t.newConn(socket))
+			strangers.Enter(stranger, min(max(len(t.Network.Nodes()), socket.OpenFiles()/strangerShare), maxStrangers))
+			go func() {
+				t.greet(t.newConn(stranger))
+				strangers.Leave(stranger)
+			}()
 		} else if t.ctx.Err() == nil {
 			t.Log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(redial.Least)
@@ -144,7 +144,7 @@ func (t *Transport) accept() {
 }
 
 // greet finds out who has dialled, and hands the connection to the loop.
-func (t *Transport) greet(handshake context.Context, c *conn) {
+func (t *Transport) greet(c *conn) {
 	var peer wire.NodeID
 	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
 		if seat == t.Self {
@@ -159,7 +159,7 @@ func (t *Transport) greet(handshake context.Context, c *conn) {
 	c.tls = tls.Server(c, config)
 	began := time.Now()
 	c.stranger = io.LimitReader(c.Conn, maxHandshakeBytes)
-	err := c.tls.HandshakeContext(handshake)
+	err := c.tls.Handshake()
 	c.stranger, c.greeting = nil, time.Since(began)
 	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == introduction(t.Network) {
 		err = t.hearIntroduction(c)
