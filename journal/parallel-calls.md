@@ -35,3 +35,7 @@ application could then harm its executor. A guess therefore sees the state betwe
 | calls a second | spread out | Zipf | one key |
 |---|---|---|---|
 | guesses at the whole slot at once; workers end when they have no work | 37,900 | 18,900 | 7,700 |
+| guesses at most six calls for each worker ahead; three workers stay awake; 4,000 calls in flight in place of 6,000, for 4 s | 15,100 | 18,700 | 7,000 |
+
+The second row is today's code. Its host kept the processors waiting for 130 s beside 275 s of work, against 0.5 s in the first. So it is not known whether
+that change gains or loses. Neither row reaches the goals of 40,000 and 25,000. No serial run was made beside them.

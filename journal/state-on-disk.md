@@ -39,7 +39,7 @@ that memory holds, so that memory grows with a state of over 12 GiB. Uniform pay
 ## What went wrong
 
 The first network with 100 million keys took 199 s to be ready. The governor adds processors only in a turn, and an executor that opens its disk had none, so
-it now has one every 50 ms. An emptied executor also ran the whole genesis before it asked for a snapshot. It now does both at once.
+it now has one every 50 ms. That was a guess at the cause, and the next run, below, did not confirm it. An emptied executor also ran the whole genesis before it asked for a snapshot. It now does both at once.
 
 ## The store alone
 
@@ -53,6 +53,19 @@ the two runs of ours. Its code is not in this repository.
 | uniform | 75,000 and 82,000; 29 and 27 | 7,100; 426 |
 
 Neither store wrote pages or nodes during the Zipf run. In the uniform one, ours wrote 455 bytes of pages for each payment, and the peer 830 in all.
+
+## A whole network
+
+`big-state`, lengthened by a kill and a wipe, was run twice on 32 cores. A time limit ended both runs before they gave a result, so **its rate, its p99 and a
+wiped replica's return have not been measured**. In the second, the host kept the processors waiting for 412 s in all. It showed:
+
+| 100 million keys, one run | |
+|---|---|
+| from the start until the network was ready, nearly all of it the genesis | 228 s |
+| each executor's peak memory, through the genesis and about 100 s of load, without the kernel's cache | 2.2, 2.2 and 2.5 GB |
+| from a restart under load until that executor was ready | about 11 s |
+
+With 20 million keys at 5,000 a second, on a busy machine, a run with a kill and a wipe passed every check.
 
 ## Not done
 
