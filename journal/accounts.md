@@ -22,7 +22,8 @@ do a balance. `_set_keys` judges its signer once more under a hold, or two owner
 - Hold his own entry on a contended chain, with a transaction behind it, to make the chain drain. Waits for these keys do not count for that.
 
 A thief with an owner's key can still delay a recovery, by holding the entry in bundles that never commit. He can also take all the money at once, so
-this was left.
+this was left. Against 300 such changes in flight, a recovery on two chains took 0.3 to 0.6 s in place of 27 ms, and two of nine needed a second try. On one chain
+it took at most 130 ms and one try. A bundle with a chain that is down could hold the entry until its deadline, which was not measured.
 
 ## What a cap counts
 
@@ -47,8 +48,20 @@ A first key may be retired, so every call needs an answer. A lookup for each wou
 retirements, for the whole chain and for each of 65,536 buckets of accounts, and an executor remembers which are zero.
 
 Decoding and running 397 steps of `BenchmarkTraffic/peak` took 565.2 million instructions before (e6b3e5ff) and 568.1 million after (4c392ee1), or
-0.5% more. Callgrind counted them once, with the collector off. That is the resolver alone. A whole network's time and throughput are unmeasured,
-as is the cost of a call by a session or with a pass.
+0.5% more. Callgrind counted them once, with the collector off. That is the resolver alone. A whole network's time and throughput are unmeasured.
+
+This is the CPU time of one submission in µs, on `harborline up` with 200 in flight. Each figure is of one run of 200 to 10,000 submissions on four shared cores, so
+differences under a fifth are noise. The nodes' times are of the Go runs.
+
+| the leg | Go client | Node client | gateway | one executor |
+|---|---|---|---|---|
+| plain | 84 | 334 | 76 | 42 |
+| by the account's only session; by the last of 31 | 92; 89 | 281; 291 | 77; 79 | 45; 50 |
+| with a pass; with one out of a draft's 100 | 88; 250 | 325; 783 | 81; 107 | 44; 44 |
+| with a memo of 100 KB; and a pass | 450; 651 | 1,073; 1,407 | 2,050; 2,150 | 600; 600 |
+| 2 calls; 64 calls | 96; 517 | 312; 1,206 | 75; 415 | 50; 315 |
+
+Legs of 64 payments had to be paced. At full speed some aborted as `busy`, since the limit on heavy writes allows about 930 of them a second.
 
 The table's keys are over 256 bytes long, which no application can name. A reserved prefix would be shorter, but an old chain that lets users choose
 raw keys might already hold a planted entry.

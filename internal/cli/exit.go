@@ -89,6 +89,8 @@ func failureOf(err error) *failure {
 		f.Message += "\nThe key is taken from $" + envAPIKey + "."
 	} else if f.Code == string(client.CodeNoPass) {
 		f.Message += "\nAsk the chain's sponsor for a pass, and give it with --pass or in $" + envPasses + "."
+	} else if e, ok := errors.AsType[*client.Error](err); ok && e.Code == client.CodePassUsedUp {
+		f.Message += fmt.Sprintf("\nWait %v before you send it again.", e.RetryAfter.Truncate(time.Second)+time.Second)
 	}
 	return f
 }

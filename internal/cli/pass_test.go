@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
 )
 
 func sponsorSteps(u *user) {
@@ -41,4 +44,9 @@ func sponsorSteps(u *user) {
 	u.run(0, "usage", "exchange", "Verified, for slots 1 to")
 	u.run(0, "usage --since 2001-01-01 --until 2001-02-01", "nothing in that time")
 	u.run(exitBadInput, "usage --since yesterday", "such as")
+}
+
+func TestAPassThatIsUsedUpSaysHowLongToWait(t *testing.T) {
+	used := &client.Error{Code: client.CodePassUsedUp, RetryAfter: 89*time.Second + time.Millisecond}
+	require.Contains(t, failureOf(used).Message, "Wait 1m30s")
 }
