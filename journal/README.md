@@ -71,6 +71,9 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [More load than the network can carry](overload.md) (replaced by [one admission](one-admission.md))
 - [A gateway refused work because of its own pause, or of another chain's flood](pauses-and-floods-at-a-gateway.md)
 - [A gateway's memory](gateway-memory.md)
+- [Where a gateway's loop spends its time](gateway-loop.md)
+- [Room for many clients](connections.md)
+- [Watches for many users](watches.md)
 - [Resending batches without a storm](gateway-resends.md)
 - [Reads are asked ahead of their slot](reads-ahead.md)
 - [Who may use a gateway](access.md)
@@ -81,6 +84,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 
 - [One paced stream to each gateway](client-stream.md)
 - [When the client leaves a gateway](client-failover.md)
+- [One kind of spare, and gateways that stutter](spares.md)
 - [Judging statements by current keys](current-keys.md)
 - [Proving that a bundle did not commit](proven-aborts.md)
 - [A TypeScript client that verifies](typescript-client.md)

@@ -47,7 +47,7 @@ distance to the roofline is cold code. The guided build was 4% worse even than t
 | `TCP_QUICKACK` off, since acknowledgements sent from `read` were 1.8% of all nodes' samples | 0.090 cores against 0.089 |
 | dropping a repair's reads from the system's cache ("Keep a repair's reads out of the system's cache") | It took 6% of a serving storage node's time, partly in queueing work for other processors. Taken out |
 | gateways and sequencers read the processor clock once for many executors' links | Taken. Those calls were 0.3% of all nodes' samples. Not timed by itself |
-| a newer curve25519-voi | The module proxy has none |
+| a newer curve25519-voi | There was none to take |
 
 Not built:
 

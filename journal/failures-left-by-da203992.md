@@ -34,13 +34,13 @@ The second row is calls that reached the log after a later one, and would have r
 All four fail at da203992 in the fast build. All pass now, but only because a seed gives another run once the code changes. So did 3,000 new seeds from 98,000,000, which says little of faults that
 showed about once in 7,000. None loses data or gives a wrong answer.
 
-| seed | cause, from [the earlier traces](seeds-past-a-bound.md) | now |
+| seed | cause, from [the earlier traces](seeds-past-a-bound.md) | when this was written |
 |---|---|---|
 | 97,015,682 and 97,015,772 | A gateway [takes slow reports for a hot key](bugs/slow-reports-look-like-a-hot-key.md) | It still does: its test has 181 of 200 bundles refused |
 | 95,002,069 | A lying chain's bundles hold keys until their deadline, so the gateway lets few in at once. One was refused 27 times, saved in slot 465, and ended just past the simulator's 20 s | That pacing is unchanged |
 | 97,010,800 | Traced since: a leg was placed in slot 118, waited for keys, and said yes in 209. Its report took 30 slots where `longestWait` leaves 20, and missed the deciding leg's last turn by one. The `timeout` is true | That rule is unchanged |
 
-The first three need a gateway that knows whether a bundle waited for a key. For the fourth, only a wait that leaves the whole report age is safe. That would abort this bundle too, as `conflict`, along with all
+The first three needed a gateway that knows whether a bundle waits for a key. [Tickets](tickets.md) have since replaced that pacing. For the fourth, only a wait that leaves the whole report age is safe. That would abort this bundle too, as `conflict`, along with all
 others that wait over 40 slots and now commit. So we left the rule, and did not loosen the check.
 
 ## A bundle expired on a network of 400 chains (open)

@@ -55,7 +55,7 @@ A voter now allows the others as much further time as its own vote took.
 - **Two modes, which each node picks from its own traffic.** A gateway that keeps the beat while leaders do not would aim at a phase that moves with every slot.
 - **Slots that follow events at peak.** An earlier prototype took 17.9 cores for a p99 of 80 ms, against 13.2 and 85 (not measured here).
 
-## As it was merged
+## The final design's figures
 
 `light.toml` for 12 s, in six runs on another machine: a p50 of 15 to 18 ms, and a p99 of 33, 29, 26, 27, 27 and 34, on 2.9 to 3.5 cores. Those builds also had the executors'
 direct notes. The middling loads were not timed again.
