@@ -166,8 +166,8 @@ recovery() {
 	scripts/recovery/run
 }
 
-# The checker compiles the client as it starts, so the client's tests, which do too, come after the workloads.
-workloads_then_typescript() {
-	workloads
+# Both of these compile the package for viem.
+typescript_then_evm_tools() {
 	typescript
+	evm_tools
 }
