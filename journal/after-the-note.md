@@ -58,3 +58,22 @@ Not built:
   No other site has 3%.
 
 What could still give whole cores is fewer processes for quiet chains, or a cheaper check of a signature.
+
+## Where it ended
+
+The whole project, with the other changes of this release, on a quiet machine of 32 cores. `peak` ran for 8 s, three times in turn with da203992.
+The others ran once, shortened by `scripts/figures`. Every valid bundle committed, and no promise broke.
+
+| | da203992 | now | target |
+|---|---|---|---|
+| cores at `peak` | 16.7, 16.0, 15.9 | 15.0, 14.7, 13.9 | 0.72 times: **missed**, at 0.92 |
+| of those, executors | 10.5, 10.0, 10.0 | 8.8, 8.6, 8.3 | |
+| bundles' p99 (ms) | 101, 97, 102 | 102, 99, 101 | 0.82 times: **missed** |
+| reads' p99 (ms) | 44, 40, 59 | 60, 64, 60 | none; the cause was not found |
+| worst 5 s of `hot-chain-lags`, in 35 s | | 110 | 130 |
+| worst 5 s of `storage-loss`, in 30 s | | 118 | 130. An earlier run of 45 s had **160**, while two nodes repaired |
+| transactions' p99 in `full-large`, in 9 s | | 181 | 250 |
+| the same in `full-small` | | 2,350 | 250: **missed**. The machine is out of CPU time |
+
+Just after the direct notes, another such machine had 13.5 to 15.0 cores and a p99 of 87 to 101. Those runs were not in turn with these, so they
+do not show whether later changes cost anything.
