@@ -47,3 +47,29 @@ The home leg says yes before the swap has run.
 A contract's counter is 16 of the chain's, with 16 bits of each amount in each. With 32 bits, a limb would overflow after 12 days at 2,000 a second.
 
 A query's arguments grew from 4 to 16 KiB. A leg that accepts, swaps and sends back nearly filled the dry run's 4.
+
+## Speed
+
+One executor's loop takes 19 µs for a transfer and 97 µs for a swap (`BenchmarkSlots`, on a busy machine). The first runs of the whole network, of 8 s on 32 quiet cores:
+
+| workload | result |
+|---|---|
+| `evm-receipts`, 5,000 a second | p99 50 ms |
+| `evm-swaps`, 7,000 | p99 811 ms |
+| `evm-transfers`, 20,000 | p99 16 s |
+| `evm-bundles` | 88.4% committed. With `user_skew = 0.7`, 99.6%. With 0, all, with a p99 of 1,154 ms |
+
+Profiles on a busy machine gave these causes. What each change gains by itself was not measured.
+
+| cause | change |
+|---|---|
+| Thousands of calls computed at once in the server, and starved the follower that they all waited for | `crew` runs them on half of the processors |
+| The follower waited for the pool's one lock, and signed what a block set free | A lock for each sender, and the follower does neither |
+| A hot sender sent all of its queue again after each refusal | A window for each sender, and pauses that double |
+| Executors recovered signatures in pieces that were sized for cheap calls | Smaller pieces for EVM chains |
+| Wallets' signatures were checked in pure Go, and once for each leg | libsecp256k1 where cgo is on, and once for each bundle |
+
+The hottest of 50,000 users signs about 4% of the bundles. Each holds that user's balance for two slots or more, so they queue, and abort at their deadline.
+
+Arbitrage between two pools, paced by the gateways, had a p99 of 84 ms at 100 a second on a busy machine. At 200 and 500 a second bundles waited, and none aborted.
+That needs one chain to decide always. With three legs and mixed deciders, 1.6% aborted at 300 a second and 18% at 600.
