@@ -40,6 +40,7 @@ var (
 	errPoolFull    = errors.New("txpool is full")
 	errReplaced    = errors.New("another transaction has taken its nonce")
 	errExpired     = errors.New("it waited too long, and was dropped")
+	errAbandoned   = errors.New("the server has stopped following it, and it may still commit")
 )
 
 // pool carries transactions into the log, each sender's in the order of their nonces, until they are in a block.
@@ -185,7 +186,8 @@ func (p *pool) failed(t *pooledTx, reason client.Reason, unknown bool) {
 		t.unsureUntil = time.Now().Add(client.DefaultLifetime)
 	}
 	t.sent, s.next = false, min(s.next, t.tx.Nonce())
-	if (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull {
+	lasting := (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull
+	if lasting && !t.mayCommit() {
 		p.remove(s, t, errors.New("the chain refused it: "+reason.Detail))
 	}
 }
@@ -308,7 +310,9 @@ func (p *pool) expire(ctx context.Context) {
 		for _, address := range p.addresses() {
 			if s := p.lock(address, false); s != nil {
 				for _, t := range s.txs {
-					if ctx.Err() != nil || (!t.mayCommit() && time.Since(t.added) > pooledLife) {
+					if ctx.Err() != nil {
+						p.remove(s, t, errAbandoned)
+					} else if !t.mayCommit() && time.Since(t.added) > pooledLife {
 						p.remove(s, t, errExpired)
 					}
 				}

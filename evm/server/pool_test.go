@@ -179,3 +179,28 @@ func TestTransactionsBehindGapsLeaveRoomForOthers(t *testing.T) {
 	_, err = d.offer(0, 1, 100<<10)
 	require.NoError(t, err)
 }
+
+func TestNoTransactionIsCalledLostWhileItMayCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newFakeDestination(t)
+		doubtful, err := d.offer(0, 1, 0)
+		require.NoError(t, err)
+		d.flying[0].final(nil, errors.New("no answer"))
+		time.Sleep(2 * firstPause)
+		synctest.Wait()
+		d.flying[1].final(&client.Outcome{Reason: client.Reason{Cause: client.StateFull}}, nil)
+		synctest.Wait()
+		d.mine(never)
+		<-doubtful.left
+		require.NoError(t, doubtful.err)
+
+		flying, err := d.offer(1, 1, 0)
+		require.NoError(t, err)
+		stopped, stop := context.WithCancel(t.Context())
+		go d.expire(stopped)
+		synctest.Wait()
+		stop()
+		<-flying.left
+		require.ErrorContains(t, flying.err, "may still commit")
+	})
+}
