@@ -25,3 +25,18 @@ core, and the p50 was 12 to 24% higher in their windows, on a rising trend. It h
 
 The pages are plain modules with no build step, so `go build` is all that is needed. They make DOM nodes and never
 markup, and their content security policy forbids turning a string into markup, so a slip would throw.
+
+## Chains, short ids and payments
+
+A new user could not open a chain, search for the ids that `demo` prints, or find an abort after seven more bundles.
+
+| question | options | chosen |
+|---|---|---|
+| short ids | an index by prefix in every executor; or a search of what is at hand | what is at hand: the gateway's buffer, each chain's newest page and the ids that pages have listed. It changes no node, but misses old ids, and the page says so |
+| aborts | a second buffer in the gateway's loop; or copies taken with each overview | copies. With no page open, or above 4,096 submissions a second, some aborts are missed. A chain's page has them all |
+| a payment across chains | join all outcomes of an id; or only a `send` with its `receive` | only the pair, since any chain can announce a `send` to a chain that never got it |
+| refreshing balances | once a second, as the overview does; or paced | paced. By the budget's arithmetic, ten open pages would otherwise use up all searches |
+| redrawing | replace the page; or only the nodes that differ | only those. Replacing all took the keyboard's focus from a chain's link every second |
+
+Only the chosen options were built. Single requests to an idle local network of five chains, on a shared machine, took 6 ms for a chain's page,
+19 ms for an account and 20 ms for a short id.

@@ -145,7 +145,7 @@ type chainVersion struct {
 // accountQuery is a query whose one argument is an account.
 type accountQuery struct{ name, argument string }
 
-// descriptions remembers the account queries of each chain's present version.
+// descriptions remembers what pages need of the description of each chain's present version.
 type descriptions struct {
 	byChain sync.Map // a description by its chain's name
 }
@@ -153,20 +153,29 @@ type descriptions struct {
 type description struct {
 	version uint32
 	queries []accountQuery
+	methods *methods
+}
+
+func (d *descriptions) of(ctx context.Context, source Source, chain chainVersion) (description, error) {
+	kept, _ := d.byChain.Load(chain.name)
+	if known, ok := kept.(description); ok && known.version == chain.version {
+		return known, nil
+	}
+	readings, err := read(ctx, source, &pb.ReadRequest{Queries: []*pb.Query{{Chain: chain.name, Name: app.DescribeQuery}}})
+	if err != nil {
+		return description{}, err
+	}
+	known := description{chain.version, accountQueries(readings[0].Result), methodsOf(readings[0].Result)}
+	d.byChain.Store(chain.name, known)
+	return known, nil
 }
 
 func (d *descriptions) queries(
 	ctx context.Context, source Source, chain chainVersion, key sig.PublicKey,
 ) (queries []*pb.Query, _ error) {
-	kept, _ := d.byChain.Load(chain.name)
-	known, ok := kept.(description)
-	if !ok || known.version != chain.version {
-		readings, err := read(ctx, source, &pb.ReadRequest{Queries: []*pb.Query{{Chain: chain.name, Name: app.DescribeQuery}}})
-		if err != nil {
-			return nil, err
-		}
-		known = description{chain.version, accountQueries(readings[0].Result)}
-		d.byChain.Store(chain.name, known)
+	known, err := d.of(ctx, source, chain)
+	if err != nil {
+		return nil, err
 	}
 	for _, q := range known.queries {
 		args, _ := json.Marshal(map[string]sig.PublicKey{q.argument: key}) // a key always encodes

@@ -25,6 +25,9 @@ const (
 	searchCost         = 100 * time.Millisecond
 	searchCostPerChain = 2500 * time.Microsecond
 	searchBurst        = 5 * time.Second
+
+	// Pages that repeat a search are told to come back refreshSpacing times its cost apart, which leaves room for new searches.
+	refreshSpacing = 2
 )
 
 var errBusy = connect.NewError(connect.CodeResourceExhausted, errors.New("too many searches at once"))

@@ -9,7 +9,6 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
-	"errors"
 	"io/fs"
 	"net/http"
 	"strconv"
@@ -18,7 +17,6 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -52,7 +50,10 @@ type explorer struct {
 	answers      answers
 	visits       pacer
 	searches     pacer
+	refreshes    pacer
 	survey       survey
+	aborts       aborts
+	listed       listedIDs
 	descriptions descriptions
 }
 
@@ -72,53 +73,32 @@ func Mount(mux *http.ServeMux, network *wire.Network, seat uint8, source Source,
 	handle("/{$}", http.FileServerFS(static).ServeHTTP)
 	handle("/explorer/{file}", http.StripPrefix("/explorer", http.FileServerFS(static)).ServeHTTP)
 	handle("/explorer/overview", func(w http.ResponseWriter, r *http.Request) {
-		e.serve(w, r, "overview", func(ctx context.Context) (any, error) { return e.overview(ctx) })
+		e.serve(w, r, "overview", 0, func(ctx context.Context) (any, error) { return e.overview(ctx) })
 	})
-	handle("/explorer/submissions/{hex}", e.search("submission", func(ctx context.Context, id sig.Hash) (any, error) {
-		return e.submission(ctx, id)
-	}))
-	handle("/explorer/accounts/{hex}", func(w http.ResponseWriter, r *http.Request) {
-		before, err := parseMark(r.URL.Query().Get("before"))
-		only := r.URL.Query().Get("chain")
-		if _, known := network.ChainNamed(only); only != "" && !known {
-			err = errors.New("no chain has that name")
-		}
-		if err != nil {
-			write(w, newAnswer(nil, connect.NewError(connect.CodeInvalidArgument, err)))
-			return
-		}
-		e.search("account "+only+" "+before.String()+" ", func(ctx context.Context, key sig.Hash) (any, error) {
-			return e.account(ctx, sig.PublicKey(key), only, before)
-		})(w, r)
+	handle("/explorer/directory", func(w http.ResponseWriter, r *http.Request) {
+		e.serve(w, r, "directory", 0, func(context.Context) (any, error) { return e.directory(), nil })
 	})
+	handle("/explorer/aborts", func(w http.ResponseWriter, r *http.Request) {
+		e.serve(w, r, "aborts", 0, func(context.Context) (any, error) { return e.recentRows(e.aborts.collect(source)), nil })
+	})
+	handle("/explorer/submissions/{subject}", e.searching(e.submissionSearch))
+	handle("/explorer/accounts/{subject}", e.searching(e.accountSearch))
+	handle("/explorer/chains/{subject}", e.searching(e.chainSearch))
+	handle("/explorer/ids/{subject}", e.searching(e.shortIDSearch))
 }
 
-// search serves a page that puts questions to many chains.
-func (e *explorer) search(kind string, find func(context.Context, sig.Hash) (any, error)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		var subject sig.Hash
-		if err := subject.UnmarshalText([]byte(r.PathValue("hex"))); err != nil {
-			write(w, newAnswer(nil, connect.NewError(connect.CodeInvalidArgument, err)))
-			return
-		}
-		e.serve(w, r, kind+subject.String(), func(ctx context.Context) (any, error) {
-			cost := searchCost + time.Duration(e.network.ChainCount())*searchCostPerChain
-			if _, ok := e.searches.book(0, cost, searchBurst); !ok {
-				e.limited()
-				return nil, errBusy
-			}
-			return find(ctx, subject)
-		})
-	}
-}
-
+// serve gives the shared answer of a key. A page that keeps repeating a search states that search's cost as refreshCost.
 func (e *explorer) serve(
-	w http.ResponseWriter, r *http.Request, key string, compute func(context.Context) (any, error),
+	w http.ResponseWriter, r *http.Request, key string, refreshCost time.Duration, compute func(context.Context) (any, error),
 ) {
 	shared := e.answers.get(key, compute)
 	select {
 	case <-shared.ready:
 		wait, _ := e.visits.book(answerLife, visitCost, longestWait)
+		if refreshCost > 0 && shared.status == http.StatusOK {
+			turn, _ := e.refreshes.book(answerLife, refreshSpacing*refreshCost, longestWait)
+			wait = max(wait, turn)
+		}
 		w.Header().Set("Refresh-After-Ms", strconv.FormatInt(wait.Milliseconds(), 10))
 		write(w, shared.answer)
 	case <-r.Context().Done():

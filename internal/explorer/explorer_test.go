@@ -131,7 +131,8 @@ func TestFilesAndBadPaths(t *testing.T) {
 	f := newFake()
 	for path, want := range map[string]int{
 		"/": http.StatusOK, "/explorer/main.js": http.StatusOK, "/explorer/explorer.go": http.StatusNotFound,
-		"/explorer/accounts/alice": http.StatusBadRequest,
+		"/explorer/accounts/alice": http.StatusBadRequest, "/explorer/chains/nowhere": http.StatusBadRequest,
+		"/explorer/chains/chain-1?before=x": http.StatusBadRequest, "/explorer/ids/abc": http.StatusBadRequest,
 	} {
 		w := f.get(path)
 		require.Equal(t, want, w.Code, path)

@@ -16,7 +16,7 @@ import (
 // maxShownEvents are shown of one outcome.
 const maxShownEvents = 8
 
-// history is a page of an account's outcomes on all chains, newest first.
+// history is a page of the outcomes of an account or of a chain, newest first.
 type history struct {
 	Rows []historyRow `json:"rows"`
 	// Older is the mark from which the next page goes on, if there may be one.
@@ -82,11 +82,16 @@ func (m mark) cursorOn(chain wire.ChainID) wire.Position {
 	return wire.Position{Slot: m.Slot}
 }
 
-// history merges a page of each chain. It ends where the first of those does, so that it leaves nothing out.
 func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []chainVersion, before mark) history {
 	if account == (sig.PublicKey{}) { // which would select all outcomes
 		return history{}
 	}
+	return e.outcomes(ctx, account, chains, before)
+}
+
+// outcomes merges a page of each chain. It ends where the first of those does, so that it leaves nothing out.
+// The zero account selects all outcomes.
+func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains []chainVersion, before mark) history {
 	var shown history
 	var end mark
 	var mu sync.Mutex
@@ -134,6 +139,9 @@ func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []
 		}
 		seen[row.Chain] = true
 	}
+	for _, row := range slices.Concat(shown.Rows, shown.Further) {
+		e.listed.add(row.ID)
+	}
 	if end != (mark{}) {
 		shown.Older = end.String()
 	}
@@ -152,7 +160,7 @@ func inRange(l *wire.Listing, outcomes []wire.Listed) bool {
 	return !slices.ContainsFunc(outcomes, func(o wire.Listed) bool { return outside(o.Position) })
 }
 
-// historyRow has all the events of a call that the account signed, and otherwise those that name it.
+// historyRow has all the events of a call that the account signed, and otherwise those that name it, if one is given.
 func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire.Listed) historyRow {
 	row := historyRow{
 		mark: mark{l.Position, chain}, ID: l.Outcome.ID, Chain: e.chainName(chain), Slot: l.Slot,
@@ -163,7 +171,7 @@ func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire
 	}
 	for _, event := range l.Outcome.Events {
 		switch {
-		case l.Signer != account && !strings.Contains(string(event.Data), account.String()):
+		case account != (sig.PublicKey{}) && l.Signer != account && !strings.Contains(string(event.Data), account.String()):
 		case len(row.Events) == maxShownEvents:
 			row.MoreEvents++
 		default:

@@ -98,6 +98,7 @@ func (e *explorer) overview(ctx context.Context) (*overview, error) {
 		o.Chains = append(o.Chains,
 			chainRow{c.Name, entry.App, entry.Contended, uint64(c.LagSlots), c.Lagging, c.Shed, c.State, loads[i]})
 	}
+	e.aborts.collect(e.source)
 	o.addPulse(e.source.Pulse())
 	recent := e.source.Recent(recentRows, func(f *gateway.Finished) bool { return len(f.Chains()) > 1 })
 	others := e.source.Recent(recentRows-min(len(recent), recentBundles),
@@ -124,6 +125,7 @@ func (o *overview) addPulse(pulse *gateway.Pulse) {
 
 func (e *explorer) recentRows(list []gateway.Finished) (rows []recentRow) {
 	for _, f := range list {
+		e.listed.add(f.ID)
 		row := recentRow{ID: f.ID, Slot: f.Slot, Cause: f.Cause.String(), Millis: millis(f.Timing.Final)}
 		for _, chain := range f.Chains() {
 			row.Chains = append(row.Chains, e.chainName(chain))

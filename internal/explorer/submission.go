@@ -61,33 +61,56 @@ type leg struct {
 }
 
 type call struct {
+	invocation
 	Signer    sig.PublicKey  `json:"signer"`
-	Method    string         `json:"method"`
-	Args      string         `json:"args"`
 	Memo      string         `json:"memo"`
 	MemoBytes int            `json:"memo_bytes"`
-	Account   *sig.PublicKey `json:"account,omitempty"`
-	Then      []furtherCall  `json:"then,omitempty"`
+	Account   *sig.PublicKey `json:"account,omitempty"` // for which the signer claims to act
+	Then      []invocation   `json:"then,omitempty"`
+	// EthereumHash is set if the leg only carries an Ethereum transaction, which has a signer and an outcome of its own.
+	EthereumHash sig.Hash `json:"ethereum_hash,omitzero"`
 }
 
-type furtherCall struct {
-	Method string `json:"method"`
-	Args   string `json:"args"`
+type invocation struct {
+	Method    string `json:"method"`
+	Args      string `json:"args"`
+	ArgsBytes int    `json:"args_bytes"`
 }
 
-func callOf(leg *wire.Leg) *call {
-	c := &call{leg.Signer, leg.Method, excerpt(leg.Args), excerpt(leg.Memo), len(leg.Memo), leg.Account, nil}
-	for _, further := range leg.MoreCalls {
-		c.Then = append(c.Then, furtherCall{further.Method, excerpt(further.Args)})
+// ethereumMethod is the call by which an EVM chain takes a signed Ethereum transaction.
+const ethereumMethod = "tx"
+
+func (e *explorer) callOf(chain wire.ChainID, leg *wire.Leg) *call {
+	var calls []invocation
+	for _, c := range leg.Calls() {
+		calls = append(calls, invocation{c.Method, excerpt(c.Args), len(c.Args)})
+	}
+	c := &call{
+		invocation: calls[0], Then: calls[1:], Signer: leg.Signer, Account: leg.Account,
+		Memo: excerpt(leg.Memo), MemoBytes: len(leg.Memo),
+	}
+	if e.isEVM(chain) && leg.Method == ethereumMethod {
+		c.EthereumHash = sig.Keccak(leg.Args)
 	}
 	return c
 }
 
+// legOutcome has JSON as the chain wrote it, so that no number is rounded.
 type legOutcome struct {
-	Slot      uint64      `json:"slot"`
-	Committed bool        `json:"committed"` // by this chain's word
-	Result    any         `json:"result"`
-	Events    []*pb.Event `json:"events"`
+	Slot      uint64     `json:"slot"`
+	Committed bool       `json:"committed"` // by this chain's word
+	Result    string     `json:"result"`
+	Events    []eventRow `json:"events"`
+}
+
+func legOutcomeOf(o *pb.Outcome) *legOutcome {
+	var proven wire.ProvenOutcome
+	_ = codec.Decode(o.GetProvenOutcome(), &proven) // this gateway encoded it
+	shown := &legOutcome{Slot: o.GetSlot(), Committed: commits(o.GetReason()), Result: excerpt(proven.Outcome.Result)}
+	for _, event := range proven.Outcome.Events {
+		shown.Events = append(shown.Events, eventRow{event.Name, excerpt(event.Data)})
+	}
+	return shown
 }
 
 type message struct {
@@ -201,10 +224,10 @@ func (e *explorer) describe(shown *submission, found *sections.Found, progress m
 	for i, chain := range header.Chains() {
 		l := leg{Chain: e.chainName(chain), Decides: chain == header.Decider}
 		if signed := &found.Legs[i]; !slices.Contains(found.Missing, chain) {
-			l.Call = callOf(signed)
+			l.Call = e.callOf(chain, signed)
 		}
 		for _, o := range progress[chain].GetOutcomes() {
-			l.Outcome = &legOutcome{o.GetSlot(), commits(o.GetReason()), o.GetResult().AsInterface(), o.GetEvents()}
+			l.Outcome = legOutcomeOf(o)
 		}
 		shown.Legs = append(shown.Legs, l)
 	}

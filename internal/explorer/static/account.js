@@ -1,8 +1,12 @@
+import { directory } from "./directory.js";
 import { h } from "./dom.js";
 import { historyPanel } from "./history.js";
-import { empty, hexLink, json, number, panel, table, tag } from "./parts.js";
+import { chainLink, empty, hexLink, json, number, panel, table, tag } from "./parts.js";
+import { isWallet, signerKind } from "./signers.js";
 
 export const hasHistory = ({ history }) => Boolean(history.rows || history.further);
+
+const hasEVM = () => directory.chains.some((chain) => chain.evm);
 
 export function accountPage(account, part, data) {
   const unknown = !hasHistory(data) && !part.only && !part.before;
@@ -12,10 +16,14 @@ export function accountPage(account, part, data) {
       "div.heading",
       h("h1", "Account"),
       h("p.mono", account),
+      signerKind(account) && h("p.dim", `Its first key is ${signerKind(account)}.`),
       unknown && h("p.dim", "If you meant a submission: ", hexLink("submission", account)),
     ),
-    h("div.history", historyPanel(account, part, data.history)),
     readingsPanel("On each chain", data),
+    h("div.history.steady", historyPanel(account, part, data.history)),
+    isWallet(account) &&
+      hasEVM() &&
+      empty("Its Ethereum transactions and tokens are not listed. An EVM chain's JSON-RPC server has them."),
   );
 }
 
@@ -28,13 +36,14 @@ export function undecidedPage(hex, { silent }, account) {
     "div.stack",
     h("div.heading", h("h1", "Submission or account"), h("p.mono", hex)),
     h("p.banner.warn", `${asId} The page keeps looking for it.`),
+    hasEVM() && h("p.dim", "The hash of an Ethereum transaction is no id. Ask its chain's JSON-RPC server for it."),
     readingsPanel("If it is an account", account),
   );
 }
 
 function readingsPanel(title, { slot, readings, skipped }) {
   const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
-    h("b", chain),
+    chainLink(chain),
     h("code", query),
     [json(final), provisional && h("div.unsettled", tag("provisional", "provisional"), json(provisional))],
   ]);

@@ -1,45 +1,80 @@
 import { h } from "./dom.js";
-import { date, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
+import { chainLink, chainLinks, date, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
+import { announcedPayment, joinPayments, pairUp, paymentText } from "./payments.js";
 
-/** Shows an event's JSON with each account in it cut short, as a link. */
-function data(account, text) {
-  return text.split(/"([0-9a-f]{64})"/).map((part, i) => {
-    if (i % 2 === 0) return json(part);
-    return part === account ? h("b", "this account") : hexLink("search", part);
-  });
+/** Joins the outcomes at the two ends of a payment across chains. Each result has the `parts` that it stands for. */
+function joinOutcomes(outcomes) {
+  const groups = new Map(outcomes.map((outcome) => [outcome, [outcome]]));
+  const eventsOf = (parts) =>
+    parts.flatMap((part) =>
+      (part.events ?? []).map((event) => ({ ...event, part, payment: announcedPayment(part.chain, event) })),
+    );
+  for (const id of new Set(outcomes.map((outcome) => outcome.id))) {
+    for (const [send, receive] of pairUp(eventsOf(outcomes.filter((outcome) => outcome.id === id)))) {
+      const parts = [...new Set([...groups.get(send.part), ...groups.get(receive.part)])];
+      for (const part of parts) groups.set(part, parts);
+    }
+  }
+  return [...new Set(groups.values())].map((parts) => ({ parts, events: joinPayments(eventsOf(parts)) }));
 }
 
-function row(account, { id, chain, slot, time_ms, signer, method, abort, events, more_events }) {
+function row(account, { parts, events }) {
+  const [{ id, slot, time_ms, abort }] = parts;
+  const who = (hex, kind = "account") => (hex === account ? h("b", "this account") : hexLink(kind, hex));
+  const withLinks = (text) =>
+    text.split(/"([0-9a-f]{64})"/).map((piece, i) => (i % 2 ? who(piece, "search") : json(piece)));
+  const signers = [...new Set(parts.map((part) => part.signer).filter(Boolean))];
+  const methods = parts.map((part) => part.method).join(" + ");
+  const more = parts.reduce((sum, part) => sum + (part.more_events ?? 0), 0);
   return [
     h("time", { title: `slot ${number(slot)}` }, time_ms ? date(time_ms) : `slot ${number(slot)}`),
-    h("b", chain),
-    h("span.signer", signer && ["by ", signer === account ? h("b", "this account") : hexLink("account", signer)]),
-    h("code.clip", { title: method }, method),
+    chainLinks(parts.map((part) => part.chain)),
+    signers.map((signer, i) => [i > 0 && " ", h("span.signer", i > 0 ? "and " : "by ", who(signer))]),
+    h("code.clip", { title: methods }, methods),
     h(
       "div.events",
       abort && h("div", tag("bad", "aborted"), " ", h("code", abort)),
-      (events ?? []).map((event) => h("div", h("code.name", event.name), " ", data(account, event.data))),
-      more_events && h("div.dim", `and ${plural(more_events, "more event")}`),
+      events.map(({ name, data, payment, part }) =>
+        h(
+          "div",
+          h("code.name", payment?.kind ?? name),
+          " ",
+          payment ? paymentText(payment, who) : withLinks(data),
+          parts.length > 1 && payment?.kind !== "payment" && h("span.dim", ` on ${part.chain}`),
+        ),
+      ),
+      more > 0 && h("div.dim", `and ${plural(more, "more event")}`),
     ),
     hexLink("submission", id),
   ];
 }
 
+/** Lists outcomes. The account, if there is one, is the page's own. */
+export const outcomeTable = (outcomes, account) =>
+  table(
+    ["When", "Chain", "Signed", "Call", "Events", "Id"],
+    joinOutcomes(outcomes).map((joined) => row(account, joined)),
+  );
+
+export const pageLinks = (path, before, older) =>
+  Boolean(before || older) &&
+  h(
+    "nav.pages",
+    before ? h("a", { href: path }, "← Newest") : h("span"),
+    older && h("a", { href: `${path}/${older}` }, "Older →"),
+  );
+
 /** Only names the page's one chain, if it has not all. Before is the mark at which it starts, unless it is the newest. */
 export function historyPanel(account, { only, before }, { rows, older, further, chains, silent }) {
   const pathOf = (chain) => `#/account/${account}${chain ? `@${chain}` : ""}`;
-  const path = pathOf(only);
-  const list = (outcomes) =>
-    table(
-      ["When", "Chain", "Signed", "Call", "Events", "Id"],
-      outcomes.map((outcome) => row(account, outcome)),
-    );
-  const nothing = `It has signed nothing${only ? " there" : ""}, and no event names it.`;
+  const nothing = `It has signed no leg${only ? " there" : ""}, and no event names it.`;
   return panel(
     only ? `History on ${only}` : "History",
     "final, newest first",
-    rows?.length > 0 ? list(rows) : empty(before || older || silent ? "Nothing in this stretch." : nothing),
-    further && [empty("Further back, the next outcome of each other chain:"), list(further)],
+    rows?.length > 0
+      ? outcomeTable(rows, account)
+      : empty(before || older || silent ? "Nothing in this stretch." : nothing),
+    further && [empty("Further back, the next outcome of each other chain:"), outcomeTable(further, account)],
     silent && empty(`Left out, since they did not answer: ${silent.join(", ")}.`),
     only
       ? h("p.empty", h("a", { href: pathOf() }, "All chains"))
@@ -50,11 +85,6 @@ export function historyPanel(account, { only, before }, { rows, older, further, 
             "One chain alone:",
             chains.map((chain) => [" ", h("a", { href: pathOf(chain) }, chain)]),
           ),
-    (before || older) &&
-      h(
-        "nav.pages",
-        before ? h("a", { href: path }, "← Newest") : h("span"),
-        older && h("a", { href: `${path}/${older}` }, "Older →"),
-      ),
+    pageLinks(pathOf(only), before, older),
   );
 }

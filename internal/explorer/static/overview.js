@@ -1,5 +1,18 @@
 import { h, svg } from "./dom.js";
-import { bytes, duration, empty, number, panel, plural, recentTable, table, tag } from "./parts.js";
+import {
+  bytes,
+  chainLink,
+  chainState,
+  duration,
+  empty,
+  number,
+  panel,
+  plural,
+  recentTable,
+  table,
+  tag,
+  verdict,
+} from "./parts.js";
 
 const chartSeconds = 60;
 const stripSlots = 120;
@@ -27,16 +40,31 @@ export function overviewPage(data) {
         ),
         h(
           "div.steady",
-          panel("Latest final", `through this gateway, with ${number(data.in_flight)} in flight`, recent),
+          panel(
+            "Latest final",
+            `through this gateway, with ${number(data.in_flight)} in flight`,
+            recent,
+            h("nav.pages", h("a", { href: "#/aborts" }, "Recent aborts →")),
+          ),
         ),
       ),
     ),
   );
 }
 
-function verdict({ serving, verdict, problems }) {
-  const list = problems.map((problem) => h("li", problem));
-  return list.length > 0 && h(`div.banner.${serving ? "warn" : "bad"}`, h("b", verdict), h("ul", list));
+export function abortsPage(aborts) {
+  return h(
+    "div.stack",
+    h("div.heading", h("h1", "Recent aborts"), h("p.dim", "A chain's page leads to all its outcomes, however old.")),
+    h(
+      "div.history.steady",
+      panel(
+        "Aborted",
+        "through this gateway, newest first",
+        aborts ? recentTable(aborts) : empty("It remembers none."),
+      ),
+    ),
+  );
 }
 
 function tiles({ slot, seconds, totals, bundles, transactions }) {
@@ -117,21 +145,15 @@ function chainTable({ chains, lag_limit }, nodes) {
     chains.map((chain) => {
       const executors = nodes(`executor:${chain.name}:`);
       return [
-        h("b", { title: `runs ${chain.app}${chain.contended ? "; contended, so its leg decides" : ""}` }, chain.name),
+        chainLink(chain.name),
         [number(chain.calls_per_second), meter((chain.calls_per_second ?? 0) / most)],
         [number(chain.lag_slots), meter(chain.lag_slots / lag_limit, chain.lagging ? "bad" : "")],
         chain.open_legs > 0 ? tag("provisional", number(chain.open_legs)) : number(chain.open_legs),
         dots(executors),
-        state(chain),
+        chainState(chain),
       ];
     }),
   );
-}
-
-function state({ state, shed }) {
-  if (state === "keeping up") return h("span.dim", state);
-  if (state === "refusing") return tag("warn", `refusing ${Math.ceil(shed * 100)}%`);
-  return tag(state === "degraded" ? "warn" : "bad", state);
 }
 
 const roles = { "sequencer:": "Sequencers", "storage:": "Storage", "executor:": "Executors" };

@@ -33,9 +33,32 @@ export const panel = (title, note, ...content) => h("section.panel", h("h2", tit
 
 export const empty = (text) => h("p.empty", text);
 
+export const exact = (digits) => BigInt(digits).toLocaleString("en-US");
+
+export const fact = (name, value) => [h("dt", name), h("dd", value)];
+
+export const chainLink = (name) => h("a.chain", { href: `#/chain/${name}` }, name);
+
+export const chainLinks = (names, between = " + ") => names.map((name, i) => [i > 0 && between, chainLink(name)]);
+
+export function verdict({ serving, verdict, problems }) {
+  const list = problems.map((problem) => h("li", problem));
+  if (list.length === 0) return h("div", { hidden: "" }); // holds the place, so that what follows keeps its focus
+  return h(`div.banner.${serving ? "warn" : "bad"}`, h("b", verdict), h("ul", list));
+}
+
+export function chainState({ state, shed }) {
+  if (state === "keeping up") return h("span.dim", state);
+  if (state === "refusing") return tag("warn", `refusing ${Math.ceil(shed * 100)}%`);
+  return tag(state === "degraded" ? "warn" : "bad", state);
+}
+
 /** A heading that starts with ">" is of a column of numbers. */
 export function table(headings, rows) {
-  const cell = (name, i, content) => h(`${name}.${headings[i].startsWith(">") ? "number" : ""}`, content);
+  const cell = (name, i, content) =>
+    headings[i].startsWith(">")
+      ? h(`${name}.number`, { "data-label": headings[i].slice(1) }, content)
+      : h(name, content);
   const head = headings.map((heading, i) => cell("th", i, heading.replace(">", "")));
   const body = rows.map((row) =>
     h(
@@ -51,8 +74,8 @@ export function recentTable(recent) {
     ["Id", "Chains", "Outcome", ">Final in"],
     recent.map(({ id, chains, cause, final_ms }) => [
       hexLink("submission", id),
-      h("span.clip", { title: chains.join(" + ") }, chains.join(" + ")),
-      cause === "committed" ? tag("good", "committed") : tag("bad", "aborted"),
+      chainLinks(chains),
+      cause === "committed" ? tag("good", "committed") : [tag("bad", "aborted"), " ", h("small", cause)],
       duration(final_ms),
     ]),
   );

@@ -1,5 +1,22 @@
 import { h } from "./dom.js";
-import { bytes, date, duration, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
+import {
+  bytes,
+  chainLink,
+  date,
+  duration,
+  empty,
+  exact,
+  fact,
+  hexLink,
+  json,
+  number,
+  panel,
+  plural,
+  table,
+  tag,
+} from "./parts.js";
+import { announcedPayment, joinPayments, paymentText, requestedPayments } from "./payments.js";
+import { signerKind } from "./signers.js";
 import { timeline } from "./timeline.js";
 
 const causes = {
@@ -12,6 +29,12 @@ const causes = {
   state_full: "was at the limit of its state",
   overtaken: "had already placed a call that was sent later",
 };
+
+// The codes of the cause "failed" that any chain gives when it judges a key.
+const keyRefusals = new Map([
+  ["not_authorized", "found that the key may not make this call for the account, and refused it"],
+  ["over_cap", "found that the call would pass its session's cap on spending, and refused it"],
+]);
 
 /** Reports whether there is nothing left to wait for. A chain that lacks its leg never gives an outcome. */
 export const isSettled = ({ found, silent, unread, legs, reason }) =>
@@ -36,13 +59,12 @@ export function submissionPage(id, data) {
     ? tag(committed ? "good" : "bad", committed ? "committed" : "aborted")
     : tag("provisional", "provisional");
   const messageRows = messages?.map(({ from, to, data }) => [
-    h("b", from),
-    h("b", to),
+    [chainLink(from), " to ", chainLink(to)],
     data ? json(data) : h("span.dim", "not text"),
   ]);
   const amountRows = amounts?.map(({ name, setter, min, max, value }) => [
     h("code", name),
-    h("b", setter),
+    chainLink(setter),
     `${exact(min)} to ${exact(max)}`,
     value === null ? h("span.dim", "not set") : exact(value),
   ]);
@@ -50,6 +72,7 @@ export function submissionPage(id, data) {
     "div.stack",
     heading([legs.length > 1 ? `Bundle of ${plural(legs.length, "leg")}` : "Transaction", status], id),
     summary(data),
+    paymentsPanel(data, committed),
     panel(
       "From saved to final",
       `batch ${place.batch ?? 0} of slot ${number(place.slot)}`,
@@ -65,12 +88,10 @@ export function submissionPage(id, data) {
       "div.legs",
       legs.map((leg) => legPanel(leg, committed)),
     ),
-    amounts && panel("Open amounts", false, table(["Name", "Set by", "Signed bounds", "Value"], amountRows)),
-    messages && panel("Messages between legs", false, table(["From", "To", "Data"], messageRows)),
+    amounts && panel("Open amounts", false, table(["Name", ">Set by", ">Signed bounds", ">Value"], amountRows)),
+    messages && panel("Messages between legs", false, table(["Chains", "Data"], messageRows)),
   );
 }
-
-const exact = (digits) => BigInt(digits).toLocaleString("en-US");
 
 const heading = (title, id) => h("div.heading", h("h1", title), h("p.mono", id));
 
@@ -93,9 +114,14 @@ function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
   }
   if (reason.cause === "committed") {
     const where = legs.length > 1 ? `all ${legs.length} chains` : legs[0].chain;
+    if (legs.some((leg) => leg.call?.ethereum_hash)) {
+      const caveat = "Only its receipt says whether the Ethereum transaction succeeded or reverted.";
+      return h("p.banner.good", h("b", `It became final on ${where}`), `${when}. ${caveat}`);
+    }
     return h("p.banner.good", h("b", `It took effect on ${where}`), `${when}.`);
   }
-  const blame = `${culprit || legs[0].chain} ${causes[reason.cause] ?? reason.cause}`;
+  const deed = (reason.cause === "failed" && keyRefusals.get(reason.code)) || causes[reason.cause] || reason.cause;
+  const blame = `${culprit || legs[0].chain} ${deed}`;
   return h(
     "p.banner.bad",
     h("b", reason.cause === "disputed" ? "Its chains give different reasons, so none is believed" : blame),
@@ -105,27 +131,61 @@ function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
   );
 }
 
+const accountLink = (account) => hexLink("account", account);
+
+/** Lists the payments that the chains announced. Without a commit, it lists those that were asked for. */
+function paymentsPanel({ legs, reason }, committed) {
+  const stated = legs.flatMap(({ chain, call, outcome }) => {
+    if (!call) return [];
+    const payer = call.account ?? call.signer;
+    const payments = committed
+      ? (outcome?.events ?? []).map((event) => announcedPayment(chain, event)).filter(Boolean)
+      : [call, ...(call.then ?? [])].flatMap((each) => requestedPayments(chain, payer, each));
+    return payments.map((payment) => ({ chain, payer, payment }));
+  });
+  const rows = joinPayments(stated).map(({ chain, payer, payment }) => [
+    chainLink(chain),
+    paymentText(payment, accountLink),
+    payment.kind !== "receive" && h("span.signer", committed ? "by " : "in the name of ", accountLink(payer)),
+  ]);
+  const title = committed ? "Payments" : reason ? "Payments asked for, and not made" : "Payments asked for, not final";
+  return (
+    rows.length > 0 &&
+    h(
+      "div.payments",
+      panel(title, committed && "as its chains announced them", table(["Chain", "Payment", "Signed"], rows)),
+    )
+  );
+}
+
+const textOrSize = (text, size, show) => (text || size === 0 ? show(text) : h("span.dim", `${bytes(size)}, not text`));
+
 function legPanel({ chain, decides, call, outcome }, committed) {
   const note = decides && "the deciding leg: it runs last, and holds no key";
-  if (!call) return panel(chain, note, empty("The batch holds no well-formed leg for this chain."));
-  const fact = (name, value) => [h("dt", name), h("dd", value)];
-  const result = committed && outcome?.result && JSON.stringify(outcome.result);
+  if (!call) return panel(chainLink(chain), note, empty("The batch holds no well-formed leg for this chain."));
+  const key = (hex) => [accountLink(hex), signerKind(hex) && h("span.dim", `, ${signerKind(hex)}`)];
+  const calls = [call, ...(call.then ?? [])];
+  const hasResult = committed && outcome && !["", "{}", "null"].includes(outcome.result);
   return panel(
-    chain,
+    chainLink(chain),
     note,
     h(
       "dl",
-      fact("Call", h("code", call.method)),
-      fact("Signer", hexLink("account", call.signer)),
-      call.account && fact("For the account", hexLink("account", call.account)),
-      fact("Arguments", json(call.args)),
-      call.then?.map(({ method, args }) => fact("Then", h("div", h("code", method), json(args)))),
+      fact(call.ethereum_hash ? "Carried by" : "Signer", key(call.signer)),
+      // Anyone can name any account. Only a commit shows that the key may act for it.
+      call.account && fact(committed ? "For the account" : "Claims to act for", key(call.account)),
+      calls.map(({ method, args, args_bytes }, i) => [
+        fact(calls.length > 1 ? `Call ${i + 1} of ${calls.length}` : "Call", h("code", method)),
+        fact("Arguments", textOrSize(args, args_bytes, json)),
+      ]),
+      call.ethereum_hash && fact("Ethereum hash", h("code", `0x${call.ethereum_hash}`)),
       call.memo_bytes > 0 &&
-        fact("Memo", call.memo ? h("code", call.memo) : h("span.dim", `${bytes(call.memo_bytes)}, not text`)),
-      result && result !== "{}" ? fact("Result", json(result)) : null,
-      outcome?.events?.map(({ name, data }) =>
-        fact("Event", [h("code", name), " ", json(JSON.stringify(data ?? null))]),
-      ),
+        fact(
+          "Memo",
+          textOrSize(call.memo, call.memo_bytes, (memo) => h("code", memo)),
+        ),
+      hasResult && fact("Result", json(outcome.result)),
+      outcome?.events?.map(({ name, data }) => fact("Event", [h("code", name), " ", json(data)])),
     ),
   );
 }

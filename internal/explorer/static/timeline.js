@@ -1,7 +1,7 @@
 // Draws each leg as a track across the moments at which something happened to any of them.
 
 import { h } from "./dom.js";
-import { duration, number } from "./parts.js";
+import { chainLink, duration, number } from "./parts.js";
 
 // The order of steps within one slot. A deciding leg runs in the slot that logs the others' verdicts, and after them.
 const [saved, logged, ran, final] = [0, 1, 2, 3];
@@ -67,7 +67,7 @@ export function timeline(data) {
       if (step) line = step.rank === final ? "none" : ["ran", "yes"].includes(step.look) ? "dashed" : "solid";
       return h(`div.step.from-${before}.to-${line}`, step && [h(`i.${step.look}`), h("span", step.label)]);
     });
-    return [h("div.track", h("b", data.legs[i].chain), h("small", remark(data.legs[i], data))), cells];
+    return [h("div.track", chainLink(data.legs[i].chain), h("small", remark(data.legs[i], data))), cells];
   });
   const style = { gridTemplateColumns: `minmax(9rem, max-content) repeat(${columns}, minmax(6.5rem, 1fr))` };
   return h(

@@ -8,7 +8,7 @@ import { test } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { Key } from "../../src/index.js";
+import { changeKeys, ethereumAccount, Key } from "../../src/index.js";
 import { needsBrowser, openPage } from "../browser.js";
 import { type LocalNetwork, payTwice } from "../support.js";
 
@@ -42,6 +42,18 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
       for (const pid of pids) process.kill(pid, "SIGCONT");
     }
   };
+
+  /** Checks that nothing lies past the edge of a phone's screen, or of a box that scrolls sideways. */
+  const fitsAPhone = async (page: Page) => {
+    await page.setViewportSize({ width: 390, height: 800 });
+    const wider = await page
+      .locator("html, .scroll")
+      .evaluateAll((boxes) => boxes.filter((box) => box.scrollWidth > box.clientWidth).map((box) => box.textContent));
+    assert.deepEqual(wider, []);
+  };
+
+  const short = (hex: string) => hex.slice(0, 10);
+  const numberOf = (chain: string) => client.network.chain(chain).id;
 
   browse("is live, and leads from a bundle to its signer", async (page, shows) => {
     await shows(".roles", /Sequencers7 of 7Storage12 of 12Executors12 of 12/);
@@ -93,10 +105,10 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
       await client.submit(client.build(payTwice(shop, amount, 100 + amount), alice));
     await search(page, shop.account);
     const from = `by ${alice.account.slice(0, 10)}`;
-    await shows("tr", new RegExp(`${new Date().getFullYear()}.*points${from}transfer.*this account, "amount": 112`));
+    await shows("tr", new RegExp(`${new Date().getFullYear()}.*points${from}transfer.*112 to this account`));
     assert.equal(await page.locator("tr", { hasText: from }).count(), 20);
     await shows("tr", /cardsby this account<img/); // though other chains fill the page
-    await page.getByRole("link", { name: "points", exact: true }).click();
+    await page.getByText("One chain alone").getByRole("link", { name: "points", exact: true }).click();
     await shows("main", /History on points/);
     assert.equal(await page.locator("tr", { hasText: from }).count(), 12);
     await page.getByRole("link", { name: "All chains" }).click();
@@ -111,6 +123,137 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     await page.setViewportSize({ width: 390, height: 800 });
     await shows("a", /Newest/);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  });
+
+  browse("has a page for each chain, which the keyboard reaches while the page refreshes", async (page, shows) => {
+    const markup = "<img src=x onerror=alert(1)>";
+    const { id } = await client.submit(client.build({ legs: [{ chain: "points", method: markup }] }, alice));
+    await page.getByRole("link", { name: "points", exact: true }).first().focus();
+    const slot = await page.locator(".tile strong").first().innerText();
+    await page.locator(".tile strong").first().filter({ hasNotText: slot }).waitFor();
+    await fitsAPhone(page);
+    await page.keyboard.press("Enter");
+    await shows("h1", /^Chain points/);
+    await shows("tr", /^executor:points:2answers$/);
+    await shows(".methods tr", /^transfercallamount, to/);
+    await shows("dl", /State[\d.,]+ k?B of/);
+    await shows(".history tr", new RegExp(`<img.*aborted unknown_\\w+${short(id)}`));
+    assert.equal(await page.locator("main img").count(), 0);
+    await fitsAPhone(page);
+    await search(page, " Exchange ");
+    await shows("h1", /^Chain exchange/);
+  });
+
+  browse("keeps an abort findable after other bundles, also by the start of its id", async (page, shows) => {
+    const most = 2n ** 64n - 1n;
+    const { id } = await client.submit(client.build(payTwice(alice, most, 1), Key.generate()));
+    await Promise.all(Array.from({ length: 12 }, (_, i) => client.submit(client.build(payTwice(alice, i, 1), alice))));
+    await page.getByRole("link", { name: "Recent aborts" }).press("Enter");
+    await shows("h1", /Recent aborts/);
+    await shows("tr", new RegExp(`${short(id)}payments \\+ pointsaborted failed`));
+    await fitsAPhone(page);
+    await search(page, id.slice(0, 8));
+    await shows(".payments", /asked for, and not made.*18,446,744,073,709,551,615 to/);
+    assert.ok(page.url().endsWith(id));
+    await fitsAPhone(page);
+  });
+
+  browse("shows a payment across chains as one, below balances that refresh", async (page, shows) => {
+    const address = `0x${Key.generate().account.slice(0, 40)}`;
+    const to = ethereumAccount(address);
+    await search(page, address);
+    await shows(".heading", new RegExp(`the Ethereum wallet ${address}`));
+    await shows("tr", /pointsbalance{"balance": 0}/);
+    const legs = [
+      { chain: "payments", method: "send", args: { send: [{ chain: numberOf("points"), to, amount: 1200 }] } },
+      { chain: "points", method: "receive", args: { receive: [{ chain: numberOf("payments"), to, amount: 1200 }] } },
+    ];
+    const { id } = await client.submit(await client.prepare({ legs }, alice));
+    await shows("main", /pointsbalance{"balance": 1200}.*History/);
+    await shows(".history tr", /payment 1,200 to this account, from payments to points/);
+    assert.equal(await page.locator(".history tbody tr").count(), 1);
+    await fitsAPhone(page);
+    await page.getByRole("link", { name: short(id) }).click();
+    await shows(
+      ".payments tbody",
+      new RegExp(`^payments1,200 to ${short(to)}, from payments to pointsby ${short(alice.account)}$`),
+    );
+  });
+
+  browse("shows a session's several calls, and credits no account with a stranger's", async (page, shows) => {
+    const [owner, session] = [Key.generate(), Key.generate()];
+    const { account } = owner;
+    await client.submit(client.build(payTwice(owner, 100, 1), alice));
+    const expires = new Date(Date.now() + 3_600_000);
+    const add = [{ key: session.account, role: "session" as const, methods: ["transfer"], expires, spend: 10 }];
+    await client.submit(client.build(changeKeys({ account, signer: account, chains: ["payments"], add }), owner));
+    const pay = (amount: number) => ({ method: "transfer", args: { to: alice.account, amount } });
+    const open = async (key: Key, amount: number) => {
+      const legs = [{ chain: "payments", account, ...pay(amount), then: [pay(2)] }];
+      await search(page, (await client.submit(client.build({ legs }, key))).id);
+    };
+    await open(session, 3);
+    await shows(
+      "dl",
+      new RegExp(`Signer${short(session.account)}For the account${short(account)}Call 1 of 2.*Call 2 of 2`),
+    );
+    await shows(".payments", new RegExp(`3 to.*by ${short(account)}.*2 to.*by ${short(account)}`));
+    await open(session, 9);
+    await shows(".banner.bad", /pass its session's cap.*over_cap/);
+    await open(Key.generate(), 1);
+    await shows(".banner.bad", /may not make this call for the account.*not_authorized/);
+    await shows("dl", new RegExp(`Claims to act for${short(account)}`));
+  });
+
+  browse(
+    "rounds no amount, takes a chain's odd events as text, and leaves reverts to receipts",
+    async (page, shows) => {
+      const [id, to, amount] = ["ab".repeat(32), alice.account, "9007199254740993"];
+      const odd = ["null", "[", `{"to":"${to}","amount":"<img src=x>"}`, `{"to":"${to}","amount":1,"chain":99}`];
+      const events = [
+        { name: "transfer", data: `{"to":"${to}","amount":${amount}}` },
+        ...odd.flatMap((data) => ["transfer", "send"].map((name) => ({ name, data }))),
+      ];
+      const call = { signer: to, method: "tx", args: "", args_bytes: 110, ethereum_hash: id };
+      const legs = Array.from({ length: 8 }, (_, i) => ({
+        chain: `custom-${i}`,
+        call,
+        outcome: { slot: 2, committed: true, result: amount, events },
+      }));
+      const json = { found: true, place: { slot: 1 }, slot: 2, reason: { cause: "committed" }, slot_times: {}, legs };
+      await page.route(`**/explorer/submissions/${id}`, (route) => route.fulfill({ json }));
+      await search(page, id);
+      await shows(".payments", /9,007,199,254,740,993 to/);
+      assert.equal(await page.locator(".payments tbody tr").count(), 8);
+      await shows("dl", new RegExp(`Carried by.*110 B, not textEthereum hash0x${id}Result${amount}`));
+      await shows(".banner", /Only its receipt says/);
+      assert.equal(await page.locator("main img").count(), 0);
+      await fitsAPhone(page);
+    },
+  );
+
+  browse("explains a call that its sender's next has overtaken", async (page, shows) => {
+    const sender = Key.generate();
+    const build = () => client.build({ legs: [{ chain: "points", method: "send" }] }, sender);
+    const first = build();
+    await assert.rejects(client.submit(first, { signal: AbortSignal.abort() }));
+    await client.submit(build());
+    await search(page, (await client.submit(first)).id);
+    await shows(".banner.bad", /^points had already placed a call that was sent later/);
+  });
+
+  browse("says what is wrong with a link or a search", async (page, shows) => {
+    for (const [fragment, message] of [
+      ["account/12", /no page at #\/account\/12/],
+      ["%zz", /no page at #\/%zz/],
+      ["chain/<img src=x>", /No chain is named <img src=x>/],
+      [`account/${alice.account}@nowhere`, /No chain is named nowhere/],
+      ["search/a shop", /a shop is no chain's name/],
+      ["search/0123456789ab", /No recent id was found that begins with 0123456789ab/],
+    ] as const) {
+      await page.goto(`${url}/#/${fragment}`);
+      await shows(".banner.warn", message);
+    }
   });
 
   browse("does not deny an id whose batch cannot be read, and shows it once it can", async (page, shows) => {
