@@ -76,7 +76,7 @@ function methods(described) {
   return panel(
     "Calls and queries",
     "in the chain's own words",
-    rows ? table(["Name", "Kind", "Arguments", "What it does"], rows) : empty("The chain has not described any."),
+    rows ? table(["Name", "Kind", "Arguments", "What it does"], rows) : empty("No description could be read."),
     described?.more && empty(`And ${number(described.more)} more, which "harborline describe" lists.`),
   );
 }
