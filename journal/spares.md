@@ -9,6 +9,13 @@ or that gets none. The first verified answer wins. Two tests that were expected 
 **A gateway that stutters is left.** One that paused for 100 ms in every 500 doubled the p99, since clients waited 120 ms before they judged it. A stream with 32 open requests now
 has a heartbeat every 10 ms. A busy Go client moves its requests after 30 ms of silence, in their senders' order as for any failed gateway, and stays away for 5 s.
 
+| bundle p99 in `short-pauses`, cut to these two phases | calm | a gateway pauses |
+|---|---|---|
+| without it, on a quiet machine | 77, 88 | 175, 179 |
+| with it, on one that had other work | 76, 70, 67 | 74, 81, 68 |
+
+No call was `overtaken`. In one more run with it, the other work disturbed both phases: 162 and 117.
+
 Sending each submission to two gateways lost, by estimate: it costs as much while machines are calm, and one copy could pass its sender's earlier call. Clients leave one gateway
 in four at most, and none during an overload, so that they do not herd.
 
