@@ -32,6 +32,7 @@ func TestWithStateOnDisk(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
 		"restarts":                 TestRestartsChangeNoRoot,
+		"random faults":            TestRandomFaultsChangeNoRoot,
 		"snapshots":                TestSnapshotIsCheckedAgainstSignedRoots,
 		"a full disk":              TestFullDiskOnlyDelaysCheckpoints,
 		"a replay for history":     TestAReplayThatFoundNoRoomIsSoonTriedAgain,
