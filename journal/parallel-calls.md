@@ -39,3 +39,7 @@ application could then harm its executor. A guess therefore sees the state betwe
 
 The second row is today's code. Its host kept the processors waiting for 130 s beside 275 s of work, against 0.5 s in the first. So it is not known whether
 that change gains or loses. Neither row reaches the goals of 40,000 and 25,000. No serial run was made beside them.
+
+## On an EVM chain
+
+Of 60,000 transfers among 2,000 users, with one kill, three executors guessed at 9,566, 11,892 and 33,477, and had the same roots. A serial replay gave the same outcomes.

@@ -72,3 +72,20 @@ With 20 million keys at 5,000 a second, on a busy machine, a run with a kill and
 - Fuel does not price a cold read. A call may make 16,000, which would take an estimated 2 s.
 - An executor with its state on disk does not run ahead, since a fork runs among the events.
 - Files are split but never joined, and a state that shrinks stays on disk until its executor is rebuilt.
+
+## What a test from outside found
+
+Sixteen clients each kept a model of their part of 240,000 keys and of an ordered table, and checked every result, read and proof against it. Meanwhile
+executors with different memory were killed during the move, in checkpoints, after a wipe and in a migration. Pages were overwritten, cut short and
+deleted, and a disk was filled. No answer was wrong, and no root differed.
+
+- **A rebuild could never end.** The damaged store, the genesis' drafts, its files and an incoming snapshot took up to four times the state. On a disk of
+  2.6 times, each start stopped for lack of room. A genesis that fills the disk now deletes the other two stores, and runs once more.
+- **Proofs timed out with no fault.** They were charged 60 ns for each byte that they undid, but take 4.3 µs a key and 2.5 ns a byte. With values of 600 bytes,
+  17 of 229 took over 3 s; with values of 32 bytes none did. With the price by key, none of 1,102 did. On starved cores amid faults 267 of some 8,000 still did, in four runs: a proof that
+  waits has more to undo, which makes the next wait longer. Keeping each recent slot's top forks would end that, and was not built.
+- **Cold reads were not priced.** At 100 µs, a read would burn 200,000 of fuel, and a call could make 20. That would break programs whose state is in memory.
+- **Random faults with state on disk** failed on one seed, where a replica's every Work took up to 155 ms. It was behind, with the right roots, since a state on disk
+  takes a Work for each slot. The test allowed that only for the replica that does so in memory. With the same allowance for each, 60 seeds pass.
+- **The simulator excused too much.** After one rotten page it took any error of any page on that machine for rot, also a wrong hash or a missing file, and for good in
+  its audit of checkpoints. It now excuses only a wrong checksum in a file that has rotted. 200 seeds with state on disk pass.

@@ -107,6 +107,8 @@ func proofSteps(u *user) {
 	text, err := json.Marshal(p)
 	require.NoError(u, errors.Join(err, os.WriteFile(path, text, 0o600)))
 	u.run(0, "verify "+path+" "+p.Root.String(), "The proof holds")
+	require.Equal(u, client.KeyProof{Root: p.Root, Key: p.Key, Value: p.Value}, runJSON[client.KeyProof](u, 0, "verify "+path+" "+p.Root.String()),
+		"it prints only what it has verified")
 	u.run(exitOf(client.CodeUnverified), "verify "+path+" "+client.Hash{1}.String(), "does not lead")
 	u.run(0, "prove points nothing", "value  none")
 	u.run(exitBadInput, "prove points 0xf", "two hex digits")

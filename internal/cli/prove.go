@@ -35,7 +35,7 @@ func proveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.printProof(p, fmt.Sprintf("Final and verified, on %s at slot %d.", p.Chain, p.Slot))
+		return in.printProof(p, p, fmt.Sprintf("Final and verified, on %s at slot %d.", p.Chain, p.Slot))
 	})
 	cmd.Flags().Uint64Var((*uint64)(&options.Exactly), "slot", 0, "prove the state after exactly this recent slot")
 	return cmd
@@ -81,12 +81,13 @@ func verifyCommand() *cobra.Command {
 		if err := p.Verify(); err != nil {
 			return err
 		}
-		return in.printProof(&p, "The proof holds.")
+		proven := map[string]any{"root": p.Root, "key": p.Key, "value": p.Value} // the chain and the slot are only the file's word
+		return in.printProof(proven, &p, "The proof holds.")
 	})
 }
 
-func (in *Invocation) printProof(p *client.KeyProof, heading string) error {
-	return in.Print(p, func(w io.Writer) {
+func (in *Invocation) printProof(asJSON any, p *client.KeyProof, heading string) error {
+	return in.Print(asJSON, func(w io.Writer) {
 		value := "none"
 		if len(p.Value) > 0 {
 			value = hex.EncodeToString(p.Value)

@@ -78,6 +78,7 @@ func (w *shownWorld) watch(step func()) {
 func (w *shownWorld) restart() {
 	w.n.Kill()
 	require.NoError(w.t, w.n.Start())
+	w.Run(10 * time.Millisecond) // it misses any push until it has opened its disk
 	w.follow()
 }
 
@@ -291,7 +292,8 @@ func TestAnExecutorStartsWithoutRoomForItsSmallFiles(t *testing.T) {
 				}
 				require.NoError(t, w.n.Start())
 				w.log.halted = false
-				s := w.load(100*time.Millisecond, 3)[0]
+				all := w.load(100*time.Millisecond, 3)
+				s := all[slices.IndexFunc(all, func(s *wire.Submission) bool { return s.Header.LegOn(1) >= 0 })]
 				w.Run(time.Second)
 				require.NoError(t, w.n.Err)
 				hasNote := name != "answered" || refused != errorfs.OpOpen

@@ -3,6 +3,7 @@ package executor_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
@@ -41,6 +44,7 @@ func TestWithStateOnDisk(t *testing.T) {
 		"an owner's checkpoint":    TestAChainGoesOnFromItsOwnersCheckpoint,
 		"a wrong checkpoint":       TestAWrongCheckpointContradictsNothingAndCanBeUndone,
 		"a lost batch":             TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun,
+		"proofs":                   TestProofsStayPromptOnAChainThatWritesLargeValues,
 		"a dry run":                TestADryRunFailsWhereTheStateIsFull,
 	} {
 		t.Run(name, test)
@@ -103,6 +107,58 @@ func TestRottenPagesStopAnExecutorOnceAndFailNoCall(t *testing.T) {
 	w.requireSameRoots(1)
 	require.EqualValues(t, 1, w.metric(n, "rebuilds_total"))
 	w.requireTold(n, all[0])
+}
+
+// noRoomBeside refuses the store new pages for as long as another folder has any.
+func noRoomBeside(n *sim.Node, folder string) func(errorfs.Op) error {
+	takesRoom := func(path string) bool { return strings.Contains(path, "/"+folder+"/pages/") }
+	return func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/chain/pages/") && slices.ContainsFunc(n.Disk.Files(), takesRoom) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+}
+
+func TestARebuildTakesTheRoomOfStoresThatAreOfNoUse(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"chain-aside", "chain-incoming"} {
+		t.Run(folder, func(t *testing.T) {
+			t.Parallel()
+			w, n := withMemory(t, 2, littleMemory)
+			first := w.load(100*time.Millisecond, 2)[0]
+			n.Kill()
+			paths := n.Disk.Files()
+			require.NoError(t, n.Disk.FS.Remove(paths[slices.IndexFunc(paths, isPage)]))
+			require.NoError(t, n.Disk.FS.Rename(sim.Dir+"/chain", sim.Dir+"/"+folder))
+			n.DiskFault = noRoomBeside(n, folder)
+			require.NoError(t, n.Start())
+			w.Run(time.Second)
+			require.NoError(t, n.Err)
+			w.requireSameRoots(1)
+			w.requireTold(n, first)
+		})
+	}
+}
+
+func TestFuelBoundsTheTimeThatACallWaitsForTheDisk(t *testing.T) {
+	t.Parallel()
+	const keys, mostReads = 15_000, 1000 // which take a tenth of a second on an SSD
+	w, n := withMemory(t, 1, littleMemory)
+	w.addCall("search", func(ctx *app.Context, _ payment) {
+		for key := range keys {
+			ctx.Get(fmt.Sprint(key))
+		}
+	})
+	before, search := w.metric(n, "page_reads_total"), w.sign("search", payment{}, 1)
+	w.submit(0, search)
+	w.outcome(0, search)
+	w.requireSameRoots(1)
+	var broken error
+	if reads := w.metric(n, "page_reads_total") - before; reads > mostReads {
+		broken = fmt.Errorf("the chain waited for %.0f reads of one call", reads)
+	}
+	knownbug.Shows(t, broken)
 }
 
 // Each kind of operation on pages meets each kind of fault, while a state moves to the disk, runs, restarts and is rebuilt.

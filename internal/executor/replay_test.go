@@ -166,6 +166,8 @@ func TestAnExecutorThatCannotEvenRenameItsNoteAnswersOnceItCan(t *testing.T) {
 	n, tx := w.executor(1, 0), w.pay(1)
 	n.DiskFault = noRoomAtAll
 	w.submit(0, tx)
+	w.Run(100 * time.Millisecond)
+	w.gateway(0).Send(&wire.TakeOver{}, w.Network.Executors(1).Nodes...) // as a real one does, since the standby may be at rest
 	told := w.outcome(0, tx)
 	w.Run(2500 * time.Millisecond)
 	require.NoError(t, n.Err)

@@ -212,6 +212,20 @@ func (w *world) executor(chain wire.ChainID, index uint8) *sim.Node {
 	return w.Node(w.Network.Executors(chain).Nodes[index])
 }
 
+// addCall restarts all executors with one more call.
+func (w *world) addCall(name string, call func(*app.Context, payment)) {
+	for _, n := range w.executors() {
+		n.Kill()
+		w.apps[n.ID] = coins(0)
+		app.Call(w.apps[n.ID], name, "", func(ctx *app.Context, p payment) (app.None, error) {
+			call(ctx, p)
+			return app.None{}, nil
+		})
+		require.NoError(w.t, n.Start())
+	}
+	w.Run(time.Second)
+}
+
 func (w *world) gateway(index uint8) *sim.Node { return w.Node(w.Network.Gateways().Nodes[index]) }
 
 var user = sig.NewKey(sig.Seed{1})

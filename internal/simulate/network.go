@@ -48,10 +48,11 @@ type machine struct {
 	snapshots int           // that it had adopted when it last became ready or unready
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
 	diskFailed bool
-	// rottenPages counts the pages that have rotted, and rotStops the stops for that.
-	rottenPages, rotStops int
-	loss                  *loss  // the latest, if its disk was ever wiped, rewound or rotten
-	audited               string // the files of its latest checkpoint, and the life that had them
+	// rottenPages names the file of each page that has rotted, and rotStops counts the stops for that.
+	rottenPages []string
+	rotStops    int
+	loss        *loss  // the latest, if its disk was ever wiped, rewound or rotten
+	audited     string // the files of its latest checkpoint, and the life that had them
 }
 
 func newRun(seed uint64, log io.Writer) *run {

@@ -64,7 +64,7 @@ func (r *run) rotPages() func() {
 			data := m.Disk.ReadFile(path)
 			data[r.Rand.IntN(len(data))] ^= 1
 			m.Disk.WriteFile(path, data)
-			m.rottenPages++
+			m.rottenPages = append(m.rottenPages, m.Disk.FS.PathBase(path))
 			r.saw("fault/rotten page")
 		}
 	}
@@ -73,13 +73,15 @@ func (r *run) rotPages() func() {
 
 // stopsForRot excuses one stop for each page that has rotted.
 func (m *machine) stopsForRot() bool {
-	if m.rotStops == m.rottenPages || !m.isRot(m.Err) {
+	if m.rotStops == len(m.rottenPages) || !m.isRot(m.Err) {
 		return false
 	}
 	m.rotStops++
 	return true
 }
 
+// isRot holds only for a wrong checksum in a file that has rotted. A wrong hash, or a short or missing file, is the executor's doing.
 func (m *machine) isRot(err error) bool {
-	return m.rottenPages > 0 && errors.Is(err, chainstate.ErrPages)
+	return errors.Is(err, chainstate.ErrChecksum) &&
+		slices.ContainsFunc(m.rottenPages, func(name string) bool { return strings.Contains(err.Error(), "/"+name+":") })
 }

@@ -36,7 +36,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
-var errChecksum = errors.New("its bytes are not those that were written")
+// ErrChecksum comes with ErrPages if a file has changed since it was written.
+var ErrChecksum = errors.New("its bytes are not those that were written")
 
 // label describes a file. A checkpoint keeps it.
 type label struct {
@@ -199,7 +200,7 @@ func (f *file) open() error {
 	}
 	length := int64(f.forks)*forkBytes + int64(f.pages)*pageEntryBytes
 	if info.Size() != int64(f.packedBytes)+length {
-		return f.failed(errChecksum)
+		return f.failed(ErrChecksum)
 	}
 	f.index, err = f.readChecked(nil, page{int(f.packedBytes), int(length), f.indexSum})
 	return err
@@ -228,7 +229,7 @@ func (f *file) read(room []byte, offset, length int) ([]byte, error) {
 func (f *file) readChecked(room []byte, p page) ([]byte, error) {
 	data, err := f.read(room, p.offset, p.length)
 	if err == nil && checksum(data) != p.sum {
-		return nil, f.failed(errChecksum)
+		return nil, f.failed(ErrChecksum)
 	}
 	return data, err
 }
@@ -299,7 +300,7 @@ func (r *reader) value(f *file, offset int, s *stored) ([]byte, error) {
 	}
 	value, err := f.read(nil, offset, s.length)
 	if err == nil && sha256.Sum256(value) != sig.Hash(s.inline) {
-		return nil, f.failed(errChecksum)
+		return nil, f.failed(ErrChecksum)
 	}
 	return value, err
 }
@@ -349,7 +350,7 @@ func (s Span) Each(visit func(key, value []byte)) error {
 		p := f.page(number)
 		rest := packed(data[p.offset-offset:])
 		if checksum(rest[:p.length]) != p.sum || (!rest.isFork() && !rest.hasItsLongValues()) {
-			return f.failed(errChecksum)
+			return f.failed(ErrChecksum)
 		}
 		rest.each(visit)
 	}

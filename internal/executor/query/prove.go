@@ -17,13 +17,14 @@ import (
 const (
 	// maxProvenBytes of a value fit in an answer, in hex and with the longest path.
 	maxProvenBytes = 112 << 10
-	// A proof costs proofCost, and undoneByteCost for each byte of the changes since its slot. Finding that those are too many
-	// costs tooOldCost.
-	proofCost, undoneByteCost, tooOldCost = 30 * time.Microsecond, 60 * time.Nanosecond, time.Millisecond
+	// What a proof costs by itself, and for each key and each byte of the changes since its slot.
+	proofCost, undoneKeyCost, undoneByteCost = 30 * time.Microsecond, 3 * time.Microsecond, 3 * time.Nanosecond
+	// tooOldCost is that of finding that those changes are too many.
+	tooOldCost = time.Millisecond
 )
 
 // Prover is that of a replica, for one slot.
-type Prover = func(key []byte) (_ *proof.KeyPath, undone int, _ error)
+type Prover = func(key []byte) (_ *proof.KeyPath, undone state.Size, _ error)
 
 func isProof(r *read) bool { return r.Question.Query == proof.KeyQuery }
 
@@ -48,7 +49,8 @@ func (r *round) prove(q *query) error {
 		return refuse(app.ErrTooLarge.Withf("a proven value may have %d bytes", maxProvenBytes))
 	}
 	path, undone, err := q.prover(question.Key)
-	if q.cost += proofCost + time.Duration(undone)*undoneByteCost; errors.Is(err, state.ErrTooOld) {
+	q.cost += proofCost + time.Duration(undone.Keys)*undoneKeyCost + time.Duration(undone.Bytes)*undoneByteCost
+	if errors.Is(err, state.ErrTooOld) {
 		q.answer, q.cost = q.asked.refusal(wire.ReadTooOld), q.cost+tooOldCost
 		return nil
 	} else if err != nil {

@@ -138,7 +138,7 @@ func (d *disk) saveIfDue(sweepThrough uint64, saved func()) {
 		d.write(func() (next *checkpoint.Series, err error) {
 			next, written, err = d.save(series, c, records, inUse)
 			if err == nil && caughtUp {
-				d.dropAside()
+				dropAside(d.cfg)
 			}
 			return next, err
 		}, func() {
@@ -187,15 +187,15 @@ func (d *disk) write(change func() (*checkpoint.Series, error), done func()) {
 				"error", err)
 		}
 		if disklog.IsFull(err) && (!d.chain.Behind() || d.full()) { // the chain has come as far as it can without room
-			d.cfg.Work(d.dropAside, func() {})
+			d.cfg.Work(func() { dropAside(d.cfg) }, func() {})
 		}
 		d.cfg.After(retryWriteAfter, func() { d.write(change, done) })
 	})
 }
 
 // dropAside belongs in a Work.
-func (d *disk) dropAside() {
-	_ = d.cfg.FS.RemoveAll(d.cfg.FS.PathJoin(d.cfg.Dir, asideName)) // or else the next one does
+func dropAside(cfg node.Config) {
+	_ = cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, asideName)) // or else the next one does
 }
 
 // capture copies what a checkpoint needs of the replica, which then moves on.

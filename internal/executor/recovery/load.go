@@ -19,7 +19,7 @@ import (
 )
 
 // A store that cannot be loaded is set aside, since its fault may pass, or be the program's. Each start tries it again,
-// until the chain has been saved while it was caught up.
+// until the chain has been saved while it was caught up, or needs the room.
 const storeName, asideName = "chain", "chain-aside"
 
 // OwnerOf marks the files of a chain, so that no other takes them for its own.
@@ -79,9 +79,12 @@ func load(opening *Opening, o replica.Origin) (*replica.Replica, *checkpoint.Ser
 			return nil, nil, err
 		}
 	}
-	o.Superseded = opening.arrived.Load
-	r, saved, err = begin(cfg, dir, func(pages *state.Folder) (*replica.Replica, error) { return firstState(cfg, o, pages) })
-	if !opening.arrived.Load() {
+	o.Superseded = opening.arrived
+	build := func(pages *state.Folder) (*replica.Replica, error) { return firstState(cfg, o, pages) }
+	if r, saved, err = begin(cfg, dir, build); disklog.IsFull(err) && opening.makeRoom() {
+		r, saved, err = begin(cfg, dir, build)
+	}
+	if !opening.arrived() {
 		return r, saved, err
 	}
 	if err := opening.adopt(dir); err != nil {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,17 @@ type Opening struct {
 	looked   bool
 	working  bool
 	ended    bool
-	arrived  atomic.Bool // the store has the snapshot
+	snapshot atomic.Int32
 }
+
+// What has become of the snapshot. It changes only once.
+const (
+	snapshotAwaited = iota
+	snapshotStored
+	snapshotGivenUp // for its room
+)
+
+func (o *Opening) arrived() bool { return o.snapshot.Load() == snapshotStored }
 
 // emptyChain is the chain that has yet to be built.
 type emptyChain struct{}
@@ -67,13 +77,13 @@ func (o *Opening) work(work, done func()) {
 func (o *Opening) tick(count int) {
 	switch download := o.transfer.active; {
 	case o.working || (download != nil && download.loading):
-	case o.ended:
+	case o.ended || o.snapshot.Load() == snapshotGivenUp:
 		o.transfer.active, o.transfer.loaded, o.incoming.series = nil, nil, nil
 		o.work(func() { _ = o.cfg.FS.RemoveAll(o.dir()) }, func() {}) // or else the next start does
 		return
 	case o.transfer.loaded != nil:
 		o.store()
-	case count%lookEvery == 0 && download == nil && !o.arrived.Load():
+	case count%lookEvery == 0 && download == nil && !o.arrived():
 		o.look()
 	}
 	o.timer = o.cfg.After(openingTick, func() { o.tick(count + 1) })
@@ -107,9 +117,23 @@ func (o *Opening) store() {
 	r, series := o.transfer.loaded, o.incoming.series
 	o.transfer.loaded, o.incoming.series = nil, nil
 	o.work(func() {
-		_, _, err := series.Save(wholeCheckpoint(r, series), false) // after an error, the genesis goes on
-		o.arrived.Store(err == nil)
+		if _, _, err := series.Save(wholeCheckpoint(r, series), false); err == nil { // or else the genesis goes on
+			o.snapshot.CompareAndSwap(snapshotAwaited, snapshotStored)
+		}
 	}, func() {})
+}
+
+// makeRoom deletes the other stores for a genesis that has filled the disk, unless the snapshot has arrived. It belongs in the
+// Work of Open.
+func (o *Opening) makeRoom() (made bool) {
+	if !o.snapshot.CompareAndSwap(snapshotAwaited, snapshotGivenUp) {
+		return false
+	}
+	o.cfg.Log.Warn("the disk has no room for the chain's first state, so any damaged store and any part of a snapshot are deleted")
+	dropAside(o.cfg)
+	_ = o.cfg.FS.RemoveAll(o.dir()) // or else the next tick does
+	runtime.GC()                    // which closes their files, and so frees the room
+	return true
 }
 
 // adopt makes the snapshot that has arrived the executor's store. It belongs in the Work of Open.
