@@ -1,10 +1,13 @@
 # What the cases share. The script "run" loads this and then one case, in an empty folder and a network namespace of its
 # own. BIN has the programs, and CONTROL is 1 if the case is to leave out its trigger.
 set -u
-T=$PWD H=$BIN/harborline FAILS=0 PATH=$BIN:$PATH
+T=$PWD H=$BIN/harborline FAILS=0 SHELL_ID=$BASHPID PATH=$BIN:$PATH
 die() { echo "could not be set up: $*"; exit 2; }
 declare -A PID
-trap '{ for p in "${PID[@]}"; do kill -9 "$p"; done; wait; } 2> /dev/null' EXIT
+# The id of a process that has ended may by now be another's, so only this shell's children get signals.
+alive() { local stat; read -r stat < "/proc/${PID[$1]}/stat" && [[ $stat == *") "?" $SHELL_ID "* ]]; } 2> /dev/null
+signal() { local s=$1 n; shift; for n in "$@"; do alive "$n" && kill "-$s" "${PID[$n]}"; done; }
+trap '{ signal KILL "${!PID[@]}"; wait; } 2> /dev/null' EXIT
 trap 'exit 2' INT TERM
 ip link set lo up || die "ip"
 export HARBORLINE_KEYS=$T/keys HARBORLINE_PASSPHRASE=test HARBORLINE_GENESIS=$T/net/genesis.json TMPDIR=$T XDG_RUNTIME_DIR=$T GOMAXPROCS=2
@@ -83,9 +86,7 @@ start() {
 		"$p" node "net/nodes/$n" >> "$n.log" 2>&1 & PID[$n]=$!
 	done
 }
-signal() { local s=$1 n; shift; for n in "$@"; do kill "-$s" "${PID[$n]}"; done; }
 stop() { local n; signal "$@"; shift; for n in "$@"; do wait "${PID[$n]}"; unset "PID[$n]"; done; } 2> /dev/null
-alive() { kill -0 "${PID[$1]}" 2> /dev/null; }
 ended() { local n; for n in "$@"; do alive "$n" || echo -n "$n "; done; }
 # revive NODE...: starts those that have ended, as a supervisor does.
 revive() { start $(ended "$@"); }
