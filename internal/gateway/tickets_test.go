@@ -124,3 +124,32 @@ func TestAGatewaysOwnPauseDoesNotCountAsAWaitForATicket(t *testing.T) {
 	gate.Resume()
 	w.commitInOrder(2*time.Second, trades...)
 }
+
+// The forger has a line of his own bundles, and his forgeries wait behind that for their leg on chain 2.
+func TestAForgedLegGetsNoTicket(t *testing.T) {
+	w := newHoldingWorld(t)
+	asked := map[sig.PublicKey]int{}
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskTickets); ok {
+			for _, request := range ask.Wanted {
+				asked[request.Signer]++
+			}
+		}
+		return m
+	}
+	var own, forged []*attempt
+	for range 10 {
+		own = append(own, w.holding("trade"))
+		s := w.trade()
+		s.Legs[0].Signer = bob.Public()
+		s.Header.Legs[0].Digest = s.Legs[0].Digest()
+		s.Legs[1].Signature = w.sender.Sign(s.Header.ID())
+		forged = append(forged, w.submit(0, s))
+	}
+	w.commitInOrder(2*time.Second, own...)
+	for _, a := range forged {
+		require.Equal(t, refusal.BadSignature, w.await(time.Second, a).Refusal.Code)
+	}
+	require.Equal(t, map[sig.PublicKey]int{w.sender.Public(): len(own)}, asked)
+	require.Zero(t, w.metric("queued"))
+}

@@ -26,9 +26,14 @@ type Submission struct {
 	FollowsLarge bool
 	Handle       any // the Owner's
 
-	checked bool
-	weight  int // of its signatures
+	verified bool // badLeg is known
+	checked  bool // it has been through Owner.Checked
+	badLeg   int
+	weight   int // of its signatures
 }
+
+// BadLeg is the first leg whose signature does not hold, or -1. It is known after CheckAhead.
+func (s *Submission) BadLeg() int { return s.badLeg }
 
 // Weigh must follow each change of its legs, before Batcher.Add. It reads their bytes, which by then have left the cache.
 func (s *Submission) Weigh() { s.weight = s.SignatureWeight() }

@@ -1,6 +1,7 @@
 package batching
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/node"
@@ -19,9 +20,8 @@ type checker struct {
 
 // check is a group of submissions whose signatures are being checked.
 type check struct {
-	list  []*Submission
-	valid []bool // for each leg
-	done  bool
+	list []*Submission
+	done bool
 }
 
 func (c *checker) add(s *Submission) {
@@ -44,25 +44,55 @@ func (c *checker) startDue(left time.Duration) {
 }
 
 func (c *checker) start() {
-	count, signatures := 0, 0
-	for ; count < len(c.waiting) && signatures < fullGroup; count++ {
-		signatures += c.waiting[count].weight
-		c.bytes -= c.waiting[count].Size
+	group := &check{list: firstGroup(c.waiting)}
+	for _, s := range group.list {
+		c.signatures, c.bytes = c.signatures-s.weight, c.bytes-s.Size
 	}
-	group := &check{list: c.waiting[:count:count]}
-	c.signatures -= signatures
-	c.waiting, c.running = c.waiting[count:], append(c.running, group)
+	c.waiting, c.running = c.waiting[len(group.list):], append(c.running, group)
 	if len(c.waiting) == 0 {
-		c.waiting = make([]*Submission, 0, count)
+		c.waiting = make([]*Submission, 0, len(group.list))
 	}
-	c.env.Compute(time.Duration(signatures)*signatureCost, func() {
+	verify(c.env, group.list, func() { group.done = true })
+}
+
+// CheckAhead checks the signatures of the first of some submissions, and gives those to done in a later event. A batcher does
+// not check them again.
+func CheckAhead(env node.Env, list []*Submission, done func(checked []*Submission)) {
+	group := firstGroup(list)
+	verify(env, group, func() { done(group) })
+}
+
+// firstGroup returns as many as one check takes.
+func firstGroup(list []*Submission) []*Submission {
+	count := 0
+	for signatures := 0; count < len(list) && signatures < fullGroup; count++ {
+		signatures += list[count].weight
+	}
+	return list[:count:count]
+}
+
+// verify finds the bad legs of those that are not verified yet.
+func verify(env node.Env, list []*Submission, done func()) {
+	fresh, signatures := make([]*Submission, 0, len(list)), 0
+	for _, s := range list {
+		if !s.verified {
+			fresh, signatures = append(fresh, s), signatures+s.weight
+		}
+	}
+	var valid []bool // for each leg
+	env.Compute(time.Duration(signatures)*signatureCost, func() {
 		var batch wire.Signatures
 		batch.Grow(signatures)
-		for _, s := range group.list {
+		for _, s := range fresh {
 			batch.AddRaw(&s.RawSubmission)
 		}
-		group.valid = batch.Verify()
-	}, func() { group.done = true })
+		valid = batch.Verify()
+	}, func() {
+		for _, s := range fresh {
+			s.verified, s.badLeg, valid = true, slices.Index(valid[:len(s.Legs)], false), valid[len(s.Legs):]
+		}
+		done()
+	})
 }
 
 // finished takes the oldest check if it is done, so submissions keep the order in which they came.

@@ -1,7 +1,6 @@
 package batching
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/dispersal"
@@ -110,11 +109,8 @@ func (b *Batcher) advance(l *lane, now time.Time) time.Time {
 }
 
 func (b *Batcher) takeChecked(c *check) {
-	valid := c.valid
 	for _, s := range c.list {
-		badLeg := slices.Index(valid[:len(s.Legs)], false)
-		valid = valid[len(s.Legs):]
-		if s.checked = true; b.owner.Checked(s, badLeg) {
+		if s.checked = true; b.owner.Checked(s, s.badLeg) {
 			b.enter(s)
 		}
 	}

@@ -73,15 +73,16 @@ type Table struct {
 
 	admitted uint64 // flights so far
 
-	fullIDs  fullIDs
-	meter    pass.Meter
-	tickets  *tickets.Office
-	outcomes *outcomes
-	words    words
-	toFinal  timing.Estimate // from saved
-	polls    polls
-	inquests inquests
-	legs     []wire.ChainID // scratch
+	fullIDs   fullIDs
+	meter     pass.Meter
+	tickets   *tickets.Office
+	unchecked unchecked
+	outcomes  *outcomes
+	words     words
+	toFinal   timing.Estimate // from saved
+	polls     polls
+	inquests  inquests
+	legs      []wire.ChainID // scratch
 }
 
 type metrics struct{ saved, finished, polls prometheus.Counter }
@@ -95,7 +96,7 @@ func New(cfg Config) *Table {
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
 	}}
 	t.tags = ask.NewBudget[admission.Caller](maxWatchers)
-	t.tickets = tickets.New(cfg.Config)
+	t.tickets, t.unchecked = tickets.New(cfg.Config), unchecked{}
 	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t.resolved)
 	return t
 }
@@ -181,26 +182,7 @@ func (t *Table) wait(f *flight, now time.Time) (*admission.Waiter, *refusal.Erro
 	if f.ticket == nil {
 		return t.cfg.Admission.Wait(f, f.claims, now)
 	}
-	waiter, no := t.cfg.Admission.Detain(f, f.claims, now)
-	if no != nil {
-		return nil, no
-	}
-	if no = t.tickets.Ask(f.ticket, f.claims[0].Caller(), now, func(no *refusal.Error) { t.ticketAnswered(f, no) }); no != nil {
-		t.cfg.Admission.Drop(waiter)
-	}
-	return waiter, no
-}
-
-func (t *Table) ticketAnswered(f *flight, no *refusal.Error) {
-	if no == nil {
-		t.cfg.Admission.Discharge(f.waiter)
-		return
-	}
-	t.cfg.Admission.Drop(f.waiter)
-	if t.waiting.remove(f); len(f.watchers) > 0 {
-		t.refuseUnlessSaved(f, f.ticket.Chain, no, nil)
-	}
-	t.dropIfUnwatched(f)
+	return t.detain(f, now)
 }
 
 // needsBatch is false for a submission that goes in none, and may be owed an outcome.
@@ -362,8 +344,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	case f.over:
 		return t.stillWanted(f)
 	case badLeg >= 0:
-		t.cfg.Admission.Forged(f.claims, t.cfg.Now())
-		t.refuse(f, t.badSignature(f, badLeg))
+		t.refuseForged(f, badLeg)
 		return false
 	case first != nil && !first.merelyAsked():
 		t.join(first, f)
@@ -381,6 +362,11 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 		return false
 	}
 	return t.stillLive(f) && t.enterOrPark(f)
+}
+
+func (t *Table) refuseForged(f *flight, badLeg int) {
+	t.cfg.Admission.Forged(f.claims, t.cfg.Now())
+	t.refuse(f, t.badSignature(f, badLeg))
 }
 
 // stillLive takes a flight that has expired out of batching. An earlier copy of it may have been ordered.

@@ -122,9 +122,8 @@ func New(cfg node.Config) *Office {
 	return &Office{cfg: cfg, byChain: map[wire.ChainID]*desk{}, callers: map[admission.Caller]*caller{}}
 }
 
-// Ask has a ticket wait, unless its caller has as many waiting as there is room left. Done is called once, in a later event,
-// with nil if the ticket is granted.
-func (o *Office) Ask(t *Ticket, from admission.Caller, now time.Time, done func(*refusal.Error)) *refusal.Error {
+// Reserve counts a ticket as waiting, unless its caller has as many waiting as there is room left. Ask or Unreserve must follow.
+func (o *Office) Reserve(t *Ticket, from admission.Caller) *refusal.Error {
 	c := o.callers[from]
 	if c == nil {
 		o.aliases++
@@ -134,6 +133,20 @@ func (o *Office) Ask(t *Ticket, from admission.Caller, now time.Time, done func(
 		return o.refusal(t)
 	}
 	o.callers[from], c.waiting, o.waiting = c, c.waiting+1, o.waiting+1
+	t.request.Caller, t.caller = c.alias, from
+	return nil
+}
+
+// Unreserve undoes Reserve.
+func (o *Office) Unreserve(t *Ticket) {
+	c := o.callers[t.caller]
+	if o.waiting, c.waiting = o.waiting-1, c.waiting-1; c.waiting == 0 {
+		delete(o.callers, t.caller)
+	}
+}
+
+// Ask asks for a reserved ticket. Done is called once, in a later event, with nil if the ticket is granted.
+func (o *Office) Ask(t *Ticket, now time.Time, done func(*refusal.Error)) {
 	d := o.byChain[t.Chain]
 	if d == nil {
 		d = &desk{chain: t.Chain, byID: map[wire.ID][]*Ticket{}, outbox: map[wire.NodeID]*wire.AskTickets{}}
@@ -142,10 +155,9 @@ func (o *Office) Ask(t *Ticket, from admission.Caller, now time.Time, done func(
 	if len(d.byID) == 0 {
 		d.served = now
 	}
-	t.request.Caller, t.caller, t.since, t.done = c.alias, from, now, done
+	t.since, t.done = now, done
 	d.waiting, d.byID[t.request.ID] = append(d.waiting, t), append(d.byID[t.request.ID], t)
 	d.ask(t, o.executor(d.chain, d.skipped), now)
-	return nil
 }
 
 func (o *Office) refusal(t *Ticket) *refusal.Error {
@@ -215,13 +227,11 @@ func (o *Office) Receive(from wire.NodeID, m wire.Message) {
 
 // finish ends the wait of the oldest ticket with an id.
 func (o *Office) finish(d *desk, t *Ticket, no *refusal.Error) {
-	id, c := t.request.ID, o.callers[t.caller]
+	id := t.request.ID
 	if d.byID[id] = d.byID[id][1:]; len(d.byID[id]) == 0 {
 		delete(d.byID, id)
 	}
-	if o.waiting, c.waiting = o.waiting-1, c.waiting-1; c.waiting == 0 {
-		delete(o.callers, t.caller)
-	}
+	o.Unreserve(t)
 	done := t.done
 	t.done, t.request.Trial = nil, nil
 	done(no)
