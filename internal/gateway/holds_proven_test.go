@@ -49,5 +49,7 @@ func TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort(t *testing.T) {
 
 // More are sent than the key has places for, before the first could be late.
 func TestCallersThatTurnToAHotKeyAllAtOnceDoNotAbort(t *testing.T) {
-	require.Zero(t, turnToAHotKey(t, time.Millisecond/2, fullPace))
+	t.Parallel()
+	t.Run("light load", func(t *testing.T) { require.Zero(t, turnToAHotKey(t, time.Millisecond/2)) })
+	t.Run("full pace", func(t *testing.T) { require.Zero(t, turnToAHotKey(t, time.Millisecond/2, fullPace)) })
 }

@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -111,4 +113,24 @@ func TestAChainThatSlowsDownDelaysNoSendersCallsOnAnother(t *testing.T) {
 		c.runTick()
 	}
 	require.Less(t, c.longestWait(calls), 150*time.Millisecond)
+}
+
+// The chain has a quarter more than it can run, so its work waits and is not refused. Ann's calls on chain 2 wait behind her bundles.
+func TestAMildlyOverloadedChainDelaysNoSendersCallsOnAnother(t *testing.T) {
+	skipIfShort(t)
+	c := newSlowChain(t, 1)
+	var calls []*attempt
+	for i := range 600 {
+		c.offer(capacity+1, nil)
+		if c.sender = ann; i%2 == 0 {
+			c.unsaved = append(c.unsaved, c.send(add(1), add(2)))
+			calls = append(calls, c.send(call{chain: 2, method: "trade"}))
+		}
+		c.runTick()
+	}
+	var broken error
+	if longest := c.longestWait(calls); longest >= 150*time.Millisecond {
+		broken = fmt.Errorf("a call on the other chain waited %v", longest)
+	}
+	knownbug.Shows(t, broken)
 }

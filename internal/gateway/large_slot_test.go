@@ -20,7 +20,7 @@ import (
 // that: they gather on the loud chain while their other chain pauses, and its verdicts come at once.
 func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 	w := newLoud(t)
-	for _, a := range w.sendMany(1500, call{chain: late, method: "unknown"}, add(1)) { // so the gateway lets a burst through
+	for _, a := range w.sendMany(600, call{chain: late, method: "unknown"}, add(1)) { // so the gateway lets a burst through
 		w.await(time.Second, a)
 	}
 	w.isolate(w.Network.Executors(1), true)

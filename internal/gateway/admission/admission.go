@@ -112,8 +112,8 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 		w := &chain.window
 		w.first = chainWindow.first + int(time.Duration(chainWindow.first)*c.view.RoundTrip/firstTrip)
 		// While a chain keeps up with the log, a delay like that of saving is the network's, and no queue.
-		if w.own, w.before = base, c.saving.Mean(); !chain.lagged {
-			w.own = max(base, w.before)
+		if w.own, w.before, w.excused = base, c.saving.Mean(), 0; !chain.lagged {
+			w.excused = max(w.before-base, 0)
 		}
 		chain.advance(slot, now, flagged, bounds)
 		chain.bundles = slices.DeleteFunc(chain.bundles, func(w *Waiter) bool { return w.state == gone })
@@ -166,7 +166,7 @@ func (c *Control) Admit(claims []Claim, now time.Time) {
 	}
 	for i, claim := range claims {
 		f, cost := c.flowOf(claim), claim.cost()
-		claims[i].mark = mark{c.window.left, max(now.Sub(c.moved), 0)}
+		claims[i].mark = mark{left: c.window.left, age: max(now.Sub(c.moved), 0)}
 		c.window.enter(cost)
 		f.chain.window.enter(cost)
 		f.chain.admitted++
@@ -275,7 +275,9 @@ func (c *Control) release(chain *chain, through wire.Slot, now time.Time) {
 		chain.unrun[0], chain.unrun = unrun{}, chain.unrun[1:]
 		run.flow.flying, chain.legs = run.flow.flying-run.cost, chain.legs-run.legs
 		chain.window.pass(run.cost, run.mark, now.Sub(run.saved), c.view.Interval, now)
-		chain.window.setLimits()
+		if chain.window.setLimits(); chain.window.held >= chain.window.limit && run.flow.waiting > 0 { // so nothing leaves the queue
+			run.flow.earn(run.cost)
+		}
 		chain.answered, chain.began, c.changed = true, now, true
 	}
 }

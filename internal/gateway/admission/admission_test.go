@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"testing"
@@ -75,14 +76,19 @@ func (m *model) run(d time.Duration, sources ...*source) {
 		s.served, s.longest, s.longestInAll, s.refused = 0, 0, 0, map[refusal.Code]int{}
 	}
 	for range d / slot {
-		for _, s := range sources {
-			for range s.count {
-				m.offer(s)
-			}
-		}
-		m.now = m.now.Add(slot)
-		m.nextSlot()
+		m.step(slot, sources...)
 	}
+}
+
+// step has the sources offer once, and the next slot come after a gap.
+func (m *model) step(gap time.Duration, sources ...*source) {
+	for _, s := range sources {
+		for range s.count {
+			m.offer(s)
+		}
+	}
+	m.now = m.now.Add(gap)
+	m.nextSlot()
 }
 
 func (m *model) offer(s *source) {
@@ -111,7 +117,7 @@ func (m *model) offer(s *source) {
 
 func (m *model) admit(submission any, no *refusal.Error) {
 	j := submission.(job)
-	if no != nil {
+	if no = cmp.Or(no, m.gateways[j.from.gateway].Stop(1)); no != nil {
 		j.from.refused[no.Code]++
 		return
 	}
@@ -356,6 +362,6 @@ func TestOnlyAFloodingCallerIsRefusedBeforeItsTurn(t *testing.T) {
 	for c.MayEnter(1, 0, legsOn(1)) == nil {
 		entered++
 	}
-	require.InDelta(t, c.window.room-c.backlog.cost, entered, 1)
+	require.Equal(t, c.window.room-c.backlog.cost, entered)
 	require.Nil(t, c.MayEnter(2, 0, legsOn(1)))
 }

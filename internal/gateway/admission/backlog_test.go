@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/knownbug"
@@ -39,4 +40,72 @@ func TestASlowLogLetsNoLongBacklogInForASlowChain(t *testing.T) {
 		broken = fmt.Errorf("a call that was taken waited %v, with up to %d in its burst and %d in the chain's window", longest, inBurst, inWindow)
 	}
 	knownbug.Shows(t, broken)
+}
+
+// takenWhileShed offers 1,000 calls a second behind a log that takes a second to save. After 3 s the log is quick, and the chain
+// goes from so many calls in a slot to 12, which is 250 a second. It returns the share taken in the 4 s after the first refusal.
+func takenWhileShed(firstRuns int) float64 {
+	const gap, slots = 48 * time.Millisecond, 83
+	m, s := newModel(1), &source{count: 48, refused: map[refusal.Code]int{}}
+	m.view.Interval, m.latency, m.runs = gap, time.Second, firstRuns
+	began := m.now
+	step := func() {
+		if m.now.Sub(began) > 3*time.Second {
+			m.latency, m.runs = gap, 12
+		}
+		m.step(gap, s)
+	}
+	for len(s.refused) == 0 {
+		step()
+	}
+	clear(s.refused)
+	for range slots {
+		step()
+	}
+	refused := 0
+	for _, count := range s.refused {
+		refused += count
+	}
+	return 1 - float64(refused)/float64(slots*s.count)
+}
+
+func TestAChainTakesNewCallsWhileItsFirstBacklogDrains(t *testing.T) {
+	for _, firstRuns := range []int{12, 18, 24} {
+		assert.Greater(t, takenWhileShed(firstRuns), 1.0/16, "a quarter of what it runs, after %d in a slot", firstRuns)
+	}
+}
+
+// What is on its way to the log cannot be called back, and gets the chain flagged.
+func TestAChainThatSlowsToAQuarterBehindASlowLogTakesNewCalls(t *testing.T) {
+	var broken error
+	if share := takenWhileShed(48); share <= 1.0/16 {
+		broken = fmt.Errorf("%.0f%% of new calls were taken", 100*max(share, 0))
+	}
+	knownbug.Shows(t, broken)
+}
+
+// besideClumps floods a chain whose executors answer for many slots in quick succession, and are then silent for so many.
+func besideClumps(silent, clumps int) (neighbour *source) {
+	m, flood, neighbour := newModel(1), &source{count: 500}, &source{count: 3, caller: 1}
+	m.runs = 100
+	m.run(2*time.Second, flood, neighbour)
+	for i := range clumps * (silent + 3) {
+		if m.runs = 0; i%(silent+3) >= silent {
+			m.runs = 100 * (silent + 3) / 3
+		}
+		m.step(slot, flood, neighbour)
+	}
+	return neighbour
+}
+
+func TestAFloodedChainThatAnswersInClumpsRefusesNoNeighbour(t *testing.T) {
+	for _, silent := range []int{12, 16, 20} {
+		neighbour := besideClumps(silent, 20)
+		assert.Empty(t, neighbour.refused, "silent for %d slots", silent)
+		assert.Less(t, neighbour.longestInAll, time.Second, "silent for %d slots", silent)
+	}
+}
+
+func TestAFloodedChainIsNotStoppedForOneLongSlot(t *testing.T) {
+	require.Empty(t, besideClumps(35, 1).refused)
 }

@@ -29,13 +29,21 @@ func TestALumpWithManyKeysDoesNotShutAnotherCallerOut(t *testing.T) {
 func TestACallerThatGoesOnAfterItsLumpIsServedAndItsBacklogEnds(t *testing.T) {
 	m, after := newModel(1), &source{count: 16}
 	m.runs = 10
-	m.run(slot, &source{count: 3000})
+	lump := &source{count: 3000}
+	m.run(slot, lump)
 	m.run(4*time.Second, after)
 	require.Less(t, after.refused[refusal.ChainLagging]+after.refused[refusal.Overloaded], 16*4*perSecond*4/5)
 	m.run(12*time.Second, &source{count: 16})
-	require.Less(t, m.gateways[0].backlog.cost, 4*m.runs)
+	require.Equal(t, lump.count, lump.served)
+	c := m.gateways[0]
+	require.Less(t, c.backlog.cost, 4*m.runs, "the flood goes on, so the chain's next work is kept ready")
+	for _, w := range c.chains[1].flows[0].heads {
+		require.LessOrEqual(t, m.now.Sub(w.submission.(job).offered), leastWaiting+slot, "none of the backlog is left")
+	}
 	m.run(time.Second, after)
 	require.Less(t, after.longestInAll, 500*time.Millisecond)
+	m.run(2 * leastWaiting)
+	require.Zero(t, c.backlog.cost)
 }
 
 func TestAQuickChainTakesALumpInAFewRoundTrips(t *testing.T) {

@@ -67,6 +67,7 @@ func newChain(id wire.ChainID, name string) *chain {
 type lagBounds struct {
 	healthy wire.Slot // the most lag of a chain without a queue
 	still   wire.Slot // the longest that a chain with work may go without progress
+	queue   wire.Slot // how much longer a flooded one may, since one slot can have all that its window holds
 }
 
 func lagBoundsOf(params wire.Params, roundTrip time.Duration) lagBounds {
@@ -74,7 +75,7 @@ func lagBoundsOf(params wire.Params, roundTrip time.Duration) lagBounds {
 	healthy := params.Heartbeat + reportSlots + transit
 	// Whatever is let in before the stop waits for the chain's return, so the stop comes well before the flag.
 	still := min(healthy+wire.Slot(harmlessPause/params.SlotInterval()), params.ReportAge*9/20)
-	return lagBounds{healthy, max(still, 2*params.Heartbeat+transit)}
+	return lagBounds{healthy, max(still, 2*params.Heartbeat+transit), wire.Slot(mostInStage / params.SlotInterval())}
 }
 
 // ordered notes that a slot gave the chain a section.
@@ -107,7 +108,11 @@ func (c *chain) saved(f *flow, cost int, slot wire.Slot, now time.Time) {
 		c.began = now
 	}
 	if n := len(c.unrun); n == 0 || c.unrun[n-1].slot != slot || c.unrun[n-1].flow != f {
-		c.unrun = append(c.unrun, unrun{flow: f, mark: mark{c.window.left, max(now.Sub(c.began), 0)}, slot: slot, saved: now})
+		from := mark{left: c.window.left, age: max(now.Sub(c.began), 0)}
+		if n > 0 {
+			from.fed = now.Sub(c.unrun[0].saved)
+		}
+		c.unrun = append(c.unrun, unrun{flow: f, mark: from, slot: slot, saved: now})
 	}
 	last := &c.unrun[len(c.unrun)-1]
 	last.cost, last.legs = last.cost+cost, last.legs+1
@@ -136,6 +141,9 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 		c.moved = slot
 	}
 	c.flagged, c.answered = flagged, false
+	if c.window.saturated && c.window.refusing(now) {
+		bounds.still += bounds.queue
+	}
 	c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > bounds.still)
 	c.lagged = c.lag > bounds.healthy || (c.lagged && c.window.saturated)
 	c.window.passed = 0

@@ -73,6 +73,35 @@ func TestAFloodForOneChainLeavesItsCallerRoomForAnother(t *testing.T) {
 	require.LessOrEqual(t, c.window.held+c.backlog.cost, 2*flood)
 }
 
+// The gateway's window narrows while the flood is in it, or waits for chain 1. Chain 2 has not shown its speed.
+func TestEachTurnOfAFloodLeavesItsCallerRoomForAnotherChain(t *testing.T) {
+	for name, limit := range map[string]int{"it waits": chainWindow.first, "it is unsaved": 3000} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(1)
+			c := m.gateways[0]
+			c.chains[1].window.limit, c.chains[1].window.perSlot = limit, limit
+			_, no := m.hand(3000, 1)
+			require.Nil(t, no)
+			c.window.saturated, c.window.limit, c.window.room = true, gatewayWindow.least, gatewayWindow.least/2
+			if c.window.held > c.window.limit {
+				m.hand(c.window.room, 1)
+			}
+			for range 2 * chainWindow.first {
+				c.EndTurn(m.now)
+				_, no = m.hand(5, 1)
+				require.NotNil(t, no)
+				_, no = m.hand(1, 2)
+				require.Nil(t, no)
+			}
+			for range 3000 {
+				c.EndTurn(m.now)
+				m.hand(2, 2)
+			}
+			require.LessOrEqual(t, c.window.held+c.backlog.cost, 2*3000, "but no more than the flood has")
+		})
+	}
+}
+
 // On starved cores every answer is late, however little is asked.
 func TestAChainThatKeepsUpWithASlowLogIsNotShed(t *testing.T) {
 	const gap = 700 * time.Millisecond // between slots

@@ -26,6 +26,18 @@ type queue struct {
 
 func (q *queue) floods(now time.Time) bool { return now.Sub(q.refused).Abs() < calmAfter }
 
+// turn is the cost for which one of its senders keeps its turn.
+func (f *flow) turn() int { return f.chain.window.limit / turnDivisor }
+
+// earn adds to the credit, which keeps no more than leaves at once.
+func (f *flow) earn(cost int) {
+	most := max(f.turn(), 2*cost)
+	if w := &f.chain.window; w.saturated {
+		most = max(most, w.perSlot)
+	}
+	f.credit = min(f.credit+cost, most)
+}
+
 // line is a sender's legs in a queue.
 type line struct {
 	waiting int // their cost
@@ -327,9 +339,8 @@ func (c *Control) leave(w *Waiter) {
 			p.before.placeIn(l).next = p.next
 			continue
 		}
-		turn := f.chain.window.limit / turnDivisor
-		f.credit = min(f.credit+cost, max(turn, 2*cost))
-		if l.served += cost; l.served >= turn {
+		f.earn(cost)
+		if l.served += cost; l.served >= f.turn() {
 			c.arrivals++
 			l.served, l.rank = 0, c.arrivals
 		}

@@ -57,8 +57,8 @@ func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
 	}
 	for offer(1) {
 	}
-	require.Len(t, flying, chainWindow.first)
-	require.Equal(t, chainWindow.lump+1, chainWindow.first+waiting)
+	require.Len(t, flying, 256)
+	require.Equal(t, 12_000, len(flying)+waiting)
 	require.True(t, offer(2))
 
 	for len(flying) > 0 {

@@ -14,6 +14,9 @@ type window struct {
 	windowParams
 	// own is the stage's delay without a queue. Work also counts for the time before, until it reaches the stage.
 	own, before time.Duration
+	// excused is a further delay that is the network's doing, and so shows no queue.
+	excused time.Duration
+	gap     time.Duration // the longest of late between two slots
 
 	held int
 	// passed is the part of held that the stage has gone past without an answer, so it is in front of nobody.
@@ -29,8 +32,10 @@ type window struct {
 	patience  time.Duration
 	lines     ceiling // only the gateway's window has one
 
-	limit   int // of held
-	perSlot int // of entered. Work that enters in one slot leaves at once, and the stage would then be idle
+	limit int // of held
+	// perSlot limits entered. A slot's work leaves all at once, so with too much of it a chain seems to stand still, and is
+	// then idle. It does not grow with the time before the stage.
+	perSlot int
 	room    int // the cost that may wait in front of new work
 }
 
@@ -44,6 +49,9 @@ type span struct {
 type mark struct {
 	left int
 	age  time.Duration // for which the stage had been working since then. Work leaves in clumps
+	// fed is the time over which the work in front had come. Late answers come close together, so a stage counts as no quicker
+	// than it was fed.
+	fed time.Duration
 }
 
 func newWindow(params windowParams) window {
@@ -62,7 +70,7 @@ func (w *window) admits(holds, parties int) bool {
 func (w *window) hasRoom(ahead int, floods bool) bool {
 	switch {
 	case !w.saturated && w.lines.cost == 0:
-		return ahead <= max(w.room, w.lump-w.held)
+		return ahead <= w.room || ahead < w.lump-w.held
 	case !floods && w.patience == leastPatience:
 		return ahead <= w.room+w.limit/2
 	}
@@ -81,7 +89,7 @@ func (w *window) pass(cost int, from mark, delay, interval time.Duration, now ti
 	if s.rate == 0 {
 		w.opened = now
 	}
-	s.rate = max(s.rate, float64(done)/(from.age+delay).Seconds())
+	s.rate = max(s.rate, float64(done)/max(from.age+delay, from.fed).Seconds())
 }
 
 func (w *window) refusing(now time.Time) bool { return now.Sub(w.refused).Abs() < calmAfter }
@@ -89,11 +97,11 @@ func (w *window) refusing(now time.Time) bool { return now.Sub(w.refused).Abs() 
 // adjust is called for each slot. Nothing is forgotten while work is held up, since that may be the log's doing.
 func (w *window) adjust(now time.Time, linesFull bool) {
 	elapsed := min(max(now.Sub(w.adjusted), 0), calmAfter)
-	w.adjusted, w.entered = now, 0
+	w.adjusted, w.entered, w.gap = now, 0, max(elapsed, w.gap-elapsed)
 	if now.Sub(w.opened).Abs() >= spanLasts && (w.spans[0].rate > 0 || w.held == 0) {
 		copy(w.spans[1:], w.spans[:])
 		w.spans[0], w.opened = span{}, now
-		queues := w.spans[1].least > w.own+leastQueue && w.held >= w.least/2
+		queues := w.spans[1].least > w.own+w.excused+leastQueue && w.held >= w.least/2
 		w.saturated = queues || (w.saturated && w.refusing(now) && w.spans[1].rate > 0)
 	}
 	switch {
@@ -128,21 +136,27 @@ func worth(rate float64, takes time.Duration) int {
 }
 
 func (w *window) setLimits() {
-	way := w.before + w.own
-	aim := way + min(w.patience-leastWaiting, mostInStage)
+	way := w.before + w.own + w.excused
+	// All that is held queues in the stage once the network is quick again, so only a part of the excused delay earns room.
+	aim := w.before + w.own + min(w.excused, mostExcused+2*w.gap) + min(w.patience-leastWaiting, mostInStage)
 	rate, quickest := w.best(keptSpans)
 	if w.saturated {
-		// The limit follows the capacity at once. The room does not, since a hiccup must get nothing refused.
+		// The limit falls with the capacity at once. The room does not, since a hiccup must get nothing refused.
 		capacity, _ := w.best(1)
+		if earlier := max(w.spans[2].rate, w.spans[3].rate); w.paced && w.patience == leastPatience && earlier > 0 {
+			capacity = min(capacity, 2*earlier) // a flood would fill at once what one lucky span opens
+		}
 		w.limit = max(worth(capacity, aim), w.least)
 		if w.perSlot = w.limit; w.paced {
-			w.perSlot = max(worth(capacity, way), 1)
+			w.perSlot = max(worth(capacity, w.own+w.gap), 1)
 		}
 		rate = min(rate, float64(w.limit)/(w.before+quickest).Seconds()) // the limit turns over once in a delay
 		w.room = max(int(rate*(way+w.patience).Seconds())-w.limit, int(rate*leastWaiting.Seconds()))
 	} else {
 		w.limit = max(worth(rate, aim), w.first) + w.passed
-		w.perSlot = max(w.limit/2, w.first)
+		if w.perSlot = max(w.limit/2, w.first); w.paced {
+			w.perSlot = max(worth(rate, (w.own+mostInStage)/2+w.gap), w.first)
+		}
 		w.room = max(int(rate*(way+stalledAfter).Seconds())-w.limit, w.least)
 	}
 	if bound := w.lines.bound(w.limit); bound < w.limit {
