@@ -2,11 +2,13 @@ package gateway_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -86,23 +88,61 @@ func TestTheTicketsOfForgedAndResentBundlesAreGivenBack(t *testing.T) {
 	}
 }
 
-func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
-	w := newHoldingWorld(t)
-	var flood []*attempt
-	for i := range 200 {
-		w.sender = sig.NewKey(sig.Seed{1, byte(i)})
-		s := w.decidedBy(2, call{chain: 1, method: "trade"}, add(2))
-		s.Legs[0].Args = append(bytes.Repeat([]byte(" "), wire.MaxQueryBytes), "{}"...)
-		s.Header.Legs[0].Digest = s.Legs[0].Digest()
-		for i := range s.Legs {
-			s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
-		}
-		flood = append(flood, w.submit(0, s))
+// holdingLarge is holding with a leg that is too large for a dry run.
+func (w *world) holdingLarge(method string) *attempt {
+	s := w.decidedBy(2, call{chain: 1, method: method}, add(2))
+	s.Legs[0].Args = append(bytes.Repeat([]byte(" "), wire.MaxQueryBytes), "{}"...)
+	s.Header.Legs[0].Digest = s.Legs[0].Digest()
+	for i := range s.Legs {
+		s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
 	}
-	w.Run(3 * time.Second)
-	served, _ := split(flood)
-	require.Greater(t, len(served), 20)
-	w.commits(0, served...)
+	return w.submit(0, s)
+}
+
+func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
+	t.Parallel()
+	for _, callers := range []int{1, 200} {
+		t.Run(fmt.Sprint(callers, " callers"), func(t *testing.T) {
+			w := newHoldingWorld(t)
+			var flood []*attempt
+			for i := range 200 {
+				w.caller, w.sender = fmt.Sprint(i%callers), sig.NewKey(sig.Seed{1, byte(i)})
+				flood = append(flood, w.holdingLarge("trade"))
+			}
+			w.Run(3 * time.Second)
+			served, _ := split(flood)
+			require.Greater(t, len(served), 20)
+			w.commits(0, served...)
+		})
+	}
+}
+
+// besideLargeLegs returns the longest wait of large legs on counters, beside another caller's flood of large legs on a hot key.
+func besideLargeLegs(t *testing.T, signers int) time.Duration {
+	w := newHoldingWorld(t, shippedSlots, fullPace)
+	for i := range 200 {
+		w.sender = sig.NewKey(sig.Seed{1, byte(i % signers)})
+		w.holdingLarge("trade")
+	}
+	w.caller, w.sender = "another", bob
+	var others []*attempt
+	for range 60 {
+		others = append(others, w.holdingLarge("add"))
+		w.Run(15 * time.Millisecond)
+	}
+	return w.longestWait(others)
+}
+
+func TestOneSignersLargeLegsDelayNoOtherCallers(t *testing.T) {
+	require.Less(t, besideLargeLegs(t, 1), 100*time.Millisecond)
+}
+
+func TestManySignersLargeLegsDelayNoOtherCallers(t *testing.T) {
+	var broken error
+	if longest := besideLargeLegs(t, 200); longest >= 100*time.Millisecond {
+		broken = fmt.Errorf("a leg that uses only counters waited %v", longest)
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestABundleForAContendedChainThatIsDownIsNotToldOfAHotKey(t *testing.T) {

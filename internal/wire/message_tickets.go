@@ -11,7 +11,7 @@ import (
 const (
 	// TicketWait is how long a gateway lets a bundle wait for its ticket.
 	TicketWait = time.Second
-	// MaxOpenTickets is how many bundles one gateway may have waiting for a ticket.
+	// MaxOpenTickets is how many bundles one gateway may have waiting for a ticket. Callers that have none may add as many again.
 	MaxOpenTickets = 8192
 )
 

@@ -22,10 +22,12 @@ const (
 	firstTickets, leastTickets, mostTickets = 4, 2, 48
 	// A ticket lapses so long after it was asked for, in case its gateway has gone.
 	ticketLife = 3 * wire.TicketWait
+	// All legs whose keys are unknown count as writing unknownKey.
+	unknownKey = 0
 )
 
 // ticketKey is a key's hash, with a signer for the room that one signer has there: its legs form no group, so the key serves
-// fewer of them. The zero value is for all legs whose keys are unknown.
+// fewer of them.
 type ticketKey struct {
 	key    uint64
 	signer sig.PublicKey
@@ -148,7 +150,7 @@ func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
 	s.byID[t.id] = t
 	s.byGateway[gateway]++
 	if len(w.Trial) == 0 {
-		s.use(t, ticketKey{}, true)
+		s.write(t, unknownKey)
 		s.enter(t)
 		return
 	}
@@ -159,7 +161,7 @@ func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
 		case !ran: // its gateway asks another executor
 			s.end(t)
 		case failed:
-			s.use(t, ticketKey{}, true)
+			s.write(t, unknownKey)
 			s.enter(t)
 		default:
 			s.useKeys(t, r)
@@ -172,15 +174,18 @@ func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
 // useKeys counts a key that is only read if others want to write it.
 func (s *tickets) useKeys(t *ticket, r *rehearsal) {
 	for _, key := range r.written {
-		hash := maphash.String(s.seed, key)
-		s.use(t, ticketKey{key: hash}, true)
-		s.use(t, ticketKey{hash, t.sender.signer}, true)
+		s.write(t, maphash.String(s.seed, key))
 	}
 	for _, key := range r.read {
 		if k := (ticketKey{key: maphash.String(s.seed, key)}); s.rooms[k] != nil && s.rooms[k].writers > 0 && !slices.Contains(r.written, key) {
 			s.use(t, k, false)
 		}
 	}
+}
+
+func (s *tickets) write(t *ticket, key uint64) {
+	s.use(t, ticketKey{key: key}, true)
+	s.use(t, ticketKey{key, t.sender.signer}, true)
 }
 
 func (s *tickets) use(t *ticket, key ticketKey, writes bool) {

@@ -122,14 +122,15 @@ func New(cfg node.Config) *Office {
 	return &Office{cfg: cfg, byChain: map[wire.ChainID]*desk{}, callers: map[admission.Caller]*caller{}}
 }
 
-// Reserve counts a ticket as waiting, unless its caller has as many waiting as there is room left. Ask or Unreserve must follow.
+// Reserve counts a ticket as waiting, unless its caller has some waiting, and as many as there is room left.
+// Ask or Unreserve must follow.
 func (o *Office) Reserve(t *Ticket, from admission.Caller) *refusal.Error {
 	c := o.callers[from]
 	if c == nil {
 		o.aliases++
 		c = &caller{alias: o.aliases}
 	}
-	if c.waiting >= wire.MaxOpenTickets-o.waiting {
+	if c.waiting >= max(wire.MaxOpenTickets-o.waiting, 1) || o.waiting >= 2*wire.MaxOpenTickets {
 		return o.refusal(t)
 	}
 	o.callers[from], c.waiting, o.waiting = c, c.waiting+1, o.waiting+1
