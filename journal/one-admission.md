@@ -73,5 +73,34 @@ wait, and no call passes a waiting bundle of its sender, so the busiest senders 
 | let no bundle wait for a chain that lags | in a burst the busiest chain lags, and its bundles would be refused |
 | **refuse a bundle once it holds up other chains' work, while its chain has slowed by a third, stands still or is being shed** | chosen. In simulated time such calls waited 3 s before, and under 150 ms after |
 
+On 32 quiet cores, three runs each in turn with da203992, before the changes of the next section:
+
+| workload | da203992 | with that fix, and all else since |
+|---|---|---|
+| `hot-chain-lags.toml`, cut to 21 s: bundles' p99 of the worst 5 s | 219, 126, 124 ms | 107, 99, 108 ms |
+| `full-small.toml`, cut to 8 s: transactions' p99 | 774, 873, 1,138 ms | 758, 1,545, 566 ms |
+| the same: valid bundles committed | 99.45 to 100% | 100% |
+
+So the long p99 of `full-small.toml` is no steady loss, though its spread is wider.
+
 **Left open.** While a chain is only a little short of capacity, a bundle may wait for it for up to the patience, and its signers' other calls with it. On starved cores a trace also showed
 quiet chains' windows fall to some 60 legs, since their reports were late.
+
+## A chain's window opened too far
+
+Two failures on processes had that cause. A flood of five times a chain's capacity got 8 to 48% of another caller's calls refused, with a p99 of 1.4 to 2.8 s. And on starved cores a
+slow chain took under 1% of new calls for 4 s after its first refusal. A trace showed a chain of about 10,000 a second measured at 82,000, so that it was given 27,000 and flagged.
+
+Each row adds to those above it. Figures on processes are of two to four rounds on a busy machine. The model is `takenWhileShed`, where 4,000 calls are offered.
+
+| change | gain |
+|---|---|
+| a slot's share no longer grows with the time to save, and work that the chain runs earns credit while its window is overfull | the model takes 267 for 73. None for the neighbour |
+| a chain counts as no quicker than it was fed, since late answers come close together | the neighbour has 0 to 1% refused, and a p99 of 0.5 to 0.55 s |
+| a flooded chain may be silent for 400 ms longer before it is stopped | not measured alone |
+| credit keeps a whole slot's share | the model takes 387 |
+| only 200 ms and two slots of the network's delay earn room | a chain that slows from 600 to 250 a second is no longer flagged |
+| under a flood the limit follows at most twice the rate of the spans before | beside answers in clumps, the neighbour's longest wait is 688 ms for 1,392 |
+
+With all of them the neighbour had none refused in four rounds, and a p99 of 513 to 596 ms. Giving the network's delay no room at all failed: the work of a failed gateway was refused.
+These changes were not timed at full size. The 7 s of a flood's first calls remain, since they are taken as a lump before the chain has shown its speed.

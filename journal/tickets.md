@@ -22,5 +22,19 @@ the chain's slots, and a contended chain's executor spends at most what readers 
 **A slip,** found by the simulator: a chain whose executors never answer had its bundles refused for good, as if a key were hot. Since nothing was ordered for it,
 it was never flagged either. A ticket is advice, so after a second of silence from all of them the bundle now goes on.
 
-**Left out.** A bundle with holding legs on two contended chains gets a ticket of the first only. A dry run sees final state, so a leg that depends on its sender's
+**Found by a test on processes.** Tickets were asked for before signatures were checked, so unsigned legs in another's name took the room of keys that only she can write.
+Her p99 was about 1 s, against 152 ms when a third name was forged. It is now 188 ms against 118 (one run each of 60 bundles, on a busy machine).
+
+| where to check | result |
+|---|---|
+| as the submission is decoded | not built: a flood would be checked before it is refused |
+| in one queue for all callers | not built: a flood's 4,096 bundles would be in front of others' |
+| **in a queue for each caller, after the limits** | chosen. The batcher keeps the verdict, so nothing is checked twice |
+
+Legs with unknown keys had no room for each signer. In simulated time one signer's flood of large legs made another caller's wait 559 ms, and now under 100. Beside 200 signers
+they still wait 368 ms. Dry runs of any size would end that, but would send a flood's bytes to an executor outside all quotas, so we did not build them.
+
+Fourteen callers could also fill a gateway's 8,192 places between them. A caller's first ticket now has a place beyond those.
+
+**Left out.** A stranger who has a signer's true bundles can ask for their tickets again until they expire (reasoned, not tried). A bundle with holding legs on two contended chains gets a ticket of the first only. A dry run sees final state, so a leg that depends on its sender's
 unresolved calls may stop before it reaches its hot key, and then gets its ticket at once.
