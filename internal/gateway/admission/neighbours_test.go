@@ -84,7 +84,7 @@ func TestEachTurnOfAFloodLeavesItsCallerRoomForAnotherChain(t *testing.T) {
 			require.Nil(t, no)
 			c.window.saturated, c.window.limit, c.window.room = true, gatewayWindow.least, gatewayWindow.least/2
 			if c.window.held > c.window.limit {
-				m.hand(c.window.room, 1)
+				_, _ = m.hand(c.window.room, 1)
 			}
 			for range 2 * chainWindow.first {
 				c.EndTurn(m.now)
@@ -95,7 +95,7 @@ func TestEachTurnOfAFloodLeavesItsCallerRoomForAnotherChain(t *testing.T) {
 			}
 			for range 3000 {
 				c.EndTurn(m.now)
-				m.hand(2, 2)
+				_, _ = m.hand(2, 2)
 			}
 			require.LessOrEqual(t, c.window.held+c.backlog.cost, 2*3000, "but no more than the flood has")
 		})
