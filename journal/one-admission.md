@@ -95,12 +95,12 @@ Each row adds to those above it. Figures on processes are of two to four rounds 
 
 | change | gain |
 |---|---|
-| a slot's share no longer grows with the time to save, and work that the chain runs earns credit while its window is overfull | the model takes 267 for 73. None for the neighbour |
+| a slot's share no longer grows with the time to save, and work that the chain runs earns credit while its window is overfull | the model takes 267 in place of 73. The neighbour gains nothing |
 | a chain counts as no quicker than it was fed, since late answers come close together | the neighbour has 0 to 1% refused, and a p99 of 0.5 to 0.55 s |
 | a flooded chain may be silent for 400 ms longer before it is stopped | not measured alone |
 | credit keeps a whole slot's share | the model takes 387 |
 | only 200 ms and two slots of the network's delay earn room | a chain that slows from 600 to 250 a second is no longer flagged |
-| under a flood the limit follows at most twice the rate of the spans before | beside answers in clumps, the neighbour's longest wait is 688 ms for 1,392 |
+| under a flood the limit follows at most twice the rate of the spans before | beside answers in clumps, the neighbour's longest wait is 688 ms in place of 1,392 |
 
 With all of them the neighbour had none refused in four rounds, and a p99 of 513 to 596 ms. Giving the network's delay no room at all failed: the work of a failed gateway was refused.
 These changes were not timed at full size. The 7 s of a flood's first calls remain, since they are taken as a lump before the chain has shown its speed.

@@ -73,7 +73,7 @@ With 20 million keys at 5,000 a second, on a busy machine, a run with a kill and
 - An executor with its state on disk does not run ahead, since a fork runs among the events.
 - Files are split but never joined, and a state that shrinks stays on disk until its executor is rebuilt.
 
-## What a test from outside found
+## What a test through clients found
 
 Sixteen clients each kept a model of their part of 240,000 keys and of an ordered table, and checked every result, read and proof against it. Meanwhile
 executors with different memory were killed during the move, in checkpoints, after a wipe and in a migration. Pages were overwritten, cut short and
