@@ -109,3 +109,15 @@ func TestAFloodedChainThatAnswersInClumpsRefusesNoNeighbour(t *testing.T) {
 func TestAFloodedChainIsNotStoppedForOneLongSlot(t *testing.T) {
 	require.Empty(t, besideClumps(35, 1).refused)
 }
+
+// All that is taken during the stall reaches the chain at once.
+func TestASlowLogOpensNoChainsWindowToSecondsOfWork(t *testing.T) {
+	m, s := newModel(1), &source{count: 16}
+	m.latency, m.runs = 900*time.Millisecond, 10
+	for range 3 * perSecond {
+		m.run(slot, s)
+		if w := &m.gateways[0].chains[1].window; !w.saturated {
+			require.Less(t, w.limit, m.runs*perSecond*5/4)
+		}
+	}
+}

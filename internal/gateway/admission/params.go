@@ -43,8 +43,8 @@ const (
 	leastQueue           = 50 * time.Millisecond
 	// mostInStage is the longest queue that a window lets build up in its stage. Any more waits in the gateway.
 	mostInStage = 400 * time.Millisecond
-	// mostExcused of the network's delay of answers, beyond two slots, is added to that.
-	mostExcused = mostInStage / 2
+	// mostInNetwork is how much of a slow network's delay, beyond the usual and two slots, a chain's window makes up for.
+	mostInNetwork = 400 * time.Millisecond
 	// slackRoots, times the root of a limit, is added to it. That has room for random arrivals, and gives a gateway with
 	// little of a chain more than its part, so that all gateways drift to equal parts.
 	slackRoots = 3

@@ -15,8 +15,8 @@ type window struct {
 	// own is the stage's delay without a queue. Work also counts for the time before, until it reaches the stage.
 	own, before time.Duration
 	// excused is a further delay that is the network's doing, and so shows no queue.
-	excused time.Duration
-	gap     time.Duration // the longest of late between two slots
+	excused      time.Duration
+	lastGap, gap time.Duration // between two slots: the last, and the longest of late
 
 	held int
 	// passed is the part of held that the stage has gone past without an answer, so it is in front of nobody.
@@ -97,7 +97,8 @@ func (w *window) refusing(now time.Time) bool { return now.Sub(w.refused).Abs() 
 // adjust is called for each slot. Nothing is forgotten while work is held up, since that may be the log's doing.
 func (w *window) adjust(now time.Time, linesFull bool) {
 	elapsed := min(max(now.Sub(w.adjusted), 0), calmAfter)
-	w.adjusted, w.entered, w.gap = now, 0, max(elapsed, w.gap-elapsed)
+	w.adjusted, w.entered = now, 0
+	w.lastGap, w.gap = elapsed, max(elapsed, w.gap-elapsed)
 	if now.Sub(w.opened).Abs() >= spanLasts && (w.spans[0].rate > 0 || w.held == 0) {
 		copy(w.spans[1:], w.spans[:])
 		w.spans[0], w.opened = span{}, now
@@ -137,8 +138,13 @@ func worth(rate float64, takes time.Duration) int {
 
 func (w *window) setLimits() {
 	way := w.before + w.own + w.excused
-	// All that is held queues in the stage once the network is quick again, so only a part of the excused delay earns room.
-	aim := w.before + w.own + min(w.excused, mostExcused+2*w.gap) + min(w.patience-leastWaiting, mostInStage)
+	// All that is held queues in the stage once the network is quick again. So only a part of the network's delay earns room,
+	// unless the stage's capacity is known.
+	network := min(w.before+w.excused, w.own+mostInNetwork+2*w.lastGap)
+	if w.saturated {
+		network = max(network, w.before)
+	}
+	aim := network + w.own + min(w.patience-leastWaiting, mostInStage)
 	rate, quickest := w.best(keptSpans)
 	if w.saturated {
 		// The limit falls with the capacity at once. The room does not, since a hiccup must get nothing refused.
