@@ -99,8 +99,16 @@ Each row adds to those above it. Figures on processes are of two to four rounds 
 | a chain counts as no quicker than it was fed, since late answers come close together | the neighbour has 0 to 1% refused, and a p99 of 0.5 to 0.55 s |
 | a flooded chain may be silent for 400 ms longer before it is stopped | not measured alone |
 | credit keeps a whole slot's share | the model takes 387 |
-| only 200 ms and two slots of the network's delay earn room | a chain that slows from 600 to 250 a second is no longer flagged |
+| only 200 ms and two slots of the delay of answers earn room | a chain that slows from 600 to 250 a second is no longer flagged |
 | under a flood the limit follows at most twice the rate of the spans before | beside answers in clumps, the neighbour's longest wait is 688 ms in place of 1,392 |
 
 With all of them the neighbour had none refused in four rounds, and a p99 of 513 to 596 ms. Giving the network's delay no room at all failed: the work of a failed gateway was refused.
-These changes were not timed at full size. The 7 s of a flood's first calls remain, since they are taken as a lump before the chain has shown its speed.
+
+On a seventh of a core or less, `TestASlowChainShedsOnlyItsExcess` still failed in 1 run of 32: saving stalled for 2 s, the window grew with that to hold 2,607, and all reached the chain at once.
+So saving and the delay of answers now share one bound, of 400 ms and two slots beyond the usual. With that bound only for chains that are not saturated, 1 run of 16 failed. With it
+for all, and credit that a small leg does not cut back, none of 16 did, and no window held over 790. Sixteen runs do not prove so rare a failure gone. The price is that a flooded chain
+is partly idle while saving takes a second or more (reasoned).
+
+These changes were not timed on a quiet machine. One run of `bursts.toml`, cut to 12 s and before the last step, committed all, with a bundle p99 of 118 ms against 95.
+A run after it got only 5 of the 14 cores that it needs, and committed 38%, so it compares with nothing.
+The 7 s of a flood's first calls remain, since they are taken as a lump before the chain has shown its speed.

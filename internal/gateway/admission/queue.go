@@ -35,7 +35,7 @@ func (f *flow) earn(cost int) {
 	if w := &f.chain.window; w.saturated {
 		most = max(most, w.perSlot)
 	}
-	f.credit = min(f.credit+cost, most)
+	f.credit = max(f.credit, min(f.credit+cost, most))
 }
 
 // line is a sender's legs in a queue.

@@ -138,12 +138,8 @@ func worth(rate float64, takes time.Duration) int {
 
 func (w *window) setLimits() {
 	way := w.before + w.own + w.excused
-	// All that is held queues in the stage once the network is quick again. So only a part of the network's delay earns room,
-	// unless the stage's capacity is known.
+	// All that is held queues in the stage once the network is quick again. So only a part of the network's delay earns room.
 	network := min(w.before+w.excused, w.own+mostInNetwork+2*w.lastGap)
-	if w.saturated {
-		network = max(network, w.before)
-	}
 	aim := network + w.own + min(w.patience-leastWaiting, mostInStage)
 	rate, quickest := w.best(keptSpans)
 	if w.saturated {
