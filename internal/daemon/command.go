@@ -28,18 +28,18 @@ func Command(roles Roles) *cobra.Command {
 			cmd.SilenceUsage = true
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
-			signals := &stopper{cancel: cancel}
+			options := &slog.HandlerOptions{Level: slog.LevelInfo}
+			if verbose {
+				options.Level = slog.LevelDebug
+			}
+			log := slog.New(slog.NewTextHandler(newLossyWriter(os.Stderr), options))
+			signals := &stopper{log: log, cancel: cancel}
 			signals.catch()
 			defer func() { signals.release() }()
 			signal.Ignore(syscall.SIGPIPE) // or Go would end the node at its next line of log once their reader has gone
 			if supervised {
 				go ExitWithSupervisor()
 			}
-			options := &slog.HandlerOptions{Level: slog.LevelInfo}
-			if verbose {
-				options.Level = slog.LevelDebug
-			}
-			log := slog.New(slog.NewTextHandler(newLossyWriter(os.Stderr), options))
 			for {
 				if err := Run(ctx, args[0], log, prometheus.NewRegistry(), signals.uncaught(ctx, roles)); !errors.Is(err, errAgain) {
 					return err

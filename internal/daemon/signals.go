@@ -10,8 +10,9 @@ import (
 	"harborline.example/harborline/internal/layout"
 )
 
-// stopper ends a context at SIGINT or SIGTERM.
+// stopper ends a context at SIGINT or SIGTERM, and logs why.
 type stopper struct {
+	log    *slog.Logger
 	cancel context.CancelFunc
 	// release stops catching. Once it returns, each signal has ended the context, or ends the process.
 	release func()
@@ -22,7 +23,8 @@ func (s *stopper) catch() {
 	signal.Notify(caught, os.Interrupt, syscall.SIGTERM)
 	go func() {
 		defer close(done)
-		for range caught {
+		for got := range caught {
+			s.log.Info("stopping at a signal", "signal", got.String())
 			s.cancel()
 		}
 	}()

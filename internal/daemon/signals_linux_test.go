@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -43,4 +44,15 @@ func TestANodeThatIsStoppedWhileItOpensItsFolderGetsNoRole(t *testing.T) {
 	require.NoError(t, runNode(ctx, newStage(t).dir, func(*layout.Folder, *slog.Logger) (Role, error) {
 		return Role{}, errors.New("the program could have started again")
 	}))
+}
+
+func TestANodeLogsTheSignalThatStopsIt(t *testing.T) {
+	var log strings.Builder
+	ctx, cancel := context.WithCancel(t.Context())
+	signals := &stopper{log: slog.New(slog.NewTextHandler(&log, nil)), cancel: cancel}
+	signals.catch()
+	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGTERM))
+	<-ctx.Done()
+	signals.release()
+	require.Contains(t, log.String(), `msg="stopping at a signal" signal=terminated`)
 }
