@@ -86,6 +86,31 @@ func TestLeavesADeadGateway(t *testing.T) {
 	})
 }
 
+func TestALightClientLeavesAFrozenGateway(t *testing.T) {
+	frozenHome := func(t *testing.T) (*client.Client, client.ID) {
+		gateways, s := newFakes(t, commits, commits), build(t, "chain-1")
+		gateways[0].lookup, gateways[1].lookup = commitOf(bodyOf(t, s))[0], commitOf(bodyOf(t, s))[0]
+		c := dial(t, gateways, client.Options{Timeout: 10 * time.Second})
+		mustCommit(t, c, build(t, "chain-1"))
+		require.Equal(t, []int64{1, 0}, streamsOf(gateways))
+		gateways[0].frozen.Store(true)
+		return c, s.ID()
+	}
+	run(t, "with its submissions", func(t *testing.T) {
+		c, _ := frozenHome(t)
+		began := time.Now()
+		require.NoError(t, sendAll(t, c, 20, "chain-1")())
+		require.Less(t, time.Since(began), 200*time.Millisecond)
+	})
+	run(t, "with a lookup", func(t *testing.T) {
+		c, id := frozenHome(t)
+		began := time.Now()
+		_, err := c.Lookup(t.Context(), id, "chain-1")
+		require.NoError(t, err)
+		require.Less(t, time.Since(began), 400*time.Millisecond)
+	})
+}
+
 func TestLeavesAFrozenGatewayAndReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateways := newFakes(t, commits, commits)
@@ -250,5 +275,19 @@ func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
 		}
 		require.EqualValues(t, submissions, gateways[0].received.Load())
 		require.EqualValues(t, 1, gateways[1].received.Load(), "only the first tries both")
+	})
+}
+
+func TestAnOutageCostsALightClientNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		out := refuses(client.CodeUnavailable, 30*time.Second)
+		gateways := newFakes(t, out, out)
+		c := dial(t, gateways, client.Options{})
+		const submissions = 10
+		for range submissions {
+			_, err := c.Submit(t.Context(), build(t, "chain-1"))
+			requireDeclined(t, err, client.CodeUnavailable)
+		}
+		require.EqualValues(t, submissions+1, gateways[0].received.Load()+gateways[1].received.Load(), "only the first tries both")
 	})
 }
