@@ -110,5 +110,5 @@ for all, and credit that a small leg does not cut back, none of 16 did, and no w
 is partly idle while saving takes a second or more (reasoned).
 
 These changes were not timed on a quiet machine. One run of `bursts.toml`, cut to 12 s and before the last step, committed all, with a bundle p99 of 118 ms against 95.
-A run after it got only 5 of the 14 cores that it needs, and committed 38%, so it compares with nothing.
+A run after it got only 5 of the 14 cores that it needs, and committed 38%, so it compares with nothing. One with free cores committed all, with 208 ms. A second run without these changes had 253.
 The 7 s of a flood's first calls remain, since they are taken as a lump before the chain has shown its speed.
