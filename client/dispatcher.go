@@ -85,7 +85,7 @@ func (d *dispatcher) admit(r *request) *Error {
 	if len(d.pending) >= d.options.MaxPending || d.pendingBytes+r.size > d.options.MaxPendingBytes {
 		return newError(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
 	}
-	r.deadline = now + min(d.options.Timeout, math.MaxInt64-now)
+	r.born, r.deadline = d.born.Add(now), now+min(d.options.Timeout, math.MaxInt64-now)
 	d.noteRequest(r, now)
 	d.join(r)
 	l, rank := d.fleet().choose(r.route, 0, now)
@@ -182,7 +182,9 @@ func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
 	l.add(r)
 	r.noteAttempt()
 	d.wakeNext(r, now)
-	d.schedule(r, now+d.patienceFor(r))
+	if d.schedule(r, now+d.patienceFor(r)); r.read != nil {
+		d.schedule(r, min(r.due, now+l.allowFor(spareAfter)))
+	}
 	d.expectSpeech(now)
 }
 
@@ -376,11 +378,11 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 		d.move(r, now)
 	case r.saved && now < d.outcomeDue(r):
 		d.schedule(r, d.outcomeDue(r))
-	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
-		d.schedule(r, r.began+d.patienceFor(r))
 	case d.awaitsDownload(r, now):
 		d.spareRead(r, now)
 		d.schedule(r, now+leastSilence)
+	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
+		d.schedule(r, r.began+d.patienceFor(r))
 	case d.awaitsUpload(r, now):
 		r.leavingAt = now
 		d.schedule(r, now+leastPatience)

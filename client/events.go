@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -174,7 +175,7 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 		}
 		waited := time.Since(began)
 		spent += waited
-		span, err := f.takeLate(ctx, l, piece, finalHeader, watch.hasNext())
+		span, err := f.take(ctx, l, piece, finalHeader, watch.hasNext())
 		if _, stale := errors.AsType[*proof.StaleError](err); stale {
 			return unreachable(err) // the log stands, or the gateway is cut off
 		} else if err != nil {
@@ -202,32 +203,14 @@ func (f *follower) reached() wire.Cursor {
 	return at
 }
 
-// takeLate is take, with a new final header if the span's own has aged on a slow line or behind a slow loop. The same span
-// would age again if it were sent again.
-func (f *follower) takeLate(ctx context.Context, l *link, piece *frame.Span, finalHeader []byte, more bool) (*Span, error) {
-	span, err := f.take(piece, finalHeader, more)
-	if _, stale := errors.AsType[*proof.StaleError](err); !stale {
-		return span, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, downloadPatience) // it shares the line with the next span
-	defer cancel()
-	news, failure := f.registry.learn(ctx, l)
-	if failure != nil {
-		return nil, err
-	} else if _, failure = f.verifier.judge(news.GetFinalHeader()); failure != nil {
-		return nil, err
-	}
-	return f.take(piece, finalHeader, more)
-}
-
 // take verifies the next span and moves past it. It returns nil while a slot is incomplete, since callers resume by slot. It also
 // does so if more have come already, so that a slow loop gets them as one.
-func (f *follower) take(piece *frame.Span, finalHeader []byte, more bool) (*Span, error) {
+func (f *follower) take(ctx context.Context, l *link, piece *frame.Span, finalHeader []byte, more bool) (*Span, error) {
 	n := f.verifier.network
 	if f.gatheredBytes+len(piece.Data) > maxSlotBytes {
 		return nil, errors.New("one slot has over 1 GiB of outcomes")
 	}
-	judge, err := f.verifier.judge(finalHeader)
+	judge, err := f.verifier.judgeLate(ctx, l, finalHeader, math.MaxInt64) // it may also have waited behind a slow loop
 	if err != nil {
 		return nil, err
 	}

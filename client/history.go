@@ -63,11 +63,13 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 		}
 		want := want
 		want.AtLeast = min(want.AtLeast, c.verifier.Newest()) // which falls in a new era
+		began := time.Now()
 		reply, err := l.unary.History(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		page, err := c.verifier.verifyPage(want, reply)
+		want.Waited = time.Since(began)
+		page, err := c.verifier.verifyPage(ctx, l, want, reply)
 		if err = cmp.Or(err, followsCursor(c.network, cursor)); err != nil {
 			return nil, unverified(l, err)
 		}
@@ -79,8 +81,8 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 	return page, err
 }
 
-func (v *verifier) verifyPage(want proof.WantedListing, reply *pb.HistoryResponse) (*Page, error) {
-	judge, err := v.judge(reply.GetFinalHeader())
+func (v *verifier) verifyPage(ctx context.Context, l *link, want proof.WantedListing, reply *pb.HistoryResponse) (*Page, error) {
+	judge, err := v.judgeLate(ctx, l, reply.GetFinalHeader(), want.Waited)
 	if err != nil {
 		return nil, err
 	}

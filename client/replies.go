@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/proof"
@@ -34,7 +35,7 @@ func (h *replies) handle(reply *frame.Reply) {
 	if len(reply.Endings)+len(reply.Answers) == 0 {
 		return
 	}
-	if judge, err := h.verifier.judge(h.finalHeader); err == nil {
+	if judge, err := h.verifier.judgeLate(h.link.ctx, h.link, h.finalHeader, h.to.longestWait()); err == nil {
 		h.verifyEndings(judge, reply)
 		h.verifyAnswers(judge, reply.Answers)
 	} else {
@@ -135,7 +136,7 @@ func (h *replies) verifyAnswers(judge *proof.Judge, items []frame.Answer) {
 	for i, r := range h.to.answers {
 		if r != nil {
 			h.verdicts = append(h.verdicts, checkedAnswer{request: r})
-			answers = append(answers, proof.Answer{Read: &r.read.Read, Encoded: items[i].Readings})
+			answers = append(answers, proof.Answer{Read: &r.read.Read, Encoded: items[i].Readings, Waited: time.Since(r.born)})
 		}
 	}
 	judge.Answers(answers)

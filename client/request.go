@@ -29,6 +29,7 @@ type request struct {
 	resend   bool // the submission was sent in an earlier call
 	finished bool
 	overdue  int // attempts that were given up as too slow
+	born     time.Time
 	deadline time.Duration
 	wantedBy atomic.Int64 // the deadline of its context, if any, on the same clock
 	entry

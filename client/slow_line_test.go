@@ -14,8 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 func TestASubmissionThatIsStillLeavingGetsItsAnswer(t *testing.T) {
@@ -127,19 +128,18 @@ func TestALongAnswerLeavesHalfOfAContextsTimeToAnotherGateway(t *testing.T) {
 
 // behindLines returns a client of two gateways, each behind a line or none. An answer has so many bytes for each query.
 func behindLines(t *testing.T, size int, lines ...*sharedLine) (*client.Client, []*fakeGateway) {
-	return behindLinesWith(t, client.Options{}, size, lines...)
-}
-
-func behindLinesWith(t *testing.T, options client.Options, size int, lines ...*sharedLine) (*client.Client, []*fakeGateway) {
 	gateways := newFakes(t, commits, commits)
 	for i, g := range gateways {
 		g.server.line = lines[i]
+		g.registry = func() *pb.RegistryResponse {
+			return &pb.RegistryResponse{FinalHeader: codec.Encode(finalHeader(network, finalSlot+1, time.Now()))}
+		}
 		g.editReading = func(_ int, r *wire.SignedReading) {
 			r.Statement.Result = make([]byte, size)
 			*r = *signReading(r.Statement)
 		}
 	}
-	c := dial(t, gateways, options)
+	c := dial(t, gateways, client.Options{})
 	time.Sleep(5 * time.Second)
 	return c, gateways
 }
@@ -188,7 +188,7 @@ func TestLongAnswersOnThinLines(t *testing.T) {
 		require.Less(t, readTogether(t, c, 2, 128), 14*time.Second)
 	})
 	run(t, "also by many reads, if the other is far", func(t *testing.T) {
-		c, gateways := behindLinesWith(t, client.Options{AllGateways: true}, 4000, thin(), nil)
+		c, gateways := behindLines(t, 4000, thin(), nil)
 		gateways[1].lag.Store(int64(time.Second))
 		require.Less(t, readTogether(t, c, 24, 64), 9*time.Second)
 	})
@@ -244,7 +244,7 @@ func TestAnAnswerThatTakesOverHalfOfTheTimeoutArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line := &sharedLine{byteTime: 20 * time.Microsecond}
 		c, _ := behindLines(t, 21_000, line, line)
-		// The line carries it in 55 s, of the 90. After a minute no answer is fresh enough to be believed.
+		// The line carries it in 55 s, of the 90.
 		require.NoError(t, readWithin(t, c, time.Hour, "long", 128))
 	})
 }
@@ -253,11 +253,7 @@ func TestAnAnswerThatTakesMostOfTheTimeoutArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line := &sharedLine{byteTime: 20 * time.Microsecond}
 		c, _ := behindLines(t, 30_000, line, line)
-		broken := readWithin(t, c, time.Hour, "long", 128) // the line carries it in 77 s, of the 90
-		if broken != nil {
-			require.Equal(t, client.CodeTimeout, client.CodeOf(broken))
-		}
-		knownbug.Shows(t, broken)
+		require.NoError(t, readWithin(t, c, time.Hour, "long", 128)) // the line carries it in 77 s, of the 90
 	})
 }
 

@@ -172,7 +172,7 @@ func (c *Client) readAsSpare(l, first *link, r *request) {
 		c.dispatcher.runSpare(ctx, &r.read.sparing, l, first.streamed, r.uploadTime(), func(ctx context.Context) bool {
 			var snapshot *Snapshot
 			if reply, err := l.unary.Read(ctx, r.read.asCall(c.network)); err == nil {
-				snapshot = c.verifier.snapshotIn(reply, r.read)
+				snapshot = c.verifier.snapshotIn(ctx, l, reply, r)
 			}
 			if snapshot != nil {
 				c.dispatcher.conclude(l, []checkedAnswer{{request: r, snapshot: snapshot}})
@@ -209,17 +209,17 @@ func (r *read) asCall(n *Network) *pb.ReadRequest {
 }
 
 // snapshotIn returns nil if the reply does not hold.
-func (v *verifier) snapshotIn(reply *pb.ReadResponse, r *read) *Snapshot {
-	judge, err := v.judge(reply.GetFinalHeader())
+func (v *verifier) snapshotIn(ctx context.Context, l *link, reply *pb.ReadResponse, r *request) *Snapshot {
+	judge, err := v.judgeLate(ctx, l, reply.GetFinalHeader(), time.Since(r.born))
 	if err != nil {
 		return nil
 	}
-	answers := []proof.Answer{{Read: &r.Read}}
+	answers := []proof.Answer{{Read: &r.read.Read, Waited: time.Since(r.born)}}
 	for _, reading := range reply.GetReadings() {
 		answers[0].Encoded = append(answers[0].Encoded, reading.GetSignedReading())
 	}
 	if judge.Answers(answers); answers[0].Fault != nil {
 		return nil
 	}
-	return snapshotOf(judge.Network, answers[0].Readings, r.Provisional)
+	return snapshotOf(judge.Network, answers[0].Readings, r.read.Provisional)
 }

@@ -136,6 +136,19 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 	}
 }
 
+// longestWait is that of the requests which the reply ends.
+func (a *addressees) longestWait() (longest time.Duration) {
+	now := time.Now()
+	for _, list := range [...][]*request{a.endings, a.answers} {
+		for _, r := range list {
+			if r != nil {
+				longest = max(longest, now.Sub(r.born))
+			}
+		}
+	}
+	return longest
+}
+
 // reset empties the lists, and keeps their memory.
 func (a *addressees) reset() {
 	for _, list := range [...]*[]*request{&a.saved, &a.provisional, &a.endings, &a.answers} {

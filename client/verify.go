@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,12 +16,13 @@ import (
 // verifier checks gateways' answers.
 type verifier struct {
 	*proof.Verifier
-	network *Network
-	cache   atomic.Pointer[logCache]
+	network  *Network
+	registry *registry
+	cache    atomic.Pointer[logCache]
 }
 
 func newVerifier(n *Network, c *caller) *verifier {
-	v := &verifier{Verifier: proof.NewVerifier(n), network: n}
+	v := &verifier{Verifier: proof.NewVerifier(n), network: n, registry: c.registry}
 	v.cache.Store(newLogCache(n, c))
 	return v
 }
@@ -43,6 +45,23 @@ func (v *verifier) judge(finalHeader []byte) (*proof.Judge, error) {
 		noteFinalTime(v.network, judge.Time)
 	}
 	return judge, err
+}
+
+// judgeLate is judge for an answer that was waited for so long. If its header may have aged meanwhile, as on a slow line, the gateway
+// is asked for a new one. The answer would age again if it were sent again.
+func (v *verifier) judgeLate(ctx context.Context, l *link, finalHeader []byte, waited time.Duration) (*proof.Judge, error) {
+	judge, err := v.judge(finalHeader)
+	if stale, ok := errors.AsType[*proof.StaleError](err); !ok || stale.Age-waited > proof.MaxAge {
+		return judge, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, downloadPatience) // it shares the line with the next answer
+	defer cancel()
+	if news, failure := v.registry.learn(ctx, l); failure == nil {
+		if judge, failure = v.judge(news.GetFinalHeader()); failure == nil {
+			return judge, nil
+		}
+	}
+	return nil, err
 }
 
 // claimOf adds the words of the chains that signed no outcome.

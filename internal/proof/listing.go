@@ -2,6 +2,7 @@ package proof
 
 import (
 	"errors"
+	"time"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
@@ -9,7 +10,8 @@ import (
 
 // WantedListing is what a client asked, and so what a listing is held to.
 type WantedListing struct {
-	Chain wire.ChainID
+	Waited time.Duration // since it was asked for
+	Chain  wire.ChainID
 	wire.Selection
 	// AtLeast is the newest slot that the client knew to be final when it asked.
 	AtLeast wire.Slot
@@ -33,7 +35,7 @@ func (j *Judge) Listing(want WantedListing, encoded, data, finalHeader []byte) (
 		return nil, nil, errors.New("the outcomes are not those of the page")
 	}
 	if got.Newest < j.Slot { // then the judge has not gone by this header
-		if err := errors.Join(final.Finality.Verify(j.Network, &final.Header), j.recent(final.Header.Time)); err != nil {
+		if err := errors.Join(final.Finality.Verify(j.Network, &final.Header), j.recent(final.Header.Time, want.Waited)); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -111,7 +111,7 @@ func (v *Verifier) Judge(finalHeader []byte, now time.Time) (*Judge, error) {
 		return nil, wire.ErrOtherEra
 	}
 	j := &Judge{Network: v.network, Tip: newest, now: now, memo: &v.memo}
-	if err := j.recent(newest.Time); err != nil {
+	if err := j.recent(newest.Time, 0); err != nil {
 		return nil, err
 	}
 	return j, nil
@@ -126,8 +126,9 @@ type Judge struct {
 	memo *sig.Memo
 }
 
-func (j *Judge) recent(t wire.Time) error {
-	if age := j.now.Sub(t.Std()); age > MaxAge {
+// recent holds a time to MaxAge, as of when a question was asked that has waited so long.
+func (j *Judge) recent(t wire.Time, waited time.Duration) error {
+	if age := j.now.Sub(t.Std()); age-waited > MaxAge {
 		return &StaleError{age}
 	}
 	return nil

@@ -2,6 +2,7 @@ package proof
 
 import (
 	"errors"
+	"time"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -15,7 +16,7 @@ type Read struct {
 	Provisional bool
 	// AtLeast and Exactly, if not zero, bound the slot.
 	AtLeast, Exactly wire.Slot
-	// Recent refuses state that is older than MaxAge.
+	// Recent refuses state that is older than MaxAge when the read begins.
 	Recent bool
 }
 
@@ -28,7 +29,8 @@ type Question struct {
 // Answer is a gateway's answer to a read.
 type Answer struct {
 	Read    *Read
-	Encoded [][]byte // a wire.SignedReading for each question
+	Encoded [][]byte      // a wire.SignedReading for each question
+	Waited  time.Duration // since the read began
 
 	// Judge.Answers sets these. The readings mean nothing if there is a fault.
 	Readings []wire.SignedReading
@@ -75,7 +77,7 @@ func (j *Judge) open(a *Answer) error {
 		case got.Slot < r.AtLeast || (r.Exactly != 0 && got.Slot != r.Exactly):
 			return errors.New("the readings are stale, or of another slot than was asked for")
 		case r.Recent:
-			if err := j.recent(got.Time); err != nil {
+			if err := j.recent(got.Time, a.Waited); err != nil {
 				return err
 			}
 		}

@@ -11,18 +11,22 @@ import { Lines, type Member } from "./line.js";
 import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
 import { RetryBudget, type Traffic } from "./overload.js";
-import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
+import { type Judge, maxAgeMs, RegistryBehind, Stale, Verifier } from "./proof/judge.js";
 import { type Attempt, pursue } from "./pursuit.js";
 import { currentWithinMs, type Head, othersPatienceMs, Registry } from "./registry.js";
 import { Spares } from "./spare.js";
 import type { Submission } from "./submission.js";
 
 const leastPatienceMs = 400;
+/** How long a call may get no byte if it shares the line with a long answer. */
+const busyLinePatienceMs = 24_000;
 
 /** A gateway that was asked, with the registry's revision at that time. */
 export interface Source {
   gateway: Gateway;
   known: number;
+  /** When it was asked, by performance.now. */
+  began: number;
 }
 export type { Attempt };
 
@@ -173,10 +177,19 @@ export class Caller {
     }
   }
 
-  /** Verifies what executors have signed, by the final header that came with it. */
+  /**
+   * Verifies what executors have signed, by the final header that came with it. If that has aged on the way, as on a slow line, the
+   * gateway is asked for a new one. The answer would age again if it were sent again.
+   */
   judged<T>(source: Source, finalHeader: Uint8Array, check: (judge: Judge) => Promise<T>): Promise<T> {
     return this.verified(source, async () => {
-      const judge = await this.#verifier.judge(finalHeader, Date.now());
+      const judgeBy = (header: Uint8Array) =>
+        this.#verifier.judge(header, Date.now(), performance.now() - source.began);
+      const judge = await judgeBy(finalHeader).catch(async (error: unknown) => {
+        if (!(error instanceof Stale) || error.ageMs - (performance.now() - source.began) > maxAgeMs) throw error;
+        const newer = await this.registry.learnInTime(source.gateway, busyLinePatienceMs).catch(() => undefined);
+        return judgeBy(newer?.length ? newer : finalHeader);
+      });
       noteFinalTime(this.network, judge.time);
       return check(judge);
     });

@@ -86,9 +86,9 @@ export class Registry {
   }
 
   /** Is learn with a patience of its own. */
-  async learnInTime(gateway: Gateway): Promise<void> {
-    const wait = new ReplyWait(registryPatienceMs, downloadPatienceMs);
-    await this.learn(gateway, wait.signal).finally(() => wait.stop());
+  async learnInTime(gateway: Gateway, patienceMs = registryPatienceMs): Promise<Uint8Array> {
+    const wait = new ReplyWait(patienceMs, downloadPatienceMs);
+    return this.learn(gateway, wait.signal).finally(() => wait.stop());
   }
 
   /** Learns what a gateway's stream has told of. A proof that does not hold is asked for again, which tells why. */

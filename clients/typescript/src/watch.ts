@@ -112,27 +112,19 @@ export class Follower {
     const wait = new ReplyWait(usualMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
     signal?.addEventListener("abort", wait.hangUp);
     try {
-      const source = { gateway, known: caller.network.revision };
+      const source = { gateway, known: caller.network.revision, began: -Infinity }; // a span may wait behind a slow loop
       const wanted = () => ({ chain: chain.id, from: joiner.next, filter });
       // The newest slot when the follower had last caught up, and its wait for this gateway since.
       let [goal, spentMs] = [0, 0];
       for await (const arrival of gateway.carrier.watch(wanted(), wait)) {
         const waitedMs = wait.stop();
         spentMs += waitedMs;
-        const take = (header: Uint8Array) =>
-          caller.judged(source, header, async (judge) => {
-            const piece = await (keepsAll(filter)
-              ? verifySpan(judge, chain.id, arrival.signedSpan, arrival.data)
-              : verifyMatches(judge, wanted(), arrival));
-            checkFollows(caller.network, joiner.next);
-            return joiner.take(piece, arrival.hasNext);
-          });
-        // Its header may have aged on a slow line or behind a slow loop, and would again if the span were sent again.
-        const span = await take(arrival.finalHeader).catch(async (error: unknown) => {
-          if (!isStale(error)) throw error;
-          const header = await this.#newestHeader(gateway).catch(() => undefined);
-          if (!header?.length) throw error;
-          return take(header);
+        const span = await caller.judged(source, arrival.finalHeader, async (judge) => {
+          const piece = await (keepsAll(filter)
+            ? verifySpan(judge, chain.id, arrival.signedSpan, arrival.data)
+            : verifyMatches(judge, wanted(), arrival));
+          checkFollows(caller.network, joiner.next);
+          return joiner.take(piece, arrival.hasNext);
         });
         this.#failover.progress();
         this.#stalls = 0;
@@ -154,18 +146,6 @@ export class Follower {
       signal?.removeEventListener("abort", wait.hangUp);
       wait.stop();
       wait.hangUp();
-    }
-  }
-
-  /** Its answer shares the line with the next span. */
-  async #newestHeader(gateway: Gateway): Promise<Uint8Array> {
-    const wait = new ReplyWait(downloadPatienceMs, downloadPatienceMs);
-    this.signal?.addEventListener("abort", wait.hangUp);
-    try {
-      return await this.caller.registry.learn(gateway, wait.signal);
-    } finally {
-      this.signal?.removeEventListener("abort", wait.hangUp);
-      wait.stop();
     }
   }
 }

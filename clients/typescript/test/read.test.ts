@@ -6,6 +6,7 @@ import { create, toBinary } from "@bufbuild/protobuf";
 
 import { decode } from "../src/codec.js";
 import { ReadResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
+import { RegistryResponseSchema } from "../src/gen/harborline/v1/registry_pb.js";
 import { Client, Network, Submission, Key } from "../src/index.js";
 import { Stream } from "../src/stream/stream.js";
 import * as frames from "../src/stream/frames.js";
@@ -117,6 +118,11 @@ async function readTogether(t: TestContext, lines: (() => Promise<unknown>)[], r
   };
   t.mock.method(platform, "connect", connect);
   t.mock.method(globalThis, "fetch", (url: string) => {
+    const headers = { "content-type": "application/proto" };
+    if (url.endsWith("/Registry")) {
+      const news = create(RegistryResponseSchema, { finalHeader: fake.finalHeader(10) });
+      return Promise.resolve(new Response(toBinary(RegistryResponseSchema, news), { headers }));
+    }
     if (!url.endsWith("/Read")) return Promise.resolve(new Response(null, { status: 404 }));
     const answer = { finalHeader, readings: readings.map((signedReading) => ({ signedReading })) };
     const padded = { ...answer, readings: answer.readings.map((r) => ({ ...r, root: "0".repeat(250_000 / queries) })) };
@@ -127,7 +133,6 @@ async function readTogether(t: TestContext, lines: (() => Promise<unknown>)[], r
       out.enqueue(bytes.subarray((sent * bytes.length) / packets, (++sent * bytes.length) / packets));
       if (sent === packets) out.close();
     };
-    const headers = { "content-type": "application/proto" };
     return Promise.resolve(new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), { headers }));
   });
   const client = new Client(Network.parse(fake.genesis), { gateways: lines.map((_, i) => `http://gateway-${i}.test`) });
@@ -156,6 +161,11 @@ test("so do reads of one query with long answers", async (t) => {
 test("an answer that takes over half of the timeout arrives", async (t) => {
   const shared = line(216);
   takesUnder(60_000, await readTogether(t, [shared, shared], 1, 64));
+});
+
+test("so does one that takes over a minute", async (t) => {
+  const shared = line(300);
+  takesUnder(85_000, await readTogether(t, [shared, shared], 1, 64));
 });
 
 test("one long read on a line to all gateways takes little more than its bytes", async (t) => {

@@ -92,15 +92,15 @@ export class Verifier {
   }
 
   /** Returns the judge of the answers that came with a final header. One that is no news costs no check. */
-  async judge(finalHeader: Uint8Array, nowMs: number): Promise<Judge> {
+  async judge(finalHeader: Uint8Array, nowMs: number, waitedMs = 0): Promise<Judge> {
     const { revision } = this.network;
     if (this.#last?.finalHeader !== finalHeader || this.#last.revision !== revision) {
       this.#last = { finalHeader, revision, taken: this.#take(finalHeader) };
     }
     await this.#last.taken;
     must(this.#tip, otherEra);
-    const judge = new Judge(this.network, this.#tip, nowMs, this.#signatures, this.#headers);
-    judge.checkRecent(judge.time);
+    const judge = new Judge(this.network, this.#tip, nowMs, this.#signatures, this.#headers, waitedMs);
+    judge.checkRecent(judge.time, 0);
     return judge;
   }
 
@@ -132,6 +132,7 @@ export class Judge {
     private readonly nowMs: number,
     private readonly signatures: Memo<boolean>,
     private readonly headers: Memo<void>,
+    private readonly waitedMs: number,
   ) {}
 
   get slot(): number {
@@ -142,9 +143,10 @@ export class Judge {
     return this.tip.time;
   }
 
-  checkRecent(time: bigint): void {
+  /** Holds a time to maxAgeMs, as of when the question was asked. */
+  checkRecent(time: bigint, waitedMs = this.waitedMs): void {
     const ageMs = this.nowMs - Number(time / 1000n);
-    if (ageMs > maxAgeMs) throw new Stale(ageMs);
+    if (ageMs - waitedMs > maxAgeMs) throw new Stale(ageMs);
   }
 
   /** Throws unless a group's attestation holds, and covers its outcomes. */
