@@ -187,6 +187,8 @@ type (
 	//	type SignedChange struct {
 	//		Change    Change
 	//		Approvals []Approval
+	//		// Lapse is nil unless Network.NeedsLapse says otherwise. Client.ChangeRegistry adds it, and approvals do not cover it.
+	//		Lapse *Lapse
 	//	}
 	//
 	//	// Approve signs the change, unless that key already has.
@@ -198,6 +200,58 @@ type (
 	//	// Approval is an owner's or an admin's signature of a change.
 	//	type Approval struct {
 	//		Key       PublicKey
+	//		Signature Signature
+	//	}
+	//
+	//	// Lapse proves that no submission which was ordered up to some slot can still commit at another place.
+	//	type Lapse struct {
+	//		// Ordered is that slot, or a later one.
+	//		Ordered FinalHeader
+	//		// Expired is over a lifetime later. The change is admitted over a deadline after it.
+	//		Expired FinalHeader
+	//	}
+	//
+	//	// FinalHeader is a header with its proof.
+	//	type FinalHeader struct {
+	//		Header   BlockHeader
+	//		Finality Finality
+	//	}
+	//
+	//	// BlockHeader heads a block.
+	//	type BlockHeader struct {
+	//		Slot    Slot
+	//		View    View
+	//		Parent  Hash      // the network's id, in slot 1
+	//		Time    Time      // never before the parent's
+	//		Lagging []ChainID // ascending: those with work older than ReportAge that no admitted report covers
+	//		Topics  uint32    // the number of slices: one for each chain, and the overview
+	//		Slices  Hash      // Merkle root over the slices, by topic
+	//		Body    Hash
+	//		// Registry includes this block's own changes, and so is the one in force in the next slot.
+	//		Registry RegistryRef
+	//	}
+	//
+	//	// Finality proves that a block is final: a quorum voted to finalize it, or the last of these descendants.
+	//	type Finality struct {
+	//		Descendants []BlockHeader
+	//		Votes       []Endorsement
+	//	}
+	//
+	//	// View numbers the rounds of consensus from 1.
+	//	type View uint64
+	//
+	//	// Time is microseconds since 1970.
+	//	type Time uint64
+	//
+	//	// RegistryRef commits to a registry: the genesis, and so many amendments.
+	//	type RegistryRef struct {
+	//		Changes uint32
+	//		Digest  Hash // chains the amendments
+	//	}
+	//
+	//	// Endorsement is the signature of a committee's member.
+	//	type Endorsement struct {
+	//		Index     uint8
 	//		Signature Signature
 	//	}
 	SignedChange = wire.SignedChange
@@ -418,13 +472,16 @@ func (r *registry) explain(ctx context.Context, l *link, had wire.RegistryRef, d
 // ChangeRegistry sends a change, and returns the slot that admitted it, verified. It is in force from the next.
 // Sending it again is safe. A change that the registry does not allow gives CodeChangeRefused.
 func (c *Client) ChangeRegistry(ctx context.Context, change *SignedChange) (Slot, error) {
-	req := &pb.ChangeRegistryRequest{SignedChange: codec.Encode(change)}
 	way := c.routeTo(0)
 	if seat := change.Change.Seat; seat != nil && seat.Role == wire.RoleGateway && int(seat.Index) == way.home.index {
 		way.home = c.dispatcher.fleet().choice(way, 1) // a gateway does not give up its own seat
 	}
 	return call(ctx, c.caller, way, func(ctx context.Context, l *link) (Slot, error) {
-		if _, err := l.registry.ChangeRegistry(ctx, req); err != nil {
+		proven, err := c.withLapse(ctx, l, change)
+		if err != nil {
+			return 0, err
+		}
+		if _, err := l.registry.ChangeRegistry(ctx, &pb.ChangeRegistryRequest{SignedChange: codec.Encode(proven)}); err != nil {
 			return 0, err
 		}
 		if _, err := c.registry.refresh(ctx, l); err != nil {

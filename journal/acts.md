@@ -32,7 +32,18 @@ stays empty. Both clients skip such a section when they prove an abort from the 
 
 The first version let the admins give a batch up at once. On real processes, with both chains of a bundle down, the log proved its abort to the client. The batch
 was then lost and given up, both chains forgot the id, and the same bytes committed. So the commands now wait until every copy has expired and passed its deadline, as an era
-does. A network of one chain has no bundles, and needs no wait. The log cannot enforce the wait, since the ledger does not keep old slots' times.
+does. A network of one chain has no bundles, and needs no wait.
+
+At first only the commands waited, so admins who used the library could still cause that. The ledger keeps no old slots' times, and these were the ways to give it the fact.
+
+| option | judgement |
+|---|---|
+| the admins state the time | a wrong statement is the very mistake |
+| the ledger keeps a few marks of slot and time | its stored state changes, and gateways could not tell a client that a change is early |
+| every loss waits | storage nodes that owe a recent batch would not sign for 11 minutes, though every chain has run it |
+| **the change carries two final headers** | chosen. They stand beside the approvals, so admins can sign early, and the registry and clients' formats stay as they were |
+
+A checkpoint with new results also empties given-up batches, and had no wait at all. It needs the same proof.
 
 A chain that has run a lost batch cannot be replayed any more. Each of its executors therefore exports a checkpoint to a folder outside `data`, which the
 runbooks tell operators to empty.

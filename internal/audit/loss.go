@@ -45,7 +45,7 @@ type Finding struct {
 	Chains []ChainLoss `json:"chains"`
 	// Silent names the storage nodes that gave no answer, and so count as having their shards.
 	Silent []string `json:"silent"`
-	// LiveUntil is zero once the loss can be given up. Before that, it is when the submissions in its unrun batches have expired.
+	// LiveUntil is zero once the loss can be given up. Before that, it is when the submissions in its batches have expired.
 	LiveUntil wire.Time `json:"live_until,omitempty"`
 }
 
@@ -70,7 +70,6 @@ type search struct {
 	chains map[wire.ChainID]*ChainLoss
 	open   map[uint8]int // by storage group: the span that its next lost batches extend
 	read   wire.Slot     // the last slot that was taken
-	unrun  wire.Time     // of the last slot with a lost section that its chain has not run
 }
 
 // FindLoss finds the batches of which so many storage nodes say that they lack them that the rest cannot rebuild them. A node
@@ -101,14 +100,18 @@ func FindLoss(ctx context.Context, w Witnesses, n *wire.Network, newest wire.Slo
 	return &s.Finding, ctx.Err()
 }
 
-// noteLiveCopies sets LiveUntil. The log may have proven to a client that a bundle in an unrun batch has aborted. Chains that
-// take the batch as empty forget that id, so every other copy must first be expired or past its deadline.
+// noteLiveCopies sets LiveUntil, if the log would not take the loss yet.
 func (s *search) noteLiveCopies(ctx context.Context) error {
-	if len(s.Unrun) == 0 || s.n.ChainCount() == 1 {
+	through := s.n.NeedsLapse(&wire.Change{Loss: &s.Loss})
+	if through == 0 {
 		return nil
 	}
+	ordered, err := s.Overview(ctx, through)
+	if err != nil {
+		return err
+	}
 	o, err := s.Overview(ctx, s.newest-min(s.newest-1, s.n.Params.Deadline))
-	if until := s.unrun.Add(s.n.Params.Lifetime()); err == nil && o.Header.Time <= until {
+	if until := ordered.Header.Time.Add(s.n.Params.Lifetime()); err == nil && o.Header.Time <= until {
 		s.LiveUntil = until
 	}
 	return err
@@ -229,7 +232,7 @@ func (s *search) take(ctx context.Context, o *client.Overview, lacking debtors) 
 			s.open[group], s.Spans = len(s.Spans), append(s.Spans, wire.LostSpan{Group: group, First: slot, Last: slot})
 		}
 		for _, section := range b.Header.Sections {
-			if err := s.charge(ctx, section.Chain, slot, o.Header.Time); err != nil {
+			if err := s.charge(ctx, section.Chain, slot); err != nil {
 				return err
 			}
 		}
@@ -248,7 +251,7 @@ func (s *search) isLost(b *wire.OrderedBatch, lacking []uint8) bool {
 }
 
 // charge counts a chain's lost section.
-func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot, at wire.Time) (err error) {
+func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot) (err error) {
 	c := s.chains[id]
 	if c == nil {
 		c = &ChainLoss{Chain: s.n.Chain(id).Name}
@@ -267,7 +270,7 @@ func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot, at
 	if c.from == 0 {
 		c.Run++
 	} else {
-		c.Unrun, s.unrun = c.Unrun+1, at
+		c.Unrun++
 	}
 	return nil
 }

@@ -18,11 +18,17 @@ func Lengthened(n *wire.Network, count int, change wire.Change) *wire.Network {
 			p.Amendments = append(p.Amendments, wire.Amendment{Slot: slot, Change: change})
 		}
 		p.Header = wire.BlockHeader{Slot: slot, View: wire.View(slot), Registry: n.Amended(p.Amendments...).Registry()}
-		digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(n)
-		for _, id := range n.Sequencers().Nodes[:n.Sequencers().Quorum] {
-			p.Finality.Votes = append(p.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: Key(id).Sign(digest)})
-		}
+		p.Finality = Final(n, p.Header).Finality
 		must(n, n.Learn(&p))
 	}
 	return n
+}
+
+// Final has a quorum of the first sequencers finalize a header.
+func Final(n *wire.Network, h wire.BlockHeader) wire.FinalHeader {
+	final, digest := wire.FinalHeader{Header: h}, wire.Ballot{Kind: wire.Finalize, View: h.View, Block: h.Hash()}.Digest(n)
+	for _, id := range n.Sequencers().Nodes[:n.Sequencers().Quorum] {
+		final.Finality.Votes = append(final.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: Key(id).Sign(digest)})
+	}
+	return final
 }

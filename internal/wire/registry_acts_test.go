@@ -16,12 +16,13 @@ import (
 // governing is a registry that admits one change in each slot. Its chain 3 has an owner.
 type governing struct {
 	*wire.Network
-	t    *testing.T
-	slot wire.Slot
-	now  wire.Time
+	t     *testing.T
+	slot  wire.Slot
+	now   wire.Time
+	lapse *wire.Lapse // goes with each change
 }
 
-func newGoverning(t *testing.T) *governing { return &governing{history(), t, 100, 500} }
+func newGoverning(t *testing.T) *governing { return &governing{history(), t, 100, 500, nil} }
 
 // try admits a change if the registry allows it, after a round trip through its bytes.
 func (g *governing) try(c wire.Change, keys ...*sig.Key) error {
@@ -30,8 +31,9 @@ func (g *governing) try(c wire.Change, keys ...*sig.Key) error {
 	} else if !c.OfChain() {
 		c.Revision = g.LineupRevision() + 1
 	}
-	signed := new(wire.SignedChange)
-	require.NoError(g.t, codec.Decode(codec.Encode(approved(g.Network, c, keys...)), signed))
+	sent, signed := approved(g.Network, c, keys...), new(wire.SignedChange)
+	sent.Lapse = g.lapse
+	require.NoError(g.t, codec.Decode(codec.Encode(sent), signed))
 	require.NoError(g.t, signed.Verify(g.Network))
 	err := g.Allows(signed, g.slot, g.now)
 	if err == nil {
@@ -166,6 +168,8 @@ func TestOnlyTheChainsThatALossNamesTakeItAsEmpty(t *testing.T) {
 		Unrun: []wire.Unrun{{Chain: 1, From: 15}},
 	}
 	require.ErrorIs(t, g.try(wire.Change{Loss: &loss}, firstAdmin), wire.ErrApproval)
+	g.lapse = g.lapseOf(30, 31, g.Params.Lifetime()+time.Second)
+	g.slot = 32 + g.Params.Deadline
 	require.NoError(t, giveUp(loss))
 	require.NoError(t, giveUp(wire.Loss{Spans: []wire.LostSpan{{First: 40, Last: 40}}}))
 
@@ -175,7 +179,42 @@ func TestOnlyTheChainsThatALossNamesTakeItAsEmpty(t *testing.T) {
 	}
 	require.False(t, g.TakesAsEmpty(1, 30, other))
 	require.Zero(t, g.GivenUp(15, 1, lost.Root), "it is another group's")
-	require.EqualValues(t, 101, g.GivenUp(40, 0, lost.Root))
+	require.EqualValues(t, 33+g.Params.Deadline, g.GivenUp(40, 0, lost.Root))
+}
+
+// lapseOf proves that so long has passed between two slots.
+func (g *governing) lapseOf(ordered, expired wire.Slot, between time.Duration) *wire.Lapse {
+	final := func(h wire.BlockHeader) wire.FinalHeader {
+		return wire.FinalHeader{Header: h, Finality: votes(g.Network, wire.Finalize, &h)}
+	}
+	return &wire.Lapse{
+		Ordered: final(wire.BlockHeader{Slot: ordered, Time: 7}), Expired: final(wire.BlockHeader{Slot: expired, Time: wire.Time(7).Add(between)}),
+	}
+}
+
+func TestNoChangeEmptiesABatchWhileACopyOfItsBundlesCanCommit(t *testing.T) {
+	for name, empty := range map[string]func(*governing) error{
+		"a later loss": func(g *governing) error {
+			return g.try(wire.Change{Loss: &wire.Loss{Unrun: []wire.Unrun{{Chain: 3, From: 10}}}}, firstAdmin, secondAdmin)
+		},
+		"a checkpoint": func(g *governing) error {
+			return g.try(wire.Change{Checkpoint: &wire.Checkpoint{Chain: 3, NewResults: true}}, owner, numberedKey(102))
+		},
+	} {
+		g := newGoverning(t)
+		require.NoError(t, g.try(wire.Change{Loss: &wire.Loss{Spans: []wire.LostSpan{{First: 10, Last: 20}}}}, firstAdmin, secondAdmin))
+		g.slot = 200 + g.Params.Deadline + 1
+		long := g.Params.Lifetime() + time.Microsecond
+		for _, early := range []*wire.Lapse{nil, g.lapseOf(19, 200, long), g.lapseOf(20, 200, g.Params.Lifetime()), g.lapseOf(20, 201, long)} {
+			g.lapse = early
+			require.ErrorIs(t, empty(g), wire.ErrChange, name)
+		}
+		g.lapse = g.lapseOf(20, 200, long)
+		require.NoError(t, empty(g), name)
+
+		g.lapse.Ordered.Header.Time--
+		require.ErrorIs(t, (&wire.SignedChange{Lapse: g.lapse}).Verify(g.Network), wire.ErrChange)
+	}
 }
 
 func TestAChainHasNoLastUpgrade(t *testing.T) {

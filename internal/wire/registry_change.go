@@ -135,6 +135,8 @@ type Approval struct {
 type SignedChange struct {
 	Change    Change
 	Approvals []Approval
+	// Lapse is nil unless Network.NeedsLapse says otherwise. Client.ChangeRegistry adds it, and approvals do not cover it.
+	Lapse *Lapse
 }
 
 // Approve signs the change, unless that key already has.
@@ -155,7 +157,7 @@ func (s *SignedChange) approvedBy(key sig.PublicKey) bool {
 
 // Verify checks every signature. Whether they are the right ones is for Network.Allows to say.
 func (s *SignedChange) Verify(n *Network) error {
-	return verifyApprovals(s.Approvals, s.Change.Digest(n))
+	return cmp.Or(verifyApprovals(s.Approvals, s.Change.Digest(n)), s.Lapse.verify(n))
 }
 
 func verifyApprovals(approvals []Approval, digest sig.Hash) error {
@@ -186,7 +188,7 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	case (c.Loss != nil || c.Appointment != nil || c.Checkpoint != nil) && !r.lineup.rules.Since4():
 		return fmt.Errorf("%w: version %d of the rules has no such change", ErrChange, r.lineup.rules)
 	case c.Checkpoint != nil:
-		return n.allowsCheckpoint(s, slot)
+		return cmp.Or(n.allowsCheckpoint(s, slot), n.checkLapse(s, slot))
 	case c.OfChain():
 		return n.allowsEntry(s, slot, now)
 	}
@@ -200,7 +202,7 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrChange, err)
 	}
-	return cmp.Or(n.checkAdmins(s, c.needsAdminsFor()), n.checkCountersigned(s))
+	return cmp.Or(n.checkAdmins(s, c.needsAdminsFor()), n.checkCountersigned(s), n.checkLapse(s, slot))
 }
 
 // allowsEntry is Allows for a change of a chain's entry.
@@ -462,4 +464,7 @@ func (a *Approval) Code(c *codec.Coder) {
 func (s *SignedChange) Code(c *codec.Coder) {
 	s.Change.Code(c)
 	codec.List(c, &s.Approvals, 2*MaxAdmins) // the old admins, and as many new ones
+	if kind := s.Change.kind(); kind == changeOfLoss || kind == changeOfCheckpoint {
+		codec.Optional(c, &s.Lapse)
+	}
 }

@@ -12,7 +12,7 @@ import (
 
 func TestTheAdminsNeverRunOutOfRoom(t *testing.T) {
 	n := sim.Lengthened(history(), 300, wire.Change{Loss: &wire.Loss{Batches: make([]wire.LostBatch, 2500)}})
-	g := &governing{sim.Lengthened(n, wire.MaxLineupChanges, adminsOf(2, firstAdmin, secondAdmin)), t, 10_000, 500}
+	g := &governing{sim.Lengthened(n, wire.MaxLineupChanges, adminsOf(2, firstAdmin, secondAdmin)), t, 10_000, 500, nil}
 	replace := func(c *wire.Chain) { c.Executors[0] = member(9) }
 	require.ErrorIs(t, g.revise(replace, owner), wire.ErrApproval)
 	require.NoError(t, g.revise(replace, owner, firstAdmin, secondAdmin))
