@@ -9,9 +9,13 @@ of further keys, with no code from its author, and at most 2% more cost for ordi
 |---|---|
 | Inside the call, as a read of the table | The first plan, given up before it was built. Every leg would hold a key that is no counter, so a contended chain would refuse it, and no call would be known to touch only counters. A removal would wait for the holds of the key that it removes, which a thief can renew |
 | Once, when the leg takes its place | Simple. But a thief's parked leg could spend what arrives after the removal |
-| At its place and after each wait, on final state, without a hold | Chosen. Only a leg that has said yes outlasts a removal, and that yes cannot be taken back in any design |
+| At its place and after each wait, on final state, without a hold | The first to be built. A leg that had said yes then committed after its key's removal, which no serial run gives |
+| The same, and a removal waits for its keys' yeses while it refuses their other calls | Chosen. The thief cannot renew what it waits for, and ordinary calls still hold nothing |
 
-So authority is no part of a call's run, and a serial replay does not judge it. A cap is part of the run: it is a counter, and open legs reserve it as they
+A removal learns its keys from its first run or rehearsal, and looks once a slot whether their calls have ended. The index of those calls is made only in
+such a slot. A removal in a bundle can time out if a thief's leg stays open until its own deadline, while one in a transaction cannot, since its deadline is no earlier.
+
+A cap is part of the run: it is a counter, and open legs reserve it as they
 do a balance. `_set_keys` judges its signer once more under a hold, or two owners could remove each other.
 
 ## What a thief could otherwise do

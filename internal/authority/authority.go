@@ -112,6 +112,21 @@ func (e *Entry) Find(key sig.PublicKey) Grant {
 	return Grant{}
 }
 
+// RevokedBy lists the keys that may do less under another entry, or have another role there.
+func (e *Entry) RevokedBy(after *Entry) (keys []sig.PublicKey) {
+	for _, g := range e.Grants {
+		next := after.Find(g.Key)
+		kept := next.Role == g.Role && next.Expires >= g.Expires
+		for method := range bytes.SplitSeq(g.Methods, []byte{0}) {
+			kept = kept && (len(method) == 0 || next.lists(string(method)))
+		}
+		if !kept {
+			keys = append(keys, g.Key)
+		}
+	}
+	return keys
+}
+
 // Judge returns the role in which a key may make a leg's calls at a time, or else why it may not.
 func (e *Entry) Judge(key sig.PublicKey, calls []wire.LegCall, now wire.Time) (Role, error) {
 	g := e.Find(key)

@@ -10,9 +10,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A key's authority is judged on final state, without a hold: when its leg takes its place, and again whenever the leg is woken. So
-// a change of keys never waits for the keys that it removes. Once it is final it stops all their legs, but for those that have said
-// yes or are stacked, which end by their deadlines.
+// A key's authority is judged on final state, without a hold: when its leg takes its place, and again whenever the leg is woken.
+// What becomes of a leg that has said yes since is in revocation.go.
 
 // agent is a key that acts for an account, other than as its first owner in an ordinary call.
 type agent struct {
@@ -48,6 +47,9 @@ func (it *item) changesKeys() bool { return it.method == authority.SetKeys }
 // authorize gives a new item the account that its leg names, or else a refusal. It then stays its key's alone.
 func (c *Chain) authorize(it *item, leg *wire.Leg) {
 	if leg.Account == nil && !it.changesKeys() && c.ownsItself(&it.signer) {
+		if len(c.revocations.pending) > 0 && c.beingRevoked(it, it.grantee()) {
+			it.refusal = keyBeingRevoked
+		}
 		return
 	}
 	a := agent{account: leg.ActsFor(), key: leg.Signer}
@@ -64,7 +66,8 @@ func (c *Chain) authorize(it *item, leg *wire.Leg) {
 
 // reauthorize has a woken item say no if its key has lost its role.
 func (c *Chain) reauthorize(it *item) {
-	if it.refused() || it.effect.reason.Cause != wire.Committed || (it.agent == nil && c.ownsItself(&it.signer)) {
+	if it.refused() || it.effect.reason.Cause != wire.Committed ||
+		(it.agent == nil && c.ownsItself(&it.signer) && !c.beingRevoked(it, it.grantee())) {
 		return
 	}
 	a := it.actor()
@@ -80,6 +83,8 @@ func (c *Chain) judge(it *item, a *agent) (authority.Role, wire.Reason) {
 	role, err := entry.Judge(a.key, wire.CallsOf(it.methodToRun(), it.args), c.time)
 	if err != nil {
 		return 0, reasonOf(app.ErrNotAuthorized.Withf("%v", err))
+	} else if c.beingRevoked(it, grantee{a.account, a.key}) {
+		return 0, keyBeingRevoked
 	}
 	return role, wire.Reason{}
 }

@@ -36,22 +36,47 @@ func newKeyStory(t *testing.T, edits ...func(*resolve.Config)) *story {
 	return s
 }
 
-func TestARevocationWaitsForNothingAndStopsWhatHasYetToRun(t *testing.T) {
-	s := newKeyStory(t, limit(resolve.CallsPerSender, 1))
+func TestARevocationIsFinalAfterAllCallsOfItsKeyAndStopsWhatHasYetToRun(t *testing.T) {
+	s := newKeyStory(t, limit(resolve.CallsPerSender, 1), limit(resolve.WaitingCalls, 1))
 	saidYes := s.bundle(7, 2, set(0, 5)).forKeeper()
 	waiting, parked := s.tx(7, set(0, 6)).forKeeper(), s.send(7, 1, legs{1: {set(1, 6)}, 2: nil}).forKeeper()
 	crowdedOut := s.tx(1, set(0, 7))
 	revocation := s.tx(1).changing(app.KeyChange{Remove: []app.Account{furtherKey}})
-	after := s.tx(7, set(2, 6)).forKeeper()
+	after, owners := s.tx(7, set(2, 6)).forKeeper(), s.tx(1, add(3, 1))
 	s.run(1)
 	s.expect(crowdedOut, wire.Busy, 3)
-	s.expect(revocation, wire.Committed, 3)
-	s.expect(after, wire.Failed, 3)
+	s.expect(after, wire.Conflict, 3)
+	s.expect(owners, wire.Committed, 3)
 	require.NoError(t, s.chains[1].restore(s.slot))
 	s.run(2)
 	s.expect(saidYes, wire.Committed, 4)
-	require.Equal(t, app.ErrNotAuthorized.Code, s.expect(waiting, wire.Failed, 4).Reason.Name)
+	s.expect(revocation, wire.Committed, 4)
+	s.expect(waiting, wire.Conflict, 4)
 	require.Equal(t, app.ErrNotAuthorized.Code, s.expect(parked, wire.Failed, 5).Reason.Name)
+}
+
+func TestARevocationInABundleSaysYesOnlyAfterTheCallsOfItsKey(t *testing.T) {
+	s := newKeyStory(t)
+	saidYes := s.bundle(1, 2, set(0, 5))
+	revocation := s.bundle(1, 2).changing(app.KeyChange{RemoveAll: true, Add: []app.Grant{{Key: app.Account{8}, Role: app.OwnerKey}}})
+	s.run(1)
+	bySession, byFirstKey := s.bundle(7, 2, set(1, 5)).forKeeper(), s.tx(1, set(2, 5))
+	s.run(3)
+	s.expect(saidYes, wire.Committed, 4)
+	s.expect(byFirstKey, wire.Conflict, 4)
+	s.expect(bySession, wire.Conflict, 5)
+	s.expect(revocation, wire.Committed, 5)
+}
+
+func TestALongerGrantStopsNothing(t *testing.T) {
+	s := newKeyStory(t)
+	renewal := s.bundle(1, 2).changing(app.KeyChange{Add: []app.Grant{
+		{Key: furtherKey, Role: app.SessionKey, Methods: []string{"more", "run"}, Expires: timeOf(200_000).Std().Unix()},
+	}})
+	meanwhile := s.tx(7, set(0, 5)).forKeeper()
+	s.run(2)
+	s.expect(meanwhile, wire.Committed, 3)
+	s.expect(renewal, wire.Committed, 4)
 }
 
 func TestAStrangersLegCountsAgainstItsKeyAlone(t *testing.T) {

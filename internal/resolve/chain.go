@@ -50,6 +50,7 @@ type Chain struct {
 	backlogBytes int
 	largeBytes   int
 	unretired    unretired
+	revocations  revocations
 	itemHashes   merkle.Trie
 	digest       sig.Hash
 
@@ -115,6 +116,7 @@ func New(cfg Config) *Chain {
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
 		passed: lines[kind]{}, squeezable: lines[app.Account]{},
 	}
+	c.revocations.pending = map[grantee]int{}
 	c.call.scratch = new(scratch)
 	c.keys = newKeyTable(&c.call.cells)
 	c.updateDigest()
@@ -215,6 +217,7 @@ func (c *Chain) begin(final Store, in *Input) {
 func (c *Chain) finish() *Output {
 	out := c.out
 	c.endBlock()
+	c.revocations.bound = nil
 	out.Writes = c.keys.flush()
 	out.NewIDs = c.ids.Flush(&c.slabs.ids)
 	out.Outcomes = drain(&c.ended, &c.slabs.outcomes)
@@ -269,6 +272,7 @@ func (c *Chain) keep(it *item, s stage) {
 	c.backlogBytes += size - it.size
 	c.largeBytes += large - it.large
 	it.stage, it.size, it.large = s, size, large
+	c.revocations.note(it)
 	c.markDirty(it)
 }
 

@@ -128,7 +128,9 @@ func (c *Chain) start(it *item) {
 	if c.waitForSender(it) {
 		return
 	}
-	if !it.isLeg() || !c.reportFull() {
+	if c.outlasted(it) { // which spares it a run
+		c.awaitRevoked(it)
+	} else if !it.isLeg() || !c.reportFull() {
 		c.run(it)
 	} else if c.wait(it, deferred) {
 		c.deferLeg(it)
@@ -162,6 +164,7 @@ func (c *Chain) run(it *item) {
 	}
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
 	result, host := c.invoke(it, terms{setting: c.setting(), onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
+	c.noteRevoked(it)
 	switch earlier := host.asideBefore(result.Err != nil); {
 	case host.denied:
 		c.refuse(it, holdDenied)
@@ -177,7 +180,7 @@ func (c *Chain) run(it *item) {
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted
 		joined := false
-		if c.takesHolds(it) && !onlyCounters && k.excludes(wanted) {
+		if c.takesHolds(it) && !onlyCounters && !it.changesKeys() && k.excludes(wanted) {
 			joined = c.joinGroup(it, k)
 		}
 		if !joined {
@@ -189,6 +192,8 @@ func (c *Chain) run(it *item) {
 		c.waitForKey(it, blocked, host.unfit(), Exclusive)
 	case c.overfills(host):
 		c.refuse(it, c.stateFull())
+	case c.outlasted(it):
+		c.awaitRevoked(it)
 	default:
 		if it.forecasting != noForecast || it.squeezed { // a holder that runs again may have no forecast
 			c.squeeze(it, host.touches)
@@ -223,6 +228,7 @@ func (c *Chain) refuse(it *item, reason wire.Reason) {
 	c.leaveLine(it)
 	c.endForecast(it)
 	it.dropClaims()
+	c.setRevoked(it, nil)
 	switch {
 	case !it.isLeg():
 		c.record(it, reason, c.cfg.Chain)

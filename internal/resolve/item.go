@@ -18,7 +18,7 @@ const (
 	behind                // it depends on an earlier call of its sender that has yet to run
 	blocked               // it waits for the holders of a key
 	yielding              // it would hold a key that an older call waits for
-	deferred              // the slot or its report was full, or the state is being migrated
+	deferred              // the slot or its report was full, the state is being migrated, or it waits for the keys that it revokes
 	voted                 // a leg that has run and holds its keys, or has said no
 	stacked               // a deciding leg that said yes, or a transaction that depends on the stack
 	done
@@ -58,6 +58,7 @@ type item struct {
 	forecast  []touch   // of a leg that has stood aside, by key, without values or cells
 	passed    []use     // of later calls, ascending
 	standing
+	revoked []app.Account // of a change of keys: those that its last run took authority from
 
 	spent          uint64 // the fuel of its own runs
 	output         uint64 // as outputOf counts it; in a group, the most of any order

@@ -44,6 +44,7 @@ func (s *standing) Code(c *codec.Coder) {
 // returns false.
 func (c *Chain) rehearse(it *item) bool {
 	result := c.invoke(it, terms{setting: c.setting(), sees: rehearsedState})
+	c.noteRevoked(it)
 	it.dropClaims()
 	it.claimedIn = uint64(c.cfg.App.Version()) + 1
 	switch run := &c.call; {

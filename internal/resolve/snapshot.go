@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/wire"
@@ -77,6 +78,7 @@ func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, 
 // index enters a restored item wherever its stage has it, but among a key's waiters.
 func (c *Chain) index(it *item) {
 	c.keep(it, it.stage)
+	c.countRevoked(it, 1)
 	for i := range it.effect.touches {
 		it.effect.touches[i].cell = c.keys.get(it.effect.touches[i].key)
 	}
@@ -204,6 +206,9 @@ func (it *item) codeProgress(c *codec.Coder) {
 	codec.Uint(c, &it.late)
 	c.Bool(&it.postponed)
 	it.codeSenderOrder(c)
+	if it.agent != nil && it.changesKeys() {
+		codec.List(c, &it.revoked, authority.MaxKeys)
+	}
 }
 
 func (it *item) codeSenderOrder(c *codec.Coder) {

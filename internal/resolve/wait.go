@@ -21,6 +21,8 @@ func (c *Chain) wait(it *item, s stage) bool {
 		c.refuse(it, outOfTime)
 		return false
 	case it.inLine:
+	case c.mustGetInLine(it):
+		c.joinLine(it)
 	case c.reached(CallsPerSender, len(c.senders[it.signer])):
 		c.refuse(it, c.busy(CallsPerSender))
 		return false

@@ -101,8 +101,8 @@ type keyChange struct {
 	app.KeyChange
 }
 
-// checkAuthority holds each outcome of a slot to the changes of keys so far. A call that commits had its authority in the slot of
-// its place, and one that is refused for it lacked it at some time since.
+// checkAuthority holds each outcome of a slot to the changes of keys so far. A call that commits has its authority at that point of
+// the serial order, and one that is refused for it lacked it at some time since its place.
 func (t *twin) checkAuthority(out *resolve.Output) {
 	for i, o := range out.Outcomes {
 		s := t.traffic.byID[o.ID]
@@ -113,6 +113,10 @@ func (t *twin) checkAuthority(out *resolve.Output) {
 		if o.Reason.Name == app.ErrNotAuthorized.Code && o.Culprit == t.chain {
 			t.holds(keysAuthority, t.everListed(leg, o.Place.Slot, out.Slot, false),
 				"chain %d refuses submission %d, whose key was listed all along", t.chain, s.plan.Number)
+		}
+		if o.Reason.Cause == wire.Committed {
+			t.holds(keysAuthority, t.everListed(leg, out.Slot+1, out.Slot, true),
+				"chain %d commits submission %d after its key's removal", t.chain, s.plan.Number)
 		}
 		if o.Reason.Cause == wire.Committed || out.Calls[i].Signer != leg.Signer {
 			t.holds(keysAuthority, t.everListed(leg, o.Place.Slot, o.Place.Slot, true) && out.Calls[i].Signer == leg.ActsFor(),
