@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/cputime"
@@ -67,7 +68,7 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 	if g == nil {
 		return
 	}
-	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
+	if g.setProcs && !g.procs.changing.Load() && now.Sub(g.procs.cores.at) > reactEvery {
 		g.procs.least = g.gc.leastProcs
 		g.procs.adjust(cputime.Used(), delayed)
 	}
@@ -92,7 +93,10 @@ func (r *peakRate) update(total float64) float64 {
 
 // Either governor's change stops the world for a moment, so neither makes small ones.
 
+// procsGovernor makes its changes beside the loop, since Go holds one back until the collection that is running has ended.
 type procsGovernor struct {
+	changing atomic.Bool // while it is set, the rest belongs to change
+
 	least  int
 	most   int // what Go would use by itself
 	mostAt time.Time
@@ -108,15 +112,37 @@ type procsGovernor struct {
 func (g *procsGovernor) adjust(used, delayed time.Duration) {
 	wanted := used - g.used + min(delayed-g.delayed, (used-g.used)/2)
 	g.used, g.delayed = used, delayed
+	before := g.cores.peak
 	procs, load := float64(runtime.GOMAXPROCS(0)), g.cores.update(g.cores.total+wanted.Seconds())
-	if want := max(load/targetLoad, float64(g.least)); load > fullLoad*procs || procs < float64(min(g.least, g.most)) || want < min(procs-1, 0.8*procs) {
-		if g.most == 0 || (want > procs && time.Since(g.mostAt) > limitEvery) {
-			// Once GOMAXPROCS has been set, only this makes Go read the machine's or the container's limit again.
-			runtime.SetDefaultGOMAXPROCS()
-			g.most, g.mostAt = runtime.GOMAXPROCS(0), time.Now()
+	want := max(load/targetLoad, float64(g.least))
+	if load > fullLoad*procs || procs < float64(min(g.least, g.most)) || want < min(procs-1, 0.8*procs) {
+		if next := max(int(math.Ceil(want)), 1); min(next, g.most) != int(procs) || time.Since(g.mostAt) > limitEvery {
+			g.changing.Store(true)
+			go g.change(next, before)
 		}
-		runtime.GOMAXPROCS(min(max(int(math.Ceil(want)), 1), g.most))
 	}
+}
+
+// change sets the number of processors. A collection fills all that are idle, which is no need for more. So if one was running, the load
+// goes back to what it was before.
+func (g *procsGovernor) change(want int, loadBefore float64) {
+	defer g.changing.Store(false)
+	cycles := collections()
+	if g.most == 0 || (want > runtime.GOMAXPROCS(0) && time.Since(g.mostAt) > limitEvery) {
+		// Once GOMAXPROCS has been set, only this makes Go read the machine's or the container's limit again.
+		runtime.SetDefaultGOMAXPROCS()
+		g.most, g.mostAt = runtime.GOMAXPROCS(0), time.Now()
+	}
+	if runtime.GOMAXPROCS(min(want, g.most)); collections() != cycles {
+		g.cores.peak, g.cores.at, g.used = min(g.cores.peak, loadBefore), time.Now(), cputime.Used()
+	}
+}
+
+// collections counts those that have ended.
+func collections() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 type gcGovernor struct {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"testing"
 	"time"
 
@@ -24,9 +25,48 @@ func TestWorkThatWaitsForACoreCountsAsLoad(t *testing.T) {
 	procsAfter := func(used, delayed time.Duration) int {
 		g := procsGovernor{cores: peakRate{at: time.Now().Add(-time.Hour)}}
 		g.adjust(used, delayed)
+		require.Eventually(t, func() bool { return !g.changing.Load() }, time.Minute, time.Millisecond)
 		return runtime.GOMAXPROCS(0)
 	}
 	require.Equal(t, 1, procsAfter(48*time.Minute, 0))
 	require.Equal(t, min(limit, 2), procsAfter(48*time.Minute, 20*time.Minute))
 	require.Equal(t, min(limit, 2), procsAfter(48*time.Minute, 1000*time.Hour), "threads would crowd out the loop")
+}
+
+func TestTheLoopDoesNotWaitForACollection(t *testing.T) {
+	type cell struct{ next *cell }
+	var list *cell // which takes long to mark, on any number of processors
+	for range 4 << 20 {
+		list = &cell{list}
+	}
+	defer runtime.KeepAlive(list)
+	t.Cleanup(runtime.SetDefaultGOMAXPROCS)
+	runtime.GOMAXPROCS(4)
+	runtime.GC()
+	pauses := func() (count uint64) {
+		sample := []metrics.Sample{{Name: "/sched/pauses/total/gc:seconds"}}
+		metrics.Read(sample)
+		for _, n := range sample[0].Value.Float64Histogram().Counts {
+			count += n
+		}
+		return count
+	}
+	// A busy machine may hold this goroutine up for a whole collection, but a loop that waits never gets through one.
+	for range 20 {
+		runtime.GOMAXPROCS(4)
+		cycles, paused, collected := collections(), pauses(), make(chan struct{})
+		go func() { runtime.GC(); close(collected) }()
+		for pauses() == paused {
+			runtime.Gosched()
+		}
+		g := procsGovernor{cores: peakRate{at: time.Now().Add(-time.Hour)}}
+		g.adjust(0, 0)
+		during := collections() == cycles
+		<-collected
+		require.Eventually(t, func() bool { return !g.changing.Load() }, time.Minute, time.Millisecond)
+		if require.Equal(t, 1, runtime.GOMAXPROCS(0)); during {
+			return
+		}
+	}
+	t.Fatal("each change waited for the end of a collection")
 }

@@ -103,6 +103,7 @@ func TestTheGovernorDoesNotTakeAnEarlierSettingForTheLimit(t *testing.T) {
 	t.Cleanup(runtime.SetDefaultGOMAXPROCS)
 	busy := procsGovernor{cores: peakRate{at: time.Now(), peak: 1e6}}
 	busy.adjust(0, 0)
+	require.Eventually(t, func() bool { return !busy.changing.Load() }, time.Minute, time.Millisecond)
 	require.Equal(t, limit, runtime.GOMAXPROCS(0))
 }
 
