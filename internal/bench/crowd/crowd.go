@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -26,6 +27,9 @@ const (
 	childCommand = "crowd-child"
 	// A child has mostPerChild clients, and three for each four of its descriptors at most.
 	mostPerChild = 15_000
+	// A child has one in processorShare of the machine's processors. Its collector fills all that it has, and real users' machines
+	// take none of the nodes'.
+	processorShare = 16
 	// joinEvery is the time between a child's new clients.
 	joinEvery = 500 * time.Microsecond
 	// patience is how long the last client may take to catch up, at the start and at the end.
@@ -143,6 +147,7 @@ func serve(in *gob.Decoder, out *gob.Encoder) error {
 	if err = errors.Join(err, malformed); err != nil {
 		return err
 	}
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)/processorShare, 2))
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	var running sync.WaitGroup
@@ -153,6 +158,7 @@ func serve(in *gob.Decoder, out *gob.Encoder) error {
 		running.Go(func() { users[i].run(ctx) })
 	}
 	awaitAll(users, cursor.Slot)
+	runtime.GC() // the garbage of connecting is not to be collected during the load
 	var last wire.Slot
 	if err := errors.Join(out.Encode(true), in.Decode(&last)); err != nil {
 		return err
