@@ -46,6 +46,7 @@ type dispatcher struct {
 	latency      timing.Estimate // from sending an attempt to its commit
 	span         time.Duration   // the median round trip to the gateways, which stands for that between the nodes
 	quickest     time.Duration   // the shortest present round trip to a sound gateway, or zero
+	waryUntil    time.Duration   // gateways are to check executors' signatures until then, since a false one has come
 	nextStep     time.Duration   // zero for never
 	nextCheck    time.Duration   // of the gateways' health; zero while none is expected to speak
 }

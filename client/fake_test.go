@@ -144,18 +144,20 @@ type fakeGateway struct {
 	lag       atomic.Int64 // the time that replies spend in a queue, while heartbeats keep coming
 
 	// These are set before a client connects.
-	roundTrip   time.Duration
-	unasked     chan *frame.Reply // are sent on its stream
-	changes     uint32            // that its stream says the registry has had
-	registry    func() *pb.RegistryResponse
-	header      func() []byte
-	greeting    func() []byte // the final header of a stream's first reply, which a gateway leaves out unless it is current
-	editReading func(i int, r *wire.SignedReading)
-	lookup      *signedOutcome
-	openAt      *pb.Place // is what Lookup says instead
-	fetched     *pb.FetchResponse
-	log         *fakeLog // if set, it answers Lookup, Slices and Fetch
-	logDelay    time.Duration
+	roundTrip time.Duration
+	unasked   chan *frame.Reply // are sent on its stream
+	changes   uint32            // that its stream says the registry has had
+	registry  func() *pb.RegistryResponse
+	header    func() []byte
+	greeting  func() []byte // the final header of a stream's first reply, which a gateway leaves out unless it is current
+	// lyingExecutor spoils a signature in each answer that the client does not want checked.
+	lyingExecutor bool
+	editReading   func(i int, r *wire.SignedReading)
+	lookup        *signedOutcome
+	openAt        *pb.Place // is what Lookup says instead
+	fetched       *pb.FetchResponse
+	log           *fakeLog // if set, it answers Lookup, Slices and Fetch
+	logDelay      time.Duration
 	// refusal is asked at each Lookup and Fetch for an error to give.
 	refusal func() error
 }
@@ -224,6 +226,10 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 			(*g.behaviour.Load())(m, submit.Tag, &s)
 		}
 	}
+	spoils := g.lyingExecutor && req.Verifies
+	for i := 0; spoils && i < len(m.Groups); i++ {
+		m.Groups[i].Attestation.Signatures[0].Signature[0] ^= 1
+	}
 	g.open.Add(int64(len(req.Submits) - len(m.Endings) - len(m.Refused)))
 	for _, read := range req.Reads {
 		answer := frame.Answer{Tag: read.Tag}
@@ -234,6 +240,9 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 			})
 			if g.editReading != nil {
 				g.editReading(i, r)
+			}
+			if spoils {
+				r.Signatures[0].Signature[0] ^= 1
 			}
 			answer.Readings = append(answer.Readings, codec.Encode(r))
 		}

@@ -77,6 +77,29 @@ func TestForgedOutcome(t *testing.T) {
 	}
 }
 
+func TestAnExecutorsFalseSignatureCostsOneMoreQuestion(t *testing.T) {
+	lone := func(t *testing.T) (*fakeGateway, *client.Client) {
+		gateways := newFakes(t, commits)
+		gateways[0].lyingExecutor = true
+		return gateways[0], dial(t, gateways, client.Options{})
+	}
+	run(t, "in an outcome", func(t *testing.T) {
+		g, c := lone(t)
+		for range 3 {
+			mustCommit(t, c, build(t, "chain-1", "chain-2"))
+		}
+		require.EqualValues(t, 3+1, g.received.Load())
+		require.False(t, c.Distrusts(0))
+	})
+	run(t, "in a reading", func(t *testing.T) {
+		_, c := lone(t)
+		snapshot, err := c.Read(t.Context(), client.ReadOptions{}, client.Query{Chain: "chain-1", Name: "balance"})
+		require.NoError(t, err)
+		require.JSONEq(t, "100", string(snapshot.Readings[0].Result))
+		require.False(t, c.Distrusts(0))
+	})
+}
+
 func TestForgedFinalHeader(t *testing.T) {
 	for name, forge := range map[string]func(*wire.FinalHeader) *wire.FinalHeader{
 		"none":                   func(*wire.FinalHeader) *wire.FinalHeader { return nil },

@@ -52,6 +52,8 @@ type attempt struct {
 	began time.Duration
 	known uint32 // how many amendments the registry had then
 	saved bool   // says the gateway
+	// unchecked says that the gateway was told to leave executors' signatures to this client.
+	unchecked bool
 	// sentAt is when its bytes may have begun to leave this process, and leavingAt when they were last waited for.
 	sentAt, leavingAt time.Duration
 	// stopReading is set while the log is read to verify its answer.

@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/wire"
 )
 
 // This file has what the dispatcher gives to connections, and takes from them.
@@ -25,7 +27,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 	defer d.unlock()
 	clear(f.Submits)
 	clear(f.Reads)
-	*f = frame.Request{Submits: f.Submits[:0], Reads: f.Reads[:0]}
+	*f = frame.Request{Submits: f.Submits[:0], Reads: f.Reads[:0], Verifies: now >= d.waryUntil}
 	if now >= l.nextPing {
 		f.Ping, l.nextPing = uint64(now), now+pingEvery
 	}
@@ -46,7 +48,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 			d.takeBack(r, now)
 			continue
 		}
-		r.sentAt, size = now, size+r.size+itemBytes
+		r.sentAt, r.unchecked, size = now, f.Verifies, size+r.size+itemBytes
 		if r.read != nil {
 			f.Reads = append(f.Reads, r.read.frame)
 			f.Reads[len(f.Reads)-1].Tag = r.tag
@@ -211,6 +213,13 @@ func (d *dispatcher) reject(l *link, r *request, forgery error, now time.Duratio
 	if r.link == l && r.known != d.network.Registry().Changes {
 		r.abandon() // the answer may have been signed just before a key was replaced
 		d.dispatch(r, now)
+		return
+	}
+	if errors.Is(forgery, wire.ErrNoQuorum) && (r.link != l || r.unchecked) { // the liar may be an executor
+		if d.waryUntil = now + forgeryPenalty; r.link == l {
+			r.abandon()
+			d.dispatch(r, now)
+		}
 		return
 	}
 	e := unverified(l, forgery)

@@ -120,12 +120,13 @@ func (c *socketCarrier) adopt(f *frame.Request) *request {
 	}
 	for i, s := range f.Submits {
 		req.submits[i] = gateway.Submission{
-			Tag: s.Tag, Bytes: bytes.Clone(s.Submission), Provisional: s.Provisional, Resent: s.Resent,
+			Tag: s.Tag, Bytes: bytes.Clone(s.Submission), Provisional: s.Provisional, Resent: s.Resent, Verifies: f.Verifies,
 		}
 	}
 	for i, r := range f.Reads {
 		read := gateway.ReadRequest{
 			Mode: readModes[r.Mode], Slot: r.Slot, Memory: c.meter.lease, Questions: make([]gateway.Question, len(r.Questions)),
+			Verifies: f.Verifies,
 		}
 		for k, q := range r.Questions {
 			q.Args = bytes.Clone(q.Args)

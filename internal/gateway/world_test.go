@@ -64,6 +64,8 @@ type world struct {
 	sender *sig.Key
 	caller string
 	plain  bool // provisional results are not asked for
+	// verifies tells gateways that the client checks executors' signatures.
+	verifies bool
 	// batchSlots is given to a gateway when it starts.
 	batchSlots uint8
 }
@@ -180,7 +182,7 @@ func (w *world) submitBytes(via int, raw []byte) *attempt {
 			a.updates, a.known = append(a.updates, updates...), w.Node(w.Network.Gateways().Nodes[via]).Learnt().Clone()
 		}
 		session := g.Open(w.caller, hear)
-		submit, refused := session.Check(w.Now(), []gateway.Submission{{Bytes: raw, Provisional: !w.plain}})
+		submit, refused := session.Check(w.Now(), []gateway.Submission{{Bytes: raw, Provisional: !w.plain, Verifies: w.verifies}})
 		if a.cancel = session.Close; submit != nil {
 			submit()
 		} else {

@@ -77,7 +77,7 @@ func (r *run) try(s *submission, c *call) {
 			}
 		})
 		submit, refused := session.Check(r.Now().Add(m.Skew),
-			[]gateway.Submission{{Bytes: codec.Encode(s.Submission), Provisional: r.Chance(0.5)}})
+			[]gateway.Submission{{Bytes: codec.Encode(s.Submission), Provisional: r.Chance(0.5), Verifies: (int(s.id[0])+c.tries)%2 == 0}})
 		if submit != nil {
 			submit()
 		} else {
@@ -257,6 +257,7 @@ func (r *run) drawRead() {
 	if req.Mode == gateway.ReadAtLeast || req.Mode == gateway.ReadExactly {
 		req.Slot = wire.Slot(max(int(r.witness.head)+3-r.Rand.IntN(20), 1))
 	}
+	req.Verifies = r.witness.head%2 == 0
 	r.read(req, some(r, r.honestChains), func(*gateway.ReadReply) {})
 }
 

@@ -26,6 +26,9 @@ type Request struct {
 	Credits []Credit
 	// WantsRegistry asks for Reply.Registry from now on.
 	WantsRegistry bool
+	// Verifies says that the client checks the executors' signatures in the answers to these submits and reads, so the gateway
+	// need not. If one does not hold, the client must ask again without this, before it blames the gateway.
+	Verifies bool
 }
 
 // Submit is an encoded submission.
@@ -88,4 +91,5 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Uints(c, &r.Cancels, MaxItems)
 	r.codeWatches(c)
 	c.Mark(registryMark, &r.WantsRegistry)
+	c.Mark(verifiesMark, &r.Verifies)
 }

@@ -67,7 +67,7 @@ func BenchmarkSlot(b *testing.B) {
 		table.Ordered(batch, batching.Order{Place: wire.Place{Slot: 1}, Saved: now})
 		table.cfg.Admission.Observe(new(wire.ProvenSlice), now)
 		table.Deliver()
-		table.resolved(outcomes)
+		table.resolved(outcomes, true)
 		table.EndTurn(now)
 		table.cfg.Admission.EndTurn(now)
 		table.Deliver()

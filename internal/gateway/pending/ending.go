@@ -58,14 +58,42 @@ type words struct {
 type signedOutcomes struct {
 	list    []update.ChainOutcome
 	signers *wire.Committee
+	checked bool // their signatures are known to hold
 }
 
-// resolved takes proven outcomes of one chain.
-func (t *Table) resolved(list []update.ChainOutcome) {
+func (t *Table) needsCheck(chain wire.ChainID, list []wire.ProvenOutcome) bool {
 	for i := range list {
+		id := &list[i].Outcome.ID
+		if t.cfg.Log.LooksUp(*id, chain) {
+			return true
+		}
+		if t.needChecks > 0 {
+			if f := t.byID[*id]; f != nil && f.needsCheck {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// demandCheck is for a flight that has got its first watcher who needs true signatures. A poll gets those again.
+func (t *Table) demandCheck(f *flight) {
+	f.needsCheck = true
+	t.needChecks++
+	for i := range f.legs {
+		if l := &f.legs[i]; !l.checked {
+			l.outcome = nil
+		}
+	}
+}
+
+// resolved takes outcomes of one chain.
+func (t *Table) resolved(list []update.ChainOutcome, checked bool) {
+	for i := 0; checked && i < len(list); i++ {
 		t.cfg.Log.Outcome(list[i])
 	}
-	t.words.outcomes = append(t.words.outcomes, signedOutcomes{list, t.cfg.Network.Executors(list[0].Attestation.Statement.Chain)})
+	signers := t.cfg.Network.Executors(list[0].Attestation.Statement.Chain)
+	t.words.outcomes = append(t.words.outcomes, signedOutcomes{list, signers, checked})
 }
 
 // heard follows a flight's absence, or word from the log.
@@ -76,7 +104,7 @@ func (t *Table) decide(now time.Time) {
 	all := t.words
 	t.words = words{}
 	for _, o := range all.outcomes {
-		t.takeOutcomes(o.list, o.signers, now)
+		t.takeOutcomes(o, now)
 	}
 	for _, f := range all.flights {
 		if !f.over {
@@ -85,7 +113,8 @@ func (t *Table) decide(now time.Time) {
 	}
 }
 
-func (t *Table) takeOutcomes(list []update.ChainOutcome, signers *wire.Committee, now time.Time) {
+func (t *Table) takeOutcomes(signed signedOutcomes, now time.Time) {
+	list, signers := signed.list, signed.signers
 	chain := list[0].Attestation.Statement.Chain
 	if signers != t.cfg.Network.Executors(chain) || list[0].Attestation.Retired(t.cfg.Network) { // a poll gets them again
 		return
@@ -93,14 +122,14 @@ func (t *Table) takeOutcomes(list []update.ChainOutcome, signers *wire.Committee
 	for i := range list {
 		o := &list[i]
 		f := t.byID[o.Outcome.ID]
-		if f == nil {
+		if f == nil || (f.needsCheck && !signed.checked) {
 			continue
 		}
 		l := f.legOn(chain)
 		if l == nil {
 			continue
 		}
-		l.outcome, l.signers = o, signers
+		l.outcome, l.signers, l.checked = o, signers, signed.checked
 		if !f.bundle() && l.commits() { // the usual case needs no list of its own
 			t.commit(f, list[i:i+1:i+1], now)
 		} else {

@@ -25,10 +25,11 @@ type flight struct {
 	passes            *passes
 	claims            []admission.Claim
 
-	state     state
-	waiter    *admission.Waiter // while it is queued
-	inOrder   bool              // it is linked to its senders' other unsaved flights
-	suspected bool              // it is, or has been, the subject of an inquest
+	state      state
+	waiter     *admission.Waiter // while it is queued
+	inOrder    bool              // it is linked to its senders' other unsaved flights
+	needsCheck bool              // it has had a watcher that does not verify
+	suspected  bool              // it is, or has been, the subject of an inquest
 	// over says that it has had its last update, or that nobody is left to tell. Its batch may still be on its way.
 	over      bool
 	cameAfter wire.Slot // the newest when it was admitted
@@ -72,6 +73,7 @@ func (s state) unsaved() bool { return s >= parked }
 // leg is what is known of one chain's part. Each pointer is nil until there is such word.
 type leg struct {
 	chain       wire.ChainID
+	checked     bool // the outcome's signatures are known to hold
 	provisional *update.ProvisionalLeg
 	outcome     *update.ChainOutcome
 	signers     *wire.Committee // of the outcome
@@ -86,6 +88,7 @@ type watcher struct {
 	session     *Session
 	tag         uint64
 	provisional bool
+	verifies    bool // see Submission
 }
 
 func (w watcher) tell(f *flight, u *update.Update) {

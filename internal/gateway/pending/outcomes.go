@@ -15,12 +15,13 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// outcomes turns executors' Results into proven outcomes.
+// outcomes turns executors' Results into outcomes that a quorum stands for. It checks their signatures only for a taker that
+// needs it, since a client that verifies them would do the same work again.
 type outcomes struct {
 	cfg      node.Config
 	view     *view.View
 	verifier *quorum.Verifier
-	deliver  func([]update.ChainOutcome)
+	taker    taker
 	dropped  prometheus.Counter
 
 	byStatement map[wire.Attestation]*attested
@@ -31,6 +32,13 @@ type outcomes struct {
 	lastTurn    time.Time
 	chains      map[wire.ChainID]*replicas
 	gap         timing.Estimate // from an attestation's first signature to its quorum
+}
+
+// taker is whom outcomes are for.
+type taker interface {
+	// needsCheck reports whether any of these must come with signatures that are known to hold.
+	needsCheck(wire.ChainID, []wire.ProvenOutcome) bool
+	resolved(list []update.ChainOutcome, checked bool)
 }
 
 // replicas is what we know of a chain's executors.
@@ -48,10 +56,12 @@ type attested struct {
 	replicas  *replicas
 	opener    uint8
 	since     time.Time
-	renewals  int       // of its life
-	awaited   time.Time // when the present wait for its quorum began
-	collector *quorum.StatementCollector
-	signed    *wire.SignedAttestation // once a quorum has signed
+	renewals  int             // of its life
+	awaited   time.Time       // when the present wait for its quorum began
+	executors *wire.Committee // whose signatures these are
+	unchecked quorum.Unchecked
+	collector *quorum.StatementCollector // nil until a taker needs them checked
+	signed    *wire.SignedAttestation    // once a quorum has signed
 	heard     wire.MemberSet
 	// followedUp are the executors that have sent the same outcomes once they were final, if these were signed ahead.
 	followedUp wire.MemberSet
@@ -87,9 +97,9 @@ func (a *attested) dropOffers(done func(offer) bool) {
 	})
 }
 
-func newOutcomes(cfg node.Config, v *view.View, verifier *quorum.Verifier, deliver func([]update.ChainOutcome)) *outcomes {
+func newOutcomes(cfg node.Config, v *view.View, verifier *quorum.Verifier, to taker) *outcomes {
 	return &outcomes{
-		cfg: cfg, view: v, verifier: verifier, deliver: deliver,
+		cfg: cfg, view: v, verifier: verifier, taker: to,
 		byStatement: map[wire.Attestation]*attested{}, chains: map[wire.ChainID]*replicas{},
 		dropped: metric.Of(cfg.Metrics, "gateway").Counter("dropped_results",
 			"Results dropped since their executor has too many held."),
@@ -128,50 +138,64 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	}
 	if a == nil {
 		a = &attested{statement: r.Attestation, replicas: chain, opener: from.Index, since: o.cfg.Now()}
-		a.awaited, o.byStatement[a.statement] = a.since, a
-		if o.byAge = append(o.byAge, a); !a.statement.Ahead() { // nobody owes a signature ahead
-			o.waiting = append(o.waiting, a)
-		}
+		o.byStatement[a.statement], o.byAge = a, append(o.byAge, a)
+		o.await(a, a.since)
 		held.attestations++
 	}
-	if a.collector == nil || o.signersReplaced(a) {
-		o.collect(a)
+	if o.signersReplaced(a) {
+		a.executors, a.unchecked, a.collector, a.signed = o.cfg.Network.Executors(from.Chain), nil, nil, nil
 	}
 	// An executor repeats itself when it answers a copy or a question, which may be newer than our delivery.
-	if first := a.heard.Add(from.Index); first && slices.Equal(r.Indexes, a.delivered) {
-		return
+	if first := a.heard.Add(from.Index); !first || !slices.Equal(r.Indexes, a.delivered) {
+		a.offers = append(a.offers, offer{&r.Excerpt, from.Index})
+		held.bytes += int32(r.Bytes())
 	}
-	a.offers = append(a.offers, offer{&r.Excerpt, from.Index})
-	held.bytes += int32(r.Bytes())
-	o.advance(a)
-	if a.signed == nil {
+	if a.collector != nil {
 		a.collector.Offer(from.Index, r.Signature)
+	} else if signatures := a.unchecked.Add(a.executors, from.Index, r.Signature); signatures != nil {
+		o.agreed(a, signatures)
+	}
+	o.advance(a)
+}
+
+// await has the standbys called unless an attestation soon has its quorum.
+func (o *outcomes) await(a *attested, now time.Time) {
+	if a.awaited = now; !a.statement.Ahead() { // nobody owes a signature ahead
+		o.waiting = append(o.waiting, a)
 	}
 }
 
 // signersReplaced reports whether an attestation's signatures are of executors that have changed since. A poll gets new ones.
 func (o *outcomes) signersReplaced(a *attested) bool {
-	return a.collector.Committee() != o.cfg.Network.Executors(a.statement.Chain)
+	return a.executors != o.cfg.Network.Executors(a.statement.Chain)
 }
 
-// collect begins to gather an attestation's signatures, or begins again because its executors have changed.
-func (o *outcomes) collect(a *attested) {
-	a.signed = nil
-	executors := o.cfg.Network.Executors(a.statement.Chain)
+// agreed takes the first quorum of an attestation's signatures.
+func (o *outcomes) agreed(a *attested, signatures []wire.TreeSignature) {
+	a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
+	a.replicas.quickest = a.opener
+	if a.renewals == 0 {
+		o.gap.Observe(min(o.cfg.Now().Sub(a.since), o.takeOverAfter()/2))
+	}
+	if a.statement.Slot > o.view.Header.Slot {
+		o.early = append(o.early, a)
+	}
+}
+
+// check takes an attestation's quorum away, until it has one whose signatures hold.
+func (o *outcomes) check(a *attested) {
+	executors := a.executors
 	a.collector = o.verifier.CollectStatement(o.cfg.Network, &a.statement, func(signatures []wire.TreeSignature) {
-		if a.collector.Committee() != executors { // it has begun again
-			return
+		if a.executors == executors { // or else it has begun again
+			a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
+			o.advance(a)
 		}
-		a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
-		a.replicas.quickest = a.opener
-		if a.renewals == 0 {
-			o.gap.Observe(min(o.cfg.Now().Sub(a.since), o.takeOverAfter()/2))
-		}
-		if a.statement.Slot > o.view.Header.Slot {
-			o.early = append(o.early, a)
-		}
-		o.advance(a)
 	})
+	for _, s := range a.unchecked {
+		a.collector.Offer(s.Executor, s)
+	}
+	a.signed, a.unchecked = nil, nil
+	o.await(a, o.cfg.Now())
 }
 
 // release delivers what waited for the newest slot. A chain that lies may attest one that never comes.
@@ -193,7 +217,14 @@ func (o *outcomes) advance(a *attested) {
 			o.open(a)
 			continue
 		}
-		if a.signed == nil || o.signersReplaced(a) || !o.confirm(a.signed) {
+		if a.signed == nil || o.signersReplaced(a) {
+			return
+		}
+		if a.collector == nil && o.taker.needsCheck(a.statement.Chain, a.proven) {
+			o.check(a)
+			return
+		}
+		if !o.confirm(a.signed) {
 			return
 		}
 		list := make([]update.ChainOutcome, len(a.proven))
@@ -202,7 +233,7 @@ func (o *outcomes) advance(a *attested) {
 		}
 		a.proven, a.delivered = nil, a.offers[0].Indexes
 		a.dropOffers(func(other offer) bool { return slices.Equal(other.Indexes, a.delivered) })
-		o.deliver(list)
+		o.taker.resolved(list, a.collector != nil)
 	}
 }
 
@@ -267,9 +298,8 @@ func (o *outcomes) watchPrimaries(now time.Time) {
 		case a.signed != nil || o.provenAhead(a.statement) != nil:
 		case read.Before(o.deadline()):
 			return
-		case a.collector.Checking():
-			a.awaited = now
-			o.waiting = append(o.waiting, a)
+		case a.collector != nil && a.collector.Checking():
+			o.await(a, now)
 		default:
 			o.callStandbys(a, now)
 		}
@@ -289,9 +319,8 @@ func (o *outcomes) callStandbys(a *attested, now time.Time) {
 		return
 	}
 	a.replicas.tookOver = now
-	executors := a.collector.Committee()
-	for _, to := range executors.Nodes {
-		if executors.Standby(to.Index) && !a.heard.Has(to.Index) {
+	for _, to := range a.executors.Nodes {
+		if a.executors.Standby(to.Index) && !a.heard.Has(to.Index) {
 			o.cfg.Send(&wire.TakeOver{}, to)
 		}
 	}

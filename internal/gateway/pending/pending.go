@@ -36,6 +36,7 @@ type Log interface {
 	FindSaved(caller string, s proof.Subject, lagging wire.ChainID, asked []wire.ChainID, done func(wire.Place, error)) bool
 	AskSaved(caller string, s proof.Subject, chain wire.ChainID, done func(wire.Place, error)) bool
 	Lookup(caller string, id wire.ID, chain wire.ChainID, done func(*query.LookupReply, *refusal.Error)) ask.Cancel
+	LooksUp(wire.ID, wire.ChainID) bool
 	Outcome(update.ChainOutcome)
 }
 
@@ -71,7 +72,8 @@ type Table struct {
 	parked  []*flight
 	told    []*Session // those with updates in this turn
 
-	admitted uint64 // flights so far
+	admitted   uint64 // flights so far
+	needChecks int    // flights that have not ended, and have needsCheck
 
 	fullIDs   fullIDs
 	meter     pass.Meter
@@ -97,7 +99,7 @@ func New(cfg Config) *Table {
 	}}
 	t.tags = ask.NewBudget[admission.Caller](maxWatchers)
 	t.tickets, t.unchecked = tickets.New(cfg.Config), unchecked{}
-	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t.resolved)
+	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t)
 	return t
 }
 
@@ -482,7 +484,9 @@ func (t *Table) join(f, from *flight) {
 
 func (t *Table) watch(f *flight, w watcher) {
 	w.session.open[w.tag] = watch{f, len(f.watchers)}
-	f.watchers = append(f.watchers, w)
+	if f.watchers = append(f.watchers, w); !w.verifies && !f.needsCheck {
+		t.demandCheck(f)
+	}
 }
 
 // unwatch fills the gap with the last watcher, so it takes no longer when there are many.
@@ -520,7 +524,9 @@ func (t *Table) end(f *flight) {
 	for _, w := range f.watchers {
 		w.session.endTag(w.tag)
 	}
-	f.over, f.watchers = true, nil
+	if f.over, f.watchers = true, nil; f.needsCheck {
+		t.needChecks--
+	}
 	f.inline.watcher[0] = watcher{}
 	for i := range f.legs {
 		f.legs[i] = leg{chain: f.legs[i].chain} // a poll may keep f a little longer

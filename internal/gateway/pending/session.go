@@ -32,6 +32,9 @@ type Submission struct {
 	Bytes       []byte // the gateway keeps them, so they must not change
 	Provisional bool   // its provisional results are wanted
 	Resent      bool   // it may have been ordered through another gateway
+	// Verifies says that the client checks executors' signatures, and asks again without this if one does not hold. Its
+	// outcome is true in any case, but may come with a liar's false signature.
+	Verifies bool
 }
 
 // Session implements gateway.Session.
@@ -56,7 +59,7 @@ func (t *Table) Open(caller any, deliver func([]update.Update)) *Session {
 }
 
 type tagged struct {
-	tag    uint64
+	watcher
 	flight *flight
 	resent bool
 }
@@ -71,7 +74,7 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 	for _, one := range list {
 		switch f, id, no := s.check(splitter, arrived, one); {
 		case no == nil:
-			passed = append(passed, tagged{one.Tag, f, one.Resent})
+			passed = append(passed, tagged{watcher{s, one.Tag, one.Provisional, one.Verifies}, f, one.Resent})
 		case view.RestsOnTheLog(no):
 			doubts = append(doubts, s.table.doubtOf(one.Tag, &splitter.Header, id, no, changes, arrived))
 		default:
@@ -172,7 +175,7 @@ func (s *Session) submit(arrived time.Time, list []tagged, doubts []doubt) {
 			s.put(&update.Update{Tag: one.tag, ID: one.flight.ID, Stage: update.Refused, Refusal: no})
 			continue
 		}
-		t.watch(one.flight, watcher{s, one.tag, one.flight.Provisional})
+		t.watch(one.flight, one.watcher)
 		if waking {
 			t.waking.add(one.flight)
 			continue

@@ -73,6 +73,11 @@ func (s *Service) Lookup(
 	return s.lookups.start(wire.Wanted{ID: id}, chain, &lookupCaller{name: caller, done: done})
 }
 
+// LooksUp reports whether a lookup waits for an outcome.
+func (s *Service) LooksUp(id wire.ID, chain wire.ChainID) bool {
+	return s.lookups.asked.Len() > 0 && s.lookups.asked.Get(lookupKey{id, chain}) != nil
+}
+
 // Outcome takes each proven outcome that the gateway gets, since that is how executors answer a lookup.
 func (s *Service) Outcome(o update.ChainOutcome) {
 	if l := s.lookups.asked.Get(lookupKey{o.Outcome.ID, o.Attestation.Statement.Chain}); l != nil {

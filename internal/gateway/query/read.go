@@ -83,6 +83,8 @@ type ReadRequest struct {
 	Mode      ReadMode
 	Slot      wire.Slot
 	Memory    Memory // nil if the read is charged to nobody
+	// Verifies says that the client checks executors' signatures, and asks again without this if one does not hold.
+	Verifies bool
 }
 
 // ReadReply has a reading for each question, in order. Only final ones have Signatures.

@@ -44,7 +44,8 @@ type inquiry struct {
 type version struct {
 	reading    wire.Reading
 	from       wire.MemberSet
-	signatures *quorum.StatementCollector // if the read is final
+	signatures *quorum.StatementCollector // if the read is final, and its client does not verify
+	unchecked  quorum.Unchecked           // if it does
 }
 
 // readings gets the answer to each question from a quorum of its chain's executors.
@@ -270,10 +271,15 @@ func (s *readings) count(q *inquiry, executor uint8, a *wire.Answer) {
 		s.settle(q, v, nil)
 		return
 	}
-	if v.signatures == nil {
-		v.signatures = s.verifier.CollectStatement(s.net, &v.reading, func(all []wire.TreeSignature) { s.settle(q, v, all) })
+	if !q.read.Verifies {
+		if v.signatures == nil {
+			v.signatures = s.verifier.CollectStatement(s.net, &v.reading, func(all []wire.TreeSignature) { s.settle(q, v, all) })
+		}
+		v.signatures.Offer(executor, a.Signature)
+	} else if all := v.unchecked.Add(s.net.Executors(q.chain), executor, a.Signature); all != nil {
+		s.settle(q, v, all)
 	}
-	if v.signatures.Offer(executor, a.Signature); len(q.versions) > 1 {
+	if len(q.versions) > 1 {
 		s.widen(q)
 	}
 }
