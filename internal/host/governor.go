@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/cputime"
+	"harborline.example/harborline/internal/parallel"
 )
 
 // Go's defaults suit a process that has a machine to itself and keeps it busy. A node mostly sleeps, and wakes for
@@ -69,7 +70,7 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 		return
 	}
 	if g.setProcs && !g.procs.changing.Load() && now.Sub(g.procs.cores.at) > reactEvery {
-		g.procs.least = g.gc.leastProcs
+		g.procs.least = max(g.gc.leastProcs, parallel.Demanded())
 		g.procs.adjust(cputime.Used(), delayed)
 	}
 	if now.Sub(g.gc.allocation.at) > gcEvery {

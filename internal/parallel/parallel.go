@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // For runs pieces 0 to count-1, and returns when all have ended. The caller takes piece 0, and then each that no other
@@ -35,3 +36,31 @@ func For(count int, piece func(i int)) {
 
 // Do is For with a function for each piece.
 func Do(pieces ...func()) { For(len(pieces), func(i int) { pieces[i]() }) }
+
+// demandLasts is how long a Demand holds.
+const demandLasts = 2 * time.Second
+
+var demand struct {
+	sync.Mutex
+	procs int
+	until time.Time
+}
+
+// Demand asks for so many processors, for work that takes only as many as there are. Its use of them cannot show that it needs more.
+func Demand(procs int) {
+	demand.Lock()
+	defer demand.Unlock()
+	if now := time.Now(); procs >= demand.procs || now.After(demand.until.Add(-demandLasts/2)) {
+		demand.procs, demand.until = procs, now.Add(demandLasts)
+	}
+}
+
+// Demanded is the largest recent Demand, or zero.
+func Demanded() int {
+	demand.Lock()
+	defer demand.Unlock()
+	if time.Now().After(demand.until) {
+		return 0
+	}
+	return demand.procs
+}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxAccesses bounds a record. A call that makes more runs only at its turn.
-	maxAccesses = 1024
+	maxAccesses, usualAccesses = 1024, 4
 	// accessBytes is what an access or an event takes besides its own bytes.
 	accessBytes = 256
 )
@@ -40,11 +40,14 @@ func (a *access) writes() bool { return a.kind == set || a.kind == change }
 // Guess is a run of a call ahead of its turn.
 type Guess struct {
 	slot     *Slot
+	index    int // of its call
 	sees     int // the turn whose state it has run on
 	accesses []access
 	result   app.Result
 	took     time.Duration
 	spoilt   bool // its host has unwound it
+	// stoppedAt, unless it is nil, is a key that it was about to read while an earlier call was expected to write it.
+	stoppedAt *key
 }
 
 // detached returns an invocation that shares none of a slot's bytes.
@@ -58,12 +61,13 @@ func detached(in app.Invocation, scratch *app.Context) app.Invocation {
 
 // run reports whether the guess is of any use. A panic is left to the call's turn, which logs it.
 func (g *Guess) run(decode func() app.Runnable, in app.Invocation) (usable bool) {
-	defer func() { _ = recover() }()
+	defer func() { _, usable = recover(), usable || g.stoppedAt != nil }()
 	call := decode()
 	if call == nil {
 		return false
 	}
 	began := time.Now()
+	g.accesses = make([]access, 0, usualAccesses)
 	g.result = call.Run((*recorder)(g), in)
 	g.took = time.Since(began)
 	size := len(g.result.Value)
@@ -72,13 +76,6 @@ func (g *Guess) run(decode func() app.Runnable, in app.Invocation) (usable bool)
 	}
 	g.slot.bytes.Add(int64(size))
 	return !g.spoilt && g.result.Panic == ""
-}
-
-// stale reports whether a call has changed a key since the guess read it. It needs the slot's mu.
-func (g *Guess) stale() bool {
-	return slices.ContainsFunc(g.accesses, func(a access) bool {
-		return a.kind == get && len(a.known.versions) > 0 && a.known.versions[len(a.known.versions)-1].turn > g.sees
-	})
 }
 
 // Host is all that a call can use. A guess records every method of it.
@@ -133,7 +130,7 @@ func (r *recorder) spoil() {
 
 func (r *recorder) add(a access) {
 	size := int64(accessBytes + len(a.key) + len(a.value))
-	if len(r.accesses) == maxAccesses || r.slot.bytes.Add(size) > maxSlotBytes || r.slot.over.Load() {
+	if r.spoilt || len(r.accesses) >= maxAccesses || r.slot.bytes.Add(size) > maxSlotBytes || r.slot.over.Load() {
 		r.spoil()
 	}
 	r.accesses = append(r.accesses, a)
@@ -149,7 +146,13 @@ func (r *recorder) use(k kind, name string) access {
 	r.slot.mu.Lock()
 	a := access{kind: k, key: name, known: r.slot.key(name)}
 	versions := a.known.versions
+	// A guess on a state on disk is of use anyway, since it fetches the call's other keys.
+	stops := k == get && !r.spoilt && !r.slot.state.OnDisk && a.known.nextWriter(r.slot.turn) < r.index
 	r.slot.mu.Unlock()
+	if stops {
+		r.accesses, r.stoppedAt = append(r.accesses, a), a.known
+		r.spoil()
+	}
 	for _, v := range slices.Backward(versions) {
 		if v.turn <= r.sees {
 			a.value = v.value

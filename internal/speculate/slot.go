@@ -3,8 +3,6 @@ package speculate
 import (
 	"math"
 	"reflect"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,11 +11,9 @@ import (
 )
 
 const (
-	// mostGuesses are made at one call.
-	mostGuesses = 4
-	// Guesses run at most aheadPerWorker calls for each worker ahead of the turn. Earlier ones would more often be outdated.
-	aheadPerWorker = 6
-	// Up to mostWaiting workers stay awake for as long as a call takes, since waking one takes about as long.
+	// mostGuesses are begun at one call.
+	mostGuesses = 6
+	// Up to mostWaiting workers stay awake without work, since waking one takes about as long as a call.
 	mostWaiting = 3
 	// maxSlotBytes bounds the records of one slot's guesses. Past it, calls run at their turn.
 	maxSlotBytes = 64 << 20
@@ -25,19 +21,18 @@ const (
 
 // Slot is the guessing at one slot's calls, which have their turns in order. Its methods are for the chain's goroutine.
 //
-// Each call is guessed at a little ahead of its turn. If an earlier call then changes what the guess has read, it is guessed at
-// again, but only when no call that has yet to have its turn is expected to do the same.
+// Workers guess at the calls in order. A guess that is out of date is repeated, as conflicts.go decides.
 type Slot struct {
 	of           *Speculator
 	state        State
 	began, ended time.Time
-	patience     time.Duration // of any wait: what a call takes
+	patience     time.Duration // of any wait
 	saved        time.Duration // by replays, less the waits for them
 	bytes        atomic.Int64
 	over         atomic.Bool  // set under mu
 	offers       atomic.Int64 // of work to the workers that wait
 
-	mu             sync.Mutex
+	mu             spinLock
 	tasks          []task
 	keys           map[string]*key
 	turn           int   // the calls before this one have had theirs
@@ -51,25 +46,14 @@ type task struct {
 	Call
 	guess   *Guess // the newest that has ended, or nil
 	guesses int
+	awaited []*key      // at which its guesses have stopped
 	running atomic.Bool // set under the slot's mu
-}
-
-// key is what a slot knows of one.
-type key struct {
-	versions         []version // ascending
-	readers, writers []int     // ascending: the calls whose guesses have used it so
-}
-
-// version is a value that a key has from a turn on.
-type version struct {
-	turn  int
-	value []byte
 }
 
 // Begin takes a slot's calls, and the values in which the first of them finds the state changed. End must follow.
 func (s *Speculator) Begin(state State, changed map[string][]byte, calls []Call) *Slot {
 	slot := &Slot{
-		of: s, state: state, began: time.Now(), patience: s.cost, limit: s.workersFor(state),
+		of: s, state: state, began: time.Now(), patience: 2 * s.cost, limit: s.workersFor(state, len(calls)),
 		tasks: make([]task, len(calls)), keys: make(map[string]*key, len(changed)+2*len(calls)),
 	}
 	for i := range calls {
@@ -80,24 +64,24 @@ func (s *Speculator) Begin(state State, changed map[string][]byte, calls []Call)
 	}
 	s.stats.Calls += uint64(len(calls))
 	slot.mu.Lock()
-	slot.hire()
-	slot.mu.Unlock()
+	slot.hireAndUnlock()
 	return slot
 }
 
 // Take returns a guess at the call whose turn it is, or nil. Only a guess that was made with the same invocation counts.
 func (s *Slot) Take(in app.Invocation) *Guess {
-	t := &s.tasks[s.turn]
+	t, waited := &s.tasks[s.turn], false
 	if r := s.of.schedule; r != nil {
 		s.work(r.IntN(4))
-	} else if t.running.Load() {
+	} else if waited = t.running.Load(); waited {
 		began := time.Now()
-		for t.running.Load() && time.Since(began) < s.patience {
-			runtime.Gosched()
-		}
+		spin(began.Add(s.patience), t.running.Load)
 		s.saved -= time.Since(began)
 	}
 	s.mu.Lock()
+	if waited && t.guesses == 1 { // the workers are too few, so a later call is left to this core
+		s.unguessed++
+	}
 	g := t.guess
 	fresh := g != nil && !g.stale()
 	s.mu.Unlock()
@@ -116,23 +100,9 @@ type Change struct {
 // Next ends a call's turn.
 func (s *Slot) Next(changes []Change) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := &s.tasks[s.turn]
 	s.turn++
-	for _, c := range changes {
-		k := s.key(c.Key)
-		k.versions = append(k.versions, version{s.turn, c.Value})
-		s.reviewReaders(k)
-	}
-	if t.guess != nil { // it may not have written what it was expected to
-		for _, a := range t.guess.accesses {
-			if a.writes() {
-				s.reviewReaders(a.known)
-			}
-		}
-	}
-	t.guess = nil
-	s.hire()
+	s.passed(&s.tasks[s.turn-1], changes)
+	s.hireAndUnlock()
 }
 
 // End does not wait for the guesses that are running.
@@ -164,16 +134,15 @@ func (s *Slot) work(guesses int) {
 		} else {
 			s.unguessed++
 		}
-		t, g := &s.tasks[index], &Guess{slot: s, sees: s.turn}
+		t, g := &s.tasks[index], &Guess{slot: s, index: index, sees: s.turn}
 		decode, in := t.Prepare(), detached(t.In, scratch)
 		t.guesses++
 		t.running.Store(true)
-		s.hire()
-		s.mu.Unlock()
+		s.hireAndUnlock()
 		usable := g.run(decode, in)
 		s.mu.Lock()
 		if t.running.Store(false); usable && index >= s.turn {
-			s.keep(index, g)
+			s.keep(g)
 		}
 	}
 	if s.limit > 0 {
@@ -186,38 +155,30 @@ var scratches = sync.Pool{New: func() any { return new(app.Context) }}
 
 // The methods below need mu.
 
-func (s *Slot) key(name string) *key {
-	k := s.keys[name]
-	if k == nil {
-		k = new(key)
-		s.keys[name] = k
-	}
-	return k
-}
-
-// hire adds a worker if there is work for one. Each hires the next, which spares the chain's own core.
-func (s *Slot) hire() {
+// hireAndUnlock adds a worker if there is work for one. Each hires the next, which spares the chain's own core.
+func (s *Slot) hireAndUnlock() {
+	hired := false
 	switch {
 	case !s.hasWork():
 	case s.waiting > 0:
 		s.offers.Add(1)
 	case s.workers < s.limit:
-		s.workers++
+		s.workers, hired = s.workers+1, true
+	}
+	if s.mu.Unlock(); hired { // waking a thread takes too long to hold the lock
 		go s.work(math.MaxInt)
 	}
 }
 
 func (s *Slot) awaitWork() bool {
 	for until := time.Now().Add(s.patience); !s.hasWork(); {
-		if s.limit == 0 || s.waiting == mostWaiting || s.over.Load() || time.Now().After(until) {
+		if s.waiting >= min(mostWaiting, s.limit/2) || s.state.OnDisk || s.over.Load() || time.Now().After(until) {
 			return false
 		}
 		seen := s.offers.Load()
 		s.waiting++
 		s.mu.Unlock()
-		for s.offers.Load() == seen && time.Now().Before(until) {
-			runtime.Gosched()
-		}
+		spin(until, func() bool { return s.offers.Load() == seen && !s.over.Load() })
 		s.mu.Lock()
 		s.waiting--
 	}
@@ -231,58 +192,5 @@ func (s *Slot) hasWork() bool {
 	for s.unguessed < len(s.tasks) && (s.unguessed < first || s.tasks[s.unguessed].Prepare == nil) {
 		s.unguessed++
 	}
-	end := min(len(s.tasks), first+aheadPerWorker*(s.limit+1))
-	return (len(s.again) > 0 || s.unguessed < end) && !s.over.Load() && s.bytes.Load() < maxSlotBytes
-}
-
-func (s *Slot) keep(index int, g *Guess) {
-	s.tasks[index].guess = g
-	for _, a := range g.accesses {
-		if k := a.known; a.writes() {
-			k.writers = with(k.writers, index)
-		} else if a.kind == get {
-			k.readers = with(k.readers, index)
-		}
-	}
-	s.review(index)
-}
-
-// reviewReaders is for those up to the key's next writer, since that would outdate the later ones again.
-func (s *Slot) reviewReaders(k *key) {
-	writers := from(k.writers, s.turn)
-	for _, reader := range from(k.readers, s.turn) {
-		if len(writers) > 0 && reader > writers[0] {
-			return
-		}
-		s.review(reader)
-	}
-}
-
-// review has a guess repeated if that is due.
-func (s *Slot) review(index int) {
-	t := &s.tasks[index]
-	if t.running.Load() || t.guesses >= mostGuesses || !t.guess.stale() {
-		return
-	}
-	for _, a := range t.guess.accesses {
-		if a.kind != get {
-			continue
-		}
-		if writers := from(a.known.writers, s.turn); len(writers) > 0 && writers[0] < index {
-			return
-		}
-	}
-	s.again = with(s.again, index)
-}
-
-func from(ascending []int, least int) []int {
-	at, _ := slices.BinarySearch(ascending, least)
-	return ascending[at:]
-}
-
-func with(ascending []int, index int) []int {
-	if at, found := slices.BinarySearch(ascending, index); !found {
-		return slices.Insert(ascending, at, index)
-	}
-	return ascending
+	return (len(s.again) > 0 || s.unguessed < len(s.tasks)) && !s.over.Load() && s.bytes.Load() < maxSlotBytes
 }

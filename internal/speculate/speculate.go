@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/parallel"
 )
 
 const (
@@ -24,12 +25,14 @@ const (
 	// that of a pause.
 	timeEvery, costSamples, mostCallCost = 8, 32, 200 * time.Microsecond
 
-	// Guessing is judged each time that its slots have taken trialTime. If it has saved less than a quarter of that, it rests
-	// for restFactor times as long.
-	trialTime, restFactor = 30 * time.Millisecond, 30
+	// Guessing is judged each time that its slots have taken trialTime. If it has saved less than a quarter of that, it rests. A
+	// stall can spoil one trial, so the first failure costs no rest. Each further one in a row doubles it, up to longestRest.
+	trialTime, longestRest = 30 * time.Millisecond, 2 * time.Second
 
 	// mostWorkers keep a chain's own core busy with replays of calls of 100 µs. diskWorkers keep a disk busy.
 	mostWorkers, diskWorkers = 12, 24
+	// A slot gets a worker for each workerShare of its calls' time. The chain's own core and the events need otherProcs besides.
+	workerShare, otherProcs = 2 * time.Millisecond, 3
 	// While a guess goes on for overdueAfter its slot, no other is made.
 	overdueAfter = 100 * time.Millisecond
 )
@@ -64,6 +67,7 @@ type Speculator struct {
 	cost      time.Duration // of a call, lately
 	untimed   int
 	trial     struct{ took, saved time.Duration }
+	rest      time.Duration // after the next trial, if that fails
 	restUntil time.Time
 	lingering []*Slot // that have ended while guesses were running
 	stats     Stats
@@ -86,6 +90,14 @@ func (s *Speculator) Stats() Stats {
 	return s.stats
 }
 
+// Expects is how long so many calls would take one after another, or zero if that is not known. A seeded one never knows.
+func (s *Speculator) Expects(calls int) time.Duration {
+	if s == nil || s.schedule != nil {
+		return 0
+	}
+	return time.Duration(calls) * s.cost
+}
+
 // Wants reports whether a slot with so many calls should Begin.
 func (s *Speculator) Wants(calls int) bool {
 	switch {
@@ -97,7 +109,7 @@ func (s *Speculator) Wants(calls int) bool {
 		return false
 	}
 	return s.workers > 0 ||
-		(s.cost >= leastCallCost && time.Duration(calls-1)*s.cost >= leastSlotCost && time.Now().After(s.restUntil))
+		(s.cost >= leastCallCost && s.Expects(calls-1) >= leastSlotCost && time.Now().After(s.restUntil))
 }
 
 func (s *Speculator) reviewLingering() (overdue bool) {
@@ -127,14 +139,16 @@ func (s *Speculator) learn(cost time.Duration) {
 	s.cost += (min(cost, mostCallCost) - s.cost) / costSamples
 }
 
-func (s *Speculator) workersFor(state State) int {
-	switch {
-	case s.workers > 0 || s.schedule != nil:
+func (s *Speculator) workersFor(state State, calls int) int {
+	if s.workers > 0 || s.schedule != nil {
 		return s.workers
-	case state.OnDisk:
+	}
+	wanted := min(1+int(s.Expects(calls)/workerShare), mostWorkers)
+	if parallel.Demand(wanted + otherProcs); state.OnDisk {
 		return diskWorkers
 	}
-	return min(max(runtime.GOMAXPROCS(0)-1, 1), mostWorkers)
+	procs := runtime.GOMAXPROCS(0)
+	return max(min(wanted, procs-1-procs/8), 1)
 }
 
 // judge follows a slot with guesses.
@@ -144,7 +158,9 @@ func (s *Speculator) judge(now time.Time, took, saved time.Duration) {
 		return
 	}
 	if t.saved < t.took/4 {
-		s.restUntil = now.Add(restFactor * min(t.took, 2*trialTime))
+		s.restUntil, s.rest = now.Add(s.rest), min(max(2*s.rest, trialTime), longestRest)
+	} else {
+		s.rest = 0
 	}
 	t.took, t.saved = 0, 0
 }

@@ -24,6 +24,8 @@ func TestGuessingFollowsWhatCallsCostAndWhatItSaves(t *testing.T) {
 	later := time.Now().Add(time.Hour)
 	s.judge(later, trialTime, trialTime)
 	require.True(t, s.Wants(30))
+	s.judge(time.Now().Add(-time.Nanosecond), time.Second, 0)
+	require.True(t, s.Wants(30), "one stall is no reason to rest")
 	s.judge(later, trialTime, trialTime/10)
 	require.False(t, s.Wants(30), "it rests, since it has gained little")
 	s.judge(time.Now().Add(-time.Minute), trialTime, 0)

@@ -70,6 +70,9 @@ func entriesOf(in *resolve.Input) (count int) {
 }
 
 func (r *Runner) isLarge(in *resolve.Input) bool {
+	if r.cfg.Speculator.Expects(entriesOf(in)) >= largeSlot*entryCost {
+		return true
+	}
 	if r.cfg.Network.RunsEVM(r.cfg.Self.Chain) { // where a verdict may give a costly leg its turn
 		calls := entriesOf(in)
 		for i := range in.Reports {
@@ -101,7 +104,8 @@ func (r *Runner) stepAside(in resolve.Input, bytes int, when bounds) {
 	var err error
 	began := r.cfg.Now()
 	r.aside.running = true
-	r.compute(time.Duration(entriesOf(&in))*entryCost, func() { err = s.run(on, in, bytes) }, func() {
+	cost := time.Duration(entriesOf(&in))*entryCost + r.cfg.Speculator.Expects(entriesOf(&in))
+	r.compute(cost, func() { err = s.run(on, in, bytes) }, func() {
 		r.metrics.asideSeconds.Add(max(r.cfg.Now().Sub(began), 0).Seconds())
 		waiting := r.aside.waiting
 		r.aside = aside{justEnded: true}
