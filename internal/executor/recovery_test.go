@@ -292,13 +292,6 @@ func TestRandomFaultsChangeNoRoot(t *testing.T) {
 			w.Conditions = healthy
 			w.Run(10 * time.Second)
 			for _, chain := range []wire.ChainID{1, 2} {
-				// Replica 1 runs every slot as a Work, as does any whose state is on disk. If those are slow, it needs one for each
-				// slot that waits.
-				for index := range uint8(3) {
-					if n := w.executor(chain, index); index == 1 || w.metric(n, "state_on_disk") == 1 {
-						require.True(t, w.RunUntil(time.Duration(w.metric(n, "queued_slots"))*n.WorkTime, n.Core.Ready))
-					}
-				}
 				w.requireSameRoots(chain)
 			}
 			last := w.sign("pay", payment{}, 1)

@@ -80,6 +80,7 @@ type slot struct {
 	resolve.Input // its batches get their entries when it is taken
 	sections      []section
 	bytes         int
+	filled        bool
 	happened      time.Time // by the local clock, like every time here
 }
 
@@ -173,17 +174,23 @@ func (in *Inbox) GivenUp() wire.Slot {
 func (in *Inbox) Len() int { return len(in.queue) }
 
 // Next returns the oldest queued slot, or nil. It has its entries only after Fill.
-func (in *Inbox) Next() *resolve.Input {
-	if len(in.queue) == 0 {
+func (in *Inbox) Next() *resolve.Input { return in.At(0) }
+
+// At is Next for the slot that so many are older than.
+func (in *Inbox) At(index int) *resolve.Input {
+	if index >= len(in.queue) {
 		return nil
 	}
-	return &in.queue[0].Input
+	return &in.queue[index].Input
 }
 
-// Fill gives the oldest slot its entries, for a version of the application, if they are all checked.
-func (in *Inbox) Fill(version app.Machine) (bytes int, ready bool) {
+// Fill gives that slot its entries, for a version of the application, if they are all checked.
+func (in *Inbox) Fill(index int, version app.Machine) (bytes int, ready bool) {
 	in.checker.app = version
-	s := in.queue[0]
+	s := in.queue[index]
+	if s.filled {
+		return s.bytes, true
+	}
 	for i := range s.sections {
 		if b := s.sections[i].body; b == nil || !b.ready() {
 			return 0, false
@@ -196,6 +203,7 @@ func (in *Inbox) Fill(version app.Machine) (bytes int, ready bool) {
 			in.pushed.Inc()
 		}
 	}
+	s.filled = true
 	return s.bytes, true
 }
 

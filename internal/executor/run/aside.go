@@ -2,8 +2,11 @@ package run
 
 import (
 	"cmp"
+	"math"
 	"time"
 
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -98,27 +101,101 @@ func (r *Runner) compute(cost time.Duration, work, done func()) {
 	}
 }
 
-// stepAside steps the oldest queued slot, or a timer before it.
-func (r *Runner) stepAside(in resolve.Input, bytes int, when bounds) {
-	on, s := r.replica, &Slot{bounds: when}
-	var err error
-	began := r.cfg.Now()
+// series is queued slots that run in one Work, with the timers before each. So a replica that is behind catches up however long a
+// Work takes to begin.
+type series struct {
+	queued []queuedSlot
+	until  wire.Slot // no later slot may run
+	time   wire.Time // of the last delivered slot that has run
+
+	ran    []*Slot
+	passed int // of the queued ones
+	err    error
+}
+
+type queuedSlot struct {
+	resolve.Input
+	bytes int
+	ready bool
+}
+
+// nextSeries takes as many of the oldest queued slots as may run in a turn. The last may not be ready.
+func (r *Runner) nextSeries() (s *series, cost time.Duration) {
+	s = &series{until: math.MaxUint64, time: r.time}
+	if r.OwesJournal() { // which is compared with the state after that slot
+		s.until = r.journal.Earlier()
+	}
+	for i, ready := 0, true; ready && r.queue.At(i) != nil; i++ {
+		in, bytes := r.queue.At(i), 0
+		rules, err := r.program.Require(r.cfg.Network, r.cfg.Self.Chain, in.Slot)
+		if ready = err == nil; ready {
+			bytes, ready = r.queue.Fill(i, rules.App)
+		}
+		more := time.Duration(entriesOf(in))*entryCost + r.cfg.Speculator.Expects(entriesOf(in))
+		if i > 0 && cost+more > turnTime {
+			break
+		}
+		s.queued, cost = append(s.queued, queuedSlot{*in, bytes, ready}), cost+more
+	}
+	return s, cost
+}
+
+// run leaves a missing version to the events.
+func (s *series) run(on *replica.Replica, cfg *node.Config, program replica.Program) {
+	for effort := on.Effort; s.passed < len(s.queued) && on.Effort-effort <= turnEffort; {
+		next := &s.queued[s.passed]
+		slot, steps := nextStep(on, cfg.Network, &next.Input)
+		rules, err := program.Require(cfg.Network, cfg.Self.Chain, slot)
+		if err != nil || slot > s.until || (slot == next.Slot && !next.ready) {
+			return
+		}
+		on.Chain.Configure(rules)
+		ran, in, bytes := &Slot{bounds: bounds{s.time, next.Time}}, resolve.Input{Slot: slot}, 0
+		if slot == next.Slot {
+			ran.earliest, in, bytes = next.Time, next.Input, next.bytes
+		}
+		if steps {
+			if s.err = ran.run(on, in, bytes); s.err != nil {
+				return
+			}
+			s.ran = append(s.ran, ran)
+		}
+		if slot == next.Slot {
+			s.passed, s.time = s.passed+1, next.Time
+		}
+	}
+}
+
+// runAside begins with the oldest queued slot, or a timer before it.
+func (r *Runner) runAside() {
+	on, began := r.replica, r.cfg.Now()
+	s, cost := r.nextSeries()
 	r.aside.running = true
-	cost := time.Duration(entriesOf(&in))*entryCost + r.cfg.Speculator.Expects(entriesOf(&in))
-	r.compute(cost, func() { err = s.run(on, in, bytes) }, func() {
+	r.compute(cost, func() { s.run(on, &r.cfg, r.program) }, func() {
 		r.metrics.asideSeconds.Add(max(r.cfg.Now().Sub(began), 0).Seconds())
 		waiting := r.aside.waiting
 		r.aside = aside{justEnded: true}
-		if err := r.stepped(in.Slot, s, err); err != nil {
+		if err := r.endSeries(s); err != nil {
 			r.cfg.Stop(err)
 			return
-		}
-		if r.queue.Next().Slot == in.Slot {
-			r.pop()
 		}
 		r.observe()
 		for _, event := range waiting {
 			event()
 		}
 	})
+}
+
+func (r *Runner) endSeries(s *series) (err error) {
+	if s.err != nil {
+		return explained(s.err)
+	}
+	for i := 0; i < len(s.ran) && err == nil; i++ {
+		err = r.stepped(s.ran[i])
+	}
+	for i := 0; i < s.passed && err == nil; i++ {
+		err = r.moveTo(s.queued[i].Slot)
+		r.pop()
+	}
+	return err
 }

@@ -29,8 +29,10 @@ const migrationAdvice = "make that step succeed, with no change to what the migr
 type Queue interface {
 	// Next returns the oldest, or nil.
 	Next() *resolve.Input
-	// Fill gives it its entries, if they are ready, and returns the size of its sections.
-	Fill(version app.Machine) (bytes int, ready bool)
+	// At returns the one that so many are older than, or nil.
+	At(index int) *resolve.Input
+	// Fill gives that its entries, if they are ready, and returns the size of its sections.
+	Fill(index int, version app.Machine) (bytes int, ready bool)
 	Pop()
 }
 
@@ -200,8 +202,7 @@ func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
 // runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section, or runs aside.
 func (r *Runner) runNext() (ran bool, err error) {
 	chain, next := r.replica.Chain, r.queue.Next()
-	timer := chain.NextStep(r.cfg.Network)
-	slot := min(next.Slot, cmp.Or(timer, next.Slot))
+	slot, steps := nextStep(r.replica, r.cfg.Network, next)
 	if err := r.moveTo(slot - 1); err != nil {
 		return false, err
 	}
@@ -214,18 +215,18 @@ func (r *Runner) runNext() (ran bool, err error) {
 		loaded.latest = next.Time
 	}
 	if slot < next.Slot && r.OnDisk() {
-		r.stepAside(resolve.Input{Slot: slot}, 0, bounds{r.time, next.Time})
+		r.runAside()
 		return false, nil
 	} else if slot < next.Slot {
 		err = r.step(resolve.Input{Slot: slot}, 0, bounds{r.time, next.Time})
 		return err == nil, err
 	}
-	bytes, ready := r.queue.Fill(rules.App)
-	switch steps := len(next.Batches) > 0 || len(next.Reports) > 0 || timer == slot; {
+	bytes, ready := r.queue.Fill(0, rules.App)
+	switch {
 	case !ready:
 		return false, nil
 	case steps && (r.isLarge(next) || r.OnDisk()):
-		r.stepAside(*next, bytes, bounds{next.Time, next.Time})
+		r.runAside()
 		return false, nil
 	case steps:
 		err = r.step(*next, bytes, bounds{next.Time, next.Time})
@@ -234,6 +235,13 @@ func (r *Runner) runNext() (ran bool, err error) {
 	}
 	r.pop()
 	return err == nil, err
+}
+
+// nextStep returns a queued slot, or else that of a timer before it, and whether the chain has anything to do there.
+func nextStep(on *replica.Replica, network *wire.Network, next *resolve.Input) (_ wire.Slot, steps bool) {
+	timer := on.Chain.NextStep(network)
+	slot := min(next.Slot, cmp.Or(timer, next.Slot))
+	return slot, timer == slot || len(next.Batches) > 0 || len(next.Reports) > 0
 }
 
 // pop removes the oldest queued slot, which has run.
@@ -256,7 +264,10 @@ func (r *Runner) moveTo(slot wire.Slot) error {
 // step runs a slot.
 func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 	s := &Slot{bounds: when}
-	return r.stepped(in.Slot, s, s.run(r.replica, in, bytes))
+	if err := s.run(r.replica, in, bytes); err != nil {
+		return explained(err)
+	}
+	return r.stepped(s)
 }
 
 func (s *Slot) run(on *replica.Replica, in resolve.Input, bytes int) (err error) {
@@ -264,17 +275,20 @@ func (s *Slot) run(on *replica.Replica, in resolve.Input, bytes int) (err error)
 	return err
 }
 
-// stepped moves the run cursor over a slot, unless running it gave an error.
-func (r *Runner) stepped(slot wire.Slot, s *Slot, err error) error {
+// explained adds advice to the error of running a slot.
+func explained(err error) error {
 	switch {
 	case errors.Is(err, resolve.ErrUnreadable):
 		return err
 	case errors.Is(err, resolve.ErrMigration):
 		return fmt.Errorf("%w; %s", err, migrationAdvice)
-	case err != nil:
-		return fmt.Errorf("%w; %s", err, replica.DivergedAdvice)
 	}
-	if err := r.moveTo(slot); err != nil {
+	return fmt.Errorf("%w; %s", err, replica.DivergedAdvice)
+}
+
+// stepped moves the run cursor over a slot that has run.
+func (r *Runner) stepped(s *Slot) error {
+	if err := r.moveTo(s.Slot); err != nil {
 		return err
 	}
 	r.summarize()
