@@ -1,6 +1,7 @@
 package resolve_test
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/cputime"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/wire"
@@ -124,4 +126,46 @@ func TestAGuessThatLoopsOrPanicsHarmsNothing(t *testing.T) {
 	require.True(t, s.Stats().Overdue)
 	close(release)
 	require.Eventually(t, func() bool { return s.Wants(3) }, time.Minute, time.Millisecond)
+}
+
+// BenchmarkGuesses runs slots of calls that each compute on one key for about 100 µs.
+func BenchmarkGuesses(b *testing.B) {
+	a := app.New("costly", 1)
+	app.Call(a, "work", "", func(ctx *app.Context, key uint64) (app.None, error) {
+		name := strconv.FormatUint(key, 10)
+		sum := sha256.Sum256(ctx.Get(name))
+		for range 1200 {
+			sum = sha256.Sum256(sum[:])
+		}
+		ctx.Set(name, sum[:])
+		return app.None{}, nil
+	})
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct {
+		name       string
+		draw       func() uint64
+		speculator *speculate.Speculator
+	}{
+		{"serial", random.Uint64, nil},
+		{"spread", random.Uint64, speculate.New()},
+		{"zipf", rand.NewZipf(random, 1.1, 1, 9999).Uint64, speculate.New()},
+		{"one-key", func() uint64 { return 0 }, speculate.New()},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			l, args := newLone(b, a, resolve.Map{}), make([]any, 250)
+			l.replica.speculator = c.speculator
+			used := cputime.Used()
+			for b.Loop() {
+				for i := range args {
+					args[i] = c.draw()
+				}
+				l.orderAll("work", args...)
+				clear(l.replica.state)
+				l.outcomes = nil
+			}
+			calls := float64(b.N * len(args))
+			b.ReportMetric(calls/b.Elapsed().Seconds(), "calls/s")
+			b.ReportMetric(float64((cputime.Used()-used).Microseconds())/calls, "CPU-µs/call")
+		})
+	}
 }
