@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
 	{
-		"proto", "internal/api", "internal/explorer", "internal/health", "client", "internal/transport", "internal/host",
+		"proto", "internal/api", "internal/explorer", "internal/health", "client", "internal/transport", "internal/host", "internal/cohost",
 		"internal/agent", "internal/archive", "internal/audit", "internal/sim", "internal/sequencer/pool/pooltest",
 	},
 	{"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor"},

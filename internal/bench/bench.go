@@ -57,6 +57,8 @@ type Options struct {
 	SlotMicros uint32
 	BatchSlots uint8
 	RunAhead   string
+	// SharedGroups is as in a Fleet.
+	SharedGroups uint8
 	// NewEVM is needed if the workload has EVM chains.
 	NewEVM NewEVM
 }

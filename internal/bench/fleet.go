@@ -24,6 +24,8 @@ type Fleet struct {
 	ChainHosts map[string][]string
 
 	Gateways, StorageGroups uint8
+	// SharedGroups, unless zero, is how many groups of shared executors run all but the busiest chains.
+	SharedGroups uint8
 }
 
 func (f Fleet) check(source *traffic.Generator) error {
@@ -44,6 +46,7 @@ func (f Fleet) check(source *traffic.Generator) error {
 
 // place returns the topology of a workload's chains, which are listed busiest first.
 func (f Fleet) place(w *workload.Workload, source *traffic.Generator, chains []layout.Chain) *layout.Topology {
+	share(chains, source, int(f.SharedGroups))
 	size, turn := shape, -1
 	size.Gateways, size.Storage = int(f.Gateways), int(f.StorageGroups)*shape.Storage
 	t := size.Place(w.Name, chains, func() string {
@@ -56,17 +59,23 @@ func (f Fleet) place(w *workload.Workload, source *traffic.Generator, chains []l
 	deal(t.Gateways, f.GatewayHosts)
 
 	cores, busy := executorCores(w, source), map[string]float64{}
+	place := func(executors, own []string, cores float64) {
+		if len(own) == 0 {
+			own = slices.Clone(f.ExecutorHosts)
+			slices.SortStableFunc(own, func(a, b string) int { return cmp.Compare(busy[a], busy[b]) })
+		}
+		deal(executors, own)
+		for _, host := range executors {
+			busy[host] += cores
+		}
+	}
+	ofGroups := map[string]float64{}
 	for i, chain := range t.Chains {
-		if own := f.ChainHosts[chain.Name]; len(own) > 0 {
-			deal(chain.Executors, own)
-		} else {
-			idlestFirst := slices.Clone(f.ExecutorHosts)
-			slices.SortStableFunc(idlestFirst, func(a, b string) int { return cmp.Compare(busy[a], busy[b]) })
-			deal(chain.Executors, idlestFirst)
-		}
-		for _, host := range chain.Executors {
-			busy[host] += cores[i]
-		}
+		place(chain.Executors, f.ChainHosts[chain.Name], cores[i])
+		ofGroups[chain.Shared] += cores[i]
+	}
+	for _, group := range t.Shared {
+		place(group.Executors, nil, ofGroups[group.Name])
 	}
 	return t
 }
@@ -84,13 +93,11 @@ func deal(nodes, hosts []string) {
 // executorCores estimates what one executor of each chain uses, from a sample of the traffic and the rule in
 // docs/scaling.md.
 func executorCores(w *workload.Workload, source *traffic.Generator) []float64 {
-	const sample, idle, perCall = 20_000, 0.025, 0.06 / 1000
+	const idle, perCall = 0.025, 0.06 / 1000
 	rate := float64(w.Schedule().Count()) / w.Duration().Seconds()
-	cores := slices.Repeat([]float64{idle}, len(source.Chains()))
-	for i := range uint64(sample) {
-		for _, leg := range source.Plan(i).Legs {
-			cores[leg.Chain-1] += perCall * rate / sample
-		}
+	cores := legsPerSubmission(source)
+	for i, legs := range cores {
+		cores[i] = idle + perCall*rate*legs
 	}
 	return cores
 }

@@ -61,6 +61,7 @@ func (l *localRun) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	share(chains, l.source, int(l.SharedGroups))
 	if _, ofEVM := l.workload.Split(); ofEVM.Chains.EVM > 0 {
 		if l.evm, err = l.NewEVM(ctx, ofEVM, l.source); err != nil {
 			return err

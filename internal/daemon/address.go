@@ -22,6 +22,15 @@ const (
 // misplacedError says that a node would take another's address, as far as its folder's registry tells.
 type misplacedError struct{ error }
 
+// addressOf is where the node's peers look for it.
+func addressOf(f *layout.Folder) string {
+	n, seat := f.Network.Clone(), f.Self
+	if first, seated := n.Seat(f.Key.Public()); seated {
+		seat = first
+	}
+	return n.Member(seat).Address
+}
+
 // refuseMisplaced passes over the executors of other chains, since their owners can give them any address.
 func refuseMisplaced(f *layout.Folder) error {
 	listen, own := f.Settings.Listen, f.Network.Member(f.Self).Address
@@ -42,7 +51,7 @@ func refuseMisplaced(f *layout.Folder) error {
 func refuseCopy(ctx context.Context, f *layout.Folder) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	if errors.Is(transport.DialSelf(ctx, f.Network, f.Self, f.Key), transport.ErrCopy) {
+	if errors.Is(transport.DialSelf(ctx, f.Network, addressOf(f), f.Key), transport.ErrCopy) {
 		return errCopy(f)
 	}
 	return nil
@@ -51,7 +60,7 @@ func refuseCopy(ctx context.Context, f *layout.Folder) error {
 // errCopy ends one of two processes with one key. They would take each other's links, and sign what the other contradicts.
 func errCopy(f *layout.Folder) error {
 	return fmt.Errorf("%s is running already at %s, from a copy of this folder: run only one of them",
-		f.Network.Name(f.Self), f.Network.Member(f.Self).Address)
+		f.Name(), addressOf(f))
 }
 
 // watchAddress returns nil once the node has found itself where its peers look for it, and an error if it finds a copy
@@ -66,7 +75,7 @@ func watchAddress(ctx context.Context, f *layout.Folder, log *slog.Logger) error
 		case <-tick:
 		}
 		limited, cancel := context.WithTimeout(ctx, askTimeout)
-		err := transport.DialSelf(limited, f.Network, f.Self, f.Key)
+		err := transport.DialSelf(limited, f.Network, addressOf(f), f.Key)
 		cancel()
 		switch {
 		case err == nil || ctx.Err() != nil:
@@ -77,7 +86,7 @@ func watchAddress(ctx context.Context, f *layout.Folder, log *slog.Logger) error
 			warned = true
 			log.Warn("this node cannot reach itself at its address in the registry, so its peers may not either: "+
 				"check listen in node.toml, and the firewall",
-				"address", f.Network.Member(f.Self).Address, "listen", f.Settings.Listen, "error", err)
+				"address", addressOf(f), "listen", f.Settings.Listen, "error", err)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/socket"
@@ -26,12 +27,23 @@ const maxIdle = 32
 // AdminServer serves what operators and their tools ask of any node. Profiles cost CPU and show what is in memory,
 // so they exist only on an address that other hosts cannot reach.
 func AdminServer(address net.Addr, metrics prometheus.Gatherer, ready func() bool) *http.Server {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics",
-		promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: maxScrapes}))
-	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) { ready() }) // it hangs if the core does
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !ready() {
+	return adminServer(address, func(string) prometheus.Gatherer { return metrics }, func(string) bool { return ready() })
+}
+
+// adminServer passes on the parameter "chain", by which one of a shared executor's seats is asked as if it ran alone.
+func adminServer(address net.Addr, metrics func(chain string) prometheus.Gatherer, ready func(chain string) bool) *http.Server {
+	mux, scrapes := http.NewServeMux(), semaphore.NewWeighted(maxScrapes)
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		if !scrapes.TryAcquire(1) {
+			http.Error(w, "too many requests for metrics at once", http.StatusServiceUnavailable)
+			return
+		}
+		defer scrapes.Release(1)
+		promhttp.HandlerFor(metrics(r.FormValue("chain")), promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+	})
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) { ready("") }) // it hangs if the core does
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if !ready(r.FormValue("chain")) {
 			http.Error(w, "catching up, or unable to work", http.StatusServiceUnavailable)
 		}
 	})
@@ -54,7 +66,7 @@ func AdminServer(address net.Addr, metrics prometheus.Gatherer, ready func() boo
 }
 
 // observeNode registers what every role reports.
-func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready func() bool) {
+func observeNode(metrics prometheus.Registerer, folder *layout.Folder) {
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	gauge := func(name, help string, read func() float64) {
 		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "harborline_" + name, Help: help}, read)
@@ -67,12 +79,6 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready fun
 		return float64(usage().AvailBytes)
 	})
 	gauge("disk_size_bytes", "The size of that disk.", func() float64 { return float64(usage().TotalBytes) })
-	gauge("ready", "1 while the node has caught up and does its job.", func() float64 {
-		if ready() {
-			return 1
-		}
-		return 0
-	})
 	var group uint8
 	if folder.Self.Role == wire.RoleStorage {
 		group, _ = folder.Network.Position(folder.Self.Index)
@@ -82,5 +88,15 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready fun
 	})
 	gauge("storage_shards_needed", "Shards that rebuild a new batch.", func() float64 {
 		return float64(folder.Network.Group(group).Faults() + 1)
+	})
+}
+
+func observeReadiness(metrics prometheus.Registerer, ready func() bool) {
+	opts := prometheus.GaugeOpts{Name: "harborline_ready", Help: "1 while the node has caught up and does its job."}
+	promauto.With(metrics).NewGaugeFunc(opts, func() float64 {
+		if ready() {
+			return 1
+		}
+		return 0
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
@@ -32,31 +33,30 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 		return err
 	}
 	defer folder.Close()
-	log = log.With("node", folder.Network.Name(folder.Self))
+	log = log.With("node", folder.Name())
 	if folder.Warning != nil {
 		log.Warn("the node's old key may still be on its disk", "error", folder.Warning)
 	}
 
-	role, err := roles(folder, log)
-	if errors.Is(err, context.Canceled) {
+	ended := make(chan struct{})
+	defer close(ended)
+	self, watch := folder.Self, newSeatWatch(folder, log)
+	var role Role
+	if folder.Settings.Shared {
+		self, watch.lodgers = node.SharedSelf, newLodgers(folder, roles, log)
+		role = watch.lodgers.role()
+		defer watch.lodgers.close()
+	} else if role, err = prepare(ctx, ended, folder, roles, log); errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if role.Start, err = withArchive(ctx, folder, log, role.Start); err != nil {
-		return err
-	}
-	ended := make(chan struct{})
-	defer close(ended)
-	role.Start = withSettings(folder.Settings, newWatchdog(ended, log), role.Start)
-	role.Start = withLoopWatch(ended, role.Start)
 	listener, err := listen(folder, "listen", folder.Settings.Listen)
 	if err != nil {
 		return err
 	}
-	watch := newSeatWatch(folder, log)
 	h, err := host.Start(transport.Config{
-		Network: folder.Network, Self: folder.Self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
+		Network: folder.Network, Self: self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
 	}, layout.DataDir(dir), role.Start)
 	if errors.Is(err, wire.ErrNewEra) {
 		return conclude(folder, log, err)
@@ -64,22 +64,26 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 		return err
 	}
 	h.Govern()
+	watch.attach(h)
 	host.PreferTurns(startingTurn)
 	ctx, stop := context.WithCancel(ctx)
 	retired := make(chan error, 1)
 	go func() {
 		defer stop()
-		retired <- watch.run(ctx, h)
+		retired <- watch.run(ctx)
 	}()
-	observeNode(metrics, folder, h.Ready)
-	servers, err := startServers(folder, role, h, log, metrics)
+	observeNode(metrics, folder)
+	if watch.lodgers == nil {
+		observeReadiness(metrics, h.Ready)
+	}
+	servers, err := startServers(folder, role, h, watch.lodgers, log, metrics)
 	defer servers.close()
 	if err != nil {
 		h.Do(func() { h.Stop(err) })
 	}
 	announcing, stopAnnouncing := context.WithCancel(ctx)
 	defer stopAnnouncing()
-	go announce(announcing, h, role, log)
+	go announce(announcing, watch.ready, role, log)
 	drained, forgetDrain := servers.afterDrain(ctx)
 	err = h.Wait(drained)
 	forgetDrain()
@@ -92,6 +96,16 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 		return errors.Join(reason, err)
 	}
 	return errAgain
+}
+
+// prepare gives an executor's or another node's role all that its folder has for it. ended is closed after its core.
+func prepare(ctx context.Context, ended <-chan struct{}, folder *layout.Folder, roles Roles, log *slog.Logger) (Role, error) {
+	role, err := roles(folder, log)
+	if err == nil {
+		role.Start, err = withArchive(ctx, folder, log, role.Start)
+	}
+	role.Start = withLoopWatch(ended, withSettings(folder.Settings, newWatchdog(ended, log), role.Start))
+	return role, err
 }
 
 // conclude acts on the reason for which a run has ended.
@@ -126,8 +140,8 @@ func conclude(folder *layout.Folder, log *slog.Logger, reason error) error {
 const startingTurn = 20 * time.Millisecond
 
 // announce waits until the node is ready. It logs the one line of a node's life in which nothing goes wrong.
-func announce(ctx context.Context, h *host.Host, role Role, log *slog.Logger) {
-	for tick := time.Tick(200 * time.Millisecond); !h.Ready(); {
+func announce(ctx context.Context, ready func() bool, role Role, log *slog.Logger) {
+	for tick := time.Tick(200 * time.Millisecond); !ready(); {
 		select {
 		case <-ctx.Done():
 			return

@@ -57,9 +57,10 @@ var registryClient = &http.Client{
 // seatWatch keeps a node's registry in its folder, and covers for the log where that cannot reach the node: when the
 // node has been retired or is too old, so that all have dropped its links, or has a next key that they already expect.
 type seatWatch struct {
-	folder *layout.Folder
-	host   *host.Host
-	log    *slog.Logger
+	folder  *layout.Folder
+	host    *host.Host
+	log     *slog.Logger
+	lodgers *lodgers // nil unless the node is a shared executor
 
 	known   *wire.Network // what the core and the gateways have taught
 	saved   uint32        // the amendments in the folder's file
@@ -82,9 +83,28 @@ func newSeatWatch(folder *layout.Folder, log *slog.Logger) *seatWatch {
 	}
 }
 
+func (w *seatWatch) attach(h *host.Host) {
+	if w.host = h; w.lodgers != nil {
+		w.lodgers.host = h
+	}
+}
+
+// ready reports whether the node is, with all its chains.
+func (w *seatWatch) ready() bool {
+	if w.lodgers != nil {
+		return w.lodgers.ready("")
+	}
+	return w.host.Ready()
+}
+
 // run returns when ctx ends, with wire.ErrRetired, wire.ErrNewerRules or a *wire.RedoError, or if a copy of the node runs.
-func (w *seatWatch) run(ctx context.Context, h *host.Host) error {
-	w.host, w.asked = h, time.Now()
+func (w *seatWatch) run(ctx context.Context) error {
+	w.asked = time.Now()
+	var seatEnded <-chan struct{}
+	if w.lodgers != nil {
+		seatEnded = w.lodgers.ended
+		w.lodgers.tend(ctx, w.known.Clone())
+	}
 	defer w.save()
 	copied := make(chan error, 1)
 	go func() {
@@ -99,6 +119,7 @@ func (w *seatWatch) run(ctx context.Context, h *host.Host) error {
 		case err := <-copied:
 			return err
 		case <-tick:
+		case <-seatEnded:
 		}
 		if time.Since(w.asked) >= w.pause() {
 			if err := w.ask(ctx); errors.Is(err, wire.ErrNewerRules) { // after any other, another is asked next time
@@ -108,7 +129,9 @@ func (w *seatWatch) run(ctx context.Context, h *host.Host) error {
 		if w.save(); w.retired() {
 			return wire.ErrRetired
 		}
-		if err := w.redo(); err != nil {
+		if w.lodgers != nil { // whose seats learn of a redo by themselves
+			w.lodgers.tend(ctx, w.known.Clone())
+		} else if err := w.redo(); err != nil {
 			return err
 		}
 	}
@@ -118,7 +141,7 @@ func (w *seatWatch) pause() time.Duration {
 	switch {
 	case w.folder.HasNextKey() || !w.lost.IsZero():
 		return askPause.Least
-	case w.host.Ready():
+	case w.ready():
 		w.inVain = 0
 		return askPause.Most
 	}
@@ -166,6 +189,9 @@ func (w *seatWatch) save() {
 }
 
 func (w *seatWatch) retired() bool {
+	if w.lodgers != nil {
+		return len(w.known.Seats(w.folder.Key.Public())) == 0
+	}
 	if w.known.Member(w.folder.Self).Key == w.folder.Key.Public() {
 		return false
 	}

@@ -75,7 +75,7 @@ func awaitLinks(h *host.Host) {
 // startServers starts a gateway's API and then the admin server, so that a node that says it is ready takes calls.
 // A server that fails stops the node. Whatever the error, close them in the end.
 func startServers(
-	folder *layout.Folder, r Role, h *host.Host, log *slog.Logger, metrics *prometheus.Registry,
+	folder *layout.Folder, r Role, h *host.Host, chains *lodgers, log *slog.Logger, metrics *prometheus.Registry,
 ) (*servers, error) {
 	all := new(servers)
 	serve := func(s Server, listener net.Listener) {
@@ -100,7 +100,11 @@ func startServers(
 		serve(public, listener)
 	}
 	listener, err := listen(folder, "admin", folder.Settings.Admin)
-	if err == nil {
+	if err == nil && chains != nil {
+		serve(adminServer(listener.Addr(), func(chain string) prometheus.Gatherer {
+			return prometheus.Gatherers{metrics, chains.metricsOf(chain)}
+		}, chains.ready), listener)
+	} else if err == nil {
 		serve(AdminServer(listener.Addr(), metrics, func() bool { return h.Ready() && !all.draining.Load() }), listener)
 	}
 	return all, err

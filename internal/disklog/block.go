@@ -6,10 +6,11 @@ import (
 	"harborline.example/harborline/internal/node"
 )
 
-// BlockWriter replaces single blocks of a file durably, by direct writes, and one at a time. A nil one refuses every write.
+// BlockWriter replaces blocks of a file durably, by direct writes, and one at a time. A nil one refuses every write.
 type BlockWriter struct {
-	file  vfs.File
-	block []byte
+	file       vfs.File
+	blockBytes int64
+	buffer     []byte
 }
 
 // OpenBlockWriter returns nil if a file cannot take direct writes. It belongs in a Work.
@@ -23,18 +24,23 @@ func OpenBlockWriter(fs vfs.FS, path string) *BlockWriter {
 		_ = file.Close() // nothing was written
 		return nil
 	}
-	return &BlockWriter{file, alignedBuffer(diskBlockBytes, false)[:t.blockBytes()]}
+	return &BlockWriter{file: file, blockBytes: t.blockBytes()}
 }
 
-// Write gives the block at an offset this data, and zeros after it. The offset must be a multiple of 4 KiB. Like
+// Write gives the blocks at an offset this data, and zeros after it. The offset must be a multiple of 4 KiB. Like
 // node.Env.WriteDirect, it gives done node.ErrWouldBlock if only a Work can do the write.
 func (w *BlockWriter) Write(env node.Env, data []byte, offset int64, done func(error)) {
-	if w == nil || len(data) > len(w.block) {
+	if w == nil {
 		env.After(0, func() { done(node.ErrWouldBlock) })
 		return
 	}
-	clear(w.block[copy(w.block, data):])
-	env.WriteDirect(w.file, w.block, offset, done)
+	size := int(roundUp(int64(len(data)), w.blockBytes))
+	if size > cap(w.buffer) {
+		w.buffer = alignedBuffer(size, false)
+	}
+	blocks := w.buffer[:size]
+	clear(blocks[copy(blocks, data):])
+	env.WriteDirect(w.file, blocks, offset, done)
 }
 
 // Close closes the file.

@@ -442,6 +442,9 @@ func (r *replicator) Ready() bool {
 	return r.running() && r.answers() && r.checkpointer.Whole() && !r.runner.Migration().Active()
 }
 
+// Abort implements node.Abortable.
+func (r *replicator) Abort(reason error) { r.Stop(reason) }
+
 // Close implements node.Core.
 func (r *replicator) Close() (err error) {
 	if r.checkpointer != nil {

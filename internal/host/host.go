@@ -21,6 +21,7 @@ import (
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
@@ -42,7 +43,7 @@ type Host struct {
 	turning  sync.Mutex
 	core     node.Core
 	stopped  bool
-	timers   timers
+	timers   timing.Queue // they share the alarm, which is set when a turn ends, so one that is cancelled wakes nobody
 	clocks   clocks
 	disk     disk
 	governor *governor // nil unless Govern was called
@@ -105,6 +106,13 @@ func (h *Host) closeSockets() error {
 func (h *Host) Receive(from wire.NodeID, m wire.Message) {
 	if !h.stopped {
 		h.core.Receive(from, m)
+	}
+}
+
+// ReceiveFor implements transport.SharedLoop.
+func (h *Host) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int) {
+	if !h.stopped {
+		h.core.(node.SharedCore).ReceiveFor(chain, from, m, bytes)
 	}
 }
 
@@ -203,6 +211,24 @@ func (h *Host) send(class transport.Class, m wire.Message, to []wire.NodeID) {
 	if !h.stopped {
 		h.links.Send(class, m, to...)
 	}
+}
+
+// SendParcel implements node.SharedEnv.
+func (h *Host) SendParcel(p node.Parcel, to ...wire.NodeID) {
+	class := transport.Prompt
+	if p.Lazy {
+		class = transport.Lazy
+	} else if p.Bulk {
+		class = transport.Bulk
+	}
+	if !h.stopped {
+		h.links.SendEncoded(class, p.Chain, p.Message, to...)
+	}
+}
+
+// After implements node.Env.
+func (h *Host) After(d time.Duration, event func()) node.Timer {
+	return h.timers.Add(time.Now().Add(d), event)
 }
 
 // RoundTrip implements node.Env.

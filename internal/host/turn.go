@@ -136,7 +136,7 @@ func (h *Host) turn() time.Time {
 		h.links.Poll(began)
 	}
 	h.disk.reap(&h.stopped)
-	h.timers.runDue(&h.stopped)
+	h.timers.RunDue(time.Now(), &h.stopped)
 	var deadline time.Time
 	if !h.stopped {
 		deadline = h.core.EndTurn()
@@ -144,7 +144,7 @@ func (h *Host) turn() time.Time {
 	h.links.Flush(began, h.queue.pending())
 	now := time.Now()
 	if !h.queue.pending() { // or else the next turn follows at once, and may have another deadline
-		h.wakeAt(timing.Earliest(deadline, h.timers.next(), h.links.PollBy(now)), now)
+		h.wakeAt(timing.Earliest(deadline, h.timers.Next(), h.links.PollBy(now)), now)
 	}
 	h.governor.adjust(now, h.computeDelay())
 	h.turns.Inc()

@@ -51,17 +51,25 @@ func ExecutorDir(dir, chain string, key sig.PublicKey) string {
 func Find(dir string, network *wire.Network, id wire.NodeID) (path string, found bool) {
 	path = NodeDir(dir, network, id)
 	switch key := network.Member(id).Key; {
-	case InGenesis(network, key):
+	case InGenesis(network, key) && (id.Role != wire.RoleExecutor || holdsKey(path, key)):
 	case id.Role != wire.RoleExecutor:
 		path = findKey(dir, key)
-	default:
+	case has(ExecutorDir(dir, network.Chain(id.Chain).Name, key), keyFile):
 		path = ExecutorDir(dir, network.Chain(id.Chain).Name, key)
+	default:
 		// An owner can list any key, so a folder among the nodes' must also be an executor's.
-		if other := findKey(dir, key); !has(path, keyFile) && has(other, ChainGenesisFile) {
+		if other := findKey(dir, key); has(other, ChainGenesisFile) || IsShared(other) {
 			path = other
+		} else if !InGenesis(network, key) {
+			path = ExecutorDir(dir, network.Chain(id.Chain).Name, key)
 		}
 	}
 	return path, has(path, keyFile)
+}
+
+func holdsKey(dir string, public sig.PublicKey) bool {
+	key, err := NodeKey(dir)
+	return err == nil && key.Public() == public
 }
 
 func has(dir, file string) bool {
@@ -79,6 +87,9 @@ func InGenesis(network *wire.Network, key sig.PublicKey) bool {
 func FindChainGenesis(dir string, network *wire.Network, chain wire.ChainID) ([]byte, bool) {
 	for _, id := range network.Executors(chain).Nodes {
 		path, _ := Find(dir, network, id)
+		if IsShared(path) {
+			path = SeatDir(path, network.Chain(chain).Name)
+		}
 		if data, err := os.ReadFile(filepath.Join(path, ChainGenesisFile)); err == nil {
 			return data, true
 		}

@@ -36,7 +36,7 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 	group.SetLimit(32)
 	for _, id := range network.Nodes() {
 		folder, ours := p.folders[network.Member(id).Key]
-		if !ours {
+		if !ours || (id.Role == wire.RoleExecutor && t.Chains[id.Chain-1].Shared != "") {
 			continue
 		}
 		if id.Role == wire.RoleGateway {
@@ -51,8 +51,18 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 		}
 		group.Go(func() error { return folder.write(NodeDir(dir, network, id)) })
 	}
+	hosts := map[string][]string{}
+	for _, shared := range t.Shared {
+		hosts[shared.Name] = shared.Executors
+		for i, member := range p.shared[shared.Name] {
+			if folder, ours := p.folders[member.Key]; ours {
+				folder.genesis, folder.settings.Shared, folder.settings.RunAhead = genesis, true, t.RunAhead
+				group.Go(func() error { return writeShared(SharedDir(dir, shared.Name, i), folder, t, shared.Name) })
+			}
+		}
+	}
 	for _, chain := range t.Chains {
-		if slices.ContainsFunc(chain.Executors, hasOwnKey) {
+		if slices.ContainsFunc(slices.Concat(chain.Executors, hosts[chain.Shared]), hasOwnKey) {
 			group.Go(func() error { return writeChainGenesis(ChainDir(dir, chain.Name), chain.Genesis) })
 		}
 	}
@@ -61,6 +71,16 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 	}
 	// This file comes last, and so marks a network that is whole.
 	return network, durable.WriteFile(filepath.Join(dir, GenesisFile), genesis, 0o644)
+}
+
+func writeShared(dir string, folder *draftFolder, t *Topology, group string) error {
+	err := folder.write(dir)
+	for i := 0; i < len(t.Chains) && err == nil; i++ {
+		if chain := &t.Chains[i]; chain.Shared == group {
+			err = writeChainGenesis(SeatDir(dir, chain.Name), chain.Genesis)
+		}
+	}
+	return err
 }
 
 // writeChainGenesis leaves a chain's genesis data for the executors that made their own folders.

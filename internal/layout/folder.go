@@ -53,11 +53,12 @@ func ReadNetwork(path string) (*wire.Network, error) {
 
 // Folder is a node's folder, locked for one process.
 type Folder struct {
-	Dir      string
-	Network  *wire.Network
-	Self     wire.NodeID
-	Key      *sig.Key
-	Settings Settings
+	// Dir is the node's folder, and Data its data. For a Seat of a shared executor they are that chain's parts, and Home is the whole.
+	Dir, Data, Home string
+	Network         *wire.Network
+	Self            wire.NodeID // of a shared executor: the first seat that it had when the folder was opened
+	Key             *sig.Key
+	Settings        Settings
 	// Warning is what the operator must be told of the opening, or nil.
 	Warning error
 	lock    *flock.Flock
@@ -79,6 +80,9 @@ func Open(dir string) (*Folder, error) {
 		return nil, fmt.Errorf("%s: api: a gateway needs an address for clients, such as \"0.0.0.0:7400\"",
 			filepath.Join(dir, settingsFile))
 	}
+	if f.Settings.Shared && f.Self.Role != wire.RoleExecutor {
+		return nil, fmt.Errorf("%s: shared: only executors can be, and this is %s: remove it", SettingsPath(dir), f.Network.Name(f.Self))
+	}
 	if f.lock, err = Lock(dir); err != nil {
 		return nil, err
 	}
@@ -92,6 +96,22 @@ func Open(dir string) (*Folder, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
+}
+
+// Name is how the node is called in logs.
+func (f *Folder) Name() string {
+	if f.Settings.Shared {
+		return "shared:" + f.Key.Public().String()[:8]
+	}
+	return f.Network.Name(f.Self)
+}
+
+// Owner is the name under which the node claims its data.
+func (f *Folder) Owner() string {
+	if f.Settings.Shared {
+		return SharedOwner
+	}
+	return f.Network.Name(f.Self)
 }
 
 // Close unlocks the folder.
@@ -120,10 +140,10 @@ type owner struct {
 
 // ClaimData notes in the data whose it is, and in which era. It refuses data that says otherwise.
 func (f *Folder) ClaimData() error {
-	dir := DataDir(f.Dir)
+	dir := f.Data
 	path := filepath.Join(dir, ownerFile)
 	era := f.Network.EraRank()
-	self := owner{dataVersion, f.Network.ID, f.Network.Name(f.Self), era.Name, era.Time}
+	self := owner{dataVersion, f.Network.ID, f.Owner(), era.Name, era.Time}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !json.Valid(text)) { // it is torn or rotten
 		if err := durable.MkdirAll(durable.OS, dir, 0o700); err != nil {

@@ -24,6 +24,8 @@ type NewNode struct {
 	URL string
 	// RemoteMetrics lets other hosts read its metrics and health.
 	RemoteMetrics bool
+	// Shared makes it a shared executor.
+	Shared bool
 	// Genesis and ChainGenesis are the contents of those files. They may be copied in later instead.
 	Genesis, ChainGenesis []byte
 }
@@ -82,7 +84,7 @@ func (n NewNode) draft() (*draftFolder, error) {
 			admin = listen
 		}
 	}
-	settings := Settings{Listen: joinAddress(listen, port), Admin: joinAddress(admin, port+1)}
+	settings := Settings{Listen: joinAddress(listen, port), Admin: joinAddress(admin, port+1), Shared: n.Shared}
 	if n.URL != "" {
 		u, err := parseURL(n.URL)
 		if err != nil {

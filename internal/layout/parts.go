@@ -90,7 +90,7 @@ func DataSeat(dir string) (string, error) {
 
 // read also reports whether it is the folder's next key that has the seat.
 func read(dir string) (f *Folder, next bool, err error) {
-	f = &Folder{Dir: dir}
+	f = &Folder{Dir: dir, Data: DataDir(dir), Home: dir}
 	if f.Settings, err = ReadSettings(dir); err != nil {
 		return nil, false, err
 	}
@@ -117,8 +117,8 @@ func (f *Folder) Archiving(ctx context.Context) (a node.Archiving, err error) {
 		}
 		return fmt.Sprintf("%x/%s-%d", network[:8], seat.Role, seat.Index)
 	}
-	if a, err = f.Settings.Archive.Open(ctx, f.Dir, f.Self, prefixOf); err != nil {
-		return a, fmt.Errorf("%s: %w", SettingsPath(f.Dir), err)
+	if a, err = f.Settings.Archive.Open(ctx, f.Home, f.Self, prefixOf); err != nil {
+		return a, fmt.Errorf("%s: %w", SettingsPath(f.Home), err)
 	}
 	return a, nil
 }

@@ -18,13 +18,14 @@ type plan struct {
 	ownKeys  map[sig.PublicKey]bool
 	nextPort map[string]int // by host, counted from the first port
 	taken    map[string]bool
+	shared   map[string][]wire.Member // by group
 }
 
 func newPlan(t *Topology) (_ *plan, err error) {
 	p := &plan{
 		topology: t, genesis: wire.Genesis{Version: wire.GenesisVersion, Name: t.Name, Params: wire.DefaultParams()},
 		folders: map[sig.PublicKey]*draftFolder{}, ownKeys: map[sig.PublicKey]bool{},
-		nextPort: map[string]int{}, taken: map[string]bool{},
+		nextPort: map[string]int{}, taken: map[string]bool{}, shared: map[string][]wire.Member{},
 	}
 	g := &p.genesis
 	if g.Admins = (wire.Admins{Keys: t.Admins, Threshold: t.AdminThreshold}); len(t.Admins) > 0 &&
@@ -44,6 +45,11 @@ func newPlan(t *Topology) (_ *plan, err error) {
 	if g.Storage, err = p.addNodes("storage", t.Storage); err != nil {
 		return nil, err
 	}
+	for _, group := range t.Shared {
+		if err := p.addShared(group); err != nil {
+			return nil, fmt.Errorf("shared %q: %w", group.Name, err)
+		}
+	}
 	for i := range t.Chains {
 		if err := p.addChain(&t.Chains[i]); err != nil {
 			return nil, fmt.Errorf("chain %q: %w", t.Chains[i].Name, err)
@@ -52,14 +58,40 @@ func newPlan(t *Topology) (_ *plan, err error) {
 	return p, nil
 }
 
+func (p *plan) addShared(group SharedGroup) (err error) {
+	chains := 0
+	for i := range p.topology.Chains {
+		if p.topology.Chains[i].Shared == group.Name {
+			chains++
+		}
+	}
+	switch {
+	case !wire.ValidChainName(group.Name):
+		return errors.New("name: give a lower-case letter, and then up to 62 more, or digits or hyphens")
+	case p.shared[group.Name] != nil:
+		return errors.New("name: an earlier group has it: choose another")
+	case chains == 0 || chains > wire.MaxSharedSeats:
+		return fmt.Errorf("%d chains name it: give a group 1 to %d", chains, wire.MaxSharedSeats)
+	}
+	p.shared[group.Name], err = p.addNodes("executors", group.Executors)
+	return err
+}
+
 func (p *plan) addChain(chain *Chain) (err error) {
 	entry := wire.Chain{
 		Name: chain.Name, App: chain.App, AppVersion: chain.AppVersion, Contended: chain.Contended,
 		Genesis: wire.ChainGenesisDigest(chain.Genesis), Quota: wire.DefaultChainQuota, Owner: chain.Owner,
 		Options: wire.ChainOptions{Sponsors: chain.Sponsors, EVM: chain.EVM},
 	}
-	if entry.Executors, err = p.addNodes("executors", chain.Executors); err != nil {
-		return err
+	switch entry.Executors = p.shared[chain.Shared]; {
+	case chain.Shared == "":
+		if entry.Executors, err = p.addNodes("executors", chain.Executors); err != nil {
+			return err
+		}
+	case len(chain.Executors) > 0:
+		return errors.New("executors, shared: set only one of them")
+	case entry.Executors == nil:
+		return fmt.Errorf("shared: there is no [[shared]] table with the name %q", chain.Shared)
 	}
 	for _, name := range chain.HoldsFor {
 		id := p.topology.chainID(name)

@@ -19,6 +19,7 @@ type Settings struct {
 	Admin  string `toml:"admin" comment:"The address for metrics and health. On loopback it serves profiles too."`
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
+	Shared  bool             `toml:"shared,omitempty" comment:"This executor runs each chain that lists its key and has a folder in seats/."`
 	// RunAhead is for executors.
 	RunAhead node.RunAhead `toml:"run_ahead,omitempty" comment:"When to run proposed blocks: auto, always or never."`
 	// BatchSlots is for gateways.

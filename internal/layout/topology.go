@@ -9,6 +9,7 @@
 //	    data/               everything that the node writes
 //	    registry            the proven changes of the registry, as the node last knew them
 //	    next.key            the key that it will change to, if any
+//	nodes/shared-tail-0/    a shared executor (shared.go)
 //	chains/tickets/         the folders of executors that the genesis does not list, each named after its key
 //	registry                the proven changes, as the commands last saw them
 package layout
@@ -39,6 +40,8 @@ type Topology struct {
 	Sequencers []string `toml:"sequencers"`
 	Storage    []string `toml:"storage"`
 	Chains     []Chain  `toml:"chain"`
+	// Shared are groups of executors that each run many of the chains.
+	Shared []SharedGroup `toml:"shared,omitempty"`
 	// Admins approve new chains: AdminThreshold of them, or else a majority. Without any, no chain can be added.
 	Admins         []sig.PublicKey `toml:"admins,omitempty"`
 	AdminThreshold uint8           `toml:"admin_threshold,omitempty"`
@@ -62,14 +65,22 @@ type Topology struct {
 	BatchSlots uint8 `toml:"batch_slots,omitempty"`
 }
 
+// SharedGroup is the shared executors of some chains. Each has one seat of every chain that names the group.
+type SharedGroup struct {
+	Name      string   `toml:"name"`
+	Executors []string `toml:"executors"`
+}
+
 // Chain is one chain of a topology.
 type Chain struct {
 	Name       string   `toml:"name"`
 	App        string   `toml:"app"`
 	AppVersion uint32   `toml:"app_version"`
-	Executors  []string `toml:"executors"`
-	Contended  bool     `toml:"contended,omitempty"`
-	HoldsFor   []string `toml:"holds_for,omitempty"`
+	Executors  []string `toml:"executors,omitempty"`
+	// Shared names a SharedGroup, in place of Executors.
+	Shared    string   `toml:"shared,omitempty"`
+	Contended bool     `toml:"contended,omitempty"`
+	HoldsFor  []string `toml:"holds_for,omitempty"`
 	// Owner may change the chain. Without one, the admins may.
 	Owner sig.PublicKey `toml:"owner,omitempty"`
 	// Sponsors are the keys whose passes let others write to the chain. Without any, anyone may.

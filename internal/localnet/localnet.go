@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,7 +35,7 @@ func Open(dir, host string) (*Net, error) {
 	if n.Network, err = layout.LoadNetwork(dir); err != nil {
 		return nil, err
 	}
-	for _, id := range n.Network.Nodes() {
+	for _, id := range n.Network.Processes() {
 		if int(id.Chain) > len(n.Network.Genesis.Chains) {
 			continue
 		}
@@ -62,10 +63,12 @@ func Open(dir, host string) (*Net, error) {
 
 // OpenNode prepares the present holder of a seat, whose folder is in a network's.
 func OpenNode(dir string, network *wire.Network, id wire.NodeID) (node *Node, err error) {
-	node = &Node{ID: id, Name: network.Name(id)}
+	node = &Node{ID: id, Name: network.Name(id), Seats: network.Seats(network.Member(id).Key)}
 	node.Host, _, _ = net.SplitHostPort(network.Member(id).Address)
 	node.Dir, _ = layout.Find(dir, network, id)
-	node.Settings, err = layout.ReadSettings(node.Dir)
+	if node.Settings, err = layout.ReadSettings(node.Dir); node.Settings.Shared {
+		node.Name = filepath.Base(node.Dir)
+	}
 	return node, err
 }
 
@@ -77,10 +80,10 @@ func Create(dir string, t *layout.Topology) (*Net, error) {
 	return Open(dir, "")
 }
 
-// Node finds a node by a name such as "storage:4", or returns nil.
+// Node finds a node by a name such as "storage:4", or returns nil. A shared executor is also found by each of its seats.
 func (n *Net) Node(name string) *Node {
 	for _, node := range n.Nodes {
-		if node.Name == name {
+		if node.Name == name || (node.Settings.Shared && slices.ContainsFunc(node.Seats, func(id wire.NodeID) bool { return n.Network.Name(id) == name })) {
 			return node
 		}
 	}

@@ -24,9 +24,10 @@ const stopTimeout = 30 * time.Second
 
 // Node is one node, running or not. It is safe for concurrent use.
 type Node struct {
-	ID       wire.NodeID
+	ID       wire.NodeID // of a shared executor: its first seat
 	Name     string
-	Host     string // that it listens on and dials from
+	Seats    []wire.NodeID // all that it had when it was opened
+	Host     string        // that it listens on and dials from
 	Dir      string
 	Settings layout.Settings
 	Program  string // that runs it; this one if empty

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"harborline.example/harborline/internal/layout"
@@ -14,7 +15,7 @@ import (
 // Shape is the size of a network. Executors is for each chain.
 type Shape struct{ Sequencers, Storage, Gateways, Executors int }
 
-// Place returns a topology with every node on the host that next gives it.
+// Place returns a topology with every node on the host that next gives it. It has each shared group that a chain names.
 func (s Shape) Place(name string, chains []layout.Chain, next func() string) *layout.Topology {
 	hosts := func(n int) (list []string) {
 		for range n {
@@ -27,7 +28,11 @@ func (s Shape) Place(name string, chains []layout.Chain, next func() string) *la
 		Gateways: hosts(s.Gateways), Sequencers: hosts(s.Sequencers), Storage: hosts(s.Storage),
 	}
 	for _, chain := range chains {
-		chain.Executors = hosts(s.Executors)
+		if chain.Shared == "" {
+			chain.Executors = hosts(s.Executors)
+		} else if !slices.ContainsFunc(t.Shared, func(group layout.SharedGroup) bool { return group.Name == chain.Shared }) {
+			t.Shared = append(t.Shared, layout.SharedGroup{Name: chain.Shared, Executors: hosts(s.Executors)})
+		}
 		t.Chains = append(t.Chains, chain)
 	}
 	return t

@@ -175,6 +175,8 @@ type Config struct {
 	StateMemory int
 	// Speculator, unless it is nil, runs an executor's costly calls in parallel. No other core may have the same one.
 	Speculator *speculate.Speculator
+	// Commons is nil unless the core is one seat of a shared executor.
+	Commons Commons
 	// BatchSlots is once in how many slots a busy gateway seals a batch. Zero stands for 1.
 	BatchSlots uint8
 	// ConfirmedTime, unless it is zero, has come by the word of a sequencer's operator.

@@ -50,8 +50,8 @@ func PairingOf(self, peer wire.NodeID) Pairing {
 
 // NeededWhenFar returns the nodes that self dials once it finds a peer to be far. An executor with a far sequencer dials
 // storage, since the three round trips of a handshake would hold up its chain just when a region is lost.
-func NeededWhenFar(n *wire.Network, self, peer wire.NodeID) []wire.NodeID {
-	if self.Role == wire.RoleExecutor && peer.Role == wire.RoleSequencer {
+func NeededWhenFar(n *wire.Network, self, peer wire.Role) []wire.NodeID {
+	if self == wire.RoleExecutor && peer == wire.RoleSequencer {
 		return n.Storage().Nodes
 	}
 	return nil

@@ -71,8 +71,9 @@ type account struct {
 	paidAt time.Time // when the rate will have covered it all
 }
 
-func (a *account) charge(bytes int, now time.Time) {
-	a.owe(time.Duration(bytes)*time.Second/workPerSecond, now)
+// charge gives a shared executor's links the rate of all its seats.
+func (l *link) charge(bytes int, now time.Time) {
+	l.account.owe(time.Duration(bytes)*time.Second/workPerSecond/time.Duration(l.weight), now)
 }
 
 func (a *account) owe(d time.Duration, now time.Time) {

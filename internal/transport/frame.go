@@ -19,8 +19,18 @@ const lengthBytes = 4
 const trustedLength = 1 << 20
 
 func appendFrame(buf []byte, m wire.Message) []byte {
+	return appendFrameAbout(buf, m, nil, 0)
+}
+
+// appendFrameAbout takes a message or its bytes, and the chain that it is about if either end is an executor.
+func appendFrameAbout(buf []byte, m wire.Message, encoded []byte, chain wire.ChainID) []byte {
 	start := len(buf)
-	buf = wire.AppendMessage(append(buf, make([]byte, lengthBytes)...), m)
+	if buf = append(append(buf, make([]byte, lengthBytes)...), encoded...); m != nil {
+		buf = wire.AppendMessage(buf, m)
+	}
+	if chain != 0 {
+		buf = binary.BigEndian.AppendUint32(buf, uint32(chain))
+	}
 	binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-lengthBytes))
 	return buf
 }
@@ -38,8 +48,8 @@ type frameStore struct {
 	further []*[]byte
 }
 
-// add encodes a message. The frame is valid until reset.
-func (s *frameStore) add(m wire.Message) []byte {
+// add is appendFrameAbout. The frame is valid until reset.
+func (s *frameStore) add(m wire.Message, encoded []byte, chain wire.ChainID) []byte {
 	chunk := &s.first
 	if len(s.further) > 0 {
 		chunk = s.further[len(s.further)-1]
@@ -50,7 +60,7 @@ func (s *frameStore) add(m wire.Message) []byte {
 		s.further = append(s.further, chunk)
 	}
 	start := len(*chunk)
-	*chunk = appendFrame(*chunk, m)
+	*chunk = appendFrameAbout(*chunk, m, encoded, chain)
 	return (*chunk)[start:]
 }
 

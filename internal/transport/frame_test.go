@@ -15,7 +15,7 @@ func TestALongTurnKeepsItsFramesWholeInBoundedChunks(t *testing.T) {
 	for turn := range 3 {
 		var frames [][]byte
 		for i := range 100 {
-			frames = append(frames, store.add(push(turn+i)))
+			frames = append(frames, store.add(push(turn+i), nil, 0))
 		}
 		for i, frame := range frames {
 			require.True(t, bytes.Equal(appendFrame(nil, push(turn+i)), frame), "frame %d of turn %d", i, turn)

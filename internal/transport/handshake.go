@@ -8,7 +8,6 @@ import (
 	"net"
 	"time"
 
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/socket"
 	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
@@ -63,13 +62,13 @@ func connect(ctx context.Context, attempt func(context.Context) (net.Conn, error
 	}
 }
 
-func (t *Transport) dialSocket(ctx context.Context, peer wire.NodeID) (*conn, error) {
+func (t *Transport) dialSocket(ctx context.Context, peer peerID) (*conn, error) {
 	dialer := net.Dialer{Control: tuneDialler}
 	if own, ok := t.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
 	}
 	socket, err := connect(ctx, func(ctx context.Context) (net.Conn, error) {
-		address := t.Network.Member(peer).Address
+		address := t.addressOf(peer)
 		socket, err := dialer.DialContext(ctx, "tcp", address)
 		if unfit := new(net.AddrError); errors.As(err, &unfit) { // the peer has no address of the listener's IP version
 			return (&net.Dialer{Control: tuneDialler}).DialContext(ctx, "tcp", address)
@@ -100,7 +99,7 @@ func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, err
 		return nil, err
 	}
 	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
-		if seat != id.peer {
+		if t.peerOf(seat) != id.peer {
 			return errOtherNode
 		}
 		c.listed = as
@@ -131,7 +130,7 @@ func (t *Transport) accept() {
 	for t.ctx.Err() == nil {
 		stranger, err := t.Listener.Accept()
 		if err == nil {
-			strangers.Enter(stranger, min(max(len(t.Network.Nodes()), socket.OpenFiles()/strangerShare), maxStrangers))
+			strangers.Enter(stranger, min(max(t.Network.ProcessCount(), socket.OpenFiles()/strangerShare), maxStrangers))
 			go func() {
 				t.greet(t.newConn(stranger))
 				strangers.Leave(stranger)
@@ -147,13 +146,16 @@ func (t *Transport) accept() {
 func (t *Transport) greet(c *conn) {
 	var peer wire.NodeID
 	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
-		if seat == t.Self {
+		if t.isSelf(seat) {
 			return errOwnKey
-		} else if !node.PairingOf(t.Self, seat).Allowed {
-			return errors.New("its role has no business with this node")
 		}
-		peer, c.listed = seat, as
-		return nil
+		for _, peer = range t.Network.Seats(as.member.Key) {
+			if t.pairingWith(peer).Allowed {
+				c.listed = as
+				return nil
+			}
+		}
+		return errors.New("its role has no business with this node")
 	})
 	config.NextProtos = append(config.NextProtos, introduction(t.Network), questioning(t.Network))
 	c.tls = tls.Server(c, config)
@@ -169,7 +171,9 @@ func (t *Transport) greet(c *conn) {
 		var class Class
 		if class, err = answerGreeting(c); err == nil {
 			t.loop.Post(func() {
-				if l := t.link(peer, class); c.extra {
+				if peer.Role == wire.RoleExecutor && t.peerOf(peer).key != c.listed.member.Key { // it has lost that seat since
+					c.abandon()
+				} else if l := t.link(peer, class); c.extra {
 					l.adoptExtra(c)
 				} else {
 					l.adopt(c, &l.accepted)

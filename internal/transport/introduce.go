@@ -38,8 +38,9 @@ func (t *Transport) keepIntroducing() {
 			continue
 		}
 		t.loop.Post(func() {
-			for _, peer := range t.Network.Nodes() {
-				if l := t.links[linkID{peer, Prompt}]; peer == t.Self || (l != nil && l.newest != nil) {
+			for _, seat := range t.Network.Processes() {
+				peer := t.peerOf(seat)
+				if l := t.links[linkID{peer, Prompt}]; seat == t.Self || (l != nil && l.newest != nil) {
 					continue
 				}
 				if _, begun := under.LoadOrStore(peer, true); !begun {
@@ -53,7 +54,7 @@ func (t *Transport) keepIntroducing() {
 	}
 }
 
-func (t *Transport) introduce(peer wire.NodeID) error {
+func (t *Transport) introduce(peer peerID) error {
 	socket, err := t.dialSocket(t.ctx, peer)
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ const (
 var redial = timing.Backoff{Least: 100 * time.Millisecond, Most: 500 * time.Millisecond}
 
 type linkID struct {
-	peer  wire.NodeID
+	peer  peerID
 	class Class
 }
 
@@ -43,6 +43,7 @@ type link struct {
 	roundTrip         time.Duration
 
 	account *account // the peer's
+	weight  int      // as of the last check
 	share   share
 	due     [][]byte // messages that have been read, and wait for the next share
 
@@ -63,14 +64,15 @@ type link struct {
 	redialAt     time.Time
 }
 
-func (t *Transport) link(peer wire.NodeID, class Class) *link {
+func (t *Transport) link(seat wire.NodeID, class Class) *link {
+	peer := t.peerOf(seat)
 	id := linkID{peer, class}
 	l := t.links[id]
 	if l == nil {
 		if t.accounts[peer] == nil {
 			t.accounts[peer] = new(account)
 		}
-		l = &link{linkID: id, Pairing: node.PairingOf(t.Self, peer), transport: t, account: t.accounts[peer]}
+		l = &link{linkID: id, Pairing: t.pairingWith(seat), weight: t.weight(peer), transport: t, account: t.accounts[peer]}
 		l.pieces.MaxBytes, l.pieces.AnyOrder = l.maxMessageBytes(), l.AnyOrder
 		t.links[id] = l
 		t.untried++
@@ -121,7 +123,7 @@ func (l *link) prepare(now time.Time) {
 	if l.striping == nil && l.far {
 		l.striping = newStriping(l, now)
 		t := l.transport
-		for _, peer := range node.NeededWhenFar(t.Network, t.Self, l.peer) {
+		for _, peer := range node.NeededWhenFar(t.Network, t.Self.Role, l.peer.role) {
 			t.link(peer, Prompt).connect()
 			t.link(peer, Bulk).connect() // for the answers
 		}
@@ -139,13 +141,13 @@ func (t *Transport) fits(queued int, frame []byte) bool {
 
 // check reports whether a connection is still worth writing to.
 func (l *link) check(c *conn, now time.Time) bool {
-	if !c.listed.stands(l.peer) {
+	if !c.listed.stands() {
 		return false
 	}
 	if since := now.Sub(c.checked); since < farCheckEvery || (since < checkEvery && !l.far) {
 		return true
 	}
-	c.checked = now
+	c.checked, l.weight = now, l.transport.weight(l.peer)
 	state := l.inspect(c, now)
 	if state.roundTrip > 0 {
 		l.roundTrip, l.queueing, l.far = state.roundTrip, state.queueing, state.roundTrip >= farRoundTrip
@@ -228,7 +230,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 func (l *link) failed(began time.Time, err error) {
 	t := l.transport
-	t.Log.Debug("cannot reach a peer", "peer", t.Network.Name(l.peer), "error", err)
+	t.Log.Debug("cannot reach a peer", "peer", t.nameOf(l.peer), "error", err)
 	t.warnOfMistake(l.peer, err)
 	t.droppedBytes.Add(float64(len(l.waiting)))
 	l.waiting, l.roundTrip = nil, 0

@@ -39,6 +39,6 @@ func (l *loss) heavy(now time.Time) bool {
 
 // Congested is that of node.Env.
 func (t *Transport) Congested(peer wire.NodeID, now time.Time) bool {
-	l := t.links[linkID{peer, Prompt}]
+	l := t.links[linkID{t.peerOf(peer), Prompt}]
 	return l != nil && l.far && l.loss.heavy(now)
 }

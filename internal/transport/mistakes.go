@@ -21,7 +21,7 @@ var (
 )
 
 // warnOfMistake takes the error of a failed attempt to connect.
-func (t *Transport) warnOfMistake(peer wire.NodeID, err error) {
+func (t *Transport) warnOfMistake(peer peerID, err error) {
 	var cause string
 	dns, unresolved := errors.AsType[*net.DNSError](err)
 	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
@@ -37,28 +37,28 @@ func (t *Transport) warnOfMistake(peer wire.NodeID, err error) {
 	}
 	if cause != "" && time.Since(t.warned) >= warnEvery {
 		t.warned = time.Now()
-		t.Log.Warn("no link to a peer: "+cause, "peer", t.Network.Name(peer), "address", t.Network.Member(peer).Address)
+		t.Log.Warn("no link to a peer: "+cause, "peer", t.nameOf(peer), "address", t.addressOf(peer))
 	}
 }
 
 // ErrCopy says that another process has a node's key and its address.
 var ErrCopy = errors.New("another process with this node's key answers at its address")
 
-// DialSelf returns nil if this process proves a node's key at the address that the registry has for the node, and ErrCopy
+// DialSelf returns nil if this process proves a node's key at its address, and ErrCopy
 // if another does.
-func DialSelf(ctx context.Context, network *wire.Network, self wire.NodeID, key *sig.Key) error {
+func DialSelf(ctx context.Context, network *wire.Network, address string, key *sig.Key) error {
 	identity, err := newIdentity(key)
 	if err != nil {
 		return err
 	}
 	t := &Transport{Config: Config{Network: network}, identity: identity}
-	dialer := tls.Dialer{Config: t.tlsConfig(func(seat wire.NodeID, _ listing) error {
-		if seat != self {
+	dialer := tls.Dialer{Config: t.tlsConfig(func(_ wire.NodeID, as listing) error {
+		if as.member.Key != key.Public() {
 			return errOtherNode
 		}
 		return nil
 	})}
-	socket, err := dialer.DialContext(ctx, "tcp", network.Member(self).Address)
+	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}

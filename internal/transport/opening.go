@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/timing"
 )
 
@@ -38,8 +37,13 @@ func (o *opening) advance(now time.Time) {
 
 // mainPath returns the links that are dialled at the start, those of executors last.
 func (t *Transport) mainPath() (links []*link) {
+	seen := map[peerID]bool{}
 	for _, peer := range t.Network.Nodes() {
-		pairing := node.PairingOf(t.Self, peer)
+		pairing := t.pairingWith(peer)
+		if !pairing.Allowed || seen[t.peerOf(peer)] {
+			continue
+		}
+		seen[t.peerOf(peer)] = true
 		if pairing.PromptAtStart {
 			links = append(links, t.link(peer, Prompt))
 		}

@@ -174,7 +174,7 @@ func (t *Transport) read(c *conn) {
 		r.postpone(c)
 	}
 	if errors.Is(err, codec.ErrMalformed) {
-		t.Log.Warn("a peer sent a malformed message", "peer", t.Network.Name(c.link.peer), "error", err)
+		t.Log.Warn("a peer sent a malformed message", "peer", t.nameOf(c.link.peer), "error", err)
 	}
 	if err != nil {
 		c.link.drop(c)
@@ -207,7 +207,7 @@ func (t *Transport) deliver(c *conn) error {
 			}
 			return nil
 		}
-		if !c.listed.stands(l.peer) {
+		if !c.listed.stands() {
 			l.due = nil
 			return wire.ErrRetired
 		}
@@ -227,15 +227,4 @@ func (t *Transport) deliver(c *conn) error {
 			return err
 		}
 	}
-}
-
-func (t *Transport) receive(l *link, message []byte) error {
-	m, memory, err := wire.WeighMessage(message)
-	l.account.charge(messageCost+memory, t.reader.polled)
-	if err == nil {
-		t.serving = l.account
-		t.loop.Receive(l.peer, m)
-		t.serving = nil
-	}
-	return err
 }

@@ -201,7 +201,7 @@ func (s *striping) dial(wanted int) {
 			t.loop.Post(func() {
 				s.dialling--
 				if err != nil {
-					t.Log.Debug("cannot add a connection to a link", "peer", t.Network.Name(l.peer), "error", err)
+					t.Log.Debug("cannot add a connection to a link", "peer", t.nameOf(l.peer), "error", err)
 				} else if s.ctx.Err() != nil {
 					c.abandon()
 				} else if t.reader.add(l, c) == nil {
@@ -231,7 +231,7 @@ func (c *conn) Room() (room, window int) {
 		return 0, 0
 	}
 	state := c.link.inspect(c, time.Now())
-	if c.extra && (state.vanished || c.sent > keyBytes || !c.listed.stands(c.link.peer)) {
+	if c.extra && (state.vanished || c.sent > keyBytes || !c.listed.stands()) {
 		c.link.drop(c)
 		return 0, 0
 	}

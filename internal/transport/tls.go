@@ -28,14 +28,16 @@ func newIdentity(key *sig.Key) (tls.Certificate, error) {
 // listing is a peer's entry in the registry as a handshake found it.
 type listing struct {
 	network *wire.Network
+	role    wire.Role
 	member  wire.Member
 	changes uint32 // of the last registry that is known to have it
 }
 
-// stands reports whether the seat is still that peer's. It looks again only when the registry has changed.
-func (l *listing) stands(seat wire.NodeID) bool {
+// stands reports whether the peer still has a seat, at that address. It looks again only when the registry has changed.
+func (l *listing) stands() bool {
 	if changes := l.network.Registry().Changes; changes != l.changes {
-		if l.network.Member(seat) != l.member {
+		n := l.network.Clone()
+		if seat, held := n.Seat(l.member.Key); !held || seat.Role != l.role || n.Member(seat) != l.member {
 			return false
 		}
 		l.changes = changes
@@ -43,7 +45,7 @@ func (l *listing) stands(seat wire.NodeID) bool {
 	return true
 }
 
-// tlsConfig serves for both ends of a connection. accept is told the seat of the key that the peer shows; the
+// tlsConfig serves for both ends of a connection. accept is told a seat of the key that the peer shows; the
 // handshake then proves that the peer holds it.
 func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Config {
 	return newTLSConfig(t.identity, t.protocol(), func(state tls.ConnectionState) error {
@@ -56,7 +58,7 @@ func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Conf
 		}
 		n := t.Network.Clone()
 		if seat, ok := n.Seat(keyOf(state)); ok {
-			return accept(seat, listing{t.Network, n.Member(seat), n.Registry().Changes})
+			return accept(seat, listing{t.Network, seat.Role, n.Member(seat), n.Registry().Changes})
 		}
 		return errUnknownKey
 	})

@@ -24,6 +24,7 @@ import (
 
 	"harborline.example/harborline/internal/cputime"
 	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -45,7 +46,7 @@ const (
 // Config describes one node's end of the links.
 type Config struct {
 	Network  *wire.Network
-	Self     wire.NodeID
+	Self     wire.NodeID // with node.SharedSelf, the Loop must be a SharedLoop
 	Key      *sig.Key
 	Listener net.Listener
 	Log      *slog.Logger
@@ -69,16 +70,24 @@ type Loop interface {
 	Respond(question wire.Message, answer func(wire.Message))
 }
 
+// SharedLoop is the Loop of a shared executor.
+type SharedLoop interface {
+	// ReceiveFor takes the place of Receive, as in node.SharedCore.
+	ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int)
+}
+
 // Transport is one node's links.
 type Transport struct {
 	Config
 	loop     Loop
+	shared   SharedLoop // nil unless the node is a shared executor
+	public   sig.PublicKey
 	identity tls.Certificate
 	ctx      context.Context // ends with Close
 	cancel   context.CancelFunc
 
 	links    map[linkID]*link
-	accounts map[wire.NodeID]*account
+	accounts map[peerID]*account
 	serving  *account // of the peer whose message is being handled
 	inspect  func(fd int) socketState
 	cpuTime  func() time.Duration
@@ -115,7 +124,7 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 	family := metric.Of(cfg.Metrics, "link")
 	t := &Transport{
 		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{}, inspect: inspect, cpuTime: cputime.Used,
-		accounts:      map[wire.NodeID]*account{},
+		accounts: map[peerID]*account{}, public: cfg.Key.Public(),
 		introductions: strangers{decoding: make(chan struct{}, 1)}, questions: strangers{decoding: make(chan struct{}, 1)},
 		sentMessages: family.Counter("sent_messages", "Messages queued for other nodes."),
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
@@ -124,8 +133,11 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 		heldBack:     family.Counter("held_back", "Times that a peer was read later because it had caused too much work."),
 		striped:      family.Gauge("striped", "Far links that lose packets, and so use several connections."),
 		outdated: outdatedPeers{
-			count: family.Gauge("outdated_peers", "Peers that run an older release."), seats: map[wire.NodeID]bool{},
+			count: family.Gauge("outdated_peers", "Peers that run an older release."), seats: map[peerID]bool{},
 		},
+	}
+	if cfg.Self == node.SharedSelf {
+		t.shared = loop.(SharedLoop)
 	}
 	if t.reader, err = newReader(cfg.Self.Role); err != nil {
 		return nil, err
@@ -150,32 +162,6 @@ func (t *Transport) Start() {
 	t.opening.advance(time.Now())
 }
 
-// Send queues m for other nodes, until Flush.
-func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
-	frame := t.frames.add(m)
-	if len(frame) > lengthBytes+wire.MaxFrameBytes {
-		t.Log.Error("dropped a message over the size limit", "bytes", len(frame))
-		return
-	}
-	out, sent := outgoing{frame, isUrgent(class, m, len(frame))}, 0
-	for _, peer := range to {
-		if peer == t.Self {
-			continue
-		}
-		l := t.link(peer, class)
-		if len(l.unwritten) == 0 {
-			t.dirty = append(t.dirty, l)
-		}
-		l.unwritten = append(l.unwritten, out)
-		if l.account == t.serving || l.OnlyAsks {
-			l.account.charge(len(frame), t.reader.polled)
-		}
-		sent++
-	}
-	t.sentMessages.Add(float64(sent))
-	t.sentBytes.Add(float64(sent * len(frame)))
-}
-
 // Flush writes what has been sent, with one system call for each link, and waits for none. If the loop has more to
 // do, a long series of writes may go on after it returns.
 func (t *Transport) Flush(now time.Time, moreToDo bool) {
@@ -198,7 +184,7 @@ func (t *Transport) Flush(now time.Time, moreToDo bool) {
 
 // RoundTrip is that of node.Env. Only a failure to connect shows that there is no link.
 func (t *Transport) RoundTrip(peer wire.NodeID) time.Duration {
-	if l := t.links[linkID{peer, Prompt}]; l != nil {
+	if l := t.links[linkID{t.peerOf(peer), Prompt}]; l != nil {
 		return l.roundTrip
 	}
 	return 0

@@ -41,12 +41,12 @@ type outdatedPeers struct {
 	count prometheus.Gauge
 
 	mu     sync.Mutex
-	seats  map[wire.NodeID]bool
+	seats  map[peerID]bool
 	warned time.Time
 }
 
 // noteDial takes the outcome of each attempt to connect.
-func (t *Transport) noteDial(peer wire.NodeID, err error) {
+func (t *Transport) noteDial(peer peerID, err error) {
 	o := &t.outdated
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -58,7 +58,7 @@ func (t *Transport) noteDial(peer wire.NodeID, err error) {
 	if o.count.Set(float64(len(o.seats))); o.seats[peer] && time.Since(o.warned) >= warnEvery {
 		o.warned = time.Now()
 		t.Log.Warn("a peer runs an older release, and has no link to this node: restart it with this release, "+
-			"without waiting for others to be ready", "peer", t.Network.Name(peer), "outdated_peers", len(o.seats))
+			"without waiting for others to be ready", "peer", t.nameOf(peer), "outdated_peers", len(o.seats))
 	}
 }
 
@@ -66,5 +66,5 @@ func (t *Transport) noteDial(peer wire.NodeID, err error) {
 func (t *Transport) Outdated(peer wire.NodeID) bool {
 	t.outdated.mu.Lock()
 	defer t.outdated.mu.Unlock()
-	return t.outdated.seats[peer]
+	return t.outdated.seats[t.peerOf(peer)]
 }

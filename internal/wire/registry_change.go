@@ -220,7 +220,7 @@ func (n *Network) allowsEntry(s *SignedChange, slot Slot, now Time) error {
 		err = r.checkEntry(old, &chain)
 	}
 	if err == nil {
-		err = checkSuccession(old, &chain, slot)
+		err = r.checkSuccession(old, &chain, slot)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrChange, err)
@@ -228,7 +228,7 @@ func (n *Network) allowsEntry(s *SignedChange, slot Slot, now Time) error {
 	if old, err = r.asOwnedAt(old, s, now); err != nil {
 		return err
 	}
-	return cmp.Or(n.checkApprovals(old, &chain, s), n.checkCountersigned(s))
+	return cmp.Or(n.checkApprovals(old, &chain, s), n.checkJoining(old, &chain, s), n.checkCountersigned(s))
 }
 
 // guardsRegistry reports whether owners are kept from other nodes' keys and addresses, and from the last of the room.
@@ -300,12 +300,9 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 	if len(chain.Executors) == 0 {
 		return fmt.Errorf("%s needs at least one executor", chain.Name)
 	}
-	for i, member := range chain.Executors {
-		own := old != nil && i < len(old.Executors) && old.Executors[i].Key == member.Key
-		_, taken := r.seats[member.Key]
-		twice := slices.ContainsFunc(chain.Executors[:i], func(m Member) bool { return m.Key == member.Key })
-		if twice || (taken && !own) {
-			return fmt.Errorf("executor %d of %s and another node share a key", i, chain.Name)
+	for i := range chain.Executors {
+		if err := r.checkKey(old, chain, i); err != nil {
+			return err
 		}
 	}
 	last := Upgrade{Version: chain.AppVersion}
@@ -320,14 +317,14 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 }
 
 // checkSuccession keeps the past as it was: nothing may change that a slot up to this one depended on.
-func checkSuccession(old *entry, chain *Chain, slot Slot) error {
+func (r *roster) checkSuccession(old *entry, chain *Chain, slot Slot) error {
 	for i, member := range chain.Executors {
 		kept := old != nil && i < len(old.Executors) && old.Executors[i] == member
 		if !kept && !hostAndPort.MatchString(member.Address) {
 			return fmt.Errorf("executor %d needs an address with a host and a port, not %q", i, member.Address)
 		}
-		// An executor that replays the log would otherwise meet its own replacement, and stop.
-		if old != nil && !old.lists(member.Key) && old.everListed(member.Key) {
+		// An executor that replays the log would otherwise meet its own replacement, and stop. A shared one has never stopped.
+		if old != nil && !old.lists(member.Key) && old.everListed(member.Key) && len(r.seats[member.Key]) == 0 {
 			return fmt.Errorf("the key of executor %d has been replaced, and cannot return", i)
 		}
 	}

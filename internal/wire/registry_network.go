@@ -83,8 +83,8 @@ func (n *Network) seatMembers() error {
 		for i, member := range committee.Members {
 			if other, seated := r.seats[member.Key]; !seated {
 				return fmt.Errorf("%s needs a key", n.Name(committee.Nodes[i]))
-			} else if other != committee.Nodes[i] {
-				return fmt.Errorf("%s and %s share a key", n.Name(committee.Nodes[i]), n.Name(other))
+			} else if other[0] != committee.Nodes[i] {
+				return fmt.Errorf("%s and %s share a key", n.Name(committee.Nodes[i]), n.Name(other[0]))
 			}
 		}
 	}
@@ -166,12 +166,6 @@ func (n *Network) Nodes() []NodeID {
 		nodes = append(nodes, committee.Held()...)
 	}
 	return nodes
-}
-
-// Seat finds the node that owns a key.
-func (n *Network) Seat(key sig.PublicKey) (NodeID, bool) {
-	id, ok := n.roster.Load().seats[key]
-	return id, ok
 }
 
 // Member returns a node's entry in the registry.

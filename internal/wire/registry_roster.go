@@ -37,8 +37,10 @@ type roster struct {
 	chains     []*entry // the newest of each
 	lineup     *lineup
 	names      map[string]ChainID
-	seats      map[sig.PublicKey]NodeID
+	seats      map[sig.PublicKey][]NodeID
 	proof      *FinalHeader // of ref; nil unless the roster was learnt
+
+	executorKeys int
 }
 
 // version places a revision in the registry's history.
@@ -123,7 +125,7 @@ func (r *roster) named(name string) *entry {
 func (r *roster) put(e *entry) {
 	if old := r.named(e.Name); old != nil {
 		for _, member := range old.Executors {
-			delete(r.seats, member.Key)
+			r.unseatExecutor(member.Key, r.names[e.Name])
 		}
 	} else {
 		r.chains = append(r.chains, nil)
@@ -132,9 +134,10 @@ func (r *roster) put(e *entry) {
 	id := r.names[e.Name]
 	if e.committee == nil {
 		e.committee = newCommittee(RoleExecutor, id, e.Executors)
+		r.shareTables(e.committee)
 	}
 	for i, member := range e.Executors {
-		r.seats[member.Key] = e.committee.Nodes[i]
+		r.seatExecutor(member.Key, e.committee.Nodes[i])
 	}
 	r.chains[id-1] = e
 }
@@ -142,7 +145,7 @@ func (r *roster) put(e *entry) {
 func (r *roster) clone() *roster {
 	return &roster{
 		ref: r.ref, amendments: slices.Clip(r.amendments), bytes: r.bytes, lineup: r.lineup,
-		chains: slices.Clone(r.chains), names: maps.Clone(r.names), seats: maps.Clone(r.seats),
+		chains: slices.Clone(r.chains), names: maps.Clone(r.names), seats: maps.Clone(r.seats), executorKeys: r.executorKeys,
 	}
 }
 
@@ -168,11 +171,11 @@ func (r *roster) putLineup(l *lineup) {
 		r.lineup.each(func(_ NodeID, m Member) { delete(r.seats, m.Key) })
 	}
 	r.lineup = l
-	l.each(func(id NodeID, m Member) { r.seats[m.Key] = id })
+	l.each(func(id NodeID, m Member) { r.seats[m.Key] = []NodeID{id} })
 }
 
 func newRoster(l *lineup) *roster {
-	r := &roster{ref: l.ref, bytes: l.bytes, names: map[string]ChainID{}, seats: map[sig.PublicKey]NodeID{}}
+	r := &roster{ref: l.ref, bytes: l.bytes, names: map[string]ChainID{}, seats: map[sig.PublicKey][]NodeID{}}
 	r.putLineup(l)
 	return r
 }

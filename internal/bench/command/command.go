@@ -104,16 +104,22 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 	flags.Uint32Var(&options.SlotMicros, "slot-micros", 0, "the topology's slot_micros (default: the network's own)")
 	flags.Uint8Var(&options.BatchSlots, "batch-slots", 0, "the topology's batch_slots (default 1)")
 	flags.StringVar(&options.RunAhead, "run-ahead", "", "the topology's run_ahead: auto, always or never")
+	addSharedFlag(cmd, &options.SharedGroups)
 	flags.StringVar(&options.Genesis, "genesis", "", "use the running network with this genesis `file`")
 	flags.StringVar(&part, "part", "", "with --genesis, send only share `i/n` of the workload, from 1/n to n/n")
 	flags.StringVar(&options.Meet, "meet", "",
 		"with --part, the `host:port` at which part 1 waits for the others; it then checks and reports for all")
 	flags.StringVar(&startAt, "start-at", "",
 		"with --genesis, begin the load at this `time`, such as 2030-01-02T15:04:05Z")
-	for _, local := range []string{"dir", "out", "keep-logs", "profile", "slot-micros", "batch-slots", "run-ahead"} {
+	for _, local := range []string{"dir", "out", "keep-logs", "profile", "slot-micros", "batch-slots", "run-ahead", "shared-executors"} {
 		cmd.MarkFlagsMutuallyExclusive("genesis", local)
 	}
 	return cmd
+}
+
+func addSharedFlag(cmd *cobra.Command, groups *uint8) {
+	cmd.Flags().Uint8Var(groups, "shared-executors", 0, "run all but the busiest chains in so many `groups` of shared executors")
+	cmd.Flags().Lookup("shared-executors").NoOptDefVal = fmt.Sprint(bench.DefaultSharedGroups)
 }
 
 // gcPercent makes collections rare, since each delays submissions, which would count against the network. A long
@@ -185,5 +191,6 @@ func prepareCommand() *cobra.Command {
 		"`CHAIN=HOST,...` for one chain's executors; may be repeated")
 	cmd.Flags().Uint8Var(&fleet.Gateways, "gateways", workload.Gateways, "how many gateways")
 	cmd.Flags().Uint8Var(&fleet.StorageGroups, "storage-groups", 1, "how many groups of 12 storage nodes")
+	addSharedFlag(cmd, &fleet.SharedGroups)
 	return cmd
 }

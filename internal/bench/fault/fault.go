@@ -56,6 +56,9 @@ func New(w *workload.Workload, net *localnet.Net, scratch string, log func(strin
 	}
 	for _, node := range net.Nodes {
 		in.victims[node.Name] = &victim{Node: node, restarted: in.firewall.disturb}
+		for _, seat := range node.Seats { // a fault on one seat of a shared executor hits them all
+			in.victims[net.Network.Name(seat)] = in.victims[node.Name]
+		}
 	}
 	if w.Isolates() {
 		if err := CanIsolate(); err != nil {
@@ -187,15 +190,20 @@ func (in *Injector) noteOutage(do workload.Action, victims []*victim) (over func
 	first := len(in.outages)
 	for _, v := range victims {
 		names = append(names, v.Name)
-		in.outages = append(in.outages, &record.Outage{
-			Node: v.ID, Action: string(do), From: time.Since(in.start), Until: record.Never,
-		})
+		seats := v.Seats
+		if len(seats) == 0 { // a server
+			seats = []wire.NodeID{v.ID}
+		}
+		for _, seat := range seats {
+			in.outages = append(in.outages, &record.Outage{Node: seat, Action: string(do), From: time.Since(in.start), Until: record.Never})
+		}
 	}
+	end := len(in.outages)
 	in.log("%s %s", do, strings.Join(names, " "))
 	return func() {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		for _, o := range in.outages[first : first+len(victims)] {
+		for _, o := range in.outages[first:end] {
 			o.Until = time.Since(in.start)
 		}
 		in.log("end of %s %s", do, strings.Join(names, " "))

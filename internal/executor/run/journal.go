@@ -50,6 +50,8 @@ type AnswerJournal struct {
 	notes *Notes
 	next  int // the place to write
 	name  string
+	// tag starts its notes in the Commons. It is zero if it writes only its own file.
+	tag uint64
 	// What an earlier process had come to. Until the replay is there too, no report is sent.
 	earlier answered
 	newest  follower.Mark // of the last block that was delivered
@@ -76,8 +78,14 @@ func OpenAnswerJournal(cfg node.Config, kept wire.Slot) (*AnswerJournal, error) 
 	if j.notes, err = OpenNotes(cfg.FS, cfg.FS.PathJoin(j.cfg.Dir, j.name)); err != nil {
 		return nil, err
 	}
-	if err = j.read(); err == nil {
+	if err = j.read(); err == nil && cfg.Commons != nil {
+		err = j.recallShared(names)
+	}
+	if err == nil {
 		err = j.settle(kept)
+	}
+	if err == nil && cfg.Commons != nil {
+		err = j.join(kept)
 	}
 	if err != nil {
 		return nil, errors.Join(err, j.Close())
@@ -191,7 +199,7 @@ func (j *AnswerJournal) Note(slot wire.Slot, digest sig.Hash, noted func()) {
 	if j.noting {
 		return
 	}
-	note, place := answered{slot, digest, j.newest}, j.next
+	note := answered{slot, digest, j.newest}
 	j.noting = true
 	j.stall.Begin(j.cfg)
 	done := func(err error) {
@@ -205,17 +213,36 @@ func (j *AnswerJournal) Note(slot wire.Slot, digest sig.Hash, noted func()) {
 		}
 		j.noted, j.noting = slot, false
 		j.stall.End()
-		if j.name == journalName {
-			j.next = 1 - place
-		}
 		noted()
 	}
+	if j.tag == 0 {
+		j.noteAlone(note, done)
+		return
+	}
+	j.cfg.Commons.Note(append(binary.BigEndian.AppendUint64(nil, j.tag), note.encode()...), func(err error) {
+		if err != nil {
+			j.noteAlone(note, done)
+		} else {
+			done(nil)
+		}
+	})
+}
+
+// noteAlone writes the journal's own file.
+func (j *AnswerJournal) noteAlone(note answered, done func(error)) {
+	place := j.next
+	written := func(err error) {
+		if err == nil && j.name == journalName {
+			j.next = 1 - place
+		}
+		done(err)
+	}
 	if j.name == journalName {
-		j.notes.Commit(j.cfg, place*NoteBlock, note.encode(), func() error { return j.write(note) }, done)
+		j.notes.Commit(j.cfg, place*NoteBlock, note.encode(), func() error { return j.write(note) }, written)
 		return
 	}
 	var err error // the file has yet to get its plain name back
-	j.cfg.Work(func() { err = j.write(note) }, func() { done(err) })
+	j.cfg.Work(func() { err = j.write(note) }, func() { written(err) })
 }
 
 // Noted implements Journal.

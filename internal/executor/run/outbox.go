@@ -45,11 +45,19 @@ func (o *Outbox) Send(m wire.Message, to ...wire.NodeID) {
 
 // Flush signs and sends.
 func (o *Outbox) Flush() {
-	if len(o.digests) > 0 {
-		signatures := o.cfg.Network.SignAll(o.cfg.Self.Index, o.cfg.Key, o.digests)
-		for _, b := range o.blanks {
-			*b.into = signatures[b.digest]
-		}
+	switch {
+	case len(o.digests) == 0:
+		o.send(nil)
+	case o.cfg.Commons == nil:
+		o.send(o.cfg.Network.SignAll(o.cfg.Self.Index, o.cfg.Key, o.digests))
+	default:
+		o.cfg.Commons.Sign(o.digests, o.send)
+	}
+}
+
+func (o *Outbox) send(signatures []wire.TreeSignature) {
+	for _, b := range o.blanks {
+		*b.into = signatures[b.digest]
 	}
 	for _, m := range o.messages {
 		o.cfg.Send(m.message, m.to)

@@ -1,0 +1,222 @@
+// Package cohost is the core of a shared executor: it runs the unchanged executor cores of many chains in one node.
+//
+// The node's loop runs none of a chain's code. It queues each seat's events, and workers take the seats through their turns in a
+// round. What a turn sends or starts is only recorded, and the loop carries it out afterwards. So a chain that is slow, loops or
+// panics holds up one worker, and the round goes on without it.
+//
+// When a round ends, its statements get one signature, and its notes one write (commons.go).
+package cohost
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/parallel"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Guest is one chain's executor. Its Start is given the node's Config, with the seat's own Env, Self, Network and Commons.
+type Guest struct {
+	Chain wire.ChainID
+	Start node.Start
+	// Ended is an event, which tells why the seat has stopped. Its files are closed by then, and it may be added again.
+	Ended func(reason error)
+}
+
+// Core is a node.SharedCore.
+type Core struct {
+	cfg     node.Config
+	env     node.SharedEnv
+	seats   []*seat // by chain
+	byChain map[wire.ChainID]*seat
+	changes uint32 // of the registry when the seats were last held to it
+	rounds  rounds
+	commons commons
+	trips   trips
+
+	dropped prometheus.Counter
+}
+
+// New returns a core without seats. cfg.Env must be a node.SharedEnv.
+func New(cfg node.Config) (*Core, error) {
+	family := metric.Of(cfg.Metrics, "shared")
+	c := &Core{
+		cfg: cfg, env: cfg.Env.(node.SharedEnv), byChain: map[wire.ChainID]*seat{},
+		dropped: family.Counter("dropped_messages", "Messages for a chain that had too many waiting."),
+	}
+	c.rounds.init(cfg.Env, family)
+	return c, c.commons.open(cfg, family)
+}
+
+// Add starts the node's seat in a chain, unless it runs already or the registry has none. It reports whether it does.
+func (c *Core) Add(g Guest) bool {
+	network := c.cfg.Network.Clone()
+	self, seated := network.SeatIn(g.Chain, c.cfg.Key.Public())
+	if !seated || c.byChain[g.Chain] != nil {
+		return false
+	}
+	random := c.cfg.Rand()
+	s := &seat{
+		of: c, self: self, ended: g.Ended, network: network, earlierNote: c.commons.notes.Of(g.Chain),
+		rand: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+	}
+	cfg := c.cfg
+	cfg.Env, cfg.Commons, cfg.Self, cfg.Network = s, s, self, network
+	s.post(func() {
+		var err error
+		if s.core, err = g.Start(cfg); err != nil {
+			s.core = nil
+			s.Stop(err)
+		}
+	})
+	at, _ := slices.BinarySearchFunc(c.seats, g.Chain, func(s *seat, chain wire.ChainID) int { return cmp.Compare(s.self.Chain, chain) })
+	c.seats, c.byChain[g.Chain] = slices.Insert(c.seats, at, s), s
+	return true
+}
+
+// Receive implements node.Core.
+func (*Core) Receive(wire.NodeID, wire.Message) {}
+
+// ReceiveFor implements node.SharedCore.
+func (c *Core) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int) {
+	if s := c.byChain[chain]; s != nil && !s.deliver(from, m, bytes) {
+		c.dropped.Inc()
+	}
+}
+
+// EndTurn implements node.Core.
+func (c *Core) EndTurn() (deadline time.Time) {
+	now := c.cfg.Now()
+	finished, roundEnded := c.rounds.collect(now)
+	for _, s := range finished {
+		c.takeBack(s)
+	}
+	if roundEnded {
+		c.commons.serve()
+	}
+	c.dismissReplaced()
+	for _, s := range c.seats {
+		switch {
+		case s.away || s.closing:
+		case len(s.waiting) > 0 || timing.Due(s.deadline, now):
+			c.trips.refresh(&c.cfg, s, now)
+			s.leave(now)
+			c.rounds.add(s)
+		default:
+			deadline = timing.Earliest(deadline, s.deadline)
+		}
+	}
+	return timing.Earliest(deadline, c.rounds.start(now))
+}
+
+// takeBack carries out what a seat's turn has recorded.
+func (c *Core) takeBack(s *seat) {
+	if s.network.Era() == c.cfg.Network.Era() {
+		c.cfg.Network.Adopt(s.network)
+	}
+	if s.stopped {
+		s.away = false
+		c.end(s, s.reason)
+		return
+	}
+	s.carryOut()
+	s.away = c.commons.take(s)
+}
+
+// dismissReplaced waits for a seat that is away, which most likely stops by itself.
+func (c *Core) dismissReplaced() {
+	changes, all := c.cfg.Network.Registry().Changes, true
+	if changes == c.changes {
+		return
+	}
+	for _, s := range c.seats {
+		if s.closing || c.cfg.Network.Member(s.self).Key == c.cfg.Key.Public() {
+			continue
+		} else if all = all && !s.away; !s.away {
+			s.Stop(fmt.Errorf("%w: the chain's owner has given its seat to another executor", wire.ErrRetired))
+			c.end(s, s.reason)
+		}
+	}
+	if all {
+		c.changes = changes
+	}
+}
+
+// end closes a seat that has stopped, once none of its Works is running.
+func (c *Core) end(s *seat, reason error) {
+	if errors.Is(reason, wire.ErrNewerRules) || errors.Is(reason, wire.ErrNewEra) {
+		c.cfg.Stop(reason)
+		return
+	}
+	if s.closing, s.waiting = true, nil; s.works > 0 {
+		return
+	}
+	s.works++
+	c.cfg.Work(func() {
+		if err := s.close(); err != nil {
+			reason = errors.Join(reason, err)
+		}
+	}, func() {
+		chain := s.self.Chain
+		delete(c.byChain, chain)
+		c.seats = slices.DeleteFunc(c.seats, func(other *seat) bool { return other == s })
+		if errors.Is(reason, wire.ErrRetired) {
+			c.commons.notes.Forget(chain)
+		}
+		s.ended(reason)
+	})
+}
+
+// Ready implements node.Core. One chain's trouble is no reason to restart the others, so it does not ask the seats.
+func (*Core) Ready() bool { return true }
+
+// stuckAfter is how long a seat's turn may last before it counts as not ready.
+const stuckAfter = time.Second
+
+// SeatReady is node.Core's Ready for the seat in a chain.
+func (c *Core) SeatReady(chain wire.ChainID) bool {
+	s := c.byChain[chain]
+	switch {
+	case s == nil || s.closing:
+		return false
+	case s.away:
+		return s.known.ready && c.cfg.Now().Sub(s.leftAt) < stuckAfter
+	}
+	s.known = s.look()
+	return s.known.ready
+}
+
+// Respond implements node.Respondent. The node has come as far as its furthest seat.
+func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
+	if _, ok := question.(*wire.AskLogState); !ok {
+		answer(nil)
+		return
+	}
+	state := &wire.LogState{Era: c.cfg.Network.Era(), Clock: wire.TimeOf(c.cfg.Now())}
+	for _, s := range c.seats {
+		if !s.away && !s.closing {
+			s.known = s.look()
+		}
+		if own := s.known.log; own != nil {
+			state.Slot, state.Time = max(state.Slot, own.Slot), max(state.Time, own.Time)
+		}
+	}
+	answer(state)
+}
+
+// Close implements node.Core.
+func (c *Core) Close() error {
+	errs := make([]error, len(c.seats)+1)
+	parallel.For(len(c.seats), func(i int) { errs[i] = c.seats[i].close() })
+	errs[len(c.seats)] = c.commons.notes.Close()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,204 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/cohost"
+	"harborline.example/harborline/internal/executor/run"
+	"harborline.example/harborline/internal/host"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A seat that has stopped is started again after a pause, which grows unless it had run for steadyAfter.
+var restartPause = timing.Backoff{Least: time.Second, Most: 30 * time.Second}
+
+const steadyAfter = time.Minute
+
+// lodgers starts a shared executor's seats, and starts them again when they stop, as a supervisor does with processes.
+type lodgers struct {
+	folder *layout.Folder
+	roles  Roles
+	log    *slog.Logger
+	host   *host.Host
+	core   *cohost.Core
+	ended  chan struct{} // has a token after a seat has stopped
+
+	mu    sync.Mutex
+	seats map[wire.ChainID]*lodger
+}
+
+// lodger is a chain that lists the node's key.
+type lodger struct {
+	name    string
+	metrics *prometheus.Registry // nil unless it runs
+	stop    context.CancelFunc   // ends what its start has begun beside its core
+	started time.Time
+
+	failures int
+	retryAt  time.Time
+	forGood  bool
+	told     string // the last failure that was logged
+}
+
+func newLodgers(folder *layout.Folder, roles Roles, log *slog.Logger) *lodgers {
+	return &lodgers{folder: folder, roles: roles, log: log, ended: make(chan struct{}, 1), seats: map[wire.ChainID]*lodger{}}
+}
+
+func (l *lodgers) role() Role {
+	return Role{Start: func(cfg node.Config) (_ node.Core, err error) {
+		l.core, err = cohost.New(cfg)
+		return l.core, err
+	}}
+}
+
+// tend starts the seats that are due. The folder's file must have this registry, since a seat's data will rest on it.
+func (l *lodgers) tend(ctx context.Context, known *wire.Network) {
+	l.folder.Network.Adopt(known)
+	l.host.Do(func() {}) // a turn, in which seats that have been replaced are stopped
+	seats := known.Seats(l.folder.Key.Public())
+	l.mu.Lock()
+	maps.DeleteFunc(l.seats, func(chain wire.ChainID, s *lodger) bool {
+		return s.metrics == nil && !slices.ContainsFunc(seats, func(id wire.NodeID) bool { return id.Chain == chain })
+	})
+	l.mu.Unlock()
+	for _, seat := range seats {
+		l.mu.Lock()
+		s := l.seats[seat.Chain]
+		if s == nil {
+			s = &lodger{name: known.Chain(seat.Chain).Name}
+			l.seats[seat.Chain] = s
+		}
+		due := s.metrics == nil && !s.forGood && !time.Now().Before(s.retryAt)
+		l.mu.Unlock()
+		if due && ctx.Err() == nil {
+			l.start(ctx, known, seat, s, len(seats))
+		}
+	}
+}
+
+func (l *lodgers) start(ctx context.Context, known *wire.Network, seat wire.NodeID, s *lodger, among int) {
+	log, metrics := l.log.With("chain", s.name), prometheus.NewRegistry()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	l.mu.Lock()
+	s.metrics, s.stop, s.started = metrics, stop, time.Now()
+	l.mu.Unlock()
+	ended := func(reason error) { l.note(s, log, reason) }
+	folder, err := l.folder.Seat(known.Clone(), seat)
+	var role Role
+	if err == nil {
+		if folder.Settings.RunAhead == "" { // a call that loops in a proposed block ends the process
+			folder.Settings.RunAhead = node.NeverAhead
+		}
+		role, err = prepare(ctx, ctx.Done(), folder, l.roles, log)
+	}
+	if err != nil {
+		ended(err)
+		return
+	}
+	usable := host.UsableMemory()
+	l.host.Do(func() {
+		if !l.core.Add(cohost.Guest{Chain: seat.Chain, Ended: ended, Start: func(cfg node.Config) (node.Core, error) {
+			cfg.Dir, cfg.Log, cfg.Metrics = folder.Data, log, metrics
+			cfg.StateMemory = run.StateMemory(node.Config{Memory: usable / uint64(among)})
+			return role.Start(cfg)
+		}}) {
+			ended(wire.ErrRetired)
+		}
+	})
+}
+
+// note takes the reason for which a seat has stopped, or could not start.
+func (l *lodgers) note(s *lodger, log *slog.Logger, reason error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.stop()
+	if s.metrics = nil; time.Since(s.started) > steadyAfter {
+		s.failures, s.told = 0, ""
+	}
+	_, redo := errors.AsType[*wire.RedoError](reason)
+	switch {
+	case redo, errors.Is(reason, context.Canceled):
+	case errors.Is(reason, wire.ErrRetired):
+		log.Info("the chain has left this executor; its data here may be deleted")
+	case ExitStatus(reason) == ExitForGood:
+		s.forGood = true
+		log.Error("the chain's executor has stopped until this process is started again; the other chains go on", "error", reason)
+	default:
+		if !errors.Is(reason, layout.ErrNoSeatFolder) {
+			s.failures++
+		}
+		if s.retryAt = time.Now().Add(restartPause.Pause(s.failures - 1)); s.told != reason.Error() {
+			s.told = reason.Error()
+			log.Error("the chain's executor has stopped, and will be started again; the other chains go on", "error", reason)
+		}
+	}
+	select {
+	case l.ended <- struct{}{}:
+	default:
+	}
+}
+
+// close follows that of the host.
+func (l *lodgers) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.seats {
+		if s.stop != nil {
+			s.stop()
+		}
+	}
+}
+
+// readiness tells which of the chains that list the node are ready in it, by name. With a name it tells only of that chain.
+func (l *lodgers) readiness(only string) map[string]bool {
+	all, n := map[string]bool{}, l.folder.Network.Clone()
+	connected := l.host.Ready()
+	l.host.Do(func() {
+		for _, seat := range n.Seats(l.folder.Key.Public()) {
+			if name := n.Chain(seat.Chain).Name; only == "" || only == name {
+				all[name] = connected && l.core.SeatReady(seat.Chain)
+			}
+		}
+	})
+	return all
+}
+
+// ready reports whether a chain is, or without a name whether all are.
+func (l *lodgers) ready(chain string) bool {
+	all := l.readiness(chain)
+	return len(all) > 0 && !slices.Contains(slices.Collect(maps.Values(all)), false)
+}
+
+// metricsOf returns those of a chain, or without a name those of all chains, with that as a label.
+func (l *lodgers) metricsOf(chain string) prometheus.Gatherer {
+	readiness := l.readiness(chain)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	own := prometheus.NewRegistry()
+	for _, s := range l.seats {
+		ready, listed := readiness[s.name]
+		if !listed {
+			continue
+		}
+		var labels prometheus.Labels
+		if chain == "" {
+			labels = prometheus.Labels{"chain": s.name}
+		}
+		labelled := prometheus.WrapRegistererWith(labels, own)
+		if observeReadiness(labelled, func() bool { return ready }); s.metrics != nil {
+			labelled.MustRegister(s.metrics)
+		}
+	}
+	return own
+}

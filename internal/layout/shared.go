@@ -1,0 +1,77 @@
+package layout
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A shared executor's folder has one key, one registry and one set of settings, and for each of its chains:
+//
+//	seats/NAME/        chain-genesis, and all else that lies beside an executor's data
+//	data/seats/NAME/   that chain's data
+const (
+	seatsDir     = "seats"
+	sharedPrefix = "shared-"
+	// SharedOwner is the name under which a shared executor claims its data. Each of its seats claims its own part.
+	SharedOwner = "shared executor"
+)
+
+// ErrNoSeatFolder says that a shared executor's operator has not given it a chain that lists its key.
+var ErrNoSeatFolder = errors.New("this shared executor has no folder for the chain")
+
+// SharedDir is where a network's folder has one of a group of shared executors.
+func SharedDir(dir, group string, index int) string {
+	return filepath.Join(dir, nodesDir, fmt.Sprintf("%s%s-%d", sharedPrefix, group, index))
+}
+
+// SeatDir is where a shared executor's folder has a chain's genesis data.
+func SeatDir(dir, chain string) string { return filepath.Join(dir, seatsDir, chain) }
+
+// SeatDataDir is where it has the chain's data.
+func SeatDataDir(dir, chain string) string { return SeatDir(DataDir(dir), chain) }
+
+// IsShared reports whether dir is a shared executor's folder.
+func IsShared(dir string) bool {
+	settings, err := ReadSettings(dir)
+	return err == nil && settings.Shared
+}
+
+// AddSeat lets the shared executor with this folder run a chain, once the chain lists its key.
+func AddSeat(dir, chain string, genesis []byte) error {
+	if !IsShared(dir) {
+		return fmt.Errorf("%s is not the folder of a shared executor", dir)
+	}
+	seat := SeatDir(dir, chain)
+	if err := writeChainGenesis(seat, genesis); err != nil {
+		return err
+	}
+	return GiveToNode(dir, filepath.Dir(seat), seat, filepath.Join(seat, ChainGenesisFile))
+}
+
+// Seat opens the part of a shared executor's folder that is one chain's. The result needs no Close.
+func (f *Folder) Seat(network *wire.Network, seat wire.NodeID) (*Folder, error) {
+	name := network.Chain(seat.Chain).Name
+	own := &Folder{
+		Dir: SeatDir(f.Dir, name), Data: SeatDataDir(f.Dir, name), Home: f.Home, Network: network, Self: seat, Key: f.Key, Settings: f.Settings,
+	}
+	if own.Settings.Shared = false; !has(own.Dir, ChainGenesisFile) {
+		return nil, fmt.Errorf(`%w: run "harborline chain new-executor %s --into %s"`, ErrNoSeatFolder, name, f.Dir)
+	}
+	return own, own.ClaimData()
+}
+
+// CreateShared makes a key and a folder for a shared executor that no chain lists yet, as CreateExecutor does.
+func CreateShared(path string, network *wire.Network, address string) (wire.Member, error) {
+	genesis, err := encodeGenesis(network.Genesis)
+	if err != nil {
+		return wire.Member{}, err
+	}
+	if err := durable.MkdirAll(durable.OS, filepath.Dir(path), 0o755); err != nil {
+		return wire.Member{}, err
+	}
+	return CreateNode(path, NewNode{Address: address, Genesis: genesis, Shared: true})
+}

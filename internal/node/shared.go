@@ -1,0 +1,46 @@
+package node
+
+import (
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// SharedCore is the core of a shared executor, whose Config.Self is SharedSelf. Its messages come by ReceiveFor alone.
+type SharedCore interface {
+	Core
+	// ReceiveFor handles a message for the node's seat in a chain, which it need not have. The message takes about so many bytes.
+	ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int)
+}
+
+// SharedSelf stands for all the seats of a shared executor.
+var SharedSelf = wire.NodeID{Role: wire.RoleExecutor}
+
+// SharedEnv is the Env of a SharedCore. Its Now may be called on any goroutine.
+type SharedEnv interface {
+	Env
+	// SendParcel is Send or SendLazy for one of the node's seats.
+	SendParcel(p Parcel, to ...wire.NodeID)
+}
+
+// Parcel is a message of a shared executor's seat in a chain.
+type Parcel struct {
+	Chain      wire.ChainID
+	Message    []byte // as wire.AppendMessage gives it
+	Lazy, Bulk bool
+}
+
+// Commons is what the seats of a shared executor do together, once a turn. Each callback runs as a later event.
+type Commons interface {
+	// Sign is wire.Network.SignAll. Its callback comes before any other event, and may only send.
+	Sign(digests []sig.Hash, signed func([]wire.TreeSignature))
+	// Note durably replaces the seat's note, of up to MaxNoteBytes. After an error either note may be kept.
+	Note(note []byte, done func(error))
+	// EarlierNote returns what the seat had last noted when it started, or nil. It may be called in a Work.
+	EarlierNote() []byte
+}
+
+// MaxNoteBytes bounds a note of Commons.
+const MaxNoteBytes = 255
+
+// Abortable is a Core that must be told if its host has stopped it for a fault, so that Close saves nothing.
+type Abortable interface{ Abort(reason error) }
