@@ -21,10 +21,10 @@ func TestDialSelfFindsOnlyTheNodesOwnKey(t *testing.T) {
 		listener := listen(t, "127.0.0.1:0")
 		network := networkWithReceiverOn(listener)
 		running := open(t, network, sim.Key(holder), listener)
-		err := transport.DialSelf(t.Context(), network, receiver, sim.Key(receiver))
+		err := transport.DialSelf(t.Context(), network, listener.Addr().String(), sim.Key(receiver))
 		require.Equal(t, holder == receiver, err == nil, err)
 		running.close()
-		require.Error(t, transport.DialSelf(t.Context(), network, receiver, sim.Key(receiver)))
+		require.Error(t, transport.DialSelf(t.Context(), network, listener.Addr().String(), sim.Key(receiver)))
 	}
 }
 

@@ -81,7 +81,7 @@ func TestWhatTheRegistryAllows(t *testing.T) {
 		"a bad name":         {newChain("../new", member(5)), all, wire.ErrChange},
 		"no executor":        {newChain("new"), all, wire.ErrChange},
 		"one key twice":      {newChain("new", member(5), member(5)), all, wire.ErrChange},
-		"another node's key": {newChain("new", member(1)), all, wire.ErrChange},
+		"another node's key": {newChain("new", n.Storage().Members[0]), all, wire.ErrChange},
 		"no address":         {newChain("new", wire.Member{Key: member(5).Key}), all, wire.ErrChange},
 		"the zero owner":     {fresh(func(c *wire.Change) { c.Chain.Owner = sig.PublicKey{} }), all, wire.ErrChange},
 		"no such chain":      {fresh(func(c *wire.Change) { c.Revision = 1 }), all, wire.ErrChange},
