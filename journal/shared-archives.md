@@ -37,15 +37,14 @@ The limit first held for buckets too. That broke two layouts that had worked.
 
 | option | judgement |
 |---|---|
-| The limit for buckets too | The two failures above |
+| **The limit for buckets too** | Chosen in the end, with the two failures above as a step of the upgrade |
 | The limit, until a node's disk is tight | It ends in the same layout, later and without a decision by anyone |
 | The limit for new networks only | The same settings would behave in two ways |
 | Ask the store for its versioning and replication | It needs further permissions, and many compatible servers do not answer |
-| **All nodes use a bucket, and `status` and the alert name the layout** | Chosen |
+| All nodes use a bucket, and `status` and the alert name the layout | Built, and taken out again |
 
-The accident above is a lost disk or mount, which an object store survives by itself. What remains for a bucket is its deletion, or that of its account, and the
-store has its own guards against those. So this is a weaker guarantee than a folder's: an operator who ignores the alert and then loses the bucket loses old batches, and goes
-on with `harborline loss give-up`. A server with one disk counts as a bucket too.
+An object store survives a lost disk by itself, which was the reason for trusting it. But a deleted bucket or account, or a server with one disk, still lost saved data, and only a
+warning stood in the way. A full disk refuses submissions, announces itself for days, and loses nothing. Every released manual forbade the layout, and one setting accepts it.
 
 ## What is left
 

@@ -88,6 +88,6 @@ func (s *Settings) Open(ctx context.Context, dir string, self wire.NodeID, prefi
 	}
 	calls := make(chan struct{}, maxCalls)
 	a.PartOf = func(seat wire.NodeID) node.Archive { return &bounded{ctx, inner, prefixOf(seat), calls} }
-	a.Archive, a.Bucket, a.AcceptSharedLoss = a.PartOf(self), s.Folder == "", s.AcceptSharedLoss
+	a.Archive, a.AcceptSharedLoss = a.PartOf(self), s.AcceptSharedLoss
 	return a, nil
 }

@@ -14,9 +14,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Nodes that move their segments to one folder or bucket lose them together. A folder may be a single disk, so no more
-// members of a committee move theirs to one than the committee may lose. A bucket outlives its disks, so its users only report
-// that they are too many. Nodes find each other by marks in the archive itself, since one place can have many names.
+// Nodes that move their segments to one folder or bucket lose them together. So no more members of a committee move
+// theirs to one than the committee may lose. Nodes find each other by marks in the archive itself, since one place can have many names.
 const (
 	// userMark says that a seat's settings name this archive.
 	userMark = "uses-this-archive"
@@ -61,8 +60,7 @@ func (a *Archiver) sharing() *sharing {
 		members, size = cfg.Network.Group(group).Nodes, cfg.Network.FirstSize(group) // the oldest batches bear the least
 	}
 	others := slices.DeleteFunc(slices.Clone(members), func(id wire.NodeID) bool { return id == cfg.Self })
-	trusted := cfg.Archiving.Bucket || cfg.Archiving.AcceptSharedLoss
-	return &sharing{&a.marking, cfg.Archiving.PartOf, cfg.Self, others, max(size-wire.QuorumOf(size), 1), trusted}
+	return &sharing{&a.marking, cfg.Archiving.PartOf, cfg.Self, others, max(size-wire.QuorumOf(size), 1), cfg.Archiving.AcceptSharedLoss}
 }
 
 // review marks the node as a user, and as a dependant if it is one, and then counts the others' marks. The room for

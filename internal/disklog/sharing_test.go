@@ -157,20 +157,9 @@ func TestANodeThatCannotSeeWhoSharesItsArchiveKeepsItsSegments(t *testing.T) {
 	require.Empty(t, c.movers())
 }
 
-func TestAllNodesMoveToASharedBucketAndSayThatItIsCrowded(t *testing.T) {
+func TestANodeThatAcceptsASharedLossNeedsToReadOnlyItsOwnSeat(t *testing.T) {
 	c := newCommons(t, 1)
-	for _, k := range c.keepers {
-		k.node.Archiving.Bucket = true
-	}
-	c.run(0, 1, 2, 3)
-	c.run(4)
-	require.Equal(t, []int{0, 1, 2, 3, 4}, c.movers())
-	require.True(t, c.keepers[4].archiver.Crowded())
-}
-
-func TestABucketsKeyNeedsToReadOnlyItsOwnSeat(t *testing.T) {
-	c := newCommons(t, 1)
-	c.keepers[0].node.Archiving.Bucket = true
+	c.keepers[0].node.Archiving.AcceptSharedLoss = true
 	c.confine(0)
 	c.run(0)
 	require.Equal(t, []int{0}, c.movers())

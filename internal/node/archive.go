@@ -39,8 +39,6 @@ type Archiving struct {
 	SegmentBytes int
 	// PartOf returns the part of the same folder or bucket that a seat would use. It is nil if no other node can use it.
 	PartOf func(seat wire.NodeID) Archive
-	// Bucket says that the archive is in an object store, which survives the loss of a disk or a machine by itself.
-	Bucket bool
 	// AcceptSharedLoss says that the operator trusts the archive with the only copies, however many nodes use it.
 	AcceptSharedLoss bool
 }
