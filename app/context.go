@@ -18,7 +18,7 @@ const (
 	MaxValueBytes = 1 << 20
 	MaxCounter    = math.MaxInt64
 
-	// MaxFuel bounds the use of state: about 16,000 small accesses, 4 MiB read, or 2 MiB written.
+	// MaxFuel bounds the use of state: about 16,000 small accesses, 4 MiB read, or 2 MiB written. See also MaxKeysPerCall.
 	MaxFuel          = 4 << 20
 	FuelPerAccess    = 256 // and one for each byte of the key and of a value read
 	FuelPerByteSaved = 2
@@ -47,6 +47,8 @@ type View struct {
 	origin
 	earlier  []Machine
 	readTime bool
+	large    bool // as Invocation.LargeState
+	bounded  bool // by MaxKeysPerCall
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts
 }
@@ -60,6 +62,7 @@ type memory struct {
 	copies slab.Of[byte] // those that the application gets
 	events slab.Of[Event]
 	buf    []byte // valid until the next use
+	reach  reach
 }
 
 // Reader is a *View or a *Context.
@@ -107,6 +110,9 @@ func (v *View) get(key string) []byte {
 func (v *View) access(key string) {
 	if len(key) == 0 || (len(key) > MaxKeyBytes && !v.fitsItsTable(key)) {
 		v.stop(ErrTooLarge.Withf("a key must have 1 to %d bytes", MaxKeyBytes))
+	}
+	if v.bounded && !v.memory.reach.add(key) {
+		v.stop(errManyStateKeys)
 	}
 	v.burn(FuelPerAccess + len(key))
 }

@@ -24,7 +24,7 @@ func (a *Application) decodeSeveral(calls []wire.LegCall, limit int) *Decoded {
 		return &Decoded{err: ErrUnknownMethod}
 	}
 	s := &several{calls: calls}
-	all := &Decoded{body: s, maxResult: wire.MaxResultBytes, rules: a.rules}
+	all := &Decoded{body: s, maxResult: wire.MaxResultBytes, rules: a.rules, isCall: true}
 	for i, call := range calls {
 		d := a.decodeCall(call.Method, call.Args, limit-all.bytes)
 		if d == nil {

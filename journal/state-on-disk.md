@@ -67,9 +67,21 @@ wiped replica's return have not been measured**. In the second, the host kept th
 
 With 20 million keys at 5,000 a second, on a busy machine, a run with a kill and a wipe passed every check.
 
+## Cold reads
+
+A call could read 16,000 keys, an estimated 2 s on a disk. These options were reasoned, and the last was built.
+
+| option | judgement |
+|---|---|
+| Each access burns a cold read's 100 µs | A call could make 20 |
+| Each access burns 4,096 | Repeated reads of one key pay too, and an ordinary trade would count as heavy |
+| A cap only where the registry's limit is above the default | An executor with the memory that it asks for goes to the disk at 1 GiB, which is under that limit |
+| A cap on every chain | Built first. It broke programs that gain nothing, and the exchange's `set_mark`, which reads 512 keys for each doubling of the mark |
+| A call goes on in later slots, 1,000 keys further each time | The chain would still fall behind unless the tries were paced, and then the call would pass its deadline |
+| **A cap of 960 keys, and a price that paces calls of over 128, once the state could be on a disk** | Its size is the same on every replica. A call that passes on a small state can fail on a large one, so the manual gives 960 as the number to keep to |
+
 ## Not done
 
-- Fuel does not price a cold read. A call may make 16,000, which would take an estimated 2 s.
 - An executor with its state on disk does not run ahead, since a fork runs among the events.
 - Files are split but never joined, and a state that shrinks stays on disk until its executor is rebuilt.
 

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
@@ -145,20 +144,25 @@ func TestFuelBoundsTheTimeThatACallWaitsForTheDisk(t *testing.T) {
 	t.Parallel()
 	const keys, mostReads = 15_000, 1000 // which take a tenth of a second on an SSD
 	w, n := withMemory(t, 1, littleMemory)
-	w.addCall("search", func(ctx *app.Context, _ payment) {
+	w.addCall("search", func(ctx *app.Context, p payment) {
+		if p.Amount > 0 {
+			ctx.Set(fmt.Sprint("ballast", p.Amount), make([]byte, app.MaxValueBytes))
+			return
+		}
 		for key := range keys {
 			ctx.Get(fmt.Sprint(key))
 		}
 	})
+	for i := range uint64(app.LargeStateBytes / app.MaxValueBytes) { // no real executor has a smaller state on its disk
+		w.submit(0, w.sign("search", payment{Amount: i + 1}, 1))
+		w.Run(20 * time.Millisecond)
+	}
+	w.Run(15 * time.Second)
 	before, search := w.metric(n, "page_reads_total"), w.sign("search", payment{}, 1)
 	w.submit(0, search)
-	w.outcome(0, search)
+	require.Equal(t, app.ErrOutOfFuel.Code, w.outcome(0, search).Reason.Name)
 	w.requireSameRoots(1)
-	var broken error
-	if reads := w.metric(n, "page_reads_total") - before; reads > mostReads {
-		broken = fmt.Errorf("the chain waited for %.0f reads of one call", reads)
-	}
-	knownbug.Shows(t, broken)
+	require.LessOrEqual(t, w.metric(n, "page_reads_total")-before, float64(mostReads))
 }
 
 // Each kind of operation on pages meets each kind of fault, while a state moves to the disk, runs, restarts and is rebuilt.

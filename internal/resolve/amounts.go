@@ -45,8 +45,8 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 		run.Signer, run.Key, run.Session = a.account, a.key, a.role == authority.Session
 	}
 	run.EVM = app.EVMSetting{ChainID: c.cfg.EVM.ChainID, Block: in.block}
-	if sees != finalState { // a leg that has said yes must not fail for a version that came since
-		run.Earlier = c.cfg.Earlier
+	if sees != finalState { // a leg that has said yes must not fail for a version or a size that came since
+		run.Earlier, run.LargeState = c.cfg.Earlier, c.stateIsLarge()
 	}
 	if a := it.amounts; a != nil {
 		run.Amounts = a.declared

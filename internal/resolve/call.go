@@ -106,6 +106,7 @@ type call struct {
 	chain         *Chain
 	weight        int // of its writes
 	fuel, maxFuel int // what it has burnt, and may
+	keysUsed      int
 	compared      int // the forecasts of earlier legs that it has looked at
 	item          *item
 	touches       []touch
@@ -149,6 +150,7 @@ func (c *call) touch(key string, mode Mode) *touch {
 		c.sawHeld = true
 	}
 	if at < 0 {
+		c.load()
 		at = c.addTouch(k, mode)
 	}
 	t := &c.touches[at]
@@ -204,6 +206,7 @@ func (c *call) Get(key string) []byte {
 func (c *call) get(key string) []byte {
 	if app.IsConstant(key) {
 		c.burn(app.FuelPerAccess + len(key))
+		c.load()
 		return c.chain.keys.base.Get(key)
 	}
 	t := c.touch(key, Read)

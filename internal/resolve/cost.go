@@ -28,6 +28,11 @@ const (
 	fuelPerWeight                = 1024
 )
 
+// In a large state, each key of a run past lightKeys burns what a cold read takes, wherever this replica has it.
+const lightKeys, fuelPerColdKey = 128, 100 * fuelPerWeight
+
+func (c *Chain) stateIsLarge() bool { return c.keys.stateBytes >= app.LargeStateBytes }
+
 const (
 	lightBytes = 1024
 	// entryBytes is what an event or a write takes besides its own bytes.
@@ -83,6 +88,13 @@ func (c *call) burn(fuel int) {
 	c.fuel += fuel
 	if c.overspent() {
 		c.halt()
+	}
+}
+
+// load pays for a key that the run has not used before. A constant counts at each use.
+func (c *call) load() {
+	if c.keysUsed++; c.keysUsed > lightKeys && c.paidByItem() && c.chain.stateIsLarge() {
+		c.burn(fuelPerColdKey)
 	}
 }
 

@@ -2,6 +2,7 @@ package resolve_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -145,6 +146,40 @@ func TestCallsThatWriteMuchArePacedAcrossRestarts(t *testing.T) {
 		l.restore()
 	}
 	require.InDelta(t, 12, len(l.outcomes)-l.committed(), 2)
+}
+
+func TestInALargeStateEachKeyIsPricedAsCold(t *testing.T) {
+	a := storing()
+	app.Call(a, "get", "", func(ctx *app.Context, p put) (app.None, error) {
+		for i := range 2 * p.Count {
+			ctx.Get(fmt.Sprint(i / 2))
+		}
+		return app.None{}, nil
+	})
+	l := newLone(t, a, resolve.Map{})
+	get := func(keys int) wire.Reason {
+		l.order(false, 1, "get", put{Count: keys})
+		return l.outcomes[len(l.outcomes)-1].Reason
+	}
+	require.Zero(t, get(5000))
+	l.replica.SetStateSize(0, app.LargeStateBytes)
+	require.Zero(t, get(app.MaxKeysPerCall))
+	require.Equal(t, app.ErrOutOfFuel.Code, get(app.MaxKeysPerCall+1).Name)
+
+	l.outcomes = nil
+	many := put{Count: app.MaxKeysPerCall} // 83 ms of the chain's time, of which 250 may be spent ahead
+	l.orderAll("get", many, many, many, many, many, many, put{Count: 100})
+	require.Equal(t, wire.Busy, l.outcomes[5].Reason.Cause)
+	require.Zero(t, l.outcomes[6].Reason)
+
+	args, _ := json.Marshal(put{Count: 5000})
+	trial, _ := json.Marshal(app.Trial{Call: "get", Args: args})
+	for size, code := range map[uint64]string{app.LargeStateBytes - 1: "", app.LargeStateBytes: app.ErrOutOfFuel.Code} {
+		answer, _, err := resolve.Query(l.config, boundedMap{usage: wire.StateUsage{Bytes: size}}, 1, wire.Question{Query: app.TryQuery, Args: trial})
+		var tried app.Tried
+		require.NoError(t, errors.Join(err, json.Unmarshal(answer, &tried)))
+		require.Equal(t, code, tried.Code)
+	}
 }
 
 func (l *lone) committed() (count int) {

@@ -77,13 +77,18 @@ func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _
 		blocks := blocksIn(state)
 		in.EVM = app.EVMSetting{ChainID: cfg.EVM.ChainID, Block: blocks.NumberAt(now)}
 	}
+	var usage wire.StateUsage
+	if bounded, ok := store.(Bounded); ok && q.Query == app.TryQuery {
+		usage = bounded.Usage()
+	}
+	in.LargeState = usage.Bytes >= app.LargeStateBytes
 	run := NewOverlay(state)
 	result := cfg.App.RunQuery(run, in, q.Query, q.Args)
 	if q.Query == app.TryQuery && result.Err == nil {
 		if cfg.Suspended {
 			result.Value = failDryRun(result.Value, string(refusal.ChainSuspended), "the admins have suspended the chain")
-		} else if bounded, ok := store.(Bounded); ok {
-			result.Value = boundDryRun(result.Value, run, bounded.Usage())
+		} else {
+			result.Value = boundDryRun(result.Value, run, usage)
 		}
 	}
 	return result.Value, reasonOf(result.Err), nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
@@ -57,7 +58,7 @@ func neededMemory(stateLimit uint64) uint64 {
 
 // StateMemory is how many bytes an executor's state may keep in memory. It leaves half as much for the ids that such a state allows.
 func StateMemory(cfg node.Config) int {
-	const least = 64 << 20
+	const least = app.LargeStateBytes
 	if cfg.StateMemory != 0 || cfg.Memory == 0 {
 		return cmp.Or(cfg.StateMemory, math.MaxInt)
 	}

@@ -1,6 +1,7 @@
 # On a network of two chains, storage loses a batch that its chain has not run. Right: it cannot be given up while a copy of a bundle
 # in it could commit, and it can once that time has passed. CONTROL=1 has one chain, and so no bundles to wait for.
 LIFETIME=60 make_net 4 4 "$([ -n "$CONTROL" ] || echo "$SHOP")"; boot; pay 5 1 record
+stop TERM $EXECUTORS; start $EXECUTORS; ready 30 $EXECUTORS || die "executors"
 signal STOP $EXECUTORS; WAIT=2s payer send 1 1 > open 2> /dev/null; saved=$SECONDS
 [ "$(cut -d' ' -f4 open)" != 0 ] || die "the payment was not saved"
 stop KILL $NODES; empty storage-0 storage-1 storage-2 storage-3; start $NODES
