@@ -1,7 +1,7 @@
 # From the repository's root:
 #
 #   docker build -f deploy/Dockerfile -t harborline .
-#   docker run --network host --user "$(id -u)" -v "$PWD/net/nodes/storage-4:/node" harborline
+#   docker run --restart always --network host --user "$(id -u)" -v "$PWD/net/nodes/storage-4:/node" harborline
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -80,11 +80,10 @@ func (s *Settings) Open(ctx context.Context, dir string, self wire.NodeID, prefi
 		if !filepath.IsAbs(file) {
 			file = filepath.Join(dir, file)
 		}
-		key, err := readCredentials(file)
-		if err != nil {
+		if _, err := readCredentials(file); err != nil {
 			return a, fmt.Errorf("archive.credentials: %w", err)
 		}
-		inner = newBucket(s.Endpoint, cmp.Or(s.Region, "us-east-1"), s.Bucket, key)
+		inner = newBucket(s.Endpoint, cmp.Or(s.Region, "us-east-1"), s.Bucket, file)
 	}
 	calls := make(chan struct{}, maxCalls)
 	a.PartOf = func(seat wire.NodeID) node.Archive { return &bounded{ctx, inner, prefixOf(seat), calls} }

@@ -16,8 +16,9 @@ const (
 	// on the way take an upload's last bytes long before the archive does.
 	patience     = 10 * time.Second
 	bufferedRate = 1 << 20
-	// maxCalls bounds the calls that a hung file system can leave behind. Further ones fail at once.
-	maxCalls = 64
+	// maxCalls bounds the calls that a hung file system can leave behind. Further ones fail at once, so it is more than a
+	// node ever makes side by side.
+	maxCalls = 256
 )
 
 var errStuck = errors.New("a call has made no progress for too long")

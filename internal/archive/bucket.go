@@ -48,13 +48,21 @@ func readCredentials(file string) (key aws.Credentials, err error) {
 	return key, err
 }
 
-func newBucket(endpoint, region, name string, key aws.Credentials) *bucket {
+// newBucket reads the file of credentials for each request, so a new key needs no restart.
+func newBucket(endpoint, region, name, credentials string) *bucket {
+	key := func(context.Context) (aws.Credentials, error) {
+		key, err := readCredentials(credentials)
+		if err != nil { // flattened, so that it is never taken for a file that the bucket lacks
+			return key, errors.New(err.Error())
+		}
+		return key, nil
+	}
 	// Over HTTP/1.1 a call that is given up closes its connection. HTTP/2 would keep a dead one for all later calls.
 	transport := &http.Transport{MaxIdleConnsPerHost: maxCalls, IdleConnTimeout: time.Minute, Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(true)
 	return &bucket{transport: transport, name: name, client: s3.New(s3.Options{
 		BaseEndpoint: &endpoint, Region: region, UsePathStyle: true,
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return key, nil }),
+		Credentials: aws.CredentialsProviderFunc(key),
 		HTTPClient: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

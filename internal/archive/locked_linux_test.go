@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -46,7 +45,7 @@ func TestABucketListsColdObjectsAsLocked(t *testing.T) {
 		_, _ = io.WriteString(w, list+"</ListBucketResult>")
 	}))
 	defer server.Close()
-	b := newBucket(server.URL, "us-east-1", "b", aws.Credentials{AccessKeyID: "id", SecretAccessKey: "secret"})
+	b := newBucket(server.URL, "us-east-1", "b", someKey(t))
 	files, err := b.list(t.Context(), "")
 	require.NoError(t, err)
 	require.Equal(t, want, lockedOf(files))

@@ -47,9 +47,7 @@ func StartServer(t *testing.T, port int) (Settings, *os.Process) {
 		_ = server.Process.Kill()
 		_ = server.Wait()
 	})
-	key, err := readCredentials(s.Credentials)
-	require.NoError(t, err)
-	b := newBucket(s.Endpoint, "us-east-1", s.Bucket, key)
+	b := newBucket(s.Endpoint, "us-east-1", s.Bucket, s.Credentials)
 	require.Eventually(t, func() bool {
 		_, err := b.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &s.Bucket})
 		return err == nil

@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
 )
 
@@ -60,7 +59,7 @@ func TestACallThatIsGivenUpTakesItsConnectionWithIt(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	b := newBucket(server.URL, "us-east-1", "b", aws.Credentials{AccessKeyID: "id", SecretAccessKey: "secret"})
+	b := newBucket(server.URL, "us-east-1", "b", someKey(t))
 	trust := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	trust.NextProtos = nil
 	b.transport.TLSClientConfig, b.transport.ForceAttemptHTTP2 = trust, true

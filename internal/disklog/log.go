@@ -83,6 +83,7 @@ type Log struct {
 	segments *segments
 	end      atomic.Uint64 // the Position past the last record
 	firstOwn Segment       // this run has made it, and all later ones
+	uploaded sync.Map      // has the names of the files that the archive has taken, and that have yet to be verified
 
 	mu sync.Mutex
 	// writing is set while the host writes a group for the Writer. Nothing else may be written meanwhile.

@@ -33,10 +33,17 @@ func (l *Log) move(segment Segment) (size int64, damage []Stretch, err error) {
 		return 0, nil, err
 	}
 	name := s.copyOf(segment, id).name
-	if err := s.archive.Put(name, io.NewSectionReader(r, 0, size)); err != nil {
-		return 0, nil, err
+	// A bucket with versions keeps every upload, so a file goes again only if the archive says that it lacks it.
+	if _, sent := l.uploaded.Load(name); !sent {
+		if err := s.archive.Put(name, io.NewSectionReader(r, 0, size)); err != nil {
+			return 0, nil, err
+		}
+		l.uploaded.Store(name, true)
 	}
-	if err := compare(s.archive, name, r, size); err != nil {
+	if err = compare(s.archive, name, r, size); err == nil || errors.Is(err, fs.ErrNotExist) {
+		l.uploaded.Delete(name)
+	}
+	if err != nil {
 		return 0, nil, err
 	}
 	return size, damage, s.remove(segment, listing{id, size})

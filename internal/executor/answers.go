@@ -57,6 +57,10 @@ func (a answerable) History(source history.Source) func(func(*history.View) erro
 	return func(use func(*history.View) error) error { return a.of.checkpointer.ReadHistory(unsaved, source, use) }
 }
 
+func (a answerable) Recall(into *history.Recalled, done func(error)) {
+	a.of.checkpointer.RecallHistory(into, done)
+}
+
 func (a answerable) Progress() wire.Roots {
 	most, outcomes := a.Totals()
 	return wire.Roots{

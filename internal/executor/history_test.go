@@ -196,6 +196,7 @@ func TestOldHistoryMovesToTheArchiveAndIsMendedThere(t *testing.T) {
 	}
 	requireAll()
 
+	w.Run(3 * time.Second) // after which no block that was recalled is still kept
 	archive.Down, w.heard = true, nil
 	w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: all[0].Header.ID()}}}, n.ID)
 	w.Run(time.Second)

@@ -98,7 +98,7 @@ func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err e
 			continue
 		}
 		p := askedPiece{i, pieceAt{archived{name.Batch, r.known[i].At}, offset, size}}
-		if last := len(adjacent) - 1; last >= 0 && adjacent[last].end() != p.start() {
+		if last := len(adjacent) - 1; last >= 0 && adjacent[last].Stretch().To != p.Stretch().From {
 			r.readAdjacent(log, adjacent)
 			adjacent = adjacent[:0]
 		}
@@ -123,12 +123,12 @@ func (r *read) dropKnownDamages(x *index) (err error) {
 
 func (r *read) readAdjacent(log *disklog.Log, pieces []askedPiece) {
 	first := pieces[0]
-	data := make([]byte, pieces[len(pieces)-1].end()-first.start())
+	data := make([]byte, pieces[len(pieces)-1].Stretch().To-first.Stretch().From)
 	err := log.ReadPart(first.at, first.offset, data)
 	for i, p := range pieces {
 		switch {
 		case err == nil:
-			shards, err := decodePiece(p.root, data[p.start()-first.start():][:p.size])
+			shards, err := decodePiece(p.root, data[p.Stretch().From-first.Stretch().From:][:p.size])
 			r.answers[p.section] = r.answer(p, shards, err)
 		case len(pieces) > 1 && disklog.IsDamage(err): // some of them may be whole
 			r.readAdjacent(log, pieces[i:i+1])

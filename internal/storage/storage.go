@@ -100,7 +100,6 @@ func Start(cfg node.Config) (node.Core, error) {
 	n.anyShard = wire.QuorumOf(cfg.Network.FirstSize(n.group)) == cfg.Network.FirstSize(n.group)
 	n.intake, n.repairs.gained = newIntake(), cfg.Now()
 	n.server.queued = map[wire.NodeID]int{}
-	n.recalls = recalls{pieces: map[pieceAt]*recalled{}, waiting: map[wire.NodeID]int{}}
 	n.repairs.byRoot, n.repairs.headers.open = map[sig.Hash]*repair{}, map[wire.Slot]headerAsk{}
 
 	var err error
@@ -110,6 +109,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.recalls = n.newRecalls()
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
@@ -234,7 +234,6 @@ func (n *Node) tick() {
 		}
 		n.scrub()
 	}
-	n.recalls.tick()
 	n.traceSuspects()
 	n.sweepOn()
 	n.reviewReliance()

@@ -19,7 +19,7 @@ type Miss uint8
 // The zero Miss is that of an id that was found.
 const (
 	Absent   Miss = iota + 1 // it has no outcome, unless in a gap
-	Archived                 // it may have one that only a view of the Archive can read
+	Archived                 // it may have one that a view of the Disk cannot read
 	Skipped                  // Find had read too much
 )
 
@@ -35,6 +35,16 @@ func (v *View) Find(ids []wire.ID) (found []Found, missing map[wire.ID]Miss, err
 	candidates := v.candidates(slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return s.missing[id] == 0 }))
 	if err := v.indexError(); err != nil {
 		return nil, nil, err
+	}
+	var lacking []disklog.Record
+	for _, c := range candidates {
+		if v.lacks(c.at) {
+			lacking = append(lacking, blockBefore(c.at, 0))
+		}
+	}
+	if len(lacking) > 0 {
+		v.want(slices.Values(lacking), len(lacking), maxWantedBytes)
+		return nil, nil, disklog.ErrArchived
 	}
 	var miss Miss // of the last block
 	for i, c := range candidates {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -33,6 +35,13 @@ func (v *View) Listing(ask wire.AskListing) (wire.Listing, []byte, error) {
 	for p := range pieces {
 		if err = l.read(p, reach); err != nil || l.More {
 			break
+		}
+	}
+	if errors.Is(w.err, disklog.ErrArchived) {
+		if ask.Account == (sig.PublicKey{}) {
+			v.want(v.index.extents(w.everyBlock()), math.MaxInt, readAheadBytes)
+		} else { // one more shows whether there are more
+			v.want(w.blocksOf(keyOfAccount(ask.Account[:])), l.limit()-l.count+1, maxWantedBytes)
 		}
 	}
 	if err = cmp.Or(err, w.err, v.indexError()); err == nil && cut && !l.More {
@@ -74,6 +83,8 @@ func newLister(ask wire.AskListing) *lister {
 	return l
 }
 
+func (l *lister) limit() int { return int(min(max(l.Limit, 1), wire.MaxListed)) }
+
 func lastKeyOf(slot wire.Slot) key { return keyOfPage(slot, 1<<pageBits-1) }
 
 // ahead reports whether an outcome lies past the cursor, in the listing's direction.
@@ -104,7 +115,7 @@ func (l *lister) read(p *piece, reach int) error {
 		if !l.ahead(p.Slot, listed.Index) || !l.matches(&listed) {
 			continue
 		}
-		if l.More = l.count == int(min(max(l.Limit, 1), wire.MaxListed)) || len(l.data) >= wire.ListingBytes; l.More {
+		if l.More = l.count == l.limit() || len(l.data) >= wire.ListingBytes; l.More {
 			return nil
 		}
 		l.add(listed)
@@ -184,21 +195,34 @@ func (w *walk) join(saved iter.Seq[*piece], wanted func(*Page) bool) iter.Seq[*p
 	}
 }
 
+// everyBlock yields those that the walk has yet to pass.
+func (w *walk) everyBlock() iter.Seq[entry] {
+	from := w.from
+	if w.step < 0 { // a block has the key of its last page
+		from++
+		for e := range w.index.blocksFrom(w.from) {
+			from = e.key + 1
+			break
+		}
+	}
+	return w.index.blocks(from, w.step)
+}
+
+// blocksOf yields the block of each of an account's pages that the walk has yet to pass.
+func (w *walk) blocksOf(account key) iter.Seq[disklog.Record] {
+	return func(yield func(disklog.Record) bool) {
+		for page := range w.index.pagesOf(account, w.from, w.step) {
+			if block, found := w.index.blockOf(page); !found || w.beyond(page, w.until) || !yield(block) {
+				return
+			}
+		}
+	}
+}
+
 // everyPage also yields a piece for each record that has no page.
 func (w *walk) everyPage() iter.Seq[*piece] {
 	return w.join(func(yield func(*piece) bool) {
-		from := w.from
-		if w.step < 0 { // a block has the key of its last page
-			from++
-			for e := range w.index.blocksFrom(w.from) {
-				from = e.key + 1
-				break
-			}
-		}
-		for e := range w.index.blocks(from, w.step) {
-			if w.step > 0 {
-				w.readAhead(e.at)
-			}
+		for e := range w.everyBlock() {
 			if w.block, w.err = w.read(e.at); w.err != nil {
 				return
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sort"
 
@@ -39,7 +40,18 @@ func (x index) failure() (*table, error) {
 // blocksFrom yields the blocks that end at or past a page, in order.
 func (x index) blocksFrom(from key) iter.Seq[entry] { return x.blocks(from, 1) }
 
-// blocksBefore yields the others, last first.
+// blocksUpTo is blocksFrom, as far as they may have pages of a slot or of earlier ones.
+func (x index) blocksUpTo(from key, until wire.Slot) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for e := range x.blocksFrom(from) {
+			if !yield(e) || e.key.slot() > until {
+				return
+			}
+		}
+	}
+}
+
+// blocksBefore yields those that end before a page, last first.
 func (x index) blocksBefore(to key) iter.Seq[entry] { return x.blocks(to, -1) }
 
 func (x index) blocks(from key, step int) iter.Seq[entry] {
@@ -77,14 +89,16 @@ func (x index) entries(from entry, step int) iter.Seq[entry] {
 }
 
 // Source says where a view may read.
-type Source int
+type Source struct {
+	waits    bool
+	recalled *Recalled
+}
 
-// The sources. A view of the Disk never waits for the archive, and fails with disklog.ErrArchived instead.
-const (
-	Disk Source = iota
-	Archive
-	Sources // how many there are
-)
+// A view of the Disk fails with disklog.ErrArchived where one of the Archive waits for that.
+var Disk, Archive = Source{}, Source{waits: true}
+
+// Source is the disk, and the blocks that have been recalled.
+func (r *Recalled) Source() Source { return Source{recalled: r} }
 
 // readAheadBytes are read from the archive at once by a scan, since a quiet chain's blocks are tiny.
 const readAheadBytes = 192 << 10
@@ -94,9 +108,9 @@ const readAheadBytes = 192 << 10
 type View struct {
 	// Coverage is the store's, and reaches at least to where unsaved begins.
 	Coverage
-	store   *Store
-	index   index
-	source  Source
+	store *Store
+	index index
+	Source
 	unsaved []*Record
 	ahead   map[disklog.Position][]byte
 }
@@ -104,7 +118,7 @@ type View struct {
 // View takes the records past some slot. Their Until is not used.
 func (s *Store) View(unsaved Run, source Source) *View {
 	st := s.acquire()
-	v := &View{Coverage: st.Coverage, store: s, index: newIndex(st), source: source}
+	v := &View{Coverage: st.Coverage, store: s, index: newIndex(st), Source: source}
 	if after := unsaved.After; after.Slot > st.End.Slot || st.End == (Mark{}) {
 		v.Coverage = st.with(after, after)
 		v.End = after
@@ -130,11 +144,13 @@ func (v *View) indexError() error {
 // read returns a block's pieces, and tells the store of damage.
 func (v *View) read(at disklog.Position) ([]piece, error) {
 	log, data := v.store.log.Reader, v.ahead[at]
-	if v.source == Archive {
-		log = v.store.log.WithArchive()
-	}
 	var err error
-	if data == nil {
+	if v.waits {
+		log = v.store.log.WithArchive()
+	} else if r := v.recalled; r != nil {
+		data, err = r.blocks[at].data, r.blocks[at].damage
+	}
+	if data == nil && err == nil {
 		data, err = log.Read(at)
 	}
 	if err != nil && !disklog.IsDamage(err) {
@@ -153,7 +169,7 @@ func (v *View) read(at disklog.Position) ([]piece, error) {
 
 // readAhead leaves any failure for read to meet.
 func (v *View) readAhead(at disklog.Position) {
-	if v.source != Archive || v.ahead[at] != nil || !v.store.log.Archived(at.Segment()) {
+	if !v.waits || v.ahead[at] != nil || !v.store.log.Archived(at.Segment()) {
 		return
 	}
 	v.ahead = map[disklog.Position][]byte{}
@@ -189,6 +205,9 @@ func (v *View) scan(from key, until wire.Slot, visit func(*piece) bool) (err err
 			}
 			v.readAhead(e.at)
 			if pieces, err := v.read(e.at); err != nil {
+				if errors.Is(err, disklog.ErrArchived) {
+					v.want(v.index.extents(v.index.blocksUpTo(from, until)), math.MaxInt, readAheadBytes)
+				}
 				return err
 			} else if !each(pieces) {
 				break

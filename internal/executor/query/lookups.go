@@ -41,8 +41,8 @@ type lookups struct {
 
 type lookupQueue struct {
 	worker
-	source        history.Source
-	limit, atOnce int // of ids
+	recalls       bool // or else it reads only the disk
+	limit, atOnce int  // of ids
 	waiting       []*lookup
 	ids           int // in lookups that have not ended
 }
@@ -68,9 +68,9 @@ type wanted struct {
 
 func newLookups(b *base) lookups {
 	return lookups{base: b, watchers: map[wire.ID]wire.MemberSet{}, queues: [queues]lookupQueue{
-		owed:     {source: history.Disk, limit: maxOwedIDs, atOnce: maxOwedIDs},
-		searched: {source: history.Disk, limit: maxOtherIDs, atOnce: searchedAtOnce, worker: worker{paced: true}},
-		archived: {source: history.Archive, limit: maxOtherIDs, atOnce: maxOtherIDs},
+		owed:     {limit: maxOwedIDs, atOnce: maxOwedIDs},
+		searched: {limit: maxOtherIDs, atOnce: searchedAtOnce, worker: worker{paced: true}},
+		archived: {limit: maxOtherIDs, atOnce: searchedAtOnce, worker: worker{paced: true}, recalls: true},
 	}}
 }
 
@@ -188,8 +188,18 @@ func (s *lookups) serve(q *lookupQueue) {
 		l.asked = l.asked && !s.replica.Backfilling()
 		ids += len(l.wanted)
 	}
-	batch, read := slices.Clone(q.waiting[:count]), s.replica.History(q.source)
+	batch := slices.Clone(q.waiting[:count])
 	q.waiting = slices.Delete(q.waiting, 0, count)
+	s.try(q, batch, new(history.Recalled), func() { q.ids -= ids })
+}
+
+// try holds the queue's worker until the batch has ended, also while it waits for the archive.
+func (s *lookups) try(q *lookupQueue, batch []*lookup, recalled *history.Recalled, ended func()) {
+	source := history.Disk
+	if q.recalls {
+		source = recalled.Source()
+	}
+	read := s.replica.History(source)
 	q.start(s.base, func() {
 		// A page costs milliseconds to open, and a gateway that is owed much asks about the same ones in many messages.
 		slices.SortStableFunc(batch, func(a, b *lookup) int { return cmp.Compare(a.gateway, b.gateway) })
@@ -203,10 +213,24 @@ func (s *lookups) serve(q *lookupQueue) {
 			return err
 		})
 	}, func() {
-		q.ids -= ids
-		for _, l := range batch {
-			s.answer(l)
+		if !recalled.Wants() {
+			ended()
+			for _, l := range batch {
+				s.answer(l)
+			}
+			return
 		}
+		for _, l := range batch {
+			l.results, l.standings, l.absences = nil, nil, nil
+		}
+		q.working = true
+		s.replica.Recall(recalled, func(err error) {
+			if q.working = false; err != nil {
+				ended()
+			} else {
+				s.try(q, batch, recalled, ended)
+			}
+		})
 	})
 }
 

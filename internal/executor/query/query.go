@@ -63,6 +63,8 @@ type Replica interface {
 	Doubt()
 	// History returns a function, for a Work, that shows the records of all slots that are final now.
 	History(history.Source) func(use func(*history.View) error) error
+	// Recall gets the archived blocks that a read of history has wanted.
+	Recall(into *history.Recalled, done func(error))
 	// Backfilling reports whether missing history is on its way.
 	Backfilling() bool
 	// Progress is an answer to AskRoots, without roots.
@@ -105,7 +107,7 @@ type base struct {
 func New(cfg node.Config, replica Replica, outbox Outbox) *Service {
 	family := metric.Of(cfg.Metrics, "executor")
 	b := &base{cfg, replica, outbox, family.Counter("lookups_dropped", "Questions about ids or roots that were over a limit.")}
-	s := &Service{reads: newReads(b, family), lookups: newLookups(b), spans: spans{base: b}}
+	s := &Service{reads: newReads(b, family), lookups: newLookups(b), spans: newSpans(b)}
 	s.tickets = newTickets(b, &s.reads, family)
 	return s
 }
@@ -122,9 +124,9 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskRoots:
 		s.lookups.whenFree(0, func() { s.lookups.askRoots(from, m) })
 	case *wire.AskSpan:
-		s.spans.ask(waitingSpan{askedSpan(*m), from, s.spans.Now(), history.Disk})
+		s.spans.ask(askedSpan(*m), from)
 	case *wire.AskListing:
-		s.spans.ask(waitingSpan{askedListing(*m), from, s.spans.Now(), history.Disk})
+		s.spans.ask(askedListing(*m), from)
 	}
 }
 
@@ -164,8 +166,8 @@ func (s *Service) Awaited(after wire.Slot) (first wire.Slot) {
 			consider(r.Slot)
 		}
 	}
-	for i := range s.spans.waiting {
-		_, until := s.spans.waiting[i].slots()
+	for _, w := range s.spans.waiting {
+		_, until := w.slots()
 		consider(until)
 	}
 	return first

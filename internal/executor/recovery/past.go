@@ -30,6 +30,7 @@ type past struct {
 	store    *history.Store
 	log      *disklog.Log
 	room     *disklog.Room
+	recaller history.Recaller
 	rebuilds prometheus.Counter
 	merging  bool
 	spared   bool                  // lost segments were deleted ahead of the records that replace them
@@ -68,6 +69,7 @@ func openPast(
 
 func (p *past) start() {
 	p.room = disklog.WatchRoomEvery(p.cfg, historyReserve, ChoresEvery)
+	p.recaller = p.store.NewRecaller(p.cfg)
 	disklog.NewArchiver(p.cfg, p.log, p.room, p)
 }
 

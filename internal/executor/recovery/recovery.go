@@ -215,6 +215,11 @@ func (c *Checkpointer) ReadHistory(unsaved history.Run, source history.Source, u
 	return c.disk.past.read(unsaved, source, use)
 }
 
+// RecallHistory is history.Recaller's Recall.
+func (c *Checkpointer) RecallHistory(into *history.Recalled, done func(error)) {
+	c.disk.past.recaller.Recall(into, done)
+}
+
 // Close closes the files. With save, it first takes a last checkpoint.
 func (c *Checkpointer) Close(save bool) (err error) {
 	if save {
