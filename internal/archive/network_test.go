@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,7 +45,7 @@ var alice = sig.NewKey(sig.Seed{1})
 // network is real processes that keep no sealed segment on their disks.
 type network struct {
 	*localnet.Net
-	t *testing.T
+	t testing.TB
 	c *client.Client
 }
 
@@ -52,6 +53,15 @@ func startNetwork(t *testing.T, s archive.Settings) *network {
 	if testing.Short() {
 		t.Skip("waits for segments to be archived")
 	}
+	s.Keep, s.Segment, s.AcceptSharedLoss = "0", "4KiB", s.Folder != ""
+	n := startArchiving(t, s, wire.RoleStorage, wire.RoleSequencer)
+	n.transfer(transfers)
+	n.awaitArchived()
+	return n
+}
+
+// startArchiving gives the nodes of some roles an archive.
+func startArchiving(t testing.TB, s archive.Settings, archiving ...wire.Role) *network {
 	data, err := apps.Genesis(payments.Name, []client.ChainID{1}, []client.PublicKey{alice.Public()}, 1_000_000)
 	require.NoError(t, err)
 	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Executors: 3}.Scratch("archive-test",
@@ -61,8 +71,7 @@ func startNetwork(t *testing.T, s archive.Settings) *network {
 	n.Net, err = localnet.Create(filepath.Join(t.TempDir(), "net"), topology)
 	require.NoError(t, err)
 	t.Cleanup(n.Kill)
-	s.Keep, s.Segment, s.AcceptSharedLoss = "0", "4KiB", s.Folder != ""
-	for _, node := range append(n.of(wire.RoleStorage), n.of(wire.RoleSequencer)...) {
+	for _, node := range n.of(archiving...) {
 		node.Settings.Archive = &s
 		text, err := toml.Marshal(node.Settings)
 		require.NoError(t, err)
@@ -72,14 +81,12 @@ func startNetwork(t *testing.T, s archive.Settings) *network {
 	n.c, err = client.Open(n.GenesisPath, client.Options{RetryFor: 20 * time.Second, Timeout: 30 * time.Second})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, n.c.Close()) })
-	n.transfer(transfers)
-	n.awaitArchived()
 	return n
 }
 
-func (n *network) of(role wire.Role) (nodes []*localnet.Node) {
+func (n *network) of(kinds ...wire.Role) (nodes []*localnet.Node) {
 	for _, node := range n.Nodes {
-		if node.ID.Role == role {
+		if slices.Contains(kinds, node.ID.Role) {
 			nodes = append(nodes, node)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 // StartServer runs SeaweedFS on eight ports of loopback, and returns the settings of a bucket in it. It skips the test
 // without that program, unless $WEED names it.
-func StartServer(t *testing.T, port int) (Settings, *os.Process) {
+func StartServer(t testing.TB, port int) (Settings, *os.Process) {
 	program := os.Getenv("WEED")
 	if program == "" {
 		if program, _ = exec.LookPath("weed"); program == "" {

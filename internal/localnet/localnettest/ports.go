@@ -11,7 +11,7 @@ import (
 
 // Ports returns the first of a hundred free ports on 127.0.0.1, which no other test gets until this one ends. A node
 // may start late, or be down for a while, so a port that is free may still be somebody's.
-func Ports(t *testing.T) int {
+func Ports(t testing.TB) int {
 	const host, count, blocks = "127.0.0.1", 100, 190 // below the ports of outgoing connections
 	for _, block := range rand.Perm(blocks) {
 		first := 10_000 + block*(count+1)
