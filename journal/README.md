@@ -58,6 +58,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Executors save segments, not keys](executor-checkpoints.md)
 - [Each gateway gets its own outcomes](outcome-excerpts.md)
 - [Outcomes are kept for good](history.md)
+- [Reading history from a far archive](archived-history.md)
 - [The state and its tree](state-tree.md)
 - [A chain bounds its own growth](state-and-writes.md)
 - [State on disk](state-on-disk.md)
