@@ -95,7 +95,10 @@ type Source struct {
 }
 
 // A view of the Disk fails with disklog.ErrArchived where one of the Archive waits for that.
-var Disk, Archive = Source{}, Source{waits: true}
+var (
+	Disk    = Source{}
+	Archive = Source{waits: true}
+)
 
 // Source is the disk, and the blocks that have been recalled.
 func (r *Recalled) Source() Source { return Source{recalled: r} }
