@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -37,6 +38,7 @@ func Command(roles Roles) *cobra.Command {
 			signals.catch()
 			defer func() { signals.release() }()
 			signal.Ignore(syscall.SIGPIPE) // or Go would end the node at its next line of log once their reader has gone
+			host.PreferHugePages()
 			if supervised {
 				go ExitWithSupervisor()
 			}

@@ -1,0 +1,50 @@
+package host
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"reflect"
+	"runtime/debug"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// hugeHeap is how much of the heap may have huge pages. Go fills the lowest addresses first, so that is its busiest part.
+const hugeHeap = 512 << 20
+
+// PreferHugePages asks the system to map the program and its heap in pages of 2 MB. A node wakes for a fraction of a
+// millisecond, runs through much code and data once, and would miss the TLB for each small page. It belongs at the start of a
+// process. Only speed depends on it (journal/huge-pages.md).
+func PreferHugePages() {
+	adviseHeap()
+	debug.FreeOSMemory()
+	go collapseProgram() // which may have to read it from the disk
+}
+
+// adviseHeap gets the treatment that systems with transparent huge pages set to "always" give every heap. Go tells nobody its
+// addresses, so this allocates them once, without touching them. The advice outlasts the allocation.
+func adviseHeap() {
+	_ = unix.Madvise(make([]byte, min(hugeHeap, UsableMemory()/16)), unix.MADV_HUGEPAGE)
+}
+
+// collapseProgram changes the system's cache of the file, so all processes of one program share the same huge pages.
+func collapseProgram() {
+	maps, err := os.Open("/proc/self/maps")
+	if err != nil {
+		return
+	}
+	defer maps.Close()
+	code, found := reflect.ValueOf(collapseProgram).Pointer(), false
+	for lines := bufio.NewScanner(maps); lines.Scan(); {
+		var start, end uintptr
+		var access string
+		if _, err := fmt.Sscanf(lines.Text(), "%x-%x %s", &start, &end, &access); err != nil || (found && strings.Contains(access, "w")) {
+			return
+		}
+		if found = end > code; found { // the code, and the constants that follow it
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
+		}
+	}
+}
