@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	shardTag = "harborline/shard/1\x00"
+	shardTag, dataTag = "harborline/shard/1\x00", "harborline/data/1\x00"
 	// maxCachedShards is the largest coding whose inverted matrices are cached: there is one for each choice of
 	// shards, which makes 495 for 4 of 12, and 8,008 for 6 of 16.
 	maxCachedShards = 16
@@ -102,12 +102,19 @@ func wholeVectors(size int) int { return (size + vectorBytes - 1) / vectorBytes 
 
 // encode codes a non-empty section. The shards alias it and *spare, which is grown to fit. The rest of the result is
 // valid until the next call.
+func (c *coder) encode(coding wire.Coding, section []byte, spare *[]byte) codeword {
+	c.cut(coding, section, spare)
+	must(encoder(coding).Encode(c.shards))
+	c.hash(coding, uint32(len(section)), coding.Shards)
+	return codeword{c.shards, c.trees.Build(c.leaves)}
+}
+
+// cut makes the data shards, and room for the others.
 //
 // The library is given shards of whole vectors, so each data shard runs on into the next. That does no harm: each
-// byte of parity depends only on the bytes at its own offset, and the surplus is cut off.
-func (c *coder) encode(coding wire.Coding, section []byte, spare *[]byte) codeword {
-	length, needed := uint32(len(section)), int(coding.Needed)
-	size := ShardBytes(coding, length)
+// byte of parity depends only on the bytes at its own offset, and hash cuts the surplus off.
+func (c *coder) cut(coding wire.Coding, section []byte, spare *[]byte) {
+	needed, size := int(coding.Needed), ShardBytes(coding, uint32(len(section)))
 	stride := wholeVectors(size)
 	inPlace := max(len(section)-(stride-size), 0) / size // the other data shards are copied, and padded
 	copied := (needed-inPlace)*size + stride - size
@@ -126,24 +133,50 @@ func (c *coder) encode(coding wire.Coding, section []byte, spare *[]byte) codewo
 			c.shards = append(c.shards, parity[(i-needed)*stride:][:stride])
 		}
 	}
-	must(encoder(coding).Encode(c.shards))
-	for i, shard := range c.shards {
+}
+
+// hash gives the first count shards their leaves.
+func (c *coder) hash(coding wire.Coding, length uint32, count uint8) {
+	size := ShardBytes(coding, length)
+	for i, shard := range c.shards[:count] {
 		c.shards[i] = shard[:size:size]
 		c.leaves = append(c.leaves, leaf(length, c.shards[i]))
 	}
-	return codeword{c.shards, c.trees.Build(c.leaves)}
+}
+
+// dataDigest follows hash.
+func (c *coder) dataDigest(coding wire.Coding) sig.Hash {
+	data := append(append(make([]byte, 0, 256), dataTag...), coding.Shards)
+	for i := range coding.Needed {
+		data = append(data, c.leaves[i][:]...)
+	}
+	return sha256.Sum256(data)
 }
 
 // SectionRoot codes a section and returns its root, which covers its length too. Bytes whose root is that of a
 // certified SectionRef are that section, and it is valid. No section is empty: empty bytes give the zero hash,
 // which no certified section has.
-func SectionRoot(coding wire.Coding, section []byte) sig.Hash {
+func SectionRoot(coding wire.Coding, section []byte) sig.Hash { return Digests(coding, section).Root }
+
+// Digests returns a section's SectionRoot and its DataDigest, for the cost of the first.
+func Digests(coding wire.Coding, section []byte) wire.SectionDigests {
 	if len(section) == 0 {
-		return sig.Hash{}
+		return wire.SectionDigests{}
 	}
 	c := coders.Get().(*coder)
 	defer c.release()
-	return c.encode(coding, section, &c.spare).tree.Root()
+	root := c.encode(coding, section, &c.spare).tree.Root()
+	return wire.SectionDigests{Root: root, Data: c.dataDigest(coding)}
+}
+
+// DataDigest commits to a non-empty section's bytes and to its coding, which together give its root. It hashes only the
+// data shards, so it serves whoever has a trusted word for that root.
+func DataDigest(coding wire.Coding, section []byte) sig.Hash {
+	c := coders.Get().(*coder)
+	defer c.release()
+	c.cut(coding, section, &c.spare)
+	c.hash(coding, uint32(len(section)), coding.Needed)
+	return c.dataDigest(coding)
 }
 
 // Section is one chain's part of a batch.

@@ -36,8 +36,8 @@ func (k *keyless) Note(slot wire.Slot, _ sig.Hash, noted func()) {
 func (k *keyless) Noted() wire.Slot                 { return k.noted }
 func (*keyless) Earlier() wire.Slot                 { return 0 }
 func (*keyless) Confirm(sig.Hash) error             { return nil }
-func (*keyless) Vouched(sig.Hash) bool              { return false }
-func (*keyless) Checked(sig.Hash, int)              {}
+func (*keyless) Vouched(sig.Hash) (sig.Hash, bool)  { return sig.Hash{}, false }
+func (*keyless) Checked(wire.SectionDigests, int)   {}
 func (*keyless) SlotRan(*run.Slot)                  {}
 func (*keyless) SlotFinal(*run.Slot)                {}
 func (*keyless) Sign(sig.Hash, *wire.TreeSignature) {}

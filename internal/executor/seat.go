@@ -122,10 +122,10 @@ func (s *seat) chores() {
 }
 
 // Vouched implements ingest.Peers.
-func (s *seat) Vouched(root sig.Hash) bool { return s.standby.Vouched(root) }
+func (s *seat) Vouched(root sig.Hash) (sig.Hash, bool) { return s.standby.Vouched(root) }
 
 // Checked implements ingest.Peers.
-func (s *seat) Checked(root sig.Hash, entries int) { s.standby.Checked(root, entries) }
+func (s *seat) Checked(section wire.SectionDigests, entries int) { s.standby.Checked(section, entries) }
 
 // SlotRan implements run.Observer. The report does not wait for the root.
 func (s *seat) SlotRan(slot *run.Slot) {

@@ -75,14 +75,47 @@ func TestOnePeersWordPassesNoForgery(t *testing.T) {
 			}
 			section = batch[i].AppendEntry(section, 0)
 		}
-		root := dispersal.SectionRoot(w.Network.CodingFor(0), section)
-		liar.Send(&wire.WellFormed{Roots: []sig.Hash{root, root}}, standby.ID, honest.ID)
+		word := dispersal.Digests(w.Network.CodingFor(0), section)
+		liar.Send(&wire.WellFormed{Sections: []wire.SectionDigests{word, word}}, standby.ID, honest.ID)
 		w.submit(0, batch...)
 		w.outcome(0, batch[9])
 	}
 	w.requireSameRoots(1)
 	require.EqualValues(t, rounds, w.metric(honest, "malformed_entries_total"))
 	require.EqualValues(t, rounds, w.metric(standby, "malformed_entries_total"))
+}
+
+// A gateway pushes the standby other bytes under the ordered root, and a primary may vouch for them.
+func TestAStandbyRunsOnlyTheBytesThatAQuorumVouchedFor(t *testing.T) {
+	t.Parallel()
+	for _, primaryLies := range []bool{false, true} {
+		w, liar, _, standby := restingWorld(t, 2, 1)
+		forged := map[sig.Hash]sig.Hash{}
+		w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Push:
+				if to == standby {
+					other := *m
+					other.Section = slices.Clone(m.Section)
+					other.Section[len(other.Section)/2]++
+					forged[m.Root] = dispersal.DataDigest(w.Network.CodingFor(0), other.Section)
+					return &other
+				}
+			case *wire.WellFormed:
+				if from == liar && primaryLies {
+					word := new(wire.WellFormed)
+					for _, s := range m.Sections {
+						word.Sections = append(word.Sections, wire.SectionDigests{Root: s.Root, Data: forged[s.Root]})
+					}
+					return word
+				}
+			}
+			return m
+		}
+		w.load(time.Second, 10)
+		w.requireSameRoots(1)
+		require.EqualValues(t, len(forged), w.metric(standby, "sections_fetched_total"))
+	}
 }
 
 func TestAFailedPrimaryIsWaitedForOnlyOnce(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -257,9 +257,11 @@ func (r *run) garbler(seat wire.NodeID) {
 // perjurer is an executor that signs the opposite of what happened, and calls every pushed section well formed.
 func (r *run) perjurer(seat wire.NodeID) {
 	n, key, rate := r.registry, sim.Key(seat), pick(r, 0.3, 1)
-	approve := func(_ *sim.Node, m wire.Message) bool {
+	approve := func(from *sim.Node, m wire.Message) bool {
 		if push, ok := m.(*wire.Push); ok && r.lie("perjurer approves a section", 1) {
-			word := &wire.WellFormed{Roots: []sig.Hash{push.Root}}
+			section := dispersal.Digests(n.CodingFor(from.ID.Index), push.Section)
+			section.Root = push.Root
+			word := &wire.WellFormed{Sections: []wire.SectionDigests{section}}
 			r.After(0, func() { r.Node(seat).Send(word, n.Executors(seat.Chain).Nodes...) })
 		}
 		return false

@@ -19,14 +19,17 @@ func RootDigest(n *Network, chain ChainID, root SlotRoot) sig.Hash {
 	}))
 }
 
-// WellFormed says that the sender has itself checked every entry of the sections with these roots, and all are.
+// SectionDigests are a section's root and the digest of its data, as package dispersal computes them.
+type SectionDigests struct{ Root, Data sig.Hash }
+
+// WellFormed says that the sender has itself coded these sections and checked every entry, and all are.
 type WellFormed struct {
-	Roots []sig.Hash
+	Sections []SectionDigests
 	// LateMillis is the greatest age that a slot has reached before the sender could answer for it, since its last WellFormed.
 	LateMillis uint16
 }
 
-// MaxWellFormed is the most roots in one WellFormed.
+// MaxWellFormed is the most sections in one WellFormed.
 const MaxWellFormed = 256
 
 // AskSignedRoot asks for the SignedRoot of a slot. An executor that does not have that root stays silent.
@@ -95,8 +98,14 @@ func (r *SignedRoot) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
+func (d *SectionDigests) Code(c *codec.Coder) {
+	d.Root.Code(c)
+	d.Data.Code(c)
+}
+
+// Code implements codec.Value.
 func (w *WellFormed) Code(c *codec.Coder) {
-	codec.List(c, &w.Roots, MaxWellFormed)
+	codec.List(c, &w.Sections, MaxWellFormed)
 	codec.Uint(c, &w.LateMillis)
 }
 

@@ -11,7 +11,6 @@ import (
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -42,11 +41,11 @@ var (
 
 // body is the bytes of a section on their way to checked entries.
 type body struct {
-	data   []byte // until it is opened
-	root   sig.Hash
-	pushed bool        // so its root is only a claim until it is opened
-	coding wire.Coding // of a push
-	guess  int         // at the number of entries
+	data    []byte              // until it is opened
+	digests wire.SectionDigests // that of the data is known once it is vouched for or opened
+	pushed  bool                // so its root is only a claim until it is opened
+	coding  wire.Coding
+	guess   int // at the number of entries
 
 	started bool
 	vouched bool // its entries are only decoded
@@ -180,8 +179,7 @@ func (c *checker) startGroup() {
 func (b *body) open(version app.Machine) (unchecked bool) {
 	data := b.data
 	b.data, b.opened = nil, true
-	b.wrong = b.pushed && dispersal.SectionRoot(b.coding, data) != b.root
-	if b.wrong {
+	if b.wrong = !b.matches(data); b.wrong {
 		return false
 	}
 	b.contents = split(data, version)
@@ -192,6 +190,20 @@ func (b *body) open(version app.Machine) (unchecked bool) {
 		}
 	}
 	return !b.vouched
+}
+
+// matches reports whether bytes have the body's root. Unless it is vouched for, it gives it their digest.
+func (b *body) matches(data []byte) bool {
+	switch {
+	case b.vouched:
+		return !b.pushed || dispersal.DataDigest(b.coding, data) == b.digests.Data
+	case !b.pushed: // the fetcher has coded it
+		b.digests.Data = dispersal.DataDigest(b.coding, data)
+		return true
+	}
+	found := dispersal.Digests(b.coding, data)
+	b.digests.Data = found.Data
+	return found.Root == b.digests.Root
 }
 
 // addPieces cuts equal pieces, since a short group of signatures is dear.
@@ -213,7 +225,7 @@ func (c *checker) finish(b *body) {
 	case dropped > 0:
 		c.malformed.Add(float64(dropped))
 	default:
-		c.peers.Checked(b.root, len(b.entries))
+		c.peers.Checked(b.digests, len(b.entries))
 	}
 }
 

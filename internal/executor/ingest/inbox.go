@@ -1,7 +1,7 @@
 // Package ingest turns the slices that the log delivers into slots of checked entries.
 //
 // A section comes from its gateway's push, or else from storage. Either way its bytes count only if they give the
-// ordered root. Its entries are checked here, unless a quorum of peers has vouched for that root.
+// ordered root. It is coded and its entries are checked here, unless a quorum of peers has vouched for that root and those bytes.
 package ingest
 
 import (
@@ -39,10 +39,10 @@ const (
 
 // Peers is what the inbox shares with the chain's other executors.
 type Peers interface {
-	// Vouched reports whether a quorum has found every entry of a section well formed.
-	Vouched(root sig.Hash) bool
+	// Vouched reports whether a quorum has found every entry of a section well formed, and returns the digest of its data.
+	Vouched(root sig.Hash) (data sig.Hash, vouched bool)
 	// Checked is told of each section in which this replica has found so.
-	Checked(root sig.Hash, entries int)
+	Checked(section wire.SectionDigests, entries int)
 }
 
 // Mode says how eagerly the inbox checks sections.
@@ -149,7 +149,7 @@ func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
 			fetchAt: fetchAt,
 		})
 		if in.cfg.Network.TakesAsEmpty(ref.Chain, p.Header.Slot, batch) {
-			s.sections[len(s.sections)-1].body = &body{root: ref.Root, started: true, opened: true}
+			s.sections[len(s.sections)-1].body = &body{digests: wire.SectionDigests{Root: ref.Root}, started: true, opened: true}
 		}
 	})
 	in.queue, in.pushedSince = append(in.queue, s), time.Time{}
@@ -323,7 +323,7 @@ func (in *Inbox) find(s *section, now time.Time) (deadline time.Time) {
 // takeFetched is given nil for an invalid section, which counts as empty.
 func (in *Inbox) takeFetched(s *section, data []byte) {
 	s.fetch = nil
-	s.body = &body{data: data, root: s.ref.Root, guess: len(data)/typicalEntryBytes + 1}
+	s.body = &body{data: data, digests: wire.SectionDigests{Root: s.ref.Root}, coding: s.coding, guess: len(data)/typicalEntryBytes + 1}
 	if data == nil {
 		s.body.started, s.body.opened = true, true
 		in.invalid.Inc()
@@ -333,7 +333,7 @@ func (in *Inbox) takeFetched(s *section, data []byte) {
 }
 
 func (in *Inbox) start(s *section, mode Mode) {
-	s.body.vouched = in.peers.Vouched(s.ref.Root)
+	s.body.digests.Data, s.body.vouched = in.peers.Vouched(s.ref.Root)
 	if s.body.vouched || mode != Vouched {
 		in.checker.add(s.body)
 	} else if in.unvouched == (sig.Hash{}) {

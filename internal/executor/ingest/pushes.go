@@ -59,7 +59,7 @@ func (c *pushes) add(gateway uint8, coding wire.Coding, m *wire.Push, now time.T
 		return
 	}
 	name := pushName{m.Root, uint32(len(m.Section)), coding, gateway}
-	b := &body{data: m.Section, root: m.Root, pushed: true, coding: coding, guess: int(min(m.Entries, name.length))}
+	b := &body{data: m.Section, digests: wire.SectionDigests{Root: m.Root}, pushed: true, coding: coding, guess: int(min(m.Entries, name.length))}
 	p := &push{name: name, body: b, arrived: now}
 	if oldest := c.byName[name]; oldest != nil {
 		oldest.last.next = p

@@ -1,8 +1,8 @@
 // Package standby lets the replicas beyond a chain's quorum save the work that the others have done.
 //
-// A quorum of primaries checks every signature, and answers gateways and sequencers. A standby at rest still codes
+// A quorum of primaries checks every signature, and answers gateways and sequencers. A standby at rest still hashes
 // every section, runs every call and computes every root, but late and in bulk. It takes the primaries' word for the
-// signatures, and sends no results or reports. It takes over, and then works as a primary does, when that word is
+// coding and the signatures, and sends no results or reports. It takes over, and then works as a primary does, when that word is
 // late, when another node misses a primary's answer, or for a while after one primary has been much slower than the other.
 // Nothing here can change a result, only when it is known.
 package standby
@@ -88,13 +88,13 @@ func (s *State) Resting() bool { return s.resting }
 //
 // A primary that is catching up checks the newest sections long before it can answer for them. It keeps its word back,
 // or the standby would go to rest too soon.
-func (s *State) Checked(root sig.Hash, entries int) {
+func (s *State) Checked(section wire.SectionDigests, entries int) {
 	if !s.peers().Standby(s.cfg.Self.Index) {
 		if !s.reports.overtaken(s.cfg.Network.Params.Heartbeat) {
-			s.note(root, entries)
+			s.note(section, entries)
 		}
 	} else if s.watched.since.IsZero() && !s.resting {
-		s.watched = watch(root, s.cfg.Now())
+		s.watched = watch(section.Root, s.cfg.Now())
 	}
 }
 
@@ -131,17 +131,19 @@ func (s *State) Review(now time.Time) {
 	if w.since.IsZero() {
 		return
 	}
-	if s.count(w.root) == 0 && now.Sub(w.since) < silenceTimeout {
+	_, peers := s.count(w.root)
+	vouched := peers >= s.peers().Quorum
+	if peers == 0 && now.Sub(w.since) < silenceTimeout {
 		w.unheard = now
 	}
 	switch skew := now.Sub(w.unheard); {
 	case s.resting:
-		if !s.Vouched(w.root) && skew >= wordTimeout {
+		if !vouched && skew >= wordTimeout {
 			s.TakeOver("self")
 		}
 	case skew > wordInTime:
 		*w = watched{}
-	case s.Vouched(w.root):
+	case vouched:
 		*w = watched{}
 		if !now.Before(s.serveUntil) && s.peersAreNear() {
 			s.resting, s.restedAt = true, now

@@ -31,7 +31,7 @@ func TestAPrimaryVouchesOnlyOnceItHasCaughtUp(t *testing.T) {
 		primary.Do(func() {
 			d.Delivered([]wire.Report{{Chain: 1, Slot: admitted}}, 0)
 			d.Reported(ran)
-			d.Checked(sig.Hash{1}, 1)
+			d.Checked(wire.SectionDigests{Root: sig.Hash{1}}, 1)
 			d.EndTurn(w.Now(), sig.Hash{})
 		})
 		return told

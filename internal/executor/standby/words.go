@@ -20,9 +20,9 @@ const (
 
 // words is what replicas tell each other of the sections that they have checked.
 //
-// A replica takes a section's entries as well formed once a quorum of its peers has said so of its root. One of those
-// is correct, a correct replica says so only after checking every entry itself, and the answer depends on the bytes
-// alone.
+// Once a quorum of its peers has named the same root and digest of data, a replica takes it that those data give that root, and
+// that their entries are well formed. One of those peers is correct, a correct replica says so only after coding the section and
+// checking every entry itself, and the answer depends on the bytes alone.
 type words struct {
 	cfg node.Config
 
@@ -37,15 +37,22 @@ type words struct {
 }
 
 type recentRoots struct {
-	newer, older map[sig.Hash]bool
-	at           time.Time // of the newest
+	newer, older map[sig.Hash]sig.Hash // the digest of each root's data
+	at           time.Time             // of the newest
 }
 
-func (r *recentRoots) add(root sig.Hash) {
+func (r *recentRoots) add(section wire.SectionDigests) {
 	if r.newer == nil || len(r.newer) >= keptRoots {
-		r.newer, r.older = map[sig.Hash]bool{}, r.newer
+		r.newer, r.older = map[sig.Hash]sig.Hash{}, r.newer
 	}
-	r.newer[root] = true
+	r.newer[section.Root] = section.Data
+}
+
+func (r *recentRoots) dataOf(root sig.Hash) (data sig.Hash, heard bool) {
+	if data, heard = r.newer[root]; !heard {
+		data, heard = r.older[root]
+	}
+	return data, heard
 }
 
 // peers returns the chain's present committee, and forgets what an earlier one said: the liars of two may be a quorum.
@@ -68,8 +75,8 @@ func (w *words) Hear(seat uint8, m *wire.WellFormed) {
 	if int(seat) < w.peers().Size() {
 		w.heard[seat].at = w.cfg.Now()
 		w.lateness.hear(seat, time.Duration(m.LateMillis)*time.Millisecond)
-		for _, root := range m.Roots {
-			w.heard[seat].add(root)
+		for _, section := range m.Sections {
+			w.heard[seat].add(section)
 		}
 	}
 }
@@ -86,27 +93,42 @@ func (w *words) PeersVouch() bool {
 	return quorum <= 0
 }
 
-// Vouched reports whether a quorum of peers has found every entry of a section well formed.
-func (w *words) Vouched(root sig.Hash) bool { return w.count(root) >= w.peers().Quorum }
-
-// count is how many peers have vouched for a section.
-func (w *words) count(root sig.Hash) (peers int) {
-	w.peers()
-	for i := range w.heard {
-		if w.heard[i].newer[root] || w.heard[i].older[root] {
-			peers++
-		}
-	}
-	return peers
+// Vouched reports whether a quorum of peers has found every entry of a section well formed, and returns the digest of its data.
+func (w *words) Vouched(root sig.Hash) (data sig.Hash, vouched bool) {
+	data, peers := w.count(root)
+	return data, peers >= w.peers().Quorum
 }
 
-func (w *words) note(root sig.Hash, entries int) {
+// count returns the data for which most peers have vouched under a root, and how many have.
+func (w *words) count(root sig.Hash) (data sig.Hash, peers int) {
+	w.peers()
+	said := make([]sig.Hash, 0, 4)
+	for i := range w.heard {
+		if d, heard := w.heard[i].dataOf(root); heard {
+			said = append(said, d)
+		}
+	}
+	for _, d := range said {
+		same := 0
+		for _, other := range said {
+			if other == d {
+				same++
+			}
+		}
+		if same > peers {
+			data, peers = d, same
+		}
+	}
+	return data, peers
+}
+
+func (w *words) note(section wire.SectionDigests, entries int) {
 	if len(w.standbys) == 0 {
 		return
 	}
-	w.untold.Roots = append(w.untold.Roots, root)
+	w.untold.Sections = append(w.untold.Sections, section)
 	w.untoldEntries += entries
-	if len(w.untold.Roots) == wire.MaxWellFormed {
+	if len(w.untold.Sections) == wire.MaxWellFormed {
 		w.send(w.cfg.Now())
 	}
 }
@@ -117,7 +139,7 @@ func (w *words) Unanswered(age time.Duration) {
 }
 
 func (w *words) tell(now time.Time) (deadline time.Time) {
-	if len(w.untold.Roots) == 0 {
+	if len(w.untold.Sections) == 0 {
 		return time.Time{}
 	}
 	if w.untoldEntries < vouchEntries && now.Sub(w.toldAt).Abs() < vouchEvery {
@@ -129,6 +151,6 @@ func (w *words) tell(now time.Time) (deadline time.Time) {
 
 func (w *words) send(now time.Time) {
 	w.cfg.SendLazy(&w.untold, w.standbys...)
-	w.untold = wire.WellFormed{Roots: w.untold.Roots[:0]}
+	w.untold = wire.WellFormed{Sections: w.untold.Sections[:0]}
 	w.untoldEntries, w.toldAt = 0, now
 }
