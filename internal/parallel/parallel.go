@@ -37,6 +37,13 @@ func For(count int, piece func(i int)) {
 // Do is For with a function for each piece.
 func Do(pieces ...func()) { For(len(pieces), func(i int) { pieces[i]() }) }
 
+// Begin runs a piece beside its caller, which must wait for it before it returns to a core.
+func Begin(piece func()) (wait func()) {
+	var running sync.WaitGroup
+	running.Go(piece)
+	return running.Wait
+}
+
 // demandLasts is how long a Demand holds.
 const demandLasts = 2 * time.Second
 

@@ -149,7 +149,7 @@ func (f *file) write(content packed, draft bool) error {
 	f.packedSum, f.indexSum = checksum(content), checksum(f.index)
 	fill := func(out vfs.File) (err error) {
 		written := 0
-		for chunk := range slices.Chunk(append(content, f.index...), syncEveryBytes) {
+		for chunk := range slices.Chunk(content, syncEveryBytes) {
 			if _, err = out.Write(chunk); err != nil {
 				return err
 			}
@@ -159,7 +159,8 @@ func (f *file) write(content packed, draft bool) error {
 				}
 			}
 		}
-		return nil
+		_, err = out.Write(slices.Clone(f.index)) // a Write may change what it is given
+		return err
 	}
 	create := durable.Write
 	if draft {

@@ -29,6 +29,8 @@ const (
 	mostFileBytes, mostPageBytes = 32 << 20, 8 << 10
 	// Up to mostWriters files are made at once. Each takes about writerBytes of memory.
 	mostWriters, writerBytes = 8, 128 << 20
+	// otherProcs are for the chain and the events meanwhile.
+	otherProcs = 4
 
 	// suspectName marks a folder in which a read has failed.
 	suspectName = "suspect"
@@ -173,6 +175,9 @@ func (d *Folder) inParallel(count int, job func(w *writer, i int) error) error {
 	parallel.For(len(errs), func(lane int) {
 		w := &writer{folder: d}
 		for i := int(begun.Add(1)) - 1; i < count; i = int(begun.Add(1)) - 1 {
+			if len(errs) > 1 {
+				parallel.Demand(len(errs) + otherProcs)
+			}
 			if errs[lane] = job(w, i); errs[lane] != nil {
 				begun.Store(int64(count))
 			}

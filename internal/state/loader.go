@@ -3,13 +3,14 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"math/bits"
 	"slices"
-	"sort"
 
-	"github.com/cespare/xxhash/v2"
+	"harborline.example/harborline/internal/parallel"
 )
+
+// A layer after the first takes one part in layerShare of the memory, since another may be on its way to the disk, and the filter takes
+// one in filterShare.
+const layerShare, filterShare = 3, 8
 
 // Loader builds a state of any size within its folder's memory. It is for one goroutine, and its methods block. After one of
 // them has failed, the others do nothing, and Err and Finish tell why.
@@ -18,13 +19,27 @@ import (
 type Loader struct {
 	folder *Folder
 	top    *delta
-	layers []layer // oldest first
-	seen   filter  // the keys of all layers
-	base   *Files  // under all layers, or nil
-	own    bool    // the base is a checkpoint's in this folder
-	sorted sortedKeys
-	reader reader
-	err    error
+	// pending are a few changes to the top. Memory is waited for once for all of them.
+	pending      Changes
+	pendingCount int
+	layers       []layer // oldest first
+	seen         *filter // all keys so far, once there is a layer
+	base         *Files  // under all layers, or nil
+	own          bool    // the base is a checkpoint's in this folder
+	sorted       sortedKeys
+	reader       reader
+	err          error
+
+	beside   bool      // layers are written while further keys come
+	spilling *spilling // or nil
+}
+
+// spilling is keys on their way into a layer.
+type spilling struct {
+	keys *delta
+	wait func()
+	made layer
+	err  error
 }
 
 // layer is a delta on the disk.
@@ -42,10 +57,27 @@ func (d *Folder) Load(base *Files) *Loader {
 // Err is the first failure.
 func (l *Loader) Err() error { return l.err }
 
+// Fill runs a function that gives the loader many keys. Their layers are written beside it, and no longer once Fill returns.
+func (l *Loader) Fill(give func()) {
+	l.beside = l.folder != nil && l.folder.writers() > 1
+	defer func() {
+		l.beside = false
+		l.awaitLayer()
+	}()
+	give()
+}
+
 // Get returns a copy of what Set has been given for a key, or nil.
 func (l *Loader) Get(key []byte) (value []byte) {
+	if l.seen != nil && !l.seen.mayHave(key) {
+		return nil
+	}
+	l.applyPending()
 	value, changed := l.top.get(key)
-	if changed || len(l.layers) == 0 || !l.seen.mayHave(key) {
+	if !changed && l.spilling != nil {
+		value, changed = l.spilling.keys.get(key)
+	}
+	if changed || len(l.layers) == 0 {
 		return bytes.Clone(value)
 	}
 	at := pathOf(key)
@@ -70,14 +102,32 @@ func (l *Loader) Set(key, value []byte) {
 	if l.err != nil {
 		return
 	}
-	l.top.set(key, value)
-	size := l.top.size()
-	if len(l.layers) > 0 { // the filter has the rest
-		size = size.plus(size)
+	if l.seen == nil {
+		if l.top.set(key, value); !l.folder.fitsMemory(l.top.size()) {
+			l.spillFirst()
+		}
+		return
 	}
-	if !l.folder.fitsMemory(size) {
-		l.spill(true)
+	l.seen.add(key)
+	if l.pending, l.pendingCount = l.pending.Add(key, value), l.pendingCount+1; l.pendingCount < prefetchKeys && len(l.pending) < inlineBytes*prefetchKeys {
+		return
 	}
+	l.applyPending()
+	if size := l.top.size(); !l.folder.fitsMemory(Size{layerShare * size.Keys, layerShare * size.Bytes}) {
+		l.spill()
+	}
+}
+
+func (l *Loader) applyPending() {
+	if l.pendingCount == 0 {
+		return
+	}
+	l.top.values.prefetchChanges(l.pending)
+	l.pending.All()(func(key, value []byte) bool {
+		l.top.set(key, value)
+		return true
+	})
+	l.pending, l.pendingCount = l.pending[:0], 0
 }
 
 // Apply makes changes.
@@ -87,129 +137,50 @@ func (l *Loader) Apply(changes Changes) {
 	}
 }
 
-// spill makes a layer of the keys in memory. If more are to come, it enters them in the filter.
-func (l *Loader) spill(more bool) {
+// spillFirst waits for its layer, whose keys take all the memory.
+func (l *Loader) spillFirst() {
+	keys := l.top
+	l.spill()
+	l.seen = newFilter(int(min(int64(l.folder.memory), mostInMemory) / filterShare))
+	for key := range keys.all() {
+		l.seen.add(key)
+	}
+	l.awaitLayer()
+}
+
+// spill makes a layer of the keys in memory.
+func (l *Loader) spill() {
+	l.applyPending()
+	if l.awaitLayer(); l.err != nil {
+		return
+	}
+	s := &spilling{keys: l.top, wait: func() {}}
 	draft := func(t *Table) *Files {
 		files := &Files{[]*file{{folder: l.folder}}}
-		if l.err == nil && t.Len() > 0 {
-			files.list, l.err = l.folder.rewrite([]rewrite{{files.list[0], &delta{t, NewTable()}}}, true)
+		if s.err == nil && t.Len() > 0 {
+			files.list, s.err = l.folder.rewrite([]rewrite{{files.list[0], &delta{t, NewTable()}}}, true)
 		}
 		return files
 	}
-	made := layer{draft(l.top.values), draft(l.top.gone)}
-	if more && l.seen.words == nil {
-		l.seen = filter{make([]uint64, min(int64(l.folder.memory), mostInMemory)/64+1)}
-	}
-	if more {
-		for key := range l.top.all() {
-			l.seen.add(key)
-		}
-	}
-	l.layers, l.top = append(l.layers, made), newDelta()
-}
-
-// filter is a Bloom filter that has all of a key's bits in one word.
-type filter struct{ words []uint64 }
-
-func (f *filter) locate(key []byte) (word *uint64, mask uint64) {
-	const bitsPerKey = 5
-	hash := xxhash.Sum64(key)
-	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	for i := range bitsPerKey {
-		mask |= 1 << (hash >> (6 * i) % 64)
-	}
-	return &f.words[index], mask
-}
-
-func (f *filter) add(key []byte) {
-	word, mask := f.locate(key)
-	*word |= mask
-}
-
-func (f *filter) mayHave(key []byte) bool {
-	word, mask := f.locate(key)
-	return *word&mask == mask
-}
-
-// sortedKeys become files as they come.
-type sortedKeys struct {
-	begun   bool
-	at      prefix  // the subtree that has the next key
-	pending []entry // its keys so far
-	size    Size    // of those
-	whole   []wholeSubtree
-	files   []*file
-}
-
-type wholeSubtree struct {
-	prefix  prefix
-	entries []entry
-}
-
-var errUnsorted = errors.New("the keys of the pages are not in the tree's order, or lack values")
-
-// AddSorted takes the keys of a Span, in the order of the spans. They may be a liar's. They lie under all that Set is given,
-// whenever that comes. The loader must have begun empty, and keeps the bytes.
-func (l *Loader) AddSorted(keys Changes) {
-	s := &l.sorted
-	for key, value := range keys.All() {
-		if l.folder == nil {
-			l.setUnder(key, value)
-			continue
-		}
-		e := entryOf(key, value)
-		if l.err == nil && (e.deletes() || (s.begun && s.pending[len(s.pending)-1].path.compare(&e.path) >= 0)) {
-			l.err = errUnsorted
-		}
-		if l.err != nil {
-			return
-		}
-		s.begun, s.pending = true, append(s.pending, e)
-		s.size.count(1, key, value)
-		for {
-			if !s.at.has(&e.path) {
-				s.endSubtree()
-			} else if l.folder.levelsFor(s.size) > 0 {
-				s.at = s.at.child(0)
-			} else {
-				break
-			}
-		}
-		if len(s.whole) >= l.folder.writers() {
-			l.writeSorted()
-		}
+	write := func() { s.made = layer{draft(s.keys.values), draft(s.keys.gone)} }
+	if l.spilling, l.top = s, newDelta(); l.beside {
+		s.wait = parallel.Begin(write)
+	} else {
+		write()
+		l.awaitLayer()
 	}
 }
 
-func (l *Loader) setUnder(key, value []byte) {
-	if _, changed := l.top.get(key); !changed {
-		l.top.set(key, value)
+func (l *Loader) awaitLayer() {
+	if s := l.spilling; s != nil {
+		s.wait()
+		l.layers, l.spilling, l.err = append(l.layers, s.made), nil, cmp.Or(l.err, s.err)
 	}
-}
-
-// endSubtree moves on to the next, and returns false after the last.
-func (s *sortedKeys) endSubtree() (more bool) {
-	count := sort.Search(len(s.pending), func(i int) bool { return !s.at.has(&s.pending[i].path) })
-	s.whole = append(s.whole, wholeSubtree{s.at, s.pending[:count]})
-	if count > 0 {
-		s.pending = append(make([]entry, 0, len(s.pending)+len(s.pending)/16), s.pending[count:]...)
-		s.size = sizeOf(s.pending)
-	}
-	s.at, more = s.at.next()
-	return more
-}
-
-func (l *Loader) writeSorted() {
-	s := &l.sorted
-	made, err := l.folder.makeFiles(false, len(s.whole), func(w *writer, b batch, i int) ([]*file, error) {
-		return w.write(b, s.whole[i].prefix, nil, s.whole[i].entries)
-	})
-	s.files, s.whole, l.err = append(s.files, made...), nil, err
 }
 
 // Finish returns the state, as that after a slot, and its tree. It is in memory if it fits, unless the loader began with files.
 func (l *Loader) Finish(slot uint64) (*State, *Tree, error) {
-	if l.sorted.begun && l.err == nil {
+	if l.applyPending(); l.sorted.begun && l.err == nil {
 		for more := true; more; {
 			more = l.sorted.endSubtree()
 		}
@@ -217,10 +188,10 @@ func (l *Loader) Finish(slot uint64) (*State, *Tree, error) {
 		l.base = &Files{l.sorted.files}
 	}
 	if l.base != nil && l.err == nil && l.top.memory() > 2*l.folder.changesBytes(sizeOfFiles(l.base.list))+leastExcess {
-		l.spill(false) // another replica, or an earlier process, had more memory
+		l.spill() // another replica, or an earlier process, had more memory
 	}
 	if len(l.layers) > 0 {
-		l.spill(false)
+		l.spill()
 		l.mergeLayers()
 	}
 	if l.base != nil && l.err == nil && !l.own && l.folder.fitsMemory(sizeOfFiles(l.base.list).plus(l.top.size())) {
@@ -241,7 +212,7 @@ func (l *Loader) Finish(slot uint64) (*State, *Tree, error) {
 
 // mergeLayers makes a new base of the old one and all layers.
 func (l *Loader) mergeLayers() {
-	if l.seen.words = nil; l.err != nil {
+	if l.seen = nil; l.err != nil {
 		return
 	}
 	layers, size := l.layers, Size{}
@@ -277,72 +248,4 @@ func (l *Loader) mergeLayers() {
 		}
 	}
 	l.layers = nil
-}
-
-// finishOnDisk gives a state and a new tree the changes to the base. It takes files from all parts of the tree at once, which
-// the tree can then hash in parallel.
-func (l *Loader) finishOnDisk(s *State) (*State, *Tree, error) {
-	p := newPaged(l.base, sizeOfFiles(l.base.list))
-	for key, value := range l.top.all() {
-		p.set(key, value)
-	}
-	s.table, s.paged, l.top = nil, p, nil
-	s.newest.Store(l.base)
-	root, err := l.base.hash(&l.reader, prefix{})
-	tree := &Tree{root: unloadedSubtree(root), files: l.base, newest: s.newest}
-	rounds := (len(p.changes) + mostWriters - 1) / mostWriters
-	for round := 0; round < rounds && err == nil; round++ {
-		count := (len(p.changes) - round + rounds - 1) / rounds
-		leaves, grown := make([][]leaf, count), make([]Size, count)
-		err = l.folder.inParallel(count, func(_ *writer, i int) (err error) {
-			at := round + i*rounds
-			leaves[i], grown[i], err = l.base.list[at].compare(p.changes[at].recent)
-			return err
-		})
-		for i := range count {
-			tree.changed, p.size = append(tree.changed, leaves[i]...), p.size.plus(grown[i])
-		}
-		if err == nil {
-			err = tree.flush()
-		}
-	}
-	s.notePressure()
-	return s, tree, err
-}
-
-// compare returns the leaves of changes to a file, and how much they add to it.
-func (f *file) compare(changes *delta) (leaves []leaf, grown Size, _ error) {
-	for key, value := range changes.all() {
-		leaves = append(leaves, leafOf(key, value))
-	}
-	f.readAhead(leaves)
-	var r reader
-	i := 0
-	for key, value := range changes.all() {
-		old, err := r.get(f, (*path)(leaves[i][:]), key)
-		if err != nil {
-			return nil, Size{}, err
-		}
-		grown.count(-1, key, old)
-		grown.count(1, key, value)
-		i++
-	}
-	return leaves, grown, nil
-}
-
-// readAhead has the kernel fetch the leaves' pages at once. If they are many, it is quicker to fetch all. It is only a hint.
-func (f *file) readAhead(leaves []leaf) {
-	const pagesPerSeek, chunkBytes = 4, 128 << 10 // by default, Linux may read no more for one call
-	if len(leaves)*pagesPerSeek > int(f.pages) {
-		for offset := int64(0); offset < int64(f.packedBytes); offset += chunkBytes {
-			_ = f.handle.Prefetch(offset, chunkBytes)
-		}
-		return
-	}
-	for i := range leaves {
-		if at, _ := f.descend((*path)(leaves[i][:]), maxDepth); at != 0 {
-			p := f.page(int(at / 2))
-			_ = f.handle.Prefetch(int64(p.offset), int64(p.length))
-		}
-	}
 }

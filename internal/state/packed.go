@@ -217,6 +217,7 @@ func sizeOf(list []entry) (s Size) {
 // packer appends subtrees to out. Its methods take sorted entries, and return the subtree's hash.
 type packer struct {
 	out    packed
+	draft  bool    // its subtrees are only to be read by key, and have no hashes
 	grown  Size    // by all merges
 	merged []entry // for reuse
 }
@@ -272,6 +273,9 @@ func (b *packer) fork(child func(digit int) sig.Hash) sig.Hash {
 		hash := child(digit)
 		node(b.out[start+1:]).setChild(digit, subtree{ref(len(b.out) - from), hash})
 	}
+	if b.draft {
+		return sig.Hash{}
+	}
 	return sha256.Sum256(b.out[start:].hashes())
 }
 
@@ -280,7 +284,10 @@ func (b *packer) bucket(list []entry) sig.Hash {
 	out := append(b.out, byte(len(list)))
 	for i := range list {
 		e := &list[i]
-		sum := sha256.Sum256(e.value)
+		var sum sig.Hash
+		if !b.draft || len(e.value) > inlineBytes {
+			sum = sha256.Sum256(e.value)
+		}
 		leaves = append(append(leaves, e.path[:]...), sum[:]...)
 		out = append(binary.AppendUvarint(out, uint64(len(e.key))), e.key...)
 		if out = binary.AppendUvarint(out, uint64(len(e.value))); len(e.value) > inlineBytes {
@@ -294,6 +301,8 @@ func (b *packer) bucket(list []entry) sig.Hash {
 			out = append(out, list[i].value...)
 		}
 	}
-	b.out = out
+	if b.out = out; b.draft {
+		return sig.Hash{}
+	}
 	return leaves.hash()
 }

@@ -102,12 +102,15 @@ func TestNoMemoryChangesARoot(t *testing.T) {
 		memory := rapid.SampledFrom([]int{1, 3000, 20_000, 100_000, math.MaxInt})
 		fs, now := vfs.NewMem(), twin{}
 		loader := folderOn(fs, memory.Draw(t, "memory")).Load(nil)
-		for range random.IntN(3) {
-			loader.Apply(now.draw(random, keys, 3))
-			for number := range keys {
-				require.Equal(t, now[strconv.Itoa(number)], loader.Get([]byte(strconv.Itoa(number))))
+		loader.Fill(func() {
+			loader.beside = rapid.Bool().Draw(t, "layers are written beside")
+			for range random.IntN(3) {
+				loader.Apply(now.draw(random, keys, 3))
+				for number := range keys {
+					require.Equal(t, now[strconv.Itoa(number)], loader.Get([]byte(strconv.Itoa(number))))
+				}
 			}
-		}
+		})
 		s, tree := now.requireLoaded(t, loader, keys)
 		past, slots, rooted := []twin{maps.Clone(now)}, []Changes{nil}, 0
 		var flush *Flush

@@ -10,7 +10,7 @@ import (
 
 func TestLargeSlotsGiveTheRootOfItsDefinition(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(fanOut))
-	const keys = 6 * parallelLeaves
+	const keys = applyLeaves + 6*parallelLeaves
 	random, tree, now := rand.New(rand.NewPCG(1, 2)), new(Tree), twin{}
 	for _, kept := range []int{keys, keys / 2, 100, keys, bucketLeaves, 0, keys / 3} {
 		var changes Changes
@@ -22,6 +22,9 @@ func TestLargeSlotsGiveTheRootOfItsDefinition(t *testing.T) {
 			changes = changes.Add(key, now[string(key)])
 		}
 		check(tree.Apply(changes))
+		table := NewTable()
+		table.Apply(changes)
 		require.Equal(t, now.root(), tree.Root())
+		require.Equal(t, tree.Root(), Build(table).Root())
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"encoding/binary"
 )
 
-// maxDepth is how many digits a path has.
-const maxDepth = 4 * pathBytes
+// maxDepth is how many digits a path has, and wordDigits how many its first word has.
+const maxDepth, wordDigits = 4 * pathBytes, 32
 
 // path is the first 160 bits of a key's SHA-256. Each two of them are a digit, which picks a child in the tree.
 type path [pathBytes]byte
@@ -42,7 +42,12 @@ type prefix struct {
 	depth int
 }
 
-func (p prefix) has(other *path) bool { return other.prefix(p.depth) == p }
+func (p prefix) has(other *path) bool {
+	if p.depth <= wordDigits {
+		return (binary.BigEndian.Uint64(p.first[:])^binary.BigEndian.Uint64(other[:]))>>(2*(wordDigits-p.depth)) == 0
+	}
+	return other.prefix(p.depth) == p
+}
 
 func (p prefix) child(digit int) prefix {
 	p.first[p.depth/4] |= byte(digit) << (6 - p.depth%4*2)

@@ -113,8 +113,8 @@ type subtree struct {
 type Tree struct {
 	root     subtree
 	nodes    *nodeStore
-	updaters [fanOut]updater // one for each child of the root; the first also serves the whole tree
-	changed  []leaf          // for reuse
+	updaters [fanOut * fanOut]updater // for the subtrees that change in parallel; the first also serves the whole tree
+	changed  []leaf                   // for reuse
 
 	files  *Files                 // have the subtrees that are unloaded
 	newest *atomic.Pointer[Files] // those of the State, if that has a folder
@@ -122,12 +122,20 @@ type Tree struct {
 
 // Build returns the tree of a table.
 func Build(table *Table) *Tree {
-	leaves := make([]leaf, 0, table.Len())
-	for key, value := range table.All() {
-		leaves = append(leaves, leafOf(key, value))
+	leaves, t := make([]leaf, table.Len()), new(Tree)
+	var parts [1 << shardBits][]leaf
+	for shard, rest := 0, leaves; shard < len(parts); shard++ {
+		parts[shard], rest = rest[:0], rest[table.shards[shard].used:]
 	}
-	t := new(Tree)
-	t.root = t.updater(0).build(leaves, 0)
+	parallel.For(len(parts), func(shard int) {
+		for _, c := range table.shards[shard].cells {
+			if c.ref != 0 {
+				r := table.records.at(c.ref)
+				parts[shard] = append(parts[shard], leafOf(r.key(), r.value()))
+			}
+		}
+	})
+	t.root = t.crewFor(len(leaves)).build(leaves, 0)
 	return t
 }
 
@@ -165,11 +173,7 @@ func (t *Tree) flush() (err error) {
 	if t.root.at == unloaded {
 		t.root.at = u.load(prefix{}, t.root.hash)
 	}
-	if len(t.changed) >= parallelLeaves && u.node(t.root.at).isFork() {
-		t.root = t.updateInParallel()
-	} else {
-		t.root = u.update(t.root.at, t.changed, 0, false)
-	}
+	t.root = t.crewFor(len(t.changed)).update(t.root.at, t.changed, 0)
 	t.changed = t.changed[:0]
 	for i := range t.updaters {
 		err = cmp.Or(err, t.updaters[i].err)
@@ -177,21 +181,60 @@ func (t *Tree) flush() (err error) {
 	return err
 }
 
-func (t *Tree) updateInParallel() subtree {
-	root, parts := t.updater(0).node(t.root.at), split(t.changed, 0)
-	var updaters [fanOut]*updater
-	for digit := range updaters {
-		updaters[digit] = t.updater(digit)
+// crew is the updaters of one subtree, of which there are a power of fanOut.
+type crew []updater
+
+func (t *Tree) crewFor(leaves int) crew {
+	size := 1
+	if leaves >= applyLeaves {
+		size = len(t.updaters)
+	} else if leaves >= parallelLeaves {
+		size = fanOut
 	}
+	for i := range size {
+		t.updater(i)
+	}
+	return t.updaters[:size]
+}
+
+// setChildren gives each child of a fork that has leaves to a part of the crew.
+func (c crew) setChildren(fork node, leaves []leaf, depth int, child func(part crew, digit int, leaves []leaf) subtree) {
+	parts, size := split(leaves, depth), len(c)/fanOut
 	parallel.For(fanOut, func(digit int) {
 		if len(parts[digit]) > 0 {
-			root.setChild(digit, updaters[digit].updateChild(root, digit, parts[digit], 0, false))
+			part := c[digit*size:][:size]
+			for i := range part {
+				part[i].refresh()
+			}
+			fork.setChild(digit, child(part, digit, parts[digit]))
 		}
 	})
-	if u := t.updater(0); u.fitsInBucket(root, new(leaf), 0) {
-		return u.collapse(t.root.at, 0)
+	c[0].refresh()
+}
+
+func (c crew) update(at ref, changed []leaf, depth int) subtree {
+	u := &c[0]
+	n := u.node(at)
+	if len(c) == 1 || !n.isFork() {
+		return u.update(at, changed, depth, false)
 	}
-	return subtree{t.root.at, root.hash()}
+	c.setChildren(n, changed, depth, func(part crew, digit int, changed []leaf) subtree {
+		return part.update(part[0].child(n, digit, &changed[0], depth), changed, depth+1)
+	})
+	if u.fitsInBucket(n, &changed[0], depth) {
+		return u.collapse(at, depth)
+	}
+	return subtree{at, n.hash()}
+}
+
+func (c crew) build(leaves []leaf, depth int) subtree {
+	if len(c) == 1 || len(leaves) <= bucketLeaves {
+		return c[0].build(leaves, depth)
+	}
+	at := c[0].add(make([]byte, forkBytes))
+	n := c[0].node(at)
+	c.setChildren(n, leaves, depth, func(part crew, _ int, leaves []leaf) subtree { return part.build(leaves, depth+1) })
+	return subtree{at, n.hash()}
 }
 
 // updater returns one that sees all the nodes so far. No updater may be running.

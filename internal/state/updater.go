@@ -51,6 +51,13 @@ func (u *updater) add(n node) ref {
 	return at
 }
 
+// refresh shows an updater the nodes that others have added.
+func (u *updater) refresh() {
+	u.store.mu.Lock()
+	defer u.store.mu.Unlock()
+	u.pages = u.store.pages
+}
+
 func (u *updater) release(at ref) {
 	u.store.mu.Lock()
 	defer u.store.mu.Unlock()

@@ -10,7 +10,7 @@ import (
 // batch is files that are made together.
 type batch struct {
 	number uint64
-	draft  bool // no checkpoint will name them, so they need not be durable
+	draft  bool // no checkpoint will name them, so they need neither hashes nor syncs
 }
 
 // makeFiles runs jobs that each return some files, in order. After an error it leaves none.
@@ -44,7 +44,7 @@ type writer struct {
 func (w *writer) write(b batch, p prefix, old packed, changes []entry) (made []*file, _ error) {
 	if len(old)+sizeOf(changes).Bytes <= w.folder.fileBytes() || (!old.isFork() && len(changes) <= bucketLeaves) {
 		f := &file{label: label{batch: b.number, prefix: p}, folder: w.folder}
-		w.out, w.grown = w.out[:0], Size{}
+		w.out, w.grown, w.draft = w.out[:0], Size{}, b.draft
 		old.each(func(key, value []byte) { w.grown.count(1, key, value) })
 		f.hash = w.merge(old, changes, p.depth)
 		f.size = w.grown

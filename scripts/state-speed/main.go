@@ -165,10 +165,13 @@ func main() {
 	defer os.RemoveAll(dir)
 	genesis := func(into *state.Loader) error {
 		key, balance := []byte(nil), binary.BigEndian.AppendUint64(nil, 1e9)
-		for account := range *keys {
-			key = keyOf(key, account)
-			into.Set(key, balance)
-		}
+		into.Fill(func() {
+			for account := range *keys {
+				if key = keyOf(key, account); into.Get(key) == nil { // as a counter's first change does
+					into.Set(key, balance)
+				}
+			}
+		})
 		return into.Err()
 	}
 	c := &chain{series: must(checkpoint.New(durable.OS, dir+"/own", sig.Hash{}, history.Mark{}))}

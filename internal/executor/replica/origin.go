@@ -57,7 +57,9 @@ func (o Origin) Genesis(into *state.Loader) error {
 		err = fmt.Errorf("its digest is %s, but the registry has %s", wire.ChainGenesisDigest(data), o.Entry.Genesis)
 	}
 	if err == nil {
-		err = o.Rules.App.RunGenesis(&genesisHost{state: into, superseded: o.Superseded}, o.Rules.Chain, data)
+		into.Fill(func() {
+			err = o.Rules.App.RunGenesis(&genesisHost{state: into, superseded: o.Superseded}, o.Rules.Chain, data)
+		})
 	}
 	if err != nil && into.Err() == nil {
 		return GenesisError{fmt.Errorf("the genesis data of chain %s: %w", o.Entry.Name, err)}
