@@ -104,7 +104,7 @@ type Follower struct {
 
 // New starts following. The replicas of a chain begin with different sequencers.
 func New(cfg node.Config, opts Options) *Follower {
-	f := &Follower{cfg: cfg, opts: opts, pairs: sig.NewPairs(cfg.Key), head: opts.After, patience: minPatience}
+	f := &Follower{cfg: cfg, opts: opts, pairs: cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key)), head: opts.After, patience: minPatience}
 	if opts.Mark.Slot == opts.After {
 		f.mark = opts.Mark
 	}

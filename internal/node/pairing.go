@@ -39,7 +39,7 @@ func PairingOf(self, peer wire.NodeID) Pairing {
 		Allowed: allowed,
 		// An executor turns to storage only for a section that was not pushed to it.
 		PromptAtStart:   allowed && !between(executor, storage),
-		LazyAtStart:     between(gateway, executor),
+		LazyAtStart:     between(gateway, executor) || between(gateway, sequencer) || (allowed && (are(executor, executor) || are(storage, storage))),
 		StripedAtStart:  are(gateway, storage) || (are(gateway, executor) && peer.Chain <= busiestChains) || are(sequencer, sequencer),
 		AlwaysLazy:      are(gateway, executor) || are(sequencer, executor),
 		AnyOrder:        are(sequencer, sequencer),

@@ -104,6 +104,9 @@ func Start(cfg node.Config) (node.Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, id := range cfg.Network.Nodes() {
+		pairs.Meet(cfg.Network.Member(id).Key)
+	}
 	s.clearance = clearance{cfg: cfg, own: s.fitness, heard: map[uint8][]cleared{}}
 	s.pool.ProposeOnly(s.clearance.mayPropose)
 	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs)}

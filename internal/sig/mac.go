@@ -40,6 +40,14 @@ type Pairs struct {
 // NewPairs derives each shared secret on first use.
 func NewPairs(key *Key) *Pairs { return &Pairs{key, map[PublicKey]*Hash{}} }
 
+// Meet derives the secret for a peer ahead of its first use, which takes as long as some hundred MACs. A node
+// without a key has none.
+func (p *Pairs) Meet(peer PublicKey) {
+	if p.key != nil {
+		p.secret(peer)
+	}
+}
+
 // secret is by X25519. For a peer that is no proper key it is random, so that nobody can make a MAC under it.
 func (p *Pairs) secret(peer PublicKey) *Hash {
 	secret := p.secrets[peer]

@@ -94,7 +94,7 @@ type Node struct {
 // Start builds a storage node from its disk.
 func Start(cfg node.Config) (node.Core, error) {
 	n := &Node{
-		cfg: cfg, pairs: sig.NewPairs(cfg.Key), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
+		cfg: cfg, pairs: cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key)), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
 	}
 	n.group, n.position = cfg.Network.Position(cfg.Self.Index)
 	n.anyShard = wire.QuorumOf(cfg.Network.FirstSize(n.group)) == cfg.Network.FirstSize(n.group)

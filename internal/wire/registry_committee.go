@@ -152,6 +152,14 @@ func (c *Committee) Vouch(pairs *sig.Pairs, digest sig.Hash) sig.MACs {
 	return macs
 }
 
+// Meet returns pairs that have their secrets with the members, so that the first load does not wait for those.
+func (c *Committee) Meet(pairs *sig.Pairs) *sig.Pairs {
+	for _, member := range c.Members {
+		pairs.Meet(member.Key)
+	}
+	return pairs
+}
+
 // Vouched reports whether a quorum, as Queue wants it, made MACs of digest for the receiver with this index. That
 // convinces the receiver alone, and does not show that the signatures hold.
 func (c *Committee) Vouched(

@@ -71,7 +71,7 @@ type block struct {
 // NewReporter returns a reporter with nothing to send.
 func NewReporter(cfg node.Config, log Log) *Reporter {
 	return &Reporter{
-		cfg: cfg, log: log, pairs: sig.NewPairs(cfg.Key),
+		cfg: cfg, log: log, pairs: cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key)),
 		resends: metric.Of(cfg.Metrics, "executor").Counter("report_resends", "Report shares sent to all sequencers."),
 	}
 }
