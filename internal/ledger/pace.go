@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -22,30 +23,33 @@ func (s *State) LeastGap() time.Duration {
 	return n.Params.LeastGap()
 }
 
-// A slot's cost to all nodes together is counted in sections, each of which wakes a chain's executors.
+// Traffic is counted in sections, each of which wakes a chain's executors.
 const (
-	batchCost    = 6 // every storage node wakes, syncs and signs
-	bytesPerCost = 8 << 10
-	fullCost     = 64 // needs the whole SlotInterval
-	// The mean goes over about loadSlots, of which none counts for more than mostCost.
-	loadSlots, mostCost = 8, 4 * fullCost
-	leastShare          = 1.0 / 16
+	bytesPerSection = 8 << 10
+	// Between so many sections in each SlotInterval, the beat grows from leastShare of that interval to the whole.
+	lightSections, fullSections = 2, 16
+	leastShare                  = 1.0 / 16
+	// Traffic fades over loadIntervals. It counts up to mostSections, so that a burst is soon forgotten.
+	loadIntervals, mostSections = 8, 2 * fullSections
 )
 
-// Load says how far apart slots should be for what they have lately held. Every node that observes the same slots
-// comes to the same beat, so leaders, gateways and storage nodes keep step. The zero value is that of an idle log.
+// Load says how far apart slots should be for the traffic that they have lately held. It goes by the traffic's rate and not
+// by a slot's size, since quick slots are small under any load. Every node that observes the same slots comes to the same
+// beat, so leaders, gateways and storage nodes keep step. The zero value is that of an idle log.
 type Load struct {
-	share float64 // the mean cost, of fullCost
+	sections float64   // in an interval
+	time     wire.Time // of the last slot
 }
 
 // Observe takes the batches of each slot.
-func (l *Load) Observe(batches []wire.OrderedBatch) {
-	var cost uint64
+func (l *Load) Observe(h *wire.BlockHeader, batches []wire.OrderedBatch, params wire.Params) {
+	var sections float64
 	for i := range batches {
-		h := &batches[i].Header
-		cost += batchCost + uint64(len(h.Sections)) + h.Length()/bytesPerCost
+		sections += float64(len(batches[i].Header.Sections)) + float64(batches[i].Header.Length())/bytesPerSection
 	}
-	l.share += (float64(min(cost, mostCost))/fullCost - l.share) / loadSlots
+	intervals := float64(h.Time-min(l.time, h.Time)) / float64(params.SlotMicros)
+	l.sections = min(l.sections*math.Exp(-intervals/loadIntervals)+sections/loadIntervals, mostSections)
+	l.time = h.Time
 }
 
 // Beat is the time between slots that have work, given the interval at full load. A stretched one is never shortened.
@@ -53,5 +57,6 @@ func (l Load) Beat(interval time.Duration, params wire.Params) time.Duration {
 	if interval > params.SlotInterval() || params.SteadySlots {
 		return interval
 	}
-	return time.Duration(float64(interval) * min(max(l.share, leastShare), 1))
+	share := (l.sections - lightSections) / (fullSections - lightSections)
+	return time.Duration(float64(interval) * min(max(share, leastShare), 1))
 }

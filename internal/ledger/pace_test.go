@@ -54,16 +54,21 @@ func TestTheBeatFollowsTheLoad(t *testing.T) {
 	params := wire.DefaultParams()
 	interval := params.SlotInterval()
 	var load ledger.Load
-	beatAfter := func(slots, batches, sections int, bytes uint32) time.Duration {
+	var header wire.BlockHeader
+	beatAfter := func(slots int, gap time.Duration, sections int, bytes uint32) time.Duration {
 		batch := wire.OrderedBatch{Header: wire.BatchHeader{Sections: slices.Repeat([]wire.SectionRef{{Length: bytes}}, sections)}}
 		for range slots {
-			load.Observe(slices.Repeat([]wire.OrderedBatch{batch}, batches))
+			header.Time = header.Time.Add(gap)
+			load.Observe(&header, []wire.OrderedBatch{batch}, params)
 		}
 		return load.Beat(interval, params)
 	}
-	require.Less(t, beatAfter(100, 1, 2, 2000), params.LeastGap())
+	require.Less(t, beatAfter(100, 10*time.Millisecond, 2, 2000), params.LeastGap(), "100 bundles a second")
 	require.Equal(t, 2*interval, load.Beat(2*interval, params), "busy machines get no more to do")
-	require.Equal(t, interval, beatAfter(8, 4, 15, 14_000), "many chains")
-	require.Less(t, beatAfter(16, 0, 0, 0), params.LeastGap())
-	require.Equal(t, interval, beatAfter(2, 1, 1, 4<<20), "many bytes")
+	require.Equal(t, interval, beatAfter(3, params.LeastGap(), 30, 7000), "the peak, in slots that are still quick")
+	require.Less(t, beatAfter(2, wire.IdleInterval, 0, 0), params.LeastGap())
+	require.Equal(t, interval, beatAfter(100, params.LeastGap(), 4, 2000), "1,000 submissions a second, in quick slots")
+	require.Equal(t, interval, beatAfter(100, interval, 14, 2300), "and at the full beat")
+	require.Less(t, beatAfter(2, wire.IdleInterval, 0, 0), params.LeastGap())
+	require.Equal(t, interval, beatAfter(1, interval, 1, 4<<20), "many bytes")
 }

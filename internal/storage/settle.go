@@ -86,7 +86,7 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	if k.checkpoint.scanning() {
 		return
 	}
-	n.gathering.load.Observe(p.Slice.Batches)
+	n.gathering.load.Observe(&p.Header, p.Slice.Batches, n.cfg.Network.Params)
 	n.repairs.pace.observe(p, n.cfg.Network.Params.SlotInterval(), k.checkpoint.owed() > 0, n.cfg.Now())
 	for i := range p.Slice.Batches {
 		ordered := &p.Slice.Batches[i]

@@ -39,7 +39,7 @@ func (s *schedule) observe(p *wire.ProvenSlice, params wire.Params, wide bool) {
 	sorted := s.intervals
 	slices.Sort(sorted[:])
 	s.newest, s.interval = t, cmp.Or(sorted[len(sorted)/2], s.interval)
-	s.load.Observe(p.Slice.Batches)
+	s.load.Observe(&p.Header, p.Slice.Batches, params)
 	if s.beat = s.interval; !wide {
 		s.beat = s.load.Beat(s.interval, params)
 	}
