@@ -1,8 +1,8 @@
 package api
 
 import (
+	"slices"
 	"sync"
-	"time"
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/frame"
@@ -20,8 +20,6 @@ const (
 	itemBytes = 256
 	// leaseStep is the most that an outbox takes beyond its need, so that most news takes nothing.
 	leaseStep = 32 << 10
-	// gatherProgress is how long a span without outcomes waits for those of the stream's other watches.
-	gatherProgress = 5 * time.Millisecond
 	// maxSpareNews is the longest queue whose memory is kept for the next.
 	maxSpareNews = 1 << 16
 )
@@ -116,17 +114,16 @@ func (o *outbox) poke() {
 	o.wake()
 }
 
-// putSpan and putRefusal are for watches, which do not count as open requests: a client that only watches gets no heartbeats.
+// putSpans and putRefusal are for watches, which do not count as open requests: a client that only watches gets no heartbeats.
 
-func (o *outbox) putSpan(span *frame.Span, written chan<- struct{}) {
+func (o *outbox) putSpans(spans []frame.Span, written chan<- struct{}) {
 	o.mu.Lock()
 	defer o.unlock()
-	o.put(news{span: span, written: written, size: span.Weight()})
-	if len(span.Data) > 0 || o.writing {
-		o.wake()
-	} else if len(o.queue) == 1 {
-		time.AfterFunc(gatherProgress, o.poke)
+	o.queue = slices.Grow(o.queue, len(spans))
+	for i := range spans {
+		o.put(news{span: &spans[i], written: written, size: spans[i].Weight()})
 	}
+	o.wake()
 }
 
 func (o *outbox) putRefusal(tag uint64, no *refusal.Error) {

@@ -129,7 +129,9 @@ func TestWatchesOfAChainThatIsDownHoldUpNoneOfAnother(t *testing.T) {
 		s, caller := serviceOf(t, firstChainDown{})
 		start := func(chain wire.ChainID) <-chan *watch.Piece {
 			w := &callWatcher{payer: payer{service: s, caller: caller}, fail: func(err error) { t.Error(err) }, pieces: make(chan *watch.Piece)}
-			s.startWatch(t.Context(), watch.Request{Chain: chain, From: 1}, w)
+			started, err := s.startWatch(watch.Request{Chain: chain, From: 1}, w)
+			require.NoError(t, err)
+			t.Cleanup(started.Stop)
 			synctest.Wait()
 			return w.pieces
 		}

@@ -31,6 +31,8 @@ const (
 	greetAfter = 5 * time.Millisecond
 	// keepAlive is the longest silence on an idle stream. Proxies commonly cut one off after a minute.
 	keepAlive = 20 * time.Second
+	// Streams' pulses fall on multiples of pulseStep, so that many share a wakeup.
+	pulseStep = 4 * time.Millisecond
 	// mostToldChanges is how many amendments a reply carries. A client asks for more than that.
 	mostToldChanges = 16
 )
@@ -88,13 +90,14 @@ type stream struct {
 	posted        atomic.Int64 // bytes
 	watches       streamWatches
 	wantsRegistry atomic.Bool
+	pulses        *time.Timer
+	phase         time.Duration // of those
 
 	reads map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 
 	// Only the writer uses these.
-	greeted bool        // it has had its first reply
-	told    uint32      // the registry's changes, as the last reply gave them
-	silence *time.Timer // starts the writer after keepAlive
+	greeted bool   // it has had its first reply
+	told    uint32 // the registry's changes, as the last reply gave them
 }
 
 // startStream calls ended once it has written its last reply. The error is nil if the client has closed its side and has had all
@@ -103,17 +106,19 @@ func (s *service) startStream(ctx context.Context, c carrier, ended func(error))
 	st := &stream{service: s, carrier: c, ended: ended, caller: callerOf(ctx), memory: meterOf(ctx).lease}
 	st.ctx, st.end = context.WithCancelCause(ctx)
 	st.reads, st.watches.open = map[uint64]gateway.Cancel{}, map[uint64]*streamWatcher{}
-	st.watches.phase = rand.N(frame.ProgressEvery)
+	st.phase = rand.N(keepAlive).Truncate(pulseStep)
 	st.outbox = newOutbox(st.memory, s.metrics, st.write, func() { st.end(s.metrics.full("unread replies")) })
 	st.session = s.core.Open(st.caller, st.outbox.putUpdates)
-	st.silence = time.AfterFunc(math.MaxInt64, st.outbox.poke)
-	st.silence.Reset(greetAfter) // only now can the writer see the timer
+	st.pulses = time.AfterFunc(math.MaxInt64, st.pulse)
+	st.armPulse()
+	time.AfterFunc(greetAfter, st.outbox.poke)
 	if s.streams.add(st); s.draining.Err() != nil {
 		st.outbox.endWhenAnswered()
 	}
 	// The writer may be held up by its client for a while yet, and the core should not work for it meanwhile.
 	context.AfterFunc(st.ctx, func() {
 		s.streams.forget(st)
+		st.endWatches()
 		st.outbox.poke()
 		s.post(st.cancelAll)
 	})
@@ -299,7 +304,6 @@ func (st *stream) cancelAll() {
 // write runs until the stream is idle, or has ended. The outbox starts it.
 func (st *stream) write() {
 	if resting, err := st.writeWhileUsed(); !resting {
-		st.silence.Stop()
 		st.end(err)
 		st.outbox.close()
 		st.ended(err)
@@ -324,7 +328,7 @@ func (st *stream) writeWhileUsed() (resting bool, _ error) {
 		}
 		batch.news = st.outbox.sent(batch.news)
 		if batch.open == 0 && sent.Sub(used) > linger {
-			if st.silence.Reset(keepAlive); st.outbox.rest() {
+			if st.outbox.rest() {
 				return true, nil
 			}
 		} else if batch.open > 1 {

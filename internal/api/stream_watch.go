@@ -1,10 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/api/frame"
@@ -17,11 +17,13 @@ import (
 // A stream's first freeWatches count as part of it. Each further one takes watchBytes of its caller's memory.
 const freeWatches, watchBytes = 4, 8 << 10
 
+// started is what the streams' pulses count from.
+var started = time.Now()
+
 // streamWatches are a stream's open watches, by tag.
 type streamWatches struct {
-	mu    sync.Mutex
-	open  map[uint64]*streamWatcher
-	phase time.Duration // of them all, so that their news of progress shares a reply
+	mu   sync.Mutex
+	open map[uint64]*streamWatcher // nil once the stream has ended
 }
 
 // streamWatcher puts a watch's pieces into its stream's outbox, as far as the client has given credit.
@@ -29,11 +31,13 @@ type streamWatcher struct {
 	payer
 	stream *stream
 	tag    uint64
-	stop   context.CancelFunc
-	leased int
 
-	credit            atomic.Int64
-	credited, written chan struct{}
+	// The mutex of the stream's watches guards these.
+	giveUp   context.CancelFunc // until the watch has started
+	watch    *watch.Watch       // from then on
+	leased   int
+	credit   int
+	credited chan struct{} // is set while Deliver waits for credit
 }
 
 // handleWatches takes the part of a message that is about watches.
@@ -50,7 +54,7 @@ func (st *stream) handleWatches(req *request) {
 	defer st.watches.mu.Unlock()
 	for _, credit := range req.credits {
 		if w := st.watches.open[credit.Tag]; w != nil {
-			w.credit.Add(int64(credit.Bytes))
+			w.credit += int(credit.Bytes)
 			signal(w.credited)
 		}
 	}
@@ -67,43 +71,102 @@ func (st *stream) openWatch(asked frame.Watch) *refusal.Error {
 	}
 	st.watches.mu.Lock()
 	defer st.watches.mu.Unlock()
-	if st.watches.open[asked.Tag] != nil {
+	if st.watches.open == nil {
+		return errCallEnded
+	} else if st.watches.open[asked.Tag] != nil {
 		return refusal.New(refusal.Malformed, "tag %d is in use", asked.Tag)
 	}
-	w := &streamWatcher{
-		payer: payer{service: st.service, caller: st.caller}, stream: st, tag: asked.Tag,
-		credited: make(chan struct{}, 1), written: make(chan struct{}, 1),
-	}
+	w := &streamWatcher{payer: payer{service: st.service, caller: st.caller}, stream: st, tag: asked.Tag, credit: int(asked.Credit)}
 	if len(st.watches.open) >= freeWatches {
 		if no := st.memory.Take(watchBytes); no != nil {
 			return no
 		}
 		w.leased = watchBytes
 	}
-	ctx, stop := context.WithCancel(st.ctx)
-	w.stop, st.watches.open[w.tag] = stop, w
-	w.credit.Store(int64(asked.Credit))
-	go w.start(ctx, asked)
+	ctx, giveUp := context.WithCancel(st.ctx)
+	if w.giveUp, st.watches.open[w.tag] = giveUp, w; len(st.watches.open) == 1 {
+		st.armPulse()
+	}
+	go func() {
+		defer giveUp()
+		if err := w.start(ctx, asked); err != nil {
+			w.Fail(err)
+		}
+	}()
 	return nil
 }
 
 // start may wait for the sequencers, to be sure of a refusal.
-func (w *streamWatcher) start(ctx context.Context, asked frame.Watch) {
-	s, wanted := w.service, watch.Request{Chain: asked.Chain, Page: asked.Page, Filter: asked.Filter, Phase: w.stream.watches.phase}
+func (w *streamWatcher) start(ctx context.Context, asked frame.Watch) error {
+	s, wanted := w.service, watch.Request{Chain: asked.Chain, Page: asked.Page, Filter: asked.Filter}
 	if same := view.SameRegistry(s.network); !s.network.HasChain(asked.Chain) {
-		w.Fail(s.confirm(ctx, refusal.New(refusal.UnknownChain, "there is no chain %d", asked.Chain), same))
-	} else if err := s.resume(ctx, &wanted, asked.Cursor, 0); err != nil {
-		w.Fail(err)
-	} else {
-		s.startWatch(ctx, wanted, w)
+		return s.confirm(ctx, refusal.New(refusal.UnknownChain, "there is no chain %d", asked.Chain), same)
 	}
+	err := s.resume(ctx, &wanted, asked.Cursor, 0)
+	if err == nil {
+		w.whileOpen(func() {
+			w.giveUp = nil
+			w.watch, err = s.startWatch(wanted, w)
+		})
+	}
+	return err
 }
 
-// close is called with the mutex of the stream's watches held.
+// pulse has a reply sent, with the progress of all the stream's watches.
+func (st *stream) pulse() {
+	st.watches.mu.Lock()
+	defer st.watches.mu.Unlock()
+	if st.watches.open == nil {
+		return
+	}
+	spans := make([]frame.Span, 0, len(st.watches.open))
+	for _, w := range st.watches.open {
+		if w.watch == nil || w.credit <= 0 {
+			continue
+		}
+		if piece, ok := w.watch.Progress(); ok {
+			spans = append(spans, w.spend(&piece))
+		}
+	}
+	st.outbox.putSpans(spans, nil)
+	st.armPulse()
+}
+
+// armPulse is called with the mutex of the stream's watches held.
+func (st *stream) armPulse() {
+	every := keepAlive
+	if len(st.watches.open) > 0 {
+		every = frame.ProgressEvery
+	}
+	st.pulses.Reset(every - (time.Since(started)+st.phase)%every)
+}
+
+// endWatches also ends the pulse.
+func (st *stream) endWatches() {
+	st.watches.mu.Lock()
+	defer st.watches.mu.Unlock()
+	for _, w := range st.watches.open {
+		w.close()
+	}
+	st.watches.open = nil
+	st.pulses.Stop()
+}
+
+// close is called with the mutex of the stream's watches held, like spend.
 func (w *streamWatcher) close() {
-	w.stop()
+	if w.giveUp != nil {
+		w.giveUp()
+	} else if w.watch != nil {
+		w.service.stopWatch(w.watch)
+	}
 	w.stream.memory.Free(w.leased)
 	delete(w.stream.watches.open, w.tag)
+}
+
+func (w *streamWatcher) spend(p *watch.Piece) frame.Span {
+	span := frame.Span{Tag: w.tag, Piece: p.Piece}
+	w.credit -= span.Weight()
+	return span
 }
 
 // whileOpen keeps all news of a watch before that of the next with its tag.
@@ -118,19 +181,35 @@ func (w *streamWatcher) whileOpen(tell func()) {
 // Turn asks for short spans if the client has little room, as on a slow line.
 func (w *streamWatcher) Turn(ctx context.Context, chain wire.ChainID) (short bool, done func(), err error) {
 	_, done, err = w.payer.Turn(ctx, chain)
-	return w.credit.Load() < wire.SpanBytes, done, err
+	w.whileOpen(func() { short = w.credit < wire.SpanBytes })
+	return short, done, err
 }
 
 // Deliver leaves one span at a time in the outbox, so that the stream's other replies wait behind no more.
 func (w *streamWatcher) Deliver(ctx context.Context, p *watch.Piece) error {
-	span := &frame.Span{Tag: w.tag, Piece: p.Piece}
-	w.credit.Add(-int64(span.Weight()))
-	w.whileOpen(func() { w.stream.outbox.putSpan(span, w.written) })
-	err := awaitSignal(ctx, w.written)
-	for err == nil && w.credit.Load() <= 0 {
-		err = awaitSignal(ctx, w.credited)
+	if err := w.awaitCredit(ctx); err != nil {
+		return err
 	}
-	return err
+	written := make(chan struct{}, 1)
+	w.whileOpen(func() { w.stream.outbox.putSpans([]frame.Span{w.spend(p)}, written) })
+	return cmp.Or(awaitSignal(ctx, written), w.awaitCredit(ctx))
+}
+
+func (w *streamWatcher) awaitCredit(ctx context.Context) error {
+	for {
+		var credited chan struct{}
+		w.whileOpen(func() {
+			if w.credit <= 0 {
+				credited = make(chan struct{}, 1)
+			}
+			w.credited = credited
+		})
+		if credited == nil {
+			return nil
+		} else if err := awaitSignal(ctx, credited); err != nil {
+			return err
+		}
+	}
 }
 
 func (w *streamWatcher) Fail(err error) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,12 +34,28 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		payer: payer{service: s, caller: callerOf(ctx), shown: !req.GetCanonicalOnly()},
 		fail:  end, pieces: make(chan *watch.Piece), written: make(chan struct{}, 1),
 	}
-	s.startWatch(ctx, wanted, w)
-	for err == nil {
-		var piece *watch.Piece
-		if piece, err = receive(ctx, w.pieces, func() error { return out.Send(new(pb.WatchResponse)) }); err == nil {
-			err = out.Send(s.showPiece(piece, !wanted.Filter.KeepsAll(), w.shown))
+	started, err := s.startWatch(wanted, w)
+	if err != nil {
+		end(err)
+	} else {
+		defer s.stopWatch(started)
+	}
+	show := func(piece *watch.Piece) error {
+		return out.Send(s.showPiece(piece, !wanted.Filter.KeepsAll(), w.shown))
+	}
+	for progress := time.Tick(frame.ProgressEvery); err == nil; {
+		select {
+		case piece := <-w.pieces:
+			err = show(piece)
 			signal(w.written)
+		case <-progress:
+			if piece, ok := started.Progress(); ok {
+				err = show(&piece)
+			}
+		case <-time.After(watchHeartbeat):
+			err = out.Send(new(pb.WatchResponse))
+		case <-ctx.Done():
+			err = ctx.Err()
 		}
 	}
 	if no, refused := errors.AsType[*refusal.Error](context.Cause(ctx)); refused {
@@ -50,7 +65,7 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 }
 
 func (s *service) parseWatch(ctx context.Context, req *pb.WatchRequest) (wanted watch.Request, err error) {
-	wanted = watch.Request{Page: req.GetFromPage(), Filter: wire.Filter{Events: req.GetEvents()}, Phase: rand.N(frame.ProgressEvery)}
+	wanted = watch.Request{Page: req.GetFromPage(), Filter: wire.Filter{Events: req.GetEvents()}}
 	var no *refusal.Error
 	if wanted.Filter.Account, no = parseAccount(req.GetAccount()); no != nil {
 		return wanted, connectError(no)
@@ -72,10 +87,17 @@ func (s *service) resume(ctx context.Context, wanted *watch.Request, text string
 	return s.checkCursor(ctx, cursor)
 }
 
-func (s *service) startWatch(ctx context.Context, wanted watch.Request, to watch.Watcher) {
-	s.metrics.watches.Inc()
-	context.AfterFunc(ctx, s.metrics.watches.Dec)
-	s.hub.Start(ctx, wanted, to)
+func (s *service) startWatch(wanted watch.Request, to watch.Watcher) (*watch.Watch, error) {
+	w, err := s.hub.Start(wanted, to)
+	if err == nil {
+		s.metrics.watches.Inc()
+	}
+	return w, err
+}
+
+func (s *service) stopWatch(w *watch.Watch) {
+	w.Stop()
+	s.metrics.watches.Dec()
 }
 
 // payer holds a watcher to its caller's share of the budget that all watchers have.

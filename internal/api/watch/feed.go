@@ -7,14 +7,15 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
 	// A feed keeps its spans long enough for the watchers of a gateway that has just failed, whose cursors are up to
-	// progressEvery old, and within keptBytes.
-	keptFor, keptBytes = 2 * progressEvery, 32 << 20
+	// frame.ProgressEvery old, and within keptBytes.
+	keptFor, keptBytes = 2 * frame.ProgressEvery, 32 << 20
 	// mostBehind bounds a chain's watches whose outcomes are being read. It is half of what an executor queues for a gateway,
 	// which leaves room for the feed and for pages of history.
 	mostBehind = 32
@@ -34,14 +35,14 @@ type feed struct {
 	spans  []*span    // oldest first, and without gaps up to next
 	next   position
 	signer *wire.Committee // of the spans
-	byKey  map[key]map[*watch]struct{}
+	byKey  map[key][]*Watch
 }
 
 func startFeed(h *Hub, chain wire.ChainID, from wire.Slot) *feed {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &feed{
 		Hub: h, chain: chain, stop: stop, behind: make(chan struct{}, mostBehind), next: position{slot: from},
-		signer: h.network.Executors(chain), byKey: map[key]map[*watch]struct{}{},
+		signer: h.network.Executors(chain), byKey: map[key][]*Watch{},
 	}
 	go f.follow(ctx, f.next)
 	return f
@@ -70,9 +71,10 @@ func (f *feed) publish(s *span) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	wake := func(k key) {
-		for w := range f.byKey[k] {
+		for _, w := range f.byKey[k] {
 			if w.parked && w.next.before(s.end()) {
-				f.unpark(w)
+				w.skipTo(f.next)
+				w.unpark()
 			}
 		}
 	}
@@ -104,46 +106,27 @@ func (f *feed) forgetOld(now time.Time) {
 	f.spans = f.spans[old:]
 }
 
-// unpark is called with mu held. The spans that came while the watch was parked had nothing for it.
-func (f *feed) unpark(w *watch) {
-	if !w.parked {
-		return
-	}
-	if w.parked = false; w.next.before(f.next) {
-		w.next = f.next
-	}
-	go w.run()
-}
-
-// wake follows a watch's timer.
-func (f *feed) wake(w *watch) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !w.parked && w.ctx.Err() == nil { // it may be about to be
-		w.timer.Reset(lookAgain)
-	}
-	f.unpark(w)
-}
-
 // standing is where a watch is in relation to its feed.
 type standing int
 
 const (
 	behind standing = iota // the feed no longer has its next span
 	inside
-	caughtUp
+	owing // it is to tell its watcher of its progress
 	parked
 )
 
-// find returns the next span of a watch that is inside the feed. One that has caught up is parked if it may be.
-func (f *feed) find(w *watch, mayPark bool) (*span, standing) {
+// find returns the next span of a watch that is inside the feed. One that has caught up is parked.
+func (f *feed) find(w *Watch) (*span, standing) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !w.next.before(f.next) {
-		if w.parked = mayPark; mayPark {
-			return nil, parked
-		}
-		return nil, caughtUp
+	caughtUp := !w.next.before(f.next)
+	owed := w.owed || (caughtUp && !w.live)
+	if w.owed, w.live = false, w.live || caughtUp; owed && w.told.before(w.next) {
+		return nil, owing
+	} else if caughtUp {
+		w.parked, w.interrupt = w.interrupt != nil, nil
+		return nil, parked
 	}
 	at := sort.Search(len(f.spans), func(i int) bool { return w.next.before(f.spans[i].end()) })
 	if at == len(f.spans) || !f.spans[at].statement.Continues(w.next.slot, w.next.page) || f.signer != f.network.Executors(f.chain) {
@@ -155,23 +138,30 @@ func (f *feed) find(w *watch, mayPark bool) (*span, standing) {
 	return f.spans[at], inside
 }
 
-func (f *feed) add(w *watch) {
+func (f *feed) add(w *Watch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, k := range w.keys {
-		if f.byKey[k] == nil {
-			f.byKey[k] = map[*watch]struct{}{}
-		}
-		f.byKey[k][w] = struct{}{}
+	for i := range w.keys {
+		k := &w.keys[i]
+		k.at, f.byKey[k.key] = uint32(len(f.byKey[k.key])), append(f.byKey[k.key], w)
 	}
+	w.unpark()
 }
 
-func (f *feed) remove(w *watch) {
+func (f *feed) remove(w *Watch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, k := range w.keys {
-		if delete(f.byKey[k], w); len(f.byKey[k]) == 0 {
-			delete(f.byKey, k)
+		list := f.byKey[k.key]
+		last := list[len(list)-1]
+		list[k.at] = last
+		last.keys[slices.IndexFunc(last.keys, func(own filing) bool { return own.key == k.key })].at = k.at
+		if f.byKey[k.key] = slices.Delete(list, len(list)-1, len(list)); len(list) == 1 {
+			delete(f.byKey, k.key)
 		}
 	}
+	if w.interrupt != nil {
+		w.interrupt()
+	}
+	w.parked, w.interrupt = false, nil
 }

@@ -1,13 +1,13 @@
 // Package watch gives any number of watchers a chain's outcomes, while the gateway follows that chain once.
 //
 // Each watched chain has a feed, which keeps its latest spans. A watch that has had them all is parked: it has no goroutine,
-// and costs nothing until a span has something for it. One that is further behind has its spans read for it alone.
+// timer or context, and costs nothing until a span has something for it. One that is further behind has its spans read
+// for it alone.
 package watch
 
 import (
 	"context"
 	"sync"
-	"time"
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/gateway/view"
@@ -29,8 +29,6 @@ type Request struct {
 	From   wire.Slot // zero for the next
 	Page   uint32
 	Filter wire.Filter
-	// Phase shifts the times at which it tells of mere progress. Watches with the same phase do so together.
-	Phase time.Duration
 }
 
 // Piece takes a watcher on from a slot. Its bytes are shared, and never change.
@@ -50,7 +48,7 @@ type Watcher interface {
 	Pay(ctx context.Context, searched, sent int) error
 	// Deliver returns once the watcher has room for the next piece.
 	Deliver(context.Context, *Piece) error
-	// Fail is the last call, unless the watch ends with its context.
+	// Fail is the last call, unless the watch is stopped.
 	Fail(error)
 }
 
@@ -68,26 +66,19 @@ func NewHub(n *wire.Network, source Source) *Hub {
 	return &Hub{network: n, source: source, feeds: map[wire.ChainID]*feed{}}
 }
 
-// Start begins a watch of a chain that the network has. It holds memory until ctx ends, also if it fails.
-func (h *Hub) Start(ctx context.Context, req Request, to Watcher) {
+// Start begins a watch of a chain that the network has. It holds memory until it is stopped, also if it fails.
+func (h *Hub) Start(req Request, to Watcher) (*Watch, error) {
 	newest := h.source.Newest()
 	if newest == 0 {
-		to.Fail(view.ErrBehind)
-		return
+		return nil, view.ErrBehind
 	}
-	w := &watch{ctx: ctx, feed: h.open(req.Chain, newest), to: to, filter: req.Filter, next: position{req.From, req.Page}}
+	w := &Watch{feed: h.open(req.Chain, newest), to: to, filter: req.Filter, next: position{req.From, req.Page}}
 	if req.From == 0 {
 		w.next = position{slot: newest + 1}
 	}
-	w.told, w.keys, w.phase = w.next, keysOf(&w.filter), req.Phase
-	w.timer = time.AfterFunc(progressEvery, func() { w.feed.wake(w) })
+	w.told, w.keys = w.next, keysOf(&w.filter)
 	w.feed.add(w)
-	context.AfterFunc(ctx, func() {
-		w.timer.Stop()
-		w.feed.remove(w)
-		h.close(w.feed)
-	})
-	go w.run()
+	return w, nil
 }
 
 func (h *Hub) open(chain wire.ChainID, newest wire.Slot) *feed {

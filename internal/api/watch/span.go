@@ -45,15 +45,23 @@ func keyOfAccount(account *sig.PublicKey) key {
 
 func keyOfEvent(name string) key { return key(maphash.String(seed, name)) }
 
-// keysOf returns keys of which each outcome that a filter keeps has one.
-func keysOf(f *wire.Filter) (keys []key) {
+// filing is a watch's place among those of its feed that have one key. The feed's mutex guards the place.
+type filing struct {
+	key key
+	at  uint32
+}
+
+// keysOf returns distinct keys of which each outcome that a filter keeps has one.
+func keysOf(f *wire.Filter) (keys []filing) {
 	if f.KeepsAll() {
-		return []key{keyOfAll}
+		return []filing{{key: keyOfAll}}
 	} else if f.Account != (sig.PublicKey{}) {
-		return []key{keyOfAccount(&f.Account)}
+		return []filing{{key: keyOfAccount(&f.Account)}}
 	}
 	for _, name := range f.Events {
-		keys = append(keys, keyOfEvent(name))
+		if k := (filing{key: keyOfEvent(name)}); !slices.Contains(keys, k) {
+			keys = append(keys, k)
+		}
 	}
 	return keys
 }
@@ -123,9 +131,10 @@ func indexOf(list []wire.Listed) []entry {
 }
 
 // leavesWith returns those of the outcomes that have one of some keys, in ascending order.
-func (s *span) leavesWith(keys []key) (leaves []uint32) {
+func (s *span) leavesWith(keys []filing) (leaves []uint32) {
 	index := s.index()
-	for _, k := range keys {
+	for i := range keys {
+		k := keys[i].key
 		for at, _ := slices.BinarySearch(index, entryOf(k, 0)); at < len(index) && index[at].key() == k; at++ {
 			leaves = append(leaves, uint32(index[at]))
 		}

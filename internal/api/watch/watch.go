@@ -1,93 +1,113 @@
 package watch
 
 import (
-	"cmp"
 	"context"
-	"time"
 
-	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	progressEvery = frame.ProgressEvery
-	// lookAgain is how soon a watch that owes its watcher news of progress, and has none, looks for some.
-	lookAgain = 250 * time.Millisecond
-	// A watch of all outcomes that is more than mostSingleSpans behind has many slots read as one span. A feed's spans have one
-	// slot each, and a slow watcher might never get through their signatures.
-	mostSingleSpans = 32
-)
+// A watch of all outcomes that is more than mostSingleSpans behind has many slots read as one span. A feed's spans have one
+// slot each, and a slow watcher might never get through their signatures.
+const mostSingleSpans = 32
 
-// watch is one watcher's way through a chain. Only the goroutine in run uses it, or the feed while it is parked.
-type watch struct {
-	ctx    context.Context
+// Watch is one watcher's way through a chain.
+type Watch struct {
 	feed   *feed
 	to     Watcher
 	filter wire.Filter
-	keys   []key
-	phase  time.Duration
+	keys   []filing
 
-	parked     bool
-	live       bool          // the watcher has been told of all slots up to the feed's end, once
-	told, next position      // the filter keeps nothing between the two
-	due        time.Time     // when to tell the watcher so
-	timer      *time.Timer   // wakes it then
-	pause      time.Duration // before it looks again, if there is no progress by then
+	// The feed's mutex guards these.
+	interrupt context.CancelFunc // ends run; nil once the watch is parked or stopped
+	parked    bool
+	owed      bool // Progress was called while it ran
+	live      bool // it has reached the feed's end, once
+
+	// Only the goroutine in run uses the rest, or the feed while the watch is parked.
+	told, next position // the filter keeps nothing between the two
 
 	// An account's history has shown that it has outcomes only in these slots before listedUntil.
 	listed      []wire.Slot
 	listedUntil wire.Slot
 }
 
+// Stop ends the watch. It is called once.
+func (w *Watch) Stop() {
+	w.feed.remove(w)
+	w.feed.close(w.feed)
+}
+
+// Progress is to be called every frame.ProgressEvery. It returns a piece without outcomes that takes the watcher to the feed's end, which
+// must be passed on before the next that Deliver gets. A watch that is not parked delivers that piece itself.
+func (w *Watch) Progress() (_ Piece, ok bool) {
+	w.feed.mu.Lock()
+	defer w.feed.mu.Unlock()
+	if w.owed = !w.parked; w.owed {
+		return Piece{}, false
+	}
+	if w.skipTo(w.feed.next); !w.told.before(w.next) {
+		return Piece{}, false
+	}
+	return *w.tell(new(Piece)), true
+}
+
+// skipTo passes the spans that came while the watch was parked, which had nothing for it.
+func (w *Watch) skipTo(end position) {
+	if w.next.before(end) {
+		w.next = end
+	}
+}
+
+// unpark is called with the feed's mutex held.
+func (w *Watch) unpark() {
+	ctx, cancel := context.WithCancel(context.Background())
+	w.parked, w.interrupt = false, cancel
+	go func() {
+		defer cancel()
+		w.run(ctx)
+	}()
+}
+
 // run serves the watcher until the watch is parked, or ends.
-func (w *watch) run() {
-	w.pause = min(max(2*w.pause, lookAgain), progressEvery)
-	for w.ctx.Err() == nil {
-		untold := w.told.before(w.next)
-		owed := untold && !time.Now().Before(w.due)
-		if !owed && !w.filter.KeepsAll() {
-			w.timer.Reset(cmp.Or(max(time.Until(w.due), 0), w.pause))
-		}
+func (w *Watch) run(ctx context.Context) {
+	for ctx.Err() == nil {
 		var piece *Piece
 		var err error
-		switch s, standing := w.feed.find(w, !owed && (w.live || !untold)); {
-		case standing == parked:
+		switch s, standing := w.feed.find(w); standing {
+		case parked:
 			return
-		case owed || standing == caughtUp:
-			w.live = w.live || standing == caughtUp
+		case owing:
 			piece = new(Piece)
-		case standing == inside:
-			piece, err = w.cut(s, 0)
-		default:
-			piece, err = w.catchUp()
+		case inside:
+			piece, err = w.cut(ctx, s, 0)
+		case behind:
+			piece, err = w.catchUp(ctx)
 		}
 		if piece != nil && err == nil {
-			err = w.deliver(piece)
+			err = w.to.Deliver(ctx, w.tell(piece))
 		}
-		if err != nil && w.ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil {
 			w.to.Fail(err)
 			return
 		}
 	}
 }
 
-// deliver has a piece reach from all that was told to next.
-func (w *watch) deliver(p *Piece) error {
+// tell has a piece reach from all that was told to next.
+func (w *Watch) tell(p *Piece) *Piece {
 	p.From, p.Until, p.NextPage = w.told.slot, w.next.slot-1, w.next.page
-	now := time.Now()
-	w.pause = 0
-	w.told, w.due = w.next, now.Add(progressEvery-(time.Duration(now.UnixNano())+w.phase)%progressEvery)
-	return w.to.Deliver(w.ctx, p)
+	w.told = w.next
+	return p
 }
 
 // cut moves past the next span, of which so many bytes are searched for this watch alone. It returns nil if the filter keeps nothing.
-func (w *watch) cut(s *span, searched int) (*Piece, error) {
+func (w *Watch) cut(ctx context.Context, s *span, searched int) (*Piece, error) {
 	piece, sent := &Piece{Piece: proof.Piece{Signed: s.signed, Data: s.data}}, len(s.data)
 	if w.next = s.end(); w.filter.KeepsAll() {
-		return piece, w.to.Pay(w.ctx, 0, sent)
+		return piece, w.to.Pay(ctx, 0, sent)
 	}
 	leaves := s.leavesWith(w.keys)
 	if searched+len(leaves) == 0 {
@@ -98,12 +118,12 @@ func (w *watch) cut(s *span, searched int) (*Piece, error) {
 	if sent = len(piece.Data); sent == 0 {
 		piece = nil
 	}
-	return piece, w.to.Pay(w.ctx, searched, sent)
+	return piece, w.to.Pay(ctx, searched, sent)
 }
 
 // catchUp takes one step through slots that the feed does not have.
-func (w *watch) catchUp() (*Piece, error) {
-	short, done, err := w.to.Turn(w.ctx, w.feed.chain)
+func (w *Watch) catchUp(ctx context.Context) (*Piece, error) {
+	short, done, err := w.to.Turn(ctx, w.feed.chain)
 	if err != nil {
 		return nil, err
 	}
@@ -111,28 +131,28 @@ func (w *watch) catchUp() (*Piece, error) {
 	select {
 	case w.feed.behind <- struct{}{}:
 		defer func() { <-w.feed.behind }()
-	case <-w.ctx.Done():
-		return nil, w.ctx.Err()
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	if w.filter.Account != (sig.PublicKey{}) && w.next.page == 0 {
-		if skipped, err := w.skip(); skipped || err != nil {
+		if skipped, err := w.skip(ctx); skipped || err != nil {
 			return nil, err
 		}
 		short = true
 	}
-	reply, err := w.feed.source.Span(w.ctx, gateway.SpanRequest{Chain: w.feed.chain, From: w.next.slot, Page: w.next.page, Short: short})
+	reply, err := w.feed.source.Span(ctx, gateway.SpanRequest{Chain: w.feed.chain, From: w.next.slot, Page: w.next.page, Short: short})
 	if err != nil {
 		return nil, err
 	}
-	return w.cut(newSpan(reply), len(reply.Data))
+	return w.cut(ctx, newSpan(reply), len(reply.Data))
 }
 
 // skip moves to the next slot in which the account has an outcome, by the executors' index of accounts. So the cost of
 // catching up does not grow with the rest of the chain.
-func (w *watch) skip() (skipped bool, _ error) {
+func (w *Watch) skip(ctx context.Context) (skipped bool, _ error) {
 	from := w.next.slot
 	if w.listedUntil <= from {
-		reply, err := w.feed.source.Listing(w.ctx, w.to.Caller(), w.feed.chain,
+		reply, err := w.feed.source.Listing(ctx, w.to.Caller(), w.feed.chain,
 			wire.Selection{Account: w.filter.Account, OldestFirst: true, Cursor: wire.Position{Slot: from}, Limit: wire.MaxListed})
 		if err != nil {
 			return false, err

@@ -119,6 +119,27 @@ func (w *watcher) Deliver(_ context.Context, p *watch.Piece) error {
 	defer time.Sleep(w.pause)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	return w.take(p)
+}
+
+// follow asks for progress, as a stream does.
+func (w *watcher) follow(ctx context.Context, of *watch.Watch) {
+	defer of.Stop()
+	for {
+		select {
+		case <-time.After(frame.ProgressEvery):
+		case <-ctx.Done():
+			return
+		}
+		w.mu.Lock()
+		if piece, ok := of.Progress(); ok {
+			assert.NoError(w.t, w.take(&piece))
+		}
+		w.mu.Unlock()
+	}
+}
+
+func (w *watcher) take(p *watch.Piece) error {
 	assert.Equal(w.t, w.next, p.From)
 	w.next, w.pieces, w.gap, w.lastPiece = p.Until+1, w.pieces+1, max(w.gap, time.Since(w.lastPiece)), time.Now()
 	if len(p.Signed) == 0 {
@@ -147,7 +168,9 @@ func watchFor(t *testing.T, long time.Duration, watchers ...*watcher) *chain {
 	ctx, cancel := context.WithCancel(t.Context())
 	for _, w := range watchers {
 		w.t, w.chain, w.Chain, w.next, w.lastPiece = t, c, 1, w.From, c.born
-		hub.Start(ctx, w.Request, w)
+		started, err := hub.Start(w.Request, w)
+		require.NoError(t, err)
+		go w.follow(ctx, started)
 	}
 	time.Sleep(long)
 	newest := c.Newest()
