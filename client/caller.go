@@ -137,10 +137,11 @@ func (d *dispatcher) afterCall(l *link, r route, f *failover, e *Error) (wait ti
 	return d.afterFailure(l, f, d.prospects(r, false), e, now)
 }
 
+// allowFor lengthens a wait by what a gateway's distance adds to it.
 func (d *dispatcher) allowFor(l *link, wait time.Duration) time.Duration {
 	d.lock()
 	defer d.unlock()
-	return l.allowFor(wait)
+	return wait + patientTrips*l.roundTrip.Mean() + l.slack
 }
 
 // streamFailure waits for the first try to open a gateway's stream, and returns why it has none now, or nil.

@@ -45,6 +45,7 @@ type dispatcher struct {
 	ended        []*request      // whose last callback is due when mu is released
 	latency      timing.Estimate // from sending an attempt to its commit
 	span         time.Duration   // the median round trip to the gateways, which stands for that between the nodes
+	nearest      time.Duration   // the least round trip to any gateway, or zero
 	quickest     time.Duration   // the shortest present round trip to a sound gateway, or zero
 	waryUntil    time.Duration   // gateways are to check executors' signatures until then, since a false one has come
 	nextStep     time.Duration   // zero for never
@@ -184,7 +185,7 @@ func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
 	r.noteAttempt()
 	d.wakeNext(r, now)
 	if d.schedule(r, now+d.patienceFor(r)); r.read != nil {
-		d.schedule(r, min(r.due, now+l.allowFor(spareAfter)))
+		d.schedule(r, min(r.due, now+d.spareWait()))
 	}
 	d.expectSpeech(now)
 }

@@ -84,11 +84,6 @@ func (h *health) condition(now time.Duration) condition {
 	return sound
 }
 
-// allowFor lengthens a wait by what the gateway's distance adds to it.
-func (h *health) allowFor(wait time.Duration) time.Duration {
-	return wait + patientTrips*h.roundTrip.Mean() + h.slack
-}
-
 func (h *health) silenceLimit() time.Duration {
 	return leastSilence + 2*h.roundTrip.Mean() + h.hiccup + h.slack
 }

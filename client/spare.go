@@ -45,6 +45,11 @@ type sparing struct {
 	waiting bool // for the first look at one
 }
 
+// spareWait allows for the distance to the nearest gateway. A round trip to the first would grow with the queue that a spare is to pass.
+func (d *dispatcher) spareWait() time.Duration {
+	return spareAfter + patientTrips*d.nearest + d.options.Slack
+}
+
 // beginSpare returns the gateway for a request's next spare, or nil if it is not the time for one. It asks each gateway once.
 func (d *dispatcher) beginSpare(s *sparing, r route, fit func(*link) bool, now time.Duration) *link {
 	if s.waiting || d.spares.open > d.spares.wins || now < d.spares.notBefore {
@@ -118,7 +123,10 @@ func withSpares[T any](ctx context.Context, d *dispatcher, r route, first *link,
 		}
 		return e == nil
 	}
-	defer time.AfterFunc(d.allowFor(first, spareAfter), func() {
+	d.lock()
+	wait := d.spareWait()
+	d.unlock()
+	defer time.AfterFunc(wait, func() {
 		for s := new(sparing); waiting.Err() == nil; time.Sleep(leastSilence) {
 			now := d.lock()
 			if l := d.beginSpare(s, r, func(l *link) bool { return l != first }, now); l != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -85,6 +86,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		least := l.leastTrip
 		l.readUpTo = sent
 		if l.measure(now - sent); l.leastTrip != least || l.trips == farTrips {
+			d.nearest = min(cmp.Or(d.nearest, l.leastTrip), l.leastTrip)
 			d.rehome()
 		}
 		if l.trips == farTrips {
