@@ -35,7 +35,10 @@ require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/coder/websocket v1.8.15
 	github.com/dustin/go-humanize v1.0.1
+	github.com/gobwas/ws v1.5.0
 )
+
+require github.com/gobwas/httphead v0.1.0 // indirect
 
 require (
 	filippo.io/hpke v0.4.0 // indirect

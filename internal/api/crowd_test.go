@@ -20,7 +20,7 @@ import (
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
-func TestAnIdleClientTakesUnder32KiB(t *testing.T) {
+func TestAnIdleClientTakesUnder8KiBAndNoGoroutine(t *testing.T) {
 	const clients = 300
 	f := serve(t)
 	inUse := func() int {
@@ -30,7 +30,7 @@ func TestAnIdleClientTakesUnder32KiB(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc + stats.StackInuse)
 	}
-	before := inUse()
+	before, goroutines := inUse(), runtime.NumGoroutine()
 	for range clients {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
 		require.NoError(t, err)
@@ -40,9 +40,13 @@ func TestAnIdleClientTakesUnder32KiB(t *testing.T) {
 		_, err = bufio.NewReader(conn).ReadBytes(0x82) // with which the greeting begins
 		require.NoError(t, err)
 	}
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux parks sockets")
+	}
+	require.Eventually(t, func() bool { return runtime.NumGoroutine() < goroutines+clients/10 }, time.Minute, parkAfter)
 	each := (inUse() - before) / clients
 	t.Log(each, "bytes each")
-	require.Less(t, each, 32<<10)
+	require.Less(t, each, 8<<10)
 }
 
 func TestClientsLeaveTheNodeItsDescriptorsAndHalfOfItsMemory(t *testing.T) {

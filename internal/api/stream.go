@@ -39,9 +39,11 @@ const (
 
 // carrier is a protocol that a stream runs over.
 type carrier interface {
-	// receive returns the next message, or io.EOF if the client has closed its side and waits for its answers.
-	// It calls begun if a message takes a while to come.
+	// receive returns the next message, or io.EOF if the client has closed its side and waits for its answers. It is nil
+	// if only the protocol itself has spoken. It calls begun if a message takes a while to come.
 	receive(begun func()) (*request, error)
+	// park waits for the next message to begin. If that takes long it may report true, and then calls resume once it has.
+	park(resume func()) bool
 	// receiving reports whether a message is on its way in, as far as is known. Any goroutine may call it.
 	receiving() bool
 	// send writes one message.
@@ -76,7 +78,7 @@ type reply struct {
 }
 
 // stream serves many submissions, reads and watches at once. One goroutine hands requests to the core, in the order in which
-// they came. Another writes replies, and exists only while the stream is in use.
+// they came. Another writes replies. Both exist only while the stream is in use.
 type stream struct {
 	*service
 	carrier
@@ -126,7 +128,7 @@ func (s *service) startStream(ctx context.Context, c carrier, ended func(error))
 }
 
 func (st *stream) read() {
-	for st.ctx.Err() == nil {
+	for resume := st.read; st.ctx.Err() == nil && !st.park(resume); {
 		req, err := st.receive(st.outbox.poke)
 		if errors.Is(err, io.EOF) {
 			st.outbox.endWhenAnswered()
@@ -134,6 +136,8 @@ func (st *stream) read() {
 		} else if err != nil {
 			st.end(err)
 			return
+		} else if req == nil {
+			continue
 		}
 		if req.wantsRegistry {
 			st.wantsRegistry.Store(true)
@@ -144,10 +148,7 @@ func (st *stream) read() {
 			time.Sleep(frame.LeastPace) // pings, credits and cancels cannot be refused, so they are slowed
 		}
 		st.handleWatches(req)
-		if st.enter(req); items == 1 {
-			go st.read() // the core's turn may have grown this stack, which a client that sends little would keep for minutes
-			return
-		}
+		st.enter(req)
 	}
 }
 

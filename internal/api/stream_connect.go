@@ -61,6 +61,8 @@ func (c *connectCarrier) receive(func()) (_ *request, err error) {
 	return req, nil
 }
 
+func (c *connectCarrier) park(func()) bool { return false }
+
 func (c *connectCarrier) receiving() bool { return false }
 
 func (c *connectCarrier) send(r *reply) error {

@@ -18,6 +18,9 @@ import (
 // A frame's items take at most decodedPerByte for each of its bytes, and mostDecodedBytes in all.
 const decodedPerByte, mostDecodedBytes = 64, 4 << 20
 
+// parkAfter is how long a stream's reader waits for a message, before it leaves that to the system.
+const parkAfter = 100 * time.Millisecond
+
 var readModes = [...]gateway.ReadMode{
 	frame.Final: gateway.ReadFinal, frame.AtLeast: gateway.ReadAtLeast, frame.Exactly: gateway.ReadExactly,
 	frame.Newest: gateway.ReadProvisional,
@@ -68,14 +71,13 @@ type socketCarrier struct {
 }
 
 func (c *socketCarrier) receive(begun func()) (req *request, _ error) {
-	c.meter.nextMessage()
 	var slow *time.Timer
 	defer func() {
 		if c.midway.Store(false); slow != nil {
 			slow.Stop()
 		}
 	}()
-	err := c.socket.Receive(frame.MaxRequestBytes,
+	_, err := c.socket.ReceiveFrame(frame.MaxRequestBytes,
 		func(bytes int) error {
 			if !c.midway.Swap(true) {
 				slow = time.AfterFunc(frame.Heartbeat(0), begun)
@@ -100,6 +102,11 @@ func (c *socketCarrier) receive(begun func()) (req *request, _ error) {
 		return nil, errRequestTooLarge
 	}
 	return nil, fmt.Errorf("the socket is closed: %v", err) //nolint:errorlint // a socket has no half to close with io.EOF
+}
+
+func (c *socketCarrier) park(resume func()) bool {
+	c.meter.nextMessage()
+	return c.socket.ParkIfIdle(parkAfter, resume)
 }
 
 func (c *socketCarrier) receiving() bool { return c.midway.Load() }

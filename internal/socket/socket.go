@@ -22,6 +22,20 @@ func Quiet(conn net.Conn) net.Conn {
 	return &quietConn{tcp, tcp, raw}
 }
 
+// RawOf returns the socket beneath a connection, or nil. Those that wrap another have the method NetConn, as TLS does.
+func RawOf(conn net.Conn) syscall.RawConn {
+	switch c := conn.(type) {
+	case *quietConn:
+		return c.raw
+	case syscall.Conn:
+		raw, _ := c.SyscallConn() // it fails only for a nil connection
+		return raw
+	case interface{ NetConn() net.Conn }:
+		return RawOf(c.NetConn())
+	}
+	return nil
+}
+
 type quietConn struct {
 	net.Conn
 	tcp *net.TCPConn

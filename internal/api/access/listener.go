@@ -90,6 +90,9 @@ func (c *countedConn) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
+// NetConn is for socket.RawOf.
+func (c *countedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *countedConn) Close() error {
 	defer c.closed() // its descriptor is free by then
 	return c.Conn.Close()
