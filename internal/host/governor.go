@@ -31,10 +31,10 @@ const (
 	// Even a tiny heap takes 3 ms to collect, which is a twentieth of a quiet executor's second. So up to smallHeadroom, it may
 	// grow by smallSeconds of allocation.
 	smallHeadroom, smallSeconds = 32 << 20, 4
-	// A collection that follows the pointers of over longScan bytes, as those of many clients, takes tenths of a second. The heap
-	// may then grow by as much as is scanned, up to longScanSeconds of allocation. The node also gets longScanProcs, with which
+	// A collection that follows the pointers of over longScan bytes, as those of many clients, takes a tenth of a second or more. The heap
+	// may then grow by longScanTimes what is scanned, up to longScanSeconds of allocation. The node also gets longScanProcs, with which
 	// Go gives the collector a processor of its own, and not slices of the loop's.
-	longScan, longScanSeconds, longScanProcs = 128 << 20, 4, 4
+	longScan, longScanTimes, longScanSeconds, longScanProcs = 48 << 20, 4, 4, 4
 )
 
 // A node gets enough processors to keep each under targetLoad busy. It gets more only past fullLoad, since every further
@@ -162,7 +162,7 @@ func (g *gcGovernor) adjust() {
 	headroom := max(rate, min(smallSeconds*rate, smallHeadroom))
 	g.leastProcs = 0
 	if scanned := float64(min(samples[1].Value.Uint64(), samples[2].Value.Uint64())); scanned > longScan {
-		headroom, g.leastProcs = max(headroom, min(scanned, longScanSeconds*rate)), longScanProcs
+		headroom, g.leastProcs = max(headroom, min(longScanTimes*scanned, longScanSeconds*rate)), longScanProcs
 	}
 	headroom = min(max(headroom, minHeadroom), maxHeadroom)
 	want := max(100*headroom/max(float64(samples[1].Value.Uint64()), leastLive), minGCPercent)
