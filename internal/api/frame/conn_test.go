@@ -46,7 +46,9 @@ func TestAPingDoesNotWaitForASlowReply(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, codec.Encode(&Reply{Pong: 7}), got)
 	require.NoError(t, <-sent)
-	require.Equal(t, ws.NewPongFrame([]byte("a ping")), ws.MustReadFrame(far))
+	pong, err := ws.ReadFrame(far)
+	require.NoError(t, err)
+	require.Equal(t, ws.NewPongFrame([]byte("a ping")), pong)
 }
 
 func TestAMessageThatIsCutOffIsNotReceived(t *testing.T) {

@@ -48,7 +48,7 @@ func Dial(ctx context.Context, dial Dialer, secure *tls.Config, url, apiKey stri
 	conn, early, _, err := dialer.Dial(ctx, "ws"+strings.TrimPrefix(strings.TrimSuffix(url, "/"), "http")+Path)
 	// A proxy whose gateway is down answers with a server's error.
 	if status, answered := errors.AsType[ws.StatusError](err); answered && status < http.StatusInternalServerError {
-		return nil, fmt.Errorf("%w (HTTP status %d)", ErrNoUpgrade, status)
+		return nil, fmt.Errorf("%w (HTTP status %d)", ErrNoUpgrade, int(status))
 	} else if _, spoilt := errors.AsType[*ws.ConnectionRejectedError](err); spoilt {
 		return nil, fmt.Errorf("%w (%v)", ErrNoUpgrade, err) //nolint:errorlint // the library's errors are no part of this package's
 	} else if err != nil {
