@@ -46,9 +46,10 @@ func TestAPingDoesNotWaitForASlowReply(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, codec.Encode(&Reply{Pong: 7}), got)
 	require.NoError(t, <-sent)
-	pong, err := ws.ReadFrame(far)
+	pong := make([]byte, 8)
+	_, err = far.Read(pong)
 	require.NoError(t, err)
-	require.Equal(t, ws.NewPongFrame([]byte("a ping")), pong)
+	require.Equal(t, "\x8a\x06a ping", string(pong))
 }
 
 func TestAMessageThatIsCutOffIsNotReceived(t *testing.T) {
