@@ -18,6 +18,8 @@ const (
 	leastPatience, maxPatience = 400 * time.Millisecond, 10 * time.Second
 	patientTrips               = 8
 	slowBytesPerSecond         = 128 << 10
+	// longestQueue is how long gateways let a submission wait for its chain.
+	longestQueue = 3 * time.Second
 	// leastSleep keeps the retries of a flood from waking the client one by one.
 	leastSleep = 5 * time.Millisecond
 )
@@ -383,6 +385,8 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	case d.awaitsDownload(r, now):
 		d.spareRead(r, now)
 		d.schedule(r, now+leastSilence)
+	case r.queued && now < d.queueDue(r):
+		d.schedule(r, d.queueDue(r))
 	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
 		d.schedule(r, r.began+d.patienceFor(r))
 	case d.awaitsUpload(r, now):
@@ -417,6 +421,11 @@ func (d *dispatcher) probes(r *request, now time.Duration) bool {
 func (d *dispatcher) outcomeDue(r *request) time.Duration {
 	p := d.network.Params
 	return r.began + d.shareOfTimeout(r, time.Duration(p.Deadline+p.ReportAge)*p.SlotInterval()+d.patienceFor(r))
+}
+
+// queueDue is how long a submission may wait in a gateway's queue. At another it would wait behind its sender's later ones.
+func (d *dispatcher) queueDue(r *request) time.Duration {
+	return r.began + d.shareOfTimeout(r, longestQueue+d.patienceFor(r))
 }
 
 // checkHealth judges each gateway, and leaves those that are in a worse condition than another.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -152,12 +153,14 @@ type fakeGateway struct {
 	greeting  func() []byte // the final header of a stream's first reply, which a gateway leaves out unless it is current
 	// lyingExecutor spoils a signature in each answer that the client does not want checked.
 	lyingExecutor bool
-	editReading   func(i int, r *wire.SignedReading)
-	lookup        *signedOutcome
-	openAt        *pb.Place // is what Lookup says instead
-	fetched       *pb.FetchResponse
-	log           *fakeLog // if set, it answers Lookup, Slices and Fetch
-	logDelay      time.Duration
+	// refusedTags, unless it is nil, has it send back the submissions that follow a refused one.
+	refusedTags map[uint64]bool
+	editReading func(i int, r *wire.SignedReading)
+	lookup      *signedOutcome
+	openAt      *pb.Place // is what Lookup says instead
+	fetched     *pb.FetchResponse
+	log         *fakeLog // if set, it answers Lookup, Slices and Fetch
+	logDelay    time.Duration
 	// refusal is asked at each Lookup and Fetch for an error to give.
 	refusal func() error
 }
@@ -223,14 +226,14 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 			if g.received.Add(1); submit.Resent {
 				g.resent.Add(1)
 			}
-			(*g.behaviour.Load())(m, submit.Tag, &s)
+			g.takeInTurn(m, &submit, &s)
 		}
 	}
 	spoils := g.lyingExecutor && req.Verifies
 	for i := 0; spoils && i < len(m.Groups); i++ {
 		m.Groups[i].Attestation.Signatures[0].Signature[0] ^= 1
 	}
-	g.open.Add(int64(len(req.Submits) - len(m.Endings) - len(m.Refused)))
+	g.open.Add(int64(len(req.Submits) - len(m.Endings) - len(m.Refused) - len(m.OutOfTurn)))
 	for _, read := range req.Reads {
 		answer := frame.Answer{Tag: read.Tag}
 		for i, question := range read.Questions {
@@ -249,6 +252,18 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 		m.Answers = append(m.Answers, answer)
 	}
 	return m
+}
+
+func (g *fakeGateway) takeInTurn(m *frame.Reply, submit *frame.Submit, s *wire.Submission) {
+	before := len(m.Refused) + len(m.OutOfTurn)
+	if slices.ContainsFunc(submit.Follows, func(tag uint64) bool { return g.refusedTags[tag] }) {
+		m.OutOfTurn = append(m.OutOfTurn, submit.Tag)
+	} else {
+		(*g.behaviour.Load())(m, submit.Tag, s)
+	}
+	if g.refusedTags != nil {
+		g.refusedTags[submit.Tag] = len(m.Refused)+len(m.OutOfTurn) > before
+	}
 }
 
 func (g *fakeGateway) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {

@@ -10,8 +10,9 @@ import (
 // so a mistake here costs an abort.
 //
 // A gateway saves one signer's submissions on a chain in the order in which it gets them. So the client keeps those that
-// are not yet saved in a line, and gives a gateway none of them before the earlier ones. One that a gateway has refused is
-// not sent again behind a later one: it would only abort, and use up its id.
+// are not yet saved in a line, and gives a gateway none of them before the earlier ones. Each names those just before it, and
+// the gateway sends it back if it has refused one of them. One that is passed all the same is not sent again: it would only abort,
+// and use up its id.
 //
 // All of this runs with the dispatcher's mutex held.
 
@@ -336,6 +337,16 @@ func (r *request) inTurn() bool {
 	})
 }
 
+// tagsAhead returns the tags of the requests just before one that is in turn.
+func (r *request) tagsAhead() (tags []uint64) {
+	for i := range r.spots {
+		if s := r.spots[i].prev; s != nil {
+			tags = append(tags, s.request.tag)
+		}
+	}
+	return tags
+}
+
 // followsOne reports whether r's gateway also has a request just before it, which is to leave first.
 func (r *request) followsOne() bool {
 	return slices.ContainsFunc(r.spots, func(s spot) bool { return s.prev != nil && s.prev.request.link == r.link })
@@ -357,7 +368,7 @@ func (t *placeInLine) mayBePassed() bool {
 	})
 }
 
-// takeBack ends an unsent attempt that is no longer in turn. The refusal of the request before it is its own too.
+// takeBack ends an attempt that is no longer in turn, and that no gateway has taken. The refusal of the request before it is its own too.
 func (d *dispatcher) takeBack(r *request, now time.Duration) {
 	if e := r.refusalAhead(); e != nil && !r.exposed() {
 		d.refuse(r, e, now)

@@ -178,6 +178,45 @@ func TestRetriesKeepASignersOrder(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatRefusesOneOfABurstCostsOnlyTime(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		run(t, fmt.Sprint("after another has swallowed it: ", dies), func(t *testing.T) {
+			s := newSender(t)
+			gateways := newFakes(t, s.refusing(client.CodeOverloaded, first(1)))
+			if dies {
+				gateways = newFakes(t, swallows, s.refusing(client.CodeOverloaded, first(1)))
+			}
+			gateways[len(gateways)-1].refusedTags = map[uint64]bool{}
+			c := dial(t, gateways, client.Options{AllGateways: true})
+			for range 20 {
+				s.send(c, "chain-1")
+			}
+			time.Sleep(10 * time.Millisecond)
+			gateways[0].frozen.Store(dies)
+			s.requireAllInOrder()
+		})
+	}
+}
+
+func TestASubmissionThatWaitsForItsChainStaysAtItsGatewayForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := func(m *frame.Reply, tag uint64, _ *wire.Submission) { m.Waiting = append(m.Waiting, tag) }
+		gateways := newFakes(t, queues, commits)
+		began := time.Now()
+		mustCommit(t, dial(t, gateways, client.Options{}), build(t, "chain-1"))
+		require.InDelta(t, 3.5, time.Since(began).Seconds(), 0.5)
+	})
+}
+
+func TestOnlyASubmissionThatFollowsAnotherCanBeOutOfTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sendsBack := func(m *frame.Reply, tag uint64, _ *wire.Submission) { m.OutOfTurn = append(m.OutOfTurn, tag) }
+		gateways := newFakes(t, sendsBack, commits)
+		mustCommit(t, dial(t, gateways, client.Options{}), build(t, "chain-1"))
+		require.EqualValues(t, 1, gateways[0].received.Load())
+	})
+}
+
 func TestThoseBehindALastingRefusalEndWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)

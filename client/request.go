@@ -47,11 +47,13 @@ type request struct {
 
 // attempt is a request's stay at one gateway. It is zero while the request waits to be retried.
 type attempt struct {
-	link  *link
-	tag   uint64
-	began time.Duration
-	known uint32 // how many amendments the registry had then
-	saved bool   // says the gateway
+	link    *link
+	tag     uint64
+	began   time.Duration
+	known   uint32 // how many amendments the registry had then
+	saved   bool   // says the gateway
+	follows bool   // it has named earlier ones that it must not pass
+	queued  bool   // it says that the submission waits for a lagging chain or a hot key
 	// unchecked says that the gateway was told to leave executors' signatures to this client.
 	unchecked bool
 	// sentAt is when its bytes may have begun to leave this process, and leavingAt when they were last waited for.

@@ -28,7 +28,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 	defer d.unlock()
 	clear(f.Submits)
 	clear(f.Reads)
-	*f = frame.Request{Submits: f.Submits[:0], Reads: f.Reads[:0], Verifies: now >= d.waryUntil}
+	*f = frame.Request{Submits: f.Submits[:0], Reads: f.Reads[:0], Verifies: now >= d.waryUntil, InLines: true}
 	if now >= l.nextPing {
 		f.Ping, l.nextPing = uint64(now), now+pingEvery
 	}
@@ -57,8 +57,10 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 		}
 		r.submission.abroad.Store(true)
 		r.submission.sent.Store(true)
+		ahead := r.tagsAhead()
+		r.follows = len(ahead) > 0
 		f.Submits = append(f.Submits, frame.Submit{
-			Tag: r.tag, Submission: r.signed, Provisional: r.watch.Provisional != nil, Resent: r.exposed(),
+			Tag: r.tag, Submission: r.signed, Provisional: r.watch.Provisional != nil, Resent: r.exposed(), Follows: ahead,
 		})
 	}
 	l.unsent = l.unsent[:copy(l.unsent, l.unsent[taken:])]
@@ -136,6 +138,16 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 			} else if s := l.subscriptions[tag]; s != nil {
 				s.fail(new(*e))
 			}
+		}
+	}
+	for _, tag := range reply.Waiting {
+		if r := l.find(tag, false); r != nil {
+			r.queued = true
+		}
+	}
+	for _, tag := range reply.OutOfTurn {
+		if r := l.find(tag, false); r != nil && r.follows && !r.saved {
+			d.takeBack(r, now)
 		}
 	}
 }

@@ -110,7 +110,9 @@ func (f *fakeSession) Check(_ time.Time, list []gateway.Submission) (submit func
 	var ids []wire.ID
 	for _, one := range list {
 		var s wire.Submission
-		if err := codec.Decode(one.Bytes, &s); err != nil {
+		if one.Refusal != nil {
+			refused = append(refused, refusedUpdate(one.Tag, one.Refusal))
+		} else if err := codec.Decode(one.Bytes, &s); err != nil {
 			refused = append(refused, refusedUpdate(one.Tag, refusal.New(refusal.Malformed, "%v \xff", err)))
 		} else if s.Header.Legs[0].Chain != 1 {
 			no := refusal.New(refusal.ChainLagging, "behind").On("chain-2").After(1500 * time.Millisecond)

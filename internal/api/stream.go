@@ -218,7 +218,7 @@ func (st *stream) release(bytes int) {
 	}
 }
 
-// afford refuses the requests for which the caller has no quota left, or all if the gateway is stopping, and takes them out.
+// afford refuses the requests for which the caller has no quota left, or all if the gateway is stopping.
 func (st *stream) afford(req *request) {
 	bytes := 0
 	for _, s := range req.submits {
@@ -230,7 +230,7 @@ func (st *stream) afford(req *request) {
 	} else if st.caller.Spend(len(req.submits)+len(req.reads), bytes) {
 		return
 	}
-	submits, reads := req.submits[:0], req.reads[:0]
+	reads := req.reads[:0]
 	for _, r := range req.reads {
 		if no := charge(nil); no != nil {
 			st.outbox.putAnswer(r.tag, nil, no)
@@ -238,14 +238,10 @@ func (st *stream) afford(req *request) {
 			reads = append(reads, r)
 		}
 	}
-	for _, s := range req.submits {
-		if no := charge(s.Bytes); no != nil {
-			st.outbox.putAnswer(s.Tag, nil, no)
-		} else {
-			submits = append(submits, s)
-		}
+	for i := range req.submits {
+		req.submits[i].Refusal = charge(req.submits[i].Bytes)
 	}
-	req.submits, req.reads = submits, reads
+	req.reads = reads
 }
 
 // startRead, cancel and cancelAll run in events.

@@ -125,9 +125,16 @@ func (c *socketCarrier) adopt(f *frame.Request) *request {
 		ping: f.Ping, cancels: f.Cancels, watches: f.Watches, credits: f.Credits, wantsRegistry: f.WantsRegistry,
 		submits: make([]gateway.Submission, len(f.Submits)), reads: make([]taggedRead, len(f.Reads)),
 	}
+	var lines []gateway.Line
+	if f.InLines {
+		lines = make([]gateway.Line, len(f.Submits))
+	}
 	for i, s := range f.Submits {
 		req.submits[i] = gateway.Submission{
 			Tag: s.Tag, Bytes: bytes.Clone(s.Submission), Provisional: s.Provisional, Resent: s.Resent, Verifies: f.Verifies,
+		}
+		if f.InLines {
+			lines[i].Follows, req.submits[i].Line = s.Follows, &lines[i]
 		}
 	}
 	for i, r := range f.Reads {
@@ -170,6 +177,10 @@ func addNews(b *frame.Builder, n *news) {
 		return
 	}
 	switch n.Stage {
+	case gateway.Waiting:
+		b.Waiting = append(b.Waiting, n.Tag)
+	case gateway.OutOfTurn:
+		b.OutOfTurn = append(b.OutOfTurn, n.Tag)
 	case gateway.Saved:
 		b.Save(n.Tag, n.Place)
 	case gateway.Provisional:

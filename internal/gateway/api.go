@@ -28,6 +28,7 @@ type Session interface {
 //nolint:revive // the parts describe them
 type (
 	Submission     = pending.Submission
+	Line           = pending.Line
 	Update         = update.Update
 	Stage          = update.Stage
 	Timing         = update.Timing
@@ -54,6 +55,8 @@ type (
 
 // The stages of an Update.
 const (
+	Waiting     = update.Waiting
+	OutOfTurn   = update.OutOfTurn
 	Saved       = update.Saved
 	Provisional = update.Provisional
 	Final       = update.Final

@@ -17,7 +17,7 @@ const (
 )
 
 // Reply is all that has happened since the last one, in the order of its fields. A tag ends with one entry in Endings,
-// Answers or Refused. A reply with no news is a heartbeat.
+// Answers, Refused or OutOfTurn. A reply with no news is a heartbeat.
 type Reply struct {
 	// Changes is how many amendments the gateway's registry has. A client with fewer fetches them before it goes on.
 	Changes uint32
@@ -38,6 +38,10 @@ type Reply struct {
 	// Registry, unless it is empty, is a wire.ProvenRegistry with the amendments since the last reply. It spares a gateway a
 	// call from each of its clients after every change.
 	Registry []byte
+	// Waiting has submissions that wait for a lagging chain or a hot key, as they would at any gateway.
+	Waiting []uint64
+	// OutOfTurn ends those that were not taken, since one that they follow was refused.
+	OutOfTurn []uint64
 }
 
 // Saved lists submissions that were ordered at one place.
@@ -125,6 +129,10 @@ func (r *Reply) Code(c *codec.Coder) {
 	}
 	r.codeSpans(c)
 	codePart(c, registryMark, func() bool { return len(r.Registry) > 0 }, func() { c.Bytes(&r.Registry, MaxReplyBytes) })
+	codePart(c, linesMark, func() bool { return len(r.Waiting)+len(r.OutOfTurn) > 0 }, func() {
+		codec.Uints(c, &r.Waiting, maxReplyItems)
+		codec.Uints(c, &r.OutOfTurn, maxReplyItems)
+	})
 }
 
 func (r *Reply) codeEnding(c *codec.Coder, e *Ending) {

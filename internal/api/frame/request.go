@@ -29,6 +29,8 @@ type Request struct {
 	// Verifies says that the client checks the executors' signatures in the answers to these submits and reads, so the gateway
 	// need not. If one does not hold, the client must ask again without this, before it blames the gateway.
 	Verifies bool
+	// InLines says that the client keeps these submits in its senders' order, and knows Reply.Waiting and Reply.OutOfTurn.
+	InLines bool
 }
 
 // Submit is an encoded submission.
@@ -37,6 +39,8 @@ type Submit struct {
 	Provisional bool // its provisional results are wanted
 	Resent      bool // it may have been ordered through another gateway
 	Submission  []byte
+	// Follows, with InLines, has the tags of earlier submits that this one must not pass.
+	Follows []uint64
 }
 
 // Mode chooses the state that a read sees.
@@ -92,4 +96,8 @@ func (r *Request) Code(c *codec.Coder) {
 	r.codeWatches(c)
 	c.Mark(registryMark, &r.WantsRegistry)
 	c.Mark(verifiesMark, &r.Verifies)
+	c.Mark(linesMark, &r.InLines)
+	for i := 0; r.InLines && i < len(r.Submits); i++ {
+		codec.Uints(c, &r.Submits[i].Follows, wire.MaxLegs)
+	}
 }

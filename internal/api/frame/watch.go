@@ -18,7 +18,7 @@ const (
 )
 
 // The parts of a frame that follow its lists each begin with a mark, and are left out if they are empty.
-const watchMark, registryMark, verifiesMark = 1, 2, 3
+const watchMark, registryMark, verifiesMark, linesMark = 1, 2, 3, 4
 
 // Watch asks for a chain's outcomes. It lasts until it is cancelled or refused.
 type Watch struct {

@@ -23,6 +23,7 @@ type flight struct {
 	number            uint64        // in the order of admission
 	legs              []leg
 	passes            *passes
+	origin            origin
 	claims            []admission.Claim
 
 	state      state
@@ -89,6 +90,7 @@ type watcher struct {
 	tag         uint64
 	provisional bool
 	verifies    bool // see Submission
+	inLine      bool // it has a Line
 }
 
 func (w watcher) tell(f *flight, u *update.Update) {

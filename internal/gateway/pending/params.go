@@ -22,6 +22,8 @@ const (
 	maxAttested      = 8192
 	maxAttestedBytes = 2 * wire.MaxFrameBytes
 	maxOffers        = 64 // under one attestation
+	// keptRefusals are remembered at least, for the submissions that follow them: a tenth of a second of a large flood.
+	keptRefusals = 1 << 15
 	// maxRenewals is for how many more of attestedLife the signatures of an attestation are kept, without its outcomes.
 	maxRenewals = 30
 )
@@ -35,6 +37,8 @@ const (
 	// A gateway asks for a turn every leastPause, and takes one that comes that much late for the end of a pause. It then has
 	// wakingLasts to catch up, before it tells of an outage.
 	leastPause, wakingLasts = 300 * time.Millisecond, time.Second
+	// tellWaitAfter is well within a client's patience.
+	tellWaitAfter = 100 * time.Millisecond
 	// attestedLife is how long an attestation waits for its quorum. A poll brings it back if it is still wanted.
 	attestedLife = 2 * time.Second
 	// An attestation waits for its primaries for takeOverFactor times their usual gap, and at least leastTakeOver.

@@ -64,13 +64,17 @@ type Table struct {
 	metrics metrics
 	logTime atomic.Uint64 // of the newest slot, for Check
 
-	byID    map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
-	tags    *ask.Budget[admission.Caller] // the open ones of all sessions
-	waking  waking
-	waiting waiting
-	order   order
-	parked  []*flight
-	told    []*Session // those with updates in this turn
+	sessions    atomic.Uint64 // so far
+	refusedTags refusedTags
+
+	byID      map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
+	tags      *ask.Budget[admission.Caller] // the open ones of all sessions
+	waking    waking
+	waiting   waiting
+	order     order
+	parked    []*flight
+	longWaits []longWait // oldest first
+	told      []*Session // those with updates in this turn
 
 	admitted   uint64 // flights so far
 	needChecks int    // flights that have not ended, and have needsCheck
@@ -133,6 +137,7 @@ func (t *Table) NoteSlot() {
 	t.logTime.Store(uint64(t.cfg.View.Header.Time))
 	t.outcomes.release()
 	t.unpark(t.cfg.Now())
+	t.tellWaits(t.cfg.Now())
 }
 
 // EndTurn asks for what is late.
@@ -162,7 +167,7 @@ func (t *Table) Deliver() {
 
 // queue admits a submission at once, has it wait, or refuses it.
 func (t *Table) queue(f *flight, now time.Time) {
-	if !t.screenPasses(f, now) {
+	if (f.origin.outOfTurn() && t.sendBack(f)) || !t.screenPasses(f, now) {
 		return
 	}
 	if !t.needsBatch(f) {
@@ -174,6 +179,7 @@ func (t *Table) queue(f *flight, now time.Time) {
 		t.refuse(f, no)
 	} else if waiter != nil {
 		t.waiting.add(f, waiter)
+		t.watchWait(f, now)
 	} else {
 		t.admit(f, now)
 	}
@@ -201,10 +207,10 @@ func (t *Table) ServeQueued(now time.Time) {
 		f := submission.(*flight)
 		if t.waiting.remove(f); no != nil {
 			t.refuse(f, no)
-			return
+		} else if !f.origin.outOfTurn() || !t.sendBack(f) {
+			t.admit(f, now)
+			t.dropIfUnwatched(f)
 		}
-		t.admit(f, now)
-		t.dropIfUnwatched(f)
 	})
 }
 
@@ -351,6 +357,8 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	case first != nil && !first.merelyAsked():
 		t.join(first, f)
 		return false
+	case f.origin.outOfTurn() && t.sendBack(f):
+		return false
 	}
 	if charged := t.chargePasses(f); !charged {
 		return false
@@ -462,7 +470,9 @@ func (t *Table) Answering(chain wire.ChainID) (quickest uint8, standbys bool) {
 func (t *Table) refuse(f *flight, no *refusal.Error) {
 	no = t.cfg.View.Currency.At(t.cfg.Now()).Vouch(no)
 	t.cfg.Refused(no)
-	t.unbatch(f)
+	if t.unbatch(f); no.Retryable() {
+		f.turnedAway()
+	}
 	t.tell(f, &update.Update{Stage: update.Refused, Refusal: no})
 }
 
@@ -527,7 +537,7 @@ func (t *Table) end(f *flight) {
 	if f.over, f.watchers = true, nil; f.needsCheck {
 		t.needChecks--
 	}
-	f.inline.watcher[0] = watcher{}
+	f.inline.watcher[0], f.origin = watcher{}, origin{}
 	for i := range f.legs {
 		f.legs[i] = leg{chain: f.legs[i].chain} // a poll may keep f a little longer
 	}

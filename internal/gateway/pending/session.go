@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
@@ -35,6 +36,9 @@ type Submission struct {
 	// Verifies says that the client checks executors' signatures, and asks again without this if one does not hold. Its
 	// outcome is true in any case, but may come with a liar's false signature.
 	Verifies bool
+	Line     *Line // nil unless the client keeps lines
+	// Refusal, unless it is nil, is the server's own. The gateway only passes it back.
+	Refusal *refusal.Error
 }
 
 // Session implements gateway.Session.
@@ -42,6 +46,9 @@ type Session struct {
 	table   *Table
 	caller  admission.Caller
 	deliver func([]update.Update)
+
+	number     uint64
+	wasRefused atomic.Bool // it has had a tag among the table's refusedTags
 
 	open    map[uint64]watch // by tag; nil once it is closed
 	updates []update.Update  // of this turn
@@ -55,7 +62,9 @@ type watch struct {
 
 // Open starts a session. It is safe for concurrent use.
 func (t *Table) Open(caller any, deliver func([]update.Update)) *Session {
-	return &Session{table: t, caller: admission.CallerOf(caller), deliver: deliver, open: map[uint64]watch{}}
+	return &Session{
+		table: t, caller: admission.CallerOf(caller), deliver: deliver, number: t.sessions.Add(1), open: map[uint64]watch{},
+	}
 }
 
 type tagged struct {
@@ -72,14 +81,19 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 	passed, changes := make([]tagged, 0, len(list)), s.table.cfg.Network.Registry().Changes
 	var doubts []doubt
 	for _, one := range list {
+		w := watcher{s, one.Tag, one.Provisional, one.Verifies, one.Line != nil}
+		if one.Refusal != nil {
+			refused = append(refused, w.refusal(wire.ID{}, one.Refusal))
+			continue
+		}
 		switch f, id, no := s.check(splitter, arrived, one); {
 		case no == nil:
-			passed = append(passed, tagged{watcher{s, one.Tag, one.Provisional, one.Verifies}, f, one.Resent})
+			passed = append(passed, tagged{w, f, one.Resent})
 		case view.RestsOnTheLog(no):
 			doubts = append(doubts, s.table.doubtOf(one.Tag, &splitter.Header, id, no, changes, arrived))
 		default:
 			s.table.cfg.Refused(no)
-			refused = append(refused, update.Update{Tag: one.Tag, ID: id, Stage: update.Refused, Refusal: no})
+			refused = append(refused, w.refusal(id, no))
 		}
 	}
 	splitters.Put(splitter)
@@ -87,6 +101,14 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 		return nil, refused
 	}
 	return func() { s.submit(arrived, passed, doubts) }, refused
+}
+
+// refusal returns the last update of a submission that gets no flight. It is safe for concurrent use.
+func (w watcher) refusal(id wire.ID, no *refusal.Error) update.Update {
+	if w.inLine && no.Retryable() {
+		w.session.noteRefused(w.tag)
+	}
+	return update.Update{Tag: w.tag, ID: id, Stage: update.Refused, Refusal: no}
 }
 
 func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submission) (*flight, wire.ID, *refusal.Error) {
@@ -123,7 +145,9 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
-	f.Weigh()
+	if f.Weigh(); one.Line != nil {
+		f.origin = origin{s, one.Tag, one.Line.Follows}
+	}
 	f.ticket = tickets.Needed(n, f.ID, &splitter.Header, splitter.Legs)
 	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
@@ -172,7 +196,7 @@ func (s *Session) submit(arrived time.Time, list []tagged, doubts []doubt) {
 	for _, one := range list {
 		if no := s.openTag(one.tag, cmp.Or(closed, t.cfg.Admission.Late(one.flight.claims, arrived, now))); no != nil {
 			t.cfg.Refused(no)
-			s.put(&update.Update{Tag: one.tag, ID: one.flight.ID, Stage: update.Refused, Refusal: no})
+			s.put(new(one.refusal(one.flight.ID, no)))
 			continue
 		}
 		t.watch(one.flight, one.watcher)

@@ -15,12 +15,17 @@ type Stage uint8
 // The stages. A session hears Saved, then Provisional if it asked and the outcome does not come first, then Final.
 // Refused may come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any. An abort
 // comes without Saved if nothing shows that all its legs were ordered together.
+//
+// Only a submission with a pending.Line hears Waiting or OutOfTurn. The first comes before Saved, and says that it waits for
+// a lagging chain or a hot key. The second is a refusal, because one that it follows was refused.
 const (
-	Saved Stage = iota + 1
+	Waiting Stage = iota + 1
+	Saved
 	Provisional
 	Final
 	Expired
 	Refused
+	OutOfTurn
 )
 
 // Last reports whether no update follows one of this stage.

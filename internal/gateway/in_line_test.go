@@ -1,0 +1,92 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+)
+
+// liner is a session of a client that keeps lines. Its tags count from 0.
+type liner struct {
+	*world
+	session  gateway.Session
+	attempts []*attempt
+}
+
+func (w *world) openLiner() *liner {
+	l := &liner{world: w}
+	w.on(0, func(g *gateway.Gateway) { l.session = g.Open(w.caller, l.hear) })
+	return l
+}
+
+func (l *liner) hear(updates []gateway.Update) {
+	for _, u := range updates {
+		a := l.attempts[u.Tag]
+		a.updates, a.known = append(a.updates, u), l.Network
+	}
+}
+
+func (l *liner) send(no *refusal.Error, calls []call, follows ...uint64) (tag uint64) {
+	tag, l.attempts = uint64(len(l.attempts)), append(l.attempts, new(attempt))
+	one := gateway.Submission{Tag: tag, Bytes: codec.Encode(l.sign(time.Minute, calls...)), Refusal: no, Line: &gateway.Line{Follows: follows}}
+	l.on(0, func(*gateway.Gateway) {
+		submit, refused := l.session.Check(l.Now(), []gateway.Submission{one})
+		if l.hear(refused); submit != nil {
+			submit()
+		}
+	})
+	return tag
+}
+
+func (l *liner) stages(tag uint64) []gateway.Stage {
+	l.await(5*time.Second, l.attempts[tag])
+	return l.attempts[tag].stages()
+}
+
+func TestWhatFollowsARefusedSubmissionIsSentBack(t *testing.T) {
+	w := newWorld(t)
+	w.sender = ann
+	l, one := w.openLiner(), []call{add(1)}
+	taken := l.send(nil, one)
+	refused := l.send(refusal.New(refusal.OverQuota, "not now").After(time.Second), one, taken)
+	next := l.send(nil, one, refused)
+	last := l.send(nil, one, next)
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(next))
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(last))
+	w.commits(time.Second, l.attempts[taken])
+
+	w.commits(time.Second, l.attempts[l.send(nil, one, taken)])
+	forGood := l.send(refusal.New(refusal.Malformed, "never"), one)
+	w.commits(time.Second, l.attempts[l.send(nil, one, forGood)])
+	other := w.openLiner()
+	w.commits(time.Second, other.attempts[other.send(nil, one, refused)])
+	w.requireTotal(0, 1, 4)
+}
+
+func TestASubmissionThatWaitsForALaggingChainSaysSoAndHoldsItsFollowersBack(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	for range 300 { // they fill its window
+		w.send(add(1))
+	}
+	w.Run(50 * time.Millisecond)
+	w.sender = ann
+	l := w.openLiner()
+	bundle := l.send(nil, []call{add(1), add(2)})
+	w.Run(10 * time.Millisecond)
+	require.Empty(t, l.attempts[bundle].updates)
+	alone := l.send(nil, []call{add(1)}, bundle)
+	w.Run(300 * time.Millisecond)
+	require.Equal(t, []gateway.Stage{gateway.Waiting}, l.attempts[bundle].stages())
+
+	w.on(0, func(*gateway.Gateway) { l.session.Cancel([]uint64{bundle}) }) // it is then refused unheard
+	elsewhere := l.send(nil, []call{add(2)}, bundle)
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(elsewhere))
+	require.Equal(t, []gateway.Stage{gateway.Waiting, gateway.OutOfTurn}, l.stages(alone))
+	w.requireTotal(0, 2, 0)
+}
