@@ -93,7 +93,7 @@ func (d *dispatcher) admit(r *request) *Error {
 	d.noteRequest(r, now)
 	d.join(r)
 	l, rank := d.fleet().choose(r.route, 0, now)
-	lead, ok := r.lead()
+	lead, ok := d.lead(r)
 	if l != nil && lead != nil {
 		l, rank = lead, d.fleet().rankOf(r.route, lead)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -63,9 +64,12 @@ type placeInLine struct {
 	behind bool   // it is due, and waits for earlier ones
 	// setback is the refusal that has cost it its place at a gateway.
 	setback *Error
-	// original is the request of which this one is a copy for a chosen gateway. It must not overtake those before that.
-	original *request
+	// copies, unless it is zero, is the number of the request of which this one is a copy for a chosen gateway.
+	copies uint64
 }
+
+// lineNumbers serves all clients, since they may share submissions.
+var lineNumbers atomic.Uint64
 
 // lineKeys yields the lines of a submission.
 func (s *Submission) lineKeys(yield func(int, lineKey) bool) {
@@ -84,7 +88,7 @@ func (d *dispatcher) join(r *request) {
 		return
 	}
 	if r.placed {
-		r.original = d.inLine(s)
+		r.copies = s.lineNumber.Load()
 		return
 	}
 	wanted := !r.blocks || len(s.keys) > 0
@@ -94,7 +98,8 @@ func (d *dispatcher) join(r *request) {
 	if !wanted {
 		return
 	}
-	r.number, r.spots = d.newTag(), make([]spot, len(r.chains))
+	r.number, r.spots = lineNumbers.Add(1), make([]spot, len(r.chains))
+	s.lineNumber.Store(r.number)
 	for i, key := range r.submission.lineKeys {
 		l := d.lines[key]
 		if l == nil {
@@ -109,18 +114,19 @@ func (d *dispatcher) join(r *request) {
 	}
 }
 
-// inLine returns the request that has a submission in its lines, or nil.
-func (d *dispatcher) inLine(s *Submission) *request {
-	l := d.lines[lineKey{s.body.Legs[0].Signer, s.body.Header.Legs[0].Chain}]
-	if l == nil || s.calls.Load() == 1 {
-		return nil
-	}
-	for at := l.last; at != nil; at = at.prev {
-		if at.request.submission == s {
-			return at.request
+// wouldPass reports whether a copy has to wait for requests that joined its lines before the submission did. The submission
+// itself may have left them long ago, with a refusal.
+func (d *dispatcher) wouldPass(r *request) bool {
+	for _, key := range r.submission.lineKeys {
+		if l := d.lines[key]; l != nil {
+			for at := l.last; at != nil; at = at.prev {
+				if at.request.number < r.copies {
+					return true
+				}
+			}
 		}
 	}
-	return nil
+	return false
 }
 
 // leaveLines is for a request that later ones need no longer wait for.
@@ -179,7 +185,7 @@ func (d *dispatcher) waitBehind(r *request, now time.Duration) {
 		r.retries, r.firstWait = 1, now
 	}
 	due := now + leastPatience // a refusal further ahead does not wake it
-	if r.original != nil {     // nor does anything wake a copy
+	if r.copies != 0 {     // nor does anything wake a copy
 		due = now + leastSleep
 	}
 	if end := d.retriesEnd(r, now); r.retries > 0 && now < end {
@@ -314,12 +320,12 @@ func (t *placeInLine) noteExposure() {
 
 // lead returns the gateway that has the requests just before this one, or nil if there are none. It reports false
 // unless one gateway has them all.
-func (t *placeInLine) lead() (at *link, ok bool) {
-	if t.original != nil {
-		return nil, !slices.ContainsFunc(t.original.spots, func(s spot) bool { return s.prev != nil })
+func (d *dispatcher) lead(r *request) (at *link, ok bool) {
+	if r.copies != 0 {
+		return nil, !d.wouldPass(r)
 	}
-	for i := range t.spots {
-		if s := t.spots[i].prev; s != nil {
+	for i := range r.spots {
+		if s := r.spots[i].prev; s != nil {
 			l := s.request.link
 			if l == nil || !l.connected || (at != nil && l != at) {
 				return nil, false
@@ -389,7 +395,7 @@ func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	for before, refusal := d.obstacle(r); before != nil; before, refusal = d.obstacle(r) {
 		d.giveWay(before, refusal, now)
 	}
-	lead, ok := r.lead()
+	lead, ok := d.lead(r)
 	ok = ok && r.seekRoom()
 	switch {
 	case r.setback != nil && r.passed():

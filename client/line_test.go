@@ -198,6 +198,26 @@ func TestAGatewayThatRefusesOneOfABurstCostsOnlyTime(t *testing.T) {
 	}
 }
 
+func TestACopyOfARefusedSubmissionPassesNoEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, seen := newSender(t), 0
+		gateways := newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			if seen++; seen == 1 {
+				m.Waiting = append(m.Waiting, tag)
+			} else {
+				refuses(client.CodeChainLagging, time.Hour)(m, tag, submission)
+			}
+		}, s.saves)
+		c := dial(t, gateways, client.Options{AllGateways: true})
+		earlier, later := s.send(c, "chain-1"), build(t, "chain-1")
+		_, err := c.Submit(t.Context(), later)
+		requireDeclined(t, err, client.CodeChainLagging)
+		mustCommit(t, c, later, client.Via(1))
+		s.open.Wait()
+		require.NoError(t, s.errs[earlier.ID()])
+	})
+}
+
 func TestASubmissionThatWaitsForItsChainStaysAtItsGatewayForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queues := func(m *frame.Reply, tag uint64, _ *wire.Submission) { m.Waiting = append(m.Waiting, tag) }

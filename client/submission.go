@@ -24,6 +24,8 @@ type Submission struct {
 	calls atomic.Int32
 	// sent is set once a client has sent it.
 	sent atomic.Bool
+	// lineNumber is that of its last request that joined a client's lines.
+	lineNumber atomic.Uint64
 }
 
 // ParseSubmission reads what Submission.Bytes returned, for instance to co-sign it. It keeps data.
