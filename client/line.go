@@ -185,7 +185,7 @@ func (d *dispatcher) waitBehind(r *request, now time.Duration) {
 		r.retries, r.firstWait = 1, now
 	}
 	due := now + leastPatience // a refusal further ahead does not wake it
-	if r.copies != 0 {     // nor does anything wake a copy
+	if r.copies != 0 {         // nor does anything wake a copy
 		due = now + leastSleep
 	}
 	if end := d.retriesEnd(r, now); r.retries > 0 && now < end {

@@ -209,12 +209,12 @@ func TestACopyOfARefusedSubmissionPassesNoEarlierOne(t *testing.T) {
 			}
 		}, s.saves)
 		c := dial(t, gateways, client.Options{AllGateways: true})
-		earlier, later := s.send(c, "chain-1"), build(t, "chain-1")
+		s.send(c, "chain-1")
+		later := s.note(build(t, "chain-1"))
 		_, err := c.Submit(t.Context(), later)
 		requireDeclined(t, err, client.CodeChainLagging)
 		mustCommit(t, c, later, client.Via(1))
-		s.open.Wait()
-		require.NoError(t, s.errs[earlier.ID()])
+		s.requireAllInOrder()
 	})
 }
 
