@@ -76,6 +76,9 @@ type (
 	//		// NewResults lets the calls between Slot and this change have other results than they had, as long as the verdicts stay.
 	//		// The batches among them that were given up count as empty.
 	//		NewResults bool
+	//		// Forfeit goes with NewResults, and frees the chain from its verdicts too. A bundle that has committed then runs if it still
+	//		// can, and otherwise stands on its other chains alone. So the admins must sign too.
+	//		Forfeit bool
 	//	}
 	//
 	//	// Rules numbers the versions of all that decides what a slot may hold and what its calls do.

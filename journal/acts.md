@@ -61,6 +61,20 @@ reports. With `--new-results` only the verdicts bind them. A state that a checkp
 
 An owner and one executor can thus put any state in place. An owner could already do that, by an upgrade with a migration.
 
+## A forfeit
+
+A chain that had voted on a bundle in a lost batch, and had no state after it, could never repeat its reports. The only way on was to restore the whole network.
+
+| option | judgement |
+|---|---|
+| excuse only the verdicts on lost batches | a later leg that needs the lost one's effect still says no, and the chain stops there |
+| take all slots since the checkpoint as empty | it throws away every call that could still run |
+| run as usual, and mend the state at each report that differs | holds, groups and the stack would each need a way to be overruled |
+| **give no verdicts, and run a leg when the log commits it** | chosen. The order of commits is the serial order that the chain had promised, and no hold is needed |
+
+Transactions then wait for no holds, so one may spend what a leg had reserved, and that leg is forfeited too. The mode lasts until a deadline past the chain's last report, so that no leg
+without holds can commit among legs that have them. It can break a bundle that other chains hold whole, which is why the owner cannot do it alone.
+
 ## An appointment
 
 Admins who could replace an owner at once could take any chain. So the appointed account waits seven days, and any change that the old owner signs ends the
@@ -85,5 +99,5 @@ call, and a goroutine of the process looks once a second. It counts looks and no
 ## What is left
 
 - If too many admins' keys are lost, nothing helps. The genesis's admins cannot countersign, so `init` only refuses accounts that no key can have.
-- If no executor has a late enough state, and the mended program gives an old bundle another verdict, the chain stays stopped. Its author must make that call end as it did.
+- A forfeit does not reach into slots of versions 1 to 3, whose resolver gets no fixes.
 - The simulator draws no losses or checkpoints. `internal/executor/redo_test.go` has them, with power cuts at 20 points.

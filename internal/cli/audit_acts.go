@@ -62,6 +62,9 @@ func describeCheckpoint(n *wire.Network, c *wire.Checkpoint) string {
 	if c.NewResults {
 		text += ", and its later calls may have new results"
 	}
+	if c.Forfeit {
+		text += "; it forfeits its legs of committed bundles that can no longer run"
+	}
 	return text
 }
 

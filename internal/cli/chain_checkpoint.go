@@ -17,8 +17,8 @@ import (
 // nomination is the flags of "chain checkpoint".
 type nomination struct {
 	approval
-	file                    string
-	fromGenesis, newResults bool
+	file                             string
+	fromGenesis, newResults, forfeit bool
 }
 
 func chainCheckpointCommand() *cobra.Command {
@@ -37,6 +37,7 @@ func chainCheckpointCommand() *cobra.Command {
 	cmd.Flags().StringVar(&m.file, "file", "", `take this file, from the folder "checkpoints" of any of the chain's executors`)
 	cmd.Flags().BoolVar(&m.fromGenesis, "from-genesis", false, "take the chain's first state, if no executor has a later one")
 	cmd.Flags().BoolVar(&m.newResults, "new-results", false, "let calls after the checkpoint have other results than clients were told")
+	cmd.Flags().BoolVar(&m.forfeit, "forfeit", false, "as --new-results, and give up legs of committed bundles that can no longer run; the admins sign too")
 	cmd.MarkFlagsMutuallyExclusive("file", "from-genesis")
 	return cmd
 }
@@ -60,7 +61,7 @@ func (m *nomination) carryOutFor(in *Invocation, dir string) error {
 	if err != nil {
 		return err
 	}
-	if c.NewResults = m.newResults; !c.NewResults {
+	if c.NewResults, c.Forfeit = m.newResults || m.forfeit, m.forfeit; !c.NewResults {
 		if err := in.checkAgainstPeers(c); err != nil {
 			return err
 		}
@@ -115,6 +116,8 @@ func (in *Invocation) noteLaterReports(c *wire.Checkpoint) error {
 		return err
 	case reported <= c.Slot:
 		in.note("It is of slot %d, and has all that the chain has reported to the log.", c.Slot)
+	case c.Forfeit:
+		in.note("The calls of the slots %d to %d may get other results, and their bundles may stand on other chains alone.", c.Slot+1, reported)
 	case c.NewResults:
 		in.note("The calls of the slots %d to %d may get other results than clients were told.", c.Slot+1, reported)
 	default:

@@ -205,6 +205,55 @@ func TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun(t *testing.T) {
 	require.True(t, w.newcomerHas(1, 5))
 }
 
+func TestAChainThatVotedOnALostBatchGoesOnByAForfeit(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	loss, _ := w.loseBatchOf(w.sign("pay", payment{1, newcomer, 5}, 1, 2), 0, 1, 2)
+	needsIt, whole := w.sign("pay", payment{newcomer, newcomer + 1, 5}, 1, 2), w.sign("pay", payment{1, newcomer + 2, 7}, 1, 2)
+	for _, s := range []*wire.Submission{needsIt, whole} {
+		w.submit(0, s)
+		require.Equal(t, wire.Committed, w.outcome(0, s).Reason.Cause)
+	}
+	w.changeProgram(coins(0), func() {
+		for index := range uint8(3) {
+			w.executor(1, index).Wipe()
+		}
+		w.act(wire.Change{Loss: loss})
+		w.act(wire.Change{Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: true}})
+	})
+	require.ErrorIs(t, w.executor(1, 0).Err, resolve.ErrDiverged)
+
+	w.changeProgram(coins(0), func() { w.act(wire.Change{Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: true, Forfeit: true}}) })
+	w.requireWell()
+	w.changeProgram(coins(0), func() { w.executor(1, 1).Wipe() })
+	w.requireWell()
+	for account, funded := range map[uint32]bool{newcomer: false, newcomer + 1: false, newcomer + 2: true} {
+		s := w.sign("pay", payment{account, account, 5}, 1)
+		w.submit(0, s)
+		require.Equal(t, funded, w.outcome(0, s).Reason.Cause == wire.Committed, "account %d", account)
+	}
+}
+
+// The checkpoint has legs in every stage, and further ones arrive as the forfeit ends.
+func TestAForfeitThatWasNotNeededKeepsEveryBundleWhole(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(t, seed, 2)
+		sent := w.load(15*time.Second, 1)
+		c := w.nominate(2, "")
+		c.NewResults, c.Forfeit = true, true
+		sent = append(sent, w.load(time.Second, 1)...)
+		w.log.amend(wire.Change{Revision: 1, Checkpoint: c})
+		sent = append(sent, w.load(5*time.Second, 1)...)
+		w.Run(8 * time.Second)
+		w.requireWell()
+		for _, s := range sent {
+			one, other := w.outcomes[outcomeKey{0, 1, s.Header.ID()}], w.outcomes[outcomeKey{0, 2, s.Header.ID()}]
+			if one != nil && other != nil {
+				require.Equal(t, one.Reason.Cause, other.Reason.Cause)
+			}
+		}
+	}
+}
+
 func TestABundleInALostBatchStaysWhole(t *testing.T) {
 	for name, pushed := range map[string][]uint8{"only the other chain has run it": nil, "both have": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {

@@ -63,7 +63,9 @@ func (c *Chain) openLeg(v *wire.Verdict) *item {
 
 // count takes an admitted report.
 func (c *Chain) count(r *wire.Report) error {
-	if r.Chain == c.cfg.Chain {
+	if r.Chain == c.cfg.Chain && c.forfeits() {
+		c.confirmed = r.Slot
+	} else if r.Chain == c.cfg.Chain {
 		if len(c.unconfirmed) == 0 || !c.sameReport(c.unconfirmed[0].Report, r) {
 			return fmt.Errorf("%w: the one for slot %d, admitted in slot %d", ErrDiverged, r.Slot, c.slot)
 		}
@@ -116,18 +118,26 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 		return
 	case voted:
 		c.releaseHolds(it)
-		if reason.Cause == wire.Committed {
+		if reason.Cause == wire.Committed && c.forfeits() {
+			c.commitOrForfeit(it)
+			return
+		} else if reason.Cause == wire.Committed {
 			if it.shared {
 				c.rerun(it)
 			}
 			c.slideUnder(&it.effect)
 		}
 	default:
-		c.ready.removeAt(it.phase, it)
-		c.wakeYielders(c.stopWaiting(it))
-		c.leaveLine(it)
+		c.endWait(it)
 	}
 	c.record(it, reason, culprit)
+}
+
+// endWait takes a leg that has not run out of all that it waits in.
+func (c *Chain) endWait(it *item) {
+	c.ready.removeAt(it.phase, it)
+	c.wakeYielders(c.stopWaiting(it))
+	c.leaveLine(it)
 }
 
 // record gives an item its outcome, and applies its effect if it committed.
@@ -219,7 +229,10 @@ func (c *Chain) lastReport() wire.Slot {
 // report makes the slot's report, if one is due. The digest must be up to date, and is so again afterwards.
 func (c *Chain) report() *wire.Report {
 	heartbeat := c.slot%c.cfg.Params.Heartbeat == 0 && c.lastWork > c.lastReport()
-	if len(c.verdicts) == 0 && !heartbeat {
+	if c.forfeits() {
+		c.verdicts = c.verdicts[:0]
+		return nil
+	} else if len(c.verdicts) == 0 && !heartbeat {
 		return nil
 	}
 	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: drain(&c.verdicts, nil)}

@@ -148,6 +148,9 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 			in.Slot, c.slot, timer)
 	}
 	c.begin(final, &in)
+	if c.forfeits() {
+		c.dropVerdicts()
+	}
 	for i := range in.Reports {
 		if err := c.count(&in.Reports[i]); err != nil {
 			return nil, err

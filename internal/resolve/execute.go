@@ -63,7 +63,7 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 				return
 			}
 		}
-		if !it.refused() {
+		if !it.refused() && !c.forfeits() { // which must not lose a leg that the log commits
 			it.refusal = c.admissionRefusal(it)
 		}
 		// A refused leg stays open too, so that its outcome and slot are those that the other chains see.
@@ -76,6 +76,10 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 		}
 		c.keep(it, ready)
 		c.open(it)
+		if c.forfeits() {
+			c.awaitLog(it)
+			return
+		}
 	}
 	c.try(it)
 	if !it.kept {

@@ -44,6 +44,8 @@ type Config struct {
 	Limits     Limits
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
 	ForgivenUntil wire.Slot
+	// Forfeit is the slot that admitted a checkpoint by which the chain may have to follow its verdicts now (forfeit.go), or 0.
+	Forfeit wire.Slot
 	// Running, if not nil, is told of each run. No result depends on it.
 	Running *Running
 }

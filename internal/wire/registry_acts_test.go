@@ -139,6 +139,10 @@ func TestACheckpointNeedsTheOwnerAndAnExecutor(t *testing.T) {
 	require.ErrorIs(t, g.try(at(50), owner, replaced), wire.ErrApproval)
 	require.ErrorIs(t, g.try(at(50), executor, firstAdmin, secondAdmin), wire.ErrApproval)
 	require.ErrorIs(t, g.try(at(100), owner, executor), wire.ErrChange)
+	forfeit := at(50)
+	forfeit.Checkpoint.Forfeit = true
+	require.ErrorIs(t, g.try(forfeit, owner, executor), wire.ErrApproval)
+	require.NoError(t, newGoverning(t).try(forfeit, owner, executor, firstAdmin, secondAdmin))
 	before := *g.Chain(3)
 	require.NoError(t, g.try(at(50), owner, executor))
 	require.Equal(t, before, *g.Chain(3))
@@ -244,7 +248,7 @@ func TestTheBytesOfActs(t *testing.T) {
 			Unrun: []wire.Unrun{{Chain: 1, From: 15}},
 		}},
 		"0a01002202" + root + "07":              {Appointment: &wire.Appointment{Chain: 2, Owner: sig.PublicKey{1}, From: 7}},
-		"0b0100440211" + zeros + zeros + "0101": {Checkpoint: &wire.Checkpoint{Chain: 2, Slot: 17, Bytes: 1, NewResults: true}},
+		"0b0100450211" + zeros + zeros + "010100": {Checkpoint: &wire.Checkpoint{Chain: 2, Slot: 17, Bytes: 1, NewResults: true}},
 	} {
 		change.Revision = 1
 		require.Equal(t, want, hex.EncodeToString(codec.Encode(&change)))

@@ -12,7 +12,15 @@ const loss = struct({
   batches: list(struct({ slot: uint, root: hex32 }), maxLossBytes),
   unrun: list(struct({ chain: uint, from: uint }), maxLossBytes),
 });
-const checkpoint = struct({ chain: uint, slot: uint, root: hex32, file: hex32, bytes: uint64, newResults: bool });
+const checkpoint = struct({
+  chain: uint,
+  slot: uint,
+  root: hex32,
+  file: hex32,
+  bytes: uint64,
+  newResults: bool,
+  forfeit: bool,
+});
 
 export interface OrderedBatch {
   slot: number;

@@ -29,7 +29,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits,
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
-		ForgivenUntil: n.NewResultsThrough(chain, slot), EVM: entry.Options.EVM,
+		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: n.Forfeit(chain, slot), EVM: entry.Options.EVM,
 	}
 }
 
