@@ -100,6 +100,8 @@ type (
 	//		// Unwitnessed says that too few sequencers are left to sign. The era then begins on the admins' word alone, and clients
 	//		// must be given it by hand. Any other era needs the renunciations of more sequencers than may lie.
 	//		Unwitnessed bool
+	//		// Drill says that it was signed for a copy of the network. Only those whose genesis file says so too enter it.
+	//		Drill bool
 	//		// LostUntil is the latest time that a slot may have had which this recovery or an earlier one has lost, or zero.
 	//		LostUntil Time
 	//		// Dropped are the known eras that Kept does not lead through, as when one backup is restored twice.

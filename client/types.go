@@ -160,6 +160,8 @@ type (
 	//		Params  Params
 	//		Registry
 	//		Admins Admins
+	//		// Drill marks the file of a copy on which a recovery is rehearsed. The id does not cover it.
+	//		Drill bool
 	//	}
 	//
 	//	// Params are the rules that every node must share.

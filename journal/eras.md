@@ -94,9 +94,21 @@ After that, 4 of 2,000 seeds from 1,000,010,000 failed. One was the simulator's 
 bundles with a leg on a lying chain, namely 1000010088, 1000010649 and 1000011654. Seed 1000000153 failed in the same way, and the cause was in the simulator. It excused a shed call only if
 the refusal came before an honest chain's answer to a lookup. A gateway first looks whether a stopped chain's bundle is saved, so there the refusal always came second. Now either order counts.
 
+## Drills
+
+A recovery that was rehearsed on a copy was as valid as a real one, so a client that met it left the real network.
+
+| option | judgement |
+|---|---|
+| Clients refuse an era if they have seen a later slot than it gives up, as nodes do | A new client has seen none. And whoever has the lost machines' keys could keep clients in the old era |
+| A drill gets another network id | Its old slots and signatures would no longer hold |
+| **The copy's genesis file and the era's record both say so** | Chosen. Every node and client reads that file, so none needs another setting |
+
+A drill's sequencers also refuse a record without the mark, since the admins' shell may still name the real genesis.
+
 ## What remains
 
-- A gateway that has just started, an empty node and a client have no slot by which to refuse a drill's era.
+- A copy that is recovered without `--drill` is a real recovery. A gateway that has just started, an empty node and a client have no slot by which to refuse it.
 - If a kept block had been dropped in the lost log, and its batches were never ordered there, storage has deleted them. The plan does not see that, and the admins must give
   those batches up afterwards. Nobody was told that they were saved. Leaving the tail out would instead lose confirmed slots in most restores.
 - A sequencer that has renounced votes again only in a later era. A recovery that is given up halfway has to be finished.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type Restored struct {
 type Options struct {
 	// NoArchive leaves out what was archived after the backup.
 	NoArchive bool
+	// Drill makes a copy, whose recovery counts for no real node or client.
+	Drill bool
 	// Done hears of each node.
 	Done func(Restored)
 }
@@ -176,6 +179,8 @@ func (r *restore) refuseOthers() error {
 		return nil
 	case network.ID != r.Network:
 		return fmt.Errorf("%s belongs to another network than the backup %s", r.dir, r.from)
+	case r.Drill && !network.Genesis.Drill:
+		return fmt.Errorf("%s belongs to the real network: give a drill a new folder", r.dir)
 	case r.Node == "" && layout.IsNodeDir(r.dir):
 		return fmt.Errorf("%s is one node's folder, so name that node's folder in %s", r.dir, r.from)
 	case r.Node != "" && !layout.IsNodeDir(r.dir) && len(nodeDirs(r.dir, nodeDepth)) > 0:
@@ -233,7 +238,28 @@ func (r *restore) begin() error {
 	return err
 }
 
+// markDrill writes a drill's genesis file, so that the backup's is never copied.
+func (r *restore) markDrill() error {
+	if _, has := r.Files[layout.GenesisFile]; !has || !r.Drill {
+		return nil
+	}
+	n, err := layout.ReadNetwork(filepath.Join(r.from, layout.GenesisFile))
+	if err != nil {
+		return err
+	}
+	marked, err := layout.DrillGenesis(n)
+	if err == nil && n.ID != r.Network {
+		err = fmt.Errorf("%w: its genesis is another network's", ErrDamaged)
+	} else if err == nil {
+		_, err = r.writer.write(layout.GenesisFile, 0o644, bytes.NewReader(marked))
+	}
+	return err
+}
+
 func (r *restore) copyMissing() error {
+	if err := r.markDrill(); err != nil {
+		return err
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Files)) {
 		if _, err := os.Lstat(filepath.Join(r.dir, name)); err == nil {
 			continue

@@ -82,7 +82,9 @@ func restoreCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&o.NoArchive, "no-archive", false, "leave out what was archived after the backup")
 	cmd.Flags().StringVar(&seat, "archive-of", "", "with no BACKUP, use only the files of this `seat` in the archive that FOLDER names")
+	cmd.Flags().BoolVar(&o.Drill, "drill", false, "make a copy to rehearse on; no real node or client takes its recovery")
 	cmd.MarkFlagsMutuallyExclusive("no-archive", "archive-of")
+	cmd.MarkFlagsMutuallyExclusive("drill", "archive-of")
 	return cmd
 }
 

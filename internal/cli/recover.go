@@ -201,7 +201,8 @@ func (f *recoverFlags) checkLoss(era *wire.Era) error {
 	case era.Lossless:
 		return refuse(errors.New("this plan loses nothing, so leave out --lose-after. Nothing has been signed"))
 	case f.loseAfter == 0:
-		return refuse(fmt.Errorf("this plan may lose confirmed work. To agree to that, add --lose-after %d. Nothing has been signed", last))
+		return refuse(fmt.Errorf("this plan may lose confirmed work. To agree to that, add --lose-after %d. "+
+			"To rehearse, restore with --drill first, and use that copy's genesis. Nothing has been signed", last))
 	default:
 		return refuse(fmt.Errorf("this plan keeps the log up to slot %d, not %d. Read it again. Nothing has been signed", last, f.loseAfter))
 	}

@@ -96,4 +96,11 @@ func NodeDir(dir string, network *wire.Network, id wire.NodeID) string {
 	return filepath.Join(dir, nodesDir, strings.ReplaceAll(network.Name(id), ":", "-"))
 }
 
+// DrillGenesis returns the genesis file of a drill on a network.
+func DrillGenesis(n *wire.Network) ([]byte, error) {
+	g := *n.Genesis
+	g.Drill = true
+	return encodeGenesis(&g)
+}
+
 func encodeGenesis(g *wire.Genesis) ([]byte, error) { return json.MarshalIndent(g, "", "  ") }

@@ -19,6 +19,8 @@ type Genesis struct {
 	Params  Params `json:"params"`
 	Registry
 	Admins Admins `json:"admins,omitzero"`
+	// Drill marks the file of a copy on which a recovery is rehearsed. The id does not cover it.
+	Drill bool `json:"drill,omitempty"`
 }
 
 // checkVersion refuses fields that the id of a genesis of this version does not cover.

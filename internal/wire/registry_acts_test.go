@@ -247,7 +247,7 @@ func TestTheBytesOfActs(t *testing.T) {
 			Spans: []wire.LostSpan{{First: 10, Last: 20}}, Batches: []wire.LostBatch{{Slot: 30, Root: sig.Hash{1}}},
 			Unrun: []wire.Unrun{{Chain: 1, From: 15}},
 		}},
-		"0a01002202" + root + "07":              {Appointment: &wire.Appointment{Chain: 2, Owner: sig.PublicKey{1}, From: 7}},
+		"0a01002202" + root + "07":                {Appointment: &wire.Appointment{Chain: 2, Owner: sig.PublicKey{1}, From: 7}},
 		"0b0100450211" + zeros + zeros + "010100": {Checkpoint: &wire.Checkpoint{Chain: 2, Slot: 17, Bytes: 1, NewResults: true}},
 	} {
 		change.Revision = 1

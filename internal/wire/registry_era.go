@@ -37,6 +37,8 @@ type Era struct {
 	// Unwitnessed says that too few sequencers are left to sign. The era then begins on the admins' word alone, and clients
 	// must be given it by hand. Any other era needs the renunciations of more sequencers than may lie.
 	Unwitnessed bool `json:"unwitnessed"`
+	// Drill says that it was signed for a copy of the network. Only those whose genesis file says so too enter it.
+	Drill bool `json:"drill"`
 	// LostUntil is the latest time that a slot may have had which this recovery or an earlier one has lost, or zero.
 	LostUntil Time `json:"lost_until"`
 	// Dropped are the known eras that Kept does not lead through, as when one backup is restored twice.
@@ -279,6 +281,7 @@ func (e *Era) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Time)
 	c.Bool(&e.Lossless)
 	c.Bool(&e.Unwitnessed)
+	c.Bool(&e.Drill)
 	codec.Uint(c, &e.LostUntil)
 	codec.Each(c, &e.Dropped, maxDropped, func(c *codec.Coder, d *DroppedEra) {
 		d.Name.Code(c)

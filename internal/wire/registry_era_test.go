@@ -112,6 +112,25 @@ func TestAHeaderOfAnEarlierEraCountsOnlyIfItIsKept(t *testing.T) {
 	require.ErrorIs(t, slice.Teach(governed()), wire.ErrOtherEra)
 }
 
+func TestOnlyADrillEntersTheEraOfADrill(t *testing.T) {
+	live, drill := governed(), governed()
+	drill.Genesis.Drill = true
+	end := withTail(live, finalize(t, live, 10))
+	rehearsed := planRecovery(t, drill, wire.Era{Kept: end})
+	proven := signRecovery(t, drill, rehearsed, 4, firstAdmin, secondAdmin)
+	require.NoError(t, drill.LearnAsClient(proven))
+	_, unfit := rehearsed.Check(live)
+	for _, err := range []error{unfit, live.Learn(proven), live.LearnAsClient(proven), live.Restore(drill.Saved()), live.RestoreAsClient(drill.Saved())} {
+		require.ErrorIs(t, err, wire.ErrDrill)
+	}
+	require.Equal(t, live.ID, live.Era())
+
+	drill = drill.After(0)
+	_, unfit = planRecovery(t, live, wire.Era{Kept: end}).Check(drill)
+	require.ErrorIs(t, unfit, wire.ErrDrill, "or a drill's sequencers would witness an era that real clients take")
+	require.NotEqual(t, new(wire.Pause).Digest(live), new(wire.Pause).Digest(drill))
+}
+
 func TestAnEraNeedsItsProofsAndSignatures(t *testing.T) {
 	n := governed()
 	end := withTail(n, finalize(t, n, 10, newChain("kept", member(5))))

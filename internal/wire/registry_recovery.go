@@ -13,6 +13,7 @@ import (
 // Why an era is not entered.
 var (
 	ErrOtherEra    = errors.New("the proof is of another era")
+	ErrDrill       = errors.New("a drill and the real network do not mix: the era or the node is of a drill, and this genesis file is not, or the reverse")
 	ErrUnwitnessed = errors.New("the admins have recovered the network, and too few of its sequencers were left to confirm that; " +
 		"get the file " + RegistryFile + " from its operators, and put it beside the genesis")
 )
@@ -53,6 +54,7 @@ func (n *Network) PlanRecovery(e Era, amendments []Amendment) (*Recovery, error)
 	}
 	last := n.lineup().lastEra()
 	e.Time, e.LostUntil = max(e.Time, last.Time+1), max(e.LostUntil, last.LostUntil)
+	e.Drill = n.Genesis.Drill
 	e.drop(n, kept)
 	if !e.Lossless {
 		e.LostUntil = max(e.LostUntil, e.Kept.Last().Time)
@@ -102,6 +104,9 @@ func (r *Recovery) Approve(n *Network, key *sig.Key) {
 // Check holds a recovery to all that a node with this Network asks of it, apart from the renunciations. It returns the
 // registry after the kept block, whose sequencers give those.
 func (r *Recovery) Check(n *Network) (*Network, error) {
+	if r.Era.Drill != n.Genesis.Drill {
+		return nil, ErrDrill
+	}
 	kept, err := n.CheckKept(&r.Era.Kept, r.Before)
 	if err != nil {
 		return nil, err
@@ -114,6 +119,9 @@ func (r *Recovery) Check(n *Network) (*Network, error) {
 
 // checkApproved is called on the registry after the kept block.
 func (n *Network) checkApproved(e *Era, approvals []Approval) error {
+	if e.Drill && !n.Genesis.Drill {
+		return ErrDrill
+	}
 	if err := n.checkSigned(e.Name(n), approvals, "a recovery"); err != nil {
 		return err
 	}
@@ -195,9 +203,12 @@ type Pause struct {
 	Approvals []Approval
 }
 
-// Digest is what the admins sign.
+// Digest is what the admins sign. That of a drill does not stop the real network.
 func (p *Pause) Digest(n *Network) sig.Hash {
-	return n.EraDigest("harborline/pause/1", codec.Func(func(c *codec.Coder) { codec.Uint(c, &p.Until) }))
+	return n.EraDigest("harborline/pause/1", codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &p.Until)
+		c.Bool(&n.Genesis.Drill)
+	}))
 }
 
 // Approve signs the order as an admin, unless that key already has.

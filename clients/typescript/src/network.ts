@@ -30,7 +30,8 @@ export class Network {
       if (!Array.isArray(file.chains)) throw new Error("this is not a genesis file");
       const chains = file.chains.map((chain) => ({ ...omittedFromChains, ...chain }));
       // Coding it there and back checks each field, and gives each its declared type.
-      return new Network(decode(wire.genesis, encode(wire.genesis, { ...omittedFromGenesis, ...file, chains })));
+      const genesis = decode(wire.genesis, encode(wire.genesis, { ...omittedFromGenesis, ...file, chains }));
+      return new Network(file.drill === true ? { ...genesis, drill: true } : genesis);
     });
   }
 

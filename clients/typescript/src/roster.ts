@@ -5,7 +5,7 @@ import { verifyFast } from "./crypto.js";
 import { must, outdated } from "./errors.js";
 import * as wire from "./wire.js";
 
-export type Genesis = Decoded<typeof wire.genesis>;
+export type Genesis = Decoded<typeof wire.genesis> & { drill?: true };
 
 /** A chain's entry in the registry. Its id is its position there, from 1. */
 export type Chain = Decoded<typeof wire.chain> & { id: number };
@@ -176,6 +176,7 @@ export class Roster {
 
   /** Is called on the registry after the kept block. It returns the accounts that have signed. */
   async #checkConsent(era: wire.Era, name: string, { approvals, renunciations }: wire.Consent): Promise<string[]> {
+    must(!era.drill || this.genesis.drill, "the recovery is of a drill, and this genesis file is not");
     const approvers = approvals.map(({ key }) => key);
     const holds = await Promise.all(approvals.map(({ key, signature }) => verifyFast(key, name, signature)));
     must(holds.every(Boolean) && this.isApprovedBy(approvers), "too few of the admins have signed the recovery");

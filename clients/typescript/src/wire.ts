@@ -560,6 +560,8 @@ export interface Era {
   lossless: boolean;
   /** Too few sequencers were left to sign it. */
   unwitnessed: boolean;
+  /** It was signed for a copy of the network. */
+  drill: boolean;
   lostUntil: bigint;
   /** The eras that the kept log does not lead through, each with the last slot that it shares with that. */
   dropped: { name: string; shared: number }[];
@@ -576,6 +578,7 @@ export const era: Tagged<Era> = tagged(
       time: uint64,
       lossless: bool,
       unwitnessed: bool,
+      drill: bool,
       lostUntil: uint64,
       dropped: list(struct({ name: hex32, shared: uint }), 64),
       changes: list(changeFields, 256),
