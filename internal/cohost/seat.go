@@ -223,9 +223,12 @@ func (s *seat) After(d time.Duration, event func()) node.Timer {
 	return s.timers.Add(s.Now().Add(d), event)
 }
 
-func (s *seat) Work(work, done func()) {
+func (s *seat) Work(work, done func())     { s.startWork(node.Env.Work, work, done) }
+func (s *seat) LongWork(work, done func()) { s.startWork(node.Env.LongWork, work, done) }
+
+func (s *seat) startWork(start func(env node.Env, work, done func()), work, done func()) {
 	s.starts = append(s.starts, func() {
-		s.of.env.Work(func() {
+		start(s.of.env, func() {
 			defer func() {
 				if cause := recover(); cause != nil {
 					err := panicked(cause)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	reactEvery, gcEvery = 30 * time.Millisecond, 250 * time.Millisecond
 	// limitEvery is how often a node finds out how much memory it may have, and how many processors if it wants more.
 	limitEvery = 10 * time.Second
+	// choreTime covers a busy chain's checkpoint.
+	choreTime = 150 * time.Millisecond
 	// halfLife is how quickly a past peak is forgotten.
 	halfLife = 2 * time.Second
 	// The heap may grow by a second of allocation between collections, within these bounds, and by at least
@@ -78,6 +81,27 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 	}
 }
 
+// beside returns a chore that runs with at least two processors. On one, Go would let it keep the loop waiting for 10 ms or more at a time.
+// Its first choreTime does not count as load, so the second processor is given up right after it.
+func (g *governor) beside(chore func()) func() {
+	if g == nil || !g.setProcs || g.procs.changing.Swap(true) {
+		return chore
+	}
+	return func() {
+		p := &g.procs
+		if runtime.GOMAXPROCS(0) == 1 && p.most > 1 {
+			runtime.GOMAXPROCS(2)
+		}
+		resume := sync.OnceFunc(func() {
+			p.cores.at, p.used = time.Now(), cputime.Used()
+			p.changing.Store(false)
+		})
+		defer resume()
+		defer time.AfterFunc(choreTime, resume).Stop()
+		chore()
+	}
+}
+
 // peakRate follows the recent peak of a counter's rate.
 type peakRate struct {
 	at          time.Time
@@ -96,7 +120,7 @@ func (r *peakRate) update(total float64) float64 {
 
 // procsGovernor makes its changes beside the loop, since Go holds one back until the collection that is running has ended.
 type procsGovernor struct {
-	changing atomic.Bool // while it is set, the rest belongs to change
+	changing atomic.Bool // while it is set, the rest belongs to change or to a chore
 
 	least  int
 	most   int // what Go would use by itself

@@ -33,6 +33,21 @@ func TestWorkThatWaitsForACoreCountsAsLoad(t *testing.T) {
 	require.Equal(t, min(limit, 2), procsAfter(48*time.Minute, 1000*time.Hour), "threads would crowd out the loop")
 }
 
+func TestAChoreHasASecondProcessorAndIsNoLoad(t *testing.T) {
+	runtime.SetDefaultGOMAXPROCS()
+	limit := runtime.GOMAXPROCS(1)
+	t.Cleanup(runtime.SetDefaultGOMAXPROCS)
+	g := &governor{setProcs: true, procs: procsGovernor{most: limit, mostAt: time.Now()}}
+	settled := func() bool { return !g.procs.changing.Load() }
+	g.beside(func() {
+		require.Equal(t, min(limit, 2), runtime.GOMAXPROCS(0))
+		require.Eventually(t, settled, time.Minute, time.Millisecond, "a disk may hang for good")
+	})()
+	g.procs.adjust(g.procs.used, 0)
+	require.Eventually(t, settled, time.Minute, time.Millisecond)
+	require.Equal(t, 1, runtime.GOMAXPROCS(0))
+}
+
 func TestTheLoopDoesNotWaitForACollection(t *testing.T) {
 	type cell struct{ next *cell }
 	var list *cell // which takes long to mark, on any number of processors

@@ -264,6 +264,9 @@ func (h *Host) Work(work, done func()) {
 	}
 }
 
+// LongWork implements node.Env.
+func (h *Host) LongWork(work, done func()) { h.Work(h.governor.beside(work), done) }
+
 func (h *Host) runWorker(job func()) {
 	for jobs := make(chan func(), 1); ; {
 		job()

@@ -112,6 +112,9 @@ type Env interface {
 	// Work runs work beside the events, for what may block, and then done as an event. Works
 	// run in any order and in parallel, so work may touch only what no event touches meanwhile.
 	Work(work, done func())
+	// LongWork is Work for a chore that may compute for many milliseconds on end. The host keeps a processor free for
+	// the events meanwhile, which costs too much to do for every slot.
+	LongWork(work, done func())
 	// Compute is Work for what never blocks, and takes about cost. The host runs small ones between its turns, which
 	// saves waking a thread.
 	Compute(cost time.Duration, work, done func())

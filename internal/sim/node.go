@@ -288,6 +288,8 @@ func (l *life) Work(work, done func()) {
 	})
 }
 
+func (l *life) LongWork(work, done func()) { l.Work(work, done) }
+
 // Compute is as quick as inline work half of the time, and otherwise as slow as any Work.
 func (l *life) Compute(_ time.Duration, work, done func()) {
 	if l.node.WorkTime != 0 || l.node.world.Chance(0.5) {

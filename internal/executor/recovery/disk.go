@@ -170,7 +170,7 @@ func (d *disk) save(
 func (d *disk) write(change func() (*checkpoint.Series, error), done func()) {
 	var saved *checkpoint.Series
 	var err error
-	d.cfg.Work(func() { saved, err = change() }, func() {
+	d.cfg.LongWork(func() { saved, err = change() }, func() {
 		if err == nil {
 			d.series, d.saving = saved, false
 			d.metrics.savedSlot.Set(float64(saved.End().Slot))

@@ -110,7 +110,7 @@ func (p *past) merge() {
 	}
 	p.merging = true
 	var err error
-	p.cfg.Work(func() { err = p.store.Merge() }, func() {
+	p.cfg.LongWork(func() { err = p.store.Merge() }, func() {
 		p.note(err)
 		p.cfg.After(mergePause, func() {
 			p.merging = false
