@@ -87,8 +87,8 @@ func (c *Core) Add(g Guest) bool {
 func (*Core) Receive(wire.NodeID, wire.Message) {}
 
 // ReceiveFor implements node.SharedCore.
-func (c *Core) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int) {
-	if s := c.byChain[chain]; s != nil && !s.deliver(from, m, bytes) {
+func (c *Core) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int, lazy bool) {
+	if s := c.byChain[chain]; s != nil && !s.deliver(from, m, bytes, lazy) {
 		c.dropped.Inc()
 	}
 }
@@ -107,12 +107,12 @@ func (c *Core) EndTurn() (deadline time.Time) {
 	for _, s := range c.seats {
 		switch {
 		case s.away || s.closing:
-		case len(s.waiting) > 0 || timing.Due(s.deadline, now):
+		case s.woken || timing.Due(s.deadline, now) || timing.Due(s.lazyBy, now):
 			c.trips.refresh(&c.cfg, s, now)
 			s.leave(now)
 			c.rounds.add(s)
 		default:
-			deadline = timing.Earliest(deadline, s.deadline)
+			deadline = timing.Earliest(deadline, s.deadline, s.lazyBy)
 		}
 	}
 	return timing.Earliest(deadline, c.rounds.start(now))

@@ -2,6 +2,7 @@ package cohost
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -12,10 +13,15 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// maxVerified signatures go into one batch. More would hardly be cheaper, and could not be checked in parallel.
+const maxVerified = 64
+
 // requests is what a seat's turn has asked of the node.Commons.
 type requests struct {
 	digests []sig.Hash
 	signs   []signRequest
+	reports []reportRequest
+	checks  []checkRequest
 	note    []byte
 	noted   func(error)
 }
@@ -25,28 +31,75 @@ type signRequest struct {
 	signed  func([]wire.TreeSignature)
 }
 
+type reportRequest struct {
+	share  *wire.ReportShare
+	digest sig.Hash
+	signed func()
+}
+
+type checkRequest struct {
+	seat  *seat
+	batch *sig.Batch
+	done  func([]bool)
+}
+
+func (r *requests) awaitsSignature() bool { return len(r.signs)+len(r.reports) > 0 }
+
 func (s *seat) Sign(digests []sig.Hash, signed func([]wire.TreeSignature)) {
 	s.digests, s.signs = append(s.digests, digests...), append(s.signs, signRequest{len(digests), signed})
+}
+
+func (s *seat) SignReport(share *wire.ReportShare, digest sig.Hash, signed func()) {
+	s.reports = append(s.reports, reportRequest{share, digest, signed})
+}
+
+func (s *seat) Verify(batch *sig.Batch, done func([]bool)) {
+	s.checks = append(s.checks, checkRequest{s, batch, done})
 }
 
 func (s *seat) Note(note []byte, done func(error)) { s.note, s.noted = note, done }
 
 func (s *seat) EarlierNote() []byte { return s.earlierNote }
 
+// provenBlocks has the latest blocks that a seat has seen to be final. Workers use it.
+type provenBlocks struct {
+	mu     sync.Mutex
+	bySlot [256]sig.Hash
+}
+
+func (s *seat) Proven(slot wire.Slot, block sig.Hash) bool {
+	p := &s.of.commons.proven
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.bySlot[slot%wire.Slot(len(p.bySlot))] == block
+}
+
+func (s *seat) NoteProven(slot wire.Slot, block sig.Hash) {
+	p := &s.of.commons.proven
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bySlot[slot%wire.Slot(len(p.bySlot))] = block
+}
+
 // commons serves the requests of a round together.
 type commons struct {
 	cfg     node.Config
 	notes   *run.SharedNotes
+	proven  provenBlocks
 	signers []*seat
+	checks  []checkRequest
 	digests []sig.Hash
+	shares  []*wire.ReportShare
 
-	signatures, statements prometheus.Counter
+	signatures, statements, batches, verified prometheus.Counter
 }
 
 func (c *commons) open(cfg node.Config, family metric.Family) (err error) {
 	c.cfg = cfg
-	c.signatures = family.Counter("signatures", "Signatures made for the statements of a round.")
-	c.statements = family.Counter("statements", "Statements under those signatures.")
+	c.signatures = family.Counter("signatures", "Signatures made for the statements or the reports of a round.")
+	c.statements = family.Counter("statements", "Statements and reports under those signatures.")
+	c.batches = family.Counter("check_batches", "Batches in which signatures of several chains were checked.")
+	c.verified = family.Counter("checked_signatures", "Signatures in those batches.")
 	c.notes, err = run.OpenSharedNotes(cfg)
 	return err
 }
@@ -58,16 +111,87 @@ func (c *commons) take(s *seat) (waits bool) {
 		s.works++
 		c.notes.Put(s.self.Chain, s.note, func(err error) { s.finished(func() { done(err) }) })
 	}
-	if len(s.signs) == 0 {
-		return false
+	s.works += len(s.checks)
+	c.checks, s.checks = append(c.checks, s.checks...), emptied(s.checks)
+	if waits = s.awaitsSignature(); waits {
+		c.signers = append(c.signers, s)
 	}
-	c.signers, c.digests = append(c.signers, s), append(c.digests, s.digests...)
-	return true
+	return waits
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
 }
 
 func (c *commons) serve() {
 	c.notes.Flush()
-	if len(c.signers) == 0 {
+	for len(c.checks) > 0 {
+		c.startCheck()
+	}
+	c.signReports()
+	c.signStatements()
+	for _, s := range c.signers {
+		s.away = false
+		s.carryOut()
+	}
+	c.signers = emptied(c.signers)
+}
+
+func (c *commons) startCheck() {
+	var count, signatures int
+	for ; count < len(c.checks) && signatures < maxVerified; count++ {
+		signatures += c.checks[count].batch.Len()
+	}
+	requests := slices.Clone(c.checks[:count])
+	c.checks = slices.Delete(c.checks, 0, count)
+	c.batches.Inc()
+	c.verified.Add(float64(signatures))
+	var valid []bool
+	c.cfg.Work(func() {
+		var all sig.Batch
+		all.Grow(signatures)
+		for _, r := range requests {
+			all.Join(r.batch)
+		}
+		valid = all.Verify()
+	}, func() {
+		for _, r := range requests {
+			own := slices.Clip(valid[:r.batch.Len()])
+			valid = valid[len(own):]
+			r.seat.finished(func() { r.done(own) })
+		}
+	})
+}
+
+func (c *commons) signReports() {
+	c.digests = c.digests[:0]
+	for _, s := range c.signers {
+		for _, r := range s.reports {
+			c.shares, c.digests = append(c.shares, r.share), append(c.digests, r.digest)
+		}
+	}
+	if len(c.shares) == 0 {
+		return
+	}
+	c.cfg.Network.SignReports(c.cfg.Key, c.shares, c.digests)
+	c.signatures.Add(float64((len(c.shares)-1)/wire.MaxSignedReports + 1))
+	c.statements.Add(float64(len(c.shares)))
+	c.shares = emptied(c.shares)
+	for _, s := range c.signers {
+		for _, r := range s.reports {
+			r.signed()
+		}
+		s.reports = emptied(s.reports)
+	}
+}
+
+func (c *commons) signStatements() {
+	c.digests = c.digests[:0]
+	for _, s := range c.signers {
+		c.digests = append(c.digests, s.digests...)
+	}
+	if len(c.digests) == 0 {
 		return
 	}
 	signatures := c.cfg.Network.SignAll(0, c.cfg.Key, c.digests)
@@ -82,10 +206,6 @@ func (c *commons) serve() {
 			}
 			request.signed(own)
 		}
-		clear(s.signs)
-		s.digests, s.signs, s.away = s.digests[:0], s.signs[:0], false
-		s.carryOut()
+		s.digests, s.signs = s.digests[:0], emptied(s.signs)
 	}
-	clear(c.signers)
-	c.signers, c.digests = c.signers[:0], c.digests[:0]
 }

@@ -25,6 +25,9 @@ const (
 	lookEvery = 100 * time.Millisecond
 )
 
+// lazyDelay leaves half of a lazy message's time to the links.
+var lazyDelay = node.LazyDelay(wire.RoleExecutor) / 2
+
 // seat is one chain's executor, and the node.Env and node.Commons of its core.
 type seat struct {
 	of          *Core
@@ -35,7 +38,9 @@ type seat struct {
 	// These are the loop's.
 	waiting      []event
 	waitingBytes int
-	away         bool // with a worker, or waiting for its signature
+	woken        bool      // something waits that is not lazy
+	lazyBy       time.Time // when the rest is due, or zero
+	away         bool      // with a worker, or waiting for its signature
 	leftAt       time.Time
 	works        int
 	closing      bool
@@ -90,22 +95,26 @@ func (s *seat) look() (c condition) {
 	return c
 }
 
-func (s *seat) post(run func()) { s.waiting = append(s.waiting, event{run: run}) }
+func (s *seat) post(run func()) { s.waiting, s.woken = append(s.waiting, event{run: run}), true }
 
 // deliver reports whether there was room.
-func (s *seat) deliver(from wire.NodeID, m wire.Message, bytes int) bool {
+func (s *seat) deliver(from wire.NodeID, m wire.Message, bytes int, lazy bool) bool {
 	if s.waitingBytes >= maxWaitingBytes {
 		return false
 	}
-	if !s.closing {
-		s.waiting, s.waitingBytes = append(s.waiting, event{from: from, message: m}), s.waitingBytes+bytes+messageOverhead
+	if s.closing {
+		return true
+	}
+	s.waiting, s.waitingBytes = append(s.waiting, event{from: from, message: m}), s.waitingBytes+bytes+messageOverhead
+	if s.woken = s.woken || !lazy || s.waitingBytes > maxWaitingBytes/2; !s.woken && s.lazyBy.IsZero() {
+		s.lazyBy = s.Now().Add(lazyDelay)
 	}
 	return true
 }
 
 // leave readies the seat for a worker.
 func (s *seat) leave(now time.Time) {
-	s.away, s.leftAt = true, now
+	s.away, s.leftAt, s.woken, s.lazyBy = true, now, false, time.Time{}
 	s.events, s.waiting, s.waitingBytes = s.waiting, s.events, 0
 	s.network.Adopt(s.of.cfg.Network)
 }
@@ -121,7 +130,7 @@ func (s *seat) turn() {
 			return
 		}
 		s.deadline = timing.Earliest(s.core.EndTurn(), s.timers.Next())
-		if s.events, s.inline = s.inline, s.events; len(s.events) > 0 && len(s.signs) == 0 {
+		if s.events, s.inline = s.inline, s.events; len(s.events) > 0 && !s.awaitsSignature() {
 			continue
 		}
 		if s.events, s.inline = s.inline, s.events; len(s.inline) > 0 {

@@ -108,7 +108,11 @@ func New(cfg node.Config, opts Options) *Follower {
 	if opts.Mark.Slot == opts.After {
 		f.mark = opts.Mark
 	}
-	f.source = (3*int(cfg.Self.Chain) + int(cfg.Self.Index)) % cfg.Network.Sequencers().Size()
+	seat := cfg.Self
+	if cfg.Commons != nil { // the seats of one process then get a slot in one piece
+		seat, _ = cfg.Network.Seat(cfg.Key.Public())
+	}
+	f.source = (3*int(seat.Chain) + int(seat.Index)) % cfg.Network.Sequencers().Size()
 	f.subscribe()
 	return f
 }

@@ -11,9 +11,9 @@ const (
 	nextLeaders = 3
 	// freshSlots is for how many intervals after its arrival a slot tells who leads next.
 	freshSlots = 2
-	// With more than mostDirectChains, reading each executor's link would take the leader's one loop a sixth of a slot.
+	// With more than mostDirectExecutors, reading each executor's link would take the leader's one loop a sixth of a slot.
 	// The sequencers then share that work, and relay.
-	mostDirectChains = 100
+	mostDirectExecutors = 300
 )
 
 // rotation tells from delivered headers whether the sequencers simply lead in turn. Only speed depends on it.
@@ -45,7 +45,7 @@ func (f *Follower) leaderIn(views int) wire.NodeID {
 // Leader is where a new report share should go: to the next leader if that is known, and otherwise to Source.
 // Either passes it on if another leads. Resends go to all sequencers.
 func (f *Follower) Leader() wire.NodeID {
-	if f.inTurn() && f.cfg.Network.ChainCount() <= mostDirectChains {
+	if f.inTurn() && f.cfg.Network.ExecutorProcesses() <= mostDirectExecutors {
 		return f.leaderIn(1 + len(f.shown)) // the leaders of the hints have proposed already
 	}
 	return f.Source()

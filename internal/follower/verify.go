@@ -4,6 +4,21 @@ import "harborline.example/harborline/internal/wire"
 
 // proven reports whether a slice is its topic's in a final block.
 func (f *Follower) proven(p *wire.ProvenSlice) bool {
+	commons := f.cfg.Commons
+	if commons == nil {
+		return f.provesItself(p)
+	}
+	block := p.Header.Hash()
+	if commons.Proven(p.Header.Slot, block) {
+		return p.InHeader()
+	} else if !f.provesItself(p) {
+		return false
+	}
+	commons.NoteProven(p.Header.Slot, block)
+	return true
+}
+
+func (f *Follower) provesItself(p *wire.ProvenSlice) bool {
 	return (!f.opts.Signed && f.vouched(p) && p.InHeader()) || p.Verify(f.cfg.Network) == nil
 }
 

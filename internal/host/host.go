@@ -110,9 +110,9 @@ func (h *Host) Receive(from wire.NodeID, m wire.Message) {
 }
 
 // ReceiveFor implements transport.SharedLoop.
-func (h *Host) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int) {
+func (h *Host) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int, lazy bool) {
 	if !h.stopped {
-		h.core.(node.SharedCore).ReceiveFor(chain, from, m, bytes)
+		h.core.(node.SharedCore).ReceiveFor(chain, from, m, bytes, lazy)
 	}
 }
 

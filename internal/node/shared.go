@@ -9,7 +9,8 @@ import (
 type SharedCore interface {
 	Core
 	// ReceiveFor handles a message for the node's seat in a chain, which it need not have. The message takes about so many bytes.
-	ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int)
+	// A lazy one may wait for LazyDelay.
+	ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int, lazy bool)
 }
 
 // SharedSelf stands for all the seats of a shared executor.
@@ -33,6 +34,13 @@ type Parcel struct {
 type Commons interface {
 	// Sign is wire.Network.SignAll. Its callback comes before any other event, and may only send.
 	Sign(digests []sig.Hash, signed func([]wire.TreeSignature))
+	// SignReport fills in a share's signature and path, before it calls signed as Sign does.
+	SignReport(share *wire.ReportShare, digest sig.Hash, signed func())
+	// Verify checks a few signatures in one batch with those of the other seats. The batch must not change meanwhile.
+	Verify(batch *sig.Batch, done func(valid []bool))
+	// Proven reports whether a seat has called NoteProven for this block of a slot, to say that it is final.
+	Proven(slot wire.Slot, block sig.Hash) bool
+	NoteProven(slot wire.Slot, block sig.Hash)
 	// Note durably replaces the seat's note, of up to MaxNoteBytes. After an error either note may be kept.
 	Note(note []byte, done func(error))
 	// EarlierNote returns what the seat had last noted when it started, or nil. It may be called in a Work.

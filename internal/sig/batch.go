@@ -51,6 +51,9 @@ func (b *Batch) AddKnown(key KnownKey, digest Hash, signature Signature) {
 	b.claims = append(b.claims, claim{signed{key.public, digest, signature}, key})
 }
 
+// Join queues all the signatures of another batch.
+func (b *Batch) Join(other *Batch) { b.claims = append(b.claims, other.claims...) }
+
 // Grow makes room for so many more signatures.
 func (b *Batch) Grow(n int) { b.claims = slices.Grow(b.claims, n) }
 

@@ -100,7 +100,7 @@ func (t *Transport) receive(l *link, message []byte) error {
 		return err
 	}
 	if t.serving = l.account; t.shared != nil {
-		t.shared.ReceiveFor(chain, from, m, len(message)+memory)
+		t.shared.ReceiveFor(chain, from, m, len(message)+memory, l.class == Lazy)
 	} else if t.Self.Role != wire.RoleExecutor || chain == t.Self.Chain {
 		t.loop.Receive(from, m)
 	}

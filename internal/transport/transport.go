@@ -73,7 +73,7 @@ type Loop interface {
 // SharedLoop is the Loop of a shared executor.
 type SharedLoop interface {
 	// ReceiveFor takes the place of Receive, as in node.SharedCore.
-	ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int)
+	ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int, lazy bool)
 }
 
 // Transport is one node's links.

@@ -16,6 +16,7 @@ type Proposal struct {
 	Block        Block
 	Receipts     [][]Endorsement // a quorum for each batch
 	Endorsements [][]Endorsement // a quorum for each report
+	Paths        [][]ReportPath  // of those signatures; none for a quorum without any
 	Bases        []Basis         // on which each quorum signed
 	MACs         [][]sig.MACs    // that came with Endorsements
 	ReceiptMACs  [][]sig.MACs    // that came with Receipts, for the voters that were sent no certificate
@@ -120,6 +121,7 @@ func (p *Proposal) Code(c *codec.Coder) {
 	p.Block.Code(c)
 	codec.Each(c, &p.Receipts, MaxBlockBatches, codeQuorum)
 	codec.Each(c, &p.Endorsements, MaxBlockReports, codeQuorum)
+	codec.Each(c, &p.Paths, MaxBlockReports, func(c *codec.Coder, paths *[]ReportPath) { codec.List(c, paths, MaxMembers) })
 	codec.List(c, &p.Bases, MaxBlockReports)
 	codec.Each(c, &p.MACs, MaxBlockReports, codeQuorumMACs)
 	codec.Each(c, &p.ReceiptMACs, MaxBlockBatches, codeQuorumMACs)

@@ -93,8 +93,14 @@ func repeatsWallet(a, b *RawLeg) bool {
 }
 
 // Verify says which signatures hold, in the order that they were added.
-func (s *Signatures) Verify() []bool {
-	valid := s.verifyLegs()
+func (s *Signatures) Verify() []bool { return s.VerifyGiven(s.ed25519.Verify()) }
+
+// Batch has the signatures that are cheaper to check together with others.
+func (s *Signatures) Batch() *sig.Batch { return &s.ed25519 }
+
+// VerifyGiven is Verify for a caller that has checked the Batch.
+func (s *Signatures) VerifyGiven(batched []bool) []bool {
+	valid := s.merge(batched)
 	if len(s.passOf) > 0 {
 		for i, holds := range s.passes.Verify() {
 			valid[s.passOf[i]] = valid[s.passOf[i]] && holds
@@ -103,8 +109,7 @@ func (s *Signatures) Verify() []bool {
 	return valid
 }
 
-func (s *Signatures) verifyLegs() []bool {
-	batched := s.ed25519.Verify()
+func (s *Signatures) merge(batched []bool) []bool {
 	if len(s.others) == 0 {
 		return batched
 	}

@@ -19,6 +19,8 @@ const (
 	maxChecks = 8
 	// From cheapGroup signatures on, each costs within a tenth of what it does in the largest groups.
 	cheapGroup = 128
+	// A shared executor checks fewer than fewSignatures together with those of its other chains.
+	fewSignatures = 16
 	// kilobyteCost is for coding and hashing.
 	kilobyteCost = 3 * time.Microsecond
 )
@@ -154,15 +156,8 @@ func (c *checker) startGroup() {
 	c.waiting = slices.Delete(c.waiting, 0, count)
 	c.waitingCost -= cost
 	version := c.app
-	c.cfg.Compute(cost, func() {
-		whole := make([][]resolve.Entry, 0, count)
-		for i := range group {
-			if b := &group[i].body; b.open(version) && len(b.entries) < c.pieceEntries {
-				whole = append(whole, b.entries)
-			}
-		}
-		check(c.cfg.Network, c.cfg.Self.Chain, version, whole...)
-	}, func() {
+	var left signed // to the Commons
+	checked := func() {
 		c.running--
 		for i := range group {
 			b := group[i].into
@@ -172,6 +167,29 @@ func (c *checker) startGroup() {
 			}
 			c.finish(b)
 		}
+	}
+	if c.cfg.Commons != nil && cost < fewSignatures*usualGrain.checkCost {
+		cost /= 4 // the rest is for the signatures
+	}
+	c.cfg.Compute(cost, func() {
+		whole := make([][]resolve.Entry, 0, count)
+		for i := range group {
+			if b := &group[i].body; b.open(version) && len(b.entries) < c.pieceEntries {
+				whole = append(whole, b.entries)
+			}
+		}
+		if left.gather(c.cfg.Network, c.cfg.Self.Chain, whole); c.cfg.Commons == nil || len(left.entries) >= fewSignatures {
+			left.settle(version, left.batch.Batch().Verify())
+		}
+	}, func() {
+		if len(left.entries) == 0 {
+			checked()
+			return
+		}
+		c.cfg.Commons.Verify(left.batch.Batch(), func(valid []bool) {
+			left.settle(version, valid)
+			checked()
+		})
 	})
 }
 
@@ -257,13 +275,24 @@ func split(section []byte, version app.Machine) contents {
 
 // check gives each well-formed entry its id and, if that is small, its decoded call, and clears the others.
 func check(n *wire.Network, chain wire.ChainID, version app.Machine, lists ...[]resolve.Entry) {
+	var all signed
+	all.gather(n, chain, lists)
+	all.settle(version, all.batch.Batch().Verify())
+}
+
+// signed is the entries whose signatures have yet to be checked.
+type signed struct {
+	entries []*resolve.Entry
+	batch   wire.Signatures
+}
+
+func (s *signed) gather(n *wire.Network, chain wire.ChainID, lists [][]resolve.Entry) {
 	count := 0
 	for _, entries := range lists {
 		count += len(entries)
 	}
-	var batch wire.Signatures
-	batch.Grow(count)
-	signed := make([]*resolve.Entry, 0, count)
+	s.batch.Grow(count)
+	s.entries = make([]*resolve.Entry, 0, count)
 	for _, entries := range lists {
 		for i := range entries {
 			e := &entries[i]
@@ -272,20 +301,22 @@ func check(n *wire.Network, chain wire.ChainID, version app.Machine, lists ...[]
 				continue
 			}
 			e.ID = e.Header.ID()
-			batch.Add(&e.Header, e.ID, &e.Leg)
-			signed = append(signed, e)
+			s.batch.Add(&e.Header, e.ID, &e.Leg)
+			s.entries = append(s.entries, e)
 		}
 	}
-	if len(signed) == 0 {
-		return
-	}
-	for i, valid := range batch.Verify() {
-		if e := signed[i]; valid {
+}
+
+// settle takes the results of the batch, and leaves no entries.
+func (s *signed) settle(version app.Machine, batched []bool) {
+	for i, valid := range s.batch.VerifyGiven(batched) {
+		if e := s.entries[i]; valid {
 			e.Call = resolve.DecodeAhead(version, &e.Leg)
 		} else {
 			e.Entry = nil
 		}
 	}
+	s.entries = nil
 }
 
 // dropMalformed removes the entries that check has cleared.

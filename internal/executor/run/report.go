@@ -55,6 +55,10 @@ type Reporter struct {
 	entrusted wire.Slot       // of the newest report whose share went straight to a leader
 	skipped   wire.View       // the views that made no slot, up to the last delivered
 
+	// The shares of a shared executor are signed at the end of a round. What is sent meanwhile waits for that.
+	unsigned int
+	waiting  []func()
+
 	resends prometheus.Counter
 }
 
@@ -137,14 +141,36 @@ func (r *Reporter) blocksUpTo(slot wire.Slot) int {
 }
 
 func (r *Reporter) sendOnce(report *wire.Report, basis wire.Basis) {
-	switch share, isNew := r.shareOf(report, basis); {
-	case !isNew:
+	if share, isNew := r.shareOf(report, basis); isNew {
+		r.whenSigned(func() { r.sendNew(share) })
+	}
+}
+
+func (r *Reporter) whenSigned(send func()) {
+	if r.unsigned > 0 {
+		r.waiting = append(r.waiting, send)
+	} else {
+		send()
+	}
+}
+
+func (r *Reporter) signed() {
+	if r.unsigned--; r.unsigned == 0 {
+		for _, send := range r.waiting {
+			send()
+		}
+		r.waiting = slices.Delete(r.waiting, 0, len(r.waiting))
+	}
+}
+
+func (r *Reporter) sendNew(share *wire.ReportShare) {
+	switch {
 	case r.usual.Mean() > r.timeout(): // its age leaves no time for a relay
 		r.sendToAll(share)
 	default:
 		leader := r.log.Leader()
 		if r.cfg.Send(share, leader); leader != r.log.Source() {
-			r.entrusted = report.Slot
+			r.entrusted = share.Report.Slot
 		}
 		if second, needed := r.log.SecondLeader(); needed {
 			r.cfg.Send(share, second)
@@ -177,8 +203,14 @@ func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share *wire.R
 	digest := report.DigestOn(r.cfg.Network, basis)
 	share = &wire.ReportShare{
 		Report: *report, Basis: basis,
-		Endorsement: wire.Endorsement{Index: r.cfg.Self.Index, Signature: r.cfg.Key.Sign(digest)},
+		Endorsement: wire.Endorsement{Index: r.cfg.Self.Index},
 		MACs:        r.cfg.Network.Sequencers().Vouch(r.pairs, digest),
+	}
+	if r.cfg.Commons == nil {
+		share.Endorsement.Signature = r.cfg.Key.Sign(digest)
+	} else {
+		r.unsigned++
+		r.cfg.Commons.SignReport(share, digest, r.signed)
 	}
 	r.sent = append(r.sent, sentShare{share, r.cfg.Now()})
 	return share, true
@@ -242,7 +274,7 @@ func (r *Reporter) Resend(unconfirmed []*wire.Report) {
 	}
 	for _, report := range waiting {
 		share, _ := r.shareOf(report, wire.Basis{})
-		r.sendToAll(share)
+		r.whenSigned(func() { r.sendToAll(share) })
 		r.resends.Inc()
 	}
 	r.failures++

@@ -132,7 +132,8 @@ func reportSource(parent *ledger.State, d *ledger.Draft, proposal *wire.Proposal
 			if d.AddReport(r.report) == nil {
 				proposal.Endorsements = append(proposal.Endorsements, quorum)
 				proposal.Bases = append(proposal.Bases, r.basis)
-				proposal.MACs = append(proposal.MACs, r.macsOf(quorum))
+				macs, paths := r.cameWith(quorum)
+				proposal.MACs, proposal.Paths = append(proposal.MACs, macs), append(proposal.Paths, paths)
 				return true
 			}
 		}

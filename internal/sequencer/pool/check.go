@@ -15,6 +15,7 @@ const maxCheckSignatures = 64
 // Check is a batch of the pool's signatures. Run may go on beside the pool's other methods, and beside other Checks.
 type Check struct {
 	batch  sig.Batch
+	memo   *sig.Memo // set if a signature covers several reports
 	valid  []bool
 	settle []func()
 	swept  bool // no forged certificate is left in the pool
@@ -25,7 +26,9 @@ func (c *Check) Len() int { return c.batch.Len() }
 
 // Run verifies the signatures.
 func (c *Check) Run() {
-	if c.batch.Len() > 0 {
+	if c.memo != nil {
+		c.valid = c.memo.Verify(&c.batch)
+	} else if c.batch.Len() > 0 {
 		c.valid = c.batch.Verify()
 	}
 }
@@ -104,16 +107,18 @@ func (p *Pool) checkBatch(c *Check, b *pendingBatch) {
 func (p *Pool) checkReport(c *Check, r *pendingReport) {
 	picked, first := p.worthChecking(r), c.batch.Len()
 	for _, e := range picked {
-		c.batch.AddKnown(r.committee.Key(e.Index), r.digest, e.Signature)
+		if c.batch.AddKnown(r.committee.Key(e.Index), e.signed, e.Signature); e.path.Leaves > 0 {
+			c.memo = &p.memo
+		}
 	}
 	c.settle = append(c.settle, func() {
 		for i, e := range picked {
-			if c.valid[first+i] {
-				r.valid.Add(e)
+			if e.held = c.valid[first+i]; e.held {
+				r.valid.Add(e.Endorsement)
 				continue
 			}
 			for _, s := range r.shares {
-				if s.Endorsement == e {
+				if s.Endorsement == e.Endorsement && s.signed == e.signed {
 					s.forged, p.forged[s.account.sender] = true, min(p.forged[s.account.sender]+1, 2*maxForgeries)
 				}
 			}
@@ -170,7 +175,11 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Bat
 			executors.Vouched(p.pairs, p.self, digest, proposal.Endorsements[i], proposal.MACs[i]) {
 			continue
 		}
-		if err := executors.Queue(batch, digest, proposal.Endorsements[i]); err != nil {
+		var paths []wire.ReportPath
+		if i < len(proposal.Paths) {
+			paths = proposal.Paths[i]
+		}
+		if err := p.n.QueueReport(batch, executors, digest, proposal.Endorsements[i], paths); err != nil {
 			return nil, err
 		}
 	}

@@ -44,6 +44,7 @@ var ErrBasis = errors.New("a report was made on blocks that are not the proposal
 // A voter takes a signer's MAC in place of its signature, since that too shows what the signer said. A leader never
 // does: a liar's MACs may hold for some voters only, and the others must then be able to fall back on the signature.
 type Pool struct {
+	memo     sig.Memo
 	self     uint8
 	pairs    *sig.Pairs
 	n        *wire.Network // the registry after final

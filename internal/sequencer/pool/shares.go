@@ -34,6 +34,9 @@ type pendingReport struct {
 // takes no place from the true signature, which comes another way.
 type share struct {
 	wire.Endorsement
+	path       wire.ReportPath
+	signed     sig.Hash // where that leads
+	held       bool
 	macs       sig.MACs
 	account    account
 	forged     bool
@@ -118,6 +121,10 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 		return ErrNoRoom
 	}
 	digest := in.Digest(p.n)
+	signed, ok := in.Path.Signed(p.n, digest)
+	if !ok {
+		return ErrInvalid
+	}
 	version := p.findReport(r, digest)
 	if version == nil {
 		own := *r // r may lie in a long list, which a pointer into it would keep alive
@@ -128,7 +135,7 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 	}
 	macs := in.MACs.Trim(p.n.Sequencers().Size())
 	version.shares = append(version.shares, &share{
-		Endorsement: in.Endorsement, macs: macs, account: a,
+		Endorsement: in.Endorsement, path: in.Path, signed: signed, macs: macs, account: a,
 		relayable: from == a.signer && !in.NoRelay,
 	})
 	p.charge(a, bytes)
@@ -143,11 +150,12 @@ func (p *Pool) queueReport(r *pendingReport) {
 }
 
 // worthChecking returns just enough unchecked signatures to complete a quorum, or none.
-func (p *Pool) worthChecking(r *pendingReport) (picked wire.Tally) {
+func (p *Pool) worthChecking(r *pendingReport) (picked []*share) {
 	missing := r.committee.Quorum - len(r.valid)
 	for _, s := range r.shares {
-		if len(picked) < missing && !s.forged && !r.valid.Has(s.Index) {
-			picked.Add(s.Endorsement)
+		if len(picked) < missing && !s.forged && !r.valid.Has(s.Index) &&
+			!slices.ContainsFunc(picked, func(other *share) bool { return other.Index == s.Index }) {
+			picked = append(picked, s)
 		}
 	}
 	if len(picked) < missing || r.dropped {
@@ -169,13 +177,17 @@ func (r *pendingReport) quorumIn(n *wire.Network) []wire.Endorsement {
 	return r.valid.Quorum(r.committee)
 }
 
-// macsOf returns the MACs that came with signatures.
-func (r *pendingReport) macsOf(quorum []wire.Endorsement) []sig.MACs {
-	macs := make([]sig.MACs, len(quorum))
+// cameWith returns the MACs and paths that came with valid signatures.
+func (r *pendingReport) cameWith(quorum []wire.Endorsement) (macs []sig.MACs, paths []wire.ReportPath) {
+	macs = make([]sig.MACs, len(quorum))
 	for i, e := range quorum {
-		macs[i] = r.shares[slices.IndexFunc(r.shares, func(s *share) bool { return s.Endorsement == e })].macs
+		s := r.shares[slices.IndexFunc(r.shares, func(s *share) bool { return s.held && s.Endorsement == e })]
+		if macs[i] = s.macs; s.path.Leaves > 0 {
+			paths = append(paths, make([]wire.ReportPath, len(quorum)-len(paths))...)
+			paths[i] = s.path
+		}
 	}
-	return macs
+	return macs, paths
 }
 
 func (p *Pool) dropReports(chain int) {
@@ -206,7 +218,7 @@ func (p *Pool) Relay(tip *ledger.State, view wire.View) (shares []wire.ReportSha
 				if s.relayable && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < ledger.MaxReportsBytes {
 					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
 					shares = append(shares,
-						wire.ReportShare{Report: *r.report, Basis: r.basis, Endorsement: s.Endorsement, MACs: s.macs})
+						wire.ReportShare{Report: *r.report, Basis: r.basis, Endorsement: s.Endorsement, Path: s.path, MACs: s.macs})
 				}
 			}
 		}
