@@ -74,6 +74,9 @@ func (c *Chain) callToGuess(e *Entry) speculate.Call {
 		it.messages = e.Header.Messages
 	}
 	return speculate.Call{In: c.invocation(&it, c.setting(), tentativeState), Prepare: func() func() app.Runnable {
+		if call := e.Call; call != nil && call.GasLimit() > 0 { // which no run changes, and whose signature is dear
+			return func() app.Runnable { return call }
+		}
 		leg := e.Leg
 		leg.Args = bytes.Clone(leg.Args)
 		return func() app.Runnable { return DecodeAhead(version, &leg) }
