@@ -134,7 +134,7 @@ func openTestServer(t testing.TB, fs vfs.FS) *testServer {
 	ctx, cancel := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
 	writer.Go(func() { assert.NoError(t, c.store.write(ctx)) })
-	methods := newMethods(c, newPool(c))
+	methods := newMethods(c, newPool(c, 0), newIntake())
 	web := httptest.NewServer(methods)
 	cursor, err := wire.ParseCursor(cmp.Or(c.store.head().next.cursor, "1"))
 	require.NoError(t, err)

@@ -1,8 +1,7 @@
 package server
 
 import (
-	"context"
-	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,20 +20,49 @@ type transactionsAPI struct {
 	arrivals *arrivals
 }
 
-func (a transactionsAPI) add(raw []byte) (*pooledTx, error) {
-	t, err := a.pool.add(raw)
-	if err == nil {
-		a.arrivals.add(t.tx.Hash())
-	}
-	return t, err
+// sendAPI has the methods that take a transaction.
+type sendAPI struct {
+	transactions transactionsAPI
+	intake       intake
 }
 
-func (a transactionsAPI) SendRawTransaction(raw hexutil.Bytes) (common.Hash, error) {
-	t, err := a.add(raw)
-	if err != nil {
-		return common.Hash{}, err
+// offer has a transaction added to the pool, unless the server is too busy. added must not block.
+func (a sendAPI) offer(raw []byte, caller jsonrpc.Caller, w *watcher, added func(*pooledTx, error)) {
+	p := a.transactions.pool
+	if !p.backlog.hasRoomFor(caller) {
+		added(nil, jsonrpc.ErrBusy)
+		return
 	}
-	return t.tx.Hash(), nil
+	p.backlog.add(caller, 1)
+	check := func() {
+		var t *pooledTx
+		err := jsonrpc.Guarded(func() (err error) {
+			t, err = p.add(raw, caller, w)
+			return err
+		})
+		if p.backlog.add(caller, -1); err == nil {
+			a.transactions.arrivals.add(t.tx.Hash())
+		}
+		added(t, err)
+	}
+	select {
+	case a.intake <- check:
+	default: // it still has the calls of requests that were given up
+		p.backlog.add(caller, -1)
+		added(nil, jsonrpc.ErrBusy)
+	}
+}
+
+func (a sendAPI) SendRawTransaction(raw hexutil.Bytes) jsonrpc.Later {
+	return func(caller jsonrpc.Caller, reply func(jsonrpc.Result)) {
+		a.offer(raw, caller, nil, func(t *pooledTx, err error) {
+			if err != nil {
+				reply(jsonrpc.Failure(err))
+			} else {
+				reply(func() (any, error) { return t.tx.Hash(), nil })
+			}
+		})
+	}
 }
 
 const (
@@ -42,30 +70,37 @@ const (
 	codeSyncTimeout = 4
 )
 
-// syncAPI has the method that waits for a receipt.
-type syncAPI struct{ transactions transactionsAPI }
-
 // SendRawTransactionSync is that of EIP-7966. To send the same transaction again is safe, and gives the same receipt.
-func (a syncAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, millis *math.HexOrDecimal64) (*receiptView, error) {
+func (a sendAPI) SendRawTransactionSync(raw hexutil.Bytes, millis *math.HexOrDecimal64) jsonrpc.Later {
 	wait, hash := maxSyncWait, crypto.Keccak256Hash(raw)
 	if millis != nil && *millis > 0 && uint64(*millis) < uint64(wait.Milliseconds()) {
 		wait = time.Duration(*millis) * time.Millisecond
 	}
-	t, err := a.transactions.add(raw)
-	if err == nil || errors.Is(err, errKnown) {
-		ctx, cancel := context.WithTimeout(ctx, wait)
-		defer cancel()
-		select {
-		case <-t.left:
-			err = t.err
-		case <-ctx.Done():
-			err = &jsonrpc.Error{Code: codeSyncTimeout, Message: "the transaction was not processed in time, but still may be", Data: hash}
-		}
+	return func(caller jsonrpc.Caller, reply func(jsonrpc.Result)) {
+		var timeout atomic.Pointer[time.Timer]
+		end := watcher(func(why error) {
+			if timer := timeout.Load(); timer != nil {
+				timer.Stop()
+			}
+			reply(func() (any, error) {
+				if receipt := a.transactions.GetTransactionReceipt(hash); receipt != nil {
+					return receipt, nil
+				}
+				return nil, why
+			})
+		})
+		a.offer(raw, caller, &end, func(t *pooledTx, err error) {
+			if t == nil {
+				end(err)
+				return
+			}
+			timeout.Store(time.AfterFunc(wait, func() {
+				if a.transactions.pool.unwatch(t, &end) {
+					end(&jsonrpc.Error{Code: codeSyncTimeout, Message: "the transaction was not processed in time, but still may be", Data: hash})
+				}
+			}))
+		})
 	}
-	if receipt := a.transactions.GetTransactionReceipt(hash); receipt != nil {
-		return receipt, nil
-	}
-	return nil, err
 }
 
 func (a transactionsAPI) GetTransactionReceipt(hash common.Hash) *receiptView {

@@ -14,12 +14,12 @@ import (
 	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
-func newMethods(c *chain, p *pool) *jsonrpc.Server {
+func newMethods(c *chain, p *pool, in intake) *jsonrpc.Server {
 	s, filters, transactions := jsonrpc.NewServer(), &filterSet{byID: map[string]*filter{}}, transactionsAPI{c, p, new(arrivals)}
 	s.Register("eth", jsonrpc.Quick, chainAPI{c}, headersAPI{c}, stateAPI{c}, transactions)
 	s.Register("eth", jsonrpc.Quick, filtersAPI{c.store, filters, transactions.arrivals}, subscriptionsAPI{c, transactions})
 	s.Register("eth", jsonrpc.Costly, blocksAPI{c}, logsAPI{c, filters}, callsAPI{c, p})
-	s.Register("eth", jsonrpc.Waiting, syncAPI{transactions})
+	s.Register("eth", jsonrpc.Deferred, sendAPI{transactions, in})
 	s.Register("debug", jsonrpc.Costly, rawAPI{c, p}, tracesAPI{c})
 	s.Register("txpool", jsonrpc.Costly, poolAPI{p})
 	s.Register("net", jsonrpc.Quick, netAPI{c})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
 // Limits of the pool.
@@ -24,6 +26,7 @@ const (
 	bytesPerPooled               = 1024 // besides its own
 	maxNoncesAhead               = 1 << 14
 	maxIdleCarriers              = 1 << 15
+	maxWatchers                  = 64 // of one transaction
 	// pooledLife is how long a transaction waits behind a gap, or for a chain that does not take it.
 	pooledLife = 10 * time.Minute
 	// A sender's window is how many of its transactions may be sent and not yet in a block. One that is refused takes all later ones
@@ -47,8 +50,8 @@ var (
 //
 // Every attempt is a submission with a new id, so no copy can use a transaction up. Only its nonce keeps it from running twice.
 type pool struct {
-	chain destination
-	crew  crew
+	chain   destination
+	backlog *backlog
 
 	// It has no lock of its own, behind which thousands of calls would queue with the follower.
 	senders      sync.Map // of *sender, by address
@@ -83,20 +86,23 @@ type sender struct {
 }
 
 type pooledTx struct {
-	tx    *types.Transaction
-	raw   []byte
-	from  common.Address
-	added time.Time
-	sent  bool
+	tx     *types.Transaction
+	raw    []byte
+	from   common.Address
+	added  time.Time
+	caller jsonrpc.Caller
+	sent   bool
 	// An attempt whose fate is unknown may commit until unsureUntil.
 	unsureUntil time.Time
 
-	left chan struct{} // is closed when it leaves the pool
-	err  error         // why it left, unless it is in a block
+	watchers []*watcher
 }
 
-func newPool(c destination) *pool {
-	return &pool{chain: c, crew: newCrew(), carriers: make(chan *client.Key, maxIdleCarriers)}
+// watcher is told once that a transaction has left the pool, and why, unless it is in a block. It must not block.
+type watcher func(why error)
+
+func newPool(c destination, blockTime time.Duration) *pool {
+	return &pool{chain: c, backlog: newBacklog(blockTime), carriers: make(chan *client.Key, maxIdleCarriers)}
 }
 
 // lock returns a locked sender. If it has none and may create none, it returns nil.
@@ -159,17 +165,27 @@ func (p *pool) send(s *sender, t *pooledTx) bool {
 	if s.carrier == nil {
 		s.carrier = p.takeCarrier()
 	}
-	t.sent = nil == p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
+	err := p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
 		if err != nil {
 			go p.failed(t, client.Reason{}, !client.IsRefused(err))
 		} else if !o.Committed() && o.Reason.Name != machine.ErrNonceLow.Code { // for which a block is coming
 			go p.failed(t, o.Reason, false)
 		}
 	})
-	if !t.sent {
+	if err != nil {
 		p.pause(s)
+		return false
 	}
-	return t.sent
+	t.sent = true
+	p.backlog.add(t.caller, 1)
+	return true
+}
+
+func (p *pool) unsend(t *pooledTx) {
+	if t.sent {
+		t.sent = false
+		p.backlog.add(t.caller, -1)
+	}
 }
 
 // failed follows an attempt that did not commit, or whose fate is unknown.
@@ -185,7 +201,8 @@ func (p *pool) failed(t *pooledTx, reason client.Reason, unknown bool) {
 	if p.pause(s); unknown {
 		t.unsureUntil = time.Now().Add(client.DefaultLifetime)
 	}
-	t.sent, s.next = false, min(s.next, t.tx.Nonce())
+	p.unsend(t)
+	s.next = min(s.next, t.tx.Nonce())
 	lasting := (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull
 	if lasting && !t.mayCommit() {
 		p.remove(s, t, errors.New("the chain refused it: "+reason.Detail))
@@ -206,13 +223,8 @@ func (p *pool) pause(s *sender) {
 	})
 }
 
-// add takes a signed transaction. With errKnown it returns the copy that it has.
-func (p *pool) add(raw []byte) (t *pooledTx, err error) {
-	p.crew.do(func() { t, err = p.checkAndAdd(raw) })
-	return t, err
-}
-
-func (p *pool) checkAndAdd(raw []byte) (*pooledTx, error) {
+// add takes a signed transaction, and a watcher or nil. With errKnown it returns the copy that it has, which is then the one watched.
+func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, error) {
 	tx, from, err := p.chain.checkTx(raw)
 	if err != nil {
 		return nil, err
@@ -231,12 +243,15 @@ func (p *pool) checkAndAdd(raw []byte) (*pooledTx, error) {
 		return nil, fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooHigh, nonce, tx.Nonce())
 	case balance.CmpBig(tx.Cost()) < 0:
 		return nil, fmt.Errorf("%w: balance %s, tx cost %s", core.ErrInsufficientFunds, balance, tx.Cost())
+	case old != nil && old.tx.Hash() == tx.Hash() && w != nil && len(old.watchers) == maxWatchers:
+		return nil, jsonrpc.ErrBusy
 	case old != nil && old.tx.Hash() == tx.Hash():
+		old.watch(w)
 		return old, errKnown
 	case old != nil && (old.mayCommit() || tx.GasFeeCapCmp(old.tx) <= 0):
 		return nil, errUnderpriced
 	}
-	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), left: make(chan struct{})}
+	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), caller: caller}
 	if err := p.enter(t, tx.Nonce() > s.firstMissing(nonce)); err != nil {
 		return nil, err
 	}
@@ -244,7 +259,26 @@ func (p *pool) checkAndAdd(raw []byte) (*pooledTx, error) {
 		p.remove(s, old, errReplaced)
 	}
 	s.txs[tx.Nonce()] = t
+	t.watch(w)
 	return t, nil
+}
+
+func (t *pooledTx) watch(w *watcher) {
+	if w != nil {
+		t.watchers = append(t.watchers, w)
+	}
+}
+
+// unwatch reports whether the watcher had yet to be told.
+func (p *pool) unwatch(t *pooledTx, w *watcher) bool {
+	s := p.lock(t.from, false)
+	if s == nil {
+		return false
+	}
+	defer p.unlock(s)
+	before := len(t.watchers)
+	t.watchers = slices.DeleteFunc(t.watchers, func(other *watcher) bool { return other == w })
+	return len(t.watchers) < before
 }
 
 func (t *pooledTx) mayCommit() bool { return t.sent || time.Now().Before(t.unsureUntil) }
@@ -268,36 +302,43 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 	p.byHash.Delete(t.tx.Hash())
 	p.bytes.Add(-t.size())
 	p.total.Add(-1)
-	t.err = why
-	close(t.left)
+	p.unsend(t)
+	for _, w := range t.watchers {
+		(*w)(why)
+	}
+	t.watchers = nil
 }
 
 // onBlock comes once the store has the block. It goes by the nonces that were written, since another server's transaction, an
 // authorization or a creation may have used one.
 func (p *pool) onBlock(b *block) {
+	var served int64
+	defer func() { p.backlog.serve(served) }()
 	for _, m := range b.txs {
 		for _, w := range m.record.Writes {
 			if address, nonce, ok := w.Nonce(); ok {
-				p.dropUsed(address, nonce, m.tx.Hash())
+				served += p.dropUsed(address, nonce, m.tx.Hash())
 			}
 		}
 	}
 }
 
-func (p *pool) dropUsed(address common.Address, nonce uint64, mined common.Hash) {
+// dropUsed returns 1 if the pool had the mined transaction.
+func (p *pool) dropUsed(address common.Address, nonce uint64, mined common.Hash) (served int64) {
 	s := p.lock(address, false)
 	if s == nil {
-		return
+		return 0
 	}
 	defer p.unlock(s)
 	for s.reach(nonce); s.lowest < nonce && len(s.txs) > 0; s.lowest++ {
 		if t := s.txs[s.lowest]; t != nil && t.tx.Hash() == mined {
 			p.remove(s, t, nil)
-			s.window, s.lastPause = s.window+1, 0
+			s.window, s.lastPause, served = s.window+1, 0, 1
 		} else if t != nil {
 			p.remove(s, t, errReplaced)
 		}
 	}
+	return served
 }
 
 // expire drops what has waited too long, and at the end everything.

@@ -36,9 +36,9 @@ type attempt struct {
 }
 
 func newFakeDestination(t *testing.T) *fakeDestination {
-	t.Cleanup(func() { time.Sleep(time.Second) }) // until its crew has ended
+	t.Cleanup(func() { time.Sleep(time.Second) }) // until its pauses have ended
 	d := new(fakeDestination)
-	d.pool = newPool(d)
+	d.pool = newPool(d, 0)
 	return d
 }
 
@@ -64,12 +64,14 @@ func (d *fakeDestination) send(_ string, args any, _ *client.Key, final func(*cl
 	return err
 }
 
-func (d *fakeDestination) offer(nonce uint64, fee int64, dataBytes int) (*pooledTx, error) {
+func (d *fakeDestination) offer(nonce uint64, fee int64, dataBytes int) (left chan error, _ error) {
 	raw, err := types.NewTx(&types.DynamicFeeTx{Nonce: nonce, GasFeeCap: big.NewInt(fee), Data: make([]byte, dataBytes)}).MarshalBinary()
 	if err != nil {
 		return nil, err
 	}
-	return d.add(raw)
+	left = make(chan error, 1)
+	_, err = d.add(raw, 0, new(watcher(func(why error) { left <- why })))
+	return left, err
 }
 
 // mine makes a block of the attempts that are not shed, and lets a block's time pass.
@@ -118,6 +120,7 @@ func TestALongQueueGetsThroughShedLoadWithFewAttempts(t *testing.T) {
 		require.Less(t, d.attempts, 4*count)
 		require.Empty(t, d.addresses())
 		require.Zero(t, d.bytes.Load())
+		require.Zero(t, d.backlog.total.Load())
 	})
 }
 
@@ -127,7 +130,7 @@ func TestATransactionBehindAGapCanBeReplacedAndExpires(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go d.expire(ctx)
-		offer := func(nonce uint64, fee int64, want error) *pooledTx {
+		offer := func(nonce uint64, fee int64, want error) chan error {
 			pooled, err := d.offer(nonce, fee, 0)
 			require.ErrorIs(t, err, want)
 			return pooled
@@ -148,9 +151,8 @@ func TestATransactionBehindAGapCanBeReplacedAndExpires(t *testing.T) {
 		offer(1, 4, errUnderpriced)
 		d.mine(never)
 		offer(1, 5, core.ErrNonceTooLow)
-		for pooled, want := range map[*pooledTx]error{cheap: errReplaced, dear: nil, stranded: errExpired} {
-			<-pooled.left
-			require.ErrorIs(t, pooled.err, want)
+		for pooled, want := range map[chan error]error{cheap: errReplaced, dear: nil, stranded: errExpired} {
+			require.ErrorIs(t, <-pooled, want)
 		}
 	})
 }
@@ -191,8 +193,7 @@ func TestNoTransactionIsCalledLostWhileItMayCommit(t *testing.T) {
 		d.flying[1].final(&client.Outcome{Reason: client.Reason{Cause: client.StateFull}}, nil)
 		synctest.Wait()
 		d.mine(never)
-		<-doubtful.left
-		require.NoError(t, doubtful.err)
+		require.NoError(t, <-doubtful)
 
 		flying, err := d.offer(1, 1, 0)
 		require.NoError(t, err)
@@ -200,7 +201,6 @@ func TestNoTransactionIsCalledLostWhileItMayCommit(t *testing.T) {
 		go d.expire(stopped)
 		synctest.Wait()
 		stop()
-		<-flying.left
-		require.ErrorContains(t, flying.err, "may still commit")
+		require.ErrorContains(t, <-flying, "may still commit")
 	})
 }

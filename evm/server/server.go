@@ -84,7 +84,7 @@ func serve(ctx context.Context, c *chain, d *disk, entry *door, meters *metrics)
 func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, meters *metrics) (err error) {
 	defer catchReadFailure(&err)
 	c.store = newStore(d)
-	p := newPool(&c)
+	p, in := newPool(&c, time.Duration(c.options.BlockMillis)*time.Millisecond), newIntake()
 	f := newFollower(&c, func(b *block) {
 		go p.onBlock(b) // which may have many transactions to sign
 		meters.onBlock(b, p)
@@ -92,13 +92,14 @@ func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, mete
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.run(ctx) })
 	group.Go(func() error { return c.store.write(ctx) })
+	group.Go(func() error { in.run(ctx); return nil })
 	select {
 	case <-f.caughtUp:
 		go f.tick(ctx)
 		pooling, empty := context.WithCancel(context.Background())
 		defer empty() // only after the last call, so that none hears that a transaction on its way was dropped
 		go p.expire(pooling)
-		methods := newMethods(&c, p)
+		methods := newMethods(&c, p, in)
 		methods.Observe = meters.onCall
 		entry.open(ctx, methods)
 		methods.Close()

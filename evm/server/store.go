@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,26 +27,33 @@ type store struct {
 	disk      *disk
 	unwritten chan *block
 
-	mu     sync.RWMutex
-	recent []*block      // the newest blocks, oldest first; its elements never change, and all older blocks are on disk
-	grown  chan struct{} // is closed when the next block comes
+	// Readers take no lock that the follower or other readers hold for long.
+	shown  atomic.Pointer[shown]
+	change sync.Mutex // of shown
 	newest stateCache
 }
 
+// shown never changes.
+type shown struct {
+	recent []*block      // the newest blocks, oldest first; all older blocks are on disk
+	grown  chan struct{} // is closed when the next block comes
+}
+
 func newStore(d *disk) *store {
-	return &store{disk: d, unwritten: make(chan *block, maxUnwritten), recent: []*block{d.head()}, grown: make(chan struct{})}
+	s, head := &store{disk: d, unwritten: make(chan *block, maxUnwritten)}, d.head()
+	s.shown.Store(&shown{[]*block{head}, make(chan struct{})})
+	s.newest.advance(head)
+	return s
 }
 
 // add takes the next block. Only the follower calls it.
 func (s *store) add(ctx context.Context, b *block) error {
-	s.mu.Lock()
-	for key, bytes := range b.body.changes {
-		s.newest.put(key, value{b.number(), bytes})
-	}
-	s.recent = append(s.recent, b)
-	close(s.grown)
-	s.grown = make(chan struct{})
-	s.mu.Unlock()
+	s.newest.advance(b)
+	s.change.Lock()
+	before := s.shown.Load()
+	s.shown.Store(&shown{append(before.recent, b), make(chan struct{})})
+	s.change.Unlock()
+	close(before.grown)
 	select {
 	case s.unwritten <- b:
 		return nil
@@ -74,20 +82,16 @@ func (s *store) writeBlock(b *block) error {
 	if err := s.disk.write(b); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.recent[0].number()+keptWritten <= b.number() {
-		s.recent = slices.Clone(s.recent[1:])
+	s.change.Lock()
+	defer s.change.Unlock()
+	if now := s.shown.Load(); now.recent[0].number()+keptWritten <= b.number() {
+		s.shown.Store(&shown{slices.Clone(now.recent[1:]), now.grown})
 	}
 	return nil
 }
 
 // inMemory must be called before the disk is read, since a block leaves memory only once it is there.
-func (s *store) inMemory() []*block {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.recent
-}
+func (s *store) inMemory() []*block { return s.shown.Load().recent }
 
 func (s *store) head() *block {
 	recent := s.inMemory()
@@ -97,9 +101,7 @@ func (s *store) head() *block {
 // await returns a block once the chain has it.
 func (s *store) await(ctx context.Context, number uint64) (*block, error) {
 	for ctx.Err() == nil {
-		s.mu.RLock()
-		grown := s.grown
-		s.mu.RUnlock()
+		grown := s.shown.Load().grown
 		if b := s.numbered(number); b != nil {
 			return b, nil
 		}
@@ -166,61 +168,21 @@ func (s *store) credits(b *block) []credit {
 // stateAfter takes the number of a block that the chain has.
 func (s *store) stateAfter(number uint64) record.State {
 	return func(key string) []byte {
-		s.mu.RLock()
-		v, cached := s.newest.get(key)
-		recent := s.recent
-		s.mu.RUnlock()
-		if cached && v.since <= number {
+		if v, cached := s.newest.get(key); cached && v.since <= number {
 			return v.bytes
 		}
-		for _, b := range slices.Backward(recent) {
+		for _, b := range slices.Backward(s.inMemory()) {
 			if bytes, changed := b.body.changes[key]; changed && b.number() <= number {
 				return bytes
 			}
 		}
 		bytes := s.disk.value(key, number)
-		if !s.mu.TryLock() { // to wait would hold up all readers, and the follower
-			return bytes
-		}
-		defer s.mu.Unlock()
-		if s.recent[len(s.recent)-1].number() == number {
-			s.newest.put(key, value{number, bytes})
-		}
+		s.newest.put(key, value{number, bytes})
 		return bytes
 	}
 }
 
 func (s *store) latest() record.State { return s.stateAfter(s.head().number()) }
-
-// value is a key's in every block from one to the newest.
-type value struct {
-	since uint64
-	bytes []byte
-}
-
-// stateCache has the keys that were last written or read from disk. It forgets its older half when the younger is full.
-type stateCache struct {
-	young, old map[string]value
-	youngBytes int
-}
-
-func (c *stateCache) get(key string) (v value, found bool) {
-	if v, found = c.young[key]; !found {
-		v, found = c.old[key]
-	}
-	return v, found
-}
-
-func (c *stateCache) put(key string, v value) {
-	const halfBytes, bytesPerEntry = 64 << 20, 96
-	if c.young == nil || c.youngBytes > halfBytes {
-		*c = stateCache{young: map[string]value{}, old: c.young}
-	}
-	before := len(c.young)
-	if c.young[key] = v; len(c.young) > before || len(v.bytes) > common.HashLength {
-		c.youngBytes += bytesPerEntry + len(key) + len(v.bytes)
-	}
-}
 
 // overlay is a state with changes on top of it.
 type overlay struct {

@@ -17,7 +17,7 @@ import (
 // exchange is one request, which may be a batch, until its answer has been written.
 type exchange struct {
 	*Server
-	places *semaphore.Weighted
+	caller Caller
 	socket *socket // nil over HTTP
 
 	heldCalls              int64
@@ -50,6 +50,15 @@ func (x *exchange) read(r io.Reader) ([]byte, error) {
 	}
 }
 
+// admit takes room for so many calls.
+func (x *exchange) admit(calls int) bool {
+	if !x.calls.TryAcquire(int64(calls) * smallBytes) {
+		return false
+	}
+	x.heldCalls = int64(calls) * smallBytes
+	return true
+}
+
 // answer returns nil if the request has only notifications.
 func (x *exchange) answer(ctx context.Context, request []byte) []byte {
 	request = bytes.TrimLeft(request, "\ufeff \t\r\n")
@@ -63,10 +72,7 @@ func (x *exchange) answer(ctx context.Context, request []byte) []byte {
 			return failure(nil, err)
 		}
 	}
-	admitted := x.calls.TryAcquire(int64(len(calls)) * smallBytes)
-	if admitted {
-		x.heldCalls = int64(len(calls)) * smallBytes
-	}
+	admitted := x.admit(len(calls))
 	answers, deadline := make([][]byte, len(calls)), time.Now().Add(callTime)
 	var waiting sync.WaitGroup
 	for i, text := range calls {
@@ -75,7 +81,7 @@ func (x *exchange) answer(ctx context.Context, request []byte) []byte {
 			answers[i] = c.answer(nil, err)
 		case !admitted:
 			answers[i] = c.answer(nil, ErrBusy)
-		case c.method.class == Waiting && batch:
+		case c.method.class.waits() && batch:
 			waiting.Go(func() { answers[i] = x.answerCall(ctx, c, deadline) })
 		default:
 			answers[i] = x.answerCall(ctx, c, deadline)
@@ -96,24 +102,46 @@ func (x *exchange) holdValues(count int) error {
 	return nil
 }
 
-func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) (answer []byte) {
+func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) []byte {
 	began := time.Now()
-	if c.method.class == Waiting {
+	if c.method.class.waits() {
 		deadline = began.Add(waitingTime)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	var result []byte
+	return x.conclude(ctx, c, began, func() (any, error) {
+		result, err := c.method.call(ctx, c.Params)
+		if later, deferred := result.(Later); deferred {
+			return x.await(ctx, later)
+		}
+		return result, err
+	})
+}
+
+func (x *exchange) await(ctx context.Context, later Later) (any, error) {
+	replied := make(chan Result, 1)
+	later(x.caller, func(r Result) { replied <- r })
+	select {
+	case result := <-replied:
+		return result()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// conclude gives the answer with a call's result.
+func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, result Result) (answer []byte) {
 	var failed error
 	refused := x.inTurn(ctx, c.method.class, func() error {
 		if err := x.holdAnswer(0); err != nil { // so a batch whose answer is too large does no more work
 			return err
 		}
-		failed = guarded(func() (err error) {
-			result, err = x.run(ctx, c)
+		var text []byte
+		failed = Guarded(func() (err error) {
+			text, err = x.encode(c, result)
 			return err
 		})
-		answer = c.answer(result, failed)
+		answer = c.answer(text, failed)
 		return x.holdAnswer(len(answer))
 	})
 	if x.Observe != nil {
@@ -127,7 +155,7 @@ func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) 
 
 func (x *exchange) inTurn(ctx context.Context, class Class, work func() error) error {
 	if class == Costly {
-		for _, turn := range []*semaphore.Weighted{x.places, x.workers} {
+		for _, turn := range []*semaphore.Weighted{x.places[x.caller], x.workers} {
 			if turn.Acquire(ctx, 1) != nil {
 				return ErrBusy
 			}
@@ -137,8 +165,8 @@ func (x *exchange) inTurn(ctx context.Context, class Class, work func() error) e
 	return work()
 }
 
-func (x *exchange) run(ctx context.Context, c *call) ([]byte, error) {
-	result, err := c.method.call(ctx, c.Params)
+func (x *exchange) encode(c *call, compute Result) ([]byte, error) {
+	result, err := compute()
 	if err == nil {
 		result, err = x.onSocket(c.Method, result)
 	}

@@ -15,10 +15,23 @@ type Class int
 
 // The classes.
 const (
-	Quick   Class = iota // does a bounded and small amount of work
-	Costly               // waits for a worker, and must end soon after its context does
-	Waiting              // waits for the network, beside the other calls of its batch
+	Quick    Class = iota // does a bounded and small amount of work
+	Costly                // waits for a worker, and must end soon after its context does
+	Waiting               // waits for the network, beside the other calls of its batch
+	Deferred              // returns a Later at once, and so needs no goroutine while it waits
 )
+
+// Later is the result of a Deferred method. It must not block, and must have reply called once, within a minute, on any goroutine.
+type Later func(caller Caller, reply func(Result))
+
+// Result computes a call's result when its answer is about to be written.
+type Result func() (any, error)
+
+// Failure is a Result with an error.
+func Failure(err error) Result { return func() (any, error) { return nil, err } }
+
+// waits reports whether the class's calls wait beside the others of their batch.
+func (c Class) waits() bool { return c == Waiting || c == Deferred }
 
 type method struct {
 	class      Class
@@ -50,8 +63,8 @@ func (s *Server) Refuse(why string, names ...string) {
 	}
 }
 
-// guarded turns a panic into an error.
-func guarded(run func() error) (err error) {
+// Guarded turns a panic into an error.
+func Guarded(run func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("a method has failed", "cause", cause, "stack", string(debug.Stack()))

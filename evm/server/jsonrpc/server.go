@@ -37,7 +37,16 @@ const (
 	smallBytes  = 8 << 10 // is what a call counts for: its stack, and a request and an answer of up to that size
 	callsBudget = 1 << 30
 	largeBudget = 512 << 20 // is for all larger requests and answers, which therefore cannot shut small ones out
+
+	// MaxCalls is how many calls can be unanswered at once.
+	MaxCalls = callsBudget / smallBytes
 )
+
+// Caller stands for an address, and for the others with the same hash.
+type Caller uint8
+
+// Callers is how many there are.
+const Callers = 256
 
 // Server answers calls until it is closed.
 type Server struct {
@@ -48,7 +57,7 @@ type Server struct {
 	calls, large, streams *semaphore.Weighted
 	// A costly call takes a place of its caller's, and then a worker. So no caller has more than one round of calls in the queue.
 	workers *semaphore.Weighted
-	places  [256]*semaphore.Weighted
+	places  [Callers]*semaphore.Weighted
 	seed    maphash.Seed
 
 	ctx    context.Context
@@ -86,23 +95,21 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	places := s.placesOf(host)
+	caller := s.callerAt(host)
 	switch {
 	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		s.serveSocket(ctx, w, r, places)
+		s.serveSocket(ctx, w, r, caller)
 	case r.Method == http.MethodPost:
-		s.servePost(ctx, w, r, places)
+		s.servePost(ctx, w, r, caller)
 	default:
 		fmt.Fprintln(w, "This is a JSON-RPC server. POST a request, or open a WebSocket.")
 	}
 }
 
-func (s *Server) placesOf(caller string) *semaphore.Weighted {
-	return s.places[maphash.String(s.seed, caller)%uint64(len(s.places))]
-}
+func (s *Server) callerAt(host string) Caller { return Caller(maphash.String(s.seed, host)) }
 
-func (s *Server) servePost(ctx context.Context, w http.ResponseWriter, r *http.Request, places *semaphore.Weighted) {
-	x, control := &exchange{Server: s, places: places}, http.NewResponseController(w)
+func (s *Server) servePost(ctx context.Context, w http.ResponseWriter, r *http.Request, caller Caller) {
+	x, control := &exchange{Server: s, caller: caller}, http.NewResponseController(w)
 	defer x.release()
 	defer context.AfterFunc(s.ctx, func() {
 		_, _ = control.SetReadDeadline(time.Now()), control.SetWriteDeadline(time.Now().Add(time.Second))

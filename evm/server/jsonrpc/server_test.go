@@ -111,7 +111,7 @@ func TestOneCallersCostlyCallsDelayAnothersByTwoRounds(t *testing.T) {
 		s.Register("costly", Costly, sleepAPI{})
 		s.Register("waiting", Waiting, sleepAPI{})
 		other := "b"
-		for s.placesOf(other) == s.placesOf("a") {
+		for s.callerAt(other) == s.callerAt("a") {
 			other += "b"
 		}
 		for range 1000 {
@@ -172,4 +172,45 @@ func FuzzRequests(f *testing.F) {
 		answer := post(s, "a", request)
 		require.True(t, answer == "" || json.Valid([]byte(answer)), answer)
 	})
+}
+
+// laterAPI answers no call until it has a whole block of them.
+type laterAPI struct{ replies chan func() }
+
+func (a laterAPI) Echo(n int) Later {
+	return func(_ Caller, reply func(Result)) {
+		a.replies <- func() { reply(func() (any, error) { return n, nil }) }
+		for count := cap(a.replies); n == cap(a.replies)-1 && count > 0; count-- {
+			(<-a.replies)()
+		}
+	}
+}
+
+func TestDeferredCallsWaitTogetherAndAreAllAnswered(t *testing.T) {
+	const count = 5000
+	s := NewServer()
+	s.Register("t", Deferred, laterAPI{make(chan func(), count)})
+	s.Register("lone", Deferred, laterAPI{make(chan func(), 1)})
+	require.Contains(t, post(s, "a", callOf("lone_echo", "0")), `"result":0`)
+	web := httptest.NewServer(s)
+	defer web.Close()
+	conn, _, err := websocket.Dial(t.Context(), web.URL, nil)
+	require.NoError(t, err)
+	exchange := func(want string, params ...string) {
+		for _, each := range params {
+			require.NoError(t, conn.Write(t.Context(), websocket.MessageText, []byte(callOf("t_echo", each))))
+		}
+		_, text, err := conn.Read(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, string(text), want)
+	}
+	for n := range count - 1 {
+		exchange("invalid argument 0", fmt.Sprint(n), `"x"`)
+	}
+	exchange(`"result":0}`, fmt.Sprint(count-1))
+	for n := 1; n < count; n++ {
+		exchange(fmt.Sprintf(`"result":%d}`, n))
+	}
+	s.Close()
+	require.NoError(t, s.calls.Acquire(t.Context(), callsBudget), "a budget has leaked")
 }

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -38,32 +39,39 @@ func NewID() string {
 }
 
 type socket struct {
-	ctx     context.Context
-	conn    *websocket.Conn
-	running sync.WaitGroup
-	notice  sync.Mutex // lets one stream at a time make a notification, so that a slow reader holds only one
+	ctx       context.Context
+	conn      *websocket.Conn
+	line      *line
+	outbox    outbox
+	running   sync.WaitGroup
+	answering sync.RWMutex // is held for writing once the socket has ended
+	notice    sync.Mutex   // lets one stream at a time make a notification, so that a slow reader holds only one
 
 	mu      sync.Mutex
 	streams map[string]context.CancelFunc
 }
 
-func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http.Request, places *semaphore.Weighted) {
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // pages of any origin may call
+func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http.Request, caller Caller) {
+	l := &line{ResponseWriter: w}
+	conn, err := websocket.Accept(l, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // pages of any origin may call
 	if err != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	k := &socket{ctx: ctx, conn: conn, streams: map[string]context.CancelFunc{}}
+	k := &socket{ctx: ctx, conn: conn, line: l, streams: map[string]context.CancelFunc{}}
+	context.AfterFunc(ctx, func() { _ = conn.CloseNow() })
 	defer func() {
 		cancel()
-		_ = conn.CloseNow()
 		k.running.Wait()
+		k.answering.Lock()
 	}()
 	conn.SetReadLimit(-1) // exchange.read has the limit
 	k.running.Go(k.ping)
+	tooSlow := time.AfterFunc(transferTime, cancel)
+	tooSlow.Stop()
 	for requests := semaphore.NewWeighted(maxSocketRequests); requests.Acquire(ctx, 1) == nil; {
-		x := &exchange{Server: s, places: places, socket: k}
-		request, err := k.read(x)
+		x := &exchange{Server: s, caller: caller, socket: k}
+		request, err := k.read(x, tooSlow)
 		if err == nil {
 			err = s.calls.Acquire(ctx, smallBytes) // so that even refusals cannot pile up
 		}
@@ -72,35 +80,68 @@ func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http
 			k.close(websocket.StatusMessageTooBig, err)
 			return
 		}
-		k.running.Go(func() {
-			if answer := x.answer(ctx, request); answer != nil {
+		k.serve(x, request, func(answer []byte) {
+			if answer != nil {
 				_ = k.write(answer) // a failure closes the socket
 			}
 			x.release()
 			s.calls.Release(smallBytes)
 			requests.Release(1)
-			for _, stream := range x.begun {
-				k.running.Go(stream)
-			}
 		})
 	}
 }
 
-func (k *socket) read(x *exchange) ([]byte, error) {
-	ctx, cancel := context.WithCancel(k.ctx)
-	defer cancel()
-	_, message, err := k.conn.Reader(ctx)
+// serve has end called once. It gives a request a goroutine, unless that is one small Deferred call.
+func (k *socket) serve(x *exchange, request []byte, end func(answer []byte)) {
+	if len(request) <= smallBytes && bytes.Count(request, []byte(",")) <= smallValues {
+		if c, err := x.parse(request); err == nil && c.method.class == Deferred && x.admit(1) {
+			k.serveDeferred(x, c, end)
+			return
+		}
+	}
+	k.running.Go(func() {
+		end(x.answer(k.ctx, request))
+		for _, stream := range x.begun {
+			k.running.Go(stream)
+		}
+	})
+}
+
+func (k *socket) serveDeferred(x *exchange, c *call, end func(answer []byte)) {
+	began := time.Now()
+	reply := func(result Result) {
+		k.later(func() {
+			var answer []byte
+			if k.answering.TryRLock() {
+				answer = x.conclude(k.ctx, c, began, result)
+				k.answering.RUnlock()
+			}
+			end(answer)
+		})
+	}
+	var later any
+	if err := Guarded(func() (err error) {
+		later, err = c.method.call(k.ctx, c.Params)
+		return err
+	}); err != nil {
+		reply(Failure(err))
+	} else {
+		later.(Later)(x.caller, reply)
+	}
+}
+
+func (k *socket) read(x *exchange, tooSlow *time.Timer) ([]byte, error) {
+	_, message, err := k.conn.Reader(context.Background())
 	if err != nil {
 		return nil, err
 	}
-	defer time.AfterFunc(transferTime, cancel).Stop()
+	tooSlow.Reset(transferTime)
+	defer tooSlow.Stop()
 	return x.read(message)
 }
 
 func (k *socket) write(message []byte) error {
-	ctx, cancel := context.WithTimeout(k.ctx, transferTime)
-	defer cancel()
-	err := k.conn.Write(ctx, websocket.MessageText, message)
+	err := k.conn.Write(context.Background(), websocket.MessageText, message)
 	if err != nil {
 		_ = k.conn.CloseNow()
 	}
@@ -162,7 +203,7 @@ func (x *exchange) begin(namespace string, stream Stream) (string, error) {
 	}
 	x.begun = append(x.begun, func() {
 		defer x.streams.Release(1)
-		if err := guarded(func() error { return stream(ctx, notify) }); ctx.Err() == nil {
+		if err := Guarded(func() error { return stream(ctx, notify) }); ctx.Err() == nil {
 			k.close(websocket.StatusTryAgainLater, err)
 		}
 	})
