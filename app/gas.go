@@ -89,6 +89,12 @@ func (c GasContext) Write(key string, value []byte) {
 	c.set(key, value)
 }
 
+// Reserve reports whether a Take of so much from a counter would succeed. If so, it would when the call commits too.
+func (c GasContext) Reserve(key string, amount uint64) bool {
+	c.accessToWrite(key)
+	return amount <= MaxCounter && c.host.Change(key, -int64(amount)) == nil && c.host.Change(key, int64(amount)) == nil
+}
+
 // PeekMessage returns what Receive would, after so many further messages from that chain.
 func (c GasContext) PeekMessage(from ChainID, skipped int) ([]byte, bool) {
 	defer func(handled uint64) { c.handled = handled }(c.handled)

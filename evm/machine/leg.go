@@ -141,7 +141,7 @@ func (r *legRun) keep(rec record.Record) error {
 
 // runOn runs a call on some state, and changes nothing but the gas that the leg has used. A call that states no gas gets all
 // of the spare gas that its sender can pay for.
-func (r *legRun) runOn(state record.State, call *record.Call, spare *uint64, b bundle) (*Effect, error) {
+func (r *legRun) runOn(state record.State, call *record.Call, spare *uint64, o Options) (*Effect, error) {
 	s := *r.setting
 	s.State = state
 	gas := call.Gas
@@ -152,7 +152,7 @@ func (r *legRun) runOn(state record.State, call *record.Call, spare *uint64, b b
 		ChainID: new(big.Int).SetUint64(s.ChainID), To: &call.To, Value: call.Value.ToBig(), Data: call.Data, Gas: gas,
 		GasFeeCap: new(big.Int).SetUint64(uint64(s.BaseFee)),
 	})
-	effect, err := s.Run(s.Message(tx, r.from).SkipNonceCheck(), Options{bundle: b})
+	effect, err := s.Run(s.Message(tx, r.from).SkipNonceCheck(), o)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +178,7 @@ func (s *Setting) payableGas(from common.Address, value *uint256.Int, most uint6
 
 func (r *legRun) call(i int) error {
 	b := &liveBundle{ctx: r.ctx}
-	effect, err := r.runOn(r.setting.State, &r.Calls[i], &r.spare, b)
+	effect, err := r.runOn(r.setting.State, &r.Calls[i], &r.spare, Options{bundle: b, reserve: r.ctx.Reserve})
 	if err != nil {
 		refusal := refusalOf(err)
 		return refusal.Withf("call %d: %s", i, refusal.Detail)

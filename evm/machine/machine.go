@@ -91,7 +91,7 @@ func (t *signedTx) Run(ctx app.GasContext) ([]byte, uint64, error) {
 	if t.tx.Protected() && t.tx.ChainId().Uint64() != s.ChainID {
 		return nil, gasOfInvalid, ErrInvalid.Withf("it was signed for another chain")
 	}
-	effect, err := s.Run(s.Message(t.tx, t.from), Options{})
+	effect, err := s.Run(s.Message(t.tx, t.from), Options{reserve: ctx.Reserve})
 	if err != nil {
 		return nil, gasOfInvalid, refusalOf(err)
 	}
@@ -118,6 +118,9 @@ func apply(ctx app.GasContext, r *record.Record) error {
 		if err := ctx.Add(a.Key, a.Amount); err != nil {
 			return err
 		}
+	}
+	if r.Prepaid > 0 {
+		return ctx.Take(record.PurseKey(r.From), r.Prepaid)
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Traced *types.Transaction // which a Tracer is shown
 
 	bundle bundle // of a leg's call
+	// reserve, if not nil, reports whether a counter has an amount, without reading it.
+	reserve func(key string, amount uint64) bool
 }
 
 // Effect is what a run did. It has changed no state.
@@ -95,6 +97,7 @@ func (s *Setting) Run(msg *core.Message, o Options) (*Effect, error) {
 	if o.Tracer != nil && o.Tracer.OnTxStart != nil {
 		o.Tracer.OnTxStart(e.evm.GetVMContext(), o.Traced, msg.From)
 	}
+	e.db.prepay(msg, o.reserve)
 	result, err := core.ApplyMessage(e.evm, msg, core.NewGasPool(uint64(s.GasLimit)))
 	var effect *Effect
 	if e.evm.Cancelled() {
@@ -116,7 +119,7 @@ func (s *Setting) Run(msg *core.Message, o Options) (*Effect, error) {
 
 func (s *Setting) effect(db *stateDB, msg *core.Message, result *core.ExecutionResult) *Effect {
 	e := &Effect{ExecutionResult: result, acts: db.system.acts, reverted: db.system.reverted, Record: record.Record{
-		From: msg.From, Block: s.Block, Time: s.Time, Failed: result.Failed(), GasUsed: result.UsedGas,
+		From: msg.From, Block: s.Block, Time: s.Time, Failed: result.Failed(), GasUsed: result.UsedGas, Prepaid: db.prepaid.units(),
 		Logs: db.logs, Writes: db.writes(), Adds: db.system.adds(), Answers: db.system.answers,
 	}}
 	if s.FeeRecipient != (common.Address{}) {

@@ -94,7 +94,7 @@ func (r *legRun) settleWith(valueOf func(app.Amount) uint64, used *reach, trial 
 	spare := r.spare
 	for i := range r.Then {
 		s.strayed = false
-		effect, err := r.runOn(s.get, &r.Then[i], &spare, new(recordedBundle))
+		effect, err := r.runOn(s.get, &r.Then[i], &spare, Options{bundle: new(recordedBundle)})
 		if err != nil || s.strayed || (!trial && !used.covers(effect)) {
 			s.results = append(s.results, record.CallResult{Failed: true})
 			continue
@@ -129,7 +129,7 @@ func (s *settlement) get(key string) []byte {
 
 func (s *settlement) take(e *Effect) {
 	s.records = append(s.records, e.Record)
-	for _, w := range e.Record.Writes {
+	for _, w := range e.Record.AllWrites(s.get) {
 		s.changes[w.Key] = w.Value
 		if !s.reach.written[w.Key] {
 			s.reach.written[w.Key] = true
@@ -155,7 +155,8 @@ func (r *reach) holdsOnCounters() []record.Add {
 }
 
 func (r *reach) covers(e *Effect) bool {
-	return !slices.ContainsFunc(e.Record.Writes, func(w record.Write) bool { return !r.written[w.Key] }) &&
+	return (e.Record.Prepaid == 0 || r.written[record.PurseKey(e.Record.From)]) &&
+		!slices.ContainsFunc(e.Record.Writes, func(w record.Write) bool { return !r.written[w.Key] }) &&
 		!slices.ContainsFunc(e.acts, func(a act) bool {
 			added, ok := a.(adding)
 			return ok && !slices.Contains(r.counters, added.counter)

@@ -26,6 +26,9 @@ type stateDB struct {
 	hooks     *tracing.Hooks
 	keepNonce bool // of the sender
 	system    system
+	sender    *account
+	prepaid   prepayment
+	begun     bool // the gas has been bought
 
 	accounts    map[common.Address]*account
 	slots       map[slotID]*word
@@ -53,6 +56,8 @@ type word struct {
 
 type account struct {
 	nonce, balance, codeHash word
+	address                  common.Address // like purse, once the balance has been read
+	purse                    uint64
 	warm                     bool
 	created                  bool // it exists even if it is empty
 	newContract, destroyed   bool
@@ -96,6 +101,7 @@ func (s *stateDB) reset() bool {
 	clear(s.transient)
 	clear(s.codes)
 	s.get, s.system, s.logs, s.refund = nil, system{db: s}, nil, 0
+	s.sender, s.prepaid, s.begun = nil, prepayment{}, false
 	s.loaded, s.journal, s.marks = s.loaded[:0], s.journal[:0], s.marks[:0]
 	return true
 }
@@ -121,14 +127,6 @@ func (s *stateDB) nonce(a common.Address) *common.Hash {
 		s.load(&acc.nonce, acc, record.NonceKey(a))
 	}
 	return &acc.nonce.now
-}
-
-func (s *stateDB) balance(a common.Address) *common.Hash {
-	acc := s.account(a)
-	if acc.balance.key == "" {
-		s.load(&acc.balance, acc, record.BalanceKey(a))
-	}
-	return &acc.balance.now
 }
 
 func (s *stateDB) codeHash(a common.Address) *common.Hash {
@@ -185,9 +183,14 @@ func (s *stateDB) writes() []record.Write {
 		if w.now == w.before {
 			continue
 		}
-		write := record.Write{Key: w.key}
-		if w.now != (common.Hash{}) {
-			values = append(values, w.now)
+		write, now := record.Write{Key: w.key}, w.now
+		if w == &w.owner.balance {
+			var purse []record.Write
+			now, purse = s.split(w.owner)
+			writes = append(writes, purse...)
+		}
+		if now != (common.Hash{}) {
+			values = append(values, now)
 			write.Value = common.TrimLeftZeroes(values[len(values)-1][:])
 		}
 		if code := s.codes[w.now]; w == &w.owner.codeHash && code != nil && s.get(record.CodeKey(w.now)) == nil {
@@ -212,12 +215,15 @@ func (s *stateDB) SelfDestruct(a common.Address) {
 }
 
 func (s *stateDB) GetBalance(a common.Address) *uint256.Int {
+	if !s.begun && s.account(a) == s.prepaid.payer { // go-ethereum asks only whether it has enough
+		return s.prepaid.most.Clone()
+	}
 	return new(uint256.Int).SetBytes32(s.balance(a)[:])
 }
 
 // AddBalance and SubBalance do not read a balance that they leave as it is. Only go-ethereum's tracing uses their result.
-func (s *stateDB) AddBalance(a common.Address, by *uint256.Int, _ tracing.BalanceChangeReason) (before uint256.Int) {
-	if !by.IsZero() {
+func (s *stateDB) AddBalance(a common.Address, by *uint256.Int, why tracing.BalanceChangeReason) (before uint256.Int) {
+	if !by.IsZero() && !s.prepaid.pays(s.account(a), by, why) {
 		var sum uint256.Int
 		balance := s.balance(a)
 		s.set(balance, sum.Add(before.SetBytes32(balance[:]), by).Bytes32())
@@ -329,7 +335,7 @@ func (s *stateDB) AddSlotToAccessList(a common.Address, slot common.Hash) {
 func (s *stateDB) Prepare(
 	_ params.Rules, sender, coinbase common.Address, to *common.Address, precompiles []common.Address, list types.AccessList,
 ) {
-	s.precompiles, s.account(sender).warm, s.account(coinbase).warm = precompiles, true, true
+	s.begun, s.precompiles, s.account(sender).warm, s.account(coinbase).warm = true, precompiles, true, true
 	if to != nil {
 		s.account(*to).warm = true
 	}

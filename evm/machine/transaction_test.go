@@ -160,7 +160,7 @@ func TestVersion1IsPinned(t *testing.T) {
 			sum.Add(sum, crypto.Keccak256Hash(codec.Encode(&record.Write{Key: key, Value: value})).Big())
 		}
 	}
-	require.Equal(t, "2284e283954604e733cfebb953c6175d2bc346d56d4392874e4a4e0adc5f545b87", sum.Text(16))
+	require.Equal(t, "21cff58d99ba3404a269492484063d7387c8cb3b05a6d1da128aace0b3f83db32a", sum.Text(16))
 }
 
 func FuzzRecords(f *testing.F) { codectest.FuzzValues(f, new(record.Records), new(machine.Config)) }

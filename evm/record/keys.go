@@ -12,7 +12,7 @@ import (
 // State reads a chain's keys. It gives nil for one without a value.
 type State func(key string) []byte
 
-// An account is three keys, so that a call of a contract holds neither its balance nor its nonce. All but code and counters are
+// An account is four keys, so that a call of a contract holds neither its balance nor its nonce. All but code and counters are
 // words, which are stored big-endian without leading zeros.
 
 // NonceKey has an account's nonce.
@@ -27,8 +27,14 @@ func (w Write) Nonce() (_ common.Address, nonce uint64, ok bool) {
 	return common.BytesToAddress([]byte(address)), new(uint256.Int).SetBytes(w.Value).Uint64(), true
 }
 
-// BalanceKey has an account's balance.
+// BalanceKey has what an account's purse lacks of its balance.
 func BalanceKey(a common.Address) string { return "b/" + string(a[:]) }
+
+// PurseKey is a counter with a part of an account's balance, from which its gas is paid.
+func PurseKey(a common.Address) string { return "p/" + string(a[:]) }
+
+// PurseUnit is a purse's, in wei.
+const PurseUnit = 1_000_000
 
 // CodeHashKey has the hash of an account's code, if it has any.
 func CodeHashKey(a common.Address) string { return "h/" + string(a[:]) }
@@ -49,7 +55,10 @@ func (s State) Word(key string) *uint256.Int { return new(uint256.Int).SetBytes(
 func (s State) Nonce(a common.Address) uint64 { return s.Word(NonceKey(a)).Uint64() }
 
 // Balance is an account's.
-func (s State) Balance(a common.Address) *uint256.Int { return s.Word(BalanceKey(a)) }
+func (s State) Balance(a common.Address) *uint256.Int {
+	sum := uint256.NewInt(s.Count(PurseKey(a)))
+	return sum.Mul(sum, uint256.NewInt(PurseUnit)).Add(sum, s.Word(BalanceKey(a)))
+}
 
 // Code is an account's, or nil.
 func (s State) Code(a common.Address) []byte {

@@ -7,6 +7,7 @@ package record
 import (
 	"bytes"
 	"encoding/base64"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -25,6 +26,7 @@ type Record struct {
 	Block, Time uint64
 	Failed      bool
 	GasUsed     uint64
+	Prepaid     uint64       // what it has taken from its sender's purse, besides its Writes
 	Logs        []*types.Log // with only their address, topics and data
 	Writes      []Write
 	Adds        []Add
@@ -50,9 +52,18 @@ type Answer struct {
 	Data  []byte
 }
 
+// AllWrites adds that of the purse to its Writes. It takes the state before the record.
+func (r *Record) AllWrites(get State) []Write {
+	if r.Prepaid == 0 {
+		return r.Writes
+	}
+	key := PurseKey(r.From)
+	return append(slices.Clip(r.Writes), Write{key, app.EncodeCounter(get.Count(key) - r.Prepaid)})
+}
+
 // Apply passes each change of the state to set, after which get must show it. A nil value deletes the key.
 func (r *Record) Apply(get State, set func(key string, value []byte)) {
-	for _, w := range r.Writes {
+	for _, w := range r.AllWrites(get) {
 		set(w.Key, w.Value)
 	}
 	for _, a := range r.Adds {
@@ -98,6 +109,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Time)
 	c.Bool(&r.Failed)
 	codec.Uint(c, &r.GasUsed)
+	codec.Uint(c, &r.Prepaid)
 	codec.Each(c, &r.Logs, maxItems, codeLog)
 	codec.List(c, &r.Writes, maxItems)
 	codec.List(c, &r.Adds, maxItems)

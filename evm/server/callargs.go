@@ -188,6 +188,7 @@ func (o stateOverrides) apply(s *machine.Setting) error {
 		}
 		if account.Balance != nil {
 			state.set(record.BalanceKey(address), wordOf(account.Balance).Bytes())
+			state.set(record.PurseKey(address), nil)
 		}
 		if code := orZero(account.Code); len(code) > 0 {
 			hash := crypto.Keccak256Hash(code)

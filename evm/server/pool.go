@@ -232,7 +232,10 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 	s := p.lock(from, true)
 	defer p.unlock(s)
 	state, old := p.chain.latest(), s.txs[tx.Nonce()]
-	nonce, balance := state.Nonce(from), state.Balance(from)
+	nonce, balance := state.Nonce(from), state.Word(record.BalanceKey(from))
+	if balance.CmpBig(tx.Cost()) < 0 { // most senders have no purse, and to learn that takes the disk
+		balance = state.Balance(from)
+	}
 	if len(s.txs) == 0 {
 		s.lowest = nonce
 	}

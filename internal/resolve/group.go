@@ -25,6 +25,8 @@ type member struct {
 	touches []touch // without values
 	index   map[*cell]int
 	most    int // output, in any order
+	// own is what it does to the keys that are not contested, or nil before its first run in the present scenes.
+	own []touch
 }
 
 func (m *member) uses(k *cell) bool {
@@ -73,7 +75,7 @@ func (c *Chain) joinGroup(it *item, k *cell) bool {
 		(c.draining() && !c.roundBegins(it, k)) {
 		return false
 	}
-	if k.sharesSigner(it) { // which spares the trial
+	if k.sharesSigner(it) && !c.cfg.runsEVM() { // which spares the trial
 		return false
 	}
 	t := c.trialFor(k)

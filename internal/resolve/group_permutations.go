@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -21,6 +23,9 @@ type permutations struct {
 	byValues  map[string]*scene
 	values    [][]byte
 	valueIDs  map[string]uint32
+
+	after        map[uint64]*scene // the first that each set of legs has left
+	orderMatters bool              // two orders of the same legs have left different states
 }
 
 type scene struct {
@@ -48,7 +53,13 @@ func (t *groupTrial) passes() bool {
 
 // restart forgets the scenes, which do not tell all the contested keys apart.
 func (t *groupTrial) restart() {
-	t.permutations = permutations{contested: t.contested, byValues: map[string]*scene{}, valueIDs: map[string]uint32{}}
+	t.permutations = permutations{
+		contested: t.contested, byValues: map[string]*scene{}, valueIDs: map[string]uint32{},
+		after: map[uint64]*scene{},
+	}
+	for _, m := range t.legs {
+		m.own = nil
+	}
 	var values []byte
 	for _, k := range t.contested {
 		values = binary.BigEndian.AppendUint32(values, t.valueID(t.tentative(k)))
@@ -67,6 +78,8 @@ func (t *groupTrial) explore(at visit, seen map[visit]struct{}) bool {
 		}
 		if _, ok := seen[next]; !ok {
 			seen[next] = struct{}{}
+			t.after[next.placed] = cmp.Or(t.after[next.placed], next.scene)
+			t.orderMatters = t.orderMatters || t.after[next.placed] != next.scene
 			if !t.explore(next, seen) {
 				return false
 			}
@@ -137,7 +150,25 @@ func (t *groupTrial) attempt(from *scene, m *member) *scene {
 			binary.BigEndian.PutUint32(values[4*i:], t.valueID(t.call.touches[at].apply(valueAt(i), nil)))
 		}
 	}
+	if t.cfg.runsEVM() {
+		t.compareOwnChanges(m)
+	}
 	return t.sceneOf(values)
+}
+
+func (t *groupTrial) compareOwnChanges(m *member) {
+	own := []touch{}
+	for _, use := range t.call.touches {
+		if use.changes() && !t.uses[use.cell].contested {
+			own = append(own, use)
+		}
+	}
+	if m.own == nil {
+		m.own = own
+	}
+	t.orderMatters = t.orderMatters || !slices.EqualFunc(m.own, own, func(a, b touch) bool {
+		return a.cell == b.cell && a.written == b.written && a.delta == b.delta && bytes.Equal(a.value, b.value)
+	})
 }
 
 func (t *groupTrial) valueID(value []byte) uint32 {

@@ -11,7 +11,7 @@ import (
 //
 //	it waits                                its claims hold the later call back (sender_line.go)
 //	it stands aside                         its forecast does (forecast.go)
-//	it holds keys                           the later call may neither pass its holds nor share a contested key with it
+//	it holds keys                           the later call may neither pass its holds nor share a contested key with it, unless they commute
 //	it is stacked                           the later call is stacked on it
 //	it has said no                          it never runs again
 //
@@ -38,8 +38,12 @@ func (k *cell) sharesSigner(it *item) bool {
 }
 
 // mixesOrder reports whether two legs of one signer use a contested key. A group commits in the order of its verdicts,
-// so the later of them could go first.
+// so the later of them could go first. On an EVM chain, where no balance is a counter, that is allowed if every order leaves the same
+// state: the legs then depend on each other no more than those that only count.
 func (t *groupTrial) mixesOrder() bool {
+	if t.cfg.runsEVM() && !t.orderMatters {
+		return false
+	}
 	for i, m := range t.legs {
 		for _, other := range t.legs[:i] {
 			if m.signer == other.signer && slices.ContainsFunc(t.contested, func(k *cell) bool {
