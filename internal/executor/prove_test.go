@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
@@ -51,7 +50,7 @@ func TestProofsStayPromptOnAChainThatWritesLargeValues(t *testing.T) {
 	require.Less(t, w.Now().Sub(began), 100*time.Millisecond)
 }
 
-// A proof that waits for its caller's allowance has more to undo, and so makes the next wait longer.
+// A proof that waits for its caller's allowance has more to undo, which must not make the next wait much longer.
 func TestACallerGetsManyProofsAtOnceFromABusyChain(t *testing.T) {
 	t.Parallel()
 	const proofs, keysPerCall, callsPerBatch = 64, 40, 5
@@ -83,10 +82,5 @@ func TestACallerGetsManyProofsAtOnceFromABusyChain(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, proofs, statuses[wire.ReadServed]+statuses[wire.ReadTooOld])
-	var broken error
-	if statuses[wire.ReadTooOld] > 0 {
-		broken = fmt.Errorf("%d of %d proofs waited until their slot was too old", statuses[wire.ReadTooOld], proofs)
-	}
-	knownbug.Shows(t, broken)
+	require.Equal(t, map[wire.ReadStatus]int{wire.ReadServed: proofs}, statuses)
 }

@@ -73,8 +73,8 @@ func (m twin) requireLoaded(t require.TestingT, l *Loader, keys int) (*State, *T
 	return s, tree
 }
 
-func (m twin) requireProven(t require.TestingT, tree *Tree, undo Changes, key string) {
-	siblings, bucket, err := tree.Prove([]byte(key), undo)
+func (m twin) requireProven(t require.TestingT, tree *Tree, view View, top *Top, later int, key string) {
+	siblings, bucket, _, err := tree.Prove([]byte(key), view, top, uint64(later))
 	require.NoError(t, err)
 	root := proof.RootOf(proof.ContentOf(m.root(), sig.Hash{}), sig.Hash{})
 	path := codec.Encode(&proof.KeyPath{Siblings: siblings, Bucket: bucket})
@@ -113,6 +113,7 @@ func TestNoMemoryChangesARoot(t *testing.T) {
 		})
 		s, tree := now.requireLoaded(t, loader, keys)
 		past, slots, rooted := []twin{maps.Clone(now)}, []Changes{nil}, 0
+		tops := []Top{tree.Top()}
 		var flush *Flush
 		var walk Changes
 		var flushed int
@@ -123,6 +124,7 @@ func TestNoMemoryChangesARoot(t *testing.T) {
 			for ; rooted < slot && random.IntN(4) > 0; rooted++ {
 				check(tree.Apply(slots[rooted+1]))
 				require.Equal(t, past[rooted+1].root(), tree.Root())
+				tops = append(tops, tree.Top())
 			}
 			if flush == nil {
 				flush, flushed = s.Flush(), slot
@@ -146,7 +148,7 @@ func TestNoMemoryChangesARoot(t *testing.T) {
 				view, _ := s.At(uint64(then))
 				require.Equal(t, past[then][key], must(view.Read([]byte(key))))
 				if require.Equal(t, past[then].size(), view.Size()); then <= rooted && random.IntN(4) == 0 {
-					past[then].requireProven(t, tree, must(view.Undo(uint64(rooted))), key)
+					past[then].requireProven(t, tree, view, &tops[then], rooted, key)
 				}
 			}
 		}

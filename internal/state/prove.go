@@ -7,53 +7,98 @@ import (
 )
 
 // These bound the work for one proof, to about what the root of one large slot takes.
-const maxUndoneKeys, maxUndoneBytes = 8192, 8 << 20
+const maxSeenKeys, maxUndoneKeys, maxUndoneBytes = 1 << 17, 8192, 8 << 20
 
 // ErrTooOld says that too many keys have changed since a slot, for a proof to be made of it.
 var ErrTooOld = errors.New("too much has changed since that slot")
 
-// Undo returns the changes that take the state after a later slot back to this view. They are right if At still gives the view's slot
-// afterwards.
-func (v View) Undo(later uint64) (changes Changes, _ error) {
+// topDepth is how many levels of forks a Top has.
+const topDepth = 2
+
+// Top is the hashes in the forks under a tree's root. With those of its slot, a proof undoes only a sixteenth of the later changes. It is
+// zero for a tree that lacks any of those forks in memory.
+type Top [fanOut][forkHashBytes]byte
+
+// Top is that of the tree as it is now.
+func (t *Tree) Top() (top Top) {
+	u := t.updater(0)
+	root := u.node(t.root.at)
+	for digit := range top {
+		if !root.isFork() || !u.node(root.child(digit)).isFork() {
+			return Top{}
+		}
+		top[digit] = [forkHashBytes]byte(u.node(root.child(digit)))
+	}
+	return top
+}
+
+// Undoing is the work of a proof: how many changes it has looked at, and those that it has undone.
+type Undoing struct {
+	Seen   int
+	Undone Size
+}
+
+// undo returns the changes that take a subtree from a later slot back to this view.
+func (v View) undo(later uint64, part prefix) (changes Changes, work Undoing, _ error) {
 	v.state.writing.RLock()
 	undos := slices.Clone(v.laterUndos())
 	v.state.writing.RUnlock()
-	var newestFirst []Changes
+	undos = slices.DeleteFunc(undos, func(u undo) bool { return u.slot > later })
 	cells := 0
-	for _, u := range slices.Backward(undos) {
-		if u.slot <= later {
-			newestFirst, cells = append(newestFirst, u.before), cells+len(u.cells)
+	for i := range undos {
+		cells += len(undos[i].cells)
+	}
+	if cells > maxSeenKeys {
+		return nil, work, ErrTooOld
+	}
+	undone := map[path]bool{}
+	for i := range undos {
+		for key, value := range undos[i].before.All() {
+			work.Seen++
+			if at := pathOf(key); part.has(&at) && !undone[at] {
+				undone[at], changes = true, changes.Add(key, value)
+			}
+			if work.Undone = (Size{len(undone), len(changes)}); len(undone) > maxUndoneKeys || len(changes) > maxUndoneBytes {
+				return nil, Undoing{Seen: work.Seen}, ErrTooOld
+			}
 		}
 	}
-	if cells > 16*maxUndoneKeys { // even merging them would take too long
-		return nil, ErrTooOld
-	}
-	count := 0
-	for key, value := range Merge(newestFirst) {
-		if count++; count > maxUndoneKeys || len(changes) > maxUndoneBytes {
-			return nil, ErrTooOld
-		}
-		changes = changes.Add(key, value)
-	}
-	return changes, nil
+	return changes, work, nil
 }
 
-// Prove returns a key's path, as in a proof.KeyPath, in the tree as it would be after some changes. It leaves the tree as it is.
-func (t *Tree) Prove(key []byte, changes Changes) (siblings, bucket []byte, _ error) {
+// Prove returns a key's path, as in a proof.KeyPath, in the tree of a view, which had a Top. This tree is that of a later slot, and stays
+// as it is. The path is right if At still gives the view's slot afterwards.
+func (t *Tree) Prove(key []byte, then View, top *Top, later uint64) (siblings, bucket []byte, work Undoing, err error) {
 	p := prover{nodes: t.updater(0), files: t.files, to: pathOf(key)}
+	from, part := t.root, prefix{}
+	if *top != (Top{}) && t.Top() != (Top{}) {
+		part = p.to.prefix(topDepth)
+		for digit := range top {
+			hash := sha256.Sum256(top[digit][:])
+			p.path[0] = append(p.path[0], hash[:]...)
+		}
+		p.path[1] = top[p.to.digit(0)][:]
+		for depth := range topDepth {
+			from = p.nodes.node(from.at).subtree(p.to.digit(depth))
+		}
+	}
+	changes, work, err := then.undo(later, part)
+	if err != nil {
+		return nil, nil, work, err
+	}
 	var changed []leaf
 	for key, value := range changes.All() {
 		changed = append(changed, leafOf(key, value))
 	}
-	if p.top(t.root, prefix{}, changed); p.err != nil {
-		return nil, nil, p.err
+	if p.top(from, part, changed); p.err != nil {
+		return nil, nil, work, p.err
 	}
 	depth := 0
 	for ; len(p.path[depth]) == forkHashBytes; depth++ {
 		at := p.to.digit(depth) * sha256.Size
 		siblings = append(append(siblings, p.path[depth][:at]...), p.path[depth][at+sha256.Size:]...)
 	}
-	return siblings, p.path[depth], nil
+	return siblings, p.path[depth], work, nil
 }
 
 // prover's nodes are as they are hashed.

@@ -17,14 +17,13 @@ import (
 const (
 	// maxProvenBytes of a value fit in an answer, in hex and with the longest path.
 	maxProvenBytes = 112 << 10
-	// What a proof costs by itself, and for each key and each byte of the changes since its slot.
-	proofCost, undoneKeyCost, undoneByteCost = 30 * time.Microsecond, 3 * time.Microsecond, 3 * time.Nanosecond
-	// tooOldCost is that of finding that those changes are too many.
-	tooOldCost = time.Millisecond
+	// What a proof costs by itself, for each change since its slot, and for each key and each byte of those that it undoes.
+	proofCost, seenKeyCost        = 30 * time.Microsecond, 200 * time.Nanosecond
+	undoneKeyCost, undoneByteCost = 3 * time.Microsecond, 3 * time.Nanosecond
 )
 
 // Prover is that of a replica, for one slot.
-type Prover = func(key []byte) (_ *proof.KeyPath, undone state.Size, _ error)
+type Prover = func(key []byte) (_ *proof.KeyPath, _ state.Undoing, _ error)
 
 func isProof(r *read) bool { return r.Question.Query == proof.KeyQuery }
 
@@ -48,10 +47,11 @@ func (r *round) prove(q *query) error {
 	} else if len(value) > maxProvenBytes {
 		return refuse(app.ErrTooLarge.Withf("a proven value may have %d bytes", maxProvenBytes))
 	}
-	path, undone, err := q.prover(question.Key)
-	q.cost += proofCost + time.Duration(undone.Keys)*undoneKeyCost + time.Duration(undone.Bytes)*undoneByteCost
+	path, work, err := q.prover(question.Key)
+	q.cost += proofCost + time.Duration(work.Seen)*seenKeyCost + time.Duration(work.Undone.Keys)*undoneKeyCost +
+		time.Duration(work.Undone.Bytes)*undoneByteCost
 	if errors.Is(err, state.ErrTooOld) {
-		q.answer, q.cost = q.asked.refusal(wire.ReadTooOld), q.cost+tooOldCost
+		q.answer = q.asked.refusal(wire.ReadTooOld)
 		return nil
 	} else if err != nil {
 		return err

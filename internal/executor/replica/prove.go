@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"sort"
 
 	"harborline.example/harborline/internal/proof"
@@ -13,16 +14,17 @@ import (
 type rootParts struct {
 	slot       wire.Slot
 	rest, link sig.Hash
+	top        state.Top
 }
 
 func (c *Commitment) remember(rest sig.Hash) {
-	c.parts = append(c.parts[max(len(c.parts)-state.ViewSlots, 0):], rootParts{c.slot, rest, c.Link})
+	c.parts = append(c.parts[max(len(c.parts)-state.ViewSlots, 0):], rootParts{c.slot, rest, c.Link, c.tree.Top()})
 }
 
-// Prove returns a key's path after a recent slot that has its root, and the size of the later changes that it had to undo. It
+// Prove returns a key's path after a recent slot that has its root, and the work of undoing the later changes. It
 // may run beside all else, and holds up the next root meanwhile. The path is right if the state still has that slot afterwards.
 // Its errors are state.ErrTooOld and resolve.ErrUnreadable.
-func (r *Replica) Prove(slot wire.Slot, key []byte) (_ *proof.KeyPath, undone state.Size, _ error) {
+func (r *Replica) Prove(slot wire.Slot, key []byte) (_ *proof.KeyPath, undone state.Undoing, err error) {
 	c := r.Commitment
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -31,17 +33,11 @@ func (r *Replica) Prove(slot wire.Slot, key []byte) (_ *proof.KeyPath, undone st
 	if !kept || count == 0 {
 		return nil, undone, state.ErrTooOld
 	}
-	undo, err := view.Undo(uint64(c.slot))
-	if err != nil {
-		return nil, undone, err
+	parts := &c.parts[count-1]
+	path := &proof.KeyPath{Rest: parts.rest, Link: parts.link}
+	path.Siblings, path.Bucket, undone, err = c.tree.Prove(key, view, &parts.top, uint64(c.slot))
+	if err != nil && !errors.Is(err, state.ErrTooOld) {
+		err = unreadable(slot, err)
 	}
-	path := &proof.KeyPath{Rest: c.parts[count-1].rest, Link: c.parts[count-1].link}
-	if path.Siblings, path.Bucket, err = c.tree.Prove(key, undo); err != nil {
-		return nil, undone, unreadable(slot, err)
-	}
-	for range undo.All() {
-		undone.Keys++
-	}
-	undone.Bytes = len(undo)
-	return path, undone, nil
+	return path, undone, err
 }

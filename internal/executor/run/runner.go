@@ -148,9 +148,9 @@ func (r *Runner) Replica() *replica.Replica {
 func (r *Runner) ViewAt(slot wire.Slot) (state.View, bool) { return r.replica.State.At(uint64(slot)) }
 
 // ProverAt is the replica's Prove for a final slot.
-func (r *Runner) ProverAt(slot wire.Slot) func(key []byte) (*proof.KeyPath, state.Size, error) {
+func (r *Runner) ProverAt(slot wire.Slot) func(key []byte) (*proof.KeyPath, state.Undoing, error) {
 	of := r.replica
-	return func(key []byte) (*proof.KeyPath, state.Size, error) { return of.Prove(slot, key) }
+	return func(key []byte) (*proof.KeyPath, state.Undoing, error) { return of.Prove(slot, key) }
 }
 
 // Ran is the run cursor.
