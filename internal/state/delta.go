@@ -98,6 +98,11 @@ func (d *delta) groups(p prefix, levels int) []group {
 }
 
 func (g *group) appendEntries(list []entry) []entry {
+	count := 0
+	for shard := range g.values {
+		count += len(g.values[shard]) + len(g.gone[shard])
+	}
+	list = roomFor(list, count)
 	for shard := range g.values {
 		for _, at := range g.values[shard] {
 			r := g.of.values.records.at(at)

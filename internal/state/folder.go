@@ -170,8 +170,12 @@ func (d *Folder) checkIfSuspect(files *Files) error {
 
 // inParallel runs jobs on a few goroutines, each with a writer of its own. It begins none after one has failed.
 func (d *Folder) inParallel(count int, job func(w *writer, i int) error) error {
+	return d.withWriters(d.writers(), count, job)
+}
+
+func (d *Folder) withWriters(writers, count int, job func(w *writer, i int) error) error {
 	var begun atomic.Int64
-	errs := make([]error, min(count, d.writers()))
+	errs := make([]error, min(count, writers))
 	parallel.For(len(errs), func(lane int) {
 		w := &writer{folder: d}
 		for i := int(begun.Add(1)) - 1; i < count; i = int(begun.Add(1)) - 1 {

@@ -226,7 +226,7 @@ func (l *Loader) mergeLayers() {
 	l.base = new(Files)
 	l.base.list, l.err = l.folder.makeFiles(false, 1<<(2*levels), func(w *writer, b batch, i int) ([]*file, error) {
 		p := prefix{}.descendant(levels, i)
-		w.entries = w.entries[:0]
+		w.entries = roomFor(w.entries[:0], size.Keys>>(2*levels))
 		for index, layer := range layers {
 			add := func(key, value []byte) {
 				if e := entryOf(key, value); p.has(&e.path) {

@@ -143,6 +143,14 @@ type entry struct {
 
 func entryOf(key, value []byte) entry { return entry{path: pathOf(key), key: key, value: value} }
 
+// roomFor leaves some to spare if it has to grow a list, since the next file's may be a little longer.
+func roomFor(list []entry, count int) []entry {
+	if cap(list)-len(list) >= count {
+		return list
+	}
+	return slices.Grow(list, count+count/16)
+}
+
 func (e entry) deletes() bool { return len(e.value) == 0 }
 
 // sortEntries orders entries that share their first digits by path, and keeps one for each key.

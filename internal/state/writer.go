@@ -7,6 +7,9 @@ import (
 	"harborline.example/harborline/internal/durable"
 )
 
+// packedKeyBytes is usually enough for a key's lengths and its share of the forks.
+const packedKeyBytes = 20
+
 // batch is files that are made together.
 type batch struct {
 	number uint64
@@ -19,7 +22,11 @@ func (d *Folder) makeFiles(draft bool, count int, job func(w *writer, b batch, i
 		return nil, err
 	}
 	b, made := batch{d.batches.Add(1), draft}, make([][]*file, count)
-	err := d.inParallel(count, func(w *writer, i int) (err error) {
+	writers := d.writers()
+	if draft { // they are made while the memory is full of keys
+		writers = (writers + 1) / 2
+	}
+	err := d.withWriters(writers, count, func(w *writer, i int) (err error) {
 		made[i], err = job(w, b, i)
 		return err
 	})
@@ -42,9 +49,10 @@ type writer struct {
 
 // write stores a subtree with sorted changes, as one file or as several.
 func (w *writer) write(b batch, p prefix, old packed, changes []entry) (made []*file, _ error) {
-	if len(old)+sizeOf(changes).Bytes <= w.folder.fileBytes() || (!old.isFork() && len(changes) <= bucketLeaves) {
+	size := sizeOf(changes)
+	if len(old)+size.Bytes <= w.folder.fileBytes() || (!old.isFork() && len(changes) <= bucketLeaves) {
 		f := &file{label: label{batch: b.number, prefix: p}, folder: w.folder}
-		w.out, w.grown, w.draft = w.out[:0], Size{}, b.draft
+		w.out, w.grown, w.draft = slices.Grow(w.out[:0], len(old)+size.Bytes+packedKeyBytes*size.Keys), Size{}, b.draft
 		old.each(func(key, value []byte) { w.grown.count(1, key, value) })
 		f.hash = w.merge(old, changes, p.depth)
 		f.size = w.grown

@@ -20,7 +20,7 @@ import (
 const UsualPayees = 10_000
 
 // parallelBalances is how many payees an audit asks about at once.
-const parallelBalances = 1024
+const parallelBalances = 3072
 
 // keyless is how many such accounts a chain has.
 func (g *Generator) keyless(chain wire.ChainID) int {
