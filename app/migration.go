@@ -4,7 +4,7 @@ import (
 	"strings"
 )
 
-// ErrMigrating is what queries and dry runs get while the chain's state is being migrated.
+// ErrMigrating is what dry runs, and queries that the version before lacks, get while the chain's state is being migrated.
 var ErrMigrating = NewError("migrating", "the chain is migrating its state")
 
 // Migrate adds a step to the migration that runs when a chain changes to this version of the application, unless it has

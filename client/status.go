@@ -45,7 +45,7 @@ type ChainStatus struct {
 	Shed     float64 // the share of its submissions that the gateway refuses
 	// The size of its state and the limit on that, by its executors' word. Zero if they have not told it.
 	StateBytes, StateLimit uint64
-	// Migration is nil unless the chain is migrating its state, and so serves no calls or reads.
+	// Migration is nil unless the chain is migrating its state, and so serves no calls.
 	Migration *Migration
 }
 

@@ -89,7 +89,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.chain }} is migrating its state, and serves no calls or reads."
+          summary: "{{ $labels.chain }} is migrating its state, and serves no calls."
           runbook: docs/runbooks.md#chainmigrating
 
       # Here and in DataDamaged, increase() misses what a node counts before its first scrape. So all that a node has counted

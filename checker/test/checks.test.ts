@@ -374,29 +374,23 @@ test("only a transaction may overtake its sender's bundle, and only on a contend
   assert.equal(status(false, 1), "VIOLATED");
 });
 
-test("the guest may say that it migrates only from its second version until it has answered again", () => {
-  const status = (from: number, answered: number) => {
+test("only a dry run may say that the guest migrates, from its second version until a call has run in that", () => {
+  const status = (from: number, slot: number) => {
     const record = soundRecord();
     migratedIn(from)(record);
-    const queries = [{ chain: "guest", name: "balance", args: { account: "ann" } }];
-    for (const [slot, said] of [
-      [answered, { result: { balance: 0 } }],
-      [260, { code: "migrating" }],
-    ] as const) {
-      const readings = [{ chain: "guest", slot, time: slot, root: "b", ...said }];
-      record.read.push({
-        gateway: 0,
-        start: slot,
-        queries,
-        want: {},
-        answer: { label: "LABEL_FINAL", slot, readings },
-      });
-    }
-    return statusOf(record, "final_reads_show_resolved_state");
+    record.trial.push({ ...must(record.sent.find(({ id }) => id === "stored")), slot, codes: ["migrating"] });
+    return statusOf(record, "dry_runs_match_the_state");
   };
-  assert.equal(status(30, 25), "holds");
-  assert.equal(status(261, 25), "VIOLATED", "before that version");
-  assert.equal(status(250, 250), "VIOLATED", "a second time");
+  assert.equal(status(45, 48), "holds");
+  assert.equal(status(49, 48), "VIOLATED", "before that version");
+  assert.equal(status(45, 50), "VIOLATED", "once it is over");
+
+  const record = soundRecord();
+  migratedIn(45)(record);
+  const queries = [{ chain: "guest", name: "balance", args: { account: "ann" } }];
+  const readings = [{ chain: "guest", slot: 48, time: 48, root: "b", code: "migrating" }];
+  record.read.push({ gateway: 0, start: 48, queries, want: {}, answer: { label: "LABEL_FINAL", slot: 48, readings } });
+  assert.equal(statusOf(record, "final_reads_show_resolved_state"), "VIOLATED");
 });
 
 test("a promise without a case fails the run", () => {

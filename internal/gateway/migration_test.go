@@ -47,7 +47,7 @@ func TestGoingBackPastAMigrationToAVersionWithItsOwnIsRefused(t *testing.T) {
 }
 
 func TestAMigrationOnAnIdleNetworkRunsAtFullPaceAndShowsItsProgress(t *testing.T) {
-	const entries = 150_000
+	const entries = 240_000
 	w := newChanging(t)
 	executors := w.register(migratingVersions(entries))
 	at := w.status().Slot + 700 // by when no start and no change hurries the log any more

@@ -70,7 +70,7 @@ func (v *Report) addChain(c Chain, stalled bool) {
 	case c.Suspended:
 		v.Warn("The admins have suspended %s, so its submissions are refused.", c.Name)
 	case m != nil:
-		v.fault("%s has been migrating its state since slot %d, and serves no calls or reads until that ends. "+
+		v.fault("%s has been migrating its state since slot %d, and serves no calls until that ends. "+
 			"Step %d has visited %d entries, and has %d left.", c.Name, m.Since, m.Step, m.Visited, m.Left)
 	case c.Lagging:
 		v.fault("%s is %d slots behind. New bundles that touch it abort until it catches up.", c.Name, c.LagSlots)

@@ -48,7 +48,7 @@ func TestStatusNamesTheCause(t *testing.T) {
 		{
 			each(func(s *client.Status) {
 				s.Chains = []client.ChainStatus{{Name: "chain-1", Migration: &client.Migration{Since: 5, Step: 2, Visited: 30, Left: 70}}}
-			}), false, "since slot 5, and serves no calls or reads until that ends. Step 2 has visited 30 entries, and has 70 left.",
+			}), false, "since slot 5, and serves no calls until that ends. Step 2 has visited 30 entries, and has 70 left.",
 		},
 		{ // an answer that is slow says nothing of the clocks
 			func(all statuses) {

@@ -17,12 +17,12 @@ func (c *Chain) Configure(cfg Config) {
 }
 
 // application returns the chain's application in a setting's version and under its rules, or nil.
-func (c *Chain) application(in setting) app.Machine {
-	if c.cfg.App.Version() == in.version {
-		return c.cfg.App.MachineUnder(in.rules)
+func (c *Config) application(in setting) app.Machine {
+	if c.App.Version() == in.version {
+		return c.App.MachineUnder(in.rules)
 	}
-	for _, a := range c.cfg.Versions {
-		if a.Version() == in.version && a.Name() == c.cfg.App.Name() {
+	for _, a := range c.Versions {
+		if a.Version() == in.version && a.Name() == c.App.Name() {
 			return a.MachineUnder(in.rules)
 		}
 	}

@@ -228,7 +228,7 @@ func (t *groupTrial) holdsOf(m *member) []touch {
 
 // rerun gives a leg that has only its holds, and commits now, its effect on final state.
 func (c *Chain) rerun(it *item) {
-	if c.application(it.ran) == nil {
+	if c.cfg.application(it.ran) == nil {
 		c.failure = fmt.Errorf("%w: this program lacks version %d of the application", ErrUnrepeatable, it.ran.version)
 		return
 	}

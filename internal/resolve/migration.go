@@ -17,9 +17,9 @@ import (
 // under the old version. Then each slot runs the migration's steps for a bounded amount of fuel, straight on final state.
 // So a migration meets no hold, and no call sees a state that is partly migrated.
 
-// migrationFuel is how much a slot's steps may have burnt before another starts: some 1,000 small accesses. With
-// their root they take about a third of a slot.
-const migrationFuel = app.MaxFuel / 16
+// migrationFuel is how much a slot's steps may have burnt before another starts: some 1,600 small accesses. With
+// their root they take about half a slot.
+const migrationFuel = app.MaxFuel / 10
 
 // repairVersion stands for App.Repair among the versions that have yet to be migrated to.
 const repairVersion = math.MaxUint32
@@ -71,17 +71,6 @@ func (c *Chain) Migration() (progress wire.Migration) {
 	return progress
 }
 
-// migrationRefusal is why a query cannot be answered from a state, or nil.
-func migrationRefusal(cfg Config, state State, query string) *app.Error {
-	if (cfg.Upgraded == 0 && cfg.Repaired == 0) || query == app.DescribeQuery {
-		return nil
-	}
-	if progress := state.Get(migrationKey); progress != nil {
-		return app.ErrMigrating.Withf("%s", progress)
-	}
-	return nil
-}
-
 // migrate does a slot's part of a migration. It comes after the slot's verdicts, and before its calls.
 func (c *Chain) migrate() error {
 	m := &c.migration
@@ -89,6 +78,9 @@ func (c *Chain) migrate() error {
 		c.queueMigration(repairVersion)
 	}
 	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 && !c.cfg.Returned {
+		if earlier := c.cfg.Earlier; !m.active() && len(earlier) > 0 {
+			c.beginKeeping(earlier[len(earlier)-1].Version())
+		}
 		c.queueMigration(c.cfg.App.Version())
 	}
 	if !m.active() {
@@ -129,7 +121,7 @@ func (c *Chain) repairer() app.Machine {
 	if c.migration.versions[0] != repairVersion || c.cfg.Repaired == 0 {
 		return nil
 	}
-	if a := c.application(setting{version: c.cfg.Repairer, rules: c.cfg.App.Rules()}); a != nil && a.Repair() != nil {
+	if a := c.cfg.application(setting{version: c.cfg.Repairer, rules: c.cfg.App.Rules()}); a != nil && a.Repair() != nil {
 		return a
 	}
 	return nil
@@ -148,7 +140,7 @@ func (c *Chain) migrator() (app.Machine, error) {
 	if a := c.repairer(); a != nil {
 		return a.Repair().MachineUnder(rules), nil
 	}
-	version := c.application(setting{version: c.migration.versions[0], rules: rules})
+	version := c.cfg.application(setting{version: c.migration.versions[0], rules: rules})
 	if version == nil {
 		return nil, fmt.Errorf("%w: this program lacks %s", ErrMigration, c.migrationGoal())
 	}
@@ -182,7 +174,10 @@ func (c *Chain) runMigration() error {
 		}
 		steps := version.Migration()
 		if int(m.step) >= len(steps) {
-			m.versions, m.step = m.versions[1:], 0
+			if !c.endVersion(host, migrationFuel-fuel) {
+				break
+			}
+			*m = migration{versions: m.versions[1:], since: m.since}
 			continue
 		}
 		step := steps[m.step]
@@ -198,6 +193,7 @@ func (c *Chain) runMigration() error {
 		}
 		m.after, m.visits, fuel = key, m.visits+1, fuel+result.Fuel
 	}
+	c.keepOverwritten(host.overwritten)
 	return nil
 }
 
@@ -230,9 +226,10 @@ func (m *migration) nextKey(step app.MigrationStep, host *migrationHost) (key st
 
 // migrationHost is the app.Host of a slot's steps. Nothing is ever undone, since a failure ends the chain.
 type migrationHost struct {
-	keys      *keyTable
-	final     *Guard
-	constants *Overlay
+	keys        *keyTable
+	final       *Guard
+	constants   *Overlay
+	overwritten []Write // each key with the value that it had
 
 	prefix, visited string // of the running visit
 	added           string // a key that it added to those which its step visits
@@ -271,7 +268,9 @@ func (h *migrationHost) Set(key string, value []byte) {
 	} else if h.prefix != "" && strings.HasPrefix(key, h.prefix) && key != h.visited && h.Get(key) == nil {
 		h.added = key
 	}
-	h.keys.write(h.keys.get(key), value)
+	k := h.keys.get(key)
+	h.overwritten = append(h.overwritten, Write{key, h.keys.read(k)})
+	h.keys.write(k, value)
 	if app.IsConstant(key) {
 		h.constants.Set(key, value)
 	}

@@ -34,10 +34,16 @@ func notes(version uint32) *app.Application {
 		return app.None{}, nil
 	})
 	app.Query(a, "read", "", func(v *app.View, key uint32) (string, error) {
+		if version == 1 {
+			number, _ := oldNotes.Get(v, key)
+			_, moved := newNotes.Get(v, key)
+			return fmt.Sprint(number, " ", moved), nil
+		}
 		text, _ := newNotes.Get(v, key)
 		return text, nil
 	})
 	if version == 2 {
+		app.Query(a, "new", "", func(*app.View, app.None) (app.None, error) { return app.None{}, nil })
 		app.Migrate(a, func(ctx *app.Context) error {
 			unit.Set(ctx, app.None{}, "kg")
 			return nil
@@ -69,6 +75,7 @@ func newNotebook(t *testing.T, entries uint32) *lone {
 // upgrade takes effect in the next slot.
 func (l *lone) upgrade(next *app.Application) {
 	l.config.Versions = append(l.config.Versions, l.config.App)
+	l.config.Earlier = l.config.Versions
 	l.config.App, l.config.Upgraded = next, l.slot+1
 	l.replica.Configure(l.config)
 }
@@ -121,9 +128,12 @@ func TestAMigrationWaitsForOpenLegsAndCallsWaitForIt(t *testing.T) {
 	l.restore()
 	require.Empty(t, l.outcomes)
 	require.Zero(t, l.count("visits"))
-	_, reason := l.ask("read", "1")
-	require.Equal(t, app.ErrMigrating.Code, reason.Name)
-	_, reason = l.ask(app.DescribeQuery, "{}")
+	l.requireNote(1, "1 false")
+	for _, query := range []string{"new", app.TryQuery} {
+		_, reason := l.ask(query, "{}")
+		require.Equal(t, app.ErrMigrating.Code, reason.Name)
+	}
+	_, reason := l.ask(app.DescribeQuery, "{}")
 	require.Zero(t, reason)
 
 	l.yes(open) // in one slot the leg commits, its entry is migrated, and the call sees the new constant
@@ -165,6 +175,35 @@ func TestMigrationsOfTwoUpgradesRunInOrder(t *testing.T) {
 	l.finishMigration()
 	for key := range 2000 {
 		l.requireNote(key, fmt.Sprint(key, "kg!"))
+	}
+}
+
+// The third version comes in each slot of the second's migration in turn.
+func TestEveryReadDuringMigrationsSeesOneVersionWhole(t *testing.T) {
+	const entries = 3000
+	for thirdAt := 1; thirdAt < 12; thirdAt++ {
+		l, third := newNotebook(t, entries), notes(3)
+		app.MigrateTable(third, newNotes, func(ctx *app.Context, key uint32, text string) error {
+			newNotes.Set(ctx, key, text+"!")
+			return nil
+		})
+		l.upgrade(notes(2))
+		suffixes := []string{" false", "kg", "kg!"} // of the versions that may yet answer
+		for slot := 0; slot <= thirdAt || l.replica.Migrating(); slot++ {
+			if slot == thirdAt {
+				l.upgrade(third)
+			}
+			l.step(resolve.Input{})
+			l.restore()
+			for first, _ := l.ask("read", "0"); first != `"0`+suffixes[0]+`"`; suffixes = suffixes[1:] {
+				require.Greater(t, len(suffixes), 1, first)
+			}
+			for key := 0; key < entries; key += 97 {
+				l.requireNote(key, fmt.Sprint(key, suffixes[0]))
+			}
+		}
+		require.Equal(t, []string{"kg!"}, suffixes)
+		require.Len(t, l.replica.state, entries+2, "nothing else is kept")
 	}
 }
 

@@ -91,7 +91,7 @@ func (c *call) decode(decoded app.Runnable) app.Runnable {
 	}
 	it, room := c.item, decodedRoom(c.item.args)
 	if decoded == nil {
-		decoded = c.chain.application(c.setting).DecodeCallWithin(it.methodToRun(), it.args, room+(c.maxFuel-c.fuel)/fuelPerDecodedByte)
+		decoded = c.chain.cfg.application(c.setting).DecodeCallWithin(it.methodToRun(), it.args, room+(c.maxFuel-c.fuel)/fuelPerDecodedByte)
 	}
 	if decoded == nil {
 		c.fuel = c.maxFuel + 1

@@ -69,7 +69,8 @@ func Genesis(application app.Machine, chain wire.ChainID, data []byte) ([]Write,
 func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _ wire.Reason, err error) {
 	state := NewGuard(store)
 	defer state.Catch(&err)
-	if migrating := migrationRefusal(cfg, state, q.Query); migrating != nil {
+	version, seen, migrating := answering(cfg, state, q.Query)
+	if migrating != nil {
 		return nil, reasonOf(migrating), nil
 	}
 	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
@@ -82,8 +83,11 @@ func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _
 		usage = bounded.Usage()
 	}
 	in.LargeState = usage.Bytes >= app.LargeStateBytes
-	run := NewOverlay(state)
-	result := cfg.App.RunQuery(run, in, q.Query, q.Args)
+	run := NewOverlay(seen)
+	result := version.RunQuery(run, in, q.Query, q.Args)
+	if version.Version() != cfg.App.Version() && result.Err != nil && result.Err.Code == app.ErrUnknownMethod.Code {
+		result.Err = app.ErrMigrating.Withf("%s", state.Get(migrationKey))
+	}
 	if q.Query == app.TryQuery && result.Err == nil {
 		if cfg.Suspended {
 			result.Value = failDryRun(result.Value, string(refusal.ChainSuspended), "the admins have suspended the chain")

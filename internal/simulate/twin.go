@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/resolve/frozen"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -169,7 +170,7 @@ type twin struct {
 	senders    senders
 	keyChanges []keyChange
 
-	migrating     map[wire.Slot]bool // after the slot
+	migrating     map[wire.Slot]bool // after the slot, in a migration that keeps no values for queries
 	earlyOutcomes []wire.Attestation // signed ahead, of slots that are not final yet
 }
 
@@ -220,7 +221,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	}
 	t.reports[slot] = out.Report
 	if t.replica.Chain.Migrating() {
-		t.migrating[slot] = true
+		t.migrating[slot] = registry.RulesAt(t.replica.Chain.Migration().Since-1) <= frozen.LastRules
 		t.saw("path/migration")
 	}
 	for ; t.missed < t.replica.Chain.Stats().Rollbacks; t.missed++ {

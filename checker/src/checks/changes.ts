@@ -9,6 +9,14 @@ const SLACK_BYTES = 25_000;
 const named = ({ record }: Evidence, name: string): Fault[] => record.fault.filter((fault) => fault.name === name);
 const versionOf = (result: unknown) => (result as { version?: number } | undefined)?.version;
 
+/** The guest migrates from the slot of its second version. It does so once, and that is over when a call has run in that version. */
+export function mayMigrate(evidence: Evidence, name: string, slot: number): boolean {
+  const app = evidence.setup.chains.find((chain) => chain.name === name)?.app;
+  const second = named(evidence, "migration").find(({ versionSlot }) => versionSlot)?.versionSlot;
+  const over = evidence.histories.get(name)?.outcomes.find(({ result }) => versionOf(result) === 2)?.slot;
+  return slot >= ((app === "guest" && second) || Infinity) && slot < (over ?? Infinity);
+}
+
 const claimsOf =
   (name: string): Check =>
   (evidence, expect) => {
@@ -34,12 +42,20 @@ export const changeChecks = {
       expect(inTime && version >= newest, `version ${version}, of which the second starts at ${first}`, outcome);
       newest = Math.max(newest, version);
     }
-    for (const { answer } of evidence.record.read.filter(({ want }) => !want.provisional)) {
-      for (const reading of answer?.readings ?? []) {
-        const version = reading.code === "migrating" ? 2 : versionOf(reading.result);
-        if (version)
-          expect(version === (reading.slot < first ? 1 : 2), `a reading, with version 2 from ${first}`, reading);
-      }
+    const readings = evidence.record.read.flatMap(({ want, answer }) =>
+      want.provisional ? [] : (answer?.readings ?? []),
+    );
+    const migrated = readings.reduce(
+      (least, { slot, result }) => (versionOf(result) === 2 ? Math.min(least, slot) : least),
+      Infinity,
+    );
+    for (const reading of readings) {
+      const { slot, code, result } = reading;
+      const version = code === "migrating" ? 2 : versionOf(result);
+      // The first version answers until the steps of the migration have ended.
+      const inTime =
+        version === 2 ? slot >= first : slot < first || (slot < migrated && mayMigrate(evidence, "guest", slot));
+      if (version) expect(inTime, `a reading, with version 2 from ${first}`, reading);
     }
   },
 

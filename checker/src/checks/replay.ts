@@ -4,6 +4,7 @@ import { onlyCounts } from "../model/bank.js";
 import { Model } from "../model/model.js";
 import type { Chain, Outcome } from "../record.js";
 import { groupBy, must } from "../util.js";
+import { mayMigrate } from "./changes.js";
 import { type Check, committed, type Evidence, type Expect } from "./evidence.js";
 
 interface Visitor {
@@ -174,7 +175,7 @@ export const replayChecks = {
       after(slot) {
         for (const { query, reading } of due.get(`${name} ${slot}`) ?? []) {
           const modelled = model.ask(query);
-          if (modelled === undefined || (reading?.code === "migrating" && mayMigrate(evidence, name, slot))) continue;
+          if (modelled === undefined) continue;
           const said = resultOf(reading?.result);
           expect(isDeepStrictEqual(said, modelled), `${name} at slot ${slot}`, query, { said, modelled });
         }
@@ -202,18 +203,3 @@ export const replayChecks = {
     }));
   },
 } satisfies Record<string, Check>;
-
-/** The guest migrates from the slot of its second version. It does so once, and that is over when it has answered a query. */
-function mayMigrate({ setup, record }: Evidence, name: string, slot: number): boolean {
-  const app = setup.chains.find((chain) => chain.name === name)?.app;
-  const second = record.fault.find((fault) => fault.name === "migration" && fault.versionSlot)?.versionSlot;
-  const from = (app === "guest" && second) || Infinity;
-  const over = record.read.some(
-    ({ queries, answer }) =>
-      answer?.label === "LABEL_FINAL" &&
-      answer.slot >= from &&
-      answer.slot <= slot &&
-      queries.some((query, i) => query.chain === name && query.name !== "describe" && !answer.readings[i]?.code),
-  );
-  return slot >= from && !over;
-}

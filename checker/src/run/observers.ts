@@ -59,7 +59,6 @@ export async function askBooks(session: Session): Promise<boolean> {
   while (queries.length > 0) {
     const { answer } = await session.read(queries, slot === undefined ? {} : { exactlySlot: slot });
     if (!answer) return false;
-    if (answer.readings.some(({ code }) => code === "migrating")) return false;
     slot = answer.slot;
     queries = answer.readings.flatMap(({ chain, result }) => {
       const page = { ...(result as Books["pages"][number] & { next: number }), chain };

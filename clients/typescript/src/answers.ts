@@ -171,7 +171,7 @@ export interface Status {
     shed: number;
     stateBytes: number;
     stateLimit: number;
-    /** Set while the chain migrates its state, and so serves no calls or reads. The counts are of the step's entries. */
+    /** Set while the chain migrates its state, and so serves no calls. The counts are of the step's entries. */
     migration?: { since: number; step: number; visited: number; left: number };
   }[];
   nodes: { name: string; answering: boolean }[];

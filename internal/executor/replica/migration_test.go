@@ -31,7 +31,7 @@ func BenchmarkMigration(b *testing.B) {
 		return nil
 	})
 	origin := Origin{
-		Rules: resolve.Config{Chain: 1, App: a, Upgraded: 1, Params: wire.DefaultParams(), Limits: resolve.DefaultLimits()},
+		Rules: resolve.Config{Chain: 1, App: a, Earlier: []app.Machine{app.New("loans", 1)}, Upgraded: 1, Params: wire.DefaultParams(), Limits: resolve.DefaultLimits()},
 		Entry: &wire.Chain{Genesis: wire.ChainGenesisDigest(nil)}, Data: func() ([]byte, error) { return nil, nil },
 	}
 	for b.Loop() {

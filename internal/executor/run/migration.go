@@ -13,7 +13,7 @@ import (
 // logMigrationEvery is the time between two lines about a migration's progress.
 const logMigrationEvery = 10 * time.Second
 
-// migrationWatch tells operators of a migration, during which the chain serves nothing. A migration advances by slots, so
+// migrationWatch tells operators of a migration, during which the chain serves no calls. A migration advances by slots, so
 // the watch also keeps an idle network at full pace.
 type migrationWatch struct {
 	cfg                 node.Config
@@ -43,7 +43,7 @@ func (w *migrationWatch) observe(progress wire.Migration, slot wire.Slot) {
 		w.cfg.Log.Info("the migration has ended", "since_slot", w.progress.Since, "slot", slot)
 	} else if !w.progress.Active() || now.Sub(w.loggedAt).Abs() >= logMigrationEvery {
 		w.loggedAt = now
-		w.cfg.Log.Info("the chain is migrating its state, and serves no calls or reads meanwhile",
+		w.cfg.Log.Info("the chain is migrating its state, and serves no calls meanwhile",
 			"since_slot", progress.Since, "step", progress.Step, "visited", progress.Visited, "left", progress.Left)
 	}
 	if progress.Active() && slot >= w.hurryAt {

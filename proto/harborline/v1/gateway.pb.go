@@ -2557,7 +2557,7 @@ type ChainStatus struct {
 	// The size of its state and the limit on that, by its executors' word. Zero if they have not told it.
 	StateBytes      uint64 `protobuf:"varint,5,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	StateLimitBytes uint64 `protobuf:"varint,6,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
-	// Set while the chain migrates its state, and so serves no calls or reads.
+	// Set while the chain migrates its state, and so serves no calls.
 	Migration     *Migration `protobuf:"bytes,7,opt,name=migration,proto3" json:"migration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1378,7 +1378,7 @@ export type ChainStatus = Message<"harborline.v1.ChainStatus"> & {
   stateLimitBytes: bigint;
 
   /**
-   * Set while the chain migrates its state, and so serves no calls or reads.
+   * Set while the chain migrates its state, and so serves no calls.
    *
    * @generated from field: harborline.v1.Migration migration = 7;
    */
