@@ -447,6 +447,9 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 		l.judgeSilence(now)
 		l.judgeProgress(d.patience(l), progressed, now)
 		l.judgeHearing(now)
+		if l.quiet >= pingAfter && l.readUpTo >= l.pinged {
+			l.nextPing = min(l.nextPing, l.pinged+pingAfter)
+		}
 		// A gateway that seems far may only have been busy. An idle one may share another's queue.
 		if now >= l.nextPing && (l.expected() || l.far() || slowest > leastSilence) {
 			wake(l.woken)

@@ -145,12 +145,13 @@ type fakeGateway struct {
 	lag       atomic.Int64 // the time that replies spend in a queue, while heartbeats keep coming
 
 	// These are set before a client connects.
-	roundTrip time.Duration
-	unasked   chan *frame.Reply // are sent on its stream
-	changes   uint32            // that its stream says the registry has had
-	registry  func() *pb.RegistryResponse
-	header    func() []byte
-	greeting  func() []byte // the final header of a stream's first reply, which a gateway leaves out unless it is current
+	roundTrip   time.Duration
+	onlyAnswers bool              // it sends no heartbeats, like a gateway with nothing open
+	unasked     chan *frame.Reply // are sent on its stream
+	changes     uint32            // that its stream says the registry has had
+	registry    func() *pb.RegistryResponse
+	header      func() []byte
+	greeting    func() []byte // the final header of a stream's first reply, which a gateway leaves out unless it is current
 	// lyingExecutor spoils a signature in each answer that the client does not want checked.
 	lyingExecutor bool
 	// refusedTags, unless it is nil, has it send back the submissions that follow a refused one.
@@ -207,6 +208,10 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 		case reply = <-replies:
 		case reply = <-g.unasked:
 		case <-time.After(frame.Heartbeat(int(g.open.Load()))):
+			if g.onlyAnswers {
+				err = ctx.Err()
+				continue
+			}
 		}
 		if first && g.greeting != nil {
 			reply.FinalHeader = g.greeting()

@@ -18,6 +18,8 @@ const (
 	// reconnectMidway replaces it during a reply, which would be lost. A full line that drops packets makes long gaps.
 	reconnectMidway = 10 * time.Second
 	pingEvery       = 200 * time.Millisecond
+	// pingAfter so much silence, since a gateway sends no heartbeats for a call, or for a request that it has answered.
+	pingAfter = 30 * time.Millisecond
 	// longestTrip bounds a sample of the round trip, and so what a gateway gains by holding a pong back.
 	longestTrip = 2 * time.Second
 	// forgeryPenalty is how long a gateway is avoided after an answer that failed verification.
@@ -56,6 +58,7 @@ type health struct {
 	leastTrip time.Duration // zero until measured
 	trips     int           // how often it was
 	nextPing  time.Duration
+	pinged    time.Duration
 
 	progressed   time.Duration // when it last gave a verified outcome
 	starvedSince time.Duration // when it was first given a submission after that, or zero

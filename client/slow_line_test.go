@@ -271,3 +271,20 @@ func TestALookupDoesNotWaitOutAGatewayThatIsCutOff(t *testing.T) {
 		require.Less(t, time.Since(began), 1500*time.Millisecond)
 	})
 }
+
+func TestACallStaysAtAGatewayThatOnlyAnswersPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways, asked := newFakes(t, commits, commits), new(atomic.Int64)
+		for _, g := range gateways {
+			g.onlyAnswers, g.lookup = true, prove(1, finalSlot, wire.Outcome{ID: wire.ID{7}})
+			g.refusal = func() error {
+				asked.Add(1)
+				time.Sleep(900 * time.Millisecond)
+				return nil
+			}
+		}
+		_, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), wire.ID{7}, "chain-1")
+		require.NoError(t, err)
+		require.EqualValues(t, 1, asked.Load())
+	})
+}

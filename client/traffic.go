@@ -30,7 +30,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 	clear(f.Reads)
 	*f = frame.Request{Submits: f.Submits[:0], Reads: f.Reads[:0], Verifies: now >= d.waryUntil, InLines: true}
 	if now >= l.nextPing {
-		f.Ping, l.nextPing = uint64(now), now+pingEvery
+		f.Ping, l.pinged, l.nextPing = uint64(now), now, now+pingEvery
 	}
 	taken, full := 0, frameBytes
 	if l.far() {

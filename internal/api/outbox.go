@@ -53,7 +53,6 @@ type batch struct {
 	news []news
 	pong uint64
 	open int  // requests whose last news is still to come
-	used bool // the client has sent something, or gets an answer
 	last bool // nothing follows
 }
 
@@ -72,7 +71,6 @@ type outbox struct {
 	leased  int
 	ping    uint64
 	open    int
-	used    bool
 	writing bool
 	ending  bool
 	closed  bool
@@ -93,7 +91,6 @@ func (o *outbox) expect(requests int, ping uint64) {
 	}
 	// The first request wakes the writer of an idle stream, so that heartbeats begin.
 	if ping != 0 || (o.open == 0 && requests > 0) {
-		o.used = true
 		o.wake()
 	}
 	o.open += requests
@@ -196,8 +193,8 @@ func (o *outbox) lease(size int) bool {
 func (o *outbox) take(spare []news) batch {
 	o.mu.Lock()
 	defer o.unlock()
-	b := batch{news: o.queue, pong: o.ping, open: o.open, used: o.used, last: o.ending && o.open == 0 && !o.closed}
-	o.queue, o.ping, o.used = spare[:0], 0, o.open > 0
+	b := batch{news: o.queue, pong: o.ping, open: o.open, last: o.ending && o.open == 0 && !o.closed}
+	o.queue, o.ping = spare[:0], 0
 	o.sending, o.bytes = o.bytes, 0
 	return b
 }

@@ -202,7 +202,7 @@ func TestHeartbeatsGoOnForTheLastTagOfAClosedStream(t *testing.T) {
 	require.NoError(t, stream.Send(&pb.StreamRequest{Submits: []*pb.StreamRequest_Submit{only}}))
 	require.NoError(t, stream.CloseRequest())
 	defer time.AfterFunc(time.Minute, f.finish).Stop() // which ends a stream that has fallen silent
-	for range 2 * linger / frame.Heartbeat(1) {
+	for range 2 * time.Second / frame.Heartbeat(1) {
 		_, err := stream.Receive()
 		require.NoError(t, err)
 	}

@@ -25,8 +25,6 @@ const (
 	// maxPostedBytes bounds the reads and cancels that wait for the core. Past it, reads are refused. The session bounds
 	// the submissions.
 	maxPostedBytes = 4 << 20
-	// linger is how long a stream has heartbeats after it was last used.
-	linger = time.Second
 	// greetAfter is how long the first reply waits for a ping to answer.
 	greetAfter = 5 * time.Millisecond
 	// keepAlive is the longest silence on an idle stream. Proxies commonly cut one off after a minute.
@@ -97,9 +95,9 @@ type stream struct {
 
 	reads map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 
-	// Only the writer uses these.
-	greeted bool   // it has had its first reply
-	told    uint32 // the registry's changes, as the last reply gave them
+	// Only the writer sets these.
+	greeted atomic.Bool // it has had its first reply
+	told    uint32      // the registry's changes, as the last reply gave them
 }
 
 // startStream calls ended once it has written its last reply. The error is nil if the client has closed its side and has had all
@@ -113,7 +111,11 @@ func (s *service) startStream(ctx context.Context, c carrier, ended func(error))
 	st.session = s.core.Open(st.caller, st.outbox.putUpdates)
 	st.pulses = time.AfterFunc(math.MaxInt64, st.pulse)
 	st.armPulse()
-	time.AfterFunc(greetAfter, st.outbox.poke)
+	time.AfterFunc(greetAfter, func() {
+		if !st.greeted.Load() {
+			st.outbox.poke()
+		}
+	})
 	if s.streams.add(st); s.draining.Err() != nil {
 		st.outbox.endWhenAnswered()
 	}
@@ -307,15 +309,12 @@ func (st *stream) write() {
 	}
 }
 
-// writeWhileUsed sends news as it comes, and heartbeats.
+// writeWhileUsed sends news as it comes, and heartbeats while a request is open.
 func (st *stream) writeWhileUsed() (resting bool, _ error) {
 	var batch batch
-	var used time.Time
 	for st.ctx.Err() == nil {
 		sent := time.Now()
-		if batch = st.outbox.take(batch.news); batch.used || st.receiving() { // a client on a slow link is to hear heartbeats
-			used = sent
-		}
+		batch = st.outbox.take(batch.news)
 		if err := st.sendAll(batch); err != nil {
 			return false, err
 		} else if batch.last && st.draining.Err() != nil {
@@ -324,7 +323,7 @@ func (st *stream) writeWhileUsed() (resting bool, _ error) {
 			return false, nil
 		}
 		batch.news = st.outbox.sent(batch.news)
-		if batch.open == 0 && sent.Sub(used) > linger {
+		if batch.open == 0 && !st.receiving() { // a client on a slow link is to hear heartbeats
 			if st.outbox.rest() {
 				return true, nil
 			}
@@ -350,16 +349,17 @@ func (st *stream) sendAll(b batch) error {
 		}
 		if r.news, rest = rest[:count], rest[count:]; judged {
 			r.finalHeader = st.core.FinalHeader()
-		} else if !st.greeted && isCurrent(st.core.FinalHeader()) {
+		} else if !st.greeted.Load() && isCurrent(st.core.FinalHeader()) {
 			r.finalHeader = st.core.FinalHeader() // by which the client checks its clock before it sends anything
 		}
 		r.changes = st.network.Registry().Changes // after the header, which must not have more
-		if st.greeted && r.changes > st.told && r.changes-st.told <= mostToldChanges && st.wantsRegistry.Load() {
+		if st.greeted.Load() && r.changes > st.told && r.changes-st.told <= mostToldChanges && st.wantsRegistry.Load() {
 			if proven := st.network.Prove(st.told); proven != nil {
 				r.registry = codec.Encode(proven)
 			}
 		}
-		st.greeted, st.told = true, r.changes
+		st.greeted.Store(true)
+		st.told = r.changes
 		if err := st.send(&r); err != nil || len(rest) == 0 {
 			return err
 		}

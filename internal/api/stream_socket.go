@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,7 +67,6 @@ type socketCarrier struct {
 	meter  *meter
 	midway atomic.Bool // through a message
 
-	builder     frame.Builder
 	finalHeader []byte // the last that was sent
 }
 
@@ -151,8 +151,12 @@ func (c *socketCarrier) adopt(f *frame.Request) *request {
 	return req
 }
 
+// builders are shared, so that an idle stream keeps none.
+var builders = sync.Pool{New: func() any { return new(frame.Builder) }}
+
 func (c *socketCarrier) send(r *reply) error {
-	b := &c.builder
+	b := builders.Get().(*frame.Builder)
+	defer builders.Put(b)
 	defer b.Reset()
 	b.Changes, b.Pong, b.Registry = r.changes, r.pong, r.registry
 	if r.finalHeader != nil && !bytes.Equal(r.finalHeader, c.finalHeader) {
@@ -160,9 +164,6 @@ func (c *socketCarrier) send(r *reply) error {
 	}
 	for i := range r.news {
 		addNews(b, &r.news[i])
-	}
-	if len(r.news) == 0 {
-		defer func() { c.builder = frame.Builder{} }() // an idle stream keeps no memory
 	}
 	return c.socket.Send(b.Finish())
 }
