@@ -94,6 +94,10 @@ After that, 4 of 2,000 seeds from 1,000,010,000 failed. One was the simulator's 
 bundles with a leg on a lying chain, namely 1000010088, 1000010649 and 1000011654. Seed 1000000153 failed in the same way, and the cause was in the simulator. It excused a shed call only if
 the refusal came before an honest chain's answer to a lookup. A gateway first looks whether a stopped chain's bundle is saved, so there the refusal always came second. Now either order counts.
 
+The simulator's clients also excused any stale header during a disaster. That hid a fault: a leader proposed the era's first block as it started, and the others voted for it
+after the minute's wait. Every answer beside that header was then refused as stale. A leader now waits too. The excuse for shed resends now needs the fact that
+makes an answer impossible, which is that a lying gateway left a leg out.
+
 ## Drills
 
 A recovery that was rehearsed on a copy was as valid as a real one, so a client that met it left the real network.

@@ -64,7 +64,7 @@ func (e *Engine) attend(view wire.View, parent *candidate, now time.Time) *round
 func (e *Engine) schedule(view wire.View, r *round, parent *candidate, now time.Time) {
 	owed := handedOver(parent.state, e.view) || slices.Max(e.nonces) != 0
 	at := e.pace.schedule(r, parent, owed, now)
-	leads := r.leader == e.cfg.Self.Index && e.votesIn(view)
+	leads := r.leader == e.cfg.Self.Index && e.votesIn(view) && e.lostLogIsStale(now) // or its block would be stale when it is final
 	if leads && r.proposal == nil && r.polls[wire.Notarize].own == nil && e.pace.proposes(r, parent, now) {
 		e.propose(view, r, parent, at)
 	}

@@ -31,17 +31,18 @@ type account struct {
 	registry    *wire.Network // which it proves if asked
 	finalHeader []byte
 	gathered    *wire.Network // its registry when it took the executors' signatures, at the earliest
+	unchecked   bool          // the client has said that it verifies, so the gateway need not
 }
 
 // accountOf is called with a question, and its result with each answer.
 func accountOf(m *machine, g *gateway.Gateway) func() account {
 	asked := m.learnt.Clone()
-	return func() account { return account{m.learnt, g.FinalHeader(), asked} }
+	return func() account { return account{registry: m.learnt, finalHeader: g.FinalHeader(), gathered: asked} }
 }
 
 // accountOfUpdate is called with an update. All its words must hold by what the gateway knows now.
 func accountOfUpdate(m *machine, g *gateway.Gateway) account {
-	return account{m.learnt, g.FinalHeader(), m.learnt}
+	return account{registry: m.learnt, finalHeader: g.FinalHeader(), gathered: m.learnt}
 }
 
 // learn takes the file that the operators have handed out, if any, and then what a gateway proves.
@@ -63,7 +64,8 @@ func (b *believer) judge(from account) (*proof.Judge, error) {
 }
 
 // expects fails the run if an honest gateway's answer did not hold, unless it may just have been too old: the gateway had
-// yet to hear of a hand-over or of new executors that the client knows, or its header is stale. The client then asks again.
+// yet to hear of a hand-over or of new executors that the client knows, or its header is stale. Or it has passed on a lying
+// executor's signature unchecked, as the client allowed. The client then asks again.
 func (b *believer) expects(from account, err error, chains []wire.ChainID, what string) {
 	if from.registry.Era() != b.network.Era() {
 		b.holds(lostStaysLost, err != nil, "a client believes a gateway of an earlier era about the %s", what)
@@ -74,7 +76,10 @@ func (b *believer) expects(from account, err error, chains []wire.ChainID, what 
 		return !slices.Equal(b.network.Chain(chain).Executors, from.gathered.Chain(chain).Executors)
 	})
 	_, stale := errors.AsType[*proof.StaleError](err)
-	if replaced || handedOver || (stale && (b.clocksSetBack || b.disaster != nil || (b.Elapsed() > proof.MaxAge && !b.calm()))) {
+	forged := from.unchecked && errors.Is(err, wire.ErrNoQuorum) && slices.ContainsFunc(b.machines, func(m *machine) bool {
+		return m.liar != nil && m.ID.Role == wire.RoleExecutor && slices.Contains(chains, m.ID.Chain)
+	})
+	if replaced || handedOver || forged || (stale && (b.clocksSetBack || (b.Elapsed() > proof.MaxAge && !b.calm()))) {
 		b.saw("path/outdated answer")
 		return
 	}

@@ -60,6 +60,7 @@ func (r *run) try(s *submission, c *call) {
 	hangUp, wait := r.Chance(0.5), 200*ms+r.Upto(time.Second)
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
 		var stage gateway.Stage
+		verifies := (int(s.id[0])+c.tries)%2 == 0
 		hear := func(u gateway.Update) {
 			inTurn := u.ID == s.id && u.Stage > stage && !stage.Last()
 			if u.Stage == gateway.Refused {
@@ -68,7 +69,9 @@ func (r *run) try(s *submission, c *call) {
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
 			if stage = u.Stage; stage.Last() || !r.inEarlierEra(m) {
-				r.hear(accountOfUpdate(m, g), s, c, u)
+				from := accountOfUpdate(m, g)
+				from.unchecked = verifies
+				r.hear(from, s, c, u)
 			}
 		}
 		session := g.Open(s.caller, func(updates []gateway.Update) {
@@ -77,7 +80,7 @@ func (r *run) try(s *submission, c *call) {
 			}
 		})
 		submit, refused := session.Check(r.Now().Add(m.Skew),
-			[]gateway.Submission{{Bytes: codec.Encode(s.Submission), Provisional: r.Chance(0.5), Verifies: (int(s.id[0])+c.tries)%2 == 0}})
+			[]gateway.Submission{{Bytes: codec.Encode(s.Submission), Provisional: r.Chance(0.5), Verifies: verifies}})
 		if submit != nil {
 			submit()
 		} else {
@@ -95,7 +98,7 @@ func (r *run) try(s *submission, c *call) {
 			if reply != nil && reply.Outcome != nil && committed(*reply.Outcome) {
 				r.end(c, record.Unknown)
 			}
-			c.awaitsLiar = r.awaitsLiar(reply, no)
+			c.awaitsLiar = r.awaitsLiar(s, reply, no)
 			r.excuse(s, c)
 		})
 	}
@@ -108,13 +111,13 @@ func (r *run) excuse(s *submission, c *call) {
 	}
 }
 
-// awaitsLiar reports whether an honest chain's answer leaves a call that is being shed with nothing but to wait. A disaster leaves a
-// lying chain so far behind that gateways also shed the resends of a bundle which a lying gateway has ordered, and which has aborted.
-func (r *run) awaitsLiar(reply *gateway.LookupReply, no *refusal.Error) bool {
+// awaitsLiar reports whether an honest chain's answer leaves a call that is being shed with nothing but to wait. That is also so if a
+// lying gateway has ordered it without the lying chain's leg. For a chain without a copy, no abort can be proven before the expiry.
+func (r *run) awaitsLiar(s *submission, reply *gateway.LookupReply, no *refusal.Error) bool {
 	if no != nil {
 		return no.Code == refusal.NotFound
 	}
-	return hasDisasters(r.result.Seed) && reply.Outcome != nil
+	return hasDisasters(r.result.Seed) && reply.Outcome != nil && s.mangled && !s.replayed
 }
 
 func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
@@ -283,8 +286,10 @@ func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*ga
 				r.holds(trueAnswers, reply.Provisional || seen == slots,
 					"a read of slot %d, whose time is %d, saw %d", reply.Slot, slots, seen)
 			}
-			err := r.client.hearRead(from(), req, reply, sent)
-			if r.client.expects(from(), err, chains, "read"); err == nil {
+			told := from()
+			told.unchecked = req.Verifies
+			err := r.client.hearRead(told, req, reply, sent)
+			if r.client.expects(told, err, chains, "read"); err == nil {
 				done(reply)
 			}
 		})
