@@ -334,6 +334,13 @@ func TestASubmissionWhoseBatchExpiresKeepsItsPlaceWhenItIsResent(t *testing.T) {
 // The gateway joins at a slot that is 6 s old, and for 2 s more gets only the slots that followed that. By those the
 // first call is not valid yet, and the second is.
 func TestCallsKeepTheirOrderWhileSlotsAreStale(t *testing.T) {
+	t.Run("in a lane", func(t *testing.T) { keepOrderWhileSlotsAreStale(t, (*world).numbered) })
+	t.Run("without one", func(t *testing.T) {
+		keepOrderWhileSlotsAreStale(t, func(_ *world, _ uint32, s *wire.Submission) *wire.Submission { return s })
+	})
+}
+
+func keepOrderWhileSlotsAreStale(t *testing.T, number func(*world, uint32, *wire.Submission) *wire.Submission) {
 	w := newWorld(t)
 	gate, found := w.Node(w.Network.Gateways().Nodes[0]), map[*sim.Node]wire.Message{}
 	const lag = 6 * time.Second
@@ -362,8 +369,8 @@ func TestCallsKeepTheirOrderWhileSlotsAreStale(t *testing.T) {
 		stale = true
 	}
 	w.sender = ann
-	first := w.submit(0, w.numbered(1, w.sign(w.Network.Params.Lifetime()-time.Second, add(1))))
-	later := w.submit(0, w.numbered(2, w.sign(time.Minute, add(1))))
+	first := w.submit(0, number(w, 1, w.sign(w.Network.Params.Lifetime()-time.Second, add(1))))
+	later := w.submit(0, number(w, 2, w.sign(time.Minute, add(1))))
 	w.Run(2 * time.Second)
 	stale = false
 	w.commitInOrder(10*time.Second, first, later)

@@ -41,8 +41,9 @@ func TestANarrowedWindowHasRoomBesideASenderThatOverfillsIt(t *testing.T) {
 func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
 	m := newModel(1)
 	c, flying, waiting := m.gateways[0], [][]Claim(nil), 0
+	var signer sig.PublicKey
 	offer := func(caller Caller) bool {
-		claims := []Claim{NewClaim(caller, new(sig.PublicKey), 1, 100)}
+		claims := []Claim{NewClaim(caller, &signer, 1, 100)}
 		switch waiter, no := c.Wait(claims, claims, m.now); {
 		case no != nil:
 			require.Equal(t, errSender, no)
@@ -60,6 +61,8 @@ func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
 	require.Len(t, flying, 256)
 	require.Equal(t, 12_000, len(flying)+waiting)
 	require.True(t, offer(2))
+	signer[0]++
+	require.True(t, offer(1), "the caller's other senders still have room")
 
 	for len(flying) > 0 {
 		for _, claims := range flying {

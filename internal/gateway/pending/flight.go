@@ -29,12 +29,14 @@ type flight struct {
 	state      state
 	waiter     *admission.Waiter // while it is queued
 	inOrder    bool              // it is linked to its senders' other unsaved flights
+	doubted    bool              // the newest slot made it seem dated ahead, and no barrier is out for that
 	needsCheck bool              // it has had a watcher that does not verify
 	suspected  bool              // it is, or has been, the subject of an inquest
 	// over says that it has had its last update, or that nobody is left to tell. Its batch may still be on its way.
 	over      bool
 	cameAfter wire.Slot // the newest when it was admitted
 	orderedIn wire.Slot // by this gateway
+	keptUntil wire.Time // if it was doubted: the log's time from which it has a place only if it is valid
 	lastLarge *flight   // itself if it is large, or else a large one that it follows into that lane
 
 	stage    update.Stage // the last one told

@@ -51,13 +51,34 @@ func (o order) remove(f *flight) {
 	}
 }
 
-// takePlace puts an admitted flight in the order. One that is dated far ahead would hold up its senders' later ones, so it is
-// left out unless it has a signed position.
+// takePlace puts an admitted flight in the order. One that is dated far ahead would hold up its senders' later ones, so it is left
+// out, unless it has a signed position. Both the log and the gateway's clock must say so, since the newest slot may be an old one.
 func (t *Table) takePlace(f *flight, now time.Time) {
 	v := t.cfg.View
 	hasPosition := slices.ContainsFunc(f.Legs, func(l wire.RawLeg) bool { return l.Lane != 0 })
-	if hasPosition || f.validFrom <= v.Header.Time.Add(now.Sub(v.Arrived)+mostHoldUp) {
-		t.order.add(f)
+	if !hasPosition && f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+mostHoldUp) {
+		if f.validFrom.Std().After(now.Add(mostHoldUp)) {
+			return
+		}
+		f.doubted = true
+	}
+	t.order.add(f)
+}
+
+// reviewPlace takes a doubted flight out of the order if a slot that is much later than the log's end still finds it not
+// valid. Then the gateway's clock is ahead of the log. Only a barrier shows that end: a slot that comes late may be an old one.
+func (t *Table) reviewPlace(f *flight) {
+	switch v := t.cfg.View; {
+	case f.validFrom <= v.Header.Time:
+	case f.doubted:
+		f.doubted = false
+		t.cfg.Log.Barrier(func(passed bool) {
+			if f.doubted = !passed; passed {
+				f.keptUntil = v.Header.Time.Add(mostHoldUp / 2)
+			}
+		})
+	case f.keptUntil != 0 && v.Header.Time >= f.keptUntil:
+		t.order.remove(f)
 	}
 }
 

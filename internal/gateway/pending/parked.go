@@ -40,7 +40,7 @@ func (t *Table) unpark(now time.Time) {
 	// Each lane checks by itself, so a flight can be parked before the one that it waits for.
 	slices.SortFunc(t.parked, func(a, b *flight) int { return cmp.Compare(a.number, b.number) })
 	t.parked = slices.DeleteFunc(t.parked, func(f *flight) bool {
-		if !t.stillWanted(f) {
+		if t.reviewPlace(f); !t.stillWanted(f) {
 			return true
 		}
 		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {

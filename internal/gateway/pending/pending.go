@@ -38,6 +38,7 @@ type Log interface {
 	Lookup(caller string, id wire.ID, chain wire.ChainID, done func(*query.LookupReply, *refusal.Error)) ask.Cancel
 	LooksUp(wire.ID, wire.ChainID) bool
 	Outcome(update.ChainOutcome)
+	Barrier(done func(passed bool))
 }
 
 // Config is what a Table needs.
