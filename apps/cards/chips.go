@@ -69,7 +69,7 @@ func payOut(ctx *app.Context, table uint32, p bank.Payment) error {
 }
 
 // seatShortfallBytes is how much shorter a seat's key can be than a balance's. So a full state lets a player take all of a seat's
-// chips. Taking only some into a new balance could be repeated without end, and is refused like a transfer to a new account.
+// chips. Taking only some into a new balance could be repeated without end, so it must not use up the reserve.
 const seatShortfallBytes = uint16(len("balance") - len("seat"))
 
 func cashOut(ctx *app.Context, b BuyIn) (app.None, error) {
@@ -77,6 +77,7 @@ func cashOut(ctx *app.Context, b BuyIn) (app.None, error) {
 		return app.None{}, err
 	}
 	ctx.AllowGrowth(seatShortfallBytes)
+	ctx.AllowRepeatableGrowth(bank.BalanceBytes)
 	bank.Announce(ctx, EventCashOut, BuyIn{Table: b.Table, Amount: b.Amount})
 	return app.None{}, payOut(ctx, b.Table, bank.Payment{To: ctx.Signer(), Amount: b.Amount})
 }

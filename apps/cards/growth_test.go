@@ -70,17 +70,12 @@ func TestSettlingAFullRoundDoesNotGrowTheState(t *testing.T) {
 	require.LessOrEqual(t, s.call(s.players[0], CallSettle, RoundID{Round: 1}), 0)
 }
 
-// A player could otherwise make a key for each chip, by passing each new balance on.
-func TestAFullStateRefusesPartOfASeatAsANewBalance(t *testing.T) {
-	s := newScale(t)
-	s.call(s.players[0], CallBuyIn, BuyIn{Amount: TurnCost})
-	growth := s.call(s.players[0], CallCashOut, BuyIn{Amount: 1})
-	require.EqualValues(t, bank.BalanceBytes, growth)
-	require.Greater(t, growth, s.allowed)
-}
-
 func TestAFullStateTakesEveryOtherPayout(t *testing.T) {
 	for name, payOut := range map[string]func(*scale) (growth int){
+		"some of a seat's chips": func(s *scale) int {
+			s.call(s.players[0], CallBuyIn, BuyIn{Amount: TurnCost})
+			return s.call(s.players[0], CallCashOut, BuyIn{Amount: 1})
+		},
 		"all of a seat's chips, from a pot that has more": func(s *scale) int {
 			s.takeTurns(s.players[1:2])
 			s.call(s.players[0], CallBuyIn, BuyIn{Amount: TurnCost})

@@ -86,17 +86,25 @@ func (c *Chain) overfills(run *call) bool {
 }
 
 // allowance is by how much a run may grow a state that is full.
-type allowance struct{ bytes int64 }
+type allowance struct{ bytes, repeatable int64 }
 
 // AllowGrowth implements app.GrowthHost.
-func (a *allowance) AllowGrowth(bytes uint16) { a.bytes += int64(bytes) }
+func (a *allowance) AllowGrowth(bytes uint16, repeatable bool) {
+	if repeatable {
+		a.repeatable += int64(bytes)
+	} else {
+		a.bytes += int64(bytes)
+	}
+}
 
 // AllowedGrowth is the sum of what the run has allowed.
-func (a *allowance) AllowedGrowth() int64 { return a.bytes }
+func (a *allowance) AllowedGrowth() int64 { return a.bytes + a.repeatable }
 
 func (a *allowance) overgrows(usage wire.StateUsage, by int64) bool {
 	if by <= a.bytes {
 		usage.Limit += app.StateReserveBytes
+	} else if by <= a.AllowedGrowth() {
+		usage.Limit += app.StateReserveBytes / 2
 	}
 	return by > 0 && usage.Bytes+uint64(by) > usage.Limit
 }

@@ -85,6 +85,25 @@ func TestACallGrowsAFullStateByWhatItAllowsUntilTheReserveIsUsedUp(t *testing.T)
 	old.requirePut(wire.StateFull, put{Size: 100})
 }
 
+func TestRepeatableGrowthLeavesHalfOfTheReserve(t *testing.T) {
+	a := app.New("storing", 1)
+	app.Call(a, "put", "", func(ctx *app.Context, p put) (app.None, error) {
+		if p.Count == 0 {
+			ctx.AllowRepeatableGrowth(entryBytes)
+		} else {
+			ctx.AllowGrowth(entryBytes)
+		}
+		ctx.Set(fmt.Sprintf("%03d", p.Key), make([]byte, p.Size))
+		return app.None{}, nil
+	})
+	l := newLone(t, a, resolve.Map{})
+	l.replica.SetStateSize(0, app.StateReserveBytes/2)
+	l.limitState(entryBytes)
+	l.requirePut(wire.Committed, put{Key: 0, Size: 100})
+	l.requirePut(wire.StateFull, put{Key: 1, Size: 100})
+	l.requirePut(wire.Committed, put{Key: 1, Size: 100, Count: 1})
+}
+
 type boundedMap struct {
 	resolve.Map
 	usage wire.StateUsage

@@ -23,6 +23,7 @@ const (
 	set
 	change
 	allowGrowth
+	allowRepeatableGrowth
 )
 
 // access is one use of a host, with its answer.
@@ -112,8 +113,8 @@ func (a *access) repeat(host Host) (same bool) {
 		return host.Change(a.key, a.amount) == a.err
 	case set:
 		host.Set(a.key, a.value)
-	case allowGrowth:
-		host.AllowGrowth(uint16(a.amount))
+	case allowGrowth, allowRepeatableGrowth:
+		host.AllowGrowth(uint16(a.amount), a.kind == allowRepeatableGrowth)
 	}
 	return true
 }
@@ -187,4 +188,10 @@ func (r *recorder) Change(key string, delta int64) *app.Error {
 	return a.err
 }
 
-func (r *recorder) AllowGrowth(bytes uint16) { r.add(access{kind: allowGrowth, amount: int64(bytes)}) }
+func (r *recorder) AllowGrowth(bytes uint16, repeatable bool) {
+	a := access{kind: allowGrowth, amount: int64(bytes)}
+	if repeatable {
+		a.kind = allowRepeatableGrowth
+	}
+	r.add(a)
+}

@@ -18,7 +18,7 @@ The `settle` of a full round and the exchange's `collect` were suspected too. Ea
 **Fix.** Under version 4 a call can allow itself some bytes of growth, which it gets until the state is 256 MiB past its limit. Raising the limit
 was the only remedy before, and that ends at the highest limit. The last three rows now pass, and so does the cancel of an order in an old page.
 
-The first row stays refused. A player could pass each new balance on, which is no growth, and so make a key for each chip and use up the reserve.
+The first row at first stayed refused, since a player could pass each new balance on, and so make a key for each chip. Such repeatable growth now gets the first half of the reserve.
 All of a seat's chips can always be taken, so no funds are stuck. The padding of orders and full rounds stays, since it holds even if the reserve is used up.
 
 The other options were reasoned, and not built.
