@@ -120,8 +120,9 @@ func TestAGatewayAnswersNothingBeforeTheFirstSlotOfAnEra(t *testing.T) {
 	s := w.sign(80*time.Second, add(1))
 	w.commits(time.Second, w.submit(0, s))
 	era := w.backUpForRecovery()(wire.RoleGateway, wire.RoleExecutor)
+	until := w.Elapsed() + proof.MaxAge + 10*time.Second
 	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if _, is := m.(*wire.Proposal); is { // which puts that slot off
+		if _, is := m.(*wire.Proposal); is && w.Elapsed() < until { // which puts that slot off
 			return nil
 		}
 		return m
@@ -138,6 +139,22 @@ func TestAGatewayAnswersNothingBeforeTheFirstSlotOfAnEra(t *testing.T) {
 	w.awaitGateway(0)
 	w.Run(time.Second)
 	require.True(t, w.findsOutcome(s))
+}
+
+func TestTheFirstSlotOfAnEraIsNotStaleWhenItIsFinal(t *testing.T) {
+	w := newRecoverable(t)
+	w.commits(time.Second, w.send(add(1)))
+	var first wire.Time
+	var final time.Time
+	recoverFrom := w.backUpForRecovery()
+	w.Watch = func(_ *sim.Node, m wire.Message) {
+		if p, is := m.(*wire.ProvenSlice); is && first == 0 && p.Header.View.Epoch() > 0 {
+			first, final = p.Header.Time, w.Now()
+		}
+	}
+	recoverFrom(wire.RoleGateway, wire.RoleExecutor)
+	require.True(t, w.RunUntil(2*proof.MaxAge, func() bool { return first != 0 }))
+	require.WithinDuration(t, final, first.Std(), time.Second)
 }
 
 func TestExecutorsThatMissARecoveryTellANewGatewayNothing(t *testing.T) {
