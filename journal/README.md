@@ -28,6 +28,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [What makes a sync cheap](fsync.md)
 - [Durable writes with no thread that waits](direct-writes.md)
 - [Moving history off the disk](archive.md)
+- [A budget for checking the archive](scrub-budget.md)
 - [How many nodes may depend on one archive](shared-archives.md)
 - [Who checks that a node can be replaced](guarding-replacements.md)
 
@@ -148,6 +149,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Half an hour at 25,000 a second](soak.md)
 - [Release 0.1.0 on separate machines](scaling.md)
 - [Ten times the peak](ten-times-peak.md)
+- [Shared executors on separate machines](shared-on-a-fleet.md)
 - [What the fixes for version 3 cost at peak](cost-of-the-fixes.md)
 
 ## Tests and reviews

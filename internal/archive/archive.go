@@ -19,6 +19,7 @@ import (
 const (
 	defaultKeep            = 16 << 30
 	minSegment, maxSegment = 4 << 10, 1 << 30
+	minScrub               = 1 << 20
 )
 
 // Settings are the [archive] table of a node's settings.
@@ -30,6 +31,7 @@ type Settings struct {
 	Credentials string `toml:"credentials,omitempty"` // a file, which may be named from the node's folder
 	Keep        string `toml:"keep,omitempty"`
 	Segment     string `toml:"segment,omitempty"`
+	Scrub       string `toml:"scrub,omitempty"`
 	// AcceptSharedLoss is as in node.Archiving.
 	AcceptSharedLoss bool `toml:"accept_shared_loss,omitempty"`
 }
@@ -64,6 +66,9 @@ func (s *Settings) sizes() (a node.Archiving, err error) {
 		return a, errors.New(`archive.segment: give a size from "4KiB" to "1GiB"`)
 	}
 	a.SegmentBytes = int(segment)
+	if a.ScrubBytes, err = parseSize(s.Scrub, 0); err != nil || (s.Scrub != "" && a.ScrubBytes < minScrub) {
+		return a, errors.New(`archive.scrub: give the bytes for a day, from "1MiB" up`)
+	}
 	return a, nil
 }
 

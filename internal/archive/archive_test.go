@@ -102,6 +102,7 @@ func TestWrongSettingsAreNamed(t *testing.T) {
 		"chmod 600":           {Endpoint: at, Bucket: "b", Credentials: "public"},
 		"must hold":           {Endpoint: at, Bucket: "b", Credentials: "empty"},
 		"archive.keep":        {Folder: dir, Keep: "9999999999TiB"},
+		"archive.scrub":       {Folder: dir, Scrub: "0"},
 		"archive.segment":     {Folder: dir, Segment: "2GiB"},
 	} {
 		_, err := s.Open(t.Context(), dir, wire.NodeID{}, nil)

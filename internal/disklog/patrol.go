@@ -3,6 +3,7 @@ package disklog
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -10,10 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
-	// readEvery is how often one archived segment is read whole. After new damage the next is read at once.
+	// readEvery is how often one archived segment is read whole, while the budget lasts. After new damage the next is read at once.
 	readEvery = time.Minute
 	// probeEvery is how often the archive is asked for the last byte of one. A probe that fails is repeated sooner.
 	probeEvery, probeAgain = 5 * time.Second, time.Second
@@ -24,7 +26,7 @@ const (
 )
 
 // patrol looks for segments that the archive has lost or damaged. It compares the archive's list with the catalog
-// (census.go), probes one file after another, and reads each whole in turn.
+// (census.go), probes one file after another, and reads each whole in turn. Its lists and its reads each get half of a daily budget.
 type patrol struct {
 	cfg      node.Config
 	log      *Log
@@ -32,12 +34,15 @@ type patrol struct {
 	damaged  prometheus.Counter
 	reported *reported
 
+	listing, reading budget
+
 	census       census
 	trials       []*trial
 	silentSince  time.Time // zero while the archive answers
 	answered     bool      // a probe, since the start
 	warned       bool      // of the present silence
 	probed, read Segment   // the last of each round
+	listed       Segment   // in the last list of that round
 	sound        Segment   // the last that has passed a probe, or zero
 	// known has the segments with damage: true once the owner has been told to suspect all of one.
 	known map[Segment]bool
@@ -51,9 +56,17 @@ func startPatrol(cfg node.Config, log *Log, owner Owner, damaged prometheus.Coun
 	p.reported = loadReported(cfg, log.segments.dir)
 	// Starting anywhere, a node that often restarts still comes to every segment.
 	p.read = Segment(cfg.Rand().Uint32N(uint32(p.last()) + 1))
-	p.probed = p.read
+	p.probed, p.listed = p.read, p.read
+	half := cmp.Or(cfg.Archiving.ScrubBytes, DefaultScrubBytes) / 2
+	p.listing.daily, p.reading.daily = half, half
 	p.census.unprobed = true
 	p.census.demand()
+	// The owner may not have got these records yet, and a sample could pass them over.
+	for _, segment := range slices.Sorted(maps.Keys(p.reported.segments)) {
+		if p.reported.segments[segment] == fileAway {
+			p.census.absent = append(p.census.absent, segment)
+		}
+	}
 	p.survey()
 	cfg.After(readEvery, p.readNext)
 	cfg.After(probeEvery, p.tryNext)
@@ -100,10 +113,12 @@ func (p *patrol) noteUnlisted(found []Stretch) {
 	}
 }
 
-// probeNext takes the next step of the census, or else probes the next segment.
+// probeNext takes the next step of the census, or else of the rounds.
 func (p *patrol) probeNext() {
 	if c := &p.census; len(c.absent) == 0 && c.next != 0 {
 		p.listNext(p.probeDue)
+	} else if len(c.absent) == 0 && p.listing.wait(p.cfg.Now()) == 0 {
+		p.listInTurn(p.probeDue)
 	} else {
 		p.probeDue()
 	}
@@ -203,38 +218,48 @@ func (p *patrol) endProbes(err error) {
 	p.silentSince, p.answered, p.warned = time.Time{}, true, false
 	if p.census.advance() {
 		p.probeNext()
+	} else if p.cfg.Self.Role == wire.RoleExecutor { // whose readiness does not rest on its archive
+		p.cfg.After(max(probeEvery, p.listing.wait(p.cfg.Now())), p.probeNext)
 	} else {
 		p.cfg.After(probeEvery, p.probeNext)
 	}
 }
 
-func (p *patrol) readNext() {
-	if last := p.last(); last > 0 {
+func (p *patrol) readNext() { p.readOn(false) }
+
+func (p *patrol) readOn(afterNews bool) {
+	affords := afterNews || p.reading.wait(p.cfg.Now()) == 0
+	if last := p.last(); last > 0 && affords {
 		p.read = p.read%last + 1
 	}
 	s, segment, relistAt := p.log.segments, p.read, p.nextUnlisted()
 	var damage, unlisted []Stretch
 	var away bool
+	var cost int64
 	var err error
 	p.cfg.Work(func() {
 		if s.forgetSearches(); relistAt != 0 {
 			_ = s.relist(relistAt) // the next round tries again
 		}
 		unlisted, _ = s.survey(max(segment, 1), segment, false) // and so it does here
-		if l, _ := s.catalog.get(segment); l.size > 0 && !s.has(segment) {
+		if l, _ := s.catalog.get(segment); affords && l.size > 0 && !s.has(segment) {
 			damage, err = p.log.check(segment) // an archive that is down shows in the failures
+			if err == nil {
+				cost = l.size + (l.size/archiveStepBytes+1)*getBytes
+			}
 			away = len(damage) > 0 && isAny(s.probe(segment), ErrCorrupt, ErrUnreadable)
 		}
 	}, func() {
-		if p.noteUnlisted(unlisted); err == nil && len(damage) == 0 {
+		if p.noteUnlisted(unlisted); affords && err == nil && len(damage) == 0 {
 			delete(p.known, segment)
 			s.badFiles.Delete(segment)
 			p.reported.remove(segment)
 		}
 		p.reported.save()
 		if p.report(damage, away) {
-			p.readNext()
+			p.readOn(true)
 		} else {
+			p.reading.spend(p.cfg.Now(), cost)
 			p.cfg.After(readEvery, p.readNext)
 		}
 	})
@@ -252,7 +277,7 @@ func (p *patrol) warn(err error) {
 func (p *patrol) nextUnlisted() Segment {
 	for _, stretch := range p.unlisted {
 		if next := max(p.relistAt, stretch.From.Segment()); next < stretch.To.Segment() {
-			p.relistAt = searchOf(next) + searchSegments
+			p.relistAt = searchOf(next) + shortList
 			return next
 		}
 	}
@@ -289,6 +314,7 @@ func (p *patrol) report(damage []Stretch, away bool) (news bool) {
 		p.reported.save()
 	}
 	if news {
+		p.census.lost = p.census.lost || count > 0
 		p.census.demand()
 	}
 	p.owner.Suspect(damage)

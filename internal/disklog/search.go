@@ -15,12 +15,8 @@ import (
 // catalog, or have lost its entry or its file. Only the log's owner knows whether it has records there, so the log
 // takes it for archived, looks for its file in the archive, and tells the owner to check those records.
 
-const (
-	// One search takes the segments whose numbers differ only in the last searchDigits.
-	searchDigits, searchSegments = 3, 1000
-	// maxSearches are remembered.
-	maxSearches = 16
-)
+// maxSearches are remembered. Each is one short list.
+const maxSearches = 16
 
 type searches struct {
 	noGuessing, keptErasOnly bool
@@ -37,7 +33,7 @@ type match struct {
 	ambiguous bool
 }
 
-func searchOf(segment Segment) Segment { return segment / searchSegments * searchSegments }
+func searchOf(segment Segment) Segment { return segment / shortList * shortList }
 
 // search returns the archive's files for the numbers around one.
 func (s *segments) search(around Segment) (map[Segment]match, error) {
@@ -48,7 +44,7 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 	if known {
 		return found, nil
 	}
-	files, err := s.archive.List(s.prefixOf(first, searchDigits))
+	files, err := s.archive.List(s.prefixOf(first, shortDigits))
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}

@@ -37,6 +37,8 @@ type Archiving struct {
 	KeepBytes int64
 	// SegmentBytes, unless it is zero, is the size at which a segment is sealed.
 	SegmentBytes int
+	// ScrubBytes, unless it is zero, is what the routine checks of the archive may cost in a day.
+	ScrubBytes int64
 	// PartOf returns the part of the same folder or bucket that a seat would use. It is nil if no other node can use it.
 	PartOf func(seat wire.NodeID) Archive
 	// AcceptSharedLoss says that the operator trusts the archive with the only copies, however many nodes use it.

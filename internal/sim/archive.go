@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -23,11 +23,11 @@ type Archive struct {
 	// BadByte is, for some files, an offset at which reads fail.
 	BadByte map[string]int
 
-	order []string // of the files that were put
+	order map[string]int // in which the files were first put
 }
 
 // NewArchive returns an empty one, for one node.
-func NewArchive() *Archive { return &Archive{Files: map[string][]byte{}} }
+func NewArchive() *Archive { return &Archive{Files: map[string][]byte{}, order: map[string]int{}} }
 
 var errArchiveDown = errors.New("the archive is down")
 
@@ -38,7 +38,7 @@ func (a *Archive) Put(name string, data *io.SectionReader) error {
 	}
 	file, err := io.ReadAll(data)
 	if err == nil {
-		a.Files[name], a.order = file, append(a.order, name)
+		a.Files[name], a.order[name] = file, cmp.Or(a.order[name], len(a.order)+1)
 	}
 	return err
 }
@@ -69,11 +69,12 @@ func (a *Archive) List(prefix string) (files []node.ArchivedFile, err error) {
 	if a.Down {
 		return nil, errArchiveDown
 	}
-	for _, name := range slices.Sorted(maps.Keys(a.Files)) {
+	for name := range a.Files {
 		if strings.HasPrefix(name, prefix) {
-			stored := Epoch.Add(time.Duration(slices.Index(a.order, name)) * time.Second)
+			stored := Epoch.Add(time.Duration(a.order[name]-1) * time.Second)
 			files = append(files, node.ArchivedFile{Name: path.Base(name), Size: int64(len(a.Files[name])), Stored: stored})
 		}
 	}
+	slices.SortFunc(files, func(a, b node.ArchivedFile) int { return cmp.Compare(a.Name, b.Name) })
 	return files, nil
 }

@@ -1,0 +1,95 @@
+package disklog_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// billed counts what a bucket charges for. A request for a list gives 1,000 names at most.
+type billed struct {
+	*sim.Archive
+	lists, listed, bytes int
+}
+
+func (a *billed) List(prefix string) ([]node.ArchivedFile, error) {
+	files, err := a.Archive.List(prefix)
+	a.lists, a.listed = a.lists+max((len(files)+999)/1000, 1), a.listed+len(files)
+	return files, err
+}
+
+func (a *billed) Get(name string, offset int64, length int) ([]byte, error) {
+	data, err := a.Archive.Get(name, offset, length)
+	a.bytes += len(data)
+	return data, err
+}
+
+func TestAnIdleArchiveKeepsToItsBudget(t *testing.T) {
+	const budget, day = 16 << 20, 24 * time.Hour
+	for seat, mostGets := range map[wire.NodeID]int{{Role: wire.RoleStorage}: 17_400, {Role: wire.RoleExecutor, Chain: 1}: 150} {
+		k := addKeeper(t, sim.NewWorld(1, network), seat)
+		a := &billed{Archive: k.archive}
+		k.node.Archiving = node.Archiving{Archive: a, SegmentBytes: 100 * 4096, ScrubBytes: budget}
+		k.start()
+		k.write(strings.Repeat("a", 301))
+		k.Run(day)
+		*a, k.archive.Gets = billed{Archive: k.archive}, 0
+		k.Run(day)
+		require.InDelta(t, budget/2/(64<<10), a.lists, 10)
+		require.InDelta(t, budget/2, a.bytes, 1<<20)
+		require.Less(t, k.archive.Gets, mostGets)
+
+		delete(k.archive.Files, slices.Sorted(maps.Keys(k.archive.Files))[1])
+		k.Run(12 * time.Minute)
+		require.Equal(t, []disklog.Segment{2}, k.suspected())
+	}
+}
+
+func TestAStartChecksASampleOfALargeArchive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("archives 40,000 files")
+	}
+	const files = 40_000
+	k := newKeeper(t, 1)
+	for range files / 500 {
+		k.write(strings.Repeat("abc", 500))
+	}
+	k.write("d")
+	require.Len(t, k.archive.Files, files)
+	names, a := slices.Sorted(maps.Keys(k.archive.Files)), &billed{Archive: k.archive}
+	restart := func() {
+		k.node.Kill()
+		*a, k.archive.Gets, k.suspects, k.node.Archiving.Archive = billed{Archive: k.archive}, 0, nil, a
+		k.start()
+		require.True(t, k.RunUntil(4*time.Second, k.archiver.Vouches))
+	}
+	restart()
+	require.LessOrEqual(t, a.lists, 17)
+	k.Run(time.Minute)
+	require.Less(t, k.archive.Gets, 1100)
+
+	// What the sample passes over is found in its turn, and any loss has every file checked.
+	delete(k.archive.Files, names[1500])
+	k.Run(4 * time.Minute)
+	require.Equal(t, []disklog.Segment{1501}, k.suspected())
+	restart()
+	require.Equal(t, []disklog.Segment{1501}, k.suspected(), "what was found once is asked for at each start")
+	require.LessOrEqual(t, a.lists, 2*17)
+	delete(k.archive.Files, names[1501])
+	for _, inSample := range []int{0, files - 1} {
+		kept := k.archive.Files[names[inSample]]
+		delete(k.archive.Files, names[inSample])
+		restart()
+		require.ElementsMatch(t, []disklog.Segment{1501, 1502, disklog.Segment(inSample + 1)}, k.suspected())
+		k.archive.Files[names[inSample]] = kept
+	}
+}
