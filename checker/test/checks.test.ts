@@ -30,6 +30,7 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   keys_act_only_while_listed: [
     (r) => Object.assign(grant(r), { key: "another" }),
     (r) => Object.assign(grant(r), { methods: ["send"] }),
+    (r) => Object.assign(grant(r), { expires: 0 }),
     (r) => (outcome(r, "payments", "played").place.slot = 53),
     (r) =>
       Object.assign(outcome(r, "payments", "played"), { cause: "failed", code: "not_authorized", culprit: "payments" }),
@@ -357,6 +358,12 @@ test("an early conflict for an upgrade needs one of its chain while it was open,
     assert.equal(conflict("overfull", "guest", upgrade, placed("shrunk", 51), migratedIn(slot)), "VIOLATED");
   }
   assert.equal(conflict("unfilled", "exchange", upgrade, placed("unheld", 31), migratedIn(31)), "VIOLATED");
+});
+
+test("an early conflict for a revocation needs a change of its account's keys while it was open", () => {
+  const { revocation } = DETAILS;
+  assert.equal(conflict("played", "payments", revocation), "VIOLATED");
+  assert.equal(conflict("played", "payments", revocation, placed("played", 54)), "holds");
 });
 
 test("only a transaction may overtake its sender's bundle, and only on a contended chain", () => {

@@ -3,12 +3,14 @@ import { accountOf, SET_KEYS } from "../model/keys.js";
 import { groupBy, must } from "../util.js";
 import { type Check, committed, turnedAway } from "./evidence.js";
 import { replay } from "./replay.js";
+import { SlotTimes } from "./sessions.js";
 
 export const accessChecks = {
   /** A case is an outcome for an account whose keys change, or for one that is not its signer's own. */
   keys_act_only_while_listed(evidence, expect) {
     const legs = evidence.stories.flatMap((story) => story.legs);
     const kept = new Set(legs.filter(({ method, account }) => method === SET_KEYS || account).map(accountOf));
+    const times = new SlotTimes(evidence);
     replay(evidence, ({ name }, model) => {
       const cases = (evidence.histories.get(name)?.outcomes ?? []).flatMap((outcome) => {
         const leg = evidence.legOf(outcome);
@@ -18,13 +20,18 @@ export const accessChecks = {
       const open = new Set<(typeof cases)[number]>();
       const look = (slot: number) => {
         for (const one of open) {
-          const listed = model.mayAct(one.leg);
-          one.listedAtPlace ||= listed && slot <= one.outcome.place.slot;
-          one.everUnlisted ||= !listed;
+          const { place } = one.outcome;
+          one.listedAtPlace ||= slot <= place.slot && model.mayAct(one.leg, times.earliest(place.slot));
+          one.everUnlisted ||= !model.mayAct(one.leg, times.latest(slot));
         }
       };
       return {
-        before: ({ slot }) => look(slot),
+        before(outcome) {
+          look(outcome.slot);
+          const leg = evidence.legOf(outcome);
+          if (leg && committed(outcome) && kept.has(accountOf(leg)))
+            expect(model.mayAct(leg, 0), outcome.id, outcome, leg);
+        },
         after(slot) {
           for (const one of starting.get(String(slot)) ?? []) open.add(one);
           look(slot);

@@ -1,6 +1,6 @@
 // The conflicts that need no wait. From "Waiting" in docs/concepts.md.
 import type { Flow } from "../model/bank.js";
-import { accountOf } from "../model/keys.js";
+import { accountOf, SET_KEYS } from "../model/keys.js";
 import type { Leg, Outcome } from "../record.js";
 import { range, sum } from "../util.js";
 import { committed, comparePlaces, type Evidence, type Story } from "./evidence.js";
@@ -9,6 +9,7 @@ export const DETAILS = {
   missedReport: "its verdict missed the log, and running it again could undo later calls of its sender",
   furtherKey: "by its turn it needed a key that a later call of its sender had used",
   upgrade: "the application changed after a later call of its sender had gone ahead",
+  revocation: "a change of the account's keys that revokes its signer is under way",
 };
 
 /** Once a sender's later calls have used more keys, any key counts as used. */
@@ -74,6 +75,12 @@ export function needsNoWait(evidence: Evidence, story: Story, outcome: Outcome):
     }
     case DETAILS.upgrade:
       return upgraded && later.length > 0;
+    case DETAILS.revocation:
+      return others.some((other) => {
+        const change = legOf(other.id);
+        const overlaps = other.place.slot <= slot && other.slot >= place.slot;
+        return overlaps && change?.method === SET_KEYS && accountOf(change) === accountOf(own);
+      });
     default:
       return false;
   }

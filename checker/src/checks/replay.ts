@@ -6,6 +6,7 @@ import type { Chain, Outcome } from "../record.js";
 import { groupBy, must } from "../util.js";
 import { mayMigrate } from "./changes.js";
 import { type Check, committed, type Evidence, type Expect } from "./evidence.js";
+import { SlotTimes } from "./sessions.js";
 
 interface Visitor {
   /** Sees the state just before an outcome. */
@@ -55,6 +56,7 @@ function serialRun(
 
 /** Looks for a state in which each culprit's leg fails: a final one or, for just the ids given, also a provisional one. */
 function findFailures(evidence: Evidence, only: Set<string> | undefined, found: Expect): void {
+  const times = new SlotTimes(evidence);
   replay(evidence, ({ name }, model) => {
     const history = evidence.histories.get(name)?.outcomes ?? [];
     const blamed = evidence.bundles.flatMap((story) => {
@@ -62,6 +64,11 @@ function findFailures(evidence: Evidence, only: Set<string> | undefined, found: 
       const own = story.outcomes.find(({ chain, cause }) => chain === name && cause === "failed");
       return outcome &&
         outcome.code !== "not_authorized" &&
+        !times.cameLate(
+          story.legs.find(({ chain }) => chain === name),
+          outcome.code,
+          outcome.slot,
+        ) &&
         story.chains.includes(name) &&
         (only?.has(story.id) ?? true)
         ? [{ story, outcome: own ?? outcome }]
@@ -140,11 +147,16 @@ export const replayChecks = {
   },
 
   failed_transactions_fit_the_run(evidence, expect) {
-    serialRun(
-      evidence,
-      expect,
-      ({ cause, code }, legs) => cause === "failed" && legs === 1 && code !== "not_authorized",
-    );
+    const times = new SlotTimes(evidence);
+    serialRun(evidence, expect, (outcome, legs) => {
+      const { cause, code, slot } = outcome;
+      return (
+        cause === "failed" &&
+        legs === 1 &&
+        code !== "not_authorized" &&
+        !times.cameLate(evidence.legOf(outcome), code, slot)
+      );
+    });
   },
 
   /** A case is a commit by a further key of an account. */
@@ -185,13 +197,16 @@ export const replayChecks = {
 
   dry_runs_match_the_state(evidence, expect) {
     const due = groupBy(evidence.record.trial, ({ slot }) => String(slot));
+    const times = new SlotTimes(evidence);
     replay(evidence, ({ name, contended }, model) => ({
       after(slot) {
         for (const trial of due.get(String(slot)) ?? []) {
           const said = trial.codes[trial.legs.findIndex(({ chain }) => chain === name)];
           if (said === undefined) continue;
           const leg = must(trial.legs.find(({ chain }) => chain === name));
-          const code = model.mayAct(leg) ? model.run(trial).code : "not_authorized";
+          const time = said === "not_authorized" ? times.latest(slot) : times.earliest(slot);
+          const code = model.mayAct(leg, time) ? model.run(trial).code : "not_authorized";
+          if (times.cameLate(leg, said, slot)) continue;
           if (said === "migrating" && mayMigrate(evidence, name, slot)) continue;
           // No chain of the checker's network lists another that it holds keys for.
           const prepared = trial.legs.length > 1 && trial.decider !== name;

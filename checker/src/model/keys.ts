@@ -1,4 +1,4 @@
-// An account's further keys, from docs/accounts.md. No session of the load lives to its end.
+// An account's further keys, from docs/accounts.md.
 import type { Leg } from "../record.js";
 import { type Context, Refusal, type State } from "./state.js";
 
@@ -9,6 +9,7 @@ interface Grant {
   role: "owner" | "session" | "recovery";
   methods?: string[];
   spend?: number;
+  expires?: number;
 }
 interface Change {
   add?: Grant[];
@@ -23,9 +24,15 @@ const grantsOf = (state: State, account: string) =>
   state.get<Grant[]>(`keys ${account}`, [{ key: account, role: "owner" }]);
 const allowance = (account: string, key: string) => `allowance ${account} ${key}`;
 
-/** Whether a leg's key has the authority for it in a state. */
-export function mayAct(state: State, leg: Leg): boolean {
-  const grant = grantsOf(state, accountOf(leg)).find(({ key }) => key === leg.signer);
+const endOf = ({ expires = Infinity }: Grant) => expires * 1000;
+
+/** When the first of the sessions that a leg grants ends. */
+export const grantEnds = ({ method, args }: Leg): number =>
+  Math.min(...(method === SET_KEYS ? ((args as Change).add ?? []) : []).map(endOf));
+
+/** Whether a leg's key has the authority for it in a state, at a time in milliseconds. */
+export function mayAct(state: State, leg: Leg, time: number): boolean {
+  const grant = grantsOf(state, accountOf(leg)).find((one) => one.key === leg.signer && time < endOf(one));
   const allowed = grant?.role === "recovery" ? [SET_KEYS] : (grant?.methods ?? []);
   return grant?.role === "owner" || methodsOf(leg).every((method) => allowed.includes(method));
 }

@@ -46,8 +46,8 @@ export class Model {
     return new Model(this.setup, this.chain, this.#state);
   }
 
-  mayAct(leg: Leg): boolean {
-    return mayAct(this.#state, leg);
+  mayAct(leg: Leg, time: number): boolean {
+    return mayAct(this.#state, leg, time);
   }
 
   /** Runs this chain's leg, whatever its key's authority, and changes nothing until its effect is applied. */

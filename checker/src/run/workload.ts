@@ -42,7 +42,6 @@ export class Workload {
   readonly #keepers: string[];
   readonly #sessionKey: string;
   readonly #recoveryKey: string;
-  readonly #sessionEnd = Math.floor(Date.now() / 1000) + 30 * 86_400;
   /** This one wants to send more than its pass allows. */
   readonly rider: string;
   readonly #resting: Leg[] = [];
@@ -364,7 +363,8 @@ export class Workload {
       { key: account, role: "owner" },
     ];
     const methods = random.skewed([["transfer", "send", "receive"], ["transfer"]]);
-    const session = { key: this.#sessionKey, role: "session", methods, expires: this.#sessionEnd, spend: 300 };
+    const expires = Math.ceil(Date.now() / 1000) + random.pick([1, 30 * 86_400]);
+    const session = { key: this.#sessionKey, role: "session", methods, expires, spend: 300 };
     const args = random.skewed([
       { add: [session, recovery, first] },
       { remove: [session.key] },
