@@ -47,7 +47,7 @@ type View struct {
 	origin
 	earlier  []Machine
 	readTime bool
-	large    bool // as Invocation.LargeState
+	capsKeys bool // as Invocation.CapsKeys
 	bounded  bool // by MaxKeysPerCall
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts

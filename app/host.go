@@ -40,18 +40,18 @@ type Halt struct{}
 
 // Invocation is the setting in which a host runs a call. A query has no signer or messages.
 type Invocation struct {
-	Chain      ChainID
-	Time       wire.Time
-	EVM        EVMSetting
-	Signer     Account
-	Key        Account      // that acts for the Signer, or zero for its first. The host has judged its authority
-	Session    bool         // the Key is a session's, and spends its allowance
-	Messages   []Message    // all of the header's
-	Amounts    []OpenAmount // all of the header's
-	Values     []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
-	Earlier    []Machine    // the versions that the chain has run before
-	LargeState bool         // the state has LargeStateBytes or more
-	Scratch    *Context     // if not nil, it is overwritten and used in place of a new one
+	Chain    ChainID
+	Time     wire.Time
+	EVM      EVMSetting
+	Signer   Account
+	Key      Account      // that acts for the Signer, or zero for its first. The host has judged its authority
+	Session  bool         // the Key is a session's, and spends its allowance
+	Messages []Message    // all of the header's
+	Amounts  []OpenAmount // all of the header's
+	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
+	Earlier  []Machine    // the versions that the chain has run before
+	CapsKeys bool         // a call may use only MaxKeysPerCall keys
+	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
 }
 
 // Decoded is a call or a query with its arguments decoded. It may be run once, since it can change them.
@@ -183,7 +183,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 		kept = new(memory)
 	}
 	*ctx = Context{
-		View:   View{host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept, large: in.LargeState},
+		View:   View{host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept, capsKeys: in.CapsKeys},
 		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages,
 	}
 	if len(in.Amounts) > 0 {
@@ -198,7 +198,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 	}
 	fuel := ctx.fuel
 	ctx.rules, ctx.carrier = d.rules, quirk.Under(d.rules)
-	ctx.bounded = ctx.large && d.isCall && d.gasLimit == 0
+	ctx.bounded = ctx.capsKeys && d.isCall && d.gasLimit == 0
 	ctx.memory.reach.reset()
 	defer func() {
 		if cause := recover(); cause != nil {

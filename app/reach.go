@@ -1,13 +1,19 @@
 package app
 
 // A state of LargeStateBytes or more may be on a disk, where a key takes some 100 µs to read. No result may depend on a cache, so
-// in such a state a call may use only MaxKeysPerCall different keys. Queries, the genesis and migrations have no such limit.
+// in such a state a call may use only MaxKeysPerCall different keys. Package apptest holds calls to that in any state. Queries, the
+// genesis and migrations have no such limit, nor do chains that were registered before version 4 of the rules.
 const (
 	LargeStateBytes = 64 << 20
 	MaxKeysPerCall  = 960
 )
 
-var errManyStateKeys = ErrOutOfFuel.Withf("in a state of %d MiB or more, a call may use %d different keys", LargeStateBytes>>20, MaxKeysPerCall)
+var errManyStateKeys = ErrOutOfFuel.Withf("a call may use %d different keys once the state has %d MiB, unless it says AllowManyKeys",
+	MaxKeysPerCall, LargeStateBytes>>20)
+
+// AllowManyKeys frees the rest of a leg from MaxKeysPerCall. It can then hold up a chain whose state is on a disk for about 2 s, so
+// check first that its signer may do that. Adding this to a call needs no new version while the call has never met the limit.
+func (c *Context) AllowManyKeys() { c.bounded = false }
 
 // reach is the keys that a call has used. Few calls come near the limit, so it tells them apart only past that many accesses.
 type reach struct {

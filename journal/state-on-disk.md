@@ -78,7 +78,9 @@ A call could read 16,000 keys, an estimated 2 s on a disk. These options were re
 | A cap only where the registry's limit is above the default | An executor with the memory that it asks for goes to the disk at 1 GiB, which is under that limit |
 | A cap on every chain | Built first. It broke programs that gain nothing, and the exchange's `set_mark`, which reads 512 keys for each doubling of the mark |
 | A call goes on in later slots, 1,000 keys further each time | The chain would still fall behind unless the tries were paced, and then the call would pass its deadline |
-| **A cap of 960 keys, and a price that paces calls of over 128, once the state could be on a disk** | Its size is the same on every replica. A call that passes on a small state can fail on a large one, so the manual gives 960 as the number to keep to |
+| **A cap of 960 keys, and a price that paces calls of over 128, once the state could be on a disk** | Its size is the same on every replica. By itself it is a cliff: a call passes its tests, and fails for good once the state has grown |
+
+So `apptest` applies the cap at any size, a call can waive it, and chains from before the cap have none. `set_mark` waives it once it has checked its operator. Such calls are still paced.
 
 ## Not done
 

@@ -86,7 +86,7 @@ func New(t T) *Network { return &Network{t: t, params: wire.DefaultParams(), now
 func (n *Network) Add(name string, application *app.Application, genesis []byte, options ...Option) *Chain {
 	n.t.Helper()
 	c := &Chain{ID: app.ChainID(len(n.chains) + 1), Name: name, net: n}
-	c.config = resolve.Config{Chain: c.ID, App: application, Params: n.params, Limits: resolve.DefaultLimits()}
+	c.config = resolve.Config{Chain: c.ID, App: application, Params: n.params, Limits: resolve.DefaultLimits(), KeyCap: resolve.CapAlways}
 	for _, option := range options {
 		option.apply(c)
 	}

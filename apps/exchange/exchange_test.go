@@ -46,7 +46,7 @@ func (d *desk) encode(args any) []byte {
 }
 
 func (d *desk) try(signer app.Account, method string, args any) app.Result {
-	result := d.serial.Call(app.Invocation{Chain: 1, Signer: signer}, method, d.encode(args))
+	result := d.serial.Call(app.Invocation{Chain: 1, Signer: signer, CapsKeys: true}, method, d.encode(args))
 	require.Empty(d.t, result.Panic)
 	return result
 }

@@ -110,6 +110,7 @@ func setMark(ctx *app.Context, mark Mark) (app.None, error) {
 		return app.None{}, err
 	}
 	if !quirk.Of(ctx).NoStops {
+		ctx.AllowManyKeys() // the search for stops reads 512 for each doubling of the mark
 		m.closeOutBefore(ctx, mark.Price)
 	}
 	m.Mark = mark.Price

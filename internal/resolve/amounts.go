@@ -46,7 +46,7 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	}
 	run.EVM = app.EVMSetting{ChainID: c.cfg.EVM.ChainID, Block: in.block}
 	if sees != finalState { // a leg that has said yes must not fail for a version or a size that came since
-		run.Earlier, run.LargeState = c.cfg.Earlier, c.stateIsLarge()
+		run.Earlier, run.CapsKeys = c.cfg.Earlier, c.cfg.KeyCap.binds(c.keys.stateBytes)
 	}
 	if a := it.amounts; a != nil {
 		run.Amounts = a.declared

@@ -31,6 +31,20 @@ const (
 // In a large state, each key of a run past lightKeys burns what a cold read takes, wherever this replica has it.
 const lightKeys, fuelPerColdKey = 128, 100 * fuelPerWeight
 
+// KeyCap says when calls are held to app.MaxKeysPerCall.
+type KeyCap uint8
+
+// The choices.
+const (
+	CapInLargeState KeyCap = iota
+	CapNever               // for a chain whose program may be older than that limit
+	CapAlways              // for tests, so that no call first fails when the state has grown
+)
+
+func (k KeyCap) binds(stateBytes int64) bool {
+	return k == CapAlways || (k == CapInLargeState && stateBytes >= app.LargeStateBytes)
+}
+
 func (c *Chain) stateIsLarge() bool { return c.keys.stateBytes >= app.LargeStateBytes }
 
 const (

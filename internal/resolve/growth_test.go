@@ -185,6 +185,11 @@ func TestInALargeStateEachKeyIsPricedAsCold(t *testing.T) {
 	require.Zero(t, get(app.MaxKeysPerCall))
 	require.Equal(t, app.ErrOutOfFuel.Code, get(app.MaxKeysPerCall+1).Name)
 
+	l.config.KeyCap = resolve.CapNever
+	l.replica.Configure(l.config)
+	require.Zero(t, get(app.MaxKeysPerCall+1))
+	l.config.KeyCap = resolve.CapInLargeState
+
 	l.outcomes = nil
 	many := put{Count: app.MaxKeysPerCall} // 83 ms of the chain's time, of which 250 may be spent ahead
 	l.orderAll("get", many, many, many, many, many, many, put{Count: 100})

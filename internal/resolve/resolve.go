@@ -42,6 +42,7 @@ type Config struct {
 	EVM        wire.EVMOptions
 	Suspended  bool // every call that the slot orders aborts
 	Limits     Limits
+	KeyCap     KeyCap
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
 	ForgivenUntil wire.Slot
 	// Forfeit is the slot that admitted a checkpoint by which the chain may have to follow its verdicts now (forfeit.go), or 0.

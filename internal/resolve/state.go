@@ -82,7 +82,7 @@ func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _
 	if bounded, ok := store.(Bounded); ok && q.Query == app.TryQuery {
 		usage = bounded.Usage()
 	}
-	in.LargeState = usage.Bytes >= app.LargeStateBytes
+	in.CapsKeys = cfg.KeyCap.binds(int64(usage.Bytes))
 	run := NewOverlay(seen)
 	result := version.RunQuery(run, in, q.Query, q.Args)
 	if version.Version() != cfg.App.Version() && result.Err != nil && result.Err.Code == app.ErrUnknownMethod.Code {

@@ -25,9 +25,13 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 	if n.RulesAt(slot) <= frozen.LastRules {
 		limits = frozen.Limits()
 	}
+	keyCap := resolve.CapInLargeState
+	if !n.RulesAt(n.Registered(chain)).Since4() {
+		keyCap = resolve.CapNever
+	}
 	return resolve.Config{
 		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
-		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits,
+		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits, KeyCap: keyCap,
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
 		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: n.Forfeit(chain, slot), EVM: entry.Options.EVM,
 	}
