@@ -14,6 +14,7 @@ import (
 	"harborline.example/harborline/internal/bench/traffic"
 	"harborline.example/harborline/internal/bench/workload"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -27,9 +28,9 @@ type executor struct {
 	slot   wire.Slot
 }
 
-func newExecutor(t testing.TB, swapShare float64, transactions int) *executor {
+func newRun(t testing.TB, users int, swapShare float64, transactions int) (*run, layout.Chain) {
 	w := workload.Defaults()
-	w.Users, w.Chains, w.Traffic.SwapShare = 1000, workload.Chains{EVM: 1}, swapShare
+	w.Users, w.Chains, w.Traffic.SwapShare = users, workload.Chains{EVM: 1}, swapShare
 	w.Phases = []workload.Phase{{Seconds: 1, Rate: float64(transactions)}}
 	source, err := traffic.New(traffic.Config{
 		Users: w.Users, UserSkew: w.UserSkew, KeySkew: w.KeySkew, EVM: 1, SwapShare: swapShare, SizeMedian: 1, SizeP99: 1,
@@ -39,11 +40,15 @@ func newExecutor(t testing.TB, swapShare float64, transactions int) *executor {
 	require.NoError(t, err)
 	chains, err := r.Chains()
 	require.NoError(t, err)
+	return r.(*run), chains[0]
+}
 
-	e := &executor{run: r.(*run), state: resolve.Map{}, config: resolve.Config{
-		Chain: 1, App: machine.Versions[0].Application(), Params: wire.DefaultParams(), Limits: resolve.DefaultLimits(), EVM: chains[0].EVM,
+func newExecutor(t testing.TB, swapShare float64, transactions int) *executor {
+	r, entry := newRun(t, 1000, swapShare, transactions)
+	e := &executor{run: r, state: resolve.Map{}, config: resolve.Config{
+		Chain: 1, App: machine.Versions[0].Application(), Params: wire.DefaultParams(), Limits: resolve.DefaultLimits(), EVM: entry.EVM,
 	}}
-	first, err := resolve.Genesis(e.config.App, 1, chains[0].Genesis)
+	first, err := resolve.Genesis(e.config.App, 1, entry.Genesis)
 	require.NoError(t, err)
 	e.state.Apply(first)
 	e.core = resolve.New(e.config)
