@@ -18,11 +18,11 @@ import (
 const (
 	// MethodTx takes the bytes of a signed Ethereum transaction. The submission's own signer only carries it, and has no authority.
 	// Its result is Records.
-	MethodTx = "tx"
+	MethodTx = wire.EVMTransaction
 	// MethodCalls takes a Leg, and returns a LegResult.
 	MethodCalls = "calls"
 	// MethodTick does nothing. Its outcome closes a block, or makes an empty one.
-	MethodTick = "tick"
+	MethodTick = wire.EVMTick
 )
 
 // Limits of one Leg. Its gas is below a transaction's, because a bundle that aborts pays nothing.

@@ -21,7 +21,10 @@ import (
 )
 
 // bundlesAPI lets a wallet that knows only JSON-RPC send bundles, whose legs may be on any chains of the network.
-type bundlesAPI struct{ chain *chain }
+type bundlesAPI struct {
+	chain    *chain
+	failures *failures
+}
 
 type chainView struct {
 	Name   string         `json:"name"`
@@ -196,6 +199,9 @@ const codeDeclined = -32003
 
 // SendBundle adds a wallet's signature to a prepared bundle, and waits for its verified outcome. To call it again is safe.
 func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexutil.Bytes) (*bundleOutcome, error) {
+	if a.failures.tooMany(jsonrpc.CallerOf(ctx)) {
+		return nil, errFailures
+	}
 	s, err := client.ParseSubmission(a.chain.client.Network(), submission)
 	if err != nil {
 		return nil, err
@@ -208,6 +214,11 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 		return nil, err
 	}
 	o, err := a.chain.submitBundle(ctx, s, unsigned[0])
+	if err == nil {
+		a.failures.note(jsonrpc.CallerOf(ctx), o.Reason.Cause)
+	} else if ctx.Err() != nil { // as for the gateway, to hang up is to fail
+		a.failures.note(jsonrpc.CallerOf(ctx), client.Failed)
+	}
 	if client.IsDeclined(err) || client.CodeOf(err) == client.CodeExpired {
 		return nil, &jsonrpc.Error{Code: codeDeclined, Message: err.Error(), Data: client.CodeOf(err)}
 	} else if err != nil {

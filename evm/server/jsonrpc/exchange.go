@@ -105,7 +105,7 @@ func (x *exchange) holdValues(count int) error {
 func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) []byte {
 	began := time.Now()
 	if c.method.class.waits() {
-		deadline = began.Add(waitingTime)
+		ctx, deadline = context.WithValue(ctx, callerKey{}, x.caller), began.Add(waitingTime)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

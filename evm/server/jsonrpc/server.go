@@ -45,6 +45,11 @@ const (
 // Caller stands for an address, and for the others with the same hash.
 type Caller uint8
 
+type callerKey struct{}
+
+// CallerOf takes the context of a Waiting method.
+func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
+
 // Callers is how many there are.
 const Callers = 256
 

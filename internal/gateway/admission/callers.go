@@ -33,6 +33,7 @@ type Claim struct {
 	bytes  int32
 	chain  wire.ChainID
 	weight uint8 // of its signature
+	unpaid bool
 }
 
 // NewClaim weighs a leg. It is safe for concurrent use.
@@ -53,9 +54,10 @@ func (c Claim) cost() int { return int(c.weight) + int(c.bytes)/costBytes }
 
 // account is what is kept of a caller beside its flows.
 type account struct {
-	flows  int
-	spent  spending      // of the gateway's quota
-	forged ledger.Bucket // the weight of its costly signatures that did not hold
+	flows    int
+	spent    spending      // of the gateway's quota
+	forged   ledger.Bucket // the weight of its costly signatures that did not hold
+	failures Failures
 }
 
 // flow is one caller's work for one chain. Windows, queues and quotas are shared among flows.
@@ -110,7 +112,7 @@ func (c *Control) forgetCallers(now time.Time) {
 		}
 	}
 	for caller, a := range c.accounts {
-		if a.spent *= kept; a.flows == 0 && a.spent.negligible(c.quota) && a.forged.Debt(wire.TimeOf(now)) == 0 {
+		if a.spent *= kept; a.flows == 0 && a.spent.negligible(c.quota) && max(a.forged, a.failures.debt).Debt(wire.TimeOf(now)) == 0 {
 			delete(c.accounts, caller)
 		}
 	}

@@ -239,6 +239,7 @@ func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.
 	// A question about an id, or a copy of a submission that had ended when it came, is no new outcome.
 	if f.state != passive && slot > f.cameAfter {
 		t.record(f, slot, cause, now)
+		t.cfg.Admission.Ended(f.claims, cause, now)
 	}
 	t.tell(f, u)
 }

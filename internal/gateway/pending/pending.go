@@ -512,6 +512,9 @@ func (t *Table) unwatch(w watch) {
 
 func (t *Table) dropIfUnwatched(f *flight) {
 	if len(f.watchers) == 0 && f.state.needsWatcher() {
+		if f.orderedIn != 0 && !f.over {
+			t.cfg.Admission.Ended(f.claims, wire.Failed, t.cfg.Now())
+		}
 		t.end(f)
 	}
 }
