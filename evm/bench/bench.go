@@ -42,14 +42,15 @@ type run struct {
 }
 
 type chain struct {
-	rank    int
-	id      wire.ChainID
-	name    string
-	options wire.EVMOptions
-	genesis []byte
-	server  string
-	dollars []common.Address // each chain's, on this one
-	newest  atomic.Uint64    // the block of the latest receipt
+	rank      int
+	id        wire.ChainID
+	name      string
+	options   wire.EVMOptions
+	genesis   []byte
+	server    string
+	dollars   []common.Address // each chain's, on this one
+	deposited int64            // coins, less those withdrawn
+	newest    atomic.Uint64    // the block of the latest receipt
 }
 
 // New is a bench.NewEVM. harborline-evm must be beside this program.

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/internal/bench/check"
 	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/workload"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -32,14 +35,26 @@ func (r *run) Check(ctx context.Context) (*check.Report, error) {
 			return replays[i].follow(ctx, last)
 		})
 	}
+	coin := &replay{run: r, chain: &chain{name: workload.CoinChain}, endings: map[wire.ID]ending{}}
+	if r.hasCoin() {
+		group.Go(func() error { return coin.follow(ctx, last) })
+	}
 	if err := group.Wait(); err != nil {
 		return report, fmt.Errorf("following an EVM chain: %w", err)
 	}
+	all := append(slices.Clip(replays), coin)
 	for i := range r.submissions {
-		r.checkRow(report, replays, i)
+		r.checkRow(report, all, i)
 	}
+	if err := r.checkCoins(ctx, report, coin); err != nil {
+		return report, err
+	}
+	var audits sync.WaitGroup
 	for _, p := range replays {
-		p.audit(replays)
+		audits.Go(func() { p.audit(replays) })
+	}
+	audits.Wait()
+	for _, p := range all {
 		report.Merge(&p.report)
 	}
 	return report, nil

@@ -46,6 +46,9 @@ func (r *run) Chains() (chains []layout.Chain, _ error) {
 		}
 		chains = append(chains, entry)
 	}
+	if r.hasCoin() {
+		chains = append(chains, r.coinChain())
+	}
 	return chains, nil
 }
 
@@ -68,8 +71,12 @@ func (r *run) genesis() []byte {
 		}
 	})
 	supply := new(big.Int).Mul(whole(funds), big.NewInt(int64(len(accounts))))
-	return fmt.Appendf(nil, `{"alloc":{%s"%x":{"balance":"0","nonce":"1","code":"0x%x","storage":{%s"%x":"%x"}}}}`,
-		slices.Concat(coins...), dollar, tokenCode(), slices.Concat(slots...), supplySlot, supply.Bytes())
+	var coin string
+	if r.hasCoin() {
+		coin = fmt.Sprintf(`"coin":{"chain":%d,"weiPerUnit":%d},`, r.coinID(), int(weiPerUnit))
+	}
+	return fmt.Appendf(nil, `{%s"alloc":{%s"%x":{"balance":"0","nonce":"1","code":"0x%x","storage":{%s"%x":"%x"}}}}`,
+		coin, slices.Concat(coins...), dollar, tokenCode(), slices.Concat(slots...), supplySlot, supply.Bytes())
 }
 
 // tokenCode is what creating a token leaves.

@@ -56,6 +56,11 @@ func (r *run) Prepare(ctx context.Context, c *client.Client, servers []string) e
 			return err
 		}
 	}
+	if r.hasCoin() {
+		if err := r.floatCoins(ctx); err != nil {
+			return err
+		}
+	}
 	r.planRows()
 	return nil
 }
@@ -73,6 +78,9 @@ func (r *run) planRows() {
 		s.Number, s.Due = i, schedule.Due(arrivals.At(i))
 		for leg, rank := range p.Chains {
 			s.Chains[leg] = uint16(r.chains[rank].id)
+		}
+		if p.Coins != 0 {
+			s.Chains[1] = uint16(r.coinID())
 		}
 		if sender := [2]int{p.Chains[0], p.User}; !s.Bundle() {
 			nonces[i] = next[sender]

@@ -155,23 +155,30 @@ func (r *run) bringDollars(ctx context.Context, from, to *chain) error {
 			bridgeCall(gas, "send", uint32(to.id), dollar, r.operator, whole(depth*traffic.EVMPools))),
 		legOf(to, r.operator, bridgeCall(gas, "welcome", uint32(from.id)), bridgeCall(gas, "accept", uint32(from.id), []byte{})),
 	}})
-	if err == nil {
-		err = s.AddEthereumSignature(client.EthereumSigner(r.operator), r.signBundle(s, operator))
-	}
 	if err != nil {
 		return err
 	}
-	o, err := r.client.Submit(ctx, s)
+	o, err := r.commit(ctx, s)
 	if err != nil {
 		return err
-	} else if !o.Committed() {
-		return fmt.Errorf("the bundle aborted: %v", o.Reason)
 	}
 	records, err := record.Of(record.MethodCalls, o.Legs[1].Result)
 	if err == nil {
 		to.dollars = append(to.dollars, records[1].Logs[0].Address) // of the mint
 	}
 	return err
+}
+
+// commit has the operator sign and send a bundle.
+func (r *run) commit(ctx context.Context, s *client.Submission) (*client.Outcome, error) {
+	if err := s.AddEthereumSignature(client.EthereumSigner(r.operator), r.signBundle(s, operator)); err != nil {
+		return nil, err
+	}
+	o, err := r.client.Submit(ctx, s)
+	if err == nil && !o.Committed() {
+		err = fmt.Errorf("the bundle aborted: %v", o.Reason)
+	}
+	return o, err
 }
 
 func bridgeCall(gas uint64, function string, args ...any) record.Call {

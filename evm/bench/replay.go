@@ -3,7 +3,9 @@ package bench
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -101,12 +103,19 @@ func (p *replay) take(o *client.ChainOutcome) error {
 			p.next = receipt{block: block}
 		}
 	}
-	records, err := record.Of(o.Method, o.Result)
-	if err != nil {
-		return err
+	var records record.Records
+	if p.keys != nil { // the coin's chain has only endings
+		var err error
+		if records, err = record.Of(o.Method, o.Result); err != nil {
+			return err
+		}
 	}
 	id, end := o.ID, ending{slot: o.Slot, place: o.Place, committed: o.Reason.Cause == wire.Committed, receipt: p.next}
 	for i := range records {
+		if records[i].Tx == nil { // a deposit, which the audit adds up
+			records[i].Apply(p.keys.Get, p.set)
+			continue
+		}
 		tx, err := records.Transaction(i, o.Method, o.ID)
 		if err != nil {
 			return err
@@ -155,11 +164,13 @@ func (p *replay) audit(all []*replay) {
 	for _, account := range accounts {
 		coins.Add(coins, p.setting.State.Balance(account).ToBig())
 	}
-	conserved(coins, new(big.Int).Mul(whole(funds), big.NewInt(int64(len(accounts)))), len(accounts), "the coin with its fees")
+	conserved(coins.Sub(coins, p.chain.depositedWei()), new(big.Int).Mul(whole(funds), big.NewInt(int64(len(accounts)))), len(accounts), "the coin with its fees")
 	for token, holders := range p.holders {
-		sum := new(big.Int)
-		for holder := range holders {
-			sum.Add(sum, p.ask(token, erc20, "balanceOf", holder))
+		sum, list := new(big.Int), slices.Collect(maps.Keys(holders))
+		balances := make([]*big.Int, len(list))
+		onAllCores(len(list), func(i int) { balances[i] = p.ask(token, erc20, "balanceOf", list[i]) })
+		for _, balance := range balances {
+			sum.Add(sum, balance)
 		}
 		conserved(sum, p.ask(token, erc20, "totalSupply"), len(holders), token)
 	}

@@ -60,6 +60,9 @@ func (r *run) callOf(p *traffic.EVMPlan) record.Call {
 
 // bundleOf gives a failing leg the same messages, so that the others succeed and have to be rolled back.
 func (r *run) bundleOf(p *traffic.EVMPlan) *client.Submission {
+	if p.Coins != 0 {
+		return r.coinBundle(p)
+	}
 	user, source, amount := r.users[p.User], r.chains[p.Chains[0]], whole(p.Amount)
 	var d client.Draft
 	var sends []record.Call

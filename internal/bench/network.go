@@ -34,7 +34,7 @@ func newSource(w *workload.Workload) (*traffic.Generator, error) {
 		Exchange: w.Chains.Exchange, Cards: w.Chains.Cards, Payments: w.Chains.Payments, Points: w.Chains.Points,
 		BundleShare: t.BundleShare, Legs: t.Legs, HotShare: t.HotShare, CrossTradeShare: t.CrossTradeShare,
 		FailingShare: t.FailingShare, ResendShare: t.ResendShare, SizeMedian: t.SizeMedian, SizeP99: t.SizeP99,
-		EVM: w.Chains.EVM, SwapShare: t.SwapShare, TightShare: t.TightShare, RandomArrivals: t.RandomArrivals,
+		EVM: w.Chains.EVM, SwapShare: t.SwapShare, CoinShare: t.CoinShare, TightShare: t.TightShare, RandomArrivals: t.RandomArrivals,
 		Payees: w.Payees, Submissions: uint64(count), Reads: uint64(math.Ceil(float64(count) * t.ReadsPerWrite)),
 	})
 }

@@ -19,6 +19,8 @@ type EVMPlan struct {
 	Swap        bool  // of a transaction, which otherwise is a transfer
 	Payee, Pool int
 	Amount      uint64
+	// Coins, unless zero, makes it a transfer in a bundle with the coin's chain. It deposits so many, or withdraws them if negative.
+	Coins int64
 	// Failing is the position in Chains of the leg that must fail, or -1.
 	Failing int
 	Resend  bool
@@ -41,14 +43,19 @@ func (e *EVM) Plan(i uint64) EVMPlan {
 		User: e.users.draw(&r), Chains: []int{e.chains.draw(&r) - e.chains.first}, Swap: r.chance(e.config.SwapShare),
 		Payee: e.payee(&r), Pool: e.pools.draw(&r), Amount: drawAmount(&r), Failing: -1, Resend: r.chance(e.config.ResendShare),
 	}
-	if e.config.EVM > 1 && r.chance(e.config.BundleShare) {
+	switch bundle := r.chance(e.config.BundleShare); {
+	case bundle && e.config.CoinShare > 0 && r.chance(e.config.CoinShare):
+		p.Coins = int64(drawAmount(&r)) * int64(1-2*r.below(2))
+	case bundle && e.config.EVM > 1:
 		p.Chains = e.shapes.draw(&r)
 		source := r.below(len(p.Chains))
 		p.Chains[0], p.Chains[source] = p.Chains[source], p.Chains[0]
 		slices.SortFunc(p.Chains[1:], func(a, b int) int { return b - a })
-		if r.chance(e.config.FailingShare) {
-			p.Failing = r.below(len(p.Chains))
-		}
+	default:
+		return p
+	}
+	if r.chance(e.config.FailingShare) {
+		p.Failing = r.below(len(p.Chains))
 	}
 	return p
 }

@@ -43,6 +43,7 @@ type Config struct {
 	UserSkew, KeySkew, ChainSkew      float64
 	Exchange, Cards, Payments, Points int // chains per application
 	EVM                               int
+	CoinShare                         float64
 	SwapShare                         float64
 	BundleShare                       float64
 	Legs                              []float64 // the shares of bundles with 2, 3, ... legs
@@ -169,8 +170,13 @@ func others(chains []Chain, except wire.ChainID) []wire.ChainID {
 	return ids
 }
 
-// ChainCount includes the EVM chains.
-func (g *Generator) ChainCount() int { return len(g.chains) + g.config.EVM }
+// ChainCount includes the EVM chains, and that of their coin.
+func (g *Generator) ChainCount() int {
+	if g.config.CoinShare > 0 {
+		return len(g.chains) + g.config.EVM + 1
+	}
+	return len(g.chains) + g.config.EVM
+}
 
 // Chains lists the workload's Go chains, busiest first.
 func (g *Generator) Chains() []Chain { return slices.Clone(g.chains) }

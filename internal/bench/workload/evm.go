@@ -9,6 +9,9 @@ import (
 // maxEVMChains keeps the start short, since each chain's token is introduced to every other.
 const maxEVMChains = 20
 
+// CoinChain is the payments chain of the EVM chains' coin, which a run has if coin_share is set.
+const CoinChain = "coin"
+
 // EVMNames lists the EVM chains, which rank after those of Ranked.
 func (c Chains) EVMNames() (names []string) {
 	for i := range c.EVM {

@@ -51,6 +51,9 @@ func (w *Workload) Nodes() []string {
 		add("executor:"+chain, ExecutorsPerChain)
 		nodes = append(nodes, "server:"+chain)
 	}
+	if w.Traffic.CoinShare > 0 {
+		add("executor:"+CoinChain, ExecutorsPerChain)
+	}
 	return nodes
 }
 

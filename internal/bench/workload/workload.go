@@ -52,6 +52,7 @@ type Traffic struct {
 	HotShare        float64   `toml:"hot_share"`
 	CrossTradeShare float64   `toml:"cross_trade_share"`
 	SwapShare       float64   `toml:"swap_share"` // of EVM transactions
+	CoinShare       float64   `toml:"coin_share"` // of EVM bundles
 	FailingShare    float64   `toml:"failing_share"`
 	ResendShare     float64   `toml:"resend_share"`
 	SizeMedian      int       `toml:"size_median"`
