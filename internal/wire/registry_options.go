@@ -48,7 +48,10 @@ func (n *Network) RunsEVM(chain ChainID) bool {
 }
 
 // EVMTransaction and EVMTick are the methods of an EVM chain that cannot compute and then fail.
-const EVMTransaction, EVMTick = "tx", "tick"
+const (
+	EVMTransaction = "tx"
+	EVMTick        = "tick"
+)
 
 // MayGoUnpaid reports whether a leg may use an EVM chain's gas in a submission that aborts.
 func (n *Network) MayGoUnpaid(chain ChainID, leg *Leg, inBundle bool) bool {
