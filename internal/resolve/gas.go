@@ -21,9 +21,9 @@ const (
 	largeShare = 32
 	// gasBurst is how far ahead of the chain's time a share may be spent.
 	gasBurst = 250 * time.Millisecond
-	// fuelPerGas converts for the statistics. Trials pay more, so that they take about 2 ms of a slot: slow slots prolong
+	// fuelPerGas converts for the statistics. Trials pay more, so that they take about 4 ms of a slot: slow slots prolong
 	// holds, which would cause further trials.
-	fuelPerGas, fuelPerTriedGas = 2, 8
+	fuelPerGas, fuelPerTriedGas = 2, 4
 )
 
 var outOfGas = wire.Reason{Cause: wire.Busy, Detail: "the chain is at its budget of gas"}
