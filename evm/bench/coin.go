@@ -10,7 +10,6 @@ import (
 	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 
-	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/client"
@@ -92,7 +91,7 @@ func (r *run) checkCoins(ctx context.Context, report *check.Report, coin *replay
 	reads.SetLimit(256)
 	for user := range deposited {
 		reads.Go(func() error {
-			holder := bank.Holder{Account: app.Account(client.EthereumSigner(r.users[user]))}
+			holder := bank.Holder{Account: client.EthereumSigner(r.users[user])}
 			got, err := r.client.Read(ctx, client.ReadOptions{}, client.Query{Chain: workload.CoinChain, Name: bank.QueryBalance, Args: holder})
 			if err != nil {
 				return err
