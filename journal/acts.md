@@ -100,4 +100,4 @@ call, and a goroutine of the process looks once a second. It counts looks and no
 
 - If too many admins' keys are lost, nothing helps. The genesis's admins cannot countersign, so `init` only refuses accounts that no key can have.
 - A forfeit does not reach into slots of versions 1 to 3, whose resolver gets no fixes.
-- The simulator draws no losses or checkpoints. `internal/executor/redo_test.go` has them, with power cuts at 20 points.
+- The simulator draws checkpoints only of the genesis, and 150 such seeds passed. It draws no losses, since its twin cannot run slots again. `internal/executor/redo_test.go` has the rest, with power cuts at 20 points.

@@ -47,6 +47,9 @@ func (r *run) scheduleFaults() {
 	if r.Chance(0.25) {
 		r.weather.add(&link{name: "dropped push", drops: true, hits: ofKind(new(wire.Push))})
 	}
+	for i := 0; i < 3 && hasCheckpoints(r.result.Seed) && !r.drops.alone; i++ {
+		r.scheduleFault(fault{"owner's checkpoint", (*run).checkpoint})
+	}
 	r.favourSnapshots()
 	if r.onDisk && !r.drops.alone {
 		r.schedulePageFaults()

@@ -23,9 +23,11 @@ func (r *run) amend(time.Duration) func() {
 	return func() {}
 }
 
-func (r *run) submit(change wire.Change) {
+func (r *run) submit(change wire.Change, cosigners ...*sig.Key) {
 	signed := &wire.SignedChange{Change: change}
-	signed.Approve(r.Network, operator)
+	for _, key := range append(cosigners, operator) {
+		signed.Approve(r.Network, key)
+	}
 	r.note("  %+v", change)
 	r.onGateway(func(_ *machine, g *gateway.Gateway) { g.Change("", signed, func(wire.Slot, *refusal.Error) {}) })
 }
@@ -97,6 +99,9 @@ func (r *run) learn(p *wire.ProvenSlice) {
 	r.saw("fault/registry change")
 	for _, a := range r.registry.Prove(known.Changes).Amendments {
 		r.sawGroups(a.Change.Groups)
+		if a.Change.Checkpoint != nil {
+			r.saw("fault/owner's checkpoint")
+		}
 		if s := a.Change.Suspension; s != nil && s.Suspended {
 			r.saw("fault/chain suspended")
 			r.everSuspended[s.Chain] = true
