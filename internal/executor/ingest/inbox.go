@@ -51,7 +51,7 @@ type Mode uint8
 // The modes.
 const (
 	Eager   Mode = iota // ordered sections, and large pushes while there is CPU time to spare
-	Thrifty             // ordered sections, and pushes that are a cheap group by themselves
+	Thrifty             // ordered sections, and large pushes as soon as they make a cheap group
 	Ordered             // only ordered sections
 	Vouched             // none: it waits until the peers have vouched for them
 )
@@ -270,15 +270,19 @@ func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
 	return deadline
 }
 
-// checkAhead takes pushes that are not ordered yet. One that it passes over is checked with the rest of its slot.
+// checkAhead takes pushes that are not ordered yet. Those that it leaves are checked with the rest of their slot.
 func (in *Inbox) checkAhead(mode Mode) {
+	least := 0
+	if mode == Thrifty {
+		least = cheapGroup
+	}
 	for len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {
-		b := in.pushes.nextLarge()
-		if b == nil {
+		group := in.pushes.nextGroup(least)
+		if group == nil {
 			return
 		}
-		if mode == Eager || b.guess >= cheapGroup {
-			in.checker.add(b)
+		for _, p := range group {
+			in.checker.add(p.body)
 		}
 	}
 }

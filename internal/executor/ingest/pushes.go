@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -107,15 +108,16 @@ func (c *pushes) remove(name pushName) *body {
 	return b
 }
 
-// nextLarge returns the oldest large push that nothing has been done with, or nil.
-func (c *pushes) nextLarge() (b *body) {
-	for b == nil && len(c.large) > 0 {
-		if next := c.large[0].body; next != nil && !next.started {
-			b = next
+// nextGroup returns the oldest large pushes that nothing has been done with, as many as have some entries together. If all have
+// fewer, it returns none.
+func (c *pushes) nextGroup(entries int) []*push {
+	c.large = slices.DeleteFunc(c.large, func(p *push) bool { return p.body == nil || p.body.started })
+	for i, p := range c.large {
+		if entries -= p.body.guess; entries <= 0 {
+			return c.large[:i+1]
 		}
-		c.large = c.large[1:]
 	}
-	return b
+	return nil
 }
 
 // expire drops the pushes that a slot has left far behind.
