@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -21,6 +22,8 @@ const (
 	cheapGroup = 128
 	// A shared executor checks fewer than fewSignatures together with those of its other chains.
 	fewSignatures = 16
+	// Checks of heavyCost get a processor each, and leave otherProcs to the events and the calls, which would otherwise queue behind them.
+	heavyCost, otherProcs = 2 * time.Millisecond, 2
 	// kilobyteCost is for coding and hashing.
 	kilobyteCost = 3 * time.Microsecond
 )
@@ -117,6 +120,9 @@ func (c *checker) hasRoomAhead() bool {
 }
 
 func (c *checker) start() {
+	if c.waitingCost+time.Duration(len(c.pieces))*c.groupCost >= heavyCost {
+		parallel.Demand(min(c.running+len(c.pieces)+1+int(c.waitingCost/c.groupCost), maxChecks) + otherProcs)
+	}
 	for ; c.running < maxChecks && len(c.pieces)+len(c.waiting) > 0; c.running++ {
 		if len(c.pieces) > 0 {
 			c.startPiece()

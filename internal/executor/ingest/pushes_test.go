@@ -1,0 +1,25 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestPushesOfManyGatewaysAreCheckedAheadTogether(t *testing.T) {
+	in := &Inbox{pushes: newPushes(metric.Of(prometheus.NewRegistry(), "executor")), checker: checker{grain: usualGrain}}
+	for gateway, started := range []int{0, 0, 3, 3, 3, 6, 6} {
+		push := &wire.Push{Root: sig.Hash{1}, Entries: cheapGroup/3 + 1, Section: make([]byte, 4096)}
+		in.pushes.add(uint8(gateway), wire.Coding{}, push, time.Time{})
+		in.checkAhead(Thrifty)
+		require.Len(t, in.checker.waiting, started)
+	}
+	in.checkAhead(Eager)
+	require.Len(t, in.checker.waiting, 7)
+}
