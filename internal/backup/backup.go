@@ -70,7 +70,7 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 	defer os.RemoveAll(draft)
 	copyPart := func(from, name string) (*manifest, error) {
 		m := &manifest{Version: manifestVersion, Network: network.ID, Node: name, Taken: time.Now().UTC()}
-		return m, m.copyFolder(ctx, from, filepath.Join(draft, below(dir, from)), func(path string) bool {
+		return m, m.copyInParts(ctx, from, filepath.Join(draft, below(dir, from)), func(path string) bool {
 			return layout.Disposable(filepath.Base(path)) || filepath.Base(path) == manifestFile || slices.Contains(apart, path)
 		})
 	}
@@ -81,7 +81,7 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 		}
 	}
 	for _, f := range nodes {
-		m, err := copyPart(f.Dir, f.Network.Name(f.Self))
+		m, err := copyPart(f.Dir, f.Name())
 		if err == nil {
 			err = m.write(filepath.Join(draft, below(dir, f.Dir)))
 		}
@@ -152,6 +152,25 @@ func nodeDirs(dir string, depth int) (found []string) {
 	return found
 }
 
+// copyInParts takes each chain of a shared executor at a moment of its own, since together their files never stop changing. The
+// rest comes last, so that its registry is no older than any chain's data.
+func (m *manifest) copyInParts(ctx context.Context, from, to string, skip func(path string) bool) error {
+	m.Files = map[string]file{}
+	var copied []string
+	for _, part := range layout.SeatFolders(from) {
+		copied = append(copied, part...)
+		err := m.copyFolder(ctx, from, to, func(path string) bool {
+			return skip(path) || !slices.ContainsFunc(part, func(folder string) bool {
+				return filepath.IsLocal(below(folder, path)) || filepath.IsLocal(below(path, folder))
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return m.copyFolder(ctx, from, to, func(path string) bool { return skip(path) || slices.Contains(copied, path) })
+}
+
 // copyFolder copies a folder as it is at one moment, and enters its files in the manifest.
 func (m *manifest) copyFolder(ctx context.Context, from, to string, skip func(path string) bool) error {
 	s, err := takeSnapshot(ctx, from, skip)
@@ -163,9 +182,9 @@ func (m *manifest) copyFolder(ctx context.Context, from, to string, skip func(pa
 	if err != nil {
 		return err
 	}
-	m.Owner, m.Files = ownerOf(info), map[string]file{}
+	m.Owner = ownerOf(info)
 	w := &writer{ctx: ctx, dir: to, owner: m.Owner}
-	if mark := filepath.ToSlash(filepath.Join(layout.DataDir(""), node.BackupMark)); m.Node != "" && s.files[mark] == nil {
+	if mark := filepath.ToSlash(filepath.Join(layout.DataDir(""), node.BackupMark)); m.Node != "" && s.files[mark] == nil && m.Files[mark] == (file{}) {
 		if m.Files[mark], err = w.write(mark, 0o644, strings.NewReader("")); err != nil {
 			return err
 		}

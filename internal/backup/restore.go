@@ -185,8 +185,8 @@ func (r *restore) refuseOthers() error {
 		return fmt.Errorf("%s is one node's folder, so name that node's folder in %s", r.dir, r.from)
 	case r.Node != "" && !layout.IsNodeDir(r.dir) && len(nodeDirs(r.dir, nodeDepth)) > 0:
 		return fmt.Errorf("%s is a network's folder, and %s the backup of one node: name that node's folder", r.dir, r.from)
-	case f != nil && f.Self != wire.NodeID{} && network.Name(f.Self) != r.Node:
-		return fmt.Errorf("%s is the folder of %s, and %s the backup of %s", r.dir, network.Name(f.Self), r.from, r.Node)
+	case f != nil && f.Self != wire.NodeID{} && f.Name() != r.Node:
+		return fmt.Errorf("%s is the folder of %s, and %s the backup of %s", r.dir, f.Name(), r.from, r.Node)
 	}
 	return nil
 }

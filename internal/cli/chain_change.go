@@ -132,6 +132,7 @@ type registration struct {
 	settings
 	source
 	executors []string
+	shared    string
 }
 
 func (r *registration) register(in *Invocation, name, program string) error {
@@ -156,13 +157,20 @@ func (r *registration) register(in *Invocation, name, program string) error {
 	if err := r.apply(in, &chain); err != nil {
 		return err
 	}
-	if len(r.executors) == 0 {
-		r.executors = make([]string, localExecutors)
-	}
-	return withExecutors(in, name, data, r.executors, func(members []wire.Member) error {
+	use := func(members []wire.Member) error {
 		chain.Executors = members
 		return r.carryOut(in, wire.Change{Chain: chain})
-	})
+	}
+	if r.shared != "" {
+		var seats []int
+		for i := 0; i < localExecutors || layout.IsNodeDir(layout.SharedDir(home(in), r.shared, i)); i++ {
+			seats = append(seats, i)
+		}
+		return withShared(in, &chain, data, r.shared, seats, use)
+	} else if len(r.executors) == 0 {
+		r.executors = make([]string, localExecutors)
+	}
+	return withExecutors(in, name, data, r.executors, use)
 }
 
 func chainRegisterCommand() *cobra.Command {
@@ -193,6 +201,8 @@ func chainRegisterCommand() *cobra.Command {
 	r.addFirstFlags(cmd)
 	r.source.addFlags(cmd)
 	cmd.Flags().StringArrayVar(&r.executors, "executor", nil, executorUsage+"; repeatable (default three here)")
+	cmd.Flags().StringVar(&r.shared, "shared", "", sharedUsage)
+	cmd.MarkFlagsMutuallyExclusive("executor", "shared")
 	return cmd
 }
 
@@ -291,13 +301,14 @@ func chainUpgradeCommand() *cobra.Command {
 }
 
 func chainReplaceCommand() *cobra.Command {
-	var executor string
+	var executor, shared string
 	var from source
 	cmd := revising(&cobra.Command{
 		Use:   "replace-executor NAME INDEX",
-		Short: "Give one of a chain's seats to an executor with a new key",
+		Short: "Give one of a chain's seats to a new executor, or to a shared one",
 		Example: "  harborline chain replace-executor tickets 1\n" +
-			"  harborline chain replace-executor tickets 1 --executor KEY@10.0.0.9:7500",
+			"  harborline chain replace-executor tickets 1 --executor KEY@10.0.0.9:7500\n" +
+			"  harborline chain replace-executor tickets 1 --shared tail",
 		Args: cobra.ExactArgs(2),
 	}, func(in *Invocation, r *revision, args []string) error {
 		index, err := strconv.Atoi(args[0])
@@ -310,10 +321,23 @@ func chainReplaceCommand() *cobra.Command {
 				return err
 			}
 		}
-		return withExecutors(in, r.chain.Name, data, []string{executor}, func(members []client.Member) error {
+		replace := func(members []client.Member) error {
+			if r.chain.Executors[index] == members[0] {
+				return badInput("that executor has seat %d of %s already", index, r.chain.Name)
+			}
 			r.chain.Executors = slices.Clone(r.chain.Executors)
 			r.chain.Executors[index] = members[0]
-			err := r.done()
+			return r.done()
+		}
+		if shared != "" {
+			err := withShared(in, &r.chain, data, shared, []int{index}, replace)
+			if dir := layout.SharedDir(home(in), shared, index); err == nil && !layout.InUse(dir) {
+				in.note(`A running "chain run" starts the shared executor. Otherwise: PROGRAM node %s`, dir)
+			}
+			return err
+		}
+		return withExecutors(in, r.chain.Name, data, []string{executor}, func(members []client.Member) error {
+			err := replace(members)
 			if err == nil && makesFolder(executor) {
 				in.note(`A running "chain run" starts the new executor. Otherwise: PROGRAM node %s`,
 					layout.ExecutorDir(home(in), r.chain.Name, members[0].Key))
@@ -323,16 +347,20 @@ func chainReplaceCommand() *cobra.Command {
 	})
 	from.addDataFlags(cmd)
 	cmd.Flags().StringVar(&executor, "executor", "", executorUsage+" (default a new one on loopback)")
+	cmd.Flags().StringVar(&shared, "shared", "", sharedUsage)
+	cmd.MarkFlagsMutuallyExclusive("executor", "shared")
 	return cmd
 }
 
 func chainNewExecutorCommand() *cobra.Command {
 	var from source
+	var into string
 	cmd := Online(&cobra.Command{
-		Use:     "new-executor NAME HOST:PORT",
-		Short:   "Make an executor's key and folder on this machine, and print what its chain's owner needs",
-		Example: "  harborline chain new-executor tickets 10.0.0.9:7500 --genesis genesis.json",
-		Args:    cobra.ExactArgs(2),
+		Use:   "new-executor NAME [HOST:PORT]",
+		Short: "Make an executor's key and folder on this machine, and print what its chain's owner needs",
+		Example: "  harborline chain new-executor tickets 10.0.0.9:7500 --genesis genesis.json\n" +
+			"  harborline chain new-executor tickets --into /var/lib/harborline/shared-tail-0 --genesis genesis.json",
+		Args: cobra.RangeArgs(1, 2),
 	}, func(in *Invocation, args []string) error {
 		if err := checkChainName(args[0]); err != nil {
 			return err
@@ -340,6 +368,11 @@ func chainNewExecutorCommand() *cobra.Command {
 		data, err := from.registeredGenesisData(in, args[0])
 		if err != nil {
 			return err
+		}
+		if into != "" {
+			return newSeat(in, args[0], into, strings.Join(args[1:], ""), data)
+		} else if len(args) < 2 {
+			return badInput("give the new executor's HOST:PORT, or a shared executor's folder with --into")
 		}
 		member, err := layout.CreateExecutor(home(in), in.client.Network(), args[0], args[1], data)
 		if err != nil {
@@ -351,6 +384,7 @@ func chainNewExecutorCommand() *cobra.Command {
 			fmt.Fprintf(w, "Give the owner:    --executor %s\nOnce it is listed: PROGRAM node %s\n", text, folder)
 		})
 	})
+	cmd.Flags().StringVar(&into, "into", "", "add the chain to the shared executor with this `folder`, in place of making one")
 	from.addDataFlags(cmd)
 	return cmd
 }

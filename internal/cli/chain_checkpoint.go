@@ -48,12 +48,19 @@ func (m *nomination) carryOutFor(in *Invocation, dir string) error {
 			return err
 		}
 	}
-	key, err := layout.NodeKey(dir)
+	home, chain := layout.SplitSeat(dir)
+	if chain == "" && layout.IsShared(dir) {
+		return badInput("%s is a shared executor's folder: name that of a chain in it, %s", dir, layout.SeatDir(dir, "NAME"))
+	}
+	key, err := layout.NodeKey(home)
 	if err != nil {
 		return badInput("%w", err)
 	}
 	n := in.client.Network()
 	seat, _ := n.Seat(key.Public())
+	if id, _ := n.ChainNamed(chain); chain != "" {
+		seat, _ = n.SeatIn(id, key.Public())
+	}
 	if seat.Role != wire.RoleExecutor {
 		return cmp.Or(in.stale, badInput("%s is not the folder of an executor that has a seat", dir))
 	}
@@ -77,8 +84,13 @@ func (m *nomination) nominate(in *Invocation, dir string, seat wire.NodeID) (*wi
 	if m.fromGenesis {
 		return &wire.Checkpoint{Chain: seat.Chain}, nil
 	}
+	home, chain := layout.SplitSeat(dir)
+	data := layout.DataDir(dir)
+	if chain != "" {
+		data = layout.SeatDataDir(home, chain)
+	}
 	c, path, err := recovery.Nominate(node.Config{
-		Network: in.client.Network(), Self: seat, FS: durable.OS, Dir: layout.DataDir(dir), CheckpointDir: layout.CheckpointDir(dir),
+		Network: in.client.Network(), Self: seat, FS: durable.OS, Dir: data, CheckpointDir: layout.CheckpointDir(dir),
 	}, m.file)
 	if errors.Is(err, recovery.ErrNoState) {
 		return nil, badInput("%w: name another executor's folder or a --file, or else give --from-genesis", err)
@@ -86,7 +98,7 @@ func (m *nomination) nominate(in *Invocation, dir string, seat wire.NodeID) (*wi
 		return nil, badInput("%w", err)
 	}
 	in.note("The checkpoint is in %s. The other executors fetch it while this one runs.", path)
-	return c, layout.GiveToNode(dir, layout.CheckpointDir(dir), path)
+	return c, layout.GiveToNode(home, layout.CheckpointDir(dir), path)
 }
 
 // checkAgainstPeers refuses the state of an executor that a quorum has outvoted, since clients were told of theirs.

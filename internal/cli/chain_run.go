@@ -36,12 +36,14 @@ func chainRunCommand() *cobra.Command {
 		Long: "Build a chain, register it if it is new, and run those of its executors whose folders are here until " +
 			"Ctrl-C.\nIt shows where the application panics or loops, starts an executor again that crashes, and " +
 			"follows replacements.\nThe settings apply to a new chain only.",
-		Example: "  harborline chain run tickets\n  harborline chain run pool --module examples/pool --contended",
-		Args:    cobra.ExactArgs(1),
+		Example: "  harborline chain run tickets\n  harborline chain run pool --module examples/pool --contended\n" +
+			"  harborline chain run shop-2 --module shop --shared shops",
+		Args: cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error { return r.run(in, args[0], nil) })
 	r.addKeyFlag(cmd)
 	r.addFirstFlags(cmd)
 	r.source.addFlags(cmd)
+	cmd.Flags().StringVar(&r.shared, "shared", "", sharedUsage)
 	return cmd
 }
 
@@ -82,6 +84,8 @@ type crew struct {
 	ready   bool // they all have been
 }
 
+func (c *crew) name() string { return c.in.client.Network().Chain(c.chain).Name }
+
 func (c *crew) net() *localnet.Net { return &localnet.Net{Nodes: slices.Collect(maps.Values(c.nodes))} }
 
 func (c *crew) stop() error {
@@ -111,7 +115,7 @@ func (c *crew) tend(ctx context.Context, debug *debugger, onReady func() error) 
 		if err := errors.Join(c.followRegistry(), c.restart()); err != nil {
 			return err
 		}
-		if !c.ready && !slices.ContainsFunc(c.net().Nodes, func(n *localnet.Node) bool { return !n.Ready(ctx) }) {
+		if !c.ready && !slices.ContainsFunc(c.net().Nodes, func(n *localnet.Node) bool { return !n.Serves(ctx, c.name()) }) {
 			c.ready, pause = true, tendRunning
 			if err := onReady(); err != nil {
 				return err
@@ -126,7 +130,8 @@ func (c *crew) tend(ctx context.Context, debug *debugger, onReady func() error) 
 	return nil
 }
 
-// followRegistry stops the executors that it no longer lists, and starts those that it does.
+// followRegistry stops the executors that it no longer lists, and starts those that it does. A shared one may run already, and
+// goes on while any chain lists it.
 func (c *crew) followRegistry() error {
 	n := c.in.client.Network().Clone()
 	for key, node := range c.nodes {
@@ -141,7 +146,12 @@ func (c *crew) followRegistry() error {
 	}
 	for _, id := range n.Executors(c.chain).Nodes {
 		key := n.Member(id).Key
-		if _, here := layout.Find(home(c.in), n, id); !here || c.nodes[key] != nil {
+		if node := c.nodes[key]; node != nil {
+			if err := adopt(node); err != nil {
+				return err
+			}
+			continue
+		} else if _, here := layout.Find(home(c.in), n, id); !here {
 			continue
 		}
 		node, err := localnet.OpenNode(home(c.in), n, id)
@@ -149,7 +159,12 @@ func (c *crew) followRegistry() error {
 			return err
 		}
 		node.Program, c.nodes[key] = c.program, node
-		if err := node.Start(); err != nil {
+		if node.Settings.Shared {
+			err = adopt(node)
+		} else {
+			err = node.Start()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -159,12 +174,22 @@ func (c *crew) followRegistry() error {
 	return nil
 }
 
+// adopt starts a shared executor that nobody runs. After a failure of its own, that is left to restart.
+func adopt(node *localnet.Node) error {
+	if !node.Settings.Shared || node.PID() != 0 || node.Failure() != nil || layout.InUse(node.Dir) {
+		return nil
+	}
+	return node.Start()
+}
+
 // restart returns the failure of an executor that ended before all were ready, or for good.
 func (c *crew) restart() error {
 	for key, node := range c.nodes {
 		switch failure := node.Failure(); {
 		case failure == nil:
 		case c.replaced(key):
+		case node.Settings.Shared && node.ExitStatus() == 1 && layout.InUse(node.Dir): // another command has been quicker
+			node.Forget()
 		case !c.ready || node.ExitStatus() == daemon.ExitForGood:
 			return failure
 		default:
@@ -182,7 +207,7 @@ func (c *crew) replaced(key sig.PublicKey) bool {
 }
 
 func (c *crew) greet() error {
-	name := c.in.client.Network().Chain(c.chain).Name
+	name := c.name()
 	return c.in.Print(map[string]any{"ready": true, "chain": name, "id": c.chain, "executors": len(c.nodes)},
 		func(w io.Writer) {
 			fmt.Fprintf(w, "%s is ready as chain %d, with %d executors. Ctrl-C stops them.\n",

@@ -92,8 +92,11 @@ func keygenCommand() *cobra.Command {
 	flags.StringVar(&node.Address, "address", "", "where other nodes reach it; its metrics take the next port")
 	flags.StringVar(&node.URL, "url", "", "for a gateway, where clients reach it")
 	flags.BoolVar(&node.RemoteMetrics, "remote-metrics", false, "let other hosts read its metrics and health")
+	flags.BoolVar(&node.Shared, "shared", false, "make a shared executor, which runs many chains")
 	flags.StringVar(&genesis, "genesis", "", "the network's genesis `file`, if there is one yet")
 	flags.StringVar(&chainGenesis, "chain-genesis", "", "for an executor, the `file` with its chain's genesis data")
+	cmd.MarkFlagsMutuallyExclusive("shared", "url")
+	cmd.MarkFlagsMutuallyExclusive("shared", "chain-genesis")
 	_ = cmd.MarkFlagRequired("address") // it fails only for a flag that does not exist
 	return cmd
 }

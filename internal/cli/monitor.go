@@ -4,10 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,6 +37,7 @@ func targetsCommand() *cobra.Command {
 			switch id.Role {
 			case wire.RoleExecutor:
 				labels["chain"] = n.Chain(id.Chain).Name
+				labels["__param_chain"] = labels["chain"] // for which a shared executor answers as if it ran no other
 			case wire.RoleStorage:
 				group, _ := n.Position(id.Index)
 				labels["group"] = strconv.Itoa(int(group))
@@ -130,12 +132,22 @@ func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeM
 }
 
 func readAllMetrics(ctx context.Context, n *client.Network, ids []wire.NodeID) []nodeMetrics {
-	all := make([]nodeMetrics, len(ids))
+	all, byProcess := make([]nodeMetrics, len(ids)), map[wire.Member][]int{}
+	for i, id := range ids {
+		byProcess[n.Member(id)] = append(byProcess[n.Member(id)], i)
+	}
 	var reading errgroup.Group
 	reading.SetLimit(256)
-	for i, id := range ids {
+	for member, seats := range byProcess {
 		reading.Go(func() error {
-			all[i], _ = readMetrics(ctx, layout.AdminAddress(n.Member(id))) // nil is a symptom
+			page, _ := readMetrics(ctx, layout.AdminAddress(member))
+			for _, i := range seats {
+				var chain string
+				if ids[i].Role == wire.RoleExecutor {
+					chain = n.Chain(ids[i].Chain).Name
+				}
+				all[i] = page.of(chain) // nil is a symptom
+			}
 			return nil
 		})
 	}
@@ -148,7 +160,23 @@ var metricsClient = http.Client{
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
-func readMetrics(ctx context.Context, address string) (nodeMetrics, error) {
+// metricsPage has a process's figures: its own under no name, and those of a shared executor's chains under theirs.
+type metricsPage map[string]nodeMetrics
+
+// of returns nil unless the page is a node's.
+func (p metricsPage) of(chain string) nodeMetrics {
+	m := nodeMetrics{}
+	maps.Copy(m, p[""])
+	maps.Copy(m, p[chain])
+	if _, isNode := m["ready"]; !isNode {
+		return nil
+	}
+	return m
+}
+
+var metricLine = regexp.MustCompile(`(?m)^harborline_(\w+)(?:\{chain="([^"]+)"\})? (\S+)`)
+
+func readMetrics(ctx context.Context, address string) (metricsPage, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
 	if err != nil {
 		return nil, err
@@ -158,17 +186,17 @@ func readMetrics(ctx context.Context, address string) (nodeMetrics, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	page, err := io.ReadAll(io.LimitReader(response.Body, 4<<20))
-	m := nodeMetrics{}
-	for line := range strings.Lines(string(page)) {
-		if line, ours := strings.CutPrefix(strings.TrimSpace(line), "harborline_"); ours &&
-			!strings.Contains(line, "{") {
-			name, value, _ := strings.Cut(line, " ")
-			m[name], _ = strconv.ParseFloat(value, 64)
+	text, err := io.ReadAll(io.LimitReader(response.Body, 4<<20))
+	if err != nil {
+		return nil, err
+	}
+	page := metricsPage{}
+	for _, line := range metricLine.FindAllStringSubmatch(string(text), -1) {
+		name, chain, value := line[1], line[2], line[3]
+		if page[chain] == nil {
+			page[chain] = nodeMetrics{}
 		}
+		page[chain][name], _ = strconv.ParseFloat(value, 64)
 	}
-	if _, isNode := m["ready"]; err != nil || !isNode {
-		return nil, fmt.Errorf("%s did not give a node's metrics", address)
-	}
-	return m, nil
+	return page, nil
 }

@@ -22,10 +22,16 @@ type ports struct {
 	network *wire.Network
 }
 
-func (p ports) each(nodes []recovery.Node, visit func(ctx context.Context, i int)) {
+// each visits a shared executor once, for the first of its seats. It returns where that is among the nodes.
+func (p ports) each(nodes []recovery.Node, visit func(ctx context.Context, i int)) (first map[wire.Member]int) {
+	first = map[wire.Member]int{}
 	var visits errgroup.Group
 	visits.SetLimit(maxVisits)
-	for i := range nodes {
+	for i, node := range nodes {
+		if _, visited := first[node.Member]; visited {
+			continue
+		}
+		first[node.Member] = i
 		visits.Go(func() error {
 			ctx, cancel := context.WithTimeout(p.in.ctx, p.in.timeout/6) // a machine that is gone takes all of it
 			defer cancel()
@@ -34,15 +40,19 @@ func (p ports) each(nodes []recovery.Node, visit func(ctx context.Context, i int
 		})
 	}
 	_ = visits.Wait()
+	return first
 }
 
 func (p ports) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 	answers := make([]wire.Message, len(to))
-	p.each(to, func(ctx context.Context, i int) {
+	first := p.each(to, func(ctx context.Context, i int) {
 		if answer, err := transport.Ask(ctx, p.network, to[i].Member, question); err == nil {
 			answers[i] = answer
 		}
 	})
+	for i := range to {
+		answers[i] = answers[first[to[i].Member]]
+	}
 	return answers
 }
 

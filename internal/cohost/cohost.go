@@ -206,8 +206,10 @@ func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
 		if !s.away && !s.closing {
 			s.known = s.look()
 		}
-		if own := s.known.log; own != nil {
+		if own := s.known.log; own != nil && len(state.Seats) < wire.MaxSharedSeats {
 			state.Slot, state.Time = max(state.Slot, own.Slot), max(state.Time, own.Time)
+			state.Seats = append(state.Seats,
+				wire.SeatLogState{Chain: s.self.Chain, Slot: own.Slot, Time: own.Time, Complete: own.Complete, Owed: own.Owed})
 		}
 	}
 	answer(state)

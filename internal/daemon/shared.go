@@ -25,6 +25,9 @@ var restartPause = timing.Backoff{Least: time.Second, Most: 30 * time.Second}
 
 const steadyAfter = time.Minute
 
+// The seats that there are when one starts share the memory for states evenly, but each has leastStateMemory.
+const leastStateMemory = 32 << 20
+
 // lodgers starts a shared executor's seats, and starts them again when they stop, as a supervisor does with processes.
 type lodgers struct {
 	folder *layout.Folder
@@ -110,7 +113,7 @@ func (l *lodgers) start(ctx context.Context, known *wire.Network, seat wire.Node
 	l.host.Do(func() {
 		if !l.core.Add(cohost.Guest{Chain: seat.Chain, Ended: ended, Start: func(cfg node.Config) (node.Core, error) {
 			cfg.Dir, cfg.Log, cfg.Metrics = folder.Data, log, metrics
-			cfg.StateMemory = run.StateMemory(node.Config{Memory: usable / uint64(among)})
+			cfg.StateMemory = max(run.StateMemory(node.Config{Memory: usable})/among, leastStateMemory)
 			return role.Start(cfg)
 		}}) {
 			ended(wire.ErrRetired)

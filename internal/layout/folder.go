@@ -98,18 +98,10 @@ func Open(dir string) (*Folder, error) {
 	return f, nil
 }
 
-// Name is how the node is called in logs.
+// Name is how the node is called in logs, and by its data.
 func (f *Folder) Name() string {
 	if f.Settings.Shared {
 		return "shared:" + f.Key.Public().String()[:8]
-	}
-	return f.Network.Name(f.Self)
-}
-
-// Owner is the name under which the node claims its data.
-func (f *Folder) Owner() string {
-	if f.Settings.Shared {
-		return SharedOwner
 	}
 	return f.Network.Name(f.Self)
 }
@@ -143,7 +135,7 @@ func (f *Folder) ClaimData() error {
 	dir := f.Data
 	path := filepath.Join(dir, ownerFile)
 	era := f.Network.EraRank()
-	self := owner{dataVersion, f.Network.ID, f.Owner(), era.Name, era.Time}
+	self := owner{dataVersion, f.Network.ID, f.Name(), era.Name, era.Time}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !json.Valid(text)) { // it is torn or rotten
 		if err := durable.MkdirAll(durable.OS, dir, 0o700); err != nil {

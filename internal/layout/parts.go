@@ -55,6 +55,14 @@ func Lock(dir string) (*flock.Flock, error) {
 	return lock, nil
 }
 
+// InUse reports whether a process has a node's folder locked.
+func InUse(dir string) bool {
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_RDONLY)) // it must not make a file that the node cannot open
+	defer lock.Close()
+	locked, err := lock.TryLock()
+	return err == nil && !locked
+}
+
 // Read is Open for a folder whose node may be running. It changes nothing, and the result needs no Close.
 func Read(dir string) (*Folder, error) {
 	f, _, err := read(dir)
@@ -67,8 +75,10 @@ func ReadAs(dir, seat string) (*Folder, error) {
 	if f == nil || f.Key == nil {
 		return nil, err
 	}
-	if err == nil && f.Network.Name(f.Self) != seat {
-		return nil, fmt.Errorf("%s is the folder of %s, not of %s", dir, f.Network.Name(f.Self), seat)
+	if (err == nil || f.Settings.Shared) && f.Name() != seat {
+		return nil, fmt.Errorf("%s is the folder of %s, not of %s", dir, f.Name(), seat)
+	} else if f.Settings.Shared {
+		return f, nil
 	}
 	for _, f.Self = range f.Network.Nodes() {
 		if f.Network.Name(f.Self) == seat {

@@ -3,6 +3,7 @@ package layout
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"harborline.example/harborline/internal/durable"
@@ -16,8 +17,6 @@ import (
 const (
 	seatsDir     = "seats"
 	sharedPrefix = "shared-"
-	// SharedOwner is the name under which a shared executor claims its data. Each of its seats claims its own part.
-	SharedOwner = "shared executor"
 )
 
 // ErrNoSeatFolder says that a shared executor's operator has not given it a chain that lists its key.
@@ -33,6 +32,28 @@ func SeatDir(dir, chain string) string { return filepath.Join(dir, seatsDir, cha
 
 // SeatDataDir is where it has the chain's data.
 func SeatDataDir(dir, chain string) string { return SeatDir(DataDir(dir), chain) }
+
+// SeatFolders lists, for each chain of a shared executor's folder, the two folders that it may have there.
+func SeatFolders(dir string) (all [][]string) {
+	if !IsShared(dir) {
+		return nil
+	}
+	entries, _ := os.ReadDir(filepath.Join(dir, seatsDir)) // it may have none yet
+	for _, entry := range entries {
+		all = append(all, []string{SeatDir(dir, entry.Name()), SeatDataDir(dir, entry.Name())})
+	}
+	return all
+}
+
+// SplitSeat takes a SeatDir apart. For any other folder it returns that, and no chain.
+func SplitSeat(dir string) (home, chain string) {
+	if full, err := filepath.Abs(dir); err == nil && filepath.Base(filepath.Dir(full)) == seatsDir {
+		if home := filepath.Dir(filepath.Dir(full)); IsShared(home) {
+			return home, filepath.Base(full)
+		}
+	}
+	return dir, ""
+}
 
 // IsShared reports whether dir is a shared executor's folder.
 func IsShared(dir string) bool {

@@ -36,7 +36,7 @@ func Open(dir, host string) (*Net, error) {
 		return nil, err
 	}
 	for _, id := range n.Network.Processes() {
-		if int(id.Chain) > len(n.Network.Genesis.Chains) {
+		if int(id.Chain) > len(n.Network.Genesis.Chains) && !layout.InGenesis(n.Network, n.Network.Member(id).Key) {
 			continue
 		}
 		if own, _, _ := net.SplitHostPort(n.Network.Member(id).Address); host != "" && own != host {

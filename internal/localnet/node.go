@@ -162,6 +162,9 @@ func (n *Node) Failure() error {
 	return nil
 }
 
+// Forget has the end of the node's latest process count as asked for.
+func (n *Node) Forget() { n.latest().asked.Store(true) }
+
 // ExitStatus is that of the node's latest process, or -1 if that is running or was killed.
 func (n *Node) ExitStatus() int {
 	if p := n.latest(); p != nil && !p.running() {
@@ -184,9 +187,12 @@ func (n *Node) exitError(p *process) error {
 var probes = http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // Ready asks the node whether it is ready.
-func (n *Node) Ready(ctx context.Context) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.AdminURL()+"/readyz", nil)
-	if err != nil || n.PID() == 0 {
+func (n *Node) Ready(ctx context.Context) bool { return n.PID() != 0 && n.Serves(ctx, "") }
+
+// Serves is Ready for one of an executor's chains. A shared executor may have been started by another process.
+func (n *Node) Serves(ctx context.Context, chain string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.AdminURL()+"/readyz?chain="+chain, nil)
+	if err != nil || (n.PID() == 0 && !n.Settings.Shared) {
 		return false
 	}
 	response, err := probes.Do(request)

@@ -91,7 +91,7 @@ func (n *Node) revive(warnings io.Writer) {
 	switch failure := n.Failure(); {
 	case failure == nil:
 	case n.endedForGood():
-		n.latest().asked.Store(true) // so that it is reported once
+		n.Forget() // so that it is reported once
 		fmt.Fprintln(warnings, failure)
 	default:
 		fmt.Fprintf(warnings, "%v\nStarting it again.\n", errors.Join(failure, n.Start()))

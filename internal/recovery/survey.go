@@ -31,6 +31,14 @@ type Node struct {
 	wire.Member
 }
 
+// holding tells nodes apart, whatever their addresses. A shared executor counts as a node for each of its chains.
+type holding struct {
+	key   sig.PublicKey
+	chain wire.ChainID
+}
+
+func (n Node) holding() holding { return holding{n.Key, n.ID.Chain} }
+
 // Nodes is the way to a network's nodes. Its methods block.
 type Nodes interface {
 	// Ask returns each node's answer, or nil in place of none.
@@ -128,20 +136,20 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 // findNodes asks the nodes that are not yet known for their registries, and returns those that answer. It also tries the
 // earlier holders of each seat, since a backup can be older than a change of members.
 func findNodes(n *wire.Network, nodes Nodes, moved, known []Node) (answering []Node) {
-	tried, found := map[Node]bool{}, map[sig.PublicKey]bool{}
+	tried, found := map[Node]bool{}, map[holding]bool{}
 	for _, node := range known {
-		found[node.Key] = true
+		found[node.holding()] = true
 	}
 	for {
-		fresh := slices.DeleteFunc(append(holders(n), moved...), func(node Node) bool { return tried[node] || found[node.Key] })
+		fresh := slices.DeleteFunc(append(holders(n), moved...), func(node Node) bool { return tried[node] || found[node.holding()] })
 		if len(fresh) == 0 {
 			return answering
 		}
 		for i, answer := range nodes.Ask(fresh, new(wire.AskRegistry)) {
 			node := fresh[i]
 			tried[node] = true
-			if told, ok := answer.(*wire.KnownRegistry); ok && !found[node.Key] {
-				found[node.Key], answering = true, append(answering, node)
+			if told, ok := answer.(*wire.KnownRegistry); ok && !found[node.holding()] {
+				found[node.holding()], answering = true, append(answering, node)
 				learnPages(n, nodes, node, told.Registry)
 			}
 		}
@@ -199,7 +207,7 @@ func members(n *wire.Network, seats []wire.NodeID) (nodes []Node) {
 func askLogStates(nodes Nodes, asked []Node, slot wire.Slot) (found []Survivor) {
 	for i, answer := range nodes.Ask(asked, &wire.AskLogState{Slot: slot}) {
 		if state, ok := answer.(*wire.LogState); ok {
-			found = append(found, Survivor{Node: asked[i], LogState: state})
+			found = append(found, Survivor{Node: asked[i], LogState: state.OfSeat(asked[i].ID.Chain)})
 		} else if role := asked[i].ID.Role; role == wire.RoleGateway || role == wire.RoleExecutor {
 			found = append(found, Survivor{Node: asked[i], LogState: new(wire.LogState)}) // a plan needs only that it runs
 		}
@@ -218,8 +226,8 @@ func (s *Survey) running(role wire.Role) (nodes []Node) {
 
 // Of returns the survivor that has a seat's key in a registry, or nil.
 func (s *Survey) Of(n *wire.Network, seat wire.NodeID) *Survivor {
-	key := n.Member(seat).Key
-	if at := slices.IndexFunc(s.Survivors, func(v Survivor) bool { return v.Key == key && v.Folder == "" }); at >= 0 {
+	held := holding{n.Member(seat).Key, seat.Chain}
+	if at := slices.IndexFunc(s.Survivors, func(v Survivor) bool { return v.holding() == held && v.Folder == "" }); at >= 0 {
 		return &s.Survivors[at]
 	}
 	return nil

@@ -46,6 +46,9 @@ type Node struct {
 	Archiving node.Archiving
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
+	// Ended and Paused, if set, are told when a running node has ended, and when it is paused or resumed.
+	Ended  func(crashed bool)
+	Paused func(is bool)
 
 	world    *World
 	start    node.Start
@@ -93,15 +96,20 @@ func (n *Node) Start() error {
 }
 
 // Kill ends the process. What it wrote to files stays, synced or not, and a later Crash can still drop it.
-func (n *Node) Kill() { n.end(n.Disk.afterKill(n.world.Rand)) }
+func (n *Node) Kill() { n.end(n.Disk.afterKill(n.world.Rand), false) }
 
 // Crash cuts the power: unsynced writes are dropped or torn.
 func (n *Node) Crash() {
 	n.boots++
-	n.end(n.Disk.afterCrash(n.world.Rand, &n.world.Harm))
+	n.end(n.Disk.afterCrash(n.world.Rand, &n.world.Harm), true)
 }
 
-func (n *Node) end(survivor *Disk) { n.life, n.Core, n.Disk = nil, nil, survivor }
+func (n *Node) end(survivor *Disk, crashed bool) {
+	wasUp := n.Up()
+	if n.life, n.Core, n.Disk = nil, nil, survivor; wasUp && n.Ended != nil {
+		n.Ended(crashed)
+	}
+}
 
 // CrashAtSync cuts the power when the node next syncs a file, just before the sync takes effect.
 func (n *Node) CrashAtSync() { n.CrashAtLaterSync(0) }
@@ -114,18 +122,20 @@ func (n *Node) CrashAtLaterSync(passing int) {
 }
 
 // Wipe ends the node and empties its disk.
-func (n *Node) Wipe() { n.end(emptyDisk()) }
+func (n *Node) Wipe() { n.end(emptyDisk(), false) }
 
 // Backup copies the disk as a crash at this moment could leave it.
 func (n *Node) Backup() *Disk { return n.Disk.afterCrash(n.world.Rand, new(Harm)) }
 
 // Rewind ends the node and gives it a copy of an earlier Backup.
-func (n *Node) Rewind(backup *Disk) { n.end(backup.afterCrash(n.world.Rand, new(Harm))) }
+func (n *Node) Rewind(backup *Disk) { n.end(backup.afterCrash(n.world.Rand, new(Harm)), false) }
 
 // Pause freezes the node. Its events wait.
 func (n *Node) Pause() {
 	if n.Up() {
-		n.life.paused = true
+		if n.life.paused = true; n.Paused != nil {
+			n.Paused(true)
+		}
 	}
 }
 
@@ -133,7 +143,9 @@ func (n *Node) Pause() {
 func (n *Node) Resume() {
 	if l := n.life; l != nil {
 		waiting := l.waiting
-		l.paused, l.waiting = false, nil
+		if l.paused, l.waiting = false, nil; n.Paused != nil {
+			n.Paused(false)
+		}
 		for _, event := range waiting {
 			l.run(event)
 		}
@@ -148,6 +160,16 @@ func (n *Node) Do(event func()) {
 		l.endTurn()
 	}
 }
+
+// Wake has an event run soon, as a timer's does, unless the node is down.
+func (n *Node) Wake(event func()) {
+	if l := n.life; l != nil {
+		l.After(0, event)
+	}
+}
+
+// Runs reports whether an Env is that of the node's present run.
+func (n *Node) Runs(env node.Env) bool { return n.Up() && env == node.Env(n.life) }
 
 // Deliver hands the node a message, unless it is down. Like a transport, it never names a seat that the node's registry
 // has not reached, as after a restart. A removed gateway's message may have been queued before the removal, so it
@@ -197,8 +219,7 @@ func (n *Node) knows(peer *Node) bool {
 	if n.life == nil {
 		return true
 	}
-	seat, ok := n.life.network.Seat(peer.Key.Public())
-	return ok && seat == peer.ID
+	return slices.Contains(n.life.network.Seats(peer.Key.Public()), peer.ID)
 }
 
 func (l *life) over() bool { return l.node.life != l }

@@ -48,7 +48,7 @@ func (r *run) castLiars() {
 	for group := range n.Params.StorageGroups {
 		r.castAmong(n.Group(group), storageLiars, 0.4)
 	}
-	if r.Chance(0.2) {
+	if r.Chance(0.2) && len(r.shared) == 0 {
 		r.forged = pick(r, r.traffic.chains()...)
 		r.cast(character{"forger", (*run).forger}, n.Executors(r.forged).Nodes[0])
 	}
@@ -69,7 +69,9 @@ func (r *run) castLiars() {
 func (r *run) castAmong(c *wire.Committee, characters []character, chance float64) {
 	if c.Faults() > 0 && r.Chance(chance) {
 		for _, seat := range some(r, shuffled(r, c.Nodes)[:c.Faults()]) {
-			r.cast(pick(r, characters...), seat)
+			if !r.isShared(r.Network.Member(seat).Key) {
+				r.cast(pick(r, characters...), seat)
+			}
 		}
 	}
 }

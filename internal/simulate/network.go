@@ -59,7 +59,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	r := &run{
 		World:  &sim.World{Rand: rand.New(rand.NewPCG(seed, 1))}, // to draw the network with
 		result: &Result{Seed: seed, Seen: map[string]int{}}, byNode: map[*sim.Node]*machine{},
-		successors: map[sig.PublicKey]*sig.Key{}, everSuspended: map[wire.ChainID]bool{},
+		successors: map[sig.PublicKey]*sig.Key{}, everSuspended: map[wire.ChainID]bool{}, processes: map[sig.PublicKey]*process{},
 	}
 	// Small committees are drawn most, since they cost least and sit as close to their limits.
 	shape := sim.Shape{
@@ -80,6 +80,7 @@ func newRun(seed uint64, log io.Writer) *run {
 			g.Version, g.Params.SteadySlots = uint8(wire.LegacyRules), false
 		}
 		r.drawSponsors(g)
+		r.drawShared(g)
 		if g.Params.StorageGroups = uint8(groups); regions { // long enough for sequencers to work many views ahead
 			g.Params.ReportAge, g.Params.Deadline = 4*g.Params.ReportAge, 4*g.Params.Deadline
 			g.Params.BatchLife *= 4
@@ -122,6 +123,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	}
 	if hasDisasters(seed) {
 		r.result.Setup += ", disasters"
+	}
+	if len(r.shared) > 0 {
+		r.result.Setup += fmt.Sprintf(", %d shared executors", len(r.shared))
 	}
 	if r.absences {
 		r.result.Setup += ", long absences"
@@ -193,8 +197,14 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 		m.learnt = cfg.Network
 		m.startedAt, m.wasReady = r.Elapsed(), false
 		r.holds(progressReturns, len(m.lives) <= maxLives, "%s has started %d times", m, len(m.lives))
+		if r.isShared(cfg.Key.Public()) {
+			return r.lodge(m, cfg)
+		}
 		return start(cfg)
 	})
+	if id.Role == wire.RoleExecutor && r.isShared(r.Network.Member(id).Key) {
+		m.Key = r.successors[r.Network.Member(id).Key]
+	}
 	m.Archiving.SegmentBytes = segmentBytes
 	r.machines, r.byNode[m.Node] = append(r.machines, m), m
 	if l == nil {

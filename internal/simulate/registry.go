@@ -64,6 +64,10 @@ func (r *run) newKey() *sig.Key {
 func (r *run) replaceExecutors(id wire.ChainID, c *wire.Change) {
 	c.Chain.Executors = slices.Clone(c.Chain.Executors)
 	for _, m := range some(r, r.where(func(m *machine) bool { return m.ID.Chain == id && m.liar == nil })) {
+		if member, found := r.sharedFor(id, &c.Chain); found {
+			c.Chain.Executors[m.ID.Index] = member
+			continue
+		}
 		key := r.newKey().Public()
 		c.Chain.Executors[m.ID.Index] = wire.Member{Key: key, Address: fmt.Sprintf("host-%x:1", key[:4])}
 	}

@@ -103,6 +103,8 @@ type run struct {
 	invented      int                        // submissions, for forged proposals
 	registry      *wire.Network              // as the log has amended it
 	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat
+	shared        []wire.Member              // the shared executors
+	processes     map[sig.PublicKey]*process // of those
 	everSuspended map[wire.ChainID]bool
 	traffic       *source
 	reads         []*read // that a client believed

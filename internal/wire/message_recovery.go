@@ -24,6 +24,29 @@ type AskLogState struct {
 	Slot Slot // unless zero, a final slot at which a sequencer's Tip is to end
 }
 
+// SeatLogState is the part of a LogState that differs between the seats of a shared executor.
+type SeatLogState struct {
+	Chain    ChainID
+	Slot     Slot
+	Time     Time
+	Complete Slot
+	Owed     uint64
+}
+
+// OfSeat returns the state as an executor with only that seat would give it.
+func (s *LogState) OfSeat(chain ChainID) *LogState {
+	if len(s.Seats) == 0 {
+		return s
+	}
+	own := &LogState{Era: s.Era, Clock: s.Clock}
+	for _, seat := range s.Seats {
+		if seat.Chain == chain {
+			own.Slot, own.Time, own.Complete, own.Owed = seat.Slot, seat.Time, seat.Complete, seat.Owed
+		}
+	}
+	return own
+}
+
 // LogState answers AskLogState. All but Tip is the node's word alone.
 type LogState struct {
 	Era   sig.Hash
@@ -34,6 +57,9 @@ type LogState struct {
 	// A storage node holds its shard of every batch up to Complete, and lacks Owed of the later ones.
 	Complete Slot
 	Owed     uint64
+
+	// Seats has the same of each chain that a shared executor runs.
+	Seats []SeatLogState
 
 	// The rest is only a sequencer's.
 
@@ -88,6 +114,13 @@ func (s *LogState) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Time)
 	codec.Uint(c, &s.Complete)
 	codec.Uint(c, &s.Owed)
+	codec.Each(c, &s.Seats, MaxSharedSeats, func(c *codec.Coder, seat *SeatLogState) {
+		codec.Uint(c, &seat.Chain)
+		codec.Uint(c, &seat.Slot)
+		codec.Uint(c, &seat.Time)
+		codec.Uint(c, &seat.Complete)
+		codec.Uint(c, &seat.Owed)
+	})
 	c.Bool(&s.Whole)
 	c.Bool(&s.Restored)
 	c.Bool(&s.Lacks)

@@ -52,6 +52,12 @@ app = \"shop\"
 app_version = 1
 genesis = \"empty.json\"
 executors = [$(hosts 3)]"
+# Three chains of shop.go, shop-1 to shop-3, on the shared executors shared-shops-0 to 2.
+SHOPS="[[shared]]
+name = \"shops\"
+executors = [$(hosts 3)]
+$(for i in 1 2 3; do printf '[[chain]]\nname = "shop-%d"\napp = "shop"\napp_version = 1\ngenesis = "empty.json"\nshared = "shops"\n' $i; done)"
+calls() { "$H" call "$1" "${2:-count}" --from ana --timeout 4s > /dev/null 2>&1; }
 of() { ls net/nodes | grep "^$1"; }
 but() { grep -vxF "$(printf '%s\n' "$@")" <<< "$NODES"; }
 data() { echo "net/nodes/$1/data"; }
