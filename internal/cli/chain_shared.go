@@ -32,6 +32,7 @@ func withShared(in *Invocation, chain *wire.Chain, data []byte, group string, se
 				break
 			}
 			made = append(made, dir)
+			in.note("Made a new shared executor in %s.", dir)
 		}
 		members[i], err = giveSeat(n, dir, "", chain, data)
 	}

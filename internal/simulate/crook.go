@@ -88,7 +88,7 @@ func (c *crook) garble(s *submission) {
 	leg := &body.Legs[at]
 	pick(c.run, func() {
 		leg.Signature[0]++
-	}, func() { leg.Args = []byte("[]") }, func() { leg.Method = string(make([]byte, 99)) })()
+	}, func() { leg.Args = append(slices.Clip(leg.Args), ' ') }, func() { leg.Method = string(make([]byte, 99)) })()
 	c.order("garbles", sections(&body), nil)
 }
 

@@ -1,8 +1,8 @@
 # A chain leaves its shared executors seat by seat and returns, and a new one joins them. Right: every call commits meanwhile, and no shared
 # process has to start again. Then they come back from a backup, and enter a new era. CONTROL=1 leaves out the moves.
-make_net 4 4 "$SHOPS"; boot; own=$(of shared); export HARBORLINE_DIR=net
+make_net 4 4 "$SHOPS"; boot; own=$(of shared)
 serves() { curl -sfm 2 -o /dev/null "http://$(setting "$1" admin)/readyz?chain=$2"; }
-moves() { "$H" chain replace-executor shop-2 "$@" --key ana > said 2>&1 || wrong "$(cat said)"; }
+moves() { "$H" chain replace-executor shop-2 "$@" --dir net --key ana > said 2>&1 || wrong "$(cat said)"; }
 (until [ -e done ]; do for i in 1 2; do calls shop-$i || echo "shop-$i" >> failed; done; done) & PID[caller]=$!
 for i in 0 1 2; do
 	[ -z "$CONTROL" ] || break
@@ -14,7 +14,7 @@ for i in 0 1 2; do
 	moves $i --shared shops
 	within 30 serves shared-shops-$i shop-2 || wrong "the chain has not returned to shared executor $i"
 done
-"$H" chain run shop-4 --shared shops --program "$BIN/shop" --data empty.json --key ana > run.log 2>&1 & PID[run]=$!
+"$H" chain run shop-4 --dir net --shared shops --program "$BIN/shop" --data empty.json --key ana > run.log 2>&1 & PID[run]=$!
 within 30 grep -q 'shop-4 is ready' run.log && calls shop-4 || wrong "a new chain has not joined: $(cat run.log)"
 stop TERM run; touch done; wait "${PID[caller]}"
 [ ! -e failed ] || wrong "calls have failed meanwhile: $(brief < failed)"
