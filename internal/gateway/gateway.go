@@ -250,8 +250,11 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 	v.Nearest, v.LinesFull = g.follower.Source().Index, g.batcher.LinesFull()
 	g.admission.Observe(p, v.Arrived)
 	v.Overloaded = g.admission.Overloaded(v.Arrived)
-	for id := 1; id < len(v.Chains); id++ {
-		v.Chains[id] = g.admission.Health(wire.ChainID(id))
+	for id := range g.admission.Awake {
+		if health := g.admission.Health(id); health != v.Chains[id] {
+			v.Chains[id] = health
+			g.metrics.observeChain(id, health)
+		}
 	}
 	g.batcher.Observe(p)
 	g.pending.NoteSlot()

@@ -63,8 +63,9 @@ func (m *metrics) observe(v *view.View, control *admission.Control, counts pendi
 	m.unsaved.Set(float64(load.Unsaved))
 	m.unsavedLimit.Set(float64(load.UnsavedLimit))
 	m.unsavedBytes.Set(float64(load.UnsavedBytes))
-	for i, chain := range v.Chains[1:] {
-		m.chains[i].lag.Set(float64(chain.Lag))
-		m.chains[i].shed.Set(chain.Shed)
-	}
+}
+
+func (m *metrics) observeChain(id wire.ChainID, health view.Chain) {
+	m.chains[id-1].lag.Set(float64(health.Lag))
+	m.chains[id-1].shed.Set(health.Shed)
 }

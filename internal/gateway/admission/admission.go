@@ -43,6 +43,7 @@ type Control struct {
 	moved    time.Time // when something was last saved, or nothing was unsaved
 	parked   int       // the cost that is
 	chains   []*chain  // by wire.ChainID, so the first is nil
+	awake    []*chain  // those that are not at rest, or have only just come to it
 	accounts map[Caller]*account
 	swept    time.Time // when callers were last forgotten
 
@@ -75,24 +76,31 @@ func (c *Control) NoteRegistry() {
 	for id := wire.ChainID(len(c.chains)); c.net.HasChain(id); id++ {
 		c.chains = append(c.chains, newChain(id, c.net.Chain(id).Name))
 	}
-	for _, chain := range c.chains[1:] {
-		chain.suspended = c.net.Suspended(chain.id)
-	}
 	now := c.net.Clone()
 	c.quotas.Amend(c.quoted, now)
 	c.quoted, c.changed = now, true
+	for _, chain := range c.chains[1:] {
+		c.wake(chain.id).suspended, chain.news = c.net.Suspended(chain.id), true
+	}
 	c.followQuotas()
 }
 
 // Observe takes each slot's overview.
 func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	slot, params := p.Header.Slot, c.net.Params
+	c.awake = slices.DeleteFunc(c.awake, func(chain *chain) bool {
+		chain.awake = !chain.idle()
+		return !chain.awake
+	})
+	for _, id := range p.Header.Lagging {
+		c.wake(id)
+	}
 	for i := range p.Slice.Batches {
 		header := &p.Slice.Batches[i].Header
 		sealed := header.LastSlot - min(header.LastSlot, wire.GrantedLife(params))
 		c.quotas.Charge(c.net, p.Header.Time, header, sealed) // never less than the sequencers do
 		for _, section := range header.Sections {
-			c.chains[section.Chain].ordered(slot, params)
+			c.wake(section.Chain).ordered(slot, params)
 		}
 	}
 	c.followQuotas()
@@ -102,19 +110,13 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 		c.release(chain, min(chain.ran, chain.unfollowed), now)
 	}
 	// Saving takes about three round trips and two slots, and so does the way from there to final.
-	base := 3*c.view.RoundTrip + 2*c.view.Interval
-	c.window.own = base
+	c.window.own = 3*c.view.RoundTrip + 2*c.view.Interval
 	c.window.adjust(now, c.view.LinesFull)
 	c.shedding = c.shedding[:0]
 	bounds := lagBoundsOf(params, c.view.RoundTrip)
-	for _, chain := range c.chains[1:] {
+	for _, chain := range c.awake {
 		_, flagged := slices.BinarySearch(p.Header.Lagging, chain.id)
-		w := &chain.window
-		w.first = chainWindow.first + int(time.Duration(chainWindow.first)*c.view.RoundTrip/firstTrip)
-		// While a chain keeps up with the log, a delay like that of saving is the network's, and no queue.
-		if w.own, w.before, w.excused = base, c.saving.Mean(), 0; !chain.lagged {
-			w.excused = max(w.before-base, 0)
-		}
+		c.tellDelays(chain)
 		chain.advance(slot, now, flagged, bounds)
 		chain.bundles = slices.DeleteFunc(chain.bundles, func(w *Waiter) bool { return w.state == gone })
 		if len(chain.bundles) > 0 && chain.sheds(now) {
@@ -123,6 +125,39 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	}
 	c.forgetCallers(now)
 	c.changed = true
+}
+
+// tellDelays gives a chain's window the network's present delays.
+func (c *Control) tellDelays(chain *chain) {
+	w := &chain.window
+	w.first = chainWindow.first + int(time.Duration(chainWindow.first)*c.view.RoundTrip/firstTrip)
+	// While a chain keeps up with the log, a delay like that of saving is the network's, and no queue.
+	if w.own, w.before, w.excused = c.window.own, c.saving.Mean(), 0; !chain.lagged {
+		w.excused = max(w.before-w.own, 0)
+	}
+}
+
+// wake returns a chain that is up to date. Slots pass over those at rest, so that idle chains cost nothing.
+func (c *Control) wake(id wire.ChainID) *chain {
+	chain := c.chains[id]
+	if !chain.awake {
+		chain.awake, c.awake = true, append(c.awake, chain)
+		w := &chain.window
+		w.adjusted, w.lastGap, w.gap = c.window.adjusted, c.window.lastGap, c.window.gap
+		c.tellDelays(chain)
+		w.setLimits()
+		c.followQuota(chain)
+	}
+	return chain
+}
+
+// Awake yields all chains whose Health may have changed in the last slot, or since.
+func (c *Control) Awake(yield func(wire.ChainID) bool) {
+	for _, chain := range c.awake {
+		if !yield(chain.id) {
+			return
+		}
+	}
 }
 
 // Late returns the refusal of a submission that has had to wait for its first turn, if there is one.

@@ -75,7 +75,7 @@ type flow struct {
 
 // flowOf gives a claim's caller one, unless it has one.
 func (c *Control) flowOf(claim Claim) *flow {
-	chain := c.chains[claim.chain]
+	chain := c.wake(claim.chain)
 	if f := chain.lastFlow; f != nil && f.caller == claim.caller {
 		return f
 	}
@@ -101,7 +101,7 @@ func (c *Control) forgetCallers(now time.Time) {
 	}
 	c.swept = now
 	kept := spending(math.Exp(-float64(elapsed) / float64(ledger.QuotaBurst)))
-	for _, chain := range c.chains[1:] {
+	for _, chain := range c.awake {
 		chain.lastFlow = nil
 		for caller, f := range chain.flows {
 			f.spans++

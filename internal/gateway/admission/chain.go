@@ -31,6 +31,8 @@ type chain struct {
 	// answered says that work has left since the last slot. A slow chain's reports are far apart, and it is not stuck.
 	answered bool
 
+	awake              bool // it is in Control.awake
+	news               bool // the registry has changed since the last slot
 	flagged, suspended bool
 	stuck              bool // it is flagged, or has stood still for too long
 	lagged             bool // since it became saturated
@@ -76,6 +78,12 @@ func lagBoundsOf(params wire.Params, roundTrip time.Duration) lagBounds {
 	// Whatever is let in before the stop waits for the chain's return, so the stop comes well before the flag.
 	still := min(healthy+wire.Slot(harmlessPause/params.SlotInterval()), params.ReportAge*9/20)
 	return lagBounds{healthy, max(still, 2*params.Heartbeat+transit), wire.Slot(mostInStage / params.SlotInterval())}
+}
+
+// idle reports whether further slots would change nothing in it.
+func (c *chain) idle() bool {
+	return len(c.flows)+len(c.work)+len(c.unrun)+c.admitted+c.refused == 0 && c.shed == 0 && c.lag == 0 &&
+		!c.news && !c.stuck && !c.lagged && !c.window.saturated && c.window.spans == [len(c.window.spans)]span{}
 }
 
 // ordered notes that a slot gave the chain a section.
@@ -140,7 +148,7 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	if c.answered {
 		c.moved = slot
 	}
-	c.flagged, c.answered = flagged, false
+	c.flagged, c.answered, c.news = flagged, false, false
 	if c.window.saturated && c.window.refusing(now) {
 		bounds.still += bounds.queue
 	}

@@ -47,7 +47,7 @@ func (m *model) hand(count int, chain wire.ChainID) (waiting int, last *refusal.
 // requireRoomOnChain2 requires that 800 calls of the caller go in at once.
 func (m *model) requireRoomOnChain2(t *testing.T) {
 	t.Helper()
-	w := &m.gateways[0].chains[2].window
+	w := &m.gateways[0].wake(2).window
 	w.limit, w.perSlot = 3000, 3000
 	waiting, no := m.hand(800, 2)
 	require.Nil(t, no)

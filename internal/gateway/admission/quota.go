@@ -58,14 +58,17 @@ func (c *Control) judgeQuotas(f *flow, claim Claim) (allowed bool, _ *refusal.Er
 
 // OverQuota reports whether one of the quotas that these claims count against is used up for all callers.
 func (c *Control) OverQuota(claims []Claim) bool {
-	return !c.quota.allows(0) || slices.ContainsFunc(claims, func(claim Claim) bool { return !c.chains[claim.chain].quota.allows(0) })
+	return !c.quota.allows(0) || slices.ContainsFunc(claims, func(claim Claim) bool { return !c.wake(claim.chain).quota.allows(0) })
 }
 
 // followQuotas must follow each slot, and each change of the registry.
 func (c *Control) followQuotas() {
-	now := c.view.Header.Time
-	c.quota.follow(c.net.Gateway(c.self).Quota, c.quotas.Gateway(c.self).Debt(now))
-	for _, chain := range c.chains[1:] {
-		chain.quota.follow(c.net.Chain(chain.id).Quota, c.quotas.Chain(chain.id).Debt(now))
+	c.quota.follow(c.net.Gateway(c.self).Quota, c.quotas.Gateway(c.self).Debt(c.view.Header.Time))
+	for _, chain := range c.awake {
+		c.followQuota(chain)
 	}
+}
+
+func (c *Control) followQuota(chain *chain) {
+	chain.quota.follow(c.net.Chain(chain.id).Quota, c.quotas.Chain(chain.id).Debt(c.view.Header.Time))
 }

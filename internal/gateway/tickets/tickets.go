@@ -92,7 +92,7 @@ func trialOf(h *wire.Header, chain wire.ChainID, leg *wire.Leg) []byte {
 // Office asks for a gateway's tickets.
 type Office struct {
 	cfg     node.Config
-	desks   []*desk // in the order of their first use
+	desks   []*desk // those with tickets that wait, or with something to send
 	byChain map[wire.ChainID]*desk
 	callers map[admission.Caller]*caller // with tickets that wait
 	aliases uint64                       // given so far
@@ -107,6 +107,7 @@ type caller struct {
 // desk is the dealings with one chain.
 type desk struct {
 	chain    wire.ChainID
+	listed   bool      // among the office's desks
 	skipped  int       // executors, from the first primary on
 	moved    time.Time // when it last skipped one
 	heard    time.Time // when any of its executors last answered
@@ -151,14 +152,20 @@ func (o *Office) Ask(t *Ticket, now time.Time, done func(*refusal.Error)) {
 	d := o.byChain[t.Chain]
 	if d == nil {
 		d = &desk{chain: t.Chain, byID: map[wire.ID][]*Ticket{}, outbox: map[wire.NodeID]*wire.AskTickets{}}
-		o.byChain[t.Chain], o.desks = d, append(o.desks, d)
+		o.byChain[t.Chain] = d
 	}
-	if len(d.byID) == 0 {
+	if o.list(d); len(d.byID) == 0 {
 		d.served = now
 	}
 	t.since, t.done = now, done
 	d.waiting, d.byID[t.request.ID] = append(d.waiting, t), append(d.byID[t.request.ID], t)
 	d.ask(t, o.executor(d.chain, d.skipped), now)
+}
+
+func (o *Office) list(d *desk) {
+	if !d.listed {
+		d.listed, o.desks = true, append(o.desks, d)
+	}
 }
 
 func (o *Office) refusal(t *Ticket) *refusal.Error {
@@ -192,7 +199,9 @@ func (d *desk) giveBack(t *Ticket) {
 // Return gives back a granted ticket whose bundle will not come to its keys. It does nothing to any other, or to nil.
 func (o *Office) Return(t *Ticket) {
 	if t != nil && t.state == granted {
-		o.byChain[t.Chain].giveBack(t)
+		d := o.byChain[t.Chain]
+		d.giveBack(t)
+		o.list(d)
 	}
 }
 
@@ -311,11 +320,13 @@ func (o *Office) Deadline() (deadline time.Time) {
 
 // Send sends the turn's requests.
 func (o *Office) Send() {
-	for _, d := range o.desks {
+	o.desks = slices.DeleteFunc(o.desks, func(d *desk) bool {
 		if len(d.outbox) > 0 {
 			o.send(d)
 		}
-	}
+		d.listed = len(d.waiting) > 0
+		return !d.listed
+	})
 }
 
 func (o *Office) send(d *desk) {
