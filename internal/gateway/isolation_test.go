@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -115,7 +113,7 @@ func TestAChainThatSlowsDownDelaysNoSendersCallsOnAnother(t *testing.T) {
 	require.Less(t, c.longestWait(calls), 150*time.Millisecond)
 }
 
-// The chain has a quarter more than it can run, so its work waits and is not refused. Ann's calls on chain 2 wait behind her bundles.
+// The chain has a quarter more than it can run, so its work waits and is not refused. Ann's calls on chain 2 follow her bundles.
 func TestAMildlyOverloadedChainDelaysNoSendersCallsOnAnother(t *testing.T) {
 	skipIfShort(t)
 	c := newSlowChain(t, 1)
@@ -128,9 +126,5 @@ func TestAMildlyOverloadedChainDelaysNoSendersCallsOnAnother(t *testing.T) {
 		}
 		c.runTick()
 	}
-	var broken error
-	if longest := c.longestWait(calls); longest >= 150*time.Millisecond {
-		broken = fmt.Errorf("a call on the other chain waited %v", longest)
-	}
-	knownbug.Shows(t, broken)
+	require.Less(t, c.longestWait(calls), 150*time.Millisecond)
 }

@@ -193,3 +193,28 @@ func TestAForgedLegGetsNoTicket(t *testing.T) {
 	require.Equal(t, map[sig.PublicKey]int{w.sender.Public(): len(own)}, asked)
 	require.Zero(t, w.metric("queued"))
 }
+
+// Whoever has seen a signer's bundles can send them again, and their signatures hold.
+func TestReplayedBundlesTakeNoRoomAtTheirSignersKeys(t *testing.T) {
+	w := newHoldingWorld(t)
+	var old []*wire.Submission
+	for range 40 {
+		old = append(old, w.trade())
+		w.commits(300*time.Millisecond, w.submit(0, old[len(old)-1]))
+	}
+	queued := 0
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.Tickets); ok {
+			queued += len(answer.Queued)
+		}
+		return m
+	}
+	var attempts []*attempt
+	for i, s := range old {
+		w.caller = fmt.Sprint("stranger ", i)
+		attempts = append(attempts, w.submit(1, s))
+	}
+	w.caller = ""
+	w.commits(2*time.Second, append(attempts, w.holding("trade"))...)
+	require.Zero(t, queued)
+}

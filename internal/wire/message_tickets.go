@@ -24,6 +24,7 @@ type AskTickets struct {
 // TicketRequest describes a bundle's leg.
 type TicketRequest struct {
 	ID     ID
+	Expiry Time
 	Caller uint64 // the same for all waiting bundles of one of the gateway's callers
 	Signer sig.PublicKey
 	Trial  []byte // the arguments of the leg's dry run, or empty if it is too large for one
@@ -41,6 +42,7 @@ func (a *AskTickets) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (r *TicketRequest) Code(c *codec.Coder) {
 	r.ID.Code(c)
+	codec.Uint(c, &r.Expiry)
 	codec.Uint(c, &r.Caller)
 	c.Fixed(r.Signer[:])
 	c.Bytes(&r.Trial, MaxQueryBytes)

@@ -149,6 +149,11 @@ func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
 	t := &ticket{id: w.ID, since: s.Now(), sender: ticketSender{readKey{gateway, w.Caller}, w.Signer}, gateways: []uint8{gateway}}
 	s.byID[t.id] = t
 	s.byGateway[gateway]++
+	expiry := w.Expiry
+	s.replica.WhenFree(func() { s.passIfCopy(t, expiry) })
+	if t.state == ticketEnded {
+		return
+	}
 	if len(w.Trial) == 0 {
 		s.write(t, unknownKey)
 		s.enter(t)
@@ -169,6 +174,18 @@ func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
 		}
 	}
 	s.reads.rehearse(gateway, w, r)
+}
+
+// passIfCopy grants and ends the ticket of a bundle that has had its outcome. A copy comes to no key, and anyone can send one.
+func (s *tickets) passIfCopy(t *ticket, expiry wire.Time) {
+	chain := s.replica.Chain()
+	if _, open := chain.Open(t.id); t.state == ticketEnded || open || !chain.Remembers(t.id, expiry) {
+		return
+	}
+	if t.state != ticketGranted {
+		s.grant(t)
+	}
+	s.end(t)
 }
 
 // useKeys counts a key that is only read if others want to write it.

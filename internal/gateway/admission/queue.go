@@ -10,13 +10,16 @@ import (
 
 // A chain's queue has a part for each caller, and the callers take turns. Within a caller's part, submissions go in the
 // order of their arrival, but a sender that has had a long turn goes to the back. No submission passes an earlier one of
-// its sender on any of its chains.
+// its sender on any of its chains. So a bundle that waits for one chain holds up its senders' calls on its other chains. It is
+// then urgent, as is all that it follows, and urgent ones get every second turn of their caller.
 
 // queue is a flow's part of its chain's queue.
 type queue struct {
 	waiting int              // the cost of its legs
 	lines   map[uint64]*line // by sender
 	heads   heads            // those that are first in all their lines, and wait for their turn on this chain
+	urgent  []*Waiter        // some of the heads. Each stays in both lists until it comes first there
+	hurried bool             // the last turn went to one of those
 	refused time.Time        // when it last had no room, and one sender was not the cause
 	listed  bool             // in Control.turns
 	// credit is the cost that has lately left. Half as much may join however long the wait is, or else a long burst would
@@ -63,6 +66,7 @@ type Waiter struct {
 	behind     int // the lines in which it is not first, and one more while it is detained
 	turns      int // that it has had, on its chains in order
 	state      waiterState
+	urgent     bool
 }
 
 type waiterState uint8
@@ -75,6 +79,42 @@ const (
 
 func (w *Waiter) placeIn(l *line) *place {
 	return &w.places[slices.IndexFunc(w.places, func(p place) bool { return p.line == l })]
+}
+
+// awaits reports whether its next turn is on a flow's chain.
+func (w *Waiter) awaits(f *flow) bool { return w.state != gone && w.places[w.turns].flow == f }
+
+// hurry makes a waiter urgent, and all that it follows.
+func hurry(w *Waiter) {
+	for left := []*Waiter{w}; len(left) > 0; {
+		if w, left = left[len(left)-1], left[:len(left)-1]; w == nil || w.urgent {
+			continue
+		}
+		if w.urgent = true; w.behind == 0 {
+			f := w.places[w.turns].flow
+			f.urgent = append(f.urgent, w)
+		}
+		for _, p := range w.places {
+			left = append(left, p.before)
+		}
+	}
+}
+
+// next returns the waiter whose turn it is, or nil.
+func (f *flow) next() *Waiter {
+	for len(f.heads) > 0 && !f.heads[0].awaits(f) {
+		heap.Pop(&f.heads)
+	}
+	for len(f.urgent) > 0 && !f.urgent[0].awaits(f) {
+		f.urgent[0], f.urgent = nil, f.urgent[1:]
+	}
+	switch {
+	case len(f.heads) == 0:
+		return nil
+	case len(f.urgent) > 0 && !f.hurried:
+		return f.urgent[0]
+	}
+	return f.heads[0]
 }
 
 // legOn returns the index of its leg on a chain, or -1.
@@ -237,6 +277,11 @@ func (c *Control) join(submission any, claims []Claim) *Waiter {
 			f.chain.bundles = append(f.chain.bundles, w)
 		}
 	}
+	for _, p := range w.places {
+		if p.before != nil && slices.ContainsFunc(p.before.places, func(other place) bool { return w.legOn(other.flow.chain) < 0 }) {
+			hurry(p.before)
+		}
+	}
 	return w
 }
 
@@ -254,6 +299,9 @@ func (c *Control) awaitTurn(w *Waiter) {
 		w.rank = max(w.rank, p.line.rank)
 	}
 	f := w.places[w.turns].flow
+	if w.urgent {
+		f.urgent = append(f.urgent, w)
+	}
 	if heap.Push(&f.heads, w); !f.listed {
 		f.listed, c.turns, c.changed = true, append(c.turns, f), true
 	}
@@ -275,7 +323,7 @@ func (c *Control) Release(now time.Time, release func(submission any, no *refusa
 		switch {
 		case !c.serve(f, now, release):
 			blocked = append(blocked, f)
-		case len(f.heads) > 0:
+		case f.next() != nil:
 			c.turns = append(c.turns, f)
 		default:
 			f.listed = false
@@ -286,9 +334,8 @@ func (c *Control) Release(now time.Time, release func(submission any, no *refusa
 
 // serve gives a flow's first submission its turn, unless that has to wait on.
 func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error)) bool {
-	w := f.heads[0]
-	if w.state == gone {
-		heap.Pop(&f.heads)
+	w := f.next()
+	if w == nil {
 		return true
 	}
 	pointless := w.submission == nil || f.chain.flagged || f.chain.suspended
@@ -299,7 +346,9 @@ func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error
 			return false
 		}
 	}
-	heap.Pop(&f.heads)
+	if f.hurried = w != f.heads[0]; !f.hurried {
+		heap.Pop(&f.heads)
+	}
 	if w.turns++; !pointless && no == nil {
 		if w.turns < len(w.claims) {
 			c.awaitTurn(w)

@@ -63,7 +63,9 @@ func Needed(n *wire.Network, id wire.ID, h *wire.Header, legs []wire.Leg) *Ticke
 	for i := 0; i < len(h.Legs) && len(h.Legs) > 1; i++ {
 		on := h.Legs[i].Chain
 		if chain := n.Chain(on); chain.Contended && on != h.Decider && h.MayHold(on, chain) {
-			return &Ticket{Chain: on, request: wire.TicketRequest{ID: id, Signer: legs[i].Signer, Trial: trialOf(h, on, &legs[i])}}
+			return &Ticket{Chain: on, request: wire.TicketRequest{
+				ID: id, Expiry: h.Expiry, Signer: legs[i].Signer, Trial: trialOf(h, on, &legs[i]),
+			}}
 		}
 	}
 	return nil
