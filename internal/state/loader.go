@@ -137,6 +137,13 @@ func (l *Loader) Apply(changes Changes) {
 	}
 }
 
+// SpareMemory has the loader go on as if the keys had outgrown the memory, which takes less of it. Finish still finds out if they have.
+func (l *Loader) SpareMemory() {
+	if l.seen == nil && l.folder != nil {
+		l.spillFirst()
+	}
+}
+
 // spillFirst waits for its layer, whose keys take all the memory.
 func (l *Loader) spillFirst() {
 	keys := l.top

@@ -106,6 +106,9 @@ func TestNoMemoryChangesARoot(t *testing.T) {
 			loader.beside = rapid.Bool().Draw(t, "layers are written beside")
 			for range random.IntN(3) {
 				loader.Apply(now.draw(random, keys, 3))
+				if loader.folder.memory < math.MaxInt && random.IntN(4) == 0 {
+					loader.SpareMemory()
+				}
 				for number := range keys {
 					require.Equal(t, now[strconv.Itoa(number)], loader.Get([]byte(strconv.Itoa(number))))
 				}

@@ -79,7 +79,7 @@ func load(opening *Opening, o replica.Origin) (*replica.Replica, *checkpoint.Ser
 			return nil, nil, err
 		}
 	}
-	o.Superseded = opening.arrived
+	o.Superseded, o.Crowded = opening.arrived, opening.coming.Load
 	build := func(pages *state.Folder) (*replica.Replica, error) { return firstState(cfg, o, pages) }
 	if r, saved, err = begin(cfg, dir, build); disklog.IsFull(err) && opening.makeRoom() {
 		r, saved, err = begin(cfg, dir, build)

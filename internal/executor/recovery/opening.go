@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,7 @@ type Opening struct {
 	working  bool
 	ended    bool
 	snapshot atomic.Int32
+	coming   atomic.Bool // a download has begun
 }
 
 // What has become of the snapshot. It changes only once.
@@ -52,6 +54,7 @@ type emptyChain struct{}
 
 func (emptyChain) Ran() wire.Slot       { return 0 }
 func (emptyChain) Behind() bool         { return true }
+func (emptyChain) Lag() time.Duration   { return math.MaxInt64 }
 func (emptyChain) Summary() run.Summary { return run.Summary{} }
 
 // BeginOpening comes before Open, and End after it.
@@ -110,6 +113,7 @@ func (o *Opening) Receive(from wire.NodeID, m wire.Message) {
 	small := isOffer && offer.Bytes < min(uint64(run.StateMemory(o.cfg)), wire.DefaultStateLimit)/4
 	if !o.ended && !o.working && o.incoming.series != nil && !small {
 		o.transfer.receive(from, m)
+		o.coming.CompareAndSwap(false, o.transfer.active != nil)
 	}
 }
 

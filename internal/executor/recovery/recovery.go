@@ -36,6 +36,7 @@ type Chain interface {
 	Final() wire.Slot
 	Idle() bool
 	Behind() bool
+	Lag() time.Duration
 	WhenFinal(event func())
 	Newest() (history.Mark, sig.Hash)
 	MarkAt(slot wire.Slot) (history.Mark, bool)
@@ -81,7 +82,9 @@ func (o *Opening) Open(origin replica.Origin, program replica.Program, kept wire
 	parts, _ := saved.Parts()
 	c.disk.broken, c.insurer.disk = loaded.Last.Slot > 0 && len(parts) == 0, &c.disk
 	c.disk.due = c.disk.broken || (loaded.State.OnDisk() && !saved.OnDisk()) // or the next start would write the pages again
-	c.transfer.disk = &c.disk
+	if c.transfer.disk = &c.disk; o.arrived() {
+		c.transfer.bytesPerMicro = o.transfer.bytesPerMicro
+	}
 	for _, seat := range seats {
 		c.offers = append(c.offers, offer{disk: &c.disk, to: seat})
 	}

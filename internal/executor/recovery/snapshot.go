@@ -65,6 +65,7 @@ type transfer struct {
 type progress interface {
 	Ran() wire.Slot
 	Behind() bool
+	Lag() time.Duration
 	Summary() run.Summary
 }
 
@@ -151,8 +152,9 @@ func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 	t.tick(t.active)
 }
 
-// quicker reports whether a snapshot would save time. It counts the link as it was in the last download, or a replica
-// behind a slow one would follow each snapshot with another, for the slots that passed meanwhile.
+// quicker reports whether a snapshot would save time. It counts the link as it was in the last download. A snapshot
+// leaves its replica as far behind as it has taken, so one that is not twice as far behind runs the log. Otherwise a busy chain's
+// replica would follow each snapshot with another, for the slots that passed meanwhile.
 func (t *transfer) quicker(m *wire.Snapshot) bool {
 	if t.needed > t.chain.Ran() && m.Slot >= t.needed {
 		return true
@@ -161,7 +163,8 @@ func (t *transfer) quicker(m *wire.Snapshot) bool {
 	if t.bytesPerMicro > 0 {
 		cost = max(cost, float64(m.Bytes)/t.bytesPerMicro)
 	}
-	return m.Slot > t.chain.Ran() && float64(m.Effort) > float64(t.chain.Summary().Effort)+minSaving+cost
+	return m.Slot > t.chain.Ran() && float64(t.chain.Lag().Microseconds()) > 2*cost &&
+		float64(m.Effort) > float64(t.chain.Summary().Effort)+minSaving+cost
 }
 
 // needsLink reports whether the log's sections should wait.

@@ -17,15 +17,18 @@ import (
 
 // genesisHost runs genesis straight into a loader, so that the state is never held twice.
 type genesisHost struct {
-	state      *state.Loader
-	superseded func() bool
-	key        []byte
+	state               *state.Loader
+	superseded, crowded func() bool
+	key                 []byte
 }
 
 // use ends the genesis once the disk has failed, or nobody needs it.
 func (h *genesisHost) use(key string) []byte {
 	if h.state.Err() != nil || (h.superseded != nil && h.superseded()) {
 		panic(app.Halt{})
+	}
+	if h.crowded != nil && h.crowded() {
+		h.state.SpareMemory()
 	}
 	h.key = append(h.key[:0], key...)
 	return h.key
@@ -45,6 +48,8 @@ type Origin struct {
 	Data  func() ([]byte, error)
 	// Superseded, unless it is nil, can end a genesis early.
 	Superseded func() bool
+	// Crowded, unless it is nil, says that a large snapshot is being loaded meanwhile, which needs memory too.
+	Crowded func() bool
 }
 
 // GenesisError is a failure that no other source of state can mend.
@@ -58,7 +63,7 @@ func (o Origin) Genesis(into *state.Loader) error {
 	}
 	if err == nil {
 		into.Fill(func() {
-			err = o.Rules.App.RunGenesis(&genesisHost{state: into, superseded: o.Superseded}, o.Rules.Chain, data)
+			err = o.Rules.App.RunGenesis(&genesisHost{state: into, superseded: o.Superseded, crowded: o.Crowded}, o.Rules.Chain, data)
 		})
 	}
 	if err != nil && into.Err() == nil {

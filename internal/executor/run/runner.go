@@ -172,6 +172,9 @@ func (r *Runner) Behind() bool {
 	return r.clock.Stale(r.time)
 }
 
+// Lag is how long ago the state is last known to have held.
+func (r *Runner) Lag() time.Duration { return r.cfg.Now().Sub(r.clock.Local(r.Time())) }
+
 // Replaying reports whether every slot that has run is from before the start.
 func (r *Runner) Replaying() bool { return r.clock.beforeStart(r.time) }
 
