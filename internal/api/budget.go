@@ -11,14 +11,17 @@ import (
 )
 
 const (
-	// A budget has a third of the processors at most: up to watchCores for watchers, and callCores for heavy calls.
-	budgetShare           = 1.0 / 3
-	watchCores, callCores = 2, 1
+	// A budget has a third of the processors at most: up to watchCores for watchers, callCores for heavy calls, and newcomerCores
+	// for new streams.
+	budgetShare                          = 1.0 / 3
+	watchCores, callCores, newcomerCores = 2, 1, 1
 	// budgetBurst is how far its users may run ahead of that.
 	budgetBurst = 5 * time.Millisecond
 	// Work that costs at most lightWork, such as the span of a watcher who keeps up, does not wait for its caller's heavy work.
 	lightWork = time.Millisecond
 
+	// newcomerCost is that of a stream whose few watches resume.
+	newcomerCost = 500 * time.Microsecond
 	// What it costs to send a span, each byte of its data, and each byte if its outcomes are shown too.
 	spanCost, sentByteCost, shownByteCost = 30 * time.Microsecond, 4 * time.Nanosecond, 200 * time.Nanosecond
 	// What it costs to decode a byte of a span, and to find a filter's outcomes in it.

@@ -82,7 +82,7 @@ type service struct {
 	// room is what the process has for clients, with the present registry.
 	room func() access.Room
 	// heavyCalls is for decoding large requests, and showing large answers.
-	watchers, heavyCalls *budget
+	watchers, heavyCalls, newcomers *budget
 	// approving keeps the signatures of changes, which anyone may send, to one processor.
 	approving sync.Mutex
 }
@@ -143,7 +143,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	s := &service{
 		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 	}
-	s.watchers, s.heavyCalls = newBudget(watchCores), newBudget(callCores)
+	s.watchers, s.heavyCalls, s.newcomers = newBudget(watchCores), newBudget(callCores), newBudget(newcomerCores)
 	descriptors := socket.OpenFiles()
 	s.room = func() access.Room { return roomFor(n, cfg.Memory, descriptors) }
 	guard := access.New(cfg.Clients, s.room(), cfg.Metrics, s.metrics.limited)

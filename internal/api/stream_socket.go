@@ -31,13 +31,18 @@ func demandUpgrade(w http.ResponseWriter, _ *http.Request) {
 	http.Error(w, frame.ErrNoUpgrade.Error(), http.StatusUpgradeRequired)
 }
 
-// serveSocket starts a stream over a WebSocket. It returns at once, and keeps nothing of the request, so that the HTTP server's
+// serveSocket starts a stream over a WebSocket. It returns once that has begun, and keeps nothing of the request, so that the HTTP server's
 // goroutine and buffers are freed.
 func (s *service) serveSocket(w http.ResponseWriter, r *http.Request) {
 	ctx, ended, no := s.admit(s.serving, w, r)
 	if no != nil {
 		refuse(w, r, no)
 		return
+	}
+	// The users of a gateway that has failed all come at once, and the core's turns would queue behind them.
+	if s.newcomers.wait(r.Context(), callerOf(ctx), newcomerCost, noHeartbeat) != nil {
+		ended()
+		return // its client has gone
 	}
 	socket, err := frame.Accept(w, r, transferTimeout)
 	if err != nil {
