@@ -89,6 +89,7 @@ import (
 //	type RegistryRef struct {
 //		Changes uint32
 //		Digest  Hash // chains the amendments
+//		Outline Hash // commits to the registry's outlines; zero if it has none
 //	}
 //
 //	// Endorsement is the signature of a committee's member.

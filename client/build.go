@@ -216,7 +216,22 @@ func chainNamed(n *Network, name string) (ChainID, error) {
 	if !ok {
 		return 0, newError(CodeUnknownChain, "the network has no chain named %q", name)
 	}
-	return id, nil
+	return id, checkCovers(n, name)
+}
+
+func checkCovers(n *Network, chain string) error {
+	if !n.Covers(chain) {
+		return newError(CodeUnknownChain, "the chain %q is not among the client's Options.Chains", chain)
+	}
+	return nil
+}
+
+// checkWhole is for what an outline of the registry does not do for.
+func checkWhole(n *Network) error {
+	if len(n.Limits()) > 0 {
+		return newError(CodeMalformed, "this call needs the whole registry, so use a client without Options.Chains")
+	}
+	return nil
 }
 
 func pickDecider(n *Network, name string, h *wire.Header) (ChainID, error) {

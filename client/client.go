@@ -30,6 +30,9 @@ type Options struct {
 	// AllGateways keeps a stream to each of them from the start. Otherwise the client has one stream, until it makes 50 requests
 	// in a second. Set it on a server that is to meet its first burst at full speed.
 	AllGateways bool
+	// Chains limits the client to these. It then learns only an outline of the registry, so its start does not take longer as the
+	// network grows old. The client has a Network of its own, with only the names of other chains. Empty means all.
+	Chains []string
 	// URLs replaces the registry's URLs of some gateways, for instance with those of a proxy.
 	URLs map[int]string
 	// APIKey goes to every gateway that is used, but only over TLS or loopback. Space around it is dropped.
@@ -101,6 +104,9 @@ func New(n *Network, options Options) (*Client, error) {
 		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {
 			return nil, fmt.Errorf("the network has no gateway %d", index)
 		}
+	}
+	if len(options.Chains) > 0 {
+		n = n.LimitedTo(options.Chains)
 	}
 	c := &Client{network: n, options: options, lane: clientLane{first: NewLane()}}
 	c.ctx, c.stop = context.WithCancel(context.Background())

@@ -177,6 +177,7 @@ type (
 	//	type RegistryRef struct {
 	//		Changes uint32
 	//		Digest  Hash // chains the amendments
+	//		Outline Hash // commits to the registry's outlines; zero if it has none
 	//	}
 	//
 	//	// Endorsement is the signature of a committee's member.
@@ -252,6 +253,7 @@ type (
 	//	type RegistryRef struct {
 	//		Changes uint32
 	//		Digest  Hash // chains the amendments
+	//		Outline Hash // commits to the registry's outlines; zero if it has none
 	//	}
 	//
 	//	// Endorsement is the signature of a committee's member.
@@ -477,6 +479,9 @@ func (r *registry) explain(ctx context.Context, l *link, had wire.RegistryRef, d
 // ChangeRegistry sends a change, and returns the slot that admitted it, verified. It is in force from the next.
 // Sending it again is safe. A change that the registry does not allow gives CodeChangeRefused.
 func (c *Client) ChangeRegistry(ctx context.Context, change *SignedChange) (Slot, error) {
+	if err := checkWhole(c.network); err != nil {
+		return 0, err
+	}
 	way := c.routeTo(0)
 	if seat := change.Change.Seat; seat != nil && seat.Role == wire.RoleGateway && int(seat.Index) == way.home.index {
 		way.home = c.dispatcher.fleet().choice(way, 1) // a gateway does not give up its own seat

@@ -92,7 +92,11 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 	}
 	r.chains = r.chainRoom[:0]
 	for _, leg := range s.body.Header.Legs {
-		r.chains = append(r.chains, leg.Chain)
+		if r.chains = append(r.chains, leg.Chain); len(c.options.Chains) > 0 {
+			if err := checkCovers(c.network, s.network.Chain(leg.Chain).Name); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if e := c.signAndAdmit(r); e != nil {
 		return nil, e

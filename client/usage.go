@@ -25,6 +25,9 @@ type SectionCount struct {
 
 // CountBatch has these chains' sections of a batch in a verified overview rebuilt from storage, and counts their legs.
 func (c *Client) CountBatch(ctx context.Context, o *Overview, batch int, chains []ChainID) (counts []SectionCount, _ error) {
+	if err := checkWhole(c.network); err != nil {
+		return nil, err
+	}
 	valid, err := c.provenSections(ctx, o, batch, chains)
 	header := &o.Slice.Batches[batch].Header
 	sealed := header.LastSlot - min(header.LastSlot, c.network.Params.BatchLife)

@@ -48,17 +48,23 @@ func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.Re
 	if final := new(wire.FinalHeader); codec.Decode(reply.FinalHeader, final) == nil {
 		reply.TimeUs = uint64(final.Header.Time)
 	}
-	if proven := s.network.ProveTo(era, req.GetKnownChanges()); proven != nil {
+	var outline *wire.Outline
+	if len(req.GetOutlineOf()) > 0 && req.GetKnownChanges() == 0 {
+		outline = s.network.Outline(req.GetOutlineOf())
+	}
+	if outline != nil {
+		reply.Outline = codec.Encode(outline)
+	} else if proven := s.network.ProveTo(era, req.GetKnownChanges()); proven != nil {
 		reply.ProvenRegistry = codec.Encode(proven)
 	}
-	for id := wire.ChainID(1); s.network.HasChain(id); id++ {
+	for id := wire.ChainID(1); s.network.HasChain(id) && !req.GetCanonicalOnly(); id++ {
 		chain := s.network.Chain(id)
 		reply.Chains = append(reply.Chains, &pb.RegisteredChain{
 			Id: uint32(id), Name: chain.Name, App: text(chain.App), AppVersion: chain.VersionAt(slot),
 			Contended: chain.Contended,
 		})
 	}
-	return reply, s.heavyCalls.waitIfHeavy(ctx, time.Duration(len(reply.ProvenRegistry))*packedByteCost)
+	return reply, s.heavyCalls.waitIfHeavy(ctx, time.Duration(len(reply.ProvenRegistry)+len(reply.Outline))*packedByteCost)
 }
 
 func (s *service) ChangeRegistry(

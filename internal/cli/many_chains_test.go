@@ -65,16 +65,19 @@ func TestANetworkOfTwoChainsGrowsTo400UnderLoad(t *testing.T) {
 	require.NoError(t, node.Start())
 	o.eventually("the last chain runs", func() bool { return node.Ready(t.Context()) })
 
-	late := o.dial(filepath.Join(LocalDir, layout.GenesisFile), client.Options{})
-	_, err = late.Refresh(t.Context())
-	require.NoError(t, err)
-	payment := bank.Payment{To: o.payer.Public(), Amount: 1}
-	s, err := client.Build(late.Network(), client.Draft{Legs: []client.Leg{
-		{Chain: "left", Method: bank.CallTransfer, Args: payment}, {Chain: "last", Method: bank.CallTransfer, Args: payment},
-	}}, o.payer)
-	require.NoError(t, err)
-	outcome, err := late.Submit(t.Context(), s)
-	require.NoError(t, err)
-	require.True(t, outcome.Committed(), outcome.Reason)
+	for _, only := range [][]string{nil, {"left", "last"}} {
+		late := o.dial(filepath.Join(LocalDir, layout.GenesisFile), client.Options{Chains: only})
+		_, err = late.Refresh(t.Context())
+		require.NoError(t, err)
+		require.Len(t, late.Network().Amendments(), map[bool]int{true: 398, false: 1}[only == nil])
+		payment := bank.Payment{To: o.payer.Public(), Amount: 1}
+		s, err := client.Build(late.Network(), client.Draft{Legs: []client.Leg{
+			{Chain: "left", Method: bank.CallTransfer, Args: payment}, {Chain: "last", Method: bank.CallTransfer, Args: payment},
+		}}, o.payer)
+		require.NoError(t, err)
+		outcome, err := late.Submit(t.Context(), s)
+		require.NoError(t, err)
+		require.True(t, outcome.Committed(), outcome.Reason)
+	}
 	require.NotEmpty(t, stop())
 }

@@ -24,7 +24,7 @@ func FuzzMessages(f *testing.F) {
 
 // FuzzValues covers what is decoded by itself and is in no message.
 func FuzzValues(f *testing.F) {
-	codectest.FuzzValues(f, new(wire.Genesis), new(wire.ProvenRegistry), new(wire.Submission), new(wire.Entry),
+	codectest.FuzzValues(f, new(wire.Genesis), new(wire.ProvenRegistry), new(wire.Outline), new(wire.Submission), new(wire.Entry),
 		new(wire.Outcomes), new(wire.ProvenOutcome), new(wire.SignedAttestation), new(wire.SignedAbsence),
 		new(wire.SignedReading), new(wire.SignedSpan), new(wire.SlotOutcomes), new(wire.Provisional),
 		new(wire.SignedListing), new(wire.Listed))

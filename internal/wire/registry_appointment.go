@@ -87,9 +87,9 @@ func (r *roster) asOwnedAt(old *entry, s *SignedChange, now Time) (*entry, error
 	case now < a.From:
 		return nil, fmt.Errorf("%w: that of the owner, who has until %s to object", ErrApproval, a.From.Text())
 	default:
-		taken := *old
+		taken := &entry{Chain: old.Chain, version: old.version, committee: old.committee, checkpoints: old.checkpoints, before: old.before}
 		taken.Owner = a.Owner
-		return &taken, nil
+		return taken, nil
 	}
 }
 

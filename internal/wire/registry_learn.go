@@ -99,6 +99,9 @@ func (n *Network) otherEraIn(list []Amendment) *Era {
 // enter learns a registry of another era. That may lack some of n's amendments, so it is checked from the genesis on.
 func (n *Network) enter(era *Era, p *ProvenRegistry, as learner) error {
 	known, learnt := n.Clone(), n.After(0)
+	if known.roster.Load().outlined {
+		return ErrOutlined
+	}
 	if era.Rank(n).Compare(known.EraRank()) < 0 {
 		return ErrOtherEra
 	}
@@ -109,6 +112,12 @@ func (n *Network) enter(era *Era, p *ProvenRegistry, as learner) error {
 	if err := learnt.learnAll(p, slices.Concat(known.Amendments()[:omitted], p.Amendments), as); err != nil {
 		return err
 	}
+	return n.adoptEra(learnt, as)
+}
+
+// adoptEra takes on a registry that has been checked from the genesis on.
+func (n *Network) adoptEra(learnt *Network, as learner) error {
+	known := n.Clone()
 	var approvals []Approval
 	for _, e := range learnt.erasApartFrom(known) {
 		consent := learnt.Amendments()[e.Kept.Last().Registry.Changes].Consent
@@ -213,32 +222,36 @@ func (r *roster) leadTo(h *BlockHeader, list []Amendment, as learner) (*roster, 
 	for i := range list {
 		ref = ref.after(&list[i])
 	}
-	if ref != h.Registry {
+	if ref != h.Registry.history() {
 		return nil, ErrRegistryGap
 	}
 	next := r.amended(list)
-	if !as.client {
+	if next.setOutline(h.Registry.Outline); !as.client {
 		return next, next.lineup.rules.known()
 	}
+	return next, checkClientFormat(list)
+}
+
+func checkClientFormat(list []Amendment) error {
 	for i := range list {
 		if format := list[i].Change.ClientFormat; format > ClientFormat {
-			return nil, fmt.Errorf("%w, which knows client format %d; this one knows 1 to %d", ErrNewerRules, format, ClientFormat)
+			return fmt.Errorf("%w, which knows client format %d; this one knows 1 to %d", ErrNewerRules, format, ClientFormat)
 		}
 	}
-	return next, nil
+	return nil
 }
 
 // Contradicts reports whether a header comes after n's last amendment, and yet does not commit to it.
 func (n *Network) Contradicts(h *BlockHeader) bool {
 	r := n.roster.Load()
-	return h.Registry != r.ref && h.Registry.Changes <= r.ref.Changes && r.ref.Changes > 0 &&
+	return h.Registry.history() != r.ref && h.Registry.Changes <= r.ref.Changes && r.ref.Changes > 0 &&
 		h.Slot > r.amendments[r.ref.Changes-1].Slot
 }
 
 // Prove returns what Learn needs if it has so many amendments already. It returns nil if n has learnt no more.
 func (n *Network) Prove(known uint32) *ProvenRegistry {
 	r := n.roster.Load()
-	if r.proof == nil || r.ref.Changes <= known {
+	if r.proof == nil || r.outlined || r.ref.Changes <= known {
 		return nil
 	}
 	return &ProvenRegistry{Header: r.proof.Header, Finality: r.proof.Finality, Amendments: r.amendments[known:]}

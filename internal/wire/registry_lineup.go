@@ -45,23 +45,25 @@ type lineup struct {
 	storageEpoch uint32
 	network      sig.Hash   // the ID, which names the first era
 	eras         []begunEra // the later ones
+	landmarks    sig.Hash   // chains those so far
 	version
 	before *lineup
 }
 
 func firstLineup(id sig.Hash, g *Genesis) *lineup {
-	l := &lineup{network: id, gateways: g.Gateways, admins: g.Admins, rules: Rules(g.Version)}
-	var gateways []Member
-	for _, gateway := range g.Gateways {
-		gateways = append(gateways, gateway.Member)
-	}
-	for role, members := range map[Role][]Member{
-		RoleSequencer: g.Sequencers, RoleStorage: g.Storage, RoleGateway: gateways,
-	} {
-		l.committees[role] = newCommittee(role, 0, members)
-	}
+	l := &lineup{network: id, admins: g.Admins, rules: Rules(g.Version)}
+	l.committees[RoleSequencer], l.committees[RoleStorage] = newCommittee(RoleSequencer, 0, g.Sequencers), newCommittee(RoleStorage, 0, g.Storage)
+	l.setGateways(g.Gateways)
 	l.grouping = firstGrouping(l.committees[RoleStorage], g.Params.StorageGroups)
 	return l
+}
+
+func (l *lineup) setGateways(gateways []Gateway) {
+	var members []Member
+	for _, gateway := range gateways {
+		members = append(members, gateway.Member)
+	}
+	l.gateways, l.committees[RoleGateway] = gateways, newCommittee(RoleGateway, 0, members)
 }
 
 // at returns the revision in force in a slot.

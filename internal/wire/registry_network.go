@@ -27,6 +27,7 @@ type Network struct {
 	Genesis *Genesis
 	Params  Params
 
+	limits []string // see LimitedTo
 	roster atomic.Pointer[roster]
 }
 

@@ -142,6 +142,9 @@ func (n *Network) checkSigned(digest sig.Hash, approvals []Approval, what string
 // checkUndoing keeps retired admins from going back to when they were in office. If the other registry lacks a change of
 // admins that n knows, n's admins must be among these, whose signatures the caller has verified.
 func (n *Network) checkUndoing(other *Network, approvals []Approval) error {
+	if other.extends(n.Registry()) { // the amendments of an outline would not show that
+		return nil
+	}
 	undone, theirs := n.Amendments(), other.Amendments()
 	var none RegistryRef
 	for len(undone) > 0 && len(theirs) > 0 && none.after(&undone[0]) == none.after(&theirs[0]) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -23,16 +24,22 @@ type Amendment struct {
 type RegistryRef struct {
 	Changes uint32
 	Digest  sig.Hash // chains the amendments
+	Outline sig.Hash // commits to the registry's outlines; zero if it has none
 }
 
+// history leaves out what follows from the amendments.
+func (r RegistryRef) history() RegistryRef { return RegistryRef{Changes: r.Changes, Digest: r.Digest} }
+
 func (r RegistryRef) after(a *Amendment) RegistryRef {
-	return RegistryRef{r.Changes + 1, sig.Digest("harborline/registry/1", &r.Digest, codec.Func(a.codeAdmitted))}
+	return RegistryRef{Changes: r.Changes + 1, Digest: sig.Digest("harborline/registry/1", &r.Digest, codec.Func(a.codeAdmitted))}
 }
 
 // roster is the part of the registry that changes, with its history. It is not written once a Network holds it.
 type roster struct {
-	ref        RegistryRef
+	ref        RegistryRef // without the outline
 	amendments []Amendment
+	outlined   bool // it lacks the amendments that its outline did
+	derived    derived
 	bytes      int      // of their changes
 	chains     []*entry // the newest of each
 	lineup     *lineup
@@ -58,6 +65,14 @@ type entry struct {
 	committee   *Committee
 	checkpoints *admittedCheckpoint
 	before      *entry
+	leaf        atomic.Pointer[sig.Hash] // of its abstract, once that is known
+}
+
+func (e *entry) first() *entry {
+	for e.before != nil {
+		e = e.before
+	}
+	return e
 }
 
 // completed gives a chain's next entry the past upgrades that its change has no room for.
@@ -74,7 +89,9 @@ func (e *entry) changed(c *Change, v version) *entry {
 	case e == nil:
 		return &entry{Chain: c.Chain, version: v}
 	case c.Checkpoint != nil:
-		return &entry{e.Chain, v, e.committee, &admittedCheckpoint{c.Checkpoint, v.admitted, e.checkpoints}, e}
+		return &entry{
+			Chain: e.Chain, version: v, committee: e.committee, checkpoints: &admittedCheckpoint{c.Checkpoint, v.admitted, e.checkpoints}, before: e,
+		}
 	}
 	return &entry{Chain: e.completed(c.Chain, v.admitted), version: v, checkpoints: e.checkpoints, before: e}
 }
@@ -144,7 +161,7 @@ func (r *roster) put(e *entry) {
 
 func (r *roster) clone() *roster {
 	return &roster{
-		ref: r.ref, amendments: slices.Clip(r.amendments), bytes: r.bytes, lineup: r.lineup,
+		ref: r.ref, amendments: slices.Clip(r.amendments), bytes: r.bytes, lineup: r.lineup, outlined: r.outlined,
 		chains: slices.Clone(r.chains), names: maps.Clone(r.names), seats: maps.Clone(r.seats), executorKeys: r.executorKeys,
 	}
 }
@@ -154,16 +171,19 @@ func (r *roster) amended(list []Amendment) *roster {
 	for _, a := range list {
 		next.ref, next.amendments = next.ref.after(&a), append(next.amendments, a)
 		next.bytes += len(codec.Encode(&a.Change))
-		v := version{revision: a.Change.Revision, admitted: a.Slot, ref: next.ref, bytes: next.bytes}
-		if a.Change.OfChain() || a.Change.Checkpoint != nil {
-			next.put(next.revisedBy(&a.Change).changed(&a.Change, v))
-		} else if era := a.Change.Era; era != nil {
-			next.putLineup(next.lineup.begin(era, v))
-		} else {
-			next.putLineup(next.lineup.changed(&a.Change, v))
-		}
+		next.apply(&a, version{revision: a.Change.Revision, admitted: a.Slot, ref: next.ref, bytes: next.bytes})
 	}
 	return next
+}
+
+func (r *roster) apply(a *Amendment, v version) {
+	if a.Change.OfChain() || a.Change.Checkpoint != nil {
+		r.put(r.revisedBy(&a.Change).changed(&a.Change, v))
+	} else if era := a.Change.Era; era != nil {
+		r.putLineup(r.lineup.begin(era, v))
+	} else if r.putLineup(r.lineup.changed(&a.Change, v)); a.Change.isLandmark() {
+		r.lineup.landmarks = (&Numbered{v.ref.Changes, *a}).after(r.lineup.landmarks)
+	}
 }
 
 func (r *roster) putLineup(l *lineup) {
@@ -181,7 +201,7 @@ func newRoster(l *lineup) *roster {
 }
 
 func (n *Network) with(r *roster) *Network {
-	other := &Network{ID: n.ID, Genesis: n.Genesis, Params: n.Params}
+	other := &Network{ID: n.ID, Genesis: n.Genesis, Params: n.Params, limits: n.limits}
 	other.roster.Store(r)
 	return other
 }
@@ -192,10 +212,10 @@ func (n *Network) Clone() *Network { return n.with(n.roster.Load()) }
 // Amended returns a Network with further amendments, which the caller vouches for.
 func (n *Network) Amended(list ...Amendment) *Network { return n.with(n.roster.Load().amended(list)) }
 
-// After returns a Network without the amendments of later slots.
+// After returns a Network without the amendments of later slots. An outline stays as it is.
 func (n *Network) After(slot Slot) *Network {
 	r := n.roster.Load()
-	if count := len(r.amendments); count == 0 || r.amendments[count-1].Slot <= slot {
+	if count := len(r.amendments); count == 0 || r.outlined || r.amendments[count-1].Slot <= slot {
 		return n.with(r)
 	}
 	past := newRoster(r.lineup.at(slot + 1))
@@ -228,7 +248,10 @@ func (r *roster) newer(other *roster) bool {
 }
 
 // Registry names the registry that n has.
-func (n *Network) Registry() RegistryRef { return n.roster.Load().ref }
+func (n *Network) Registry() RegistryRef {
+	r := n.roster.Load()
+	return RegistryRef{r.ref.Changes, r.ref.Digest, r.outline()}
+}
 
 // Amendments lists those that n has, oldest first. The caller must not change them.
 func (n *Network) Amendments() []Amendment { return slices.Clip(n.roster.Load().amendments) }
@@ -240,7 +263,7 @@ func (n *Network) Revision(id ChainID) uint32 { return n.roster.Load().chains[id
 func (n *Network) Admitted(c *Change) Slot {
 	r := n.roster.Load()
 	is := func(v version) bool {
-		return v.revision == c.Revision && r.amendments[v.ref.Changes-1].Change.Digest(n) == c.Digest(n)
+		return !r.outlined && v.revision == c.Revision && r.amendments[v.ref.Changes-1].Change.Digest(n) == c.Digest(n)
 	}
 	for e := r.revisedBy(c); e != nil && e.admitted != 0; e = e.before {
 		if is(e.version) {
@@ -301,7 +324,20 @@ func (a *Amendment) codeAdmitted(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (r *RegistryRef) Code(c *codec.Coder) {
-	if codec.Uint(c, &r.Changes); r.Changes > 0 {
+	const withOutline = 1 << 32
+	count := uint64(r.Changes)
+	if r.Outline != (sig.Hash{}) {
+		count += withOutline
+	}
+	if codec.Uint(c, &count); c.Decoding() {
+		*r = RegistryRef{Changes: uint32(count)}
+	}
+	if r.Changes > 0 {
 		r.Digest.Code(c)
+	}
+	if count >= withOutline {
+		if r.Outline.Code(c); count >= 2*withOutline || r.Changes == 0 || r.Outline == (sig.Hash{}) {
+			c.Fail("the registry's outline is not valid")
+		}
 	}
 }

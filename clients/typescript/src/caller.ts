@@ -137,6 +137,7 @@ export class Caller {
   ): Promise<T> {
     if (this.registry.isOutdated) throw turnedAway(outdated(), submission);
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384, maxPendingBytes = 1 << 30 } = this.options;
+    if (this.network.limits.length > 0) for (const leg of submission?.chains ?? []) this.network.chain(leg);
     const { id = 0, name = "" } = chain === undefined ? {} : this.network.chain(chain);
     const gateways = this.gatewaysFor({ chain: id, sender: submission?.signers[submission.chains.indexOf(name)] });
     if (this.#pending >= maxPending || this.#pendingBytes + bytes > maxPendingBytes) {

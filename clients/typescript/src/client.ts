@@ -81,7 +81,7 @@ export class Client {
 
   /** Makes a client from the text of a genesis file, and learns the chains that were registered since. */
   static async connect(genesis: string, options: ConnectOptions = {}): Promise<Client> {
-    const client = new Client(Network.parse(genesis), options);
+    const client = new Client(Network.parse(genesis).limitedTo(options.chains ?? []), options);
     if (options.registry) await client.network.restore(options.registry);
     await client.refresh(options);
     return client;

@@ -12,13 +12,22 @@ export class EarlierEra extends Error {
   override readonly message = "it is still in an earlier era";
 }
 
+/** A network must be given the whole registry, by complete. */
+export class Outlined extends Error {
+  override readonly message = "an outline of the registry cannot enter a new era";
+}
+
 /** A genesis, with the changes to its registry as far as they have been learnt. The genesis is all that is trusted. */
 export class Network {
   readonly id: string;
   #roster: Roster;
   #revision = 0;
 
-  private constructor(readonly genesis: Genesis) {
+  private constructor(
+    readonly genesis: Genesis,
+    /** @internal The chains that it is limited to, if any. */
+    readonly limits: readonly string[] = [],
+  ) {
     this.id = wire.genesis.digest(genesis);
     this.#roster = new Roster(this.id, genesis);
   }
@@ -35,21 +44,33 @@ export class Network {
     });
   }
 
+  /**
+   * @internal Returns a copy that may learn only an outline of these chains. All that it says of another chain, but for its name and
+   * when it was registered, means nothing.
+   */
+  limitedTo(chains: readonly string[]): Network {
+    const limited = new Network(this.genesis, [...chains]);
+    limited.#roster = this.#roster;
+    return limited;
+  }
+
   get chains(): readonly Chain[] {
     return this.#roster.chains;
   }
 
   /** Finds a chain by its name or its id. */
   find(chain: string | number): Chain | undefined {
-    return typeof chain === "number"
-      ? this.#roster.chains[chain - 1]
-      : this.#roster.chains.find(({ name }) => name === chain);
+    const { chains, ids } = this.#roster;
+    return chains[(typeof chain === "number" ? chain : (ids.get(chain) ?? 0)) - 1];
   }
 
-  /** Like find, but throws unknown_chain. */
+  /** Like find, but throws unknown_chain, also for the name of a chain that the client is not to use. */
   chain(chain: string | number): Chain {
     const found = this.find(chain);
     if (!found) throw new HarborlineError("unknown_chain", `the network has no chain ${JSON.stringify(chain)}`);
+    if (chain === found.name && this.limits.length > 0 && !this.limits.includes(chain)) {
+      throw new HarborlineError("unknown_chain", `the chain "${chain}" is not in the client's option chains`);
+    }
     return found;
   }
 
@@ -66,7 +87,7 @@ export class Network {
 
   /** How many changes to the registry have been learnt. */
   get changes(): number {
-    return this.#roster.amendments.length;
+    return this.#roster.changes;
   }
 
   /** How many chains a slot has. Like any change, a registration is in force from the next slot. */
@@ -124,6 +145,26 @@ export class Network {
     this.#adopt(learnt);
   }
 
+  /** @internal Takes on an outline, unless it has learnt anything. It throws if that is not proven. */
+  async learnOutline(outline: Uint8Array): Promise<void> {
+    const learnt = new Roster(this.id, this.genesis);
+    must(this.limits.length > 0, "no outline was asked for");
+    await learnt.learnOutline(decode(wire.outline, outline), this.limits);
+    if (this.changes === 0) this.#adopt(learnt);
+  }
+
+  /** @internal Returns a network with only the genesis. */
+  unamended(): Network {
+    return new Network(this.genesis);
+  }
+
+  /** @internal Takes on what that has learnt, by the rules for entering an era. */
+  complete(whole: Network): void {
+    if (whole.era === this.id) throw new EarlierEra();
+    checkUnasked(this.#roster, whole.#roster);
+    this.#adopt(whole.#roster);
+  }
+
   /**
    * Takes on the content of a node's file "registry", which must come from the network's operators. Unlike learn, it enters an
    * era that only the admins have signed.
@@ -146,17 +187,19 @@ export class Network {
     const count = Math.max(proof.header.registry.changes, era ? lastOf(era.kept).registry.changes + 1 : 0);
     if (name === known.era && count <= this.changes) return known;
     if (era && name !== known.era && !known.precedes(era, name)) throw new EarlierEra();
+    if (name !== known.era && known.skipped > 0) throw new Outlined();
     const omitted = count - amendments.length;
     must(omitted >= 0 && omitted <= this.changes, "the amendments do not lead to the header's registry");
     const learnt = name === known.era ? known.copy() : new Roster(this.id, this.genesis);
-    await learnt.learn(proof, known.amendments.slice(0, omitted).concat(amendments).slice(learnt.amendments.length));
+    const earlier = known.amendments.slice(learnt.changes, omitted);
+    await learnt.learn(proof, earlier.concat(amendments.slice(Math.max(learnt.changes - omitted, 0))));
     return learnt;
   }
 
   /** Another call may have learnt more meanwhile. */
   #adopt(learnt: Roster): void {
     const [known, era] = [this.#roster, learnt.eras.at(-1)];
-    if (learnt.era === known.era ? learnt.amendments.length > this.changes : era && known.precedes(era, era.name)) {
+    if (learnt.era === known.era ? learnt.changes > this.changes : era && known.precedes(era, era.name)) {
       this.#roster = learnt;
       this.#revision++;
     }
@@ -198,6 +241,7 @@ function checkUnasked(known: Roster, learnt: Roster): void {
   const firstUndone = known.amendments.findIndex((own, i) => link(own) !== link(learnt.amendments[i]));
   must(
     firstUndone < 0 ||
+      learnt.extends(known) || // the amendments of an outline would not show that
       !known.amendments.slice(firstUndone).some(({ change }) => change.admins) ||
       known.isApprovedBy(entered.flatMap(({ approvers }) => approvers)),
     "the recovery undoes a change of the admins, and the present ones have not signed it",

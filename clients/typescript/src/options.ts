@@ -31,6 +31,11 @@ export interface CallOptions {
 }
 
 export interface ConnectOptions extends ClientOptions, CallOptions {
+  /**
+   * Limits the client to these chains. It then learns only an outline of the registry, so its start does not take longer as the
+   * network grows old. Its network has only the names of other chains.
+   */
+  chains?: string[];
   /** The content of a node's file "registry". It is needed after a recovery that too few sequencers could confirm. */
   registry?: Uint8Array;
 }

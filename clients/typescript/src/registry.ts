@@ -6,7 +6,7 @@ import { inFuture, noteFinalTime, noteLogTime } from "./clock.js";
 import { decode } from "./codec.js";
 import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
-import { EarlierEra, type Network } from "./network.js";
+import { EarlierEra, type Network, Outlined } from "./network.js";
 import { ReplyWait } from "./patience.js";
 import type { Verifier } from "./proof/judge.js";
 import * as wire from "./wire.js";
@@ -61,23 +61,33 @@ export class Registry {
   }
 
   /** Brings the network up to a gateway's registry, verified, and returns that gateway's final header, which is not. */
-  async learn(gateway: Gateway, signal: AbortSignal): Promise<Uint8Array> {
-    const { changes, era } = this.network;
-    const { provenRegistry, timeUs, finalHeader } = await gateway.registry.registry(
-      { knownChanges: changes, era },
+  async learn(gateway: Gateway, signal: AbortSignal, network = this.network): Promise<Uint8Array> {
+    const { changes, era } = network;
+    const { provenRegistry, outline, timeUs, finalHeader } = await gateway.registry.registry(
+      { knownChanges: changes, era, canonicalOnly: true, outlineOf: changes === 0 ? [...network.limits] : [] },
       { signal },
     );
-    if (timeUs > 0n) noteLogTime(this.network, timeUs);
-    if (provenRegistry.length > 0) {
-      await this.network.learn(provenRegistry).catch((cause: unknown) => {
-        if (cause instanceof EarlierEra) throw fromAttempt(cause);
-        this.isOutdated ||= cause instanceof HarborlineError && cause.code === "outdated";
-        throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);
-      });
-    }
+    if (timeUs > 0n) noteLogTime(network, timeUs);
+    const take = async () => {
+      if (outline.length > 0) await network.learnOutline(outline);
+      else if (provenRegistry.length > 0) await network.learn(provenRegistry);
+    };
+    const fail = (cause: unknown) => {
+      if (cause instanceof EarlierEra) throw fromAttempt(cause);
+      this.isOutdated ||= cause instanceof HarborlineError && cause.code === "outdated";
+      throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);
+    };
+    await take().catch(async (cause: unknown) => {
+      if (!(cause instanceof Outlined)) fail(cause);
+      const whole = network.unamended();
+      await this.learn(gateway, signal, whole);
+      await Promise.resolve(whole)
+        .then((learnt) => network.complete(learnt))
+        .catch(fail);
+    });
     // A long registry comes in pages.
-    const learnt = this.network.changes > changes || this.network.era !== era;
-    if (learnt && provenRegistry.length > leastPageBytes) return this.learn(gateway, signal);
+    const learnt = network.changes > changes || network.era !== era;
+    if (learnt && provenRegistry.length > leastPageBytes) return this.learn(gateway, signal, network);
     if (inFuture(timeUs)) {
       const judge = await this.verifier.judge(finalHeader, Date.now()).catch(() => undefined);
       if (judge) noteFinalTime(this.network, judge.time);

@@ -1,7 +1,7 @@
 // The registry at one moment, and the proofs that lead from it to a later one.
 
 import type { Decoded } from "./codec.js";
-import { verifyFast } from "./crypto.js";
+import { merkleClimb, verifyFast } from "./crypto.js";
 import { must, outdated } from "./errors.js";
 import * as wire from "./wire.js";
 
@@ -9,6 +9,20 @@ export type Genesis = Decoded<typeof wire.genesis> & { drill?: true };
 
 /** A chain's entry in the registry. Its id is its position there, from 1. */
 export type Chain = Decoded<typeof wire.chain> & { id: number };
+
+type Outline = Decoded<typeof wire.outline>;
+
+const unknownChain = {
+  app: "",
+  app_version: 0,
+  genesis: wire.zeroHash,
+  executors: [],
+  quota_bytes_per_second: 0n,
+  contended: false,
+  holds_for: [],
+  owner: wire.zeroHash,
+  upgrades: [],
+};
 
 type Members = readonly { key: string }[];
 
@@ -31,6 +45,7 @@ const otherEpoch = "the header is not of the sequencers that the known registry 
 /** A network holds one that no longer changes. Only a copy learns, so a proof that fails halfway leaves no trace. */
 export class Roster {
   chains: Chain[] = [];
+  ids = new Map<string, number>();
   /** The slot that registered each chain. */
   registered: number[] = [];
   /** The entry that each chain was registered with. */
@@ -45,6 +60,8 @@ export class Roster {
   /** Oldest first. */
   eras: BegunEra[] = [];
   amendments: wire.Amendment[] = [];
+  /** How many it lacks of those, since it began as an outline. */
+  skipped = 0;
   /** Chains the amendments. */
   digest = wire.zeroHash;
 
@@ -59,10 +76,14 @@ export class Roster {
     for (const chain of genesis.chains) this.#put(chain, 0);
   }
 
+  get changes(): number {
+    return this.amendments.length + this.skipped;
+  }
+
   copy(): Roster {
     const fields = Object.entries(this).map(([name, value]: [string, unknown]) => [
       name,
-      Array.isArray(value) ? value.slice() : value,
+      Array.isArray(value) ? value.slice() : value instanceof Map ? new Map(value) : value,
     ]);
     return Object.assign(new Roster(this.id, { ...this.genesis, chains: [] }), Object.fromEntries(fields) as object);
   }
@@ -136,19 +157,61 @@ export class Roster {
   /** Takes the amendments of a header that the caller has verified. */
   #leadTo({ registry, view }: wire.BlockHeader, amendments: wire.Amendment[]): void {
     must(amendments.length === 0 || epochOf(view) === this.epochs.length - 1, gap);
-    const digest = amendments.reduce(
-      (before, amendment) => wire.registryLink.digest({ before, amendment }),
-      this.digest,
-    );
-    must(digest === registry.digest && this.amendments.length + amendments.length === registry.changes, gap);
-    if (amendments.some(({ change }) => (change.clientFormat ?? 0) > wire.clientFormat)) {
-      throw outdated();
-    }
+    const digest = chained(this.digest, amendments);
+    must(digest === registry.digest && this.changes + amendments.length === registry.changes, gap);
+    this.#applyAll(amendments);
+    [this.amendments, this.digest] = [this.amendments.concat(amendments), digest];
+  }
+
+  #applyAll(amendments: Pick<wire.Amendment, "slot" | "change">[]): void {
+    if (amendments.some(({ change }) => (change.clientFormat ?? 0) > wire.clientFormat)) throw outdated();
     for (const { slot, change } of amendments) {
       const sequencers = this.#apply(change, slot, this.#sequencers);
       if (sequencers !== this.#sequencers) this.epochs.push({ after: slot, sequencers, era: this.era });
     }
-    [this.amendments, this.digest] = [this.amendments.concat(amendments), digest];
+  }
+
+  /** Takes an outline, as in the Go package internal/wire, from the genesis on. Only the names of other chains are left. */
+  async learnOutline({ steps, directory, directoryProof, chains }: Outline, wanted: readonly string[]): Promise<void> {
+    let landmarks = wire.zeroHash;
+    for (const step of steps) {
+      const { header, finality } = step.proof;
+      must(epochOf(header.view) === this.epochs.length - 1, otherEpoch);
+      await this.checkFinal(header, finality);
+      landmarks = step.landmarks.reduce(
+        (before, landmark) => wire.landmarkLink.digest({ before, landmark }),
+        landmarks,
+      );
+      must(wire.outlineRoot.digest({ landmarks, rest: step.rest }) === header.registry.outline, gap);
+      this.#applyAll(step.landmarks);
+    }
+    const [last, all] = [steps.at(-1), [...this.chains.map(({ name }) => ({ name, slot: 0 })), ...directory.chains]];
+    must(last, gap);
+    const holds = (leaf: string, at: number, proof: string[]) =>
+      merkleClimb(leaf, at, 1 + all.length, proof) === last.rest;
+    must(holds(wire.directory.digest(directory), 0, directoryProof), gap);
+    must(
+      chains.every(({ id, abstract, proof }) => holds(wire.abstract.digest(abstract), id, proof)),
+      gap,
+    );
+    const abstracts = new Map(chains.map(({ id, abstract }) => [id, abstract]));
+    for (const [at, { name, slot }] of all.entries()) {
+      const abstract = abstracts.get(at + 1);
+      must(abstract ?? !wanted.includes(name), gap);
+      if (abstract) this.#applyAll(abstract);
+      else this.#put({ ...unknownChain, name }, slot);
+    }
+    this.gateways = directory.gateways.map(({ url }) => url);
+    this.amendments = [...steps.flatMap((step) => step.landmarks), ...[...abstracts.values()].flat()]
+      .sort((a, b) => a.number - b.number)
+      .map(({ slot, change }) => ({ slot, change, handover: [] }));
+    const { changes, digest } = last.proof.header.registry;
+    [this.skipped, this.digest] = [changes - this.amendments.length, digest];
+  }
+
+  /** Reports whether its amendments begin with all of another's. */
+  extends({ changes, digest }: Roster): boolean {
+    return changes <= this.changes && chained(wire.zeroHash, this.amendments.slice(0, changes)) === digest;
   }
 
   async #learnEra(amendment: wire.Amendment, era: wire.Era, before: wire.Amendment[]): Promise<void> {
@@ -205,11 +268,16 @@ export class Roster {
   }
 
   #put(chain: Omit<Chain, "id">, slot: number): void {
-    const id = this.chains.find(({ name }) => name === chain.name)?.id ?? this.chains.length + 1;
+    const id = this.ids.get(chain.name) ?? this.chains.length + 1;
+    this.ids.set(chain.name, id);
     this.chains[id - 1] = { ...chain, id };
     this.registered[id - 1] ??= slot;
     this.firstEntries[id - 1] ??= { ...chain, id };
   }
+}
+
+function chained(digest: string, amendments: wire.Amendment[]): string {
+  return amendments.reduce((before, amendment) => wire.registryLink.digest({ before, amendment }), digest);
 }
 
 /** Throws unless each header is the parent of the next. */

@@ -223,14 +223,21 @@ export const change = tagged("change/1", verbatim(map(changeFields, withEra, (va
 const admitted = { slot: uint, change };
 export const registryLink = tagged("registry/1", struct({ before: hex32, amendment: struct(admitted) }));
 
-const registryRef: Codec<{ changes: number; digest: string }> = {
-  write(out, value) {
-    uint32.write(out, value.changes);
-    if (value.changes > 0) hex32.write(out, value.digest);
+const withOutline = 2 ** 32;
+const registryRef: Codec<{ changes: number; digest: string; outline?: string }> = {
+  write(out, { changes, digest, outline }) {
+    uint.write(out, changes + (outline ? withOutline : 0));
+    if (changes > 0) hex32.write(out, digest);
+    if (outline) hex32.write(out, outline);
   },
   read(input) {
-    const changes = uint32.read(input);
-    return { changes, digest: changes > 0 ? hex32.read(input) : zeroHash };
+    const count = uintUpTo(2 * withOutline - 1).read(input);
+    const changes = count % withOutline;
+    const ref = { changes, digest: changes > 0 ? hex32.read(input) : zeroHash };
+    if (count < withOutline) return ref;
+    const outline = hex32.read(input);
+    if (changes === 0 || outline === zeroHash) throw new Error("the registry's outline is not valid");
+    return { ...ref, outline };
   },
 };
 
@@ -692,3 +699,24 @@ export const foundSlices = list(provenSlice, 64);
 export const provenRegistry = struct({ header: blockHeader, finality, amendments });
 /** The content of a node's file "registry". */
 export const savedRegistry = struct({ version: version(1), proven: provenRegistry });
+
+// An outline of the registry.
+
+const numberedAmendment = struct({ number: uint32, ...admitted });
+export const landmarkLink = tagged("landmark/1", struct({ before: hex32, landmark: numberedAmendment }));
+export const abstract = tagged("abstract/1", list(numberedAmendment, maxList));
+export const directory = tagged(
+  "directory/1",
+  struct({
+    revision: uint32,
+    gateways: list(gateway, maxMembers),
+    chains: list(struct({ name: text(64), slot: uint }), maxChains),
+  }),
+);
+export const outlineRoot = tagged("outline/1", struct({ landmarks: hex32, rest: hex32 }));
+export const outline = struct({
+  steps: list(struct({ landmarks: abstract, proof: finalHeader, rest: hex32 }), maxList),
+  directory,
+  directoryProof: proof,
+  chains: list(struct({ id: uint32, abstract, proof }), maxChains),
+});

@@ -22,30 +22,54 @@ func From(
 	return ask(ctx, gateway, n, n.Learn)
 }
 
-// AsClient is From for a client, which goes on under newer rules unless they need a newer wire.ClientFormat.
+// AsClient is From for a client, which goes on under newer rules unless they need a newer wire.ClientFormat. One that is
+// limited to some chains starts with an outline.
 func AsClient(
 	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network,
 ) (*pb.RegistryResponse, error) {
-	return ask(ctx, gateway, n, n.LearnAsClient)
+	reply, err := ask(ctx, gateway, n, n.LearnAsClient)
+	if errors.Is(err, wire.ErrOutlined) {
+		whole := n.Unamended()
+		if reply, err = ask(ctx, gateway, whole, whole.LearnAsClient); err == nil {
+			err = unproven(n.Complete(whole))
+		}
+	}
+	return reply, err
 }
 
 func ask(
 	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network, learn func(*wire.ProvenRegistry) error,
 ) (*pb.RegistryResponse, error) {
 	known := n.Clone()
-	reply, err := gateway.Registry(ctx, &pb.RegistryRequest{KnownChanges: known.Registry().Changes, Era: known.Era().String()})
-	if err != nil || len(reply.GetProvenRegistry()) == 0 {
+	req := &pb.RegistryRequest{KnownChanges: known.Registry().Changes, Era: known.Era().String(), CanonicalOnly: true}
+	if req.KnownChanges == 0 {
+		req.OutlineOf = n.Limits()
+	}
+	reply, err := gateway.Registry(ctx, req)
+	if err != nil {
 		return reply, err
 	}
+	var outline wire.Outline
 	var proven wire.ProvenRegistry
-	if err = wire.DecodeUntrusted(reply.GetProvenRegistry(), &proven); err == nil {
-		err = learn(&proven)
+	if len(reply.GetOutline()) > 0 {
+		if err = wire.DecodeUntrusted(reply.GetOutline(), &outline); err == nil {
+			err = n.LearnOutline(&outline)
+		}
+	} else if len(reply.GetProvenRegistry()) > 0 {
+		if err = wire.DecodeUntrusted(reply.GetProvenRegistry(), &proven); err == nil {
+			err = learn(&proven)
+		}
 	}
-	if err != nil && !errors.Is(err, wire.ErrNewerRules) {
-		err = fmt.Errorf("%w: %w", ErrUnproven, err)
-	}
+	err = unproven(err)
 	if err == nil && n.Newer(known) && proven.MayContinue() {
 		return ask(ctx, gateway, n, learn)
 	}
 	return reply, err
+}
+
+func unproven(err error) error {
+	if err != nil && !errors.Is(err, wire.ErrNewerRules) {
+		return fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	return err
 }

@@ -26,7 +26,11 @@ type RegistryRequest struct {
 	// How many amendments the caller has.
 	KnownChanges uint32 `protobuf:"varint,1,opt,name=known_changes,json=knownChanges,proto3" json:"known_changes,omitempty"`
 	// The name of the caller's era, in hex. Empty means the first. A caller in another era gets all amendments.
-	Era           string `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
+	Era string `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
+	// Leaves the response's chains out.
+	CanonicalOnly bool `protobuf:"varint,3,opt,name=canonical_only,json=canonicalOnly,proto3" json:"canonical_only,omitempty"`
+	// If the caller has no amendments, and uses only these chains, it may get an outline in place of proven_registry.
+	OutlineOf     []string `protobuf:"bytes,4,rep,name=outline_of,json=outlineOf,proto3" json:"outline_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +79,20 @@ func (x *RegistryRequest) GetEra() string {
 	return ""
 }
 
+func (x *RegistryRequest) GetCanonicalOnly() bool {
+	if x != nil {
+		return x.CanonicalOnly
+	}
+	return false
+}
+
+func (x *RegistryRequest) GetOutlineOf() []string {
+	if x != nil {
+		return x.OutlineOf
+	}
+	return nil
+}
+
 type RegistryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical: a final header, its proof, and the amendments that the caller lacks. Empty if it lacks none.
@@ -86,7 +104,9 @@ type RegistryResponse struct {
 	TimeUs uint64 `protobuf:"varint,4,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// Canonical: that slot's header and its proof. A client checks it before it counts an expiry from a time that is ahead
 	// of its own clock.
-	FinalHeader   []byte `protobuf:"bytes,5,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
+	FinalHeader []byte `protobuf:"bytes,5,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
+	// Canonical: an Outline.
+	Outline       []byte `protobuf:"bytes,6,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +172,13 @@ func (x *RegistryResponse) GetTimeUs() uint64 {
 func (x *RegistryResponse) GetFinalHeader() []byte {
 	if x != nil {
 		return x.FinalHeader
+	}
+	return nil
+}
+
+func (x *RegistryResponse) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
 	}
 	return nil
 }
@@ -327,16 +354,20 @@ var File_harborline_v1_registry_proto protoreflect.FileDescriptor
 
 const file_harborline_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1charborline/v1/registry.proto\x12\rharborline.v1\"H\n" +
+	"\x1charborline/v1/registry.proto\x12\rharborline.v1\"\x8e\x01\n" +
 	"\x0fRegistryRequest\x12#\n" +
 	"\rknown_changes\x18\x01 \x01(\rR\fknownChanges\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\tR\x03era\"\xc3\x01\n" +
+	"\x03era\x18\x02 \x01(\tR\x03era\x12%\n" +
+	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\x12\x1d\n" +
+	"\n" +
+	"outline_of\x18\x04 \x03(\tR\toutlineOf\"\xdd\x01\n" +
 	"\x10RegistryResponse\x12'\n" +
 	"\x0fproven_registry\x18\x01 \x01(\fR\x0eprovenRegistry\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x126\n" +
 	"\x06chains\x18\x03 \x03(\v2\x1e.harborline.v1.RegisteredChainR\x06chains\x12\x17\n" +
 	"\atime_us\x18\x04 \x01(\x04R\x06timeUs\x12!\n" +
-	"\ffinal_header\x18\x05 \x01(\fR\vfinalHeader\"\x86\x01\n" +
+	"\ffinal_header\x18\x05 \x01(\fR\vfinalHeader\x12\x18\n" +
+	"\aoutline\x18\x06 \x01(\fR\aoutline\"\x86\x01\n" +
 	"\x0fRegisteredChain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harborline/v1/registry.proto.
  */
 export const file_harborline_v1_registry: GenFile = /*@__PURE__*/
-  fileDesc("ChxoYXJib3JsaW5lL3YxL3JlZ2lzdHJ5LnByb3RvEg1oYXJib3JsaW5lLnYxIjUKD1JlZ2lzdHJ5UmVxdWVzdBIVCg1rbm93bl9jaGFuZ2VzGAEgASgNEgsKA2VyYRgCIAEoCSKQAQoQUmVnaXN0cnlSZXNwb25zZRIXCg9wcm92ZW5fcmVnaXN0cnkYASABKAwSDAoEc2xvdBgCIAEoBBIuCgZjaGFpbnMYAyADKAsyHi5oYXJib3JsaW5lLnYxLlJlZ2lzdGVyZWRDaGFpbhIPCgd0aW1lX3VzGAQgASgEEhQKDGZpbmFsX2hlYWRlchgFIAEoDCJgCg9SZWdpc3RlcmVkQ2hhaW4SCgoCaWQYASABKA0SDAoEbmFtZRgCIAEoCRILCgNhcHAYAyABKAkSEwoLYXBwX3ZlcnNpb24YBCABKA0SEQoJY29udGVuZGVkGAUgASgIIi4KFUNoYW5nZVJlZ2lzdHJ5UmVxdWVzdBIVCg1zaWduZWRfY2hhbmdlGAEgASgMIiYKFkNoYW5nZVJlZ2lzdHJ5UmVzcG9uc2USDAoEc2xvdBgBIAEoBDLHAQoPUmVnaXN0cnlTZXJ2aWNlElAKCFJlZ2lzdHJ5Eh4uaGFyYm9ybGluZS52MS5SZWdpc3RyeVJlcXVlc3QaHy5oYXJib3JsaW5lLnYxLlJlZ2lzdHJ5UmVzcG9uc2UiA5ACARJiCg5DaGFuZ2VSZWdpc3RyeRIkLmhhcmJvcmxpbmUudjEuQ2hhbmdlUmVnaXN0cnlSZXF1ZXN0GiUuaGFyYm9ybGluZS52MS5DaGFuZ2VSZWdpc3RyeVJlc3BvbnNlIgOQAgJCQFo+aGFyYm9ybGluZS5leGFtcGxlL2hhcmJvcmxpbmUvcHJvdG8vaGFyYm9ybGluZS92MTtoYXJib3JsaW5ldjFiBnByb3RvMw");
+  fileDesc("ChxoYXJib3JsaW5lL3YxL3JlZ2lzdHJ5LnByb3RvEg1oYXJib3JsaW5lLnYxImEKD1JlZ2lzdHJ5UmVxdWVzdBIVCg1rbm93bl9jaGFuZ2VzGAEgASgNEgsKA2VyYRgCIAEoCRIWCg5jYW5vbmljYWxfb25seRgDIAEoCBISCgpvdXRsaW5lX29mGAQgAygJIqEBChBSZWdpc3RyeVJlc3BvbnNlEhcKD3Byb3Zlbl9yZWdpc3RyeRgBIAEoDBIMCgRzbG90GAIgASgEEi4KBmNoYWlucxgDIAMoCzIeLmhhcmJvcmxpbmUudjEuUmVnaXN0ZXJlZENoYWluEg8KB3RpbWVfdXMYBCABKAQSFAoMZmluYWxfaGVhZGVyGAUgASgMEg8KB291dGxpbmUYBiABKAwiYAoPUmVnaXN0ZXJlZENoYWluEgoKAmlkGAEgASgNEgwKBG5hbWUYAiABKAkSCwoDYXBwGAMgASgJEhMKC2FwcF92ZXJzaW9uGAQgASgNEhEKCWNvbnRlbmRlZBgFIAEoCCIuChVDaGFuZ2VSZWdpc3RyeVJlcXVlc3QSFQoNc2lnbmVkX2NoYW5nZRgBIAEoDCImChZDaGFuZ2VSZWdpc3RyeVJlc3BvbnNlEgwKBHNsb3QYASABKAQyxwEKD1JlZ2lzdHJ5U2VydmljZRJQCghSZWdpc3RyeRIeLmhhcmJvcmxpbmUudjEuUmVnaXN0cnlSZXF1ZXN0Gh8uaGFyYm9ybGluZS52MS5SZWdpc3RyeVJlc3BvbnNlIgOQAgESYgoOQ2hhbmdlUmVnaXN0cnkSJC5oYXJib3JsaW5lLnYxLkNoYW5nZVJlZ2lzdHJ5UmVxdWVzdBolLmhhcmJvcmxpbmUudjEuQ2hhbmdlUmVnaXN0cnlSZXNwb25zZSIDkAICQkBaPmhhcmJvcmxpbmUuZXhhbXBsZS9oYXJib3JsaW5lL3Byb3RvL2hhcmJvcmxpbmUvdjE7aGFyYm9ybGluZXYxYgZwcm90bzM");
 
 /**
  * @generated from message harborline.v1.RegistryRequest
@@ -29,6 +29,20 @@ export type RegistryRequest = Message<"harborline.v1.RegistryRequest"> & {
    * @generated from field: string era = 2;
    */
   era: string;
+
+  /**
+   * Leaves the response's chains out.
+   *
+   * @generated from field: bool canonical_only = 3;
+   */
+  canonicalOnly: boolean;
+
+  /**
+   * If the caller has no amendments, and uses only these chains, it may get an outline in place of proven_registry.
+   *
+   * @generated from field: repeated string outline_of = 4;
+   */
+  outlineOf: string[];
 };
 
 /**
@@ -75,6 +89,13 @@ export type RegistryResponse = Message<"harborline.v1.RegistryResponse"> & {
    * @generated from field: bytes final_header = 5;
    */
   finalHeader: Uint8Array;
+
+  /**
+   * Canonical: an Outline.
+   *
+   * @generated from field: bytes outline = 6;
+   */
+  outline: Uint8Array;
 };
 
 /**
