@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -37,4 +38,22 @@ func TestAChainMayPauseForMostOfItsDeadlineUnderALightLoad(t *testing.T) {
 		w.Node(id).Resume()
 	}
 	w.commits(time.Second, bundle)
+}
+
+func TestALoadThatBeginsAtOnceIsNotCutIntoTinyBatches(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.Run(time.Second)
+	storing, most := map[uint64]bool{}, 0
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Store:
+			storing[m.Header.Sequence] = true
+			most = max(most, len(storing))
+		case *wire.Certificate:
+			delete(storing, m.Header.Sequence)
+		}
+		return m
+	}
+	w.commits(time.Second, w.stream(30*time.Millisecond, 200*time.Microsecond, add(1))...)
+	require.Equal(t, 1, most, "batches on their way to storage at once")
 }

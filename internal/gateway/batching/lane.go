@@ -97,6 +97,10 @@ func (b *Batcher) advance(l *lane, now time.Time) time.Time {
 			l.checks.startDue(b.schedule.period())
 			return time.Time{}
 		}
+		if until := b.awaitsStorage(l); now.Before(until) {
+			l.checks.startDue(until.Sub(now))
+			return until
+		}
 		if l.due.IsZero() || l.due.Sub(now) > 2*b.schedule.period() { // or the clock was set back
 			l.due = b.schedule.sealAfter(now, l.lastDue, l.storing.lead)
 		}
@@ -106,6 +110,15 @@ func (b *Batcher) advance(l *lane, now time.Time) time.Time {
 		l.lastDue, l.due = l.due, time.Time{}
 		l.closing, l.awaited = true, len(l.checks.running)
 	}
+}
+
+// awaitsStorage returns until when the next seal waits for the last batch's certificate, or zero. The beat is still short
+// when a load begins, and a batch in each would swamp storage and the executors.
+func (b *Batcher) awaitsStorage(l *lane) time.Time {
+	if last := len(l.pending) - 1; last >= 0 && l.pending[last].certificate == nil && b.schedule.hastened() {
+		return l.lastDue.Add(b.schedule.interval)
+	}
+	return time.Time{}
 }
 
 func (b *Batcher) takeChecked(c *check) {

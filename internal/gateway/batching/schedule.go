@@ -48,6 +48,9 @@ func (s *schedule) observe(p *wire.ProvenSlice, params wire.Params, wide bool) {
 // period is the time between the seals of a busy lane.
 func (s *schedule) period() time.Duration { return time.Duration(s.every) * cmp.Or(s.beat, s.interval) }
 
+// hastened reports whether the load is so light that the beat is under half the interval.
+func (s *schedule) hastened() bool { return s.beat < s.interval/2 }
+
 func (s *schedule) setOffset(seat uint8, offset time.Duration, seats int) {
 	s.offsets[seat] = offset
 	all := make([]time.Duration, 0, wire.MaxMembers)
