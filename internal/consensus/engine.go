@@ -54,7 +54,7 @@ type Pool interface {
 	) (*wire.Proposal, *ledger.Entry, *ledger.State)
 	// HasWork reports whether that block would order anything.
 	HasWork(parent *ledger.State, at wire.Time) bool
-	// HasBatch reports whether it could order a batch of a gateway.
+	// HasBatch reports whether it could order a batch of a gateway, and no other waits for its check.
 	HasBatch(parent *ledger.State, gateway uint8) bool
 	// AwaitsShare reports whether a report of parent's slot has come, and lacks its quorum.
 	AwaitsShare(parent *ledger.State) bool

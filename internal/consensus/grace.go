@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math/bits"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -16,26 +15,51 @@ const (
 	reportShare = 7
 	// mostGraced keeps the grace under the third of minTimeout from which voters count a leader as late.
 	mostGraced = 32 * time.Millisecond
-	// A gateway is expected while it has had a batch in steadyOf of the last eight slots. So one that was late once is
-	// not made late again.
-	steadyOf = 7
+	// A gateway is expected while the last steadySlots have had steadyBatches of it. One that missed a slot has two in the
+	// next, so it is not made late again.
+	steadySlots, steadyBatches = 8, 7
 )
 
 type grace struct {
-	slot    wire.Slot // the last
-	finalAt time.Time
-	ordered [wire.MaxMembers]uint8 // by gateway: a bit for each of the last slots
+	slot     wire.Slot // the last
+	finalAt  time.Time
+	gateways []supply // by index
+}
+
+// supply is how a gateway's batches have lately come.
+type supply struct {
+	ordered [steadySlots]uint8 // in each of the last slots, up to two
+	offered time.Time          // its last certificate
+}
+
+func (g *grace) of(gateway uint8) *supply {
+	if missing := int(gateway) + 1 - len(g.gateways); missing > 0 {
+		g.gateways = append(g.gateways, make([]supply, missing)...)
+	}
+	return &g.gateways[gateway]
 }
 
 func (g *grace) slotted(block *wire.Block, now time.Time) {
-	for gateway := range g.ordered {
-		g.ordered[gateway] <<= 1
+	g.slot, g.finalAt = block.Header.Slot, now
+	for i := range g.gateways {
+		g.gateways[i].ordered[g.slot%steadySlots] = 0
 	}
 	for i := range block.Body.Batches {
-		g.ordered[block.Body.Batches[i].Header.Lane.Gateway] |= 1
+		count := &g.of(block.Body.Batches[i].Header.Lane.Gateway).ordered[g.slot%steadySlots]
+		*count = min(*count+1, 2)
 	}
-	g.slot, g.finalAt = block.Header.Slot, now
 }
+
+func (s *supply) steady() bool {
+	var batches uint8
+	for _, count := range s.ordered {
+		batches += count
+	}
+	return batches >= steadyBatches
+}
+
+// Offered says that a gateway has sent a certificate.
+func (e *Engine) Offered(gateway uint8) { e.pace.grace.of(gateway).offered = e.cfg.Now() }
 
 // graceOver reports whether a block that was due at a moment has nothing more to wait for. Far apart, too much is
 // always on its way.
@@ -51,7 +75,7 @@ func (p *pacemaker) graceOver(r *round, parent *candidate, due, now time.Time) b
 	case p.pool.AwaitsShare(parent.state):
 		// However short the beat is, a bundle's reports should share a block.
 		end = latest(end, r.workSince.Add(min(p.interval(), mostGraced)/16))
-	case p.awaitsBatch(parent):
+	case p.awaitsBatch(parent, due.Add(-r.pause/2)):
 	case len(parent.block.Body.Batches)+len(parent.block.Body.Reports) == 0:
 		return true
 	case parent.state.Slot == p.grace.slot:
@@ -60,9 +84,11 @@ func (p *pacemaker) graceOver(r *round, parent *candidate, due, now time.Time) b
 	return p.reached(now, end)
 }
 
-func (p *pacemaker) awaitsBatch(parent *candidate) bool {
-	for gateway, slots := range p.grace.ordered {
-		if bits.OnesCount8(slots) >= steadyOf && !p.pool.HasBatch(parent.state, uint8(gateway)) {
+// awaitsBatch reports whether a steady gateway has yet to offer the batch that it has sealed for this block. What it offered before a
+// moment was meant for an earlier one.
+func (p *pacemaker) awaitsBatch(parent *candidate, since time.Time) bool {
+	for gateway := range p.grace.gateways {
+		if s := &p.grace.gateways[gateway]; s.steady() && (s.offered.Before(since) || !p.pool.HasBatch(parent.state, uint8(gateway))) {
 			return true
 		}
 	}

@@ -72,8 +72,8 @@ func (e *Engine) schedule(view wire.View, r *round, parent *candidate, now time.
 
 func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Time) {
 	proposal, entry, state := e.build(view, parent, at)
+	e.pace.tellClock(&proposal.Block) // first, since the reading would age behind a large proposal
 	e.cfg.Send(proposal, e.audience()...)
-	e.pace.tellClock(&proposal.Block)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
 	if entry == nil {
 		c.hash = c.block.Header.Hash()

@@ -102,6 +102,38 @@ func TestALeaderWaitsBrieflyForASteadyGateway(t *testing.T) {
 	require.Less(t, late[len(late)-1], ms, "it is no longer expected")
 }
 
+func TestABatchThatMissesItsSlotMakesNoFurtherOneMiss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 7, func(g *wire.Genesis) { g.Params.SteadySlots = true })
+	interval, g := c.Network.Params.SlotInterval(), c.gateway
+	g.send()
+	c.Run(20 * interval)
+	// Each certificate comes a moment after its block is due, and one in ten after the grace is over too.
+	due := g.follower.Time().Std().Add(3 * interval)
+	for i := range 100 {
+		at := due.Add(time.Duration(i)*interval + interval/10)
+		if i < 20 {
+			at = at.Add(-interval / 3)
+		} else if i%10 == 0 {
+			at = at.Add(interval / 3)
+		}
+		c.After(at.Sub(c.Now()), func() { c.Node(g.cfg.Self).Do(g.send) })
+	}
+	missed := map[uint64]bool{}
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.Proposal); ok {
+			for _, batch := range p.Block.Body.Batches {
+				if h := &batch.Header; p.Block.Header.Time.Std().Sub(due) >= time.Duration(h.Sequence)*interval {
+					missed[h.Sequence] = true
+				}
+			}
+		}
+		return m
+	}
+	c.await(2*time.Second, "all batches", func() bool { return g.ordered == 101 })
+	require.Len(t, missed, 8)
+}
+
 func TestCommitteeOfOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)

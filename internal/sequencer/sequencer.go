@@ -203,6 +203,9 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Certificate:
 		s.admitted(s.pool.AddCertificate(from, m))
+		if from.Role == wire.RoleGateway {
+			s.engine.Offered(from.Index)
+		}
 	case *wire.Announcement:
 		s.admitted(s.pool.Announce(from, &m.BatchHeader))
 	case *wire.Receipt:

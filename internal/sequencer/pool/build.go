@@ -50,11 +50,19 @@ func (p *Pool) HasWork(parent *ledger.State, at wire.Time) bool {
 	return !d.Empty()
 }
 
-// HasBatch reports whether a gateway has a checked batch here that parent has not ordered.
-func (p *Pool) HasBatch(parent *ledger.State, gateway uint8) bool {
-	return int(gateway) < len(p.gateways) && slices.ContainsFunc(p.gateways[gateway], func(b *pendingBatch) bool {
-		return b.usable() && b.Header.Sequence >= parent.NextSequence(b.Header.Lane)
-	})
+// HasBatch reports whether a gateway has batches here that parent has not ordered, and all of them are checked.
+func (p *Pool) HasBatch(parent *ledger.State, gateway uint8) (has bool) {
+	if int(gateway) >= len(p.gateways) {
+		return false
+	}
+	for _, b := range p.gateways[gateway] {
+		if b.Header.Sequence >= parent.NextSequence(b.Header.Lane) {
+			if has = b.usable(); !has {
+				break
+			}
+		}
+	}
+	return has
 }
 
 // AwaitsShare reports whether a report of parent's slot has come, and lacks its quorum.
