@@ -2,7 +2,7 @@
 //
 // It delivers every non-empty slice exactly once and in order, and each only after checking its proof. The Prev
 // links prove that none was missed. It listens to one sequencer at a time, and moves to the next when that one
-// lies, keeps it behind, or stays silent while something is due. It prefers those that are near.
+// lies, keeps it behind, is skipped as a leader, or stays silent while something is due. It prefers those that are near.
 //
 // Before it delivers a slice, it teaches the node's Network the registry that the slice's header commits to. The
 // amendments come along with the first slice that needs them. It stops the node if the sequencers turn out to have a
@@ -81,6 +81,7 @@ type Follower struct {
 	rotation rotation
 	voters   wire.MemberSet // who finalized the last slot, and have not been left since
 	repeats  repeats
+	shunned  shunning
 	currency currency
 
 	wake      wire.Slot // wanted by the caller
@@ -240,6 +241,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	}
 	f.patience = max(f.patience-f.patience/16, least)
 	f.gap, f.batched = gap, len(p.Slice.Batches) > 0
+	lastView := f.rotation.view
 	f.rotation.note(&p.Header, now)
 	f.noteVoters(&p.Finality)
 	f.unacked++
@@ -261,6 +263,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 		f.leastAge, f.pacedAt = unknownAge, time.Time{} // the delay is the caller's own
 	case !staying && (age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age) || f.drops > mostDropCost):
 		f.move()
+	case age < behindAfter && f.shuns(lastView, p.Header.View, now):
 	case f.goesNearer(now):
 	case f.unacked >= wire.FollowWindow/2 || now.Sub(f.renewed) >= renewEvery:
 		f.renew(false)

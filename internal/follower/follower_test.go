@@ -66,3 +66,38 @@ func TestSequencerThatStaysBehindIsLeft(t *testing.T) {
 	honest := victim.Source()
 	require.False(t, w.RunUntil(10*time.Second, func() bool { return victim.Source() != honest }))
 }
+
+func TestSequencerThatIsSkippedIsLeftUntilItHasLongLedAgain(t *testing.T) {
+	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
+	for _, id := range w.Network.Sequencers().Nodes {
+		require.NoError(t, w.Add(id, sequencer.Start).Start())
+	}
+	w.AddEmptyStorage()
+	var r reader
+	require.NoError(t, w.Add(w.Network.Gateways().Nodes[0], func(cfg node.Config) (node.Core, error) {
+		r.Follower = follower.New(cfg, follower.Options{EverySlot: true, Deliver: func(*wire.ProvenSlice) {}})
+		return r, nil
+	}).Start())
+	w.Run(2 * time.Second)
+	first := r.Source()
+	loseProposals := func(of func(wire.NodeID) bool) {
+		w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Proposal); ok && of(from.ID) {
+				return nil
+			}
+			return m
+		}
+	}
+	moved := func() bool { return r.Source() != first }
+
+	loseProposals(func(id wire.NodeID) bool { return id.Index == first.Index+1 })
+	require.False(t, w.RunUntil(5*time.Second, moved), "another's views are no reason")
+	w.Filter = nil
+	w.Run(20 * time.Second)
+
+	loseProposals(func(id wire.NodeID) bool { return id == first })
+	require.True(t, w.RunUntil(3*time.Second, moved))
+	w.Filter = nil
+	require.False(t, w.RunUntil(9*time.Second, func() bool { return !moved() }))
+	require.True(t, w.RunUntil(5*time.Second, func() bool { return !moved() }))
+}
