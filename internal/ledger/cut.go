@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -14,9 +15,10 @@ type slicing struct {
 	touched []wire.ChainID // ascending: the topics whose slices are not empty
 }
 
-// slice cuts the block, and notes the slot in each topic that it touches.
-func (d *Draft) slice() slicing {
-	touched, cut := d.cut()
+// slice cuts the block, and notes the slot in each topic that it touches. It returns the body's digest too.
+func (d *Draft) slice() (_ slicing, body sig.Hash) {
+	cut := d.cut()
+	touched := cut.touched
 	s, before := d.next, d.parent.slicing
 	changed := slices.Concat(before.touched, touched)
 	slices.Sort(changed)
@@ -33,50 +35,56 @@ func (d *Draft) slice() slicing {
 		prev := s.LastSlice(id)
 		var slice *wire.Slice
 		if next < len(touched) && touched[next] == id {
-			slice, s.topics.edit(id).lastSlice = &cut[next], s.Slot
+			slice, s.topics.edit(id).lastSlice = cut.sliceOf(id), s.Slot
 			next++
 		} else {
 			slice = new(wire.Slice) // it may last for good, so it must keep nothing else alive
 		}
 		slice.Prev = prev
-		leaves[i] = merkle.Leaf[*wire.Slice]{Index: int(id), Hash: slice.Digest(), Value: slice}
+		leaves[i] = merkle.Leaf[*wire.Slice]{Index: int(id), Value: slice}
 	}
+	Spread(d.batchBytes+d.reportsBytes, 1+len(leaves), func(i int) {
+		if i == 0 {
+			body = d.body.Digest()
+		} else {
+			leaves[i-1].Hash = leaves[i-1].Value.Digest()
+		}
+	})
 	if anew {
-		return slicing{merkle.NewShared(leaves), touched}
+		return slicing{merkle.NewShared(leaves), touched}, body
 	}
-	return slicing{before.tree.With(leaves), touched}
+	return slicing{before.tree.With(leaves), touched}, body
 }
 
 // cut divides the body among the topics that it touches.
-func (d *Draft) cut() (touched []wire.ChainID, _ []wire.Slice) {
+func (d *Draft) cut() room {
 	room := d.roomForSlices()
-	of := func(id wire.ChainID) *wire.Slice { return &room.slices[room.position[id]] }
 	for i := range d.body.Batches {
-		h, overview := &d.body.Batches[i].Header, of(wire.Overview)
+		h, overview := &d.body.Batches[i].Header, room.sliceOf(wire.Overview)
 		batch := wire.OrderedBatch{Index: uint16(i), Root: h.Root(), Header: *h}
 		overview.Batches = append(overview.Batches, batch)
 		overview.Batches[i].Signers = d.body.Batches[i].Signers
 		for j, section := range h.Sections {
 			batch.Header.Sections = h.Sections[j : j+1 : j+1]
-			of(section.Chain).Batches = append(of(section.Chain).Batches, batch)
+			room.sliceOf(section.Chain).Batches = append(room.sliceOf(section.Chain).Batches, batch)
 		}
 	}
 	for i := range d.body.Reports {
-		r, overview := &d.body.Reports[i], of(wire.Overview)
+		r, overview := &d.body.Reports[i], room.sliceOf(wire.Overview)
 		bare := wire.Report{Chain: r.Chain, Slot: r.Slot, Prev: r.Prev, Fingerprint: r.Fingerprint}
 		overview.Reports = append(overview.Reports, bare)
-		of(r.Chain).Reports = append(of(r.Chain).Reports, bare)
+		room.sliceOf(r.Chain).Reports = append(room.sliceOf(r.Chain).Reports, bare)
 		for _, verdict := range r.Verdicts {
 			for j, id := range verdict.Chains {
 				if d.shows(verdict.Chains, j) {
 					verdicts := &room.verdicts[room.position[id]]
 					*verdicts = append(*verdicts, verdict)
-					show(of(id), bare, *verdicts)
+					show(room.sliceOf(id), bare, *verdicts)
 				}
 			}
 		}
 	}
-	return room.touched, room.slices
+	return room
 }
 
 // shows reports whether a verdict goes to the chain at a place in its list. A bundle's header may name any number, so
@@ -97,11 +105,13 @@ func show(slice *wire.Slice, bare wire.Report, verdicts []wire.Verdict) {
 
 // room has an empty slice and an empty list of verdicts for each topic that a block touches, with room for all that cut adds.
 type room struct {
-	touched  []wire.ChainID
-	position []uint16 // by topic: its place in the other lists
+	touched  []wire.ChainID // ascending
+	position []uint16       // by topic: its place in the lists below
 	slices   []wire.Slice
 	verdicts [][]wire.Verdict
 }
+
+func (r *room) sliceOf(id wire.ChainID) *wire.Slice { return &r.slices[r.position[id]] }
 
 func (d *Draft) roomForSlices() room {
 	type tally struct {
@@ -141,7 +151,6 @@ func (d *Draft) roomForSlices() room {
 			}
 		}
 	}
-	slices.SortFunc(tallies, func(a, b tally) int { return int(a.id) - int(b.id) })
 	var total tally
 	for _, t := range tallies {
 		total.batches, total.reports, total.verdicts = total.batches+t.batches, total.reports+t.reports, total.verdicts+t.verdicts
@@ -150,10 +159,11 @@ func (d *Draft) roomForSlices() room {
 	verdicts := make([]wire.Verdict, total.verdicts)
 	r := room{make([]wire.ChainID, len(tallies)), position, make([]wire.Slice, len(tallies)), make([][]wire.Verdict, len(tallies))}
 	for i, t := range tallies {
-		r.touched[i], position[t.id] = t.id, uint16(i)
+		r.touched[i] = t.id
 		r.slices[i] = wire.Slice{Batches: carve(&batches, t.batches), Reports: carve(&reports, t.reports)}
 		r.verdicts[i] = carve(&verdicts, t.verdicts)
 	}
+	slices.Sort(r.touched)
 	return r
 }
 
