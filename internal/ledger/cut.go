@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/merkle"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -15,8 +14,8 @@ type slicing struct {
 	touched []wire.ChainID // ascending: the topics whose slices are not empty
 }
 
-// slice cuts the block, and notes the slot in each topic that it touches. It returns the body's digest too.
-func (d *Draft) slice() (_ slicing, body sig.Hash) {
+// slice cuts the block, and notes the slot in each topic that it touches.
+func (d *Draft) slice() slicing {
 	cut := d.cut()
 	touched := cut.touched
 	s, before := d.next, d.parent.slicing
@@ -41,19 +40,12 @@ func (d *Draft) slice() (_ slicing, body sig.Hash) {
 			slice = new(wire.Slice) // it may last for good, so it must keep nothing else alive
 		}
 		slice.Prev = prev
-		leaves[i] = merkle.Leaf[*wire.Slice]{Index: int(id), Value: slice}
+		leaves[i] = merkle.Leaf[*wire.Slice]{Index: int(id), Hash: slice.Digest(), Value: slice}
 	}
-	Spread(d.batchBytes+d.reportsBytes, 1+len(leaves), func(i int) {
-		if i == 0 {
-			body = d.body.Digest()
-		} else {
-			leaves[i-1].Hash = leaves[i-1].Value.Digest()
-		}
-	})
 	if anew {
-		return slicing{merkle.NewShared(leaves), touched}, body
+		return slicing{merkle.NewShared(leaves), touched}
 	}
-	return slicing{before.tree.With(leaves), touched}, body
+	return slicing{before.tree.With(leaves), touched}
 }
 
 // cut divides the body among the topics that it touches.

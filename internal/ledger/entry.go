@@ -23,17 +23,13 @@ func (e *Entry) Hash() sig.Hash { return e.hash }
 // Bytes bounds the encoded size of the entry's block and proof.
 func (e *Entry) Bytes() int {
 	const headerBytes, voteBytes = 200, 66
-	return headerBytes*(1+len(e.Finality.Descendants)) + voteBytes*len(e.Finality.Votes) + BodyBytes(&e.Block.Body)
-}
-
-// BodyBytes bounds the encoded size of a body's changes, batches and reports.
-func BodyBytes(body *wire.Body) int {
-	size := len(body.Changes) * 2 * wire.MaxChangeBytes
-	for i := range body.Batches {
-		size += BatchBytes(&body.Batches[i].Header)
+	size := headerBytes*(1+len(e.Finality.Descendants)) + voteBytes*len(e.Finality.Votes)
+	size += len(e.Block.Body.Changes) * 2 * wire.MaxChangeBytes
+	for i := range e.Block.Body.Batches {
+		size += BatchBytes(&e.Block.Body.Batches[i].Header)
 	}
-	for i := range body.Reports {
-		size += ReportBytes(&body.Reports[i])
+	for i := range e.Block.Body.Reports {
+		size += ReportBytes(&e.Block.Body.Reports[i])
 	}
 	return size
 }
@@ -57,12 +53,11 @@ func (e *Entry) Prove(id wire.ChainID) *wire.ProvenSlice {
 func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State) {
 	d.body.Nonces, d.body.Next = nonces, next
 	s := d.next
-	var body sig.Hash
-	s.slicing, body = d.slice()
+	s.slicing = d.slice()
 	e := &Entry{slicing: s.slicing}
 	e.Block = wire.Block{Body: d.body, Header: wire.BlockHeader{
 		Slot: s.Slot, View: s.View, Parent: d.parent.Hash, Time: s.Time, Lagging: d.lagging(),
-		Topics: uint32(s.topics.count), Slices: s.slicing.tree.Root(), Body: body, Registry: s.ref,
+		Topics: uint32(s.topics.count), Slices: s.slicing.tree.Root(), Body: d.body.Digest(), Registry: s.ref,
 	}}
 	s.topics.growTo(s.registry.ChainCount() + 1)
 	if s.ref != d.parent.ref {

@@ -19,6 +19,7 @@ import (
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sequencer/pool"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/timing"
@@ -28,6 +29,10 @@ import (
 // maxChecks batches of signatures are checked at once. With 400 chains and 30 gateways a leader has about 700
 // signatures in each slot, which would take one core longer than the slot.
 const maxChecks = 6
+
+// From largeBlockBytes on, the node asks for largeBlockProcs. Its use of less than one would get it one, and each block would then wait
+// for the checks of signatures, the writes and the collector.
+const largeBlockBytes, largeBlockProcs = 64 << 10, 4
 
 // signatureCost is about what checking one signature of a batch takes.
 const signatureCost = 20 * time.Microsecond
@@ -326,6 +331,9 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 	if err := learn(s.cfg.Network, entry, after); err != nil {
 		s.cfg.Stop(err)
 		return
+	}
+	if entry.Bytes() >= largeBlockBytes {
+		parallel.Demand(largeBlockProcs)
 	}
 	s.store.append(entry, after)
 	s.feed.publish()

@@ -136,16 +136,9 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Bat
 		len(proposal.Bases) != len(body.Reports) {
 		return nil, wire.ErrNoQuorum
 	}
-	roots, digests := make([]sig.Hash, len(body.Batches)), make([]sig.Hash, len(body.Reports))
-	ledger.Spread(ledger.BodyBytes(body), len(roots)+len(digests), func(i int) {
-		if i < len(digests) {
-			digests[i] = body.Reports[i].DigestOn(p.n, proposal.Bases[i])
-		} else {
-			roots[i-len(digests)] = body.Batches[i-len(digests)].Header.Root()
-		}
-	})
-	for i, root := range roots {
+	for i := range body.Batches {
 		h, signers := &body.Batches[i].Header, body.Batches[i].Signers
+		root := h.Root()
 		if at, found := p.findBatch(h.Lane, h.Sequence); found {
 			if b := p.gateways[h.Lane.Gateway][at]; (b.valid || b.vouched) && b.root == root &&
 				slices.Equal(b.signers, signers) {
@@ -168,11 +161,12 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Bat
 			return nil, err
 		}
 	}
-	for i, digest := range digests {
+	for i := range body.Reports {
 		r := &body.Reports[i]
 		if !after.Gives(r, proposal.Bases[i]) {
 			return nil, ErrBasis
 		}
+		digest := r.DigestOn(p.n, proposal.Bases[i])
 		if pending := p.findReport(r, digest); pending != nil && pending.quorumIn(after.Registry()) != nil {
 			continue
 		}
