@@ -96,7 +96,7 @@ func TestSequencerThatIsSkippedIsLeftUntilItHasLongLedAgain(t *testing.T) {
 	w.Run(20 * time.Second)
 
 	loseProposals(func(id wire.NodeID) bool { return id == first })
-	require.True(t, w.RunUntil(3*time.Second, moved))
+	require.True(t, w.RunUntil(5*time.Second, moved))
 	w.Filter = nil
 	require.False(t, w.RunUntil(9*time.Second, func() bool { return !moved() }))
 	require.True(t, w.RunUntil(5*time.Second, func() bool { return !moved() }))

@@ -11,8 +11,9 @@ import (
 // when it leads, so that all keep their share.
 const shunFor = 10 * time.Second
 
-// shunning is the source that was first left because its view made no slot.
 type shunning struct {
+	missed wire.View // the source's last view that made no slot
+	// source is the first that was left for missing two in a row.
 	source int
 	since  time.Time // zero if there is none
 }
@@ -20,13 +21,17 @@ type shunning struct {
 // shuns takes the view of a slot and that of the one before, and reports whether it has changed the source.
 func (f *Follower) shuns(before, view wire.View, now time.Time) bool {
 	size, s := wire.View(f.cfg.Network.Sequencers().Size()), &f.shunned
-	leader, skipped := int(view%size), view-before-1
+	leader, turn := int(view%size), before+1+(wire.View(f.source)+size-(before+1)%size)%size
 	switch {
 	case f.Wide(): // sequencers then do not lead in turn
 		return false
-	case f.inRow && skipped < size && (wire.View(f.source)+size-(before+1)%size)%size < skipped:
+	case f.inRow && turn < view:
+		again := s.missed+size == turn
+		if s.missed = turn; !again {
+			return false
+		}
 		if s.since.IsZero() {
-			*s = shunning{f.source, now}
+			s.source, s.since = f.source, now
 		}
 		f.leave()
 		f.source = f.nextSource()
