@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -107,6 +108,11 @@ func TestDisksFromBeforeAHandoverAreShownToBeOldByTheSlotsThatTheyFetch(t *testi
 		behind.Kill()
 		c.awaitProgress(2 * time.Second)
 		c.sequencers[3].Kill()
+		// A view that the fourth has not voted to finalize is not final. The others' votes in it may be on no disk that is left.
+		maps.DeleteFunc(c.votes, func(key voteKey, _ sig.Hash) bool {
+			_, backed := c.votes[voteKey{3, key.view, wire.Finalize}]
+			return key.member < 2 && !backed && key.view > c.gateway.headers[len(c.gateway.headers)-1].View
+		})
 		c.start(behind)
 		for i, n := range old {
 			n.Rewind(backups[i])
