@@ -30,8 +30,11 @@ func pace(p *pacemaker, blocks, late, chains int) time.Duration {
 
 func TestSlotsStretchWhileManyChainsReportLate(t *testing.T) {
 	const least = 16 * time.Millisecond
-	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Params.SlotMicros, g.Params.SteadySlots = 16_000, true })
+	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Params.SlotMicros = 16_000 })
 	p := &pacemaker{cfg: node.Config{Network: n}, metrics: &metrics{interval: prometheus.NewGauge(prometheus.GaugeOpts{})}}
+	require.Equal(t, least, pace(p, 100, 40, 40), "a report that misses a quick slot is not late")
+	full := wire.BatchHeader{Sections: []wire.SectionRef{{Length: 4 << 20}}}
+	p.load.Observe(new(wire.BlockHeader), []wire.OrderedBatch{{Header: full}}, n.Params)
 
 	require.Equal(t, least, pace(p, 100, 7, 7), "a few slow chains do not slow the others")
 	require.Equal(t, least, pace(p, 100, 40, 400))

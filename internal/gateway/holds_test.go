@@ -30,12 +30,16 @@ func (w *world) holding(method string) *attempt {
 
 func TestBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
 	skipIfShort(t)
-	w := newHoldingWorld(t, fullPace)
+	atBothPaces(t, overfillAHotKey)
+}
+
+func overfillAHotKey(t *testing.T, pace func(*wire.Genesis)) {
+	w := newHoldingWorld(t, pace)
 	var flood []*attempt
 	for i := range 3000 {
 		w.sender = sig.NewKey(sig.Seed{1, byte(i)}) // one signer's legs would form no groups
 		flood = append(flood, w.holding("trade"))
-		w.Run(time.Millisecond)
+		w.Run(w.Network.Params.LeastGap() / 10)
 	}
 	w.caller = "another"
 	w.commits(500*time.Millisecond, w.holding("add"))

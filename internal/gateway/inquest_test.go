@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -223,10 +224,11 @@ func TestALogProofMustCoverEveryPlaceThatTheChainCanGive(t *testing.T) {
 }
 
 func TestAPageWithAGapOrAChangeIsRefused(t *testing.T) {
-	w := newWorld(t, fullPace)
+	w := newWorld(t)
 	attempts := w.stream(500*time.Millisecond, 5*time.Millisecond, add(1), add(2))
 	w.commits(time.Second, attempts...)
-	slot := attempts[80].last().Place.Slot
+	// The sequencers' pages have 64 slots, and an answer goes back to the start of one.
+	slot := attempts[slices.IndexFunc(attempts, func(a *attempt) bool { return a.last().Place.Slot%64 > 40 })].last().Place.Slot
 	page, err := w.Page(1, slot)
 	require.NoError(t, err)
 	require.Greater(t, len(page.Found.Slices), 4)

@@ -6,9 +6,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
+
+// loadFully keeps sending enough bytes to chain 2, through the second gateway, for slots to have the whole interval.
+func (w *world) loadFully() {
+	key, interval := sig.NewKey(sig.Seed{0xff}), w.Network.Params.SlotInterval()
+	var send func()
+	send = func() {
+		sender := w.sender
+		w.sender = key
+		w.submit(1, w.sign(time.Minute, call{2, "add", 50_000}))
+		w.sender = sender
+		w.After(interval/3, send)
+	}
+	send()
+	w.Run(40 * interval)
+}
+
+// atBothPaces runs a test with the default's quick slots, and with slots that always have the whole interval.
+func atBothPaces(t *testing.T, test func(t *testing.T, pace func(*wire.Genesis))) {
+	t.Parallel()
+	t.Run("quick slots", func(t *testing.T) { test(t, func(*wire.Genesis) {}) })
+	t.Run("full pace", func(t *testing.T) { test(t, fullPace) })
+}
 
 func TestUnderALightLoadABundleTakesUnderHalfAsLong(t *testing.T) {
 	t.Parallel()

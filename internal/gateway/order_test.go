@@ -223,9 +223,13 @@ func (w *world) trade() *wire.Submission {
 }
 
 func TestABundleThatWaitsForAHotKeyKeepsItsPlaceWhenItIsResent(t *testing.T) {
+	atBothPaces(t, keepsItsPlaceAtAHotKey)
+}
+
+func keepsItsPlaceAtAHotKey(t *testing.T, pace func(*wire.Genesis)) {
 	for name, ahead := range map[string]int{"at the key": 0, "still behind its sender's earlier call": 1} {
 		t.Run(name, func(t *testing.T) {
-			w := newHoldingWorld(t, fullPace)
+			w := newHoldingWorld(t, pace)
 			w.crowd(40)
 			for range ahead {
 				w.holding("trade")
@@ -270,7 +274,11 @@ func TestAForgeryThatWaitsForAHotKeyDoesNotTakeTheTrueBundleWithIt(t *testing.T)
 }
 
 func TestBundlesWhoseCallerHasHungUpDoNotOverfillAHotKey(t *testing.T) {
-	w := newHoldingWorld(t, shippedSlots, fullPace)
+	atBothPaces(t, hangUpAtAHotKey)
+}
+
+func hangUpAtAHotKey(t *testing.T, pace func(*wire.Genesis)) {
+	w := newHoldingWorld(t, shippedSlots, pace)
 	var flood, others []*attempt
 	for range 2000 {
 		flood = append(flood, w.holding("trade"))
@@ -283,7 +291,8 @@ func TestBundlesWhoseCallerHasHungUpDoNotOverfillAHotKey(t *testing.T) {
 	}
 	w.commits(time.Second, others...)
 	w.Run(time.Second)
-	require.Less(t, w.metric("saved_total"), 15.0+60, "the key serves one signer once in two slots")
+	require.Less(t, w.metric("saved_total"), 15+60*float64(w.Network.Params.SlotInterval()/w.Network.Params.LeastGap()),
+		"the key serves one signer once in two slots")
 	require.Zero(t, w.metric("in_flight"))
 }
 

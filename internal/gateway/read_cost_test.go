@@ -48,7 +48,18 @@ func (r *reader) beside(d time.Duration) (write, read time.Duration) {
 }
 
 func TestReadsOfABusyChainWakeNoExecutorAndNeedNoSignatureOfTheirOwn(t *testing.T) {
-	w := newWorld(t, shippedSlots, fullPace)
+	t.Parallel()
+	// Those follow events, so a gateway more often fails to foresee one.
+	t.Run("quick slots", func(t *testing.T) { readBesideSlots(t, newWorld(t, shippedSlots), 5) })
+	t.Run("full load", func(t *testing.T) {
+		w := newWorld(t, shippedSlots)
+		w.loadFully()
+		readBesideSlots(t, w, 10)
+	})
+}
+
+// readBesideSlots requires that under one read in rarely has a cost of its own.
+func readBesideSlots(t *testing.T, w *world, rarely int) {
 	r := &reader{w: w, chain: 2}
 	r.beside(time.Second)
 	asked := map[bool]int{}
@@ -66,14 +77,14 @@ func TestReadsOfABusyChainWakeNoExecutorAndNeedNoSignatureOfTheirOwn(t *testing.
 		return m
 	}
 	_, longest := r.beside(2 * time.Second)
-	require.Less(t, 10*asked[false], asked[true], "few are asked promptly")
+	require.Less(t, rarely*asked[false], asked[true], "few are asked promptly")
 	alone := 0
 	for _, signature := range answers {
 		if !signed[signature] {
 			alone++
 		}
 	}
-	require.Less(t, 10*alone, len(answers), "nearly all share the signature of a slot's outcomes")
+	require.Less(t, rarely*alone, len(answers), "nearly all share the signature of a slot's outcomes")
 	require.Less(t, longest, 30*time.Millisecond)
 
 	r.chain = 1 // which no slot wakes

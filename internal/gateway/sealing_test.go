@@ -17,8 +17,9 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 	const interval = 15 * time.Millisecond
 	for _, skew := range []time.Duration{0, -40 * time.Millisecond, 67 * time.Millisecond} {
 		t.Run(fmt.Sprint("clock off by ", skew), func(t *testing.T) {
-			w := newWorld(t, fullPace, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
+			w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
 			w.Node(w.Network.Gateways().Nodes[0]).Skew = skew
+			w.loadFully()
 			w.stream(2*time.Second, interval/4, add(1))
 			attempts := w.stream(200*interval, interval/7, add(1))
 			w.commits(time.Second, attempts...)
@@ -67,7 +68,8 @@ func TestSlotsBetweenBatchesCarryReports(t *testing.T) {
 
 func TestSealingIsAsTimelyAfterHiccupsAndBesideWrongClocks(t *testing.T) {
 	const interval = 15 * time.Millisecond
-	w := newWorld(t, fullPace, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
+	w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
+	w.loadFully()
 	typicalOrdering := func() time.Duration {
 		attempts := w.stream(40*interval, interval/7, add(1))
 		w.commits(time.Second, attempts...)

@@ -118,8 +118,8 @@ func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
 }
 
 // besideLargeLegs returns the longest wait of large legs on counters, beside another caller's flood of large legs on a hot key.
-func besideLargeLegs(t *testing.T, signers int) time.Duration {
-	w := newHoldingWorld(t, shippedSlots, fullPace)
+func besideLargeLegs(t *testing.T, signers int, pace func(*wire.Genesis)) time.Duration {
+	w := newHoldingWorld(t, shippedSlots, pace)
 	for i := range 200 {
 		w.sender = sig.NewKey(sig.Seed{1, byte(i % signers)})
 		w.holdingLarge("trade")
@@ -134,12 +134,14 @@ func besideLargeLegs(t *testing.T, signers int) time.Duration {
 }
 
 func TestOneSignersLargeLegsDelayNoOtherCallers(t *testing.T) {
-	require.Less(t, besideLargeLegs(t, 1), 100*time.Millisecond)
+	atBothPaces(t, func(t *testing.T, pace func(*wire.Genesis)) {
+		require.Less(t, besideLargeLegs(t, 1, pace), 100*time.Millisecond)
+	})
 }
 
 func TestManySignersLargeLegsDelayNoOtherCallers(t *testing.T) {
 	var broken error
-	if longest := besideLargeLegs(t, 200); longest >= 100*time.Millisecond {
+	if longest := besideLargeLegs(t, 200, fullPace); longest >= 100*time.Millisecond {
 		broken = fmt.Errorf("a leg that uses only counters waited %v", longest)
 	}
 	knownbug.Shows(t, broken)

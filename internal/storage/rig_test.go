@@ -23,7 +23,7 @@ const (
 )
 
 var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 12, Gateways: 2, Chains: 9, Executors: 1},
-	func(g *wire.Genesis) { g.Params.BatchLife, g.Params.SteadySlots = batchLife, true }, sim.WithAdmin)
+	func(g *wire.Genesis) { g.Params.BatchLife = batchLife }, sim.WithAdmin)
 
 // rig is real storage nodes among a scripted gateway, log and reader.
 type rig struct {

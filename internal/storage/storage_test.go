@@ -246,23 +246,32 @@ func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
 	require.NoError(t, other.Start())
 	interval := network.Params.SlotInterval()
 	const slots = 20
-	for range slots {
-		r.send(r.seal(100), 0)
-		r.Run(interval / gatherShare / 2)
-		b := r.seal(100)
-		b.stores[0].Header.Lane.Gateway = 1
-		r.byRoot[b.stores[0].Header.Root()] = b
-		other.Send(&b.stores[0], r.nodes[0].ID)
-		r.Run(interval - interval/gatherShare/2)
+	syncsOfPairs := func() int {
+		receipts, syncs := r.metric(0, "receipts_total"), r.metric(0, "syncs_total")
+		for range slots {
+			r.send(r.seal(100), 0)
+			r.Run(interval / gatherShare / 2)
+			b := r.seal(100)
+			b.stores[0].Header.Lane.Gateway = 1
+			r.byRoot[b.stores[0].Header.Root()] = b
+			other.Send(&b.stores[0], r.nodes[0].ID)
+			r.Run(interval - interval/gatherShare/2)
+		}
+		r.Run(time.Second)
+		require.Equal(t, receipts+2*slots, r.metric(0, "receipts_total"))
+		return r.metric(0, "syncs_total") - syncs
 	}
-	r.Run(time.Second)
-	require.Equal(t, 2*slots, r.metric(0, "receipts_total"))
-	require.InDelta(t, slots, r.metric(0, "syncs_total"), 3)
+	require.InDelta(t, 2*slots, syncsOfPairs(), 3, "under a light load no batch waits")
+	r.send(r.seal(2 << 20))
+	require.True(t, r.RunUntil(time.Second, func() bool { return r.core(0).gathering.load.Beat(interval, network.Params) == interval }))
+	r.stalled = true // so that the load stands
+	require.InDelta(t, slots, syncsOfPairs(), 3)
 
+	held := len(r.core(0).intake.inLog)
 	r.send(r.seal(100), 0)
 	require.True(t, r.RunUntil(time.Second, func() bool {
 		in := &r.core(0).intake
-		return len(in.inLog) > 2*slots && len(in.fresh) == 0 // and so its turn has ended
+		return len(in.inLog) > held && len(in.fresh) == 0 // and so its turn has ended
 	}))
 	require.Zero(t, r.core(0).gathering.since)
 }
