@@ -68,23 +68,36 @@ type group struct {
 	values, gone [1 << shardBits][]ref
 }
 
-// groups has one for each subtree so many levels below a prefix. It takes four bytes a key.
+// groups has one for each subtree so many levels below a prefix.
 func (d *delta) groups(p prefix, levels int) []group {
-	groups := make([]group, 1<<(2*levels))
+	prefixes := make([]prefix, 1<<(2*levels))
+	for i := range prefixes {
+		prefixes[i] = p.descendant(levels, i)
+	}
+	return d.groupsOf(prefixes, func(at *path) (index int) {
+		for level := range levels {
+			index = fanOut*index + at.digit(p.depth+level)
+		}
+		return index
+	})
+}
+
+// groupsOf takes the prefixes, and which of them a path has. It needs four bytes a key.
+func (d *delta) groupsOf(prefixes []prefix, indexOf func(*path) int) []group {
+	groups := make([]group, len(prefixes))
 	for i := range groups {
-		groups[i].prefix, groups[i].of = p.descendant(levels, i), d
+		groups[i].prefix, groups[i].of = prefixes[i], d
 	}
 	deal := func(t *Table, shard int, list func(*group) *[]ref) {
+		at := new(path)
 		for _, c := range t.shards[shard].cells {
 			if c.ref == 0 {
 				continue
 			}
 			index := 0
-			if levels > 0 {
-				path := pathOf(t.records.at(c.ref).key())
-				for level := range levels {
-					index = fanOut*index + path.digit(p.depth+level)
-				}
+			if len(groups) > 1 {
+				*at = pathOf(t.records.at(c.ref).key())
+				index = indexOf(at)
 			}
 			refs := list(&groups[index])
 			*refs = append(*refs, c.ref)

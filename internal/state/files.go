@@ -60,6 +60,16 @@ func (fs *Files) IndexOf(key []byte) int {
 	return fs.find(&p)
 }
 
+// IndexesOf is IndexOf for each of many changes.
+func (fs *Files) IndexesOf(changes Changes) []int {
+	entries := appendEntriesOf(make([]entry, 0, changes.count()), changes)
+	indexes := make([]int, len(entries))
+	for i := range entries {
+		indexes[i] = fs.find(&entries[i].path)
+	}
+	return indexes
+}
+
 // IndexIn says where another list has one of these files, or returns false. The other may be nil.
 func (fs *Files) IndexIn(other *Files, index int) (int, bool) {
 	if other == nil {

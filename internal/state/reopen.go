@@ -1,12 +1,19 @@
 package state
 
+import (
+	"crypto/sha256"
+	"runtime"
+)
+
 // finishOnDisk gives a state and a new tree the changes to the base. It takes files from all parts of the tree at once, which
 // the tree can then hash in parallel.
 func (l *Loader) finishOnDisk(s *State) (*State, *Tree, error) {
 	p := newPaged(l.base, sizeOfFiles(l.base.list))
-	for key, value := range l.top.all() {
-		p.set(key, value)
+	prefixes := make([]prefix, len(l.base.list))
+	for i, f := range l.base.list {
+		prefixes[i] = f.prefix
 	}
+	groups := l.top.groupsOf(prefixes, l.base.find)
 	s.table, s.paged, l.top = nil, p, nil
 	s.newest.Store(l.base)
 	root, err := l.base.hash(&l.reader, prefix{})
@@ -15,38 +22,53 @@ func (l *Loader) finishOnDisk(s *State) (*State, *Tree, error) {
 	for round := 0; round < rounds && err == nil; round++ {
 		count := (len(p.changes) - round + rounds - 1) / rounds
 		leaves, grown := make([][]leaf, count), make([]Size, count)
-		err = l.folder.inParallel(count, func(_ *writer, i int) (err error) {
+		err = l.folder.inParallel(count, func(w *writer, i int) (err error) {
 			at := round + i*rounds
-			leaves[i], grown[i], err = l.base.list[at].compare(p.changes[at].recent)
+			w.entries = sortEntries(groups[at].appendEntries(w.entries[:0]), prefixes[at].depth)
+			p.changes[at].recent = deltaOf(w.entries)
+			leaves[i], grown[i], err = l.base.list[at].compare(w.entries)
 			return err
 		})
 		for i := range count {
 			tree.changed, p.size = append(tree.changed, leaves[i]...), p.size.plus(grown[i])
+			p.memory += p.changes[round+i*rounds].recent.memory()
 		}
 		if err == nil {
 			err = tree.flush()
 		}
 	}
+	runtime.KeepAlive(groups) // whose tables have the entries' bytes
 	s.notePressure()
 	return s, tree, err
 }
 
-// compare returns the leaves of changes to a file, and how much they add to it.
-func (f *file) compare(changes *delta) (leaves []leaf, grown Size, _ error) {
-	for key, value := range changes.all() {
-		leaves = append(leaves, leafOf(key, value))
+// deltaOf returns nil if there are no changes.
+func deltaOf(changes []entry) (d *delta) {
+	if len(changes) > 0 {
+		d = newDelta()
+	}
+	for i := range changes {
+		d.set(changes[i].key, changes[i].value)
+	}
+	return d
+}
+
+// compare returns the leaves of sorted changes to a file, and how much they add to it.
+func (f *file) compare(changes []entry) (leaves []leaf, grown Size, _ error) {
+	leaves = make([]leaf, len(changes))
+	for i := range changes {
+		leaves[i] = newLeaf(changes[i].path, sha256.Sum256(changes[i].value))
 	}
 	f.readAhead(leaves)
 	var r reader
-	i := 0
-	for key, value := range changes.all() {
-		old, err := r.get(f, (*path)(leaves[i][:]), key)
+	for i := range changes {
+		e := &changes[i]
+		old, err := r.get(f, &e.path, e.key)
 		if err != nil {
 			return nil, Size{}, err
 		}
-		grown.count(-1, key, old)
-		grown.count(1, key, value)
-		i++
+		grown.count(-1, e.key, old)
+		grown.count(1, e.key, e.value)
 	}
 	return leaves, grown, nil
 }

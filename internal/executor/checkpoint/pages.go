@@ -49,14 +49,16 @@ func (p *pages) followedBy(files *state.Files, number uint64) (next pages) {
 
 // appendLacking appends those of a segment's changes that the files may not have.
 func (p *pages) appendLacking(list, changes state.Changes, number uint64) state.Changes {
-	if p.files == nil {
+	if p.files == nil || slices.Max(p.since) <= number {
 		return append(list, changes...)
 	}
 	list = slices.Grow(list, len(changes))
+	indexes := p.files.IndexesOf(changes)
 	for key, value := range changes.All() {
-		if p.since[p.files.IndexOf(key)] <= number {
+		if p.since[indexes[0]] <= number {
 			list = list.Add(key, value)
 		}
+		indexes = indexes[1:]
 	}
 	return list
 }
