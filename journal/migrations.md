@@ -43,6 +43,19 @@ on that busy machine the executors fell seconds behind after the listing, and re
 clients sent bundles throughout: all 102 committed across an upgrade that only set a constant, and during the long
 one they aborted as `busy`. The chain's balance matched the commits.
 
+## Reads meanwhile
+
+A long migration took a chain's reads down with its calls. Queries now get the old version's answers. The first two options were only reasoned.
+
+| option | costs |
+|---|---|
+| each replica pins its undo lists | A restart or a snapshot loses them, and a large migration does not fit in memory. Replicas would then differ in what they answer |
+| steps write beside the state, and a last slot switches over | That slot is unbounded |
+| **a slot that leaves steps to run stores what they have overwritten, as state** | Three times the writes, with the last step that deletes those values. A migration of one slot stores none |
+
+The kept values' keys begin with a part of the chain's digest, so no caller can plant one beforehand. With 256 KiB of fuel a slot, a million entries would now
+take an estimated 71 s, so a slot has 410 KiB. `scripts/long-migration` then took 44 and 46 s on a busy machine, and its slowest read 641 ms, probably while keys were listed.
+
 ## A step that fails
 
 The executors exit, as they stop at a call that loops, and the author mends the step under the same version. A "failed"

@@ -23,7 +23,7 @@ application could then harm its executor. A guess therefore sees the state betwe
 ## Details that mattered
 
 - The chain waits for a guess no longer than a call takes, and then runs the call itself. While a guess has not returned, no others are made.
-- A stale guess is repeated only once no earlier call is expected to write what it reads. So one hot key does not keep all workers busy.
+- A guess that is out of date is repeated only once no earlier call is expected to write what it reads. So one hot key does not keep all workers busy.
 - A guess counts only if its whole invocation equals the real one, so a new field cannot be forgotten.
 - The simulator and the tests of `resolve` use a seeded schedule without goroutines, and compare it with a replica that never guesses.
 - Reads from a disk make calls costly too, so the same workers fetch pages ahead. There is no other prefetching for pages.
@@ -37,8 +37,40 @@ application could then harm its executor. A guess therefore sees the state betwe
 | guesses at the whole slot at once; workers end when they have no work | 37,900 | 18,900 | 7,700 |
 | guesses at most six calls for each worker ahead; three workers stay awake; 4,000 calls in flight in place of 6,000, for 4 s | 15,100 | 18,700 | 7,000 |
 
-The second row is today's code. Its host kept the processors waiting for 130 s beside 275 s of work, against 0.5 s in the first. So it is not known whether
-that change gains or loses. Neither row reaches the goals of 40,000 and 25,000. No serial run was made beside them.
+The host kept the second run's processors waiting, so the two were later run in turn, three times each, for 3 s with 6,000 calls in flight. That host was busy too.
+
+| calls a second | spread out | Zipf | one key |
+|---|---|---|---|
+| at most six calls ahead, and three workers awake | 19,600; 25,700; 23,900 | 14,400; 16,400; 16,800 | 7,200; 7,200; 6,700 |
+| the whole slot at once, and none awake | 26,900; 29,300; 30,300 | 17,100; 16,600; 15,800 | 8,200; 7,100; 7,500 |
+
+So the window lost a fifth. But both left over a third of the machine idle, with each executor at four or five cores.
+
+## Why cores were idle
+
+| cause | change |
+|---|---|
+| The governor adds processors when those it has are 85% busy. Workers are as many as there are processors, and pause between slots, so it never did | `parallel.Demand` asks for them outright |
+| By Zipf most guesses ran to their end, though an earlier call was known to write their key | A guess stops there, after a few microseconds. It counts as that key's next writer, until one such guess only reads it |
+| One stall of 30 ms made guessing rest for a second or two | The first failed trial costs no rest, and each further one doubles it |
+| The chain gave up its processor at each wait, and slept on the lock while its holder woke a thread | Short waits spin, and workers are hired outside the lock |
+| The chain's own core only waited when workers were too few | It then leaves itself a later call |
+| Slots of under 320 calls ran on the event loop, however costly | The measured cost counts too |
+
+These were made together, and what each gains by itself was not measured. On a quiet host, in turn with a build that never guesses, two runs each:
+
+| calls a second | spread out | Zipf | one key |
+|---|---|---|---|
+| with all of them | 38,000; 44,400 | 26,400; 30,800 | 7,900; 9,400 |
+| no guesses | 7,800; 8,000 | 7,800; 8,000 | 8,200; 8,200 |
+
+The old code was not run on that host, whose only earlier figures are the first table's. `BenchmarkGuesses`, on eight cores with calls of 145 µs, gives 4.8, 4.0 and 1.0 times
+the serial rate, for 20%, 37% and 0% more processor time.
+
+**Cost.** With the whole network on eight cores, which it fills, one run each gave 9,300 against 10,600 spread out, 8,600 against 9,000 by Zipf, and 8,900 against 7,200 on one key.
+A wait that spins takes its time from other processes there.
+
+**Not built.** A guess could wait at the key and go on from there, if all that it has read still holds. That would keep the first half of a long call.
 
 ## On an EVM chain
 

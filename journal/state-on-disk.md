@@ -45,7 +45,7 @@ it now has one every 50 ms. That was a guess at the cause, and the next run, bel
 
 `go run ./scripts/state-speed -memory 1073741824 -slots 500`: 10 million keys, 1,600 payments a slot, on four cores of a busy machine, with the files in the
 kernel's cache. The peer is go-ethereum 1.17.10's path-based trie on Pebble, with 1.25 GiB of caches, on the changes that `-dump` wrote. It was run once, between
-the two runs of ours. Its code is not in this repository.
+the two runs of ours. It is now `evm/bench/trie-speed`, and [the manual](../docs/performance.md#a-large-state) has later runs.
 
 | payments a second; CPU µs each | this store, two runs | go-ethereum |
 |---|---|---|
@@ -56,31 +56,18 @@ Neither store wrote pages or nodes during the Zipf run. In the uniform one, ours
 
 ## A whole network
 
-`big-state`, lengthened by a kill and a wipe, was run twice on 32 cores. A time limit ended both runs before they gave a result, so **its rate, its p99 and a
-wiped replica's return have not been measured**. In the second, the host kept the processors waiting for 412 s in all. It showed:
+The first two runs of 100 million keys ended at a time limit. The genesis took 199 and 228 s, and a restart about 11 s.
 
-| 100 million keys, one run | |
-|---|---|
-| from the start until the network was ready, nearly all of it the genesis | 228 s |
-| each executor's peak memory, through the genesis and about 100 s of load, without the kernel's cache | 2.2, 2.2 and 2.5 GB |
-| from a restart under load until that executor was ready | about 11 s |
+| what was slow | change | by itself |
+|---|---|---|
+| A genesis stood still while each layer was written, hashed its drafts, and missed the cache three times a key | Layers are written beside it, without hashes. Writes are prefetched in sixteens, and the filter is in huge pages | 50 million keys on a busy machine: 46 s against 61 |
+| A start sorted its changed keys into files on one core, and read their pages in no order | Both are done for each file in parallel | 10 million keys on eight cores: 2.9 s against 3.6 |
+| A start hashed the tree on four cores, or on one for a state in memory | Sixteen subtrees at once | not measured |
+| A replica on disk took one Work for each slot, and fell behind where a Work is slow to begin | One Work runs all slots that wait, for up to 20 ms | The test of random faults needs no extra time, in 40 seeds |
 
-With 20 million keys at 5,000 a second, on a busy machine, a run with a kill and a wipe passed every check.
-
-## Cold reads
-
-A call could read 16,000 keys, an estimated 2 s on a disk. These options were reasoned, and the last was built.
-
-| option | judgement |
-|---|---|
-| Each access burns a cold read's 100 µs | A call could make 20 |
-| Each access burns 4,096 | Repeated reads of one key pay too, and an ordinary trade would count as heavy |
-| A cap only where the registry's limit is above the default | An executor with the memory that it asks for goes to the disk at 1 GiB, which is under that limit |
-| A cap on every chain | Built first. It broke programs that gain nothing, and the exchange's `set_mark`, which reads 512 keys for each doubling of the mark |
-| A call goes on in later slots, 1,000 keys further each time | The chain would still fall behind unless the tries were paced, and then the call would pass its deadline |
-| **A cap of 960 keys, and a price that paces calls of over 128, once the state could be on a disk** | Its size is the same on every replica. By itself it is a cliff: a call passes its tests, and fails for good once the state has grown |
-
-So `apptest` applies the cap at any size, a call can waive it, and chains from before the cap have none. `set_mark` waives it once it has checked its operator. Such calls are still paced.
+A third of what is left of a genesis is the application's own. With all but the second change, `big-state-faults` ran once on 32 cores, and passed every check.
+The genesis took 117 s, the p99 at 25,000 a second was 50 ms, and a restart took 7 s. The emptied executor
+[never caught up](bugs/snapshot-after-snapshot.md), and peaked at 3.5 GB, since its genesis and the snapshot each took their full memory. The genesis now goes on in small layers once a snapshot comes.
 
 ## Not done
 
@@ -97,9 +84,10 @@ deleted, and a disk was filled. No answer was wrong, and no root differed.
   2.6 times, each start stopped for lack of room. A genesis that fills the disk now deletes the other two stores, and runs once more.
 - **Proofs timed out with no fault.** They were charged 60 ns for each byte that they undid, but take 4.3 µs a key and 2.5 ns a byte. With values of 600 bytes,
   17 of 229 took over 3 s; with values of 32 bytes none did. With the price by key, none of 1,102 did. On starved cores amid faults 267 of some 8,000 still did, in four runs: a proof that
-  waits has more to undo, which makes the next wait longer. Keeping each recent slot's top forks would end that, and was not built.
+  waits has more to undo, which makes the next wait longer. Each recent root now keeps its four children's forks, so a proof undoes a sixteenth of the changes, and only
+  hashes the keys of the others. 64 proofs at once then all came, on a chain that changes 10,000 keys a second. Three levels would gain about half again, for 2 KB a slot.
 - **Cold reads were not priced.** At 100 µs, a read would burn 200,000 of fuel, and a call could make 20. That would break programs whose state is in memory.
 - **Random faults with state on disk** failed on one seed, where a replica's every Work took up to 155 ms. It was behind, with the right roots, since a state on disk
-  takes a Work for each slot. The test allowed that only for the replica that does so in memory. With the same allowance for each, 60 seeds pass.
+  takes a Work for each slot. That is mended, as above.
 - **The simulator excused too much.** After one rotten page it took any error of any page on that machine for rot, also a wrong hash or a missing file, and for good in
   its audit of checkpoints. It now excuses only a wrong checksum in a file that has rotted. 200 seeds with state on disk pass.

@@ -37,3 +37,15 @@ Records move only to the newest page, so a checkpoint's walk cannot miss one. In
 since each sweep put the whole table ahead of it again. A walk now also goes as far as the pages have grown. Records of over
 64 KiB have memory of their own, which is freed at once. With 16 MiB of values through 40 sizes, the table stays under
 twice its state and 4 MiB.
+
+## What is left to gain at peak
+
+Profiles of all 120 executors, at a third of the peak's rate on eight cores, gave these shares of their processor time.
+
+| part | share | why it stays |
+|---|---|---|
+| the tree | 7.7% | Two fifths are SHA-256's own rounds, and a fifth is waiting for memory. A fork takes three blocks, of which one is padding. Only another root would change that |
+| the table's reads and writes | 1.8% | |
+| checkpoints, with history | 2.2% | Over a third is creating and syncing files. Saving quiet chains a quarter as often would gain an estimated 0.05 cores, and a restart would replay four times as much |
+
+Nothing here would gain a tenth of a core, so nothing was changed.
