@@ -24,7 +24,7 @@ type Fleet struct {
 	ChainHosts map[string][]string
 
 	Gateways, StorageGroups uint8
-	// SharedGroups, unless zero, is how many groups of shared executors run all but the busiest chains.
+	// SharedGroups, unless zero, takes the place of the workload's.
 	SharedGroups uint8
 }
 
@@ -46,7 +46,7 @@ func (f Fleet) check(source *traffic.Generator) error {
 
 // place returns the topology of a workload's chains, which are listed busiest first.
 func (f Fleet) place(w *workload.Workload, source *traffic.Generator, chains []layout.Chain) *layout.Topology {
-	share(chains, source, int(f.SharedGroups))
+	share(chains, source, int(cmp.Or(f.SharedGroups, w.SharedGroups)))
 	size, turn := shape, -1
 	size.Gateways, size.Storage = int(f.Gateways), int(f.StorageGroups)*shape.Storage
 	t := size.Place(w.Name, chains, func() string {

@@ -61,7 +61,7 @@ func (l *localRun) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	share(chains, l.source, int(l.SharedGroups))
+	share(chains, l.source, int(cmp.Or(l.SharedGroups, l.workload.SharedGroups)))
 	if _, ofEVM := l.workload.Split(); ofEVM.Chains.EVM > 0 {
 		if l.evm, err = l.NewEVM(ctx, ofEVM, l.source); err != nil {
 			return err
@@ -258,7 +258,7 @@ func (l *localRun) saveMetrics() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainPatience)
 	defer cancel()
 	for _, node := range l.net.Nodes {
-		if page, unreachable := proc.Get(ctx, node.AdminURL(), "/metrics"); unreachable == nil {
+		if page, unreachable := proc.Get(ctx, node.AdminURL(), "/metrics?chain=*"); unreachable == nil {
 			err = errors.Join(err, l.save(node, ".metrics", page))
 		}
 	}

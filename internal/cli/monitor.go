@@ -177,7 +177,7 @@ func (p metricsPage) of(chain string) nodeMetrics {
 var metricLine = regexp.MustCompile(`(?m)^harborline_(\w+)(?:\{chain="([^"]+)"\})? (\S+)`)
 
 func readMetrics(ctx context.Context, address string) (metricsPage, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics?chain=*", nil)
 	if err != nil {
 		return nil, err
 	}

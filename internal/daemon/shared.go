@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -163,13 +164,16 @@ func (l *lodgers) close() {
 	}
 }
 
-// readiness tells which of the chains that list the node are ready in it, by name. With a name it tells only of that chain.
-func (l *lodgers) readiness(only string) map[string]bool {
+// allChains stands for a name.
+const allChains = "*"
+
+// readiness tells, by name, whether a chain that lists the node is ready in it.
+func (l *lodgers) readiness(chain string) map[string]bool {
 	all, n := map[string]bool{}, l.folder.Network.Clone()
 	connected := l.host.Ready()
 	l.host.Do(func() {
 		for _, seat := range n.Seats(l.folder.Key.Public()) {
-			if name := n.Chain(seat.Chain).Name; only == "" || only == name {
+			if name := n.Chain(seat.Chain).Name; chain == allChains || chain == name {
 				all[name] = connected && l.core.SeatReady(seat.Chain)
 			}
 		}
@@ -179,29 +183,30 @@ func (l *lodgers) readiness(only string) map[string]bool {
 
 // ready reports whether a chain is, or without a name whether all are.
 func (l *lodgers) ready(chain string) bool {
-	all := l.readiness(chain)
+	all := l.readiness(cmp.Or(chain, allChains))
 	return len(all) > 0 && !slices.Contains(slices.Collect(maps.Values(all)), false)
 }
 
-// metricsOf returns those of a chain, or without a name those of all chains, with that as a label.
+// metricsOf returns a chain's. Those of allChains have its name as a label, and without a name there is only the node's readiness.
 func (l *lodgers) metricsOf(chain string) prometheus.Gatherer {
-	readiness := l.readiness(chain)
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	own := prometheus.NewRegistry()
-	for _, s := range l.seats {
-		ready, listed := readiness[s.name]
-		if !listed {
-			continue
-		}
+	if chain == "" {
+		observeReadiness(own, func() bool { return l.ready("") })
+		return own
+	}
+	for name, ready := range l.readiness(chain) {
 		var labels prometheus.Labels
-		if chain == "" {
-			labels = prometheus.Labels{"chain": s.name}
+		if chain == allChains {
+			labels = prometheus.Labels{"chain": name}
 		}
 		labelled := prometheus.WrapRegistererWith(labels, own)
-		if observeReadiness(labelled, func() bool { return ready }); s.metrics != nil {
+		observeReadiness(labelled, func() bool { return ready })
+		id, _ := l.folder.Network.ChainNamed(name)
+		l.mu.Lock()
+		if s := l.seats[id]; s != nil && s.metrics != nil {
 			labelled.MustRegister(s.metrics)
 		}
+		l.mu.Unlock()
 	}
 	return own
 }

@@ -45,7 +45,7 @@ func (c *Counts) add(other Counts, times int64) {
 // NodeCounts asks the kernel and a node's metrics what the node's process has done since it started.
 func NodeCounts(ctx context.Context, pid int, admin string) (Counts, error) {
 	c, unread := kernelCounts(pid)
-	values, err := metrics(ctx, admin,
+	values, err := metrics(ctx, admin, "/metrics",
 		"go_memstats_mallocs_total", "go_memstats_alloc_bytes_total", "harborline_link_sent_messages_total",
 		"harborline_host_busy_seconds_total")
 	if err == nil {

@@ -74,7 +74,7 @@ func Get(ctx context.Context, admin, path string) ([]byte, error) {
 
 // Gauge reads one of a node's metrics.
 func Gauge(ctx context.Context, admin, name string) (float64, error) {
-	values, err := metrics(ctx, admin, name)
+	values, err := metrics(ctx, admin, "/metrics?chain=*", name)
 	if err != nil {
 		return 0, err
 	}
@@ -82,8 +82,8 @@ func Gauge(ctx context.Context, admin, name string) (float64, error) {
 }
 
 // metrics reads those of a node's metrics that have these names. Of one with labels it returns the sum.
-func metrics(ctx context.Context, admin string, names ...string) ([]float64, error) {
-	page, err := Get(ctx, admin, "/metrics")
+func metrics(ctx context.Context, admin, path string, names ...string) ([]float64, error) {
+	page, err := Get(ctx, admin, path)
 	if err != nil {
 		return nil, err
 	}

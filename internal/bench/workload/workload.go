@@ -27,10 +27,12 @@ type Workload struct {
 	Payees   int     `toml:"payees"`    // funded accounts of each payments chain that are paid
 	Clients  int     `toml:"clients"`   // that each watch the account of a user
 	Gateways int     `toml:"gateways"`
-	Chains   Chains  `toml:"chains"`
-	Traffic  Traffic `toml:"traffic"`
-	Phases   []Phase `toml:"phase"`
-	Faults   []Fault `toml:"fault"`
+	// SharedGroups, unless zero, is how many groups of shared executors run all but the busiest chains.
+	SharedGroups uint8   `toml:"shared_groups"`
+	Chains       Chains  `toml:"chains"`
+	Traffic      Traffic `toml:"traffic"`
+	Phases       []Phase `toml:"phase"`
+	Faults       []Fault `toml:"fault"`
 }
 
 // Chains counts the chains of each application.

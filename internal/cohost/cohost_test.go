@@ -1,0 +1,241 @@
+package cohost_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/cohost"
+	"harborline.example/harborline/internal/host"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/transport"
+	"harborline.example/harborline/internal/wire"
+)
+
+const chains, patience = 3, 30 * time.Second
+
+var gateway = wire.NodeID{Role: wire.RoleGateway}
+
+// seatOf is the shared executor's.
+func seatOf(chain wire.ChainID) wire.NodeID {
+	return wire.NodeID{Role: wire.RoleExecutor, Chain: chain, Index: uint8(chain - 1)}
+}
+
+type delivery struct {
+	from    wire.NodeID
+	message wire.Message
+}
+
+// rig is a shared executor with the first three of four chains, and a gateway, on real links.
+type rig struct {
+	*testing.T
+	network         *wire.Network
+	shared, gateway *host.Host
+	core            *cohost.Core
+	metrics         *prometheus.Registry
+	heard           chan delivery // by the gateway
+	ended           chan error
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, metrics: prometheus.NewRegistry(), heard: make(chan delivery, 1024), ended: make(chan error, chains)}
+	var listeners [2]net.Listener
+	for i := range listeners {
+		var err error
+		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+	}
+	key := sim.Key(node.SharedSelf)
+	r.network = sim.NewNetwork(sim.Shape{Sequencers: 1, Storage: 1, Gateways: 1, Chains: chains + 1, Executors: 3}, func(g *wire.Genesis) {
+		g.Gateways[0].Address = listeners[0].Addr().String()
+		for c := range chains {
+			g.Chains[c].Executors[c] = wire.Member{Key: key.Public(), Address: listeners[1].Addr().String()}
+		}
+	})
+	start := func(self wire.NodeID, key *sig.Key, listener net.Listener, metrics *prometheus.Registry, core node.Start) *host.Host {
+		h, err := host.Start(transport.Config{
+			Network: r.network.Clone(), Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler), Metrics: metrics,
+		}, t.TempDir(), core)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, h.Wait(t.Context())) })
+		return h
+	}
+	r.gateway = start(gateway, sim.Key(gateway), listeners[0], prometheus.NewRegistry(), func(node.Config) (node.Core, error) {
+		return sim.Receiver(func(from wire.NodeID, m wire.Message) { r.heard <- delivery{from, m} }), nil
+	})
+	r.shared = start(node.SharedSelf, key, listeners[1], r.metrics, func(cfg node.Config) (_ node.Core, err error) {
+		r.core, err = cohost.New(cfg)
+		return r.core, err
+	})
+	return r
+}
+
+// add starts a seat that gives each push to handle.
+func (r *rig) add(chain wire.ChainID, handle func(cfg node.Config, m *wire.Push)) (added bool) {
+	r.shared.Do(func() {
+		added = r.core.Add(cohost.Guest{Chain: chain, Ended: func(err error) { r.ended <- err }, Start: func(cfg node.Config) (node.Core, error) {
+			return sim.Receiver(func(_ wire.NodeID, m wire.Message) { handle(cfg, m.(*wire.Push)) }), nil
+		}})
+	})
+	return added
+}
+
+func echo(cfg node.Config, m *wire.Push) { cfg.Send(m, gateway) }
+
+func (r *rig) push(chain wire.ChainID, section []byte) {
+	r.gateway.Do(func() { r.gateway.Send(&wire.Push{Section: section}, seatOf(chain)) })
+}
+
+func await[T any](t *testing.T, from <-chan T) (got T) {
+	select {
+	case got = <-from:
+	case <-time.After(patience):
+		t.Fatal("nothing has come")
+	}
+	return got
+}
+
+func (r *rig) requireEcho(chain wire.ChainID) {
+	r.push(chain, []byte("ping"))
+	require.Equal(r, delivery{seatOf(chain), &wire.Push{Section: []byte("ping")}}, await(r.T, r.heard))
+}
+
+func (r *rig) ready(chain wire.ChainID) (ready bool) {
+	r.shared.Do(func() { ready = r.core.SeatReady(chain) })
+	return ready
+}
+
+func TestAKeySpeaksOnlyForTheChainsThatListIt(t *testing.T) {
+	r := newRig(t)
+	require.True(t, r.add(1, echo) && r.add(3, echo))
+	require.False(t, r.add(1, echo) || r.add(chains+1, echo), "one runs already, and the other does not list the key")
+	r.requireEcho(1)
+	r.shared.Do(func() {
+		for _, chain := range []wire.ChainID{chains + 1, chains + 2} {
+			r.shared.SendParcel(node.Parcel{Chain: chain, Message: wire.AppendMessage(nil, new(wire.TakeOver))}, gateway)
+		}
+	})
+	r.requireEcho(3) // on the same link, and so after those
+}
+
+func TestAChainThatLoopsAndIsFloodedHoldsUpNoOther(t *testing.T) {
+	r := newRig(t)
+	looping, release := context.WithCancel(t.Context())
+	defer release()
+	entered := make(chan bool, 1024)
+	r.add(1, func(node.Config, *wire.Push) {
+		entered <- true
+		<-looping.Done()
+	})
+	r.add(2, echo)
+	r.push(1, []byte("loop"))
+	await(t, entered)
+	for range 60 {
+		r.push(1, make([]byte, 1<<20))
+		r.requireEcho(2)
+	}
+	require.Eventually(t, func() bool { return !r.ready(1) }, patience, 10*time.Millisecond)
+	require.True(t, r.ready(2))
+	families, err := r.metrics.Gather()
+	require.NoError(t, err)
+	var dropped float64
+	for _, family := range families {
+		if family.GetName() == "harborline_shared_dropped_messages_total" {
+			dropped = family.Metric[0].Counter.GetValue()
+		}
+	}
+	require.EqualValues(t, 12, dropped, "what is past 48 MiB")
+
+	release()
+	require.Eventually(t, func() bool { return r.ready(1) }, patience, 10*time.Millisecond)
+}
+
+func TestAChainThatStopsOrPanicsEndsAlone(t *testing.T) {
+	r, failure := newRig(t), errors.New("on purpose")
+	r.add(2, echo)
+	for want, harm := range map[string]func(node.Config){
+		"on purpose":      func(cfg node.Config) { cfg.Stop(failure) },
+		"panic: in a run": func(node.Config) { panic("in a run") },
+		"panic: in a Work": func(cfg node.Config) {
+			cfg.Work(func() { panic("in a Work") }, func() { cfg.Send(new(wire.TakeOver), gateway) })
+		},
+	} {
+		require.True(t, r.add(1, func(cfg node.Config, _ *wire.Push) { harm(cfg) }))
+		r.push(1, []byte("harm"))
+		require.ErrorContains(t, await(t, r.ended), want)
+		require.False(t, r.ready(1))
+		r.requireEcho(2)
+	}
+}
+
+func TestASeatThatIsReplacedEndsAndIsHeardNoMore(t *testing.T) {
+	r := newRig(t)
+	r.add(1, echo)
+	r.add(2, echo)
+	r.requireEcho(1)
+	next := *r.network.Chain(1)
+	next.Executors = []wire.Member{{Key: sig.GenerateKey().Public()}, next.Executors[1], next.Executors[2]}
+	moved := r.network.Amended(wire.Amendment{Slot: 5, Change: wire.Change{Revision: 1, Chain: next}})
+	r.add(3, func(cfg node.Config, m *wire.Push) { // as if its slice had brought the amendment
+		cfg.Network.Adopt(moved)
+		echo(cfg, m)
+	})
+	r.requireEcho(3)
+	require.ErrorIs(t, await(t, r.ended), wire.ErrRetired)
+	require.False(t, r.add(1, echo))
+	r.requireEcho(2)
+}
+
+func TestARoundHasOneSignatureAndEachSeatItsOwnVerdicts(t *testing.T) {
+	r := newRig(t)
+	user := sig.GenerateKey()
+	for chain := wire.ChainID(1); chain <= chains; chain++ {
+		r.add(chain, func(cfg node.Config, _ *wire.Push) {
+			var batch sig.Batch
+			for i := range wire.ChainID(chains) {
+				signature := user.Sign(sig.Hash{})
+				if i+1 == chain {
+					signature[0]++
+				}
+				batch.Add(user.Public(), sig.Hash{}, signature)
+			}
+			cfg.Commons.Verify(&batch, func(valid []bool) {
+				m := &wire.Results{Attestation: wire.Attestation{Chain: chain}}
+				for i := range valid {
+					if !valid[i] {
+						m.Attestation.Slot += wire.Slot(i + 1)
+					}
+				}
+				cfg.Commons.Sign([]sig.Hash{m.Attestation.Digest(cfg.Network)}, func(signatures []wire.TreeSignature) {
+					m.Signature = signatures[0]
+					cfg.Send(m, gateway)
+				})
+			})
+		})
+	}
+	require.Eventually(t, func() bool { // a round that is held up ends early
+		r.shared.Do(func() {
+			for chain := wire.ChainID(1); chain <= chains; chain++ {
+				r.core.ReceiveFor(chain, gateway, new(wire.Push), 0, false)
+			}
+		})
+		signatures := map[sig.Signature]bool{}
+		for range chains {
+			got := await(t, r.heard)
+			m := got.message.(*wire.Results)
+			require.EqualValues(t, got.from.Chain, m.Attestation.Slot, "only its own bad signature")
+			require.Equal(t, got.from.Index, m.Signature.Executor)
+			require.True(t, m.Signature.Holds(r.network, r.network.Executors(got.from.Chain).Key(got.from.Index), &m.Attestation))
+			signatures[m.Signature.Signature] = true
+		}
+		return len(signatures) == 1
+	}, patience, time.Millisecond)
+}
