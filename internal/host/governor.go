@@ -57,10 +57,8 @@ func (h *Host) Govern() {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
-			procs: procsGovernor{cores: peakRate{at: now}, used: cputime.Used(), delayed: h.computeDelay()},
-			gc: gcGovernor{
-				setPercent: os.Getenv("GOGC") == "", percent: 100, allocation: peakRate{at: now}, memory: newMemoryGovernor(),
-			},
+			procs:    procsGovernor{cores: peakRate{at: now}, used: cputime.Used(), delayed: h.computeDelay()},
+			gc:       newGCGovernor(now),
 			setProcs: os.Getenv("GOMAXPROCS") == "",
 		}
 		h.governor.gc.memory.adjust(now, 0) // loading a state can take long, and makes no turn
@@ -176,6 +174,16 @@ type gcGovernor struct {
 	memory     memoryGovernor
 	allocation peakRate
 	leastProcs int
+}
+
+// newGCGovernor does not count what was allocated before it, such as the addresses of PreferHugePages.
+func newGCGovernor(now time.Time) gcGovernor {
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(allocated)
+	return gcGovernor{
+		setPercent: os.Getenv("GOGC") == "", percent: 100, memory: newMemoryGovernor(),
+		allocation: peakRate{at: now, total: float64(allocated[0].Value.Uint64())},
+	}
 }
 
 func (g *gcGovernor) adjust() {

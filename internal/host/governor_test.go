@@ -2,6 +2,7 @@ package host
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"testing"
 	"time"
@@ -46,6 +47,15 @@ func TestAChoreHasASecondProcessorAndIsNoLoad(t *testing.T) {
 	g.procs.adjust(g.procs.used, 0)
 	require.Eventually(t, settled, time.Minute, time.Millisecond)
 	require.Equal(t, 1, runtime.GOMAXPROCS(0))
+}
+
+func TestAskingForHugePagesDoesNotPassForAllocation(t *testing.T) {
+	PreferHugePages()
+	g := newGCGovernor(time.Now())
+	g.setPercent = false
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	g.adjust()
+	require.Less(t, g.allocation.peak*reactEvery.Seconds(), float64(minHeadroom))
 }
 
 func TestTheLoopDoesNotWaitForACollection(t *testing.T) {

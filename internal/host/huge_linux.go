@@ -26,6 +26,9 @@ func PreferHugePages() {
 // adviseHeap gets the treatment that systems with transparent huge pages set to "always" give every heap. Go tells nobody its
 // addresses, so this allocates them once, without touching them. The advice outlasts the allocation.
 func adviseHeap() {
+	if mode, _ := os.ReadFile("/proc/sys/vm/overcommit_memory"); string(mode) == "2\n" { // which counts untouched addresses as memory
+		return
+	}
 	_ = unix.Madvise(make([]byte, min(hugeHeap, UsableMemory()/16)), unix.MADV_HUGEPAGE)
 }
 
