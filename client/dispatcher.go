@@ -252,7 +252,6 @@ func (d *dispatcher) leave(l *link, now time.Duration) {
 			d.move(r, now)
 		}
 	}
-	l.starvedSince, l.suspected = 0, 0
 }
 
 // refuse handles a gateway's refusal of r's attempt, or that of a pause if it was not sent.
@@ -261,9 +260,7 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 	if r.sent() && e.Retryable && (e.Code == CodeOverloaded || (e.Code == CodeChainLagging && r.submission != nil)) {
 		l.pauses.extend(traffic{r.read != nil, d.causeOf(e).chain}, e, now-r.began, now)
 	}
-	if r.release(); l.submissions == 0 {
-		l.starvedSince = 0
-	}
+	r.release()
 	if e.Code == CodeNotYetValid && e.Retryable && r.submission != nil && now+e.RetryAfter < r.deadline {
 		// This machine's clock may be ahead. The submission waits for its time, and later ones allow for the lead.
 		noteLogTime(d.network, r.submission.body.Header.NotBefore.Add(-e.RetryAfter))
@@ -337,7 +334,7 @@ func (d *dispatcher) fail(r *request, e *Error, now time.Duration) {
 func (d *dispatcher) finish(r *request, err error, now time.Duration) {
 	r.abandon()
 	d.leaveLines(r, now)
-	r.dropKept()
+	r.endEarlier(0, now)
 	if r.read != nil {
 		for _, end := range r.read.endSpares {
 			end()
@@ -376,24 +373,18 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 		d.fail(r, newError(CodeTimeout, "no answer within %v", d.options.Timeout).after(firstBackoff), now)
 	case r.link == nil:
 		d.dispatch(r, now)
-	case d.probes(r, now):
-		*r.link.probeTurn(r) = now + d.patienceFor(r)
-		r.overdue++
-		d.move(r, now)
-	case r.saved && now < d.outcomeDue(r):
+	case r.saved && now < d.outcomeDue(r) && !d.probes(r, now):
 		d.schedule(r, d.outcomeDue(r))
 	case d.awaitsDownload(r, now):
 		d.spareRead(r, now)
 		d.schedule(r, now+leastSilence)
 	case r.queued && now < d.queueDue(r):
 		d.schedule(r, d.queueDue(r))
-	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
-		d.schedule(r, r.began+d.patienceFor(r))
 	case d.awaitsUpload(r, now):
 		r.leavingAt = now
 		d.schedule(r, now+leastPatience)
-	case r.leavingAt != 0 && now < r.leavingAt+d.patienceFor(r): // its patience runs from when it had left
-		d.schedule(r, r.leavingAt+d.patienceFor(r))
+	case now < max(r.began, r.leavingAt)+d.patienceFor(r): // the network may have grown slower meanwhile
+		d.schedule(r, max(r.began, r.leavingAt)+d.patienceFor(r))
 	case r.denialStands(now):
 		l := r.link
 		r.abandon()
@@ -406,14 +397,15 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	}
 }
 
-// probes reports whether a saved submission is to try another gateway before its outcome is due. One does so while its
-// gateway gives no outcomes of one of its chains. If it is answered there, the first counts as stalled, and the rest follow.
+// probes reports whether a saved submission is to try another gateway before its outcome is due. One of each chain does so at a time,
+// in case its gateway is cut off from that chain. If it outruns that gateway, the rest follow.
 func (d *dispatcher) probes(r *request, now time.Duration) bool {
-	if !r.saved || r.overdue > 0 || len(d.fleet().links) == 1 || now < r.began+d.patienceFor(r) {
+	chain, patience := slices.Max(r.chains), d.patienceFor(r)
+	if r.overdue > 0 || len(d.fleet().links) == 1 || now < max(r.began+patience, r.link.nextProbe[chain]) {
 		return false
 	}
-	turn := r.link.probeTurn(r)
-	return turn != nil && now >= *turn && d.budget.spend(overdue, now)
+	r.link.nextProbe[chain] = now + patience
+	return true
 }
 
 // outcomeDue is how long a gateway that has saved a submission may keep it. What is saved is final within so many
@@ -432,10 +424,9 @@ func (d *dispatcher) queueDue(r *request) time.Duration {
 func (d *dispatcher) checkHealth(now time.Duration) {
 	f := d.fleet()
 	d.nextCheck = 0
-	var progressed, slowest time.Duration
+	var slowest time.Duration
 	d.quickest = 0
 	for _, l := range f.links {
-		progressed = max(progressed, l.progressed)
 		if trip := l.roundTrip.Mean(); l.trips > 0 && l.condition(now) == sound {
 			d.quickest = min(cmp.Or(d.quickest, trip), trip)
 		}
@@ -445,8 +436,7 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 	}
 	for _, l := range f.links {
 		l.judgeSilence(now)
-		l.judgeProgress(d.patience(l), progressed, now)
-		l.judgeHearing(now)
+		l.judgeOutrun(now)
 		if l.quiet >= pingAfter && l.readUpTo >= l.pinged {
 			l.nextPing = min(l.nextPing, l.pinged+pingAfter)
 		}
@@ -462,7 +452,7 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 				l.leaveCalls(f.links, now)
 			}
 		}
-		if l.expected() {
+		if l.expected() || len(l.outrun) > 0 {
 			d.nextCheck = now + checkEvery
 		}
 	}

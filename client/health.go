@@ -26,7 +26,7 @@ const (
 	forgeryPenalty = time.Minute
 )
 
-// stallPenalty is how long a gateway is avoided for making no progress.
+// stallPenalty is how long a gateway is avoided after it was outrun.
 var stallPenalty = timing.Backoff{Least: time.Second, Most: 8 * time.Second}
 
 var errSilent = errors.New("the gateway is silent")
@@ -38,7 +38,7 @@ const (
 	down    condition = iota // not connected
 	forged                   // it has lately failed verification
 	silent                   // connected, but not heard from
-	stalled                  // it has lately made no progress while others did, or has stuttered
+	stalled                  // it has lately been outrun, or has stuttered
 	sound
 )
 
@@ -60,10 +60,7 @@ type health struct {
 	nextPing  time.Duration
 	pinged    time.Duration
 
-	progressed   time.Duration // when it last gave a verified outcome
-	starvedSince time.Duration // when it was first given a submission after that, or zero
-	suspected    time.Duration // since when others have done better, or zero
-	stalls       int           // in a row
+	stalls       int // in a row
 	stalledUntil time.Duration
 	forgedUntil  time.Duration
 
@@ -120,25 +117,12 @@ func (h *health) waitInVain(d, longest time.Duration) (hopeless bool) {
 	return h.quiet > longest+h.silenceLimit()
 }
 
-func (h *health) progress(now time.Duration) {
-	h.progressed, h.stalls = now, 0
-	h.starvedSince, h.suspected = 0, 0
-}
-
-// judgeProgress finds a gateway that talks but gets nothing done. It takes another's progress meanwhile to show
-// that the fault is not the network's, and some more time to rule out that the network has only just recovered.
-func (h *health) judgeProgress(patience, lastProgressOfAny, now time.Duration) {
-	switch {
-	case h.starvedSince == 0 || now-h.starvedSince < patience:
-	case h.suspected == 0 && lastProgressOfAny > h.starvedSince+patience/2:
-		h.suspected = now
-	case h.suspected != 0 && now-h.suspected > h.silenceLimit():
-		h.stall(now)
-	}
-}
-
+// stall avoids the gateway, and for longer if it has only just been.
 func (h *health) stall(now time.Duration) {
-	h.stalledUntil = now + stallPenalty.Pause(h.stalls)
-	h.starvedSince, h.suspected = 0, 0
-	h.stalls++
+	if now > h.stalledUntil+stallPenalty.Most {
+		h.stalls = 0
+	}
+	if now >= h.stalledUntil {
+		h.stalledUntil, h.stalls = now+stallPenalty.Pause(h.stalls), h.stalls+1
+	}
 }

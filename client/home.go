@@ -113,7 +113,7 @@ func (d *dispatcher) closeIfUnused(l *link) bool {
 	if d.fleet().busy && now > d.usage.busyUntil && !d.options.AllGateways {
 		d.changeFleet(func(f *fleet) { f.busy = false })
 	}
-	working := len(l.attempts)+len(l.kept)+len(l.calls)+len(l.subscriptions) > 0 || l.trips < farTrips
+	working := len(l.attempts)+len(l.earlier)+len(l.outrun)+len(l.calls)+len(l.subscriptions) > 0 || l.trips < farTrips
 	if !l.used && !working && !d.fleet().keeps(l) {
 		l.rest()
 	}

@@ -43,14 +43,12 @@ type link struct {
 	readUpTo      time.Duration // the gateway has read all that was sent by then, as its last pong shows
 	opening       time.Duration // how long its stream has been waited for
 	hangUp        context.CancelCauseFunc
-	attempts      map[uint64]*request // by tag
-	kept          map[uint64]*request // by the tag of their kept attempts
-	nextProbe     time.Duration       // from when one of its saved submissions may be tried elsewhere early
-	hearings      map[ChainID]*hearing
-	outrun        []ChainID // those whose hearings are to be judged
-	submissions   int       // among attempts
-	unsent        []uint64  // tags, some of which may have ended
-	held          []uint64  // tags that join unsent when the gateway next speaks
+	attempts      map[uint64]*request       // by tag
+	earlier       map[uint64]*request       // by the tags of their earlier attempts
+	outrun        map[uint64]time.Duration  // the tags of the attempts that others have outrun, and since when
+	nextProbe     map[ChainID]time.Duration // from when one of a chain's saved submissions may be tried elsewhere early
+	unsent        []uint64                  // tags, some of which may have ended
+	held          []uint64                  // tags that join unsent when the gateway next speaks
 	cancels       []uint64
 	subscriptions map[uint64]*subscription // by tag
 	watches       []frame.Watch            // unsent, like the credits
@@ -69,8 +67,8 @@ type openCall struct {
 func newLink(ctx context.Context, index int, e *endpoint) *link {
 	l := &link{
 		index: index, endpoint: e, woken: make(chan struct{}, 1), tried: make(chan struct{}),
-		attempts: map[uint64]*request{}, kept: map[uint64]*request{}, calls: map[uint64]openCall{},
-		hearings: map[ChainID]*hearing{}, subscriptions: map[uint64]*subscription{},
+		attempts: map[uint64]*request{}, earlier: map[uint64]*request{}, calls: map[uint64]openCall{},
+		outrun: map[uint64]time.Duration{}, nextProbe: map[ChainID]time.Duration{}, subscriptions: map[uint64]*subscription{},
 	}
 	l.ctx, l.retire = context.WithCancel(ctx)
 	l.rest() // it counts as connected until a connection fails, so that the first requests go to their usual gateways
@@ -90,12 +88,6 @@ func (l *link) add(r *request) {
 	} else {
 		l.unsent = append(l.unsent, r.tag)
 	}
-	if r.submission != nil {
-		l.submissions++
-		if l.starvedSince == 0 {
-			l.starvedSince = r.began
-		}
-	}
 }
 
 // sendHeld is called when the gateway has spoken.
@@ -103,13 +95,6 @@ func (l *link) sendHeld() {
 	if len(l.held) > 0 {
 		l.unsent, l.held = append(l.unsent, l.held...), nil
 		wake(l.woken)
-	}
-}
-
-func (l *link) remove(r *request) {
-	delete(l.attempts, r.tag)
-	if r.submission != nil {
-		l.submissions--
 	}
 }
 

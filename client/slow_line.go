@@ -30,9 +30,9 @@ func (d *dispatcher) awaitsDownload(r *request, now time.Duration) bool {
 		return r.link.arrivingSince != 0
 	}
 	sharesLine := d.spares.breaks > 0 // so another gateway would only take half of it
-	arriving := func(l *link) bool { return l != nil && l.arrivedAt != 0 && now-l.arrivedAt < longestGap }
+	arriving := func(l *link) bool { return l.arrivedAt != 0 && now-l.arrivedAt < longestGap }
 	return r.read != nil && (sharesLine || now < r.began+r.longestTransfer()) &&
-		((len(r.read.Questions) >= longRead && r.sent()) || arriving(r.link) || arriving(r.kept.link))
+		((len(r.read.Questions) >= longRead && r.sent()) || r.isAt(arriving))
 }
 
 // longestTransfer leaves half of the request's time to the next gateway.

@@ -156,9 +156,7 @@ func noteAnswered(ctx context.Context) {
 func (d *dispatcher) noteOutrun(l *link) {
 	now := d.lock()
 	defer d.unlock()
-	if now >= l.stalledUntil {
-		l.stall(now)
-	}
+	l.stall(now)
 }
 
 // spareRead begins a spare for a request on a stream, if it is a read.
@@ -166,7 +164,9 @@ func (d *dispatcher) spareRead(r *request, now time.Duration) {
 	if r.read == nil {
 		return
 	}
-	fit := func(l *link) bool { return l != r.link && l != r.kept.link && l.pauses.stopping(r, now) == nil }
+	fit := func(l *link) bool {
+		return !r.isAt(func(at *link) bool { return at == l }) && l.pauses.stopping(r, now) == nil
+	}
 	if l := d.beginSpare(&r.read.sparing, r.route, fit, now); l != nil {
 		d.spares.forRead(l, r.link, r)
 	}
@@ -183,7 +183,7 @@ func (c *Client) readAsSpare(l, first *link, r *request) {
 				snapshot = c.verifier.snapshotIn(ctx, l, reply, r)
 			}
 			if snapshot != nil {
-				c.dispatcher.conclude(l, []checkedAnswer{{request: r, snapshot: snapshot}})
+				c.dispatcher.conclude(l, []checkedAnswer{{request: r, snapshot: snapshot, bySpare: true}})
 			}
 			return snapshot != nil
 		})

@@ -118,16 +118,10 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		to.provisional = append(to.provisional, l.find(reply.Provisional[i].Tag, false))
 	}
 	for i := range reply.Endings {
-		if r := l.kept[reply.Endings[i].Tag]; r != nil && r.read == nil {
-			r.goBack()
-		}
-		to.endings = append(to.endings, l.find(reply.Endings[i].Tag, false))
+		to.endings = append(to.endings, l.answered(reply.Endings[i].Tag, false))
 	}
 	for i := range reply.Answers {
-		if r := l.kept[reply.Answers[i].Tag]; r != nil && r.read != nil {
-			r.goBack()
-		}
-		to.answers = append(to.answers, l.find(reply.Answers[i].Tag, true))
+		to.answers = append(to.answers, l.answered(reply.Answers[i].Tag, true))
 	}
 	// The refusals are acted on here, since they need no verifying.
 	for _, refused := range reply.Refused {
@@ -137,6 +131,8 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 				d.refuse(r, e, now)
 			} else if s := l.subscriptions[tag]; s != nil {
 				s.fail(new(*e))
+			} else {
+				l.takeEarlier(tag)
 			}
 		}
 	}
@@ -178,6 +174,7 @@ type checkedAnswer struct {
 	request  *request
 	outcome  *Outcome
 	snapshot *Snapshot
+	bySpare  bool
 	forgery  error // why it does not hold
 }
 
@@ -201,18 +198,16 @@ func (d *dispatcher) conclude(l *link, verdicts []checkedAnswer) {
 				commits++
 				waited += now - r.began
 			}
+			r.endEarlier(r.tag, now)
 			r.release()
+		} else if v.bySpare && r.link != nil {
+			r.stepAside()
+			r.endEarlier(d.newTag(), now)
 		}
 		if d.budget.answers++; r.overdue > 0 {
 			d.moveHome(l)
 		}
-		if r.outcome, r.snapshot = v.outcome, v.snapshot; v.snapshot == nil {
-			l.progress(now)
-		}
-		if v.outcome != nil {
-			l.noteOutcome(r, now)
-		}
-		if v.outcome == nil && v.snapshot == nil {
+		if r.outcome, r.snapshot = v.outcome, v.snapshot; v.outcome == nil && v.snapshot == nil {
 			d.finish(r, errExpired(), now)
 		} else {
 			d.finish(r, nil, now)
@@ -250,14 +245,13 @@ func (d *dispatcher) reject(l *link, r *request, forgery error, now time.Duratio
 // awaitLog keeps a request at its gateway while the log is read to verify the answer. It returns a context that ends
 // with that attempt, or nil if there is nothing to wait for.
 func (d *dispatcher) awaitLog(l *link, r *request) context.Context {
-	now := d.lock()
+	d.lock()
 	defer d.unlock()
 	if r.link != l || r.stopReading != nil {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	r.stopReading = cancel
-	l.progress(now)
 	d.schedule(r, r.deadline)
 	return ctx
 }
@@ -285,9 +279,10 @@ func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	defer d.unlock()
 	l.connected, l.failure, l.absence, l.answersCalls = false, why, unreachable(why), answersCalls
 	l.arrivingSince = 0
-	for _, r := range l.kept {
-		r.dropKept()
+	for tag := range l.earlier {
+		l.takeEarlier(tag)
 	}
+	clear(l.outrun)
 	for _, s := range l.subscriptions {
 		s.fail(l.absenceForWatches())
 	}
