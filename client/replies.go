@@ -37,6 +37,7 @@ func (h *replies) handle(reply *frame.Reply) {
 	}
 	if judge, err := h.verifier.judgeLate(h.link.ctx, h.link, h.finalHeader, h.to.longestWait()); err == nil {
 		h.verifyEndings(judge, reply)
+		h.conclude() // outcomes do not wait for the signatures of readings
 		h.verifyAnswers(judge, reply.Answers)
 	} else {
 		for _, r := range append(h.to.endings, h.to.answers...) {
@@ -45,7 +46,13 @@ func (h *replies) handle(reply *frame.Reply) {
 			}
 		}
 	}
-	h.dispatcher.conclude(h.link, h.verdicts)
+	h.conclude()
+}
+
+func (h *replies) conclude() {
+	if len(h.verdicts) > 0 {
+		h.dispatcher.conclude(h.link, h.verdicts)
+	}
 	clear(h.verdicts)
 	h.verdicts = h.verdicts[:0]
 }

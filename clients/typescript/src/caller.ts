@@ -15,6 +15,7 @@ import { type Judge, maxAgeMs, RegistryBehind, Stale, Verifier } from "./proof/j
 import { type Attempt, pursue } from "./pursuit.js";
 import { currentWithinMs, type Head, othersPatienceMs, Registry } from "./registry.js";
 import { Spares } from "./spare.js";
+import { Stutters } from "./stutter.js";
 import type { Submission } from "./submission.js";
 
 const leastPatienceMs = 400;
@@ -44,6 +45,7 @@ export class Caller {
   readonly #home = new Home();
   readonly #lines = new Lines();
   readonly #spares = new Spares();
+  readonly #stutters = new Stutters();
   #known: Gateway[] = [];
   /** The registry's revision when the gateways were listed. */
   #listedAt = -1;
@@ -73,7 +75,15 @@ export class Caller {
     this.#known = (options.gateways ?? network.gateways).map(
       (url) =>
         this.#known.find((known) => known.url === url) ??
-        new Gateway(url, network, options, (...news) => this.registry.hear(...news)),
+        new Gateway(
+          url,
+          network,
+          options,
+          (...news) => this.registry.hear(...news),
+          (gateway) => {
+            if (this.#home.isBusy) this.#stutters.note(gateway, this.#known);
+          },
+        ),
     );
     this.#listedAt = network.revision;
     return this.#known;

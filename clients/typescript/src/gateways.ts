@@ -20,11 +20,12 @@ export class Gateway {
   readonly registry: Client<typeof RegistryService>;
   readonly carrier: Carrier;
   readonly pauses = new Pauses();
-  /** Each is called once, if the gateway falls silent. */
+  /** Each is called once, if the gateway falls silent or is left. */
   readonly awaitingSilence = new Set<() => void>();
   #avoidUntil = 0;
   #blamedUntil = 0;
   #silentUntil = 0;
+  #leftUntil = 0;
   #heardAt = -Infinity;
 
   constructor(
@@ -32,6 +33,7 @@ export class Gateway {
     network: Network,
     options: Pick<ClientOptions, "transport" | "apiKey">,
     changed: (gateway: Gateway, changes: number, proof: Uint8Array | undefined) => void = () => undefined,
+    stutters?: (gateway: Gateway) => void,
   ) {
     const transport = options.transport?.(url) ?? defaultTransport(url, options.apiKey);
     this.rpc = createClient(GatewayService, transport);
@@ -40,6 +42,7 @@ export class Gateway {
     const events = {
       heard: () => this.hear(),
       silent: () => this.#fallSilent(),
+      stutters: () => stutters?.(this),
       changed: changed.bind(undefined, this),
     };
     this.carrier = options.transport ? calls : new Stream(url, options.apiKey, events, calls);
@@ -52,6 +55,15 @@ export class Gateway {
 
   #fallSilent(): void {
     this.#silentUntil = performance.now() + failurePenaltyMs;
+    this.#moveRequests();
+  }
+
+  /** Has its requests tried elsewhere, and avoids it until then. */
+  leave(until: number): void {
+    if ((this.#leftUntil = until) > 0) this.#moveRequests();
+  }
+
+  #moveRequests(): void {
     const waiting = [...this.awaitingSilence];
     this.awaitingSilence.clear();
     for (const tell of waiting) tell();
@@ -63,11 +75,16 @@ export class Gateway {
 
   /** How much longer it is avoided. */
   penalty(now: number): number {
-    return Math.max(this.#avoidUntil - now, this.#silentUntil - now, 0);
+    return Math.max(this.#avoidUntil - now, this.#silentUntil - now, this.#leftUntil - now, 0);
   }
 
   avoid(ms = failurePenaltyMs): void {
     this.#avoidUntil = Math.max(this.#avoidUntil, performance.now() + ms);
+  }
+
+  /** One that was left is avoided for just as long as that lasts. */
+  noteOutrun(): void {
+    if (performance.now() >= this.#leftUntil) this.avoid();
   }
 
   /** Avoids this gateway if an error is its own. */
@@ -78,9 +95,9 @@ export class Gateway {
     this.#blamedUntil = this.#avoidUntil;
   }
 
-  /** Reports whether it is avoided for an error of its own, and not only for being slow. */
+  /** Reports whether it is avoided for an error or a stutter of its own, and not only for being slow. */
   isBlamed(now: number): boolean {
-    return now < this.#blamedUntil;
+    return now < Math.max(this.#blamedUntil, this.#leftUntil);
   }
 }
 

@@ -14,6 +14,10 @@ export class Home {
   #requests = 0;
   #busyUntil = -Infinity;
 
+  get isBusy(): boolean {
+    return performance.now() < this.#busyUntil;
+  }
+
   /** Orders gateways for any request, with those that are avoided last. It gives nothing while the client is busy, or has no home. */
   order(gateways: Gateway[]): Gateway[] | undefined {
     const now = performance.now();

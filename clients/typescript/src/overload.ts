@@ -43,6 +43,11 @@ export class Pauses {
     this.#until = Math.max(this.#until, until);
   }
 
+  /** Reports whether some pause has lasted until then. */
+  lasted(until: number): boolean {
+    return this.#until > Math.max(until, 0);
+  }
+
   /** Returns the refusal that stands for some traffic, if any. */
   find({ kind, chains }: Traffic, now: number): HarborlineError | undefined {
     if (now >= this.#until) return undefined;

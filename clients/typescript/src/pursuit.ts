@@ -405,7 +405,7 @@ class Pursuit<T> implements Member {
   #succeed(winner: Attempt, value: T): void {
     const at = this.#open.indexOf(winner);
     if (at < 0) return;
-    for (const outrun of this.#open.slice(0, at)) outrun.gateway.avoid();
+    for (const outrun of this.#open.slice(0, at)) outrun.gateway.noteOutrun();
     winner.gateway.hear();
     this.plan.budget.noteAnswer();
     this.#turn?.noteExposure();

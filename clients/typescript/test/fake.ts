@@ -91,9 +91,9 @@ export function prove(chain: number, slot: number, id: string, fields: Partial<w
 export const query = [{ chain: "chain-1", name: "balance" }];
 
 /** The signed answer to query. */
-export function readingAt(slot: number, timeMs = Date.now()) {
+export function readingAt(slot: number, timeMs = Date.now(), chain = 1) {
   const question = wire.question.digest({ query: toUtf8("balance"), args: toUtf8("{}") });
-  const state = { chain: 1, slot, time: micros(timeMs), provisional: false, root: wire.zeroHash };
+  const state = { chain, slot, time: micros(timeMs), provisional: false, root: wire.zeroHash };
   return { signedReading: vouch(wire.reading, { ...state, question, reason: reason(0), result: toUtf8("5") }) };
 }
 

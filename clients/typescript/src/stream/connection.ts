@@ -29,7 +29,14 @@ const idleChecks = 10;
 const silentChecks = 10;
 /** A gateway with work is reported silent after three of its heartbeats, and two round trips more. */
 export const leastSilenceMs = 120;
-const listenEveryMs = 25;
+const listenEveryMs = 10;
+const silenceSlackMs = 25;
+/** It stutters if it is silent for so long beyond its heartbeat and two round trips. */
+const stutterAfterMs = 20;
+/** The longest that it is silent with so many requests open, of which half may not have reached it. */
+const heartbeatMs = (open: number) => (open >= 64 ? 10 : 40);
+/** More requests than these are a backlog, which another gateway would not get through sooner. */
+const mostMoved = 4096;
 
 export type Ask = { submission: Uint8Array; provisional: boolean; resent: boolean } | frames.Read;
 
@@ -52,6 +59,8 @@ export interface ConnectionEvents {
   heard(): void;
   /** It has work, and has said nothing for longer than it may. */
   silent(): void;
+  /** It has only just missed a heartbeat. */
+  stutters?(): void;
   /** Without a refusal, the client had no more use for it. */
   closed(refusal?: frames.Refusal): void;
 }
@@ -90,6 +99,9 @@ export class Connection {
   #longReplyAt = -Infinity;
   #quietMs = 0;
   #mostQuietMs = leastSilenceMs;
+  #twoTripsMs = 0;
+  /** The fewest requests that it has had during the present silence, until that is reported. */
+  #leastOpen = 0;
 
   constructor(
     private readonly url: string,
@@ -241,7 +253,7 @@ export class Connection {
       this.#close({ code: "unverified", message, chain: "", retryAfterMs: 0 });
       return;
     }
-    if (this.#state === "greeting") this.#mostQuietMs += 2 * (performance.now() - this.#pingedAt);
+    if (this.#state === "greeting") this.#mostQuietMs += this.#twoTripsMs = 2 * (performance.now() - this.#pingedAt);
     if (this.#isArriving && (this.received ?? 0) - (this.#receivedWhole ?? 0) >= longFrameBytes)
       this.#longReplyAt = performance.now();
     // A silence that proves false, as on a slow link, raises the limit for this connection.
@@ -283,8 +295,13 @@ export class Connection {
     if (this.#listeners.size === 0) {
       this.#stopListening?.();
       [this.#stopListening, this.#quietMs] = [undefined, 0];
-    } else if (this.#state === "open" && (this.#quietMs += listenEveryMs) > this.#mostQuietMs + listenEveryMs) {
-      this.events.silent();
+    } else if (this.#state === "open") {
+      this.#leastOpen = Math.min(this.#quietMs === 0 ? Infinity : this.#leastOpen, this.#listeners.size);
+      if ((this.#quietMs += listenEveryMs) > this.#mostQuietMs + silenceSlackMs) this.events.silent();
+      if (this.#leastOpen > 0 && this.#quietMs > heartbeatMs(this.#leastOpen) + stutterAfterMs + this.#twoTripsMs) {
+        if (this.#leastOpen <= mostMoved && !this.#hasPart) this.events.stutters?.();
+        this.#leastOpen = 0;
+      }
     }
   }
 
