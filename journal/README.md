@@ -75,6 +75,8 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [A gateway's memory](gateway-memory.md)
 - [Where a gateway's loop spends its time](gateway-loop.md)
 - [Room for many clients](connections.md)
+- [What a crowd costs a gateway](cost-of-a-crowd.md)
+- [A light client's start](light-start.md)
 - [Watches for many users](watches.md)
 - [Resending batches without a storm](gateway-resends.md)
 - [Reads are asked ahead of their slot](reads-ahead.md)

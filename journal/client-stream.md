@@ -39,7 +39,7 @@ cores at peak, and the client's 0.43, before their system calls.
 | Connect, with a call for each batch where HTTP/2 is missing | no new protocol | two ways to keep working, and none of the cost goes |
 | **a WebSocket on the API's port** | one way for Go, Node and browsers, and what proxies already know | a client masks what it sends |
 
-The library is `coder/websocket`. Its buffers are fixed at 4 KiB, which would be a system call for each 4 KiB that a
+The library was `coder/websocket`, [until a crowd showed its cost](cost-of-a-crowd.md). Its buffers are fixed at 4 KiB, which would be a system call for each 4 KiB that a
 client sends, so `frame` puts its own beneath it. Connect's `Stream` stays, as a second carrier of the same code.
 
 A reply gives each attestation once, with one Merkle proof for all its outcomes, and the final header only when it has

@@ -27,12 +27,5 @@ and needs a second gateway at once when one fails. The cost is that a light clie
 
 **A wrong guess** was that a newcomer could take the place of any connection that was being turned away. Under a crowd, `status` lost its place before it had its answer.
 
-**A crowd slows the peak,** [well past the goal](../docs/performance.md#a-crowd). The largest cost in a gateway's profile is garbage collection, a quarter to a third, since each one scans all clients. So a node with much to scan
-now gets more headroom and four processors. The gateways took 8.5 cores with that and 9.0 without. But bundle p99 was 359 to 421 ms with it, and 266 and 320 without; in a third run without it, on a busy host, there was no p99. The runs
-without it also lacked [the spare for stutters](spares.md), so either may have lengthened the tail. They were not measured apart.
-
-With one of five gateways killed at peak, its 11,892 users were served again within 1.6 s, and missed nothing. The others refused 2.3% of that run's submissions as `overloaded`, and 271 were
-`overtaken`. That is one run of 12 s on a busy machine. At 8,000 a second with 6,000 users, none was refused or overtaken.
-
-**Left open.** A start still grows with the registry, since signatures do not compress. By estimate it passes a second at about 7,000 such changes, and sooner with more
-approvals or new keys. For a constant start, the log's headers would have to commit to the registry, and a client would verify only the changes of sequencers.
+**A crowd slowed the peak** at first: bundle p99 was 359 to 421 ms, against 110. [Its cost](cost-of-a-crowd.md) has the cause, and what has replaced the figures for an idle client above.
+[A start that does not grow with the registry](light-start.md) came later too.

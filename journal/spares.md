@@ -19,5 +19,20 @@ No call was `overtaken`. In one more run with it, the other work disturbed both 
 Sending each submission to two gateways lost, by estimate: it costs as much while machines are calm, and one copy could pass its sender's earlier call. Clients leave one gateway
 in four at most, and none during an overload, so that they do not herd.
 
-**Left open.** The clients do not yet try again in one way. Go still has its own rules for moving submissions, for probes and for slow lines, and TypeScript does not leave a gateway that stutters.
-An answer that takes over a minute to arrive is too old to verify.
+## One way to try again
+
+Go had three ways to find a gateway that talks and gets nothing done: its last progress against the others', a record of which chains it hears, and probes that fed that
+record. It also kept one earlier attempt, by a rule of which was the most promising. TypeScript keeps all attempts open, and avoids a gateway that is outrun.
+
+Go now does the same, with one addition: an outrun gateway has 120 ms more to answer. A Go client moves all its requests from a gateway that it avoids, and two gateways that wait for
+the same chain end within moments of each other. All tests of the three old ways pass unchanged. TypeScript now leaves a gateway that stutters.
+
+**Not merged.** A review wanted the rules for slow lines to go too. They stay, in both clients: without them an overdue upload or download gets a copy on the same line.
+Making long reads calls from the start would not do, since a read of one query can have a long answer too.
+
+**A spare waited too long in two ways.** A read's spare waited for the patience of a request that crosses the network, which grew to 8 s once a light client had measured a far gateway:
+24 reads took 11 s, where the release took under 9. And a call's spare waited eight round trips of the congested gateway itself, so a proof from the log took 32 s in place of 2, in
+9 of 150 runs. Both now wait a second, and eight round trips to the nearest gateway.
+
+**An answer that takes over a minute to arrive** was too old to believe. Judging it by the time of the request would have let a gateway hide a replaced key for 150 s in place of 60.
+So the client fetches a new final header, as followers already did, and only the age of the state that was read counts from the request.

@@ -10,7 +10,7 @@ const admitted = (slot: number, hex: string) => ({ slot, change: decode(wire.cha
 
 // TestTheBytesOfActs in internal/wire holds the Go code to the same bytes.
 const loss = admitted(100, `0901002901000a14011e${root}01010f`);
-const checkpoint = admitted(101, `0b0100440211${zeros}${zeros}0101`);
+const checkpoint = admitted(101, `0b0100450211${zeros}${zeros}010100`);
 
 test("a chain takes as empty only the batches that a loss or a checkpoint says", () => {
   const empty = (amendments: (typeof loss)[], chain: number, batch = { group: 0, root }) =>

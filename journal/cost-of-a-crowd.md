@@ -1,0 +1,42 @@
+# What a crowd costs a gateway
+
+**Problem.** Beside 60,000 watchers the peak's bundle p99 was 3.4 times as long, and the four gateways took 8.5 cores in place of 3.5.
+
+**The roofline.** The watchers are 3% of the users, so they get about 900 outcomes a second. Each also gets its progress every 5 s, which is 12,000 writes a second. At about 15 µs
+for a write and its frame, the whole crowd needs 0.2 cores (computed). So deliveries could not be the cost. A profile had a sixth of a gateway's time in four collections.
+
+**The loop stood still for whole collections.** The governor called `runtime.GOMAXPROCS` in a turn. Go holds that call back until a running collection has ended. And a collection fills
+all idle processors, which looked like a need for more, so the call came just then. Each collection also raised the number of processors for the next. This held for any
+node with a large heap. The change is now made beside the loop, and a load that met a collection is not remembered.
+
+**A wrong guess** was that assists, or the collector's share of the processors, held the loop up. That is why the governor had been given more headroom and four processors, which had not helped.
+
+**An idle client is now less to scan.**
+
+| for each of 15,000 clients with 2.2 watches | before | after |
+|---|---|---|
+| live heap | 11.7 KB | 6.6 KB |
+| goroutines | 1 | none |
+| timers; contexts | 3.2; 4.2 | 1; 2 |
+
+- A parked watch has no timer, context or channel. One timer for each stream gathers the progress of its watches, where each watch's took three goroutines.
+- A stream's reader is parked after 100 ms, in an epoll set that Go's poller watches. A read that has timed out shows that TLS holds no whole record.
+- `coder/websocket` keeps some thirty objects for each socket, and its reader cannot be parked. `gobwas/ws` keeps none, and lets a frame's header and payload share one write. Tests still use the first, as another implementation.
+
+A process of its own for the watchers would hide them from the collector altogether. It was not built: TLS state cannot be handed over, and a light client's payments share the connection.
+
+**The benchmark's crowd** ran in four processes, whose collectors each took all 32 processors at once. Each now has a sixteenth of the machine.
+
+## When a gateway is lost
+
+Its users' arrival overloaded the others, for two reasons.
+
+- **Heartbeats went on for a second after any traffic,** so each newcomer cost 25 more writes. That was 31% of a gateway's time in such a run. Only the Go client needed them, during unary calls. It now pings after
+  30 ms of silence, and a gateway sends heartbeats only while a request is open. A lone payment saves as many writes.
+- **Thousands of goroutines queued ahead of the core's turns.** New streams now wait in a budget of 2,000 a second, in which callers take turns. Slowing `Accept` would cover TLS too, but one address could then keep all others out.
+
+| 30,000 users and 4,000 submissions a second, on 8 busy cores; one of three gateways is killed; one run each | bundle p99, ms | longest move, s |
+|---|---|---|
+| before | 1,916 | 3.4 |
+| no heartbeats when idle | 1,214 | 1.1 |
+| and the budget | 475 | 2.5 |
