@@ -19,7 +19,7 @@ type attempt struct {
 	known   uint32 // how many amendments the registry had then
 	saved   bool   // says the gateway
 	follows bool   // it has named earlier ones that it must not pass
-	queued  bool   // it says that the submission waits for a lagging chain or a hot key
+	queued  bool   // it says that the submission has a place in its queues
 	// unchecked says that the gateway was told to leave executors' signatures to this client.
 	unchecked bool
 	// sentAt is when its bytes may have begun to leave this process, and leavingAt when they were last waited for.

@@ -18,7 +18,7 @@ const (
 	leastPatience, maxPatience = 400 * time.Millisecond, 10 * time.Second
 	patientTrips               = 8
 	slowBytesPerSecond         = 128 << 10
-	// longestQueue is how long gateways let a submission wait for its chain.
+	// longestQueue is how long gateways let a submission wait for its turn.
 	longestQueue = 3 * time.Second
 	// leastSleep keeps the retries of a flood from waking the client one by one.
 	leastSleep = 5 * time.Millisecond
@@ -415,7 +415,8 @@ func (d *dispatcher) outcomeDue(r *request) time.Duration {
 	return r.began + d.shareOfTimeout(r, time.Duration(p.Deadline+p.ReportAge)*p.SlotInterval()+d.patienceFor(r))
 }
 
-// queueDue is how long a submission may wait in a gateway's queue. At another it would wait behind its sender's later ones.
+// queueDue is how long a submission may wait in a gateway's queue. A copy would only add to the load, and may be
+// refused while its sender's later ones are taken.
 func (d *dispatcher) queueDue(r *request) time.Duration {
 	return r.began + d.shareOfTimeout(r, longestQueue+d.patienceFor(r))
 }

@@ -38,7 +38,7 @@ type Reply struct {
 	// Registry, unless it is empty, is a wire.ProvenRegistry with the amendments since the last reply. It spares a gateway a
 	// call from each of its clients after every change.
 	Registry []byte
-	// Waiting has submissions that wait for a lagging chain or a hot key, as they would at any gateway.
+	// Waiting has submissions that have a place in the gateway's queues, and keep it if they are sent elsewhere too.
 	Waiting []uint64
 	// OutOfTurn ends those that were not taken, since one that they follow was refused.
 	OutOfTurn []uint64

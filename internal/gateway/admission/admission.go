@@ -338,9 +338,6 @@ func (c *Control) Queued(id wire.ChainID) bool {
 	return chain.window.saturated && chain.lag > 0
 }
 
-// Lags reports whether the log shows a chain to be behind.
-func (c *Control) Lags(id wire.ChainID) bool { return c.chains[id].lagged || c.chains[id].stuck }
-
 // Load is how much a gateway has taken and not yet saved. All but the bytes are costs.
 type Load struct{ Queued, Unsaved, UnsavedBytes, UnsavedLimit int }
 

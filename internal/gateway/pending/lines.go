@@ -9,7 +9,7 @@ import (
 )
 
 // A client that keeps its senders' submissions in lines would lose two things without the gateway's help. A refused one would
-// be passed by those that were already on their way. And one that waits for a lagging chain would seem lost, and be sent
+// be passed by those that were already on their way. And one that waits in a queue would seem lost, and be sent
 // through a second gateway, where it has no place.
 
 // Line is what such a client says of a submission.
@@ -83,33 +83,21 @@ func (t *Table) sendBack(f *flight) bool {
 	return true
 }
 
-// longWait is a queued flight with a Line, and when it was last looked at.
+// longWait is a flight that was queued at some time.
 type longWait struct {
 	flight *flight
 	since  time.Time
 }
 
-// tellWaits tells of the flights that wait for what another gateway would wait for too.
+// tellWaits tells of the flights that have been queued for long.
 func (t *Table) tellWaits(now time.Time) {
 	for len(t.longWaits) > 0 && now.Sub(t.longWaits[0].since).Abs() >= tellWaitAfter {
 		f := t.longWaits[0].flight
 		t.longWaits[0], t.longWaits = longWait{}, t.longWaits[1:]
-		switch {
-		case f.state != queued:
-		case f.ticket == nil && !slices.ContainsFunc(f.legs, func(l leg) bool { return t.cfg.Admission.Lags(l.chain) }):
-			t.watchWait(f, now)
-		default:
-			for _, w := range f.watchers {
-				if w.inLine {
-					w.tell(f, &update.Update{Stage: update.Waiting})
-				}
+		for _, w := range f.watchers {
+			if w.inLine && f.state == queued {
+				w.tell(f, &update.Update{Stage: update.Waiting})
 			}
 		}
-	}
-}
-
-func (t *Table) watchWait(f *flight, now time.Time) {
-	if f.origin.session != nil {
-		t.longWaits = append(t.longWaits, longWait{f, now})
 	}
 }

@@ -180,7 +180,7 @@ func (t *Table) queue(f *flight, now time.Time) {
 		t.refuse(f, no)
 	} else if waiter != nil {
 		t.waiting.add(f, waiter)
-		t.watchWait(f, now)
+		t.longWaits = append(t.longWaits, longWait{f, now})
 	} else {
 		t.admit(f, now)
 	}
