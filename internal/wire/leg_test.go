@@ -89,6 +89,36 @@ func TestAWalletsSignatureCountsAgainOnlyForTheSameDigest(t *testing.T) {
 	}
 }
 
+// Each of three legs has one of two signers, and is left true, or gets a false signature or another number.
+func TestASignatureThatLegsShareIsCheckedOnceAndCountsForEach(t *testing.T) {
+	keys := []*sig.Key{sig.NewKey(sig.Seed{1}), sig.NewKey(sig.Seed{2})}
+	for choice := range 6 * 6 * 6 {
+		s := signedBy(inLanes, sig.Ed25519, sig.Ed25519, sig.Ed25519)
+		picks, distinct := []int{choice % 6, choice / 6 % 6, choice / 36}, map[int]bool{}
+		for i, pick := range picks {
+			s.Legs[i].Signer, distinct[pick] = keys[pick/3].Public(), true
+			s.Header.Legs[i].Digest = s.Legs[i].Digest()
+		}
+		for i, pick := range picks {
+			leg := &s.Legs[i]
+			switch leg.Signature = keys[pick/3].Sign(wire.InLane(s.Header.ID(), leg.Lane, leg.Number)); pick % 3 {
+			case 1:
+				leg.Signature[40]++
+			case 2:
+				leg.Number--
+			}
+		}
+		data := codec.Encode(s)
+		require.Equal(t, !slices.ContainsFunc(picks, func(pick int) bool { return pick%3 != 0 }), accepted(t, data))
+
+		var raw wire.RawSubmission
+		var signatures wire.Signatures
+		require.NoError(t, new(wire.Splitter).Split(network, data, &raw))
+		signatures.AddRaw(&raw)
+		require.Equal(t, len(distinct), signatures.Batch().Len())
+	}
+}
+
 func TestALaneIsSignedAndLeavesTheIDAlone(t *testing.T) {
 	for _, kind := range wiretest.Kinds {
 		plain, numbered := signedBy(nil, kind), signedBy(inLanes, kind)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -51,6 +52,8 @@ type Signatures struct {
 type checkedSignature struct {
 	after int // so many of Ed25519
 	holds bool
+	// repeats, unless it is zero, says how far back the same signature is. That one's verdict stands for holds.
+	repeats int
 }
 
 // Grow makes room for so many more signatures.
@@ -61,35 +64,35 @@ func (s *Signatures) Add(h *Header, id ID, l *Leg) {
 	if sig.KindOf(&l.Signer) == sig.Ed25519 {
 		s.ed25519.Add(l.Signer, InLane(id, l.Lane, l.Number), l.Signature)
 	} else {
-		s.others = append(s.others, checkedSignature{s.ed25519.Len(), h.SignedBy(id, l)})
+		s.others = append(s.others, checkedSignature{after: s.ed25519.Len(), holds: h.SignedBy(id, l)})
 	}
 }
 
-// AddRaw takes all the legs of a submission that has been split.
+// AddRaw takes all the legs of a submission that has been split. One signer's legs mostly share a signature, which is checked once.
 func (s *Signatures) AddRaw(raw *RawSubmission) {
 	for i, leg := range raw.Legs {
 		if p := leg.Pass; p != nil {
 			s.passes.Add(p.Key, p.Digest, p.Signature)
 			s.passOf = append(s.passOf, s.ed25519.Len()+len(s.others))
 		}
+		if first := slices.IndexFunc(raw.Legs[:i], leg.repeats); first >= 0 {
+			s.others = append(s.others, checkedSignature{after: s.ed25519.Len(), repeats: i - first})
+			continue
+		}
 		if sig.KindOf(leg.Signer()) == sig.Ed25519 {
 			s.ed25519.Add(*leg.Signer(), InLane(raw.ID, leg.Lane, leg.Number), leg.Signature())
 			continue
 		}
-		if i > 0 && repeatsWallet(&raw.Legs[i-1], &leg) {
-			s.others = append(s.others, s.others[len(s.others)-1])
-			continue
-		}
 		var e Entry
 		decodes := codec.Decode(raw.Header, &e.Header) == nil && codec.Decode(leg.Bytes, &e.Leg) == nil
-		s.others = append(s.others, checkedSignature{s.ed25519.Len(), decodes && e.Header.SignedBy(raw.ID, &e.Leg)})
+		s.others = append(s.others, checkedSignature{after: s.ed25519.Len(), holds: decodes && e.Header.SignedBy(raw.ID, &e.Leg)})
 	}
 }
 
-// repeatsWallet reports whether two legs have one wallet's signature of the same digest.
-func repeatsWallet(a, b *RawLeg) bool {
-	return sig.KindOf(a.Signer()) == sig.Ethereum && *a.Signer() == *b.Signer() && a.Lane == b.Lane && a.Number == b.Number &&
-		a.Signature() == b.Signature()
+// repeats reports whether two legs of a submission have one signature of the same digest. A passkey's also covers its assertion.
+func (l *RawLeg) repeats(other RawLeg) bool {
+	return sig.KindOf(l.Signer()) != sig.Passkey && *l.Signer() == *other.Signer() && l.Lane == other.Lane && l.Number == other.Number &&
+		l.Signature() == other.Signature()
 }
 
 // Verify says which signatures hold, in the order that they were added.
@@ -115,7 +118,10 @@ func (s *Signatures) merge(batched []bool) []bool {
 	}
 	all, taken := make([]bool, 0, len(batched)+len(s.others)), 0
 	for _, other := range s.others {
-		all, taken = append(append(all, batched[taken:other.after]...), other.holds), other.after
+		if all, taken = append(all, batched[taken:other.after]...), other.after; other.repeats > 0 {
+			other.holds = all[len(all)-other.repeats]
+		}
+		all = append(all, other.holds)
 	}
 	return append(all, batched[taken:]...)
 }
