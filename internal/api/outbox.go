@@ -201,13 +201,13 @@ func (o *outbox) take(spare []news) batch {
 
 // sent gives back the memory of the queue that was taken. While the stream is busy, the queue's room is kept as a
 // spare, and stays leased.
-func (o *outbox) sent(queue []news) (spare []news) {
+func (o *outbox) sent(queue []news, busy bool) (spare []news) {
 	for i := range queue {
 		if queue[i].span != nil {
 			signal(queue[i].written)
 		}
 	}
-	if len(queue) > 0 && cap(queue) <= maxSpareNews {
+	if (len(queue) > 0 || busy) && cap(queue) <= maxSpareNews {
 		clear(queue)
 		spare = queue
 	}

@@ -322,7 +322,7 @@ func (st *stream) writeWhileUsed() (resting bool, _ error) {
 		} else if batch.last {
 			return false, nil
 		}
-		batch.news = st.outbox.sent(batch.news)
+		batch.news = st.outbox.sent(batch.news, batch.open > 1)
 		if batch.open == 0 && !st.receiving() { // a client on a slow link is to hear heartbeats
 			if st.outbox.rest() {
 				return true, nil
