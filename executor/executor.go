@@ -2,7 +2,8 @@
 //
 //	func main() { executor.Main(tickets.New()) }
 //
-// Each executor is a process of its own, so an application that loops or crashes stops only its own chain.
+// By default each executor is a process of its own, so an application that loops or crashes stops only its own chain. A shared
+// executor runs many chains at once, so an application must keep nothing in variables of its package.
 package executor
 
 import (

@@ -129,6 +129,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 
 ## Processes, links and regions
 
+- [Many chains in one executor](shared-executors.md)
 - [Cores, and what it costs to run 143 of them on one machine](cores-and-hosts.md)
 - [One loop, in turns](turns.md)
 - [What a signature costs, and the kernel that was not taken](signature-checks.md)

@@ -34,7 +34,10 @@ func share(chains []layout.Chain, source *traffic.Generator, groups int) {
 	for _, own := range legs {
 		all += own
 	}
-	groups = max(groups, len(legs)/(wire.MaxSharedSeats/2))
+	const seats = workload.ExecutorsPerChain
+	for len(legs) > groups*wire.MaxSharedSeats*3/4 {
+		groups += seats - groups%seats
+	}
 	type group struct {
 		name   string
 		legs   float64
@@ -51,7 +54,7 @@ func share(chains []layout.Chain, source *traffic.Generator, groups int) {
 		// Chains whose numbers differ by the count of seats have the same standby, which can then rest as a whole.
 		var idlest *group
 		for j, g := range dealt {
-			fits := g.chains < wire.MaxSharedSeats && (groups%workload.ExecutorsPerChain != 0 || (i-j)%workload.ExecutorsPerChain == 0)
+			fits := g.chains < wire.MaxSharedSeats && (groups%seats != 0 || (i-j)%seats == 0)
 			if fits && (idlest == nil || g.legs < idlest.legs) {
 				idlest = g
 			}

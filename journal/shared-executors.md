@@ -1,0 +1,43 @@
+# Many chains in one executor
+
+**Problem.** Each chain cost three processes, 45 connections, and in every slot its own wakeups, signatures and syncs. An earlier study, which we did not repeat, measured
+`many-chains` (400 chains) on one machine of 32 cores: a p99 of 1,270 ms and 64 GB at 25,000 a second, and only 35,000 served of 50,000. Its prototype put many executors' cores on one loop, and got 148 to 172 ms. But there the first chain's
+key spoke for the whole link, the shared note was never read back, and one call that looped stopped all.
+
+## Who a shared process is
+
+| option | why not, or why |
+|---|---|
+| a key for each seat, all proven in the handshake | Needs no change of the registry. But a round still costs a signature and seven MACs from each sequencer for each chain, and a link has to be renegotiated whenever a chain moves |
+| a key for each seat, which delegates to a key of the process | Every client would have to verify the delegation, and revoking one needs the registry anyway |
+| **one key that many chains list** | Chosen. `TreeSignature` already signs any statements together, and each statement names its chain, so no client changed. A move is the existing replacement of an executor |
+
+Links now join keys, and each message to or from an executor ends with its chain, which costs four bytes by default too. The receiver looks the key up in that chain's entry. We
+always send the chain, since two nodes may disagree for a moment about whether a key is shared. Listing a key needs an owner who has it already, or anyone could put a
+chain's traffic on another operator's links. The price is that a key is erased only when its last chain has left.
+
+## One loop, or one for each chain
+
+On one loop, a call that never returns stops a hundred chains in all three processes. With a free goroutine for each chain, nothing says when to sign and write for all of them. So the loop runs
+no chain's code. It queues events, a worker takes the seats through their turns, and their sends are recorded and carried out afterwards. A round that has not ended
+after 2 ms is served as it stands, and a further worker goes on. One worker wakes no second thread, and a slow round gets parallelism by the same rule. All of that uses `Env.Work`, so the
+simulator runs the real code.
+
+Each seat has its own `Network`, which adopts the process's between turns. With one for all, a neighbour could teach a seat a redo in the middle of a turn, after its check for one.
+
+## The note
+
+One table holds every chain's note, in two files in turn. An operator who empties a chain's data expects its note to go too, and an era must forget it for good. So a note starts with a tag that is
+also a file's name in the chain's data. If the table cannot be written, each chain falls back on its own file, which already knew how to deal with a full disk.
+
+## What was gained
+
+With 400 chains at 6,000 a second on 8 vCPUs, in three groups, one run each:
+
+| | cores of executors | bundles' median; p99, ms |
+|---|---|---|
+| shared links, notes, and signatures of outcomes | 3.87 | 241; 532 |
+| and checks of users' signatures in one batch, one proof of each block, one signature for reports, one source, and no turn for a lazy message | 3.22 | 120; 215 |
+
+In the first profile users' signatures were 18%, a third of them checked singly, and proofs of blocks 12%. Signatures of reports now carry a Merkle path, which only
+sequencers see. Their MACs are still of each report, so a voter never climbs a path. A relay could have spoiled a true signature by sending it with a false path, so the pool judges the two together.
