@@ -21,6 +21,7 @@ import (
 	"harborline.example/harborline/internal/bench/fault"
 	"harborline.example/harborline/internal/bench/load"
 	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/roles"
 )
 
@@ -75,6 +76,7 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 			if !asJSON {
 				options.Progress = cmd.OutOrStdout()
 			}
+			host.PreferHugePages()
 			debug.SetGCPercent(gcPercent(w))
 			r, err := bench.Run(cmd.Context(), w, options)
 			switch {
