@@ -51,6 +51,8 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 
 - [Where the executors' time goes](executor-cpu.md)
 - [What is left in the executors once their notes are cheap](after-the-note.md)
+- [Huge pages, and how little else is left in an executor](huge-pages.md)
+- [What held up a busy chain's slots](stalls-of-a-busy-chain.md)
 - [What a call costs a replica](cost-of-a-call.md)
 - [How fast one chain can go](one-chain.md)
 - [The executor's turn, and the standby](standby.md)
