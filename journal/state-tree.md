@@ -49,3 +49,7 @@ Profiles of all 120 executors, at a third of the peak's rate on eight cores, gav
 | checkpoints, with history | 2.2% | Over a third is creating and syncing files. Saving quiet chains a quarter as often would gain an estimated 0.05 cores, and a restart would replay four times as much |
 
 Nothing here would gain a tenth of a core, so nothing was changed.
+
+For the busiest chain's wait, the commit "Give a large slot's root more processors" hashed leaves in parallel, and asked the governor for twelve. `one-exchange` at 20,000 a second
+with slots of 48 ms, on eight cores, had medians of 64, 77 and 81 ms with it, and 63, 79 and 591 without, in turn. The p99s were noise. That shows no gain, so it was taken out.
+It was not tried on a machine with cores to spare.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 
 	"harborline.example/harborline/internal/parallel"
@@ -148,9 +147,6 @@ const (
 	applyLeaves = 1 << 14
 	// parallelLeaves is how many changes take long enough, about 2 ms, to be worth other threads.
 	parallelLeaves = 1024
-	// largeSlotProcs let such a root, the next slot's calls and the checks of the one after that run at once. Each is a burst, so their
-	// mean use of processors would give them too few.
-	largeSlotProcs = 12
 )
 
 // Apply makes changes, which must not give a key two values. It hashes each node above them once. It blocks, and can fail, only if the
@@ -159,44 +155,14 @@ func (t *Tree) Apply(changes Changes) error {
 	if t.newest != nil && t.newest.Load() != t.files {
 		t.follow(t.newest.Load())
 	}
-	for len(changes) > 0 {
-		changes = t.takeLeaves(changes)
-		if err := t.flush(); err != nil {
-			return err
+	for key, value := range changes.All() {
+		if t.changed = append(t.changed, leafOf(key, value)); len(t.changed) == applyLeaves {
+			if err := t.flush(); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
-}
-
-// takeLeaves hashes up to applyLeaves of the changes, and returns the others.
-func (t *Tree) takeLeaves(changes Changes) Changes {
-	var starts [applyLeaves / parallelLeaves]Changes
-	count := 0
-	for ; count < applyLeaves && len(changes) > 0; count++ {
-		if count%parallelLeaves == 0 {
-			starts[count/parallelLeaves] = changes
-		}
-		var ok bool
-		if _, _, changes, ok = changes.next(); !ok {
-			break
-		}
-	}
-	t.changed = slices.Grow(t.changed[:0], count)[:count]
-	if count <= parallelLeaves {
-		fillLeaves(t.changed, starts[0])
-		return changes
-	}
-	parallel.Demand(largeSlotProcs)
-	pieces, rests := slices.Collect(slices.Chunk(t.changed, parallelLeaves)), starts
-	parallel.For(len(pieces), func(i int) { fillLeaves(pieces[i], rests[i]) })
-	return changes
-}
-
-func fillLeaves(leaves []leaf, changes Changes) {
-	for i := range leaves {
-		key, value, rest, _ := changes.next()
-		leaves[i], changes = leafOf(key, value), rest
-	}
+	return t.flush()
 }
 
 func (t *Tree) flush() (err error) {
@@ -220,7 +186,7 @@ type crew []updater
 
 func (t *Tree) crewFor(leaves int) crew {
 	size := 1
-	if leaves >= 2*parallelLeaves {
+	if leaves >= applyLeaves {
 		size = len(t.updaters)
 	} else if leaves >= parallelLeaves {
 		size = fanOut
