@@ -110,15 +110,10 @@ type payer struct {
 
 func (p *payer) Caller() string { return p.caller.ID() }
 
-func (p *payer) Turn(ctx context.Context, chain wire.ChainID) (short bool, done func(), _ error) {
-	behind := p.caller.Behind(chain)
-	select {
-	case behind <- struct{}{}:
-		// No span is to keep a scarce processor for long.
-		return p.shown && (!p.paid || p.service.watchers.busy()), func() { <-behind }, nil
-	case <-ctx.Done():
-		return false, nil, ctx.Err()
-	}
+func (p *payer) Turn(ctx context.Context, chain wire.ChainID) (short bool, done func(), err error) {
+	done, err = p.caller.Behind(ctx, chain)
+	// No span is to keep a scarce processor for long.
+	return p.shown && (!p.paid || p.service.watchers.busy()), done, err
 }
 
 func (p *payer) Pay(ctx context.Context, searched, sent int) error {

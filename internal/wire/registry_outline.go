@@ -132,8 +132,8 @@ func (r *roster) tree() merkle.Tree {
 func (r *roster) directory() *Directory {
 	d := &Directory{Revision: r.lineup.revision, Gateways: r.lineup.gateways}
 	for _, e := range r.chains {
-		if first := e.first(); first.admitted != 0 {
-			d.Chains = append(d.Chains, Registration{e.Name, first.admitted})
+		if e.registered != 0 {
+			d.Chains = append(d.Chains, Registration{e.Name, e.registered})
 		}
 	}
 	return d
@@ -281,7 +281,7 @@ func (r *roster) takeChains(o *Outline, root sig.Hash, wanted []string) error {
 		} else if slices.Contains(wanted, chain.Name) {
 			return ErrRegistryGap
 		} else {
-			r.put(&entry{Chain: Chain{Name: chain.Name}, version: version{admitted: chain.Slot}})
+			r.put(&entry{Chain: Chain{Name: chain.Name}, version: version{admitted: chain.Slot}, registered: chain.Slot})
 		}
 	}
 	return nil

@@ -65,14 +65,8 @@ type entry struct {
 	committee   *Committee
 	checkpoints *admittedCheckpoint
 	before      *entry
+	registered  Slot                     // is the first revision's admitted
 	leaf        atomic.Pointer[sig.Hash] // of its abstract, once that is known
-}
-
-func (e *entry) first() *entry {
-	for e.before != nil {
-		e = e.before
-	}
-	return e
 }
 
 // completed gives a chain's next entry the past upgrades that its change has no room for.
@@ -87,13 +81,14 @@ func (e *entry) completed(next Chain, slot Slot) Chain {
 func (e *entry) changed(c *Change, v version) *entry {
 	switch {
 	case e == nil:
-		return &entry{Chain: c.Chain, version: v}
+		return &entry{Chain: c.Chain, version: v, registered: v.admitted}
 	case c.Checkpoint != nil:
 		return &entry{
 			Chain: e.Chain, version: v, committee: e.committee, checkpoints: &admittedCheckpoint{c.Checkpoint, v.admitted, e.checkpoints}, before: e,
+			registered: e.registered,
 		}
 	}
-	return &entry{Chain: e.completed(c.Chain, v.admitted), version: v, checkpoints: e.checkpoints, before: e}
+	return &entry{Chain: e.completed(c.Chain, v.admitted), version: v, checkpoints: e.checkpoints, before: e, registered: e.registered}
 }
 
 // at returns the revision in force in a slot, or nil if the chain was registered later.
@@ -279,7 +274,7 @@ func (n *Network) Admitted(c *Change) Slot {
 }
 
 // Registered returns the slot that admitted a chain, or 0 if it is in the genesis. Its slices begin in the next.
-func (n *Network) Registered(id ChainID) Slot { return n.entryAt(id, 0).admitted }
+func (n *Network) Registered(id ChainID) Slot { return n.roster.Load().chains[id-1].registered }
 
 // ChainCountAt is the highest ChainID in force in a slot.
 func (n *Network) ChainCountAt(slot Slot) int {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,11 +43,11 @@ type Caller struct {
 	memory  *memory
 	held    int // of memory, under its lock
 	pool    *pool
-	pooled  int      // its calls there, under its lock
-	behind  sync.Map // a channel for each chain
+	pooled  int // its calls there, under its lock
 
 	mu              sync.Mutex // so that a request takes from both or from neither
 	requests, bytes *rate.Limiter
+	behind          map[wire.ChainID]*turns // nil unless a watch has a turn or waits for one
 }
 
 func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Caller {
@@ -60,15 +61,48 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 	c.Light = make(chan struct{}, mostLight)
 	c.Decoding <- struct{}{}
 	c.Turn <- struct{}{}
-	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}
-	c.Streams = Places{c, "streams", make(chan struct{}, q.Streams)}
+	c.Calls = Places{caller: c, things: "calls", most: int64(q.Calls)}
+	c.Streams = Places{caller: c, things: "streams", most: int64(q.Streams)}
 	return c
 }
 
-// Behind has a token for each of its watches of a chain whose older outcomes are being read. Those of a chain that is down keep theirs.
-func (c *Caller) Behind(chain wire.ChainID) chan struct{} {
-	tokens, _ := c.behind.LoadOrStore(chain, make(chan struct{}, mostBehind))
-	return tokens.(chan struct{})
+// turns has a token for each of a caller's watches of one chain whose older outcomes are being read.
+type turns struct {
+	tokens chan struct{}
+	wanted int // by those, and by the watches that wait
+}
+
+// Behind waits until a watch may have a chain's older outcomes read, which lasts until done is called. The watches of a chain that
+// is down keep their turns.
+func (c *Caller) Behind(ctx context.Context, chain wire.ChainID) (done func(), _ error) {
+	t := c.want(chain, 1)
+	select {
+	case t.tokens <- struct{}{}:
+		return func() { <-t.tokens; c.want(chain, -1) }, nil
+	case <-ctx.Done():
+		c.want(chain, -1)
+		return nil, ctx.Err()
+	}
+}
+
+// want keeps turns only while they are wanted, since each of a gateway's many users is a caller.
+func (c *Caller) want(chain wire.ChainID, more int) *turns {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.behind == nil {
+		c.behind = map[wire.ChainID]*turns{}
+	}
+	if c.behind[chain] == nil {
+		c.behind[chain] = &turns{tokens: make(chan struct{}, mostBehind)}
+	}
+	t := c.behind[chain]
+	if t.wanted += more; t.wanted == 0 {
+		delete(c.behind, chain)
+	}
+	if len(c.behind) == 0 {
+		c.behind = nil
+	}
+	return t
 }
 
 // ID tells the caller from all others.
@@ -98,20 +132,20 @@ func (c *Caller) TooFast() *refusal.Error {
 type Places struct {
 	caller *Caller
 	things string
-	taken  chan struct{}
+	most   int64
+	taken  atomic.Int64
 }
 
 // Take takes a place, or says why there is none.
-func (p Places) Take() *refusal.Error {
-	select {
-	case p.taken <- struct{}{}:
-		return nil
-	default:
-		p.caller.limited.WithLabelValues(p.things + " of one caller").Inc()
-		return refusal.New(refusal.OverQuota, "%s may have %d %s at once", p.caller.name, cap(p.taken), p.things).
-			After(retryAfter)
+func (p *Places) Take() *refusal.Error {
+	for taken := p.taken.Load(); taken < p.most; taken = p.taken.Load() {
+		if p.taken.CompareAndSwap(taken, taken+1) {
+			return nil
+		}
 	}
+	p.caller.limited.WithLabelValues(p.things + " of one caller").Inc()
+	return refusal.New(refusal.OverQuota, "%s may have %d %s at once", p.caller.name, p.most, p.things).After(retryAfter)
 }
 
 // Free gives a place back.
-func (p Places) Free() { <-p.taken }
+func (p *Places) Free() { p.taken.Add(-1) }
