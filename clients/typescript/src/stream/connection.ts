@@ -100,6 +100,8 @@ export class Connection {
   #quietMs = 0;
   #mostQuietMs = leastSilenceMs;
   #twoTripsMs = 0;
+  /** When the socket last showed more bytes. A gateway whose reply is arriving is not silent. */
+  #listened: { received?: number; atQuietMs: number } = { atQuietMs: 0 };
   /** The fewest requests that it has had during the present silence, until that is reported. */
   #leastOpen = 0;
 
@@ -297,7 +299,11 @@ export class Connection {
       [this.#stopListening, this.#quietMs] = [undefined, 0];
     } else if (this.#state === "open") {
       this.#leastOpen = Math.min(this.#quietMs === 0 ? Infinity : this.#leastOpen, this.#listeners.size);
-      if ((this.#quietMs += listenEveryMs) > this.#mostQuietMs + silenceSlackMs) this.events.silent();
+      if (this.#quietMs === 0 || this.received !== this.#listened.received) {
+        this.#listened = { received: this.received, atQuietMs: this.#quietMs };
+      }
+      this.#quietMs += listenEveryMs;
+      if (this.#quietMs - this.#listened.atQuietMs > this.#mostQuietMs + silenceSlackMs) this.events.silent();
       if (this.#leastOpen > 0 && this.#quietMs > heartbeatMs(this.#leastOpen) + stutterAfterMs + this.#twoTripsMs) {
         if (this.#leastOpen <= mostMoved && !this.#hasPart) this.events.stutters?.();
         this.#leastOpen = 0;
