@@ -112,6 +112,8 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Dealing cards on a chain without secrets](card-deal.md)
 - [EVM chains](evm.md)
 - [An EVM chain's server](evm-server.md)
+- [One signer's bundles on EVM chains](evm-hot-signers.md)
+- [The speed of an EVM chain](evm-speed.md)
 
 ## Recovery
 
