@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -81,6 +82,10 @@ func (a sendAPI) SendRawTransactionSync(raw hexutil.Bytes, millis *math.HexOrDec
 		end := watcher(func(why error) {
 			if timer := timeout.Load(); timer != nil {
 				timer.Stop()
+			}
+			if errors.Is(why, jsonrpc.ErrBusy) { // which must stay cheap
+				reply(jsonrpc.Failure(why))
+				return
 			}
 			reply(func() (any, error) {
 				if receipt := a.transactions.GetTransactionReceipt(hash); receipt != nil {

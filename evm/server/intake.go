@@ -44,7 +44,7 @@ const (
 )
 
 // backlog counts the transactions that wait to be checked, or are on their way to a block. It refuses those that would wait for long,
-// before anything is spent on them. Transactions that wait in the pool do not count, since they delay nobody.
+// before anything is spent on them. Those that wait for an earlier nonce, or that the chain has refused, do not count, since they delay nobody.
 type backlog struct {
 	window   time.Duration
 	total    atomic.Int64

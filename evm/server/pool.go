@@ -92,6 +92,8 @@ type pooledTx struct {
 	added  time.Time
 	caller jsonrpc.Caller
 	sent   bool
+	// backlogged holds from an attempt on, until the chain refuses it. A gateway's refusal shows that others would wait too.
+	backlogged bool
 	// An attempt whose fate is unknown may commit until unsureUntil.
 	unsureUntil time.Time
 
@@ -165,6 +167,7 @@ func (p *pool) send(s *sender, t *pooledTx) bool {
 	if s.carrier == nil {
 		s.carrier = p.takeCarrier()
 	}
+	p.setBacklogged(t, true)
 	err := p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
 		if err != nil {
 			go p.failed(t, client.Reason{}, !client.IsRefused(err))
@@ -172,20 +175,19 @@ func (p *pool) send(s *sender, t *pooledTx) bool {
 			go p.failed(t, o.Reason, false)
 		}
 	})
-	if err != nil {
+	if t.sent = err == nil; !t.sent {
 		p.pause(s)
-		return false
 	}
-	t.sent = true
-	p.backlog.add(t.caller, 1)
-	return true
+	return t.sent
 }
 
-func (p *pool) unsend(t *pooledTx) {
-	if t.sent {
-		t.sent = false
+func (p *pool) setBacklogged(t *pooledTx, is bool) {
+	if is && !t.backlogged {
+		p.backlog.add(t.caller, 1)
+	} else if t.backlogged && !is {
 		p.backlog.add(t.caller, -1)
 	}
+	t.backlogged = is
 }
 
 // failed follows an attempt that did not commit, or whose fate is unknown.
@@ -201,8 +203,8 @@ func (p *pool) failed(t *pooledTx, reason client.Reason, unknown bool) {
 	if p.pause(s); unknown {
 		t.unsureUntil = time.Now().Add(client.DefaultLifetime)
 	}
-	p.unsend(t)
-	s.next = min(s.next, t.tx.Nonce())
+	p.setBacklogged(t, reason == client.Reason{})
+	t.sent, s.next = false, min(s.next, t.tx.Nonce())
 	lasting := (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull
 	if lasting && !t.mayCommit() {
 		p.remove(s, t, errors.New("the chain refused it: "+reason.Detail))
@@ -305,7 +307,7 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 	p.byHash.Delete(t.tx.Hash())
 	p.bytes.Add(-t.size())
 	p.total.Add(-1)
-	p.unsend(t)
+	p.setBacklogged(t, false)
 	for _, w := range t.watchers {
 		(*w)(why)
 	}
