@@ -47,27 +47,42 @@ func Begin(piece func()) (wait func()) {
 // demandLasts is how long a Demand holds.
 const demandLasts = 2 * time.Second
 
-var demand struct {
+// Use is a kind of work. Those of different kinds go on at once.
+type Use int
+
+// The uses.
+const (
+	Checks Use = iota
+	Guesses
+	Files
+	uses
+)
+
+var demands struct {
 	sync.Mutex
-	procs int
-	until time.Time
+	of [uses]struct {
+		procs int
+		until time.Time
+	}
 }
 
 // Demand asks for so many processors, for work that takes only as many as there are. Its use of them cannot show that it needs more.
-func Demand(procs int) {
-	demand.Lock()
-	defer demand.Unlock()
-	if now := time.Now(); procs >= demand.procs || now.After(demand.until.Add(-demandLasts/2)) {
-		demand.procs, demand.until = procs, now.Add(demandLasts)
+func Demand(use Use, procs int) {
+	demands.Lock()
+	defer demands.Unlock()
+	if d, now := &demands.of[use], time.Now(); procs >= d.procs || now.After(d.until.Add(-demandLasts/2)) {
+		d.procs, d.until = procs, now.Add(demandLasts)
 	}
 }
 
-// Demanded is the largest recent Demand, or zero.
-func Demanded() int {
-	demand.Lock()
-	defer demand.Unlock()
-	if time.Now().After(demand.until) {
-		return 0
+// Demanded adds up the largest recent Demand of each use.
+func Demanded() (procs int) {
+	demands.Lock()
+	defer demands.Unlock()
+	for _, d := range demands.of {
+		if time.Now().Before(d.until) {
+			procs += d.procs
+		}
 	}
-	return demand.procs
+	return procs
 }

@@ -333,7 +333,7 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 		return
 	}
 	if entry.Bytes() >= largeBlockBytes {
-		parallel.Demand(largeBlockProcs)
+		parallel.Demand(parallel.Checks, largeBlockProcs)
 	}
 	s.store.append(entry, after)
 	s.feed.publish()

@@ -62,7 +62,7 @@ func (s *Speculator) Begin(state State, changed map[string][]byte, calls []Call)
 	for name, value := range changed {
 		slot.key(name).versions = []version{{0, value}}
 	}
-	s.stats.Calls += uint64(len(calls))
+	s.stats.Calls, s.guessing = s.stats.Calls+uint64(len(calls)), true
 	slot.mu.Lock()
 	slot.hireAndUnlock()
 	return slot
@@ -113,7 +113,9 @@ func (s *Slot) End() {
 	if s.ended = time.Now(); !s.idle() {
 		s.of.lingering = append(s.of.lingering, s)
 	}
-	s.of.judge(s.ended, s.ended.Sub(s.began), s.saved)
+	took := s.ended.Sub(s.began)
+	s.of.guessing = false
+	s.of.judge(s.ended, took, s.of.savedBy(len(s.tasks), took, s.saved))
 }
 
 func (s *Slot) idle() bool {

@@ -64,7 +64,10 @@ type Speculator struct {
 	workers  int        // if set, it always guesses, with so many
 	schedule *rand.Rand // if set, it always guesses, between the calls
 
-	cost      time.Duration // of a call, lately
+	cost time.Duration // of a call, lately
+	// alone is the same in slots without guesses. Beside guesses, which share caches and locks, a call can take thrice as long.
+	alone     time.Duration
+	guessing  bool
 	untimed   int
 	trial     struct{ took, saved time.Duration }
 	rest      time.Duration // after the next trial, if that fails
@@ -131,7 +134,10 @@ func (s *Speculator) Run(call app.Runnable, host app.Host, in app.Invocation) ap
 	began := time.Now()
 	result := call.Run(host, in)
 	s.untimed = 0
-	s.learn(time.Since(began))
+	cost := time.Since(began)
+	if s.learn(cost); !s.guessing {
+		s.alone += (min(cost, trialTime/8) - s.alone) / costSamples
+	}
 	return result
 }
 
@@ -144,11 +150,16 @@ func (s *Speculator) workersFor(state State, calls int) int {
 		return s.workers
 	}
 	wanted := min(1+int(s.Expects(calls)/workerShare), mostWorkers)
-	if parallel.Demand(wanted + otherProcs); state.OnDisk {
+	if parallel.Demand(parallel.Guesses, wanted+otherProcs); state.OnDisk {
 		return diskWorkers
 	}
 	procs := runtime.GOMAXPROCS(0)
 	return max(min(wanted, procs-1-procs/8), 1)
+}
+
+// savedBy is what guesses have gained in a slot: what its replays have spared it, but no more than it would have taken without them.
+func (s *Speculator) savedBy(calls int, took, spared time.Duration) time.Duration {
+	return min(spared, time.Duration(calls)*s.alone-took)
 }
 
 // judge follows a slot with guesses.

@@ -31,3 +31,11 @@ func TestGuessingFollowsWhatCallsCostAndWhatItSaves(t *testing.T) {
 	s.judge(time.Now().Add(-time.Minute), trialTime, 0)
 	require.True(t, s.Wants(30), "and then tries again")
 }
+
+func TestGuessesThatAreSlowerThanCallsAloneSaveNothing(t *testing.T) {
+	s := New()
+	s.alone = 25 * time.Microsecond
+	require.Negative(t, s.savedBy(1000, 50*time.Millisecond, 60*time.Millisecond))
+	require.Equal(t, 15*time.Millisecond, s.savedBy(1000, 10*time.Millisecond, 60*time.Millisecond))
+	require.Equal(t, time.Millisecond, s.savedBy(1000, 10*time.Millisecond, time.Millisecond))
+}

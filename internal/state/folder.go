@@ -180,7 +180,7 @@ func (d *Folder) withWriters(writers, count int, job func(w *writer, i int) erro
 		w := &writer{folder: d}
 		for i := int(begun.Add(1)) - 1; i < count; i = int(begun.Add(1)) - 1 {
 			if len(errs) > 1 {
-				parallel.Demand(len(errs) + otherProcs)
+				parallel.Demand(parallel.Files, len(errs)+otherProcs)
 			}
 			if errs[lane] = job(w, i); errs[lane] != nil {
 				begun.Store(int64(count))

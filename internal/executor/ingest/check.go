@@ -121,7 +121,7 @@ func (c *checker) hasRoomAhead() bool {
 
 func (c *checker) start() {
 	if c.waitingCost+time.Duration(len(c.pieces))*c.groupCost >= heavyCost {
-		parallel.Demand(min(c.running+len(c.pieces)+1+int(c.waitingCost/c.groupCost), maxChecks) + otherProcs)
+		parallel.Demand(parallel.Checks, min(c.running+len(c.pieces)+1+int(c.waitingCost/c.groupCost), maxChecks)+otherProcs)
 	}
 	for ; c.running < maxChecks && len(c.pieces)+len(c.waiting) > 0; c.running++ {
 		if len(c.pieces) > 0 {
