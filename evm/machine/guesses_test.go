@@ -16,8 +16,10 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
+	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/wire"
@@ -94,5 +96,38 @@ func TestGuessesChangeNoResult(t *testing.T) {
 			require.Equal(t, serial, run(blockMillis, s))
 		}
 		require.Greater(t, seeded.Stats().Replayed, uint64(100))
+	}
+}
+
+// An engine serves again after a hold or a stopped guess has unwound it, at any depth and inside a STATICCALL.
+func TestAnUnwoundRunLeavesNothingToTheNext(t *testing.T) {
+	n := newNetwork(t)
+	a, b := n.evm("a"), n.evm("b")
+	usd := a.newToken("USD")
+	call := a.bridge().call("send", b.number(), usd.address, ann.address, ether(1)) // which reverts at its end, outside a leg
+	for _, raw := range [][]byte{a.sign(ann, &call.To, call.Data), a.sign(ann, &contracts.Bridge, a.bridge().call("mark", usd.address).Data)} {
+		tx, from, err := machine.Recover(raw)
+		require.NoError(t, err)
+		run := func(reads int) (encoded []byte) {
+			defer func() { _ = recover() }()
+			s := a.setting
+			s.State = func(key string) []byte {
+				if reads--; reads == 0 {
+					panic(app.Halt{})
+				}
+				return a.keys.Get(key)
+			}
+			effect, err := s.Run(s.Message(tx, from), machine.Options{})
+			require.NoError(t, err)
+			return codec.Encode(&effect.Record)
+		}
+		want, reads := run(0), 1
+		for ; run(reads) == nil; reads++ {
+			for range 1100 { // which is more than the depth of calls
+				run(reads)
+			}
+			require.Equal(t, want, run(0))
+		}
+		require.Greater(t, reads, 8)
 	}
 }

@@ -91,6 +91,13 @@ func (c *Config) Message(tx *types.Transaction, from common.Address) *core.Messa
 // Run runs a message. An error means that no block could hold it.
 func (s *Setting) Run(msg *core.Message, o Options) (*Effect, error) {
 	e := s.engine(&o)
+	defer func() { // also if a hold unwinds the run, since go-ethereum ends each frame in a deferred call
+		if o.ordinary() && e.db.reset() {
+			s.Version.idle.Put(e)
+		} else {
+			e.evm.Release()
+		}
+	}()
 	if o.Until != nil {
 		defer context.AfterFunc(o.Until, e.evm.Cancel)()
 	}
@@ -107,12 +114,6 @@ func (s *Setting) Run(msg *core.Message, o Options) (*Effect, error) {
 		if o.Tracer != nil && o.Tracer.OnTxEnd != nil {
 			o.Tracer.OnTxEnd(&types.Receipt{GasUsed: result.UsedGas}, nil)
 		}
-	}
-	// An engine that a hold has unwound never gets here.
-	if o.ordinary() && e.db.reset() {
-		s.Version.idle.Put(e)
-	} else {
-		e.evm.Release()
 	}
 	return effect, err
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/slab"
 )
 
 // stateDB is the vm.StateDB of one run. It reads each key when it is first needed, and writes nothing.
@@ -42,8 +41,18 @@ type stateDB struct {
 	journal []undo
 	marks   []mark
 
-	accountRoom slab.Of[account]
-	wordRoom    slab.Of[word]
+	// The first accounts and slots of each run are in the same memory.
+	accountRoom [16]account
+	wordRoom    [48]word
+}
+
+// roomAt returns memory for a map's next entry.
+func roomAt[T any](room []T, used int) *T {
+	if used >= len(room) {
+		return new(T)
+	}
+	clear(room[used : used+1])
+	return &room[used]
 }
 
 // word is the value of one key.
@@ -109,7 +118,7 @@ func (s *stateDB) reset() bool {
 func (s *stateDB) account(a common.Address) *account {
 	acc := s.accounts[a]
 	if acc == nil {
-		acc = &s.accountRoom.Make(1)[0]
+		acc = roomAt(s.accountRoom[:], len(s.accounts))
 		s.accounts[a] = acc
 	}
 	return acc
@@ -140,7 +149,7 @@ func (s *stateDB) codeHash(a common.Address) *common.Hash {
 func (s *stateDB) slot(a common.Address, slot common.Hash) *word {
 	w := s.slots[slotID{a, slot}]
 	if w == nil {
-		w = &s.wordRoom.Make(1)[0]
+		w = roomAt(s.wordRoom[:], len(s.slots))
 		s.slots[slotID{a, slot}] = w
 	}
 	return w
