@@ -189,7 +189,7 @@ func (s *store) write() {
 	pages := slices.Clone(s.unwritten)
 	var positions []disklog.Position
 	var err error
-	s.cfg.Work(func() { positions, err = s.file.write(pages) }, func() {
+	s.cfg.LongWork(func() { positions, err = s.file.write(pages) }, func() {
 		if s.full = disklog.IsFull(err); disklog.IsShortage(err) {
 			s.cfg.After(disklog.RetryFullEvery, func() {
 				s.writing = false

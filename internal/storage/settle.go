@@ -167,7 +167,7 @@ func (n *Node) startRound() {
 	k, r := &n.books, n.books.running
 	k.failed = false
 	var err error
-	n.cfg.Work(func() { err = n.run(r) }, func() {
+	n.cfg.LongWork(func() { err = n.run(r) }, func() {
 		if err != nil {
 			if n.indexFailed(err); !k.broken {
 				k.failed = true
