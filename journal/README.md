@@ -11,6 +11,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Slots that follow events under a light load](light-load.md)
 - [Waiting less for a leader that has gone quiet](paused-leaders.md)
 - [What a slot costs the sequencers](sequencer-cpu.md)
+- [What small sections cost in storage](small-sections.md)
 - [What an idle chain costs a sequencer](idle-chains.md)
 - [What a sequencer stores, and how it starts](sequencer-storage.md)
 - [MACs in place of signatures between nodes](macs.md)
