@@ -73,6 +73,8 @@ func (h *heldWrites) note(op errorfs.Op) error {
 	return nil
 }
 
+func (h *heldWrites) LongWork(work, done func()) { h.Work(work, done) }
+
 func (h *heldWrites) Work(work, done func()) {
 	var wrote bool
 	h.Env.Work(func() {

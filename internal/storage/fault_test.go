@@ -141,6 +141,8 @@ type hungDisk struct {
 	held []func()
 }
 
+func (d *hungDisk) LongWork(work, done func()) { d.Work(work, done) }
+
 func (d *hungDisk) Work(work, done func()) {
 	if d.hung {
 		d.held = append(d.held, func() { d.Env.Work(work, done) })
