@@ -76,7 +76,8 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [More load than the network can carry](overload.md) (replaced by [one admission](one-admission.md))
 - [A gateway refused work because of its own pause, or of another chain's flood](pauses-and-floods-at-a-gateway.md)
 - [A gateway's memory](gateway-memory.md)
-- [Where a gateway's loop spends its time](gateway-loop.md)
+- [Where a gateway spends its time](gateway-loop.md)
+- [Gateways leave executors' signatures to the client](unchecked-signatures.md)
 - [Room for many clients](connections.md)
 - [What a crowd costs a gateway](cost-of-a-crowd.md)
 - [A light client's start](light-start.md)

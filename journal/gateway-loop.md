@@ -1,26 +1,46 @@
-# Where a gateway's loop spends its time
+# Where a gateway spends its time
 
-**Problem.** On separate machines a gateway's loop was 53 to 89% busy at 16,700 submissions a second, and at peak the four gateways take about 3.5 cores against a
-roofline of 1.5. The aim was to halve the loop's work. **That was not reached.**
+**Problem.** On separate machines a gateway's loop was 53 to 89% busy at 16,700 submissions a second, and at peak the four gateways took 3.1 to 3.2 cores against a
+roofline of 1.5. The aim was 2.2.
 
-These are single profiled runs of 8 s on an otherwise idle machine of 32 cores, with [the new admission](one-admission.md).
+## What it is made of
 
-| share of the loop's CPU time | `peak.toml` | `full-small.toml` |
-|---|---|---|
-| small checks of signatures and codings, run inline | 38% | 13% |
-| writing to links | 19% | 11% |
-| reading and decoding messages | 15% | 15% |
-| handling them | 14% | 24%, of which reads' answers are 10 and opening excerpts 7 |
-| taking submissions in | 3% | 9% |
-| the loop's share of the whole gateway | 53% | 30% |
+One gateway with a quarter of the peak, 13 chains and steady slots, on 8 cores of a busy machine. It is one profile of 30 s, taken after executors' signatures had gone.
 
-So admission and the table of flights are no lever. Most of the loop is work that it keeps so as not to wake another thread.
+| share of a gateway's CPU time | |
+|---|---|
+| users' signatures | 32% |
+| system calls, mostly sending 6.5 times the bytes in 82 messages a slot | 14% |
+| coding and digests | 9% |
+| TLS and copies | 11% |
+| receipts' and votes' signatures | 4% |
+| allocation and collection | 7% |
+| Go's scheduler | 4% |
+| admission, flights and reads | 8% |
+| the API, decoding, and the rest | 11% |
+
+The first four rows are two thirds, and the protocol asks for them. So 2.2 cores would need nearly all the rest to vanish.
+
+**Wrong guesses.** We expected wakeups and hand-overs between the API and the loop to be a lever. Reading clients' frames and writing replies take 1% each in the kernel.
+We also expected a large heap of flights: a collection marks for about 6 ms, and a quarter of all garbage is the tables that the signature library makes for groups under 95.
+
+## Work that need not be done
 
 | change | gain |
 |---|---|
-| one admission | the loops' CPU time went from 14.8 to 14.1 s at peak, and from 12.9 to 12.7 s with small submissions. That is within the noise |
-| the batcher keeps its memory for coding, and checks of nodes' signatures size theirs once | not timed. Those were 14% of the bytes that a gateway allocated in a small network |
-| signatures are weighed before the loop, and excerpts leave it from 8 KB on, where it was 20 | not timed |
+| [executors' signatures are left to the client](unchecked-signatures.md) | the gateway went from 0.233 to 0.204 of the other roles' CPU time, in one run each of that quarter |
+| a signature that a bundle's legs share is checked once | by count, up to 8% of users' signatures at peak, and over a third where half of all submissions are bundles |
+| slots pass over idle chains, and turns over chains without tickets | with 1,000 chains those loops took 0.011 cores, or 180 µs between a slot's arrival and "saved" |
+| a busy stream keeps its queue across heartbeats | it was 4% of the garbage |
 
-**The next step** is for a loop that is over a quarter busy, and has a second processor, to hand over its small computations and its writes. By the table that would halve it at peak, and cost
-wakeups. It has not been measured.
+## Not built
+
+These are estimates.
+
+| idea | why not |
+|---|---|
+| a cache of decompressed keys | a third of the signers would hit, and save a sixth of a check |
+| groups of 512 signatures | 7% cheaper, but a check would take 10 ms |
+| pushes to a standby once in four slots | 0.04 cores in all, and a standby that takes over would lack them |
+| frames every 4 ms | 0.1 cores in all, for 2 ms |
+| a second round of reads in each slot | 3 ms off reads' p99, for a fifth more messages |

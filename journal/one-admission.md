@@ -83,7 +83,10 @@ On 32 quiet cores, three runs each in turn with da203992, before the changes of 
 
 So the long p99 of `full-small.toml` is no steady loss, though its spread is wider.
 
-**Left open.** While a chain is only a little short of capacity, a bundle may wait for it for up to the patience, and its signers' other calls with it. On starved cores a trace also showed
+While a chain was only a little short of capacity, a bundle still waited for it for up to the patience, and its signers' other calls with it. Both options above take the wait as given. But the order within one
+caller's queue is free, so such a bundle, and all that it follows, now gets every second turn of its caller. In simulated time those calls then wait under 150 ms. Every turn would let one sender starve the caller's others.
+
+**Left open.** On starved cores a trace also showed
 quiet chains' windows fall to some 60 legs, since their reports were late.
 
 ## A chain's window opened too far

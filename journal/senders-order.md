@@ -74,3 +74,24 @@ batcher's other lane. With it, such a stream all commits in order.
 So both stay, but a mistake in them now costs an abort and no wrong answer. What went is the gateway's guess whether a call that seems dated ahead really is: a barrier, two fields of each
 submission and a second review. Clients give such calls no position, so one that has a position simply keeps its place. The price is that calls without a position can change places at a
 gateway whose newest slot is seconds old. [The gateway's own pause](pauses-and-floods-at-a-gateway.md) needed a fix of its own.
+
+## A fault must cost only time
+
+`hot-chain-lags.toml` aborted 31 to 102 valid calls in a run as `overtaken`. Our guess was that a gateway refuses one call and takes the next. A trace of the client, on a third of that load, showed that
+this was only the last step. A call waited in a gateway's queue for its slow chain, the client took 400 ms of that for a loss, and it sent the call through a second gateway. From then on the call might be ordered, so the
+client had to pursue it, long after its sender's later calls had passed it.
+
+| change, each with those above | overtaken, in runs of 176,000 |
+|---|---|
+| none | 31, 14 |
+| a gateway says that a call waits, and the client leaves it there; a call names those that it follows, and is sent back if one was refused | 6, 22 |
+| a copy for a chosen gateway waits for earlier calls, also when its original was refused | 13, 1, 2 |
+
+The last two runs were traced. All three aborts were the benchmark's own copies of calls that had ended with a refusal, sent after later calls. Those must abort. The run with 13 was not traced.
+
+| rejected | why |
+|---|---|
+| the gateway refuses a lane's higher numbers for a while after a refusal | it cannot know whether the client has given the first up, so it needs a timer, and refuses calls that should pass |
+| a call is sent back unless the one before it is still open | far from the gateway, that one is often final by then |
+| the followers get the first one's refusal | a call on a healthy chain would be told that another chain lags |
+| say "waiting" only if the chain lags | this was built. Past capacity clients then still sent copies, which added to the load, and 5 to 68 calls in 700,000 were overtaken |

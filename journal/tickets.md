@@ -36,5 +36,7 @@ they still wait 368 ms. Dry runs of any size would end that, but would send a fl
 
 Fourteen callers could also fill a gateway's 8,192 places between them. A caller's first ticket now has a place beyond those.
 
-**Left out.** A stranger who has a signer's true bundles can ask for their tickets again until they expire (reasoned, not tried). A bundle with holding legs on two contended chains gets a ticket of the first only. A dry run sees final state, so a leg that depends on its sender's
+A stranger could send a signer's finished bundles again, and 37 of 40 then waited for room at her key. A request now has the expiry, by which the executor finds a used id, and that ticket takes no room.
+
+**Left out.** A bundle with holding legs on two contended chains gets a ticket of the first only. A dry run sees final state, so a leg that depends on its sender's
 unresolved calls may stop before it reaches its hot key, and then gets its ticket at once.
