@@ -62,5 +62,9 @@ func (v vectors) stream(s *wire.Submission) object {
 		b.Refuse(tag, refusal.New(refusal.Overloaded, "full").On("chain-2").After(100*time.Millisecond))
 	}
 	end := &frame.Reply{End: &frame.Refusal{Code: refusal.Unauthorized, Message: "no key"}}
-	return object{"request": hexOf(request), "reply": hexOf(b.Finish()), "end": hexOf(end)}
+	inLines := &frame.Request{InLines: true, Submits: []frame.Submit{{Tag: 2}, {Tag: 300, Follows: []uint64{1, 2}}}}
+	return object{
+		"request": hexOf(request), "reply": hexOf(b.Finish()), "end": hexOf(end),
+		"request_in_lines": hexOf(inLines), "reply_in_lines": hexOf(&frame.Reply{Waiting: []uint64{2}, OutOfTurn: []uint64{300}}),
+	}
 }

@@ -28,6 +28,12 @@ export interface Life {
   isArriving?: () => boolean;
   /** The carrier sets this for a read on a stream. It gives the bytes that the stream has brought, if that shows them. */
   streamed?: () => number | undefined;
+  /** The carrier sets this for a request on a stream. */
+  tag?: number;
+  /** Gives the tags of the submissions that this one must not pass. */
+  tagsAhead?(): number[];
+  /** Notes that the submission has a place in the gateway's queues. */
+  waits?(): void;
   /** The read is to be a call, which can be broken off. */
   readonly isSpare?: boolean;
 }

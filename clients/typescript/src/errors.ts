@@ -64,6 +64,13 @@ export class Unsent extends HarborlineError {
   override declined = true;
 }
 
+/** Ends an attempt that a gateway has sent back, since it had refused an earlier submission of the same signer. */
+export class OutOfTurn extends HarborlineError {
+  constructor() {
+    super("overloaded", "an earlier submission of its signer was refused");
+  }
+}
+
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
 export const outdated = (): HarborlineError =>

@@ -2,8 +2,9 @@
 // so a mistake here costs an abort.
 //
 // A gateway saves one signer's submissions on a chain in the order in which its stream brings them. So the client keeps
-// those that are not yet saved in a line, and gives a gateway none of them before the earlier ones. One that a gateway has
-// refused is not sent again behind a later one: it would only abort, and use up its id.
+// those that are not yet saved in a line, and gives a gateway none of them before the earlier ones. Each names those just
+// before it, and the gateway sends it back if it has refused one of them. One that is passed all the same is not sent again:
+// it would only abort, and use up its id.
 
 import type { HarborlineError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
@@ -18,6 +19,8 @@ const maxSent = 1024;
 export interface Member {
   /** Those that have been given it, and have yet to answer. */
   openAt(): Gateway[];
+  /** Its attempt at one of those. */
+  attemptAt(gateway: Gateway): { tag?: number } | undefined;
   /** Says that the one before it has moved. */
   nudge(): void;
   /** Takes it out of its lines, since it could now be saved only after a later one. */
@@ -121,6 +124,11 @@ export class Turn {
   get leads(): Gateway[] {
     const [first = [], ...others] = this.spots.flatMap(({ prev }) => (prev ? [prev.member.openAt()] : []));
     return first.filter((gateway) => others.every((open) => open.includes(gateway))).reverse();
+  }
+
+  /** The attempts at a gateway of the requests just before this one. */
+  attemptsAhead(gateway: Gateway): { tag?: number }[] {
+    return this.spots.flatMap(({ prev }) => prev?.member.attemptAt(gateway) ?? []);
   }
 
   /** Reports whether its lines have room for it. If one has none, it is nudged when a request leaves that. */

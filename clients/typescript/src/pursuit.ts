@@ -3,7 +3,7 @@
 
 import type { Spares } from "./spare.js";
 import type { Life } from "./carrier.js";
-import { fromAttempt, HarborlineError } from "./errors.js";
+import { fromAttempt, HarborlineError, OutOfTurn } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { borrowed, turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
@@ -15,6 +15,8 @@ import { onBytes } from "./transport.js";
 /** Ends an attempt that has had no byte for so long. Its connection may hang for good, so a new one is made. */
 const attemptLifeMs = 15_000;
 const maxPatienceMs = 10_000;
+/** How long gateways let a submission wait for its turn. */
+const longestQueueMs = 3_000;
 /** The slowest that a request may leave before another gateway is tried. */
 const leastBytesPerMs = 4;
 /** What a spare allows for its request. */
@@ -32,6 +34,10 @@ export class Attempt implements Life {
   isLeaving?: () => boolean;
   isArriving?: () => boolean;
   streamed?: () => number | undefined;
+  tag?: number;
+  /** Those that it must not pass. They have their tags by the time that it is signed. */
+  ahead: { tag?: number }[] = [];
+  waits?: () => void;
   isSpare = false;
   /** The bytes that its calls have brought. */
   received = 0;
@@ -67,6 +73,10 @@ export class Attempt implements Life {
     }
     if (this.#over) this.#control.abort();
     return this.#control.signal;
+  }
+
+  tagsAhead(): number[] {
+    return this.ahead.splice(0).flatMap(({ tag }) => tag ?? []);
   }
 
   progress(): void {
@@ -185,6 +195,10 @@ class Pursuit<T> implements Member {
 
   openAt(): Gateway[] {
     return this.#open.filter(({ held }) => !held).map(({ gateway }) => gateway);
+  }
+
+  attemptAt(gateway: Gateway): Attempt | undefined {
+    return this.#open.find((attempt) => attempt.gateway === gateway);
   }
 
   nudge(): void {
@@ -362,6 +376,11 @@ class Pursuit<T> implements Member {
       if (traffic && this.#open.at(-1) === attempt && this.#idle.length > 0) this.#schedule(0, true);
     };
     const attempt = new Attempt(gateway, network.revision, heard, this.#giveUp, silent);
+    attempt.ahead = this.#turn?.attemptsAhead(gateway) ?? [];
+    attempt.waits = () => {
+      attempt.waits = () => undefined;
+      if (this.#open.at(-1) === attempt && this.#impatient && !told) this.#schedule(longestQueueMs + patienceMs, true);
+    };
     this.#open.push(attempt);
     this.#schedule(Math.min(patienceMs * 2 ** (this.#open.length - 1), maxPatienceMs), true);
     const paused = this.#pauseFor(attempt);
@@ -374,6 +393,10 @@ class Pursuit<T> implements Member {
       (value) => this.#succeed(attempt, value),
       (cause: unknown) => {
         if (!this.#open.includes(attempt)) return;
+        if (cause instanceof OutOfTurn) {
+          this.#takeBack(attempt);
+          return;
+        }
         const error = fromAttempt(cause);
         const now = performance.now();
         if (traffic) gateway.pauses.extend(traffic, error, now - attempt.began, now);
@@ -412,6 +435,14 @@ class Pursuit<T> implements Member {
     this.#turn?.leave(true);
     this.#end();
     this.resolve(value);
+  }
+
+  /** It then waits behind the refusal, like those that were not sent yet. */
+  #takeBack(attempt: Attempt): void {
+    this.#open.splice(this.#open.indexOf(attempt), 1);
+    attempt.end();
+    this.#idle.unshift(attempt.gateway);
+    this.#schedule(0);
   }
 
   #retry(attempt: Attempt, error: HarborlineError): void {

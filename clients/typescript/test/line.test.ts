@@ -25,6 +25,8 @@ interface Gateway {
   tripMs?: number;
   retryAfterMs?: number;
   frozen?: boolean;
+  /** It sends back what follows a refused submission, and says so of what it swallows. */
+  keepsLines?: boolean;
   /** Breaks its stream. */
   cut?: () => void;
 }
@@ -54,17 +56,27 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     const index = Number(/gateway-(\d)/.exec(url)?.[1]);
     const gateway = gateways[index] ?? assert.fail();
     const inbox: [dueAt: number, frames.Request][] = [];
-    const answer = ({ ping, submits }: frames.Request) => {
+    const refusedTags = new Set<number>();
+    const answer = ({ ping, submits, follows }: frames.Request) => {
+      const lines = { waiting: [] as number[], outOfTurn: [] as number[] };
       const reply: Pick<frames.Reply, "pong" | "saved" | "refused"> = { pong: ping, saved: [], refused: [] };
-      for (const { tag, submission } of submits) {
+      for (const [i, { tag, submission }] of submits.entries()) {
         received[index] = (received[index] ?? 0) + 1;
+        if (gateway.keepsLines && follows?.[i]?.some((earlier) => refusedTags.has(earlier))) {
+          refusedTags.add(tag);
+          lines.outOfTurn.push(tag);
+          continue;
+        }
         const { header } = decode(wire.submission, submission);
         const code = gateway.treat?.(header.legs.map(({ chain }) => chain));
         hoard.push(submission);
         if (!code) {
           place(submission);
           reply.saved.push({ place: fake.place, tags: [tag] });
-        } else if (code !== "swallow") {
+        } else if (code === "swallow") {
+          lines.waiting.push(tag);
+        } else {
+          refusedTags.add(tag);
           const refusal = {
             code,
             message: code,
@@ -74,7 +86,7 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
           reply.refused.push({ refusal, tags: [tag] });
         }
       }
-      events.received(replyWith(reply));
+      events.received(replyWith(gateway.keepsLines ? { ...reply, lines } : reply));
     };
     const work = setInterval(() => {
       if (gateway.frozen) return;
@@ -510,4 +522,19 @@ test("numbers last just while a long-lived call of their signer is open", () => 
   assert.ok(!lasts(build(Key.generate(), 60_000)));
   long.longevity.noteOutcome();
   assert.ok(!lasts(build(key, 60_000)));
+});
+
+test("a gateway that refuses one of a burst costs only time", async (t) => {
+  let seen = 0;
+  const s = sender(t, { keepsLines: true, treat: () => (++seen === 3 ? "overloaded" : undefined) });
+  for (let i = 0; i < 20; i++) s.send([1]);
+  await s.allInOrder();
+});
+
+test("a submission that waits in a gateway's queue stays there for a while", async (t) => {
+  const s = sender(t, { keepsLines: true, treat: () => "swallow" }, {});
+  const began = Date.now();
+  s.send([2]);
+  await s.allInOrder();
+  assert.ok(Date.now() - began >= 3_000 && Date.now() - began < 5_000, `${Date.now() - began} ms`);
 });

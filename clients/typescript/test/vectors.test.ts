@@ -73,7 +73,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
     first_change_digest: string;
     members: Record<"proven_registry" | "by_retired_committee" | "with_retired_key", string>;
   };
-  stream: Record<"request" | "reply" | "end", string>;
+  stream: Record<"request" | "reply" | "end" | "request_in_lines" | "reply_in_lines", string>;
   reading: string;
   span: { signed_span: string; data: string };
   listing: { signed_listing: string; data: string };
@@ -446,6 +446,9 @@ test("the stream's frames", async () => {
     request,
   );
   assert.equal(decode(frames.reply, hexToBytes(vectors.stream.end)).end[0]?.code, "unauthorized");
+  assert.deepEqual(decode(frames.request, hexToBytes(vectors.stream.request_in_lines)).follows, [[], [1, 2]]);
+  const { lines } = decode(frames.reply, hexToBytes(vectors.stream.reply_in_lines));
+  assert.deepEqual(lines, { waiting: [2], outOfTurn: [300] });
 
   const encoded = hexToBytes(vectors.stream.reply);
   const reply = decode(frames.reply, encoded);

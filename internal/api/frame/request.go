@@ -96,8 +96,14 @@ func (r *Request) Code(c *codec.Coder) {
 	r.codeWatches(c)
 	c.Mark(registryMark, &r.WantsRegistry)
 	c.Mark(verifiesMark, &r.Verifies)
-	c.Mark(linesMark, &r.InLines)
-	for i := 0; r.InLines && i < len(r.Submits); i++ {
+	if c.Mark(linesMark, &r.InLines); !r.InLines {
+		return
+	}
+	lists := uint64(len(r.Submits))
+	if codec.Uint(c, &lists); lists != uint64(len(r.Submits)) {
+		c.Fail("%d submits have %d lists of those that they follow", len(r.Submits), lists)
+	}
+	for i := range r.Submits {
 		codec.Uints(c, &r.Submits[i].Follows, wire.MaxLegs)
 	}
 }

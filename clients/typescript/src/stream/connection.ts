@@ -38,15 +38,17 @@ const heartbeatMs = (open: number) => (open >= 64 ? 10 : 40);
 /** More requests than these are a backlog, which another gateway would not get through sooner. */
 const mostMoved = 4096;
 
-export type Ask = { submission: Uint8Array; provisional: boolean; resent: boolean } | frames.Read;
+export type Ask = { submission: Uint8Array; provisional: boolean; resent: boolean; follows?: number[] } | frames.Read;
 
-/** A request ends with any of these but the first three. */
+/** A request ends with any of these but the first four. */
 export type News =
   | { kind: "arriving" } // a long reply, which may be this request's or hold it up
+  | { kind: "waiting" } // in the gateway's queues
   | { kind: "saved"; place: frames.Reply["saved"][number]["place"] }
   | { kind: "provisional"; leg: frames.Reply["provisional"][number] }
   | { kind: "ending"; claim: Claim; finalHeader: Uint8Array }
   | { kind: "answer"; readings: Uint8Array[]; finalHeader: Uint8Array }
+  | { kind: "outOfTurn" } // one that it follows was refused
   | { kind: "refused"; refusal: frames.Refusal }
   | { kind: "lost"; refusal: frames.Refusal; sent: boolean; unseen?: boolean }; // unseen: a reply may have been arriving
 
@@ -229,8 +231,11 @@ export class Connection {
     for (const [tag, ask] of this.#unsent) {
       const items = frame.submits.length + frame.reads.length;
       if (items === frameItems || (items > 0 && this.#unsentBytes - sizeOf(ask) < rest)) break;
-      if ("submission" in ask) frame.submits.push({ tag, ...ask });
-      else frame.reads.push({ tag, mode: ask.mode, slot: ask.slot, questions: ask.questions });
+      if ("submission" in ask) {
+        const { follows = [], ...submit } = ask;
+        frame.submits.push({ tag, ...submit });
+        (frame.follows ??= []).push(follows);
+      } else frame.reads.push({ tag, mode: ask.mode, slot: ask.slot, questions: ask.questions });
       this.#unsent.delete(tag);
       this.#unsentBytes -= sizeOf(ask);
       if (this.#unsentBytes <= restIfLong) frame.ping = this.#ping = tag + 1;
@@ -280,6 +285,8 @@ export class Connection {
     }
     for (const { tag, readings } of reply.answers) this.#end(tag, { kind: "answer", readings, finalHeader });
     for (const { refusal, tags } of reply.refused) for (const tag of tags) this.#end(tag, { kind: "refused", refusal });
+    for (const tag of reply.lines?.waiting ?? []) this.#tell(tag, { kind: "waiting" });
+    for (const tag of reply.lines?.outOfTurn ?? []) this.#end(tag, { kind: "outOfTurn" });
   }
 
   #tell(tag: number, news: News): void {

@@ -23,7 +23,7 @@ const watch = struct({
   filter: wire.filter,
   credit: uint32,
 });
-const [watchMark, registryMark] = [1, 2];
+const [watchMark, registryMark, linesMark] = [1, 2, 4];
 /** The marked parts of a frame may be left out. */
 type Frame<T, Marked extends keyof T> = Omit<T, Marked> & Partial<Pick<T, Marked>>;
 const wholeRequest = struct({
@@ -36,8 +36,9 @@ const wholeRequest = struct({
     struct({ watches: list(watch, maxItems), credits: list(struct({ tag: uint, bytes: uint32 }), maxItems) }),
   ),
   wantsRegistry: marked(registryMark, struct({})),
+  follows: marked(linesMark, list(list(uint, wire.maxLegs), maxItems)),
 });
-export type Request = Frame<Decoded<typeof wholeRequest>, "watching" | "wantsRegistry">;
+export type Request = Frame<Decoded<typeof wholeRequest>, "watching" | "wantsRegistry" | "follows">;
 export const request: Codec<Request> = wholeRequest;
 export type Watch = Omit<Decoded<typeof watch>, "tag">;
 export type Read = Omit<Decoded<typeof read>, "tag">;
@@ -88,6 +89,7 @@ const wholeReply = struct({
   end: list(refusal, 1), // an option is coded like a list of at most one
   spans: marked(watchMark, list(span, maxReplyItems)),
   registry: marked(registryMark, bytes(maxReplyBytes, 1)),
+  lines: marked(linesMark, struct({ waiting: tags, outOfTurn: tags })),
 });
-export type Reply = Frame<Decoded<typeof wholeReply>, "spans" | "registry">;
+export type Reply = Frame<Decoded<typeof wholeReply>, "spans" | "registry" | "lines">;
 export const reply: Codec<Reply> = wholeReply;

@@ -2,7 +2,7 @@
 
 import type { ProvisionalLeg } from "../answers.js";
 import type { Answer, Arrival, Carrier, Life, Report, Watch } from "../carrier.js";
-import { fromRefusal, type HarborlineError, messageOf, Unsent, unverified } from "../errors.js";
+import { fromRefusal, type HarborlineError, messageOf, OutOfTurn, Unsent, unverified } from "../errors.js";
 import { fromJsonBytes } from "../json.js";
 import { backoffMs } from "../overload.js";
 import type { ReplyWait } from "../patience.js";
@@ -35,8 +35,11 @@ export class Stream implements Carrier {
     let saved = false;
     let legs = provisional ? new Map<number, ProvisionalLeg>() : undefined;
     const resent = submission.copies > 1;
-    this.#ask({ submission: submission.encoded, provisional, resent }, life, inbox, (news) => {
+    const follows = life.tagsAhead?.() ?? [];
+    this.#ask({ submission: submission.encoded, provisional, resent, follows }, life, inbox, (news) => {
       if (news.kind === "ending") inbox.put(news);
+      else if (news.kind === "waiting") life.waits?.();
+      else if (news.kind === "outOfTurn" && follows.length > 0) inbox.fail(new OutOfTurn());
       else if (news.kind === "saved") {
         if (!saved) inbox.put({ kind: "saved", place: showPlace(news.place) });
         saved = true;
@@ -123,7 +126,7 @@ export class Stream implements Carrier {
       listener({ kind: "lost", refusal: connection, sent: false });
       return;
     }
-    const tag = connection.ask(ask, listener);
+    const tag = (life.tag = connection.ask(ask, listener));
     life.isLeaving = () => connection.isLeaving(tag);
     if ("questions" in ask) {
       // A full line hides whose bytes it carries, and for how long.
