@@ -53,7 +53,7 @@ func startNetwork(t *testing.T, s archive.Settings) *network {
 	if testing.Short() {
 		t.Skip("waits for segments to be archived")
 	}
-	s.Keep, s.Segment, s.AcceptSharedLoss = "0", "4KiB", s.Folder != ""
+	s.Keep, s.Segment, s.AcceptSharedLoss = "0", "4KiB", true
 	n := startArchiving(t, s, wire.RoleStorage, wire.RoleSequencer)
 	n.transfer(transfers)
 	n.awaitArchived()
