@@ -27,6 +27,20 @@ A process of its own for the watchers would hide them from the collector altoget
 
 **The benchmark's crowd** ran in four processes, whose collectors each took all 32 processors at once. Each now has a sixteenth of the machine.
 
+| `crowd` for 10 s, on 32 cores, one run a row | bundle p99, ms | watch p99 | gateways' cores | seconds that the host took away |
+|---|---|---|---|---|
+| before all this (three runs of an earlier test) | 359 to 421 | 318 to 359 | 8.5 | |
+| the governor and the benchmark's crowd alone | 669 | 501 | 8.6 | 29 |
+| all changes | 101 | 86 | 6.1 | 4 |
+| the same, with a profile | 116 | 89 | 6.1 | 3 |
+| the same, but without the four processors for a long scan | 166 | 148 | 5.9 | 14 |
+| `peak` | 89 | | 3.1 | 2 |
+
+The second and the fifth rows met a busy host, so they show only that those parts are no cure alone. The rows with all changes also have that hour's other work on the main path.
+
+**What is left** is 0.75 cores a gateway. By the profile, collections take 0.08, following all 40 chains' spans and indexing them about 0.15, and writes to streams under 0.08. Much of the rest is probably the cost of
+running on four processors. Executors could send the accounts of a span with it, which would spare each gateway decoding all outcomes.
+
 ## When a gateway is lost
 
 Its users' arrival overloaded the others, for two reasons.
@@ -40,3 +54,5 @@ Its users' arrival overloaded the others, for two reasons.
 | before | 1,916 | 3.4 |
 | no heartbeats when idle | 1,214 | 1.1 |
 | and the budget | 475 | 2.5 |
+
+At full size an earlier run had 2.3% of its submissions refused, and 271 overtaken. One run after these changes, and after those to the gateway's handling of a sender's order, had none of either.
