@@ -38,7 +38,10 @@ type Core struct {
 	env     node.SharedEnv
 	seats   []*seat // by chain
 	byChain map[wire.ChainID]*seat
-	changes uint32 // of the registry when the seats were last held to it
+	changes uint32       // of the registry when the seats were last held to it
+	woken   []*seat      // may have something to do
+	timers  timing.Queue // that wake seats
+	began   time.Time
 	rounds  rounds
 	commons commons
 	trips   trips
@@ -50,7 +53,7 @@ type Core struct {
 func New(cfg node.Config) (*Core, error) {
 	family := metric.Of(cfg.Metrics, "shared")
 	c := &Core{
-		cfg: cfg, env: cfg.Env.(node.SharedEnv), byChain: map[wire.ChainID]*seat{},
+		cfg: cfg, env: cfg.Env.(node.SharedEnv), byChain: map[wire.ChainID]*seat{}, began: cfg.Now(),
 		dropped: family.Counter("dropped_messages", "Messages for a chain that had too many waiting."),
 	}
 	c.rounds.init(cfg.Env, family)
@@ -94,7 +97,7 @@ func (c *Core) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, 
 }
 
 // EndTurn implements node.Core.
-func (c *Core) EndTurn() (deadline time.Time) {
+func (c *Core) EndTurn() time.Time {
 	now := c.cfg.Now()
 	finished, roundEnded := c.rounds.collect(now)
 	for _, s := range finished {
@@ -104,18 +107,35 @@ func (c *Core) EndTurn() (deadline time.Time) {
 		c.commons.serve()
 	}
 	c.dismissReplaced()
-	for _, s := range c.seats {
-		switch {
-		case s.away || s.closing:
-		case s.woken || timing.Due(s.deadline, now) || timing.Due(s.lazyBy, now):
+	c.timers.RunDue(now, new(bool))
+	for _, s := range c.woken {
+		if !s.away && !s.closing {
 			c.trips.refresh(&c.cfg, s, now)
 			s.leave(now)
 			c.rounds.add(s)
-		default:
-			deadline = timing.Earliest(deadline, s.deadline, s.lazyBy)
 		}
 	}
-	return timing.Earliest(deadline, c.rounds.start(now))
+	c.woken = emptied(c.woken)
+	return timing.Earliest(c.timers.Next(), c.rounds.start(now))
+}
+
+// A deadline that is over farOff away is put off to a multiple of slack, so that the slow timers of idle chains wake the process together.
+const farOff, slack = 500 * time.Millisecond, 50 * time.Millisecond
+
+// schedule sees to the next turn of a seat that is not away.
+func (c *Core) schedule(s *seat) {
+	if s.woken {
+		c.woken = append(c.woken, s)
+		return
+	}
+	at := s.deadline
+	if at.Sub(s.leftAt) > farOff {
+		at = at.Add(slack - at.Sub(c.began)%slack)
+	}
+	s.cancelTimer()
+	if at = timing.Earliest(at, s.lazyBy); !at.IsZero() {
+		s.timer = c.timers.Add(at, s.wake)
+	}
 }
 
 // takeBack carries out what a seat's turn has recorded.
@@ -128,8 +148,9 @@ func (c *Core) takeBack(s *seat) {
 		c.end(s, s.reason)
 		return
 	}
-	s.carryOut()
-	s.away = c.commons.take(s)
+	if s.carryOut(); !c.commons.take(s) {
+		s.comeBack()
+	}
 }
 
 // dismissReplaced waits for a seat that is away, which most likely stops by itself.

@@ -132,8 +132,8 @@ func (c *commons) serve() {
 	c.signReports()
 	c.signStatements()
 	for _, s := range c.signers {
-		s.away = false
 		s.carryOut()
+		s.comeBack()
 	}
 	c.signers = emptied(c.signers)
 }

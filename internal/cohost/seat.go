@@ -38,6 +38,7 @@ type seat struct {
 	// These are the loop's.
 	waiting      []event
 	waitingBytes int
+	timer        *timing.Timer
 	woken        bool      // something waits that is not lazy
 	lazyBy       time.Time // when the rest is due, or zero
 	away         bool      // with a worker, or waiting for its signature
@@ -95,7 +96,31 @@ func (s *seat) look() (c condition) {
 	return c
 }
 
-func (s *seat) post(run func()) { s.waiting, s.woken = append(s.waiting, event{run: run}), true }
+func (s *seat) post(run func()) {
+	s.waiting = append(s.waiting, event{run: run})
+	s.wake()
+}
+
+func (s *seat) wake() {
+	if !s.woken {
+		if s.woken = true; !s.away {
+			s.of.schedule(s)
+		}
+	}
+}
+
+func (s *seat) cancelTimer() {
+	if s.timer != nil {
+		s.timer.Cancel()
+		s.timer = nil
+	}
+}
+
+// comeBack follows a turn, once all that it has asked for is carried out.
+func (s *seat) comeBack() {
+	s.away = false
+	s.of.schedule(s)
+}
 
 // deliver reports whether there was room.
 func (s *seat) deliver(from wire.NodeID, m wire.Message, bytes int, lazy bool) bool {
@@ -106,8 +131,12 @@ func (s *seat) deliver(from wire.NodeID, m wire.Message, bytes int, lazy bool) b
 		return true
 	}
 	s.waiting, s.waitingBytes = append(s.waiting, event{from: from, message: m}), s.waitingBytes+bytes+messageOverhead
-	if s.woken = s.woken || !lazy || s.waitingBytes > maxWaitingBytes/2; !s.woken && s.lazyBy.IsZero() {
-		s.lazyBy = s.Now().Add(lazyDelay)
+	if !lazy || s.waitingBytes > maxWaitingBytes/2 {
+		s.wake()
+	} else if !s.woken && s.lazyBy.IsZero() {
+		if s.lazyBy = s.Now().Add(lazyDelay); !s.away {
+			s.of.schedule(s)
+		}
 	}
 	return true
 }
@@ -116,6 +145,7 @@ func (s *seat) deliver(from wire.NodeID, m wire.Message, bytes int, lazy bool) b
 func (s *seat) leave(now time.Time) {
 	s.away, s.leftAt, s.woken, s.lazyBy = true, now, false, time.Time{}
 	s.events, s.waiting, s.waitingBytes = s.waiting, s.events, 0
+	s.cancelTimer()
 	s.network.Adopt(s.of.cfg.Network)
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -52,8 +53,9 @@ type disk struct {
 	complainedAt time.Time
 	writingSince time.Time // zero unless a checkpoint is being written
 
-	saving bool
-	due    bool // a checkpoint is wanted as soon as none is being saved
+	reviews int
+	saving  bool
+	due     bool // a checkpoint is wanted as soon as none is being saved
 	// keepUntil is how long a peer may still read the files of an earlier checkpoint.
 	keepUntil time.Time
 	walk      *state.Cursor
@@ -113,8 +115,13 @@ func (d *disk) afterRead(from *checkpoint.Series, err error) {
 // review asks for a checkpoint if a crash would cost too much.
 func (d *disk) review() {
 	r := d.chain.Replica()
-	if d.broken || (r.Last.Slot > d.series.End().Slot &&
-		(r.Effort-d.series.Effort() >= saveEffort || d.cfg.Now().Sub(d.savedAt) >= saveLatest)) {
+	late := d.cfg.Now().Sub(d.savedAt) >= saveLatest
+	if d.cfg.Commons != nil { // its chains take turns, or a load that begins on them all would have them all save at once
+		const turns = int(saveLatest / ChoresEvery)
+		d.reviews = cmp.Or(d.reviews, d.cfg.Rand().IntN(turns)) + 1
+		late = d.reviews%turns == 0
+	}
+	if d.broken || (r.Last.Slot > d.series.End().Slot && (r.Effort-d.series.Effort() >= saveEffort || late)) {
 		d.due = true
 	}
 }
