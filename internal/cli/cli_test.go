@@ -39,7 +39,7 @@ func newUser(t *testing.T) *user {
 }
 
 func (u *user) startNetwork() *localnet.Net {
-	require.NoError(u, createLocal(LocalDir, localnettest.Ports(u.T)))
+	require.NoError(u, createLocal(LocalDir, localnettest.Ports(u.T), ""))
 	dir, err := filepath.Abs(LocalDir)
 	require.NoError(u, err)
 	net, err := localnet.Open(dir, "")

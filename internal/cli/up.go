@@ -42,7 +42,7 @@ const firstBundleFile = "first-bundle.toml"
 var firstBundle []byte
 
 func upCommand() *cobra.Command {
-	var port string
+	var port, shared string
 	cmd := Local(&cobra.Command{
 		Use:     "up",
 		Short:   "Run a whole network on this machine, or resume it",
@@ -55,7 +55,7 @@ func upCommand() *cobra.Command {
 			if err != nil || first == 0 {
 				return badInput("a port is a number from 1 to 65535")
 			}
-			if err := createLocal(in.Dir, int(first)); err != nil {
+			if err := createLocal(in.Dir, int(first), shared); err != nil {
 				return err
 			}
 		}
@@ -80,6 +80,7 @@ func upCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&port, "port", "",
 		fmt.Sprintf("the first port of a new network (default $%s, or %d)", envPort, layout.DefaultFirstPort))
+	cmd.Flags().StringVar(&shared, "shared", "", "run a new network's chains on a `group` of shared executors with this name")
 	return cmd
 }
 
@@ -98,7 +99,7 @@ func whenOrphaned(ctx context.Context, do func()) {
 
 // createLocal makes a network with one chain of each application. It builds the folder aside and then moves it
 // into place, so that an interruption leaves no half of a network.
-func createLocal(dir string, port int) error {
+func createLocal(dir string, port int, shared string) error {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is neither empty nor a network: name another folder with --dir", dir)
 	}
@@ -121,13 +122,16 @@ func createLocal(dir string, port int) error {
 	if err != nil {
 		return err
 	}
+	for i := range chains {
+		chains[i].Shared = shared
+	}
 	topology := localShape.Place("local", chains, func() string { return "127.0.0.1" })
 	topology.FirstPort, topology.Admins = port, accounts[:1]
 	network, err := layout.Create(draft, topology)
 	if err != nil {
 		return err
 	}
-	if ports := 2 * len(network.Nodes()); !localnet.PortsFree(loopback, port, ports) { // a network keeps its ports
+	if ports := 2 * network.ProcessCount(); !localnet.PortsFree(loopback, port, ports) { // a network keeps its ports
 		return fmt.Errorf("a port from %d to %d is in use: choose others with --port", port, port+ports-1)
 	}
 	for i, account := range localAccounts {

@@ -129,10 +129,12 @@ func (w *seatWatch) run(ctx context.Context) error {
 		if w.save(); w.retired() {
 			return wire.ErrRetired
 		}
-		if w.lodgers != nil { // whose seats learn of a redo by themselves
+		if w.lodgers == nil { // a shared executor's seats learn of a redo by themselves
+			if err := w.redo(); err != nil {
+				return err
+			}
+		} else if !w.unsaved {
 			w.lodgers.tend(ctx, w.known.Clone())
-		} else if err := w.redo(); err != nil {
-			return err
 		}
 	}
 }

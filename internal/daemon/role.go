@@ -23,6 +23,8 @@ type Role struct {
 	// Turn, unless zero, is about as long as the node works at a time. On a shared machine it then gets ahead of
 	// the executors, which all wake at once.
 	Turn time.Duration
+	// LeastProcs is how many processors the node keeps under any load.
+	LeastProcs int
 	// API, if set, makes the server for clients once Start has run.
 	API func(*host.Host, *slog.Logger, *prometheus.Registry) (API, error)
 }

@@ -26,6 +26,9 @@ var restartPause = timing.Backoff{Least: time.Second, Most: 30 * time.Second}
 
 const steadyAfter = time.Minute
 
+// With sharedProcs processors, a round goes on beside a chain that is slow or saves its state.
+const sharedProcs = 2
+
 // The seats that there are when one starts share the memory for states evenly, but each has leastStateMemory.
 const leastStateMemory = 32 << 20
 
@@ -60,7 +63,7 @@ func newLodgers(folder *layout.Folder, roles Roles, log *slog.Logger) *lodgers {
 }
 
 func (l *lodgers) role() Role {
-	return Role{Start: func(cfg node.Config) (_ node.Core, err error) {
+	return Role{LeastProcs: sharedProcs, Start: func(cfg node.Config) (_ node.Core, err error) {
 		l.core, err = cohost.New(cfg)
 		return l.core, err
 	}}

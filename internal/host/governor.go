@@ -46,20 +46,22 @@ const targetLoad, fullLoad = 0.7, 0.85
 
 // governor is run by the turns themselves, so that a burst is seen at once and yet an idle node is not woken.
 type governor struct {
-	procs    procsGovernor
-	gc       gcGovernor
-	setProcs bool
+	procs      procsGovernor
+	gc         gcGovernor
+	setProcs   bool
+	leastProcs int
 }
 
 // Govern adjusts the runtime from now on. It leaves alone what the
 // environment sets with GOMAXPROCS or GOGC, and keeps within GOMEMLIMIT. Only one host of a process may govern.
-func (h *Host) Govern() {
+// The node keeps leastProcs processors, if it may have so many.
+func (h *Host) Govern(leastProcs int) {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
 			procs:    procsGovernor{cores: peakRate{at: now}, used: cputime.Used(), delayed: h.computeDelay()},
 			gc:       newGCGovernor(now),
-			setProcs: os.Getenv("GOMAXPROCS") == "",
+			setProcs: os.Getenv("GOMAXPROCS") == "", leastProcs: leastProcs,
 		}
 		h.governor.gc.memory.adjust(now, 0) // loading a state can take long, and makes no turn
 	})
@@ -71,7 +73,7 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 		return
 	}
 	if g.setProcs && !g.procs.changing.Load() && now.Sub(g.procs.cores.at) > reactEvery {
-		g.procs.least = max(g.gc.leastProcs, parallel.Demanded())
+		g.procs.least = max(g.leastProcs, g.gc.leastProcs, parallel.Demanded())
 		g.procs.adjust(cputime.Used(), delayed)
 	}
 	if now.Sub(g.gc.allocation.at) > gcEvery {
@@ -82,7 +84,7 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 // beside returns a chore that runs with at least two processors. On one, Go would let it keep the loop waiting for 10 ms or more at a time.
 // Its first choreTime does not count as load, so the second processor is given up right after it.
 func (g *governor) beside(chore func()) func() {
-	if g == nil || !g.setProcs || g.procs.changing.Swap(true) {
+	if g == nil || !g.setProcs || g.leastProcs > 1 || g.procs.changing.Swap(true) {
 		return chore
 	}
 	return func() {
