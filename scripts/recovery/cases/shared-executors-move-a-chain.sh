@@ -1,6 +1,6 @@
 # A chain leaves its shared executors seat by seat and returns, and a new one joins them. Right: every call commits meanwhile, and no shared
 # process has to start again. Then they come back from a backup, and enter a new era. CONTROL=1 leaves out the moves.
-make_net 4 4 "$SHOPS"; boot; own=$(of shared)
+make_net 4 4 "$SHOPS"; own=$(of shared); give_archive archive $own; boot
 serves() { curl -sfm 2 -o /dev/null "http://$(setting "$1" admin)/readyz?chain=$2"; }
 moves() { "$H" chain replace-executor shop-2 "$@" --dir net --key ana > said 2>&1 || wrong "$(cat said)"; }
 (until [ -e done ]; do for i in 1 2; do calls shop-$i || echo "shop-$i" >> failed; done; done) & PID[caller]=$!
