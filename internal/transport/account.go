@@ -89,7 +89,7 @@ func (l *link) chargeOverrun() {
 	const times, most = 8, time.Second
 	if l.PaysForOverruns && l.share.used > shareOfTurn {
 		if over := min(l.share.used, l.transport.cpuTime()-l.share.cpu) - shareOfTurn; over > 0 {
-			l.account.owe(min(times*over, most)/time.Duration(l.weight), l.share.poll)
+			l.account.owe(min(times*over, most)/time.Duration(max(l.weight, 1)), l.share.poll)
 		}
 		l.share.used = shareOfTurn
 	}
