@@ -73,7 +73,7 @@ const (
 
 // SendRawTransactionSync is that of EIP-7966. To send the same transaction again is safe, and gives the same receipt.
 func (a sendAPI) SendRawTransactionSync(raw hexutil.Bytes, millis *math.HexOrDecimal64) jsonrpc.Later {
-	wait, hash := maxSyncWait, crypto.Keccak256Hash(raw)
+	wait := maxSyncWait
 	if millis != nil && *millis > 0 && uint64(*millis) < uint64(wait.Milliseconds()) {
 		wait = time.Duration(*millis) * time.Millisecond
 	}
@@ -88,7 +88,7 @@ func (a sendAPI) SendRawTransactionSync(raw hexutil.Bytes, millis *math.HexOrDec
 				return
 			}
 			reply(func() (any, error) {
-				if receipt := a.transactions.GetTransactionReceipt(hash); receipt != nil {
+				if receipt := a.transactions.GetTransactionReceipt(crypto.Keccak256Hash(raw)); receipt != nil {
 					return receipt, nil
 				}
 				return nil, why
@@ -101,7 +101,7 @@ func (a sendAPI) SendRawTransactionSync(raw hexutil.Bytes, millis *math.HexOrDec
 			}
 			timeout.Store(time.AfterFunc(wait, func() {
 				if a.transactions.pool.unwatch(t, &end) {
-					end(&jsonrpc.Error{Code: codeSyncTimeout, Message: "the transaction was not processed in time, but still may be", Data: hash})
+					end(&jsonrpc.Error{Code: codeSyncTimeout, Message: "the transaction was not processed in time, but still may be", Data: t.tx.Hash()})
 				}
 			}))
 		})

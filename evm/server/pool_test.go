@@ -19,6 +19,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
 // fakeDestination has one rich sender, and ends attempts when it is told to.
@@ -202,5 +203,29 @@ func TestNoTransactionIsCalledLostWhileItMayCommit(t *testing.T) {
 		synctest.Wait()
 		stop()
 		require.ErrorContains(t, <-flying, "may still commit")
+	})
+}
+
+func TestAWatcherIsToldOnceUnlessItHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, told := newFakeDestination(t), 0
+		raw, err := types.NewTx(&types.DynamicFeeTx{GasFeeCap: common.Big1}).MarshalBinary()
+		require.NoError(t, err)
+		watch := func(want error) (*pooledTx, *watcher) {
+			w := new(watcher(func(error) { told++ }))
+			pooled, err := d.add(raw, 0, w)
+			require.ErrorIs(t, err, want)
+			return pooled, w
+		}
+		pooled, gone := watch(nil)
+		_, patient := watch(errKnown)
+		for range maxWatchers - 2 {
+			watch(errKnown)
+		}
+		watch(jsonrpc.ErrBusy)
+		require.True(t, d.unwatch(pooled, gone))
+		d.mine(never)
+		require.Equal(t, maxWatchers-1, told)
+		require.False(t, d.unwatch(pooled, patient))
 	})
 }

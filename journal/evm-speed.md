@@ -1,0 +1,59 @@
+# The speed of an EVM chain
+
+`evm-transfers` and `evm-swaps` had p99s of 13 and 11 s. Three things were full in turn: the server's scheduler, the executors' thread of calls, and for bundles [one signer's keys](evm-hot-signers.md).
+
+## The roofline
+
+These are microseconds for a transfer, from profiles on eight cores of an Intel Xeon.
+
+| stage | each | times | on one thread |
+|---|---|---|---|
+| recovering the sender, with libsecp256k1 | 60 to 80 | 4: the server and three executors | no |
+| the carrier's Ed25519 signature | 20 to make, 25 to check | 1 and 3 | no |
+| the call | 19 to 27; a swap 70 to 97 | 3 | yes |
+| the tree | 8 to 13 | 3 | no |
+| the rest of the server: JSON, cold reads, blocks, the store, and a read for every five | 170 | 1 | about 10 |
+| the generator | 60 | 1 | no |
+
+With the gateways, sequencers and storage that is about 900 µs, so 32 vCPUs are full near 35,000 transfers a second. The goal of 50,000 is past that. One thread runs at most 14,000 swaps.
+The interpreter is nine tenths of a swap, and is go-ethereum's.
+
+## The server
+
+A trace at 12,000 a second showed two thirds of all waiting before the signature was checked. Each block woke thousands of goroutines, and readers queued at the
+store's `RWMutex` behind them.
+
+| change | what it does |
+|---|---|
+| Sends are deferred calls, with no goroutine. A socket's answers share one writer and few writes; the store's readers take only a shard's lock | With the others in one commit: 375 µs a transaction became 268 |
+| A backlog refuses what would wait long, before the signature | A refusal costs about 10 µs, most of it JSON |
+
+A refusal leaves a gap in its sender's nonces, behind which later transactions wait. To refuse those too would waste their recovery, and a busy sender's lowest nonce would seldom be the one that got in.
+The benchmark's client repeats each refused call every 100 ms. At 13,000 a second on eight cores that made 13 refusals for each transaction, and receipts fell from 8,000 a second to 2,000 until the load ended.
+
+## Guesses
+
+My first guess was that guesses lost because they recovered each sender again. They did that, but with it fixed, on 32 cores:
+
+| | wall time of a call in its slot | serial, in a microbenchmark |
+|---|---|---|
+| transfers at 20,000 a second | 58 µs | 19 to 27 |
+| swaps at 7,000 | 137 µs | 70 to 97 |
+
+The thread of calls was busy all the time, and on a processor for under half of it. There were three causes.
+
+| cause | change |
+|---|---|
+| A guess took two or three times as long as its call, and all of that counted as saved. So guessing never rested | A trial must also beat what calls cost in slots without guesses |
+| Guesses and checks each demanded processors, and the process got the larger number | Demands of different kinds add up |
+| A stopped guess unwinds the EVM, and the next built a new one | It is used again. A swap with six workers allocated 141 KB and now 26, and 1.4 times the serial rate became possible on a quiet machine |
+
+Guesses gain little on swaps even so. A third of them are on one pool, and a guess at the next can begin only when the last has had its turn, so the chain waits for it about as long as the call would take.
+
+## Not built
+
+| idea | gain | why not |
+|---|---|---|
+| The carrier states the sender, and the standby takes the primaries' word for it | 6% of all processor time | A false sender would keep its section from being vouched for, which any user could then cause |
+| Many transactions in one submission | most of the Ed25519 and gateway work, about a fifth | One held key would stop them all, and guesses and gas budgets work by call |
+| Guesses that see other guesses' writes | up to 3 times on swaps | [Calls in parallel](parallel-calls.md) says why Go chains cannot. The EVM could, since gas ends every run |
