@@ -91,8 +91,11 @@ type program struct {
 	calls       map[string]binder
 	replayed    [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
 	queries     map[string]binder
-	runs        map[string]bool        // the packages that declare its calls, its queries or its genesis
-	reserved    func(data []byte) bool // the messages that only SendReserved sends
+	runs        map[string]bool // the packages that declare its calls, its queries or its genesis
+	reserved    []reservation
+
+	absent        map[string]wire.Rules // calls, with the last version of the rules that lacks them
+	absentThrough wire.Rules            // the same for what is being declared
 }
 
 // binder decodes the arguments of a call or a query, as appjson's DecodeWithin does.
@@ -127,6 +130,7 @@ func New(name string, version uint32) *Application {
 		calls:       map[string]binder{},
 		queries:     map[string]binder{},
 		runs:        map[string]bool{},
+		absent:      map[string]wire.Rules{},
 	}
 	for i := range p.under {
 		p.under[i] = Application{p, wire.Rules(i + 1)}
@@ -159,8 +163,7 @@ func (a *Application) Genesis(build func(ctx *Context, data []byte) error) {
 // ReserveMessages has Context.Send refuse the messages that match. A message does not tell which call sent it, so a
 // library whose messages other chains believe, as package bank's are, keeps them to itself in this way.
 func (a *Application) ReserveMessages(matches func(data []byte) bool) {
-	before := a.reserved
-	a.reserved = func(data []byte) bool { return matches(data) || (before != nil && before(data)) }
+	a.reserved = append(a.reserved, reservation{matches, a.absentThrough})
 }
 
 // Call declares a call with arguments A and result R, both JSON. The arguments must name known fields, each once

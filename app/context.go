@@ -242,7 +242,7 @@ func (c *Context) move(key string, a Amount, sign int64, outOfRange *Error) *Err
 //
 // On a chain with a bank it refuses a message that reads as a payment, which the other chain would take for locked value.
 func (c *Context) Send(to ChainID, data []byte) error {
-	if p := c.program; p != nil && p.reserved != nil && !quirk.Of(c).UnguardedNames && p.reserved(data) {
+	if p := c.program; p != nil && !quirk.Of(c).UnguardedNames && p.reserves(data, c.rules) {
 		return c.fail(ErrMessages.Withf("the message to chain %d would pass for a payment: give its fields other names", to))
 	}
 	return c.SendReserved(to, data)

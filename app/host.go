@@ -101,7 +101,7 @@ func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
 	switch {
 	case name == wire.SeveralCalls:
 		return a.decodeSeveral(wire.CallsOf(name, args), limit)
-	case name == SetKeysCall && quirk.Of(quirk.Under(a.rules)).NoKeys:
+	case name == SetKeysCall && quirk.Of(quirk.Under(a.rules)).NoKeys, a.rules < wire.NewestRules && a.rules <= a.absent[name]:
 		return &Decoded{err: ErrUnknownMethod}
 	}
 	d := a.decode(a.callsInForce()[name], args, wire.MaxResultBytes, limit)

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +50,8 @@ type Grant struct {
 	Methods []string `json:"methods,omitempty" doc:"the calls that a session may make"`
 	Expires int64    `json:"expires,omitempty" doc:"when a session ends, in seconds since 1970"`
 	Spend   uint64   `json:"spend,omitempty" doc:"how much a session may yet take from the account's counters, such as its balance"`
+	// SpendAssets are caps of their own. A session can spend nothing of an asset that is not listed.
+	SpendAssets map[string]uint64 `json:"spend_assets,omitempty" doc:"the same for each of up to 8 assets, by its name"`
 }
 
 // KeyChange changes the keys of a leg's account. It removes first, and then adds.
@@ -100,6 +103,12 @@ func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
 		}
 		if g.Spends {
 			shown.Spend, _ = DecodeCounter(v.getOwn(authority.AllowanceKey(h.Account, g.Key)))
+		}
+		if len(g.Assets) > 0 {
+			shown.SpendAssets = map[string]uint64{}
+		}
+		for _, asset := range g.Assets {
+			shown.SpendAssets[string(asset)], _ = DecodeCounter(v.getOwn(authority.AssetAllowanceKey(h.Account, g.Key, asset)))
 		}
 		if !g.Expired(v.time) {
 			list = append(list, shown)
@@ -157,8 +166,9 @@ type keyEdit struct {
 func (e *keyEdit) remove(matches func(authority.Grant) bool) (count int) {
 	for _, g := range e.Grants {
 		if matches(g) {
-			if count++; g.Spends {
-				e.Ended = append(e.Ended, g.Key)
+			if count++; g.Spends || len(g.Assets) > 0 {
+				g.Methods = nil
+				e.Ended = append(e.Ended, g)
 			}
 		}
 	}
@@ -171,7 +181,7 @@ func (e *keyEdit) add(g Grant) error {
 	switch {
 	case g.Key == Account{} || role <= 0:
 		return ErrBadArguments.Withf("a grant needs a key, and the role owner, session or recovery")
-	case g.Role != SessionKey && (len(g.Methods) > 0 || g.Expires != 0 || g.Spend != 0):
+	case g.Role != SessionKey && (len(g.Methods) > 0 || g.Expires != 0 || g.Spend != 0 || len(g.SpendAssets) > 0):
 		return ErrBadArguments.Withf("only a session has methods, an end and a cap")
 	}
 	e.remove(func(old authority.Grant) bool { return old.Key == g.Key })
@@ -184,7 +194,7 @@ func (e *keyEdit) add(g Grant) error {
 
 // addSession also clears away the sessions that have ended.
 func (e *keyEdit) addSession(g Grant) error {
-	ctx, now := e.ctx, e.ctx.Time()
+	ctx, now, assets := e.ctx, e.ctx.Time(), slices.Sorted(maps.Keys(g.SpendAssets))
 	unfit := func(method string) bool {
 		return method == "" || method == SetKeysCall || len(method) > wire.MaxNameBytes || strings.Contains(method, "\x00")
 	}
@@ -193,19 +203,31 @@ func (e *keyEdit) addSession(g Grant) error {
 		return ErrBadArguments.Withf("a session needs the names of its methods, and may not change keys")
 	case g.Expires <= now.Unix() || g.Expires > now.Add(MaxSession).Unix():
 		return ErrBadArguments.Withf("a session expires within a year from now, which is %d seconds since 1970", now.Unix())
-	case g.Spend > MaxCounter:
+	case slices.Max(append(slices.Collect(maps.Values(g.SpendAssets)), g.Spend)) > MaxCounter:
 		return ErrBadArguments.Withf("a session may spend at most %d", uint64(MaxCounter))
+	case len(assets) > authority.MaxAssets || slices.ContainsFunc(assets, func(a string) bool { return a == "" || len(a) > wire.MaxNameBytes }):
+		return ErrBadArguments.Withf("a session has caps for at most %d assets, each with a name of 1 to %d bytes", authority.MaxAssets, wire.MaxNameBytes)
 	}
 	e.remove(func(old authority.Grant) bool { return old.Expired(ctx.time) })
-	for _, key := range e.Ended {
-		ctx.host.Set(authority.AllowanceKey(ctx.signer, key), nil)
+	for _, old := range e.Ended {
+		if old.Spends {
+			ctx.host.Set(authority.AllowanceKey(ctx.signer, old.Key), nil)
+		}
+		for _, asset := range old.Assets {
+			ctx.host.Set(authority.AssetAllowanceKey(ctx.signer, old.Key, asset), nil)
+		}
+	}
+	var capped []authority.Asset
+	for _, name := range assets {
+		capped = append(capped, authority.Asset(name))
+		ctx.host.Set(authority.AssetAllowanceKey(ctx.signer, g.Key, authority.Asset(name)), EncodeCounter(g.SpendAssets[name]))
 	}
 	if g.Spend > 0 {
 		ctx.host.Set(authority.AllowanceKey(ctx.signer, g.Key), EncodeCounter(g.Spend))
 	}
 	e.Ended, e.Grants = nil, append(e.Grants, authority.Grant{
 		Key: g.Key, Role: authority.Session, Methods: []byte(strings.Join(g.Methods, "\x00") + "\x00"),
-		Expires: uint64(g.Expires), Spends: g.Spend > 0,
+		Expires: uint64(g.Expires), Spends: g.Spend > 0, Assets: capped,
 	})
 	return nil
 }
@@ -245,7 +267,7 @@ func (c *Context) Key() Account {
 // spend follows a session's change of a counter. If it takes from one whose key has the account in it, its allowance falls too.
 func (c *Context) spend(key string, a Amount, sign int64) {
 	if sign < 0 && strings.Contains(key, string(c.signer[:])) {
-		c.lowerAllowance(a)
+		c.lowerAllowance(authority.AllowanceKey(c.signer, c.Key()), a)
 	}
 }
 
@@ -253,18 +275,29 @@ func (c *Context) spend(key string, a Amount, sign int64) {
 // Past the cap the call ends with ErrOverCap. It does nothing if another kind of key has signed.
 func (c *Context) CountSpending(amount uint64) {
 	if c.session && amount > 0 {
-		c.lowerAllowance(Fixed(amount))
+		c.lowerAllowance(authority.AllowanceKey(c.signer, c.Key()), Fixed(amount))
+	}
+}
+
+// CountSpendingOf is CountSpending against the session's cap for an asset, by the name that Grant.SpendAssets has for it.
+func (c *Context) CountSpendingOf(asset string, amount Amount) {
+	if c.session && amount.Max() > 0 {
+		c.lowerAllowance(authority.AssetAllowanceKey(c.signer, c.Key(), authority.Asset(asset)), amount)
 	}
 }
 
 // TakeUncapped is a Take that does not count against a session's cap. It is for counters that hold no value, such as a debt, and for
 // value that stays with its account.
 func (c Counters[K]) TakeUncapped(ctx *Context, key K, amount uint64) error {
-	return ctx.changeUncapped(c.keyIn(&ctx.View, key), Fixed(amount), -1, ErrInsufficient)
+	return c.TakeAmountUncapped(ctx, key, Fixed(amount))
 }
 
-func (c *Context) lowerAllowance(a Amount) {
-	allowance := authority.AllowanceKey(c.signer, c.Key())
+// TakeAmountUncapped is TakeUncapped for an Amount.
+func (c Counters[K]) TakeAmountUncapped(ctx *Context, key K, a Amount) error {
+	return ctx.changeUncapped(c.keyIn(&ctx.View, key), a, -1, ErrInsufficient)
+}
+
+func (c *Context) lowerAllowance(allowance string, a Amount) {
 	c.burn(FuelPerAccess + len(allowance))
 	if c.move(allowance, a, -1, ErrOverCap) != nil {
 		c.stop(ErrOverCap) // so that no application calls it a low balance

@@ -2,6 +2,7 @@ package app
 
 import (
 	"fmt"
+	"slices"
 
 	"harborline.example/harborline/internal/wire"
 )
@@ -15,6 +16,28 @@ func (a *Application) ReplayWith(rules int, old *Application) {
 		panic(fmt.Sprintf("app: only versions 1 to %d of the rules are replayed", wire.NewestRules-1))
 	}
 	a.replayed[rules-1] = old.calls
+}
+
+// ReplayWithout declares calls and reserves messages that the slots under a version of the network's rules, and under all earlier
+// ones, know nothing of. It is for a library that has grown together with the rules, as package bank has.
+func (a *Application) ReplayWithout(rules wire.Rules, declare func(*Application)) {
+	known := len(a.description.Calls)
+	a.absentThrough = rules
+	declare(a)
+	a.absentThrough = 0
+	for _, call := range a.description.Calls[known:] {
+		a.absent[call.Name] = rules
+	}
+}
+
+// reservation is a kind of message that only SendReserved sends.
+type reservation struct {
+	matches       func(data []byte) bool
+	absentThrough wire.Rules
+}
+
+func (p *program) reserves(data []byte, rules wire.Rules) bool {
+	return slices.ContainsFunc(p.reserved, func(r reservation) bool { return rules > r.absentThrough && r.matches(data) })
 }
 
 // callsInForce returns the calls under the application's rules.

@@ -3,6 +3,7 @@ package apps
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"harborline.example/harborline/app"
@@ -40,13 +41,29 @@ func Contended(name string) bool { return name == exchange.Name }
 // Genesis makes the genesis data of a chain that runs the named application, exchanges value with the trusted
 // chains, and gives each account the balance. An exchange's first account is its operator.
 func Genesis(name string, trusted []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error) {
+	return encode(name, bank.Genesis{Trusted: trusted, Accounts: accounts, Balance: balance})
+}
+
+// GenesisAmong is Genesis for one of a new network's chains. Those that hold cash trust one another, and so do those that hold
+// points. Cash can buy points, and points never turn into cash.
+func GenesisAmong(name string, chain app.ChainID, cash, points []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error) {
+	if slices.Contains(points, chain) {
+		return encode(name, bank.Genesis{Trusted: points, ReceiveOnly: cash, Accounts: accounts, Balance: balance})
+	}
+	return Genesis(name, cash, accounts, balance)
+}
+
+// HoldsPoints reports whether an application's unit is no cash, unless a network says otherwise.
+func HoldsPoints(name string) bool { return name == points.Name }
+
+func encode(name string, g bank.Genesis) ([]byte, error) {
 	if _, err := Named(name); err != nil {
 		return nil, err
 	}
-	if name == exchange.Name && len(accounts) == 0 {
+	if name == exchange.Name && len(g.Accounts) == 0 {
 		return nil, exchange.ErrNoOperator
 	}
-	return (&bank.Genesis{Trusted: trusted, Accounts: accounts, Balance: balance}).Encode()
+	return g.Encode()
 }
 
 // Catalog is this package as a value, for code that must not import it.
@@ -55,10 +72,13 @@ type Catalog struct{}
 // Named is the function of that name.
 func (Catalog) Named(name string) (*app.Application, error) { return Named(name) }
 
-// Genesis is the function of that name.
-func (Catalog) Genesis(name string, trusted []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error) {
-	return Genesis(name, trusted, accounts, balance)
+// GenesisAmong is the function of that name.
+func (Catalog) GenesisAmong(name string, chain app.ChainID, cash, points []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error) {
+	return GenesisAmong(name, chain, cash, points, accounts, balance)
 }
+
+// HoldsPoints is the function of that name.
+func (Catalog) HoldsPoints(name string) bool { return HoldsPoints(name) }
 
 // IsLocal is bank.IsLocal.
 func (Catalog) IsLocal(genesis []byte) bool { return bank.IsLocal(genesis) }

@@ -13,19 +13,21 @@ const auditBudget = app.MaxFuel * 3 / 4
 type Page struct {
 	From  uint64 `json:"from,omitempty" doc:"zero, or the last page's next"`
 	Until uint64 `json:"until,omitempty" doc:"if set, the audit ends here, and another may begin with this as its from"`
+	Names bool   `json:"names,omitempty" doc:"also list the accounts that the page covers"`
 }
 
 // Tally is one page of an audit, or the sum of several. It covers the application's own places and the accounts of
-// genesis. What has been paid to other accounts shows as missing.
+// genesis. QueryAuditAccounts counts any others, and package books finds them.
 //
 // Over all pages at one slot, Value plus Locked is what the chain had at genesis, and each of Net is zero.
 // Over all chains that trust one another, Locked is zero.
 type Tally struct {
-	Accounts int      `json:"accounts" doc:"how many were examined"`
-	Value    *big.Int `json:"value" doc:"an integer of any size"`
-	Locked   int64    `json:"locked" doc:"sent to other chains, less received from them"`
-	Net      []int64  `json:"net,omitempty" doc:"sums that must cancel out, such as the positions in each market"`
-	Next     uint64   `json:"next" doc:"zero after the last page"`
+	Accounts int           `json:"accounts" doc:"how many were examined"`
+	Value    *big.Int      `json:"value" doc:"an integer of any size"`
+	Locked   int64         `json:"locked" doc:"sent to other chains, less received from them"`
+	Net      []int64       `json:"net,omitempty" doc:"sums that must cancel out, such as the positions in each market"`
+	Next     uint64        `json:"next" doc:"zero after the last page"`
+	Names    []app.Account `json:"names,omitempty"`
 
 	fuel    int
 	scratch big.Int
@@ -71,7 +73,7 @@ func (e Extension) audit(view *app.View, page Page) (*Tally, error) {
 		end = min(end, page.Until)
 	}
 	for item := page.From; item < end; item++ {
-		if tally.fuel > auditBudget {
+		if tally.fuel > auditBudget || len(tally.Names) == maxNames {
 			tally.Next = item
 			break
 		}
@@ -86,10 +88,47 @@ func (e Extension) audit(view *app.View, page Page) (*Tally, error) {
 		}
 		account := app.Account(listed)
 		listed = listed[accountBytes:]
-		tally.Accounts++
-		tally.Count(int64(Balances.Get(view, account)), 0)
-		if e.AuditAccount != nil {
-			e.AuditAccount(view, account, tally)
+		if e.countAccount(view, account, tally); page.Names {
+			tally.Names = append(tally.Names, account)
+		}
+	}
+	return tally, nil
+}
+
+func (e Extension) countAccount(view *app.View, account app.Account, into *Tally) {
+	into.Accounts++
+	into.Count(int64(Balances.Get(view, account)), 0)
+	if e.AuditAccount != nil {
+		e.AuditAccount(view, account, into)
+	}
+}
+
+const (
+	// MaxAuditAccounts is how many QueryAuditAccounts takes. They fit a query's arguments.
+	MaxAuditAccounts = 200
+	// maxNames fit an answer.
+	maxNames = 3000
+)
+
+// AccountList is the arguments of QueryAuditAccounts.
+type AccountList struct {
+	Asset    Asset         `json:"asset,omitempty" doc:"the bank's own unit if missing"`
+	Accounts []app.Account `json:"accounts" doc:"up to 200"`
+}
+
+func (e Extension) auditAccounts(view *app.View, list AccountList) (*Tally, error) {
+	if _, err := list.Asset.Home(); err != nil && list.Asset != ownUnit {
+		return nil, err
+	} else if len(list.Accounts) > MaxAuditAccounts {
+		return nil, app.ErrTooLarge.Withf("list at most %d accounts at a time", MaxAuditAccounts)
+	}
+	tally := NewTally()
+	for _, account := range list.Accounts {
+		if list.Asset == ownUnit {
+			e.countAccount(view, account, tally)
+		} else {
+			tally.Accounts++
+			tally.Count(int64(list.Asset.Balance(view, account)), 0)
 		}
 	}
 	return tally, nil

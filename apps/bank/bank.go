@@ -1,6 +1,6 @@
 // Package bank is the money that the example applications share: balances, and value that moves between chains.
 //
-// Value is never made or destroyed after genesis. A chain locks what it sends, and issues only what a chain that it
+// Its own unit of value is never made or destroyed after genesis. For money that is, see Asset. A chain locks what it sends, and issues only what a chain that it
 // trusts has locked in the same bundle. So a chain that is trusted must be honest. Any other chain can return no more
 // than was sent to it, so it endangers only what it was given. Value can always go back the way that it came, and
 // QueryReturnable tells how much that is.
@@ -22,6 +22,7 @@ import (
 var (
 	ErrUntrusted    = app.NewError("untrusted_chain", "that chain may return only what was sent to it")
 	ErrWrongPayment = app.NewError("wrong_payment", "the payment that arrived is not the one expected")
+	ErrOneWay       = app.NewError("one_way", "this chain's value cannot be turned into that chain's")
 	ErrClaimLimit   = app.NewError("claim_limit", "the leg receives too much at once")
 )
 
@@ -35,6 +36,8 @@ var (
 	// reserve is reserveBase, plus all that the chain has locked, less all that it has issued.
 	reserve = app.NewCounters[app.None]("reserve")
 	trusted = app.NewConstants[app.ChainID, app.None]("trusted")
+	// sources are trusted too, but are sent nothing.
+	sources = app.NewConstants[app.ChainID, app.None]("bank.source")
 	// escrow is what each chain that is not trusted has been sent, and has not returned.
 	escrow = app.NewCounters[app.ChainID]("escrow")
 )
@@ -69,11 +72,11 @@ type Flow struct {
 	Send    []Remittance `json:"send,omitempty" doc:"taken from the signer's balance after the call"`
 }
 
-func (r Remittance) note(signer app.Account) note {
+func (r Remittance) note(asset Asset, signer app.Account) note {
 	if r.To == (app.Account{}) {
 		r.To = signer
 	}
-	return note{To: r.To, Amount: r.Amount, Open: r.Open}
+	return note{To: r.To, Amount: r.Amount, Open: r.Open, asset: asset}
 }
 
 // Flowing is the arguments of a call that embed a Flow.
@@ -84,35 +87,53 @@ func (f Flow) flow() Flow { return f }
 // Call declares a call that may also receive and send value.
 func Call[A Flowing, R any](a *app.Application, name, doc string, run func(*app.Context, A) (R, error)) {
 	app.Call(a, name, doc, func(ctx *app.Context, args A) (result R, err error) {
-		if err = receive(ctx, args.flow().Receive); err != nil {
+		if err = receive(ctx, ownUnit, args.flow().Receive); err != nil {
 			return result, err
 		}
 		if result, err = run(ctx, args); err != nil {
 			return result, err
 		}
-		return result, send(ctx, args.flow().Send)
+		return result, send(ctx, ownUnit, args.flow().Send)
 	})
 }
 
-func send(ctx *app.Context, list []Remittance) error {
+// ownUnit stands for the bank's own unit where an asset could.
+const ownUnit Asset = ""
+
+func send(ctx *app.Context, asset Asset, list []Remittance) error {
 	for _, r := range list {
 		if r.All {
-			if _, err := ctx.SetAmount(r.Open, Balances.Get(ctx, ctx.Signer())); err != nil {
+			if _, err := ctx.SetAmount(r.Open, balanceIn(ctx, asset)); err != nil {
 				return err
 			}
 		}
-		if err := lock(ctx, r.Chain, r.note(ctx.Signer())); err != nil {
+		n := r.note(asset, ctx.Signer())
+		amount, err := n.amount(ctx)
+		switch {
+		case err != nil:
+		case asset == ownUnit:
+			err = lock(ctx, r.Chain, n, amount)
+		default:
+			err = asset.depart(ctx, r.Chain, n, amount)
+		}
+		if err != nil {
+			return err
+		}
+		if err := ctx.SendReserved(r.Chain, n.encode(new(noteText))); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func lock(ctx *app.Context, to app.ChainID, n note) error {
-	amount, err := n.amount(ctx)
-	if err != nil {
-		return err
+func balanceIn(ctx *app.Context, asset Asset) uint64 {
+	if asset == ownUnit {
+		return Balances.Get(ctx, ctx.Signer())
 	}
+	return asset.Balance(ctx, ctx.Signer())
+}
+
+func lock(ctx *app.Context, to app.ChainID, n note, amount app.Amount) error {
 	if err := SpendAmount(ctx, amount); err != nil {
 		return err
 	}
@@ -120,48 +141,74 @@ func lock(ctx *app.Context, to app.ChainID, n note) error {
 		return err
 	}
 	if _, ok := trusted.Get(ctx, to); !ok {
+		if isSource(&ctx.View, to) {
+			return ErrOneWay.Withf("this chain takes value from chain %d, and sends it none", to)
+		}
 		if err := escrow.AddAmount(ctx, to, amount); err != nil {
 			return err
 		}
 	}
 	announceMove(ctx, EventSend, to, n, amount)
-	return ctx.SendReserved(to, n.encode(new(noteText)))
+	return nil
 }
 
-func receive(ctx *app.Context, list []Remittance) error {
+func isSource(view *app.View, chain app.ChainID) (is bool) {
+	if !quirk.Of(view).NoSources {
+		_, is = sources.Get(view, chain)
+	}
+	return is
+}
+
+func receive(ctx *app.Context, asset Asset, list []Remittance) error {
 	claimed := min(ctx.Claim(0), MaxClaim)
 	for _, r := range list {
 		if r.All {
 			return app.ErrBadArguments.Withf("all is only for what a leg sends")
 		}
-		n := r.note(ctx.Signer())
+		n := r.note(asset, ctx.Signer())
 		data, err := ctx.Receive(r.Chain)
 		if err != nil {
 			return err
 		}
 		amount, err := n.amount(ctx)
+		switch {
+		case err != nil:
+		case !bytes.Equal(data, n.encode(new(noteText))):
+			err = ErrWrongPayment
+		case asset == ownUnit:
+			err = accept(ctx, r.Chain, n, amount, &claimed)
+		default:
+			err = asset.arrive(ctx, r.Chain, n, amount, &claimed)
+		}
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(data, n.encode(new(noteText))) {
-			return ErrWrongPayment
-		}
-		switch _, trusts := trusted.Get(ctx, r.Chain); {
-		case !trusts:
-			if escrow.TakeAmount(ctx, r.Chain, amount) != nil {
-				return untrusted(ctx, r.Chain, amount)
-			}
-		case amount.Max() > MaxClaim-claimed && !quirk.Of(ctx).UnboundedClaims:
-			return ErrClaimLimit.Withf("a leg may receive %d from trusted chains; use several bundles", MaxClaim)
-		default:
-			claimed += amount.Max()
-			ctx.Claim(amount.Max())
-		}
-		if err := issue(ctx, n.To, amount); err != nil {
+	}
+	return nil
+}
+
+func accept(ctx *app.Context, from app.ChainID, n note, amount app.Amount, claimed *uint64) error {
+	if _, trusts := trusted.Get(ctx, from); trusts || isSource(&ctx.View, from) {
+		if err := claim(ctx, amount, claimed); err != nil {
 			return err
 		}
-		announceMove(ctx, EventReceive, r.Chain, n, amount)
+	} else if escrow.TakeAmount(ctx, from, amount) != nil {
+		return untrusted(ctx, from, amount)
 	}
+	if err := issue(ctx, n.To, amount); err != nil {
+		return err
+	}
+	announceMove(ctx, EventReceive, from, n, amount)
+	return nil
+}
+
+// claim takes an amount on another chain's word. claimed is how much the leg has taken so far.
+func claim(ctx *app.Context, amount app.Amount, claimed *uint64) error {
+	if amount.Max() > MaxClaim-*claimed && !quirk.Of(ctx).UnboundedClaims {
+		return ErrClaimLimit.Withf("a leg may receive %d from trusted chains; use several bundles", MaxClaim)
+	}
+	*claimed += amount.Max()
+	ctx.Claim(amount.Max())
 	return nil
 }
 
@@ -220,12 +267,13 @@ func Pay(ctx *app.Context, p Payment) error {
 
 // Names of what every application with a bank has.
 const (
-	CallTransfer    = "transfer"
-	CallSend        = "send"
-	CallReceive     = "receive"
-	QueryBalance    = "balance"
-	QueryAudit      = "audit"
-	QueryReturnable = "returnable"
+	CallTransfer       = "transfer"
+	CallSend           = "send"
+	CallReceive        = "receive"
+	QueryBalance       = "balance"
+	QueryAudit         = "audit"
+	QueryReturnable    = "returnable"
+	QueryAuditAccounts = "audit_accounts"
 )
 
 // Holder asks about one account.
@@ -250,7 +298,7 @@ type Returnable struct {
 }
 
 func returnable(view *app.View, c Counterpart) (Returnable, error) {
-	if _, ok := trusted.Get(view, c.Chain); ok {
+	if _, ok := trusted.Get(view, c.Chain); ok || isSource(view, c.Chain) {
 		return Returnable{Amount: MaxClaim, Trusted: true}, nil
 	}
 	return Returnable{Amount: escrow.Get(view, c.Chain)}, nil
@@ -258,7 +306,7 @@ func returnable(view *app.View, c Counterpart) (Returnable, error) {
 
 // Extension is what an application adds to its bank. Every part is optional.
 type Extension struct {
-	// Genesis runs after the accounts are funded.
+	// Genesis runs after the accounts are funded. Genesis.DecodeApp gives it the application's own data.
 	Genesis func(*app.Context, *Genesis) error
 	// Places is the number of places that hold value and belong to no account. AuditPlace counts one of them.
 	Places     uint64
@@ -283,6 +331,8 @@ func New(name string, version uint32, extension Extension) *app.Application {
 	})
 	app.Query(a, QueryReturnable, "Returns how much another chain can send to this one.", returnable)
 	app.Query(a, QueryAudit, "Adds up one page of the value on this chain.", extension.audit)
+	app.Query(a, QueryAuditAccounts, "Adds up what some accounts hold.", extension.auditAccounts)
+	a.ReplayWithout(3, declareAssets)
 	describeEvents(a)
 	return a
 }

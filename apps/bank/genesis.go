@@ -33,6 +33,29 @@ type Genesis struct {
 	// Keyless is how many of KeylessAccount get the balance too. They make a large state from little data, for tests of
 	// capacity. The audit leaves them out.
 	Keyless uint64 `json:"keyless,omitempty" legacy:"-"`
+	// ReceiveOnly are chains that it trusts, but sends nothing. Their value can buy this chain's, and is never paid for it.
+	ReceiveOnly []app.ChainID `json:"receive_only,omitempty" legacy:"-"`
+	// Assets are created before anyone else can take their symbols.
+	Assets []FirstAsset `json:"assets,omitempty" legacy:"-"`
+	// App is the application's own data, for Extension.Genesis.
+	App json.RawMessage `json:"app,omitempty" legacy:"-"`
+
+	appWasRead bool
+}
+
+// FirstAsset is an asset that a chain has from its genesis.
+type FirstAsset struct {
+	Symbol string      `json:"symbol"`
+	Issuer app.Account `json:"issuer"`
+}
+
+// DecodeApp reads App into the value that into points at, by the rules for arguments. Without App it leaves the value as it is.
+func (g *Genesis) DecodeApp(ctx *app.Context, into any) error {
+	g.appWasRead = true
+	if err := ctx.DecodeJSON(g.App, into); err != nil {
+		return fmt.Errorf(`reading "app": %w`, err)
+	}
+	return nil
 }
 
 // KeylessAccount returns an account whose key nobody has. They are numbered from 0.
@@ -111,10 +134,20 @@ func (e Extension) load(ctx *app.Context, data []byte) error {
 		roster.Set(ctx, page, listed)
 		page++
 	}
-	if e.Genesis == nil {
-		return nil
+	for _, a := range g.Assets {
+		if a.Issuer == (app.Account{}) {
+			return fmt.Errorf("the asset %+.20q needs an issuer", a.Symbol)
+		} else if err := NewAsset(a.Symbol, ctx.Chain()).create(ctx, a.Issuer); err != nil {
+			return fmt.Errorf("the asset %+.20q: %w", a.Symbol, err)
+		}
 	}
-	return e.Genesis(ctx, g)
+	if e.Genesis != nil {
+		err = e.Genesis(ctx, g)
+	}
+	if err == nil && len(g.App) > 0 && !g.appWasRead {
+		return errors.New(`the data has "app", which this program does not read: see bank.Genesis.DecodeApp`)
+	}
+	return err
 }
 
 // MaxGenesisValue bounds the sum of a new chain's balances. With all that the chain can issue, and room for what an
@@ -140,6 +173,12 @@ func (g *Genesis) fund(ctx *app.Context) error {
 	}
 	for _, chain := range g.Trusted {
 		trusted.Set(ctx, chain, app.None{})
+	}
+	for _, chain := range g.ReceiveOnly {
+		if slices.Contains(g.Trusted, chain) {
+			return fmt.Errorf("chain %d is both trusted and receive_only: list it once", chain)
+		}
+		sources.Set(ctx, chain, app.None{})
 	}
 	return errors.Join(
 		rosterSize.Add(ctx, app.None{}, uint64(len(g.Accounts))), reserve.Add(ctx, app.None{}, reserveBase),

@@ -24,13 +24,28 @@ type note struct {
 	To     app.Account `json:"to"`
 	Amount uint64      `json:"amount"`
 	Open   string      `json:"open"`
+	asset  Asset
 }
 
-// noteText holds the longest note in JSON.
+// assetMessageStart begins each message about an asset. No such message reads as a payment in the bank's own unit.
+const assetMessageStart = `{"bank_asset":"`
+
+func isAssetMessage(data []byte) bool { return bytes.HasPrefix(data, []byte(assetMessageStart)) }
+
+// Message is the function of that name for a payment in the asset.
+func (a Asset) Message(from, to app.ChainID, payment Payment) app.Message {
+	return app.Message{From: from, To: to, Data: note{To: payment.To, Amount: payment.Amount, asset: a}.encode(new(noteText))}
+}
+
+// noteText holds the longest note without an asset, in JSON.
 type noteText [120]byte
 
 func (n note) encode(room *noteText) []byte {
-	text := hex.AppendEncode(append(room[:0], `{"to":"`...), n.To[:])
+	text := append(room[:0], `{"to":"`...)
+	if n.asset != ownUnit {
+		text = append(append(append(room[:0], assetMessageStart...), n.asset...), `","to":"`...)
+	}
+	text = hex.AppendEncode(text, n.To[:])
 	if n.Open != "" { // a name has nothing to escape
 		return append(append(append(text, `","open":"`...), n.Open...), `"}`...)
 	}

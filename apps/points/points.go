@@ -1,5 +1,5 @@
-// Package points is a chain of loyalty points. A point is worth one unit on any chain that this one trusts: it is
-// issued when a unit is locked there, and redeemed by sending it back. The rules are those of package bank.
+// Package points is a chain of loyalty points. The rules are those of package bank. In a new network a unit of cash buys a point,
+// and a point cannot be turned into cash: see apps.GenesisAmong.
 package points
 
 import (

@@ -23,6 +23,7 @@ const SetKeys = "_set_keys"
 // Limits of one account's entry. It is read, unmetered, for each leg that names the account.
 const (
 	MaxKeys       = 32
+	MaxAssets     = 8 // that a session has caps for
 	MaxEntryBytes = 4 << 10
 )
 
@@ -37,6 +38,18 @@ func EntryKey(account sig.PublicKey) string { return prefix + string(account[:])
 // AllowanceKey is the counter of what a session key may still spend.
 func AllowanceKey(account, key sig.PublicKey) string {
 	return prefix + string(account[:]) + string(key[:]) + "a"
+}
+
+// Asset names a kind of value that has a cap of its own.
+type Asset string
+
+// Code implements codec.Value.
+func (a *Asset) Code(c *codec.Coder) { c.String((*string)(a), wire.MaxNameBytes) }
+
+// AssetAllowanceKey is AllowanceKey for an asset.
+func AssetAllowanceKey(account, key sig.PublicKey, asset Asset) string {
+	both := sig.DigestBytes("harborline/allowance/1", append(key[:], asset...))
+	return prefix + string(account[:]) + string(both[:]) + "s"
 }
 
 // RetiredKey counts how often a first key has ceased to be an owner, among the accounts that start with some bytes: none, or
@@ -65,9 +78,10 @@ type Grant struct {
 	Role Role
 
 	// Of a session:
-	Methods []byte // each followed by a zero byte
-	Expires uint64 // the first second since 1970 in which it does not count
-	Spends  bool   // it was given an allowance
+	Methods []byte  // each followed by a zero byte
+	Expires uint64  // the first second since 1970 in which it does not count
+	Spends  bool    // it was given an allowance
+	Assets  []Asset // for which it has further allowances
 }
 
 // Expired reports whether a session has ended.
@@ -90,7 +104,7 @@ type Entry struct {
 	Grants []Grant
 	// Ended are the sessions whose allowances have yet to be deleted. Their legs may hold those, so a revocation that deleted one
 	// would have to wait for the key that it revokes.
-	Ended []sig.PublicKey
+	Ended []Grant
 }
 
 // Decode reads what is stored at an account's EntryKey, which may be nothing. The entry shares its bytes.
@@ -161,5 +175,6 @@ func (g *Grant) Code(c *codec.Coder) {
 		c.Bytes(&g.Methods, wire.MaxSubmissionBytes)
 		codec.Uint(c, &g.Expires)
 		c.Bool(&g.Spends)
+		codec.List(c, &g.Assets, MaxAssets)
 	}
 }

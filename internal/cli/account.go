@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
 )
 
@@ -71,8 +73,11 @@ func (in *Invocation) writeKeys(w io.Writer, all []chainKeys) {
 		for _, g := range chain.Keys {
 			role := string(g.Role)
 			if g.Role == app.SessionKey {
-				role += fmt.Sprintf(": may call %s and spend %d more, until %s",
-					strings.Join(g.Methods, ", "), g.Spend, time.Unix(g.Expires, 0).UTC().Format(time.RFC3339))
+				role += fmt.Sprintf(": may call %s and spend %d more", strings.Join(g.Methods, ", "), g.Spend)
+				for _, asset := range slices.Sorted(maps.Keys(g.SpendAssets)) {
+					role += fmt.Sprintf(", %d of %s", g.SpendAssets[asset], asset)
+				}
+				role += ", until " + time.Unix(g.Expires, 0).UTC().Format(time.RFC3339)
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\n", chain.Chain, in.keys.nameOf(g.Key), safe(role))
 		}
@@ -140,6 +145,7 @@ func accountAddCommand() *cobra.Command {
 
 func accountSessionCommand() *cobra.Command {
 	grant, life := app.Grant{Role: app.SessionKey}, time.Duration(0)
+	var assets map[string]int64
 	cmd := changingKeys(&cobra.Command{
 		Use:     "session KEY --chains CHAINS --methods CALLS",
 		Short:   "Let a key make some calls for an account, for a while and up to a cap",
@@ -149,11 +155,19 @@ func accountSessionCommand() *cobra.Command {
 		if life < time.Second || life > app.MaxSession {
 			return none, badInput("--for needs a time from 1s to %v", app.MaxSession)
 		}
+		grant.SpendAssets = map[string]uint64{}
+		for asset, most := range assets {
+			if _, err := bank.Asset(asset).Home(); err != nil || most < 0 {
+				return none, badInput("--spend-asset takes an asset and a cap, named as usd@2=500")
+			}
+			grant.SpendAssets[asset] = uint64(most)
+		}
 		grant.Key, grant.Expires = keys[0], client.Now(in.client.Network()).Add(life).Unix()
 		return app.KeyChange{Add: []app.Grant{grant}}, in.checkMethods(k.chains, grant.Methods)
 	})
 	cmd.Flags().StringSliceVar(&grant.Methods, "methods", nil, "the calls that it may make, with commas")
 	cmd.Flags().Uint64Var(&grant.Spend, "spend", 0, "the most that it may spend on each of the chains")
+	cmd.Flags().StringToInt64Var(&assets, "spend-asset", nil, "the same for assets, as usd@2=500, with commas")
 	cmd.Flags().DurationVar(&life, "for", time.Hour, "how long it lasts")
 	cmd.Flags().Lookup("chains").Usage = "the chains, with commas"
 	for _, name := range []string{"chains", "methods"} {

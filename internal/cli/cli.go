@@ -22,7 +22,7 @@ func Commands() []*cobra.Command {
 		showCommand(), signCommand(), sendCommand(), readCommand(), proveCommand(), verifyCommand(),
 		lookupCommand(), fetchCommand(), watchCommand(),
 		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(), lossCommand(),
-		backupCommand(), restoreCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(),
+		backupCommand(), restoreCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(), supplyCommand(),
 	}
 }
 

@@ -30,6 +30,7 @@ func TestCommandsOnALocalNetwork(t *testing.T) {
 	step("co-signing", cosigningSteps)
 	step("a large bundle", largeSteps)
 	step("an account's keys", accountSteps)
+	step("assets", assetSteps)
 	step("sponsors", sponsorSteps)
 	step("only a genesis file", genesisSteps)
 	step("keys on a suspended chain", suspendedKeysSteps)

@@ -150,17 +150,21 @@ func createLocal(dir string, port int, shared string) error {
 }
 
 func localChains(accounts []app.Account) (chains []layout.Chain, err error) {
-	var all []app.ChainID
-	for i := range apps.Names() {
-		all = append(all, app.ChainID(i+1))
+	var cash, points []app.ChainID
+	for i, name := range apps.Names() {
+		if apps.HoldsPoints(name) {
+			points = append(points, app.ChainID(i+1))
+		} else {
+			cash = append(cash, app.ChainID(i+1))
+		}
 	}
-	for _, name := range apps.Names() {
+	for i, name := range apps.Names() {
 		application, err := apps.Named(name)
 		if err != nil {
 			return nil, err
 		}
 		chain := layout.Chain{Name: name, App: name, AppVersion: application.Version(), Contended: apps.Contended(name)}
-		if chain.Genesis, err = apps.Genesis(name, all, accounts, localBalance); err != nil {
+		if chain.Genesis, err = apps.GenesisAmong(name, app.ChainID(i+1), cash, points, accounts, localBalance); err != nil {
 			return nil, err
 		}
 		chain.Genesis = bank.MarkLocal(chain.Genesis)

@@ -94,6 +94,8 @@ type Chain struct {
 	// chain then exchanges value with all others that are made this way.
 	Accounts []sig.PublicKey `toml:"accounts,omitempty"`
 	Balance  uint64          `toml:"balance,omitempty"`
+	// Redeemable lets such a chain's points be turned into cash, one for one.
+	Redeemable bool `toml:"redeemable,omitempty"`
 }
 
 // DefaultFirstPort serves where a topology names none.
@@ -102,7 +104,8 @@ const DefaultFirstPort = 7400
 // Bundled is the applications that come with Harborline. Package apps has them, which a chain's program does not link.
 type Bundled interface {
 	Named(name string) (*app.Application, error)
-	Genesis(name string, trusted []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error)
+	GenesisAmong(name string, chain app.ChainID, cash, points []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error)
+	HoldsPoints(name string) bool
 	IsLocal(genesis []byte) bool
 }
 
@@ -214,13 +217,17 @@ func (t *Topology) fund(chain *Chain, apps Bundled) (err error) {
 	if err := distinct("accounts", chain.Accounts); err != nil {
 		return err
 	}
-	var trusted []app.ChainID
+	var cash, points []app.ChainID
 	for i := range t.Chains {
-		if t.Chains[i].GenesisFile == "" {
-			trusted = append(trusted, app.ChainID(i+1))
+		switch other := &t.Chains[i]; {
+		case other.GenesisFile != "":
+		case apps.HoldsPoints(other.App) && !other.Redeemable:
+			points = append(points, app.ChainID(i+1))
+		default:
+			cash = append(cash, app.ChainID(i+1))
 		}
 	}
-	if chain.Genesis, err = apps.Genesis(chain.App, trusted, chain.Accounts, chain.Balance); err != nil {
+	if chain.Genesis, err = apps.GenesisAmong(chain.App, t.chainID(chain.Name), cash, points, chain.Accounts, chain.Balance); err != nil {
 		return fmt.Errorf("accounts, balance: %w", err)
 	}
 	return nil

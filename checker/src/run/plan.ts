@@ -72,6 +72,7 @@ export function topology(seed: string, hosts: string[], firstPort: number, extra
       `contended = ${String(chain.contended)}`,
       `balance = ${BALANCE}`,
       `accounts = ${accounts}`,
+      ...(chain.app === "points" ? ["redeemable = true"] : []),
       `executors = ${nodes(3)}`,
       ...(chain === SPONSORED ? [`sponsors = ["${sponsorOf(seed).account}"]`] : []),
     ]),

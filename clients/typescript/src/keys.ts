@@ -13,6 +13,8 @@ interface Session<Time> {
   expires: Time;
   /** How much it may yet take from the account's counters, such as its balance. The default is nothing. */
   spend?: number | bigint;
+  /** The same for each of up to eight assets, as { "usd@2": 500 }. It can spend nothing of any other. */
+  spend_assets?: Record<string, number | bigint>;
 }
 
 /** An owner may make any call. A recovery key may only change keys, and only a recovery key can remove it. */

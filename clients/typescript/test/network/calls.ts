@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { noteLogTime } from "../../src/clock.js";
-import { Client, type Draft, Key, type Place, Submission, verifyKeyProof } from "../../src/index.js";
+import { changeKeys, Client, type Draft, Key, type Place, Submission, verifyKeyProof } from "../../src/index.js";
 import { defaultTransport } from "../../src/transport.js";
 import { asSent, balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
 
@@ -134,13 +134,14 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
 
   test("prepare lets the leg decide that must, and a whole balance moves as an open amount", async () => {
     const [id, owner] = [(chain: string) => client.network.chain(chain).id, Key.generate()];
-    assert.ok((await client.submit(client.build(payTwice(owner, 40, 7), alice))).committed);
+    const funding = Object.entries({ payments: 40, cards: 7 }).map(([chain, amount]) => ({ chain, method: "transfer", args: { to: owner.account, amount } }));
+    assert.ok((await client.submit(client.build({ legs: funding }, alice))).committed);
     const gather = (max: number): Draft => ({
       legs: [
-        { chain: "exchange", method: "receive", args: { receive: [{ chain: id("points"), open: "both" }] } },
-        { chain: "payments", method: "send", args: { send: [{ chain: id("points"), open: "one", all: true }] } },
+        { chain: "exchange", method: "receive", args: { receive: [{ chain: id("cards"), open: "both" }] } },
+        { chain: "payments", method: "send", args: { send: [{ chain: id("cards"), open: "one", all: true }] } },
         {
-          chain: "points",
+          chain: "cards",
           method: "send",
           args: {
             receive: [{ chain: id("payments"), open: "one" }],
@@ -150,19 +151,45 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       ],
       amounts: [
         { name: "one", setter: "payments", min: 1, max: 100 },
-        { name: "both", setter: "points", min: 1, max },
+        { name: "both", setter: "cards", min: 1, max },
       ],
     });
     await assert.rejects(client.prepare(gather(46), owner), /would_abort.*out_of_bounds/);
     await assert.rejects(client.prepare({ ...gather(47), decider: "exchange" }, owner), /would_abort.*unknown_amount/);
     const bundle = await client.prepare(gather(47), owner);
-    assert.equal(bundle.toDraft().decider, "points");
+    assert.equal(bundle.toDraft().decider, "cards");
     const { committed, legs } = await client.submit(bundle);
     assert.deepEqual(
       [committed, legs[0]?.events[0]?.data],
-      [true, { chain: id("points"), to: owner.account, amount: 47 }],
+      [true, { chain: id("cards"), to: owner.account, amount: 47 }],
     );
-    assert.deepEqual(await amounts(owner), [0, 0]);
+    const left = await client.read(funding.map(({ chain }) => ({ chain, name: "balance", args: { account: owner.account } })));
+    assert.deepEqual(left.readings.map(({ result }) => result), [{ balance: 0 }, { balance: 0 }]);
+  });
+
+  test("an asset is minted once, and a session moves it up to its cap", async () => {
+    const [id, owner, game] = [(chain: string) => client.network.chain(chain).id, Key.generate(), Key.generate()];
+    const [asset, account] = [`usd@${id("payments")}`, owner.account];
+    const call = (method: string, args: object) => client.submit(client.build({ legs: [{ chain: "payments", method, args }] }, alice));
+    assert.deepEqual((await call("asset_create", { symbol: "usd" })).legs[0]?.result, { asset });
+    const deposit = { asset, to: account, amount: 500, reference: "wire-17" };
+    assert.ok((await call("asset_mint", deposit)).committed);
+    assert.equal((await call("asset_mint", deposit)).reason.code, "reference_used");
+
+    const session = { key: game.account, methods: ["asset_send", "asset_receive"], expires: new Date(Date.now() + 60_000) };
+    const add = [{ ...session, role: "session" as const, spend_assets: { [asset]: 300 } }];
+    assert.ok((await client.submit(client.build(changeKeys({ account, chains: ["payments", "cards"], add }), owner))).committed);
+    const legs = [
+      { chain: "payments", method: "asset_send", account, args: { asset, send: [{ chain: id("cards"), amount: 200 }] } },
+      { chain: "cards", method: "asset_receive", account, args: { asset, receive: [{ chain: id("payments"), amount: 200 }] } },
+    ];
+    assert.ok((await client.submit(await client.prepare({ legs }, game))).committed);
+    await assert.rejects(client.prepare({ legs }, game), /would_abort.*over_cap/);
+    const { readings } = await client.read([
+      { chain: "payments", name: "asset_supply", args: { asset, chains: [id("cards")] } },
+      { chain: "cards", name: "asset_balance", args: { asset, account } },
+    ]);
+    assert.deepEqual(readings.map(({ result }) => result), [{ here: 300, supply: 500, issuer: alice.account, abroad: [200] }, { balance: 200 }]);
   });
 
   test("the largest submission is saved", async () => {

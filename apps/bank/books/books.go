@@ -1,0 +1,211 @@
+// Package books checks the books of the chains that have a bank: that an asset's holdings, on all chains, add up to its supply.
+//
+// A chain cannot list its accounts, so Audit finds them in its history. Count is for a caller that knows them, such as a test.
+package books
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
+)
+
+const (
+	parallelChains = 8
+	parallelPages  = 8 // of each chain
+)
+
+// Chain is one chain at the slot that is audited.
+type Chain struct {
+	ID   app.ChainID
+	Name string
+	// Accounts are all that may hold anything. Those of the genesis can be left out.
+	Accounts []app.Account
+	// Ask runs a query, and returns its JSON or an *app.Error. It is nil for a chain that is not to be examined.
+	Ask func(query string, args any) ([]byte, error)
+}
+
+// Report is the books of an asset, or of the banks' own unit.
+type Report struct {
+	Asset  bank.Asset  `json:"asset,omitempty"`
+	Slot   uint64      `json:"slot,omitempty"`
+	Issuer app.Account `json:"issuer,omitzero"`
+	Supply uint64      `json:"supply,omitempty"` // of an asset
+	Found  *big.Int    `json:"found"`            // on the chains that were examined
+	Chains []Line      `json:"chains"`
+	// Faults is empty if the books balance.
+	Faults []string `json:"faults"`
+}
+
+// Line is one chain's part of a Report.
+type Line struct {
+	Chain string `json:"chain"`
+	// Found is nil if the chain was not examined, or has no bank.
+	Found    *big.Int `json:"found,omitempty"`
+	Accounts int      `json:"accounts"`
+	// Expected is how much of an asset its home has there.
+	Expected uint64 `json:"expected,omitempty"`
+	// Locked is as in bank.Tally, for the banks' own unit. With Found it adds up to what the chain had at genesis.
+	Locked int64 `json:"locked,omitempty"`
+
+	here uint64
+	net  []int64
+}
+
+// Count examines the chains, which must include an asset's home. Without an asset it counts the banks' own unit.
+func Count(asset bank.Asset, chains ...Chain) (*Report, error) {
+	return count(asset, chains, 1)
+}
+
+func count(asset bank.Asset, chains []Chain, parallel int) (*Report, error) {
+	r := &Report{Asset: asset, Found: new(big.Int), Chains: make([]Line, len(chains)), Faults: []string{}}
+	if asset != "" {
+		if err := r.expect(chains); err != nil {
+			return nil, err
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(parallel)
+	for i, c := range chains {
+		if r.Chains[i].Chain = c.Name; c.Ask != nil {
+			group.Go(func() error { return r.Chains[i].examine(asset, c, min(parallel, parallelPages)) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	r.judge()
+	return r, nil
+}
+
+// expect takes the home's word for where the asset is.
+func (r *Report) expect(chains []Chain) error {
+	home, err := r.Asset.Home()
+	at := slices.IndexFunc(chains, func(c Chain) bool { return c.ID == home && c.Ask != nil })
+	if err != nil {
+		return err
+	} else if at < 0 {
+		return app.ErrBadArguments.Withf("the home of %s, chain %d, is not among the chains", r.Asset, home)
+	}
+	const perQuestion = 1000
+	for first := 0; first < len(chains); first += perQuestion {
+		question, supply := bank.SupplyQuestion{Asset: r.Asset}, bank.Supply{}
+		for _, c := range chains[first:min(first+perQuestion, len(chains))] {
+			question.Chains = append(question.Chains, c.ID)
+		}
+		if err := chains[at].read(bank.QueryAssetSupply, question, &supply); err != nil {
+			return err
+		} else if len(supply.Abroad) != len(question.Chains) {
+			return fmt.Errorf("%s does not answer %s as a bank does", chains[at].Name, bank.QueryAssetSupply)
+		}
+		for i, amount := range supply.Abroad {
+			r.Chains[first+i].Expected = amount
+		}
+		r.Issuer, r.Supply, r.Chains[at].Expected = supply.Issuer, supply.Supply, supply.Here
+	}
+	return nil
+}
+
+func (c *Chain) read(query string, args, into any) error {
+	answer, err := c.Ask(query, args)
+	if err == nil {
+		err = json.Unmarshal(answer, into)
+	}
+	if err != nil {
+		return fmt.Errorf("asking %s for %s: %w", c.Name, query, err)
+	}
+	return nil
+}
+
+func (c *Chain) tally(query string, args any) (*bank.Tally, error) {
+	page := bank.NewTally()
+	err := c.read(query, args, page)
+	if err == nil && page.Value == nil {
+		err = fmt.Errorf("%s does not answer %s as a bank does", c.Name, query)
+	}
+	return page, err
+}
+
+func (c *Chain) hasBank() (bool, error) {
+	_, err := c.tally(bank.QueryAuditAccounts, bank.AccountList{})
+	if errors.Is(err, app.ErrUnknownMethod) {
+		return false, nil
+	}
+	return true, err
+}
+
+func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
+	if has, err := c.hasBank(); !has || err != nil {
+		return err
+	}
+	total, left := bank.NewTally(), map[app.Account]bool{}
+	for _, account := range c.Accounts {
+		left[account] = true
+	}
+	for more := asset == ""; more; more = total.Next != 0 {
+		page, err := c.tally(bank.QueryAudit, bank.Page{From: total.Next, Names: true})
+		if err != nil {
+			return err
+		}
+		total.Merge(page)
+		for _, account := range page.Names {
+			delete(left, account)
+		}
+	}
+	lists := slices.Collect(slices.Chunk(slices.Collect(maps.Keys(left)), bank.MaxAuditAccounts))
+	pages := make([]*bank.Tally, len(lists))
+	var group errgroup.Group
+	group.SetLimit(parallel)
+	for i, list := range lists {
+		group.Go(func() (err error) {
+			pages[i], err = c.tally(bank.QueryAuditAccounts, bank.AccountList{Asset: asset, Accounts: list})
+			return err
+		})
+	}
+	err := group.Wait()
+	var supply bank.Supply
+	if err == nil && asset != "" {
+		err = c.read(bank.QueryAssetSupply, bank.SupplyQuestion{Asset: asset}, &supply)
+	}
+	if err != nil {
+		return err
+	}
+	for _, page := range pages {
+		total.Merge(page)
+	}
+	l.Found, l.Accounts, l.Locked, l.net, l.here = total.Value, total.Accounts, total.Locked, total.Net, supply.Here
+	return nil
+}
+
+func (r *Report) judge() {
+	fault := func(format string, args ...any) { r.Faults = append(r.Faults, fmt.Sprintf(format, args...)) }
+	expected, locked, whole := new(big.Int), new(big.Int), true
+	for _, l := range r.Chains {
+		want := new(big.Int).SetUint64(l.Expected)
+		if expected.Add(expected, want); l.Found == nil {
+			whole = false
+			continue
+		}
+		r.Found.Add(r.Found, l.Found)
+		locked.Add(locked, big.NewInt(l.Locked))
+		if r.Asset != "" && (l.Found.Cmp(want) != 0 || l.here != l.Expected) {
+			fault("%s should have %d, but it counts %d, and its accounts hold %d", l.Chain, l.Expected, l.here, l.Found)
+		}
+		if slices.ContainsFunc(l.net, func(sum int64) bool { return sum != 0 }) {
+			fault("the positions on %s do not cancel out", l.Chain)
+		}
+	}
+	if expected.Cmp(new(big.Int).SetUint64(r.Supply)) != 0 {
+		fault("the supply is %d, but its home accounts for %d", r.Supply, expected)
+	}
+	if locked.Sign() != 0 && whole { // any other chain may hold the difference
+		fault("what the chains have sent, less what they have received, is %d", locked)
+	}
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/apps/bank/books"
+)
+
+func assetSteps(u *user) {
+	before := runJSON[books.Report](u, 0, "supply")
+	u.run(0, "keys new gil")
+	u.run(0, "faucet gil")
+	require.Equal(u, before.Found, runJSON[books.Report](u, 0, "supply").Found, "an account that is newer than the genesis counts too")
+
+	u.run(exitBadInput, "supply usd@2", "no asset usd@2")
+	u.run(exitBadInput, "supply USD", "named as usd@2")
+	u.run(0, "call payments asset_create symbol=usd --from alice", "usd@2")
+	const deposit = "call payments asset_mint asset=usd@2 to=gil amount=500 reference=wire-17 --from "
+	u.run(exitAborted, deposit+"bob", "not_issuer")
+	u.run(0, deposit+"alice")
+	u.run(exitAborted, deposit+"alice", "reference_used")
+
+	u.run(exitBadInput, "account session bob --chains payments --methods asset_send --spend-asset usd=1 --from gil", "named as usd@2")
+	u.run(0, "account session bob --chains payments,cards --methods asset_send,asset_receive --spend-asset usd@2=300 --from gil")
+	u.write("usd.toml", `signer = "bob"
+		account = "gil"
+		[[legs]]
+		chain = "payments"
+		call = "asset_send"
+		args = { asset = "usd@2", send = [{ chain = "cards", amount = 200 }] }
+		[[legs]]
+		chain = "cards"
+		call = "asset_receive"
+		args = { asset = "usd@2", receive = [{ chain = "payments", amount = 200 }] }`)
+	u.run(0, "bundle usd.toml")
+	u.run(exitAborted, "bundle usd.toml", "over_cap")
+	u.run(0, "account show gil --chains payments", "100 of usd@2")
+
+	u.write("freeze.toml", `signer = "alice"
+		[[legs]]
+		chain = "payments"
+		call = "asset_freeze"
+		args = { asset = "usd@2", account = "gil", chains = ["cards"] }
+		[[legs]]
+		chain = "cards"
+		call = "asset_freeze"
+		args = { asset = "usd@2", account = "gil", chains = ["cards"] }`)
+	u.run(0, "bundle freeze.toml")
+	u.run(exitAborted, "call cards asset_transfer asset=usd@2 to=bob amount=1 --from gil", "frozen")
+	u.run(0, "call payments asset_burn asset=usd@2 from=gil amount=50 --from alice")
+	u.run(0, "supply usd@2", "supply of 450", "Found 450")
+	u.run(0, "supply usd@2 --chains points", "not examined", "Found 250")
+
+	u.write("cash.toml", `signer = "gil"
+		[[legs]]
+		chain = "points"
+		call = "send"
+		args = { send = [{ chain = "payments", amount = 50 }] }
+		[[legs]]
+		chain = "payments"
+		call = "receive"
+		args = { receive = [{ chain = "points", amount = 50 }] }`)
+	u.run(exitAborted, "bundle cash.toml", "one_way")
+}
