@@ -134,7 +134,11 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
 
   test("prepare lets the leg decide that must, and a whole balance moves as an open amount", async () => {
     const [id, owner] = [(chain: string) => client.network.chain(chain).id, Key.generate()];
-    const funding = Object.entries({ payments: 40, cards: 7 }).map(([chain, amount]) => ({ chain, method: "transfer", args: { to: owner.account, amount } }));
+    const funding = Object.entries({ payments: 40, cards: 7 }).map(([chain, amount]) => ({
+      chain,
+      method: "transfer",
+      args: { to: owner.account, amount },
+    }));
     assert.ok((await client.submit(client.build({ legs: funding }, alice))).committed);
     const gather = (max: number): Draft => ({
       legs: [
@@ -163,25 +167,47 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       [committed, legs[0]?.events[0]?.data],
       [true, { chain: id("cards"), to: owner.account, amount: 47 }],
     );
-    const left = await client.read(funding.map(({ chain }) => ({ chain, name: "balance", args: { account: owner.account } })));
-    assert.deepEqual(left.readings.map(({ result }) => result), [{ balance: 0 }, { balance: 0 }]);
+    const left = await client.read(
+      funding.map(({ chain }) => ({ chain, name: "balance", args: { account: owner.account } })),
+    );
+    assert.deepEqual(
+      left.readings.map(({ result }) => result),
+      [{ balance: 0 }, { balance: 0 }],
+    );
   });
 
   test("an asset is minted once, and a session moves it up to its cap", async () => {
     const [id, owner, game] = [(chain: string) => client.network.chain(chain).id, Key.generate(), Key.generate()];
     const [asset, account] = [`usd@${id("payments")}`, owner.account];
-    const call = (method: string, args: object) => client.submit(client.build({ legs: [{ chain: "payments", method, args }] }, alice));
+    const call = (method: string, args: object) =>
+      client.submit(client.build({ legs: [{ chain: "payments", method, args }] }, alice));
     assert.deepEqual((await call("asset_create", { symbol: "usd" })).legs[0]?.result, { asset });
     const deposit = { asset, to: account, amount: 500, reference: "wire-17" };
     assert.ok((await call("asset_mint", deposit)).committed);
     assert.equal((await call("asset_mint", deposit)).reason.code, "reference_used");
 
-    const session = { key: game.account, methods: ["asset_send", "asset_receive"], expires: new Date(Date.now() + 60_000) };
+    const session = {
+      key: game.account,
+      methods: ["asset_send", "asset_receive"],
+      expires: new Date(Date.now() + 60_000),
+    };
     const add = [{ ...session, role: "session" as const, spend_assets: { [asset]: 300 } }];
-    assert.ok((await client.submit(client.build(changeKeys({ account, chains: ["payments", "cards"], add }), owner))).committed);
+    assert.ok(
+      (await client.submit(client.build(changeKeys({ account, chains: ["payments", "cards"], add }), owner))).committed,
+    );
     const legs = [
-      { chain: "payments", method: "asset_send", account, args: { asset, send: [{ chain: id("cards"), amount: 200 }] } },
-      { chain: "cards", method: "asset_receive", account, args: { asset, receive: [{ chain: id("payments"), amount: 200 }] } },
+      {
+        chain: "payments",
+        method: "asset_send",
+        account,
+        args: { asset, send: [{ chain: id("cards"), amount: 200 }] },
+      },
+      {
+        chain: "cards",
+        method: "asset_receive",
+        account,
+        args: { asset, receive: [{ chain: id("payments"), amount: 200 }] },
+      },
     ];
     assert.ok((await client.submit(await client.prepare({ legs }, game))).committed);
     await assert.rejects(client.prepare({ legs }, game), /would_abort.*over_cap/);
@@ -189,7 +215,10 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       { chain: "payments", name: "asset_supply", args: { asset, chains: [id("cards")] } },
       { chain: "cards", name: "asset_balance", args: { asset, account } },
     ]);
-    assert.deepEqual(readings.map(({ result }) => result), [{ here: 300, supply: 500, issuer: alice.account, abroad: [200] }, { balance: 200 }]);
+    assert.deepEqual(
+      readings.map(({ result }) => result),
+      [{ here: 300, supply: 500, issuer: alice.account, abroad: [200] }, { balance: 200 }],
+    );
   });
 
   test("the largest submission is saved", async () => {
