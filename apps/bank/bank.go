@@ -2,10 +2,10 @@
 //
 // Its own unit of value is never made or destroyed after genesis. For money that is, see Asset. A chain locks what it sends, and issues only what a chain that it
 // trusts has locked in the same bundle. So a chain that is trusted must be honest. Any other chain can return no more
-// than was sent to it, so it endangers only what it was given. Value can always go back the way that it came, and
-// QueryReturnable tells how much that is.
+// than was sent to it, so it endangers only what it was given. Value can go back the way that it came, unless
+// Genesis.ReceiveOnly forbids it, and QueryReturnable tells how much that is.
 //
-// Every call here touches only counters and constants, unless it sends a whole balance, so it may be a prepared leg even
+// Every call here but an issuer's touches only counters and constants, unless it sends a whole balance, so it may be a prepared leg even
 // on a contended chain. It waits only if a balance, or what an untrusted chain may return, is too low for all the open
 // legs that take from it.
 package bank

@@ -40,7 +40,7 @@ export interface Leg {
 }
 export interface Draft {
   legs: Leg[];
-  messages: { from: string; to: string; data: { to: string; amount?: number; open?: string } }[];
+  messages: { from: string; to: string; data: object }[];
   amounts?: { name: string; setter: string; min: number; max: number }[];
   decider: string | null;
 }

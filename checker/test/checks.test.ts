@@ -36,6 +36,11 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
       Object.assign(outcome(r, "payments", "played"), { cause: "failed", code: "not_authorized", culprit: "payments" }),
   ],
   sessions_keep_their_caps: [(r) => Object.assign(grant(r), { spend: 7 })],
+  assets_keep_their_rules: [
+    (r) => (must(sentAs(r, "issued").legs[0]).signer = "ben"),
+    (r) => outcome(r, "payments", "issued").events?.pop(),
+  ],
+  assets_add_up: [(r) => Object.assign(must(answer(r, r.read.length - 1).readings[1]), { result: { here: 1 } })],
   calls_of_a_leg_commit_together: [(r) => outcome(r, "payments", "played").events?.pop()],
   passes_bind: [
     (r) => {

@@ -69,7 +69,16 @@ const forBen = (signer: string, method: string, args: object, then?: Leg["then"]
   decider: null,
 });
 
+const wire = { asset: "usd@1", to: "ben", amount: 7, reference: "wire" };
+const byOperator = (method: string, args: object): Draft => ({
+  legs: [{ chain: "payments", method, args, signer: "operator" }],
+  messages: [],
+  decider: null,
+});
+
 const drafts = {
+  created: byOperator("asset_create", { symbol: "usd" }),
+  issued: byOperator("asset_mint", wire),
   deposited: withGuest(false),
   minted: withGuest(true),
   stored: put(1),
@@ -144,6 +153,10 @@ const endings = [
   ending("played", 56, 56, "committed", { events: [tip, tip].map((data) => ({ name: "transfer", data })) }).map(
     (leg) => ({ ...leg, result: [null, null] }),
   ),
+  ending("created", 57, 57, "committed", { events: [{ name: "asset_create", data: { asset: wire.asset } }] }).map(
+    (leg) => ({ ...leg, result: { asset: wire.asset } }),
+  ),
+  ending("issued", 58, 58, "committed", { events: [{ name: "asset_mint", data: wire }] }),
   ending("stranded", 60, 260, "timeout", { culprit: "exchange" }),
 ];
 
@@ -176,6 +189,23 @@ function read(want: Read["want"], label = "LABEL_FINAL"): Read {
   ];
   const readings = queries.map(({ chain }, i) => ({ chain, slot: 25, time: 25, root: "b", result: results[i] }));
   return { gateway: 0, start: 24, queries, want, answer: { label, slot: 25, readings } };
+}
+
+function supply(): Read {
+  const { asset } = wire;
+  const queries = [
+    { chain: "payments", name: "asset_supply", args: { asset, chains: [1, 2] } },
+    { chain: "exchange", name: "asset_supply", args: { asset } },
+  ];
+  const results = [{ here: 7, supply: 7, issuer: "operator", abroad: [0, 0] }, { here: 0 }];
+  const readings = queries.map(({ chain }, i) => ({ chain, slot: 59, time: 59, root: "c", result: results[i] }));
+  return {
+    gateway: 0,
+    start: 59,
+    queries,
+    want: { exactlySlot: 59 },
+    answer: { label: "LABEL_FINAL", slot: 59, readings },
+  };
 }
 
 function fault(expect: Fault["expect"], start: number, end: number): Fault {
@@ -228,9 +258,9 @@ export function soundRecord(): Recording {
   ];
   const unverified = { code: "unverified", message: "" };
   const bens = [
-    { slot: 300, more: true, ids: ["played", "granted"] },
-    { slot: 300, more: true, ids: ["minted", "deposited"] },
-    { slot: 300, more: false, ids: ["paid"] },
+    { slot: 300, more: true, ids: ["issued", "played"] },
+    { slot: 300, more: true, ids: ["granted", "minted"] },
+    { slot: 300, more: false, ids: ["deposited", "paid"] },
   ];
   const record: Recording = {
     setup: [{ version: VERSION, seed: "", local: true, asked: ["guest", "run-ahead", ...ALL_FAULTS], ...genesis }],
@@ -258,7 +288,7 @@ export function soundRecord(): Recording {
         return { id, place, when, gateway: 0, start: 300, digest: `bytes of ${id}` };
       }),
     ),
-    read: [read({}), read({ exactlySlot: 25 }), read({ provisional: true }, "LABEL_PROVISIONAL")],
+    read: [read({}), read({ exactlySlot: 25 }), read({ provisional: true }, "LABEL_PROVISIONAL"), supply()],
     books: [{ slot: 25, pages }],
     trial: [{ ...drafts.unfilled, slot: 25, codes: ["", "not_filled"] }],
     span: [...spans("live"), ...spans("late")],

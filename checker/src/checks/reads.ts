@@ -1,6 +1,6 @@
 // Reads' labels and slots, and the books.
 import { OPERATOR_BONUS } from "../model/exchange.js";
-import { sum } from "../util.js";
+import { must, sum } from "../util.js";
 import type { Check, Evidence } from "./evidence.js";
 
 const answered = ({ record }: Evidence) =>
@@ -45,6 +45,24 @@ export const readChecks = {
         if (next.slot > (newest?.slot ?? 0)) newest = next;
       }
       if (newest?.slot) expect(read.answer.slot >= newest.slot, `a read at slot ${read.answer.slot}`, newest, read);
+    }
+  },
+
+  /** A case is a final read of an asset's supply, which the load makes on every chain that can have any. */
+  assets_add_up(evidence, expect) {
+    for (const { queries, answer } of answered(evidence).filter(({ want }) => !want.provisional)) {
+      const results = answer.readings.map(
+        ({ result }) => result as { here: number; supply?: number; abroad?: number[] } | undefined,
+      );
+      const at = results.findIndex((result) => result?.abroad);
+      if (queries[0]?.name !== "asset_supply" || at < 0) continue;
+      const { supply = 0, abroad = [] } = must(results[at]);
+      const here = results.map((result) => result?.here ?? NaN);
+      expect(
+        sum(here) === supply && here.every((amount, i) => i === at || amount === abroad[i]),
+        `at slot ${answer.slot}`,
+        results,
+      );
     }
   },
 

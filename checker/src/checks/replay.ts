@@ -1,5 +1,6 @@
 // Each chain's history, run again in the model.
 import { isDeepStrictEqual } from "node:util";
+import { isAssetCall } from "../model/assets.js";
 import { onlyCounts } from "../model/bank.js";
 import { Model } from "../model/model.js";
 import type { Chain, Outcome } from "../record.js";
@@ -162,6 +163,11 @@ export const replayChecks = {
   /** A case is a commit by a further key of an account. */
   sessions_keep_their_caps(evidence, expect) {
     serialRun(evidence, expect, (outcome) => committed(outcome) && evidence.legOf(outcome)?.account !== undefined);
+  },
+
+  /** A case is a commit that mints, burns, freezes or moves an asset. */
+  assets_keep_their_rules(evidence, expect) {
+    serialRun(evidence, expect, (outcome) => committed(outcome) && isAssetCall(must(evidence.legOf(outcome))));
   },
 
   calls_of_a_leg_commit_together(evidence, expect) {

@@ -23,7 +23,8 @@ export const readsItsBalance = ({ args }: Leg): boolean => (args as Flow).send?.
 
 /** From "What each leg holds": these only add to and take from counters. Any chain holds an account's keys too. */
 export const onlyCounts = (leg: Leg): boolean =>
-  methodsOf(leg).every((method) => ["send", "receive", "transfer", SET_KEYS].includes(method)) && !readsItsBalance(leg);
+  methodsOf(leg).every((method) => /^(asset_)?(send|receive|transfer)$/.test(method) || method === SET_KEYS) &&
+  !readsItsBalance(leg);
 
 function spend(context: Context, amount: number): void {
   context.state.take(balance(context.signer), amount);
@@ -69,7 +70,7 @@ export function withFlow(
     const at = unused.findIndex((message) => message[end] === chains.find(({ id }) => id === payment.chain)?.name);
     const [message] = at < 0 ? [] : unused.splice(at, 1);
     if (!message) throw new Refusal("message_mismatch");
-    const { to, amount, open } = message.data;
+    const { to, amount, open } = message.data as Payment;
     if (to !== (payment.to ?? signer) || amount !== payment.amount || open !== payment.open) throw new Refusal(ifOther);
     const data = { chain: payment.chain, to, amount: amountOf(payment) };
     if (data.amount > 0) events.push({ name: end === "from" ? "receive" : "send", data });

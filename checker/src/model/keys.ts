@@ -9,6 +9,7 @@ interface Grant {
   role: "owner" | "session" | "recovery";
   methods?: string[];
   spend?: number;
+  spend_assets?: Record<string, number>;
   expires?: number;
 }
 interface Change {
@@ -22,7 +23,7 @@ export const methodsOf = ({ method, then = [] }: Leg): string[] => [method, ...t
 
 const grantsOf = (state: State, account: string) =>
   state.get<Grant[]>(`keys ${account}`, [{ key: account, role: "owner" }]);
-const allowance = (account: string, key: string) => `allowance ${account} ${key}`;
+const allowance = (account: string, key: string, asset = "") => `allowance ${account} ${key} ${asset}`;
 
 const endOf = ({ expires = Infinity }: Grant) => expires * 1000;
 
@@ -38,9 +39,9 @@ export function mayAct(state: State, leg: Leg, time: number): boolean {
 }
 
 /** Follows each take from the account's balance. A key of the load that has once been a session is never anything else. */
-export function chargeSession({ state, signer, key }: Context, amount: number): void {
+export function chargeSession({ state, signer, key }: Context, amount: number, asset?: string): void {
   if (state.get<number | null>(allowance(signer, key), null) !== null)
-    state.take(allowance(signer, key), amount, "over_cap");
+    state.take(allowance(signer, key, asset), amount, "over_cap");
 }
 
 export function setKeys(
@@ -58,6 +59,10 @@ export function setKeys(
   }
   if (after.every((grant) => grant.role === "session")) throw new Refusal("bad_arguments");
   state.set(`keys ${signer}`, after);
-  for (const grant of add) if (grant.role === "session") state.set(allowance(signer, grant.key), grant.spend ?? 0);
+  for (const old of before.filter((grant) => !after.includes(grant)))
+    for (const asset of Object.keys(old.spend_assets ?? {})) state.set(allowance(signer, old.key, asset), 0);
+  for (const { key, spend = 0, spend_assets = {} } of add.filter(({ role }) => role === "session"))
+    for (const [asset, cap] of Object.entries({ "": spend, ...spend_assets }))
+      state.set(allowance(signer, key, asset), cap);
   return { added: add.length, removed: before.length - kept.length };
 }

@@ -1,6 +1,7 @@
 // One chain as the manual describes it: calls run one after another, and a call that fails leaves nothing.
 import type { App, Chain, Draft, Leg, Outcome, Query, Setup } from "../record.js";
 import { must } from "../util.js";
+import { assetQueries, isAssetCall, runAssetCall } from "./assets.js";
 import { balance, bank, withFlow } from "./bank.js";
 import { cards } from "./cards.js";
 import { exchange, openExchange } from "./exchange.js";
@@ -58,7 +59,9 @@ export class Model {
     const call = ({ method, args }: Pick<Leg, "method" | "args">) =>
       (method === SET_KEYS ? setKeys : must(applications[chain.app].calls[method]))(context, args as never);
     try {
-      const first = withFlow(context, this.setup.chains, draft, announced(draft.outcomes), leg.args, () => call(leg));
+      const first = isAssetCall(leg)
+        ? runAssetCall(context, this.setup.chains, draft, leg)
+        : withFlow(context, this.setup.chains, draft, announced(draft.outcomes), leg.args, () => call(leg));
       const result = leg.then ? [first, ...leg.then.map(call)].map((one) => one ?? null) : first;
       const { state, events } = context;
       return { code: "", result, events, changed: () => state.changed, apply: () => state.merge() };
@@ -70,6 +73,6 @@ export class Model {
 
   /** Gives undefined for a query that is not modelled. */
   ask({ name, args }: Query): unknown {
-    return applications[this.chain.app].queries[name]?.(this.#state, args as never);
+    return (assetQueries[name] ?? applications[this.chain.app].queries[name])?.(this.#state, args as never);
   }
 }

@@ -5,6 +5,7 @@ import { firstMark } from "../model/exchange.js";
 import type { Entries } from "../model/guest.js";
 import { SET_KEYS } from "../model/keys.js";
 import { must, type Random, range } from "../util.js";
+import { AssetLoad } from "./asset-load.js";
 import { BALANCE, type Chain, CHAINS, GUEST, SPONSORED } from "./plan.js";
 
 /** More than any account has. */
@@ -44,6 +45,7 @@ export class Workload {
   readonly #recoveryKey: string;
   /** This one wants to send more than its pass allows. */
   readonly rider: string;
+  readonly #assets: AssetLoad;
   readonly #resting: Leg[] = [];
 
   constructor(
@@ -62,6 +64,9 @@ export class Workload {
     this.#keepers = accounts.slice(64, 67);
     [this.#sessionKey, this.#recoveryKey, this.rider] = [must(accounts[67]), must(accounts[68]), must(accounts[69])];
     this.#collectors = this.#users.slice(0, 3);
+    const holders = [...this.#keepers, ...this.#users.slice(0, 5)];
+    this.#assets = new AssetLoad(random, must(this.#users[30]), holders, idOf);
+    this.#givingAway.push(...this.#assets.creations());
   }
 
   draft(): Draft {
@@ -89,6 +94,7 @@ export class Workload {
         () => this.#withFees(this.random.chance(0.5) ? this.#ring() : alone(this.#transfer(this.random.pick(CHAINS)))),
       ],
       [1, () => (this.random.chance(0.15) ? this.#changeOfKeys() : this.#forKeeper())],
+      [3, () => this.#assets.draft()],
       [this.#hasGuest ? 2 : 0, () => this.guestDraft()],
     ];
     return this.random.pick(mix.flatMap(([weight, make]) => range(weight).map(() => make)))();
@@ -170,6 +176,8 @@ export class Workload {
     const { random } = this;
     const account = random.chance(0.5) ? random.pick([...this.#whales, ...this.#paupers]) : random.skewed(this.#users);
     if (this.#hasGuest && random.chance(0.05)) return [this.guestQuery()];
+    if (random.chance(0.1)) return this.#assets.supply();
+    if (random.chance(0.05)) return this.#assets.balances(random.pick(CHAINS).name);
     return random.some(CHAINS, random.skewed([1, 2, 3, 4, 8])).map(({ name: chain, app }) => {
       const table = random.skewed(TABLES);
       const choices: Record<string, object> =
@@ -197,12 +205,19 @@ export class Workload {
         "entries",
         range(GUEST_KEYS / 1000).map((i) => ({ key: i * 1000, count: 1000 })),
       );
-    if (app === "exchange") return [...ask("positions", accounts), ...ask("book", books)];
-    if (app !== "cards") return ask("balance", accounts);
+    const assets = this.#assets.balances(chain);
+    if (app === "exchange") return [...assets, ...ask("positions", accounts), ...ask("book", books)];
+    if (app !== "cards") return [...assets, ...ask("balance", accounts)];
     const cards = this.#collectors.flatMap((edition) => [0, 1].map((number) => ({ edition, number })));
     const seats = TABLES.flatMap((table) => this.#users.map((player) => ({ table, player })));
     const tables = TABLES.map((table) => ({ table }));
-    return [...ask("balance", accounts), ...ask("card", cards), ...ask("table", tables), ...ask("seat", seats)];
+    return [
+      ...assets,
+      ...ask("balance", accounts),
+      ...ask("card", cards),
+      ...ask("table", tables),
+      ...ask("seat", seats),
+    ];
   }
 
   /** Adds a payment to two legs' flows, and its message to the header. */
@@ -362,9 +377,13 @@ export class Workload {
       { key: this.#recoveryKey, role: "recovery" },
       { key: account, role: "owner" },
     ];
-    const methods = random.skewed([["transfer", "send", "receive"], ["transfer"]]);
+    const methods = random.skewed([
+      ["transfer", "send", "receive", "asset_transfer", "asset_send", "asset_receive"],
+      ["transfer"],
+    ]);
+    const caps = { [random.pick(this.#assets.assets)]: 300 };
     const expires = Math.ceil(Date.now() / 1000) + random.pick([1, 30 * 86_400]);
-    const session = { key: this.#sessionKey, role: "session", methods, expires, spend: 300 };
+    const session = { key: this.#sessionKey, role: "session", methods, expires, spend: 300, spend_assets: caps };
     const args = random.skewed([
       { add: [session, recovery, first] },
       { remove: [session.key] },
@@ -391,6 +410,7 @@ export class Workload {
     ]);
     const by = (one: Leg) => (signer === account ? one : { ...one, account });
     const [[source, target], amount] = [random.some(CHAINS, 2), random.between(1, 200)];
+    if (random.chance(0.3)) return this.#assets.payment(signer === account ? { signer } : { signer, account });
     if (random.chance(0.5))
       return this.#withFees(alone(by(leg(must(source), signer, "transfer", { to: this.#user(), amount }))));
     const [from, to] = [by(leg(must(source), signer, "send", {})), by(leg(must(target), signer, "receive", {}))];
