@@ -55,7 +55,7 @@ export function blockOf(finalHeader: Buffer): { slot: number; timeMs: number; ch
   r.list(() => r.number());
   r.number();
   r.fixed(64);
-  return { slot, timeMs: time / 1000, changes: r.number() };
+  return { slot, timeMs: time / 1000, changes: r.number() % 2 ** 32 }; // the rest marks an outline
 }
 
 export function attestationOf(signed: Buffer): { chain: number; slot: number; time: number; ahead: boolean } {
