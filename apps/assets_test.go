@@ -28,7 +28,7 @@ func newAssetWorld(t *testing.T) *world {
 	w := newWorld(t)
 	require.Equal(t, usd, apptest.Result[bank.Created](w.Submit(w.payments.Call(operator, bank.CallAssetCreate, bank.Creation{Symbol: "usd"})), 0).Asset)
 	w.Submit(w.mint(operator, alice, 1000, "")).MustCommit()
-	t.Cleanup(func() { require.Empty(t, w.books(usd).Faults) })
+	t.Cleanup(func() { require.Empty(t, w.books().Faults) })
 	return w
 }
 
@@ -36,12 +36,12 @@ func (w *world) all() []*apptest.Chain {
 	return []*apptest.Chain{w.exchange, w.payments, w.cards, w.points, w.stranger}
 }
 
-func (w *world) books(asset bank.Asset, further ...*apptest.Chain) *books.Report {
+func (w *world) books(further ...*apptest.Chain) *books.Report {
 	var chains []books.Chain
 	for _, c := range append(w.all(), further...) {
 		chains = append(chains, books.Chain{ID: c.ID, Name: c.Name, Ask: c.Ask, Accounts: []app.Account{operator, alice, bob, carol}})
 	}
-	report, err := books.Count(asset, chains...)
+	report, err := books.Count(usd, chains...)
 	require.NoError(w.t, err)
 	return report
 }
@@ -98,7 +98,7 @@ func TestOnlyTheIssuerMintsAndEachReferenceOnce(t *testing.T) {
 		}
 	}
 	w.Submit(w.mint(operator, bob, 6, "wire")).MustFail(bank.ErrReferenceUsed)
-	require.Equal(t, []int{1, 5, 1005}, []int{committed, holding(w.payments, carol), int(w.books(usd).Supply)})
+	require.Equal(t, []int{1, 5, 1005}, []int{committed, holding(w.payments, carol), int(w.books().Supply)})
 
 	w.Submit(payUSD(w.payments, carol, operator, 5)).MustCommit()
 	withdrawal := w.payments.Call(operator, bank.CallAssetBurn, bank.Burn{Asset: usd, Amount: 2, Reference: "wire"})
@@ -162,10 +162,10 @@ func TestADishonestChainTakesOnlyWhatItWasSent(t *testing.T) {
 	w.Run(moveUSD(alice, 10, careless, w.payments, crook)).MustCommit()
 	forge(crook, w.payments, 11).MustFail(bank.ErrUntrusted)
 	forge(crook, w.cards, 1).MustFail(bank.ErrNotFromHome)
-	require.Empty(t, w.books(usd, crook).Faults)
-	require.Equal(t, []string{"the supply is 1000, but its home accounts for 990"}, w.books(usd).Faults)
+	require.Empty(t, w.books(crook).Faults)
+	require.Equal(t, []string{"the supply is 1000, but its home accounts for 990"}, w.books().Faults)
 	forge(crook, w.payments, 10).MustCommit()
-	require.Equal(t, []string{"crook should have 0, but it counts 10, and its accounts hold 10"}, w.books(usd, crook).Faults)
+	require.Equal(t, []string{"crook should have 0, but it counts 10, and its accounts hold 10"}, w.books(crook).Faults)
 }
 
 func TestTheIssuerFreezesAndBurnsOnAnyChain(t *testing.T) {
@@ -192,7 +192,7 @@ func TestTheIssuerFreezesAndBurnsOnAnyChain(t *testing.T) {
 	freeze.Lift = true
 	w.Run(w.same(operator, bank.CallAssetFreeze, freeze, w.payments, w.exchange)).MustCommit()
 	w.Run(moveUSD(alice, 200, w.exchange, w.payments)).MustCommit()
-	require.Equal(t, []int{901, 901}, []int{holding(w.payments, alice), int(w.books(usd).Supply)})
+	require.Equal(t, []int{901, 901}, []int{holding(w.payments, alice), int(w.books().Supply)})
 }
 
 func TestAFreezeGetsPastItsTargetsOpenBundles(t *testing.T) {
@@ -250,7 +250,7 @@ func TestTheBooksBalanceAfterAnyMixOfCalls(t *testing.T) {
 				committed++
 			}
 		}
-		report := w.books(usd)
+		report := w.books()
 		require.Empty(t, report.Faults)
 		require.Equal(t, report.Supply, report.Found.Uint64())
 	}

@@ -34,7 +34,7 @@ export const announcedPayment = (chain, { name, data }) => paymentOf(name, chain
 /** Lists what a call's arguments ask to pay. */
 export function requestedPayments(chain, payer, { method, args }) {
   const fields = parse(args);
-  const sends = Array.isArray(fields?.send) ? fields.send : [];
+  const sends = Array.isArray(fields?.send) && fields.asset === undefined ? fields.send : []; // an asset is no cash
   const send = ({ all, ...terms }) => paymentOf("send", chain, { to: payer, ...terms });
   return [method === "transfer" && paymentOf(method, chain, fields), ...sends.filter(Boolean).map(send)].filter(
     Boolean,
