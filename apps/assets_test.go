@@ -12,9 +12,9 @@ import (
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/apps/bank/books"
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/apps/points"
+	"harborline.example/harborline/client/books"
 	"harborline.example/harborline/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/apps/bank/books"
+	"harborline.example/harborline/client/books"
 )
 
 func supplyCommand() *cobra.Command {

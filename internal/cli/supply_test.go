@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/apps/bank/books"
+	"harborline.example/harborline/client/books"
 )
 
 func assetSteps(u *user) {
