@@ -10,6 +10,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [When a gateway seals](beat.md)
 - [Slots that follow events under a light load](light-load.md)
 - [Waiting less for a leader that has gone quiet](paused-leaders.md)
+- [What the slowest bundles at peak wait for](peak-tail.md)
 - [What a slot costs the sequencers](sequencer-cpu.md)
 - [What small sections cost in storage](small-sections.md)
 - [What an idle chain costs a sequencer](idle-chains.md)

@@ -59,3 +59,5 @@ A voter now allows the others as much further time as its own vote took.
 
 `light.toml` for 12 s, in six runs on another machine: a p50 of 15 to 18 ms, and a p99 of 33, 29, 26, 27, 27 and 34, on 2.9 to 3.5 cores. Those builds also had the executors'
 direct notes. The middling loads were not timed again.
+
+The load is [now judged by its rate](peak-tail.md#what-was-changed), and not by the size of slots.

@@ -54,3 +54,21 @@ moved: seven syncs on one disk end almost together, so few votes are overtaken.
 - A leader that trusts MACs until a voter objects. It would save 0.14 cores, and let any chain's executor fail a view.
 - The MACs inside the vote, or the clock inside a slice. The first already shares the vote's write, and the second would come
   too late to say when the leader proposed.
+
+## Large blocks
+
+On [separate machines](shared-on-a-fleet.md) a sequencer's loop took 20 ms for each slot of 400 chains. `BenchmarkLargeSlot` has such a slot, with about 1,700 verdicts. In µs, the best of three runs in turn:
+
+| | a leader builds | a voter applies | checks MACs | takes in the shares |
+|---|---|---|---|---|
+| before | 2,151 | 2,308 | 676 | 2,461 |
+| the cut sorts chains' numbers, and not their tallies | 1,492 | 1,371 | 570 | 2,377 |
+| and hashes on four processors ("Hash a large block's slices on several processors, and time a large slot") | 1,511 | 1,401 | 621 | 2,335 |
+
+Hashing is under a millisecond of that, so waking other threads gained nothing, and was taken out. With the collector at Go's default, building took 3,500 µs. And a sequencer that used half a core had one processor,
+on which checks of signatures, pages and the collector all took turns with the loop. So from blocks of 64 KB on it asks for four. One machine cannot show what that gains.
+
+A skipped view costs little by itself, since the votes to nullify it share a sync with those to finalize the one before. But a seventh of all followers got their slices from each sequencer that was too slow to lead, and a
+bundle waits for ten or more followers. They now leave one whose last two turns were skipped. That too is reasoned, and tested only in the simulator.
+
+With 1,000 chains at 800 submissions a second, the scans over idle chains that are left take 6% of the sequencers' 1.2 cores. They were left as they are. Votes' signatures take 16%, and the kernel about a quarter.

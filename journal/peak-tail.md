@@ -1,0 +1,78 @@
+# What the slowest bundles at peak wait for
+
+**Problem.** At peak the bundles' p99 was 87 to 96 ms. A prototype with fewer savings had reached 83, so something had been lost.
+
+**Method.** A build of its own noted the time of each proposal, vote, slice, report, store and certificate in every node, with collections and long turns. A script then took each of the slowest
+2% of bundles apart. Figures are `peak.toml` cut to 8 s on 32 vCPUs, one run each, unless they say "small". That is 7,000 a second on 8 chains and 8 cores. Runs in which the
+host took much of the machine's time are left out; half of all runs were such. Both prototypes and the tracing are in the commit "Keep the prototypes of report-only blocks and direct receipts".
+
+## Where the time goes
+
+| ms after a slot is proposed | p50 | p90 | p99 |
+|---|---|---|---|
+| final at a sequencer | 3.7 | 5.1 | 7.5 |
+| a chain's slower primary has its slice | 6.0 | 8.3 | 11.3 |
+| its report is at the next leader | 8.3 | 11.0 | 13.7 |
+| the exchange has sent its results | 11.6 | 15.0 | 23.6 |
+
+| mean ms | until its batch leaves | storing | until the proposal | further slots | results | way back |
+|---|---|---|---|---|---|---|
+| bundles with a deciding leg | 14 | 7 | 3 | 32 | 12 | 4 |
+| the slowest 1% of all | 31 | 17 | 9 | 27 | 13 | 10 |
+
+So a bundle with a deciding leg takes 72 ms when nothing goes wrong, and 80 if it has just missed a seal. That bounds the p99 at this interval.
+
+**Wrong guess.** We expected reports that miss their block. Under 5% of the slowest bundles had one. Two thirds of them were sent in the run's first second, and most others had a batch that was late or missed its slot.
+
+## What was changed
+
+**The beat went by the size of slots.** That is what had been lost. [Quick slots](light-load.md) are small under any load, so for the first 0.2 s of a peak they stayed 4 to 10 ms apart and
+overloaded the machine. The same rule held loads of 1,000 to 2,500 a second at a beat that cost as much as the peak's. The load is now a rate, and has the whole interval from about 1,000 a second.
+
+| 40 chains | da203992 (an earlier run) | by the size of slots (earlier runs) | by the rate |
+|---|---|---|---|
+| 1,000 a second: cores; p99 | 5.0; 66 | 9.1; 41, before a batch counted for more | 4.75; 66 |
+| 2,000 to 2,500 a second | 6.7; 68 | 6.8; 51, at 2,000 | 5.9; 68, at 2,000 |
+| `light.toml`, on 8 cores, two runs each in turn | | 2.4; 20 and 39 | 2.3; 19 and 18 |
+
+Middling loads give back what they had gained in time. A network that wants it can shorten `slot_micros`.
+
+**The first load did the start's work.** It derived every MAC secret on the nodes' loops, waited for the lazy links' handshakes, and was cut into a batch each millisecond until the log had seen it.
+
+| small: the slowest bundle of the first 0.1 s; of the second | |
+|---|---|
+| before | 155; 108 |
+| the load as a rate | 137; 94 |
+| and secrets and links made at the start | 87 and 85; 67 and 77 |
+| and no seal beside a batch that is being stored | 81; 66 |
+| later in the run | about 65 |
+
+**One miss made more.** A leader did not wait for a gateway whose batch it had, even if that was the last slot's. So after one miss every batch that was a moment late missed too. In a simulated test with
+8 batches that come after the grace, 80 missed their slot, and now 8 do. This was not timed alone on real processes.
+
+**All sequencers write a page in the same slot,** which held each one's loop for 7 ms (p99 17) once a second. That and storage's rounds now get a second processor. Not timed alone.
+
+## What lost
+
+**Blocks that carry only reports.** One came between two slots if a report had a verdict for a contended chain, and woke only that chain. In the small network it took the deciding leg's two further slots from 32 ms to 17, and
+the p90 from 61 to 51, for 0.3 cores. At peak the two rounds take 11 and 9 ms at the p90, which do not fit in one interval.
+
+| | further slots, mean ms | p50 | p90 | p99 | cores |
+|---|---|---|---|---|---|
+| none | 32 | 59 | 76 | 94 | 14.5 |
+| at 8 ms, and at once for a report that has missed | 25 | 56 | 70 | 90 | 16.3 |
+| at 10.5 of 20 ms, waking all | 25 | 59 | 79 | 109 | 15.8 |
+| at 12 of 22 ms | 24 | 68 | 79 | 103 | 15.0 |
+| only for a report that has missed | 32 | 57 | 74 | 98 | 13.8, in a quicker spell |
+
+A shorter interval buys more for the same cores. With the changes above, 12 ms gave a p50 of 45 and a p99 of 70 on 14.6 cores, where 16 ms gave 55 and 82 (past the first 2 s) on 12.8. The default stays, since starved machines need the slack.
+
+| also tried, small | result |
+|---|---|
+| Receipts straight to the next leader, as across regions | From the seal to the proposal, 4.1 against 4.2 ms at the median and 7.0 against 6.2 at the p97, taking turns in one run |
+| Collections that the governor starts early, on a second processor | A gateway's collection adds 1 to 4 ms to the bundles around it, and then added none. Too little for a further mechanism |
+| A second processor for a storage node that serves or repairs | Worst windows of `storage-loss.toml` were 103 and 126, against 140 and 88 |
+
+**Not built: receipts that a gateway does not check.** They would save 0.1 cores. But a voter keeps a certificate whose MACs hold until it leads, so one lying storage node could stall a lane for a rotation of leaders.
+
+**Not possible: a deciding leg without a further slot.** The other chains can believe its verdict only from the log, since its executors may tell each of them something else.
