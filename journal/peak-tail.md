@@ -22,7 +22,7 @@ host took much of the machine's time are left out; half of all runs were such. B
 
 So a bundle with a deciding leg takes 72 ms when nothing goes wrong, and 80 if it has just missed a seal. That bounds the p99 at this interval.
 
-**Wrong guess.** We expected reports that miss their block. Under 5% of the slowest bundles had one. Two thirds of them were sent in the run's first second, and most others had a batch that was late or missed its slot.
+**Wrong guess.** We expected reports that miss their block. In two runs, 4 and 11% of the slowest bundles had one. Two thirds of the slowest 1% were sent in the run's first second, and most others had a batch that was late or missed its slot.
 
 ## What was changed
 
@@ -55,7 +55,7 @@ Middling loads give back what they had gained in time. A network that wants it c
 ## What lost
 
 **Blocks that carry only reports.** One came between two slots if a report had a verdict for a contended chain, and woke only that chain. In the small network it took the deciding leg's two further slots from 32 ms to 17, and
-the p90 from 61 to 51, for 0.3 cores. At peak the two rounds take 11 and 9 ms at the p90, which do not fit in one interval.
+the p90 from 61 to 51, for 0.3 cores of sequencers. At peak the two rounds take 11 and 9 ms at the p90, which do not fit in one interval.
 
 | | further slots, mean ms | p50 | p90 | p99 | cores |
 |---|---|---|---|---|---|

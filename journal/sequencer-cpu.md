@@ -71,4 +71,5 @@ on which checks of signatures, pages and the collector all took turns with the l
 A skipped view costs little by itself, since the votes to nullify it share a sync with those to finalize the one before. But a seventh of all followers got their slices from each sequencer that was too slow to lead, and a
 bundle waits for ten or more followers. They now leave one whose last two turns were skipped. That too is reasoned, and tested only in the simulator.
 
-With 1,000 chains at 800 submissions a second, the scans over idle chains that are left take 6% of the sequencers' 1.2 cores. They were left as they are. Votes' signatures take 16%, and the kernel about a quarter.
+With 1,000 chains at 800 submissions a second, scans over idle chains took 6% of the sequencers' 1.2 cores. About half of that was in the pool and in finding a follower's
+subscription, which now scan nothing. The ledger's owed reports and the list of followers are still scanned in each slot. Votes' signatures take 16%, and the kernel about a quarter.

@@ -28,6 +28,7 @@ type feed struct {
 	macs    *macs
 	quiet   quiet
 	subs    []*subscription // by topic, so that one proof serves a topic's followers
+	byNode  map[wire.NodeID]*subscription
 
 	grown      bool // the log has, in this turn
 	lazyOwed   bool // it has since lazyServed
@@ -79,15 +80,15 @@ func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
 		m.Wake = max(m.Wake, begins+1)
 	}
 	m.After = max(m.After, begins)
-	at := slices.IndexFunc(f.subs, func(s *subscription) bool { return s.node == from })
-	if at < 0 || f.subs[at].Topic != m.Topic || m.Restart {
+	s := f.byNode[from]
+	if s == nil || s.Topic != m.Topic || m.Restart {
 		f.unfollow(from)
-		at, _ = slices.BinarySearchFunc(f.subs, m.Topic, func(s *subscription, topic wire.ChainID) int {
+		at, _ := slices.BinarySearchFunc(f.subs, m.Topic, func(s *subscription, topic wire.ChainID) int {
 			return cmp.Compare(s.Topic, topic)
 		})
-		f.subs = slices.Insert(f.subs, at, &subscription{node: from})
+		s = &subscription{node: from}
+		f.subs, f.byNode[from] = slices.Insert(f.subs, at, s), s
 	}
-	s := f.subs[at]
 	m.Changes = max(m.Changes, s.Changes) // some may be on their way
 	s.Follow, s.renewed = *m, f.cfg.Now()
 	s.scanned, s.told = max(s.scanned, m.After), max(s.told, m.After)
@@ -100,12 +101,16 @@ func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
 }
 
 func (f *feed) unfollow(from wire.NodeID) {
-	f.end(func(s *subscription) bool { return s.node == from })
+	if own := f.byNode[from]; own != nil {
+		f.end(func(s *subscription) bool { return s == own })
+	}
 }
 
 func (f *feed) end(over func(*subscription) bool) {
 	f.subs = slices.DeleteFunc(f.subs, func(s *subscription) bool {
-		s.ended = over(s)
+		if s.ended = over(s); s.ended {
+			delete(f.byNode, s.node)
+		}
 		return s.ended
 	})
 }

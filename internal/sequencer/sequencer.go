@@ -114,7 +114,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	}
 	s.clearance = clearance{cfg: cfg, own: s.fitness, heard: map[uint8][]cleared{}}
 	s.pool.ProposeOnly(s.clearance.mayPropose)
-	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs)}
+	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs), byNode: map[wire.NodeID]*subscription{}}
 	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}
 	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
 	s.relay = relay{cfg: cfg, pool: s.pool, engine: s.engine}

@@ -67,10 +67,9 @@ func (p *Pool) HasBatch(parent *ledger.State, gateway uint8) (has bool) {
 
 // AwaitsShare reports whether a report of parent's slot has come, and lacks its quorum.
 func (p *Pool) AwaitsShare(parent *ledger.State) bool {
-	return slices.ContainsFunc(p.chains, func(reports []*pendingReport) bool {
-		last := len(reports) - 1
-		return last >= 0 && reports[last].report.Slot == parent.Slot &&
-			len(reports[last].valid) < reports[last].committee.Quorum
+	return slices.ContainsFunc(p.reporting, func(chain wire.ChainID) bool {
+		last := p.chains[chain][len(p.chains[chain])-1]
+		return last.report.Slot == parent.Slot && len(last.valid) < last.committee.Quorum
 	})
 }
 
@@ -89,10 +88,8 @@ func (p *Pool) fill(parent *ledger.State, view wire.View, at wire.Time) (*ledger
 		}
 	}
 	var chains, gateways []source
-	for _, reports := range p.chains {
-		if len(reports) > 0 {
-			chains = append(chains, reportSource(parent, d, proposal, reports))
-		}
+	for _, chain := range p.reporting {
+		chains = append(chains, reportSource(parent, d, proposal, p.chains[chain]))
 	}
 	for _, batches := range p.gateways {
 		if len(batches) > 0 {

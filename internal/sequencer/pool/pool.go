@@ -44,17 +44,18 @@ var ErrBasis = errors.New("a report was made on blocks that are not the proposal
 // A voter takes a signer's MAC in place of its signature, since that too shows what the signer said. A leader never
 // does: a liar's MACs may hold for some voters only, and the others must then be able to fall back on the signature.
 type Pool struct {
-	memo     sig.Memo
-	self     uint8
-	pairs    *sig.Pairs
-	n        *wire.Network // the registry after final
-	final    *ledger.State
-	gateways [][]*pendingBatch  // each by lane and sequence
-	chains   [][]*pendingReport // by ChainID, each by slot
-	changes  []pendingChange    // by arrival
-	used     map[account]int    // bytes
-	bytes    int
-	forged   map[wire.NodeID]int
+	memo      sig.Memo
+	self      uint8
+	pairs     *sig.Pairs
+	n         *wire.Network // the registry after final
+	final     *ledger.State
+	gateways  [][]*pendingBatch  // each by lane and sequence
+	chains    [][]*pendingReport // by ChainID, each by slot
+	reporting []wire.ChainID     // ascending: the chains that have any
+	changes   []pendingChange    // by arrival
+	used      map[account]int    // bytes
+	bytes     int
+	forged    map[wire.NodeID]int
 
 	mayPropose func(*wire.Change) bool // or nil
 
@@ -217,9 +218,10 @@ func (p *Pool) Advance(final *ledger.State) {
 	p.dropChanges()
 	p.dropBatches()
 	p.dropAnnounced()
-	for chain := range p.chains {
+	p.reporting = slices.DeleteFunc(p.reporting, func(chain wire.ChainID) bool {
 		p.dropReports(chain)
-	}
+		return len(p.chains[chain]) == 0
+	})
 	for sender := range p.forged {
 		if p.forged[sender] -= forgivenPerSlot; p.forged[sender] <= 0 {
 			delete(p.forged, sender)

@@ -132,6 +132,9 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 			report: &own, basis: in.Basis, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes,
 		}
 		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
+		if at, listed := slices.BinarySearch(p.reporting, r.Chain); !listed {
+			p.reporting = slices.Insert(p.reporting, at, r.Chain)
+		}
 	}
 	macs := in.MACs.Trim(p.n.Sequencers().Size())
 	version.shares = append(version.shares, &share{
@@ -190,7 +193,7 @@ func (r *pendingReport) cameWith(quorum []wire.Endorsement) (macs []sig.MACs, pa
 	return macs, paths
 }
 
-func (p *Pool) dropReports(chain int) {
+func (p *Pool) dropReports(chain wire.ChainID) {
 	p.chains[chain] = slices.DeleteFunc(p.chains[chain], func(r *pendingReport) bool {
 		r.dropped = p.outdated(p.final, r.report) || p.refuted(r.report, r.basis) || !r.guessedRight(p.n)
 		if r.dropped {
@@ -209,8 +212,8 @@ func (p *Pool) dropReports(chain int) {
 // whose reports had once fallen a rotation behind would stay there: each leader would have only the one that it was sent.
 func (p *Pool) Relay(tip *ledger.State, view wire.View) (shares []wire.ReportShare) {
 	bytes, maxRelays := 0, p.n.Sequencers().Size()
-	for _, reports := range p.chains {
-		for _, r := range reports {
+	for _, chain := range p.reporting {
+		for _, r := range p.chains[chain] {
 			if p.outdated(tip, r.report) || tip.Refuses(p.n, tip.Slot+1, r.report) != nil {
 				continue
 			}
