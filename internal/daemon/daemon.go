@@ -63,7 +63,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	} else if err != nil {
 		return err
 	}
-	h.Govern(role.LeastProcs)
+	if h.Govern(role.LeastProcs); role.ReservesProcessor {
+		h.ReserveProcessor()
+	}
 	watch.attach(h)
 	host.PreferTurns(startingTurn)
 	ctx, stop := context.WithCancel(ctx)
