@@ -63,9 +63,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	} else if err != nil {
 		return err
 	}
-	if h.Govern(role.LeastProcs); role.ReservesProcessor {
-		h.ReserveProcessor()
-	}
+	h.Govern(role.LeastProcs)
 	watch.attach(h)
 	host.PreferTurns(startingTurn)
 	ctx, stop := context.WithCancel(ctx)

@@ -25,8 +25,6 @@ type Role struct {
 	Turn time.Duration
 	// LeastProcs is how many processors the node keeps under any load.
 	LeastProcs int
-	// ReservesProcessor is for a role whose loop everyone waits for, beside many computations. See host.Host.ReserveProcessor.
-	ReservesProcessor bool
 	// API, if set, makes the server for clients once Start has run.
 	API func(*host.Host, *slog.Logger, *prometheus.Registry) (API, error)
 }

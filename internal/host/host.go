@@ -38,7 +38,6 @@ type Host struct {
 	alarm       *alarm
 	turns, busy prometheus.Counter
 	queue       queue
-	computes    computeQueue
 
 	// turning is held during each turn, and guards the links and these fields.
 	turning  sync.Mutex
@@ -49,7 +48,6 @@ type Host struct {
 	disk     disk
 	governor *governor // nil unless Govern was called
 	spare    []func()
-	reserved bool          // see ReserveProcessor
 	inlined  time.Duration // the cost of this turn's inline work
 	polled   time.Time
 	alarmAt  time.Time

@@ -8,8 +8,13 @@ import (
 	"harborline.example/harborline/internal/timing"
 )
 
-// pollEvery is how often a loop that never gets to sleep looks at its sockets and lets other goroutines run.
-const pollEvery = time.Millisecond
+const (
+	// inlineBudget is how much of a turn's Compute runs on the loop. Handing work to another thread costs two
+	// wakeups, about 100 µs in all, and is worth that only if it lets much work run in parallel.
+	inlineBudget = time.Millisecond
+	// pollEvery is how often a loop that never gets to sleep looks at its sockets and lets other goroutines run.
+	pollEvery = time.Millisecond
+)
 
 // queue is the events that wait for a turn.
 //
@@ -160,3 +165,23 @@ func (h *Host) wakeAt(deadline, now time.Time) {
 		h.alarm.set(deadline.Sub(now))
 	}
 }
+
+// Compute implements node.Env. Inline work has the next turn, so this turn's messages do not wait for it.
+func (h *Host) Compute(cost time.Duration, work, done func()) {
+	if h.inlined+cost > inlineBudget {
+		due := time.Now().Add(cost)
+		h.Work(func() {
+			work()
+			h.delayed.Add(int64(max(time.Since(due), 0)))
+		}, done)
+		return
+	}
+	h.inlined += cost
+	h.queue.add(func() {
+		work()
+		done()
+	})
+}
+
+// computeDelay is how much longer than their cost all Computes on other goroutines have taken.
+func (h *Host) computeDelay() time.Duration { return time.Duration(h.delayed.Load()) }

@@ -56,7 +56,7 @@ func startStorage(cfg node.Config) (node.Core, error) {
 func gatewayRole(folder *layout.Folder) daemon.Role {
 	var core *gateway.Gateway
 	return daemon.Role{
-		Turn: 500 * time.Microsecond, ReservesProcessor: true,
+		Turn: 500 * time.Microsecond,
 		Start: func(cfg node.Config) (_ node.Core, err error) {
 			core, err = gateway.New(cfg)
 			return core, err
