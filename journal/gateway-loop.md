@@ -33,6 +33,23 @@ We also expected a large heap of flights: a collection marks for about 6 ms, and
 | slots pass over idle chains, and turns over chains without tickets | with 1,000 chains those loops took 0.011 cores, or 180 µs between a slot's arrival and "saved" |
 | a busy stream keeps its queue across heartbeats | it was 4% of the garbage |
 
+With all of these the four gateways took 2.85 to 3.02 cores at peak, in four runs of 6 s on an idle machine of 32 cores. **That misses the aim.** A run before them, at another hour, had 3.1.
+Reads' p99 was 33 to 36 ms. The 58 ms of an earlier measurement did not come back, and its cause was not found.
+
+## Past capacity
+
+`full-small.toml` fills 26 to 28 of those 32 cores, and a gateway's loop is then in a turn for over 80% of the time, on about a third of a core. We took the cause to be Go's scheduler, which has no priorities, so that the
+loop waits behind eight checks of 6 ms. The commit "Keep one of a gateway's processors free of checks" queues those in the host. These runs of 8 s were made in turn.
+
+| | transactions' p99, ms | the busiest loop | bundles' p99 at peak, ms |
+|---|---|---|---|
+| as it is | over 1% unsent; 2,973 | 0.92, 0.87 | 87, 82 |
+| one processor kept free | 2,296; 1,026 | 0.86, 0.80 | 86, 84 |
+| and nothing over 100 µs computed on the loop | 2,061; 2,629 | 0.84, 0.86 | |
+
+The goal is 250 ms, so that was at most a small part of the cause. A gateway with two cores would also lose nearly half its rate of wallets' signatures (reasoned). The next commit takes it out.
+Our next guess, which is not tested, is the system's scheduler: after each slot 120 executors want a core at once, and the loop gets one thread's share.
+
 ## Not built
 
 These are estimates.
@@ -42,5 +59,6 @@ These are estimates.
 | a cache of decompressed keys | a third of the signers would hit, and save a sixth of a check |
 | groups of 512 signatures | 7% cheaper, but a check would take 10 ms |
 | pushes to a standby once in four slots | 0.04 cores in all, and a standby that takes over would lack them |
+| receipts that are not checked | 0.1 cores in all, but one lying storage node could stall a lane for a rotation of leaders |
 | frames every 4 ms | 0.1 cores in all, for 2 ms |
 | a second round of reads in each slot | 3 ms off reads' p99, for a fifth more messages |

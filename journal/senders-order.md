@@ -87,11 +87,12 @@ client had to pursue it, long after its sender's later calls had passed it.
 | a gateway says that a call waits, and the client leaves it there; a call names those that it follows, and is sent back if one was refused | 6, 22 |
 | a copy for a chosen gateway waits for earlier calls, also when its original was refused | 13, 1, 2 |
 
-The last two runs were traced. All three aborts were the benchmark's own copies of calls that had ended with a refusal, sent after later calls. Those must abort. The run with 13 was not traced.
+The last two runs were traced. All three aborts were the benchmark's own copies of calls that had ended with a refusal, sent after later calls. Those must abort. The run with 13 was not traced, nor was one of the whole
+workload, cut to 18 s on 32 cores, which had 8 beside 33,858 refusals. In `full-small.toml` none was overtaken in five runs without refusals, and 9 in the one with them.
 
 | rejected | why |
 |---|---|
 | the gateway refuses a lane's higher numbers for a while after a refusal | it cannot know whether the client has given the first up, so it needs a timer, and refuses calls that should pass |
 | a call is sent back unless the one before it is still open | far from the gateway, that one is often final by then |
 | the followers get the first one's refusal | a call on a healthy chain would be told that another chain lags |
-| say "waiting" only if the chain lags | this was built. Past capacity clients then still sent copies, which added to the load, and 5 to 68 calls in 700,000 were overtaken |
+| say "waiting" only if the chain lags | this was built. Past capacity clients then still sent copies, which added to the load |
