@@ -68,6 +68,7 @@ The first two runs of 100 million keys ended at a time limit. The genesis took 1
 A third of what is left of a genesis is the application's own. With all but the second change, `big-state-faults` ran once on 32 cores, and passed every check.
 The genesis took 117 s, the p99 at 25,000 a second was 50 ms, and a restart took 7 s. The emptied executor
 [never caught up](bugs/snapshot-after-snapshot.md), and peaked at 3.5 GB, since its genesis and the snapshot each took their full memory. The genesis now goes on in small layers once a snapshot comes.
+In a second run it had its snapshot after 34 s, was ready after 53, and peaked at 2.6 GB. That genesis took 121 s, of which about 100 were the application's one goroutine.
 
 ## Not done
 
