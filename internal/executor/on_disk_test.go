@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
@@ -140,15 +141,37 @@ func TestARebuildTakesTheRoomOfStoresThatAreOfNoUse(t *testing.T) {
 	}
 }
 
+// mostReads take a tenth of a second on an SSD.
+const mostReads = 1000
+
 func TestFuelBoundsTheTimeThatACallWaitsForTheDisk(t *testing.T) {
 	t.Parallel()
-	const keys, mostReads = 15_000, 1000 // which take a tenth of a second on an SSD
+	reason, reads := searchOnDisk(t, func(*app.Context) {})
+	require.Equal(t, app.ErrOutOfFuel.Code, reason.Name)
+	require.LessOrEqual(t, reads, mostReads)
+}
+
+func TestACallThatIsFreeOfTheCapOnKeysWaitsNoLonger(t *testing.T) {
+	t.Parallel()
+	reason, reads := searchOnDisk(t, (*app.Context).AllowManyKeys)
+	require.Zero(t, reason)
+	var broken error
+	if reads > mostReads {
+		broken = fmt.Errorf("the chain waited for %d reads of one call", reads)
+	}
+	knownbug.Shows(t, broken)
+}
+
+// searchOnDisk makes a call that reads many cold keys, and returns how it ended and how many pages it read.
+func searchOnDisk(t *testing.T, begin func(*app.Context)) (_ wire.Reason, reads int) {
+	const keys = 15_000
 	w, n := withMemory(t, 1, littleMemory)
 	w.addCall("search", func(ctx *app.Context, p payment) {
 		if p.Amount > 0 {
 			ctx.Set(fmt.Sprint("ballast", p.Amount), make([]byte, app.MaxValueBytes))
 			return
 		}
+		begin(ctx)
 		for key := range keys {
 			ctx.Get(fmt.Sprint(key))
 		}
@@ -160,9 +183,9 @@ func TestFuelBoundsTheTimeThatACallWaitsForTheDisk(t *testing.T) {
 	w.Run(15 * time.Second)
 	before, search := w.metric(n, "page_reads_total"), w.sign("search", payment{}, 1)
 	w.submit(0, search)
-	require.Equal(t, app.ErrOutOfFuel.Code, w.outcome(0, search).Reason.Name)
+	reason := w.outcome(0, search).Reason
 	w.requireSameRoots(1)
-	require.LessOrEqual(t, w.metric(n, "page_reads_total")-before, float64(mostReads))
+	return reason, int(w.metric(n, "page_reads_total") - before)
 }
 
 // Each kind of operation on pages meets each kind of fault, while a state moves to the disk, runs, restarts and is rebuilt.
