@@ -14,10 +14,11 @@ import (
 )
 
 func describeCommand() *cobra.Command {
-	return Online(&cobra.Command{
+	var typeScript bool
+	cmd := Online(&cobra.Command{
 		Use:     "describe CHAIN [CALL | QUERY | EVENT]",
 		Short:   "List a chain's calls, queries and events, or explain one",
-		Example: "  harborline describe exchange\n  harborline describe exchange order",
+		Example: "  harborline describe exchange\n  harborline describe exchange order\n  harborline describe exchange --typescript > exchange.ts",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(in *Invocation, args []string) error {
 		if err := in.describe(args[0]); err != nil {
@@ -30,17 +31,26 @@ func describeCommand() *cobra.Command {
 		}
 		all := methodNames(slices.Concat(d.Calls, d.Queries))
 		d.Calls, d.Queries = slices.DeleteFunc(d.Calls, drop), slices.DeleteFunc(d.Queries, drop)
+		d.Scheduled = slices.DeleteFunc(d.Scheduled, drop)
 		d.Events = slices.DeleteFunc(d.Events, func(e app.Announcement) bool { return len(args) == 2 && e.Name != args[1] })
-		if len(args) == 2 && len(d.Calls)+len(d.Queries)+len(d.Events) == 0 {
+		if len(args) == 2 && len(d.Calls)+len(d.Queries)+len(d.Scheduled)+len(d.Events) == 0 {
 			return badInput("%s has no %q; it has %s", args[0], args[1], someOf(all))
 		}
 		return in.Print(d, func(w io.Writer) {
+			if typeScript {
+				id, _ := in.client.Network().ChainNamed(args[0])
+				writeTypeScript(w, args[0], id, &d)
+				return
+			}
 			fmt.Fprintf(w, "%s runs %s, version %d.\n", args[0], safe(d.Name), d.Version)
 			for _, m := range d.Calls {
 				write(w, "call", m)
 			}
 			for _, m := range d.Queries {
 				write(w, "query", m)
+			}
+			for _, m := range d.Scheduled {
+				write(w, "scheduled", m)
 			}
 			for _, e := range d.Events {
 				writeSummary(w, "event", app.Method{Name: e.Name, Doc: e.Doc, Args: e.Data})
@@ -50,6 +60,8 @@ func describeCommand() *cobra.Command {
 			}
 		})
 	})
+	cmd.Flags().BoolVar(&typeScript, "typescript", false, "write a module with their types, for the TypeScript client")
+	return cmd
 }
 
 func writeSummary(w io.Writer, kind string, m app.Method) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,4 +25,15 @@ call supply
     sends UINT64: a receipt
 `, text.String())
 	require.Panics(t, func() { app.Sends[uint64](a, "missing", "") })
+}
+
+func TestAChainsTextStaysTextInItsTypes(t *testing.T) {
+	const attack = "*/ steal(); /*\n\"; steal(); //"
+	hostile := &app.Schema{Type: "object", Properties: map[string]*app.Schema{attack: {Type: attack, Description: attack}, "none": nil}}
+	var text strings.Builder
+	writeTypeScript(&text, "shop", 1, &app.Description{
+		Name: attack, Calls: []app.Method{{Name: attack, Doc: attack, Args: hostile}}, Events: []app.Announcement{{Name: attack, Doc: attack}},
+	})
+	code := regexp.MustCompile(`//.*|(?s:/\*.*?\*/)|"(?:[^"\\\n]|\\.)*"`).ReplaceAllString(text.String(), "")
+	require.NotContains(t, code, "steal")
 }

@@ -14,20 +14,29 @@ import { type LocalNetwork, packageDir, serve } from "../support.js";
 
 const program = (genesis: string, seed: string) => `
 import { Client, Key } from "@harborline/client";
+import * as payments from "./payments.js";
+import * as points from "./points.js";
+import * as exchange from "./exchange.js";
 
 const client = await Client.connect(${JSON.stringify(genesis)});
 const args = { to: Key.generate().account, amount: 30n };
-const legs = ["payments", "points"].map((chain) => ({ chain, method: "transfer", args }));
+const legs = [payments.call("transfer", args), points.call("transfer", args)];
+// @ts-expect-error: the amount is missing
+payments.call("transfer", { to: args.to });
+// @ts-expect-error: it has no such call
+payments.call("order", {});
+exchange.call("order", { market: 0, side: "buy", price: 1, size: 1, receive: [{ chain: payments.id, amount: 1 }] });
 const outcome = await client.submit(client.build({ legs }, Key.fromSeed("${seed}")), { verifySaved: true });
-const { readings } = await client.read([{ chain: "points", name: "balance", args: { account: args.to } }]);
+const { balance } = await points.read(client, "balance", { account: args.to });
+const paid = payments.eventsOf(outcome).map((event) => event.name === "transfer" && event.data.amount);
 for await (const { outcomes } of client.watch("points", { from: outcome.slot })) {
-  console.log(JSON.stringify([outcome.committed, readings[0]?.result, outcomes.some(({ id }) => id === outcome.id)]));
+  console.log(JSON.stringify([outcome.committed, balance, paid, outcomes.some(({ id }) => id === outcome.id)]));
   break;
 }
 `;
-const expected = '[true,{"balance":30},true]';
+const expected = "[true,30,[30],true]";
 
-export function testPackage({ scratch, genesis, alice }: LocalNetwork): void {
+export function testPackage({ scratch, genesis, alice, program: harborline, dir }: LocalNetwork): void {
   const project = join(scratch, "project");
   const run = async (cwd: string, command: string, ...args: string[]) =>
     (await promisify(execFile)(command, args, { cwd })).stdout.trim();
@@ -37,6 +46,11 @@ export function testPackage({ scratch, genesis, alice }: LocalNetwork): void {
     const tarball = await run(packageDir, "npm", "pack", "--silent", "--ignore-scripts", "--pack-destination", project);
     writeFileSync(join(project, "package.json"), '{"type": "module"}');
     writeFileSync(join(project, "main.ts"), program(genesis, alice.exportSeed()));
+    for (const chain of ["payments", "points", "exchange"])
+      writeFileSync(
+        join(project, `${chain}.ts`),
+        await run(project, harborline, "describe", chain, "--typescript", "--dir", dir),
+      );
     await run(project, "npm", "install", "--prefer-offline", "--no-audit", `./${tarball}`);
     const compiler = join(packageDir, "node_modules/typescript/bin/tsc");
     await run(project, process.execPath, compiler, "--strict", "--module", "nodenext", "--target", "es2022", "main.ts");
