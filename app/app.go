@@ -91,6 +91,7 @@ type program struct {
 	calls       map[string]binder
 	replayed    [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
 	queries     map[string]binder
+	scheduled   map[string]binder
 	runs        map[string]bool // the packages that declare its calls, its queries or its genesis
 	reserved    []reservation
 
@@ -129,6 +130,7 @@ func New(name string, version uint32) *Application {
 		description: Description{Name: checkName(name), Version: version},
 		calls:       map[string]binder{},
 		queries:     map[string]binder{},
+		scheduled:   map[string]binder{},
 		runs:        map[string]bool{},
 		absent:      map[string]wire.Rules{},
 	}

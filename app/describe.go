@@ -22,6 +22,8 @@ type Description struct {
 	Calls   []Method       `json:"calls"`
 	Queries []Method       `json:"queries"`
 	Events  []Announcement `json:"events,omitempty"`
+	// Scheduled are the calls that only the chain itself makes.
+	Scheduled []Method `json:"scheduled,omitempty"`
 }
 
 // Method is a call or a query.

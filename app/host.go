@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"runtime/debug"
+	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
 	"harborline.example/harborline/internal/quirk"
@@ -104,7 +105,11 @@ func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
 	case name == SetKeysCall && quirk.Of(quirk.Under(a.rules)).NoKeys, a.rules < wire.NewestRules && a.rules <= a.absent[name]:
 		return &Decoded{err: ErrUnknownMethod}
 	}
-	d := a.decode(a.callsInForce()[name], args, wire.MaxResultBytes, limit)
+	bind := a.callsInForce()[name]
+	if bind == nil && strings.HasPrefix(name, scheduledMark) {
+		bind = a.scheduled[name[len(scheduledMark):]]
+	}
+	d := a.decode(bind, args, wire.MaxResultBytes, limit)
 	if d != nil {
 		d.isCall = true
 	}

@@ -178,7 +178,9 @@ func (h *holdRecorder) Set(key string, value []byte) {
 
 func (h *holdRecorder) note(key string) {
 	table, _, _ := strings.Cut(key, "/")
-	table = clip(table, wire.MaxNameBytes)
+	if table = clip(table, wire.MaxNameBytes); IsAppointmentKey(key) {
+		table = "the schedule"
+	}
 	if !IsConstant(key) && !authority.IsKey(key) && len(h.tables) < maxTrialHolds && !slices.Contains(h.tables, table) {
 		h.tables = append(h.tables, table)
 	}

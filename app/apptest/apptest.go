@@ -103,9 +103,6 @@ func (n *Network) Add(name string, application *app.Application, genesis []byte,
 	return c
 }
 
-// Advance moves the time that later calls, queries and dry runs see. Nothing else moves it.
-func (n *Network) Advance(d time.Duration) { n.now = n.now.Add(d) }
-
 func (c *Chain) requireSame(what string, first, second any) {
 	c.net.t.Helper()
 	if !reflect.DeepEqual(first, second) {

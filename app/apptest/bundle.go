@@ -148,10 +148,15 @@ func (n *Network) RunTogether(bundles ...Bundle) []*Outcome {
 				return outcome, &outcome.Legs[at], &legs[at].leg
 			}
 			for _, ran := range out.Provisional {
-				_, leg, call := legOf(ran.ID)
-				leg.Holds = c.holds(ran.ID, call)
+				if _, submitted := byID[ran.ID]; submitted {
+					_, leg, call := legOf(ran.ID)
+					leg.Holds = c.holds(ran.ID, call)
+				}
 			}
 			for _, final := range out.Outcomes {
+				if final.Place.Batch == resolve.ScheduledBatch {
+					continue
+				}
 				open--
 				outcome, leg, _ := legOf(final.ID)
 				outcome.Slots, leg.Result, leg.Events = slots, final.Result, final.Events

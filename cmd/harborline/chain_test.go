@@ -99,11 +99,12 @@ signer = "operator"
 args = { to = "alice", amount = 5 }
 `
 
-// secondVersion adds a query, and five ways for a chain to harm itself.
+// secondVersion adds a query, a scheduled call, and five ways for a chain to harm itself.
 const secondVersion = `package main
 
 import (
 	"os"
+	"time"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/executor"
@@ -124,6 +125,10 @@ func main() {
 		for {
 			ctx.Get("key")
 		}
+	})
+	app.Scheduled(next, "ring", "", func(ctx *app.Context, text string) error { ctx.Emit("rang", text); return nil })
+	app.Call(next, "remind", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		return app.None{}, ctx.Schedule("bell", ctx.Time().Add(time.Second), "ring", "curtain")
 	})
 	executor.Main(newApp(1), next)
 }
@@ -229,6 +234,9 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	restart(secondVersion)
 	require.Contains(t, a.run(0, "read tickets motto"), "encore")
 	a.requireHoldings(2)
+
+	a.run(0, "call tickets remind --from bob")
+	a.start("watch tickets --from-slot 1 --event rang --count 1").await("curtain") // with no further submission to any chain
 
 	require.Contains(t, a.run(3, "call tickets hoard --from bob"), "out_of_fuel")
 	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")

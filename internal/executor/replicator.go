@@ -414,12 +414,13 @@ func (r *replicator) steerFollower(now time.Time) {
 	timer, asked := r.nextStep(), r.queries.Awaited(f.Head())
 	// Asking costs a message. While slices come in a row, the next will pass the timer anyway, or else the follower
 	// probes after a short silence. A standby at rest can wait for either.
-	if !r.inRow && !r.signer.resting() && timer > f.Head() && (asked == 0 || timer < asked) {
+	alarm := r.runner.Replica().Chain.IsAlarm(timer) // is not expected soon, so no probe would pass it
+	if (!r.inRow || alarm) && !r.signer.resting() && timer > f.Head() && (asked == 0 || timer < asked) {
 		f.Wake(timer)
 	} else {
 		f.Wake(asked)
 	}
-	f.Expect(timer != 0 || asked != 0 || r.missesNews || r.inbox.AwaitsOrder(now))
+	f.Expect((timer != 0 && !alarm) || asked != 0 || r.missesNews || r.inbox.AwaitsOrder(now))
 }
 
 // answers reports whether new calls get their outcomes from this executor. A doubt of the follower's ends once slots come.

@@ -159,6 +159,9 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 			}
 		}
 	}
+	if it.isScheduled() && reason.Cause != wire.Committed && reason.Cause != wire.Failed {
+		c.retryScheduled(it)
+	}
 	c.ended = append(c.ended, outcome)
 	c.endedFor = append(c.endedFor, it.gateway)
 	c.endedBy = append(c.endedBy, wire.Call{Signer: it.account(), Method: it.method})
@@ -232,7 +235,7 @@ func (c *Chain) report() *wire.Report {
 	if c.forfeits() {
 		c.verdicts = c.verdicts[:0]
 		return nil
-	} else if len(c.verdicts) == 0 && !heartbeat {
+	} else if len(c.verdicts) == 0 && !heartbeat && !c.asksTime {
 		return nil
 	}
 	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: drain(&c.verdicts, nil)}

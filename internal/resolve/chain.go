@@ -21,6 +21,7 @@ type Chain struct {
 	growth      growth
 	gas         gasBudget
 	migration   migration
+	alarm       wire.Slot         // in which it looks after its scheduled calls, or 0 if it has none
 	items       map[wire.ID]*item // all without an outcome
 	unconfirmed []ownReport
 	ids         *idset.Set
@@ -58,6 +59,8 @@ type Chain struct {
 	out          *Output
 	blocks       wire.EVMBlocks
 	block        uint64 // the slot's own, or 0 unless the chain runs the EVM
+	toldTime     bool   // the slice is not empty
+	asksTime     bool   // so it sends a report, even without verdicts
 	ready        line
 	verdicts     []wire.Verdict
 	ended        []wire.Outcome
@@ -164,8 +167,13 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 		return nil, err
 	}
 	c.tryReady(lastPhaseHolding)
+	heeded := c.toldTime || timer == in.Slot // any other slot may be left out
+	if heeded {
+		c.startScheduled()
+	}
 	c.admitBatches(final, &in)
 	c.tryReady(phaseDeciding)
+	c.asksTime = (heeded || len(c.keys.rescheduled) > 0) && c.setAlarm()
 	return c.finish(), nil
 }
 
@@ -209,7 +217,7 @@ func (c *Chain) begin(final Store, in *Input) {
 	c.guard.haltIfFailed()
 	c.restack()
 	c.slot, c.keys.base, c.trialFuel, c.outcomeBytes = in.Slot, &c.guard, 0, 0
-	if len(in.Reports) > 0 || len(in.Batches) > 0 {
+	if c.toldTime = len(in.Reports) > 0 || len(in.Batches) > 0; c.toldTime {
 		c.time = max(c.time, in.Time)
 		c.forgetExpired()
 	}
@@ -240,7 +248,7 @@ func (c *Chain) Seal() {
 	c.updateDigest()
 	out.Report = c.report()
 	out.Digest = c.digest
-	c.out = nil
+	c.out, c.toldTime, c.asksTime = nil, false, false
 	clear(c.trials)
 }
 
@@ -280,7 +288,15 @@ func (c *Chain) keep(it *item, s stage) {
 }
 
 // NextTimer is the next slot that must be stepped even if its slice is empty, or 0 if there is none.
-func (c *Chain) NextTimer() (next wire.Slot) {
+func (c *Chain) NextTimer() wire.Slot {
+	if next := c.nextDeadline(); c.alarm == 0 || (next != 0 && next < c.alarm) {
+		return next
+	}
+	return c.alarm
+}
+
+// nextDeadline is NextTimer without the alarm.
+func (c *Chain) nextDeadline() (next wire.Slot) {
 	consider := func(slot wire.Slot) {
 		if next == 0 || slot < next {
 			next = slot

@@ -60,6 +60,7 @@ func (c *summary) Code(coder *codec.Coder) {
 	c.migration.Code(coder)
 	codec.Uints(coder, &c.closed, maxStored)
 	c.gas.Code(coder)
+	codec.Uint(coder, &c.alarm)
 }
 
 func (c *Chain) updateDigest() {

@@ -90,6 +90,8 @@ func (it *item) isLeg() bool { return it.chains != nil }
 func (it *item) methodToRun() string {
 	if it.several {
 		return wire.SeveralCalls
+	} else if it.isScheduled() {
+		return app.ScheduledMethod(it.method)
 	}
 	return it.method
 }

@@ -2,6 +2,8 @@ package resolve
 
 import (
 	"hash/maphash"
+
+	"harborline.example/harborline/app"
 )
 
 const (
@@ -43,7 +45,8 @@ type keyTable struct {
 	loose   []*cell   // those that may have to be unloaded or dropped
 	spare   *cellPool // takes those that are dropped
 
-	stateBytes int64 // of final state with this slot's writes, as its limit counts them
+	rescheduled []rescheduling
+	stateBytes  int64 // of final state with this slot's writes, as its limit counts them
 }
 
 func newKeyTable(spare *cellPool) keyTable {
@@ -123,6 +126,9 @@ func (t *keyTable) keepLoaded(k *cell, final []byte) {
 
 func (t *keyTable) write(k *cell, value []byte) {
 	t.stateBytes += stateBytes(k.key, value) - stateBytes(k.key, t.read(k))
+	if app.IsAppointmentKey(k.key) {
+		t.rescheduled = append(t.rescheduled, rescheduling{k.key, k.final, value})
+	}
 	k.final, k.loaded = value, true
 	if !k.written {
 		k.written, t.written = true, append(t.written, k)

@@ -26,6 +26,7 @@ type snapshot struct {
 	items       []*item // by position
 	closed      []cohort
 	gas         gasBudget
+	alarm       wire.Slot
 }
 
 func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
@@ -33,7 +34,7 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 // Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
 func (c *Chain) Snapshot() []byte {
 	return codec.Encode(&snapshot{
-		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition), c.closed, c.gas,
+		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition), c.closed, c.gas, c.alarm,
 	})
 }
 
@@ -52,7 +53,7 @@ func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, 
 	c := New(cfg)
 	c.ids = ids
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
-	c.growth, c.migration, c.closed, c.gas = s.growth, s.migration, s.closed, s.gas
+	c.growth, c.migration, c.closed, c.gas, c.alarm = s.growth, s.migration, s.closed, s.gas, s.alarm
 	for _, r := range s.unconfirmed {
 		c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	}
@@ -110,6 +111,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 	s.codeInherited(c)
 	codec.Uints(c, &s.closed, maxStored)
 	s.gas.Code(c)
+	codec.Uint(c, &s.alarm)
 }
 
 // codeInherited codes the part that an Inheritance has too. Package frozen writes these very bytes, so a field that is added

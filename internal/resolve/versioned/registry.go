@@ -58,6 +58,11 @@ func (c *Chain) NextStepUpTo(n *wire.Network, last wire.Slot) wire.Slot {
 	return next
 }
 
+// IsAlarm reports whether a slot that NextStep has named is only one for a scheduled call, as for resolve.Chain.OnlyAlarm.
+func (c *Chain) IsAlarm(step wire.Slot) bool {
+	return !c.Frozen() && c.Live().OnlyAlarm() && step == c.NextTimer()
+}
+
 // repairSlot is the first slot under version 3 of the rules for a chain that began under the legacy ones, or else 0.
 func repairSlot(n *wire.Network, chain wire.ChainID) wire.Slot {
 	if !n.RulesAt(n.Registered(chain)).Legacy() {

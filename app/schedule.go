@@ -1,0 +1,69 @@
+package app
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Limits of a scheduled call. The limit on state bounds their number.
+const (
+	MaxScheduledArgsBytes = 4 << 10
+	// FuelPerSchedule is what Schedule and Unschedule burn for the chain's own index, besides the fuel of a write.
+	FuelPerSchedule = 32 * FuelPerAccess
+)
+
+// Scheduled declares a call that the chain makes by itself, at a time that Context.Schedule has set. No submission can make it.
+//
+// It is a transaction, with an outcome and events in the chain's history. Its Signer is an account that has no key and no funds. If it
+// fails it has no effect, and is not made again.
+func Scheduled[A any](a *Application, name, doc string, run func(*Context, A) error) {
+	declare(a.noteRunning(run), a.scheduled, &a.description.Scheduled, name, doc, func(ctx *Context, args A) (None, error) {
+		return None{}, run(ctx, args)
+	})
+}
+
+// Schedule has the chain make a call that Scheduled has declared, once, when its time has reached at. The name is the caller's own, and
+// replaces any call that waits under it. Like a write, this takes effect only if the running call commits, and holds only that name.
+//
+// Once the chain's time has reached at, the call can be neither replaced nor taken back. Others may run before it, so they should
+// look at Time.
+func (c *Context) Schedule(name string, at time.Time, method string, args any) error {
+	data, err := c.encodeJSON(args)
+	switch {
+	case err != nil:
+		return c.fail(refusal(err))
+	case c.genesis && c.time == 0:
+		return c.fail(ErrFailed.Withf("the genesis has no time, so only a call or a migration can schedule"))
+	case len(data) > MaxScheduledArgsBytes:
+		return c.fail(ErrTooLarge.Withf("a scheduled call's arguments may have %d bytes", MaxScheduledArgsBytes))
+	case at.After(c.Time().AddDate(100, 0, 0)):
+		return c.fail(ErrBadArguments.Withf("a call can be scheduled at most 100 years ahead"))
+	case len(method) > wire.MaxNameBytes || (c.program != nil && c.program.scheduled[method] == nil):
+		return c.fail(ErrUnknownMethod.Withf("app.Scheduled has declared no call %+.20q", method))
+	}
+	if c.program != nil {
+		if d := c.program.under[c.rules-1].decodeCall(ScheduledMethod(method), data, MaxDecodedBytes); d.err != nil {
+			return c.fail(d.err)
+		}
+	}
+	if at.Before(c.Time()) {
+		at = c.Time()
+	}
+	c.setScheduled(name, codec.Encode(&Appointment{wire.TimeOf(at), method, data}))
+	return nil
+}
+
+// Unschedule takes back the call that waits under a name, if there is one.
+func (c *Context) Unschedule(name string) { c.setScheduled(name, nil) }
+
+func (c *Context) setScheduled(name string, value []byte) {
+	key := AppointmentKey(sha256.Sum256([]byte(name)))
+	if c.bounded && !c.memory.reach.add(key) {
+		c.stop(errManyStateKeys)
+	}
+	c.burn(FuelPerSchedule + len(name) + FuelPerByteSaved*len(value))
+	c.host.Set(key, value)
+}

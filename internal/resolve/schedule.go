@@ -1,0 +1,130 @@
+package resolve
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A call schedules another by writing an app.Appointment under a name. As that write becomes final, the chain enters it in its
+// app.Agenda. Once the chain's time has reached it, it leaves the state, and becomes a transaction ahead of the slot's entries.
+//
+// Only a slice that is not empty tells the time. So a chain with appointments sets an alarm, for the slot in which the first would
+// be due at the slowest pace of slots. If nothing has come by then it sends a report, which comes back in a slice with the time.
+
+const (
+	// ScheduledBatch is the batch in the place of a scheduled call. No block has so many.
+	ScheduledBatch = math.MaxUint16
+
+	// A slot starts scheduled calls until it has looked at so many, or they have burnt so much. The others start in later slots.
+	scheduledPerSlot     = 256
+	scheduledFuelPerSlot = app.MaxFuel / 4
+
+	// longestAlarm bounds how late a call is on an idle chain after the log has stood still: two minutes.
+	longestAlarm = 480
+	// retryAfter is when a scheduled call that the chain had no room for is made again.
+	retryAfter = 2 * time.Second
+)
+
+// rescheduling is a change of an appointment that the agenda does not show yet.
+type rescheduling struct {
+	key           string
+	before, after []byte
+}
+
+func (it *item) isScheduled() bool { return it.place.Batch == ScheduledBatch }
+
+// agendaHost is the app.Host of the agenda, whose keys no call can hold.
+type agendaHost struct{ keys *keyTable }
+
+func (h agendaHost) Get(key string) []byte                     { return h.keys.read(h.keys.get(key)) }
+func (h agendaHost) Set(key string, value []byte)              { h.keys.write(h.keys.get(key), value) }
+func (h agendaHost) Change(key string, delta int64) *app.Error { return Change(h, key, delta) }
+
+// agenda returns it up to date.
+func (c *Chain) agenda() app.Agenda {
+	agenda := app.Agenda{Host: agendaHost{&c.keys}}
+	for _, r := range c.keys.rescheduled {
+		agenda.Follow(r.key, r.before, r.after)
+	}
+	if c.keys.rescheduled = nil; c.alarm == 0 {
+		c.alarm = c.slot // until setAlarm
+	}
+	return agenda
+}
+
+// hasAppointments may also hold in the slot that ends the last one.
+func (c *Chain) hasAppointments() bool { return c.alarm != 0 || len(c.keys.rescheduled) > 0 }
+
+func (c *Chain) keepsAppointments() bool {
+	return !c.migration.active() && !c.cfg.Suspended && !c.forfeits()
+}
+
+// startScheduled passes over an appointment that unresolved work may yet replace or take back.
+func (c *Chain) startScheduled() {
+	if !c.hasAppointments() || !c.keepsAppointments() {
+		return
+	}
+	looked, fuelBefore := 0, c.out.Fuel
+	for next := range c.agenda().Items() { // which changes only in the next call of agenda
+		if looked++; next.At > c.time || looked > scheduledPerSlot || c.out.Fuel-fuelBefore > scheduledFuelPerSlot {
+			return
+		}
+		if k := c.keys.get(app.AppointmentKey(next.Name)); !k.held && k.users == 0 {
+			appointment := app.DecodeAppointment(c.keys.read(k))
+			c.keys.write(k, nil)
+			c.startAppointment(appointment)
+		}
+	}
+}
+
+func (c *Chain) startAppointment(a app.Appointment) {
+	c.position++
+	it := c.newItem()
+	it.position, it.place, it.method, it.args = c.position, wire.Place{Slot: c.slot, Batch: ScheduledBatch}, a.Method, a.Args
+	unique := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(c.cfg.Chain)), uint64(c.slot))
+	it.id = wire.ID(sig.DigestBytes("harborline/scheduled/1", binary.BigEndian.AppendUint64(unique, c.position)))
+	it.signer = app.Account(it.id) // so that each stands in a line of its own
+	if c.try(it); !it.kept {
+		c.recycle(it)
+	}
+}
+
+// retryScheduled follows the abort of a scheduled call that its application has not refused.
+func (c *Chain) retryScheduled(it *item) {
+	again := app.Appointment{At: c.time.Add(retryAfter), Method: it.method, Args: it.args}
+	c.keys.write(c.keys.get(app.AppointmentKey(it.id)), codec.Encode(&again))
+}
+
+// setAlarm ends a slot. It reports whether the chain has to ask for the time.
+func (c *Chain) setAlarm() (asks bool) {
+	if !c.hasAppointments() {
+		return false
+	}
+	for first := range c.agenda().Items() {
+		wait := retryAfter
+		if c.keepsAppointments() {
+			wait = first.At.Std().Sub(c.time.Std())
+		}
+		switch {
+		case wait <= 0:
+			c.alarm = c.slot + 1
+		case c.toldTime:
+			c.alarm = c.slot + wire.Slot(min((wait-1)/wire.IdleInterval+1, longestAlarm))
+		case c.alarm <= c.slot || len(c.ended) > 0: // an outcome may have brought an earlier appointment
+			c.alarm = c.slot + c.cfg.Params.ReportAge // in case the report misses the log
+			return true
+		}
+		return false
+	}
+	c.alarm = 0
+	return false
+}
+
+// OnlyAlarm reports whether NextTimer is just for a scheduled call. That waits for a time, so it is no reason to hurry the slots.
+func (c *Chain) OnlyAlarm() bool { return c.alarm != 0 && c.nextDeadline() == 0 }
