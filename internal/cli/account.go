@@ -88,9 +88,10 @@ func (in *Invocation) writeKeys(w io.Writer, all []chainKeys) {
 // keyChanging is the flags of a command that changes an account's keys.
 type keyChanging struct {
 	building
-	chains []string
-	change string   // in JSON
-	done   []string // the chains that have it
+	chains  []string
+	change  string // in JSON
+	revokes bool
+	done    []string // the chains that have it
 }
 
 // changingKeys makes such a command. Its arguments are keys.
@@ -117,7 +118,7 @@ func changingKeys(cmd *cobra.Command, plan func(*Invocation, *keyChanging, []cli
 		if err := encodeJSON(&text, change); err != nil {
 			return err
 		}
-		if k.change = text.String(); named {
+		if k.change, k.revokes = text.String(), change.RemoveAll || len(change.Remove) > 0; named {
 			return k.send(in, k.chains)
 		}
 		return k.sendWhereItWorks(in)

@@ -170,18 +170,39 @@ func (k *keyChanging) send(in *Invocation, chains []string) error {
 		return badInput("a file holds one bundle: name at most %d --chains", client.MaxLegs)
 	}
 	for group := range slices.Chunk(chains, client.MaxLegs) {
-		file := &bundleFile{Decider: client.NoDecider, Messages: new([]fileMessage)}
-		for _, chain := range group {
-			file.Legs = append(file.Legs, fileLeg{Chain: chain, Call: app.SetKeysCall, Args: untypedValue(k.change)})
+		err := k.sendTogether(in, group...)
+		if k.revokes && len(group) > 1 && err != nil && failureOf(err).exit == exitAborted && failureOf(err).Retryable {
+			err = k.sendApart(in, group)
 		}
-		if err := k.run(in, file); err != nil {
+		if err != nil {
 			if len(k.done) > 0 {
 				left := slices.DeleteFunc(slices.Clone(k.chains), func(chain string) bool { return slices.Contains(k.done, chain) })
 				in.note("To go on where this stopped, add: --chains %s", strings.Join(left, ","))
 			}
 			return err
 		}
-		k.done = append(k.done, group...)
 	}
 	return nil
+}
+
+func (k *keyChanging) sendTogether(in *Invocation, chains ...string) error {
+	file := &bundleFile{Decider: client.NoDecider, Messages: new([]fileMessage)}
+	for _, chain := range chains {
+		file.Legs = append(file.Legs, fileLeg{Chain: chain, Call: app.SetKeysCall, Args: untypedValue(k.change)})
+	}
+	err := k.run(in, file)
+	if err == nil {
+		k.done = append(k.done, chains...)
+	}
+	return err
+}
+
+// sendApart gets a revocation past the open legs of the key that it revokes. A bundle waits only briefly for those, and a transaction
+// until they end. It returns the first error, once it has tried every chain.
+func (k *keyChanging) sendApart(in *Invocation, chains []string) (first error) {
+	in.note("Sending the change to each chain by itself, so that it can outwait the key's open bundles.")
+	for _, chain := range chains {
+		first = cmp.Or(first, k.sendTogether(in, chain))
+	}
+	return first
 }

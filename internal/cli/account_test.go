@@ -1,7 +1,18 @@
 package cli
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/localnet"
 )
 
 func accountSteps(u *user) {
@@ -55,4 +66,43 @@ func suspendedKeysSteps(u *user) {
 	defer u.run(0, "chain resume exchange")
 	u.run(exitFailed, "account replace bob --account erin --from carol", "Committed", "exchange: chain_suspended", "--chains exchange")
 	require.Regexp(u, `exchange +alice +owner`, u.run(0, "account show erin"))
+}
+
+// A revocation's bundle times out, as it does behind a thief's open leg of the same slot. Here points stops once the bundle is on its way.
+func timedOutRevocationSteps(u *user, net *localnet.Net) {
+	u.run(0, "keys new hal")
+	u.run(0, "account add bob --role owner --chains payments,points --from hal")
+	account := runJSON[[]chainKeys](u, 0, "account show hal --chains payments")[0].Keys[0].Key
+	c, err := client.Open(net.GenesisPath, client.Options{})
+	require.NoError(u, err)
+	defer c.Close()
+	signal := func(s os.Signal, nodes string, count int) {
+		for i := range count {
+			assert.NoError(u, net.Node(fmt.Sprint(nodes, i)).Signal(s))
+		}
+	}
+	cache, err := os.UserCacheDir()
+	require.NoError(u, err)
+	lastSent := func() string {
+		lane, _ := os.ReadFile(filepath.Join(cache, "harborline", "lanes", account.String()))
+		return string(lane)
+	}
+	earlier := lastSent()
+	signal(syscall.SIGSTOP, "storage:", 4) // keeps the bundle from being ordered
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		assert.Eventually(u, func() bool { return lastSent() != earlier }, time.Minute, 10*time.Millisecond)
+		signal(syscall.SIGSTOP, "executor:points:", 3)
+		signal(syscall.SIGCONT, "storage:", 4)
+		assert.Eventually(u, func() bool {
+			keys, err := c.Keys(u.Context(), account, "payments")
+			return err == nil && len(keys[0]) == 1
+		}, 20*time.Second, 50*time.Millisecond, "the key must be revoked on payments while points is still paused")
+		signal(syscall.SIGCONT, "executor:points:", 3)
+	})
+	code, stdout, stderr := u.try("account remove bob --chains payments,points --from hal --timeout 1m")
+	faults.Wait()
+	require.Zero(u, code, stdout+stderr)
+	require.NotContains(u, u.run(0, "account show hal --chains payments,points"), "bob")
+	u.awaitStatus(0, "is healthy")
 }

@@ -34,6 +34,7 @@ func TestCommandsOnALocalNetwork(t *testing.T) {
 	step("sponsors", sponsorSteps)
 	step("only a genesis file", genesisSteps)
 	step("keys on a suspended chain", suspendedKeysSteps)
+	step("a revocation that times out", func(u *user) { timedOutRevocationSteps(u, net) })
 	step("failures", func(u *user) { outageSteps(u, net) })
 }
 

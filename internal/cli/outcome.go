@@ -170,7 +170,7 @@ func (in *Invocation) printOutcome(v outcomeView, took string) error {
 		fmt.Fprintf(w, "id %s\n", v.ID)
 	})
 	if !v.Committed {
-		return exitWith(exitAborted)
+		return &failure{exit: exitAborted, Retryable: v.Reason.Retryable, told: true}
 	}
 	return nil
 }
