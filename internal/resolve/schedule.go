@@ -88,7 +88,7 @@ func (c *Chain) startAppointment(a app.Appointment) {
 	it := c.newItem()
 	it.position, it.place, it.method, it.args = c.position, wire.Place{Slot: c.slot, Batch: ScheduledBatch}, a.Method, a.Args
 	unique := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(c.cfg.Chain)), uint64(c.slot))
-	it.id = wire.ID(sig.DigestBytes("harborline/scheduled/1", binary.BigEndian.AppendUint64(unique, c.position)))
+	it.id = sig.DigestBytes("harborline/scheduled/1", binary.BigEndian.AppendUint64(unique, c.position))
 	it.signer = app.Account(it.id) // so that each stands in a line of its own
 	if c.try(it); !it.kept {
 		c.recycle(it)
