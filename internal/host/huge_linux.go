@@ -29,6 +29,10 @@ func adviseHeap() {
 	if mode, _ := os.ReadFile("/proc/sys/vm/overcommit_memory"); string(mode) == "2\n" { // which counts untouched addresses as memory
 		return
 	}
+	var addresses unix.Rlimit // ulimit -v counts them too
+	if unix.Getrlimit(unix.RLIMIT_AS, &addresses) != nil || addresses.Cur != unix.RLIM_INFINITY {
+		return
+	}
 	_ = unix.Madvise(make([]byte, min(hugeHeap, UsableMemory()/16)), unix.MADV_HUGEPAGE)
 }
 
