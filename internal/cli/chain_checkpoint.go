@@ -57,7 +57,7 @@ func (m *nomination) carryOutFor(in *Invocation, dir string) error {
 		return badInput("%w", err)
 	}
 	n := in.client.Network()
-	seat, _ := n.Seat(key.Public())
+	seat, _ := n.OwnSeat(key.Public())
 	if id, _ := n.ChainNamed(chain); chain != "" {
 		seat, _ = n.SeatIn(id, key.Public())
 	}

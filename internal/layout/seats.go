@@ -82,7 +82,7 @@ func (f *Folder) findSeat() (next bool, err error) {
 		return false, err
 	}
 	var seated bool
-	switch f.Self, seated = f.Network.Seat(f.Key.Public()); {
+	switch f.Self, seated = f.Network.OwnSeat(f.Key.Public()); {
 	case seated && (f.Self.Role != wire.RoleExecutor || !f.Network.EverInLineup(f.Key.Public())):
 		return false, nil
 	case f.Network.EverListed(f.Key.Public()):

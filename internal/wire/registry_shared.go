@@ -25,6 +25,23 @@ func (n *Network) Seat(key sig.PublicKey) (NodeID, bool) {
 	return NodeID{}, false
 }
 
+// OwnSeat is Seat for a process that runs one chain. If others have come to list its key by mistake, it keeps the seat that it had first.
+func (n *Network) OwnSeat(key sig.PublicKey) (NodeID, bool) {
+	r := n.roster.Load()
+	seats := r.executorSeats(key)
+	if len(seats) < 2 {
+		return n.Seat(key)
+	}
+	since := func(seat NodeID) uint32 {
+		e := r.chain(seat.Chain)
+		for e.before != nil && e.before.lists(key) {
+			e = e.before
+		}
+		return e.ref.Changes
+	}
+	return slices.MinFunc(seats, func(a, b NodeID) int { return cmp.Compare(since(a), since(b)) }), true
+}
+
 // SeatIn finds a key among a chain's executors. The chain need not exist.
 func (n *Network) SeatIn(chain ChainID, key sig.PublicKey) (NodeID, bool) {
 	if e := n.roster.Load().chain(chain); e != nil {

@@ -80,3 +80,13 @@ func TestAKeyIsSharedWithinALimitAndSinceVersion4(t *testing.T) {
 	_, err = wire.NewNetwork(&old)
 	require.ErrorContains(t, err, "share a key")
 }
+
+func TestAKeysOwnSeatIsTheOneThatItHadFirst(t *testing.T) {
+	n := history()
+	n = n.Amended(wire.Amendment{Slot: 30, Change: revised(n, 1, func(c *wire.Chain) { c.Executors[0] = member(1) })})
+	n = n.Amended(wire.Amendment{Slot: 40, Change: revised(n, 3, func(c *wire.Chain) { c.Quota++ })})
+	require.Equal(t, []wire.NodeID{executorSeat(1, 0), executorSeat(3, 1)}, n.Seats(member(1).Key))
+	own, seated := n.OwnSeat(member(1).Key)
+	require.True(t, seated)
+	require.Equal(t, executorSeat(3, 1), own)
+}
