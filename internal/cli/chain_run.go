@@ -160,7 +160,9 @@ func (c *crew) followRegistry() error {
 		}
 		node.Program, c.nodes[key] = c.program, node
 		if node.Settings.Shared {
-			err = adopt(node)
+			if err = adopt(node); err == nil && node.PID() == 0 {
+				c.in.note("%s runs already, with the program that it was started with. To change that, stop the command that runs it.", node.Name)
+			}
 		} else {
 			err = node.Start()
 		}

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 
 	"harborline.example/harborline/apps"
@@ -20,10 +23,14 @@ func withShared(in *Invocation, chain *wire.Chain, data []byte, group string, se
 	if !wire.ValidChainName(group) {
 		return badInput("--shared: a group's name is a lower-case letter, and then up to 62 more, or digits or hyphens")
 	}
+	lock, err := layout.LockGroups(in.ctx, home(in)) // or another command might list a key that this one then removes
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	n := in.client.Network().Clone()
 	members, port := make([]wire.Member, len(seats)), lastLocalPort(n)
 	var made []string
-	var err error
 	for i := 0; i < len(seats) && err == nil; i++ {
 		dir := layout.SharedDir(home(in), group, seats[i])
 		if !layout.IsNodeDir(dir) {
@@ -36,7 +43,9 @@ func withShared(in *Invocation, chain *wire.Chain, data []byte, group string, se
 		}
 		members[i], err = giveSeat(n, dir, "", chain, data)
 	}
-	if err != nil {
+	if errors.Is(err, wire.ErrRetired) {
+		err = badInput("--shared: %w, since its last chain has left: remove that folder, and a new executor is made in its place", err)
+	} else if err != nil {
 		err = badInput("--shared: %w", err)
 	} else if err = use(members); client.CodeOf(err) != client.CodeChangeRefused {
 		return err
@@ -79,7 +88,26 @@ func giveSeat(n *wire.Network, dir, address string, chain *wire.Chain, data []by
 	if err := layout.CheckAddress(member.Address); err != nil {
 		return member, err
 	}
+	if err := checkSeatData(n, dir, chain.Name, data); err != nil {
+		return member, err
+	}
 	return member, layout.AddSeat(dir, chain.Name, data)
+}
+
+// checkSeatData keeps a chain's genesis data, of which its executors may have the only copies, from being replaced by another's. A chain
+// that the registry lacks may have been registered since, or be about to.
+func checkSeatData(n *wire.Network, dir, name string, data []byte) error {
+	if id, listed := n.ChainNamed(name); listed {
+		if wire.ChainGenesisDigest(data) != n.Chain(id).Genesis {
+			return fmt.Errorf("the name %q is taken, by a chain with other genesis data", name)
+		}
+		return nil
+	}
+	seat := layout.SeatDir(dir, name)
+	if held, err := os.ReadFile(filepath.Join(seat, layout.ChainGenesisFile)); err == nil && !bytes.Equal(held, data) {
+		return fmt.Errorf("%s has other genesis data: if that was never registered, remove this folder from each of the group's executors", seat)
+	}
+	return nil
 }
 
 // oneProgram reports whether a program can have two applications. Only Harborline's own has several.

@@ -1,10 +1,14 @@
 package layout
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/wire"
@@ -25,6 +29,13 @@ var ErrNoSeatFolder = errors.New("this shared executor has no folder for the cha
 // SharedDir is where a network's folder has one of a group of shared executors.
 func SharedDir(dir, group string, index int) string {
 	return filepath.Join(dir, nodesDir, fmt.Sprintf("%s%s-%d", sharedPrefix, group, index))
+}
+
+// LockGroups waits until no other process is changing the shared executors in a network's folder.
+func LockGroups(ctx context.Context, dir string) (*flock.Flock, error) {
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	_, err := lock.TryLockContext(ctx, 20*time.Millisecond)
+	return lock, err
 }
 
 // SeatDir is where a shared executor's folder has a chain's genesis data.
