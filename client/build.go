@@ -226,6 +226,14 @@ func checkCovers(n *Network, chain string) error {
 	return nil
 }
 
+// checkCoversLegs comes before a submission's ending is asked for, since an outline has no keys for other chains.
+func checkCoversLegs(n *Network, h *wire.Header) (err error) {
+	for i := 0; err == nil && i < len(h.Legs); i++ {
+		err = checkCovers(n, n.Chain(h.Legs[i].Chain).Name)
+	}
+	return err
+}
+
 // checkWhole is for what an outline of the registry does not do for.
 func checkWhole(n *Network) error {
 	if len(n.Limits()) > 0 {

@@ -133,6 +133,18 @@ func (l *fakeLog) fetch(req *pb.FetchRequest) (*pb.FetchResponse, error) {
 	return reply, nil
 }
 
+func TestALookupBlamesNoGatewayForAChainOutsideTheOptions(t *testing.T) {
+	run(t, "an abort", func(t *testing.T) {
+		l, gateways := newFakeLog(t, shownSlot, shownSlot), newFakes(t, swallows)
+		gateways[0].log = l
+		c := dial(t, gateways, client.Options{Chains: []string{"chain-3"}})
+		_, err := c.Lookup(t.Context(), l.s.ID(), "chain-3")
+		requireError(t, err, client.CodeUnknownChain, false)
+		require.ErrorContains(t, err, "chain-1")
+		require.False(t, c.Distrusts(0))
+	})
+}
+
 func TestReadingASilentChainsPast(t *testing.T) {
 	run(t, "a gateway and a chain together cannot show a later copy", func(t *testing.T) {
 		outcome, _, err := newFakeLog(t, 390, shownSlot).lookUp(t)

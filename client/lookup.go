@@ -124,6 +124,9 @@ func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, e
 	if len(found.Header.Legs) == 1 {
 		return said, nil
 	}
+	if err := checkCoversLegs(c.network, &found.Header); err != nil {
+		return nil, err
+	}
 	return c.ending(ctx, id, &found.Header)
 }
 

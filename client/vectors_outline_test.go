@@ -55,6 +55,18 @@ func (a *aging) gateway(index uint8) wire.Change {
 	return wire.Change{Revision: a.LineupRevision() + 1, Seat: &wire.SeatChange{Role: wire.RoleGateway, Index: index, Gateway: entry}}
 }
 
+// storage adds a group, or a seat, or gives the last seat to another key.
+func (a *aging) storage(choice int) wire.Change {
+	a.keys++
+	member, change := wire.Member{Key: sig.PublicKey{a.keys, 4}}, wire.Change{Revision: a.LineupRevision() + 1}
+	if choice == 0 {
+		change.Groups = &wire.GroupChange{Add: []wire.Member{member}}
+	} else {
+		change.Seat = &wire.SeatChange{Role: wire.RoleStorage, Index: uint8(a.Storage().Size() - choice%2), Gateway: wire.Gateway{Member: member}}
+	}
+	return change
+}
+
 func newAging(t *testing.T) *aging {
 	withURL := func(g *wire.Genesis) { g.Gateways[0].URL, g.Gateways[1].URL = "http://first", "http://second" }
 	return &aging{t: t, Network: sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 2, Executors: 3}, sim.WithAdmin, withURL)}
@@ -113,6 +125,22 @@ func TestAnOutlineSaysWhatTheWholeRegistryDoes(t *testing.T) {
 				require.Equal(t, clientsView(a.Network, wanted, a.slot+2), clientsView(n, wanted, a.slot+2))
 			}
 		}
+	}
+}
+
+func TestAnOutlineFollowsStorageThatGrew(t *testing.T) {
+	for choices := range 3 * 3 * 3 {
+		a := newAging(t)
+		a.admit(a.storage(choices % 3))
+		n := a.Unamended().LimitedTo([]string{"chain-1"})
+		require.NoError(t, n.LearnOutline(a.Outline(n.Limits())))
+		a.admit(a.storage(choices / 3 % 3))
+		a.admit(wire.Change{Revision: a.LineupRevision() + 1, Groups: &wire.GroupChange{Use: []uint32{uint32(a.GroupCount() - 1)}}})
+		a.admit(a.storage(choices / 9))
+		_, err := amend.AsClient(t.Context(), registryOf{n: a.Network}, n)
+		require.NoError(t, err)
+		require.Equal(t, a.LineupRevision(), n.LineupRevision())
+		require.Equal(t, clientsView(a.Network, n.Limits(), a.slot), clientsView(n, n.Limits(), a.slot))
 	}
 }
 

@@ -28,6 +28,10 @@ func (c *Change) isLandmark() bool {
 	return c.Rules != 0 || c.Admins != nil || c.Loss != nil || (c.Seat != nil && c.Seat.Role == RoleSequencer)
 }
 
+func (c *Change) ofStorage() bool {
+	return c.Groups != nil || (c.Seat != nil && c.Seat.Role == RoleStorage)
+}
+
 // Outline proves one to a Network that has only its genesis.
 type Outline struct {
 	// Steps has one for each hand-over, and ends with the newest registry's.

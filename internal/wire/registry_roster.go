@@ -176,6 +176,10 @@ func (r *roster) apply(a *Amendment, v version) {
 		r.put(r.revisedBy(&a.Change).changed(&a.Change, v))
 	} else if era := a.Change.Era; era != nil {
 		r.putLineup(r.lineup.begin(era, v))
+	} else if r.outlined && a.Change.ofStorage() { // it lacks the seats and groups that the change builds on
+		next := *r.lineup
+		next.version, next.before = v, r.lineup
+		r.putLineup(&next)
 	} else if r.putLineup(r.lineup.changed(&a.Change, v)); a.Change.isLandmark() {
 		r.lineup.landmarks = (&Numbered{v.ref.Changes, *a}).after(r.lineup.landmarks)
 	}

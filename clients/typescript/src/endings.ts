@@ -83,6 +83,7 @@ export class Endings {
       const { committed, place, slot, reason, culprit } = said;
       return namedLegs({ id, committed, place, slot, reason, culprit, legs: [said] }, chains);
     }
+    for (const leg of header.legs) network.chain(network.chain(leg.chain).name); // an outline has no keys for other chains
     const outcome = await this.caller.call(said.chain, options, async (attempt) => {
       const { progress } = await attempt.gateway.rpc.lookup(
         { header: encode(wire.header, header) },

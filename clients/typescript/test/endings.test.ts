@@ -547,6 +547,14 @@ test("a lookup does not take one chain's word for an abort", async () => {
   await assert.rejects(lookup(both, 110), { code: "unverified", chain: "chain-1" });
 });
 
+test("a lookup blames no gateway for a chain outside the client's option", async () => {
+  const s = bundle();
+  const network = Network.parse(fake.genesis).limitedTo(["chain-1"]);
+  const lookup = () => ({ progress: { finalHeader: fake.finalHeader(present), outcomes: [abortOn(1, s, busy, 1)] } });
+  const client = fake.dialAll([{ ...logOf(s, { 100: { copy: "true" } }), lookup }], {}, network);
+  await assert.rejects(client.lookup(s.id, ["chain-1"]), { code: "unknown_chain", message: /chain-3/ });
+});
+
 test("a gateway that merely says expired or aborted is not believed", async (t) => {
   for (const code of ["expired", "aborted"]) {
     const follow = () => {

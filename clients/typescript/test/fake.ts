@@ -127,13 +127,17 @@ export function dial(methods: Methods, provenRegistry: () => Uint8Array = () => 
 export type RegistryMethods = Partial<ServiceImpl<typeof RegistryService>>;
 
 /** Returns a new client of several gateways. The first is the usual one of chain 1, for some senders. */
-export function dialAll(gateways: (Methods & RegistryMethods)[], options: ClientOptions = {}): Client {
+export function dialAll(
+  gateways: (Methods & RegistryMethods)[],
+  options: ClientOptions = {},
+  network = Network.parse(genesis),
+): Client {
   const transport = (url: string) =>
     createRouterTransport((router) => {
       router.service(GatewayService, gateways[Number(url)] ?? {});
       router.service(RegistryService, { registry: () => ({}), ...gateways[Number(url)] });
     });
-  return new Client(Network.parse(genesis), { gateways: gateways.map((_, i) => String(i)), transport, ...options });
+  return new Client(network, { gateways: gateways.map((_, i) => String(i)), transport, ...options });
 }
 
 export type Progress = NonNullable<Awaited<ReturnType<NonNullable<Methods["submit"]>>>["progress"]>;
