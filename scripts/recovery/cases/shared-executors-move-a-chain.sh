@@ -25,4 +25,10 @@ recover --replace sequencer:2="$(successor sequencer-2b 13010)" --replace sequen
 grep -q 'executors *15 of 15 answer' plan || wrong "the plan misses seats: $(grep executors plan)"
 start sequencer-2b sequencer-3b
 for i in 1 2 3 4; do within 60 calls shop-$i || wrong "shop-$i has not entered the era"; done
+
+# A shared executor that loses its last chain retires.
+lone=$(successor shared-shop-lone 13020 --shared); "$H" chain new-executor shop-2 --into net/nodes/shared-shop-lone --dir net > /dev/null
+moves 0 --executor "$lone"; start shared-shop-lone; ready 30 shared-shop-lone || wrong "a shared executor with its own key is not ready"
+moves 0 --shared shops; wait "${PID[shared-shop-lone]}"
+[ $? = 3 ] && grep -q erased net/nodes/shared-shop-lone/node.key || wrong "it has not retired with its last chain"
 verdict "chains came and went, and all entered the era" "a shared executor has failed a chain"
