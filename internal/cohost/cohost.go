@@ -69,7 +69,7 @@ func (c *Core) Add(g Guest) bool {
 	}
 	random := c.cfg.Rand()
 	s := &seat{
-		of: c, self: self, standby: network.Executors(g.Chain).Standby(self.Index), ended: g.Ended, network: network, earlierNote: c.commons.notes.Of(g.Chain),
+		of: c, self: self, ended: g.Ended, network: network, earlierNote: c.commons.notes.Of(g.Chain),
 		rand: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
 	}
 	cfg := c.cfg

@@ -140,7 +140,7 @@ func (c *commons) serve() {
 
 func (c *commons) startCheck() {
 	var count, signatures int
-	for ; count < len(c.checks) && signatures < max(maxVerified/node.TryWorkers, 24); count++ {
+	for ; count < len(c.checks) && signatures < maxVerified; count++ {
 		signatures += c.checks[count].batch.Len()
 	}
 	requests := slices.Clone(c.checks[:count])

@@ -56,27 +56,24 @@ func (r *rounds) collect(now time.Time) (finished []*seat, ended bool) {
 // start begins a round if seats wait for one, and returns when the present round ends at the latest.
 func (r *rounds) start(now time.Time) (deadline time.Time) {
 	r.mu.Lock()
-	waiting := len(r.waiting) - r.next
+	idle := r.next == len(r.waiting)
 	r.mu.Unlock()
-	if waiting == 0 || !r.due.IsZero() {
+	if idle || !r.due.IsZero() {
 		return r.due
 	}
 	r.count++
 	r.started.Inc()
 	round := r.count
 	r.due = now.Add(patience)
-	working := min(node.TryWorkers, 1+waiting/6)
-	for range working {
-		r.env.Work(func() {
-			for s := r.swap(nil); s != nil; s = r.swap(s) {
-				s.turn()
-			}
-		}, func() {
-			if working--; working == 0 && round == r.count {
-				r.due = time.Time{}
-			}
-		})
-	}
+	r.env.Work(func() {
+		for s := r.swap(nil); s != nil; s = r.swap(s) {
+			s.turn()
+		}
+	}, func() {
+		if round == r.count {
+			r.due = time.Time{}
+		}
+	})
 	return r.due
 }
 

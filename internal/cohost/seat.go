@@ -32,7 +32,6 @@ var lazyDelay = node.LazyDelay(wire.RoleExecutor) / 2
 type seat struct {
 	of          *Core
 	self        wire.NodeID
-	standby     bool
 	ended       func(error)
 	earlierNote []byte
 
@@ -132,7 +131,7 @@ func (s *seat) deliver(from wire.NodeID, m wire.Message, bytes int, lazy bool) b
 		return true
 	}
 	s.waiting, s.waitingBytes = append(s.waiting, event{from: from, message: m}), s.waitingBytes+bytes+messageOverhead
-	if _, push := m.(*wire.Push); !lazy || (push && node.TryEarly && !s.standby) || s.waitingBytes > maxWaitingBytes/2 {
+	if !lazy || s.waitingBytes > maxWaitingBytes/2 {
 		s.wake()
 	} else if !s.woken && s.lazyBy.IsZero() {
 		if s.lazyBy = s.Now().Add(lazyDelay); !s.away {

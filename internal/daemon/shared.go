@@ -63,7 +63,7 @@ func newLodgers(folder *layout.Folder, roles Roles, log *slog.Logger) *lodgers {
 }
 
 func (l *lodgers) role() Role {
-	return Role{LeastProcs: node.TryProcs, Start: func(cfg node.Config) (_ node.Core, err error) {
+	return Role{LeastProcs: sharedProcs, Start: func(cfg node.Config) (_ node.Core, err error) {
 		l.core, err = cohost.New(cfg)
 		return l.core, err
 	}}

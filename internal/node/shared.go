@@ -1,9 +1,6 @@
 package node
 
 import (
-	"os"
-	"strconv"
-
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -55,18 +52,3 @@ const MaxNoteBytes = 255
 
 // Abortable is a Core that must be told if its host has stopped it for a fault, so that Close saves nothing.
 type Abortable interface{ Abort(reason error) }
-
-// Try is an experiment's setting.
-func Try(name string, usual int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return usual
-}
-
-// Experiments.
-var (
-	TryEarly   = Try("HL_EARLY", 0) > 0
-	TryProcs   = Try("HL_PROCS", 2)
-	TryWorkers = Try("HL_WORKERS", 1)
-)

@@ -142,9 +142,6 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 	if t.reader, err = newReader(cfg.Self.Role); err != nil {
 		return nil, err
 	}
-	if t.shared != nil && node.TryEarly {
-		t.reader.lazyDelay = 2 * time.Millisecond
-	}
 	if listener, ok := cfg.Listener.(syscall.Conn); ok {
 		if raw, err := listener.SyscallConn(); err == nil {
 			tuneListener(raw)

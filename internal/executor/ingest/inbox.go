@@ -128,7 +128,6 @@ func InputOf(p *wire.ProvenSlice, chain wire.ChainID, visit func(*wire.OrderedBa
 
 // Push keeps a gateway's push for its slot.
 func (in *Inbox) Push(gateway uint8, m *wire.Push) {
-	in.pushes.all = in.cfg.Commons != nil && node.TryEarly
 	in.pushes.add(gateway, in.cfg.Network.CodingFor(gateway), m, in.cfg.Now())
 	if in.pushedSince.IsZero() {
 		in.pushedSince = in.pushes.last
@@ -274,7 +273,7 @@ func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
 // checkAhead takes pushes that are not ordered yet. Those that it leaves are checked with the rest of their slot.
 func (in *Inbox) checkAhead(mode Mode) {
 	least := 0
-	if mode == Thrifty && !in.pushes.all {
+	if mode == Thrifty {
 		least = cheapGroup
 	}
 	for len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {

@@ -36,7 +36,6 @@ type push struct {
 
 // pushes is the cache of sections that wait for their slot.
 type pushes struct {
-	all    bool
 	byName map[pushName]*push
 	byAge  []*push // some have left
 	large  []*push // to be checked ahead; some have left
@@ -71,7 +70,7 @@ func (c *pushes) add(gateway uint8, coding wire.Coding, m *wire.Push, now time.T
 	}
 	c.last = now
 	c.byAge = append(c.byAge, p)
-	if m.Large() || c.all {
+	if m.Large() {
 		c.large = append(c.large, p)
 	}
 	c.bytes[gateway] += len(m.Section) + pushOverhead
