@@ -41,3 +41,34 @@ With 400 chains at 6,000 a second on 8 vCPUs, in three groups, one run each:
 
 In the first profile users' signatures were 18%, a third of them checked singly, and proofs of blocks 12%. Signatures of reports now carry a Merkle path, which only
 sequencers see. Their MACs are still of each report, so a voter never climbs a path. A relay could have spoiled a true signature by sending it with a false path, so the pool judges the two together.
+
+With 1,000 chains at 3,000 a second on the same vCPUs, all of a process's chains saved within the same 3 s of every 12, each turn of the loop looked at every seat, and each idle chain's timers woke the process. Mending those
+three together took the executors from 3.64 to 3.32 cores, and the bundles from 162; 529 to 118; 333 ms, in one run each.
+
+## On 32 cores
+
+Each row is one run. The p99 is of bundles, in ms. Virtual machines differed much, so the last column has the seconds for which the host kept their processors waiting, over one run or two.
+
+| `many-chains` | p99 at 25,000 | at 50,000 | cores | GB | host's wait |
+|---|---|---|---|---|---|
+| before those three, with one processor at least: 6 groups, while three processes were profiled | 143 | none; 99.25% commit | 18.8 | | 15 |
+| 6 groups | 127 | 231 | | | 0 |
+| 12 groups | 142 | 440 | 19.1 | | 3 |
+| 3 groups | 147 | 226 | 16.4 | | 1 |
+| after them, with two processors, cut to 11 s: 6 groups | 199 | 1,372 | 17.9 | 9.3 | 104 |
+| the same | 128 | 227 | 18.1 | 8.6 | 3 |
+| 6 groups, early checks | 196 | 672 | 18.7 | 9.6 | 104 |
+| 6 groups, early checks, 2 workers | 143 | 340 | 19.5 | 8.8 | 3 |
+| 6 groups, 4 processors and workers | 158 | 256 | 18.5 | 8.8 | 33 |
+| 3 groups | 166 | 297 | 17.3 | 9.8 | 33 |
+| 3 groups, 4 processors and workers | 122 | 220 | 17.0 | 10.1 | 2 |
+| the same with early checks | 106 | 215 | 18.2 | 10.0 | 2 |
+
+`thousand-chains` had a p99 of 98 on 14.6 cores in nine groups. Cut to 11 s, in six, it had 114 on 14.9; with early checks 120 on 16.4; with four workers 132 on 15.7; and with one processor 107 on 13.7.
+
+**Wrong guesses.** Slots stretch when reports miss the next block, so we tried to shorten a round. *Early checks* wake a seat for each push, and *workers* start a round on several threads. Both are in "Try early checks and several
+workers in a shared executor". Together they came nearest to the goal of 100 ms, but only with three large groups, and each cost a core and some p99 with 1,000 chains. We also expected more groups to be quicker. Twelve were the slowest, since the machine is then full
+and its sequencers wait for a processor. Two processors stay, although one was as quick: with checkpoints always under way, the governor would otherwise seldom judge the load, and a chain that loops would hold up its neighbours for 10 ms at a time.
+
+**What is left.** An executor's time is now mostly its chains' own: calls 17%, users' signatures 17%, roots 7%, checkpoints 4 to 10%. A sequencer still sends each seat its own copy of a slot's header and votes. One message for each process, with
+one Merkle proof, would save on both sides.
