@@ -31,3 +31,36 @@ In the last two the busiest chain fell behind on machines that it shared with 50
 - **The interval stayed at its longest,** 47 ms, and a bundle pays it five to eight times.
 - **A sequencer's loop** was 37 to 51% busy, or about 20 ms for each slot, on one of six cores. A sixth of that cut and hashed slices, a quarter read links, and a ninth wrote to them.
 - **The busiest chain answered 95 ms later than the others** in the median, though its thread of calls was 48% busy. Its checks, calls, root and note follow each other for 1,900 calls a slot.
+
+## An hour later
+
+The second fleet had the same shape and other hosts, which again took up to 42% of some machines' time. The code was that of "Record a gateway at peak and past capacity". By then a batch that
+missed its slot no longer made later ones miss theirs, followers left skipped sequencers, and a shared executor signed its reports together. Those were not timed one by one here. Each row
+is one run, in this order, and passed every check.
+
+| | valid bundles committed | median; p99, ms | ordering | resolving | views nullified a second |
+|---|---|---|---|---|---|
+| shared; the fleet's first load | 99.998% | 308; 609 | 60; 142 | 118; 293 | 2 |
+| shared | all | 282; 626 | 51; 129 | 107; 311 | 6 |
+| shared, with `slot_micros = 10000` | all | 274; 740 | 58; 130 | 101; 384 | 6 |
+| da203992 | all | 294; 986 | 53; 155 | 102; 376 | 0.2 |
+| a process for each executor | 97.5% | 267; none | 49; 106 | 93; 1,160 | 2 |
+| shared, at 2 KB | all | 282; 555 | 57; 126 | 104; 271 | 3 |
+| shared; five machines cut off for the last 3 s | all | 365; 771, and 827 in the worst 5 s | 73; 153 | 135; 420 | |
+| shared; the power cut below | 71% | | | | |
+| a process for each executor, again | all | 306; 602 | | | |
+
+**The median has not moved from da203992's.** The p99 is shorter because gateways' loops are no longer full: 26 to 59% busy, and 17.5 cores for all fifteen. Shared executors took 43 cores, and separate ones 60,
+but sharing did not shorten the wait. The targets of 350 and 500 ms are missed.
+
+- **Shorter slots gained nothing.** Batching fell by 9 ms, and ordering and resolving stayed. So a round takes about 50 ms whatever the interval is, and the round must get shorter first.
+- **A sequencer's loop still works some 18 ms for each slot,** on one core of six, and 6,000 reports a second pass through it. A block is built, sent, checked and cut into slices in turn.
+- **The busiest chain is near its limit,** at 40,000 calls a second with its thread of calls half busy. It answers 60 to 85 ms later than the others. In two of three runs with separate
+  processes, and in one of da203992's two, it fell behind for good. I suspect its machines' stolen time, and did not prove it.
+- **I meant to cut the five machines off after 11 s, and was 6 s late.** So that row shows only how the fault begins, and not whether a chain later falls behind.
+
+**The power cut.** After 13 s of load, all 67 machines of the network lost their power and their unsynced writes, and their nodes were started 2 s later. The log stood for 3.3 s. All 3,149,704 submissions that were
+reported saved were read back, and no promise broke. A quarter of the run's submissions were refused, and 3,016 calls aborted as `overtaken` and 489 as `conflict`. Some valid bundles failed in every second to the end
+of the load, 7 s later, so this does not show when the full rate returns.
+
+**Next.** One report for all the chains of a shared executor would cut a block's reports from 290 to 20. After that the slices, and the serial path of the busiest chain.
