@@ -15,7 +15,7 @@ These are microseconds for a transfer, from profiles on eight cores of an Intel 
 | the rest of the server: JSON, cold reads, blocks, the store, and a read for every five | 170 | 1 | about 10 |
 | the generator | 60 | 1 | no |
 
-With the gateways, sequencers and storage that is about 900 µs, so 32 vCPUs are full near 35,000 transfers a second. The goal of 50,000 is past that. One thread runs at most 14,000 swaps.
+With the gateways, sequencers and storage that is about 900 µs, so 32 vCPUs would be full near 35,000 transfers a second. The goal of 50,000 is past that. One thread runs at most 14,000 swaps.
 The interpreter is nine tenths of a swap, and is go-ethereum's.
 
 ## The server
@@ -49,6 +49,22 @@ The thread of calls was busy all the time, and on a processor for under half of 
 | A stopped guess unwinds the EVM, and the next built a new one | It is used again. A swap with six workers allocated 141 KB and now 26, and 1.4 times the serial rate became possible on a quiet machine |
 
 Guesses gain little on swaps even so. A third of them are on one pool, and a guess at the next can begin only when the last has had its turn, so the chain waits for it about as long as the call would take.
+
+## On 32 cores
+
+Each cell is the p99 in ms of one run of 8 to 10 s. A column has all the changes before it, which were not measured one by one.
+
+| | guesses recover no signature, on a host that took half of the time | the server, the purse and groups | the three changes to guesses |
+|---|---|---|---|
+| transfers, 20,000 | 17,224 | 1,022 in 5 s, and 3,548 | 346, 340 |
+| transfers, 32,000 and then 26,000 | | 8,937 | 6,096, on a host that took a tenth |
+| swaps, 7,000 | 13,027 | 434 | 452, 402 |
+| swaps, 14,000 | | 9,570 | |
+| receipts, 5,000 | | 45 | 51, as the machine's first run |
+| bundles, 2,000 | | 97.1% commit | all commit, 174; with `GOMAXPROCS=8` on a host that took a tenth, 95.3% commit |
+
+A transfer now takes 35 µs of its slot, and a swap still 140, of which 108 are the call. Guessing mostly rests for both. The bundles' median is 99 ms, against 64 at a fifth of the load, with the busiest
+chain's thread 55% busy. Once that chain's reports come late, holds last longer, and busy signers' legs run more often. So it falls behind abruptly.
 
 ## Not built
 
