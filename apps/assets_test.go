@@ -257,6 +257,23 @@ func TestTheBooksBalanceAfterAnyMixOfCalls(t *testing.T) {
 	require.Greater(t, committed, 150)
 }
 
+func TestTheBooksMissWhatWentToAChainWithoutABank(t *testing.T) {
+	w, sink := newWorld(t), app.New("sink", 1)
+	w.Submit(w.payments.Call(operator, bank.CallAssetCreate, bank.Creation{Symbol: "usd"})).MustCommit()
+	w.Submit(w.mint(operator, alice, 1000, "")).MustCommit()
+	app.Call(sink, "take", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		_, err := ctx.Receive(w.payments.ID)
+		return app.None{}, err
+	})
+	far := w.Add("sink", sink, nil)
+	require.Empty(t, w.books(far).Faults)
+
+	b := moveUSD(alice, 200, w.payments, far)
+	b.Legs[1] = far.Call(alice, "take", app.None{})
+	w.Run(b).MustCommit()
+	require.Equal(t, []string{"sink was sent 200, but has no bank that could count it"}, w.books(far).Faults)
+}
+
 func TestOldSlotsKnowNoAssets(t *testing.T) {
 	old, err := apptest.NewSerial(forger((*app.Context).Send).Under(wire.Rules(3)), 1, []byte(`{"version":1}`))
 	require.NoError(t, err)

@@ -30,6 +30,8 @@ type Chain struct {
 	Accounts []app.Account
 	// Ask runs a query, and returns its JSON or an *app.Error. It is nil for a chain that is not to be examined.
 	Ask func(query string, args any) ([]byte, error)
+
+	bankless bool // it is known to have no bank
 }
 
 // Report is the books of an asset, or of the banks' own unit.
@@ -55,8 +57,9 @@ type Line struct {
 	// Locked is as in bank.Tally, for the banks' own unit. With Found it adds up to what the chain had at genesis.
 	Locked int64 `json:"locked,omitempty"`
 
-	here uint64
-	net  []int64
+	here     uint64
+	net      []int64
+	bankless bool
 }
 
 // Count examines the chains, which must include an asset's home. Without an asset it counts the banks' own unit.
@@ -74,7 +77,7 @@ func count(asset bank.Asset, chains []Chain, parallel int) (*Report, error) {
 	var group errgroup.Group
 	group.SetLimit(parallel)
 	for i, c := range chains {
-		if r.Chains[i].Chain = c.Name; c.Ask != nil {
+		if r.Chains[i].Chain, r.Chains[i].bankless = c.Name, c.bankless; c.Ask != nil {
 			group.Go(func() error { return r.Chains[i].examine(asset, c, min(parallel, parallelPages)) })
 		}
 	}
@@ -143,6 +146,7 @@ func (c *Chain) hasBank() (bool, error) {
 
 func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
 	if has, err := c.hasBank(); !has || err != nil {
+		l.bankless = !has
 		return err
 	}
 	total, left := bank.NewTally(), map[app.Account]bool{}
@@ -190,7 +194,9 @@ func (r *Report) judge() {
 	for _, l := range r.Chains {
 		want := new(big.Int).SetUint64(l.Expected)
 		if expected.Add(expected, want); l.Found == nil {
-			whole = false
+			if whole = false; l.bankless && l.Expected > 0 {
+				fault("%s was sent %d, but has no bank that could count it", l.Chain, l.Expected)
+			}
 			continue
 		}
 		r.Found.Add(r.Found, l.Found)

@@ -90,7 +90,7 @@ func (a *auditor) catchUp(ctx context.Context) error {
 			probes.Go(func() error {
 				has, err := chain.hasBank()
 				if !has {
-					chain.Ask = nil
+					chain.Ask, chain.bankless = nil, true
 				}
 				return err
 			})
