@@ -128,6 +128,18 @@ func TestAnOutlineSaysWhatTheWholeRegistryDoes(t *testing.T) {
 	}
 }
 
+func TestAnOutlineIsNotTakenForOtherChains(t *testing.T) {
+	a := newAging(t)
+	a.admit(a.entry("shop", false))
+	n := a.Unamended()
+	for _, chains := range [][]string{{"chain-1"}, {"chain-1", "shop"}, {"chain-2"}} {
+		n = n.LimitedTo(chains)
+		_, err := amend.AsClient(t.Context(), registryOf{n: a.Network}, n)
+		require.NoError(t, err)
+		require.Equal(t, clientsView(a.Network, chains, a.slot), clientsView(n, chains, a.slot))
+	}
+}
+
 func TestAnOutlineFollowsStorageThatGrew(t *testing.T) {
 	for choices := range 3 * 3 * 3 {
 		a := newAging(t)

@@ -201,6 +201,9 @@ func (n *Network) outlineSteps() (steps []OutlineStep) {
 // and when it was registered, means nothing. Nor does what it says of storage nodes.
 func (n *Network) LimitedTo(chains []string) *Network {
 	limited := n.Clone()
+	if limited.roster.Load().outlined && slices.ContainsFunc(chains, func(chain string) bool { return !n.Covers(chain) }) {
+		limited = n.Unamended() // its outline has no keys for that chain
+	}
 	limited.limits = slices.Clone(chains)
 	return limited
 }

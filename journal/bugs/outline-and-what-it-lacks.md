@@ -11,8 +11,10 @@ With the option, a lookup of an aborted bundle that had a leg on another chain g
 A lookup checked the chains that it was given, but not those that it found in the bundle's header.
 
 **Fix.** An outlined registry counts a change of storage, and does not apply it. Both clients answer such a lookup with `unknown_chain`, and name the chain.
+A client that is made from another's outlined `Network`, for further chains, would also have lacked their keys. It now starts from the genesis.
 
 **Rejected.** Putting storage into the outline: no client reads it. Learning the whole registry for one lookup: anyone who can hand a page an id could
 then make it spend what the option is there to save.
 
-**Tests.** `TestAnOutlineFollowsStorageThatGrew`, `TestALookupBlamesNoGatewayForAChainOutsideTheOptions` and its twin in `endings.test.ts`.
+**Tests.** `TestAnOutlineFollowsStorageThatGrew`, `TestAnOutlineIsNotTakenForOtherChains`,
+`TestALookupBlamesNoGatewayForAChainOutsideTheOptions` and its twin in `endings.test.ts`.
