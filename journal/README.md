@@ -111,6 +111,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Migrating a chain's state](migrations.md)
 - [Accounts apart from their keys](accounts.md)
 - [Assets](assets.md)
+- [Scheduled calls](scheduled-calls.md)
 - [The order book in keys and values](order-book.md)
 - [A market is closed out before it runs into debt](close-out.md)
 - [Dealing cards on a chain without secrets](card-deal.md)

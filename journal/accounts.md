@@ -85,3 +85,9 @@ signer's history. A payment of 1, or the gift of a card, still reaches anyone's 
 Of 200 bids at once, 174 aborted unless the author named the deciding leg. Choosing any leg that holds a key would cost a slot also where the key is the
 signer's own. So a dry run says whether a leg has written a key without its account in it, and `Prepare` picks the first such leg. All 200 then commit in
 `apptest`. A draft with a salt and an expiry keeps its old choice, since its id must not change.
+
+## A revocation whose bundle times out
+
+A revocation waits for its key's open legs. If one of those has the same slot and a silent chain, both bundles end at one deadline. `harborline account` then sends each chain a
+transaction, which need not report. Fourteen tries to stage that on real processes, with a thief's bundles and a paused chain, all let the first bundle through, since a lead of a few slots is enough.
+So the test pauses one of the revocation's own chains instead.

@@ -47,3 +47,24 @@ released manuals' first programs do. So `points` has the cash chains as `receive
 A list of holders in the state would be a key that every first payment writes, and a scan of the state visits all of its keys for each page. But no account gets any
 of an asset without an event that names it. So the audit follows each chain's verified history, and a missed account shows as a shortfall. The sum on each chain is also a counter, which gives a
 check that takes one read.
+
+## Times
+
+These are medians of 30 to 50 submissions, one at a time, from sending to a verified outcome. The network was that of `harborline up`, on three cores of a shared AMD EPYC. A
+second run was within 0.7 ms of each.
+
+| | Go | TypeScript |
+|---|---|---|
+| a plain transfer | 6.7 ms | 9.1 ms |
+| a transfer of an asset | 6.5 ms | 9.4 ms |
+| a mint with a reference | 6.6 ms | 9.3 ms |
+| 64 such mints in one leg | 7.8 ms | 11.1 ms |
+| a payment from the home to another chain | 10.8 ms | 14.2 ms |
+
+Minting for 49,920 new accounts took 3.3 and 3.5 s. The audit took 80 ms with some 50 accounts, and 0.8 and 0.9 s with 51,892. It exists in Go and on the command line, and
+TypeScript has only the check by counters. Its time follows the chains' whole histories, so it will be slow on a busy chain that is old.
+
+A freeze needs its target's counter to itself, so I feared that a stream of the target's bundles would keep it out. Against 32 of those in flight at all times, six freezes of six
+committed, in 15 to 38 ms.
+
+The checker's model of assets has the same author as the code, so it is less independent than the rest. One round of its usual faults judged 2,093 commits and 414 readings of a supply.

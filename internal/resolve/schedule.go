@@ -114,6 +114,7 @@ func (c *Chain) setAlarm() (asks bool) {
 		switch {
 		case wait <= 0:
 			c.alarm = c.slot + 1
+			return true // a report also brings the next slot at once
 		case c.toldTime:
 			c.alarm = c.slot + wire.Slot(min((wait-1)/wire.IdleInterval+1, longestAlarm))
 		case c.alarm <= c.slot || len(c.ended) > 0: // an outcome may have brought an earlier appointment

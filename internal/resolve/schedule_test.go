@@ -125,7 +125,9 @@ func TestASlotStartsOnlySoManyScheduledCalls(t *testing.T) {
 			w.next(w.submit(1, "plan", plan{Name: 200 * i, Count: 200, At: timeOf(10), Ring: ring{Key: -1, Burn: burn}}))
 		}
 		for w.slot < 2000 && len(w.rung()) < 600 {
-			w.next()
+			if w.next(); len(w.rung()) > 0 && len(w.rung()) < 600 {
+				require.NotEmpty(t, w.arrived, "without a report, an idle network would take its time over the next slot")
+			}
 		}
 		bySlot := map[wire.Slot]int{}
 		for _, o := range w.rung() {
