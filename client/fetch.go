@@ -22,6 +22,9 @@ func (c *Client) Fetch(ctx context.Context, id ID, place Place, chain string) (*
 	if err != nil {
 		return nil, err
 	}
+	if wire.IsScheduled(id, first, place) {
+		return nil, newError(CodeMalformed, "that is a call which %s has scheduled for itself, so there is no submission to fetch", chain)
+	}
 	fetched, err := c.fetch(ctx, place, []ChainID{first})
 	if err != nil {
 		return nil, err

@@ -105,6 +105,9 @@ func (v *verifier) checkOpen(ctx context.Context, l *link, id ID, chain ChainID,
 func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, error) {
 	own := said.Legs[0]
 	chain, _ := c.network.ChainNamed(own.Chain)
+	if wire.IsScheduled(id, chain, own.Place) {
+		return said, nil
+	}
 	timeout := c.dispatcher.options.Timeout
 	reading, cancel := context.WithTimeoutCause(ctx, timeout, errReadTooLong)
 	defer cancel()

@@ -68,3 +68,5 @@ A freeze needs its target's counter to itself, so I feared that a stream of the 
 committed, in 15 to 38 ms.
 
 The checker's model of assets has the same author as the code, so it is less independent than the rest. One round of its usual faults judged 2,093 commits and 414 readings of a supply.
+
+In `BenchmarkPath/busy`, which has no assets, calls took 3.96 and 4.32 µs before, and 3.87 and 4.41 µs with assets and scheduled calls, in alternating runs.

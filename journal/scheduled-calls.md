@@ -28,6 +28,8 @@ refusal is put back for 2 s later.
 - The seeded test with lost reports found an appointment that never rang. A slot without a slice had made it final. Starting due calls then updated the index, and so hid from the end of
   that slot that there was anything to set an alarm for.
 - A slot starts 256 calls at most, and a backlog first went on at the idle pace: 4,000 took 4 s. A chain with a backlog now reports in every slot, which brings the next at once.
+- Clients confirm an abort by finding its submission in the log, so the lookup of a scheduled call that had failed ended as `unverified`. Believing the batch's number would have let any
+  chain deny any bundle. So the id is now a hash of the chain, the slot and a small number, which a client can try out.
 
 ## Times
 

@@ -154,7 +154,7 @@ func (n *Network) RunTogether(bundles ...Bundle) []*Outcome {
 				}
 			}
 			for _, final := range out.Outcomes {
-				if final.Place.Batch == resolve.ScheduledBatch {
+				if final.Place.Batch == wire.ScheduledBatch {
 					continue
 				}
 				open--

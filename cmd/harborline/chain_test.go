@@ -126,8 +126,14 @@ func main() {
 			ctx.Get("key")
 		}
 	})
-	app.Scheduled(next, "ring", "", func(ctx *app.Context, text string) error { ctx.Emit("rang", text); return nil })
+	app.Scheduled(next, "ring", "", func(ctx *app.Context, text string) error {
+		if ctx.Emit("rang", text); text == "" {
+			return app.ErrFailed
+		}
+		return nil
+	})
 	app.Call(next, "remind", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		_ = ctx.Schedule("dud", ctx.Time().Add(2*time.Second), "ring", "")
 		return app.None{}, ctx.Schedule("bell", ctx.Time().Add(time.Second), "ring", "curtain")
 	})
 	executor.Main(newApp(1), next)
@@ -237,6 +243,14 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 
 	a.run(0, "call tickets remind --from bob")
 	a.start("watch tickets --from-slot 1 --event rang --count 1").await("curtain") // with no further submission to any chain
+	var dud string
+	require.Eventually(t, func() bool {
+		newest := strings.Fields(a.run(0, "history tickets"))
+		dud = newest[3]
+		return newest[2] != "committed"
+	}, chainPatience, 100*time.Millisecond)
+	require.Contains(t, a.run(3, "lookup "+dud), "Aborted")
+	require.Contains(t, a.run(2, "fetch "+dud), "scheduled for itself")
 
 	require.Contains(t, a.run(3, "call tickets hoard --from bob"), "out_of_fuel")
 	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")

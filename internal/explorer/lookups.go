@@ -20,8 +20,9 @@ type lookups struct {
 	replies  chan lookupReply
 	open     int
 	progress map[wire.ChainID]*pb.Progress // nil for a chain that has answered without it
-	// silent and unread are as in submission.
+	// These are as in submission.
 	silent, unread []string
+	scheduledBy    string
 }
 
 type lookupReply struct {
@@ -82,7 +83,11 @@ func (e *explorer) firstSaved(ctx context.Context, id wire.ID, l *lookups) saved
 	for fetching := 0; l.open+fetching > 0; {
 		select {
 		case r := <-l.replies:
-			if l.take(r); r.progress != nil {
+			l.take(r)
+			if at := r.progress.GetPlace(); wire.IsScheduled(id, r.chain, wire.Place{Slot: wire.Slot(at.GetSlot()), Batch: uint16(at.GetBatch())}) {
+				l.scheduledBy = r.name
+				return savedLeg{}
+			} else if r.progress != nil {
 				fetching++
 				go func() {
 					found, err := e.fetch(ctx, id, r.progress.GetPlace(), []wire.ChainID{r.chain})

@@ -36,6 +36,8 @@ type submission struct {
 	Silent []string `json:"silent,omitempty"`
 	// Unread lists the chains that give the id a place which could not be read from storage, if it was not found.
 	Unread []string `json:"unread,omitempty"`
+	// ScheduledBy is the chain whose scheduled call has the id, which is then no submission's.
+	ScheduledBy string `json:"scheduled_by,omitempty"`
 
 	Place *pb.Place `json:"place,omitempty"`
 	// Slot, Millis, Reason and Culprit are set once it is known to be final on all its chains.
@@ -144,7 +146,7 @@ func (e *explorer) submission(ctx context.Context, id wire.ID) (*submission, err
 	asked := e.lookUp(ctx, id, chains)
 	first := e.firstSaved(ctx, id, asked)
 	if first.found == nil {
-		return &submission{Silent: asked.silent, Unread: asked.unread}, nil
+		return &submission{Silent: asked.silent, Unread: asked.unread, ScheduledBy: asked.scheduledBy}, nil
 	}
 	found := first.found
 	shown.Found, shown.Place = true, asked.progress[first.chain].GetPlace()

@@ -1,13 +1,10 @@
 package resolve
 
 import (
-	"encoding/binary"
-	"math"
 	"time"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -18,11 +15,7 @@ import (
 // be due at the slowest pace of slots. If nothing has come by then it sends a report, which comes back in a slice with the time.
 
 const (
-	// ScheduledBatch is the batch in the place of a scheduled call. No block has so many.
-	ScheduledBatch = math.MaxUint16
-
-	// A slot starts scheduled calls until it has looked at so many, or they have burnt so much. The others start in later slots.
-	scheduledPerSlot     = 256
+	// A slot starts scheduled calls until they have burnt so much, or it has looked at wire.MaxScheduledPerSlot.
 	scheduledFuelPerSlot = app.MaxFuel / 4
 
 	// longestAlarm bounds how late a call is on an idle chain after the log has stood still: two minutes.
@@ -37,7 +30,7 @@ type rescheduling struct {
 	before, after []byte
 }
 
-func (it *item) isScheduled() bool { return it.place.Batch == ScheduledBatch }
+func (it *item) isScheduled() bool { return it.place.Batch == wire.ScheduledBatch }
 
 // agendaHost is the app.Host of the agenda, whose keys no call can hold.
 type agendaHost struct{ keys *keyTable }
@@ -72,23 +65,22 @@ func (c *Chain) startScheduled() {
 	}
 	looked, fuelBefore := 0, c.out.Fuel
 	for next := range c.agenda().Items() { // which changes only in the next call of agenda
-		if looked++; next.At > c.time || looked > scheduledPerSlot || c.out.Fuel-fuelBefore > scheduledFuelPerSlot {
+		if looked++; next.At > c.time || looked > wire.MaxScheduledPerSlot || c.out.Fuel-fuelBefore > scheduledFuelPerSlot {
 			return
 		}
 		if k := c.keys.get(app.AppointmentKey(next.Name)); !k.held && k.users == 0 {
 			appointment := app.DecodeAppointment(c.keys.read(k))
 			c.keys.write(k, nil)
-			c.startAppointment(appointment)
+			c.startAppointment(appointment, uint32(looked-1))
 		}
 	}
 }
 
-func (c *Chain) startAppointment(a app.Appointment) {
+func (c *Chain) startAppointment(a app.Appointment, number uint32) {
 	c.position++
 	it := c.newItem()
-	it.position, it.place, it.method, it.args = c.position, wire.Place{Slot: c.slot, Batch: ScheduledBatch}, a.Method, a.Args
-	unique := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(c.cfg.Chain)), uint64(c.slot))
-	it.id = sig.DigestBytes("harborline/scheduled/1", binary.BigEndian.AppendUint64(unique, c.position))
+	it.position, it.place, it.method, it.args = c.position, wire.Place{Slot: c.slot, Batch: wire.ScheduledBatch}, a.Method, a.Args
+	it.id = wire.ScheduledID(c.cfg.Chain, c.slot, number)
 	it.signer = app.Account(it.id) // so that each stands in a line of its own
 	if c.try(it); !it.kept {
 		c.recycle(it)

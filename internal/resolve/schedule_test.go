@@ -95,7 +95,7 @@ func (w *planning) next(deliveries ...delivery) {
 
 func (w *planning) rung() (all []final) {
 	for _, o := range w.chains[1].history {
-		if o.Place.Batch == resolve.ScheduledBatch && o.Reason.Cause == wire.Committed {
+		if o.Place.Batch == wire.ScheduledBatch && o.Reason.Cause == wire.Committed {
 			all = append(all, o)
 		}
 	}
@@ -174,7 +174,7 @@ func TestScheduledCallsUnderFaults(t *testing.T) {
 
 		plans, owed, latest := map[int]plan{}, map[int]bool{}, map[int]int{}
 		for _, o := range w.chains[1].history {
-			if o.Place.Batch == resolve.ScheduledBatch && o.Reason.Cause != wire.Committed {
+			if o.Place.Batch == wire.ScheduledBatch && o.Reason.Cause != wire.Committed {
 				retried++
 			}
 			for _, event := range o.Events {

@@ -73,16 +73,16 @@ export class Endings {
     if ("legs" in said) return said;
 
     const { network } = this.caller;
-    const section = await untilAborted(this.#read.reader.section(network.chain(said.chain).id, said.place), options);
+    const { committed, place, slot, reason, culprit } = said;
+    const alone = () => namedLegs({ id, committed, place, slot, reason, culprit, legs: [said] }, chains);
+    if (wire.isScheduled(id, network.chain(said.chain).id, place)) return alone();
+    const section = await untilAborted(this.#read.reader.section(network.chain(said.chain).id, place), options);
     const header = (await gather(network, section, id)).get(id)?.header;
     if (!header) {
       const message = "the chain says that it ended, but was not given it at the place that it names";
       throw new HarborlineError("unverified", message, { chain: said.chain });
     }
-    if (header.legs.length === 1) {
-      const { committed, place, slot, reason, culprit } = said;
-      return namedLegs({ id, committed, place, slot, reason, culprit, legs: [said] }, chains);
-    }
+    if (header.legs.length === 1) return alone();
     for (const leg of header.legs) network.chain(network.chain(leg.chain).name); // an outline has no keys for other chains
     const outcome = await this.caller.call(said.chain, options, async (attempt) => {
       const { progress } = await attempt.gateway.rpc.lookup(

@@ -241,6 +241,15 @@ const registryRef: Codec<{ changes: number; digest: string; outline?: string }> 
   },
 };
 
+const scheduledId = tagged("scheduled/1", struct({ chain: uint32, slot: uint, number: uint32 }));
+
+/** Whether an id is that of a call which a chain has scheduled for itself. No submission has such an id. */
+export function isScheduled(id: string, chain: number, { slot, batch }: { slot: number; batch: number }): boolean {
+  for (let number = 0; batch === 65535 && number < 256; number++)
+    if (scheduledId.digest({ chain, slot, number }) === id) return true;
+  return false;
+}
+
 // Submissions.
 
 const newestHeader = 4;

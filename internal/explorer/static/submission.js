@@ -41,6 +41,10 @@ export const isSettled = ({ found, silent, unread, legs, reason }) =>
   found ? Boolean(reason) && legs.every((leg) => leg.outcome || !leg.call) : !silent && !unread;
 
 export function submissionPage(id, data) {
+  if (data.scheduled_by) {
+    const outcome = [chainLink(data.scheduled_by), " made this call by itself. Its outcome is in the history of "];
+    return h("div.stack", heading("Scheduled call", id), empty([...outcome, hexLink("account", id)]));
+  }
   if (!data.found) {
     const silent = data.silent ? ` These did not answer: ${data.silent.join(", ")}.` : "";
     const known = data.unread
