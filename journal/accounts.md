@@ -89,5 +89,5 @@ signer's own. So a dry run says whether a leg has written a key without its acco
 ## A revocation whose bundle times out
 
 A revocation waits for its key's open legs. If one of those has the same slot and a silent chain, both bundles end at one deadline. `harborline account` then sends each chain a
-transaction, which need not report. Fourteen tries to stage that on real processes, with a thief's bundles and a paused chain, all let the first bundle through, since a lead of a few slots is enough.
+transaction, which need not report. Twelve tries to stage that on real processes, with a thief's bundles and a paused chain, all let the first bundle through, since a lead of a few slots is enough.
 So the test pauses one of the revocation's own chains instead.
