@@ -65,14 +65,31 @@ the p90 from 61 to 51, for 0.3 cores of sequencers. At peak the two rounds take 
 | at 12 of 22 ms | 24 | 68 | 79 | 103 | 15.0 |
 | only for a report that has missed | 32 | 57 | 74 | 98 | 13.8, in a quicker spell |
 
-A shorter interval buys more for the same cores. With the changes above, 12 ms gave a p50 of 45 and a p99 of 70 on 14.6 cores, where 16 ms gave 55 and 82 (past the first 2 s) on 12.8. The default stays, since starved machines need the slack.
+A shorter interval buys more for the same cores. With the changes above, 12 ms gave a p50 of 45 and a p99 of 70 on 14.6 cores, where 16 ms gave 55 and 82 (past the first 2 s) on 12.8. That pair's gateways and exchange collected a quarter as often as by default, and in the run of 16 ms storage did not wait for other gateways' batches. Its first second was slow, so its whole p99 was 105.
+The default stays, since starved machines need the slack.
 
 | also tried, small | result |
 |---|---|
 | Receipts straight to the next leader, as across regions | From the seal to the proposal, 4.1 against 4.2 ms at the median and 7.0 against 6.2 at the p97, taking turns in one run |
+| Storage does not wait for other gateways' batches | Storing took 0.7 ms less, and the bundles' p95 0.6 less, taking turns in one run. At peak it took about 1.5 ms less in one run. It means up to four times the syncs, each with its padding |
+| Sealing 2 ms later, now that a miss makes no further ones | The p95 was 62 against 64 to 65, in separate runs. But a gateway that is not steady gets no grace, and would miss half of its slots |
 | Collections that the governor starts early, on a second processor | A gateway's collection adds 1 to 4 ms to the bundles around it, and then added none. Too little for a further mechanism |
 | A second processor for a storage node that serves or repairs | Worst windows of `storage-loss.toml` were 103 and 126, against 140 and 88 |
 
 **Not built: receipts that a gateway does not check.** They would save 0.1 cores. But a voter keeps a certificate whose MACs hold until it leads, so one lying storage node could stall a lane for a rotation of leaders.
 
 **Not possible: a deciding leg without a further slot.** The other chains can believe its verdict only from the log, since its executors may tell each of them something else.
+
+## Under faults
+
+One run each on 32 vCPUs, cut to 30 s, which doubles the density of faults. No run had a violation.
+
+| | valid bundles committed | worst 5 s, ms |
+|---|---|---|
+| `leader-changes` | all | 127 |
+| `every-layer` on 20 cores | all | 235 |
+| `storage-loss`, while the host kept cores waiting for 221 s | all | 332 |
+| `every-layer`, while it kept them waiting for 489 s | 94.4% | never |
+
+The last two say nothing of the code: calm peak was as slow in that spell. In `every-layer` the slowest bundles come while the exchange's executor replays, 1.5 to 3 s after its return, on the cores that the others use.
+A frozen leader costs its bundles about 45 ms once. Slowing the replay would help only a shared machine, so it was left.

@@ -92,6 +92,20 @@ Stretching also switched off two short cuts that counted in least intervals: rep
 stopped sharing syncs. Both now go by the present interval. Sending certificates only to the next leaders then too made views time out
 under lying voters, and was taken back.
 
+## Short slots on one machine
+
+`peak.toml` cut to 8 s, one run each, with release 450da15 or a commit before it. Each cell has the bundles' median and p99, and the nodes' cores.
+
+| `slot_micros` | `batch_slots` | `run_ahead = "never"` | `run_ahead = "always"` |
+|---|---|---|---|
+| **16,000** | **1** | **55, 87; 12.9** | 52, 83; 15.0 |
+| 12,000 | 1 | 46, 81; 14.7 | 44, 74; 17.2 |
+| 8,000 | 1 | 44, 84; 16.7 | 41, 73; 18.8 |
+| 8,000 | 2 | 43, 74; 14.7 | 42, 69; 17.6 |
+| 6,000 | 2 | | 43, 75; 17.7 |
+| 4,000 | 1 | 46, 83; 19.0 | 44, 80; 18.6 |
+| 4,000 | 3 | | 44, 79; 17.0 |
+
 ## Short slots on separate machines
 
 `peak.toml`'s traffic for 11 s, with 200,000 users, one run each. These ran on 24 virtual machines 3 ms apart, whose tunnel
