@@ -14,7 +14,7 @@ import (
 
 // This is how scheduled calls are stored. It is for executors, and an application never sees it.
 
-// Appointment is a scheduled call in the state. Calls only ever set or delete one, and never read it.
+// Appointment is a scheduled call in the state.
 type Appointment struct {
 	At     wire.Time
 	Method string

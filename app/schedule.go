@@ -1,6 +1,7 @@
 package app
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"time"
 
@@ -28,7 +29,7 @@ func Scheduled[A any](a *Application, name, doc string, run func(*Context, A) er
 // Schedule has the chain make a call that Scheduled has declared, once, when its time has reached at. The name is the caller's own, and
 // replaces any call that waits under it. Like a write, this takes effect only if the running call commits, and holds only that name.
 //
-// Once the chain's time has reached at, the call can be neither replaced nor taken back. Others may run before it, so they should
+// Once the chain's time has passed at, the call can be neither replaced nor taken back. Others may run before it, so they should
 // look at Time.
 func (c *Context) Schedule(name string, at time.Time, method string, args any) error {
 	data, err := c.encodeJSON(args)
@@ -59,8 +60,12 @@ func (c *Context) Schedule(name string, at time.Time, method string, args any) e
 // Unschedule takes back the call that waits under a name, if there is one.
 func (c *Context) Unschedule(name string) { c.setScheduled(name, nil) }
 
+// setScheduled moves an overdue call, which waits for its turn, to a name of its own. Those of one name differ in their times.
 func (c *Context) setScheduled(name string, value []byte) {
 	key := AppointmentKey(sha256.Sum256([]byte(name)))
+	if old := c.host.Get(key); old != nil && DecodeAppointment(old).At < wire.TimeOf(c.Time()) {
+		c.setScheduled(key+string(old), bytes.Clone(old))
+	}
 	if c.bounded && !c.memory.reach.add(key) {
 		c.stop(errManyStateKeys)
 	}

@@ -20,6 +20,7 @@ type plan struct {
 	Name, Count int
 	At          wire.Time // zero takes it back
 	Ring        ring
+	Ran         wire.Time // in its event
 }
 
 type ring struct {
@@ -42,6 +43,7 @@ func planner() *app.Application {
 				err = ctx.Schedule(fmt.Sprint(p.Ring.Name), p.At.Std(), "ring", p.Ring)
 			}
 		}
+		p.Ran = wire.TimeOf(ctx.Time())
 		ctx.Emit("planned", p)
 		return app.None{}, err
 	})
@@ -138,6 +140,28 @@ func TestASlotStartsOnlySoManyScheduledCalls(t *testing.T) {
 	}
 }
 
+func TestAnOverdueCallIsMadeWhateverHappensToItsName(t *testing.T) {
+	for _, again := range []wire.Time{0, timeOf(1), timeOf(30)} {
+		w := newPlanning(t, 100)
+		for i := range 7 {
+			w.next(w.submit(1, "plan", plan{Name: 1 + 200*i, Count: 200, At: timeOf(10) - 1, Ring: ring{Key: -1}}))
+		}
+		w.next(w.submit(1, "plan", plan{At: timeOf(10), Ring: ring{Key: -1}}))
+		for w.slot < 10 {
+			w.next()
+		}
+		for sender := range byte(2) {
+			w.next(w.submit(sender, "plan", plan{At: again, Ring: ring{Key: -1}}))
+			require.Less(t, len(w.rung()), 1400, "it still waits")
+		}
+		for w.slot < 200 {
+			w.next()
+		}
+		require.Equal(t, 1401+map[wire.Time]int{timeOf(1): 2, timeOf(30): 1}[again], len(w.rung()))
+		require.Zero(t, w.chains[1].dense.NextTimer())
+	}
+}
+
 // Each plan that commits rings once, and not early, unless a later one replaces it before its time. That holds with bundles that
 // hold its name or its key, reports that are lost, and a chain that is restored.
 func TestScheduledCallsUnderFaults(t *testing.T) {
@@ -188,8 +212,11 @@ func TestScheduledCallsUnderFaults(t *testing.T) {
 					continue
 				}
 				require.NoError(t, json.Unmarshal(event.Data, &p))
-				if old, has := latest[p.Name]; has && owed[old] {
-					if owed[old] = false; o.time < plans[old].At { // or else it may have started
+				if p.At != 0 {
+					p.At = max(p.At, p.Ran) // a time in the past stands for now
+				}
+				if old, has := latest[p.Name]; has && owed[old] && p.Ran <= plans[old].At {
+					if owed[old] = false; p.Ran < plans[old].At { // or else it may have started
 						delete(owed, old)
 					}
 				}
