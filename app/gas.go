@@ -95,6 +95,10 @@ func (c GasContext) Reserve(key string, amount uint64) bool {
 	return amount <= MaxCounter && c.host.Change(key, -int64(amount)) == nil && c.host.Change(key, int64(amount)) == nil
 }
 
+// Tell states all that the run lets its users see besides the state. Legs of one signer keep their order if that depends on it.
+// The bytes must never change afterwards.
+func (c GasContext) Tell(all []byte) { c.told = all }
+
 // PeekMessage returns what Receive would, after so many further messages from that chain.
 func (c GasContext) PeekMessage(from ChainID, skipped int) ([]byte, bool) {
 	defer func(handled uint64) { c.handled = handled }(c.handled)

@@ -73,6 +73,7 @@ type Result struct {
 	Events []Event
 	Fuel   int64
 	Gas    uint64 // of a GasCall
+	Told   []byte // what a GasCall passed to Tell
 	Panic  string // the value and stack of a panic. It differs between replicas, so it is only for logs.
 
 	ReadTime bool // the run asked for View.Time
@@ -232,7 +233,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 	if err != nil {
 		return Result{Err: refusal(err)}
 	}
-	if result = (Result{Value: value, Events: ctx.events}); ctx.open != nil {
+	if result = (Result{Value: value, Events: ctx.events, Told: ctx.told}); ctx.open != nil {
 		return ctx.open.finish(result)
 	}
 	return result

@@ -35,7 +35,7 @@ Only a leg fills a purse, so an account that sends only transactions has no furt
 ## Commuting legs
 
 A group's trial already runs its legs in every order. It now also notes whether two orders of the same legs leave different values, in the contested keys or in any other. If none does, the
-legs do not depend on each other, just as two that take from a counter do not. Logs are not compared, so two logs of a running total may swap. Go chains keep the old rule: their balances are counters, and their results are not state.
+legs do not depend on each other, just as two that take from a counter do not. At first logs were not compared, which [let dependent calls swap](bugs/evm-legs-swap-their-logs.md). Go chains keep the old rule: their balances are counters, and their results are not state.
 
 Trials got twice their gas, 4 million a slot. A group of four transfers takes 32 runs.
 

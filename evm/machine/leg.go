@@ -1,9 +1,11 @@
 package machine
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -83,9 +85,23 @@ func (l *leg) Run(ctx app.GasContext) (_ []byte, _ uint64, err error) {
 	if err != nil {
 		return nil, r.gas, err
 	}
+	ctx.Tell(r.logsAndOutputs())
 	r.result.Records = encode(r.records)
 	result, err := json.Marshal(&r.result)
 	return result, r.gas, err
+}
+
+// logsAndOutputs encodes the leg's result without its changes of the state.
+func (r *legRun) logsAndOutputs() []byte {
+	var told record.Records
+	for i := range r.records {
+		told = append(told, record.Record{Logs: r.records[i].Logs})
+	}
+	all := encode(told)
+	for _, call := range slices.Concat(r.result.Calls, r.result.Then) {
+		all = append(binary.AppendUvarint(all, uint64(len(call.Output))), call.Output...)
+	}
+	return all
 }
 
 func (r *legRun) run() error {

@@ -74,8 +74,14 @@ func TestOneSignersBundlesRunAtOnceOnlyIfTheirOrderCannotMatter(t *testing.T) {
 	n := newNetwork(t)
 	last, ticket := common.Address{0xaa}, common.Address{0xbb}
 	argument := func() *program.Program { return program.New().Op(vm.PUSH0, vm.CALLDATALOAD) }
+	logged, returned := common.Address{0xcc}, common.Address{0xdd} // keep only the count of their tickets
+	draw := func() *program.Program {
+		return program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE)
+	}
 	a := n.evm("a", withCode(last, argument().Op(vm.PUSH0, vm.SSTORE).Bytes()),
-		withCode(ticket, program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE).Append(argument().Op(vm.SSTORE).Bytes()).Bytes()))
+		withCode(ticket, draw().Append(argument().Op(vm.SSTORE).Bytes()).Bytes()),
+		withCode(logged, draw().Op(vm.PUSH0, vm.PUSH0, vm.LOG1).Bytes()),
+		withCode(returned, draw().Op(vm.PUSH0, vm.MSTORE).Return(0, 32).Bytes()))
 	b, c := n.evm("b"), n.evm("c")
 	usd := a.newToken("USD")
 	for _, to := range []*chain{b, c} {
@@ -87,13 +93,13 @@ func TestOneSignersBundlesRunAtOnceOnlyIfTheirOrderCannotMatter(t *testing.T) {
 	}
 	usd.expect(ether(1000-11), "balanceOf", ann.address)
 
-	for _, contract := range []common.Address{last, ticket} {
+	for _, contract := range []common.Address{last, ticket, logged, returned} {
 		with := func(number byte, decider *chain) bundle {
 			call := record.Call{To: contract, Data: common.Hash{31: number}.Bytes(), Gas: 100_000}
 			return n.bundle(nil, a.calls(ann, call), decider.calls(ann, idle))
 		}
 		n.run(with(9, b))[0].MustCommit() // so that the order does not change the gas
 		outcomes := n.run(with(1, c), with(2, b))
-		require.Less(t, outcomes[0].MustCommit().Slots, outcomes[1].MustCommit().Slots)
+		require.Less(t, outcomes[0].MustCommit().Slots, outcomes[1].MustCommit().Slots, contract)
 	}
 }

@@ -26,7 +26,8 @@ type member struct {
 	index   map[*cell]int
 	most    int // output, in any order
 	// own is what it does to the keys that are not contested, or nil before its first run in the present scenes.
-	own []touch
+	own  []touch
+	told []byte // in that run
 }
 
 func (m *member) uses(k *cell) bool {

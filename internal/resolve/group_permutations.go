@@ -25,7 +25,7 @@ type permutations struct {
 	valueIDs  map[string]uint32
 
 	after        map[uint64]*scene // the first that each set of legs has left
-	orderMatters bool              // two orders of the same legs have left different states
+	orderMatters bool              // two orders of the same legs have left different states, or told different things
 }
 
 type scene struct {
@@ -151,12 +151,12 @@ func (t *groupTrial) attempt(from *scene, m *member) *scene {
 		}
 	}
 	if t.cfg.runsEVM() {
-		t.compareOwnChanges(m)
+		t.compareOwnChanges(m, result.Told)
 	}
 	return t.sceneOf(values)
 }
 
-func (t *groupTrial) compareOwnChanges(m *member) {
+func (t *groupTrial) compareOwnChanges(m *member, told []byte) {
 	own := []touch{}
 	for _, use := range t.call.touches {
 		if use.changes() && !t.uses[use.cell].contested {
@@ -164,9 +164,9 @@ func (t *groupTrial) compareOwnChanges(m *member) {
 		}
 	}
 	if m.own == nil {
-		m.own = own
+		m.own, m.told = own, told
 	}
-	t.orderMatters = t.orderMatters || !slices.EqualFunc(m.own, own, func(a, b touch) bool {
+	t.orderMatters = t.orderMatters || !bytes.Equal(m.told, told) || !slices.EqualFunc(m.own, own, func(a, b touch) bool {
 		return a.cell == b.cell && a.written == b.written && a.delta == b.delta && bytes.Equal(a.value, b.value)
 	})
 }

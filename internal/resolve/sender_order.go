@@ -39,7 +39,7 @@ func (k *cell) sharesSigner(it *item) bool {
 
 // mixesOrder reports whether two legs of one signer use a contested key. A group commits in the order of its verdicts,
 // so the later of them could go first. On an EVM chain, where no balance is a counter, that is allowed if every order leaves the same
-// state: the legs then depend on each other no more than those that only count.
+// state, logs and outputs: the legs then depend on each other no more than those that only count.
 func (t *groupTrial) mixesOrder() bool {
 	if t.cfg.runsEVM() && !t.orderMatters {
 		return false
