@@ -133,29 +133,40 @@ func (d *dispatcher) wouldPass(r *request) bool {
 func (d *dispatcher) leaveLines(r *request, now time.Duration) {
 	d.wakeNext(r, now)
 	for i := range r.spots {
-		s, l := &r.spots[i], r.spots[i].line
-		if s.prev != nil {
-			s.prev.next = s.next
-		}
-		if s.next != nil {
-			s.next.prev = s.prev
-		} else if l.last = s.prev; l.last == nil {
-			delete(d.lines, l.key)
-		}
-		if l.lastOpen == s {
-			l.lastOpen = s.prev
-		}
-		if r.counts {
-			if l.sent--; l.waiting != nil && l.waiting.behind {
-				d.schedule(l.waiting, now)
-			}
-			l.waiting = nil
-		}
-		if r.taken || r.outcome != nil {
-			l.refusal, l.lastExposed = nil, max(l.lastExposed, r.number)
-		}
+		d.vacate(&r.spots[i], now)
 	}
 	r.placeInLine = placeInLine{}
+}
+
+// vacate takes a spot out of its line.
+func (d *dispatcher) vacate(s *spot, now time.Duration) {
+	r, l := s.request, s.line
+	if s.prev != nil {
+		s.prev.next = s.next
+	}
+	if s.next != nil {
+		s.next.prev = s.prev
+	} else if l.last = s.prev; l.last == nil && d.lines[l.key] == l {
+		delete(d.lines, l.key)
+	}
+	if l.lastOpen == s {
+		l.lastOpen = s.prev
+	}
+	if r.counts {
+		if l.sent--; l.waiting != nil && l.waiting.behind {
+			d.schedule(l.waiting, now)
+		}
+		l.waiting = nil
+	}
+	if r.taken || r.outcome != nil {
+		l.refusal, l.lastExposed = nil, max(l.lastExposed, r.number)
+	}
+}
+
+// stepAside moves a spot to a line of its own. Its request keeps its other spots, or it would pass those that wait before them.
+func (d *dispatcher) stepAside(s *spot, now time.Duration) {
+	d.vacate(s, now)
+	*s = spot{request: s.request, line: &line{key: s.line.key, last: s, sent: 1}}
 }
 
 // wakeNext has the requests after r see whether they should go, or follow it.
@@ -244,8 +255,8 @@ func (d *dispatcher) chargeQueue(r *request, e *Error, now time.Duration) {
 	}
 }
 
-// obstacle returns a request just before r that waits because of a chain which r does not name, and that chain's refusal.
-func (d *dispatcher) obstacle(r *request) (*request, *Error) {
+// obstacle returns the spot of a request just before r that waits because of a chain which r does not name, and that chain's refusal.
+func (d *dispatcher) obstacle(r *request) (*spot, *Error) {
 	for i := range r.spots {
 		before := r.spots[i].prev
 		if before == nil || before.request.link != nil {
@@ -253,7 +264,7 @@ func (d *dispatcher) obstacle(r *request) (*request, *Error) {
 		}
 		for _, s := range before.request.spots {
 			if l := s.line; l.refusal != nil && d.causeOf(l.refusal).chain == l.key.chain && !slices.Contains(r.chains, l.key.chain) {
-				return before.request, l.refusal
+				return before, l.refusal
 			}
 		}
 	}
@@ -393,7 +404,11 @@ func (r *request) shuns(l *link) bool {
 // keepOrder decides where a request goes that would otherwise go to l. It returns nil if it has ended it, or has it wait.
 func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	for before, refusal := d.obstacle(r); before != nil; before, refusal = d.obstacle(r) {
-		d.giveWay(before, refusal, now)
+		if before.request.exposed() {
+			d.stepAside(before, now)
+		} else {
+			d.giveWay(before.request, refusal, now)
+		}
 	}
 	lead, ok := d.lead(r)
 	ok = ok && r.seekRoom()

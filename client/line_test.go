@@ -517,6 +517,35 @@ func TestBundlesWithALaggingChainHoldUpNoCallOnTheirOtherChain(t *testing.T) {
 	}
 }
 
+func TestABundleThatGivesWayOnOneChainStaysInLineOnTheOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, gateways := newSender(t), newFakes(t, swallows, swallows)
+		gateways[0].refusedTags, gateways[1].refusedTags = map[uint64]bool{}, map[uint64]bool{}
+		c := dial(t, gateways, client.Options{})
+		var mended atomic.Bool // it then takes bundles, as if their retries came first
+		lagging := func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			if submission.Header.LegOn(3) < 0 || (mended.Load() && len(submission.Legs) > 1) {
+				s.saves(m, tag, submission)
+				return
+			}
+			refuses(client.CodeChainLagging, 500*time.Millisecond)(m, tag, submission)
+			m.Refused[len(m.Refused)-1].Refusal.Chain = "chain-3"
+		}
+		usual := c.UsualGateway(s.send(c, "chain-3"))
+		bundle := s.send(c, "chain-1", "chain-3")
+		time.Sleep(50 * time.Millisecond)
+		gateways[1-usual].set(lagging)
+		gateways[usual].server.kill() // so both may be ordered
+		time.Sleep(time.Second)
+		mustCommit(t, c, s.note(build(t, "chain-1")))
+		mended.Store(true)
+		time.Sleep(5 * time.Second)
+		gateways[1-usual].set(s.saves)
+		require.NoError(t, s.disorder())
+		require.Equal(t, map[client.ID]error{bundle.ID(): errOvertaken}, s.errs)
+	})
+}
+
 func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)

@@ -23,8 +23,8 @@ export interface Member {
   attemptAt(gateway: Gateway): { tag?: number } | undefined;
   /** Says that the one before it has moved. */
   nudge(): void;
-  /** Takes it out of its lines, since it could now be saved only after a later one. */
-  giveWay(refusal: HarborlineError): void;
+  /** Takes it out of a chain's line, since it could now be saved only after a later one. */
+  giveWay(refusal: HarborlineError, chain: string): void;
 }
 
 interface Line {
@@ -86,7 +86,7 @@ export class Lines {
 /** A request's part in the lines. Once it has left them, nothing holds it back. */
 export class Turn {
   constructor(
-    private spots: Spot[],
+    private readonly spots: Spot[],
     private readonly lines: Map<string, Line>,
   ) {}
 
@@ -147,7 +147,7 @@ export class Turn {
         const { member, lines } = spot.prev;
         const refusal = lines.find(isObstacle)?.refusal;
         if (!refusal || member.openAt().length > 0) break;
-        member.giveWay(refusal);
+        member.giveWay(refusal, spot.line.chain);
       }
     }
   }
@@ -178,7 +178,17 @@ export class Turn {
 
   /** Is for a request that later ones need no longer wait for. */
   leave(saved = false): void {
-    for (const spot of this.spots) {
+    this.#vacate(this.spots.splice(0), saved);
+  }
+
+  /** Leaves one chain's line. It keeps its other spots, or it would pass those that wait before them. */
+  stepAside(chain: string): void {
+    const at = this.spots.findIndex(({ line }) => line.chain === chain);
+    this.#vacate(this.spots.splice(at, 1), false);
+  }
+
+  #vacate(spots: Spot[], saved: boolean): void {
+    for (const spot of spots) {
       const { line, prev, next } = spot;
       if (prev) prev.next = next;
       if (next) next.prev = prev;
@@ -195,6 +205,5 @@ export class Turn {
       }
       next?.member.nudge();
     }
-    this.spots = [];
   }
 }

@@ -211,11 +211,12 @@ class Pursuit<T> implements Member {
   }
 
   /** One that may be ordered already is owed its outcome. Any other ends with its refusal. */
-  giveWay(refusal: HarborlineError): void {
-    if (this.#exposed) {
-      this.#turn?.leave();
-      return;
-    }
+  giveWay(refusal: HarborlineError, chain: string): void {
+    if (this.#exposed) this.#turn?.stepAside(chain);
+    else this.#failAsPassed(refusal);
+  }
+
+  #failAsPassed(refusal: HarborlineError): void {
     this.#fail(copyOf(refusal, "; it was not sent again, since a later submission of its signer has gone ahead"));
   }
 
@@ -225,7 +226,7 @@ class Pursuit<T> implements Member {
     if (!turn) return true;
     const setback = this.#exposed || this.#open.length > 0 ? undefined : this.#setback;
     if (setback && turn.isPassed) {
-      this.giveWay(setback);
+      this.#failAsPassed(setback);
       return false;
     }
     turn.clearWay();

@@ -340,6 +340,23 @@ for (const resent of [false, true]) {
   });
 }
 
+test("a bundle that gives way on one chain stays in line on the other", async (t) => {
+  const gateway: Gateway = { ...swallows, blames: "chain-3", retryAfterMs: 500 };
+  const s = sender(t, gateway);
+  s.send([3]);
+  const { id } = s.send([2, 3]);
+  await s.pass(50);
+  gateway.treat = lagging;
+  gateway.cut?.();
+  await s.pass(300);
+  await s.within(s.send([2]).end, 50);
+  gateway.treat = (chains) => (chains.length > 1 ? undefined : lagging(chains)); // as if the bundle's retry came first
+  await s.pass(5_000);
+  gateway.treat = undefined;
+  assert.equal(await s.disorder(), undefined);
+  assert.deepEqual([s.errors.size, ...s.overtaken], [0, id]);
+});
+
 test("a call that already waits goes on once a chain that it does not name holds up the one before it", async (t) => {
   const gateway: Gateway = { treat: lagging, blames: "chain-3", retryAfterMs: 2_000, tripMs: 50 };
   const s = sender(t, { ...gateway, tripMs: 100 }, gateway);
