@@ -1,0 +1,34 @@
+# A bundle commits on two chains. Storage then loses its batch, and one of the chains loses all its state. Right: a forfeit brings that chain
+# back without the lost leg and without what needed it, but with all else, while the other chain keeps every leg. That holds on emptied executors too.
+# CONTROL=1 keeps the batch, so that the same forfeit loses nothing.
+LIFETIME=60 make_net 4 4 "$(printf '[[chain]]\nname = "points"\napp = "payments"\naccounts = ["%s"]\nbalance = 1000\nexecutors = [%s]' "$ACCOUNT" "$(hosts 3)")"
+boot; own=$(of executor-payments) whole=$([ -n "$CONTROL" ] && echo 1 || echo 0)
+for name in ben cy dan; do "$H" keys new $name > /dev/null 2>&1 || die "a key"; done
+# both FROM TO: pays 5 on each chain.
+both() {
+	printf '[[legs]]\nchain = "%s"\ncall = "transfer"\nargs = { to = "%s", amount = 5 }\n' payments "$2" points "$2" |
+		"$H" bundle - --from "$1" --timeout 5s > said 2>&1
+}
+stop KILL $STORAGE; cp -a net/nodes before; start $STORAGE; ready 30 $STORAGE || die "storage"
+within 10 both ana ben || die "the first bundle: $(brief < said)"
+stop KILL $STORAGE; [ -n "$CONTROL" ] || put_back before $STORAGE; start $STORAGE
+within 30 both ben cy && both ana dan || die "the later bundles: $(brief < said)"
+stop KILL $own; empty $own; rm -rf net/nodes/executor-payments-*/checkpoints; start $own
+gives_up() { "$H" loss give-up --key ana > said 2>&1; }
+[ -n "$CONTROL" ] || { within 120 gives_up; say "$(brief 900 < said)"; }
+stop KILL $own
+forfeits() { "$H" chain checkpoint net/nodes/executor-payments-0 --from-genesis --forfeit --key ana > said 2>&1; }
+within 120 forfeits || wrong "the forfeit is refused"
+say "$(brief 600 < said)"
+
+has() { "$H" read "$1" balance account="$2" --json 2>&1 | grep -q "\"balance\":$3\\b" || wrong "$2 lacks $3 on $1"; }
+holds() {
+	start "${@:2}"
+	ready 60 $own && within 20 both ana ana || wrong "$1: not ready: $(unready $own): $(tail -qn1 executor-payments-*.log | brief 900)"
+	has payments ben 0; has payments cy $((5 * whole)); has payments dan 5; has points ben 0; has points cy 5; has points dan 5
+}
+holds "after the forfeit" $own
+[ -n "$CONTROL" ] || "$H" history payments | grep -q forfeited || wrong "the history shows no forfeited leg"
+stop KILL $own; empty $own; holds "with emptied executors" $own
+audit_shows "forfeit"
+verdict "the chain came back" "a vote on a lost batch has ended its chain"
