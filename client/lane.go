@@ -22,8 +22,8 @@ type Position struct {
 
 // NewLane returns the first position of a lane that nobody else uses.
 func NewLane() Position {
-	const lanes = 1 << 41 // these take six bytes, and only one signer's lanes must differ
-	return Position{Lane: 1 + rand.Uint64N(lanes)}
+	const first, lanes = 1 << 40, 1 << 41 // these all take six bytes, and only one signer's lanes must differ
+	return Position{Lane: first + rand.Uint64N(lanes)}
 }
 
 // Next returns the position after p. When a lane's numbers are used up, that is in another lane.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"math"
 	"slices"
@@ -320,5 +321,11 @@ func TestNumbersLastJustWhileALongLivedCallOfTheirSignerIsOpen(t *testing.T) {
 			require.False(t, lasts(signed(key, time.Minute)))
 			require.Len(t, s.saved, 3)
 		})
+	}
+}
+
+func TestADraftHasOneSizeInEveryNewLane(t *testing.T) {
+	for range 10_000 {
+		require.Len(t, binary.AppendUvarint(nil, client.NewLane().Lane), 6)
 	}
 }

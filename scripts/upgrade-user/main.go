@@ -197,6 +197,7 @@ func (u *user) verify() {
 	fresh := must(client.Build(u.Network(), u.drafts()[3], u.key("alice")))
 	u.note(note{ID: fresh.ID(), Sent: fresh.Bytes()})
 	sent[fresh.ID()] = fresh
+	must(u.Submit(ctx, fresh)) // at once, since it could expire while the others are settled
 	outcomes := u.settle(sent)
 	if o, ran := outcomes[fresh.ID()]; !ran || o.Cause != client.Committed {
 		log.Fatalf("a new bundle did not commit: %+v", o)
