@@ -14,8 +14,8 @@ export const noPosition: Position = { lane: 0n, number: 0 };
 /** Added to a number, this has the chain remember it for the longest life of a submission. It is no part of the order. */
 export const lastingBit = 2 ** 31;
 
-/** Only one signer's lanes must differ, so five bytes are enough. */
-export const newLane = (): Position => ({ lane: 1n + BigInt(`0x${bytesToHex(randomBytes(5))}`), number: 0 });
+/** Only one signer's lanes must differ, so five random bytes are enough. Every lane takes six when encoded. */
+export const newLane = (): Position => ({ lane: BigInt(`0x01${bytesToHex(randomBytes(5))}`), number: 0 });
 
 export function nextPosition(last: Position): Position {
   const number = (last.number + 1) % lastingBit;
