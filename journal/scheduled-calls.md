@@ -30,6 +30,7 @@ refusal is put back for 2 s later.
 - A slot starts 256 calls at most, and a backlog first went on at the idle pace: 4,000 took 4 s. A chain with a backlog now reports in every slot, which brings the next at once.
 - Clients confirm an abort by finding its submission in the log, so the lookup of a scheduled call that had failed ended as `unverified`. Believing the batch's number would have let any
   chain deny any bundle. So the id is now a hash of the chain, the slot and a small number, which a client can try out.
+- Appointments that were passed over counted toward a slot's 256, so one open bundle could delay everyone's calls until it ended. They now have a bound of their own.
 
 ## Times
 

@@ -15,8 +15,10 @@ import (
 // be due at the slowest pace of slots. If nothing has come by then it sends a report, which comes back in a slice with the time.
 
 const (
-	// A slot starts scheduled calls until they have burnt so much, or it has looked at wire.MaxScheduledPerSlot.
+	// A slot starts scheduled calls until they have burnt so much, or are wire.MaxScheduledPerSlot.
 	scheduledFuelPerSlot = app.MaxFuel / 4
+	// maxHeldAppointments bounds how many due ones a slot passes over, and so what open bundles can make each slot cost.
+	maxHeldAppointments = 16384
 
 	// longestAlarm bounds how late a call is on an idle chain after the log has stood still: two minutes.
 	longestAlarm = 480
@@ -63,16 +65,20 @@ func (c *Chain) startScheduled() {
 	if !c.hasAppointments() || !c.keepsAppointments() {
 		return
 	}
-	looked, fuelBefore := 0, c.out.Fuel
+	started, passed, fuelBefore := uint32(0), 0, c.out.Fuel
 	for next := range c.agenda().Items() { // which changes only in the next call of agenda
-		if looked++; next.At > c.time || looked > wire.MaxScheduledPerSlot || c.out.Fuel-fuelBefore > scheduledFuelPerSlot {
+		if next.At > c.time || started == wire.MaxScheduledPerSlot || passed == maxHeldAppointments || c.out.Fuel-fuelBefore > scheduledFuelPerSlot {
 			return
 		}
-		if k := c.keys.get(app.AppointmentKey(next.Name)); !k.held && k.users == 0 {
-			appointment := app.DecodeAppointment(c.keys.read(k))
-			c.keys.write(k, nil)
-			c.startAppointment(appointment, uint32(looked-1))
+		k := c.keys.get(app.AppointmentKey(next.Name))
+		if k.held || k.users > 0 {
+			passed++
+			continue
 		}
+		appointment := app.DecodeAppointment(c.keys.read(k))
+		c.keys.write(k, nil)
+		c.startAppointment(appointment, started)
+		started++
 	}
 }
 

@@ -162,6 +162,24 @@ func TestAnOverdueCallIsMadeWhateverHappensToItsName(t *testing.T) {
 	}
 }
 
+func TestHeldAppointmentsDelayNoOther(t *testing.T) {
+	for _, held := range []int{1, 300} {
+		w := newPlanning(t, 100)
+		w.next(w.submit(1, "plan", plan{Name: 1, Count: held, At: timeOf(8), Ring: ring{Key: -1}}))
+		w.next(w.submit(2, "plan", plan{At: timeOf(12), Ring: ring{Key: -1}}))
+		stuck := w.submit(1, "plan", plan{Name: 1, Count: held}, 2)
+		stuck.leftOut = 2
+		for w.next(stuck); w.slot < 14; {
+			w.next()
+		}
+		require.Len(t, w.rung(), 1)
+		for w.slot < 40 {
+			w.next()
+		}
+		require.Len(t, w.rung(), 1+held)
+	}
+}
+
 // Each plan that commits rings once, and not early, unless a later one replaces it before its time. That holds with bundles that
 // hold its name or its key, reports that are lost, and a chain that is restored.
 func TestScheduledCallsUnderFaults(t *testing.T) {
