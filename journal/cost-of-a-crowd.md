@@ -36,7 +36,8 @@ A process of its own for the watchers would hide them from the collector altoget
 | the same, but without the four processors for a long scan | 166 | 148 | 5.9 | 14 |
 | `peak` | 89 | | 3.1 | 2 |
 
-The second and the fifth rows met a busy host, so they show only that those parts are no cure alone. The rows with all changes also have that hour's other work on the main path.
+The second and the fifth rows met a busy host, so they settle nothing, and what each part gains by itself is not known. The rows with all changes also have other work on the main path.
+Three later pairs gave 1.14, 1.21 and 1.20 times the peak's p99.
 
 **What is left** is 0.75 cores a gateway. By the profile, collections take 0.08, following all 40 chains' spans and indexing them about 0.15, and writes to streams under 0.08. Much of the rest is probably the cost of
 running on four processors. Executors could send the accounts of a span with it, which would spare each gateway decoding all outcomes.

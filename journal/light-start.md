@@ -30,6 +30,9 @@ rules that it does not know. Nodes compute it only when a block has a change, fr
 
 That was a network of processes on a busy machine, behind a proxy that shaped the line.
 
+**A test found two faults.** A change of storage seats crashed a client whose outline lacked the earlier ones: the property test had drawn no such change. And a client that was made from
+another's outline had no keys for its further chains. Both are fixed.
+
 **Left open.** A network has no outline once it has been recovered, or if a sequencer was replaced under earlier rules, or until its first change under version 4. An era's record
 would have to become a landmark, with its consent. Each hand-over adds about 600 bytes (computed), since a client must follow the sequencers from the genesis on.
 The names of the chains grow with their number.
