@@ -1,9 +1,9 @@
 package sig
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
@@ -48,14 +48,15 @@ func (p *Pairs) Meet(peer PublicKey) {
 	}
 }
 
-// secret is by X25519. For a peer that is no proper key it is random, so that nobody can make a MAC under it.
+// secret is by X25519. For a peer that is no proper key, as in a vacant seat, it follows from the private key alone. So nobody
+// else can make a MAC under it, and a simulation still replays.
 func (p *Pairs) secret(peer PublicKey) *Hash {
 	secret := p.secrets[peer]
 	if secret != nil {
 		return secret
 	}
 	secret = new(Hash)
-	rand.Read(secret[:])
+	*secret = DigestBytes("harborline/no-pair/1", slices.Concat(p.key[:], peer[:]))
 	if point, ok := x25519.EdPublicKeyToX25519(peer[:]); ok {
 		if shared, err := x25519.X25519(x25519.EdPrivateKeyToX25519(p.key[:]), point); err == nil {
 			*secret = DigestBytes("harborline/pair/1", shared)
