@@ -120,9 +120,12 @@ evm_tools() {
 	evm/tools/run
 }
 
-# Each fault workload on real processes, at a rate that a small machine can carry.
+# These have rates that a small machine can carry. full-small is named for its submissions, and fills a large one.
+small_workloads() { find workloads -name '*-small.toml' ! -name full-small.toml | sort; }
+
+# Each fault workload on real processes.
 workloads() {
-	for workload in workloads/*-small.toml; do
+	for workload in $(small_workloads); do
 		bin/harborline-bench run "$workload" --read-back 0 --json | tee "bin/$(basename "$workload" .toml).json"
 	done
 	bin/harborline-bench run workloads/evm-faults.toml --json
@@ -136,7 +139,7 @@ race_workloads() {
 	local workload
 	rm -rf bin/races && mkdir bin/races
 	go build -race -o bin/race/ ./cmd/harborline-bench
-	for workload in workloads/*-small.toml; do
+	for workload in $(small_workloads); do
 		GORACE="log_path=$PWD/bin/races/race" bin/race/harborline-bench run "$workload" --read-back 0 --json || touch bin/races/failed
 	done
 	find bin/races -type f -exec cat {} +

@@ -15,6 +15,7 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/apps/points"
 	"harborline.example/harborline/client/books"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -314,4 +315,16 @@ func TestGenesisDataHasAssetsAndTheApplicationsOwnPart(t *testing.T) {
 	require.ErrorContains(t, err, "does not read")
 	_, err = apptest.NewSerial(shop, 1, []byte(`{"version":1,"app":{"admn":1}}`))
 	require.ErrorContains(t, err, "admn")
+}
+
+func TestAKeyWithoutFundsIsInNobodyElsesHistory(t *testing.T) {
+	w, pauper := newWorld(t), apptest.Account("pauper")
+	junk := apptest.Result[bank.Created](w.Submit(w.payments.Call(pauper, bank.CallAssetCreate, bank.Creation{Symbol: "junk"})), 0).Asset
+	var broken error
+	for _, event := range w.Submit(w.payments.Call(pauper, bank.CallAssetMint, bank.Mint{Asset: junk, To: bob, Amount: 1})).Legs[0].Events {
+		if strings.Contains(string(event.Data), bob.String()) {
+			broken = fmt.Errorf("its event %s names Bob", event.Name)
+		}
+	}
+	knownbug.Shows(t, broken)
 }
