@@ -93,3 +93,20 @@ One run each on 32 vCPUs, cut to 30 s, which doubles the density of faults. No r
 
 The last two say nothing of the code: calm peak was as slow in that spell. In `every-layer` the slowest bundles come while the exchange's executor replays, 1.5 to 3 s after its return, on the cores that the others use.
 A frozen leader costs its bundles about 45 ms once. Slowing the replay would help only a shared machine, so it was left.
+
+## In turn with da203992
+
+`peak.toml` for 20 s on 32 vCPUs, with every change of this entry and those to gateways and executors. The first run on a new machine is slower whatever its code, so each series leaves its first pair out.
+
+| | da203992 | now | ratio of medians | target |
+|---|---|---|---|---|
+| cores | 16.1, 16.4, 16.5, 16.8 | 14.2, 14.4, 14.8, 14.3 | 0.87 | 0.72: **missed** |
+| bundles' p99, ms | 101, 99, 96, 253 | 84, 83, 87, 84 | 0.84 | 0.82: **missed** |
+| memory, GB | 12.1 | 14.4 | 1.19 | |
+| the pair that was left out: cores; p99 | 17.4; 147 | 14.8; 88 | | |
+
+The host kept the cores waiting for 60 s in the run with 253, and for under 5 s in the other seven. On another machine, where da203992's figures were lost to a fault of the script, the same code
+had 86, 119 and 87 ms on 14.4, 15.1 and 14.4 cores, with waits of 5, 39 and 8 s. Its first run had 116 ms.
+
+The ratio of cores was 0.86 before these changes, so together they saved none that can be told from the noise, though each showed a gain by itself. Some new work may have taken it back, which I did not look for.
+Huge pages are the likely cause of the further memory.
