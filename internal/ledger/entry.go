@@ -51,7 +51,7 @@ func (e *Entry) Prove(id wire.ChainID) *wire.ProvenSlice {
 
 // Seal ends the draft, and returns its block and the state after that.
 func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State) {
-	d.body.Nonces, d.body.Next = nonces, next
+	d.body.Nonces, d.body.Next, d.body.Base = nonces, next, d.parent.asBase()
 	s := d.next
 	s.slicing = d.slice()
 	e := &Entry{slicing: s.slicing}
@@ -62,6 +62,7 @@ func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State)
 	s.topics.growTo(s.registry.ChainCount() + 1)
 	if s.ref != d.parent.ref {
 		s.quotas.Amend(d.n, s.registry)
+		s.beginBases(d.n)
 	}
 	s.Hash, s.View = e.Block.Header.Hash(), max(s.View, s.registry.Epoch().Start())
 	e.hash = s.Hash

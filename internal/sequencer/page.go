@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	slotsDir = "slots"
-	// pageSlots is how many slots share a checkpoint. It is part of the stored format.
-	pageSlots   = 64
+	slotsDir    = "slots"
+	pageSlots   = ledger.PageSlots
 	slotVersion = 1
 )
 

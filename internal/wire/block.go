@@ -25,6 +25,8 @@ type Body struct {
 	Nonces  []Nonce        // by ascending sequencer
 	Changes []SignedChange // with their signatures, which the rules check
 	Next    Succession
+	// Base is the digest of the ledger's state before this block. It is zero except in the blocks that begin a page.
+	Base sig.Hash
 }
 
 // Succession says who leads the view that directly follows a block's, if it builds on that block.
@@ -66,8 +68,22 @@ func (b *Body) Code(c *codec.Coder) {
 	codec.List(c, &b.Reports, MaxBlockReports)
 	codec.List(c, &b.Nonces, MaxMembers)
 	codec.List(c, &b.Changes, MaxBlockChanges)
-	if codec.Uint(c, &b.Next); b.Next >= Successions {
+	// A flag beside Next says that Base follows, so that a body without one has the bytes that it had before version 4.
+	const hasBase Succession = 64
+	flagged := b.Next
+	if b.Base != (sig.Hash{}) {
+		flagged |= hasBase
+	}
+	if codec.Uint(c, &flagged); c.Decoding() {
+		b.Next, b.Base = flagged&^hasBase, sig.Hash{}
+	}
+	if b.Next >= Successions {
 		c.Fail("unknown succession")
+	}
+	if flagged&hasBase != 0 {
+		if b.Base.Code(c); b.Base == (sig.Hash{}) {
+			c.Fail("the base is zero")
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"errors"
+
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 )
@@ -91,6 +93,14 @@ type Views struct {
 type FinalBlock struct {
 	Block    Block
 	Finality Finality
+}
+
+// Verify checks that the block is final, and that its body is the header's.
+func (f *FinalBlock) Verify(n *Network) error {
+	if f.Block.Body.Digest() != f.Block.Header.Body {
+		return errors.New("the body is not the one that its header commits to")
+	}
+	return f.Finality.Verify(n, &f.Block.Header)
 }
 
 // AskHistory asks for the slots from this one on.

@@ -1,0 +1,46 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/sequencer/pool/pooltest"
+	"harborline.example/harborline/internal/wire"
+)
+
+func metered(g *wire.Genesis) { g.Chains[0].Quota = 1 << 20 }
+
+func TestAPagesFirstBlockCommitsToEveryByteOfItsBase(t *testing.T) {
+	l := pooltest.New(t, metered)
+	for i := range uint64(ledger.PageSlots) {
+		l.Submit(l.Certificate(wire.Lane{}, i, 1000, 1, 2))
+		require.Equal(t, i == 0, l.Next().Block.Body.Base != [32]byte{})
+	}
+	encoded := codec.Encode(l.State)
+	first := &l.Next().FinalBlock
+
+	for i := range encoded {
+		var other ledger.State
+		if encoded[i] ^= 1; codec.Decode(encoded, &other) == nil {
+			require.ErrorIs(t, ledger.VerifyBase(l.Network, &other, first), ledger.ErrBase, "byte %d", i)
+		}
+		encoded[i] ^= 1
+	}
+	var base ledger.State
+	require.NoError(t, codec.Decode(encoded, &base))
+	require.ErrorIs(t, ledger.VerifyBase(l.Network, &base, first), wire.ErrNoQuorum)
+	_, _, err := ledger.Apply(l.Network, &base, &first.Block)
+	require.NoError(t, err)
+}
+
+func TestSequencersWhoseOldBucketsDifferAgreeOnEveryBase(t *testing.T) {
+	replayed, stored := pooltest.New(t, legacy, metered), pooltest.New(t, legacy, metered)
+	stored.State.Quotas().Charge(stored.Network, stored.State.Time, &stored.Certificate(wire.Lane{}, 0, 1000, 1).Header, 0)
+	require.NotEqual(t, codec.Encode(replayed.State), codec.Encode(stored.State))
+	replayed.Next()
+	stored.Next()
+	require.Equal(t, codec.Encode(replayed.State), codec.Encode(stored.State))
+}
