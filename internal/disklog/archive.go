@@ -77,19 +77,6 @@ func (s *segments) listing(segment Segment) (listing, error) {
 	return l, err
 }
 
-// probe asks the archive for a segment's last byte. The error wraps ErrCorrupt if the file is missing or too short,
-// ErrUnreadable if it is a bad file, and ErrGone if the catalog names none.
-func (s *segments) probe(segment Segment) error {
-	l, err := s.catalog.get(segment)
-	if isAny(err, errUnlisted, errHalfRead) || (err == nil && (l.size == 0 || s.has(segment))) {
-		return ErrGone
-	} else if err != nil {
-		return err
-	}
-	r := reader{ReaderAt: s.copyOf(segment, l.identity), segment: segment}
-	return r.readFull(make([]byte, 1), l.size-1)
-}
-
 // copied is a segment's copy in the archive, which is the same bytes.
 type copied struct {
 	archive node.Archive
@@ -115,7 +102,7 @@ func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
 	} else if err != nil && c.bad {
 		return 0, fmt.Errorf("%w: in the archive: %s", ErrUnreadable, err.Error())
 	} else if err != nil {
-		c.failed.add(&failedRead{c, offset, len(buf)})
+		c.failed.add(&doubt{segment: c.segment, failed: piece{offset, int64(len(buf))}})
 		// The cause is flattened, so that it is never taken for a fault of the node's disk.
 		return 0, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}

@@ -30,6 +30,7 @@ type keeper struct {
 	suspects   []disklog.Segment
 	renumbered int
 	noGuessing bool
+	takesUp    bool
 }
 
 func newKeeper(t *testing.T, seed uint64) *keeper {
@@ -43,7 +44,12 @@ func addKeeper(t *testing.T, world *sim.World, seat wire.NodeID) *keeper {
 	k.node = k.Add(seat, func(cfg node.Config) (core node.Core, err error) {
 		opts := disklog.Options{NoGuessing: k.noGuessing, KeptErasOnly: k.noGuessing, Renumbering: func() error { k.renumbered++; return nil }}
 		if k.owner.Log, err = disklog.OpenArchived(cfg, "log", opts); err == nil {
-			k.archiver = disklog.NewArchiver(cfg, k.owner.Log, disklog.WatchRoom(cfg, 0), k)
+			archive := func() { k.archiver = disklog.NewArchiver(cfg, k.owner.Log, disklog.WatchRoom(cfg, 0), k) }
+			if k.archiver = nil; k.takesUp {
+				disklog.TakeUp(cfg, k.owner.Log, archive)
+			} else {
+				archive()
+			}
 		}
 		return &k.owner, err
 	})

@@ -28,7 +28,7 @@ type Owner interface {
 	Suspect([]Stretch)
 }
 
-// Archiver is the part of a core that moves a log's sealed segments to the archive, oldest first, and patrols
+// Archiver is the part of a core that moves a log's sealed segments to the archive, oldest first, and scrubs
 // them there. Nothing waits for it: while the archive fails, the segments stay on the disk.
 type Archiver struct {
 	cfg   node.Config
@@ -40,7 +40,7 @@ type Archiver struct {
 	failed    Segment // the last that did; the next try takes a later one, so that one bad file stops no others
 	rest      time.Duration
 	restUntil time.Time
-	patrol    *patrol // nil without an archive
+	scrub     *scrub // nil without an archive
 	crowding  crowding
 	marking   sync.Mutex // moves run side by side, and each may write a mark
 
@@ -73,13 +73,13 @@ func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
 		a.watchSharing()
 	}
 	node.Every(cfg, moveEvery, a.startMoves)
-	a.patrol = startPatrol(cfg, log, owner, damaged)
+	a.scrub = startScrub(cfg, log, owner, damaged)
 	return a
 }
 
 // Vouches reports whether the archive can be taken to hold all that the owner has not been told to suspect. It cannot
 // until it has been checked after a start or after a loss, nor while it does not answer.
-func (a *Archiver) Vouches() bool { return a.patrol == nil || a.patrol.vouches() }
+func (a *Archiver) Vouches() bool { return a.scrub == nil || a.scrub.vouches() }
 
 // Moving reports whether a segment is on its way to the archive.
 func (a *Archiver) Moving(segment Segment) bool { return slices.Contains(a.moving, segment) }
@@ -133,7 +133,7 @@ func (a *Archiver) move(segment Segment) {
 		a.rest, a.failed = 0, 0
 		a.moved.Inc()
 		a.movedBytes.Add(float64(size))
-		a.patrol.report(damage, false)
+		a.scrub.report(damage, false)
 		a.startMoves()
 	})
 }

@@ -73,9 +73,9 @@ func TestAStartChecksASampleOfALargeArchive(t *testing.T) {
 		require.True(t, k.RunUntil(4*time.Second, k.archiver.Vouches))
 	}
 	restart()
-	require.LessOrEqual(t, a.lists, 17)
+	require.Zero(t, a.lists)
 	k.Run(time.Minute)
-	require.Less(t, k.archive.Gets, 1100)
+	require.Less(t, k.archive.Gets, 300)
 
 	// What the sample passes over is found in its turn, and any loss has every file checked.
 	delete(k.archive.Files, names[1500])
@@ -83,7 +83,7 @@ func TestAStartChecksASampleOfALargeArchive(t *testing.T) {
 	require.Equal(t, []disklog.Segment{1501}, k.suspected())
 	restart()
 	require.Equal(t, []disklog.Segment{1501}, k.suspected(), "what was found once is asked for at each start")
-	require.LessOrEqual(t, a.lists, 2*17)
+	require.Zero(t, a.lists)
 	delete(k.archive.Files, names[1501])
 	for _, inSample := range []int{0, files - 1} {
 		kept := k.archive.Files[names[inSample]]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 
@@ -15,8 +16,12 @@ import (
 // catalog, or have lost its entry or its file. Only the log's owner knows whether it has records there, so the log
 // takes it for archived, looks for its file in the archive, and tells the owner to check those records.
 
-// maxSearches are remembered. Each is one short list.
-const maxSearches = 16
+const (
+	// A list has the segments whose numbers differ only in the last digits. It is one request to a bucket.
+	listDigits, listLength = 3, 1000
+	// maxSearches are remembered. Each is one list.
+	maxSearches = 16
+)
 
 type searches struct {
 	noGuessing, keptErasOnly bool
@@ -33,20 +38,35 @@ type match struct {
 	ambiguous bool
 }
 
-func searchOf(segment Segment) Segment { return segment / shortList * shortList }
+// listOf is the first number of a segment's list.
+func listOf(segment Segment) Segment { return segment / listLength * listLength }
+
+// prefixOf starts the archived names of a segment's list.
+func (s *segments) prefixOf(segment Segment) string {
+	return path.Join(s.fs.PathBase(s.dir), fileName(segment, identity{})[:numberDigits-listDigits])
+}
+
+// listed returns a segment's list. It is empty if the archive allows none.
+func (s *segments) listed(segment Segment) ([]node.ArchivedFile, error) {
+	files, err := s.archive.List(s.prefixOf(segment))
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	return files, nil
+}
 
 // search returns the archive's files for the numbers around one.
 func (s *segments) search(around Segment) (map[Segment]match, error) {
-	first := searchOf(around)
+	first := listOf(around)
 	s.searches.mu.Lock()
 	found, known := s.searches.results[first]
 	s.searches.mu.Unlock()
 	if known {
 		return found, nil
 	}
-	files, err := s.archive.List(s.prefixOf(first, shortDigits))
-	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
-		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	files, err := s.listed(first)
+	if err != nil {
+		return nil, err
 	}
 	found = s.likeliest(slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
 		n, _ := parseName(file.Name)
@@ -124,20 +144,11 @@ func (s *segments) survey(from, to Segment, giveUp bool) (unlisted []Stretch, er
 // relist enters the unlisted segments around one in the catalog, where the archive has just one file that fits.
 func (s *segments) relist(around Segment) error {
 	found, err := s.search(around)
-	blocks := map[Segment]map[Segment]listing{}
+	entries := map[Segment]listing{}
 	for segment, m := range found {
-		if m.ambiguous || !s.lacks(segment, errUnlisted, errStoodIn) {
-			continue
-		}
-		if blocks[blockOf(segment)] == nil {
-			blocks[blockOf(segment)] = map[Segment]listing{}
-		}
-		blocks[blockOf(segment)][segment] = m.listing
-	}
-	for _, first := range slices.Sorted(maps.Keys(blocks)) {
-		if _, err := s.catalog.mend(first, blocks[first], false); err != nil {
-			return err
+		if !m.ambiguous && s.lacks(segment, errUnlisted, errStoodIn) {
+			entries[segment] = m.listing
 		}
 	}
-	return err
+	return errors.Join(err, s.catalog.setAll(entries))
 }

@@ -24,13 +24,14 @@ type segments struct {
 	fs  vfs.FS
 	dir string
 
-	archive  *metered // or nil
-	catalog  catalog
-	searches searches
-	badFiles sync.Map // has the segments whose files in the archive the patrol has found unreadable
-	failed   failedReads
-	newest   atomic.Uint32 // the highest segment, wherever it is
-	removing sync.Mutex    // held while a segment leaves the disk
+	archive     *metered // or nil
+	catalog     catalog
+	searches    searches
+	inheritance inheritance
+	badFiles    sync.Map // has the segments whose files in the archive the scrub has found unreadable
+	failed      failedReads
+	newest      atomic.Uint32 // the highest segment, wherever it is
+	removing    sync.Mutex    // held while a segment leaves the disk
 
 	mu      sync.Mutex
 	onDisk  map[Segment]identity

@@ -152,7 +152,7 @@ func TestAListThatFailsIsTriedAgainButSeldom(t *testing.T) {
 	require.LessOrEqual(t, restart(1000), 4)
 }
 
-func TestAnOutageDuringACensusCallsForAnother(t *testing.T) {
+func TestAnOutageDuringAReviewCallsForAnother(t *testing.T) {
 	k := restartedWithout(t, 150, -1)
 	k.node.Kill()
 	names := slices.Sorted(maps.Keys(k.archive.Files))
