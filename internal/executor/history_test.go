@@ -206,7 +206,7 @@ func TestOldHistoryMovesToTheArchiveAndIsMendedThere(t *testing.T) {
 	require.Zero(t, w.metric(n, "rebuilds_total"))
 
 	clear(archive.Files)
-	w.Run(10 * time.Minute) // the patrol finds out
+	w.Run(10 * time.Minute) // the scrub finds out
 	require.Positive(t, w.metric(n, "backfilled_slots_total"))
 	n.Crash()
 	require.NoError(t, n.Start())

@@ -88,7 +88,7 @@ func TestABadArchiveCostsOnlyTime(t *testing.T) {
 				require.Equal(t, wire.ShardAnswer{Cause: wire.StorageBusy}, r.ask(i, r.sent[0]))
 			}
 			r.load(2 * time.Second)
-			r.Run(70 * time.Second) // with a patrol
+			r.Run(70 * time.Second) // with a scrub
 			r.requireAllSign()
 			require.Greater(t, len(r.core(0).log.Segments()), 4, "nothing may be freed")
 			require.Len(t, r.ask(0, r.sent[len(r.sent)-1]).Shards, 1)
@@ -123,7 +123,7 @@ func TestWhatTheArchiveLosesIsRebuilt(t *testing.T) {
 	require.Positive(t, r.metric(1, "repaired_batches_total"))
 	require.Zero(t, r.metric(2, "repaired_batches_total"))
 	r.readBack(0, 1, 2, 3)
-	require.Zero(t, r.metric(0, "unread_pieces_total"), "the patrol found it all before a reader did")
+	require.Zero(t, r.metric(0, "unread_pieces_total"), "the scrub found it all before a reader did")
 }
 
 func TestAnIndexIsMadeAgainFromTheArchive(t *testing.T) {

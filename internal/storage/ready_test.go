@@ -25,7 +25,7 @@ func TestANodeWithAnEmptiedArchiveSignsButIsNotReadyUntilItHasRebuilt(t *testing
 	r.awaitReady(15*time.Second, 0)
 	require.Zero(t, r.core(0).books.checkpoint.owed())
 	r.readBack(0, 1, 2, 3)
-	require.False(t, r.RunUntil(3*time.Minute, func() bool { return !r.core(0).Ready() }), "the patrol finds nothing new")
+	require.False(t, r.RunUntil(3*time.Minute, func() bool { return !r.core(0).Ready() }), "the scrub finds nothing new")
 }
 
 func TestANodeWhoseArchiveNeverAnswersAgainIsNotReady(t *testing.T) {
