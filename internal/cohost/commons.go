@@ -20,7 +20,7 @@ const maxVerified = 64
 type requests struct {
 	digests []sig.Hash
 	signs   []signRequest
-	reports []reportRequest
+	shares  []shareRequest
 	checks  []checkRequest
 	note    []byte
 	noted   func(error)
@@ -31,26 +31,16 @@ type signRequest struct {
 	signed  func([]wire.TreeSignature)
 }
 
-type reportRequest struct {
-	share  *wire.ReportShare
-	digest sig.Hash
-	signed func()
-}
-
 type checkRequest struct {
 	seat  *seat
 	batch *sig.Batch
 	done  func([]bool)
 }
 
-func (r *requests) awaitsSignature() bool { return len(r.signs)+len(r.reports) > 0 }
+func (r *requests) awaitsSignature() bool { return len(r.signs) > 0 }
 
 func (s *seat) Sign(digests []sig.Hash, signed func([]wire.TreeSignature)) {
 	s.digests, s.signs = append(s.digests, digests...), append(s.signs, signRequest{len(digests), signed})
-}
-
-func (s *seat) SignReport(share *wire.ReportShare, digest sig.Hash, signed func()) {
-	s.reports = append(s.reports, reportRequest{share, digest, signed})
 }
 
 func (s *seat) Verify(batch *sig.Batch, done func([]bool)) {
@@ -89,13 +79,14 @@ type commons struct {
 	signers []*seat
 	checks  []checkRequest
 	digests []sig.Hash
-	shares  []*wire.ReportShare
+	pairs   *sig.Pairs
+	shares  []shareRequest
 
 	signatures, statements, batches, verified prometheus.Counter
 }
 
 func (c *commons) open(cfg node.Config, family metric.Family) (err error) {
-	c.cfg = cfg
+	c.cfg, c.pairs = cfg, cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key))
 	c.signatures = family.Counter("signatures", "Signatures made for the statements or the reports of a round.")
 	c.statements = family.Counter("statements", "Statements and reports under those signatures.")
 	c.batches = family.Counter("check_batches", "Batches in which signatures of several chains were checked.")
@@ -113,6 +104,7 @@ func (c *commons) take(s *seat) (waits bool) {
 	}
 	s.works += len(s.checks)
 	c.checks, s.checks = append(c.checks, s.checks...), emptied(s.checks)
+	c.shares, s.shares = append(c.shares, s.shares...), emptied(s.shares)
 	if waits = s.awaitsSignature(); waits {
 		c.signers = append(c.signers, s)
 	}
@@ -129,7 +121,7 @@ func (c *commons) serve() {
 	for len(c.checks) > 0 {
 		c.startCheck()
 	}
-	c.signReports()
+	c.sendShares()
 	c.signStatements()
 	for _, s := range c.signers {
 		s.carryOut()
@@ -162,28 +154,6 @@ func (c *commons) startCheck() {
 			r.seat.finished(func() { r.done(own) })
 		}
 	})
-}
-
-func (c *commons) signReports() {
-	c.digests = c.digests[:0]
-	for _, s := range c.signers {
-		for _, r := range s.reports {
-			c.shares, c.digests = append(c.shares, r.share), append(c.digests, r.digest)
-		}
-	}
-	if len(c.shares) == 0 {
-		return
-	}
-	c.cfg.Network.SignReports(c.cfg.Key, c.shares, c.digests)
-	c.signatures.Add(float64((len(c.shares)-1)/wire.MaxSignedReports + 1))
-	c.statements.Add(float64(len(c.shares)))
-	c.shares = emptied(c.shares)
-	for _, s := range c.signers {
-		for _, r := range s.reports {
-			r.signed()
-		}
-		s.reports = emptied(s.reports)
-	}
 }
 
 func (c *commons) signStatements() {

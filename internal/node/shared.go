@@ -34,8 +34,9 @@ type Parcel struct {
 type Commons interface {
 	// Sign is wire.Network.SignAll. Its callback comes before any other event, and may only send.
 	Sign(digests []sig.Hash, signed func([]wire.TreeSignature))
-	// SignReport fills in a share's signature and path, before it calls signed as Sign does.
-	SignReport(share *wire.ReportShare, digest sig.Hash, signed func())
+	// SendShare signs a share and sends it to sequencers, in one message with the other seats' that go the same way.
+	// The share must not change.
+	SendShare(share *wire.ReportShare, digest sig.Hash, to ...wire.NodeID)
 	// Verify checks a few signatures in one batch with those of the other seats. The batch must not change meanwhile.
 	Verify(batch *sig.Batch, done func(valid []bool))
 	// Proven reports whether a seat has called NoteProven for this block of a slot, to say that it is final.

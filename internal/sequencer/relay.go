@@ -53,8 +53,8 @@ func (r *relay) endTurn(now time.Time) (deadline time.Time) {
 	} else if leader == r.cfg.Self {
 		return time.Time{}
 	}
-	if shares := r.pool.Relay(tip, view); len(shares) > 0 {
-		r.cfg.Send(&wire.RelayedShares{Shares: shares}, to...)
+	if shares := r.pool.Relay(tip, view); len(shares.Reports) > 0 {
+		r.cfg.Send(&wire.RelayedShares{ReportShares: shares}, to...)
 		r.sentAt = now
 	}
 	return time.Time{}

@@ -221,6 +221,9 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.ReportShare:
 		s.admitted(s.pool.AddShare(from, m))
 		s.relay.owed = true
+	case *wire.ReportShares:
+		s.admitted(s.pool.AddShares(from, m))
+		s.relay.owed = true
 	case *wire.SignedChange:
 		s.addChange(from, m)
 	case *wire.Fitness:
@@ -252,9 +255,7 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.RelayedShares:
-		for i := range m.Shares {
-			s.admitted(s.pool.AddShare(from, &m.Shares[i]))
-		}
+		s.admitted(s.pool.AddShares(from, &m.ReportShares))
 	case *wire.RelayedReceipts:
 		for i := range m.Receipts {
 			s.pool.AddReceipt(&m.Receipts[i])

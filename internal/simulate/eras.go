@@ -145,7 +145,7 @@ func (h *hoarder) wants(from, _ *sim.Node, m wire.Message) bool {
 	case *wire.ProvenSlice:
 		h.headers[m.Header.Slot] = wire.FinalHeader{Header: m.Header, Finality: m.Finality}
 		return h.Chance(0.2)
-	case *wire.Vote, *wire.Proposal, *wire.Views, *wire.Certificate, *wire.ReportShare, *wire.Results:
+	case *wire.Vote, *wire.Proposal, *wire.Views, *wire.Certificate, *wire.ReportShare, *wire.ReportShares, *wire.Results:
 		return true
 	}
 	return false

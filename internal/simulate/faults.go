@@ -208,7 +208,7 @@ func (r *run) ambush(time.Duration) func() {
 		name: "ambush",
 		hits: func(from, _ *sim.Node, m wire.Message) bool {
 			switch m.(type) {
-			case *wire.Vote, *wire.Proposal, *wire.Receipt, *wire.ReportShare:
+			case *wire.Vote, *wire.Proposal, *wire.Receipt, *wire.ReportShare, *wire.ReportShares:
 				return among(victims, from) && r.Chance(0.03) && r.byNode[from].startedAt < r.Elapsed()
 			}
 			return false

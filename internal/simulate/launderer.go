@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -50,10 +49,11 @@ func (r *run) launder(b *wire.Block) *wire.Proposal {
 		}
 		r.saw("lie/launderer")
 		entry, _ := d.Seal(b.Body.Nonces, b.Body.Next)
-		return &wire.Proposal{
-			Block: entry.Block, Endorsements: [][]wire.Endorsement{s.signatures[:quorum]}, MACs: make([][]sig.MACs, 1),
-			Bases: []wire.Basis{pick(r, s.Basis, s.Basis, given, wire.Basis{})},
+		evidence := wire.Evidence{Bases: []wire.Basis{pick(r, s.Basis, s.Basis, given, wire.Basis{})}}
+		for _, e := range s.signatures[:quorum] {
+			evidence.Warrants = append(evidence.Warrants, wire.Warrant{Covers: []wire.Cover{{Number: 1, Index: e.Index}}, Signature: e.Signature})
 		}
+		return &wire.Proposal{Block: entry.Block, Evidence: evidence}
 	}
 	return nil
 }

@@ -127,7 +127,7 @@ func (r *run) twins(seat wire.NodeID) {
 func (r *run) censor(seat wire.NodeID) {
 	r.add(seat, &liar{ignores: func(_ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
-		case *wire.Certificate, *wire.Announcement, *wire.ReportShare, *wire.RelayedShares:
+		case *wire.Certificate, *wire.Announcement, *wire.ReportShare, *wire.ReportShares, *wire.RelayedShares:
 			return r.lie("censor", 1)
 		}
 		return false
@@ -178,8 +178,8 @@ func (r *run) misinformer(seat wire.NodeID) {
 				m.Slots[r.Rand.IntN(len(m.Slots))].Block.Body = wire.Body{Nonces: make([]wire.Nonce, 1)}
 			}
 		case *wire.RelayedShares:
-			for i := range m.Shares {
-				m.Shares[i].Report.Verdicts = nil
+			for i := range m.Reports {
+				m.Reports[i].Verdicts = nil
 			}
 		case *wire.RelayedReceipts:
 			for i := range m.Receipts {
@@ -278,6 +278,12 @@ func (r *run) perjurer(seat wire.NodeID) {
 				flip(&m.Report.Verdicts[i].Reason)
 			}
 			m.Endorsement.Signature = key.Sign(m.Digest(n))
+		case *wire.ReportShares:
+			for i := range m.Reports[0].Verdicts { // the first is the sending seat's
+				flip(&m.Reports[0].Verdicts[i].Reason)
+			}
+			digests, _ := m.Digests(n, m.Reports)
+			m.Warrants[0].Signature = key.Sign(n.WarrantDigest(digests))
 		case *wire.Results:
 			r.perjureResults(seat, m)
 		case *wire.Unresolved:

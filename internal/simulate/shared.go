@@ -227,7 +227,7 @@ func (e sharedEnv) SendParcel(parcel node.Parcel, to ...wire.NodeID) {
 	if err != nil {
 		panic(err)
 	}
-	if share, ok := m.(*wire.ReportShare); ok && share.Path.Leaves > 0 {
+	if shares, ok := m.(*wire.ReportShares); ok && len(shares.Reports) > 1 {
 		p.run.saw("path/reports under one signature")
 	}
 	l := p.seats[at]

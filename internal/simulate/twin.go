@@ -102,7 +102,7 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	}
 	delete(l.undecided, slot)
 	for _, chain := range l.honestChains {
-		l.twin(chain).follow(entry, proposal.Bases)
+		l.twin(chain).follow(entry, proposal.Evidence.Bases)
 		l.twin(chain).checkEarly()
 	}
 }

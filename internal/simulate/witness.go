@@ -126,6 +126,11 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 		}
 	case *wire.ReportShare:
 		w.report(m)
+	case *wire.ReportShares:
+		for i, cover := range m.Warrants[0].Covers {
+			signature := wire.Endorsement{Index: cover.Index, Signature: m.Warrants[0].Signature}
+			w.report(&wire.ReportShare{Report: m.Reports[i], Basis: m.Bases[i], Endorsement: signature})
+		}
 	case *wire.ProposedSlice:
 		w.drops.shown[m.Header.Hash()] = true
 	}

@@ -15,13 +15,10 @@ const (
 
 // Proposal is a leader's block for its view. It is not signed: only the link says who sent it.
 type Proposal struct {
-	Block        Block
-	Receipts     [][]Endorsement // a quorum for each batch
-	Endorsements [][]Endorsement // a quorum for each report
-	Paths        [][]ReportPath  // of those signatures; none for a quorum without any
-	Bases        []Basis         // on which each quorum signed
-	MACs         [][]sig.MACs    // that came with Endorsements
-	ReceiptMACs  [][]sig.MACs    // that came with Receipts, for the voters that were sent no certificate
+	Block       Block
+	Receipts    [][]Endorsement // a quorum for each batch
+	Evidence    Evidence        // a quorum for each report
+	ReceiptMACs [][]sig.MACs    // that came with Receipts, for the voters that were sent no certificate
 }
 
 // Vote is a signed ballot.
@@ -116,9 +113,6 @@ type History struct {
 	Last  Slot // the sender's
 }
 
-// RelayedShares carries report shares from the sequencer that executors gave them to, to the coming leader.
-type RelayedShares struct{ Shares []ReportShare }
-
 // RelayedReceipts carries receipts from the sequencer that storage nodes gave them to, to the others.
 type RelayedReceipts struct{ Receipts []SeatReceipt }
 
@@ -130,10 +124,7 @@ func codeQuorumMACs(c *codec.Coder, macs *[]sig.MACs) { codec.List(c, macs, MaxM
 func (p *Proposal) Code(c *codec.Coder) {
 	p.Block.Code(c)
 	codec.Each(c, &p.Receipts, MaxBlockBatches, codeQuorum)
-	codec.Each(c, &p.Endorsements, MaxBlockReports, codeQuorum)
-	codec.Each(c, &p.Paths, MaxBlockReports, func(c *codec.Coder, paths *[]ReportPath) { codec.List(c, paths, MaxMembers) })
-	codec.List(c, &p.Bases, MaxBlockReports)
-	codec.Each(c, &p.MACs, MaxBlockReports, codeQuorumMACs)
+	p.Evidence.Code(c)
 	codec.Each(c, &p.ReceiptMACs, MaxBlockBatches, codeQuorumMACs)
 }
 
@@ -213,9 +204,6 @@ func (h *History) Code(c *codec.Coder) {
 	codec.List(c, &h.Slots, MaxHistoryAtOnce)
 	codec.Uint(c, &h.Last)
 }
-
-// Code implements codec.Value.
-func (r *RelayedShares) Code(c *codec.Coder) { codec.List(c, &r.Shares, MaxList) }
 
 // Code implements codec.Value.
 func (r *RelayedReceipts) Code(c *codec.Coder) { codec.List(c, &r.Receipts, MaxList) }

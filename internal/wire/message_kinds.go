@@ -51,6 +51,8 @@ var constructors, kindOf = index(
 	conversation{150, 164, kinds{150: of[AskDebts], 151: of[Debts], 152: of[AskCheckpointPiece], 153: of[CheckpointPiece]}},
 	// Sequencers, before they order the replacement of a node.
 	conversation{165, 174, kinds{165: of[Cleared]}},
+	// Shared executors and sequencers.
+	conversation{175, 189, kinds{175: of[ReportShares]}},
 	// Gateways and executors, about room at hot keys.
 	conversation{220, 229, kinds{220: of[AskTickets], 221: of[Tickets]}},
 )

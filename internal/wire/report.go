@@ -90,8 +90,7 @@ type ReportShare struct {
 	Report      Report
 	Basis       Basis
 	Endorsement Endorsement
-	Path        ReportPath
-	MACs        sig.MACs // of the report's own digest, for the sequencers
+	MACs        sig.MACs // for the sequencers
 	NoRelay     bool     // every sequencer is being sent it, and another relays it
 }
 
@@ -161,7 +160,6 @@ func (s *ReportShare) Code(c *codec.Coder) {
 	s.Report.Code(c)
 	s.Basis.Code(c)
 	s.Endorsement.Code(c)
-	s.Path.Code(c)
 	s.MACs.Code(c)
 	c.Bool(&s.NoRelay)
 }

@@ -55,16 +55,13 @@ type Reporter struct {
 	entrusted wire.Slot       // of the newest report whose share went straight to a leader
 	skipped   wire.View       // the views that made no slot, up to the last delivered
 
-	// The shares of a shared executor are signed at the end of a round. What is sent meanwhile waits for that.
-	unsigned int
-	waiting  []func()
-
 	resends prometheus.Counter
 }
 
 type sentShare struct {
 	*wire.ReportShare
-	at time.Time
+	digest sig.Hash
+	at     time.Time
 }
 
 type block struct {
@@ -142,48 +139,40 @@ func (r *Reporter) blocksUpTo(slot wire.Slot) int {
 
 func (r *Reporter) sendOnce(report *wire.Report, basis wire.Basis) {
 	if share, isNew := r.shareOf(report, basis); isNew {
-		r.whenSigned(func() { r.sendNew(share) })
+		r.sendNew(share)
 	}
 }
 
-func (r *Reporter) whenSigned(send func()) {
-	if r.unsigned > 0 {
-		r.waiting = append(r.waiting, send)
+func (r *Reporter) send(share sentShare, to ...wire.NodeID) {
+	if r.cfg.Commons == nil {
+		r.cfg.Send(share.ReportShare, to...)
 	} else {
-		send()
+		r.cfg.Commons.SendShare(share.ReportShare, share.digest, to...)
 	}
 }
 
-func (r *Reporter) signed() {
-	if r.unsigned--; r.unsigned == 0 {
-		for _, send := range r.waiting {
-			send()
-		}
-		r.waiting = slices.Delete(r.waiting, 0, len(r.waiting))
-	}
-}
-
-func (r *Reporter) sendNew(share *wire.ReportShare) {
+func (r *Reporter) sendNew(share sentShare) {
 	switch {
 	case r.usual.Mean() > r.timeout(): // its age leaves no time for a relay
 		r.sendToAll(share)
 	default:
 		leader := r.log.Leader()
-		if r.cfg.Send(share, leader); leader != r.log.Source() {
+		if r.send(share, leader); leader != r.log.Source() {
 			r.entrusted = share.Report.Slot
 		}
 		if second, needed := r.log.SecondLeader(); needed {
-			r.cfg.Send(share, second)
+			r.send(share, second)
 		}
 	}
 }
 
 // sendToAll asks only one sequencer to relay the share. If all did, each leader would get it from every one of them.
-func (r *Reporter) sendToAll(share *wire.ReportShare) {
-	relay, kept := r.log.Leader(), *share
+func (r *Reporter) sendToAll(share sentShare) {
+	relay, kept := r.log.Leader(), *share.ReportShare
 	kept.NoRelay = true
-	r.cfg.Send(share, relay)
-	r.cfg.Send(&kept, slices.DeleteFunc(slices.Clone(r.cfg.Network.Sequencers().Nodes),
+	r.send(share, relay)
+	share.ReportShare = &kept
+	r.send(share, slices.DeleteFunc(slices.Clone(r.cfg.Network.Sequencers().Nodes),
 		func(id wire.NodeID) bool { return id == relay })...)
 }
 
@@ -195,24 +184,19 @@ func (r *Reporter) timeout() time.Duration {
 	return timing.Backoff{Least: least, Most: most}.Pause(r.failures) + resendStretches*r.stretch
 }
 
-func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share *wire.ReportShare, isNew bool) {
+func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share sentShare, isNew bool) {
 	at := slices.IndexFunc(r.sent, func(s sentShare) bool { return s.Report.Slot == report.Slot && s.Basis == basis })
 	if at >= 0 {
-		return r.sent[at].ReportShare, false
+		return r.sent[at], false
 	}
-	digest := report.DigestOn(r.cfg.Network, basis)
-	share = &wire.ReportShare{
-		Report: *report, Basis: basis,
-		Endorsement: wire.Endorsement{Index: r.cfg.Self.Index},
-		MACs:        r.cfg.Network.Sequencers().Vouch(r.pairs, digest),
+	share = sentShare{
+		ReportShare: &wire.ReportShare{Report: *report, Basis: basis, Endorsement: wire.Endorsement{Index: r.cfg.Self.Index}},
+		digest:      report.DigestOn(r.cfg.Network, basis), at: r.cfg.Now(),
 	}
 	if r.cfg.Commons == nil {
-		share.Endorsement.Signature = r.cfg.Key.Sign(digest)
-	} else {
-		r.unsigned++
-		r.cfg.Commons.SignReport(share, digest, r.signed)
+		share.Endorsement.Signature, share.MACs = r.cfg.Key.Sign(share.digest), r.cfg.Network.Sequencers().Vouch(r.pairs, share.digest)
 	}
-	r.sent = append(r.sent, sentShare{share, r.cfg.Now()})
+	r.sent = append(r.sent, share)
 	return share, true
 }
 
@@ -274,7 +258,7 @@ func (r *Reporter) Resend(unconfirmed []*wire.Report) {
 	}
 	for _, report := range waiting {
 		share, _ := r.shareOf(report, wire.Basis{})
-		r.whenSigned(func() { r.sendToAll(share) })
+		r.sendToAll(share)
 		r.resends.Inc()
 	}
 	r.failures++

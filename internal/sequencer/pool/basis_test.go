@@ -47,10 +47,10 @@ func TestAReportRidesOnlyInTheDescendantsOfItsBlock(t *testing.T) {
 	l.Check()
 	other, _, after = l.Pool.Build(rival, 3, later, nil, wire.InTurn)
 	require.Len(t, other.Block.Body.Reports, 1, "the corrected report")
-	other.Endorsements, other.Bases = child.Endorsements, child.Bases
+	other.Evidence = child.Evidence
 	_, err = voter.Unchecked(other, after)
 	require.ErrorIs(t, err, pool.ErrBasis)
-	other.Bases = []wire.Basis{{}}
+	other.Evidence.Bases = []wire.Basis{{}}
 	batch, err = voter.Unchecked(other, after)
 	require.NoError(t, err)
 	require.False(t, batch.AllValid(), "it was not signed as final")

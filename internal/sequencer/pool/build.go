@@ -88,8 +88,9 @@ func (p *Pool) fill(parent *ledger.State, view wire.View, at wire.Time) (*ledger
 		}
 	}
 	var chains, gateways []source
+	var signed evidence
 	for _, chain := range p.reporting {
-		chains = append(chains, reportSource(parent, d, proposal, p.chains[chain]))
+		chains = append(chains, reportSource(parent, d, &signed, p.chains[chain]))
 	}
 	for _, batches := range p.gateways {
 		if len(batches) > 0 {
@@ -101,6 +102,7 @@ func (p *Pool) fill(parent *ledger.State, view wire.View, at wire.Time) (*ledger
 			more = next()
 		}
 	}
+	proposal.Evidence = signed.complete()
 	return d, proposal
 }
 
@@ -125,9 +127,9 @@ func inTurns(sources []source, slot wire.Slot) source {
 	}
 }
 
-func reportSource(parent *ledger.State, d *ledger.Draft, proposal *wire.Proposal, reports []*pendingReport) source {
+func reportSource(parent *ledger.State, d *ledger.Draft, signed *evidence, reports []*pendingReport) source {
 	return func() bool {
-		for len(reports) > 0 {
+		for len(reports) > 0 && signed.bytes < maxWarrantBytes {
 			r := reports[0]
 			reports = reports[1:]
 			quorum := r.quorumIn(parent.Registry())
@@ -135,10 +137,7 @@ func reportSource(parent *ledger.State, d *ledger.Draft, proposal *wire.Proposal
 				continue
 			}
 			if d.AddReport(r.report) == nil {
-				proposal.Endorsements = append(proposal.Endorsements, quorum)
-				proposal.Bases = append(proposal.Bases, r.basis)
-				macs, paths := r.cameWith(quorum)
-				proposal.MACs, proposal.Paths = append(proposal.MACs, macs), append(proposal.Paths, paths)
+				signed.add(r.basis, quorum)
 				return true
 			}
 		}

@@ -15,7 +15,6 @@ const maxCheckSignatures = 64
 // Check is a batch of the pool's signatures. Run may go on beside the pool's other methods, and beside other Checks.
 type Check struct {
 	batch  sig.Batch
-	memo   *sig.Memo // set if a signature covers several reports
 	valid  []bool
 	settle []func()
 	swept  bool // no forged certificate is left in the pool
@@ -26,9 +25,7 @@ func (c *Check) Len() int { return c.batch.Len() }
 
 // Run verifies the signatures.
 func (c *Check) Run() {
-	if c.memo != nil {
-		c.valid = c.memo.Verify(&c.batch)
-	} else if c.batch.Len() > 0 {
+	if c.batch.Len() > 0 {
 		c.valid = c.batch.Verify()
 	}
 }
@@ -55,18 +52,18 @@ func (p *Pool) Lead(tip *ledger.State) (found bool) {
 
 // Backlogged reports whether enough signatures wait to be worth a Check beside those that are running.
 func (p *Pool) Backlogged() bool {
-	const ofReport, ofBatch = 2, 9 // as is usual
-	return ofReport*len(p.uncheckedReports)+ofBatch*len(p.uncheckedBatches) >= maxCheckSignatures/2
+	const ofBatch = 9 // as is usual
+	return len(p.uncheckedWarrants)+ofBatch*len(p.uncheckedBatches) >= maxCheckSignatures/2
 }
 
 // NextCheck returns signatures that stand between pending input and a block, or nil if there are none.
 func (p *Pool) NextCheck() *Check {
-	if len(p.uncheckedReports)+len(p.uncheckedBatches)+len(p.uncheckedAnnounced) == 0 {
+	if len(p.uncheckedWarrants)+len(p.uncheckedBatches)+len(p.uncheckedAnnounced) == 0 {
 		return nil
 	}
 	c := &Check{swept: true}
-	for len(p.uncheckedReports) > 0 && c.batch.Len() < maxCheckSignatures {
-		p.checkReport(c, pop(&p.uncheckedReports))
+	for len(p.uncheckedWarrants) > 0 && c.batch.Len() < maxCheckSignatures {
+		p.checkWarrant(c, pop(&p.uncheckedWarrants))
 	}
 	for limit := c.batch.Len() + maxCheckSignatures; len(p.uncheckedBatches) > 0 && c.batch.Len() < limit; {
 		p.checkBatch(c, pop(&p.uncheckedBatches))
@@ -104,36 +101,17 @@ func (p *Pool) checkBatch(c *Check, b *pendingBatch) {
 	})
 }
 
-func (p *Pool) checkReport(c *Check, r *pendingReport) {
-	picked, first := p.worthChecking(r), c.batch.Len()
-	for _, e := range picked {
-		if c.batch.AddKnown(r.committee.Key(e.Index), e.signed, e.Signature); e.path.Leaves > 0 {
-			c.memo = &p.memo
-		}
-	}
-	c.settle = append(c.settle, func() {
-		for i, e := range picked {
-			if e.held = c.valid[first+i]; e.held {
-				r.valid.Add(e.Endorsement)
-				continue
-			}
-			for _, s := range r.shares {
-				if s.Endorsement == e.Endorsement && s.signed == e.signed {
-					s.forged, p.forged[s.account.sender] = true, min(p.forged[s.account.sender]+1, 2*maxForgeries)
-				}
-			}
-		}
-		r.queued = false
-		p.queueReport(r)
-	})
+func (p *Pool) checkWarrant(c *Check, w *warrant) {
+	at := c.batch.Len()
+	c.batch.AddKnown(w.key, p.n.WarrantDigest(w.reports), w.signature)
+	c.settle = append(c.settle, func() { p.settle(w, c.valid[at]) })
 }
 
 // Unchecked returns the signatures that a proposal needs beyond those that the pool has checked or that
 // MACs vouch for. Its block must have passed Apply, which gave the state after it.
 func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Batch, error) {
 	body, batch := &proposal.Block.Body, new(sig.Batch)
-	if len(proposal.Receipts) != len(body.Batches) || len(proposal.Endorsements) != len(body.Reports) ||
-		len(proposal.Bases) != len(body.Reports) {
+	if len(proposal.Receipts) != len(body.Batches) {
 		return nil, wire.ErrNoQuorum
 	}
 	for i := range body.Batches {
@@ -161,27 +139,8 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Bat
 			return nil, err
 		}
 	}
-	for i := range body.Reports {
-		r := &body.Reports[i]
-		if !after.Gives(r, proposal.Bases[i]) {
-			return nil, ErrBasis
-		}
-		digest := r.DigestOn(p.n, proposal.Bases[i])
-		if pending := p.findReport(r, digest); pending != nil && pending.quorumIn(after.Registry()) != nil {
-			continue
-		}
-		executors := after.Registry().ExecutorsAt(r.Chain, r.Slot)
-		if i < len(proposal.MACs) &&
-			executors.Vouched(p.pairs, p.self, digest, proposal.Endorsements[i], proposal.MACs[i]) {
-			continue
-		}
-		var paths []wire.ReportPath
-		if i < len(proposal.Paths) {
-			paths = proposal.Paths[i]
-		}
-		if err := p.n.QueueReport(batch, executors, digest, proposal.Endorsements[i], paths); err != nil {
-			return nil, err
-		}
+	if err := p.queueReports(batch, proposal, after); err != nil {
+		return nil, err
 	}
 	return batch, nil
 }

@@ -44,7 +44,6 @@ var ErrBasis = errors.New("a report was made on blocks that are not the proposal
 // A voter takes a signer's MAC in place of its signature, since that too shows what the signer said. A leader never
 // does: a liar's MACs may hold for some voters only, and the others must then be able to fall back on the signature.
 type Pool struct {
-	memo      sig.Memo
 	self      uint8
 	pairs     *sig.Pairs
 	n         *wire.Network // the registry after final
@@ -64,7 +63,7 @@ type Pool struct {
 
 	uncheckedAnnounced []*announced
 	uncheckedBatches   []*pendingBatch
-	uncheckedReports   []*pendingReport
+	uncheckedWarrants  []*warrant
 }
 
 // account is a sender's room, or the part of it for the shares of one executor.

@@ -71,9 +71,9 @@ func TestAVoterFallsBackOnSignaturesOfAReport(t *testing.T) {
 		require.NoError(t, err)
 		return batch.Len()
 	}
-	require.Equal(t, []int{0, 2, 0}, []int{unchecked(1), unchecked(2), unchecked(3)})
+	require.Equal(t, []int{0, 1, 0}, []int{unchecked(1), unchecked(2), unchecked(3)})
 
-	proposal.Endorsements[0][1], proposal.MACs[0][1] = proposal.Endorsements[0][0], proposal.MACs[0][0]
+	proposal.Evidence.Warrants[1] = proposal.Evidence.Warrants[0]
 	_, err := pooltest.PoolOf(l.Network, l.State, 1).Unchecked(proposal, after)
 	require.ErrorIs(t, err, wire.ErrNoQuorum, "one executor twice")
 }
@@ -124,10 +124,10 @@ func TestSharesAreRelayedOncePerViewAndCheckedUpToAQuorum(t *testing.T) {
 	require.Equal(t, 2, l.Check())
 	rotation := wire.View(l.Network.Sequencers().Size())
 	for view := wire.View(1); view <= rotation; view++ {
-		require.Len(t, l.Pool.Relay(l.State, view), 3)
-		require.Empty(t, l.Pool.Relay(l.State, view))
+		require.Len(t, l.Pool.Relay(l.State, view).Warrants, 3)
+		require.Empty(t, l.Pool.Relay(l.State, view).Warrants)
 	}
-	require.Empty(t, l.Pool.Relay(l.State, rotation+1))
+	require.Empty(t, l.Pool.Relay(l.State, rotation+1).Warrants)
 }
 
 func TestAShareThatWentToAllIsUsedAndNotRelayed(t *testing.T) {
@@ -140,7 +140,7 @@ func TestAShareThatWentToAllIsUsedAndNotRelayed(t *testing.T) {
 	}
 	require.Equal(t, 2, l.Check())
 	require.True(t, l.Pool.HasWork(l.State, l.NextTime()))
-	require.Empty(t, l.Pool.Relay(l.State, 1))
+	require.Empty(t, l.Pool.Relay(l.State, 1).Warrants)
 }
 
 func TestAVoterThatWasSentNoCertificateTakesItsMACsFromTheProposal(t *testing.T) {

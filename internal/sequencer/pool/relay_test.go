@@ -40,9 +40,8 @@ func TestReportsCatchUpAfterOneWasLate(t *testing.T) {
 			if p == l.Pool {
 				continue
 			}
-			for _, share := range p.Relay(l.State, view) {
-				require.NoError(t, l.Pool.AddShare(n.Sequencers().Nodes[i], &share))
-			}
+			shares := p.Relay(l.State, view)
+			require.NoError(t, l.Pool.AddShares(n.Sequencers().Nodes[i], &shares))
 		}
 		l.Check()
 		_, _, l.State = l.Pool.Build(l.State, view, l.NextTime(), nil, wire.InTurn)

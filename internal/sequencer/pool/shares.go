@@ -23,24 +23,21 @@ type pendingReport struct {
 	basis  wire.Basis
 	digest sig.Hash
 	// committee checks its shares. It is a guess for a slot that is not final here, since keys may change by then.
-	committee       *wire.Committee
-	bytes           int // charged for each share
-	shares          []*share
-	valid           wire.Tally
-	queued, dropped bool
+	committee *wire.Committee
+	shares    []*share
+	valid     []*share // those that hold, one for each executor
 }
 
-// share is a signature as one sender gave it. A sender has one try for each executor, slot and basis, so a forgery
+// share is an executor's word for a report, as one sender gave it. A sender has one try for each executor, slot and basis, so a forgery
 // takes no place from the true signature, which comes another way.
 type share struct {
-	wire.Endorsement
-	path       wire.ReportPath
-	signed     sig.Hash // where that leads
-	held       bool
-	macs       sig.MACs
-	account    account
-	forged     bool
+	of         *pendingReport
+	warrant    *warrant
+	cover      uint8 // the report's position under the warrant
+	index      uint8 // the executor's seat
 	relayable  bool
+	account    account
+	bytes      int
 	relays     int
 	relayedFor wire.View
 }
@@ -93,79 +90,146 @@ func tries(versions []*pendingReport, a account, basis wire.Basis) (tried bool, 
 	return tried, bases
 }
 
-// AddShare takes a share from the executor that signed it, or from a sequencer that relays it.
+// AddShare is AddShares for one.
 func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
-	r := &in.Report
-	if !p.n.HasChain(r.Chain) || int(in.Endorsement.Index) >= p.n.Executors(r.Chain).Size() || r.Prev >= r.Slot {
-		return ErrInvalid
-	}
-	a := account{sender: from, signer: p.n.Executors(r.Chain).Nodes[in.Endorsement.Index]}
-	first, end := p.reportsAt(r.Chain, r.Slot)
-	tried, bases := tries(p.chains[r.Chain][first:end], a, in.Basis)
-	rooms := 1
-	if in.Basis.Final() {
-		bases, rooms = 0, 2
-	}
-	bytes := ledger.ReportBytes(r) + shareOverhead + p.n.Sequencers().Size()*len(sig.MAC{})
-	switch {
-	case from != a.signer && from.Role != wire.RoleSequencer:
-		return ErrInvalid
-	case r.Slot > p.final.Slot+p.n.Params.ReportAge:
-		return ErrTooFar
-	case tried || p.outdated(p.final, r) || p.refuted(r, in.Basis):
-		return nil
-	case p.forged[from] > maxForgeries:
-		return ErrForger
-	case bases >= maxBases || p.used[a]+bytes > rooms*maxExecutorBytes ||
-		p.used[account{sender: from}]+bytes > rooms*maxRelayBytes:
-		return ErrNoRoom
-	}
-	digest := in.Digest(p.n)
-	signed, ok := in.Path.Signed(p.n, digest)
+	return p.AddShares(from, in.Listed())
+}
+
+// AddShares takes shares from the executor that signed them, or from a sequencer that relays them. A share that is refused keeps no other
+// out. It returns the first refusal.
+func (p *Pool) AddShares(from wire.NodeID, in *wire.ReportShares) (refusal error) {
+	listed, ok := in.Digests(p.n, in.Reports)
 	if !ok {
 		return ErrInvalid
 	}
-	version := p.findReport(r, digest)
-	if version == nil {
-		own := *r // r may lie in a long list, which a pointer into it would keep alive
-		version = &pendingReport{
-			report: &own, basis: in.Basis, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes,
-		}
-		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
-		if at, listed := slices.BinarySearch(p.reporting, r.Chain); !listed {
-			p.reporting = slices.Insert(p.reporting, at, r.Chain)
-		}
+	for i := range in.Warrants {
+		refusal = cmp.Or(refusal, p.addWarrant(from, in, &in.Warrants[i], listed))
 	}
-	macs := in.MACs.Trim(p.n.Sequencers().Size())
-	version.shares = append(version.shares, &share{
-		Endorsement: in.Endorsement, path: in.Path, signed: signed, macs: macs, account: a,
-		relayable: from == a.signer && !in.NoRelay,
-	})
-	p.charge(a, bytes)
-	p.queueReport(version)
-	return nil
+	return refusal
 }
 
+func (p *Pool) addWarrant(from wire.NodeID, in *wire.ReportShares, given *wire.Warrant, listed []sig.Hash) (refusal error) {
+	digests := given.Digests(listed)
+	if digests == nil {
+		return ErrInvalid
+	}
+	// A seat that has changed hands is judged by the key of the report's slot. So one signature may be tried with several keys.
+	var byKey []*warrant
+	for position, cover := range given.Covers {
+		if cover.Number == 0 {
+			continue
+		}
+		r, basis := &in.Reports[cover.Number-1], in.Bases[cover.Number-1]
+		s, err := p.admit(from, r, basis, cover.Index, len(digests))
+		if refusal = cmp.Or(refusal, err); s == nil {
+			continue
+		}
+		s.of, s.cover = p.versionOf(r, basis, digests[position]), uint8(position)
+		s.relayable = from.Role == wire.RoleExecutor && !in.NoRelay
+		signer := s.of.committee.Members[s.index].Key
+		at := slices.IndexFunc(byKey, func(w *warrant) bool { return w.signer == signer })
+		if at < 0 {
+			at, byKey = len(byKey), append(byKey, &warrant{
+				key: s.of.committee.Key(s.index), signer: signer, reports: digests,
+				signature: given.Signature, macs: given.MACs.Trim(p.n.Sequencers().Size()),
+			})
+		}
+		s.warrant = byKey[at]
+		s.warrant.shares, s.of.shares = append(s.warrant.shares, s), append(s.of.shares, s)
+		p.charge(s.account, s.bytes)
+		p.queueReport(s.of)
+	}
+	return refusal
+}
+
+// admit returns a new share if the pool wants it and has room. Otherwise the error says whether that is a fault.
+func (p *Pool) admit(from wire.NodeID, r *wire.Report, basis wire.Basis, index uint8, covers int) (*share, error) {
+	if !p.n.HasChain(r.Chain) || int(index) >= p.n.Executors(r.Chain).Size() || r.Prev >= r.Slot {
+		return nil, ErrInvalid
+	}
+	a := account{sender: from, signer: p.n.Executors(r.Chain).Nodes[index]}
+	if from.Role == wire.RoleExecutor && p.n.HasChain(from.Chain) && p.n.Member(from).Key == p.n.Member(a.signer).Key {
+		a.sender = a.signer // each seat of a shared executor has its own room
+	}
+	first, end := p.reportsAt(r.Chain, r.Slot)
+	tried, bases := tries(p.chains[r.Chain][first:end], a, basis)
+	rooms := 1
+	if basis.Final() {
+		bases, rooms = 0, 2
+	}
+	switch {
+	case a.sender != a.signer && from.Role != wire.RoleSequencer:
+		return nil, ErrInvalid
+	case r.Slot > p.final.Slot+p.n.Params.ReportAge:
+		return nil, ErrTooFar
+	case tried || p.outdated(p.final, r) || p.refuted(r, basis):
+		return nil, nil
+	case p.forged[a.sender] > maxForgeries:
+		return nil, ErrForger
+	}
+	bytes := ledger.ReportBytes(r) + shareOverhead + p.n.Sequencers().Size()*len(sig.MAC{}) + covers*len(sig.Hash{})
+	if bases >= maxBases || p.used[a]+bytes > rooms*maxExecutorBytes || p.used[account{sender: a.sender}]+bytes > rooms*maxRelayBytes {
+		return nil, ErrNoRoom
+	}
+	return &share{index: index, account: a, bytes: bytes}, nil
+}
+
+// versionOf adds the version unless the pool has it.
+func (p *Pool) versionOf(r *wire.Report, basis wire.Basis, digest sig.Hash) *pendingReport {
+	if version := p.findReport(r, digest); version != nil {
+		return version
+	}
+	own := *r // r may lie in a long list, which a pointer into it would keep alive
+	version := &pendingReport{report: &own, basis: basis, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot)}
+	_, end := p.reportsAt(r.Chain, r.Slot)
+	p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
+	if at, listed := slices.BinarySearch(p.reporting, r.Chain); !listed {
+		p.reporting = slices.Insert(p.reporting, at, r.Chain)
+	}
+	return version
+}
+
+// queueReport has just enough signatures checked to complete a quorum, or none.
 func (p *Pool) queueReport(r *pendingReport) {
-	if !r.queued && len(p.worthChecking(r)) > 0 {
-		r.queued, p.uncheckedReports = true, append(p.uncheckedReports, r)
+	var signers wire.MemberSet
+	for _, s := range r.shares {
+		if state := s.warrant.state; state == held || state == queued {
+			signers.Add(s.index)
+		}
+	}
+	missing, before := r.committee.Quorum-signers.Count(), len(p.uncheckedWarrants)
+	for _, s := range r.shares {
+		if missing > 0 && s.warrant.state == unchecked && signers.Add(s.index) {
+			missing, p.uncheckedWarrants = missing-1, append(p.uncheckedWarrants, s.warrant)
+		}
+	}
+	if missing > 0 {
+		p.uncheckedWarrants = p.uncheckedWarrants[:before]
+	}
+	for _, w := range p.uncheckedWarrants[before:] {
+		w.state = queued
 	}
 }
 
-// worthChecking returns just enough unchecked signatures to complete a quorum, or none.
-func (p *Pool) worthChecking(r *pendingReport) (picked []*share) {
-	missing := r.committee.Quorum - len(r.valid)
-	for _, s := range r.shares {
-		if len(picked) < missing && !s.forged && !r.valid.Has(s.Index) &&
-			!slices.ContainsFunc(picked, func(other *share) bool { return other.Index == s.Index }) {
-			picked = append(picked, s)
+// settle takes the result of a warrant's check.
+func (p *Pool) settle(w *warrant, holds bool) {
+	if w.state = held; !holds {
+		sender := w.shares[0].account.sender
+		w.state, p.forged[sender] = forged, min(p.forged[sender]+1, 2*maxForgeries)
+	}
+	for _, s := range w.shares {
+		switch r := s.of; {
+		case r.dropped():
+		case !holds:
+			p.queueReport(r)
+		case !slices.ContainsFunc(r.valid, func(other *share) bool { return other.index == s.index }):
+			r.valid = append(r.valid, s)
 		}
 	}
-	if len(picked) < missing || r.dropped {
-		return nil
-	}
-	return picked
+	w.shares = nil
 }
+
+func (r *pendingReport) dropped() bool { return r.report == nil }
 
 // guessedRight reports whether a registry has the keys that the shares were checked with.
 func (r *pendingReport) guessedRight(n *wire.Network) bool {
@@ -173,35 +237,22 @@ func (r *pendingReport) guessedRight(n *wire.Network) bool {
 	return actual == r.committee || slices.Equal(actual.Members, r.committee.Members)
 }
 
-func (r *pendingReport) quorumIn(n *wire.Network) []wire.Endorsement {
-	if !r.guessedRight(n) {
+func (r *pendingReport) quorumIn(n *wire.Network) []*share {
+	if len(r.valid) < r.committee.Quorum || !r.guessedRight(n) {
 		return nil
 	}
-	return r.valid.Quorum(r.committee)
-}
-
-// cameWith returns the MACs and paths that came with valid signatures.
-func (r *pendingReport) cameWith(quorum []wire.Endorsement) (macs []sig.MACs, paths []wire.ReportPath) {
-	macs = make([]sig.MACs, len(quorum))
-	for i, e := range quorum {
-		s := r.shares[slices.IndexFunc(r.shares, func(s *share) bool { return s.held && s.Endorsement == e })]
-		if macs[i] = s.macs; s.path.Leaves > 0 {
-			paths = append(paths, make([]wire.ReportPath, len(quorum)-len(paths))...)
-			paths[i] = s.path
-		}
-	}
-	return macs, paths
+	return r.valid[:r.committee.Quorum]
 }
 
 func (p *Pool) dropReports(chain wire.ChainID) {
 	p.chains[chain] = slices.DeleteFunc(p.chains[chain], func(r *pendingReport) bool {
-		r.dropped = p.outdated(p.final, r.report) || p.refuted(r.report, r.basis) || !r.guessedRight(p.n)
-		if r.dropped {
+		if p.outdated(p.final, r.report) || p.refuted(r.report, r.basis) || !r.guessedRight(p.n) {
 			for _, s := range r.shares {
-				p.charge(s.account, -r.bytes)
+				p.charge(s.account, -s.bytes)
 			}
+			*r = pendingReport{} // an unchecked warrant may still point here
 		}
-		return r.dropped
+		return r.dropped()
 	})
 }
 
@@ -210,21 +261,27 @@ func (p *Pool) dropReports(chain wire.ChainID) {
 //
 // A share is passed to a whole rotation of leaders, and after that its executor's resending has to do. With fewer, a chain
 // whose reports had once fallen a rotation behind would stay there: each leader would have only the one that it was sent.
-func (p *Pool) Relay(tip *ledger.State, view wire.View) (shares []wire.ReportShare) {
+func (p *Pool) Relay(tip *ledger.State, view wire.View) (relayed wire.ReportShares) {
+	var e evidence
+	var due []*share
 	bytes, maxRelays := 0, p.n.Sequencers().Size()
 	for _, chain := range p.reporting {
 		for _, r := range p.chains[chain] {
 			if p.outdated(tip, r.report) || tip.Refuses(p.n, tip.Slot+1, r.report) != nil {
 				continue
 			}
+			due = due[:0]
 			for _, s := range r.shares {
-				if s.relayable && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < ledger.MaxReportsBytes {
-					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
-					shares = append(shares,
-						wire.ReportShare{Report: *r.report, Basis: r.basis, Endorsement: s.Endorsement, Path: s.path, MACs: s.macs})
+				if s.relayable && s.warrant.state != forged && s.relayedFor != view && s.relays < maxRelays && bytes < ledger.MaxReportsBytes {
+					s.relayedFor, s.relays, bytes, due = view, s.relays+1, bytes+s.bytes, append(due, s)
 				}
+			}
+			if len(due) > 0 {
+				relayed.Reports = append(relayed.Reports, *r.report)
+				e.add(r.basis, due)
 			}
 		}
 	}
-	return shares
+	relayed.Evidence = e.complete()
+	return relayed
 }
