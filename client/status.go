@@ -35,6 +35,8 @@ type NodeStatus struct {
 	ArchiveFault bool
 	// ArchiveCrowded says that more nodes of its committee use its archive than may fail together.
 	ArchiveCrowded bool
+	// Backfilling says that it takes part in new work, and is unready only since it is still getting the past back.
+	Backfilling bool
 }
 
 // ChainStatus is how well a chain keeps up.
@@ -82,7 +84,7 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 	for _, node := range reply.GetNodes() {
 		s.Nodes = append(s.Nodes, NodeStatus{
 			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
-			ArchiveFault: node.GetArchiveFault(), ArchiveCrowded: node.GetArchiveCrowded(),
+			ArchiveFault: node.GetArchiveFault(), ArchiveCrowded: node.GetArchiveCrowded(), Backfilling: node.GetBackfilling(),
 		})
 	}
 	return s

@@ -253,7 +253,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	for _, node := range status.Nodes {
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
 			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready, ArchiveFault: node.ArchiveFault,
-			ArchiveCrowded: node.ArchiveCrowded, Outdated: s.outdated(node.Node),
+			ArchiveCrowded: node.ArchiveCrowded, Backfilling: node.Backfilling, Outdated: s.outdated(node.Node),
 		})
 	}
 	return reply, nil

@@ -42,6 +42,8 @@ type Copied struct {
 	Node  string `json:"node"`
 	Files int    `json:"files"`
 	Bytes int64  `json:"bytes"`
+	// Gap says that the node was still getting its past back, which the backup therefore lacks too.
+	Gap bool `json:"gap,omitempty"`
 }
 
 // Take copies the folder of a node, or of a network with all its nodes' folders, to a new folder.
@@ -88,7 +90,7 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if copied = append(copied, Copied{m.Node, len(m.Files), m.bytes()}); top != nil {
+		if copied = append(copied, m.copied()); top != nil {
 			top.Parts = append(top.Parts, filepath.ToSlash(below(dir, f.Dir)))
 		}
 	}

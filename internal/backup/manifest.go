@@ -7,11 +7,14 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -38,11 +41,13 @@ type file struct {
 	SHA256 sig.Hash    `json:"sha256"`
 }
 
-func (m *manifest) bytes() (total int64) {
-	for _, f := range m.Files {
-		total += f.Size
+func (m *manifest) copied() Copied {
+	c := Copied{Node: m.Node, Files: len(m.Files)}
+	for name, f := range m.Files {
+		c.Bytes += f.Size
+		c.Gap = c.Gap || (layout.InData(name) && path.Base(name) == node.GapFile)
 	}
-	return total
+	return c
 }
 
 func (m *manifest) write(dir string) error {

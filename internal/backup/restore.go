@@ -64,7 +64,7 @@ func Check(ctx context.Context, from string) (copied []Copied, _ error) {
 			}
 		}
 		if m.Node != "" {
-			copied = append(copied, Copied{m.Node, len(m.Files), m.bytes()})
+			copied = append(copied, m.copied())
 		}
 		return nil
 	})

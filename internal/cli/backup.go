@@ -34,12 +34,18 @@ func backupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.Print(map[string]any{"backup": to, "nodes": nodes}, func(w io.Writer) {
-			var names []string
-			var bytes int64
-			for _, n := range nodes {
-				names, bytes = append(names, n.Node), bytes+n.Bytes
+		var names, partial []string
+		var bytes int64
+		for _, n := range nodes {
+			if names, bytes = append(names, n.Node), bytes+n.Bytes; n.Gap {
+				partial = append(partial, n.Node)
 			}
+		}
+		if len(partial) > 0 {
+			return fmt.Errorf("%s is sound, but not whole: %s had yet to get the past back. Keep the earlier backups, "+
+				`and take another once "harborline status" is content`, to, someOf(partial))
+		}
+		return in.Print(map[string]any{"backup": to, "nodes": nodes}, func(w io.Writer) {
 			fmt.Fprintf(w, "%s is a whole backup of %s, in %s.\n", to, someOf(names), humanize.IBytes(uint64(bytes)))
 		})
 	})

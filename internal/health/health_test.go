@@ -36,6 +36,10 @@ func TestStatusNamesTheCause(t *testing.T) {
 		{func(all statuses) { all[0].Nodes[0].Answering = false }, true, "gateway:0 does not hear from"},
 		{each(func(s *client.Status) { s.Nodes[0].Unready = true }), true, "Not ready: sequencer:0."},
 		{
+			each(func(s *client.Status) { s.Nodes[0].Unready, s.Nodes[0].Backfilling = true, true }), true,
+			"Still getting the past back, beside new work: sequencer:0.",
+		},
+		{
 			each(func(s *client.Status) {
 				s.Nodes[4].Unready, s.Nodes[5].Unready, s.Nodes[5].ArchiveFault = true, true, true
 			}), false, "cannot reach them. Not ready: storage:1. Their archives",

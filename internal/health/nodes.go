@@ -12,17 +12,18 @@ import (
 const (
 	unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied, full or hung disk, or peers that cannot reach them."
 	archiveWords = "Not ready: %s. Their archives have not answered a check, or have lost files that are yet to be rebuilt from peers."
+	gapWords     = "Still getting the past back, beside new work: %s. Empty or replace no further node of that kind meanwhile."
 )
 
 // standings are sets of nodes' names. A node is in one if any gateway says so.
 type standings struct {
 	network *client.Network
 
-	answering, ready, archiveFault, archiveCrowded map[string]bool
+	answering, ready, archiveFault, archiveCrowded, backfilling map[string]bool
 }
 
 func standingsOf(n *client.Network, statuses []*client.Status) *standings {
-	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for i, s := range statuses {
 		if s == nil {
 			continue
@@ -34,6 +35,7 @@ func standingsOf(n *client.Network, statuses []*client.Status) *standings {
 			all.ready[node.Name] = all.ready[node.Name] || (node.Answering && !node.Unready)
 			all.archiveFault[node.Name] = all.archiveFault[node.Name] || node.ArchiveFault
 			all.archiveCrowded[node.Name] = all.archiveCrowded[node.Name] || node.ArchiveCrowded
+			all.backfilling[node.Name] = all.backfilling[node.Name] || node.Backfilling
 		}
 	}
 	return all
@@ -41,12 +43,14 @@ func standingsOf(n *client.Network, statuses []*client.Status) *standings {
 
 // count reports on a committee. otherwise says what fails without the needed members.
 func (v *Report) count(nodes *standings, name string, members []wire.NodeID, needed int, otherwise string) Group {
-	var silent, unready, byArchive, causes []string
+	var silent, unready, byArchive, backfilling, causes []string
 	for _, id := range members {
 		switch name := nodes.network.Name(id); {
 		case !nodes.answering[name]:
 			silent = append(silent, name)
 		case nodes.ready[name]:
+		case nodes.backfilling[name] && !nodes.archiveFault[name]:
+			backfilling = append(backfilling, name)
 		case nodes.archiveFault[name]:
 			byArchive = append(byArchive, name)
 		case id.Role != wire.RoleStorage || !v.LogStands: // no storage node is ready while the log stands
@@ -62,8 +66,11 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 	if len(byArchive) > 0 {
 		causes = append(causes, fmt.Sprintf(archiveWords, display.SomeOf(byArchive)))
 	}
+	if len(backfilling) > 0 {
+		causes = append(causes, fmt.Sprintf(gapWords, display.SomeOf(backfilling)))
+	}
 	g := Group{Name: name, Answering: len(members) - len(silent), Size: len(members), Needed: needed}
-	g.ready = g.Answering - len(unready) - len(byArchive)
+	g.ready = g.Answering - len(unready) - len(byArchive) - len(backfilling)
 	switch {
 	case g.ready < needed:
 		if g.Answering >= needed && members[0].Role == wire.RoleStorage { // one that lacks shards may sign all the same

@@ -140,6 +140,8 @@ type Fitness struct {
 	Unheard bool
 	// ArchiveCrowded says that more nodes of its committee use its archive than may fail together.
 	ArchiveCrowded bool
+	// Backfilling says that the node takes part in new work, and is unfit only for its gap.
+	Backfilling bool
 	// Migration is that of an executor which keeps up. It is not fit until the migration has ended.
 	Migration Migration
 }
@@ -168,6 +170,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	c.Bool(&f.ArchiveFault)
 	c.Bool(&f.Unheard)
 	c.Bool(&f.ArchiveCrowded)
+	c.Bool(&f.Backfilling)
 	f.Migration.Code(c)
 }
 

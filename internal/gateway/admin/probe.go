@@ -55,6 +55,7 @@ type NodeStatus struct {
 	Unready        bool // it answers, but says that it does not do its job
 	ArchiveFault   bool // it gives its archive as a cause of that
 	ArchiveCrowded bool // as in wire.Fitness
+	Backfilling    bool // likewise
 }
 
 // probe knows which nodes answer.
@@ -228,8 +229,10 @@ func (p *probe) status() *Status {
 		answering, answer := p.answering(id), p.fitness[id]
 		excused := migrating[id.Chain] && answer.Migration.Active() // its chain's status says why it serves nothing
 		unready := answering && p.unfit(id) && !excused
-		status.Nodes = append(status.Nodes,
-			NodeStatus{id, answering, unready, unready && answer.ArchiveFault, answering && answer.ArchiveCrowded})
+		status.Nodes = append(status.Nodes, NodeStatus{
+			Node: id, Answering: answering, Unready: unready, ArchiveFault: unready && answer.ArchiveFault,
+			ArchiveCrowded: answering && answer.ArchiveCrowded, Backfilling: unready && answer.Backfilling,
+		})
 	}
 	return status
 }

@@ -2726,8 +2726,10 @@ type NodeStatus struct {
 	ArchiveFault bool `protobuf:"varint,5,opt,name=archive_fault,json=archiveFault,proto3" json:"archive_fault,omitempty"`
 	// More nodes of its committee use its archive than may fail together.
 	ArchiveCrowded bool `protobuf:"varint,6,opt,name=archive_crowded,json=archiveCrowded,proto3" json:"archive_crowded,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It takes part in new work, and is unready only since it is still getting the past back.
+	Backfilling   bool `protobuf:"varint,7,opt,name=backfilling,proto3" json:"backfilling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2798,6 +2800,13 @@ func (x *NodeStatus) GetArchiveFault() bool {
 func (x *NodeStatus) GetArchiveCrowded() bool {
 	if x != nil {
 		return x.ArchiveCrowded
+	}
+	return false
+}
+
+func (x *NodeStatus) GetBackfilling() bool {
+	if x != nil {
+		return x.Backfilling
 	}
 	return false
 }
@@ -3960,7 +3969,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"since_slot\x18\x01 \x01(\x04R\tsinceSlot\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x18\n" +
 	"\avisited\x18\x03 \x01(\x04R\avisited\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\x04R\x04left\"\xc2\x01\n" +
+	"\x04left\x18\x04 \x01(\x04R\x04left\"\xe4\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -3968,7 +3977,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\boutdated\x18\x03 \x01(\bR\boutdated\x12\x18\n" +
 	"\aunready\x18\x04 \x01(\bR\aunready\x12#\n" +
 	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\x12'\n" +
-	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\"\x89\x04\n" +
+	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\x12 \n" +
+	"\vbackfilling\x18\a \x01(\bR\vbackfilling\"\x89\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
