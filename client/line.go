@@ -12,7 +12,7 @@ import (
 //
 // A gateway saves one signer's submissions on a chain in the order in which it gets them. So the client keeps those that
 // are not yet saved in a line, and gives a gateway none of them before the earlier ones. Each names those just before it, and
-// the gateway sends it back if it has refused one of them. One that is passed all the same is not sent again: it would only abort,
+// the gateway sends it back unless those are saved or ahead of it. One that is passed all the same is not sent again: it would only abort,
 // and use up its id.
 //
 // All of this runs with the dispatcher's mutex held.
@@ -23,8 +23,8 @@ type lineKey struct {
 }
 
 type line struct {
-	key  lineKey
-	last *spot
+	key         lineKey
+	first, last *spot
 	// lastOpen is at or after the last spot whose request has an attempt.
 	lastOpen *spot
 	// sent counts the requests that have had an attempt. They are its first, and waiting is the next, if it waits for room.
@@ -64,8 +64,8 @@ type placeInLine struct {
 	behind bool   // it is due, and waits for earlier ones
 	// setback is the refusal that has cost it its place at a gateway.
 	setback *Error
-	// copies, unless it is zero, is the number of the request of which this one is a copy for a chosen gateway.
-	copies uint64
+	// formerNumber is set if it is in no line, but has a position there: it has given way, or is a copy for a chosen gateway.
+	formerNumber uint64
 }
 
 // lineNumbers serves all clients, since they may share submissions.
@@ -88,7 +88,7 @@ func (d *dispatcher) join(r *request) {
 		return
 	}
 	if r.placed {
-		r.copies = s.lineNumber.Load()
+		r.formerNumber = s.lineNumber.Load()
 		return
 	}
 	wanted := !r.blocks || len(s.keys) > 0
@@ -109,21 +109,18 @@ func (d *dispatcher) join(r *request) {
 		s := &r.spots[i]
 		if *s = (spot{request: r, line: l, prev: l.last}); l.last != nil {
 			l.last.next = s
+		} else {
+			l.first = s
 		}
 		l.last = s
 	}
 }
 
-// wouldPass reports whether a copy has to wait for requests that joined its lines before the submission did. The submission
-// itself may have left them long ago, with a refusal.
+// wouldPass reports whether a request that is in no line has to wait for some that joined before its submission did.
 func (d *dispatcher) wouldPass(r *request) bool {
 	for _, key := range r.submission.lineKeys {
-		if l := d.lines[key]; l != nil {
-			for at := l.last; at != nil; at = at.prev {
-				if at.request.number < r.copies {
-					return true
-				}
-			}
+		if l := d.lines[key]; l != nil && l.first.request.number < r.formerNumber {
+			return true
 		}
 	}
 	return false
@@ -143,10 +140,12 @@ func (d *dispatcher) vacate(s *spot, now time.Duration) {
 	r, l := s.request, s.line
 	if s.prev != nil {
 		s.prev.next = s.next
+	} else {
+		l.first = s.next
 	}
 	if s.next != nil {
 		s.next.prev = s.prev
-	} else if l.last = s.prev; l.last == nil && d.lines[l.key] == l {
+	} else if l.last = s.prev; l.last == nil {
 		delete(d.lines, l.key)
 	}
 	if l.lastOpen == s {
@@ -161,12 +160,6 @@ func (d *dispatcher) vacate(s *spot, now time.Duration) {
 	if r.taken || r.outcome != nil {
 		l.refusal, l.lastExposed = nil, max(l.lastExposed, r.number)
 	}
-}
-
-// stepAside moves a spot to a line of its own. Its request keeps its other spots, or it would pass those that wait before them.
-func (d *dispatcher) stepAside(s *spot, now time.Duration) {
-	d.vacate(s, now)
-	*s = spot{request: s.request, line: &line{key: s.line.key, last: s, sent: 1}}
 }
 
 // wakeNext has the requests after r see whether they should go, or follow it.
@@ -196,7 +189,7 @@ func (d *dispatcher) waitBehind(r *request, now time.Duration) {
 		r.retries, r.firstWait = 1, now
 	}
 	due := now + leastPatience // a refusal further ahead does not wake it
-	if r.copies != 0 {         // nor does anything wake a copy
+	if r.formerNumber != 0 {   // nor does anything wake one that is in no line
 		due = now + leastSleep
 	}
 	if end := d.retriesEnd(r, now); r.retries > 0 && now < end {
@@ -275,7 +268,9 @@ func (d *dispatcher) obstacle(r *request) (*spot, *Error) {
 // its lines, since it is owed its outcome.
 func (d *dispatcher) giveWay(r *request, refusal *Error, now time.Duration) {
 	if r.exposed() {
+		number := r.number
 		d.leaveLines(r, now)
+		r.formerNumber = number
 		return
 	}
 	last := *refusal
@@ -332,7 +327,7 @@ func (t *placeInLine) noteExposure() {
 // lead returns the gateway that has the requests just before this one, or nil if there are none. It reports false
 // unless one gateway has them all.
 func (d *dispatcher) lead(r *request) (at *link, ok bool) {
-	if r.copies != 0 {
+	if r.formerNumber != 0 {
 		return nil, !d.wouldPass(r)
 	}
 	for i := range r.spots {
@@ -404,11 +399,7 @@ func (r *request) shuns(l *link) bool {
 // keepOrder decides where a request goes that would otherwise go to l. It returns nil if it has ended it, or has it wait.
 func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	for before, refusal := d.obstacle(r); before != nil; before, refusal = d.obstacle(r) {
-		if before.request.exposed() {
-			d.stepAside(before, now)
-		} else {
-			d.giveWay(before.request, refusal, now)
-		}
+		d.giveWay(before.request, refusal, now)
 	}
 	lead, ok := d.lead(r)
 	ok = ok && r.seekRoom()

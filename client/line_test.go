@@ -546,6 +546,40 @@ func TestABundleThatGivesWayOnOneChainStaysInLineOnTheOther(t *testing.T) {
 	})
 }
 
+func TestABundleThatGivesWayPassesNoEarlierCallOnThatChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, gateways := newSender(t), newFakes(t, swallows, swallows)
+		c := dial(t, gateways, client.Options{RetryFor: 10 * time.Second})
+		var lags [4]atomic.Bool
+		lagging := func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			if chain := submission.Header.Legs[0].Chain; len(submission.Legs) == 1 && lags[chain].Load() {
+				refuses(client.CodeChainLagging, 500*time.Millisecond)(m, tag, submission)
+				m.Refused[len(m.Refused)-1].Refusal.Chain = fmt.Sprint("chain-", chain)
+			} else {
+				s.saves(m, tag, submission)
+			}
+		}
+		gateways[0].refusedTags, gateways[1].refusedTags = map[uint64]bool{}, map[uint64]bool{}
+		lags[1].Store(true)
+		lags[3].Store(true)
+		usual := c.UsualGateway(s.send(c, "chain-1"))
+		s.send(c, "chain-3")
+		bundle := s.send(c, "chain-1", "chain-3")
+		time.Sleep(50 * time.Millisecond)
+		gateways[1-usual].set(lagging)
+		gateways[usual].server.kill() // so all may be ordered
+		time.Sleep(time.Second)
+		s.send(c, "chain-1")
+		time.Sleep(time.Second)
+		lags[3].Store(false)
+		time.Sleep(5 * time.Second)
+		lags[1].Store(false)
+		require.NoError(t, s.disorder())
+		delete(s.errs, bundle.ID())
+		require.Empty(t, s.errs)
+	})
+}
+
 func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)

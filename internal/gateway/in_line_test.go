@@ -16,6 +16,7 @@ type liner struct {
 	*world
 	session  gateway.Session
 	attempts []*attempt
+	sent     [][]byte
 }
 
 func (w *world) openLiner() *liner {
@@ -32,8 +33,16 @@ func (l *liner) hear(updates []gateway.Update) {
 }
 
 func (l *liner) send(no *refusal.Error, calls []call, follows ...uint64) (tag uint64) {
-	tag, l.attempts = uint64(len(l.attempts)), append(l.attempts, new(attempt))
-	one := gateway.Submission{Tag: tag, Bytes: codec.Encode(l.sign(time.Minute, calls...)), Refusal: no, Line: &gateway.Line{Follows: follows}}
+	return l.sendBytes(no, codec.Encode(l.sign(time.Minute, calls...)), follows)
+}
+
+func (l *liner) resend(original uint64, follows ...uint64) (tag uint64) {
+	return l.sendBytes(nil, l.sent[original], follows)
+}
+
+func (l *liner) sendBytes(no *refusal.Error, signed []byte, follows []uint64) (tag uint64) {
+	tag, l.attempts, l.sent = uint64(len(l.attempts)), append(l.attempts, new(attempt)), append(l.sent, signed)
+	one := gateway.Submission{Tag: tag, Bytes: signed, Refusal: no, Line: &gateway.Line{Follows: follows}}
 	l.on(0, func(*gateway.Gateway) {
 		submit, refused := l.session.Check(l.Now(), []gateway.Submission{one})
 		if l.hear(refused); submit != nil {
@@ -62,7 +71,9 @@ func TestWhatFollowsARefusedSubmissionIsSentBack(t *testing.T) {
 
 	w.commits(time.Second, l.attempts[l.send(nil, one, taken)])
 	forGood := l.send(refusal.New(refusal.Malformed, "never"), one)
-	w.commits(time.Second, l.attempts[l.send(nil, one, forGood)])
+	behind := l.send(nil, one, forGood) // which another gateway may take
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(behind))
+	w.commits(time.Second, l.attempts[l.resend(behind)])
 	other := w.openLiner()
 	w.commits(time.Second, other.attempts[other.send(nil, one, refused)])
 	w.requireTotal(0, 1, 4)
@@ -89,4 +100,42 @@ func TestASubmissionThatWaitsForALaggingChainSaysSoAndHoldsItsFollowersBack(t *t
 	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(elsewhere))
 	require.Equal(t, []gateway.Stage{gateway.Waiting, gateway.OutOfTurn}, l.stages(alone))
 	w.requireTotal(0, 2, 0)
+}
+
+// The gateway looks whether the bundle was saved before, so its refusal comes after the transaction's turn.
+func TestNothingPassesASubmissionWhoseRefusalTakesTime(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	w.send(add(1))
+	w.Run(time.Second)
+	w.sender = ann
+	l := w.openLiner()
+	bundle := l.send(nil, []call{add(1), add(2)})
+	next := l.send(nil, []call{add(2)}, bundle)
+	last := l.send(nil, []call{add(2)}, next)
+	require.Equal(t, []gateway.Stage{gateway.Refused}, l.stages(bundle))
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(next))
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(last))
+	w.requireTotal(0, 2, 0)
+}
+
+// The second waits for its chain when the first is refused, and the client then sends both again.
+func TestACopyDoesNotTakeThePlaceOfOneThatIsOutOfTurn(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	for range 300 { // they fill its window
+		w.send(add(1))
+	}
+	w.sender = ann
+	l := w.openLiner()
+	forged := w.sign(time.Minute, add(2))
+	sound := codec.Encode(forged)
+	forged.Legs[0].Signature[0]++
+	first := l.sendBytes(nil, codec.Encode(forged), nil)
+	second := l.send(nil, []call{add(1), add(2)}, first)
+	require.Equal(t, []gateway.Stage{gateway.Refused}, l.stages(first))
+	again := l.resend(second, l.sendBytes(nil, sound, nil))
+	w.Run(10 * time.Millisecond)
+	w.isolate(w.Network.Executors(1), false)
+	require.Contains(t, l.stages(again), gateway.OutOfTurn)
 }

@@ -8,10 +8,30 @@ The cause below came from reading, and then showed in tests of both clients. It 
 being sent. It left all its lines for that, also the lagging chain's. Once that chain was back, the bundle's own retry could come before the earlier calls that waited there.
 The bundle aborted, as it had to, but its position made them abort too. No answer was wrong.
 
-**Fix.** In both clients such a bundle leaves only the line in which it stands in the way.
+**The first fix** had such a bundle leave only the line in which it stood in the way. Runs of 190,000 submissions still had 204 to 673 aborts.
 
-**Tests.** `TestABundleThatGivesWayOnOneChainStaysInLineOnTheOther`, and its twin in `line.test.ts`.
+## The main cause was in the gateway
 
-**What is left.** Such runs still have bursts of `overtaken`. Three senders made bursts of 800 or 2,500 calls, about a quarter of them bundles, for 130 s while nodes of every role failed.
-One run before the fix had 488 among 190,000 submissions, and two after it had 673 and 204. In those two, a later transaction of the same signer had committed ahead of up to 171 earlier ones,
-mostly within seconds of a gateway's pause or death. So there is a second cause, which has not been found.
+`scripts/recovery/run faults-overtake` shows it on processes: 421 of 76,000 transactions were overtaken in a run of 42 s. It takes a chain that comes back while a gateway is paused. With faults that
+did not overlap so, there was none. The TypeScript client had none either, since it sends only the first of a line after a refusal.
+
+The gateway sent a submission back only if one that it follows *had been* refused. That left these ways to pass it.
+
+| way | |
+|---|---|
+| The refusal was still to come | A call for a stopped chain is first looked for in the log. A gateway that wakes sees the chain stop and go on within a moment, and took later calls during that search. This was the run's cause, by reading; it was not traced |
+| A copy had joined it | It was then never sent back, and the copy got its old place in the queue |
+| The refusal was forgotten, or was one for good | A flood made the gateway forget, and another gateway may take what one has refused |
+| It was parked | Nothing looked again |
+
+**Fix.** The rule is now positive: a submission enters a batch only if all that it follows are saved, or ahead of it. A doubt costs a resend. That holds for every copy at every gateway, so
+it needs no signed byte, and no care from a client that leaves copies behind. In the clients, a bundle that has given way waits until all earlier calls of its lines are saved.
+
+| rejected | why |
+|---|---|
+| Have the submission wait for the search | its bytes would count in no window |
+| Send it back at once | its client would resend it at once, for as long as the search takes. So it drops its bytes at once, and is sent back afterwards |
+| Remember only each stream's highest lost tag | far from the gateway, each doubt would cause the next |
+
+**What still aborts.** A bundle that waits for a stopped chain gives way to its signer's calls on other chains. If a failed gateway may have ordered it, only its outcome can settle it, and that is `overtaken`.
+In these runs that was 2% of bundles, beside 40% that ended with `chain_lagging`. A call can also pass an earlier one if the only call between them has expired.

@@ -30,7 +30,7 @@ export interface Life {
   streamed?: () => number | undefined;
   /** The carrier sets this for a request on a stream. */
   tag?: number;
-  /** Gives the tags of the submissions that this one must not pass. */
+  /** Gives the tags of the submissions that this one must not pass, with 0 for one that got none. */
   tagsAhead?(): number[];
   /** Notes that the submission has a place in the gateway's queues. */
   waits?(): void;

@@ -3,8 +3,8 @@
 //
 // A gateway saves one signer's submissions on a chain in the order in which its stream brings them. So the client keeps
 // those that are not yet saved in a line, and gives a gateway none of them before the earlier ones. Each names those just
-// before it, and the gateway sends it back if it has refused one of them. One that is passed all the same is not sent again:
-// it would only abort, and use up its id.
+// before it, and the gateway sends it back unless those are saved or ahead of it. One that is passed all the same is not sent
+// again: it would only abort, and use up its id.
 
 import type { HarborlineError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
@@ -23,13 +23,14 @@ export interface Member {
   attemptAt(gateway: Gateway): { tag?: number } | undefined;
   /** Says that the one before it has moved. */
   nudge(): void;
-  /** Takes it out of a chain's line, since it could now be saved only after a later one. */
-  giveWay(refusal: HarborlineError, chain: string): void;
+  /** Takes it out of its lines, since it could now be saved only after a later one. */
+  giveWay(refusal: HarborlineError): void;
 }
 
 interface Line {
   key: string;
   chain: string;
+  first?: Spot | undefined;
   last?: Spot | undefined;
   /** At or after the last spot that is open at each gateway. */
   lastOpen: Map<Gateway, Spot | undefined>;
@@ -77,14 +78,18 @@ export class Lines {
       lines.push(line);
       if (line.last) line.last.next = spot;
       else this.#lines.set(key, line);
+      line.first ??= spot;
       return (line.last = spot);
     });
     return new Turn(spots, this.#lines);
   }
 }
 
-/** A request's part in the lines. Once it has left them, nothing holds it back. */
+/** A request's part in the lines. */
 export class Turn {
+  /** The spots that it had before it gave way. */
+  #former: Spot[] = [];
+
   constructor(
     private readonly spots: Spot[],
     private readonly lines: Map<string, Line>,
@@ -92,6 +97,11 @@ export class Turn {
 
   get isFirst(): boolean {
     return this.spots.every(({ prev }) => !prev);
+  }
+
+  /** It has given way, and some that joined before it are not saved yet. */
+  get wouldPass(): boolean {
+    return this.#former.some(({ line, number }) => (this.lines.get(line.key)?.first?.number ?? number) < number);
   }
 
   /** The refusal that holds up the requests before this one. */
@@ -147,7 +157,7 @@ export class Turn {
         const { member, lines } = spot.prev;
         const refusal = lines.find(isObstacle)?.refusal;
         if (!refusal || member.openAt().length > 0) break;
-        member.giveWay(refusal, spot.line.chain);
+        member.giveWay(refusal);
       }
     }
   }
@@ -176,21 +186,18 @@ export class Turn {
     for (const { line, number } of this.spots) line.lastExposed = Math.max(line.lastExposed, number);
   }
 
+  /** Lets later ones pass. */
+  stepAside(): void {
+    this.#former = [...this.spots];
+    this.leave();
+  }
+
   /** Is for a request that later ones need no longer wait for. */
   leave(saved = false): void {
-    this.#vacate(this.spots.splice(0), saved);
-  }
-
-  /** Leaves one chain's line. It keeps its other spots, or it would pass those that wait before them. */
-  stepAside(chain: string): void {
-    const at = this.spots.findIndex(({ line }) => line.chain === chain);
-    this.#vacate(this.spots.splice(at, 1), false);
-  }
-
-  #vacate(spots: Spot[], saved: boolean): void {
-    for (const spot of spots) {
+    for (const spot of this.spots.splice(0)) {
       const { line, prev, next } = spot;
       if (prev) prev.next = next;
+      else line.first = next;
       if (next) next.prev = prev;
       else if (!(line.last = prev)) this.lines.delete(line.key);
       for (const [gateway, last] of line.lastOpen) if (last === spot) line.lastOpen.set(gateway, prev);

@@ -21,7 +21,7 @@ const longestQueueMs = 3_000;
 const leastBytesPerMs = 4;
 /** What a spare allows for its request. */
 const slowBytesPerMs = 128;
-/** How often a refused submission looks whether its signer's later ones have been answered. */
+/** How often a submission that has lost its place looks whether its signer's others have been answered. */
 const passedCheckMs = 5;
 
 /** A request's time at one gateway. */
@@ -76,7 +76,7 @@ export class Attempt implements Life {
   }
 
   tagsAhead(): number[] {
-    return this.ahead.splice(0).flatMap(({ tag }) => tag ?? []);
+    return this.ahead.splice(0).map(({ tag }) => tag ?? 0);
   }
 
   progress(): void {
@@ -211,8 +211,8 @@ class Pursuit<T> implements Member {
   }
 
   /** One that may be ordered already is owed its outcome. Any other ends with its refusal. */
-  giveWay(refusal: HarborlineError, chain: string): void {
-    if (this.#exposed) this.#turn?.stepAside(chain);
+  giveWay(refusal: HarborlineError): void {
+    if (this.#exposed) this.#turn?.stepAside();
     else this.#failAsPassed(refusal);
   }
 
@@ -253,7 +253,7 @@ class Pursuit<T> implements Member {
       }
       this.#prefer(lead);
     }
-    if (!setback || !turn.mayBePassed) return true;
+    if (!turn.wouldPass && (!setback || !turn.mayBePassed)) return true;
     this.#schedule(passedCheckMs, this.#impatient);
     return false;
   }

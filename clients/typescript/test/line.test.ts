@@ -8,10 +8,13 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { platform } from "#platform";
 
 import { decode, encode } from "../src/codec.js";
+import type { Life } from "../src/carrier.js";
+import { OutOfTurn } from "../src/errors.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, type HarborlineError, Key, Network, Submission } from "../src/index.js";
 import { signedBy } from "../src/legs.js";
 import * as frames from "../src/stream/frames.js";
+import { Stream } from "../src/stream/stream.js";
 import * as wire from "../src/wire.js";
 import { replyWith } from "./bridge.js";
 import * as fake from "./fake.js";
@@ -355,6 +358,47 @@ test("a bundle that gives way on one chain stays in line on the other", async (t
   gateway.treat = undefined;
   assert.equal(await s.disorder(), undefined);
   assert.deepEqual([s.errors.size, ...s.overtaken], [0, id]);
+});
+
+test("a bundle that gives way passes no earlier call on that chain", async (t) => {
+  const gateway: Gateway = { ...swallows, blames: "chain-3", retryAfterMs: 500, keepsLines: true };
+  const s = sender(t, gateway);
+  const { id } = s.send([2]);
+  s.send([3]);
+  s.send([2, 3]);
+  await s.pass(50);
+  const lags = new Set([2, 3]);
+  gateway.treat = ([chain = 0, other]) => {
+    gateway.blames = `chain-${chain}`;
+    return !other && lags.has(chain) ? "chain_lagging" : undefined;
+  };
+  gateway.cut?.();
+  await s.pass(300);
+  s.send([2]);
+  lags.delete(3);
+  await s.pass(5_000);
+  lags.clear();
+  assert.equal(await s.disorder(), undefined);
+  assert.ok(s.saved.has(id));
+});
+
+test("a submission is not sent behind one that its stream has never had", async (t) => {
+  const gateway: Gateway = { ...swallows };
+  const s = sender(t, gateway);
+  const ignore = () => undefined;
+  const events = { changed: ignore, heard: ignore, silent: ignore };
+  const stream = new Stream("http://gateway-0.test", undefined, events, { read: () => assert.fail() });
+  const send = (...ahead: number[]) => {
+    const life: Life = { signal: new AbortController().signal, onEnd: ignore, tagsAhead: () => ahead };
+    return { life, end: stream.follow(fake.submissionOn(2), false, life)() };
+  };
+  const first = send();
+  gateway.cut?.();
+  await assert.rejects(first.end);
+  await s.pass(100);
+  for (const ahead of [first.life.tag ?? assert.fail(), 0])
+    await s.within(assert.rejects(send(ahead).end, OutOfTurn), 100);
+  assert.deepEqual(s.received, [0]);
 });
 
 test("a call that already waits goes on once a chain that it does not name holds up the one before it", async (t) => {

@@ -3,26 +3,25 @@ package pending
 import (
 	"time"
 
-	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
 
 // doubt is the refusal of a submission by a registry or a time that may have been out of date.
 type doubt struct {
-	tag   uint64
+	watcher
 	id    wire.ID
 	no    *refusal.Error
 	holds func() bool
 }
 
 // doubtOf is given the registry's changes from before the submission was judged.
-func (t *Table) doubtOf(tag uint64, h *wire.Header, id wire.ID, no *refusal.Error, changes uint32, arrived time.Time) doubt {
+func (t *Table) doubtOf(w watcher, h *wire.Header, id wire.ID, no *refusal.Error, changes uint32, arrived time.Time) doubt {
 	n, expiry := t.cfg.Network, h.Expiry
 	if no.Code == refusal.ExpiryTooFar {
-		return doubt{tag, id, no, func() bool { return tooFar(n, expiry, t.timeAt(arrived)) }}
+		return doubt{w, id, no, func() bool { return tooFar(n, expiry, t.timeAt(arrived)) }}
 	}
-	return doubt{tag, id, no, func() bool { return n.Registry().Changes == changes }}
+	return doubt{w, id, no, func() bool { return n.Registry().Changes == changes }}
 }
 
 // refuseLater keeps a doubt's tag open until the refusal is confirmed.
@@ -30,12 +29,12 @@ func (s *Session) refuseLater(d doubt) {
 	t := s.table
 	if no := s.openTag(d.tag, nil); no != nil {
 		t.cfg.Refused(no)
-		s.put(&update.Update{Tag: d.tag, ID: d.id, Stage: update.Refused, Refusal: no})
+		s.put(new(d.refusal(d.id, no)))
 		return
 	}
 	f := &flight{state: passive}
 	f.ID = d.id
-	t.watch(f, watcher{session: s, tag: d.tag})
+	t.watch(f, d.watcher)
 	t.refuseIf(f, d.no, d.holds)
 }
 

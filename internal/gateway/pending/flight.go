@@ -23,8 +23,8 @@ type flight struct {
 	number            uint64        // in the order of admission
 	legs              []leg
 	passes            *passes
-	origin            origin
 	claims            []admission.Claim
+	inLine
 
 	state      state
 	waiter     *admission.Waiter // while it is queued
@@ -50,6 +50,7 @@ type flight struct {
 		leg     [1]leg
 		claim   [1]admission.Claim
 		watcher [1]watcher
+		follows [1]*flight
 	}
 }
 

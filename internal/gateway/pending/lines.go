@@ -1,16 +1,16 @@
 package pending
 
 import (
-	"slices"
-	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/gateway/update"
+	"harborline.example/harborline/internal/wire"
 )
 
-// A client that keeps its senders' submissions in lines would lose two things without the gateway's help. A refused one would
-// be passed by those that were already on their way. And one that waits in a queue would seem lost, and be sent
-// through a second gateway, where it has no place.
+// A client that keeps its senders' submissions in lines names those that each follows. A flight enters a batch only behind
+// all that it follows, and is sent back otherwise. So no gateway has a call overtaken, however late or often it gets a line.
+//
+// Such a client is also told of a submission that waits in a queue. That would seem lost, and be sent through a second gateway.
 
 // Line is what such a client says of a submission.
 type Line struct {
@@ -18,69 +18,95 @@ type Line struct {
 	Follows []uint64
 }
 
-// origin is who handed a flight in, whether or not they still watch it.
-type origin struct {
-	session *Session // nil unless it has a Line
-	tag     uint64
-	follows []uint64
+// inLine is a flight's part in its client's lines.
+type inLine struct {
+	follows []*flight // until it enters a batch
+	joined  *flight   // the copy that has taken it over
+	heldUp  []*flight // are sent back once it is saved or has ended. If that were sooner, they would only come again
 }
 
-type sessionTag struct{ session, tag uint64 }
+// mostHeldUp is above what the lines of one submission put behind it.
+const mostHeldUp = 2 * wire.MaxLegs
 
-// refusedTags has the latest submissions with a Line that were refused, but may be sent again. To forget one costs an abort
-// at worst. It is safe for concurrent use.
-type refusedTags struct {
-	mu         sync.Mutex
-	young, old map[sessionTag]struct{}
-}
+// lostFlight stands for any that has ended unsaved.
+var lostFlight = &flight{over: true}
 
-func (s *Session) noteRefused(tag uint64) {
-	r := &s.table.refusedTags
-	s.wasRefused.Store(true)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.young == nil || len(r.young) >= keptRefusals {
-		r.young, r.old = map[sessionTag]struct{}{}, r.young
-	}
-	r.young[sessionTag{s.number, tag}] = struct{}{}
-}
-
-// outOfTurn reports whether a flight follows one that was refused.
-func (o *origin) outOfTurn() bool {
-	if len(o.follows) == 0 || !o.session.wasRefused.Load() {
-		return false
-	}
-	r := &o.session.table.refusedTags
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.ContainsFunc(o.follows, func(tag uint64) bool {
-		_, young := r.young[sessionTag{o.session.number, tag}]
-		_, old := r.old[sessionTag{o.session.number, tag}]
-		return young || old
-	})
-}
-
-// turnedAway notes that a flight has lost its place, for all who may have sent others behind it.
-func (f *flight) turnedAway() {
-	if f.origin.session != nil {
-		f.origin.session.noteRefused(f.origin.tag)
-	}
-	for _, w := range f.watchers {
-		if w.inLine {
-			w.session.noteRefused(w.tag)
+// follow finds the flights with some tags. One that is neither open nor lost has been saved.
+func (s *Session) follow(f *flight, tags []uint64) {
+	f.follows = f.inline.follows[:0]
+	for _, tag := range tags {
+		if w, open := s.open[tag]; open {
+			f.follows = append(f.follows, w.flight)
+		} else if s.table.lostTags.has(s.losses, tag) {
+			f.follows = append(f.follows, lostFlight)
 		}
 	}
 }
 
-// sendBack ends a flight that is out of turn, and is in no batch. It does nothing and reports false if a copy has joined it.
-func (t *Table) sendBack(f *flight) bool {
-	if slices.ContainsFunc(f.watchers, func(w watcher) bool { return w.session != f.origin.session || w.tag != f.origin.tag }) {
+func (f *flight) followNone() { f.follows, f.inline.follows[0] = nil, nil }
+
+// obstacle returns a flight that f follows and would pass, or nil. One that has ended is preferred.
+func (t *Table) obstacle(f *flight) (found *flight) {
+	for _, ahead := range f.follows {
+		for ahead.joined != nil {
+			ahead = ahead.joined
+		}
+		switch {
+		case ahead.place.Slot != 0:
+		case ahead.over:
+			return ahead
+		case ahead.state.unsaved() && ahead.claims[0].Caller() == f.claims[0].Caller(): // order.go keeps f behind it
+		case ahead.expiry != 0 && t.expired(ahead):
+		default:
+			found = ahead
+		}
+	}
+	return found
+}
+
+// lostTurn sends a flight back if one that it follows has ended unsaved, and reports that. It must be in no batch.
+func (t *Table) lostTurn(f *flight) bool {
+	ahead := t.obstacle(f)
+	if ahead == nil || !ahead.over {
 		return false
 	}
-	t.unbatch(f)
-	f.turnedAway()
-	t.tell(f, &update.Update{Stage: update.OutOfTurn})
+	t.sendBack(f)
 	return true
+}
+
+// hasTurn reports whether a flight that is in no batch may go on toward one. If not, it has been dealt with.
+func (t *Table) hasTurn(f *flight) bool {
+	switch ahead := t.obstacle(f); {
+	case ahead == nil:
+		return true
+	case ahead.over || len(ahead.heldUp) >= mostHeldUp || f.state == parked: // copies could join that one
+		t.sendBack(f)
+	default:
+		t.makePassive(f)
+		ahead.heldUp = append(ahead.heldUp, f)
+	}
+	return false
+}
+
+func (t *Table) sendBack(f *flight) {
+	t.unbatch(f)
+	t.tell(f, &update.Update{Stage: update.OutOfTurn})
+}
+
+// leaveLine is for a flight that is saved, or has ended.
+func (t *Table) leaveLine(f *flight) {
+	t.outOfTurn, f.heldUp = append(t.outOfTurn, f.heldUp...), nil
+	f.followNone()
+}
+
+// sendBackHeld ends the flights that are held up no longer. Each may add more.
+func (t *Table) sendBackHeld() {
+	for i := 0; i < len(t.outOfTurn); i++ {
+		if f := t.outOfTurn[i]; !f.over {
+			t.sendBack(f)
+		}
+	}
+	t.outOfTurn = nil
 }
 
 // longWait is a flight that was queued at some time.

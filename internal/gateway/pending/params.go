@@ -22,8 +22,8 @@ const (
 	maxAttested      = 8192
 	maxAttestedBytes = 2 * wire.MaxFrameBytes
 	maxOffers        = 64 // under one attestation
-	// keptRefusals are remembered at least, for the submissions that follow them: a tenth of a second of a large flood.
-	keptRefusals = 1 << 15
+	// keptLosses are remembered at least, for the submissions that follow them: a tenth of a second of a large flood.
+	keptLosses = 1 << 15
 	// maxRenewals is for how many more of attestedLife the signatures of an attestation are kept, without its outcomes.
 	maxRenewals = 30
 )

@@ -22,6 +22,7 @@ func (t *Table) enterOrPark(f *flight) bool {
 		return false
 	}
 	f.state = batched
+	f.followNone()
 	return true
 }
 
@@ -40,13 +41,14 @@ func (t *Table) unpark(now time.Time) {
 	// Each lane checks by itself, so a flight can be parked before the one that it waits for.
 	slices.SortFunc(t.parked, func(a, b *flight) int { return cmp.Compare(a.number, b.number) })
 	t.parked = slices.DeleteFunc(t.parked, func(f *flight) bool {
-		if t.reviewPlace(f); !t.stillWanted(f) {
+		if t.reviewPlace(f); !t.stillWanted(f) || !t.hasTurn(f) {
 			return true
 		}
 		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
 			return false
 		}
 		f.state, f.admitted = batched, now.Sub(f.arrived)
+		f.followNone()
 		t.cfg.Batch(&f.Submission)
 		return true
 	})

@@ -65,8 +65,7 @@ type Table struct {
 	metrics metrics
 	logTime atomic.Uint64 // of the newest slot, for Check
 
-	sessions    atomic.Uint64 // so far
-	refusedTags refusedTags
+	lostTags lostTags
 
 	byID      map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
 	tags      *ask.Budget[admission.Caller] // the open ones of all sessions
@@ -75,6 +74,7 @@ type Table struct {
 	order     order
 	parked    []*flight
 	longWaits []longWait // oldest first
+	outOfTurn []*flight  // to be sent back in this turn
 	told      []*Session // those with updates in this turn
 
 	admitted   uint64 // flights so far
@@ -158,6 +158,7 @@ func (t *Table) Deadline() time.Time {
 // Deliver gives each session its updates of this turn.
 func (t *Table) Deliver() {
 	t.decide(t.cfg.Now())
+	t.sendBackHeld()
 	t.tickets.Send()
 	for _, s := range t.told {
 		s.flush()
@@ -168,7 +169,7 @@ func (t *Table) Deliver() {
 
 // queue admits a submission at once, has it wait, or refuses it.
 func (t *Table) queue(f *flight, now time.Time) {
-	if (f.origin.outOfTurn() && t.sendBack(f)) || !t.screenPasses(f, now) {
+	if t.lostTurn(f) || !t.screenPasses(f, now) {
 		return
 	}
 	if !t.needsBatch(f) {
@@ -208,7 +209,7 @@ func (t *Table) ServeQueued(now time.Time) {
 		f := submission.(*flight)
 		if t.waiting.remove(f); no != nil {
 			t.refuse(f, no)
-		} else if !f.origin.outOfTurn() || !t.sendBack(f) {
+		} else if !t.lostTurn(f) {
 			t.admit(f, now)
 			t.dropIfUnwatched(f)
 		}
@@ -233,6 +234,9 @@ func (t *Table) admit(f *flight, now time.Time) {
 	if no == nil && (expired || first != nil) {
 		no = t.cfg.Admission.AdmitUnbatched(f.claims, now)
 	} else if no == nil {
+		if !t.hasTurn(f) {
+			return
+		}
 		t.cfg.Admission.Admit(f.claims, now)
 	}
 	switch {
@@ -358,7 +362,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	case first != nil && !first.merelyAsked():
 		t.join(first, f)
 		return false
-	case f.origin.outOfTurn() && t.sendBack(f):
+	case !t.hasTurn(f):
 		return false
 	}
 	if charged := t.chargePasses(f); !charged {
@@ -471,9 +475,7 @@ func (t *Table) Answering(chain wire.ChainID) (quickest uint8, standbys bool) {
 func (t *Table) refuse(f *flight, no *refusal.Error) {
 	no = t.cfg.View.Currency.At(t.cfg.Now()).Vouch(no)
 	t.cfg.Refused(no)
-	if t.unbatch(f); no.Retryable() {
-		f.turnedAway()
-	}
+	t.unbatch(f)
 	t.tell(f, &update.Update{Stage: update.Refused, Refusal: no})
 }
 
@@ -488,7 +490,10 @@ func (t *Table) join(f, from *flight) {
 			w.tell(f, &update.Update{Stage: update.Provisional, Legs: f.provisionalLegs()})
 		}
 	}
-	from.watchers = nil
+	if len(from.follows) == 0 { // its watchers wait for nothing
+		f.followNone()
+	}
+	from.watchers, from.joined = nil, f
 	t.unbatch(from)
 	t.end(from)
 }
@@ -506,7 +511,7 @@ func (t *Table) unwatch(w watch) {
 	gone, last := f.watchers[w.index], f.watchers[len(f.watchers)-1]
 	f.watchers[w.index], last.session.open[last.tag] = last, w
 	f.watchers = f.watchers[:len(f.watchers)-1]
-	gone.session.endTag(gone.tag)
+	gone.end(f)
 	t.dropIfUnwatched(f)
 }
 
@@ -536,12 +541,13 @@ func (t *Table) end(f *flight) {
 		t.releaseWhenRun(f, t.cfg.Now())
 	}
 	for _, w := range f.watchers {
-		w.session.endTag(w.tag)
+		w.end(f)
 	}
 	if f.over, f.watchers = true, nil; f.needsCheck {
 		t.needChecks--
 	}
-	f.inline.watcher[0], f.origin = watcher{}, origin{}
+	t.leaveLine(f)
+	f.inline.watcher[0] = watcher{}
 	for i := range f.legs {
 		f.legs[i] = leg{chain: f.legs[i].chain} // a poll may keep f a little longer
 	}
@@ -564,6 +570,7 @@ func (t *Table) saved(f *flight, place wire.Place, now time.Time) {
 		return
 	}
 	f.place, f.timing.Saved = place, now.Sub(f.arrived)
+	t.leaveLine(f)
 	t.tell(f, &update.Update{Stage: update.Saved})
 	t.tellProvisional(f)
 }

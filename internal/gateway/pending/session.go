@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
@@ -46,9 +45,7 @@ type Session struct {
 	table   *Table
 	caller  admission.Caller
 	deliver func([]update.Update)
-
-	number     uint64
-	wasRefused atomic.Bool // it has had a tag among the table's refusedTags
+	losses  *losses
 
 	open    map[uint64]watch // by tag; nil once it is closed
 	updates []update.Update  // of this turn
@@ -63,14 +60,15 @@ type watch struct {
 // Open starts a session. It is safe for concurrent use.
 func (t *Table) Open(caller any, deliver func([]update.Update)) *Session {
 	return &Session{
-		table: t, caller: admission.CallerOf(caller), deliver: deliver, number: t.sessions.Add(1), open: map[uint64]watch{},
+		table: t, caller: admission.CallerOf(caller), deliver: deliver, losses: new(losses), open: map[uint64]watch{},
 	}
 }
 
 type tagged struct {
 	watcher
-	flight *flight
-	resent bool
+	flight  *flight
+	follows []uint64
+	resent  bool
 }
 
 var splitters = sync.Pool{New: func() any { return new(wire.Splitter) }}
@@ -88,9 +86,11 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 		}
 		switch f, id, no := s.check(splitter, arrived, one); {
 		case no == nil:
-			passed = append(passed, tagged{w, f, one.Resent})
+			if passed = append(passed, tagged{watcher: w, flight: f, resent: one.Resent}); one.Line != nil {
+				passed[len(passed)-1].follows = one.Line.Follows
+			}
 		case view.RestsOnTheLog(no):
-			doubts = append(doubts, s.table.doubtOf(one.Tag, &splitter.Header, id, no, changes, arrived))
+			doubts = append(doubts, s.table.doubtOf(w, &splitter.Header, id, no, changes, arrived))
 		default:
 			s.table.cfg.Refused(no)
 			refused = append(refused, w.refusal(id, no))
@@ -105,8 +105,8 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 
 // refusal returns the last update of a submission that gets no flight. It is safe for concurrent use.
 func (w watcher) refusal(id wire.ID, no *refusal.Error) update.Update {
-	if w.inLine && no.Retryable() {
-		w.session.noteRefused(w.tag)
+	if w.inLine {
+		w.session.table.lostTags.add(w.session.losses, w.tag)
 	}
 	return update.Update{Tag: w.tag, ID: id, Stage: update.Refused, Refusal: no}
 }
@@ -145,9 +145,7 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
-	if f.Weigh(); one.Line != nil {
-		f.origin = origin{s, one.Tag, one.Line.Follows}
-	}
+	f.Weigh()
 	f.ticket = tickets.Needed(n, f.ID, &splitter.Header, splitter.Legs)
 	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
@@ -200,6 +198,7 @@ func (s *Session) submit(arrived time.Time, list []tagged, doubts []doubt) {
 			s.put(new(one.refusal(one.flight.ID, no)))
 			continue
 		}
+		s.follow(one.flight, one.follows)
 		t.watch(one.flight, one.watcher)
 		if waking {
 			t.waking.add(one.flight)
@@ -224,8 +223,13 @@ func (s *Session) openTag(tag uint64, closed *refusal.Error) *refusal.Error {
 	return closed
 }
 
-func (s *Session) endTag(tag uint64) {
-	delete(s.open, tag)
+// end closes the tag of one of a flight's watchers.
+func (w watcher) end(f *flight) {
+	s := w.session
+	if w.inLine && f.place.Slot == 0 {
+		s.table.lostTags.add(s.losses, w.tag)
+	}
+	delete(s.open, w.tag)
 	s.table.tags.Free(0, s.caller)
 }
 

@@ -48,7 +48,7 @@ export type News =
   | { kind: "provisional"; leg: frames.Reply["provisional"][number] }
   | { kind: "ending"; claim: Claim; finalHeader: Uint8Array }
   | { kind: "answer"; readings: Uint8Array[]; finalHeader: Uint8Array }
-  | { kind: "outOfTurn" } // one that it follows was refused
+  | { kind: "outOfTurn" } // it would pass one that it follows
   | { kind: "refused"; refusal: frames.Refusal }
   | { kind: "lost"; refusal: frames.Refusal; sent: boolean; unseen?: boolean }; // unseen: a reply may have been arriving
 
@@ -81,7 +81,9 @@ export class Connection {
   readonly #unsent = new Map<number, Ask>();
   #unsentBytes = 0;
   #cancels: number[] = [];
-  #lastTag = 0;
+  #lastTag: number;
+  /** Of the latest submissions that have ended unsent. The gateway would take them for saved. */
+  readonly #dropped = new Set<number>();
   /** A ping is the tag after its frame's last. These are the last that was sent, and the last that came back. */
   #ping = 1;
   #pong = 1;
@@ -111,7 +113,10 @@ export class Connection {
     private readonly url: string,
     apiKey: string | undefined,
     private readonly events: ConnectionEvents,
+    /** Its own tags are higher. */
+    private readonly formerTag = 0,
   ) {
+    this.#lastTag = formerTag;
     const protocols = apiKey ? [frames.protocol, `key.${bytesToHex(toUtf8(apiKey))}`] : [frames.protocol];
     this.#socket = platform.connect(streamUrl(url), protocols, {
       opened: () => {
@@ -154,6 +159,10 @@ export class Connection {
     this.#flushSoon();
   }
 
+  get lastTag(): number {
+    return this.#lastTag;
+  }
+
   get isOpen(): boolean {
     return this.#state === "open";
   }
@@ -167,12 +176,18 @@ export class Connection {
     if (ask) {
       this.#unsent.delete(tag);
       this.#unsentBytes -= sizeOf(ask);
+      if ("submission" in ask) this.#drop(tag);
     } else if (this.#cancels.length < maxCancels) {
       this.#cancels.push(tag);
       this.#flushSoon();
     }
     // An upgrade that hangs would keep the process alive.
     if (this.#state === "greeting" && this.#listeners.size + this.#watchers.size === 0) this.#close();
+  }
+
+  #drop(tag: number): void {
+    const [oldest = tag] = this.#dropped.add(tag);
+    if (this.#dropped.size > maxCancels) this.#dropped.delete(oldest);
   }
 
   /** Reports whether a request is in or behind a long frame that the gateway has yet to read. */
@@ -231,7 +246,11 @@ export class Connection {
     for (const [tag, ask] of this.#unsent) {
       const items = frame.submits.length + frame.reads.length;
       if (items === frameItems || (items > 0 && this.#unsentBytes - sizeOf(ask) < rest)) break;
-      if ("submission" in ask) {
+      if ("submission" in ask && ask.follows?.some((ahead) => ahead <= this.formerTag || this.#dropped.has(ahead))) {
+        this.#drop(tag);
+        this.#listeners.get(tag)?.({ kind: "outOfTurn" });
+        this.#listeners.delete(tag);
+      } else if ("submission" in ask) {
         const { follows = [], ...submit } = ask;
         frame.submits.push({ tag, ...submit });
         (frame.follows ??= []).push(follows);

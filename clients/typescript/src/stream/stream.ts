@@ -19,6 +19,8 @@ export class Stream implements Carrier {
   /** Why the last connection ended, which requests are told until it is time to connect again. */
   #down: { refusal: Refusal; until: number } | undefined;
   #failures = 0;
+  /** Of all earlier connections. */
+  #lastTag = 0;
   /** Reads whose answers may have been too long for a socket that shows no progress. A call shows it. */
   readonly #cutShort = new WeakSet<Read>();
 
@@ -144,13 +146,19 @@ export class Stream implements Carrier {
     const began = performance.now();
     const closed = (refusal?: Refusal) => {
       const now = performance.now();
+      this.#lastTag = this.#connection?.lastTag ?? this.#lastTag;
       this.#connection = undefined;
       if (now - began > steadyAfterMs) this.#failures = 0;
       this.#down = refusal && { refusal, until: now + backoffMs(this.#failures++, 0) / 2 };
     };
     try {
       if (this.apiKey && !isPrivate(this.url)) return { ...keyInTheClear(this.url), chain: "", retryAfterMs: 0 };
-      return (this.#connection = new Connection(this.url, this.apiKey?.trim(), { ...this.events, closed }));
+      return (this.#connection = new Connection(
+        this.url,
+        this.apiKey?.trim(),
+        { ...this.events, closed },
+        this.#lastTag,
+      ));
     } catch (error) {
       return unreachable(this.url, messageOf(error)); // a bad URL, or one that the page may not use
     }
