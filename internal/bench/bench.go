@@ -3,13 +3,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/bench/check"
@@ -40,12 +42,13 @@ type Options struct {
 	Progress io.Writer // or nil
 	// ReadBack bounds the time spent on reading saved data back. Zero reads all of it.
 	ReadBack time.Duration
+	Sheets   load.Sheets // if zero, the default
 
 	// Genesis is the genesis file of a running network. If it is empty, the run starts its own.
 	Genesis string
 	Part    load.Part // if zero, the whole workload
 	StartAt time.Time // if zero, at once
-	// Meet is the address at which the first part listens for the others. It then checks and reports for all.
+	// Meet is the address at which the first part listens for the others. They share the checks, and it reports for all.
 	Meet string
 
 	// These are for a network that the run starts.
@@ -79,7 +82,7 @@ type run struct {
 }
 
 // Run runs a workload. An error means that there is no result; a result may still be of a run that failed. A part
-// that has handed its rows to the first one returns neither.
+// that has met the first one returns neither.
 func Run(ctx context.Context, w *workload.Workload, options Options) (r *result.Result, err error) {
 	b := &run{Options: options, workload: w, began: time.Now()}
 	b.Part.Of = max(b.Part.Of, 1)
@@ -135,13 +138,12 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 		}
 	}
 	ofGo, _ := b.workload.Split()
-	l, err := load.New(ofGo, b.source, b.network, b.Part)
+	l, err := load.New(ofGo, b.source, b.network, b.Part, cmp.Or(b.Sheets, load.DefaultSheets))
 	if err != nil {
 		return nil, err
 	}
-	rec := l.Record
-	rec.Partial = !fresh
-	var others *meeting
+	l.Record.Partial = !fresh
+	others := &meeting{parts: 1}
 	if b.Meet != "" {
 		ctx, leave := context.WithCancel(ctx)
 		defer leave()
@@ -162,51 +164,57 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 		healthy = b.local.faults.Healthy
 		b.local.beginLoad(ctx, start)
 	}
-	if b.guest() {
-		b.load(ctx, l, start)
-		return nil, errors.Join(append(b.failures, others.handIn(rec))...)
-	}
 	roots := inspector.WatchRoots(start, healthy)
-	if b.local == nil || len(b.workload.Faults) > 0 || b.workload.Duration() > rootsAtEnd {
+	if !b.guest() && (b.local == nil || len(b.workload.Faults) > 0 || b.workload.Duration() > rootsAtEnd) {
 		roots.Follow(ctx) // Otherwise it can wait until after the load, and stay out of the nodes' cost.
 	}
 	defer roots.Stop()
-	b.load(ctx, l, start)
-	if others != nil {
-		b.log("collecting the other parts' rows")
-		if err := others.collect(rec); err != nil {
-			return nil, err
-		}
+	j := b.newJudge(l, inspector, others, start)
+	defer j.replaying.Wait()
+	var judging errgroup.Group
+	judging.Go(func() error { return j.takeSheets(ctx) })
+	ofEVM := b.load(ctx, l, start)
+	b.log("looking up unknown outcomes, reading saved data back, and checking")
+	if err := judging.Wait(); err != nil {
+		return nil, err
 	}
-	source := &preloaded{Generator: b.source}
-	if ctx.Err() == nil {
-		if !rec.Partial {
-			source.start()
-		}
-		b.inspect(ctx, inspector, rec, roots, start)
-		b.fail(b.disperseCrowd(ctx, c, clients, rec, start))
+	if err := j.gather(); err != nil {
+		return nil, err
 	}
-	ofEVM := b.checkEVM(ctx)
+	if !b.guest() && ctx.Err() == nil {
+		j.inspect(ctx, roots)
+		b.fail(b.disperseCrowd(ctx, c, clients, l.Record, start))
+	}
+	evmReport := b.checkEVM(ctx)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	return b.judge(rec, source, ofEVM), nil
+	if b.local != nil {
+		l.Record.Outages = b.local.finish()
+	}
+	report, err := j.finish()
+	if err != nil || b.guest() {
+		return nil, errors.Join(append(b.failures, err)...)
+	}
+	report.Merge(evmReport)
+	j.tally.Add(ofEVM, l.Record.Outages)
+	return b.conclude(j.tally.Summarize(l.Record, b.source.Plan), report), nil
 }
 
-// guest reports whether another part does the checking.
+// guest reports whether another part has the result.
 func (b *run) guest() bool { return b.Meet != "" && b.Part.Index > 0 }
 
-func (b *run) load(ctx context.Context, l *load.Load, start time.Time) {
-	submissions, reads := len(l.Record.Submissions), len(l.Record.Reads)
+// load returns the sheet of the EVM chains, which has checks of its own.
+func (b *run) load(ctx context.Context, l *load.Load, start time.Time) *record.Record {
+	ofEVM := &record.Record{Network: b.network}
 	if b.evm != nil {
-		more, moreReads := b.evm.Rows()
-		submissions, reads = submissions+len(more), reads+len(moreReads)
+		ofEVM.Submissions, ofEVM.Reads = b.evm.Rows()
 	}
-	b.log("sending %d submissions and %d reads in %v", submissions, reads, b.workload.Duration())
+	b.log("sending %d submissions and %d reads in %v", l.Submissions+len(ofEVM.Submissions), l.Reads+len(ofEVM.Reads), b.workload.Duration())
 	reporting, stop := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { b.report(reporting, l) })
-	drainEVM := b.runEVM(ctx, l.Record, start)
+	drainEVM := b.runEVM(ctx, ofEVM, start)
 	l.Run(ctx, start)
 	if b.local != nil {
 		b.local.endLoad()
@@ -215,6 +223,7 @@ func (b *run) load(ctx context.Context, l *load.Load, start time.Time) {
 	drainEVM()
 	stop()
 	reporter.Wait()
+	return ofEVM
 }
 
 func (b *run) report(ctx context.Context, l *load.Load) {
@@ -236,66 +245,12 @@ func (b *run) report(ctx context.Context, l *load.Load) {
 	}
 }
 
-// inspect completes the record, once the load has drained.
-func (b *run) inspect(
-	ctx context.Context, in load.Inspector, rec *record.Record, roots *load.RootWatch, start time.Time,
-) {
-	step := func(name string) {
-		if b.log("%s", name); len(b.failures) > 0 {
-			in.Patience = failedPatience
-		}
-	}
-	step("looking up unknown outcomes")
-	if err := in.LookUp(ctx, rec, start); err != nil {
-		b.fail(fmt.Errorf("the chains' histories are incomplete, and were not replayed: %w", err))
-		rec.Partial = true
-	}
-	step("collecting roots")
-	err := roots.Finish(ctx, rec, in.Patience)
-	if b.local != nil {
-		b.fail(err)
-		b.local.measureDisks()
-	} else if err != nil { // Nodes of somebody else's network may be down on purpose.
-		b.notes = append(b.notes, err.Error())
-	}
-	step("auditing every chain, and reading saved data back")
-	var auditing sync.WaitGroup
-	var unaudited error
-	if b.Part.Of == 1 || b.Meet != "" {
-		auditing.Go(func() { rec.Audit, unaudited = in.Audit(ctx) })
-	}
-	unread := in.ReadBack(ctx, rec, b.ReadBack)
-	auditing.Wait()
-	b.fail(unaudited)
-	b.fail(unread)
-}
-
-func (b *run) judge(rec *record.Record, source check.Source, ofEVM *check.Report) *result.Result {
-	if b.local != nil {
-		rec.Outages = b.local.finish()
-	}
-	b.log("checking")
-	var r *result.Result
-	var summing sync.WaitGroup
-	sum := func() { r = result.Summarize(b.workload, rec) }
-	if b.evm == nil {
-		summing.Go(sum)
-	}
-	report := check.Run(rec, source)
-	ofGo := rec.Submissions
-	if b.evm != nil { // whose rows those checks must not see
-		ofGo = slices.Clone(ofGo)
-		rec.AddRows(b.evm.Rows())
-		report.Merge(ofEVM)
-		sum()
-	}
-	summing.Wait()
+func (b *run) conclude(r *result.Result, report *check.Report) *result.Result {
 	r.AddChecks(report)
-	r.AddCrowd(rec, ofGo, b.source.Plan)
 	if b.local != nil {
 		b.local.addCost(r)
 	}
-	if r.FinalTPS == 0 && len(rec.Submissions) > 0 && r.Checked[check.ExpectedOutcome.String()] == 0 {
+	if r.FinalTPS == 0 && r.OfferedTPS > 0 && r.Checked[check.ExpectedOutcome.String()] == 0 {
 		b.fail(errors.New("no submission got an outcome, so nothing was tested"))
 	}
 	if read := r.Checked[check.SavedData.String()]; read < r.SavedCount && len(b.failures) == 0 && b.evm == nil {

@@ -112,7 +112,7 @@ func TestPartsThatMeetAreCheckedAsOneRun(t *testing.T) {
 	for i := range results {
 		parts.Go(func() (err error) {
 			results[i], err = Run(t.Context(), w,
-				Options{Genesis: network.GenesisPath, Part: load.Part{Index: i, Of: 3}, Meet: free.Addr().String()})
+				Options{Genesis: network.GenesisPath, Part: load.Part{Index: i, Of: 3}, Meet: free.Addr().String(), Sheets: load.Sheets{Rows: 3, Kept: 1}})
 			return err
 		})
 	}
@@ -156,7 +156,7 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 func TestTightAccountsAndRandomArrivalsPassEveryCheck(t *testing.T) {
 	w := tiny(t)
 	w.Traffic.TightShare, w.Traffic.RandomArrivals, w.Phases[0].Seconds = 0.5, true, 2
-	r, err := Run(t.Context(), w, Options{Genesis: startPrepared(t, w).GenesisPath})
+	r, err := Run(t.Context(), w, Options{Genesis: startPrepared(t, w).GenesisPath, Sheets: load.Sheets{Rows: 7}})
 	require.NoError(t, err)
 	requirePassed(t, r)
 	require.Positive(t, r.Outcomes["tight:aborted:short_of_funds"])

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -11,12 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/internal/bench/load"
-	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/sig"
 )
 
 const (
-	// meetPatience covers starting the parts by hand, and the slowest one's drain.
+	// meetPatience covers starting the parts by hand.
 	meetPatience  = 10 * time.Minute
 	helloPatience = 5 * time.Second
 	redialPause   = 200 * time.Millisecond
@@ -24,10 +24,14 @@ const (
 	startDelay = 2 * time.Second
 )
 
+var errHungUp = errors.New("the first part has hung up: see what it says")
+
 // meeting joins the generators of one run, so that they start together and are checked together. The first part
-// listens. The others send it a hello, get the time to wait, and after the load send their rows. Parts trust each
-// other.
+// listens. The others send it a hello, get the time to wait, and then exchange what they have through it.
+// Parts trust each other.
 type meeting struct {
+	own   int
+	parts int
 	peers []*peer // the first part has all others, and they have the first
 }
 
@@ -52,7 +56,7 @@ func newPeer(ctx context.Context, conn net.Conn) *peer {
 func (b *run) meet(ctx context.Context) (*meeting, error) {
 	b.log("waiting for the other parts at %s", b.Meet)
 	own, deadline := hello{b.Part, b.network.ID, b.workload.Schedule().Count()}, time.Now().Add(meetPatience)
-	m, wait := new(meeting), max(startDelay, time.Until(b.StartAt))
+	m, wait := &meeting{own: b.Part.Index, parts: b.Part.Of}, max(startDelay, time.Until(b.StartAt))
 	if b.Part.Index > 0 {
 		err := m.visit(ctx, b.Meet, own, deadline, &wait)
 		b.StartAt = time.Now().Add(wait)
@@ -77,7 +81,7 @@ func (m *meeting) visit(ctx context.Context, address string, own hello, deadline
 		if err == nil {
 			p := newPeer(ctx, conn)
 			if m.peers = []*peer{p}; errors.Join(p.out.Encode(own), p.in.Decode(wait)) != nil {
-				return errors.New("the first part has hung up: see what it says")
+				return errHungUp
 			}
 			return nil
 		} else if ctx.Err() != nil || time.Now().After(deadline) {
@@ -118,30 +122,58 @@ func (m *meeting) host(ctx context.Context, address string, own hello, deadline 
 	return nil
 }
 
-// handIn gives a part's rows to the first part.
-func (m *meeting) handIn(rec *record.Record) error {
-	var taken bool
-	if err := m.peers[0].out.Encode(rec.Share()); err != nil {
-		return err
+// exchange gives each part its value of out, and returns what each has given to this one. All parts must call it
+// equally often. With a short out, the later parts get a zero value.
+func exchange[T any](m *meeting, out ...T) ([]T, error) {
+	in, bodies := make([]T, m.parts), make([][]byte, m.parts)
+	for to, value := range out {
+		var body bytes.Buffer
+		if to == m.own {
+			in[to] = value
+		} else if err := gob.NewEncoder(&body).Encode(value); err != nil {
+			return nil, err
+		}
+		bodies[to] = body.Bytes()
 	}
-	return m.peers[0].in.Decode(&taken)
+	bodies, err := m.swap(bodies)
+	for from, body := range bodies {
+		if len(body) > 0 {
+			err = errors.Join(err, gob.NewDecoder(bytes.NewReader(body)).Decode(&in[from]))
+		}
+	}
+	return in, err
 }
 
-// collect adds every other part's rows to the first part's record.
-func (m *meeting) collect(rec *record.Record) error {
-	shares := make([]*record.Share, len(m.peers))
+// swap is exchange for bytes. The first part passes them on unread.
+func (m *meeting) swap(out [][]byte) (in [][]byte, err error) {
+	if m.own > 0 {
+		if errors.Join(m.peers[0].out.Encode(out), m.peers[0].in.Decode(&in)) != nil {
+			return nil, errHungUp
+		}
+		return in, nil
+	}
+	given := append([][][]byte{out}, make([][][]byte, len(m.peers))...)
+	forPart := func(to int) (bodies [][]byte) {
+		for _, row := range given {
+			bodies = append(bodies, row[to])
+		}
+		return bodies
+	}
+	if err := m.withEach(func(part int, p *peer) error { return p.in.Decode(&given[part]) }); err != nil {
+		return nil, err
+	}
+	return forPart(0), m.withEach(func(part int, p *peer) error { return p.out.Encode(forPart(part)) })
+}
+
+func (m *meeting) withEach(do func(part int, p *peer) error) error {
 	var group errgroup.Group
 	for i, p := range m.peers {
 		group.Go(func() error {
-			if err := errors.Join(p.SetDeadline(time.Now().Add(meetPatience)), p.in.Decode(&shares[i])); err != nil {
+			if err := do(i+1, p); err != nil {
 				return fmt.Errorf("part %d: %w", i+2, err)
 			}
-			return p.out.Encode(true)
+			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	rec.Merge(shares)
-	return nil
+	return group.Wait()
 }

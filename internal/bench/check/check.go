@@ -6,8 +6,6 @@ package check
 
 import (
 	"fmt"
-	"runtime"
-	"sync"
 
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/traffic"
@@ -69,46 +67,6 @@ type Source interface {
 	NewModel(chain wire.ChainID) (*traffic.Model, error)
 }
 
-// Run makes every check that the record allows.
-func Run(rec *record.Record, source Source) *Report {
-	var jobs []func(*checker)
-	if !rec.Partial {
-		for id, h := range histories(rec, source) {
-			jobs = append(jobs, func(c *checker) { c.replay(source, wire.ChainID(id+1), h) })
-		}
-	}
-	for part := range max(rec.Parts, 1) {
-		jobs = append(jobs, func(c *checker) { c.reads(part) })
-	}
-	jobs = append(jobs, (*checker).roots, (*checker).audit)
-	const share = 1 << 16
-	for from := 0; from < len(rec.Submissions); from += share {
-		jobs = append(jobs, func(c *checker) {
-			for i := from; i < min(from+share, len(rec.Submissions)); i++ {
-				c.submission(&rec.Submissions[i])
-			}
-		})
-	}
-
-	checkers := make([]checker, len(jobs))
-	running := make(chan struct{}, runtime.GOMAXPROCS(0))
-	var all sync.WaitGroup
-	for i, job := range jobs {
-		running <- struct{}{}
-		all.Go(func() {
-			checkers[i].Record = rec
-			job(&checkers[i])
-			<-running
-		})
-	}
-	all.Wait()
-	report := &Report{Violations: []Violation{}}
-	for i := range checkers {
-		report.Merge(&checkers[i].Report)
-	}
-	return report
-}
-
 // Merge adds what other checks have found.
 func (r *Report) Merge(other *Report) {
 	examples := r.Broken
@@ -123,15 +81,15 @@ func (r *Report) Merge(other *Report) {
 	}
 }
 
-// checker is one goroutine's share of the work.
-type checker struct {
+// job is one goroutine's share of the work.
+type job struct {
 	*record.Record
 	Report
 }
 
 // breaks counts a case, and reports whether it is one that the caller must pass to fail.
-func (c *checker) breaks(check Check, holds bool) bool {
-	c.Checked[check]++
+func (r *Report) breaks(check Check, holds bool) bool {
+	r.Checked[check]++
 	return !holds
 }
 
@@ -148,18 +106,18 @@ func (r *Report) fail(check Check, format string, args ...any) {
 	}
 }
 
-func (c *checker) blame(check Check, s *record.Submission, format string, args ...any) {
+func (c *job) blame(check Check, s *record.Submission, format string, args ...any) {
 	c.fail(check, "submission %d (%s) %s", s.Number, s.ID, fmt.Sprintf(format, args...))
 }
 
-func (c *checker) chain(id uint16) string {
+func (c *job) chain(id uint16) string {
 	if !c.Network.HasChain(wire.ChainID(id)) {
 		return fmt.Sprintf("chain %d", id)
 	}
 	return c.Network.Chain(wire.ChainID(id)).Name
 }
 
-func (c *checker) audit() {
+func (c *job) audit() {
 	if c.Audit == nil {
 		return
 	}

@@ -160,6 +160,93 @@ func (w *world) firstRead(provisional bool, questions uint32) (*record.Read, *re
 	return &w.Reads[i], w.Answers.At(w.Reads[i].Answers.First)
 }
 
+// sheet copies one generator's rows of some slots.
+func (w *world) sheet(from, until, part, parts int) *record.Record {
+	sheet := &record.Record{Network: w.Network, Until: time.Duration(until)*time.Second + 2}
+	for i := from*perSlot + part; i < min(until*perSlot, len(w.Submissions)); i += parts {
+		s := w.Submissions[i]
+		s.Failure = sheet.Code(w.Text(s.Failure))
+		for purpose := range s.Attempts {
+			if a := w.Attempt(&w.Submissions[i], record.Purpose(purpose)); a != nil {
+				var outcomes []record.Outcome
+				for o := range w.Outcomes.In(a.Outcomes) {
+					outcomes = append(outcomes, *o)
+					outcomes[len(outcomes)-1].Failure = sheet.Code(w.Text(o.Failure))
+				}
+				own := sheet.Begin(&s, record.Purpose(purpose), 0)
+				*own = *a
+				own.Outcomes = sheet.Outcomes.Add(outcomes...)
+			}
+		}
+		sheet.Submissions = append(sheet.Submissions, s)
+		if i < len(w.Reads) {
+			sheet.Reads = append(sheet.Reads, w.Reads[i])
+		}
+	}
+	for answer := range w.Answers.All() {
+		sheet.Answers.Add(*answer)
+	}
+	return sheet
+}
+
+// inSheets checks the world as three generators would, in sheets of four slots. It also returns the most calls that waited for a replay.
+func (w *world) inSheets() (report *Report, mostWaiting int) {
+	checkers := []*Checker{New(w.Network, w.source), New(w.Network, w.source), New(w.Network, w.source)}
+	round := func(sheetOf func(part int) *record.Record) {
+		hands := make([][]Hand, len(checkers))
+		for part, c := range checkers {
+			sheet := sheetOf(part)
+			c.Add(sheet)
+			for to, hand := range Deal(sheet, len(checkers)) {
+				hands[to] = append(hands[to], hand)
+			}
+		}
+		for part, c := range checkers {
+			c.Replay(hands[part])
+			for _, r := range c.replays {
+				mostWaiting = max(mostWaiting, len(r.Calls))
+			}
+		}
+	}
+	for from := 0; from*perSlot < len(w.Submissions); from += 4 {
+		round(func(part int) *record.Record { return w.sheet(from, from+4, part, len(checkers)) })
+	}
+	round(func(part int) *record.Record {
+		if part > 0 {
+			return &record.Record{Network: w.Network}
+		}
+		return &record.Record{Network: w.Network, Roots: w.Roots, Audit: w.Audit}
+	})
+	report = new(Report)
+	for _, c := range checkers {
+		report.Merge(c.Finish())
+	}
+	return report, mostWaiting
+}
+
+func TestSheetsGetTheChecksOfTheWholeRecordAndAreNotKept(t *testing.T) {
+	w := newWorld(t)
+	report, mostWaiting := w.inSheets()
+	require.Empty(t, report.Violations)
+	require.Equal(t, Run(w.Record, w.source).Checked, report.Checked)
+	require.Zero(t, mostWaiting)
+}
+
+func TestWhatNamesASlotThatWasReplayedIsCaught(t *testing.T) {
+	w := newWorld(t)
+	_, late := w.tight(wire.Committed)
+	late.Slot, late.Place.Slot = 1, 1
+	report, _ := w.inSheets()
+	require.Positive(t, report.Broken[SerialReplay])
+
+	w = newWorld(t)
+	for answer := range w.Answers.All() {
+		answer.Slot = min(answer.Slot, slots-8)
+	}
+	report, _ = w.inSheets()
+	require.Positive(t, report.Broken[FreshReads])
+}
+
 func TestARightRecordPassesEveryCheck(t *testing.T) {
 	w := newWorld(t)
 	report := Run(w.Record, w.source)
@@ -293,11 +380,13 @@ func TestEachPlantedFlawIsCaught(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
 			flaw.plant(w)
-			report := Run(w.Record, w.source)
-			require.Positive(t, report.Broken[flaw.check], report.Violations)
-			require.True(t, slices.ContainsFunc(report.Violations, func(v Violation) bool {
-				return v.Check == flaw.check
-			}))
+			ofSheets, _ := w.inSheets()
+			for _, report := range []*Report{Run(w.Record, w.source), ofSheets} {
+				require.Positive(t, report.Broken[flaw.check], report.Violations)
+				require.True(t, slices.ContainsFunc(report.Violations, func(v Violation) bool {
+					return v.Check == flaw.check
+				}))
+			}
 		})
 	}
 	require.NotContains(t, caught, false, "every check needs a flaw that it catches")

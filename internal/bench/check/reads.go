@@ -8,12 +8,11 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// reads checks labels and freshness for one generator, since only its own times can be compared.
-func (c *checker) reads(part int) {
-	slots, toldAt := c.told(part)
+// labels checks each read by itself.
+func (c *job) labels() {
 	for i := range c.Reads {
 		read := &c.Reads[i]
-		if read.Answers.Count == 0 || c.PartOf(read.Number) != part {
+		if read.Answers.Count == 0 {
 			continue
 		}
 		slot := c.Answers.At(read.Answers.First).Slot
@@ -29,35 +28,52 @@ func (c *checker) reads(part int) {
 		case !oneSlot:
 			c.fail(ReadLabels, "read %d asked for its chains at one slot, but got several", read.Number)
 		}
-		if read.Provisional {
-			continue
-		}
-		newer, _ := slices.BinarySearch(slots, slot+1)
-		if c.breaks(FreshReads, toldAt[newer] >= read.Sent) {
-			c.fail(FreshReads, "read %d began at %v and is of slot %d, but an outcome of a later slot was told at %v",
-				read.Number, read.Sent, slot, toldAt[newer])
-		}
 	}
 }
 
-// told lists the slots that had outcomes, and for each the first time that a client was told an outcome of that
-// slot or a later one. The times end with an extra Never.
-func (c *checker) told(part int) ([]wire.Slot, []record.Time) {
-	first := map[wire.Slot]record.Time{}
-	for i := part; i < len(c.Submissions); i += max(c.Parts, 1) {
+// freshness has, for each slot, what decides whether final reads were fresh. It is of one generator, since only its own
+// times can be compared.
+type freshness struct {
+	firstTold map[wire.Slot]record.Time // an outcome of the slot
+	lastRead  map[wire.Slot]record.Read // of those that were answered at the slot, by when they began
+}
+
+func newFreshness() freshness {
+	return freshness{map[wire.Slot]record.Time{}, map[wire.Slot]record.Read{}}
+}
+
+func (f freshness) add(c *job) {
+	for i := range c.Submissions {
 		for a := range c.AttemptsOf(&c.Submissions[i]) {
 			for o := range c.Outcomes.In(a.Outcomes) {
-				if at, ok := first[o.Slot]; !ok || a.Ended < at {
-					first[o.Slot] = a.Ended
+				if at, ok := f.firstTold[o.Slot]; !ok || a.Ended < at {
+					f.firstTold[o.Slot] = a.Ended
 				}
 			}
 		}
 	}
-	slots := slices.Sorted(maps.Keys(first))
-	times := make([]record.Time, len(slots)+1)
-	times[len(slots)] = record.Never
-	for i, slot := range slices.Backward(slots) {
-		times[i] = min(first[slot], times[i+1])
+	for _, read := range c.Reads {
+		if read.Answers.Count == 0 || read.Provisional {
+			continue
+		}
+		c.Checked[FreshReads]++
+		slot := c.Answers.At(read.Answers.First).Slot
+		if last, ok := f.lastRead[slot]; !ok || read.Sent > last.Sent {
+			f.lastRead[slot] = read
+		}
 	}
-	return slots, times
+}
+
+// judge counts one violation for each slot that had stale reads.
+func (f freshness) judge(report *Report) {
+	told, laterTold := slices.Sorted(maps.Keys(f.firstTold)), record.Never
+	for _, slot := range slices.Backward(slices.Sorted(maps.Keys(f.lastRead))) {
+		for ; len(told) > 0 && told[len(told)-1] > slot; told = told[:len(told)-1] {
+			laterTold = min(laterTold, f.firstTold[told[len(told)-1]])
+		}
+		if read := f.lastRead[slot]; laterTold < read.Sent {
+			report.fail(FreshReads, "read %d began at %v and is of slot %d, but an outcome of a later slot was told at %v",
+				read.Number, read.Sent, slot, laterTold)
+		}
+	}
 }

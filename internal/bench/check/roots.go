@@ -7,7 +7,7 @@ import (
 
 // roots compares each stretch of roots with every other one of its chain, also with the same replica's from
 // before a restart. It counts a case for each slot that a pair has in common.
-func (c *checker) roots() {
+func (c *job) roots() {
 	earlier := map[wire.ChainID][]*record.Roots{}
 	for i := range c.Roots {
 		stretch := &c.Roots[i]
@@ -21,7 +21,7 @@ func (c *checker) roots() {
 	}
 }
 
-func (c *checker) compareRoots(a, b *record.Roots) {
+func (c *job) compareRoots(a, b *record.Roots) {
 	left, right := a.Roots, b.Roots
 	for slot := max(left[0].Slot, right[0].Slot); slot <= min(a.Head, b.Head); slot++ {
 		left, right = rootsFrom(left, slot), rootsFrom(right, slot)

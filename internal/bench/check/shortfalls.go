@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/traffic"
 	"harborline.example/harborline/internal/wire"
 )
@@ -13,31 +12,39 @@ import (
 // the order. A bundle's leg fails when it runs, and has its outcome only once that no is in the log, by when the
 // account may have been paid. So it must fail at some point from the slot that ordered it to its outcome.
 type shortfalls struct {
-	submissions []record.Submission
-	fails       func(*record.Submission) bool // in the model's present state
-
-	coming      []call               // by the slot that ordered them
-	unexplained []*record.Submission // ordered, and have had the funds ever since
+	model       *traffic.Model
+	coming      []shortfall     // by the slot that ordered them
+	unexplained []*traffic.Plan // ordered, and have had the funds ever since
 }
 
-func (c *checker) shortfallsOf(h *history, source Source, model *traffic.Model) *shortfalls {
-	f := &shortfalls{submissions: c.Submissions, fails: func(s *record.Submission) bool {
-		return model.Try(source.Plan(s.Number)).Code == c.Text(s.Failure)
-	}}
-	for _, leg := range h.calls {
-		if leg.failed && c.Submissions[leg.submission].Bundle() {
-			f.coming = append(f.coming, leg)
+type shortfall struct {
+	ordered wire.Slot
+	plan    *traffic.Plan
+}
+
+// fails tries a leg in the model's present state.
+func (f *shortfalls) fails(plan *traffic.Plan) bool {
+	return f.model.Try(plan).Code == plan.FailureCode
+}
+
+// expect takes calls that the replay has not reached.
+func (f *shortfalls) expect(calls []Call, source Source) {
+	for _, call := range calls {
+		if !call.Failed {
+			continue
+		}
+		if plan := source.Plan(call.Number); plan.Bundle() {
+			f.coming = append(f.coming, shortfall{call.Ordered, plan})
 		}
 	}
-	slices.SortFunc(f.coming, func(a, b call) int { return cmp.Compare(a.ordered, b.ordered) })
-	return f
+	slices.SortFunc(f.coming, func(a, b shortfall) int { return cmp.Compare(a.ordered, b.ordered) })
 }
 
 // reach comes before a slot's calls.
 func (f *shortfalls) reach(slot wire.Slot) {
 	for ; len(f.coming) > 0 && f.coming[0].ordered <= slot; f.coming = f.coming[1:] {
-		if s := &f.submissions[f.coming[0].submission]; !f.fails(s) {
-			f.unexplained = append(f.unexplained, s)
+		if plan := f.coming[0].plan; !f.fails(plan) {
+			f.unexplained = append(f.unexplained, plan)
 		}
 	}
 }
@@ -46,11 +53,11 @@ func (f *shortfalls) reach(slot wire.Slot) {
 func (f *shortfalls) retry() { f.unexplained = slices.DeleteFunc(f.unexplained, f.fails) }
 
 // end comes at a failed leg's outcome, and reports whether the run bears it out.
-func (f *shortfalls) end(s *record.Submission) bool {
-	if !s.Bundle() {
-		return f.fails(s)
+func (f *shortfalls) end(plan *traffic.Plan) bool {
+	if !plan.Bundle() {
+		return f.fails(plan)
 	}
-	at := slices.Index(f.unexplained, s)
+	at := slices.IndexFunc(f.unexplained, func(p *traffic.Plan) bool { return p.Number == plan.Number })
 	if at >= 0 {
 		f.unexplained = slices.Delete(f.unexplained, at, at+1)
 	}

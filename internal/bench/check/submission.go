@@ -10,7 +10,7 @@ import (
 )
 
 // submission makes the checks that need only one submission's own attempts.
-func (c *checker) submission(s *record.Submission) {
+func (c *job) submission(s *record.Submission) {
 	if s.Stored != record.NotRead && c.breaks(SavedData, s.Stored == record.Intact) {
 		c.blame(SavedData, s, "was saved, but storage returned %s",
 			map[record.Stored]string{record.Altered: "other bytes", record.Lost: "nothing"}[s.Stored])
@@ -37,7 +37,7 @@ func (c *checker) submission(s *record.Submission) {
 }
 
 // ended reports whether any attempt had this fate.
-func (c *checker) ended(s *record.Submission, fate record.Fate) bool {
+func (c *job) ended(s *record.Submission, fate record.Fate) bool {
 	for a := range c.AttemptsOf(s) {
 		if a.Fate == fate {
 			return true
@@ -46,7 +46,7 @@ func (c *checker) ended(s *record.Submission, fate record.Fate) bool {
 	return false
 }
 
-func (c *checker) stages(s *record.Submission, a, resolved *record.Attempt) {
+func (c *job) stages(s *record.Submission, a, resolved *record.Attempt) {
 	if a.Saved == record.Never && a.Provisional == record.Never {
 		return
 	}
@@ -66,7 +66,7 @@ func (c *checker) stages(s *record.Submission, a, resolved *record.Attempt) {
 	}
 }
 
-func (c *checker) refusal(s *record.Submission, resolved *record.Attempt) {
+func (c *job) refusal(s *record.Submission, resolved *record.Attempt) {
 	if c.ended(s, record.Expired) && c.breaks(RefusedNoEffect, resolved == nil) {
 		c.blame(RefusedNoEffect, s, "was called expired, yet has an outcome")
 	}
@@ -78,7 +78,7 @@ func (c *checker) refusal(s *record.Submission, resolved *record.Attempt) {
 
 // atomicity checks one attempt's outcomes against each other. Any one chain may report an abort, but a commit
 // takes them all.
-func (c *checker) atomicity(s *record.Submission, a *record.Attempt) {
+func (c *job) atomicity(s *record.Submission, a *record.Attempt) {
 	first := c.Verdict(a)
 	committed := first.Cause == wire.Committed
 	var heard record.Chains
@@ -104,7 +104,7 @@ func (c *checker) atomicity(s *record.Submission, a *record.Attempt) {
 	}
 }
 
-func (c *checker) sameOutcome(s *record.Submission, first, later *record.Attempt) {
+func (c *job) sameOutcome(s *record.Submission, first, later *record.Attempt) {
 	same := (c.Verdict(first).Cause == wire.Committed) == (c.Verdict(later).Cause == wire.Committed)
 	for a := range c.Outcomes.In(first.Outcomes) {
 		for b := range c.Outcomes.In(later.Outcomes) {
@@ -117,7 +117,7 @@ func (c *checker) sameOutcome(s *record.Submission, first, later *record.Attempt
 }
 
 // expected allows any abort that is the network's doing: those count against the figures, and break no promise.
-func (c *checker) expected(s *record.Submission, o *record.Outcome) {
+func (c *job) expected(s *record.Submission, o *record.Outcome) {
 	wrong := (o.Cause == wire.Committed || o.Cause == wire.Failed) && !s.Expects(o)
 	if !c.breaks(ExpectedOutcome, !wrong) {
 		return
@@ -130,7 +130,7 @@ func (c *checker) expected(s *record.Submission, o *record.Outcome) {
 	c.blame(ExpectedOutcome, s, "%s, but got %s", want, c.describe(c.Resolved(s)))
 }
 
-func (c *checker) deadline(s *record.Submission, a *record.Attempt) {
+func (c *job) deadline(s *record.Submission, a *record.Attempt) {
 	limit := c.Network.Params.Deadline
 	if !s.Bundle() {
 		limit += c.Network.Params.ReportAge
@@ -144,7 +144,7 @@ func (c *checker) deadline(s *record.Submission, a *record.Attempt) {
 	}
 }
 
-func (c *checker) describe(a *record.Attempt) string {
+func (c *job) describe(a *record.Attempt) string {
 	var parts []string
 	for o := range c.Outcomes.In(a.Outcomes) {
 		cause := o.Cause.String()

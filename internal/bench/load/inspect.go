@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ const (
 
 	parallelLookups = 512
 	parallelFetches = 48
-	// maxSample bounds how many refused submissions, and how many aborted bundles, are looked up. Any other that
+	// maxSample bounds how many refused submissions, and how many aborted bundles, of a sheet are looked up. Any other that
 	// took effect makes the audit's balances differ from the replay's.
 	maxSample = 20_000
 )
@@ -89,7 +90,7 @@ const recentAborts = 10 * time.Minute
 
 // LookUp asks for the outcomes that the load did not get, so that each chain's history is complete. A client hears
 // of an abort from one chain, so the others are asked here.
-func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.Time) error {
+func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.Time, l *Load) error {
 	var wanted, refused, aborted []*record.Submission
 	for i := range rec.Submissions {
 		switch s := &rec.Submissions[i]; {
@@ -103,8 +104,8 @@ func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.T
 			}
 		}
 	}
-	if len(wanted) > 0 { // What was given up a moment ago may still be on its way.
-		time.Sleep(time.Duration(rec.Network.Params.Deadline) * rec.Network.Params.SlotInterval())
+	if len(wanted) > 0 {
+		l.outwait(slices.MaxFunc(wanted, func(a, b *record.Submission) int { return cmp.Compare(a.Expiry, b.Expiry) }))
 	}
 	deadline := time.Now().Add(in.Patience)
 	group, ctx := errgroup.WithContext(ctx)

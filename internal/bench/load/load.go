@@ -47,7 +47,13 @@ func (p Part) number(row int) uint64 { return uint64(row*p.Of + p.Index) }
 
 // Load is one run of a workload.
 type Load struct {
-	Record *record.Record
+	Record             *record.Record // the last sheet, which has no rows
+	Submissions, Reads int            // of this part
+
+	cut       Sheets
+	sheets    []sheet
+	drained   chan struct{}
+	drainedAt time.Time
 
 	// Reads have their own clients. A client never reads older state than its own outcomes, which would hide a
 	// gateway that serves stale reads.
@@ -73,8 +79,8 @@ type Load struct {
 }
 
 // New prepares a load with clients of its own. Call Drain in the end.
-func New(w *workload.Workload, source *traffic.Generator, network *client.Network, part Part) (*Load, error) {
-	l := &Load{source: source, schedule: w.Schedule(), reads: w.Traffic.ReadsPerWrite, part: part}
+func New(w *workload.Workload, source *traffic.Generator, network *client.Network, part Part, cut Sheets) (*Load, error) {
+	l := &Load{source: source, schedule: w.Schedule(), reads: w.Traffic.ReadsPerWrite, part: part, cut: cut, drained: make(chan struct{})}
 	l.firstLane = 1 + rand.Uint32N(1<<31)
 	for _, phase := range w.Phases {
 		l.rate = max(l.rate, phase.Rate/float64(part.Of))
@@ -86,11 +92,8 @@ func New(w *workload.Workload, source *traffic.Generator, network *client.Networ
 	count := l.schedule.Count()
 	reads := int(float64(count) * l.reads)
 	l.submissionArrivals, l.readArrivals = source.Arrivals(count, reads)
-	l.Record = &record.Record{
-		Network:     network,
-		Submissions: make([]record.Submission, part.rows(count)),
-		Reads:       make([]record.Read, part.rows(reads)),
-	}
+	l.Record, l.Submissions, l.Reads = &record.Record{Network: network}, part.rows(count), part.rows(reads)
+	l.sheets = make([]sheet, (Part{Of: part.Of}.rows(count)+cut.Rows-1)/cut.Rows)
 	return l, nil
 }
 
@@ -136,8 +139,8 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	var watcher, senders sync.WaitGroup
 	watcher.Go(func() { l.watchSlots(ctx) })
 	for _, s := range []stream{
-		{l.writers, l.rate, len(l.Record.Submissions), l.submissionDue, l.prepareSubmission, &l.unsent},
-		{l.readers, l.rate * l.reads, len(l.Record.Reads), l.readDue, l.prepareRead, new(atomic.Int64)},
+		{l.writers, l.rate, l.Submissions, l.submissionDue, l.submissionSheet, l.prepareSubmission, &l.unsent},
+		{l.readers, l.rate * l.reads, l.Reads, l.readDue, l.readSheet, l.prepareRead, new(atomic.Int64)},
 	} {
 		senders.Go(func() { l.pace(ctx, s) })
 	}
@@ -162,6 +165,8 @@ func (l *Load) Drain(ctx context.Context, patience time.Duration) error {
 	}
 	err := l.close()
 	<-drained
+	l.drainedAt = time.Now()
+	close(l.drained)
 	return err
 }
 
@@ -174,6 +179,7 @@ type stream struct {
 	rate    float64 // the highest
 	rows    int
 	due     func(row int) record.Time
+	sheet   func(row int) *sheet
 	// prepare fills in a row, and returns what sends it. That is nil if the row is late.
 	prepare func(row int, due record.Time, late bool) (send sender)
 	unsent  *atomic.Int64
@@ -207,6 +213,7 @@ func (l *Load) pace(ctx context.Context, s stream) {
 					} else {
 						s.unsent.Add(1)
 					}
+					s.sheet(c.first + i).open.Done()
 				}
 				<-ahead
 			}

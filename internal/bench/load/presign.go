@@ -35,7 +35,7 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, latestStart.Add(-time.Second))
 	defer cancel()
-	l.presigned = make([]*presigned, len(l.Record.Submissions)/chunkRows)
+	l.presigned = make([]*presigned, l.Submissions/chunkRows)
 	var next, room atomic.Int64
 	room.Store(int64(runtime.GOMAXPROCS(0)) * presignBytesPerCore)
 	if l.part.Of > 1 {
@@ -93,7 +93,7 @@ func (l *Load) signChunk(first int, start time.Time, scratch []byte) (*presigned
 	for i := range chunkRows {
 		plan := l.plan(first + i)
 		data := l.sign(first+i, plan, time.Now(), start)
-		l.parse(&l.Record.Submissions[first+i], data) // for its id, by which a refused one is looked up
+		l.parse(l.submission(first+i), data) // for its id, by which a refused one is looked up
 		scratch = append(scratch, data...)
 		p.ends[i], p.resend[i] = uint32(len(scratch)), plan.Resend
 	}

@@ -107,12 +107,8 @@ func (w *RootWatch) Stop() {
 }
 
 // Finish waits until each healthy replica has passed its chain's last outcome, and adds all roots to the record.
-func (w *RootWatch) Finish(ctx context.Context, rec *record.Record, patience time.Duration) error {
+func (w *RootWatch) Finish(ctx context.Context, rec *record.Record, last record.LastSlots, patience time.Duration) error {
 	w.Stop()
-	last := make([]wire.Slot, rec.Network.ChainCount()+1)
-	for o := range rec.Outcomes.All() {
-		last[o.Chain] = max(last[o.Chain], o.Slot)
-	}
 	deadline := time.Now().Add(patience)
 	errs := make([]error, len(w.replicas))
 	for i, r := range w.replicas {

@@ -30,13 +30,13 @@ func (l *Load) lifetime() time.Duration {
 // plan fills in a row as one that was not sent.
 func (l *Load) plan(row int) *traffic.Plan {
 	plan := l.source.Plan(l.part.number(row))
-	l.Record.Submissions[row] = l.Record.Planned(plan, l.submissionDue(row))
+	*l.submission(row) = l.submissionSheet(row).Planned(plan, l.submissionDue(row))
 	return plan
 }
 
 // sign makes a planned row's bytes, for a load that starts between two times.
 func (l *Load) sign(row int, plan *traffic.Plan, earliest, latest time.Time) []byte {
-	s := &l.Record.Submissions[row]
+	s := l.submission(row)
 	s.NotBefore = wire.TimeOf(earliest.Add(s.Due - client.NotBeforeMargin))
 	s.Expiry = wire.TimeOf(latest.Add(s.Due + l.lifetime()))
 	s.Lane = l.firstLane + uint32(row/chunkRows%sendersFor(l.writers, l.rate))
@@ -50,12 +50,12 @@ func bytesOf(source *traffic.Generator, rec *record.Record, s *record.Submission
 }
 
 func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {
-	s := &l.Record.Submissions[row]
+	sheet, s := l.submissionSheet(row), l.submission(row)
 	if data, resend := l.takePresigned(row); data != nil {
 		// These come in floods, so the client is asked before they cost anything more.
 		return func(c *client.Client) {
-			if !l.shed(c, s) {
-				l.offer(c, s, l.parse(s, data), resend)
+			if !l.shed(c, sheet, s) {
+				l.offer(c, sheet, s, l.parse(s, data), resend)
 			}
 		}
 	}
@@ -64,7 +64,7 @@ func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {
 		return nil
 	}
 	submission, resend := l.parse(s, l.sign(row, plan, l.start, l.start)), plan.Resend
-	return func(c *client.Client) { l.offer(c, s, submission, resend) }
+	return func(c *client.Client) { l.offer(c, sheet, s, submission, resend) }
 }
 
 func (l *Load) parse(s *record.Submission, data []byte) *client.Submission {
@@ -77,7 +77,7 @@ func (l *Load) parse(s *record.Submission, data []byte) *client.Submission {
 }
 
 // shed records a submission as refused if the client says that it would be.
-func (l *Load) shed(c *client.Client, s *record.Submission) bool {
+func (l *Load) shed(c *client.Client, sheet *sheet, s *record.Submission) bool {
 	names := make([]string, 0, wire.MaxLegs)
 	for _, chain := range s.Chains.List() {
 		names = append(names, l.Record.Network.Chain(wire.ChainID(chain)).Name)
@@ -85,38 +85,38 @@ func (l *Load) shed(c *client.Client, s *record.Submission) bool {
 	err := c.Overloaded(names...)
 	if err != nil {
 		now := l.now()
-		conclude(l.Record, l.Record.Begin(s, record.First, now), now, nil, err)
+		conclude(sheet.Record, sheet.Begin(s, record.First, now), now, nil, err)
 		l.unsent.Add(1)
 	}
 	return err != nil
 }
 
-func (l *Load) offer(c *client.Client, s *record.Submission, submission *client.Submission, resend bool) {
+func (l *Load) offer(c *client.Client, sheet *sheet, s *record.Submission, submission *client.Submission, resend bool) {
 	l.sent.Add(1)
-	l.send(c, s, record.First, submission)
+	l.send(c, sheet, s, record.First, submission)
 	if resend {
-		l.resend(c, s, submission)
+		l.resend(c, sheet, s, submission)
 	}
 }
 
-func (l *Load) resend(c *client.Client, s *record.Submission, submission *client.Submission) {
+func (l *Load) resend(c *client.Client, sheet *sheet, s *record.Submission, submission *client.Submission) {
 	gateways := l.Record.Network.Gateways().Size()
 	other := (c.UsualGateway(submission) + 1 + int(s.ID[0])%max(gateways-1, 1)) % gateways
-	l.pending.Add(1)
+	l.begin(sheet)
 	time.AfterFunc(resendDelays[int(s.ID[1])%len(resendDelays)], func() {
-		defer l.pending.Done()
-		l.send(c, s, record.Copy, submission, client.Via(other))
+		defer l.end(sheet)
+		l.send(c, sheet, s, record.Copy, submission, client.Via(other))
 	})
 }
 
 func (l *Load) send(
-	c *client.Client, s *record.Submission, purpose record.Purpose, submission *client.Submission,
+	c *client.Client, sheet *sheet, s *record.Submission, purpose record.Purpose, submission *client.Submission,
 	via ...client.SendOption,
 ) {
-	a := l.Record.Begin(s, purpose, l.now())
+	a := sheet.Begin(s, purpose, l.now())
 	end := func(outcome *client.Outcome, err error) {
-		defer l.pending.Done()
-		conclude(l.Record, a, l.now(), outcome, err)
+		defer l.end(sheet)
+		conclude(sheet.Record, a, l.now(), outcome, err)
 		if err == nil {
 			l.sawSlot(outcome.Slot)
 		}
@@ -126,7 +126,7 @@ func (l *Load) send(
 			l.unserved.Add(1)
 		}
 	}
-	l.pending.Add(1)
+	l.begin(sheet)
 	if err := c.Send(submission, client.Watch{
 		Saved: func(place client.Place) {
 			a.Saved, a.Place = l.now(), place
@@ -191,8 +191,8 @@ func errorCode(rec *record.Record, err error) record.Code {
 }
 
 func (l *Load) prepareRead(row int, due record.Time, late bool) sender {
-	rec := l.Record
-	r := &rec.Reads[row]
+	sheet := l.readSheet(row)
+	rec, r := sheet.Record, &sheet.Reads[row%l.readsPerSheet()]
 	r.Number, r.Due = l.part.number(row), due
 	read := l.source.Read(r.Number)
 	r.Provisional, r.Sent, r.Ended = read.Provisional, record.Never, r.Due+maxLate
@@ -204,7 +204,7 @@ func (l *Load) prepareRead(row int, due record.Time, late bool) sender {
 		return nil
 	}
 	end := func(snapshot *client.Snapshot, err error) {
-		defer l.pending.Done()
+		defer l.end(sheet)
 		if r.Ended = l.now(); err != nil {
 			r.Error = errorCode(rec, err)
 			return
@@ -217,7 +217,7 @@ func (l *Load) prepareRead(row int, due record.Time, late bool) sender {
 	}
 	return func(c *client.Client) {
 		r.Sent = l.now()
-		l.pending.Add(1)
+		l.begin(sheet)
 		if err := c.StartRead(client.ReadOptions{Provisional: r.Provisional}, queries, end); err != nil {
 			end(nil, err)
 		}

@@ -3,13 +3,11 @@
 // A run has millions of submissions, and a pause of the generator would count as the network's latency. So the
 // rows hold no pointers, which the garbage collector would have to follow: texts are numbered, results are
 // fingerprints, and calls are made again from a submission's number when they are needed. During a run each row
-// has one writer at a time; readers wait until the run is over.
+// has one writer at a time; readers wait until all of its record's attempts have ended.
 package record
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +21,8 @@ type Time = time.Duration
 // Never is the time of what did not happen.
 const Never Time = math.MaxInt64
 
-// Record is one run.
+// Record is one run, or one sheet of it. A benchmark's sheets are checked and dropped in turn. Each has some consecutive
+// submissions and reads of one generator, but for the last, which has what is known of the run as a whole.
 type Record struct {
 	Network     *wire.Network
 	Submissions []Submission // in the order in which they were due
@@ -34,8 +33,8 @@ type Record struct {
 
 	// Partial says that others sent submissions too, so that the chains' histories cannot be replayed.
 	Partial bool
-	// Parts is how many generators the rows came from, if several. Each counted time by its own clock.
-	Parts int
+	// Until is a time before which no row of a later sheet was sent.
+	Until Time
 	// NewSlots are the times at which clients first heard of a slot newer than any before.
 	NewSlots Table[Time]
 	Outages  []Outage
@@ -51,13 +50,6 @@ type Record struct {
 	}
 }
 
-// AddRows adds rows that use the record's tables.
-func (r *Record) AddRows(submissions []Submission, reads []Read) {
-	r.Submissions, r.Reads = append(r.Submissions, submissions...), append(r.Reads, reads...)
-	slices.SortFunc(r.Submissions, func(a, b Submission) int { return cmp.Compare(a.Due, b.Due) })
-	slices.SortFunc(r.Reads, func(a, b Read) int { return cmp.Compare(a.Due, b.Due) })
-}
-
 // Purpose is why an attempt was made.
 type Purpose uint8
 
@@ -65,7 +57,7 @@ type Purpose uint8
 const (
 	First  Purpose = iota
 	Copy           // the same bytes, through another gateway
-	Lookup         // a question about the id, after the load has drained
+	Lookup         // a question about the id, after the others have ended
 	purposes
 )
 
@@ -272,3 +264,9 @@ func (r *Record) AllRefused(s *Submission) bool {
 
 // Verdict is the first outcome of an attempt that is Final.
 func (r *Record) Verdict(a *Attempt) *Outcome { return r.Outcomes.At(a.Outcomes.First) }
+
+// LastSlots has the slot of each chain's last outcome.
+type LastSlots map[wire.ChainID]wire.Slot
+
+// Note takes in an outcome.
+func (l LastSlots) Note(chain wire.ChainID, slot wire.Slot) { l[chain] = max(l[chain], slot) }

@@ -2,19 +2,16 @@ package result
 
 import (
 	"fmt"
+	"slices"
 
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/workload"
 )
 
 // missedBounds describes each phase that was slower than its workload allows.
-func missedBounds(w *workload.Workload, rec *record.Record) (missed []string) {
-	schedule := w.Schedule()
-	for i, phase := range w.Phases {
-		if phase.P99Under == 0 && phase.P99TimesFirst == 0 {
-			continue
-		}
-		first, own := p99sOf(rec, schedule[0]), p99sOf(rec, schedule[i])
+func (t *Tally) missedBounds() (missed []string) {
+	for i, phase := range t.workload.Phases {
+		first, own := t.boundedP99s(t.schedule[0]), t.boundedP99s(t.schedule[i])
 		for kind, name := range [...]string{"transactions", "bundles"} {
 			for _, bound := range []Millis{Millis(phase.P99Under), Millis(phase.P99TimesFirst) * first[kind]} {
 				if bound > 0 && own[kind] >= bound {
@@ -27,22 +24,22 @@ func missedBounds(w *workload.Workload, rec *record.Record) (missed []string) {
 	return missed
 }
 
-// p99sOf returns those of the valid transactions and bundles due in a stretch. Exposed ones count, since a slow recovery
-// would otherwise hide itself, but not those due on a chain while it is down.
-func p99sOf(rec *record.Record, stretch workload.Stretch) [2]Millis {
-	var down exposure
-	for _, b := range record.Blackouts(rec.Network, rec.Outages) {
-		if b.Chain != 0 {
-			down.blackouts = append(down.blackouts, b)
-		}
+func (t *Tally) boundedP99s(phase workload.Stretch) [2]Millis {
+	w := &t.Cells.sum(phase.From, phase.Until).Waits
+	return [2]Millis{w[boundedTransactions].times().P99, w[boundedBundles].times().P99}
+}
+
+// bound holds a valid submission to its phase's bounds. Exposed ones count, since a slow recovery would otherwise hide
+// itself, but not those due on a chain while it is down.
+func (t *Tally) bound(c *cell, s *record.Submission, e experience) {
+	down := func(b record.Blackout) bool {
+		return b.Chain != 0 && b.From <= s.Due && s.Due < b.Until && b.Covers(&s.Chains)
 	}
-	var waits [2][]Millis
-	for row := range rec.Submissions {
-		s := &rec.Submissions[row]
-		if s.Culprit == 0 && s.Due >= stretch.From && s.Due < stretch.Until && !down.exposed(&s.Chains, s.Due, s.Due) {
-			kind := min(len(s.Chains.List())-1, 1)
-			waits[kind] = append(waits[kind], between(s.Due, experienceOf(rec, s).final))
-		}
+	switch {
+	case s.Culprit != 0 || slices.ContainsFunc(t.exposure.blackouts, down):
+	case s.Bundle():
+		c.Waits[boundedBundles].add(between(s.Due, e.final))
+	default:
+		c.Waits[boundedTransactions].add(between(s.Due, e.final))
 	}
-	return [2]Millis{summarize(waits[0]).P99, summarize(waits[1]).P99}
 }

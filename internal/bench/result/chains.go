@@ -18,35 +18,52 @@ type Chain struct {
 
 // breakdown sorts waits by chain, and those of aborts by their cause.
 type breakdown struct {
-	byChain [][2][]Millis // transactions, then bundles
-	byCause map[string][]Millis
+	ByChain [][2]histogram // transactions, then bundles
+	ByCause map[string]*histogram
 }
 
 func newBreakdown(network *wire.Network) breakdown {
-	return breakdown{make([][2][]Millis, network.ChainCount()), map[string][]Millis{}}
+	return breakdown{make([][2]histogram, network.ChainCount()), map[string]*histogram{}}
+}
+
+func (b *breakdown) cause(outcome string) *histogram {
+	if b.ByCause[outcome] == nil {
+		b.ByCause[outcome] = new(histogram)
+	}
+	return b.ByCause[outcome]
+}
+
+func (b *breakdown) merge(other *breakdown) {
+	for chain := range other.ByChain {
+		for kind := range other.ByChain[chain] {
+			b.ByChain[chain][kind].merge(&other.ByChain[chain][kind])
+		}
+	}
+	for outcome, waits := range other.ByCause {
+		b.cause(outcome).merge(waits)
+	}
 }
 
 func (b *breakdown) add(s *record.Submission, e experience, outcome string) {
 	if e.outcome != nil && e.outcome.Cause != wire.Committed {
-		b.byCause[outcome] = append(b.byCause[outcome], between(s.Due, e.ended))
+		b.cause(outcome).add(between(s.Due, e.ended))
 	}
 	if s.Culprit != 0 {
 		return
 	}
 	chains := s.Chains.List()
 	for _, chain := range chains {
-		waits := &b.byChain[chain-1][min(len(chains)-1, 1)]
-		*waits = append(*waits, between(s.Due, e.final))
+		b.ByChain[chain-1][min(len(chains)-1, 1)].add(between(s.Due, e.final))
 	}
 }
 
 func (b *breakdown) finish(network *wire.Network) (chains map[string]Chain, aborts map[string]Times) {
 	chains, aborts = map[string]Chain{}, map[string]Times{}
-	for i, waits := range b.byChain {
-		chains[network.Chain(wire.ChainID(i+1)).Name] = Chain{summarize(waits[0]), summarize(waits[1])}
+	for i, waits := range b.ByChain {
+		chains[network.Chain(wire.ChainID(i+1)).Name] = Chain{waits[0].times(), waits[1].times()}
 	}
-	for cause, waits := range b.byCause {
-		aborts[cause] = summarize(waits)
+	for cause, waits := range b.ByCause {
+		aborts[cause] = waits.times()
 	}
 	return chains, aborts
 }

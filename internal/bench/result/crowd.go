@@ -28,20 +28,37 @@ type outcomeKey struct {
 	chain wire.ChainID
 }
 
-// AddCrowd holds what each client got against the outcomes that its user's submissions had. A client that was not served fails the run.
-func (r *Result) AddCrowd(rec *record.Record, submissions []record.Submission, plan func(number uint64) *traffic.Plan) {
+// watched is what a crowd's check needs of a submission.
+type watched struct {
+	Number       uint64
+	ID           wire.ID
+	Due          record.Time
+	Chains, Told record.Chains // those of its legs, and those that told its outcome
+}
+
+func watchedOf(sheet *record.Record, s *record.Submission) watched {
+	w := watched{Number: s.Number, ID: s.ID, Due: s.Due, Chains: s.Chains}
+	if a := sheet.Resolved(s); a != nil {
+		for i := range a.Outcomes.Count {
+			w.Told[i] = sheet.Outcomes.At(a.Outcomes.First + i).Chain
+		}
+	}
+	return w
+}
+
+// addCrowd holds what each client got against the outcomes that its user's submissions had. A client that was not served fails the run.
+func (t *Tally) addCrowd(r *Result, rec *record.Record, plan func(number uint64) *traffic.Plan) {
 	if r.Clients = len(rec.Watchers); r.Clients == 0 {
 		return
 	}
-	signed, rows := signedBy(rec, submissions, plan)
-	x := exposureOf(rec)
+	signed, rows := signedBy(rec, t.Watched, plan)
 	var waits []Millis
 	var firstFault string
 	for i := range rec.Watchers {
 		w := &rec.Watchers[i]
 		got, fault := judgeWatcher(w, signed[w.Account], len(rec.Outages) > 0)
 		for key, at := range got {
-			if s := rows[key.id]; s != nil && !x.exposed(&s.Chains, s.Due, at) {
+			if s := rows[key.id]; s != nil && !t.exposure.exposed(&s.Chains, s.Due, at) {
 				waits = append(waits, between(s.Due, at))
 			}
 		}
@@ -59,9 +76,9 @@ func (r *Result) AddCrowd(rec *record.Record, submissions []record.Submission, p
 
 // signedBy returns the outcomes that each watched account has signed, and the rows of those and of all that were seen.
 func signedBy(
-	rec *record.Record, submissions []record.Submission, plan func(uint64) *traffic.Plan,
-) (map[sig.PublicKey][]outcomeKey, map[wire.ID]*record.Submission) {
-	signed, rows := map[sig.PublicKey][]outcomeKey{}, map[wire.ID]*record.Submission{}
+	rec *record.Record, submissions []watched, plan func(uint64) *traffic.Plan,
+) (map[sig.PublicKey][]outcomeKey, map[wire.ID]*watched) {
+	signed, rows := map[sig.PublicKey][]outcomeKey{}, map[wire.ID]*watched{}
 	for _, w := range rec.Watchers {
 		signed[w.Account] = nil
 		for _, seen := range w.Sightings {
@@ -73,16 +90,9 @@ func signedBy(
 		if _, seen := rows[s.ID]; seen {
 			rows[s.ID] = s
 		}
-		a := rec.Resolved(s)
-		if a == nil {
-			continue
-		}
 		for _, leg := range plan(s.Number).Legs {
-			list, watched := signed[leg.Signer]
-			for o := range rec.Outcomes.In(a.Outcomes) {
-				if watched && wire.ChainID(o.Chain) == leg.Chain {
-					signed[leg.Signer], rows[s.ID] = append(list, outcomeKey{s.ID, leg.Chain}), s
-				}
+			if list, watching := signed[leg.Signer]; watching && slices.Contains(s.Told.List(), uint16(leg.Chain)) {
+				signed[leg.Signer], rows[s.ID] = append(list, outcomeKey{s.ID, leg.Chain}), s
 			}
 		}
 	}

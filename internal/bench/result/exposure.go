@@ -16,6 +16,8 @@ const (
 	recoveryStep   = 50 * time.Millisecond
 	// maxGrace is the longest that traffic stays exposed after its fault.
 	maxGrace = 10 * time.Second
+	// longestRecovery is how long after a blackout a recovery is sure to be found.
+	longestRecovery = time.Minute
 )
 
 // experience is a submission as its sender saw it. Lookups after the run are no part of that.
@@ -53,38 +55,40 @@ type exposure struct {
 	grace     time.Duration
 }
 
-func exposureOf(rec *record.Record) exposure {
-	x := exposure{blackouts: record.Blackouts(rec.Network, rec.Outages)}
+func exposureOf(blackouts []record.Blackout, sheets []*record.Record) exposure {
+	x := exposure{blackouts: blackouts}
 	for _, b := range x.blackouts {
-		x.recovery = max(x.recovery, x.recoveryFrom(rec, b))
+		x.recovery = max(x.recovery, x.recoveryFrom(sheets, b))
 	}
 	x.grace = time.Duration(float64(min(x.recovery, millis(maxGrace))) * float64(time.Millisecond))
 	return x
 }
 
 // recoveryFrom leaves out what another blackout exposes while it lasts, which is that one's to answer for.
-func (x exposure) recoveryFrom(rec *record.Record, b record.Blackout) Millis {
+func (x exposure) recoveryFrom(sheets []*record.Record, b record.Blackout) Millis {
 	var after series
-	for i := range rec.Submissions {
-		s := &rec.Submissions[i]
-		if s.Due < b.Until || s.Culprit != 0 || !b.Covers(&s.Chains) {
-			continue
-		}
-		if e := experienceOf(rec, s); !x.exposed(&s.Chains, s.Due, min(e.ended, s.Due+recoveredWait)) {
-			after.add(s.Due, between(s.Due, e.final))
+	for _, sheet := range sheets {
+		for i := range sheet.Submissions {
+			s := &sheet.Submissions[i]
+			if s.Due < b.Until || s.Culprit != 0 || !b.Covers(&s.Chains) {
+				continue
+			}
+			if e := experienceOf(sheet, s); !x.exposed(&s.Chains, s.Due, min(e.ended, s.Due+recoveredWait)) {
+				after = append(after, wait{s.Due, between(s.Due, e.final)})
+			}
 		}
 	}
-	if len(after.due) == 0 {
+	if len(after) == 0 {
 		return 0
 	}
-	for from := b.Until; from <= after.due[len(after.due)-1]; from += recoveryStep {
-		first, _ := slices.BinarySearch(after.due, from)
+	after.sort()
+	for from := b.Until; from <= after[len(after)-1].Due; from += recoveryStep {
 		waits, slow, answered := after.window(from, from+recoveryWindow), 0, Millis(0)
-		for i, wait := range waits {
-			if due := after.due[first+i]; wait >= millis(recoveredWait) {
+		for _, w := range waits {
+			if w.Took >= millis(recoveredWait) {
 				slow++
-			} else if answered == 0 || due < from+recoveryStep {
-				answered = max(answered, millis(due-b.Until)+wait)
+			} else if answered == 0 || w.Due < from+recoveryStep {
+				answered = max(answered, millis(w.Due-b.Until)+w.Took)
 			}
 		}
 		if len(waits) > 0 && slow <= len(waits)/100 {

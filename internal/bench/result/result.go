@@ -2,15 +2,13 @@
 package result
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/bench/check"
 	"harborline.example/harborline/internal/bench/record"
-	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/bench/traffic"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -88,54 +86,62 @@ type Fault struct {
 // Passed reports whether the run kept every promise and was a valid test.
 func (r *Result) Passed() bool { return len(r.Violations) == 0 && len(r.Failures) == 0 }
 
-// Summarize computes the figures that come from the record.
-func Summarize(w *workload.Workload, rec *record.Record) *Result {
+// Summarize computes the figures, given the run's last sheet. plan is needed only for a crowd.
+func (t *Tally) Summarize(last *record.Record, plan func(number uint64) *traffic.Plan) *Result {
+	t.exposure = exposureOf(record.Blackouts(last.Network, last.Outages), t.held)
+	for _, sheet := range t.held {
+		t.count(sheet)
+	}
+	t.Bundles.sort()
 	r := &Result{
-		Name: w.Name, Outcomes: map[string]int{}, ReadErrors: map[string]int{},
-		Faults: []Fault{}, Failures: []string{}, Notes: []string{},
+		Name: t.workload.Name, Outcomes: t.Outcomes, ReadErrors: t.ReadErrors, SavedCount: t.Saved, savedBytes: t.SavedBytes,
+		MostSlotsToResolve: t.MostSlots, MostSlotsForBundle: t.MostSlotsForBundle,
+		Faults: []Fault{}, Failures: append([]string{}, t.missedBounds()...), Notes: []string{},
 	}
-	length, schedule := w.Duration(), w.Schedule()
-	t := &tally{Result: r, rec: rec, exposure: exposureOf(rec), schedule: schedule, arrived: make([]int, len(schedule))}
-	t.timeline, t.breakdown = newTimeline(length), newBreakdown(rec.Network)
-	for i := range rec.Submissions {
-		t.submission(&rec.Submissions[i])
+	length := t.workload.Duration()
+	r.Service = t.service(0, length)
+	for i, stretch := range t.schedule {
+		phase := Phase{Seconds: (stretch.Until - stretch.From).Seconds(), Service: t.service(stretch.From, stretch.Until)}
+		if i == len(t.schedule)-1 {
+			stretch.Until = record.Never
+		}
+		sum := t.Cells.sum(stretch.From, stretch.Until)
+		phase.OfferedTPS, phase.FinalTPS = round(float64(sum.Offered)/phase.Seconds), round(float64(sum.Served)/phase.Seconds)
+		r.Phases = append(r.Phases, phase)
 	}
-	for i := range rec.Reads {
-		t.read(&rec.Reads[i])
-	}
-
-	var sorting sync.WaitGroup
-	t.fill(&sorting, &r.Service, 0, length)
-	r.Phases = make([]Phase, len(schedule))
-	for i, stretch := range schedule {
-		phase := &r.Phases[i]
-		phase.Seconds = (stretch.Until - stretch.From).Seconds()
-		phase.OfferedTPS = round(float64(len(t.all.window(stretch.From, stretch.Until))) / phase.Seconds)
-		phase.FinalTPS = round(float64(t.arrived[i]) / phase.Seconds)
-		t.fill(&sorting, &phase.Service, stretch.From, stretch.Until)
-	}
-	sorting.Go(func() { r.Timeline = t.timeline.finish(&t.transactions, &t.bundles, &t.finals) })
-	sorting.Go(func() { r.Chains, r.Aborted = t.breakdown.finish(rec.Network) })
-	r.WorstWindow, r.WorstWindowFrom = t.bundles.worstWindow(length)
+	r.Timeline = t.timeline(length)
+	r.Chains, r.Aborted = t.Breakdown.finish(last.Network)
+	r.WorstWindow, r.WorstWindowFrom = t.Bundles.worstWindow(length)
 	for from := time.Duration(0); from < length; from += time.Second {
-		r.SlowestBundles = append(r.SlowestBundles, t.bundles.times(from, from+time.Second).Max)
+		r.SlowestBundles = append(r.SlowestBundles, t.Bundles.times(from, from+time.Second).Max)
 	}
-	sorting.Wait()
-	r.Failures = append(r.Failures, missedBounds(w, rec)...)
 
-	r.OfferedTPS = round(float64(len(rec.Submissions)) / length.Seconds())
+	all := t.Cells.sum(0, record.Never)
+	r.served = all.Served
+	r.OfferedTPS = round(float64(all.Offered) / length.Seconds())
 	r.FinalTPS = round(float64(r.served) / length.Seconds())
 	r.SavedMBs = round(float64(r.savedBytes) / 1e6 / length.Seconds())
 	r.ValidBundlesCommitted = 1
-	if valid := len(t.bundles.due); valid > 0 {
-		r.ValidBundlesCommitted = float64(len(t.bundleStages[0].due)) / float64(valid)
+	if valid := len(t.Bundles); valid > 0 {
+		r.ValidBundlesCommitted = float64(r.BundleStages[0].Count) / float64(valid)
 	}
-	r.Recovery, r.MostOpenLegs = t.recovery, t.mostOpenLegs(rec.OpenLegs)
-	r.LongestSlotGap = longestSlotGap(rec, length)
-	for _, o := range rec.Outages {
-		r.Faults = append(r.Faults, Fault{o.Action, record.NameOf(rec.Network, o.Node), millis(o.From), between(0, o.Until)})
+	r.Recovery, r.MostOpenLegs = t.exposure.recovery, t.exposure.mostOpenLegs(last.OpenLegs)
+	r.LongestSlotGap = longestSlotGap(last, length)
+	for _, o := range last.Outages {
+		r.Faults = append(r.Faults, Fault{o.Action, record.NameOf(last.Network, o.Node), millis(o.From), between(0, o.Until)})
 	}
+	t.addCrowd(r, last, plan)
 	return r
+}
+
+func (t *Tally) service(from, until record.Time) Service {
+	w := &t.Cells.sum(from, until).Waits
+	return Service{
+		Saved: w[toSaved].times(), TxFinal: w[ofTransactions].times(), Read: w[ofReads].times(),
+		BundleFinal: t.Bundles.times(from, until), HotBundleFinal: w[ofHotBundles].times(), FourLegFinal: w[ofFourLegs].times(),
+		Served: w[ofServed].times(), Refused: w[ofRefused].times(),
+		BundleStages: stageTimes(w[bundleStages:]), TxStages: stageTimes(w[txStages:]),
+	}
 }
 
 // AddChecks takes in what the checker found.
@@ -147,109 +153,6 @@ func (r *Result) AddChecks(report *check.Report) {
 			r.Broken[name] = report.Broken[i]
 		}
 	}
-}
-
-// tally sorts the record's rows into the series that the figures are taken from.
-type tally struct {
-	*Result
-	exposure
-	rec       *record.Record
-	schedule  workload.Schedule
-	timeline  timeline
-	breakdown breakdown
-
-	all, saved, transactions, reads, bundles, hot, fourLegs series
-	finals, refusals                                        series
-	bundleStages, txStages                                  stages
-	arrived                                                 []int // right outcomes, by phase
-}
-
-func (t *tally) submission(s *record.Submission) {
-	e := experienceOf(t.rec, s)
-	t.all.add(s.Due, 0)
-	t.timeline.add(s.Due, e)
-	if _, saved := t.rec.SavedAt(s); saved {
-		t.SavedCount++
-		t.savedBytes += int64(s.Size)
-	}
-	if a := t.rec.Resolved(s); a != nil {
-		o := t.rec.Verdict(a)
-		slots := o.Slot - min(o.Place.Slot, o.Slot)
-		if t.MostSlotsToResolve = max(t.MostSlotsToResolve, slots); s.Bundle() {
-			t.MostSlotsForBundle = max(t.MostSlotsForBundle, slots)
-		}
-	}
-	if e.final != record.Never {
-		t.served++
-		phase, _ := slices.BinarySearchFunc(t.schedule, e.final, func(s workload.Stretch, at record.Time) int {
-			return cmp.Compare(s.Until, at)
-		})
-		t.arrived[min(phase, len(t.arrived)-1)]++
-	}
-	outcome := outcomeName(t.rec, s, e)
-	if s.Tight {
-		outcome = "tight:" + outcome
-	}
-	if t.exposed(&s.Chains, s.Due, e.ended) {
-		t.Outcomes["exposed:"+outcome]++
-		return
-	}
-	t.Outcomes[outcome]++
-	t.breakdown.add(s, e, outcome)
-	t.saved.add(s.Due, between(s.Due, e.saved))
-	if e.final != record.Never {
-		t.finals.add(s.Due, between(s.Due, e.final))
-	} else if e.attempt != nil && e.attempt.Fate == record.Refused {
-		t.refusals.add(s.Due, between(s.Due, e.ended))
-	}
-	switch {
-	case s.Culprit != 0:
-	case s.Bundle():
-		t.bundle(s, e)
-	default:
-		t.transactions.add(s.Due, between(s.Due, e.final))
-		t.txStages.add(s, e)
-	}
-}
-
-// bundle counts one that is valid and not exposed.
-func (t *tally) bundle(s *record.Submission, e experience) {
-	wait := between(s.Due, e.final)
-	t.bundles.add(s.Due, wait)
-	if s.Hot {
-		t.hot.add(s.Due, wait)
-	}
-	if len(s.Chains.List()) == 4 {
-		t.fourLegs.add(s.Due, wait)
-	}
-	t.bundleStages.add(s, e)
-}
-
-func (t *tally) read(r *record.Read) {
-	answered := r.Ended
-	if r.Answers.Count == 0 {
-		answered = record.Never
-		if r.Sent == record.Never {
-			t.ReadErrors["unsent"]++
-		} else {
-			t.ReadErrors[t.rec.Text(r.Error)]++
-		}
-	}
-	if !t.exposed(&r.Chains, r.Due, r.Ended) {
-		t.reads.add(r.Due, between(r.Due, answered))
-	}
-}
-
-func (t *tally) fill(sorting *sync.WaitGroup, into *Service, from, until record.Time) {
-	for times, waits := range map[*Times]*series{
-		&into.Saved: &t.saved, &into.TxFinal: &t.transactions, &into.Read: &t.reads,
-		&into.BundleFinal: &t.bundles, &into.HotBundleFinal: &t.hot, &into.FourLegFinal: &t.fourLegs,
-		&into.Served: &t.finals, &into.Refused: &t.refusals,
-	} {
-		sorting.Go(func() { *times = waits.times(from, until) })
-	}
-	into.BundleStages = t.bundleStages.times(sorting, from, until)
-	into.TxStages = t.txStages.times(sorting, from, until)
 }
 
 func longestSlotGap(rec *record.Record, length time.Duration) Millis {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"harborline.example/harborline/internal/bench/check"
 	"harborline.example/harborline/internal/bench/record"
@@ -23,17 +24,22 @@ const (
 	busy    = 33 * ms // a wait that ends in this abort
 )
 
-// play makes 40 seconds of 100 bundles a second. Every other one is on chain 1.
+// play makes 40 seconds of 100 bundles a second. Every other one is on chain 1. They come in sheets of 3 s, which two
+// generators share if there is no outage.
 func play(outages []record.Outage, wait func(s *record.Submission) time.Duration) *Result {
 	w := &workload.Workload{
 		Name: "test", Phases: []workload.Phase{{Seconds: 10, Rate: 100}, {Seconds: 30, Rate: 100, P99Under: 500}},
 	}
-	rec := &record.Record{
-		Network: sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 1, Chains: 3, Executors: 3}),
-		Outages: outages, Submissions: make([]record.Submission, 4000),
+	last := &record.Record{
+		Network: sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 1, Chains: 3, Executors: 3}), Outages: outages,
 	}
-	for i := range rec.Submissions {
-		s := &rec.Submissions[i]
+	var sheets []*record.Record
+	for rows := range slices.Chunk(make([]record.Submission, 4000), 300) {
+		sheets = append(sheets, &record.Record{Network: last.Network, Submissions: rows})
+	}
+	for i := range 4000 {
+		rec := sheets[i/300]
+		s := &rec.Submissions[i%300]
 		*s = record.Submission{Due: time.Duration(i) * 10 * ms, Size: 1000, Chains: record.Chains{uint16(1 + i%2), 3},
 			Hot: i%2 == 0}
 		a := rec.Begin(s, record.First, s.Due+ms)
@@ -46,10 +52,19 @@ func play(outages []record.Outage, wait func(s *record.Submission) time.Duration
 				rec.Verdict(a).Cause = wire.Busy
 			}
 			a.Milestones = [6]uint32{1000, 2000, 5000, 8000, 0, 15000}
-			rec.NewSlots.Add(a.Saved)
+			last.NewSlots.Add(a.Saved)
 		}
 	}
-	r := Summarize(w, rec)
+	first, second := NewTally(w, last.Network), NewTally(w, last.Network)
+	for i, sheet := range sheets {
+		if outages == nil && i%2 == 1 {
+			second.Add(sheet, nil)
+		} else {
+			first.Add(sheet, outages)
+		}
+	}
+	first.Merge(second)
+	r := first.Summarize(last, nil)
 	r.AddChecks(&check.Report{})
 	return r
 }
@@ -210,4 +225,32 @@ func TestOpenLegsCountOnlyOnHealthyChains(t *testing.T) {
 		{At: 5, Chain: 1, Now: 3, Most: 30}, {At: 22, Chain: 1, Now: 900, Most: 900},
 		{At: 30, Chain: 1, Now: 4, Most: 900}, {At: 22, Chain: 2, Now: 1, Most: 40},
 	}))
+}
+
+func TestOnlySheetsNearABlackoutAreHeld(t *testing.T) {
+	network := sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 1, Chains: 1, Executors: 3})
+	tally := NewTally(&workload.Workload{Phases: []workload.Phase{{Seconds: 600, Rate: 1}}}, network)
+	for due := time.Duration(0); due < 10*time.Minute; due += 10 * time.Second {
+		tally.Add(&record.Record{Network: network, Submissions: []record.Submission{{Due: due, Chains: record.Chains{1}}}},
+			append(down(wire.RoleStorage, 0, 3, 0, record.Never), down(wire.RoleSequencer, 0, 3, 0, 5*time.Second)...))
+	}
+	require.Len(t, tally.held, 7)
+}
+
+func TestAHistogramRoundsUpByLittle(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var halves [2]histogram
+		var waits []Millis
+		for i, wait := range rapid.SliceOfN(rapid.Float32Range(0, 1e5), 1, 300).Draw(t, "waits") {
+			halves[i%2].add(Millis(wait))
+			waits = append(waits, Millis(wait))
+		}
+		halves[0].merge(&halves[1])
+		got, want := halves[0].times(), summarize(waits)
+		require.Equal(t, want.Count, got.Count)
+		for _, pair := range [][2]Millis{{got.P50, want.P50}, {got.P99, want.P99}, {got.Max, want.Max}} {
+			require.GreaterOrEqual(t, pair[0]+bucketOffset, pair[1]+bucketOffset)
+			require.LessOrEqual(t, pair[0]-pair[1], (pair[1]+bucketOffset)/512)
+		}
+	})
 }

@@ -1,8 +1,6 @@
 package result
 
 import (
-	"sync"
-
 	"harborline.example/harborline/internal/bench/record"
 )
 
@@ -18,29 +16,25 @@ var stageNames = [...]string{
 	"generator", "admission", "batching", "storing", "ordering", "running", "resolving", "client_and_transit",
 }
 
-// stages has the waits in each.
-type stages [len(stageNames)]series
-
-func (st *stages) add(s *record.Submission, e experience) {
+// addStages counts a wait's stages in consecutive histograms.
+func addStages(st []histogram, s *record.Submission, e experience) {
 	if e.final == record.Never {
 		return
 	}
 	sent := between(s.Due, e.attempt.Sent)
 	reached := sent
-	st[0].add(s.Due, sent)
+	st[0].add(sent)
 	for i, micros := range e.attempt.Milestones {
 		next := max(reached, sent+Millis(micros)/1000)
-		st[1+i].add(s.Due, next-reached)
+		st[1+i].add(next - reached)
 		reached = next
 	}
-	st[len(st)-1].add(s.Due, max(between(s.Due, e.final)-reached, 0))
+	st[len(stageNames)-1].add(max(between(s.Due, e.final)-reached, 0))
 }
 
-// times returns a list that is complete once sorting is done.
-func (st *stages) times(sorting *sync.WaitGroup, from, until record.Time) []Stage {
-	list := make([]Stage, len(st))
+func stageTimes(st []histogram) (list []Stage) {
 	for i, name := range stageNames {
-		sorting.Go(func() { list[i] = Stage{name, st[i].times(from, until)} })
+		list = append(list, Stage{name, st[i].times()})
 	}
 	return list
 }

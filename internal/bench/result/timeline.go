@@ -22,9 +22,6 @@ type Interval struct {
 	Served      Times   `json:"served_ms"`
 	Backlog     float64 `json:"backlog"` // the mean number of submissions that were due and had not ended
 	Memory
-
-	served int
-	waited time.Duration
 }
 
 // Memory is what the nodes held in an interval.
@@ -46,39 +43,16 @@ func IntervalOf(length time.Duration) time.Duration {
 }
 
 // timeline divides a load into intervals, of which the last may be shorter.
-type timeline struct {
-	intervals     []Interval
-	width, length time.Duration
-}
-
-func newTimeline(length time.Duration) timeline {
-	width := IntervalOf(length)
-	return timeline{make([]Interval, (length+width-1)/width), width, length}
-}
-
-func (l timeline) add(due record.Time, e experience) {
-	if e.final < l.length {
-		l.intervals[e.final/l.width].served++
+func (t *Tally) timeline(length time.Duration) (intervals []Interval) {
+	for from := time.Duration(0); from < length; from += IntervalOf(length) {
+		until := min(from+IntervalOf(length), length)
+		sum, seconds := t.Cells.sum(from, until), (until - from).Seconds()
+		intervals = append(intervals, Interval{
+			From: from.Seconds(), FinalTPS: round(float64(sum.Served) / seconds), Backlog: round(sum.Waited.Seconds() / seconds),
+			TxFinal: sum.Waits[ofTransactions].times(), BundleFinal: t.Bundles.times(from, until), Served: sum.Waits[ofServed].times(),
+		})
 	}
-	for from, end := due, min(e.ended, l.length); from < end; {
-		i := from / l.width
-		until := min((i+1)*l.width, end)
-		l.intervals[i].waited += until - from
-		from = until
-	}
-}
-
-func (l timeline) finish(transactions, bundles, finals *series) []Interval {
-	for i := range l.intervals {
-		in, from := &l.intervals[i], time.Duration(i)*l.width
-		until := min(from+l.width, l.length)
-		seconds := (until - from).Seconds()
-		in.From, in.FinalTPS = from.Seconds(), round(float64(in.served)/seconds)
-		in.Backlog = round(in.waited.Seconds() / seconds)
-		in.TxFinal, in.BundleFinal = transactions.times(from, until), bundles.times(from, until)
-		in.Served = finals.times(from, until)
-	}
-	return l.intervals
+	return intervals
 }
 
 // AddSamples takes in the nodes' memory over a load's length.

@@ -1,8 +1,10 @@
 package result
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"time"
 
@@ -48,39 +50,47 @@ type Times struct {
 	Count int    `json:"count"`
 }
 
-// summarize sorts waits. A percentile is the least wait that at least that share of all are within.
-func summarize(waits []Millis) Times {
-	if len(waits) == 0 {
+// timesOf takes the wait of each rank, from 1. A percentile is the least wait that at least that share of all are within.
+func timesOf(count int, ranked func(rank int) Millis) Times {
+	if count == 0 {
 		return Times{}
 	}
+	at := func(perMille int) Millis { return ranked((count*perMille + 999) / 1000) }
+	return Times{P50: at(500), P99: at(990), P999: at(999), Max: at(1000), Count: count}
+}
+
+// summarize sorts waits.
+func summarize(waits []Millis) Times {
 	slices.Sort(waits)
-	at := func(perMille int) Millis { return waits[(len(waits)*perMille+999)/1000-1] }
-	return Times{P50: at(500), P99: at(990), P999: at(999), Max: at(1000), Count: len(waits)}
+	return timesOf(len(waits), func(rank int) Millis { return waits[rank-1] })
 }
 
-// series is waits in the order in which they began.
-type series struct {
-	due   []record.Time
-	waits []Millis
+// series is exact waits. Sort it before taking windows.
+type series []wait
+
+type wait struct {
+	Due  record.Time
+	Took Millis
 }
 
-func (s *series) add(due record.Time, wait Millis) {
-	s.due, s.waits = append(s.due, due), append(s.waits, wait)
-}
+func (s series) sort() { slices.SortFunc(s, func(a, b wait) int { return cmp.Compare(a.Due, b.Due) }) }
 
 // window returns the waits that began in a stretch of time.
-func (s *series) window(from, until record.Time) []Millis {
-	first, _ := slices.BinarySearch(s.due, from)
-	end, _ := slices.BinarySearch(s.due, until)
-	return s.waits[first:end]
+func (s series) window(from, until record.Time) series {
+	find := func(at record.Time) int { return sort.Search(len(s), func(i int) bool { return s[i].Due >= at }) }
+	return s[find(from):find(until)]
 }
 
-func (s *series) times(from, until record.Time) Times {
-	return summarize(slices.Clone(s.window(from, until)))
+func (s series) times(from, until record.Time) Times {
+	var waits []Millis
+	for _, w := range s.window(from, until) {
+		waits = append(waits, w.Took)
+	}
+	return summarize(waits)
 }
 
 // worstWindow is the highest p99 of any five seconds, which are tried every 100 ms, and when those begin.
-func (s *series) worstWindow(length time.Duration) (worst, begins Millis) {
+func (s series) worstWindow(length time.Duration) (worst, begins Millis) {
 	const width, step = 5 * time.Second, 100 * time.Millisecond
 	for from := time.Duration(0); from == 0 || from+width <= length; from += step {
 		if p99 := s.times(from, from+width).P99; p99 > worst {
