@@ -159,6 +159,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [What limits capacity](capacity.md)
 - [The fault workloads at peak](fault-workloads.md)
 - [Half an hour at 25,000 a second](soak.md)
+- [A checker whose memory does not grow with the run](sheets.md)
 - [Release 0.1.0 on separate machines](scaling.md)
 - [Ten times the peak](ten-times-peak.md)
 - [Shared executors on separate machines](shared-on-a-fleet.md)
