@@ -53,7 +53,7 @@ func (c *Context) Schedule(name string, at time.Time, method string, args any) e
 	if at.Before(c.Time()) {
 		at = c.Time()
 	}
-	c.setScheduled(name, codec.Encode(&Appointment{wire.TimeOf(at), method, data}))
+	c.setScheduled(name, codec.Encode(&Appointment{SchedulerOf(c.signer), wire.TimeOf(at), method, data}))
 	return nil
 }
 

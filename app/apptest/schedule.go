@@ -34,10 +34,8 @@ func (n *Network) Advance(d time.Duration) (outcomes []*Outcome) {
 const maxScheduled = 1 << 18
 
 func (c *Chain) hasDueCall() bool {
-	for first := range (app.Agenda{Host: resolve.NewOverlay(c.replicas[0].state)}).Items() {
-		return first.At <= c.net.now
-	}
-	return false
+	first, has := app.Agenda{Host: resolve.NewOverlay(c.replicas[0].state)}.Next()
+	return has && first <= c.net.now
 }
 
 func (c *Chain) scheduledOutcomes(out *resolve.Output) (outcomes []*Outcome) {

@@ -43,7 +43,7 @@ func (h agendaHost) Change(key string, delta int64) *app.Error { return Change(h
 
 // agenda returns it up to date.
 func (c *Chain) agenda() app.Agenda {
-	agenda := app.Agenda{Host: agendaHost{&c.keys}}
+	agenda := app.Agenda{Host: agendaHost{&c.keys}, Now: c.time}
 	for _, r := range c.keys.rescheduled {
 		agenda.Follow(r.key, r.before, r.after)
 	}
@@ -66,11 +66,11 @@ func (c *Chain) startScheduled() {
 		return
 	}
 	started, passed, fuelBefore := uint32(0), 0, c.out.Fuel
-	for next := range c.agenda().Items() { // which changes only in the next call of agenda
-		if next.At > c.time || started == wire.MaxScheduledPerSlot || passed == maxHeldAppointments || c.out.Fuel-fuelBefore > scheduledFuelPerSlot {
+	for name := range c.agenda().Due(c.slot) { // which changes only in the next call of agenda
+		if started == wire.MaxScheduledPerSlot || passed == maxHeldAppointments || c.out.Fuel-fuelBefore > scheduledFuelPerSlot {
 			return
 		}
-		k := c.keys.get(app.AppointmentKey(next.Name))
+		k := c.keys.get(app.AppointmentKey(name))
 		if k.held || k.users > 0 {
 			passed++
 			continue
@@ -87,7 +87,7 @@ func (c *Chain) startAppointment(a app.Appointment, number uint32) {
 	it := c.newItem()
 	it.position, it.place, it.method, it.args = c.position, wire.Place{Slot: c.slot, Batch: wire.ScheduledBatch}, a.Method, a.Args
 	it.id = wire.ScheduledID(c.cfg.Chain, c.slot, number)
-	it.signer = app.Account(it.id) // so that each stands in a line of its own
+	it.signer = a.By.Signer(it.id) // so each stands in a line of its own
 	if c.try(it); !it.kept {
 		c.recycle(it)
 	}
@@ -95,7 +95,7 @@ func (c *Chain) startAppointment(a app.Appointment, number uint32) {
 
 // retryScheduled follows the abort of a scheduled call that its application has not refused.
 func (c *Chain) retryScheduled(it *item) {
-	again := app.Appointment{At: c.time.Add(retryAfter), Method: it.method, Args: it.args}
+	again := app.Appointment{By: app.SchedulerOf(it.signer), At: c.time.Add(retryAfter), Method: it.method, Args: it.args}
 	c.keys.write(c.keys.get(app.AppointmentKey(it.id)), codec.Encode(&again))
 }
 
@@ -104,24 +104,25 @@ func (c *Chain) setAlarm() (asks bool) {
 	if !c.hasAppointments() {
 		return false
 	}
-	for first := range c.agenda().Items() {
-		wait := retryAfter
-		if c.keepsAppointments() {
-			wait = first.At.Std().Sub(c.time.Std())
-		}
-		switch {
-		case wait <= 0:
-			c.alarm = c.slot + 1
-			return true // a report also brings the next slot at once
-		case c.toldTime:
-			c.alarm = c.slot + wire.Slot(min((wait-1)/wire.IdleInterval+1, longestAlarm))
-		case c.alarm <= c.slot || len(c.ended) > 0: // an outcome may have brought an earlier appointment
-			c.alarm = c.slot + c.cfg.Params.ReportAge // in case the report misses the log
-			return true
-		}
+	first, has := c.agenda().Next()
+	if !has {
+		c.alarm = 0
 		return false
 	}
-	c.alarm = 0
+	wait := retryAfter
+	if c.keepsAppointments() {
+		wait = first.Std().Sub(c.time.Std())
+	}
+	switch {
+	case wait <= 0:
+		c.alarm = c.slot + 1
+		return true // a report also brings the next slot at once
+	case c.toldTime:
+		c.alarm = c.slot + wire.Slot(min((wait-1)/wire.IdleInterval+1, longestAlarm))
+	case c.alarm <= c.slot || len(c.ended) > 0: // an outcome may have brought an earlier appointment
+		c.alarm = c.slot + c.cfg.Params.ReportAge // in case the report misses the log
+		return true
+	}
 	return false
 }
 

@@ -80,6 +80,7 @@ func (w *planning) submit(sender byte, method string, args any, others ...wire.C
 	}
 	s := w.make(header, sender, map[wire.ChainID]script{1: {Careless: true}})
 	s.edit = func(leg *wire.Leg) {
+		leg.Signer = app.Scheduler{sender}.Signer(wire.ID(leg.Signer))
 		if string(leg.Args) != `{"Ops":null}` {
 			leg.Method = method
 			leg.Args, _ = json.Marshal(args)
@@ -159,6 +160,40 @@ func TestAnOverdueCallIsMadeWhateverHappensToItsName(t *testing.T) {
 		}
 		require.Equal(t, 1401+map[wire.Time]int{timeOf(1): 2, timeOf(30): 1}[again], len(w.rung()))
 		require.Zero(t, w.chains[1].dense.NextTimer())
+	}
+}
+
+func TestABacklogDelaysNoOtherAccountsCalls(t *testing.T) {
+	for name, c := range map[string]struct{ accounts, each, burn, own, slots int }{
+		"one account's light calls":   {1, 4000, 0, 1, 1},
+		"one account's heavy calls":   {1, 200, 4100, 1, 3},
+		"many accounts' heavy calls":  {100, 3, 4100, 1, 3},
+		"beside a backlog of its own": {1, 200, 4100, 5, 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const own, due = 255, 43
+			w := newPlanning(t, 100)
+			for first := 0; first < c.each; first += 200 {
+				var plans []delivery
+				for account := range c.accounts {
+					p := plan{Name: 10 + account*c.each + first, Count: min(c.each, 200), At: timeOf(40), Ring: ring{Key: -1, Burn: c.burn}}
+					plans = append(plans, w.submit(byte(account), "plan", p))
+				}
+				w.next(plans...)
+			}
+			w.next(w.submit(own, "plan", plan{Count: c.own, At: timeOf(due), Ring: ring{Key: -1, Token: own}}))
+			for w.slot < due+wire.Slot(c.slots) {
+				w.next()
+			}
+			made := 0
+			for _, o := range w.rung() {
+				var r ring
+				require.NoError(t, json.Unmarshal(o.Events[0].Data, &r))
+				made += r.Token / own
+			}
+			require.Equal(t, c.own, made)
+			require.Less(t, len(w.rung()), c.accounts*c.each/2, "the backlog lasts")
+		})
 	}
 }
 
