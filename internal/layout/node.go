@@ -94,7 +94,8 @@ func (n NewNode) draft() (*draftFolder, error) {
 			settings.API = net.JoinHostPort(listen, u.Port())
 		}
 	}
-	return &draftFolder{sig.GenerateKey(), settings, n.Genesis, n.ChainGenesis}, nil
+	adminsWillSeat := n.Genesis != nil && n.ChainGenesis == nil && !n.Shared
+	return &draftFolder{wire.GenerateNodeKey(adminsWillSeat), settings, n.Genesis, n.ChainGenesis}, nil
 }
 
 // write marks the disk as new, since a key that was just made has signed nothing.

@@ -17,7 +17,7 @@ import (
 const nextKeyFile = "next.key"
 
 // NextKey returns a node's seat and the entry that it will change to. It makes that key if there is none, or if a
-// chain's owner has given the one that it made to an executor.
+// chain's owner has given one that an earlier release made to an executor.
 func NextKey(dir string) (seat string, next wire.Member, err error) {
 	f := &Folder{Dir: dir}
 	if f.Network, err = LoadNetwork(dir); err == nil {
@@ -31,7 +31,7 @@ func NextKey(dir string) (seat string, next wire.Member, err error) {
 	path := filepath.Join(dir, nextKeyFile)
 	key, err := ReadKey(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && f.Network.EverListed(key.Public()) && !f.Network.EverInLineup(key.Public())) {
-		key = sig.GenerateKey()
+		key = wire.GenerateNodeKey(true)
 		err = WriteKey(path, key)
 	}
 	if err == nil {

@@ -216,6 +216,9 @@ func (n *Network) allowsEntry(s *SignedChange, slot Slot, now Time) error {
 	if err == nil && r.lineup.rules.guardsRegistry() {
 		err = r.checkNewExecutors(old, &chain)
 	}
+	if err == nil && r.lineup.rules.Since4() {
+		err = r.checkUnreserved(&chain)
+	}
 	if err == nil {
 		err = r.checkEntry(old, &chain)
 	}
