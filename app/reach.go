@@ -2,7 +2,7 @@ package app
 
 // A state of LargeStateBytes or more may be on a disk, where a key takes some 100 µs to read. No result may depend on a cache, so
 // in such a state a call may use only MaxKeysPerCall different keys. Package apptest holds calls to that in any state. Queries, the
-// genesis and migrations have no such limit, nor do chains that were registered before version 4 of the rules.
+// genesis and migrations have no such limit. Nor, up to 13 GiB, has a version that the chain ran before version 4 of the rules.
 const (
 	LargeStateBytes = 64 << 20
 	MaxKeysPerCall  = 960

@@ -37,12 +37,15 @@ type KeyCap uint8
 // The choices.
 const (
 	CapInLargeState KeyCap = iota
-	CapNever               // for a chain whose program may be older than that limit
+	CapInHugeState         // for a program that may be older than that limit: only in a state that its release could not hold
 	CapAlways              // for tests, so that no call first fails when the state has grown
 )
 
+// hugeStateBytes is the highest limit on state before version 4 of the rules, and more than a state can pass its limit by.
+const hugeStateBytes = wire.MaxScaledState + 1<<30
+
 func (k KeyCap) binds(stateBytes int64) bool {
-	return k == CapAlways || (k == CapInLargeState && stateBytes >= app.LargeStateBytes)
+	return k == CapAlways || stateBytes > hugeStateBytes || (k == CapInLargeState && stateBytes >= app.LargeStateBytes)
 }
 
 func (c *Chain) stateIsLarge() bool { return c.keys.stateBytes >= app.LargeStateBytes }

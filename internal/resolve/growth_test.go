@@ -185,9 +185,11 @@ func TestInALargeStateEachKeyIsPricedAsCold(t *testing.T) {
 	require.Zero(t, get(app.MaxKeysPerCall))
 	require.Equal(t, app.ErrOutOfFuel.Code, get(app.MaxKeysPerCall+1).Name)
 
-	l.config.KeyCap = resolve.CapNever
+	l.config.KeyCap = resolve.CapInHugeState
 	l.replica.Configure(l.config)
 	require.Zero(t, get(app.MaxKeysPerCall+1))
+	l.replica.SetStateSize(0, 14<<30)
+	require.Equal(t, app.ErrOutOfFuel.Code, get(app.MaxKeysPerCall+1).Name)
 	l.config.KeyCap = resolve.CapInLargeState
 
 	l.outcomes = nil

@@ -2,6 +2,7 @@ package versioned
 
 import (
 	"math"
+	"slices"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
@@ -25,16 +26,22 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 	if n.RulesAt(slot) <= frozen.LastRules {
 		limits = frozen.Limits()
 	}
-	keyCap := resolve.CapInLargeState
-	if !n.RulesAt(n.Registered(chain)).Since4() {
-		keyCap = resolve.CapNever
-	}
 	return resolve.Config{
 		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
-		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits, KeyCap: keyCap,
+		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits, KeyCap: keyCap(n, chain, entry, slot),
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
 		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: n.Forfeit(chain, slot), EVM: entry.Options.EVM,
 	}
+}
+
+// keyCap spares the versions of a program that the chain has run before the cap existed.
+func keyCap(n *wire.Network, chain wire.ChainID, entry *wire.Chain, slot wire.Slot) resolve.KeyCap {
+	version := entry.VersionAt(slot)
+	ranBefore := func(u wire.Upgrade) bool { return u.Version == version && !n.RulesAt(u.Slot).Since4() }
+	if ranBefore(wire.Upgrade{Slot: n.Registered(chain), Version: entry.AppVersion}) || slices.ContainsFunc(entry.UpgradesUpTo(slot), ranBefore) {
+		return resolve.CapInHugeState
+	}
+	return resolve.CapInLargeState
 }
 
 // NextStep is NextTimer, or a slot in which the live rules take over or a migration may begin, if that comes first.
