@@ -15,7 +15,6 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/apps/points"
 	"harborline.example/harborline/client/books"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -37,12 +36,14 @@ func (w *world) all() []*apptest.Chain {
 	return []*apptest.Chain{w.exchange, w.payments, w.cards, w.points, w.stranger}
 }
 
-func (w *world) books(further ...*apptest.Chain) *books.Report {
+func (w *world) books(further ...*apptest.Chain) *books.Report { return w.booksOf(usd, further...) }
+
+func (w *world) booksOf(asset bank.Asset, further ...*apptest.Chain) *books.Report {
 	var chains []books.Chain
 	for _, c := range append(w.all(), further...) {
 		chains = append(chains, books.Chain{ID: c.ID, Name: c.Name, Ask: c.Ask, Accounts: []app.Account{operator, alice, bob, carol}})
 	}
-	report, err := books.Count(usd, chains...)
+	report, err := books.Count(asset, chains...)
 	require.NoError(w.t, err)
 	return report
 }
@@ -85,7 +86,7 @@ func holding(on *apptest.Chain, account app.Account) int {
 
 func TestOnlyTheIssuerMintsAndEachReferenceOnce(t *testing.T) {
 	w := newAssetWorld(t)
-	w.Submit(w.payments.Call(bob, bank.CallAssetCreate, bank.Creation{Symbol: "usd"})).MustFail(bank.ErrAssetExists)
+	w.Submit(w.payments.Call(operator, bank.CallAssetCreate, bank.Creation{Symbol: "usd"})).MustFail(bank.ErrAssetExists)
 	w.Submit(w.mint(bob, bob, 5, "")).MustFail(bank.ErrNotIssuer)
 	w.Submit(w.cards.Call(operator, bank.CallAssetMint, bank.Mint{Asset: usd, To: bob, Amount: 5})).MustFail(bank.ErrNoSuchAsset)
 	w.Submit(w.mint(operator, bob, bank.MaxSupply-999, "wire")).MustFail(bank.ErrSupplyLimit)
@@ -130,7 +131,7 @@ func TestAnAssetTravelsThroughItsHomeOnCountersAlone(t *testing.T) {
 
 func TestAnAssetNeverPassesForAnotherOrForCash(t *testing.T) {
 	w := newAssetWorld(t)
-	w.Submit(w.payments.Call(alice, bank.CallAssetCreate, bank.Creation{Symbol: "fake"})).MustCommit()
+	w.Submit(w.payments.Call(operator, bank.CallAssetCreate, bank.Creation{Symbol: "fake", Issuer: alice})).MustCommit()
 	for method, args := range map[string]any{
 		bank.CallReceive:      receive(w.payments, 5),
 		bank.CallAssetReceive: bank.AssetFlow{Asset: "fake@2", Receive: receive(w.payments, 5).Receive},
@@ -317,14 +318,29 @@ func TestGenesisDataHasAssetsAndTheApplicationsOwnPart(t *testing.T) {
 	require.ErrorContains(t, err, "admn")
 }
 
-func TestAKeyWithoutFundsIsInNobodyElsesHistory(t *testing.T) {
-	w, pauper := newWorld(t), apptest.Account("pauper")
-	junk := apptest.Result[bank.Created](w.Submit(w.payments.Call(pauper, bank.CallAssetCreate, bank.Creation{Symbol: "junk"})), 0).Asset
-	var broken error
-	for _, event := range w.Submit(w.payments.Call(pauper, bank.CallAssetMint, bank.Mint{Asset: junk, To: bob, Amount: 1})).Legs[0].Events {
-		if strings.Contains(string(event.Data), bob.String()) {
-			broken = fmt.Errorf("its event %s names Bob", event.Name)
-		}
+func TestOnlyThoseWhomTheGenesisNamesCreateAssets(t *testing.T) {
+	w := newWorld(t)
+	for _, stranger := range []app.Account{carol, bob} {
+		w.Submit(w.payments.Call(stranger, bank.CallAssetCreate, bank.Creation{Symbol: "usd"})).MustFail(bank.ErrNotCreator)
 	}
-	knownbug.Shows(t, broken)
+	w.Submit(w.payments.Call(operator, bank.CallAssetCreate, bank.Creation{Symbol: "usd", Issuer: carol})).MustCommit()
+	w.Submit(w.mint(operator, bob, 1, "")).MustFail(bank.ErrNotIssuer)
+	w.Submit(w.mint(carol, bob, 1, "")).MustCommit()
+	w.Submit(w.payments.Call(carol, bank.CallAssetCreate, bank.Creation{Symbol: "eur"})).MustFail(bank.ErrNotCreator)
+
+	own := w.Add("own", payments.New(), fmt.Appendf(nil, `{"version":1,"assets":[{"symbol":"usd","issuer":"%s"}]}`, carol))
+	w.Submit(own.Call(operator, bank.CallAssetCreate, bank.Creation{Symbol: "eur"})).MustFail(bank.ErrNotCreator)
+	w.Submit(own.Call(carol, bank.CallAssetCreate, bank.Creation{Symbol: "eur"})).MustCommit()
+}
+
+func TestTheBooksShowAUnitThatAProgramHasMadeFromNothing(t *testing.T) {
+	forger := bank.New("forger", 1, bank.Extension{})
+	app.Call(forger, "forge", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		return app.None{}, bank.Balances.Add(ctx, ctx.Signer(), 1)
+	})
+	w := newWorld(t)
+	chain := w.Add("forger", forger, []byte(`{"version":1}`))
+	require.Empty(t, w.booksOf("", chain).Faults)
+	w.Submit(chain.Call(carol, "forge", nil)).MustCommit()
+	require.Equal(t, []string{"forger began with 0, but accounts for 1"}, w.booksOf("", chain).Faults)
 }

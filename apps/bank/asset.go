@@ -224,7 +224,7 @@ const (
 
 func declareAssets(a *app.Application) {
 	a.ReserveMessages(isAssetMessage)
-	app.Call(a, CallAssetCreate, "Makes the signer the issuer of a new asset, whose home is this chain.", create)
+	app.Call(a, CallAssetCreate, "Makes a new asset, whose home is this chain. Only the genesis' first account and its issuers may.", create)
 	declareAction[Mint](a, CallAssetMint, "Makes more of an asset. Only its issuer may, on its home chain.")
 	declareAction[Burn](a, CallAssetBurn, "Destroys some of the issuer's own holding, or of a frozen one.")
 	declareAction[Freeze](a, CallAssetFreeze, "Keeps an account from spending an asset, or lifts that. Only the issuer may.")

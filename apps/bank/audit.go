@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"math/big"
 
 	"harborline.example/harborline/app"
@@ -19,12 +20,13 @@ type Page struct {
 // Tally is one page of an audit, or the sum of several. It covers the application's own places and the accounts of
 // genesis. QueryAuditAccounts counts any others, and package books finds them.
 //
-// Over all pages at one slot, Value plus Locked is what the chain had at genesis, and each of Net is zero.
+// Over all pages at one slot, Value plus Locked is First, and each of Net is zero.
 // Over all chains that trust one another, Locked is zero.
 type Tally struct {
 	Accounts int           `json:"accounts" doc:"how many were examined"`
 	Value    *big.Int      `json:"value" doc:"an integer of any size"`
 	Locked   int64         `json:"locked" doc:"sent to other chains, less received from them"`
+	First    *uint64       `json:"first,omitempty" doc:"on the first page: the value at genesis, if the chain knows it"`
 	Net      []int64       `json:"net,omitempty" doc:"sums that must cancel out, such as the positions in each market"`
 	Next     uint64        `json:"next" doc:"zero after the last page"`
 	Names    []app.Account `json:"names,omitempty"`
@@ -55,7 +57,7 @@ func (t *Tally) Merge(page *Tally) {
 	t.Accounts += page.Accounts
 	t.Value.Add(t.Value, page.Value)
 	t.Locked += page.Locked
-	t.Next = page.Next
+	t.Next, t.First = page.Next, cmp.Or(t.First, page.First)
 	for i, amount := range page.Net {
 		t.CountNet(i, amount)
 	}
@@ -66,6 +68,9 @@ func (e Extension) audit(view *app.View, page Page) (*Tally, error) {
 	tally := NewTally()
 	if page.From == 0 {
 		tally.Locked = int64(reserve.Get(view, app.None{})) - reserveBase
+		if first, known := firstValue.Get(view, app.None{}); known {
+			tally.First = &first
+		}
 	}
 	var listed []byte
 	end := e.Places + rosterSize.Get(view, app.None{})

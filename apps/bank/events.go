@@ -72,7 +72,7 @@ func describeEvents(a *app.Application) {
 	app.Emits[Payment](a, EventTransfer, "The signer paid an account on this chain.")
 	app.Emits[move[uint64]](a, EventSend, "A payment left for another chain.")
 	app.Emits[move[uint64]](a, EventReceive, "A payment arrived from another chain.")
-	app.Emits[Created](a, EventAssetCreate, "The signer became the issuer of a new asset.")
+	app.Emits[Created](a, EventAssetCreate, "The signer created an asset.")
 	app.Emits[Mint](a, EventAssetMint, "The issuer made more of an asset.")
 	app.Emits[Burn](a, EventAssetBurn, "The issuer destroyed some of an asset, which was on that chain.")
 	app.Emits[Freeze](a, EventAssetFreeze, "The issuer froze a holding, or lifted that.")

@@ -23,6 +23,7 @@ const (
 var (
 	roster     = app.NewConstants[uint64, []byte]("roster")
 	rosterSize = app.NewCounters[app.None]("roster-size")
+	firstValue = app.NewConstants[app.None, uint64]("bank.first-value")
 )
 
 // Genesis is a chain's first state.
@@ -35,12 +36,19 @@ type Genesis struct {
 	Keyless uint64 `json:"keyless,omitempty" legacy:"-"`
 	// ReceiveOnly are chains that it trusts, but sends nothing. Their value can buy this chain's, and is never paid for it.
 	ReceiveOnly []app.ChainID `json:"receive_only,omitempty" legacy:"-"`
-	// Assets are created before anyone else can take their symbols.
+	// Assets are the first ones. Their issuers may create more, as may the first of Accounts.
 	Assets []FirstAsset `json:"assets,omitempty" legacy:"-"`
 	// App is the application's own data, for Extension.Genesis.
 	App json.RawMessage `json:"app,omitempty" legacy:"-"`
 
 	appWasRead bool
+	granted    uint64
+}
+
+// Grant gives one of Accounts more value in Extension.Genesis, so that an audit expects it.
+func (g *Genesis) Grant(ctx *app.Context, to app.Account, amount uint64) error {
+	g.granted += amount
+	return Balances.Add(ctx, to, amount)
 }
 
 // FirstAsset is an asset that a chain has from its genesis.
@@ -135,17 +143,19 @@ func (e Extension) load(ctx *app.Context, data []byte) error {
 		page++
 	}
 	for _, a := range g.Assets {
-		if a.Issuer == (app.Account{}) {
-			return fmt.Errorf("the asset %+.20q needs an issuer", a.Symbol)
-		} else if err := NewAsset(a.Symbol, ctx.Chain()).create(ctx, a.Issuer); err != nil {
+		if err := NewAsset(a.Symbol, ctx.Chain()).create(ctx, a.Issuer); err != nil {
 			return fmt.Errorf("the asset %+.20q: %w", a.Symbol, err)
 		}
+		firstIssuers.Set(ctx, a.Issuer, app.None{})
 	}
 	if e.Genesis != nil {
 		err = e.Genesis(ctx, g)
 	}
 	if err == nil && len(g.App) > 0 && !g.appWasRead {
 		return errors.New(`the data has "app", which this program does not read: see bank.Genesis.DecodeApp`)
+	}
+	if g.Keyless == 0 && !quirk.Of(ctx).NoFirstValue { // an audit cannot tell keyless accounts from others
+		firstValue.Set(ctx, app.None{}, g.Balance*uint64(len(g.Accounts))+g.granted)
 	}
 	return err
 }

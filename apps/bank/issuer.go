@@ -15,6 +15,7 @@ var (
 	ErrAssetExists   = app.NewError("asset_exists", "this chain has an asset with that symbol")
 	ErrNoSuchAsset   = app.NewError("no_such_asset", "that asset has not been created")
 	ErrNotIssuer     = app.NewError("not_issuer", "only the asset's issuer may do this")
+	ErrNotCreator    = app.NewError("not_creator", "only the first account of the chain's genesis, or an issuer that it lists, may create an asset")
 	ErrNotFrozen     = app.NewError("not_frozen", "the issuer may burn another's holding only once it is frozen")
 	ErrReferenceUsed = app.NewError("reference_used", "a call with this reference has already taken effect")
 	ErrSupplyLimit   = app.NewError("supply_limit", "the asset's supply would be too large")
@@ -29,7 +30,8 @@ const (
 
 // These are on an asset's home.
 var (
-	issuers = app.NewTable[Asset, app.Account]("bank.issuer")
+	issuers      = app.NewTable[Asset, app.Account]("bank.issuer")
+	firstIssuers = app.NewConstants[app.Account, app.None]("bank.first-issuer")
 	// unminted is MaxSupply less the supply.
 	unminted = app.NewCounters[Asset]("bank.unminted")
 	mints    = app.NewTable[Reference, Receipt]("bank.mint")
@@ -38,7 +40,8 @@ var (
 
 // Creation is the arguments of CallAssetCreate.
 type Creation struct {
-	Symbol string `json:"symbol" doc:"up to 16 lower-case letters, digits and underscores"`
+	Symbol string      `json:"symbol" doc:"up to 16 lower-case letters, digits and underscores"`
+	Issuer app.Account `json:"issuer,omitzero" doc:"the signer if missing"`
 }
 
 // Created is the result of CallAssetCreate, and the data of its event.
@@ -48,13 +51,32 @@ type Created struct {
 
 func create(ctx *app.Context, c Creation) (Created, error) {
 	created := Created{NewAsset(c.Symbol, ctx.Chain())}
-	ctx.Emit(EventAssetCreate, created)
-	return created, created.Asset.create(ctx, ctx.Signer())
+	if !mayCreate(ctx) {
+		return created, ErrNotCreator
+	}
+	return created, created.Asset.Create(ctx, cmp.Or(c.Issuer, ctx.Signer()))
+}
+
+// mayCreate keeps strangers from making assets. Theirs would cost nothing, and so would the events that they put into anyone's history.
+func mayCreate(ctx *app.Context) bool {
+	if _, listed := firstIssuers.Get(ctx, ctx.Signer()); listed {
+		return true
+	}
+	accounts, has := roster.Get(ctx, 0)
+	return has && app.Account(accounts) == ctx.Signer()
+}
+
+// Create makes an asset on its home, with an EventAssetCreate. The caller must have checked that the signer may.
+func (a Asset) Create(ctx *app.Context, issuer app.Account) error {
+	ctx.Emit(EventAssetCreate, Created{a})
+	return a.create(ctx, issuer)
 }
 
 func (a Asset) create(ctx *app.Context, issuer app.Account) error {
-	if _, err := a.Home(); err != nil {
+	if home, err := a.Home(); err != nil {
 		return err
+	} else if home != ctx.Chain() || issuer == (app.Account{}) {
+		return app.ErrBadArguments.Withf("an asset needs an issuer, and is created on its home")
 	}
 	if _, exists := issuers.Get(ctx, a); exists {
 		return ErrAssetExists.Withf("%s exists: the query %s names its issuer", a, QueryAssetSupply)

@@ -67,7 +67,7 @@ func openMarkets(ctx *app.Context, g *bank.Genesis) error {
 		return ErrNoOperator
 	}
 	operator := g.Accounts[0]
-	if err := bank.Balances.Add(ctx, operator, OperatorFunds); err != nil {
+	if err := g.Grant(ctx, operator, OperatorFunds); err != nil {
 		return err
 	}
 	for id := range uint8(Markets) {

@@ -54,8 +54,9 @@ type Line struct {
 	Accounts int      `json:"accounts"`
 	// Expected is how much of an asset its home has there.
 	Expected uint64 `json:"expected,omitempty"`
-	// Locked is as in bank.Tally, for the banks' own unit. With Found it adds up to what the chain had at genesis.
-	Locked int64 `json:"locked,omitempty"`
+	// Locked is as in bank.Tally, for the banks' own unit. With Found it adds up to First, which older chains do not know.
+	Locked int64   `json:"locked,omitempty"`
+	First  *uint64 `json:"first,omitempty"`
 
 	here     uint64
 	net      []int64
@@ -185,6 +186,7 @@ func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
 		total.Merge(page)
 	}
 	l.Found, l.Accounts, l.Locked, l.net, l.here = total.Value, total.Accounts, total.Locked, total.Net, supply.Here
+	l.First = total.First
 	return nil
 }
 
@@ -203,6 +205,9 @@ func (r *Report) judge() {
 		locked.Add(locked, big.NewInt(l.Locked))
 		if r.Asset != "" && (l.Found.Cmp(want) != 0 || l.here != l.Expected) {
 			fault("%s should have %d, but it counts %d, and its accounts hold %d", l.Chain, l.Expected, l.here, l.Found)
+		}
+		if all := new(big.Int).Add(l.Found, big.NewInt(l.Locked)); l.First != nil && all.Cmp(new(big.Int).SetUint64(*l.First)) != 0 {
+			fault("%s began with %d, but accounts for %d", l.Chain, *l.First, all)
 		}
 		if slices.ContainsFunc(l.net, func(sum int64) bool { return sum != 0 }) {
 			fault("the positions on %s do not cancel out", l.Chain)

@@ -14,7 +14,8 @@ func assetSteps(u *user) {
 
 	u.run(exitBadInput, "supply usd@2", "no asset usd@2")
 	u.run(exitBadInput, "supply USD", "named as usd@2")
-	u.run(0, "call payments asset_create symbol=usd --from alice", "usd@2")
+	u.run(exitAborted, "call payments asset_create symbol=usd --from alice", "not_creator")
+	u.run(0, "call payments asset_create symbol=usd issuer=alice --from operator", "usd@2")
 	const deposit = "call payments asset_mint asset=usd@2 to=gil amount=500 reference=wire-17 --from "
 	u.run(exitAborted, deposit+"bob", "not_issuer")
 	u.run(0, deposit+"alice")

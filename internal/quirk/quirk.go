@@ -28,6 +28,7 @@ type Set struct {
 	UnboundedGenesis bool // the first balances may add up to any amount
 	LoosePayments    bool // any JSON with a payment's fields is taken for one
 	NoSources        bool // a bank does not look for chains that it only receives from
+	NoFirstValue     bool // a bank does not note what its genesis held
 	NoPadding        bool // orders and rounds keep no room in the state for their end
 	Unrepaired       bool // the positions without a stop have not been counted
 	NoStops          bool // markets have no sessions, and no mark closes out a position or voids a quote
@@ -35,9 +36,9 @@ type Set struct {
 
 // table has each version as it differs from the next.
 var table = func() (t [wire.NewestRules + 1]Set) {
-	t[3] = Set{NoKeys: true, NoSources: true, ZeroEvents: true}
+	t[3] = Set{NoKeys: true, NoSources: true, ZeroEvents: true, NoFirstValue: true}
 	t[2] = Set{
-		NoKeys: true, NoSources: true, ZeroEvents: true,
+		NoKeys: true, NoSources: true, ZeroEvents: true, NoFirstValue: true,
 		RoundedJSON: true, UnboundedDecoding: true, UnguardedNames: true, ShortKeys: true, UnclippedErrors: true,
 		UnboundedGenesis: true, LoosePayments: true, NoPadding: true, Unrepaired: true,
 	}

@@ -12,6 +12,7 @@ interface Args extends Flow {
   to: string;
   amount: number;
   from?: string;
+  issuer?: string;
   chain?: number;
   chains?: number[];
   lift?: boolean;
@@ -45,8 +46,9 @@ class Call {
   }
 
   asset_create() {
+    if (this.context.signer !== this.#state.get<string>("first account", "")) throw new Refusal("not_creator");
     if (this.#state.get<string>(`issuer ${this.#asset}`, "")) throw new Refusal("asset_exists");
-    this.#state.set(`issuer ${this.#asset}`, this.context.signer);
+    this.#state.set(`issuer ${this.#asset}`, this.args.issuer ?? this.context.signer);
     this.#emit("asset_create", {});
     return { asset: this.#asset };
   }

@@ -38,6 +38,7 @@ export class Model {
   ) {
     this.#state = new State(parent);
     if (parent || chain.app === "guest") return;
+    this.#state.set("first account", setup.accounts[0]);
     for (const account of setup.accounts) this.#state.add(balance(account), setup.balance);
     if (chain.app === "exchange") openExchange(this.#state, must(setup.accounts[0]));
   }

@@ -25,8 +25,9 @@ export class AssetLoad {
     this.assets = Object.entries(HOMES).map(([symbol, home]) => `${symbol}@${idOf(home)}`);
   }
 
-  creations(): Draft[] {
-    return Object.entries(HOMES).map(([symbol, home]) => this.#same([home], "asset_create", { symbol }, this.issuer));
+  creations(by: string): Draft[] {
+    const { issuer } = this;
+    return Object.entries(HOMES).map(([symbol, home]) => this.#same([home], "asset_create", { symbol, issuer }, by));
   }
 
   draft(): Draft {

@@ -66,7 +66,7 @@ export class Workload {
     this.#collectors = this.#users.slice(0, 3);
     const holders = [...this.#keepers, ...this.#users.slice(0, 5)];
     this.#assets = new AssetLoad(random, must(this.#users[30]), holders, idOf);
-    this.#givingAway.push(...this.#assets.creations());
+    this.#givingAway.push(...this.#assets.creations(must(accounts[0])));
   }
 
   draft(): Draft {

@@ -77,6 +77,7 @@ export async function startNetwork() {
       genesis,
       url,
       client,
+      operator: key("operator"),
       alice: key("alice"),
       bob: key("bob"),
       stop,

@@ -8,7 +8,7 @@ import { changeKeys, Client, type Draft, Key, type Place, Submission, verifyKeyP
 import { defaultTransport } from "../../src/transport.js";
 import { asSent, balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
 
-export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
+export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwork): void {
   const amounts = async (of: Key, options = {}) =>
     (await client.read(balances(of), options)).readings.map(({ result }) => (result as { balance: number }).balance);
 
@@ -179,9 +179,10 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
   test("an asset is minted once, and a session moves it up to its cap", async () => {
     const [id, owner, game] = [(chain: string) => client.network.chain(chain).id, Key.generate(), Key.generate()];
     const [asset, account] = [`usd@${id("payments")}`, owner.account];
-    const call = (method: string, args: object) =>
-      client.submit(client.build({ legs: [{ chain: "payments", method, args }] }, alice));
-    assert.deepEqual((await call("asset_create", { symbol: "usd" })).legs[0]?.result, { asset });
+    const call = (method: string, args: object, by = alice) =>
+      client.submit(client.build({ legs: [{ chain: "payments", method, args }] }, by));
+    const created = await call("asset_create", { symbol: "usd", issuer: alice.account }, operator);
+    assert.deepEqual(created.legs[0]?.result, { asset });
     const deposit = { asset, to: account, amount: 500, reference: "wire-17" };
     assert.ok((await call("asset_mint", deposit)).committed);
     assert.equal((await call("asset_mint", deposit)).reason.code, "reference_used");
