@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { DETAILS } from "../src/checks/conflicts.js";
 import { checks, judge, passes, report } from "../src/checks/judge.js";
+import { ringOf } from "../src/model/guest.js";
 import type { Leg, Outcome, Recording, Sent } from "../src/record.js";
 import { must } from "../src/util.js";
 import { soundRecord } from "./sound.js";
@@ -34,6 +35,19 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) => (outcome(r, "payments", "played").place.slot = 53),
     (r) =>
       Object.assign(outcome(r, "payments", "played"), { cause: "failed", code: "not_authorized", culprit: "payments" }),
+  ],
+  scheduled_calls_run_once: [
+    (r) => history(r, "guest").outcomes.push({ ...outcome(r, "guest", "rung"), id: "again" }),
+    (r) => (outcome(r, "guest", "planned").cause = "busy"),
+    (r) => (must(ringOf(outcome(r, "guest", "rung"))).before = 1),
+    (r) => {
+      for (const plan of [must(sentAs(r, "planned").legs[0]).args, must(ringOf(outcome(r, "guest", "rung"))).plan])
+        Object.assign(plan, { at: 9000 });
+    },
+    (r) => {
+      history(r, "guest").outcomes.pop();
+      answer(r, 0).readings.push({ chain: "guest", slot: 300, time: 9000, root: "b" });
+    },
   ],
   sessions_keep_their_caps: [(r) => Object.assign(grant(r), { spend: 7 })],
   assets_keep_their_rules: [

@@ -76,7 +76,14 @@ const byOperator = (method: string, args: object): Draft => ({
   decider: null,
 });
 
+const plan = { key: 7, size: 3, at: 30 };
+
 const drafts = {
+  planned: {
+    legs: [{ chain: "guest", method: "plan", signer: "ann", args: plan }],
+    messages: [],
+    decider: null,
+  } as Draft,
   created: byOperator("asset_create", { symbol: "usd" }),
   issued: byOperator("asset_mint", wire),
   deposited: withGuest(false),
@@ -157,6 +164,7 @@ const endings = [
     (leg) => ({ ...leg, result: { asset: wire.asset } }),
   ),
   ending("issued", 58, 58, "committed", { events: [{ name: "asset_mint", data: wire }] }),
+  ending("planned", 53, 53, "committed"),
   ending("stranded", 60, 260, "timeout", { culprit: "exchange" }),
 ];
 
@@ -172,9 +180,18 @@ function attemptOf(outcomes: Outcome[], gateway: number): Attempt {
   };
 }
 
+const rung = (): Outcome => ({
+  id: "rung",
+  chain: "guest",
+  place: { slot: 55, batch: 65535 },
+  slot: 55,
+  cause: "committed",
+  events: [{ name: "rang", data: { plan, before: 0 } }],
+});
+
 const spans = (observer: Span["observer"]) =>
   chains.map(({ name: chain }): Span => {
-    const outcomes = endings.flat().filter((outcome) => outcome.chain === chain);
+    const outcomes = [...endings.flat(), rung()].filter((outcome) => outcome.chain === chain);
     return { observer, chain, at: 300, asked: 1, from: 1, until: 300, outcomes };
   });
 

@@ -37,6 +37,7 @@ const (
 	sendersOrder       = "senders_order"        // a sender's calls that depend on each other commit in the order of the log
 	orderOfSending     = "order_of_sending"     // a call is overtaken just if a later one of its sender was ordered first
 	keysAuthority      = "keys_authority"       // a key acts for an account just while the chain lists it
+	scheduledOnce      = "scheduled_once"       // a scheduled call commits at most once, not early, and not after it was replaced
 	onlyFinal          = "only_final"           // what an executor tells or stores, but for reports and provisional answers
 	dropsAbortNothing  = "drops_abort_nothing"  // dropped blocks alone make no report miss the log
 	onlyAHint          = "only_a_hint"          // nor does an executor take itself to be behind for them
@@ -181,7 +182,7 @@ func (r *run) play() {
 }
 
 func (r *run) recovers() bool {
-	return r.await(r.unreadyNode) && r.callsEnd() && r.await(r.probe())
+	return r.await(r.unreadyNode) && r.callsEnd() && r.await(r.probe()) && r.await(r.silentAlarm)
 }
 
 // await runs until lacking, which says what has yet to happen, says nothing.

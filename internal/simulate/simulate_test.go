@@ -45,7 +45,7 @@ func expected() []string {
 	for _, lie := range falsehoods {
 		add("lie/", lie.name)
 	}
-	add("checked/", sameAsTwin, sendersOrder, orderOfSending, onlyFinal, dropsAbortNothing, onlyAHint)
+	add("checked/", sameAsTwin, scheduledOnce, sendersOrder, orderOfSending, onlyFinal, dropsAbortNothing, onlyAHint)
 	add("checked/", noConflictingVotes, durableBeforeSent, oneLog, logRules, sameWord, savedWhenFinal, trueAnswers,
 		malformedSkipped, noNeedlessStop, sameTrace)
 	for c := range (check.Report{}).Checked {

@@ -38,6 +38,7 @@ const (
 	opSend    op = "send"
 	opReceive op = "receive"
 	opSet     op = "set" // the open amount, to part of a purse
+	opPlan    op = "plan"
 	opRefuse  op = "refuse"
 	opPanic   op = "panic"
 	opHang    op = "hang"
@@ -50,6 +51,7 @@ type step struct {
 	Amount uint64      `json:",omitempty"`
 	Chain  app.ChainID `json:",omitempty"`
 	Open   bool        `json:",omitempty"` // it adds or takes the open amount
+	Alarm  *alarm      `json:",omitempty"`
 }
 
 // state is all that a chain holds.
@@ -89,6 +91,7 @@ func newTokens(version uint32) *app.Application {
 			ctx.Emit("done", len(steps))
 			return seen, counters.Add(ctx, calls, 1)
 		})
+	app.Scheduled(a, callRing, "Emits its arguments.", ringAlarm)
 	app.Query(a, queryState, "Returns everything.", func(view *app.View, _ app.None) (s state, _ error) {
 		for key := range s.Counters {
 			s.Counters[key] = counters.Get(view, uint8(key))
@@ -161,6 +164,8 @@ func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error)
 		err = ctx.Send(s.Chain, remittance(s.Amount))
 	case opReceive:
 		_, err = ctx.Receive(s.Chain)
+	case opPlan:
+		err = s.Alarm.plan(ctx)
 	case opRefuse:
 		err = errRefused
 	case opPanic:

@@ -131,6 +131,7 @@ func (s *source) draw(bundle bool) *submission {
 		if !s.drops.uncontended && s.Chance(s.stamped) {
 			steps[i] = append(steps[i], step{Op: opStamp})
 		}
+		steps[i] = s.drawAlarm(steps[i])
 	}
 	if leg := s.Rand.IntN(len(chains)); s.Chance(0.1) && chains[leg] != s.forged {
 		flaw := pick(s.run, flaws...)

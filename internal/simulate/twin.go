@@ -169,6 +169,7 @@ type twin struct {
 	missed     uint64                   // reports
 	senders    senders
 	keyChanges []keyChange
+	alarms     []owedAlarm
 
 	migrating     map[wire.Slot]bool // after the slot, in a migration that keeps no values for queries
 	earlyOutcomes []wire.Attestation // signed ahead, of slots that are not final yet
@@ -216,6 +217,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	t.checkStateSize(slot)
 	t.checkOrder(out)
 	t.checkAuthority(out)
+	t.checkAlarms(out)
 	if record, _ := t.replica.Commitment.Add(out, changes); record != nil { // memory cannot fail
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}

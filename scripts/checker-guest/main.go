@@ -5,7 +5,9 @@ package main
 
 import (
 	"os"
+	"strconv"
 	"strings"
+	"time"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
@@ -28,6 +30,35 @@ type entries struct {
 type found struct {
 	Size    int    `json:"size"`
 	Version uint32 `json:"version"`
+}
+
+// plan sets one entry at a time, in milliseconds. It replaces any plan for its key, and without a time takes that back.
+type plan struct {
+	Key  uint64 `json:"key"`
+	Size int    `json:"size"`
+	At   int64  `json:"at"`
+}
+
+type rung struct {
+	Plan   plan `json:"plan"`
+	Before int  `json:"before"`
+}
+
+func declarePlans(a *app.Application, table app.Table[uint64, string]) {
+	app.Call(a, "plan", "Has an entry set later.", func(ctx *app.Context, p plan) (_ app.None, err error) {
+		if name := strconv.FormatUint(p.Key, 10); p.At == 0 {
+			ctx.Unschedule(name)
+		} else {
+			err = ctx.Schedule(name, time.UnixMilli(p.At), "ring", p)
+		}
+		return app.None{}, err
+	})
+	app.Scheduled(a, "ring", "Sets an entry, and emits its size before.", func(ctx *app.Context, p plan) error {
+		before, _ := table.Get(ctx, p.Key)
+		table.Set(ctx, p.Key, strings.Repeat("x", p.Size))
+		ctx.Emit("rang", rung{p, len(before)})
+		return nil
+	})
 }
 
 type minting struct {
@@ -67,6 +98,7 @@ func newApp(version uint32) *app.Application {
 		}
 		return sum, nil
 	})
+	declarePlans(a, table)
 	bank.Call(a, "mint", "Makes value from nothing.", func(ctx *app.Context, m minting) (app.None, error) {
 		return app.None{}, bank.Balances.Add(ctx, ctx.Signer(), m.Amount)
 	})

@@ -10,6 +10,8 @@ export type Check = (evidence: Evidence, expect: Expect) => void;
 export const turnedAway = ({ error }: Attempt): boolean =>
   error?.code !== undefined && error.code !== "outcome_unknown";
 export const committed = ({ cause }: Outcome): boolean => cause === "committed";
+/** Such an outcome has no submission. */
+export const isScheduled = ({ place }: Outcome): boolean => place.batch === 65535;
 export const placeKey = (id: string, { slot, batch }: Place): string => `${id} ${slot} ${batch}`;
 /** Negative if the first is earlier. The record does not show the order within a batch. */
 export const comparePlaces = (a: Place, b: Place): number => a.slot - b.slot || a.batch - b.batch;
@@ -63,8 +65,9 @@ export class Evidence {
     this.#byId = new Map(this.stories.map((story) => [story.id, story]));
   }
 
+  /** Those of submissions. */
   get outcomes(): Outcome[] {
-    return [...this.histories.values()].flatMap(({ outcomes }) => outcomes);
+    return [...this.histories.values()].flatMap(({ outcomes }) => outcomes.filter((one) => !isScheduled(one)));
   }
 
   get bundles(): Story[] {

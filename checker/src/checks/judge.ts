@@ -10,6 +10,7 @@ import { orderChecks } from "./order.js";
 import { readChecks } from "./reads.js";
 import { refusalChecks } from "./refusals.js";
 import { replayChecks } from "./replay.js";
+import { scheduleChecks } from "./schedules.js";
 import { submissionChecks } from "./submissions.js";
 
 export const checks = {
@@ -19,6 +20,7 @@ export const checks = {
   ...replayChecks,
   ...orderChecks,
   ...accessChecks,
+  ...scheduleChecks,
   ...readChecks,
   ...beliefChecks,
   ...changeChecks,
@@ -40,6 +42,7 @@ const NEEDS: Partial<Record<string, string[]>> = {
   retired_keys_prove_nothing: ["succession"],
   lying_chain_fools_no_client: ["guest"],
   untrusted_chain_returns_no_more: ["guest"],
+  scheduled_calls_run_once: ["guest"],
   outcomes_signed_ahead_are_true: ["run-ahead"],
   upgrades_need_their_program: ["migration"],
   versions_change_at_their_slot: ["migration"],

@@ -6,12 +6,13 @@ import { Model } from "../model/model.js";
 import type { Chain, Outcome } from "../record.js";
 import { groupBy, must } from "../util.js";
 import { mayMigrate } from "./changes.js";
-import { type Check, committed, type Evidence, type Expect } from "./evidence.js";
+import { type Check, committed, type Evidence, type Expect, isScheduled } from "./evidence.js";
 import { SlotTimes } from "./sessions.js";
 
 interface Visitor {
-  /** Sees the state just before an outcome. */
+  /** Sees the state just before the outcome of a submission, or of a scheduled call. */
   before?: (outcome: Outcome) => void;
+  beforeScheduled?: (outcome: Outcome) => void;
   /** Sees the state after a slot, and so also before the next. */
   after?: (slot: number) => void;
 }
@@ -20,11 +21,15 @@ export function replay(evidence: Evidence, visit: (chain: Chain, model: Model) =
   for (const chain of evidence.setup.chains) {
     const { outcomes = [], until = 0 } = evidence.histories.get(chain.name) ?? {};
     const model = new Model(evidence.setup, chain);
-    const { before, after } = visit(chain, model);
+    const { before, beforeScheduled, after } = visit(chain, model);
     const bySlot = groupBy(outcomes, ({ slot }) => String(slot));
     for (let slot = 0; slot <= until; slot++) {
       for (const outcome of bySlot.get(String(slot)) ?? []) {
         const story = evidence.story(outcome.id);
+        if (isScheduled(outcome)) {
+          beforeScheduled?.(outcome);
+          if (committed(outcome)) model.ring(outcome);
+        }
         if (!story?.chains.includes(chain.name)) continue;
         before?.(outcome);
         if (committed(outcome)) model.run(story).apply();

@@ -1,4 +1,5 @@
 // The third-party chain, whose program is scripts/checker-guest. Both its versions behave alike.
+import type { Outcome } from "../record.js";
 import { range, sum } from "../util.js";
 import { balance, bank } from "./bank.js";
 import type { Application, State } from "./state.js";
@@ -9,7 +10,19 @@ export interface Entries {
   size: number;
 }
 
-const keysOf = ({ key, count }: Entries) => range(count).map((i) => `entry ${key + i}`);
+/** Sets one entry at a time. Without one it takes back the plan for its key. */
+export interface Plan {
+  key: number;
+  size: number;
+  at: number;
+}
+
+/** What a scheduled call says that it has done. */
+export const ringOf = ({ events }: Outcome) =>
+  (events?.[0] as { data?: { plan: Plan; before: number } } | undefined)?.data;
+
+export const entry = (key: number): string => `entry ${key}`;
+const keysOf = ({ key, count }: Entries) => range(count).map((i) => entry(key + i));
 const entries = (state: State, run: Entries) => ({ size: sum(keysOf(run).map((key) => state.get<number>(key, 0))) });
 
 export const guest: Application = {
@@ -20,6 +33,7 @@ export const guest: Application = {
       for (const key of keysOf(run)) state.set(key, run.size);
       return before;
     },
+    plan: () => undefined, // until the chain makes the call
     mint: ({ state, signer }, { amount }: { amount: number }) => state.add(balance(signer), amount),
   },
   queries: { ...bank.queries, entries },

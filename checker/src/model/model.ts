@@ -5,7 +5,7 @@ import { assetQueries, isAssetCall, runAssetCall } from "./assets.js";
 import { balance, bank, withFlow } from "./bank.js";
 import { cards } from "./cards.js";
 import { exchange, openExchange } from "./exchange.js";
-import { guest } from "./guest.js";
+import { entry, guest, ringOf } from "./guest.js";
 import { accountOf, mayAct, SET_KEYS, setKeys } from "./keys.js";
 import { type Application, Refusal, State } from "./state.js";
 
@@ -70,6 +70,12 @@ export class Model {
       if (error instanceof Refusal) return { code: error.code, events: [], changed: () => [], apply: () => undefined };
       throw error;
     }
+  }
+
+  /** Applies a scheduled call that has committed. Whether it was due has a check of its own. */
+  ring(outcome: Outcome): void {
+    const plan = ringOf(outcome)?.plan;
+    if (plan) this.#state.set(entry(plan.key), plan.size);
   }
 
   /** Gives undefined for a query that is not modelled. */

@@ -39,7 +39,7 @@ export class AssetLoad {
     const reference = `deposit ${random.chance(0.3) ? this.#deposits : ++this.#deposits}`;
     switch (random.pick(["mint", "mint", "mint", "burn", "freeze", "pay", "pay", "pay", "pay", "pay", "create"])) {
       case "create":
-        return random.chance(0.1) ? random.pick(this.creations()) : this.draft();
+        return random.chance(0.1) ? random.pick(this.creations(by)) : this.draft();
       case "mint":
         return this.#same([home], "asset_mint", { asset, to: account, amount: 3 * amount, reference }, by);
       case "freeze": {

@@ -115,11 +115,16 @@ export class Workload {
     return alone(leg(GUEST, this.#user(), "put", entries));
   }
 
-  /** The guest's entries change, or value goes there, or it mints value and tries to pay that out. */
+  /** The guest's entries change now or later, or value goes there, or it mints value and tries to pay that out. */
   guestDraft(): Draft {
     const { random } = this;
     const [signer, other] = [this.#user(), random.skewed(running("payments", "points"))];
-    const kind = random.pick(["put", "put in a bundle", "deposit", "mint"]);
+    const kind = random.pick(["put", "put in a bundle", "plan", "deposit", "mint"]);
+    if (kind === "plan") {
+      const at = random.chance(0.1) ? 0 : Date.now() + random.between(0, 3000);
+      const plan = leg(GUEST, signer, "plan", { key: random.between(0, 19) * 1000, size: random.between(1, 8), at });
+      return random.chance(0.5) ? alone(plan) : this.#bundle([plan, this.#transfer(other)]);
+    }
     if (kind.startsWith("put")) {
       const put = this.put({ key: random.between(0, 19) * 1000, count: 1, size: random.between(1, 8) });
       return kind === "put" ? put : this.#bundle([...put.legs, this.#transfer(other)]);
