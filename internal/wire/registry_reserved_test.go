@@ -10,7 +10,7 @@ import (
 
 func TestAnOwnerWhoLearnsANextKeyCannotGetItsChangeRefused(t *testing.T) {
 	n, next := ownedUnder(4), wire.GenerateNodeKey(true).Public()
-	take := func(c *wire.Chain) { c.Executors[0].Key = next }
+	take := func(c *wire.Chain) { c.Executors[0] = wire.Member{Key: next, Address: "owner:1"} }
 	require.ErrorContains(t, n.Allows(approved(n, revised(n, 1, take), owner), 5, 500), "starts with "+next.String()[:3])
 	require.NoError(t, n.Allows(approved(n, seatChange(n, wire.RoleStorage, 0, func(s *wire.SeatChange) { s.Key, s.Address = next, "host:9" }), firstAdmin), 5, 500))
 

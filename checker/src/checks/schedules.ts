@@ -1,7 +1,7 @@
 // The calls that the guest makes by itself. From "Scheduled calls" in docs/chains.md.
 import { isDeepStrictEqual } from "node:util";
 import { type Plan, ringOf } from "../model/guest.js";
-import { type Check, committed, isScheduled } from "./evidence.js";
+import { type Check, committed } from "./evidence.js";
 import { replay } from "./replay.js";
 import { SlotTimes } from "./sessions.js";
 
