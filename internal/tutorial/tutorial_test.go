@@ -25,7 +25,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
 	install, migration := readPage(t, "installing.md"), section(t, "recipes.md", "A migration")
-	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "client.md", "A first program")
+	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "clients.md", "A first program in Go")
 	deadline := section(t, "recipes.md", "A deadline")
 
 	for way, publish := range map[string]string{
