@@ -23,7 +23,7 @@ const module = "harborline.example/harborline/"
 var layers = [][]string{
 	{
 		"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric", "internal/timing", "internal/socket",
-		"internal/cputime", "internal/durable", "internal/textfile", "internal/slab", "internal/parallel", "internal/knownbug",
+		"internal/cputime", "internal/durable", "internal/textfile", "internal/slab", "internal/spans", "internal/parallel", "internal/knownbug",
 		"internal/display",
 	},
 	{"internal/wire", "internal/proof", "internal/refusal", "internal/authority"},

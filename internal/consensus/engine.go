@@ -220,6 +220,12 @@ func (e *Engine) Wide() bool { return e.pace.wide() }
 // Hurry keeps the full pace for as long as a deadline may run, which the log alone does not show.
 func (e *Engine) Hurry() { e.pace.hurriedUntil = e.Final().Slot + e.cfg.Network.Params.Deadline }
 
+// Rush is Hurry at the beat of a light load, for a node that only waits for slots to pass.
+func (e *Engine) Rush() {
+	e.Hurry()
+	e.pace.rushedUntil = e.pace.hurriedUntil
+}
+
 func (e *Engine) enter(view wire.View) {
 	if view <= e.view {
 		return

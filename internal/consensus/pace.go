@@ -116,6 +116,8 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 		if sooner := p.dateAfter(parent, beat, now); p.pool.HasWork(parent.state, sooner) {
 			r.pause, at = beat, sooner
 			r.workSince = cmp.Or(r.workSince, now)
+		} else if parent.state.Slot < p.rushedUntil && !parent.state.Busy(p.cfg.Network) {
+			r.pause, at = beat, sooner
 		}
 	}
 	return at

@@ -27,6 +27,7 @@ type pacemaker struct {
 	busy         bool          // many chains were late in the last block
 	load         ledger.Load
 	hurriedUntil wire.Slot
+	rushedUntil  wire.Slot
 	urgentSince  time.Time // zero while nothing calls for a block
 
 	clock   steadyClock

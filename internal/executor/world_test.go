@@ -168,7 +168,8 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 func (w *world) serveShards(cfg node.Config, to wire.NodeID, ask *wire.AskShards) {
 	answer := &wire.Shards{Request: ask.Request}
 	for _, name := range ask.Sections {
-		if w.shards[name] == nil {
+		require.NotZero(w.t, name.Slot, "storage finds an archived batch only by its slot")
+		if name.Slot = 0; w.shards[name] == nil {
 			answer.Answers = append(answer.Answers, wire.ShardAnswer{Cause: wire.StorageCatchingUp})
 			continue
 		}

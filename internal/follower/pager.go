@@ -37,14 +37,25 @@ type Pager struct {
 
 // NewPager reads the slots past after, up to until.
 func NewPager(cfg node.Config, topic wire.ChainID, after, until wire.Slot) *Pager {
+	if topic != wire.Overview {
+		after = max(after, cfg.Network.Registered(topic))
+	}
 	return &Pager{
-		cfg: cfg, topic: topic, head: max(after, cfg.Network.Registered(topic)), until: until,
+		cfg: cfg, topic: topic, head: after, until: until,
 		source: cfg.Rand().IntN(cfg.Network.Sequencers().Size()), patience: leastPagePatience,
 	}
 }
 
 // Head is the slot up to which all has been delivered.
 func (p *Pager) Head() wire.Slot { return p.head }
+
+// Until is the last slot that it reads.
+func (p *Pager) Until() wire.Slot { return p.until }
+
+// Awaits reports whether it has asked a node for a slice.
+func (p *Pager) Awaits(from wire.NodeID, s *wire.ProvenSlice) bool {
+	return slices.Contains(p.sources, from) && s.Topic == p.topic && s.Header.Slot-p.first < wire.Slot(len(p.asked))
+}
 
 // Next tries the sequencers until it has moved Head on, and then delivers the non-empty slices that it passed. Head
 // must be before the last slot.
@@ -88,11 +99,10 @@ func (p *Pager) move() { p.source = (p.source + 1) % p.cfg.Network.Sequencers().
 
 // Receive takes a slice from any node.
 func (p *Pager) Receive(from wire.NodeID, s *wire.ProvenSlice) {
-	at := s.Header.Slot - p.first
-	if !slices.Contains(p.sources, from) || s.Topic != p.topic || at >= wire.Slot(len(p.asked)) {
+	if !p.Awaits(from, s) {
 		return
 	}
-	if p.asked[at] = s; slices.Contains(p.asked, nil) {
+	if p.asked[s.Header.Slot-p.first] = s; slices.Contains(p.asked, nil) {
 		return
 	}
 	page, network, sound := p.asked, p.cfg.Network.Clone(), false

@@ -58,9 +58,17 @@ type Fetcher struct {
 	setbacks                  *prometheus.CounterVec
 }
 
+// Batch names one that the log has ordered.
+type Batch struct {
+	Slot   wire.Slot
+	Root   sig.Hash
+	Coding wire.Coding
+}
+
 // Want is a section being fetched.
 type Want struct {
 	fetcher *Fetcher
+	slot    wire.Slot
 	batch   sig.Hash
 	coding  wire.Coding
 	ref     wire.SectionRef
@@ -109,28 +117,28 @@ func (f *Fetcher) noteSources() {
 
 // Fetch gets a section of a certified batch. done runs as a later event, with the section's bytes, or with nil if
 // the section is invalid. Wants start in the order given, but may end in any.
-func (f *Fetcher) Fetch(batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func(section []byte)) *Want {
-	return f.want(batch, coding, ref, func(data []byte, _ []wire.IndexedShard) { done(data) })
+func (f *Fetcher) Fetch(batch Batch, ref wire.SectionRef, done func(section []byte)) *Want {
+	return f.want(batch, ref, func(data []byte, _ []wire.IndexedShard) { done(data) })
 }
 
 // FetchProven is Fetch for a caller that passes an invalid section on. It then gets the shards that prove it so.
 func (f *Fetcher) FetchProven(
-	batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func(section []byte, proof []wire.IndexedShard),
+	batch Batch, ref wire.SectionRef, done func(section []byte, proof []wire.IndexedShard),
 ) *Want {
-	return f.want(batch, coding, ref, done)
+	return f.want(batch, ref, done)
 }
 
 // FetchShard is Fetch for a storage node. done gets what RebuildShard says that the node should hold.
 func (f *Fetcher) FetchShard(
-	batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func(hold []wire.IndexedShard),
+	batch Batch, ref wire.SectionRef, done func(hold []wire.IndexedShard),
 ) *Want {
-	return f.want(batch, coding, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
+	return f.want(batch, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
 }
 
 func (f *Fetcher) want(
-	batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func([]byte, []wire.IndexedShard),
+	batch Batch, ref wire.SectionRef, done func([]byte, []wire.IndexedShard),
 ) *Want {
-	w := &Want{fetcher: f, batch: batch, coding: coding, ref: ref, done: done}
+	w := &Want{fetcher: f, slot: batch.Slot, batch: batch.Root, coding: batch.Coding, ref: ref, done: done}
 	f.enqueue(w)
 	return w
 }

@@ -102,7 +102,7 @@ func (r *rig) want(count, size int) (ref wire.SectionRef, last *Want) {
 	}
 	for range count {
 		r.open++
-		last = r.fetcher.Fetch(ref.Root, r.Network.CodingFor(0), ref, func(got []byte) {
+		last = r.fetcher.Fetch(Batch{Root: ref.Root, Coding: r.Network.CodingFor(0)}, ref, func(got []byte) {
 			require.Equal(r.t, data, got)
 			r.open--
 		})

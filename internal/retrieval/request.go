@@ -81,7 +81,7 @@ func (f *Fetcher) send(r *request) {
 	f.next++
 	m := &wire.AskShards{Request: f.next, Sections: make([]wire.SectionName, len(r.asks))}
 	for i, a := range r.asks {
-		m.Sections[i] = wire.SectionName{Batch: a.want.batch, Chain: a.want.ref.Chain}
+		m.Sections[i] = wire.SectionName{Slot: a.want.slot, Batch: a.want.batch, Chain: a.want.ref.Chain}
 	}
 	f.requests[m.Request] = r
 	r.sent, r.flight = f.cfg.Now(), f.flight

@@ -234,7 +234,11 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Head:
 		s.engine.HearHead(from, m)
 	case *wire.Hurry:
-		s.engine.Hurry()
+		if from.Role == wire.RoleStorage {
+			s.engine.Rush()
+		} else {
+			s.engine.Hurry()
+		}
 	case *wire.Unfollow:
 		s.feed.unfollow(from)
 	case *wire.AskSlice:

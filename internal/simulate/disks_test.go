@@ -84,8 +84,8 @@ func (r *run) spoilArchive(time.Duration) func() {
 	}))
 }
 
-// diskStorm is a run with archives whose only faults, beside its liars, are those of disks.
-func diskStorm(seed uint64, log io.Writer) (result *Result, archived int) {
+// newArchivingRun has liars and traffic, and an archive for each node.
+func newArchivingRun(seed uint64, log io.Writer) (*run, []*sim.Archive) {
 	r := newRun(seed, log)
 	r.calmAt = 16 * time.Second // for segments to settle and move
 	r.castLiars()
@@ -96,6 +96,12 @@ func diskStorm(seed uint64, log io.Writer) (result *Result, archived int) {
 		m.Archiving = node.Archiving{Archive: archives[len(archives)-1], SegmentBytes: 8 << 10}
 	}
 	r.scheduleTraffic()
+	return r, archives
+}
+
+// diskStorm is a run with archives whose only faults, beside its liars, are those of disks.
+func diskStorm(seed uint64, log io.Writer) (result *Result, archived int) {
+	r, archives := newArchivingRun(seed, log)
 	for range 16 {
 		f, at := pick(r, diskFaults...), 50*ms+r.Upto(r.calmAt-100*ms)
 		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 3*time.Second)), r.calmAt-at-ms)

@@ -20,21 +20,35 @@ const traceBatches = 8192
 // tracing finds the batches in suspect stretches. Its pass over the index is no part of a round, so live batches do not
 // wait for it.
 type tracing struct {
-	busy     bool
-	waiting  []disklog.Stretch // for the next pass
-	suspects []disklog.Stretch // of this one: in order, and apart
-	cursor   []byte
-	// The archiver names a lost segment again each time that it comes by, and only the first time is news.
-	known []disklog.Stretch // in order, and apart
-	news  bool              // some of the open ones are
+	busy          bool
+	shards, pages suspects
+	cursor        []byte // nil between two passes
+	news          bool   // some of the open suspects are
 }
 
-func (t *tracing) open() bool { return len(t.waiting)+len(t.suspects) > 0 }
+// suspects are stretches of one log.
+type suspects struct {
+	waiting []disklog.Stretch // for the next pass
+	traced  []disklog.Stretch // by this one: in order, and apart
+	// The archiver names a lost segment again each time that it comes by, and only the first time is news.
+	known []disklog.Stretch // in order, and apart
+}
 
-// archived is a batch at a position in the archive.
+func (t *tracing) open() bool {
+	return t.cursor != nil || len(t.shards.waiting)+len(t.pages.waiting) > 0
+}
+
+func (t *tracing) add(to *suspects, stretches []disklog.Stretch) {
+	known := merge(slices.Concat(to.known, stretches))
+	t.news = (t.news && t.open()) || !slices.Equal(known, to.known)
+	to.known, to.waiting = known, append(to.waiting, stretches...)
+}
+
+// archived is a batch at a position in the archive. If the index has no such entry, it stands for the page of its slot.
 type archived struct {
 	root sig.Hash
 	at   disklog.Position
+	slot wire.Slot
 }
 
 // archiveFault reports whether the archive keeps the node from being ready.
@@ -50,12 +64,7 @@ func (n *Node) Movable(segment disklog.Segment) bool {
 }
 
 // Suspect implements disklog.Owner.
-func (n *Node) Suspect(stretches []disklog.Stretch) {
-	t := &n.tracing
-	known := merge(slices.Concat(t.known, stretches))
-	t.news = (t.news && t.open()) || !slices.Equal(known, t.known)
-	t.known, t.waiting = known, append(t.waiting, stretches...)
-}
+func (n *Node) Suspect(stretches []disklog.Stretch) { n.tracing.add(&n.tracing.shards, stretches) }
 
 // merge sorts stretches, and joins those that touch.
 func merge(stretches []disklog.Stretch) (merged []disklog.Stretch) {
@@ -76,44 +85,94 @@ func (n *Node) traceSuspects() {
 	if t.busy || n.books.broken || !t.open() || len(n.books.unread) >= traceBatches {
 		return
 	}
-	if t.busy = true; len(t.suspects) == 0 {
-		t.suspects, t.waiting, t.cursor = merge(t.waiting), nil, []byte{batchKeys}
-	}
-	suspects, from := t.suspects, t.cursor
-	var found []archived
-	var next []byte
-	n.readIndex(func(x *index) error {
-		return scan(x, from, batchKeys, func(key []byte, l location) bool {
-			if len(found) == traceBatches {
-				next = slices.Clone(key)
-				return false
-			}
-			i := sort.Search(len(suspects), func(i int) bool { return suspects[i].To > l.At })
-			if i < len(suspects) && suspects[i].Covers(l.At) {
-				found = append(found, archived{sig.Hash(key[1:]), l.At})
-			}
-			return true
-		})
-	}, func(err error) {
-		if t.busy = false; err != nil {
-			return
+	if t.busy = true; t.cursor == nil {
+		t.cursor = []byte{batchKeys}
+		for _, s := range []*suspects{&t.shards, &t.pages} {
+			s.traced, s.waiting = merge(s.waiting), nil
 		}
-		if n.books.unread, t.cursor = append(n.books.unread, found...), next; next == nil {
-			t.suspects = nil
+	}
+	step := &traceStep{shards: t.shards.traced, pages: t.pages.traced, log: n.pages}
+	from := t.cursor
+	n.readIndex(func(x *index) error { return step.run(x, from) }, func(err error) {
+		if t.busy = false; err == nil {
+			n.books.unread, t.cursor = append(n.books.unread, step.found...), step.next
 		}
 	})
 }
 
-// replace makes a debt of a batch that could not be read, unless it has a newer record. It returns the debt's slot, or
-// zero, and whether the debt is new.
+// traceStep goes through the batches, and then the pages, which may have taken some of them meanwhile.
+type traceStep struct {
+	shards, pages []disklog.Stretch
+	log           pageLog
+	found         []archived
+	next          []byte
+}
+
+func (s *traceStep) run(x *index, from []byte) error {
+	goesOn := func(key []byte) bool {
+		if len(s.found) == traceBatches {
+			s.next = slices.Clone(key)
+		}
+		return s.next == nil
+	}
+	if from[0] == batchKeys {
+		err := scan(x, from, batchKeys, func(key []byte, l location) bool {
+			if goesOn(key) && touched(s.shards, disklog.Stretch{From: l.At, To: l.At + 1}) {
+				s.found = append(s.found, archived{sig.Hash(key[1:]), l.At, l.Slot})
+			}
+			return s.next == nil
+		})
+		if from = []byte{pageKeys}; err != nil || s.next != nil {
+			return err
+		}
+	}
+	return scan(x, from, pageKeys, func(key []byte, r pageRef) bool {
+		if goesOn(key) && s.suspects(r) {
+			s.found = append(s.found, archived{slot: r.Slots.Until})
+		}
+		return s.next == nil
+	})
+}
+
+// suspects reads a page that points into a suspect segment, since it may have been made after the damage was mended.
+func (s *traceStep) suspects(r pageRef) bool {
+	if touched(s.pages, r.Record.Stretch()) {
+		return true
+	}
+	if !slices.ContainsFunc(r.Segments, func(in segments) bool {
+		return touched(s.shards, disklog.Stretch{From: (in.After + 1).Start(), To: (in.Until + 1).Start()})
+	}) {
+		return false
+	}
+	p, err := s.log.read(r.at())
+	return err != nil || slices.ContainsFunc(p.Batches, func(f located) bool { return touched(s.shards, disklog.Stretch{From: f.At, To: f.At + 1}) })
+}
+
+// touched reports whether a stretch overlaps any of some, which are in order and apart.
+func touched(by []disklog.Stretch, s disklog.Stretch) bool {
+	i := sort.Search(len(by), func(i int) bool { return by[i].To > s.From })
+	return i < len(by) && by[i].Overlaps(s)
+}
+
+func segmentsOf(s disklog.Stretch) segments {
+	return segments{After: max(s.From.Segment(), 1) - 1, Until: (s.To - 1).Segment()}
+}
+
+// replace makes a debt of a batch that could not be read, unless it has a newer record, or else doubts its page. It returns the
+// last slot that the node must make up for, or zero, and whether that is news.
 func (u *update) replace(a archived) (slot wire.Slot, isNew bool) {
 	l := u.location(a.root)
-	if l.At != a.at {
-		return 0, false
+	if l.Slot != 0 {
+		if l.At != a.at {
+			return 0, false
+		}
+		return l.Slot, u.owe(debt{slot: l.Slot, root: a.root})
 	}
-	if l.Slot == 0 { // it must not pay for what the overview will tell of
+	if l.At != 0 && l.At == a.at { // it must not pay for what the overview will tell of
 		u.unplace(a.root)
-		return 0, false
 	}
-	return l.Slot, u.owe(debt{slot: l.Slot, root: a.root})
+	if a.slot != 0 {
+		_, slot = u.doubtPages(slots{After: a.slot - 1, Until: a.slot})
+	}
+	return slot, slot != 0
 }

@@ -33,6 +33,9 @@ func (x *index) enterEra(n *wire.Network, end disklog.Position) error {
 	u := x.begin()
 	p := &u.checkpoint
 	if p.Head > kept {
+		lost := slots{After: kept, Until: p.Head}
+		u.doubtPages(lost)
+		p.Gaps = p.Gaps.Without(lost)
 		p.Head, p.HeadTime, p.HeadBlock, p.LastSlice = kept, 0, sig.Hash{}, 0
 		p.Unclaimed = max(p.Unclaimed, n.EraBegan())
 	}
@@ -95,6 +98,10 @@ func (n *Node) inPresentEra(at disklog.Position, l label) label {
 
 // Respond implements node.Respondent.
 func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
+	if !n.begun() {
+		answer(nil)
+		return
+	}
 	if ask, ok := question.(*wire.AskDebts); ok {
 		n.listDebts(ask.From, answer)
 		return

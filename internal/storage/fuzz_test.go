@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzIndex(f *testing.F) {
-	codectest.FuzzValues(f, new(checkpoint), new(location), new(debt), new(usage), new(label), new(piece))
+	codectest.FuzzValues(f, new(checkpoint), new(location), new(debt), new(usage), new(label), new(piece), new(page), new(pageRef))
 }
 
 func FuzzRecord(f *testing.F) {

@@ -10,10 +10,11 @@ import (
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
-const indexVersion = 3
+const indexVersion = 4
 
 // The first byte of each key. Lost debts sort before missed ones, and so are repaired first.
 const (
@@ -21,6 +22,7 @@ const (
 	checkpointKey = 'c'
 	lostKeys      = 'l' // slot, root: the header, if it is known
 	missedKeys    = 'm' // the same
+	pageKeys      = 'p' // last slot: pageRef
 	segmentKeys   = 's' // segment: usage
 )
 
@@ -30,10 +32,11 @@ type index struct {
 	store      kv.Store
 	checkpoint checkpoint
 	givenUp    func(debt) bool
+	hasGapFile *bool // nil until that is known
 }
 
 type checkpoint struct {
-	Head         wire.Slot        // each batch ordered up to here has a location or a debt
+	Head         wire.Slot        // each batch ordered up to here has a location, a page or a debt, unless it is in a gap
 	HeadTime     wire.Time        // zero if it is not known
 	HeadBlock    sig.Hash         // the same
 	LastSlice    wire.Slot        // up to Head
@@ -50,11 +53,15 @@ type checkpoint struct {
 
 	Era   wire.EraRank     // that the slots are of
 	EraAt disklog.Position // each record before this is of an earlier era
+
+	Gaps, Paged spans.Set[wire.Slot]       // up to Head, and no slot is in both
+	Unscanned   spans.Set[disklog.Segment] // archived, and may have records for the gaps
+	AdoptAt     disklog.Position           // each page before this has been adopted, or passed over
 }
 
 // marks is what the node has found out about itself, and must still know after a restart.
 type marks struct {
-	Rebuilding bool // it needs every batch up to the newest slot before it signs
+	Rebuilding bool // it needs every batch up to the newest slot before it is ready
 	Emptied    bool // it has lost batches that it signed for, and some may yet be ordered
 	Unswept    bool // a sweep is due
 	Doubted    bool // from when a record is not where the index says, until all are swept and rebuilt
@@ -104,6 +111,12 @@ func (p *checkpoint) Code(c *codec.Coder) {
 		p.HeadBlock.Code(c)
 		p.Era.Code(c)
 		codec.Uint(c, &p.EraAt)
+	}
+	if version > 3 {
+		p.Gaps.Code(c)
+		p.Paged.Code(c)
+		p.Unscanned.Code(c)
+		codec.Uint(c, &p.AdoptAt)
 	}
 }
 
@@ -158,8 +171,8 @@ func (p *checkpoint) owed() uint64 { return p.Lost + p.Missed }
 
 var errNewerIndex = errors.New("the storage index was written by a newer release; run that one")
 
-// openIndex opens the index. One that turns out to be new gets these marks, and has yet to scan the log up to end.
-func openIndex(cfg node.Config, end disklog.Position, m marks) (*index, error) {
+// openIndex opens the index. One that turns out to be new gets the checkpoint first.
+func openIndex(cfg node.Config, first checkpoint) (*index, error) {
 	store, err := cfg.OpenStore(indexName)
 	if err != nil {
 		return nil, ofIndex(err)
@@ -169,7 +182,7 @@ func openIndex(cfg node.Config, end disklog.Position, m marks) (*index, error) {
 	case getErr != nil:
 		err = ofIndex(getErr)
 	case value == nil:
-		x.checkpoint = checkpoint{From: end, ScanEnd: end, marks: m, Era: cfg.Network.EraRank()}
+		x.checkpoint = first
 		err = errors.Join(x.begin().commit(), x.flush())
 	case len(value) > 0 && value[0] > indexVersion:
 		err = errNewerIndex
@@ -234,9 +247,11 @@ func (x *index) scanSegments(visit func(disklog.Segment, usage) bool) error {
 	})
 }
 
-// complete is the slot up to which nothing is owed.
+// complete is the slot up to which nothing is owed, or in a gap.
 func (x *index) complete() (slot wire.Slot, err error) {
-	slot = x.checkpoint.Head
+	if slot = x.checkpoint.Head; len(x.checkpoint.Gaps) > 0 {
+		slot = x.checkpoint.Gaps[0].After
+	}
 	for _, kind := range []byte{lostKeys, missedKeys} {
 		if *x.checkpoint.debts(kind == lostKeys) > 0 {
 			err = errors.Join(err, x.scanDebts([]byte{kind}, func(d debt) bool {

@@ -83,6 +83,9 @@ func (n *Node) listDebts(from wire.Slot, answer func(wire.Message)) {
 	}
 	n.listingDebts = true
 	list := &wire.Debts{Through: n.books.checkpoint.Head}
+	if gaps := n.books.checkpoint.Gaps; len(gaps) > 0 {
+		list.Through = gaps[0].After
+	}
 	n.readIndex(func(x *index) error {
 		return errors.Join(x.listDebts(debt{slot: from, lost: true}, list), x.listDebts(debt{slot: from}, list))
 	}, func(err error) {

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/wire"
 )
 
 type metrics struct {
@@ -12,10 +13,12 @@ type metrics struct {
 	storedBytes, servedBytes, scrubbedBytes         prometheus.Counter
 	reindexes, scrubPasses, freedSegments           prometheus.Counter
 	syncs, unreadPieces, lostSegments               prometheus.Counter
+	adoptedPages                                    prometheus.Counter
 	refusals                                        *prometheus.CounterVec
 
 	slot, signing, diskFull, diskHung, lost, missed prometheus.Gauge
 	unsettled, unwrittenBytes, queuedReads, repairs prometheus.Gauge
+	gapSlots                                        prometheus.Gauge
 	// These have no value while the node is not current.
 	redundancy, lacking, critical *prometheus.GaugeVec
 
@@ -46,6 +49,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		reindexes:    family.Counter("reindexes", "Times that the index was found damaged, and made again."),
 		unreadPieces: family.Counter("unread_pieces", "Sections' shards that the archive lacked, or returned wrong."),
 		lostSegments: family.Counter("lost_segments", "Segments that a sweep found missing, short or replaced."),
+		adoptedPages: family.Counter("adopted_pages", "Pages in the archive that have taken the place of their batches in the index."),
 		syncs:        family.Counter("syncs", "Syncs of the shard log, each for a group of records."),
 		refusals:     family.CounterBy("cause", "refusals", "Stores answered without a receipt."),
 
@@ -55,6 +59,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		diskHung:       family.Gauge("disk_hung", "1 while writes to the shards or the index do not end."),
 		lost:           family.Gauge("lost_batches", "Ordered batches that the node signed for and lacks."),
 		missed:         family.Gauge("missed_batches", "Ordered batches that the node lacks and did not sign for."),
+		gapSlots:       family.Gauge("gap_slots", "Past slots whose batches the node has yet to account for."),
 		unsettled:      family.Gauge("unsettled_batches", "Batches that are not yet in the index, nor dropped."),
 		unwrittenBytes: family.Gauge("unwritten_bytes", "Bytes of records that wait for a sync."),
 		queuedReads:    family.Gauge("queued_reads", "Requests for shards that wait for the disk."),
@@ -87,6 +92,11 @@ func (n *Node) observe() {
 	}
 	m.lost.Set(float64(n.books.checkpoint.Lost))
 	m.missed.Set(float64(n.books.checkpoint.Missed))
+	var gapSlots wire.Slot
+	for _, gap := range n.books.checkpoint.Gaps {
+		gapSlots += gap.Until - gap.After
+	}
+	m.gapSlots.Set(float64(gapSlots))
 	m.unsettled.Set(float64(len(n.intake.inLog)))
 	m.unwrittenBytes.Set(float64(n.writer.PendingBytes()))
 	m.queuedReads.Set(float64(len(n.server.queue)))

@@ -51,7 +51,7 @@ func TestRepairSlowsDownWhileSlotsAreLate(t *testing.T) {
 	r.nodes[0].Wipe()
 	start := r.Elapsed()
 	require.NoError(t, r.nodes[0].Start())
-	for !r.core(0).standing.signing && r.Elapsed()-start < 2*time.Second {
+	for !r.core(0).rebuilt() && r.Elapsed()-start < 2*time.Second {
 		r.load(slotEvery)
 	}
 	require.InEpsilon(t, leastRepairRate, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
@@ -76,6 +76,6 @@ func TestRepairReadsEachRecordOfAPeerOnce(t *testing.T) {
 	}
 	r.nodes[0].Wipe()
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitSigning(time.Second, 0)
+	r.awaitRebuilt(time.Second, 0)
 	require.Equal(t, batches*int(network.CodingFor(0).Needed), reads)
 }

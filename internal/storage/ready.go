@@ -14,7 +14,7 @@ func (n *Node) diskFull() bool {
 	return n.writer.Full() || n.room.Full() || (!n.books.broken && n.index.store.Full())
 }
 
-// diskHung leaves out the rounds that read all of the index or a part of the archive, in which the node does not sign.
+// diskHung leaves out the rounds that read all of the index or of the disk.
 func (n *Node) diskHung() bool {
 	k := &n.books
 	return !n.diskFull() && (n.writer.Stalled() || (k.running != nil && k.waited > roundHangsAfter && !n.damaged()))
@@ -26,8 +26,12 @@ func (n *Node) Ready() bool {
 	return n.standing.introduced && n.readyOnceHeard()
 }
 
+func (n *Node) takesPart() bool {
+	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung()
+}
+
 func (n *Node) readyOnceHeard() bool {
-	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() &&
+	return n.takesPart() && n.accounted() &&
 		n.rebuilt() && n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
 }
 
@@ -44,5 +48,6 @@ func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
 	return &wire.Fitness{
 		Request: m.Request, Fit: able && heard, Unheard: able && !heard,
 		ArchiveFault: n.archiveFault(), ArchiveCrowded: n.archiver.Crowded(),
+		Backfilling: heard && n.takesPart() && !n.rebuilt(),
 	}
 }

@@ -74,7 +74,7 @@ func TestManyLostBatchesAndSilentNodesDoNotStopTheSigners(t *testing.T) {
 		n.Wipe()
 		require.NoError(t, n.Start())
 	}
-	r.awaitSigning(2*giveUpAfter, span(0, 9)...)
+	r.awaitSigning(2*warnAfter, span(0, 9)...)
 	require.False(t, r.core(0).Ready())
 }
 

@@ -47,11 +47,66 @@ func openPiece(p pieceAt, data []byte) (piece, error) {
 	return shards, nil
 }
 
+func (c *recalls) hasRoom(sender wire.NodeID) bool {
+	return c.total < maxRecalling && c.waiting[sender] < maxRecallingPerSender && c.Queued() < maxQueuedPieces
+}
+
+func (c *recalls) count(sender wire.NodeID, requests int) {
+	c.total, c.waiting[sender] = c.total+requests, c.waiting[sender]+requests
+}
+
+// recallPages queues a read again once its pages have told where its batches are. The sections of a page that fails stay busy.
+func (n *Node) recallPages(r *read) {
+	pages := n.pages.recaller
+	mayWait, missing := n.recalls.hasRoom(r.from) && pages != nil && pages.Queued() < maxQueuedPieces, 1
+	arrived := func() {
+		if missing--; missing == 0 {
+			n.recalls.count(r.from, -1)
+			r.paged, r.located = nil, true
+			n.queueRead(r)
+		}
+	}
+	n.recalls.count(r.from, 1)
+	defer arrived()
+	for _, want := range r.paged {
+		name := r.ask.Sections[want.section]
+		take := func(p *page) {
+			r.known[want.section], r.answers[want.section].Cause = p.locate(name.Slot, name.Batch), 0
+		}
+		if r.answers[want.section].Cause = wire.StorageBusy; !mayWait {
+			continue
+		}
+		if p, ok := pages.Kept(want.pageAt); ok {
+			take(p)
+			continue
+		}
+		missing++
+		pages.Recall(want.pageAt, func(p *page, err error) {
+			if err == nil {
+				take(p)
+			} else {
+				n.noteUnread(archived{slot: name.Slot}, err)
+			}
+			arrived()
+		})
+	}
+	if mayWait {
+		pages.Start()
+	}
+}
+
+// noteUnread takes the error of a read from the archive.
+func (n *Node) noteUnread(a archived, err error) {
+	if k := &n.books; disklog.IsDamage(err) && len(k.unread) < maxDamages {
+		k.unread = append(k.unread, a)
+		n.metrics.unreadPieces.Inc()
+	}
+}
+
 // recall completes a read whose pieces are partly in the archive. Those that fail stay busy.
 func (n *Node) recall(r *read) {
 	c := &n.recalls
-	mayWait := c.total < maxRecalling && c.waiting[r.from] < maxRecallingPerSender && c.Queued() < maxQueuedPieces
-	missing, shed := 0, false
+	mayWait, missing, shed := c.hasRoom(r.from), 0, false
 	for _, want := range r.archived {
 		if shards, ok := c.Kept(want.pieceAt); ok {
 			r.answers[want.section] = wire.ShardAnswer{Shards: shards}
@@ -65,12 +120,11 @@ func (n *Node) recall(r *read) {
 		c.Recall(want.pieceAt, func(shards piece, err error) {
 			if err == nil {
 				r.answers[want.section] = wire.ShardAnswer{Shards: shards}
-			} else if k := &n.books; disklog.IsDamage(err) && len(k.unread) < maxDamages {
-				k.unread = append(k.unread, want.archived)
-				n.metrics.unreadPieces.Inc()
+			} else {
+				n.noteUnread(want.archived, err)
 			}
 			if missing--; missing == 0 {
-				c.total, c.waiting[r.from] = c.total-1, c.waiting[r.from]-1
+				c.count(r.from, -1)
 				n.reply(r)
 			}
 		})
@@ -82,6 +136,6 @@ func (n *Node) recall(r *read) {
 		n.reply(r)
 		return
 	}
-	c.total, c.waiting[r.from] = c.total+1, c.waiting[r.from]+1
+	c.count(r.from, 1)
 	c.Start()
 }

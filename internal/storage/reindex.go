@@ -12,16 +12,11 @@ import (
 	"harborline.example/harborline/internal/node"
 )
 
-// The index can be made again from the log and the overview, with no shard fetched. First rounds scan the log, and
-// enter each record as unclaimed: it is served, but counts as never ordered. Then the overview is read from its
-// start, which claims the records that were ordered and makes debts of what is missing. Both stages are in the
-// checkpoint, so they take bounded memory and go on after a crash.
+// The index can be made again from the log and the overview, with no shard fetched. First rounds scan the segments on the
+// disk, and enter each record as unclaimed: it is served, but counts as never ordered. Then the overview is read from its
+// start, which claims the records that were ordered and makes debts of what is missing. The archive is left to the backfill.
 
-const (
-	indexName = "index"
-	// scanPatience is how long the scan waits for an archive that is down.
-	scanPatience = 10 * time.Second
-)
+const indexName = "index"
 
 // scanning reports whether part of the log has yet to be entered in a new index.
 func (p *checkpoint) scanning() bool { return p.ScanAt < p.ScanEnd }
@@ -29,38 +24,52 @@ func (p *checkpoint) scanning() bool { return p.ScanAt < p.ScanEnd }
 // reindexing reports whether an unclaimed record may still turn out to be ordered.
 func (p *checkpoint) reindexing() bool { return p.scanning() || p.Head < p.Unclaimed }
 
-// newIndex replaces the index, which may be nil, with one that has yet to scan the log up to end.
-func newIndex(cfg node.Config, old *index, end disklog.Position, m marks) (*index, error) {
+// firstCheckpoint is that of a new index.
+func (n *Node) firstCheckpoint(m marks) checkpoint {
+	end, onDisk := n.books.written, firstOnDisk(n.log)
+	p := checkpoint{From: end, ScanEnd: end, marks: m, Era: n.cfg.Network.EraRank()}
+	if n.cfg.Archiving.Archive != nil {
+		p.ScanAt, p.Unscanned = min(onDisk.Start(), end), p.Unscanned.With(segments{Until: onDisk - 1})
+	}
+	return p
+}
+
+// newIndex replaces the index, which may be nil.
+func newIndex(cfg node.Config, old *index, first checkpoint) (*index, error) {
 	if old != nil {
 		_ = old.store.Close() // it is known to be damaged
 	}
 	if err := removeIndex(cfg); err != nil {
 		return nil, err
 	}
-	return openIndex(cfg, end, m)
+	return openIndex(cfg, first)
 }
 
 func removeIndex(cfg node.Config) error {
 	return cmp.Or(cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, indexName)), durable.SyncDir(cfg.FS, cfg.Dir))
 }
 
-// scanLog enters the next stretch of the log, or as much as can be read for now. Once it is impatient, it passes over
-// an archive that is down. The overview makes debts of what it leaves out, and salvage comes back to that.
-func (n *Node) scanLog(u *update, impatient bool) (stalled error) {
+// scanLog enters the next stretch of the log. If that has left the disk meanwhile and cannot be read, it becomes unscanned.
+func (n *Node) scanLog(u *update) error {
 	p := &u.checkpoint
 	s := n.newStep(p.ScanAt, p.ScanEnd, upkeepStepBytes)
-	stalled = s.read(n.log.WithArchive(), func(e disklog.Entry, l label) error {
-		u.place(l.Root, location{e.At, contents{Extents: l.Extents}})
+	err := s.read(n.log.WithArchive(), func(e disklog.Entry, l label) error {
+		u.place(l.Root, unclaimed(e.At, l).location)
 		u.usage(e.At).Dead += uint64(l.bytes())
 		p.End, p.Unclaimed = max(p.End, e.At+1), max(p.Unclaimed, l.LastSlot, l.Slot)
 		return nil
 	})
 	u.markDamaged(s.damages)
-	if p.ScanAt = s.at; impatient && errors.Is(stalled, disklog.ErrUnreachable) {
+	if p.ScanAt = s.at; errors.Is(err, disklog.ErrUnreachable) {
 		p.ScanAt = nextOnDisk(n.log, s.at, s.end)
+		p.Unscanned = p.Unscanned.With(segments{After: max(s.at.Segment(), 1) - 1, Until: p.ScanAt.Segment() - 1})
 		return nil
 	}
-	return stalled
+	return err
+}
+
+func unclaimed(at disklog.Position, l label) located {
+	return located{l.Root, location{at, contents{Extents: l.Extents}}}
 }
 
 // nextOnDisk is the start of the first segment on the disk past a position, or end if that is sooner.
@@ -71,18 +80,6 @@ func nextOnDisk(log *disklog.Log, past, end disklog.Position) disklog.Position {
 		}
 	}
 	return end
-}
-
-// noteScan takes what kept a round's scan from going on, or nil.
-func (n *Node) noteScan(stalled error) {
-	switch k := &n.books; {
-	case stalled != nil && k.stalledAt.IsZero():
-		k.stalledAt = n.cfg.Now()
-		n.cfg.Log.Warn("the new index waits for shards that cannot be read; if the archive stays away, "+
-			"its batches are rebuilt from the other nodes", "error", stalled)
-	case stalled == nil:
-		k.stalledAt = time.Time{}
-	}
 }
 
 // claim makes an unclaimed record that of an ordered batch.
@@ -140,9 +137,9 @@ func (n *Node) replaceIndex() {
 		return
 	}
 	k.running = new(round)
-	fresh, end, m := n.index, k.written, marks{Rebuilding: true, Emptied: n.standing.emptied}
+	fresh, first := n.index, n.firstCheckpoint(marks{Rebuilding: true, Emptied: n.standing.emptied})
 	var err error
-	n.cfg.Work(func() { fresh, err = newIndex(n.cfg, fresh, end, m) }, func() {
+	n.cfg.Work(func() { fresh, err = newIndex(n.cfg, fresh, first) }, func() {
 		if n.index = fresh; err != nil {
 			n.cfg.Stop(indexError(err))
 			return
@@ -152,7 +149,10 @@ func (n *Node) replaceIndex() {
 		}
 		clear(n.repairs.byRoot)
 		n.repairs.cursor, n.repairs.queue, n.upkeep = nil, nil, upkeep{settled: n.upkeep.settled}
-		n.tracing, n.sweep, n.salvage = tracing{}, sweep{}, salvage{}
+		if n.backfill.pager != nil {
+			n.backfill.pager.Cancel()
+		}
+		n.tracing, n.sweep, n.salvage, n.backfill = tracing{}, sweep{}, salvage{}, new(backfill)
 		n.standing.rebuildTo = max(n.standing.rebuildTo, 1)
 		n.standing.newest = max(n.standing.newest, n.follower.Head())
 		*k = books{written: k.written, checkpoint: fresh.checkpoint, replaced: true}
@@ -163,7 +163,7 @@ func (n *Node) replaceIndex() {
 
 // rereadOverview starts the overview again for a new index. The follower stays paused while the log is scanned.
 func (n *Node) rereadOverview() {
-	n.standing.placed, n.standing.answered = false, nil
+	n.standing.placed, n.standing.answered, n.books.awaitsLeap = false, nil, n.books.checkpoint.newOverArchive()
 	n.follower.Skip(n.seatAdded())
 	n.pace()
 	n.settle()

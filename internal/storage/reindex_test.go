@@ -117,7 +117,7 @@ func TestANewIndexStillKnowsWhatIsOwed(t *testing.T) {
 	r.cutRepair()
 	require.NoError(t, r.nodes[0].Start())
 	r.load(2 * time.Second)
-	require.Zero(t, r.metric(0, "receipts_total"))
+	r.requireSignsUncounted()
 	r.Filter = nil
 	r.awaitReady(2*time.Second, 0)
 	r.readBack(0, 1, 2, 3)

@@ -14,7 +14,9 @@ type reliance struct {
 }
 
 // archiveHolds reports whether the archive can be taken to hold all that the index looks for there.
-func (n *Node) archiveHolds() bool { return n.archiver.Vouches() || n.reliance.spared }
+func (n *Node) archiveHolds() bool {
+	return n.pagesHold() && (n.archiver.Vouches() || (n.reliance.spared && len(n.books.checkpoint.Paged) == 0))
+}
 
 // reviewReliance looks for one batch that is not on the disk.
 func (n *Node) reviewReliance() {

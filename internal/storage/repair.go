@@ -22,8 +22,8 @@ const (
 	graceTicks = 3
 	// A repair that is stuck for stuckAfter makes way for queued ones. Its debt comes round again.
 	stuckAfter = 3 * time.Second
-	// A node whose rebuild has been stuck for giveUpAfter signs again, and goes on trying.
-	giveUpAfter = 5 * time.Second
+	// A node whose rebuild has been stuck for warnAfter says so, and goes on trying.
+	warnAfter = 5 * time.Second
 )
 
 // repairs pays debts. It goes round and round the index, and holds only a window of them in memory.
@@ -35,8 +35,9 @@ type repairs struct {
 	bytes  uint64
 
 	headers headerAsks
-	// gained is when a debt that keeps the node from signing was last paid, or on its way to that.
+	// gained is when a debt that keeps the node from being ready was last paid, or on its way to that.
 	gained time.Time
+	paid   time.Time // any debt, last
 	// refused says that since then such a debt was asked of all nodes in vain. Others may only be waiting their turn.
 	refused bool
 
@@ -151,9 +152,10 @@ func (n *Node) fetch(job *repair) {
 	n.repairs.bytes += job.header.Length()
 	n.repairs.pace.charge(job.header, n.cfg.Now())
 	job.pieces, job.missing = make([]piece, len(job.header.Sections)), len(job.header.Sections)
+	batch := retrieval.Batch{Slot: job.slot, Root: job.root, Coding: job.header.Coding}
 	for i, ref := range job.header.Sections {
 		job.wants = append(job.wants,
-			n.fetcher.FetchShard(job.root, job.header.Coding, ref, func(hold []wire.IndexedShard) {
+			n.fetcher.FetchShard(batch, ref, func(hold []wire.IndexedShard) {
 				job.pieces[i] = hold
 				if job.missing--; job.missing == 0 {
 					n.finishRepair(job)
@@ -174,20 +176,20 @@ func (n *Node) pay(d debt, encode func(*label) []byte) {
 		return
 	}
 	r := &n.repairs
-	if n.needs(d) {
+	if r.paid = n.cfg.Now(); n.needs(d) {
 		r.gained, r.refused = n.cfg.Now(), false
 	}
 	b := &batch{label: label{Root: d.root, contents: contents{Slot: d.slot, Signed: d.lost}}}
 	n.keep(b, encode(&b.label), func() {
 		n.metrics.repaired.Inc()
 		n.startRepairs()
-		if !n.standing.signing && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
-			n.settle() // this may have been all that kept the node from signing
+		if n.standing.rebuildTo != 0 && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
+			n.settle() // this may have been all that kept the node from being ready
 		}
 	})
 }
 
-// needs reports whether a debt keeps the node from signing.
+// needs reports whether a debt keeps the node from being ready.
 func (n *Node) needs(d debt) bool { return d.lost || d.slot <= n.standing.rebuildTo }
 
 func (r *repairs) end(job *repair) {
@@ -218,8 +220,8 @@ func (n *Node) reviewRepairs() {
 	}
 	if (served && !r.refused) || (!needed && !blocked) || !n.hearsQuorum() {
 		r.gained, r.refused = now, false
-	} else if needed && now.Sub(r.gained).Abs() > giveUpAfter {
-		n.giveUp()
+	} else if needed && now.Sub(r.gained).Abs() > warnAfter {
+		n.warnOfStuckRebuild()
 	}
 	n.reviewHeaders()
 	n.startRepairs()

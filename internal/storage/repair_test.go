@@ -26,7 +26,7 @@ func (r *rig) cutRepair() {
 	}
 }
 
-func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
+func TestALostDiskIsRebuiltBeforeItsNodeCounts(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(*sim.Node, *sim.Disk){
 		"wiped":   func(n *sim.Node, _ *sim.Disk) { n.Wipe() },
@@ -48,7 +48,7 @@ func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
 			require.NoError(t, r.nodes[0].Start())
 			require.Equal(t, wire.StorageCatchingUp, r.ask(0, signed).Cause)
 			r.load(5 * time.Second)
-			require.Zero(t, r.metric(0, "receipts_total"))
+			r.requireSignsUncounted()
 			require.Equal(t, wire.StorageCatchingUp, r.ask(0, signed).Cause)
 			require.Equal(t, 11, r.metric(5, "least_redundancy"))
 
@@ -117,7 +117,7 @@ func TestRepairKeepsToItsBudget(t *testing.T) {
 	}
 	start := r.Elapsed()
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitSigning(time.Second, 0)
+	r.awaitRebuilt(time.Second, 0)
 	require.InEpsilon(t, mostRepairRate, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
 	require.Zero(t, r.core(0).books.checkpoint.owed())
 	r.awaitReady(peerSilence+2*tickEvery-(r.Elapsed()-start), 0) // the three that are down may hold open batches

@@ -243,7 +243,7 @@ func (r *rig) load(d time.Duration) {
 func (r *rig) ask(i int, b *sent) wire.ShardAnswer {
 	id := r.nodes[i].ID
 	delete(r.answers, id)
-	r.reader.Send(&wire.AskShards{Sections: []wire.SectionName{{Batch: b.root, Chain: 1}}}, id)
+	r.reader.Send(&wire.AskShards{Sections: []wire.SectionName{{Slot: b.slot, Batch: b.root, Chain: 1}}}, id)
 	require.True(r.t, r.RunUntil(time.Second, func() bool { return r.answers[id] != nil }))
 	return r.answers[id].Answers[0]
 }
@@ -261,7 +261,7 @@ func (r *rig) readBack(from ...int) {
 		for i, ref := range b.stores[0].Header.Sections {
 			if b.slot != 0 {
 				open++
-				r.fetcher.Fetch(b.root, r.Network.CodingFor(0), ref, func(data []byte) {
+				r.fetcher.Fetch(retrieval.Batch{Slot: b.slot, Root: b.root, Coding: r.Network.CodingFor(0)}, ref, func(data []byte) {
 					require.Equal(r.t, b.sections[i].Data, data)
 					open--
 				})
@@ -279,6 +279,18 @@ func (r *rig) awaitReady(limit time.Duration, nodes ...int) { r.await(limit, nod
 
 func (r *rig) awaitSigning(limit time.Duration, nodes ...int) {
 	r.await(limit, nodes, func(n *Node) bool { return n.standing.signing && !n.diskFull() })
+}
+
+func (r *rig) awaitRebuilt(limit time.Duration, nodes ...int) {
+	r.await(limit, nodes, func(n *Node) bool { return n.standing.signing && n.rebuilt() })
+}
+
+// requireSignsUncounted requires that the first node signs, and neither says nor lets others think that it has the past.
+func (r *rig) requireSignsUncounted() {
+	require.Positive(r.t, r.metric(0, "receipts_total"))
+	require.False(r.t, r.core(0).Ready())
+	require.False(r.t, r.fit(0))
+	require.Less(r.t, r.redundancy(), 12)
 }
 
 func (r *rig) await(limit time.Duration, nodes []int, holds func(*Node) bool) {

@@ -101,7 +101,7 @@ func (n *Node) search() {
 		return step.read(n.log.WithArchive(), func(e disklog.Entry, l label) error {
 			held, err := x.locate(l.Root)
 			if err == nil && held.At == 0 {
-				found = append(found, located{l.Root, location{e.At, contents{Extents: l.Extents}}})
+				found = append(found, unclaimed(e.At, l))
 			}
 			return err
 		})
@@ -122,5 +122,6 @@ func (n *Node) search() {
 func (u *update) recover(f located) {
 	if u.location(f.root).At == 0 {
 		u.place(f.root, f.location)
+		u.checkpoint.End = max(u.checkpoint.End, f.At+1)
 	}
 }

@@ -30,7 +30,9 @@ type server struct {
 type read struct {
 	from     wire.NodeID
 	ask      *wire.AskShards
-	known    []location // by section: from the intake, or zero
+	known    []location  // by section: from a page or the intake, or zero
+	paged    []askedPage // answered as busy, until they are recalled
+	located  bool        // its pages have been recalled
 	answers  []wire.ShardAnswer
 	bytes    int
 	damages  []damage
@@ -43,14 +45,24 @@ type askedPiece struct {
 	pieceAt
 }
 
+// askedPage is the page that would have the batch of one of a request's sections.
+type askedPage struct {
+	section int
+	pageAt
+}
+
 func (n *Node) serve(from wire.NodeID, m *wire.AskShards) {
 	s := &n.server
 	if n.books.broken || len(s.queue) >= maxQueued || s.queued[from] >= maxQueuedPerSender {
 		n.shed(from, m)
 		return
 	}
-	s.queue = append(s.queue, &read{from: from, ask: m})
-	s.queued[from]++
+	n.queueRead(&read{from: from, ask: m, known: make([]location, len(m.Sections)), answers: make([]wire.ShardAnswer, len(m.Sections))})
+}
+
+func (n *Node) queueRead(r *read) {
+	n.server.queue = append(n.server.queue, r)
+	n.server.queued[r.from]++
 	n.startReads()
 }
 
@@ -65,7 +77,6 @@ func (n *Node) startReads() {
 		r := s.queue[0]
 		s.queue[0], s.queue = nil, s.queue[1:]
 		s.queued[r.from]--
-		r.known = make([]location, len(r.ask.Sections))
 		for i, name := range r.ask.Sections {
 			if b := n.intake.recent[name.Batch]; b != nil {
 				r.known[i] = b.location()
@@ -78,26 +89,21 @@ func (n *Node) startReads() {
 
 // run is a read's Work. Pieces that lie side by side take one read of the disk, since repair asks for whole records.
 func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err error) {
-	r.answers = make([]wire.ShardAnswer, len(r.ask.Sections))
+	if err := r.locate(x); err != nil || len(r.paged) > 0 {
+		return err
+	}
 	var adjacent []askedPiece
 	for i, name := range r.ask.Sections {
 		if r.bytes >= maxAnswerBytes {
 			r.answers[i].Cause = wire.StorageBusy
 			continue
 		}
-		if i > 0 && name.Batch == r.ask.Sections[i-1].Batch {
-			r.known[i] = r.known[i-1]
-		} else if r.known[i].At == 0 {
-			if r.known[i], err = x.locate(name.Batch); err != nil {
-				return err
-			}
-		}
 		offset, size := r.known[i].find(name.Chain)
 		if size == 0 {
-			r.answers[i].Cause = lacking
+			r.answers[i].Cause = cmp.Or(r.answers[i].Cause, lacking)
 			continue
 		}
-		p := askedPiece{i, pieceAt{archived{name.Batch, r.known[i].At}, offset, size}}
+		p := askedPiece{i, pieceAt{archived{name.Batch, r.known[i].At, cmp.Or(r.known[i].Slot, name.Slot)}, offset, size}}
 		if last := len(adjacent) - 1; last >= 0 && adjacent[last].Stretch().To != p.Stretch().From {
 			r.readAdjacent(log, adjacent)
 			adjacent = adjacent[:0]
@@ -110,7 +116,35 @@ func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err e
 	return r.dropKnownDamages(x)
 }
 
-// dropKnownDamages leaves out the batches that are debts already, since each report keeps the node from signing.
+// locate finds each section's batch in the index, or else its page.
+func (r *read) locate(x *index) (err error) {
+	var last pageAt
+	for i, name := range r.ask.Sections {
+		if i > 0 && name.Batch == r.ask.Sections[i-1].Batch && r.known[i].At == 0 {
+			r.known[i] = r.known[i-1]
+		} else if r.known[i].At == 0 {
+			if r.known[i], err = x.locate(name.Batch); err != nil {
+				return err
+			}
+		}
+		if r.known[i].At != 0 || r.located || name.Slot == 0 {
+			continue
+		}
+		if !last.slots.Has(name.Slot) {
+			refs, err := x.pagesOf(slots{After: name.Slot - 1, Until: name.Slot})
+			if err != nil {
+				return err
+			} else if len(refs) == 0 {
+				continue
+			}
+			last = refs[0].at()
+		}
+		r.paged = append(r.paged, askedPage{i, last})
+	}
+	return nil
+}
+
+// dropKnownDamages leaves out the batches that are debts already, since each report keeps the node from being ready.
 func (r *read) dropKnownDamages(x *index) (err error) {
 	r.damages = slices.DeleteFunc(r.damages, func(d damage) bool {
 		l, locateErr := x.locate(*d.root)
@@ -155,6 +189,8 @@ func (r *read) answer(p askedPiece, shards piece, err error) wire.ShardAnswer {
 func (n *Node) finishRead(r *read, err error) {
 	if n.server.reading--; err != nil {
 		n.shed(r.from, r.ask)
+	} else if len(r.paged) > 0 {
+		n.recallPages(r)
 	} else {
 		n.report(r.damages)
 		n.recall(r)

@@ -27,9 +27,13 @@ type books struct {
 	ordered []debt // since the last round, whether or not the node has them
 	doubts  int    // of those and of the running round's: the signed ones that were not in the intake
 	damages []damage
-	unread  []archived       // that the archive did not return, or a sweep did not find
-	found   []located        // by salvage
-	written disklog.Position // past the last durable record
+	unread  []archived // that the archive did not return, or a sweep did not find
+	found   []located  // by salvage
+	changes []change
+	// awaitsLeap says that the node takes no slot before it has leapt, since it would fetch what its archive has.
+	awaitsLeap bool
+	leaptTo    wire.Slot
+	written    disklog.Position // past the last durable record
 
 	running   *round
 	failed    bool // the running round, which is tried again at the next tick
@@ -43,10 +47,16 @@ type books struct {
 	checkpoint checkpoint
 	complete   wire.Slot
 
-	broken    bool      // the index has failed, and is about to be replaced
-	replaced  bool      // since the start
-	warnedAt  time.Time // of an error that is no damage
-	stalledAt time.Time // since when the scan of the log has not moved, or zero
+	broken   bool      // the index has failed, and is about to be replaced
+	replaced bool      // since the start
+	warnedAt time.Time // of an error that is no damage
+}
+
+// change is a part of a round. Each of its fields may be nil.
+type change struct {
+	ordered []debt        // of which the intake must learn first
+	apply   func(*update) // in the round's Work, and again if that is repeated
+	applied func()
 }
 
 // round is one change of the index, and the reads that must see it.
@@ -57,9 +67,10 @@ type round struct {
 	damages       []damage
 	unread        []archived
 	found         []located
+	changes       []change
+	life          wire.Slot // of a batch
 	marks         marks
 	sure          bool // no batch that was signed before the start can still be ordered
-	impatient     bool // the scan of the log has waited long enough
 	head          wire.Slot
 	headMark      follower.Mark
 	from, scrubAt disklog.Position
@@ -72,7 +83,6 @@ type round struct {
 	damaged      int
 	doubted      bool      // one of unread has become a debt
 	unreadTo     wire.Slot // the last of their debts
-	stalled      error     // what the scan of the log waits for
 	dropErr      error
 	freed        bool // the emptied segment
 	complete     wire.Slot
@@ -83,24 +93,16 @@ type round struct {
 
 func (n *Node) deliver(p *wire.ProvenSlice) {
 	k := &n.books
-	if k.checkpoint.scanning() {
+	if k.checkpoint.scanning() || k.awaitsLeap {
 		return
 	}
 	n.gathering.load.Observe(&p.Header, p.Slice.Batches, n.cfg.Network.Params)
 	n.repairs.pace.observe(p, n.cfg.Network.Params.SlotInterval(), k.checkpoint.owed() > 0, n.cfg.Now())
-	for i := range p.Slice.Batches {
-		ordered := &p.Slice.Batches[i]
-		if coding := ordered.Header.Coding; coding.Group != n.group || n.position >= coding.Shards {
-			continue // it is another group's, or was coded before this seat was added
-		}
-		n.peers.loaded = max(n.peers.loaded, p.Header.Slot)
-		signed := slices.Contains(ordered.Signers, n.position)
-		d := debt{slot: p.Header.Slot, root: ordered.Root, lost: signed, header: &ordered.Header}
-		k.ordered = append(k.ordered, d)
-		if b := n.intake.recent[ordered.Root]; signed && (b == nil || b.at == 0) {
+	for _, d := range n.batchesIn(p) {
+		n.peers.loaded, k.ordered = max(n.peers.loaded, d.slot), append(k.ordered, d)
+		if b := n.intake.recent[d.root]; d.lost && (b == nil || b.at == 0) {
 			k.doubts++
-			n.foundLoss(d.slot)
-			n.standing.emptied = n.standing.emptied || (!k.checkpoint.reindexing() && n.heldSeatAt(d.slot))
+			n.lostReceipt(d.slot)
 		}
 	}
 	n.judge()
@@ -108,6 +110,17 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 		n.settle()
 	}
 	n.pace()
+}
+
+// batchesIn returns this seat's batches of an overview.
+func (n *Node) batchesIn(p *wire.ProvenSlice) (own []debt) {
+	for i := range p.Slice.Batches {
+		b := &p.Slice.Batches[i]
+		if coding := b.Header.Coding; coding.Group == n.group && n.position < coding.Shards { // or the seat was added later
+			own = append(own, debt{slot: p.Header.Slot, root: b.Root, lost: slices.Contains(b.Signers, n.position), header: &b.Header})
+		}
+	}
+	return own
 }
 
 // pace also stops following before the debts of a node with a full disk use up its reserve.
@@ -128,7 +141,7 @@ func (n *Node) adopt(d debt) *batch {
 func (n *Node) calm() bool {
 	k := &n.books
 	return n.standing.signing && k.checkpoint.Missed == 0 && len(k.unread) == 0 && n.upkeep.emptied == 0 &&
-		!k.awaited && n.standing.rebuildTo == 0
+		!k.awaited && n.standing.rebuildTo == 0 && k.checkpoint.Lost == 0 && len(k.changes) == 0
 }
 
 // settle starts a round, or has one follow the one that is running.
@@ -149,7 +162,7 @@ func (n *Node) settle() {
 	}
 	k.awaited = false
 	r := n.plan()
-	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+r.doubts > 0 ||
+	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+len(r.changes)+r.doubts > 0 ||
 		r.emptied != 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
@@ -205,10 +218,15 @@ func (n *Node) plan() *round {
 		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), sure: n.sure(),
 		headMark:     n.follower.Mark(),
 		writeOffFrom: n.nextWriteOff(),
-		impatient:    !k.stalledAt.IsZero() && n.cfg.Now().Sub(k.stalledAt).Abs() > scanPatience,
+		changes:      k.changes, life: n.cfg.Network.Params.BatchLife,
 	}
-	if k.checkpoint.scanning() {
+	if k.checkpoint.scanning() || k.awaitsLeap {
 		r.head, r.headMark = 0, follower.Mark{}
+	}
+	for _, c := range r.changes {
+		for _, d := range c.ordered {
+			n.adopt(d)
+		}
 	}
 	for _, d := range k.ordered {
 		if b := n.adopt(d); b == nil || b.at == 0 {
@@ -216,7 +234,7 @@ func (n *Node) plan() *round {
 		}
 	}
 	r.unread, r.found, k.unread, k.found = k.unread, k.found, nil, nil
-	k.ordered, k.damages = nil, nil
+	k.ordered, k.damages, k.changes = nil, nil, nil
 	n.intake.inLog = slices.DeleteFunc(n.intake.inLog, func(b *batch) bool {
 		switch {
 		case b.at == 0:
@@ -249,7 +267,9 @@ func (n *Node) run(r *round) (err error) {
 	}
 	u := x.begin()
 	if x.checkpoint.scanning() {
-		r.stalled = n.scanLog(u, r.impatient)
+		if err := n.scanLog(u); err != nil {
+			return err
+		}
 	}
 	if err := r.enter(u); err != nil {
 		return err
@@ -268,6 +288,7 @@ func (n *Node) run(r *round) (err error) {
 	if r.freed {
 		r.dropErr = n.log.Drop(r.emptied) // if it stays, it is found wasteful again
 	}
+	x.keepGapFile(n.cfg)
 	r.complete, err = x.complete()
 	return errors.Join(err, r.load.run(x))
 }
@@ -275,11 +296,7 @@ func (n *Node) run(r *round) (err error) {
 func (r *round) enter(u *update) error {
 	r.writeOffNext = u.writeOff(r.writeOffFrom)
 	for _, d := range r.debts {
-		if l := u.location(d.root); l.At == 0 {
-			u.owe(d)
-		} else if l.Slot == 0 {
-			u.claim(d, l)
-		}
+		u.order(d)
 	}
 	for _, a := range r.unread {
 		slot, isNew := u.replace(a)
@@ -288,11 +305,21 @@ func (r *round) enter(u *update) error {
 	for _, f := range r.found {
 		u.recover(f)
 	}
+	for _, c := range r.changes {
+		if c.apply != nil {
+			c.apply(u)
+		}
+	}
 	for i := range r.held {
 		u.hold(r.held[i].Root, r.held[i].location())
 	}
 	for i := range r.dropped {
-		u.usage(r.dropped[i].at).Dead += uint64(r.dropped[i].bytes())
+		b := &r.dropped[i]
+		u.usage(b.at).Dead += uint64(b.bytes())
+		if u.checkpoint.Gaps.Overlaps(slots{After: b.LastSlot - min(b.LastSlot, r.life+1), Until: b.LastSlot}) { // a gap may have ordered it
+			u.recover(unclaimed(b.at, b.label))
+			u.checkpoint.Unclaimed = max(u.checkpoint.Unclaimed, b.LastSlot)
+		}
 	}
 	if r.freed = r.emptied != 0 && u.checkpoint.spares(*u.usage(r.emptied.Start()), r.sure); r.freed {
 		u.forget(r.emptied)
@@ -326,11 +353,15 @@ func (n *Node) conclude(r *round) {
 		n.sweep.due, n.sweep.doubted = true, true
 	}
 	n.standing.unreadTo = max(n.standing.unreadTo, r.unreadTo)
-	n.noteScan(r.stalled)
 	scanned := k.checkpoint.scanning() && !n.index.checkpoint.scanning()
 	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost
 	k.checkpoint, k.complete = n.index.checkpoint, r.complete
 	k.doubts -= r.doubts
+	for _, c := range r.changes {
+		if c.applied != nil {
+			c.applied()
+		}
+	}
 	n.metrics.dropped.Add(float64(len(r.dropped)))
 	n.noteDamaged(r.damaged)
 	if r.writeOffFrom != nil {
@@ -341,9 +372,10 @@ func (n *Node) conclude(r *round) {
 	n.judge()
 	if n.pace(); scanned {
 		n.rereadOverview()
-	} else if k.again || (k.checkpoint.scanning() && r.stalled == nil) || (moreLost && r.load == nil) {
+	} else if k.again || k.checkpoint.scanning() || (moreLost && r.load == nil) {
 		n.settle()
 	}
+	n.backfillOn()
 }
 
 func (n *Node) noteDamaged(batches int) {

@@ -18,7 +18,7 @@ type standing struct {
 	// sure is the last slot that could order a batch signed before the start.
 	sure wire.Slot
 	// rebuildTo is set once the disk turns out to be empty or old. Certificates leave out some receipts, so the
-	// node may have signed for any batch up to this slot, and needs them all before it signs.
+	// node may have signed for any batch up to this slot, and needs them all to be ready.
 	rebuildTo wire.Slot
 	// unreadTo is the last slot with a batch that the node held and could not read. It needs them all to be ready.
 	unreadTo wire.Slot
@@ -31,8 +31,8 @@ type standing struct {
 	first bool
 	// introduced says that a later start will not be taken for the first. No receipt leaves before.
 	introduced bool
-	// gaveUp says that the other nodes cannot supply what it lacks for now.
-	gaveUp  bool
+	// stuck says that the other nodes cannot supply what it lacks for now.
+	stuck   bool
 	warned  bool // of the rebuild
 	signing bool
 }
@@ -92,6 +92,10 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	if from.Role != wire.RoleSequencer || p.Topic != wire.Overview {
 		return
 	}
+	if pager := n.backfill.pager; pager != nil && pager.Awaits(from, p) { // it checks many at once
+		pager.Receive(from, p)
+		return
+	}
 	isOld := n.follower.Found(from, p)
 	// Teaching also lets it store the batches of new chains while it catches up.
 	if p.Teach(n.cfg.Network) != nil || p.Verify(n.cfg.Network) != nil {
@@ -100,6 +104,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	s := &n.standing
 	s.newest = max(s.newest, p.Header.Slot)
 	if s.placed {
+		n.learnMark(&p.Header)
 		if n.learnHeaders(p); !s.signing || !s.introduced {
 			n.judge()
 		}
@@ -115,6 +120,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 		}
 		life := n.cfg.Network.Params.BatchLife
 		s.first = s.first && (s.newest <= life || !n.heldSeatAt(s.newest-life))
+		n.leap()
 		n.follower.Wake(s.target)
 		n.judge()
 	}
@@ -124,26 +130,28 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 func (n *Node) foundLoss(slot wire.Slot) {
 	s := &n.standing
 	if !s.warned && !n.books.checkpoint.reindexing() {
-		n.cfg.Log.Warn("the disk is empty or old; rebuilding its shards before signing again", "slot", slot)
+		n.cfg.Log.Warn("the disk is empty or old; rebuilding its shards in the background", "slot", slot)
 	}
 	s.rebuildTo, s.founding, s.warned = max(s.rebuildTo, slot), false, true
 }
 
-// giveUp lets the node sign though it lacks batches. Its receipts are as true as any, and without them one lost batch
-// would stop every chain.
-func (n *Node) giveUp() {
-	if !n.standing.gaveUp {
-		n.standing.gaveUp = true
-		n.cfg.Log.Error("the other nodes cannot supply some shards; signing again, and still trying",
-			"batches", n.books.checkpoint.owed())
-		n.judge()
+// lostReceipt is foundLoss for a slot that has just been read.
+func (n *Node) lostReceipt(slot wire.Slot) {
+	n.foundLoss(slot)
+	n.standing.emptied = n.standing.emptied || (!n.books.checkpoint.reindexing() && n.heldSeatAt(slot))
+}
+
+func (n *Node) warnOfStuckRebuild() {
+	if !n.standing.stuck {
+		n.standing.stuck = true
+		n.cfg.Log.Error("the other nodes cannot supply some shards; still trying", "batches", n.books.checkpoint.owed())
 	}
 }
 
 // rebuilt reports whether the node has every ordered batch that it may have signed for, as far as it has read the log.
 func (n *Node) rebuilt() bool {
 	k := &n.books
-	return !n.damaged() && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= n.standing.rebuildTo
+	return !n.damaged() && !n.hasGap() && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= n.standing.rebuildTo
 }
 
 // owesUnread reports whether a batch that the node held and could not read may still be a debt.
@@ -168,11 +176,11 @@ func (n *Node) judge() {
 		if s.warned {
 			n.cfg.Log.Info("the lost shards are rebuilt", "slot", s.rebuildTo)
 		}
-		s.rebuildTo, s.founding, s.gaveUp, s.warned = 0, false, false, false
+		s.rebuildTo, s.founding, s.stuck, s.warned = 0, false, false, false
 	}
 	s.emptied = s.emptied && !n.sure()
 	was := s.signing && s.introduced
-	s.signing = (caughtUp && (n.rebuilt() || (s.gaveUp && !n.books.broken))) || (s.founding && !n.damaged())
+	s.signing = (caughtUp || s.founding) && !n.books.broken && !n.books.checkpoint.scanning()
 	s.introduced = s.introduced || n.knownToGroup()
 	n.follower.SetLazy(s.signing) // a node that signs needs no slot promptly
 	n.follower.Expect(behind)

@@ -133,8 +133,7 @@ func TestARestartDoesNotEndARebuild(t *testing.T) {
 	for range 3 {
 		require.NoError(t, r.nodes[0].Start())
 		r.load(flushEvery + time.Second)
-		require.Zero(t, r.metric(0, "receipts_total"))
-		require.False(t, r.core(0).Ready())
+		r.requireSignsUncounted()
 		r.nodes[0].Crash()
 	}
 	r.Filter = nil

@@ -9,6 +9,9 @@ import (
 // damageBytes is what a stretch of damage counts for, so that a step over an empty archive ends too.
 const damageBytes = 32 << 10
 
+// wholeSegment is a budget that no segment uses up.
+const wholeSegment = 1 << 40
+
 // step is one stretch of the log that is read in order.
 type step struct {
 	at, end disklog.Position // at reaches end when nothing is left

@@ -8,12 +8,10 @@
 // other nodes. Each write to the index carries a checkpoint that says from where the log and the overview must be
 // read again after a crash, so neither memory nor the time to start follows the length of history.
 //
-// A debt is lost if the batch's certificate has this node's receipt, and otherwise missed. The node does not sign
-// while it has a lost debt. No node can tell an old disk from a current one, so after each start it first reads
-// the overview up to the newest slot. If that shows a loss, it rebuilds everything up to there before it signs. A
-// node that was merely down finds nothing lost, and signs while it repairs what it missed. Serving never waits for
-// any of this, so all nodes can restart at once. If the others cannot supply what it lacks, it signs all the same,
-// so that a lost batch stops only its own chains.
+// A debt is lost if the batch's certificate has this node's receipt, and otherwise missed. No node can tell an old disk
+// from a current one, so after each start it catches up with the newest slot before it signs. One that is far behind leaps
+// there, and reads the past in the background (backfill.go). If that shows a loss, the node is not ready until it has
+// rebuilt everything up to there. Serving never waits for any of this, so all nodes can restart at once.
 //
 // Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go,
 // gateways.go, horizon.go and first.go.
@@ -23,7 +21,7 @@
 //
 // A record that cannot be read becomes a debt, but its location and its file stay until a new copy is durable.
 //
-// Settled segments may move to an archive. The index stays on the disk, and its positions hold there too.
+// Settled segments may move to an archive. Their positions hold there too, and their entries follow them (pages.go).
 package storage
 
 import (
@@ -83,6 +81,8 @@ type Node struct {
 	gateways  gateways
 	reliance  reliance
 	writeOff  writeOff
+	backfill  *backfill
+	pages     pageLog
 
 	listingDebts bool
 
@@ -109,14 +109,33 @@ func Start(cfg node.Config) (node.Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.recalls = n.newRecalls()
-	if err := n.open(); err != nil {
+	n.standing.start = cfg.Rand().Uint64()
+	starting := true
+	disklog.TakeUp(cfg, n.log, func() {
+		if err = n.begin(); err != nil && !starting {
+			cfg.Stop(err)
+		}
+	})
+	if starting = false; err != nil {
 		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// begun is false while a node with an empty disk asks what its archive has.
+func (n *Node) begun() bool { return n.follower != nil }
+
+func (n *Node) begin() error {
+	cfg := n.cfg
+	n.recalls, n.backfill = n.newRecalls(), new(backfill)
+	if err := n.open(); err != nil {
+		return err
 	}
 	n.writer, n.room = disklog.NewWriter(cfg.Env, n.log), disklog.WatchRoom(cfg, reserveBytes)
 	n.archiver, n.upkeep.settled = disklog.NewArchiver(cfg, n.log, n.room, n), n.index.checkpoint.From.Segment()
 	n.books.checkpoint, n.upkeep.scrubAt = n.index.checkpoint, n.index.checkpoint.ScrubAt
 	n.peers.loaded = max(n.books.checkpoint.Head, n.seatAdded())
+	n.books.awaitsLeap = n.books.checkpoint.newOverArchive()
 	n.recallMarks()
 	n.follower = follower.New(cfg, follower.Options{
 		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Mark: n.books.checkpoint.mark(),
@@ -124,11 +143,11 @@ func Start(cfg node.Config) (node.Core, error) {
 	})
 	n.pace()
 	n.judge()
-	n.standing.start = cfg.Rand().Uint64()
+	n.openPages()
 	n.seekPlace(0)
 	cfg.Send(&wire.StoreRefused{Cause: wire.StorageCatchingUp}, cfg.Network.Gateways().Nodes...)
 	n.tickAt = cfg.Now().Add(tickEvery)
-	return n, nil
+	return nil
 }
 
 // seatAdded is the slot after which the overview concerns this seat.
@@ -165,6 +184,9 @@ func (n *Node) open() error {
 
 // Receive implements node.Core.
 func (n *Node) Receive(from wire.NodeID, m wire.Message) {
+	if !n.begun() {
+		return
+	}
 	switch m := m.(type) {
 	case *wire.Store:
 		n.store(from, m)
@@ -192,6 +214,9 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 
 // EndTurn implements node.Core.
 func (n *Node) EndTurn() time.Time {
+	if !n.begun() {
+		return time.Time{}
+	}
 	now := n.cfg.Now()
 	if wait := n.tickAt.Sub(now); wait <= 0 || wait > tickEvery { // the clock may have been set back
 		n.tickAt = now.Add(tickEvery + max(min(wait, 0), -2*tickSlack))
@@ -208,10 +233,14 @@ func (n *Node) EndTurn() time.Time {
 
 // Close implements node.Core.
 func (n *Node) Close() error {
-	if n.index == nil { // it could not be opened
-		return n.log.Close()
+	err := n.log.Close()
+	if n.pages.log != nil {
+		err = errors.Join(err, n.pages.log.Close())
 	}
-	return errors.Join(n.log.Close(), n.index.store.Close())
+	if n.index != nil {
+		err = errors.Join(err, n.index.store.Close())
+	}
+	return err
 }
 
 func (n *Node) tick() {
@@ -233,7 +262,11 @@ func (n *Node) tick() {
 			n.cfg.Send(&wire.StoreRefused{Cause: wire.StorageDiskFull}, n.cfg.Network.Gateways().Nodes...)
 		}
 		n.scrub()
+		n.openPages()
+		n.askMark()
 	}
+	n.leap()
+	n.backfillOn()
 	n.traceSuspects()
 	n.sweepOn()
 	n.reviewReliance()

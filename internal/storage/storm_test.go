@@ -13,6 +13,9 @@ import (
 // passingFaults hits any number of nodes with faults that destroy no byte, so all must be mended once they end.
 func passingFaults(t *testing.T, seed uint64) {
 	r, all := newArchivingRig(t, int64(seed%3)*16<<10)
+	if seed >= 4 {
+		r.age(2 * time.Second) // so that there are pages
+	}
 	hidden := make([]map[string][]byte, len(all))
 	restore := func(i int) {
 		maps.Copy(all[i].Files, hidden[i])
@@ -66,7 +69,7 @@ func TestFaultsThatPassLoseNothing(t *testing.T) {
 		t.Skip("it takes minutes under the race detector")
 	}
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { passingFaults(t, seed) })
 	}
 }

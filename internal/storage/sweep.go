@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 // The archiver finds files that are lost. Only the index can show that a sound file is not the one that it points into,
@@ -34,6 +35,11 @@ type sweepPass struct {
 	more   bool      // segments follow these
 	left   []located // one for each segment
 	failed []disklog.Stretch
+
+	// The last pass goes on through the pages.
+	paged       wire.Slot // those up to here are swept
+	ended       bool
+	failedPages []archived
 }
 
 // located is a batch and its record.
@@ -73,13 +79,19 @@ func (n *Node) sweepOn() {
 	if w.busy = true; w.pass == nil {
 		w.due, w.pass = false, new(sweepPass)
 	}
-	pass := w.pass
-	n.readIndex(func(x *index) error { return pass.step(x, n.finds) }, func(err error) {
+	pass, pages := w.pass, n.pages
+	n.readIndex(func(x *index) error {
+		if err := pass.step(x, n.finds); err != nil || len(pass.left) > 0 {
+			return err
+		}
+		return pass.stepPages(x, &pages, n.findsAll)
+	}, func(err error) {
+		n.books.unread, pass.failedPages = append(n.books.unread, pass.failedPages...), nil
 		if w.busy, w.doubted = false, w.doubted || len(pass.failed) > 0; err != nil {
 			w.restUntil = n.ticks + sweepRest
 			return
 		}
-		if len(pass.left) > 0 {
+		if !pass.ended {
 			n.sweepOn()
 			return
 		}
@@ -116,6 +128,30 @@ func (p *sweepPass) step(x *index, finds func(located) (bool, error)) error {
 			p.failed = append(p.failed, p.left[0].At.Segment().Whole())
 		}
 		p.left = p.left[1:]
+	}
+	return nil
+}
+
+// stepPages sweeps the next page.
+func (p *sweepPass) stepPages(x *index, log *pageLog, findsAll func(*page) (bool, error)) error {
+	var next *pageRef
+	err := x.scanPages(p.paged, func(r pageRef) bool {
+		next = &r
+		return false
+	})
+	if p.ended = err == nil && (p.more || next == nil); p.ended || err != nil {
+		return err
+	}
+	found := false
+	page, err := log.read(next.at())
+	if err == nil {
+		found, err = findsAll(page)
+	}
+	if err != nil && !disklog.IsDamage(err) {
+		return err
+	}
+	if p.paged = next.Slots.Until; !found {
+		p.failedPages = append(p.failedPages, archived{slot: p.paged})
 	}
 	return nil
 }

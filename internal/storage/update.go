@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 // headedSections bounds the sections in the headers that debts keep. A header is ten times a location, so those of a
@@ -113,8 +114,23 @@ func (u *update) hold(root sig.Hash, l location) {
 	u.place(root, l)
 	u.usage(l.At).Live += uint64(l.bytes())
 	u.checkpoint.End = max(u.checkpoint.End, l.At+1)
-	u.pay(debt{slot: l.Slot, root: root, lost: true})
-	u.pay(debt{slot: l.Slot, root: root})
+	u.payAny(l.Slot, root)
+}
+
+func (u *update) payAny(slot wire.Slot, root sig.Hash) {
+	u.pay(debt{slot: slot, root: root, lost: true})
+	u.pay(debt{slot: slot, root: root})
+}
+
+// order claims the record of an ordered batch, or else owes the batch and returns true.
+func (u *update) order(d debt) (owed bool) {
+	l := u.location(d.root)
+	if l.At == 0 {
+		u.owe(d)
+	} else if l.Slot == 0 {
+		u.claim(d, l)
+	}
+	return l.At == 0
 }
 
 // lose turns the batches in damaged stretches into debts, and returns the number of new ones. They keep their
@@ -202,6 +218,12 @@ func (x *index) reconcile(log *disklog.Log) (lost int, err error) {
 	}
 	u := x.begin()
 	lost = u.lose(missing, log.End())
+	u.err = cmp.Or(u.err, x.scanPages(0, func(r pageRef) bool {
+		if slices.ContainsFunc(missing, func(d damage) bool { return r.Segments.Overlaps(segmentsOf(disklog.Stretch{From: d.from, To: d.to})) }) {
+			u.doubtPages(r.Slots)
+		}
+		return true
+	}))
 	for _, segment := range gone {
 		u.forget(segment)
 	}

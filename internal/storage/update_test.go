@@ -20,7 +20,7 @@ func TestARecordThatIsClaimedAndFoundUnreadableInOneRoundIsOwed(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, l.At)
 
-	both := &round{debts: []debt{{slot: b.slot, root: b.root}}, unread: []archived{{b.root, l.At}}}
+	both := &round{debts: []debt{{slot: b.slot, root: b.root}}, unread: []archived{{root: b.root, at: l.At}}}
 	require.NoError(t, both.enter(x.begin()))
 	l, err = x.locate(b.root)
 	require.NoError(t, err)

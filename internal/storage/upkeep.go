@@ -39,7 +39,7 @@ type upkeep struct {
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
 // before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short.
 func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
-	if x.checkpoint.reindexing() {
+	if x.checkpoint.reindexing() || x.checkpoint.Gaps.Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
 		return 0, nil
 	}
 	last := log.End().Segment()
@@ -72,7 +72,7 @@ func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
 // spares reports whether a segment may go once what the index holds in it is copied. One that is damaged or unknown may
 // have the last copy of any batch that is owed, or that is yet to be ordered unless the node is sure, so it stays.
 func (p *checkpoint) spares(u usage, sure bool) bool {
-	return (!u.Damaged && u != usage{}) || (sure && p.owed() == 0)
+	return (!u.Damaged && u != usage{}) || (sure && p.owed() == 0 && len(p.Gaps) == 0)
 }
 
 func (n *Node) flushed(r *round) {

@@ -69,6 +69,7 @@ const MaxAskedSections = 256
 
 // SectionName names a section.
 type SectionName struct {
+	Slot  Slot // that ordered the batch; an archived one is found only by it
 	Batch sig.Hash
 	Chain ChainID
 }
@@ -213,6 +214,7 @@ func (r *StoreRefused) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (s *SectionName) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Slot)
 	s.Batch.Code(c)
 	codec.Uint(c, &s.Chain)
 }

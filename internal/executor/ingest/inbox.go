@@ -86,6 +86,7 @@ type slot struct {
 
 // section is an ordered section.
 type section struct {
+	slot    wire.Slot
 	batch   sig.Hash
 	coding  wire.Coding
 	gateway uint8
@@ -146,7 +147,7 @@ func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
 		s.bytes += int(ref.Length)
 		s.sections = append(s.sections, section{
 			batch: batch.Root, coding: batch.Header.Coding, gateway: batch.Header.Lane.Gateway, ref: ref,
-			fetchAt: fetchAt,
+			slot: p.Header.Slot, fetchAt: fetchAt,
 		})
 		if in.cfg.Network.TakesAsEmpty(ref.Chain, p.Header.Slot, batch) {
 			s.sections[len(s.sections)-1].body = &body{digests: wire.SectionDigests{Root: ref.Root}, started: true, opened: true}
@@ -319,7 +320,8 @@ func (in *Inbox) find(s *section, now time.Time) (deadline time.Time) {
 	case !s.misled && now.Before(s.fetchAt):
 		return s.fetchAt
 	default:
-		s.fetch = in.fetcher.Fetch(s.batch, s.coding, s.ref, func(data []byte) { in.takeFetched(s, data) })
+		batch := retrieval.Batch{Slot: s.slot, Root: s.batch, Coding: s.coding}
+		s.fetch = in.fetcher.Fetch(batch, s.ref, func(data []byte) { in.takeFetched(s, data) })
 	}
 	return time.Time{}
 }

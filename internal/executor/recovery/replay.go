@@ -146,7 +146,8 @@ func (r *replay) fetch() {
 			}
 			bytes += int(ref.Length)
 			missing++
-			r.wants = append(r.wants, r.fetcher.Fetch(batch.Root, batch.Header.Coding, ref, func(data []byte) {
+			of := retrieval.Batch{Slot: r.queue[0].Header.Slot, Root: batch.Root, Coding: batch.Header.Coding}
+			r.wants = append(r.wants, r.fetcher.Fetch(of, ref, func(data []byte) {
 				sections[at] = data
 				arrived()
 			}))

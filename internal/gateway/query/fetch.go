@@ -143,9 +143,9 @@ func (s *fetches) rebuild(f *fetch) {
 		}
 		i := len(f.reply.Sections)
 		f.reply.Sections, f.missing = append(f.reply.Sections, Section{Chain: ref.Chain}), f.missing+1
-		b := f.reply.Batch
+		b := retrieval.Batch{Slot: f.place.Slot, Root: f.reply.Batch.Root, Coding: f.reply.Batch.Header.Coding}
 		f.wants = append(f.wants,
-			s.fetcher.FetchProven(b.Root, b.Header.Coding, ref, func(data []byte, proof []wire.IndexedShard) {
+			s.fetcher.FetchProven(b, ref, func(data []byte, proof []wire.IndexedShard) {
 				f.reply.Sections[i].Data, f.reply.Sections[i].Proof = data, proof
 				if f.missing--; f.missing == 0 {
 					s.finish(f, nil)
