@@ -23,8 +23,9 @@ func TestANewStorageSeatIsReadySoonButNotOnACopyOfItsFirstFolder(t *testing.T) {
 			require.True(t, w.RunUntil(time.Second, n.Core.Ready))
 			n.Rewind(sim.NewDisk())
 			require.NoError(t, n.Start())
-			require.False(t, w.RunUntil(2*time.Second, n.Core.Ready))
-			require.True(t, w.RunUntil(15*time.Second, n.Core.Ready))
+			started := w.slot()
+			require.True(t, w.RunUntil(4*time.Second, n.Core.Ready))
+			require.Greater(t, w.slot(), started+wire.GrantedLife(w.Network.Params), "all that it may have signed for has expired")
 		})
 	}
 }

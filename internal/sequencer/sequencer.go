@@ -234,11 +234,9 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Head:
 		s.engine.HearHead(from, m)
 	case *wire.Hurry:
-		if from.Role == wire.RoleStorage {
-			s.engine.Rush()
-		} else {
-			s.engine.Hurry()
-		}
+		s.engine.Hurry()
+	case *wire.Rush:
+		s.engine.Rush()
 	case *wire.Unfollow:
 		s.feed.unfollow(from)
 	case *wire.AskSlice:

@@ -97,7 +97,9 @@ func (n *Node) seekAccount() {
 		if s.placed && n.follower.Head() >= s.target {
 			n.follower.Wake(n.follower.Head() + 1)
 			// At the idle pace it could take minutes.
-			if waits || n.ticks > 2*ticksPerSecond || (n.ticks > 1 && !n.released()) {
+			if waits && s.introduced {
+				n.cfg.Send(&wire.Rush{}, n.cfg.Network.Sequencers().Nodes...)
+			} else if waits || n.ticks > 2*ticksPerSecond || (n.ticks > 1 && !n.released()) {
 				n.cfg.Send(&wire.Hurry{}, n.cfg.Network.Sequencers().Nodes...)
 			}
 		}

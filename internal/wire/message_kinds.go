@@ -18,7 +18,7 @@ var constructors, kindOf = index(
 	// Storage nodes and their users.
 	conversation{20, 34, kinds{
 		20: of[Store], 21: of[Receipt], 22: of[StoreRefused], 23: of[AskShards], 24: of[Shards], 25: of[Holdings],
-		26: of[AskOpen], 27: of[OpenBatches], 29: of[AskFitness], 30: of[Fitness],
+		26: of[AskOpen], 27: of[OpenBatches], 29: of[AskFitness], 30: of[Fitness], 31: of[Rush],
 	}},
 	// Gateways and executors.
 	conversation{35, 59, kinds{

@@ -114,6 +114,12 @@ type Holdings struct {
 	First   bool
 }
 
+// Rush is a Hurry that allows the beat of a light load. A storage node sends it while it waits out its old receipts.
+type Rush struct{}
+
+// Code implements codec.Value.
+func (*Rush) Code(*codec.Coder) {}
+
 // AskOpen asks a gateway for its OpenBatches. A storage node sends it after a start.
 type AskOpen struct{ Request uint64 }
 
