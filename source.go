@@ -1,5 +1,5 @@
 // Package harborline holds the source that a chain's module builds against. The packages for authors and users are
-// app, app/apptest, executor and client.
+// app, app/apptest, executor, observer and client.
 package harborline
 
 import "embed"
@@ -12,7 +12,7 @@ import "embed"
 //
 //go:embed go.mod go.sum proto/harborline
 //go:embed app/*[^t].go app/*[^s]t.go app/*[^e]st.go app/*/*[^t].go app/*/*[^_]test.go app/*/*/*[^t].go app/*/*/*[^s]t.go
-//go:embed apps/*[^t].go apps/*/*[^t].go apps/*/*[^s]t.go executor/*[^t].go
+//go:embed apps/*[^t].go apps/*/*[^t].go apps/*/*[^s]t.go executor/*[^t].go observer/*[^t].go
 //go:embed client/*[^t].go client/*[^s]t.go client/*[^t]est.go client/*/*[^t].go
 //go:embed internal/*/*[^t].go internal/*/*[^s]t.go internal/*/*[^e]st.go internal/*/*[^t]est.go
 //go:embed internal/*/*/*[^t].go internal/*/*/*[^s]t.go internal/*/*/*[^e]st.go internal/*/*/*[^t]est.go

@@ -35,6 +35,13 @@ install_debian_packages() {
 	if [ ${#missing[@]} != 0 ]; then
 		$as_root apt-get install -qq -y --no-install-recommends "${missing[@]}" fonts-dejavu-core >/dev/null
 	fi
+	# The indexer's test starts a PostgreSQL of its own, so the package is to make none.
+	if ! compgen -G '/usr/lib/postgresql/*/bin/initdb'; then
+		$as_root apt-get update -qq
+		$as_root apt-get install -qq -y --no-install-recommends postgresql-common >/dev/null
+		echo 'create_main_cluster = false' | $as_root tee -a /etc/postgresql-common/createcluster.conf
+		$as_root apt-get install -qq -y --no-install-recommends postgresql >/dev/null
+	fi
 	# This package is only unpacked, since installing it starts a server.
 	if ! command -v promtool; then
 		cd bin

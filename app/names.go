@@ -28,8 +28,9 @@ var ownPackage = reflect.TypeFor[Layout]().PkgPath()
 type declaration struct {
 	Layout
 	pkg     string
-	bundled bool                  // its package is one of Harborline's own applications
-	holds   func(key []byte) bool // whether what follows the name and slash can be one of its keys
+	bundled bool                                        // its package is one of Harborline's own applications
+	holds   func(key []byte) bool                       // whether what follows the name and slash can be one of its keys
+	show    func(key, value []byte) (k, v any, ok bool) // nil if it has no types
 	rivals  atomic.Pointer[[]*declaration]
 	public  bool // other packages may use its keys raw
 }

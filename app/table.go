@@ -70,6 +70,7 @@ type Counters[K any] struct{ keyspace[K] }
 func NewCounters[K any](name string) Counters[K] {
 	c := Counters[K]{newKeyspace[K](name)}
 	c.declare(name, "counters")
+	c.showWith(showCounter)
 	return c
 }
 
@@ -128,6 +129,7 @@ func newTable[K, V any](name, kind string) Table[K, V] {
 	fields := t.declare(name, kind+fieldsOf(reflect.TypeFor[V]()))
 	hash := sha256.Sum256([]byte(fields))
 	t.header = append([]byte{tableFormat}, hash[:layoutHashBytes]...)
+	t.showWith(t.showValue)
 	return t
 }
 

@@ -93,12 +93,8 @@ func Open(genesisPath string, options Options) (*Client, error) {
 
 // New makes a client. It connects in the background.
 func New(n *Network, options Options) (*Client, error) {
-	options.RetryFor = cmp.Or(options.RetryFor, 3*time.Second)
-	options.Timeout = cmp.Or(options.Timeout, 90*time.Second)
-	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
-	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
-	if options.APIKey = strings.TrimSpace(options.APIKey); strings.ContainsFunc(options.APIKey, notInHeader) {
-		return nil, errors.New("the API key has a line break, or another character that is not printable ASCII")
+	if err := options.complete(); err != nil {
+		return nil, err
 	}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {
@@ -120,6 +116,18 @@ func New(n *Network, options Options) (*Client, error) {
 	c.running.Go(c.keepTime)
 	c.running.Go(c.followLogTime)
 	return c, nil
+}
+
+// complete fills in the defaults.
+func (o *Options) complete() error {
+	o.RetryFor = cmp.Or(o.RetryFor, 3*time.Second)
+	o.Timeout = cmp.Or(o.Timeout, 90*time.Second)
+	o.MaxPending = cmp.Or(o.MaxPending, 1<<19)
+	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 1<<30)
+	if o.APIKey = strings.TrimSpace(o.APIKey); strings.ContainsFunc(o.APIKey, notInHeader) {
+		return errors.New("the API key has a line break, or another character that is not printable ASCII")
+	}
+	return nil
 }
 
 func notInHeader(r rune) bool { return r < ' ' || r > '~' }

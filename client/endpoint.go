@@ -5,7 +5,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/api/keyed"
 	"harborline.example/harborline/internal/socket"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
@@ -95,8 +95,8 @@ func (e *endpoint) checkSecrecy() error {
 	if err != nil {
 		return err
 	}
-	if ip, _ := netip.ParseAddr(u.Hostname()); u.Scheme != "https" && u.Hostname() != "localhost" && !ip.IsLoopback() {
-		return newError(CodeUnauthorized, "%s has no TLS, so the API key is not sent to it", u.Host)
+	if err := keyed.Check(u, e.options.APIKey); err != nil {
+		return newError(CodeUnauthorized, "%v", err)
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (e *endpoint) closeIdleConnections() {
 	e.transport.CloseIdleConnections()
 }
 
-// keyedTransport follows no redirect, so that a gateway cannot send the client, or its key, elsewhere.
+// keyedTransport is a keyed.Client that gives the client's errors, and tells of a reply's bytes as they arrive.
 type keyedTransport struct {
 	transport *http.Transport
 	endpoint  *endpoint
@@ -116,10 +116,7 @@ func (t keyedTransport) Do(r *http.Request) (*http.Response, error) {
 		r.Body.Close()
 		return nil, err
 	}
-	if key := t.endpoint.options.APIKey; key != "" {
-		r.Header.Set("Authorization", "Bearer "+key)
-	}
-	reply, err := t.transport.RoundTrip(r)
+	reply, err := keyed.Client{Transport: t.transport, Key: t.endpoint.options.APIKey}.Do(r)
 	if note, ok := r.Context().Value(arrivingKey{}).(func(int)); ok && err == nil {
 		reply.Body = notingBody{reply.Body, note}
 	}

@@ -192,11 +192,18 @@ func refusalIn(err error) *Error {
 		copied := *own
 		return &copied
 	}
+	if r := refusalSent(err); r != nil {
+		return fromRefusal(r)
+	}
+	return nil
+}
+
+func refusalSent(err error) *pb.Refusal {
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range failure.Details() {
 			value, _ := detail.Value()
 			if r, ok := value.(*pb.Refusal); ok {
-				return fromRefusal(r)
+				return r
 			}
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/harborline/internal/api/sections"
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -135,17 +134,11 @@ func proveSections(header *wire.BatchHeader, chains []ChainID, given []*pb.Secti
 	}
 	valid := sections.Sections{}
 	for i, ref := range refs {
-		if data := given[i].GetData(); len(data) > 0 {
-			if len(data) != int(ref.Length) || dispersal.SectionRoot(header.Coding, data) != ref.Root {
-				return nil, fmt.Errorf("the section of chain %d is not the one that was ordered", ref.Chain)
-			}
+		data, err := sections.Prove(header.Coding, ref, given[i])
+		if err != nil {
+			return nil, err
+		} else if data != nil {
 			valid[ref.Chain] = data
-			continue
-		}
-		var proof wire.ShardAnswer
-		err := codec.Decode(given[i].GetInvalidProof(), &proof)
-		if r := dispersal.Rebuild(header.Coding, ref, proof.Shards); err != nil || !r.Settled || r.Data != nil {
-			return nil, fmt.Errorf("it does not prove that the section of chain %d is invalid", ref.Chain)
 		}
 	}
 	return valid, nil

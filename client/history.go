@@ -38,22 +38,18 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 		return nil, err
 	}
 	cursor, err := wire.ParseCursor(options.Cursor)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, newError(CodeMalformed, "%v", err)
-	case options.Limit < 0 || options.Limit > wire.MaxListed:
-		return nil, newError(CodeTooLarge, "a page has 1 to %d outcomes, not %d", wire.MaxListed, options.Limit)
 	}
+	req, err := options.request(chain)
+	if err != nil {
+		return nil, err
+	}
+	req.Cursor = cursorText(c.network, cursor)
 	want := proof.WantedListing{Chain: id, AtLeast: c.verifier.Newest(), Selection: wire.Selection{
 		Account: options.Account, OldestFirst: options.OldestFirst, Cursor: cursor.Position,
-		Limit: uint32(cmp.Or(options.Limit, wire.DefaultListed)),
+		Limit: req.GetLimit(),
 	}}
-	req := &pb.HistoryRequest{
-		Chain: chain, Cursor: cursorText(c.network, cursor), Limit: want.Limit, OldestFirst: want.OldestFirst, CanonicalOnly: true,
-	}
-	if options.Account != (PublicKey{}) {
-		req.Account = options.Account.String()
-	}
 	if cursor.Bare() && !want.OldestFirst { // going backwards from a slot skips nothing
 		cursor = wire.Cursor{}
 	}
@@ -81,6 +77,19 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 	return page, err
 }
 
+func (o HistoryOptions) request(chain string) (*pb.HistoryRequest, error) {
+	if o.Limit < 0 || o.Limit > wire.MaxListed {
+		return nil, newError(CodeTooLarge, "a page has 1 to %d outcomes, not %d", wire.MaxListed, o.Limit)
+	}
+	req := &pb.HistoryRequest{
+		Chain: chain, Cursor: o.Cursor, Limit: uint32(cmp.Or(o.Limit, wire.DefaultListed)), OldestFirst: o.OldestFirst, CanonicalOnly: true,
+	}
+	if o.Account != (PublicKey{}) {
+		req.Account = o.Account.String()
+	}
+	return req, nil
+}
+
 func (v *verifier) verifyPage(ctx context.Context, l *link, want proof.WantedListing, reply *pb.HistoryResponse) (*Page, error) {
 	judge, err := v.judgeLate(ctx, l, reply.GetFinalHeader(), want.Waited)
 	if err != nil {
@@ -98,10 +107,14 @@ func (v *verifier) verifyPage(ctx context.Context, l *link, want proof.WantedLis
 }
 
 func chainOutcomeOf(n *Network, l *wire.Listed) ChainOutcome {
+	return listedOutcome(l, nameOf(n, l.Outcome.Culprit))
+}
+
+func listedOutcome(l *wire.Listed, culprit string) ChainOutcome {
 	o := &l.Outcome
 	return ChainOutcome{
 		ID: o.ID, Place: o.Place, Slot: l.Slot, Index: l.Index, Time: timeOf(l.Time), Signer: l.Signer, Method: l.Method,
-		Reason: o.Reason, Culprit: nameOf(n, o.Culprit), Result: o.Result, Events: o.Events,
+		Reason: o.Reason, Culprit: culprit, Result: o.Result, Events: o.Events,
 	}
 }
 

@@ -56,17 +56,13 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 		if err != nil {
 			return nil, err
 		}
-		args, err := marshalArgs(query.Args)
+		asked, err := query.question()
 		if err != nil {
 			return nil, err
 		}
-		if !validName(query.Name) {
-			return nil, newError(CodeMalformed, "a query's name is text of at most %d bytes", wire.MaxNameBytes)
-		}
-		asked := wire.Question{Query: query.Name, Args: slices.Clone(args)}
 		r.read.Questions = append(r.read.Questions, proof.Question{Chain: chain, Digest: asked.Digest()})
 		r.read.frame.Questions = append(r.read.frame.Questions, frame.Question{Chain: chain, Question: asked})
-		r.size += len(query.Name) + len(args) + itemBytes
+		r.size += len(query.Name) + len(asked.Args) + itemBytes
 		if !slices.Contains(r.chains, chain) {
 			r.chains = append(r.chains, chain)
 		}
@@ -79,6 +75,14 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 		return nil, e
 	}
 	return r, nil
+}
+
+func (q Query) question() (wire.Question, error) {
+	args, err := marshalArgs(q.Args)
+	if err == nil && !validName(q.Name) {
+		err = newError(CodeMalformed, "a query's name is text of at most %d bytes", wire.MaxNameBytes)
+	}
+	return wire.Question{Query: q.Name, Args: slices.Clone(args)}, err
 }
 
 func (o ReadOptions) mode() (frame.Mode, Slot, error) {

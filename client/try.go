@@ -12,6 +12,15 @@ import (
 
 // Describe returns the calls and queries of each chain, verified.
 func (c *Client) Describe(ctx context.Context, chains ...string) ([]app.Description, error) {
+	return describe(ctx, c, chains)
+}
+
+// reader is a Client or an Observer.
+type reader interface {
+	Read(context.Context, ReadOptions, ...Query) (*Snapshot, error)
+}
+
+func describe(ctx context.Context, c reader, chains []string) ([]app.Description, error) {
 	queries := make([]Query, len(chains))
 	for i, chain := range chains {
 		queries[i] = Query{Chain: chain, Name: app.DescribeQuery}
@@ -21,7 +30,7 @@ func (c *Client) Describe(ctx context.Context, chains ...string) ([]app.Descript
 }
 
 // readAll makes a verified read, of exactly a slot unless that is 0, and decodes each answer.
-func readAll[T any](ctx context.Context, c *Client, slot Slot, queries []Query) ([]T, Slot, error) {
+func readAll[T any](ctx context.Context, c reader, slot Slot, queries []Query) ([]T, Slot, error) {
 	snapshot, err := c.Read(ctx, ReadOptions{Exactly: slot}, queries...)
 	if err != nil {
 		return nil, 0, err

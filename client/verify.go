@@ -147,10 +147,11 @@ func snapshotOf(n *Network, readings []wire.SignedReading, provisional bool) *Sn
 	for i := range readings {
 		r := &readings[i].Statement
 		snapshot.Slot = min(snapshot.Slot, r.Slot)
-		snapshot.Readings[i] = Reading{
-			Chain: n.Chain(r.Chain).Name, Slot: r.Slot, Time: r.Time.Std(), Root: r.Root, Reason: r.Reason,
-			Result: bytes.Clone(r.Result),
-		}
+		snapshot.Readings[i] = readingOf(n.Chain(r.Chain).Name, r)
 	}
 	return snapshot
+}
+
+func readingOf(chain string, r *wire.Reading) Reading {
+	return Reading{Chain: chain, Slot: r.Slot, Time: r.Time.Std(), Root: r.Root, Reason: r.Reason, Result: bytes.Clone(r.Result)}
 }

@@ -31,7 +31,7 @@ func Main(first *app.Application, later ...*app.Application) {
 	versions := append([]*app.Application{first}, later...)
 	root := &cobra.Command{Use: filepath.Base(os.Args[0]), Short: "The executor of " + first.Name() + " chains"}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(daemon.Command(inUTC(daemon.Chain(versions...))), &cobra.Command{
+	root.AddCommand(daemon.Command(daemon.InZone(daemon.Chain(versions...))), &cobra.Command{
 		Use: "versions", Short: "Describe the versions that this program carries, as JSON", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			var all []app.Description
@@ -49,7 +49,7 @@ func checkCommand(versions []*app.Application) *cobra.Command {
 		Use: "check CHAIN-ID < DATA", Short: "Say whether a chain could start from some genesis data",
 		Args: cobra.ExactArgs(1), SilenceUsage: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := enterUTC(); err != nil {
+			if err := daemon.EnterUTC(); err != nil {
 				return err
 			}
 			id, err := strconv.ParseUint(args[0], 10, 32)

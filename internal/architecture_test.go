@@ -37,9 +37,12 @@ var layers = [][]string{
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
 	{
 		"proto", "internal/api", "internal/explorer", "internal/health", "client", "internal/transport", "internal/host", "internal/cohost",
-		"internal/agent", "internal/archive", "internal/audit", "internal/sim", "internal/sequencer/pool/pooltest",
+		"internal/agent", "internal/archive", "internal/audit", "internal/indexer", "internal/sim", "internal/sequencer/pool/pooltest",
 	},
-	{"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor"},
+	{
+		"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor",
+		"internal/observer", "observer",
+	},
 	{
 		"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples",
 		"scripts",

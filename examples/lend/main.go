@@ -5,6 +5,6 @@
 // number of one kind can be open at once.
 package main
 
-import "harborline.example/harborline/executor"
+import "harborline.example/harborline/observer"
 
-func main() { executor.Main(newMarket()) }
+func main() { observer.Main(newMarket()) }

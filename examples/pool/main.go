@@ -4,6 +4,6 @@
 // decides, and holds nothing. A swap sets an open amount to what it gains, so all of that goes on to the trader.
 package main
 
-import "harborline.example/harborline/executor"
+import "harborline.example/harborline/observer"
 
-func main() { executor.Main(newPool()) }
+func main() { observer.Main(newPool()) }

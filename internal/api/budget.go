@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A budget has a third of the processors at most: up to watchCores for watchers, callCores for heavy calls, and newcomerCores
-	// for new streams.
-	budgetShare                          = 1.0 / 3
-	watchCores, callCores, newcomerCores = 2, 1, 1
+	// A budget has a third of the processors at most: up to watchCores for watchers, callCores for heavy calls, newcomerCores
+	// for new streams, and observerCores for observers.
+	budgetShare                                         = 1.0 / 3
+	watchCores, callCores, newcomerCores, observerCores = 2, 1, 1, 1
 	// budgetBurst is how far its users may run ahead of that.
 	budgetBurst = 5 * time.Millisecond
 	// Work that costs at most lightWork, such as the span of a watcher who keeps up, does not wait for its caller's heavy work.

@@ -50,10 +50,12 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 		shown.SignedListing, shown.Data = codec.Encode(&reply.Listing), reply.Data
 		shown.FinalHeader = codec.Encode(reply.FinalHeader)
 	}
+	if !req.GetCanonicalOnly() || s.observes() {
+		shown.Next = s.cursorAt(listing.Next, &reply.FinalHeader.Header)
+	}
 	if req.GetCanonicalOnly() {
 		return shown, nil
 	}
-	shown.Next = s.cursorAt(listing.Next, &reply.FinalHeader.Header)
 	shown.More, shown.Slot = listing.More, uint64(listing.Newest)
 	outcomes, _ := wire.SplitListing(reply.Data) // a quorum signed it; if all of them lie, the client finds out
 	for i := range outcomes {

@@ -40,6 +40,8 @@ func (s *service) parseChain(name string) (wire.ChainID, *refusal.Error) {
 	chain, ok := s.network.ChainNamed(name)
 	if !ok {
 		return 0, refusal.New(refusal.UnknownChain, "the network has no chain named %.64q", name)
+	} else if o, observes := s.core.(observerCore); observes {
+		return chain, o.Check(chain)
 	}
 	return chain, nil
 }

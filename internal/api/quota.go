@@ -22,7 +22,7 @@ func nameOf(ctx context.Context) string { return meterOf(ctx).lease.Caller() }
 // limitCallers holds each call to its caller's quota and to the gateway's room, before its body is read.
 func (s *service) limitCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if offered, _ := frame.Offer(r); offered && r.URL.Path == frame.Path {
+		if offered, _ := frame.Offer(r); offered && r.URL.Path == frame.Path && !s.observes() {
 			s.serveSocket(w, r)
 			return
 		}
@@ -69,7 +69,8 @@ func (s *service) admit(ctx context.Context, w http.ResponseWriter, r *http.Requ
 // takePlace counts a call among the streams if it lasts, and otherwise among the calls. So neither kind can keep the other out.
 func (s *service) takePlace(ctx context.Context, caller *access.Caller, path string) (_ context.Context, leave func(), _ *refusal.Error) {
 	switch path {
-	case frame.Path, harborlinev1connect.GatewayServiceStreamProcedure, harborlinev1connect.GatewayServiceWatchProcedure:
+	case frame.Path, harborlinev1connect.GatewayServiceStreamProcedure, harborlinev1connect.GatewayServiceWatchProcedure,
+		harborlinev1connect.ObserverServiceChangesProcedure:
 		return s.streams.open(ctx, caller)
 	}
 	if no := caller.Calls.Take(); no != nil {

@@ -162,11 +162,11 @@ func (s *service) showPiece(p *watch.Piece, filtered, readable bool) *pb.WatchRe
 		FromSlot: uint64(p.From), UntilSlot: uint64(p.Until), NextPage: p.NextPage, SignedSpan: p.Signed, Data: p.Data,
 		FinalHeader: s.core.FinalHeader(),
 	}
+	if final := new(wire.FinalHeader); (readable || s.observes()) && codec.Decode(shown.FinalHeader, final) == nil {
+		shown.Next = s.cursorAt(wire.Position{Slot: p.Until + 1}, &final.Header)
+	}
 	if !readable {
 		return shown
-	}
-	if final := new(wire.FinalHeader); codec.Decode(shown.FinalHeader, final) == nil {
-		shown.Next = s.cursorAt(wire.Position{Slot: p.Until + 1}, &final.Header)
 	}
 	list := listOf(p, filtered)
 	for i := range list {

@@ -185,7 +185,7 @@ func (in *Invocation) names() names { return names{in.keys.account, in.chainID} 
 func (in *Invocation) describe(chains ...string) error {
 	var missing []string
 	for _, chain := range chains {
-		if _, err := in.chainID(chain); err != nil {
+		if err := in.checkChain(chain); err != nil {
 			return err
 		}
 		if in.described[chain] == nil && !slices.Contains(missing, chain) {
@@ -195,7 +195,7 @@ func (in *Invocation) describe(chains ...string) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	descriptions, err := in.client.Describe(in.ctx, missing...)
+	descriptions, err := in.reader().Describe(in.ctx, missing...)
 	for i := range descriptions {
 		d, keys := &descriptions[i], app.DescribeKeys()
 		d.Calls, d.Queries = append(d.Calls, keys.Calls...), append(d.Queries, keys.Queries...)

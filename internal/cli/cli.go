@@ -16,14 +16,15 @@ import (
 
 // Commands returns every command but that of a node.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{
+	return append(ObserverCommands(bundled),
 		upCommand(), demoCommand(), chainCommand(), memberCommand(), statusCommand(), targetsCommand(),
 		describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), proveCommand(), verifyCommand(),
 		lookupCommand(), fetchCommand(), watchCommand(),
 		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(), lossCommand(),
 		backupCommand(), restoreCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(), supplyCommand(),
-	}
+		changesCommand(),
+	)
 }
 
 // Execute runs a command line, reports its error, and returns the exit code.

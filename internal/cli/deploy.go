@@ -46,7 +46,7 @@ func initCommand() *cobra.Command {
 
 // refuseLocalKeys keeps out the accounts of the local network that the user's other commands would go to.
 func refuseLocalKeys(topology *layout.Topology) error {
-	dir := defaultDir()
+	dir := layout.DefaultDir()
 	keys, err := localKeys(dir)
 	for _, name := range slices.Sorted(maps.Keys(keys)) {
 		if key := keys[name].Public(); topology.Mentions(key) {

@@ -18,20 +18,20 @@ type pageView struct {
 
 func historyCommand() *cobra.Command {
 	var options client.HistoryOptions
-	cmd := Online(&cobra.Command{
+	cmd := observable(&cobra.Command{
 		Use:   "history CHAIN [ACCOUNT]",
 		Short: "List a page of a chain's outcomes and events, or of one account's, verified and without gaps",
 		Example: "  harborline history payments bob\n" +
 			"  harborline history payments bob --oldest-first --cursor 1200 --limit 100 --json",
 		Args: cobra.RangeArgs(1, 2),
-	}, func(in *Invocation, args []string) (err error) {
-		if _, err := in.chainID(args[0]); err != nil {
+	}, "", func(in *Invocation, args []string) (err error) {
+		if err := in.checkChain(args[0]); err != nil {
 			return err
 		}
 		if options.Account, err = in.optionalAccount(args[1:]); err != nil {
 			return err
 		}
-		page, err := in.client.History(in.ctx, args[0], options)
+		page, err := in.reader().History(in.ctx, args[0], options)
 		if err != nil {
 			return err
 		}
@@ -63,10 +63,14 @@ func (in *Invocation) printPage(chain string, page *client.Page) error {
 		for _, o := range v.Outcomes {
 			in.writeWatched(w, o)
 		}
+		standing := "Verified."
+		if in.observer != nil {
+			standing = "This is the observer's word."
+		}
 		if v.More {
-			fmt.Fprintf(w, "Verified. For more, add: --cursor %s\n", v.Next)
+			fmt.Fprintf(w, "%s For more, add: --cursor %s\n", standing, v.Next)
 		} else {
-			fmt.Fprintf(w, "Verified. There is no more, as of slot %d.\n", v.Slot)
+			fmt.Fprintf(w, "%s There is no more, as of slot %d.\n", standing, v.Slot)
 		}
 	})
 }

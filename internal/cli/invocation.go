@@ -3,8 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -15,25 +13,25 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/keyed"
 	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/textfile"
 )
 
 // LocalDir is where a local network lives, unless a flag says otherwise.
-const LocalDir = ".harborline"
+const LocalDir = layout.LocalDir
 
 const defaultTimeout = 30 * time.Second
 
 // The environment variables that stand in for flags and prompts.
 const (
-	envDir        = "HARBORLINE_DIR"
-	envGenesis    = "HARBORLINE_GENESIS"
+	envDir        = layout.EnvDir
+	envGenesis    = layout.EnvGenesis
 	envFrom       = "HARBORLINE_FROM"
 	envKeys       = "HARBORLINE_KEYS"
 	envPort       = "HARBORLINE_PORT"
-	envAPIKey     = "HARBORLINE_API_KEY"
+	envAPIKey     = keyed.EnvKey
 	envPasses     = "HARBORLINE_PASSES"
-	envCA         = "HARBORLINE_CA"
+	envCA         = keyed.EnvCA
 	envPassphrase = "HARBORLINE_PASSPHRASE"
 )
 
@@ -52,8 +50,9 @@ type Invocation struct {
 	fileBytes int  // raises the limit on the files that it reads
 	keys      *keyring
 	client    *client.Client
-	stale     error // why the registry could not be brought up to date
-	old       error // why the registry that the gateways prove may not be the present one
+	observer  *client.Observer // is asked in its place, unless it is nil
+	stale     error            // why the registry could not be brought up to date
+	old       error            // why the registry that the gateways prove may not be the present one
 	described map[string]*app.Description
 }
 
@@ -86,12 +85,7 @@ func Local(cmd *cobra.Command, run func(in *Invocation, args []string) error) *c
 
 // Online is Local for a command that talks to a network, which need not be on this machine.
 func Online(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
-	return remote(cmd, func(in *Invocation, args []string) error {
-		if err := in.connect(); err != nil {
-			return err
-		}
-		return in.explain(run(in, args))
-	})
+	return remote(cmd, func(in *Invocation, args []string) error { return in.online(run, args) })
 }
 
 // remote is Online without a client, for a command that needs no gateway.
@@ -114,39 +108,33 @@ func (in *Invocation) locate() (err error) {
 		in.genesis = cmp.Or(flag.Value.String(), os.Getenv(envGenesis))
 	}
 	if in.genesis == "" {
-		in.Dir = cmp.Or(in.Dir, defaultDir())
+		in.Dir = cmp.Or(in.Dir, layout.DefaultDir())
 		in.genesis = filepath.Join(in.Dir, layout.GenesisFile)
 	}
 	in.keys, err = openKeyring(in.Dir)
 	return err
 }
 
-// defaultDir is the local network's folder where no flag names one.
-func defaultDir() string { return cmp.Or(os.Getenv(envDir), NearestDir()) }
-
-// NearestDir is the LocalDir that holds a network, in the working directory or above it. Without one it is LocalDir.
-func NearestDir() string {
-	here, _ := os.Getwd()
-	for up := "."; ; up, here = filepath.Join(up, ".."), filepath.Dir(here) {
-		if _, err := os.Stat(filepath.Join(up, LocalDir, layout.GenesisFile)); err == nil {
-			return filepath.Join(up, LocalDir)
-		}
-		if here == filepath.Dir(here) {
-			return LocalDir
-		}
+func (in *Invocation) clientOptions() (options client.Options, err error) {
+	options = client.Options{Timeout: in.timeout, RetryFor: min(in.timeout, time.Second), AllGateways: in.serves}
+	if options.APIKey, options.TLS, err = keyed.FromEnvironment(); err != nil {
+		return options, badInput("%w", err)
 	}
+	return options, nil
 }
 
-func (in *Invocation) connect() (err error) {
-	options := client.Options{Timeout: in.timeout, RetryFor: min(in.timeout, time.Second), APIKey: os.Getenv(envAPIKey)}
-	options.AllGateways = in.serves
-	if path := os.Getenv(envCA); path != "" {
-		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if pem, err := textfile.Read(path); err != nil {
-			return badInput("$%s: %w", envCA, err)
-		} else if !options.TLS.RootCAs.AppendCertsFromPEM(pem) {
-			return badInput("$%s: %s holds no certificate in PEM", envCA, path)
-		}
+// online runs a command's body with a client.
+func (in *Invocation) online(run func(in *Invocation, args []string) error, args []string) error {
+	if err := in.connect(); err != nil {
+		return err
+	}
+	return in.explain(run(in, args))
+}
+
+func (in *Invocation) connect() error {
+	options, err := in.clientOptions()
+	if err != nil {
+		return err
 	}
 	network, err := in.loadNetwork()
 	if err != nil {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"unicode"
-	"unicode/utf16"
 	"unicode/utf8"
 
 	"harborline.example/harborline/internal/display"
@@ -31,32 +29,6 @@ func (in *Invocation) printDone(value any, words func(w io.Writer)) {
 		in.note("The output failed: %v", err)
 		words(in.cmd.ErrOrStderr())
 	}
-}
-
-// writeJSON writes a line of JSON in which whatever a terminal would act on or hide is escaped. In compact JSON
-// that can only be within a string, so the value stays the same.
-func writeJSON(w io.Writer, value any) error {
-	var plain, escaped bytes.Buffer
-	if err := encodeJSON(&plain, value); err != nil {
-		return err
-	}
-	for _, r := range plain.String() {
-		if unicode.IsPrint(r) || r == '\n' {
-			escaped.WriteRune(r)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(&escaped, `\u%04x`, unit)
-		}
-	}
-	_, err := escaped.WriteTo(w)
-	return err
-}
-
-func encodeJSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
 }
 
 // note tells a person something beside the result.
@@ -84,4 +56,7 @@ func rawJSON(data []byte) json.RawMessage {
 }
 
 // Nearly every command uses these.
-var escape, safe, someOf = display.Escape, display.Safe, display.SomeOf
+var (
+	escape, safe, someOf  = display.Escape, display.Safe, display.SomeOf
+	writeJSON, encodeJSON = display.WriteJSON, display.EncodeJSON
+)

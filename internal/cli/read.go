@@ -30,13 +30,13 @@ type snapshotView struct {
 
 func readCommand() *cobra.Command {
 	var options client.ReadOptions
-	cmd := Online(&cobra.Command{
+	cmd := observable(&cobra.Command{
 		Use:   "read CHAIN[,CHAIN...] QUERY [FIELD=VALUE... | JSON | @FILE] [+ CHAIN QUERY ...]",
 		Short: "Ask one or several chains, verified, all at one final slot",
 		Example: "  harborline read payments,points balance account=alice\n" +
 			"  harborline read payments balance account=alice + exchange positions account=alice",
 		Args: cobra.MinimumNArgs(2),
-	}, func(in *Invocation, words []string) error {
+	}, "", func(in *Invocation, words []string) error {
 		if in.cmd.Flags().Changed("slot") && options.Exactly == 0 {
 			return badInput("--slot must be 1 or more")
 		}
@@ -44,7 +44,7 @@ func readCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		snapshot, err := in.client.Read(in.ctx, options, queries...)
+		snapshot, err := in.reader().Read(in.ctx, options, queries...)
 		if err != nil {
 			return err
 		}
@@ -86,6 +86,9 @@ func (in *Invocation) parseQueries(words []string) (queries []client.Query, err 
 func (in *Invocation) printSnapshot(queries []client.Query, snapshot *client.Snapshot) error {
 	v := snapshotView{Label: "final", Verified: !snapshot.Provisional, Slot: snapshot.Slot}
 	heading := fmt.Sprintf("Final and verified, at slot %d.", v.Slot)
+	if in.observer != nil {
+		v.Verified, heading = false, fmt.Sprintf("Final at slot %d, on the observer's word.", v.Slot)
+	}
 	if snapshot.Provisional {
 		v.Label, heading = "provisional",
 			fmt.Sprintf("PROVISIONAL, at slot %d or later: it may be rolled back.", v.Slot)

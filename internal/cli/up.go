@@ -183,7 +183,7 @@ func (in *Invocation) greet(net *localnet.Net) {
 	if underGoRun() { // so it may not be installed
 		program = "go run ./cmd/harborline"
 	}
-	if in.Dir != NearestDir() {
+	if in.Dir != layout.NearestDir() {
 		where = " --dir " + shellWord(in.Dir)
 	}
 	_ = in.Print(ready, func(w io.Writer) {

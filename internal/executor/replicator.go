@@ -11,7 +11,6 @@ import (
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -43,6 +42,7 @@ type replicator struct {
 	runner       *run.Runner
 	follower     *follower.Follower
 	queries      *query.Service
+	guests       *recovery.Guests
 
 	held []func() // questions that wait until the state is checked
 
@@ -104,12 +104,10 @@ func (s *stoppable) Stop(err error) {
 func startReplicator(
 	cfg node.Config, program replica.Program, genesis func() ([]byte, error), newSigner func(*replicator) signer,
 ) (node.Core, error) {
-	chain := cfg.Network.Chain(cfg.Self.Chain)
-	first := program.Find(chain, chain.AppVersion)
-	if first == nil {
-		return nil, program.Lacks(chain, chain.AppVersion, "from its genesis")
+	origin, err := replica.OriginOf(cfg.Network, cfg.Self.Chain, program, genesis)
+	if err != nil {
+		return nil, err
 	}
-	rules := versioned.ConfigFor(cfg.Network, cfg.Self.Chain, cfg.Network.Registered(cfg.Self.Chain), first)
 	env := &stoppable{Env: cfg.Env}
 	cfg.Env = env
 	r := &replicator{
@@ -117,8 +115,7 @@ func startReplicator(
 		courier: recovery.NewCourier(cfg), acts: newActs(cfg),
 	}
 	r.signer = newSigner(r)
-	r.inbox = ingest.New(cfg, rules.App, r.fetcher, r.signer)
-	origin := replica.Origin{Rules: rules, Entry: chain, Data: genesis}
+	r.inbox = ingest.New(cfg, origin.Rules.App, r.fetcher, r.signer)
 	r.opening = recovery.BeginOpening(r.Config, origin, r.fetcher)
 	r.open(origin)
 	return r, nil
@@ -147,6 +144,7 @@ func (r *replicator) open(origin replica.Origin) {
 		r.queries = query.New(r.Config, answerable{r.runner, r}, r.signer)
 		r.install(f.loaded)
 		r.checkpointer.Start(r.runner, r.fetcher)
+		r.guests = r.checkpointer.NewGuests(r.courier)
 		r.clock.Probe()
 		// The offset keeps the executors of one machine from writing at the same moment.
 		r.After(time.Duration(r.Rand().Int64N(int64(recovery.ChoresEvery))), func() {
@@ -175,6 +173,7 @@ func (r *replicator) chores() {
 		r.checkpointer.Chores()
 	})
 	r.signer.chores()
+	r.guests.Chores()
 	if !r.clock.Known() || r.runner.Behind() {
 		r.clock.Probe()
 	}
@@ -225,7 +224,7 @@ func (r *replicator) fromGateway(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Push:
 		r.inbox.Push(from.Index, m)
-	case *wire.FollowSpans: // this is the signer's
+	case *wire.FollowSpans, *wire.AskSignedRoot: // these are the signer's
 	case *wire.TakeOver:
 		r.missesNews = true
 	case *wire.AskFitness:
@@ -238,7 +237,9 @@ func (r *replicator) fromGateway(from wire.NodeID, m wire.Message) {
 }
 
 func (r *replicator) answer(gateway wire.NodeID, question wire.Message) {
-	if r.checked() {
+	if r.checked() && wire.Relayed(question) {
+		r.guests.Receive(gateway, question)
+	} else if r.checked() {
 		r.queries.Receive(gateway, question)
 	} else if ask, ok := question.(*wire.AskOutcomes); !ok || len(ask.IDs) <= maxHeldIDs {
 		r.hold(func() { r.answer(gateway, question) })

@@ -91,7 +91,7 @@ func (s *seat) receive(from wire.NodeID, m wire.Message) {
 			s.standby.Hear(from.Index, m)
 		}
 	case *wire.AskSignedRoot:
-		if isPeer {
+		if isPeer || isGateway {
 			s.of.whenChecked(func() { s.roots.Answer(from, m) })
 		}
 	}

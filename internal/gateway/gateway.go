@@ -11,6 +11,7 @@
 //	pending    follows each to its outcome, and tells its session
 //	query      answers reads and other questions
 //	admin      changes the registry, and asks the nodes how they are
+//	relay      serves observers
 //	recent     keeps the recent past for the explorer
 //
 // Open, Session.Check and FinalHeader may be called from any goroutine. Every other method is an event, and answers
@@ -32,6 +33,7 @@ import (
 	"harborline.example/harborline/internal/gateway/pending"
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/recent"
+	"harborline.example/harborline/internal/gateway/relay"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/quorum"
@@ -65,6 +67,7 @@ type Gateway struct {
 	batcher   *batching.Batcher
 	pending   *pending.Table
 	verifier  *quorum.Verifier
+	relay     *relay.Service
 
 	cfg     node.Config
 	net     *wire.Network
@@ -90,6 +93,7 @@ func New(cfg node.Config) (*Gateway, error) {
 	g.verifier = quorum.NewVerifier(cfg.Env)
 	g.history = recent.New(cfg.Now)
 	g.queries = query.New(cfg, &g.view, g.verifier, g.metrics.refused)
+	g.relay = relay.New(cfg, &g.view, g.queries)
 	g.admission = admission.New(g.net, cfg.Self.Index, &g.view)
 	g.pending = pending.New(pending.Config{
 		Config: cfg, View: &g.view, Verifier: g.verifier, Admission: g.admission, Log: g.queries, Recent: g.history,
@@ -139,7 +143,11 @@ func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 	g.batcher.Receive(from, m)
 	g.pending.Receive(from, m)
 	g.queries.Receive(from, m)
+	g.relay.Receive(from, m)
 }
+
+// Relay is the part that serves observers. It may be asked for on any goroutine.
+func (g *Gateway) Relay() *relay.Service { return g.relay }
 
 // EndTurn implements node.Core. Batches go first, since they have a slot to catch.
 func (g *Gateway) EndTurn() time.Time {
@@ -152,6 +160,7 @@ func (g *Gateway) EndTurn() time.Time {
 	g.pending.ServeQueued(now)
 	batches := g.batcher.EndTurn(now)
 	g.pending.EndTurn(now)
+	relayed := g.relay.EndTurn(now)
 	questions := g.queries.EndTurn(now)
 	changes := g.admins.EndTurn(now)
 	g.verifier.EndTurn()
@@ -160,7 +169,7 @@ func (g *Gateway) EndTurn() time.Time {
 	if g.view.Joined {
 		g.follower.Expect(g.batcher.AwaitsSlot() || g.AwaitsSlot())
 	}
-	return timing.Earliest(g.nextSeek, batches, questions, changes, g.pending.Deadline())
+	return timing.Earliest(g.nextSeek, batches, relayed, questions, changes, g.pending.Deadline())
 }
 
 // noteCurrency counts the slot at which the gateway has just joined, of which its follower knows nothing.
@@ -259,6 +268,7 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 	g.batcher.Observe(p)
 	g.pending.NoteSlot()
 	g.Slot(p)
+	g.relay.Slot()
 	g.Observe(p)
 	g.metrics.observe(v, g.admission, g.pending.Counts(), g.verifier.Queued())
 }

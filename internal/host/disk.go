@@ -21,7 +21,7 @@ func (h *Host) WriteDirect(file vfs.File, data []byte, offset int64, done func(e
 		d.asked = true
 		var err error
 		if d.aio, err = newAIO(h.Wake); err != nil {
-			h.links.Log.Info("the system refuses asynchronous writes, so threads will wait for the disk", "error", err)
+			h.cfg.Log.Info("the system refuses asynchronous writes, so threads will wait for the disk", "error", err)
 		}
 	}
 	if h.disk.aio == nil || !h.disk.aio.submit(file.Fd(), data, offset, done) {

@@ -33,7 +33,8 @@ const maxIdleWorkers = 32
 type Host struct {
 	refusedEra sig.Hash // the last that the core has stayed out of
 
-	links       *transport.Transport
+	cfg         transport.Config
+	links       links
 	rand        *rand.Rand
 	alarm       *alarm
 	turns, busy prometheus.Counter
@@ -64,15 +65,19 @@ type Host struct {
 
 // Start builds a core on the folder dir, and begins to deliver its messages.
 func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
+	return startWith(cfg, dir, start, func(h *Host) (links, error) { return transport.New(cfg, h) })
+}
+
+func startWith(cfg transport.Config, dir string, start node.Start, link func(*Host) (links, error)) (*Host, error) {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	h := &Host{
-		rand: rand.New(rand.NewChaCha8(seed)), ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
+		cfg: cfg, rand: rand.New(rand.NewChaCha8(seed)), ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
 		turns: metric.Of(cfg.Metrics, "host").Counter("turns", "Turns of the node's loop."),
 		busy:  metric.Of(cfg.Metrics, "host").Counter("busy_seconds", "Time in turns. A node is full when that is all its time."),
 	}
 	var err error
-	if h.links, err = transport.New(cfg, h); err != nil {
+	if h.links, err = link(h); err != nil {
 		return nil, err
 	}
 	if h.alarm, err = newAlarm(); err != nil {
@@ -119,18 +124,18 @@ func (h *Host) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, 
 // Teach tells the node of the changes of members that did not reach it through the log.
 func (h *Host) Teach(known *wire.Network) {
 	h.Do(func() {
-		if err := node.Teach(h.core, h.links.Network, known); errors.Is(err, wire.ErrNewEra) {
+		if err := node.Teach(h.core, h.cfg.Network, known); errors.Is(err, wire.ErrNewEra) {
 			h.Stop(err)
 		} else if era := known.Era(); err != nil && era != h.refusedEra {
 			h.refusedEra = era
-			h.links.Log.Error("this node stays out of a new era", "era", era, "error", err)
+			h.cfg.Log.Error("this node stays out of a new era", "era", era, "error", err)
 		}
 	})
 }
 
 // Respond implements transport.Loop.
 func (h *Host) Respond(question wire.Message, answer func(wire.Message)) {
-	h.Do(func() { node.Respond(h.core, h.links.Network, question, answer) })
+	h.Do(func() { node.Respond(h.core, h.cfg.Network, question, answer) })
 }
 
 // Ready reports whether the core is, and its links are up.

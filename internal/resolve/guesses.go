@@ -111,6 +111,9 @@ func (g *guessing) note(touches []touch) {
 
 // perform is decoded.Run on this host, or a replay of its guess.
 func (c *call) perform(decoded app.Runnable, in app.Invocation) app.Result {
+	if t := c.chain.cfg.Trace; t != nil && t.ID == c.item.id {
+		return t.run(c, decoded, in)
+	}
 	g := c.guessing
 	if g == nil {
 		return decoded.Run(c, in)

@@ -49,6 +49,8 @@ type Config struct {
 	Forfeit wire.Slot
 	// Running, if not nil, is told of each run. No result depends on it.
 	Running *Running
+	// Trace, if not nil, records the runs of one call.
+	Trace *Trace
 }
 
 // Write is a change to final state. A nil Value deletes the key. Nobody may change the bytes.

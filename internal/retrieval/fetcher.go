@@ -43,6 +43,8 @@ type Fetcher struct {
 	next     uint64 // numbers the requests
 	turn     int
 
+	elsewhere Elsewhere // nil unless it stands in for storage; flight then counts groups
+
 	waiting  []*Want // for room, oldest first
 	touched  []*Want // in flight, and changed since the last step
 	flight   int
@@ -196,6 +198,10 @@ func (f *Fetcher) stepSoon() {
 }
 
 func (f *Fetcher) step() {
+	if f.elsewhere != nil {
+		f.stepElsewhere()
+		return
+	}
 	f.noteSources()
 	if f.window.bytes == 0 {
 		f.window = newWindow(f.cfg.Reach(f.cfg.Network.Storage()))

@@ -53,6 +53,8 @@ var constructors, kindOf = index(
 	conversation{165, 174, kinds{165: of[Cleared]}},
 	// Shared executors and sequencers.
 	conversation{175, 189, kinds{175: of[ReportShares]}},
+	// Gateways, for observers, and executors.
+	conversation{210, 219, kinds{210: of[AskGenesisPiece], 211: of[GenesisPiece]}},
 	// Gateways and executors, about room at hot keys.
 	conversation{220, 229, kinds{220: of[AskTickets], 221: of[Tickets]}},
 )

@@ -5,6 +5,13 @@ export { HarborlineError, type Rollback } from "./errors.js";
 export { parseJson, stringifyJson } from "./json.js";
 export { changeKeys, type Grant, type KeyChange } from "./keys.js";
 export { type Chain, type Genesis, Network } from "./network.js";
+export {
+  type ChangesOptions,
+  Observer,
+  type ObserverPosition,
+  type StateChanges,
+  type StateEntry,
+} from "./observer.js";
 export type * from "./options.js";
 export { issuePass, passTerms, type PassTerms } from "./pass.js";
 export { type KeyProof, verifyKeyProof } from "./proof/key.js";

@@ -20,16 +20,22 @@ export function slotOf(slot: number): bigint {
 /** Copies a query, so that its caller may change it while it waits to be sent. */
 export const ownQuery = ({ chain, name, args }: Query): Query => ({ chain, name, args: ownBytes(toJsonBytes(args)) });
 
-/** Returns a read's request, and what its answer is held to. By default that is no older than the slot seen. */
-export function planRead(network: Network, queries: Query[], options: ReadOptions, seen: number): [Read, Expectation] {
+/** Throws if they contradict each other. */
+export function checkReadOptions(options: ReadOptions): ReadOptions & { provisional: boolean } {
   const { verify = false, provisional = false, atLeast, exactly } = options;
-  must(queries.length > 0, "a read needs a query");
-  must(queries.length <= maxQueries, `a read has at most ${maxQueries} queries`);
   must(atLeast === undefined || exactly === undefined, "a read is of at least a slot or of exactly one, not both");
   must(
     !provisional || (!verify && (atLeast ?? exactly) === undefined),
     "a provisional read has no chosen slot or proof",
   );
+  return { provisional, atLeast, exactly };
+}
+
+/** Returns a read's request, and what its answer is held to. By default that is no older than the slot seen. */
+export function planRead(network: Network, queries: Query[], options: ReadOptions, seen: number): [Read, Expectation] {
+  const { provisional, atLeast, exactly } = checkReadOptions(options);
+  must(queries.length > 0, "a read needs a query");
+  must(queries.length <= maxQueries, `a read has at most ${maxQueries} queries`);
   const asked = queries.map(({ chain, name, args }) => ({
     chain: network.chain(chain).id,
     query: name,

@@ -22,6 +22,18 @@ func From(
 	return ask(ctx, gateway, n, n.Learn)
 }
 
+// AsObserver is From for one who runs slots, and so stops at newer rules as a node does, but takes only the eras that a client takes.
+func AsObserver(
+	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network,
+) (*pb.RegistryResponse, error) {
+	return ask(ctx, gateway, n, func(p *wire.ProvenRegistry) error {
+		if err := n.Clone().LearnAsClient(p); err != nil {
+			return err
+		}
+		return n.Learn(p)
+	})
+}
+
 // AsClient is From for a client, which goes on under newer rules unless they need a newer wire.ClientFormat. One that is
 // limited to some chains starts with an outline.
 func AsClient(

@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"harborline.example/harborline/internal/executor/replica"
@@ -23,11 +24,22 @@ type comparer struct {
 
 type peerRoots struct {
 	pending *wire.SignedRoot // for a slot that is not final here yet
+	agreed  wire.Slot        // of its newest root that was the same
 	dissent *wire.SignedRoot // its last root that could be compared, if that differed
 }
 
 func signedBy(cfg node.Config, index uint8, m *wire.SignedRoot) bool {
 	return committee(cfg).Key(index).Verify(wire.RootDigest(cfg.Network, cfg.Self.Chain, m.SlotRoot), m.Signature)
+}
+
+// Agreed is the newest slot up to which a quorum of the executors has signed this replica's roots, or zero.
+func (c *Checkpointer) Agreed() wire.Slot {
+	slots := make([]wire.Slot, len(c.comparer.peers))
+	for i, p := range c.comparer.peers {
+		slots[i] = p.agreed
+	}
+	slices.Sort(slots)
+	return slots[len(slots)-committee(c.cfg).Quorum]
 }
 
 func (c *comparer) endTurn() {
@@ -55,7 +67,7 @@ func (c *comparer) compare(index uint8) {
 	p.pending = nil
 	mine, ok := c.chain.MarkAt(theirs.Slot)
 	if ok && mine.Root == theirs.Root {
-		p.dissent = nil
+		p.dissent, p.agreed = nil, max(p.agreed, theirs.Slot)
 	}
 	if !ok || mine.Root == theirs.Root || !signedBy(c.cfg, index, theirs) {
 		return

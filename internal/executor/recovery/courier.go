@@ -29,7 +29,7 @@ const (
 type Courier struct {
 	cfg     node.Config
 	shelf   shelf
-	serving [wire.MaxMembers]bool // by peer: a piece is being read for it
+	serving map[wire.NodeID]bool // a piece is being read for it
 
 	wanted  *wire.Checkpoint
 	arrived func()
@@ -40,7 +40,9 @@ type Courier struct {
 }
 
 // NewCourier returns one that only serves.
-func NewCourier(cfg node.Config) *Courier { return &Courier{cfg: cfg, shelf: shelfOf(cfg)} }
+func NewCourier(cfg node.Config) *Courier {
+	return &Courier{cfg: cfg, shelf: shelfOf(cfg), serving: map[wire.NodeID]bool{}}
+}
 
 // Fetch runs arrived once the shelf has a checkpoint's file. It never gives up.
 func (c *Courier) Fetch(wanted *wire.Checkpoint, arrived func()) {
@@ -135,10 +137,10 @@ func (c *Courier) store(m *wire.CheckpointPiece, last bool) error {
 }
 
 func (c *Courier) serve(to wire.NodeID, m *wire.AskCheckpointPiece) {
-	if c.serving[to.Index] || m.Offset > math.MaxInt64 {
+	if c.serving[to] || m.Offset > math.MaxInt64 {
 		return
 	}
-	c.serving[to.Index] = true
+	c.serving[to] = true
 	piece := &wire.CheckpointPiece{AskCheckpointPiece: *m}
 	var err error
 	c.cfg.Work(func() {
@@ -147,7 +149,7 @@ func (c *Courier) serve(to wire.NodeID, m *wire.AskCheckpointPiece) {
 			return err
 		})
 	}, func() {
-		if c.serving[to.Index] = false; err == nil {
+		if c.serving[to] = false; err == nil {
 			c.cfg.Send(piece, to)
 		}
 	})

@@ -160,6 +160,8 @@ func (r *replay) fetch() {
 // rerun is the second replica. Its methods belong in a Work.
 type rerun struct {
 	*replica.Replica
+	Trace *resolve.Trace // or nil
+
 	cfg      node.Config
 	versions replica.Program
 	store    *history.Store
@@ -182,12 +184,7 @@ func (r *rerun) dir() string { return r.cfg.FS.PathJoin(r.cfg.Dir, replayName) }
 func (r *rerun) load(o replica.Origin) (err error) {
 	owner := OwnerOf(r.cfg.Network, r.cfg.Self.Chain)
 	r.Replica, r.series, _ = restore(r.cfg, o, r.dir(), owner) // without it, the replay only takes longer
-	var base wire.Checkpoint
-	for _, redo := range r.cfg.Network.Redos(r.cfg.Self.Chain, 0) {
-		if c := redo.Checkpoint; c != nil && c.Slot < r.until.Slot {
-			base = *c
-		}
-	}
+	base := checkpointBefore(r.cfg, r.until.Slot)
 	if r.Replica == nil || r.Last.Slot > r.until.Slot || r.Last.Slot <= base.Slot || !r.store.Coverage().Has(base.Slot, r.Last.Slot) {
 		if r.Replica, r.series, err = begin(r.cfg, r.dir(), func(pages *state.Folder) (*replica.Replica, error) {
 			return shelfOf(r.cfg).loadNamed(o, pages, &base)
@@ -197,6 +194,16 @@ func (r *rerun) load(o replica.Origin) (err error) {
 	}
 	r.unconfirmed.After = r.Last
 	return nil
+}
+
+// checkpointBefore returns the newest that the log names, or zero for the genesis.
+func checkpointBefore(cfg node.Config, slot wire.Slot) (base wire.Checkpoint) {
+	for _, redo := range cfg.Network.Redos(cfg.Self.Chain, 0) {
+		if c := redo.Checkpoint; c != nil && c.Slot < slot {
+			base = *c
+		}
+	}
+	return base
 }
 
 func (r *rerun) run(slots []oldSlot) error {
@@ -232,6 +239,7 @@ func (r *rerun) step(s oldSlot) error {
 	if err != nil {
 		return err
 	}
+	rules.Trace = r.Trace
 	r.Chain.Configure(rules)
 	for i, entries := range ingest.Entries(r.cfg.Network, r.cfg.Self.Chain, s.Slot, rules.App, s.sections) {
 		s.Batches[i].Entries = entries

@@ -52,6 +52,16 @@ type Origin struct {
 	Crowded func() bool
 }
 
+// OriginOf fails if a program lacks the chain's first version.
+func OriginOf(n *wire.Network, id wire.ChainID, program Program, data func() ([]byte, error)) (Origin, error) {
+	chain := n.Chain(id)
+	first := program.Find(chain, chain.AppVersion)
+	if first == nil {
+		return Origin{}, program.Lacks(chain, chain.AppVersion, "from its genesis")
+	}
+	return Origin{Rules: versioned.ConfigFor(n, id, n.Registered(id), first), Entry: chain, Data: data}, nil
+}
+
 // GenesisError is a failure that no other source of state can mend.
 type GenesisError struct{ error }
 

@@ -1,11 +1,11 @@
-import type { Page } from "../answers.js";
+import type { Page, PastOutcome } from "../answers.js";
 import { decode, Reader } from "../codec.js";
 import { must } from "../errors.js";
 import type { HistoryOptions } from "../options.js";
 import * as wire from "../wire.js";
 import { checkFollows, type Cursor, originOf, parseCursor, showCursor } from "./cursor.js";
 import type { Judge } from "./judge.js";
-import { showPastOutcome } from "./show.js";
+import { type Names, showPastOutcome } from "./show.js";
 
 const maxListed = 100;
 
@@ -67,13 +67,18 @@ export async function verifyListing(
   }
   await judge.check(wire.listing, signed, got.newest);
   if (resumes(want)) checkFollows(judge.network, want.cursor);
+  const outcomes = listedOutcomes(judge.network, got.chain, data);
+  return { outcomes, next: showCursor({ ...got.next, origin: originOf(judge.tip) }), more: got.more, slot: got.newest };
+}
+
+export function listedOutcomes(names: Names, chain: number, data: Uint8Array): PastOutcome[] {
   const outcomes = [];
   for (const input = new Reader(data); input.left > 0;) {
     const listed = wire.listed.read(input);
     outcomes.push({
-      ...showPastOutcome(judge.network, listed.outcome, got.chain, listed, listed),
+      ...showPastOutcome(names, listed.outcome, chain, listed, listed),
       index: listed.index,
     });
   }
-  return { outcomes, next: showCursor({ ...got.next, origin: originOf(judge.tip) }), more: got.more, slot: got.newest };
+  return outcomes;
 }

@@ -5,7 +5,7 @@ import { fromJsonBytes } from "../json.js";
 import type { Network } from "../network.js";
 import * as wire from "../wire.js";
 import type { Judge } from "./judge.js";
-import { showReason } from "./show.js";
+import { type Names, showReason } from "./show.js";
 
 /** What a read asked, and so what its answer is held to. */
 export interface Expectation {
@@ -22,7 +22,7 @@ const signedReading = wire.signed(wire.reading);
 
 export async function verifyReadings(judge: Judge, expected: Expectation, encoded: Uint8Array[]): Promise<Snapshot> {
   const all = open(expected, encoded);
-  const snapshot = show(judge.network, "final", all);
+  const snapshot = showReadings(judge.network, "final", all);
   const { slot } = snapshot;
   for (const { statement: got } of all) {
     must(!got.provisional && got.slot === slot, "the readings are not all final and of one slot");
@@ -35,7 +35,7 @@ export async function verifyReadings(judge: Judge, expected: Expectation, encode
 
 /** Provisional readings are one executor's word, and are not signed. They are held only to their questions. */
 export function provisionalReadings(network: Network, expected: Expectation, encoded: Uint8Array[]): Snapshot {
-  return show(network, "provisional", open(expected, encoded));
+  return showReadings(network, "provisional", open(expected, encoded));
 }
 
 function open({ questions }: Expectation, encoded: Uint8Array[]): Signed[] {
@@ -48,7 +48,7 @@ function open({ questions }: Expectation, encoded: Uint8Array[]): Signed[] {
   });
 }
 
-function show(network: Network, label: Snapshot["label"], all: Signed[]): Snapshot {
+export function showReadings(network: Names, label: Snapshot["label"], all: Signed[]): Snapshot {
   const readings = all.map(({ statement: got }) => ({
     chain: network.chain(got.chain).name,
     slot: got.slot,

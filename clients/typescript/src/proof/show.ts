@@ -3,7 +3,6 @@
 import type { ChainOutcome, PastOutcome, Place, Reason } from "../answers.js";
 import { fromUtf8 } from "../codec.js";
 import { fromJsonBytes } from "../json.js";
-import type { Network } from "../network.js";
 import type * as wire from "../wire.js";
 
 const causes = ["committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold", "state_full", "overtaken"];
@@ -14,13 +13,19 @@ export function showReason({ cause, name, detail }: wire.Reason): Reason {
 
 export const showPlace = ({ slot, batch }: wire.Outcome["place"]): Place => ({ slot: Number(slot), batch });
 
+/** The names of chains, by their ids. A Network has them. */
+export interface Names {
+  chain: (id: number) => { name: string };
+  find: (id: number) => { name: string } | undefined;
+}
+
 interface When {
   slot: number;
   time: bigint;
 }
 
 export function showPastOutcome(
-  network: Network,
+  network: Names,
   outcome: wire.Outcome,
   chain: number,
   when: When,
@@ -32,7 +37,7 @@ export function showPastOutcome(
 }
 
 export function showOutcome(
-  network: Network,
+  network: Names,
   outcome: wire.Outcome,
   chain: number,
   { slot, time }: When,

@@ -8,7 +8,7 @@ import * as wire from "../wire.js";
 import { type Cursor, originOf, showCursor } from "./cursor.js";
 import type { Judge } from "./judge.js";
 import { accountOrZeros } from "./listing.js";
-import { showPastOutcome } from "./show.js";
+import { type Names, showPastOutcome } from "./show.js";
 
 /** Bounds what a chain whose executors all lie can make a follower hold. */
 const maxSlotBytes = 1 << 30;
@@ -42,16 +42,25 @@ async function verifyStatement(judge: Judge, chain: number, encoded: Uint8Array)
 export async function verifySpan(judge: Judge, chain: number, encoded: Uint8Array, data: Uint8Array): Promise<Piece> {
   const got = await verifyStatement(judge, chain, encoded);
   must(got.outcomes === wire.spanDigest(data), "the outcomes are not those of the span");
+  const outcomes = spanOutcomes(judge.network, got, data);
+  return { ...got, chain: judge.network.chain(chain).name, bytes: data.length, origin: originOf(judge.tip), outcomes };
+}
+
+export function spanOutcomes(
+  names: Names,
+  got: { chain: number; from: number; first: number },
+  data: Uint8Array,
+): PastOutcome[] {
   const outcomes = [];
   let [slot, index] = [got.from, got.first];
   for (const input = new Reader(data); input.left > 0;) {
     const page = wire.slotOutcomes.read(input);
     if (page.slot !== slot) [slot, index] = [page.slot, 0];
     for (const [i, outcome] of page.outcomes.entries()) {
-      outcomes.push({ ...showPastOutcome(judge.network, outcome, chain, page, page.calls[i]), index: index++ });
+      outcomes.push({ ...showPastOutcome(names, outcome, got.chain, page, page.calls[i]), index: index++ });
     }
   }
-  return { ...got, chain: judge.network.chain(chain).name, bytes: data.length, origin: originOf(judge.tip), outcomes };
+  return outcomes;
 }
 
 /** Throws if the options are malformed. */

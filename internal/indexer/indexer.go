@@ -1,0 +1,211 @@
+// Package indexer keeps a chain's state and outcomes in PostgreSQL, from an observer's feeds.
+//
+// Each transaction holds whole slots and the cursor after them. So the tables are exact as of the slots in "positions", whenever
+// the indexer, the observer or the database may stop.
+package indexer
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/client"
+)
+
+//go:embed schema.sql
+var schema string
+
+const (
+	retryPause = time.Second
+	// partsAhead are fetched while the database is busy, and are then written together.
+	partsAhead = 64
+	// maxNameBytes is the longest name that PostgreSQL keeps whole.
+	maxNameBytes = 63
+)
+
+// Config says what is kept where.
+type Config struct {
+	Observer *client.Observer
+	Database *pgx.ConnConfig
+	Schema   string // the chain's name if it is empty
+	Outcomes bool   // and not only the state
+	Log      *slog.Logger
+}
+
+// lasting is an error that trying again does not mend.
+type lasting struct{ error }
+
+// Run fails at once if the observer or the database cannot be used at its start. Later it outlasts their outages, and returns nil once
+// ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	at, err := cfg.Observer.Position(ctx)
+	if err != nil {
+		return fmt.Errorf("asking the observer: %w", err)
+	}
+	if cfg.Schema = cmp.Or(cfg.Schema, strings.ReplaceAll(at.Chain, "-", "_")); len(cfg.Schema) > maxNameBytes {
+		return fmt.Errorf("a schema's name has at most %d bytes: give a shorter one with --schema", maxNameBytes)
+	}
+	first := feed{Config: cfg, network: at.Network, chain: at.Chain}
+	if err := first.createTables(ctx); err != nil {
+		return err
+	}
+	cfg.Log.Info("indexing", "chain", at.Chain, "schema", cfg.Schema)
+	feeds, feeding := errgroup.WithContext(ctx)
+	feeds.Go(func() error { return first.keep(feeding, "entries", (*feed).followEntries) })
+	if cfg.Outcomes {
+		feeds.Go(func() error { return first.keep(feeding, "outcomes", (*feed).followOutcomes) })
+	}
+	if err := feeds.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// feed writes some of the tables, over a connection of its own.
+type feed struct {
+	Config
+	network, chain, name string
+
+	conn   *pgx.Conn
+	cursor string
+	redone client.Slot
+}
+
+func (f *feed) connect(ctx context.Context) (err error) {
+	if f.conn, err = pgx.ConnectConfig(ctx, f.Database); err != nil {
+		return err
+	}
+	if _, err = f.conn.Exec(ctx, "SET client_encoding TO 'UTF8'; SET search_path TO "+pgx.Identifier{f.Schema}.Sanitize()); err != nil {
+		f.conn.Close(ctx)
+	}
+	return err
+}
+
+func (f *feed) createTables(ctx context.Context) error {
+	if err := f.connect(ctx); err != nil {
+		return err
+	}
+	defer f.conn.Close(ctx)
+	if encoding := f.conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
+		return fmt.Errorf("the database's encoding is %s, and has to be UTF8", encoding)
+	}
+	return pgx.BeginFunc(ctx, f.conn, func(tx pgx.Tx) error {
+		var hasSchema, hasTables bool
+		_, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", "harborline "+f.Schema)
+		if err == nil {
+			err = tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
+				EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'positions')`, f.Schema).Scan(&hasSchema, &hasTables)
+		}
+		if err == nil && !hasSchema {
+			_, err = tx.Exec(ctx, "CREATE SCHEMA "+pgx.Identifier{f.Schema}.Sanitize())
+		}
+		if err == nil && !hasTables {
+			_, err = tx.Exec(ctx, schema)
+		}
+		return err
+	})
+}
+
+// keep follows a feed until an error lasts. After any other, it goes on from what the database has.
+func (f feed) keep(ctx context.Context, name string, follow func(*feed, context.Context) error) error {
+	for f.name = name; ; {
+		err := f.connect(ctx)
+		if err == nil {
+			if err = f.claim(ctx); err == nil {
+				err = follow(&f, ctx)
+			}
+			f.conn.Close(ctx)
+		}
+		if ctx.Err() != nil || lasts(err) {
+			return fmt.Errorf("indexing %s: %w", name, cmp.Or(err, ctx.Err()))
+		} else if err != nil {
+			f.Log.Warn("trying again", "feed", name, "error", err)
+			time.Sleep(retryPause)
+		}
+	}
+}
+
+// passingClasses are those of PostgreSQL's errors for connections, deadlocks, resources, locks and shutdowns.
+var passingClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
+
+func lasts(err error) bool {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return !inClass(refusal, passingClasses...)
+	} else if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return !refusal.Retryable && refusal.Code != client.CodeTimeout
+	}
+	return errors.As(err, new(lasting))
+}
+
+func inClass(err *pgconn.PgError, classes ...string) bool {
+	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(err.Code, class) })
+}
+
+// claim waits until no other connection writes the feed, not even that of an indexer which was killed, and reads its position.
+func (f *feed) claim(ctx context.Context) error {
+	lock, locked := "harborline "+f.Schema+" "+f.name, false
+	err := f.conn.QueryRow(ctx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", lock).Scan(&locked)
+	if err == nil && !locked {
+		f.Log.Info("another indexer writes this schema, so this one waits to take over", "feed", f.name)
+		_, err = f.conn.Exec(ctx, "SELECT pg_advisory_lock(hashtextextended($1, 0))", lock)
+	}
+	if err != nil {
+		return err
+	}
+	var other string
+	err = f.conn.QueryRow(ctx, "SELECT chain || ' of network ' || network FROM positions WHERE (network, chain) <> ($1, $2)", f.network, f.chain).
+		Scan(&other)
+	if !errors.Is(err, pgx.ErrNoRows) {
+		return cmp.Or(err, error(lasting{fmt.Errorf("the schema %s holds the chain %s: name another with --schema", f.Schema, other)}))
+	}
+	return f.conn.QueryRow(ctx, `INSERT INTO positions (feed, network, chain) VALUES ($1, $2, $3)
+		ON CONFLICT (feed) DO UPDATE SET feed = $1 RETURNING cursor, redone`, f.name, f.network, f.chain).Scan(&f.cursor, &f.redone)
+}
+
+// commit writes some rows together with the position after them.
+func (f *feed) commit(ctx context.Context, cursor string, slot client.Slot, statements ...statement) error {
+	return f.write(ctx, append(statements, statement{
+		"UPDATE positions SET cursor = $2, slot = $3, redone = $4 WHERE feed = $1", []any{f.name, cursor, int64(slot), int64(f.redone)},
+	})...)
+}
+
+// inBatches gives write all that a feed has brought since its last call. It ends with an error.
+func inBatches[T any](ctx context.Context, follow func(context.Context) iter.Seq2[T, error], write func([]T) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	parts := make(chan T, partsAhead)
+	var ended error
+	go func() {
+		defer close(parts)
+		for part, err := range follow(ctx) {
+			if ended = cmp.Or(err, ctx.Err()); ended != nil {
+				return
+			}
+			select {
+			case parts <- part:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for first := range parts {
+		batch := []T{first}
+		for range len(parts) {
+			batch = append(batch, <-parts)
+		}
+		if err := write(batch); err != nil {
+			return err
+		}
+	}
+	return ended
+}

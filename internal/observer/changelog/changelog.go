@@ -1,0 +1,299 @@
+// Package changelog keeps an observer's latest changes of state, for those who follow them.
+//
+// A position is a slot with its root. A root commits to all that came before it, so a position that the log has is of the same
+// history, whatever has happened to eras, checkpoints or observers meanwhile. Nothing is synced: what a crash or damage takes
+// only makes a follower start again from the whole state.
+package changelog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// A log has about so many files, each of at most about maxFileBytes.
+	leastFiles, maxFileBytes = 8, 8 << 20
+	// A record has its checksum, the length of its changes, its slot, its root, and then the changes.
+	lengthAt, slotAt, rootAt, headerBytes = 4, 8, 16, 16 + len(sig.Hash{})
+)
+
+// ErrGone says that the log does not lead on from a position.
+var ErrGone = errors.New("the changes after that slot are not kept")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Record is a slot that changed the root.
+type Record struct {
+	wire.SlotRoot
+	Changes state.Changes
+}
+
+// Log is safe for concurrent use, but has one writer.
+type Log struct {
+	dir   string
+	limit int64
+
+	mu    sync.Mutex
+	files []*file // oldest first; each begins with an empty record of the position that it leads on from
+	last  *os.File
+	end   wire.SlotRoot
+	grown chan struct{} // is closed and replaced at each change
+}
+
+type file struct {
+	first wire.Slot
+	bytes int64
+	next  *file
+	gone  bool // deleted, or cut short
+}
+
+// Open returns a log that keeps about so many bytes. It has no positions until Resume.
+func Open(dir string, limit int64) *Log {
+	return &Log{dir: dir, limit: limit, grown: make(chan struct{})}
+}
+
+func (l *Log) path(f *file) string { return filepath.Join(l.dir, fmt.Sprintf("%020d", f.first)) }
+
+// Resume makes a position the end. It keeps what leads up to that, if anything does.
+func (l *Log) Resume(at wire.SlotRoot) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.wake()
+	l.forget()
+	if err := os.MkdirAll(l.dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(l.dir)
+	var found []*file
+	for _, entry := range entries {
+		first, badName := strconv.ParseUint(entry.Name(), 10, 64)
+		if info, missing := entry.Info(); badName == nil && missing == nil {
+			found = append(found, &file{first: wire.Slot(first), bytes: info.Size()})
+		}
+	}
+	kept := holding(found, at.Slot) + 1
+	if kept > 0 {
+		last := found[kept-1]
+		if last.bytes, _ = l.offsetAfter(last, last.bytes, at); last.bytes == 0 {
+			kept = 0
+		}
+	}
+	for _, f := range slices.Backward(found[kept:]) {
+		err = cmp.Or(err, os.Remove(l.path(f)))
+	}
+	for i := 1; i < kept; i++ {
+		found[i-1].next = found[i]
+	}
+	if l.files, l.end = found[:kept], at; err != nil || kept == 0 {
+		return cmp.Or(err, l.beginFile())
+	}
+	if l.last, err = os.OpenFile(l.path(found[kept-1]), os.O_WRONLY|os.O_APPEND, 0); err != nil {
+		return err
+	}
+	return l.last.Truncate(found[kept-1].bytes)
+}
+
+// holding returns the index of the last file that begins by a slot, or -1.
+func holding(files []*file, slot wire.Slot) int {
+	at, exact := slices.BinarySearchFunc(files, slot, func(f *file, slot wire.Slot) int { return cmp.Compare(f.first, slot) })
+	if exact {
+		return at
+	}
+	return at - 1
+}
+
+// offsetAfter returns where the records after a position begin in a file, and the slot in which it got its root. It returns zeros if
+// the file lacks that root.
+func (l *Log) offsetAfter(f *file, bytes int64, at wire.SlotRoot) (offset int64, since wire.Slot) {
+	opened, err := os.Open(l.path(f))
+	if err != nil {
+		return 0, 0
+	}
+	defer opened.Close()
+	for {
+		r, err := readRecord(opened, &offset, bytes)
+		if err != nil || r.Slot > at.Slot {
+			return 0, 0
+		} else if r.Root == at.Root {
+			return offset, r.Slot
+		}
+	}
+}
+
+func readRecord(from *os.File, offset *int64, end int64) (r Record, _ error) {
+	var header [headerBytes]byte
+	if _, err := from.ReadAt(header[:], *offset); err != nil {
+		return r, err
+	}
+	start, length := *offset+int64(headerBytes), int64(binary.BigEndian.Uint32(header[lengthAt:]))
+	if start+length > end {
+		return r, ErrGone
+	}
+	r.Changes = make(state.Changes, length)
+	if _, err := from.ReadAt(r.Changes, start); err != nil {
+		return r, err
+	} else if checksum(&header, r.Changes) != binary.BigEndian.Uint32(header[:]) {
+		return r, ErrGone
+	}
+	r.Slot, r.Root, *offset = wire.Slot(binary.BigEndian.Uint64(header[slotAt:])), sig.Hash(header[rootAt:]), start+length
+	return r, nil
+}
+
+func checksum(header *[headerBytes]byte, changes []byte) uint32 {
+	return crc32.Update(crc32.Checksum(header[lengthAt:], castagnoli), castagnoli, changes)
+}
+
+func (l *Log) beginFile() (err error) {
+	next := &file{first: l.end.Slot}
+	if l.last != nil {
+		l.last.Close()
+	}
+	if l.last, err = os.OpenFile(l.path(next), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o600); err != nil {
+		return err
+	}
+	if len(l.files) > 0 {
+		l.files[len(l.files)-1].next = next
+	}
+	l.files = append(l.files, next)
+	total := int64(0)
+	for _, f := range l.files {
+		total += f.bytes
+	}
+	for ; total > l.limit && len(l.files) > 2; l.files = l.files[1:] {
+		total, l.files[0].gone, err = total-l.files[0].bytes, true, cmp.Or(err, os.Remove(l.path(l.files[0])))
+	}
+	return cmp.Or(err, l.write(Record{SlotRoot: l.end}))
+}
+
+func (l *Log) write(r Record) error {
+	var header [headerBytes]byte
+	binary.BigEndian.PutUint32(header[lengthAt:], uint32(len(r.Changes)))
+	binary.BigEndian.PutUint64(header[slotAt:], uint64(r.Slot))
+	copy(header[rootAt:], r.Root[:])
+	binary.BigEndian.PutUint32(header[:], checksum(&header, r.Changes))
+	written, err := l.last.Write(slices.Concat(header[:], r.Changes))
+	if err == nil {
+		l.files[len(l.files)-1].bytes += int64(written)
+		l.end = r.SlotRoot
+	}
+	return err
+}
+
+// Append adds the record that follows the end. After an error the log is of no further use.
+func (l *Log) Append(r Record) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.wake()
+	if len(l.files) == 0 {
+		return os.ErrClosed
+	}
+	if last := l.files[len(l.files)-1]; last.bytes >= min(l.limit/leastFiles, maxFileBytes) && last.first < l.end.Slot {
+		if err := l.beginFile(); err != nil {
+			return err
+		}
+	}
+	return l.write(r)
+}
+
+func (l *Log) wake() {
+	close(l.grown)
+	l.grown = make(chan struct{})
+}
+
+func (l *Log) forget() {
+	for _, f := range l.files {
+		f.gone = true
+	}
+	if l.last != nil {
+		l.last.Close()
+	}
+	l.files, l.last = nil, nil
+}
+
+// Close ends all readers.
+func (l *Log) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.forget()
+	l.wake()
+}
+
+// End returns the newest position, and a channel that is closed at the next change.
+func (l *Log) End() (wire.SlotRoot, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end, l.grown
+}
+
+// Reader goes through the records in order. It is for one goroutine, and holds no file open.
+type Reader struct {
+	// At is the position after the last record that was read.
+	At wire.SlotRoot
+
+	log    *Log
+	file   *file
+	offset int64
+}
+
+// After returns a reader of the records after a position, or ErrGone.
+func (l *Log) After(at wire.SlotRoot) (*Reader, error) {
+	l.mu.Lock()
+	if len(l.files) == 0 {
+		l.mu.Unlock()
+		return nil, ErrGone
+	}
+	f := l.files[max(holding(l.files, at.Slot), 0)]
+	bytes := f.bytes
+	l.mu.Unlock()
+	at.Slot = max(at.Slot, f.first) // a root lasts through the slots that change nothing
+	r := &Reader{At: at, log: l, file: f}
+	if r.offset, r.At.Slot = l.offsetAfter(f, bytes, at); r.offset == 0 {
+		return nil, ErrGone
+	}
+	return r, nil
+}
+
+// Next returns nil at the end. Its only error is ErrGone.
+func (r *Reader) Next() (*Record, error) {
+	r.log.mu.Lock()
+	f := *r.file
+	r.log.mu.Unlock()
+	switch {
+	case f.gone:
+		return nil, ErrGone
+	case r.offset == f.bytes && f.next == nil:
+		return nil, nil //nolint:nilnil // the end is no error
+	case r.offset == f.bytes:
+		r.file, r.offset = f.next, 0
+		return r.Next()
+	}
+	opened, err := os.Open(r.log.path(&f))
+	if err != nil {
+		return nil, errors.Join(ErrGone, err)
+	}
+	defer opened.Close()
+	leadsOn := r.offset == 0
+	record, err := readRecord(opened, &r.offset, f.bytes)
+	r.log.mu.Lock()
+	gone := r.file.gone // so another file may have had its name
+	r.log.mu.Unlock()
+	if err != nil || gone || (leadsOn && record.Root != r.At.Root) {
+		return nil, errors.Join(ErrGone, err)
+	} else if leadsOn {
+		return r.Next()
+	}
+	r.At = record.SlotRoot
+	return &record, nil
+}

@@ -1,0 +1,237 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"harborline.example/harborline/internal/api/sections"
+	"harborline.example/harborline/internal/executor/ingest"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+const (
+	// maxStride is the most slots that one call reaches over.
+	maxStride = 1 << 24
+	// maxGenesisPieces bounds what a liar can make an observer hold.
+	maxGenesisPieces = 256
+	// sectionsAtOnce is what a gateway takes in one call.
+	sectionsAtOnce = 1024
+)
+
+// Chain reads what the network has of one chain. Its methods block, and are safe for concurrent use.
+type Chain struct {
+	*Gateways
+	ID   wire.ChainID
+	name string
+
+	forLog, forSections habit
+}
+
+// Chain is for one that the Network has.
+func (g *Gateways) Chain(id wire.ChainID) *Chain {
+	return &Chain{Gateways: g, ID: id, name: g.Network.Chain(id).Name}
+}
+
+// page returns proven slices, oldest first. The last is of a slot past after and up to until, and the others are all that are
+// not empty from the first on.
+func (c *Chain) page(ctx context.Context, from *gateway, after, until wire.Slot) ([]*wire.ProvenSlice, error) {
+	reply, err := from.relay.RelayLog(ctx, &pb.RelayLogRequest{Chain: c.name, AfterSlot: uint64(after), UntilSlot: uint64(until)})
+	if err != nil {
+		return nil, err
+	}
+	found := new(wire.FoundSlices)
+	if err := wire.DecodeUntrusted(reply.GetProvenSlices(), found); err != nil {
+		return nil, err
+	}
+	if len(found.Slices) == 0 || found.Slices[0].Header.Slot > until || found.Slices[len(found.Slices)-1].Header.Slot <= after {
+		return nil, errors.New("its slices are of other slots")
+	}
+	newest := &found.Slices[0].Header
+	if newest.Registry.Changes > c.Network.Registry().Changes {
+		if _, err := c.learnFrom(ctx, from); err != nil {
+			return nil, err
+		} else if newest.Registry.Changes > c.Network.Registry().Changes {
+			return nil, errors.New("it does not prove the registry of its slices")
+		}
+	}
+	if _, err := proof.VerifyPage(c.Network, c.ID, newest.Slot, found); err != nil {
+		return nil, err
+	}
+	var page []*wire.ProvenSlice
+	for i := range slices.Backward(found.Slices) {
+		p := &found.Slices[i]
+		p.Amendments, p.MACs, page = nil, nil, append(page, p)
+	}
+	return page, nil
+}
+
+// Reading is a position in the log, from which it is read forward. Pages come newest first, so a reading learns how far one
+// can reach and still lead back to it.
+type Reading struct {
+	After  wire.Slot
+	stride wire.Slot
+}
+
+// advance returns the next slices that are not empty, and that of the slot which it has come to.
+func (c *Chain) advance(ctx context.Context, from *gateway, r *Reading, until wire.Slot) ([]*wire.ProvenSlice, error) {
+	if r.After = max(r.After, c.Network.Registered(c.ID)); r.stride == 0 {
+		r.stride = wire.MaxFoundSlices
+	}
+	for {
+		page, err := c.page(ctx, from, r.After, min(r.After+r.stride, until))
+		if err != nil {
+			return nil, err
+		}
+		reach := page[len(page)-1].Header.Slot - r.After
+		if page[0].Slice.Prev > r.After {
+			r.stride = max(min(reach/2, page[0].Slice.Prev-r.After), 1)
+			continue
+		}
+		if r.After += reach; reach == r.stride && len(page) <= wire.MaxFoundSlices/2 {
+			r.stride = min(2*r.stride, maxStride)
+		}
+		return page, nil
+	}
+}
+
+// Next moves a reading on toward a later slot. It returns the slices that are not empty, and that of the slot which it has come to.
+func (c *Chain) Next(ctx context.Context, r *Reading, until wire.Slot) ([]*wire.ProvenSlice, error) {
+	type step struct {
+		Reading
+		page []*wire.ProvenSlice
+	}
+	start := *r
+	next, err := persist(ctx, c.Gateways, &c.forLog, func(ctx context.Context, from *gateway) (s step, err error) {
+		s.Reading = start
+		s.page, err = c.advance(ctx, from, &s.Reading, until)
+		return s, err
+	})
+	if err == nil {
+		*r = next.Reading
+	}
+	return next.page, err
+}
+
+// Slice returns that of a final slot. It asks each gateway at most once.
+func (c *Chain) Slice(ctx context.Context, slot wire.Slot) (*wire.ProvenSlice, error) {
+	return once(ctx, c.Gateways, &c.forLog, func(ctx context.Context, from *gateway) (*wire.ProvenSlice, error) {
+		page, err := c.page(ctx, from, slot-1, slot)
+		if err != nil {
+			return nil, errors.Join(err, errBlameless) // a caller may have named the slot
+		}
+		return page[0], nil
+	})
+}
+
+// Placed is a section with its place in the log.
+type Placed struct {
+	retrieval.Section
+	Place wire.Place
+}
+
+// SectionsOf returns those of some slices in one list, with nil for each that counts as empty.
+func (c *Chain) SectionsOf(ctx context.Context, page []*wire.ProvenSlice) ([][]byte, error) {
+	var wanted []Placed
+	var positions []int
+	count := 0
+	for _, p := range page {
+		ingest.InputOf(p, c.ID, func(b *wire.OrderedBatch, ref wire.SectionRef) {
+			if count++; !c.Network.TakesAsEmpty(c.ID, p.Header.Slot, b) {
+				section := retrieval.Section{Batch: b.Root, Coding: b.Header.Coding, Ref: ref}
+				wanted, positions = append(wanted, Placed{section, wire.Place{Slot: p.Header.Slot, Batch: b.Index}}), append(positions, count-1)
+			}
+		})
+	}
+	found, err := c.Sections(ctx, wanted)
+	all := make([][]byte, count)
+	for i, section := range found {
+		all[positions[i]] = section
+	}
+	return all, err
+}
+
+// Sections returns each section's bytes, or nil for one that is proven invalid.
+func (c *Chain) Sections(ctx context.Context, wanted []Placed) (all [][]byte, _ error) {
+	for len(all) < len(wanted) {
+		rest := wanted[len(all):min(len(wanted), len(all)+sectionsAtOnce)]
+		req := &pb.RelaySectionsRequest{Chain: c.name}
+		for _, s := range rest {
+			req.Places = append(req.Places, &pb.Place{Slot: uint64(s.Place.Slot), Batch: uint32(s.Place.Batch)})
+		}
+		found, err := persist(ctx, c.Gateways, &c.forSections, func(ctx context.Context, from *gateway) ([][]byte, error) {
+			reply, err := from.relay.RelaySections(ctx, req)
+			if err != nil {
+				return nil, err
+			}
+			found := make([][]byte, len(reply.GetSections()))
+			if len(found) == 0 || len(found) > len(rest) {
+				return nil, fmt.Errorf("it gave %d sections for %d", len(found), len(rest))
+			}
+			for i := 0; i < len(found) && err == nil; i++ {
+				found[i], err = sections.Prove(rest[i].Coding, rest[i].Ref, reply.GetSections()[i])
+			}
+			return found, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	return all, nil
+}
+
+// ask returns what a gateway says is an executor's answer to a wire.Relayed question.
+func (c *Chain) ask(ctx context.Context, via *gateway, executor uint8, question wire.Message) (wire.Message, error) {
+	req := &pb.RelayQuestionRequest{Chain: c.name, Executor: uint32(executor), Question: wire.AppendMessage(nil, question)}
+	reply, err := via.relay.RelayQuestion(ctx, req)
+	if connect.IsWireError(err) {
+		return nil, fmt.Errorf("%w: %w", errBlameless, err)
+	} else if err != nil {
+		return nil, err
+	}
+	answer, err := wire.DecodeMessage(reply.GetAnswer())
+	if err == nil && !reflect.DeepEqual(wire.QuestionOf(answer), question) {
+		err = errors.New("it has answered another question")
+	}
+	return answer, err
+}
+
+// Genesis returns the chain's genesis data, from any of its executors.
+func (c *Chain) Genesis(ctx context.Context) ([]byte, error) {
+	digest := c.Network.Chain(c.ID).Genesis
+	if digest == wire.ChainGenesisDigest(nil) {
+		return []byte{}, nil
+	}
+	return persist(ctx, c.Gateways, new(habit), func(ctx context.Context, via *gateway) (data []byte, err error) {
+		for _, executor := range c.Network.Executors(c.ID).Nodes {
+			if data, err = c.genesisOf(ctx, via, executor.Index); err == nil && wire.ChainGenesisDigest(data) != digest {
+				err = errors.New("its genesis data is not the chain's")
+			} else if err == nil {
+				break
+			}
+		}
+		return data, err
+	})
+}
+
+func (c *Chain) genesisOf(ctx context.Context, via *gateway, executor uint8) (data []byte, _ error) {
+	for index := range uint32(maxGenesisPieces) {
+		answer, err := c.ask(ctx, via, executor, &wire.AskGenesisPiece{Index: index})
+		if err != nil {
+			return nil, err
+		}
+		piece := answer.(*wire.GenesisPiece).Data
+		if data = append(data, piece...); len(piece) < wire.GenesisPieceBytes {
+			return data, nil
+		}
+	}
+	return nil, fmt.Errorf("genesis data of %d MiB or more is not fetched: name a copy with --data", maxGenesisPieces*wire.GenesisPieceBytes>>20)
+}
