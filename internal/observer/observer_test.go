@@ -152,7 +152,7 @@ func TestObserversStartFromASnapshotAmongLiarsAndShareTheirLoads(t *testing.T) {
 	}
 	require.NoError(t, w.net.WaitReady(t.Context()))
 	want := w.follow(early, new(mirror), last.Slot)
-	time.Sleep(time.Until(last.Legs[0].Time.Add(6*time.Second))) // only a replica that is that far behind takes a snapshot
+	time.Sleep(time.Until(last.Legs[0].Time.Add(6 * time.Second))) // only a replica that is that far behind takes a snapshot
 	require.Len(t, want, 10_002)
 
 	silent := w.serve(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
