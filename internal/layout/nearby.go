@@ -10,7 +10,10 @@ import (
 const LocalDir = ".harborline"
 
 // These environment variables name a local network's folder, and any network's genesis file.
-const EnvDir, EnvGenesis = "HARBORLINE_DIR", "HARBORLINE_GENESIS"
+const (
+	EnvDir     = "HARBORLINE_DIR"
+	EnvGenesis = "HARBORLINE_GENESIS"
+)
 
 // DefaultDir is the local network's folder where no flag names one.
 func DefaultDir() string { return cmp.Or(os.Getenv(EnvDir), NearestDir()) }

@@ -95,8 +95,11 @@ func (d *database) await(query, want string) {
 	}, patience, tick, query)
 }
 
+// names is how many notes the test edits.
+const names = 50
+
 // requireExact compares the tables with what the executors sign, for the notes that the test uses.
-func (w *world) requireExact(d *database, names int) {
+func (w *world) requireExact(d *database) {
 	w.Helper()
 	queries := make([]client.Query, names)
 	for i := range queries {
@@ -119,7 +122,6 @@ func (w *world) requireExact(d *database, names int) {
 }
 
 func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
-	const names = 50
 	w := newWorld(t)
 	d := newDatabase(t)
 	edit := func(round int) {
@@ -135,7 +137,7 @@ func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
 	o := w.observe("")
 	line := "index --observer " + o.url + " --database " + d.url
 	index := w.start(line)
-	w.requireExact(d, names)
+	w.requireExact(d)
 	require.Equal(t, []string{"a\ufffdb\\u0000"}, d.must(`SELECT value->>'text' FROM notes.entries WHERE key = '"odd"'`))
 
 	for round, fault := range []func(){
@@ -151,7 +153,7 @@ func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
 		})
 		edit(1 + round)
 		<-done
-		w.requireExact(d, names)
+		w.requireExact(d)
 	}
 
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -160,7 +162,7 @@ func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
 	kept := d.must(everything)[0]
 	edit(9)
 	w.call("put", note{"lost", "soon"})
-	w.requireExact(d, names)
+	w.requireExact(d)
 	require.NotEqual(t, kept, d.must(everything)[0])
 	w.net.Kill()
 	for _, node := range w.net.Nodes {
@@ -170,6 +172,6 @@ func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
 	require.NoError(t, w.net.Start())
 	w.run(0, "recover --key operator "+regexp.MustCompile(`--lose-after \d+`).FindString(w.run(0, "recover")))
 	d.await(everything, kept)
-	w.requireExact(d, names)
+	w.requireExact(d)
 	require.Empty(t, w.read(o, client.ReadOptions{}, "lost"))
 }

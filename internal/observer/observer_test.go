@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -176,4 +177,36 @@ func TestObserversStartFromASnapshotAmongLiarsAndShareTheirLoads(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, w.loads("section")-before, 10)
 	require.Less(t, w.loads("section")-before, 20, "a call may be ordered twice, but not once for each observer")
+}
+
+func TestAStateOnDiskIsSentWholeAndReplayed(t *testing.T) {
+	w := newWorld(t)
+	const littleMemory = "GOMEMLIMIT=700MiB"
+	o, text := w.observe("", littleMemory), strings.Repeat("x", 2000)
+	for i := range 200 { // 80 MB
+		require.True(t, w.call("fill", note{fmt.Sprint(i, "-"), text}).Committed())
+	}
+	require.Eventually(t, func() bool {
+		pages, _ := filepath.Glob(filepath.Join(w.dir, "observers/notes/data/chain/pages/*"))
+		return len(pages) > 0
+	}, patience, tick)
+	w.call("put", note{"0-0", ""})
+	w.read(o, client.ReadOptions{AtLeast: w.call("put", note{"0-1", "short"}).Slot}, "0-1")
+	require.NoError(t, o.Process.Signal(os.Interrupt))
+	require.NoError(t, o.Wait())
+	require.NoError(t, os.RemoveAll(filepath.Join(w.dir, "observers/notes/states")))
+	o.process = w.start(o.line, littleMemory)
+	require.Eventually(t, func() bool {
+		kept, _ := filepath.Glob(filepath.Join(w.dir, "observers/notes/states/*-*/pages"))
+		return len(kept) > 0
+	}, patience, tick)
+
+	last := w.call("put", note{"0-2", "later"})
+	entries := w.follow(o, new(mirror), last.Slot)
+	require.Equal(t, 200*200, len(entries)) //nolint:testifylint // a failure must not print them
+	require.Empty(t, entries[`notes "0-0"`])
+	require.Contains(t, entries[`notes "0-1"`], "short")
+	require.Contains(t, entries[`notes "0-2"`], "later")
+	require.Contains(t, entries[`notes "199-199"`], text)
+	require.Contains(t, w.run(0, "replay "+last.ID.String(), littleMemory), text+`"} -> {"name":"0-2","text":"later"}`)
 }

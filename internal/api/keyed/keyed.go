@@ -41,7 +41,10 @@ func (c Client) Do(r *http.Request) (*http.Response, error) {
 }
 
 // These environment variables hold an API key, and the path of a private authority's certificate.
-const EnvKey, EnvCA = "HARBORLINE_API_KEY", "HARBORLINE_CA"
+const (
+	EnvKey = "HARBORLINE_API_KEY"
+	EnvCA  = "HARBORLINE_CA"
+)
 
 // FromEnvironment returns the key and the settings of TLS that a command calls with. Either may be empty.
 func FromEnvironment() (key string, secure *tls.Config, _ error) {

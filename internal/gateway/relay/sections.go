@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxSections may be asked for in one call. Its reply takes no further one that would bring it past ReplyBytes.
-	MaxSections, ReplyBytes = 1024, wire.MaxBatchBytes
+	// maxSections may be asked for in one call. Its reply takes no further one that would bring it past replyBytes.
+	maxSections, replyBytes = 1024, wire.MaxBatchBytes
 	// Of each age, so many bytes are being rebuilt at once, and so many are kept. A section counts for at least leastSectionBytes.
 	sectionBytesAtOnce, keptSectionBytes, leastSectionBytes = 8 << 20, 32 << 20, 16 << 10
 )
@@ -25,8 +25,8 @@ type sectionKey struct {
 func (s *Service) RelaySections(
 	caller string, chain wire.ChainID, places []wire.Place, done func([]*query.Section, *refusal.Error),
 ) ask.Cancel {
-	if len(places) == 0 || len(places) > MaxSections {
-		done(nil, refusal.New(refusal.Malformed, "a call asks for 1 to %d sections, not %d", MaxSections, len(places)))
+	if len(places) == 0 || len(places) > maxSections {
+		done(nil, refusal.New(refusal.Malformed, "a call asks for 1 to %d sections, not %d", maxSections, len(places)))
 		return ask.NothingToCancel
 	}
 	first, last := places[0].Slot, places[0].Slot
@@ -84,7 +84,7 @@ func (g *gathering) rebuild(in *slice) {
 		return
 	}
 	bytes := int(in.Slice.Batches[at].Header.Length())
-	if g.bytes += bytes; g.bytes > ReplyBytes && index > 0 {
+	if g.bytes += bytes; g.bytes > replyBytes && index > 0 {
 		g.arrived(nil)
 		return
 	}
