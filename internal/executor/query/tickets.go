@@ -209,6 +209,9 @@ func (s *tickets) use(t *ticket, key ticketKey, writes bool) {
 	room := s.rooms[key]
 	if room == nil {
 		room = &keyRoom{ticketKey: key, limit: firstTickets}
+		if key.signer != (sig.PublicKey{}) { // whoever comes first must not take all
+			room.limit = leastTickets
+		}
 		s.rooms[key] = room
 	}
 	if room.users++; writes {
