@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"harborline.example/harborline/internal/parallel"
 )
 
 // What a write costs for each link and each byte. A turn's writes are worth another goroutine from leastHandover on.
@@ -13,6 +15,9 @@ const (
 	leastHandover      = 400 * time.Microsecond
 )
 
+// A process with maxWriters processors gives each writerCost of the writes a thread, since the last peer waits for all before it.
+const maxWriters, writerCost = 4, leastHandover / 2
+
 // handover is one turn's writes, made by another goroutine so that a loop with a queue can go on. Encrypting and
 // sending are a quarter of a busy gateway's turns.
 //
@@ -20,7 +25,8 @@ const (
 type handover struct {
 	writes  []handedWrite // empty unless it is under way
 	frames  frameStore
-	scratch scratch
+	scratch [maxWriters]scratch
+	writers int
 	missed  []event
 	running sync.WaitGroup
 }
@@ -34,7 +40,7 @@ type handedWrite struct {
 func (h *handover) underWay() bool { return len(h.writes) > 0 }
 
 // lend takes the frames of the links that need only a plain write, if they are enough work. A link may be dirty twice.
-func (t *Transport) lend(now time.Time) {
+func (t *Transport) lend(now time.Time, moreToDo bool) {
 	var cost time.Duration
 	for _, l := range t.dirty {
 		cost += linkCost
@@ -42,10 +48,16 @@ func (t *Transport) lend(now time.Time) {
 			cost += time.Duration(len(f.frame)) * byteCost
 		}
 	}
-	if cost < leastHandover || runtime.GOMAXPROCS(0) == 1 {
+	if cost < leastHandover {
 		return
 	}
-	h := &t.handover
+	h, procs := &t.handover, runtime.GOMAXPROCS(0)
+	if h.writers = 1; procs >= maxWriters {
+		h.writers = min(int(cost/writerCost), maxWriters, len(t.dirty))
+	}
+	if procs == 1 || (h.writers == 1 && !moreToDo) {
+		return
+	}
 	t.dirty = slices.DeleteFunc(t.dirty, func(l *link) bool {
 		c := l.newest
 		if c == nil || c.lent() || !l.check(c, now) || l.far || l.striping != nil || c.sent > keyBytes {
@@ -55,8 +67,17 @@ func (t *Transport) lend(now time.Time) {
 		h.writes = slices.Grow(h.writes, 1)[:next+1]
 		w := &h.writes[next]
 		w.frames, l.unwritten = l.unwritten, w.frames[:0]
-		w.conn, c.scratch = c, &h.scratch
+		w.conn, c.scratch = c, &h.scratch[next%h.writers]
 		return true
+	})
+}
+
+func (h *handover) write() {
+	parallel.For(h.writers, func(first int) {
+		for i := first; i < len(h.writes); i += h.writers {
+			w := &h.writes[i]
+			w.failed = w.conn.write(w.frames) != nil
+		}
 	})
 }
 
@@ -66,10 +87,7 @@ func (t *Transport) handOver() {
 	h.frames, t.frames = t.frames, h.frames
 	h.running.Add(1)
 	go func() {
-		for i := range h.writes {
-			w := &h.writes[i]
-			w.failed = w.conn.write(w.frames) != nil
-		}
+		h.write()
 		h.running.Done()
 		t.loop.Post(func() {
 			t.takeBack()
@@ -101,4 +119,4 @@ func (t *Transport) takeBack() {
 }
 
 // lent reports whether a handover has the connection.
-func (c *conn) lent() bool { return c.scratch == &c.link.transport.handover.scratch }
+func (c *conn) lent() bool { return c.scratch != &c.link.transport.scratch }

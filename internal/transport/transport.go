@@ -169,9 +169,13 @@ func (t *Transport) Flush(now time.Time, moreToDo bool) {
 		t.dirty = append(t.dirty, t.full...)
 		t.full, t.dealAt = t.full[:0], time.Time{}
 	}
-	lending := moreToDo && !t.handover.underWay()
+	lending := !t.handover.underWay()
 	if lending {
-		t.lend(now)
+		t.lend(now, moreToDo)
+	}
+	if lending && !moreToDo && t.handover.underWay() {
+		t.handover.write()
+		t.takeBack()
 	}
 	t.dirty = slices.DeleteFunc(t.dirty, func(l *link) bool { return l.flush(now) })
 	if lending && t.handover.underWay() {
