@@ -91,6 +91,22 @@ func (*Core) Receive(wire.NodeID, wire.Message) {}
 
 // ReceiveFor implements node.SharedCore.
 func (c *Core) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int, lazy bool) {
+	joined, ok := m.(*wire.ProvenSlices)
+	if !ok || from.Role != wire.RoleSequencer {
+		c.deliver(chain, from, m, bytes, lazy)
+		return
+	}
+	for i := range joined.Parts {
+		if slice, err := joined.Open(&joined.Parts[i]); err == nil {
+			c.deliver(slice.Topic, from, slice, bytes+decodedPerByte*len(joined.Parts[i].Slice), lazy)
+		}
+	}
+}
+
+// decodedPerByte bounds the memory that a slice takes for each byte of its encoding.
+const decodedPerByte = 6
+
+func (c *Core) deliver(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int, lazy bool) {
 	if s := c.byChain[chain]; s != nil && !s.deliver(from, m, bytes, lazy) {
 		c.dropped.Inc()
 	}

@@ -153,7 +153,8 @@ func (e *Engine) commit(c *candidate, by *wire.Decision) {
 	e.final, e.finalized = c, by
 	e.raiseFloor(by.Ballot.View)
 	e.pace.grace.slotted(c.block, e.cfg.Now())
-	e.pace.load.Observe(&c.block.Header, c.entry.Batches(), e.cfg.Network.Params)
+	e.timeFinal(c)
+	e.pace.load.ObserveBlock(c.block, e.cfg.Network.Params)
 	e.host.Commit(c.entry, c.state)
 	if len(c.block.Body.Changes) > 0 { // it may name a slot close ahead, as an upgrade does
 		e.Hurry()

@@ -39,9 +39,9 @@ type Host interface {
 	Fetch(peer wire.NodeID)
 	// Backing says that Branch has changed. The vote behind that is not on disk yet.
 	Backing()
-	// Finalizing says that a vote to finalize is on disk, and about to be sent. concerned is as in ledger.State, or
-	// empty if the block is missing.
-	Finalizing(b wire.Ballot, concerned []wire.ChainID)
+	// Finalizing says that a vote to finalize is on its way to the disk. concerned is as in ledger.State, or empty if the block is
+	// missing. Nothing that stands for the vote may be used before durable is called, just ahead of sending the vote.
+	Finalizing(b wire.Ballot, concerned []wire.ChainID) (durable func())
 	// Turned says that Coming may have changed.
 	Turned()
 }

@@ -11,11 +11,13 @@ type metrics struct {
 	clockJump, clockLead                                   prometheus.Gauge
 	fetches, fallbacks, earlyBlocks                        prometheus.Counter
 	nullified                                              *prometheus.CounterVec
+	steps                                                  steps
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
 	family := metric.Of(registry, "sequencer")
 	return &metrics{
+		steps:   newSteps(family),
 		view:    family.Gauge("view", "The current view."),
 		epoch:   family.Gauge("epoch", "How often a sequencer's key has changed, up to the last slot."),
 		leader:  family.Gauge("leader", "The index of the current view's leader."),

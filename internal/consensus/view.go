@@ -71,10 +71,13 @@ func (e *Engine) schedule(view wire.View, r *round, parent *candidate, now time.
 }
 
 func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Time) {
+	began := e.cfg.Now()
+	e.metrics.steps.graced.Observe(max(began.Sub(e.pace.clock.moment(at)), 0).Seconds())
 	proposal, entry, state := e.build(view, parent, at)
 	e.pace.tellClock(&proposal.Block) // first, since the reading would age behind a large proposal
 	e.cfg.Send(proposal, e.audience()...)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
+	e.metrics.steps.built.Observe(c.seen.Sub(began).Seconds())
 	if entry == nil {
 		c.hash = c.block.Header.Hash()
 	}
@@ -124,6 +127,7 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 	case !e.gapConfirmed(c):
 		e.askAboutGap(c, now)
 	default:
+		e.timeStep(e.metrics.steps.checked, c)
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 		e.backed = c.hash
 		e.host.Backing()

@@ -124,17 +124,24 @@ func (e *Engine) cast(b wire.Ballot) {
 func (e *Engine) gate(v *wire.Vote) {
 	p := e.own(v)
 	e.record.Votes = append(e.record.Votes, *v)
+	var sendMACs func()
+	c := e.blocks[v.Ballot.Block]
 	e.persist(func() {
-		if v.Ballot.Kind == wire.Finalize {
-			var concerned []wire.ChainID
-			if c := e.blocks[v.Ballot.Block]; c != nil && c.entry != nil {
-				concerned = c.state.Concerned()
-			}
-			e.host.Finalizing(v.Ballot, concerned)
+		if sendMACs != nil {
+			sendMACs()
+		} else {
+			e.timeStep(e.metrics.steps.voted, c)
 		}
 		e.cfg.Send(v, e.audience()...)
 		e.release(p)
 	})
+	if v.Ballot.Kind == wire.Finalize {
+		var concerned []wire.ChainID
+		if c != nil && c.entry != nil {
+			concerned = c.state.Concerned()
+		}
+		sendMACs = e.host.Finalizing(v.Ballot, concerned)
+	}
 }
 
 func (e *Engine) own(v *wire.Vote) *poll {
@@ -234,6 +241,7 @@ func (e *Engine) decide(d *wire.Decision) {
 		e.recall(&wire.Vote{Ballot: b, Endorsement: d.Votes[at]})
 	}
 	if b.Kind == wire.Notarize {
+		e.timeStep(e.metrics.steps.notarized, e.blocks[b.Block])
 		e.pace.notarized(e.round(b.View), e.cfg.Now())
 	}
 	e.note(d)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -34,30 +36,45 @@ func (e *Entry) Bytes() int {
 	return size
 }
 
+// Touched lists in order the topics whose slices are not empty. The caller must not change the list.
+func (e *Entry) Touched() []wire.ChainID { return e.slicing.touched }
+
 // Touches reports whether a topic's slice is not empty.
 func (e *Entry) Touches(id wire.ChainID) bool {
 	_, found := slices.BinarySearch(e.slicing.touched, id)
 	return found
 }
 
-// Batches are those of the overview.
-func (e *Entry) Batches() []wire.OrderedBatch { return e.Prove(wire.Overview).Slice.Batches }
+// Part returns a topic's slice, with its proof under the header.
+func (e *Entry) Part(id wire.ChainID) wire.SlicePart {
+	slice, proof := e.slicing.tree.Prove(int(id))
+	return wire.SlicePart{Topic: id, Slice: slice, Proof: proof}
+}
 
 // Prove returns a topic's slice of a final entry.
 func (e *Entry) Prove(id wire.ChainID) *wire.ProvenSlice {
-	slice, proof := e.slicing.tree.Prove(int(id))
-	return &wire.ProvenSlice{Header: e.Block.Header, Finality: e.Finality, Topic: id, Slice: *slice, Proof: proof}
+	part := e.Part(id)
+	p := &wire.ProvenSlice{Header: e.Block.Header, Finality: e.Finality, Topic: id, Proof: part.Proof}
+	if err := codec.Decode(part.Slice, &p.Slice); err != nil {
+		panic(err) // all its items have been decoded before
+	}
+	return p
 }
 
 // Seal ends the draft, and returns its block and the state after that.
 func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State) {
 	d.body.Nonces, d.body.Next, d.body.Base = nonces, next, d.parent.asBase()
 	s := d.next
-	s.slicing = d.slice()
+	var body sig.Hash
+	if pieces := Pieces(d.batchBytes + d.reportsBytes); pieces > 1 {
+		parallel.Do(func() { s.slicing = d.slice(pieces) }, func() { body = d.body.Digest() })
+	} else {
+		s.slicing, body = d.slice(1), d.body.Digest()
+	}
 	e := &Entry{slicing: s.slicing}
 	e.Block = wire.Block{Body: d.body, Header: wire.BlockHeader{
 		Slot: s.Slot, View: s.View, Parent: d.parent.Hash, Time: s.Time, Lagging: d.lagging(),
-		Topics: uint32(s.topics.count), Slices: s.slicing.tree.Root(), Body: d.body.Digest(), Registry: s.ref,
+		Topics: uint32(s.topics.count), Slices: s.slicing.tree.Root(), Body: body, Registry: s.ref,
 	}}
 	s.topics.growTo(s.registry.ChainCount() + 1)
 	if s.ref != d.parent.ref {

@@ -45,8 +45,25 @@ type Load struct {
 func (l *Load) Observe(h *wire.BlockHeader, batches []wire.OrderedBatch, params wire.Params) {
 	var sections float64
 	for i := range batches {
-		sections += float64(len(batches[i].Header.Sections)) + float64(batches[i].Header.Length())/bytesPerSection
+		sections += sectionsIn(&batches[i].Header)
 	}
+	l.add(h, sections, params)
+}
+
+// ObserveBlock is Observe for a node that has the whole block.
+func (l *Load) ObserveBlock(b *wire.Block, params wire.Params) {
+	var sections float64
+	for i := range b.Body.Batches {
+		sections += sectionsIn(&b.Body.Batches[i].Header)
+	}
+	l.add(&b.Header, sections, params)
+}
+
+func sectionsIn(h *wire.BatchHeader) float64 {
+	return float64(len(h.Sections)) + float64(h.Length())/bytesPerSection
+}
+
+func (l *Load) add(h *wire.BlockHeader, sections float64, params wire.Params) {
 	intervals := float64(h.Time-min(l.time, h.Time)) / float64(params.SlotMicros)
 	l.sections = min(l.sections*math.Exp(-intervals/loadIntervals)+sections/loadIntervals, mostSections)
 	l.time = h.Time

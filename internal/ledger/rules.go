@@ -140,6 +140,7 @@ func (d *Draft) AddReport(r *wire.Report) error {
 	}
 	covered, _ := slices.BinarySearch(t.unreported, r.Slot+1)
 	t.lastReport, t.unreported = r.Slot, t.unreported[covered:]
+	d.next.topics.noteOwing(r.Chain)
 	d.body.Reports, d.reportsBytes = append(d.body.Reports, *r), d.reportsBytes+size
 	return nil
 }
@@ -178,6 +179,7 @@ func (d *Draft) AddBatch(batch wire.CertifiedBatch) error {
 		if t.noteWork(s.Slot, params.ReportAge); !d.n.Rules().Legacy() {
 			t.credit.earn(section.Length)
 		}
+		s.topics.noteOwing(section.Chain)
 	}
 	d.body.Batches, d.batchBytes = append(d.body.Batches, batch), d.batchBytes+size
 	return nil

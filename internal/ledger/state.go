@@ -9,6 +9,7 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
@@ -72,6 +73,17 @@ func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics.at(id).la
 
 // LastReport is the slot of a chain's newest admitted report.
 func (s *State) LastReport(id wire.ChainID) wire.Slot { return s.topics.at(id).lastReport }
+
+// Owing yields in order the chains for which Owes holds.
+func (s *State) Owing(through wire.Slot) iter.Seq[wire.ChainID] {
+	return func(yield func(wire.ChainID) bool) {
+		for id := range s.topics.owing() {
+			if s.Owes(id, through) && !yield(id) {
+				return
+			}
+		}
+	}
+}
 
 // Owes reports whether a chain has work in a slot up to this one that no admitted report covers.
 func (s *State) Owes(id wire.ChainID, through wire.Slot) bool {

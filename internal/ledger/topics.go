@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
@@ -40,17 +41,21 @@ const groupTopics = 8
 // topics holds a state's topics in groups. It shares a group with its parent until it edits one of them.
 type topics struct {
 	groups []*[groupTopics]topic
-	own    []bool // by group
+	own    []bool   // by group
+	owes   []uint64 // a bit for each topic with unreported work
 	count  int
 }
 
 func (ts *topics) child() topics {
-	return topics{slices.Clone(ts.groups), make([]bool, len(ts.groups)), ts.count}
+	return topics{slices.Clone(ts.groups), make([]bool, len(ts.groups)), slices.Clone(ts.owes), ts.count}
 }
 
 func (ts *topics) growTo(count int) {
 	for ts.count = count; len(ts.groups)*groupTopics < count; {
 		ts.groups, ts.own = append(ts.groups, new([groupTopics]topic)), append(ts.own, true)
+	}
+	for len(ts.owes)*64 < count {
+		ts.owes = append(ts.owes, 0)
 	}
 }
 
@@ -69,13 +74,20 @@ func (ts *topics) edit(id wire.ChainID) *topic {
 // owing yields the chains with unreported work, in order.
 func (ts *topics) owing() iter.Seq2[wire.ChainID, *topic] {
 	return func(yield func(wire.ChainID, *topic) bool) {
-		for g, group := range ts.groups {
-			for i := range group {
-				if t := &group[i]; len(t.unreported) > 0 && !yield(wire.ChainID(g*groupTopics+i), t) {
+		for i, word := range ts.owes {
+			for ; word != 0; word &= word - 1 {
+				if id := wire.ChainID(64*i + bits.TrailingZeros64(word)); !yield(id, ts.at(id)) {
 					return
 				}
 			}
 		}
+	}
+}
+
+// noteOwing must follow each change of a topic's unreported work.
+func (ts *topics) noteOwing(id wire.ChainID) {
+	if ts.owes[id/64] &^= 1 << (id % 64); len(ts.at(id).unreported) > 0 {
+		ts.owes[id/64] |= 1 << (id % 64)
 	}
 }
 
@@ -107,6 +119,7 @@ func (ts *topics) code(c *codec.Coder, version uint8) {
 		ts.growTo(len(list))
 		for id, t := range list {
 			*ts.edit(wire.ChainID(id)) = t
+			ts.noteOwing(wire.ChainID(id))
 		}
 	}
 }

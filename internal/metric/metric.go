@@ -46,3 +46,8 @@ func (f Family) GaugeBy(label, name, help string) *prometheus.GaugeVec {
 func (f Family) Histogram(name, help string, buckets []float64) prometheus.Histogram {
 	return f.factory.NewHistogram(prometheus.HistogramOpts{Name: f.prefix + name, Help: help, Buckets: buckets})
 }
+
+// HistogramBy is Histogram with a label.
+func (f Family) HistogramBy(label, name, help string, buckets []float64) *prometheus.HistogramVec {
+	return f.factory.NewHistogramVec(prometheus.HistogramOpts{Name: f.prefix + name, Help: help, Buckets: buckets}, []string{label})
+}

@@ -8,12 +8,13 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
-	// subscriptionLife is how long a subscription lasts without a Follow.
-	subscriptionLife = 5 * time.Second
+	// A subscription without a Follow for subscriptionLife ends with the next sweep.
+	subscriptionLife, sweepEvery = 5 * time.Second, 250 * time.Millisecond
 	// Lazy followers get their slices together, with the first slot after leastLazyPause: at full pace one write in four
 	// slots. If no slot comes, they get them after mostLazyPause.
 	leastLazyPause, mostLazyPause = 56 * time.Millisecond, 80 * time.Millisecond
@@ -27,24 +28,27 @@ type feed struct {
 	store   *store
 	macs    *macs
 	quiet   quiet
-	subs    []*subscription // by topic, so that one proof serves a topic's followers
+	subs    []*subscription // by topic
 	byNode  map[wire.NodeID]*subscription
+
+	// awake are the subscriptions that may have something due. Each of the others has all its slices, and costs a slot nothing
+	// unless that touches its topic.
+	awake     []*subscription
+	published wire.BlockHeader // the last
+	sweptAt   time.Time        // for lapsed ones
 
 	grown      bool // the log has, in this turn
 	lazyOwed   bool // it has since lazyServed
 	lazyServed time.Time
 
-	// The slice that is about to be sent, and to whom.
-	entry   *ledger.Entry
-	topic   wire.ChainID
-	changes uint32 // that the receivers have
-	to      []*subscription
+	outbox  []dueSlice
 	macList []wire.VoteMAC // room for one receiver's MACs
 }
 
 type subscription struct {
 	wire.Follow
 	node    wire.NodeID
+	key     sig.PublicKey // that held the seat at the last Follow
 	renewed time.Time
 	scanned wire.Slot   // every slice up to here that is not empty has been sent
 	told    wire.Slot   // the last slot sent
@@ -52,6 +56,7 @@ type subscription struct {
 	shown   shown
 	reading bool // waits for a page
 	ended   bool
+	awake   bool
 }
 
 // begins returns the last slot without a slice for a topic, if there is such a topic.
@@ -62,13 +67,25 @@ func (f *feed) begins(topic wire.ChainID) (after wire.Slot, ok bool) {
 	return 0, topic == wire.Overview
 }
 
-// prove returns a slice for a node that has so many amendments.
-func (f *feed) prove(entry *ledger.Entry, topic wire.ChainID, changes uint32) *wire.ProvenSlice {
-	p := entry.Prove(topic)
-	if needed := p.Header.Registry.Changes; changes < needed {
-		p.Amendments = f.cfg.Network.AmendmentsBetween(changes, needed) // a node that lacks more gets them from its host
+// amendments returns those that a slot needs, for a node that has so many. One that lacks very many gets them from its host.
+func (f *feed) amendments(entry *ledger.Entry, changes uint32) []wire.Amendment {
+	if needed := entry.Block.Header.Registry.Changes; changes < needed {
+		return f.cfg.Network.AmendmentsBetween(changes, needed)
 	}
-	return p
+	return nil
+}
+
+// firstOf returns where a topic's subscriptions begin.
+func (f *feed) firstOf(topic wire.ChainID) int {
+	at, _ := slices.BinarySearchFunc(f.subs, topic, func(s *subscription, topic wire.ChainID) int { return cmp.Compare(s.Topic, topic) })
+	return at
+}
+
+// wake takes a subscription that, unless it is awake, has had every slice up to a slot.
+func (f *feed) wake(s *subscription, scanned wire.Slot) {
+	if !s.awake {
+		s.awake, s.scanned, f.awake = true, max(s.scanned, scanned), append(f.awake, s)
+	}
 }
 
 func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
@@ -83,14 +100,13 @@ func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
 	s := f.byNode[from]
 	if s == nil || s.Topic != m.Topic || m.Restart {
 		f.unfollow(from)
-		at, _ := slices.BinarySearchFunc(f.subs, m.Topic, func(s *subscription, topic wire.ChainID) int {
-			return cmp.Compare(s.Topic, topic)
-		})
 		s = &subscription{node: from}
-		f.subs, f.byNode[from] = slices.Insert(f.subs, at, s), s
+		f.subs, f.byNode[from] = slices.Insert(f.subs, f.firstOf(m.Topic), s), s
+		f.wake(s, 0)
 	}
+	f.wake(s, f.published.Slot)
 	m.Changes = max(m.Changes, s.Changes) // some may be on their way
-	s.Follow, s.renewed = *m, f.cfg.Now()
+	s.Follow, s.key, s.renewed = *m, f.cfg.Network.Member(from).Key, f.cfg.Now()
 	s.scanned, s.told = max(s.scanned, m.After), max(s.told, m.After)
 	s.unacked = slices.DeleteFunc(s.unacked, func(slot wire.Slot) bool { return slot <= m.After })
 	if m.Wake > m.After && m.Wake <= s.told {
@@ -117,11 +133,30 @@ func (f *feed) end(over func(*subscription) bool) {
 
 // publish tells the followers of a new slot, apart from the lazy.
 func (f *feed) publish() {
-	lapsed := f.cfg.Now().Add(-subscriptionLife)
-	f.end(func(s *subscription) bool { return s.renewed.Before(lapsed) })
+	if now := f.cfg.Now(); now.Sub(f.sweptAt).Abs() > sweepEvery {
+		f.end(func(s *subscription) bool { return now.Sub(s.renewed) > subscriptionLife })
+		f.sweptAt = now
+	}
 	f.metrics.followers.Set(float64(len(f.subs)))
+	f.wakeConcerned(f.store.last)
 	f.serveAll(func(s *subscription) bool { return !s.Lazy || s.Wake > s.told })
-	f.grown, f.lazyOwed = true, slices.ContainsFunc(f.subs, func(s *subscription) bool { return s.Lazy })
+	f.grown, f.lazyOwed = true, slices.ContainsFunc(f.awake, func(s *subscription) bool { return s.Lazy })
+}
+
+func (f *feed) wakeConcerned(entry *ledger.Entry) {
+	before := f.published
+	f.published = entry.Block.Header
+	if h := &f.published; h.Registry != before.Registry || h.Slot != before.Slot+1 {
+		for _, s := range f.subs {
+			f.wake(s, before.Slot)
+		}
+		return
+	}
+	for _, topic := range entry.Touched() {
+		for at := f.firstOf(topic); at < len(f.subs) && f.subs[at].Topic == topic; at++ {
+			f.wake(f.subs[at], before.Slot)
+		}
+	}
 }
 
 // endTurn serves the lazy followers, if it is their time.
@@ -142,15 +177,22 @@ func (f *feed) endTurn(now time.Time) (deadline time.Time) {
 }
 
 func (f *feed) serveAll(chosen func(*subscription) bool) {
-	for _, s := range f.subs {
-		if chosen(s) {
+	head := f.store.state
+	f.awake = slices.DeleteFunc(f.awake, func(s *subscription) bool {
+		if !s.ended && chosen(s) {
 			f.serve(s)
+			s.awake = s.scanned < head.Slot || s.EverySlot || s.Ahead || max(s.Wake, s.shown.slot) > s.told || s.lacksAmendments(head)
 		}
-	}
+		return s.ended || !s.awake
+	})
 	f.flush()
 }
 
 func (s *subscription) hasRoom() bool { return len(s.unacked) < wire.FollowWindow }
+
+func (s *subscription) lacksAmendments(head *ledger.State) bool {
+	return s.Changes < head.Registry().Registry().Changes
+}
 
 func (f *feed) serve(s *subscription) {
 	head := f.store.state
@@ -167,7 +209,7 @@ func (f *feed) serve(s *subscription) {
 		f.scan(s, p)
 	}
 	s.scanned = max(s.scanned, head.Slot)
-	amended := s.Changes < head.Registry().Registry().Changes // links and stores cannot wait for the topic's next slice
+	amended := s.lacksAmendments(head) // links and stores cannot wait for the topic's next slice
 	due := func(slot wire.Slot) bool { return s.told < slot && slot <= head.Slot }
 	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || amended || due(s.Wake) || due(s.shown.slot)) {
 		f.send(s, f.store.last)
@@ -209,32 +251,6 @@ func (f *feed) scan(s *subscription, p *page) {
 	}
 }
 
-func (f *feed) send(s *subscription, entry *ledger.Entry) {
-	if entry != f.entry || s.Topic != f.topic || s.Changes != f.changes {
-		f.flush()
-	}
-	f.changes, s.Changes = s.Changes, max(s.Changes, entry.Block.Header.Registry.Changes)
-	f.entry, f.topic, f.to = entry, s.Topic, append(f.to, s)
-	s.told, s.unacked = entry.Slot(), append(s.unacked, entry.Slot())
-}
-
-func (f *feed) flush() {
-	if len(f.to) > 0 {
-		p := f.prove(f.entry, f.topic, f.changes)
-		for _, s := range f.to {
-			f.macList = f.macs.meantFor(f.macList[:0], s.node, p.Header.View)
-			p.MACs = f.macList
-			if s.Lazy {
-				f.cfg.SendLazy(p, s.node)
-			} else {
-				f.cfg.Send(p, s.node)
-			}
-		}
-		f.metrics.slices.Add(float64(len(f.to)))
-	}
-	f.entry, f.to = nil, f.to[:0]
-}
-
 func (f *feed) findSlice(from wire.NodeID, ask *wire.AskSlice) {
 	slot := cmp.Or(ask.Slot, f.store.state.Slot)
 	if begins, ok := f.begins(ask.Topic); !ok || slot <= begins || slot > f.store.state.Slot {
@@ -245,7 +261,10 @@ func (f *feed) findSlice(from wire.NodeID, ask *wire.AskSlice) {
 	}
 	f.store.with(from, slot, func(p *page) {
 		if p != nil {
-			f.cfg.Send(&wire.FoundSlice{ProvenSlice: *f.prove(p.from(slot)[0], ask.Topic, ask.Changes)}, from)
+			entry := p.from(slot)[0]
+			found := &wire.FoundSlice{ProvenSlice: *entry.Prove(ask.Topic)}
+			found.Amendments = f.amendments(entry, ask.Changes)
+			f.cfg.Send(found, from)
 		}
 	})
 }

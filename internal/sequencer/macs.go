@@ -25,27 +25,47 @@ func newMACs(cfg node.Config, pairs *sig.Pairs) *macs {
 	return &macs{cfg: cfg, pairs: pairs, recent: make([][recentViews]*wire.VoteMACs, cfg.Network.Sequencers().Size())}
 }
 
-// announce sends the MACs of a vote that is on disk.
-func (m *macs) announce(b wire.Ballot, chains []wire.ChainID) {
+// prepare makes the MACs of a vote while the disk takes it, and returns what sends them.
+func (m *macs) prepare(b wire.Ballot, concerned []wire.ChainID) (send func()) {
 	n := m.cfg.Network
-	digest := b.Digest(n)
+	digest, chains := b.Digest(n), firstChains(n, concerned)
 	own := &wire.VoteMACs{
 		View: b.View, Storage: n.Storage().Vouch(m.pairs, digest), Gateways: n.Gateways().Vouch(m.pairs, digest),
 		Chains: make([]wire.ChainMACs, 0, len(chains)),
 	}
 	for _, chain := range chains {
-		if n.HasChain(chain) { // else its registration is not final yet
-			own.Chains = append(own.Chains, wire.ChainMACs{Chain: chain, MACs: n.Executors(chain).Vouch(m.pairs, digest)})
+		own.Chains = append(own.Chains, wire.ChainMACs{Chain: chain, MACs: n.Executors(chain).Vouch(m.pairs, digest)})
+	}
+	return func() {
+		m.keep(m.cfg.Self.Index, own)
+		m.cfg.Send(own, n.Sequencers().Nodes...)
+	}
+}
+
+// firstChains lists in order the chains in which the executors of some chains have their first seats.
+func firstChains(n *wire.Network, chains []wire.ChainID) []wire.ChainID {
+	first := make([]wire.ChainID, 0, len(chains))
+	for _, chain := range chains {
+		if !n.HasChain(chain) { // its registration is not final yet
+			continue
+		}
+		for _, executor := range n.Executors(chain).Members {
+			seat, seated := n.Seat(executor.Key)
+			if at, listed := slices.BinarySearch(first, seat.Chain); seated && !listed {
+				first = slices.Insert(first, at, seat.Chain)
+			}
 		}
 	}
-	m.keep(m.cfg.Self.Index, own)
-	m.cfg.Send(own, n.Sequencers().Nodes...)
+	return first
 }
 
 func (m *macs) keep(member uint8, v *wire.VoteMACs) { m.recent[member][v.View%recentViews] = v }
 
 // meantFor appends the MACs of a view's finalization for one node.
 func (m *macs) meantFor(list []wire.VoteMAC, id wire.NodeID, view wire.View) []wire.VoteMAC {
+	if first, seated := m.cfg.Network.Seat(m.cfg.Network.Member(id).Key); seated {
+		id = first
+	}
 	for member := range m.recent {
 		v := m.recent[member][view%recentViews]
 		if v == nil || v.View != view {

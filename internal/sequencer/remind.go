@@ -14,10 +14,9 @@ func remind(cfg node.Config, head *ledger.State) {
 	if head.Slot%every != 0 {
 		return
 	}
-	for chain := wire.ChainID(1); n.HasChain(chain); chain++ {
+	for chain := range head.Owing(head.Slot - every) {
 		// One more sequencer does it than may fail.
-		mine := (int(chain)+int(cfg.Self.Index))%n.Sequencers().Size() <= n.Sequencers().Faults()
-		if mine && head.Owes(chain, head.Slot-every) {
+		if (int(chain)+int(cfg.Self.Index))%n.Sequencers().Size() <= n.Sequencers().Faults() {
 			cfg.Send(&wire.Hurry{}, n.Executors(chain).Nodes...)
 		}
 	}

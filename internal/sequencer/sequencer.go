@@ -219,11 +219,9 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 			s.relay.addReceipt(r)
 		}
 	case *wire.ReportShare:
-		s.admitted(s.pool.AddShare(from, m))
-		s.relay.owed = true
+		s.addShares(from, m.Listed())
 	case *wire.ReportShares:
-		s.admitted(s.pool.AddShares(from, m))
-		s.relay.owed = true
+		s.addShares(from, m)
 	case *wire.SignedChange:
 		s.addChange(from, m)
 	case *wire.Fitness:
@@ -276,6 +274,13 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		s.history.receive(from, m)
 	default:
 		s.engine.Receive(from, m)
+	}
+}
+
+func (s *sequencer) addShares(from wire.NodeID, shares *wire.ReportShares) {
+	s.admitted(s.pool.AddShares(from, shares))
+	if s.relay.owed = true; len(shares.Reports) > 0 && !shares.NoRelay {
+		s.engine.Reported(shares.Reports[0].Slot)
 	}
 }
 
@@ -354,8 +359,8 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 func (s *sequencer) Backing() { s.toShow = true }
 
 // Finalizing implements consensus.Host.
-func (s *sequencer) Finalizing(b wire.Ballot, concerned []wire.ChainID) {
-	s.feed.macs.announce(b, concerned)
+func (s *sequencer) Finalizing(b wire.Ballot, concerned []wire.ChainID) (durable func()) {
+	return s.feed.macs.prepare(b, concerned)
 }
 
 // Fetch implements consensus.Host.

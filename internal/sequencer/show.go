@@ -19,7 +19,7 @@ type shown struct {
 
 // runsAhead reports whether any follower asks for proposed blocks.
 func (f *feed) runsAhead() bool {
-	return slices.ContainsFunc(f.subs, func(s *subscription) bool { return s.Ahead })
+	return slices.ContainsFunc(f.awake, func(s *subscription) bool { return s.Ahead })
 }
 
 // show takes the blocks that follow the last slot, in order.
@@ -29,7 +29,7 @@ func (f *feed) show(branch []*ledger.Entry) {
 	if at := slices.IndexFunc(branch, func(e *ledger.Entry) bool { return len(e.Block.Body.Changes) > 0 }); at >= 0 {
 		branch = branch[:at]
 	}
-	for _, s := range f.subs {
+	for _, s := range f.awake {
 		if !s.Ahead || s.reading || s.scanned < head.Slot || !s.hasRoom() || f.store.last == nil {
 			continue
 		}

@@ -122,10 +122,13 @@ func (w *World) Upto(limit time.Duration) time.Duration {
 func (w *World) Chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
 
 func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID, lazy bool) {
+	data := wire.AppendMessage(nil, m)
 	if w.Watch != nil {
+		if _, prepared := m.(*wire.PreparedSlice); prepared {
+			m = must(wire.DecodeMessage(data))
+		}
 		w.Watch(from, m)
 	}
-	data := wire.AppendMessage(nil, m)
 	w.trace.Write(binary.AppendVarint(nil, int64(w.elapsed)))
 	w.trace.Write(data)
 	for _, seat := range seats {

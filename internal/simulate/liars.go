@@ -158,6 +158,9 @@ func (r *run) misinformer(seat wire.NodeID) {
 			if m.Slice.Batches, m.Slice.Reports = nil, nil; r.Chance(0.5) {
 				return nil
 			}
+		case *wire.ProvenSlices:
+			part := &m.Parts[r.Rand.IntN(len(m.Parts))]
+			part.Slice = pick(r, m.Parts[0].Slice, nil, wire.EncodedSlice{0, 0, 0})
 		case *wire.FoundSlice:
 			if _, known := oldest[m.Topic]; !known {
 				oldest[m.Topic] = m.ProvenSlice

@@ -37,7 +37,8 @@ func expected() []string {
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "log ahead of the clocks", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
 	add("", "path/right guess", "path/checkpoint with pages", "fault/failing pages", "fault/power cut in pages", "fault/rotten page")
-	add("", "path/reports under one signature", "path/a shared seat stops alone", "fault/failed shared note", "fault/power cut in a shared note")
+	add("", "path/reports under one signature", "path/slices in one message")
+	add("", "path/a shared seat stops alone", "fault/failed shared note", "fault/power cut in a shared note")
 	add("drop/", "shown, and its votes are lost", "shown, and its leader withholds it", "shown, and its leader dies",
 		"amendment", "upgrade", "report")
 	add("path/", "slot run ahead", "report made ahead", "undo", "proposed slot given up", "restart for a stuck call")

@@ -84,6 +84,13 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 	}
 	// A lying sequencer's messages are changed only later, so the slots that it sends here are true.
 	switch m := m.(type) {
+	case *wire.ProvenSlices:
+		w.saw("path/slices in one message")
+		for i := range m.Parts {
+			slice, err := m.Open(&m.Parts[i])
+			w.holds(logRules, err == nil, "%s sent a slice that does not decode: %v", sender, err)
+			w.slice(slice)
+		}
 	case *wire.ProvenSlice:
 		w.slice(m)
 	case *wire.FoundSlice:

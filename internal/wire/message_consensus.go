@@ -52,7 +52,7 @@ type VoteMACs struct {
 	Chains            []ChainMACs // ascending
 }
 
-// ChainMACs are those for a chain's executors.
+// ChainMACs are those for a chain's executors. A shared executor has one MAC, under the first of its chains.
 type ChainMACs struct {
 	Chain ChainID
 	MACs  sig.MACs

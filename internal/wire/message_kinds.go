@@ -52,7 +52,7 @@ var constructors, kindOf = index(
 	// Sequencers, before they order the replacement of a node.
 	conversation{165, 174, kinds{165: of[Cleared]}},
 	// Shared executors and sequencers.
-	conversation{175, 189, kinds{175: of[ReportShares]}},
+	conversation{175, 189, kinds{175: of[ReportShares], 176: of[ProvenSlices]}},
 	// Gateways, for observers, and executors.
 	conversation{210, 219, kinds{210: of[AskGenesisPiece], 211: of[GenesisPiece]}},
 	// Gateways and executors, about room at hot keys.
@@ -78,5 +78,6 @@ func index(conversations ...conversation) (all [256]func() Message, byType map[r
 			all[kind], byType[reflect.TypeOf(construct())] = construct, kind
 		}
 	}
+	byType[reflect.TypeFor[*PreparedSlice]()] = byType[reflect.TypeFor[*ProvenSlice]()]
 	return all, byType
 }

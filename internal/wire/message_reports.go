@@ -2,6 +2,7 @@ package wire
 
 import (
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -17,9 +18,8 @@ func (e *Evidence) Digests(n *Network, reports []Report) ([]sig.Hash, bool) {
 		return nil, false
 	}
 	digests := make([]sig.Hash, len(reports))
-	for i := range reports {
-		digests[i] = reports[i].DigestOn(n, e.Bases[i])
-	}
+	const pieceReports = 128 // take longer than waking a thread
+	parallel.Each(len(reports), 1+len(reports)/pieceReports, func(i int) { digests[i] = reports[i].DigestOn(n, e.Bases[i]) })
 	return digests, true
 }
 

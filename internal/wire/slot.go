@@ -114,8 +114,10 @@ type OrderedBatch struct {
 // Empty reports whether the slot had nothing for the topic.
 func (s *Slice) Empty() bool { return len(s.Batches) == 0 && len(s.Reports) == 0 }
 
+const sliceTag = "harborline/slice/1"
+
 // Digest is the slice's leaf under BlockHeader.Slices.
-func (s *Slice) Digest() sig.Hash { return sig.Digest("harborline/slice/1", s) }
+func (s *Slice) Digest() sig.Hash { return sig.Digest(sliceTag, s) }
 
 // ProvenSlice is a slice with all that is needed to trust it.
 type ProvenSlice struct {
@@ -208,11 +210,13 @@ func (b *OrderedBatch) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (p *ProvenSlice) Code(c *codec.Coder) {
+func (p *ProvenSlice) Code(c *codec.Coder) { p.codeAround(c, p.Slice.Code) }
+
+func (p *ProvenSlice) codeAround(c *codec.Coder, codeSlice func(*codec.Coder)) {
 	p.Header.Code(c)
 	p.Finality.Code(c)
 	codec.Uint(c, &p.Topic)
-	p.Slice.Code(c)
+	codeSlice(c)
 	CodeProof(c, &p.Proof)
 	codec.List(c, &p.Amendments, MaxList)
 	codec.List(c, &p.MACs, MaxMembers)
