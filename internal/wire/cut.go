@@ -38,7 +38,7 @@ type cutter struct {
 	touched []ChainID
 	batch   OrderedBatch
 	bare    Report
-	head    []byte // of the report being cut: its encoding up to the number of verdicts
+	head    []byte // what all slices show alike of the batch or report being cut
 	verdict []byte
 }
 
@@ -58,16 +58,18 @@ func (c *cutter) touch(id ChainID) *part {
 }
 
 func (c *cutter) addBatch(index uint16, batch *CertifiedBatch) {
-	showTo := func(id ChainID) {
-		p := c.touch(id)
-		p.batches, p.batchCount = codec.Append(p.batches, &c.batch), p.batchCount+1
-	}
 	c.batch = OrderedBatch{Index: index, Root: batch.Header.Root(), Header: batch.Header, Signers: batch.Signers}
-	showTo(Overview)
-	c.batch.Signers = nil
-	for i, section := range batch.Header.Sections {
-		c.batch.Header.Sections = batch.Header.Sections[i : i+1]
-		showTo(section.Chain)
+	p := c.touch(Overview)
+	p.batches, p.batchCount = codec.Append(p.batches, &c.batch), p.batchCount+1
+
+	c.batch.Header.Sections, c.batch.Signers = nil, nil
+	c.head = codec.Append(c.head[:0], &c.batch)
+	const oneSection, noSigners = 1, 0 // the lengths of the two lists with which a batch ends
+	c.head = append(c.head[:len(c.head)-2], oneSection)
+	for i := range batch.Header.Sections {
+		section := &batch.Header.Sections[i]
+		p := c.touch(section.Chain)
+		p.batches, p.batchCount = append(codec.Append(append(p.batches, c.head...), section), noSigners), p.batchCount+1
 	}
 }
 
