@@ -5,15 +5,8 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
-	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/wire"
 )
-
-// pieceBytes of a block take long enough to hash that they are worth waking a thread.
-const pieceBytes = 32 << 10
-
-// Pieces is how many threads the work on so many bytes of a block should have.
-func Pieces(bytes int) int { return max(bytes/pieceBytes, 1) }
 
 // slicing is a block's slices, with the tree over them. Only a topic that this block or its parent touches costs anything,
 // since the empty slices of the others stay as they were.
@@ -23,7 +16,7 @@ type slicing struct {
 }
 
 // slice cuts the block, and notes the slot in each topic that it touches.
-func (d *Draft) slice(pieces int) slicing {
+func (d *Draft) slice() slicing {
 	s, before := d.next, d.parent.slicing
 	touched, cut := d.body.Cut(d.n.ChainCount(), s.LastSlice)
 	changed := slices.Concat(before.touched, touched)
@@ -46,8 +39,8 @@ func (d *Draft) slice(pieces int) slicing {
 			empty.Prev = s.LastSlice(id)
 			leaves[i].Value = codec.Encode(empty) // it may last for good, so it must keep nothing else alive
 		}
+		leaves[i].Hash = leaves[i].Value.Digest()
 	}
-	parallel.Each(len(leaves), pieces, func(i int) { leaves[i].Hash = leaves[i].Value.Digest() })
 	if anew {
 		return slicing{merkle.NewShared(leaves), touched}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -65,16 +64,11 @@ func (e *Entry) Prove(id wire.ChainID) *wire.ProvenSlice {
 func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State) {
 	d.body.Nonces, d.body.Next, d.body.Base = nonces, next, d.parent.asBase()
 	s := d.next
-	var body sig.Hash
-	if pieces := Pieces(d.batchBytes + d.reportsBytes); pieces > 1 {
-		parallel.Do(func() { s.slicing = d.slice(pieces) }, func() { body = d.body.Digest() })
-	} else {
-		s.slicing, body = d.slice(1), d.body.Digest()
-	}
+	s.slicing = d.slice()
 	e := &Entry{slicing: s.slicing}
 	e.Block = wire.Block{Body: d.body, Header: wire.BlockHeader{
 		Slot: s.Slot, View: s.View, Parent: d.parent.Hash, Time: s.Time, Lagging: d.lagging(),
-		Topics: uint32(s.topics.count), Slices: s.slicing.tree.Root(), Body: body, Registry: s.ref,
+		Topics: uint32(s.topics.count), Slices: s.slicing.tree.Root(), Body: d.body.Digest(), Registry: s.ref,
 	}}
 	s.topics.growTo(s.registry.ChainCount() + 1)
 	if s.ref != d.parent.ref {

@@ -34,16 +34,6 @@ func For(count int, piece func(i int)) {
 	unfinished.Wait()
 }
 
-// Each is For with many small items, which it deals to so many pieces in turn.
-func Each(items, pieces int, item func(i int)) {
-	pieces = min(pieces, items, runtime.GOMAXPROCS(0))
-	For(pieces, func(first int) {
-		for i := first; i < items; i += pieces {
-			item(i)
-		}
-	})
-}
-
 // Do is For with a function for each piece.
 func Do(pieces ...func()) { For(len(pieces), func(i int) { pieces[i]() }) }
 

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -18,8 +17,9 @@ func (e *Evidence) Digests(n *Network, reports []Report) ([]sig.Hash, bool) {
 		return nil, false
 	}
 	digests := make([]sig.Hash, len(reports))
-	const pieceReports = 128 // take longer than waking a thread
-	parallel.Each(len(reports), 1+len(reports)/pieceReports, func(i int) { digests[i] = reports[i].DigestOn(n, e.Bases[i]) })
+	for i := range reports {
+		digests[i] = reports[i].DigestOn(n, e.Bases[i])
+	}
 	return digests, true
 }
 
