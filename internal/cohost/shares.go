@@ -38,7 +38,7 @@ func (c *commons) sendShares() {
 			return true
 		})
 		signed := c.cfg.Network.SignShares(c.cfg.Key, c.pairs, shares, digests)
-		signed.NoRelay = first.share.NoRelay
+		signed.NoRelay, signed.Warrants[0].Crowded = first.share.NoRelay, c.cfg.Crowded()
 		parcel := node.Parcel{Chain: first.share.Report.Chain, Message: wire.AppendMessage(make([]byte, 0, bytes), signed)}
 		c.cfg.Env.(node.SharedEnv).SendParcel(parcel, first.to...)
 		c.signatures.Inc()

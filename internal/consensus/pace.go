@@ -10,7 +10,8 @@ import (
 
 // Much of every node's work is paid once a slot, whatever the slot holds. So slots come only as often as is useful, which
 // is as long as a report can be in the slot after its own. Once machines are so busy that it cannot, a longer interval
-// costs a bundle little, and relieves them.
+// costs a bundle little, and relieves them. It does nothing for slow links, disks or hosts, so only the delays of nodes that say they are
+// crowded count.
 const (
 	// That takes two rounds of votes and a chain's run, which is about votesPerInterval rounds.
 	votesPerInterval = 3
@@ -29,10 +30,10 @@ const (
 )
 
 // adaptInterval judges a block by its reports, and by the time that its votes took beyond the network's own delay.
-func (p *pacemaker) adaptInterval(block *wire.Block) {
+func (p *pacemaker) adaptInterval(proposal *wire.Proposal) {
 	least := p.cfg.Network.Params.SlotInterval()
 	step, voting := least/stepsPerInterval, p.leaders.voting-p.leaders.reach
-	late, chains := p.lateChains(block)
+	late, chains := p.lateChains(proposal)
 	wasBusy := p.busy
 	p.busy = late >= max(leastLateChains, chains/busyDivisor)
 	switch {
@@ -40,7 +41,7 @@ func (p *pacemaker) adaptInterval(block *wire.Block) {
 		step = -step
 	case voting > p.needed || (wasBusy && p.busy):
 		step *= urgentSteps
-	case votesPerInterval*voting >= p.needed:
+	case proposal.Crowded && votesPerInterval*voting >= p.needed:
 	case late > max(chains/calmDivisor, leastLateChains/2) && p.needed > least:
 		step /= -slowStepDivisor
 	default:
@@ -51,15 +52,24 @@ func (p *pacemaker) adaptInterval(block *wire.Block) {
 	p.metrics.interval.Set(p.interval().Seconds())
 }
 
-// lateChains counts the chains that have a report in a block, and those that have a late one.
-func (p *pacemaker) lateChains(block *wire.Block) (late, chains int) {
-	reports := block.Body.Reports // by chain, and then by slot
+// lateChains counts the chains that have a report in a block, and those that have a late one from a crowded machine.
+func (p *pacemaker) lateChains(proposal *wire.Proposal) (late, chains int) {
+	block := &proposal.Block
+	reports := block.Body.Reports
+	crowded := make([]bool, 1+len(reports)) // by wire.Cover.Number
+	for i := range proposal.Evidence.Warrants {
+		for _, cover := range proposal.Evidence.Warrants[i].Covers {
+			if proposal.Evidence.Warrants[i].Crowded && int(cover.Number) < len(crowded) {
+				crowded[cover.Number] = true
+			}
+		}
+	}
 	for i := range reports {
 		if i > 0 && reports[i].Chain == reports[i-1].Chain {
 			continue
 		}
 		chains++
-		if missed := block.Header.Slot - reports[i].Slot - 1; time.Duration(missed)*p.beat() >= reportTime {
+		if missed := block.Header.Slot - reports[i].Slot - 1; crowded[i+1] && time.Duration(missed)*p.beat() >= reportTime {
 			late++
 		}
 	}

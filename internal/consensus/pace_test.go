@@ -14,16 +14,22 @@ import (
 
 // pace shows a pacemaker with quick votes blocks in which some of the chains report late, and returns its interval.
 func pace(p *pacemaker, blocks, late, chains int) time.Duration {
-	block := &wire.Block{Header: wire.BlockHeader{Slot: 100}}
+	return paceWith(p, blocks, late, chains, true)
+}
+
+func paceWith(p *pacemaker, blocks, late, chains int, crowded bool) time.Duration {
+	proposal := &wire.Proposal{Block: wire.Block{Header: wire.BlockHeader{Slot: 100}}}
+	block, warrants := &proposal.Block, &proposal.Evidence.Warrants
 	for chain := range chains {
 		report := wire.Report{Chain: wire.ChainID(chain + 1), Slot: 99}
 		if chain < late {
 			report.Slot = 97
 		}
 		block.Body.Reports = append(block.Body.Reports, report)
+		*warrants = append(*warrants, wire.Warrant{Covers: []wire.Cover{{Number: uint32(chain + 1)}}, Crowded: crowded})
 	}
 	for range blocks {
-		p.adaptInterval(block)
+		p.adaptInterval(proposal)
 	}
 	return p.interval()
 }
@@ -38,6 +44,7 @@ func TestSlotsStretchWhileManyChainsReportLate(t *testing.T) {
 
 	require.Equal(t, least, pace(p, 100, 7, 7), "a few slow chains do not slow the others")
 	require.Equal(t, least, pace(p, 100, 40, 400))
+	require.Equal(t, least, paceWith(p, 100, 40, 40, false), "longer slots do nothing for machines that have room")
 	for range 20 {
 		require.Equal(t, least, pace(p, 1, 40, 40), "nor do hiccups")
 		pace(p, 1, 0, 40)

@@ -144,7 +144,7 @@ func (p *pacemaker) notarized(r *round, now time.Time) {
 	late := max(r.proposedAt.Sub(r.due), 0)
 	p.leaders.voting = now.Sub(latest(r.proposedAt, p.entered))
 	p.leaders.measured(p.leaders.voting + late)
-	p.adaptInterval(&r.proposal.Block)
+	p.adaptInterval(r.proposal)
 	if r.polls[wire.Nullify].decision == nil {
 		p.leaders.led(r.leader, late, now)
 	}

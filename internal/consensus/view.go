@@ -74,6 +74,7 @@ func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Ti
 	began := e.cfg.Now()
 	e.metrics.steps.graced.Observe(max(began.Sub(e.pace.clock.moment(at)), 0).Seconds())
 	proposal, entry, state := e.build(view, parent, at)
+	proposal.Crowded = e.cfg.Crowded()
 	e.pace.tellClock(&proposal.Block) // first, since the reading would age behind a large proposal
 	e.cfg.Send(proposal, e.audience()...)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}

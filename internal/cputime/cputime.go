@@ -1,4 +1,4 @@
-// Package cputime tells how much the process has computed.
+// Package cputime tells how much the process has computed, and whether its machine has time to spare.
 package cputime
 
 import (

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/cputime"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
@@ -86,7 +87,7 @@ func startWith(cfg transport.Config, dir string, start node.Start, link func(*Ho
 	h.Do(func() {
 		h.core, err = start(node.Config{
 			Env: h, Self: cfg.Self, Key: cfg.Key, Network: cfg.Network, Log: cfg.Log, Metrics: cfg.Metrics,
-			FS: vfs.Default, Dir: dir,
+			FS: vfs.Default, Dir: dir, Crowded: cputime.Crowded,
 		})
 		if err != nil {
 			h.Stop(err)

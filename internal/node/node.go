@@ -172,6 +172,8 @@ type Config struct {
 	// LargeSlot is from how many entries on an executor runs a slot beside its events. Zero stands for the usual number.
 	// Only tests set it, since their slots are small.
 	LargeSlot int
+	// Crowded reports whether the machine has lately been short of processor time. It may be called on any goroutine.
+	Crowded func() bool
 	// Memory is the bytes that the process may use, or zero if that is not known.
 	Memory uint64
 	// StateMemory is how much of that an executor's state may keep. Zero stands for the usual share. Only tests set it.

@@ -76,6 +76,11 @@ func TestSlotsStretchWhileVotesAreSlow(t *testing.T) {
 	}
 	usual := c.WorkTime
 	syncs(12 * ms)
+	require.Greater(t, c.slotsIn(time.Second), 75, "machines with room wait only for the votes themselves")
+	for _, n := range c.sequencers {
+		n.Crowded = true
+	}
+	syncs(12 * ms)
 	require.InDelta(t, 40, c.slotsIn(time.Second), 7, "up to three times the interval")
 	syncs(usual)
 	require.InDelta(t, 100, c.slotsIn(time.Second), 1)

@@ -37,6 +37,7 @@ type Node struct {
 	Skew     time.Duration // added to its clock
 	Jump     time.Duration // added to its wall clock alone, as when that is set
 	WorkTime time.Duration // if set, takes the place of the world's
+	Crowded  bool          // as its core is told; it is no slower for it
 	Isolated bool          // no message leaves or reaches it
 	// Bandwidth limits the bytes a second that reach it, unless it is zero. Received counts them.
 	Bandwidth, Received int
@@ -83,7 +84,7 @@ func (n *Node) Start() error {
 	core, err := n.start(node.Config{
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
-		Archiving: n.Archiving, Log: n.logger(), Metrics: n.Metrics,
+		Archiving: n.Archiving, Log: n.logger(), Metrics: n.Metrics, Crowded: func() bool { return n.Crowded },
 	})
 	if l.over() {
 		return n.Err

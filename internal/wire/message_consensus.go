@@ -19,6 +19,7 @@ type Proposal struct {
 	Receipts    [][]Endorsement // a quorum for each batch
 	Evidence    Evidence        // a quorum for each report
 	ReceiptMACs [][]sig.MACs    // that came with Receipts, for the voters that were sent no certificate
+	Crowded     bool            // the leader's machine is short of processor time
 }
 
 // Vote is a signed ballot.
@@ -126,6 +127,7 @@ func (p *Proposal) Code(c *codec.Coder) {
 	codec.Each(c, &p.Receipts, MaxBlockBatches, codeQuorum)
 	p.Evidence.Code(c)
 	codec.Each(c, &p.ReceiptMACs, MaxBlockBatches, codeQuorumMACs)
+	c.Bool(&p.Crowded)
 }
 
 // Code implements codec.Value.

@@ -92,6 +92,7 @@ type ReportShare struct {
 	Endorsement Endorsement
 	MACs        sig.MACs // for the sequencers
 	NoRelay     bool     // every sequencer is being sent it, and another relays it
+	Crowded     bool     // the signer's machine is short of processor time, so longer slots would relieve it
 }
 
 // Code implements codec.Value.
@@ -162,4 +163,5 @@ func (s *ReportShare) Code(c *codec.Coder) {
 	s.Endorsement.Code(c)
 	s.MACs.Code(c)
 	c.Bool(&s.NoRelay)
+	c.Bool(&s.Crowded)
 }

@@ -15,6 +15,7 @@ type Warrant struct {
 	Absent    []sig.Hash // the digests of the reports that the list lacks, in that order
 	Signature sig.Signature
 	MACs      sig.MACs // of what is signed, for the sequencers
+	Crowded   bool     // as in ReportShare
 }
 
 // Cover is one report under a Warrant. It is zero if the report is absent.
@@ -57,4 +58,5 @@ func (w *Warrant) Code(c *codec.Coder) {
 	codec.List(c, &w.Absent, MaxCovers)
 	w.Signature.Code(c)
 	w.MACs.Code(c)
+	c.Bool(&w.Crowded)
 }

@@ -195,6 +195,7 @@ func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share sentSha
 	}
 	if r.cfg.Commons == nil {
 		share.Endorsement.Signature, share.MACs = r.cfg.Key.Sign(share.digest), r.cfg.Network.Sequencers().Vouch(r.pairs, share.digest)
+		share.Crowded = r.cfg.Crowded()
 	}
 	r.sent = append(r.sent, share)
 	return share, true

@@ -25,6 +25,7 @@ type warrant struct {
 	reports   []sig.Hash // the digests that were signed together
 	signature sig.Signature
 	macs      sig.MACs
+	crowded   bool
 	state     warrantState
 	shares    []*share // until it is checked
 }
@@ -45,7 +46,9 @@ func (e *evidence) add(basis wire.Basis, shares []*share) {
 		at, listed := e.position[w]
 		if !listed {
 			at, e.sources = len(e.sources), append(e.sources, w)
-			e.Warrants = append(e.Warrants, wire.Warrant{Covers: make([]wire.Cover, len(w.reports)), Signature: w.signature, MACs: w.macs})
+			e.Warrants = append(e.Warrants, wire.Warrant{
+				Covers: make([]wire.Cover, len(w.reports)), Signature: w.signature, MACs: w.macs, Crowded: w.crowded,
+			})
 			e.bytes += endorsementBytes + len(w.macs) + len(w.reports)*len(sig.Hash{})
 		}
 		if !listed && len(w.reports) > 1 {

@@ -1,0 +1,36 @@
+package cputime
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyTheAllowedProcessorsCount(t *testing.T) {
+	const stat = `cpu  9 9 9 9 9 9 9 9 0 0
+cpu0 7 7 7 7 7 7 7 7 0 0
+cpu1 1 2 4 100 200 8 16 5000 1 0
+cpu12 32 0 0 400 0 0 0 0 0 0
+intr 1 2 3
+`
+	var allowed unix.CPUSet
+	allowed.Set(1)
+	allowed.Set(12)
+	require.Equal(t, usage{busy: 63, idle: 700, throttled: 3}, parseUsage(stat, "nr_periods 9\nnr_throttled 3\n", &allowed))
+	require.NotZero(t, readUsage().busy)
+}
+
+func TestAMachineIsCrowdedIfItIsBusyOrThrottledOrUnknown(t *testing.T) {
+	before := usage{busy: 1000, idle: 10, throttled: 1}
+	require.False(t, usage{busy: 1059, idle: 51, throttled: 1}.crowdedSince(before))
+	require.True(t, usage{busy: 1060, idle: 50, throttled: 1}.crowdedSince(before))
+	require.True(t, usage{busy: 1001, idle: 109, throttled: 2}.crowdedSince(before))
+	require.True(t, usage{}.crowdedSince(usage{}))
+}
+
+func BenchmarkReadUsage(b *testing.B) {
+	for b.Loop() {
+		readUsage()
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package cputime
+
+func readUsage() usage { return usage{} }
