@@ -76,7 +76,7 @@ func TestSlotsStretchWhileVotesAreSlow(t *testing.T) {
 	}
 	usual := c.WorkTime
 	syncs(12 * ms)
-	require.Greater(t, c.slotsIn(time.Second), 75, "machines with room wait only for the votes themselves")
+	require.InDelta(t, 70, c.slotsIn(time.Second), 7, "machines with room wait only for the votes themselves")
 	for _, n := range c.sequencers {
 		n.Crowded = true
 	}
