@@ -15,7 +15,6 @@ package dispersal
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -224,20 +223,4 @@ func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
 func CheckShard(coding wire.Coding, ref wire.SectionRef, index uint8, shard wire.Shard) bool {
 	return len(shard.Data) == ShardBytes(coding, ref.Length) &&
 		merkle.Verify(ref.Root, leaf(ref.Length, shard.Data), int(index), int(coding.Shards), shard.Proof)
-}
-
-// CheckStore holds a Store for the storage node at an index to its header, and the header to the registry.
-func CheckStore(n *wire.Network, index uint8, store *wire.Store) error {
-	if err := store.Header.Check(n); err != nil {
-		return err
-	}
-	if len(store.Shards) != len(store.Header.Sections) {
-		return errors.New("the batch needs one shard for each section")
-	}
-	for i, ref := range store.Header.Sections {
-		if !CheckShard(store.Header.Coding, ref, index, store.Shards[i]) {
-			return fmt.Errorf("the shard for chain %d is not the one that the header commits to", ref.Chain)
-		}
-	}
-	return nil
 }

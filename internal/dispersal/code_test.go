@@ -112,8 +112,12 @@ func TestCheckStore(t *testing.T) {
 		header := wire.BatchHeader{Coding: coding}
 		return &Seal(&header, []Section{{Chain: 1, Data: randomBytes(1, 99)}, {Chain: 3, Data: randomBytes(2, 5)}})[6]
 	}
-	require.NoError(t, CheckStore(network, 6, seal()))
-	require.Error(t, CheckStore(network, 7, seal()))
+	check := func(index uint8, store *wire.Store) error {
+		_, err := CheckStore(network, index, store)
+		return err
+	}
+	require.NoError(t, check(6, seal()))
+	require.Error(t, check(7, seal()))
 	for name, spoil := range map[string]func(*wire.Store){
 		"data":    func(s *wire.Store) { s.Shards[1].Data[0]++ },
 		"proof":   func(s *wire.Store) { s.Shards[0].Proof = s.Shards[0].Proof[1:] },
@@ -123,7 +127,7 @@ func TestCheckStore(t *testing.T) {
 	} {
 		store := seal()
 		spoil(store)
-		require.Error(t, CheckStore(network, 6, store), name)
+		require.Error(t, check(6, store), name)
 	}
 }
 

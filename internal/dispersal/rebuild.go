@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
 	"harborline.example/harborline/internal/wire"
@@ -16,6 +17,8 @@ type Rebuilt struct {
 	// Sound lists, unless there is Data, the distinct shards that match the root. Those of an invalid section
 	// prove it so to anyone.
 	Sound []wire.IndexedShard
+	// Bare lists the positions, among the shards given, of those without proofs that may yet help to settle the section.
+	Bare []int
 	// Forged lists the positions, among the shards given, of those that were found not to match the root.
 	Forged []int
 }
@@ -47,20 +50,49 @@ func rebuild(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard
 		r.Settled = true
 		return r
 	}
+	var taken wire.MemberSet
 	for i, s := range shards {
-		if !CheckShard(coding, ref, s.Index, s.Shard) {
+		switch {
+		case IsBare(coding, ref, s.Shard) && s.Index < coding.Shards && len(s.Data) == ShardBytes(coding, ref.Length):
+			r.Bare = append(r.Bare, i)
+		case !CheckShard(coding, ref, s.Index, s.Shard):
 			r.Forged = append(r.Forged, i)
-		} else if !slices.ContainsFunc(r.Sound, func(other wire.IndexedShard) bool { return other.Index == s.Index }) {
+		case taken.Add(s.Index):
 			r.Sound = append(r.Sound, s)
 		}
 	}
 	if r.Settled = len(r.Sound) >= int(coding.Needed); r.Settled {
-		r.Sound = r.Sound[:coding.Needed]
-		if r.Data = decode(coding, ref, r.Sound, valid); r.Data != nil {
-			r.Sound = nil
-		}
+		r.Sound, r.Bare = r.Sound[:coding.Needed], nil
+		r.Data = decode(coding, ref, r.Sound, valid)
+	} else if r.Bare = slices.DeleteFunc(r.Bare, func(i int) bool { return !taken.Add(shards[i].Index) }); len(r.Bare) > 0 {
+		r.tryBare(coding, ref, shards, valid)
+	}
+	if r.Data != nil {
+		r.Settled, r.Sound, r.Bare = true, nil, nil
 	}
 	return r
+}
+
+// tryBare completes the sound shards with each choice of the bare ones. Only a choice that passes shows which of those are forged.
+func (r *Rebuilt) tryBare(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard, valid func(codeword)) {
+	chosen := slices.Clone(r.Sound)
+	for choice := uint(1); choice < 1<<len(r.Bare) && r.Data == nil; choice++ {
+		if len(r.Sound)+bits.OnesCount(choice) != int(coding.Needed) {
+			continue
+		}
+		chosen = chosen[:len(r.Sound)]
+		for rest := choice; rest != 0; rest &= rest - 1 {
+			chosen = append(chosen, shards[r.Bare[bits.TrailingZeros(rest)]])
+		}
+		r.Data = decode(coding, ref, chosen, func(word codeword) {
+			valid(word)
+			for _, i := range r.Bare {
+				if !bytes.Equal(shards[i].Data, word.shards[shards[i].Index]) {
+					r.Forged = append(r.Forged, i)
+				}
+			}
+		})
+	}
 }
 
 // decode returns the bytes that the first Needed distinct shards give, if they pass the recoding check. It then

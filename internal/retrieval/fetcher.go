@@ -84,6 +84,7 @@ type attempt struct {
 	began      time.Time
 	asked      wire.MemberSet
 	given      wire.MemberSet // the nodes whose shards it has had
+	needed     int            // shards for the next try, which is more than the coding needs if bare ones have failed
 	awaited    int            // answers that are relied on
 	spare      int            // how many more than needed to ask, after a silence
 	shards     []wire.IndexedShard
@@ -209,7 +210,7 @@ func (f *Fetcher) step() {
 	for starts := f.mayStart(); starts && len(f.waiting) > 0 && f.flight < f.window.bytes; {
 		w := f.waiting[0]
 		if f.waiting[0], f.waiting = nil, f.waiting[1:]; w.done != nil {
-			w.attempt = &attempt{began: f.cfg.Now()}
+			w.attempt = &attempt{began: f.cfg.Now(), needed: int(w.coding.Needed)}
 			f.flight += w.cost()
 			f.touch(w)
 		}
@@ -222,9 +223,9 @@ func (f *Fetcher) step() {
 		}
 		switch a.touched = false; {
 		case a.rebuilding:
-		case len(a.shards) >= int(w.coding.Needed):
+		case len(a.shards) >= a.needed:
 			enough = append(enough, w)
-		case len(a.shards)+a.awaited < int(w.coding.Needed) && !a.resting:
+		case len(a.shards)+a.awaited < a.needed && !a.resting:
 			short = append(short, w)
 		}
 	}
@@ -359,9 +360,11 @@ func (f *Fetcher) conclude(job *rebuildJob) {
 		done(job.rebuilt.Data, job.hold)
 		return
 	}
-	sound, tried := job.rebuilt.Sound, len(job.shards)
-	a.shards = append(sound, a.shards[tried:]...)
-	a.from = append(make([]*source, len(sound)), a.from[tried:]...)
+	kept, from, tried := job.rebuilt.Sound, make([]*source, len(job.rebuilt.Sound)), len(job.shards)
+	for _, i := range job.rebuilt.Bare {
+		kept, from = append(kept, a.shards[i]), append(from, a.from[i])
+	}
+	a.shards, a.from, a.needed = append(kept, a.shards[tried:]...), append(from, a.from[tried:]...), max(int(w.coding.Needed), len(kept)+1)
 	a.rebuilding = false
 	f.touch(w)
 }

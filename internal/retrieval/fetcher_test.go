@@ -229,3 +229,25 @@ func TestLargeWantsGoOnSoonAfterAnOutage(t *testing.T) {
 	n.Isolated = false
 	require.Less(t, r.drain(), time.Second)
 }
+
+func TestBareShardsAreRebuiltAmongLiars(t *testing.T) {
+	misnaming := func(m *wire.Shards) *wire.Shards {
+		for _, a := range forging(m).Answers {
+			a.Shards[0].Index = 11
+		}
+		return m
+	}
+	for _, lie := range []func(*wire.Shards) *wire.Shards{forging, misnaming} {
+		r := newRig(t)
+		for i, conduct := range []func(*wire.Shards) *wire.Shards{lie, catchingUp, lie, catchingUp, lie, catchingUp, silent, silent} {
+			r.conduct[uint8(i)] = conduct
+		}
+		for range 4 {
+			ref, _ := r.want(3, 600)
+			for i := range r.shards[ref.Root] {
+				r.shards[ref.Root][i].Proof = nil
+			}
+			require.Less(t, r.drain(), time.Second)
+		}
+	}
+}

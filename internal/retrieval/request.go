@@ -43,7 +43,7 @@ func (f *Fetcher) ask(wants []*Want) {
 		for _, s := range sources.ranked(f.turn) {
 			r := &request{source: s, relied: true}
 			for _, w := range wants {
-				if a := w.attempt; len(a.shards)+a.awaited < int(w.coding.Needed)+a.spare {
+				if a := w.attempt; len(a.shards)+a.awaited < a.needed+a.spare {
 					r.add(w)
 				}
 			}
@@ -206,7 +206,9 @@ func (f *Fetcher) Receive(from wire.NodeID, m *wire.Shards) {
 func (f *Fetcher) take(s *source, to ask, shards []wire.IndexedShard) bool {
 	size := dispersal.ShardBytes(to.want.coding, to.want.ref.Length)
 	for i, shard := range shards {
-		if len(shard.Data) != size || i >= int(to.want.coding.Needed) {
+		// A bare shard under another index would crowd out that node's own.
+		misnamed := shard.Index != s.index && dispersal.IsBare(to.want.coding, to.want.ref, shard.Shard)
+		if len(shard.Data) != size || i >= int(to.want.coding.Needed) || misnamed {
 			return false
 		}
 	}

@@ -158,7 +158,9 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 		c.machine.Send(&wire.Announcement{BatchHeader: header}, some(c.run, n.Sequencers().Nodes)...)
 	}
 	for i, to := range n.Group(header.Coding.Group).Nodes {
-		stores[i].Header = header
+		if stores[i].Header = header; i == int(header.Lane.Nonce%8) && len(stores[i].Shards) > 0 { // one node gets a section whole
+			stores[i].Shards[0] = wire.Shard{Data: list[0].Data}
+		}
 		c.machine.Send(&stores[i], to)
 	}
 	for i, section := range list[:min(len(list), len(header.Sections))] {

@@ -54,7 +54,9 @@ func (l *finalLog) overhear(to wire.NodeID, m wire.Message) {
 	if store, ok := m.(*wire.Store); ok && len(store.Shards) == len(store.Header.Sections) {
 		_, index := l.registry.Position(to.Index)
 		for i, section := range store.Header.Sections {
-			l.shards[section.Root] = append(l.shards[section.Root], wire.IndexedShard{Index: index, Shard: store.Shards[i]})
+			if own, sound := dispersal.OwnShard(store.Header.Coding, section, index, store.Shards[i]); sound {
+				l.shards[section.Root] = append(l.shards[section.Root], own)
+			}
 		}
 	}
 }

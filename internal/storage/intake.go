@@ -133,12 +133,12 @@ func (n *Node) admit(h *wire.BatchHeader) wire.StorageCause {
 
 // recordOf returns nil if the Store fails its check.
 func (n *Node) recordOf(m *wire.Store, l *label) []byte {
-	if m.Header.Coding.Group != n.group || dispersal.CheckStore(n.cfg.Network, n.position, m) != nil {
+	shards, err := dispersal.CheckStore(n.cfg.Network, n.position, m)
+	if err != nil || m.Header.Coding.Group != n.group {
 		return nil
 	}
-	shards, pieces := make([]wire.IndexedShard, len(m.Shards)), make([]piece, len(m.Shards))
-	for i, shard := range m.Shards {
-		shards[i] = wire.IndexedShard{Index: n.position, Shard: shard}
+	pieces := make([]piece, len(shards))
+	for i := range shards {
 		pieces[i] = shards[i : i+1]
 	}
 	return encodeRecord(l, m.Header.Sections, pieces)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -156,7 +157,9 @@ func (n *Node) fetch(job *repair) {
 	for i, ref := range job.header.Sections {
 		job.wants = append(job.wants,
 			n.fetcher.FetchShard(batch, ref, func(hold []wire.IndexedShard) {
-				job.pieces[i] = hold
+				if job.pieces[i] = hold; len(hold) == 1 && dispersal.MayBeBare(batch.Coding, ref.Length) { // it is valid
+					hold[0].Proof = nil
+				}
 				if job.missing--; job.missing == 0 {
 					n.finishRepair(job)
 				}

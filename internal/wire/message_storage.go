@@ -17,7 +17,8 @@ type IndexedShard struct {
 	Shard
 }
 
-// Store hands a storage node its shards of a batch, one for each section. It may be sent again.
+// Store hands a storage node its shards of a batch, one for each section. A Shard without a proof is a small section itself. A Store
+// may be sent again.
 type Store struct {
 	Header BatchHeader
 	Shards []Shard

@@ -173,7 +173,12 @@ func (b *Batcher) store(batch *batch) {
 			p.provisional = p.provisional || s.Provisional
 		}
 	}
-	b.cfg.Compute(cost, func() { c.code(&header, list) }, func() {
+	near := !b.view.Wide // whole sections take more of the links, and those between regions may be thin
+	b.cfg.Compute(cost, func() {
+		if c.code(&header, list); near {
+			dispersal.SendSmallWhole(c.sections, c.stores)
+		}
+	}, func() {
 		if !batch.gone && header.StorageEpoch == n.StorageEpoch() {
 			batch.header, batch.coded = header, c
 			b.disperse(batch)
