@@ -36,8 +36,12 @@ func (in *Inbox) Prepare(p *Proposed) {
 	}
 }
 
-// Has reports whether all the sections of a proposed slice are here and checked.
+// Has reports whether all the sections of a proposed slice are here and checked. That is never so if a forged batch has the index
+// of scheduled calls, for which its legs would be taken.
 func (in *Inbox) Has(p *Proposed) bool {
+	if slices.ContainsFunc(p.Batches, func(b resolve.Batch) bool { return b.Index == wire.ScheduledBatch }) {
+		return false
+	}
 	return !slices.ContainsFunc(p.sections, func(name pushName) bool {
 		b := in.pushes.peek(name)
 		return b == nil || !b.ready()
