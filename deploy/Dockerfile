@@ -1,14 +1,14 @@
 # From the repository's root:
 #
-#   docker build -f deploy/Dockerfile -t harborline .
+#   docker build -f deploy/Dockerfile --build-arg COMMIT="$(git rev-parse --short=12 HEAD)" -t harborline .
 #   docker run --restart always --network host --user "$(id -u)" -v "$PWD/net/nodes/storage-4:/node" harborline
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG VERSION=development
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /harborline ./cmd/harborline
+ARG COMMIT
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X harborline.example/harborline/internal/release.commit=$COMMIT" -o /harborline ./cmd/harborline
 
 FROM scratch
 # For an archive in a bucket.

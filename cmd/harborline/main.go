@@ -2,31 +2,18 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"os/signal"
-	"runtime/debug"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/release"
 	"harborline.example/harborline/internal/roles"
 )
-
-// version is set by scripts/release.
-var version string
-
-// builtFrom is the tag or commit of the checkout, which Go records.
-func builtFrom() string {
-	if info, ok := debug.ReadBuildInfo(); ok && strings.HasPrefix(info.Main.Version, "v") {
-		return info.Main.Version
-	}
-	return "development"
-}
 
 func main() {
 	roles.RunIfChild() // a node has exit statuses of its own
@@ -39,7 +26,7 @@ func main() {
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:     "harborline",
-		Version: cmp.Or(version, builtFrom()),
+		Version: release.Version(),
 		Example: "  harborline up\n  harborline call payments transfer to=bob amount=30 --from alice",
 		Short:   "Application chains that share one order and one storage layer, with atomic bundles across them",
 	}

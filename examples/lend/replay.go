@@ -2,7 +2,7 @@ package main
 
 import "harborline.example/harborline/app"
 
-// replayOldSlots serves only the chains that ran this example under release 450da15, when it traded at the posted price.
+// replayOldSlots serves only the chains that ran this example under release 0.2.0, when it traded at the posted price.
 // Leave this file out of a chain of your own.
 func replayOldSlots(a *app.Application) {
 	old := app.New(a.Name(), a.Version())

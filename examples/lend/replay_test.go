@@ -12,7 +12,7 @@ import (
 	"harborline.example/harborline/app/apptest"
 )
 
-// The digests were recorded with the market of release da203992.
+// The digests were recorded with the market of release 0.3.0.
 func TestOldSlotsReplayAsTheyRan(t *testing.T) {
 	for want, market := range map[string]*app.Application{
 		"538f74610b53be484d2f8aad": newMarket().Under(2),

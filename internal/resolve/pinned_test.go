@@ -1,6 +1,6 @@
 package resolve_test
 
-// Every sum in this file is what the release with version 2 of the rules (450da15) gives. A slot that it ordered must
+// Every sum in this file is what the release with version 2 of the rules (0.2.0) gives. A slot that it ordered must
 // replay to the same root for ever, so none may be changed. Record a further one only with that release's code.
 
 import (

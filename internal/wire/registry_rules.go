@@ -26,11 +26,11 @@ const ClientFormat = 1
 // Legacy reports whether these are the LegacyRules. The zero value is not.
 func (r Rules) Legacy() bool { return r == LegacyRules }
 
-// Since3 reports whether these are version 3 or later. Version 2 is that of release 450da15, and is kept only to replay
+// Since3 reports whether these are version 3 or later. Version 2 is that of release 0.2.0, and is kept only to replay
 // its slots.
 func (r Rules) Since3() bool { return r >= 3 }
 
-// Since4 reports whether these are version 4 or later. Version 3 is that of release da203992, and is kept only to replay
+// Since4 reports whether these are version 4 or later. Version 3 is that of release 0.3.0, and is kept only to replay
 // its slots.
 func (r Rules) Since4() bool { return r >= 4 }
 

@@ -1,4 +1,4 @@
-// Package frozen replays the slots that were ordered under versions 1 to 3 of the rules. It is package resolve as release da203992
+// Package frozen replays the slots that were ordered under versions 1 to 3 of the rules. It is package resolve as release 0.3.0
 // had it, without forks, queries, prefetching and most statistics.
 //
 // Nothing here may ever change a result, so it is not tidied up, and fixes to package resolve are not repeated in it. It takes
