@@ -23,7 +23,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// The digests were recorded with the code of 450da15. Roots depend on all that they cover, so they never change.
+// The digests were recorded with the code of 0.2.0. Roots depend on all that they cover, so they never change.
 func TestReleasedRulesKeepTheirDigests(t *testing.T) {
 	requireDigests(t, [][]wire.Rules{{1}, {2}, {1, 2}}, map[string]string{
 		"payments": "e711a1a51a128096e44d9f1b",
@@ -67,12 +67,16 @@ type recording struct {
 	digest  hash.Hash
 	players []app.Account
 	in      app.Invocation
+
+	committed map[string]bool // by method
 }
 
 func (r *recording) run(name string, phases []wire.Rules, balance uint64) {
 	r.players = []app.Account{operator, alice, bob}
 	application, draw, bundled := library(), r.libraryCall, "payments"
-	if name != "library" {
+	if r.committed = map[string]bool{}; name == "shelves" {
+		application, draw = shelves(), r.shelvesCall
+	} else if name != "library" {
 		application, _ = apps.Named(name)
 		draw = map[string]func() (string, any){"payments": r.bankCall, "exchange": r.trade, "cards": r.play}[name]
 		bundled = name
@@ -107,7 +111,7 @@ func (r *recording) run(name string, phases []wire.Rules, balance uint64) {
 			if result.Err == nil {
 				_, _ = fmt.Fprintf(r.digest, "%q\n", host.Writes())
 				state.Apply(host.Writes())
-				committed++
+				committed, r.committed[method] = committed+1, true
 			}
 		}
 	}

@@ -18,6 +18,8 @@ import (
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
+const outlineVectorsPath = "../clients/outline-vectors.json"
+
 // aging is a registry that gains one block of changes after another.
 type aging struct {
 	t *testing.T
@@ -228,7 +230,7 @@ func TestOutlineVectors(t *testing.T) {
 		require.Equal(t, clientsView(view, wanted, a.slot), clientsView(n, wanted, a.slot), next.name)
 		cases = append(cases, object{"name": next.name, "proven_registry": hexOf(next.n.Prove(0)), "holds": next.holds, "view": clientsView(n, wanted, a.slot)})
 	}
-	requirePinned(t, "../clients/outline-vectors.json", object{
+	requirePinned(t, outlineVectorsPath, object{
 		"genesis": a.Genesis, "chains": wanted, "lost_root": lostBatch.Root, "outline": hexOf(present.Outline(wanted)), "forged": forged, "cases": cases,
 	})
 }

@@ -9,11 +9,14 @@ import (
 	"syscall"
 
 	"harborline.example/harborline/internal/indexer"
+	"harborline.example/harborline/internal/release"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := indexer.Command().ExecuteContext(ctx)
+	cmd := indexer.Command()
+	cmd.Version = release.Version()
+	err := cmd.ExecuteContext(ctx)
 	if stop(); err != nil {
 		os.Exit(1)
 	}

@@ -44,7 +44,7 @@ func move(u user, token contract, to *chain, value *big.Int, then ...record.Call
 }
 
 func TestTokensGoAbroadAndComeHomeWithoutAHotKey(t *testing.T) {
-	n := newNetwork(t)
+	n := newPinnedNetwork(t)
 	a, b := n.evm("a"), n.evm("b")
 	usd := a.newToken("USD")
 	require.ErrorContains(t, move(ann, usd, b, ether(1)).Err, "call 0: bridge: the token has not been introduced")
@@ -78,7 +78,7 @@ func TestTokensGoAbroadAndComeHomeWithoutAHotKey(t *testing.T) {
 }
 
 func TestALyingChainGetsNoTokensThatWereLockedForAnother(t *testing.T) {
-	n := newNetwork(t)
+	n := newPinnedNetwork(t)
 	a, b := n.evm("a"), n.evm("b")
 	usd := a.newToken("USD")
 	wrapped := introduce(usd, b)
@@ -98,7 +98,7 @@ func TestALyingChainGetsNoTokensThatWereLockedForAnother(t *testing.T) {
 }
 
 func TestCallsThatStateNoGasShareTheLegs(t *testing.T) {
-	c := newNetwork(t).evm("a", withCode(somewhere, program.New().Push(1_000_000).Op(vm.MLOAD).Bytes())) // two million gas
+	c := newPinnedNetwork(t).evm("a", withCode(somewhere, program.New().Push(1_000_000).Op(vm.MLOAD).Bytes())) // two million gas
 	small, large := record.Call{To: bob.address}, record.Call{To: somewhere}
 	c.net.send(c.calls(ann, small, small, large, small, large)).MustCommit()
 	require.ErrorContains(t, c.net.send(c.calls(ann, large, large, large)).Err, "call 2 ran out of gas")
@@ -115,7 +115,7 @@ func forward(call vm.OpCode, to common.Address, end ...vm.OpCode) []byte {
 }
 
 func TestAMessageThatOnlyARevertedFrameReceivedAbortsTheBundle(t *testing.T) {
-	n, reverting := newNetwork(t), common.Address{0xbb}
+	n, reverting := newPinnedNetwork(t), common.Address{0xbb}
 	a, b := n.evm("a"), n.evm("b", withCode(somewhere, forward(vm.CALL, reverting)),
 		withCode(reverting, forward(vm.CALL, contracts.Bridge, vm.PUSH0, vm.PUSH0, vm.REVERT)))
 	usd := a.newToken("USD")
@@ -150,7 +150,7 @@ func roundTrip(home, wrapped contract, gain *big.Int, least, most uint64, claim 
 }
 
 func TestAGainComesHomeInTheSameBundle(t *testing.T) {
-	n := newNetwork(t)
+	n := newPinnedNetwork(t)
 	a, b := n.evm("a", func(g *machine.Genesis) { g.FeeRecipient = somewhere }), n.evm("b")
 	usd, gold := a.newToken("USD"), b.newToken("GOLD")
 	usdOnB, goldOnA := introduce(usd, b), introduce(gold, a)
@@ -196,7 +196,7 @@ func TestACallThatLeavesTheKeysOfItsTrialsIsLeftOut(t *testing.T) {
 }
 
 func TestTheCoinOfABankEntersAnEmptyWalletAndReturns(t *testing.T) {
-	n := newNetwork(t)
+	n := newPinnedNetwork(t)
 	funds, err := (&bank.Genesis{Balance: 100, Accounts: []app.Account{pauper.account}}).Encode()
 	require.NoError(t, err)
 	coin := n.Add("payments", payments.New(), funds)

@@ -3,6 +3,7 @@ package machine_test
 import (
 	"crypto/ecdsa"
 	"encoding/json"
+	"io"
 	"math/big"
 	"slices"
 	"testing"
@@ -43,10 +44,11 @@ func ether(n int64) *big.Int { return new(big.Int).Mul(big.NewInt(n), big.NewInt
 
 type network struct {
 	*apptest.Network
-	t testing.TB
+	t       testing.TB
+	records io.Writer // takes the result of each call that is followed
 }
 
-func newNetwork(t testing.TB) network { return network{apptest.New(t), t} }
+func newNetwork(t testing.TB) network { return network{apptest.New(t), t, io.Discard} }
 
 // chain is an EVM chain, and the state that a follower has of it.
 type chain struct {
@@ -87,6 +89,7 @@ func (c *chain) set(key string, value []byte) {
 // follow applies an outcome's records. Each must be what a serial run of its transaction gives.
 func (c *chain) follow(method string, result []byte) record.Records {
 	t := c.net.t
+	_, _ = c.net.records.Write(result)
 	records, err := record.Of(method, result)
 	require.NoError(t, err)
 	for i := range records {

@@ -19,7 +19,7 @@ var idle = record.Call{To: somewhere, Gas: 30_000}
 func (c *chain) coins(u user) *big.Int { return c.setting.State.Balance(u.address).ToBig() }
 
 func TestAPurseIsPartOfItsBalance(t *testing.T) {
-	n, mirror := newNetwork(t), common.Address{0xaa}
+	n, mirror := newPinnedNetwork(t), common.Address{0xaa}
 	c := n.evm("a", withCode(mirror, program.New().Op(vm.CALLER, vm.BALANCE, vm.PUSH0, vm.SSTORE).Bytes()))
 	want := new(big.Int).Add(ether(100), big.NewInt(7))
 	pay := func(gas uint64) {
@@ -53,7 +53,7 @@ func TestAPurseIsPartOfItsBalance(t *testing.T) {
 }
 
 func TestBundlesAtOnceCannotSpendMoreGasThanTheirSignerHas(t *testing.T) {
-	n := newNetwork(t)
+	n := newPinnedNetwork(t)
 	a := n.evm("a", func(g *machine.Genesis) {
 		g.Alloc[ann.address] = types.Account{Balance: big.NewInt((4*21_000 + 20_000) * 1e9)}
 	})
@@ -71,7 +71,7 @@ func TestBundlesAtOnceCannotSpendMoreGasThanTheirSignerHas(t *testing.T) {
 }
 
 func TestOneSignersBundlesRunAtOnceOnlyIfTheirOrderCannotMatter(t *testing.T) {
-	n := newNetwork(t)
+	n := newPinnedNetwork(t)
 	last, ticket := common.Address{0xaa}, common.Address{0xbb}
 	argument := func() *program.Program { return program.New().Op(vm.PUSH0, vm.CALLDATALOAD) }
 	logged, returned := common.Address{0xcc}, common.Address{0xdd} // keep only the count of their tickets

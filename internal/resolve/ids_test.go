@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/pinned"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/sig"
@@ -20,7 +21,9 @@ const (
 // newCrampedStory gives chain 1 room for mostIDs.
 func newCrampedStory(t *testing.T) *story {
 	const half = mostIDs / 2 * idset.MemoryPerEntry
-	return newStory(t, limit(resolve.IDBytes, half), func(c *resolve.Config) { c.StateLimit = 2 * half })
+	s := newStory(t, limit(resolve.IDBytes, half), func(c *resolve.Config) { c.StateLimit = 2 * half })
+	s.digests = pinned.Sum(t)
+	return s
 }
 
 // validFor gives a submission a start and an expiry, as a client does.

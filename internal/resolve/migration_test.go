@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/pinned"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sim"
@@ -69,7 +70,9 @@ func newNotebook(t *testing.T, entries uint32) *lone {
 	writes, err := resolve.Genesis(first, 1, nil)
 	require.NoError(t, err)
 	state.Apply(writes)
-	return newLone(t, first, state)
+	l := newLone(t, first, state)
+	l.digests = pinned.Sum(t)
+	return l
 }
 
 // upgrade takes effect in the next slot.

@@ -72,6 +72,8 @@ func newPlanning(t *testing.T, callsPerKey int) *planning {
 	return &planning{world: newWorld(params, func(c *resolve.Config) { c.App, c.Limits[resolve.CallsPerKey] = a, callsPerKey }), t: t}
 }
 
+const emptyScript = `{"Ops":null}`
+
 // submit has chain 1 make the call, and any other chains an empty one.
 func (w *planning) submit(sender byte, method string, args any, others ...wire.ChainID) delivery {
 	header := wire.Header{Expiry: timeOf(w.slot + 50), Legs: []wire.LegRef{{Chain: 1}}}
@@ -81,7 +83,7 @@ func (w *planning) submit(sender byte, method string, args any, others ...wire.C
 	s := w.make(header, sender, map[wire.ChainID]script{1: {Careless: true}})
 	s.edit = func(leg *wire.Leg) {
 		leg.Signer = app.Scheduler{sender}.Signer(wire.ID(leg.Signer))
-		if string(leg.Args) != `{"Ops":null}` {
+		if string(leg.Args) != emptyScript {
 			leg.Method = method
 			leg.Args, _ = json.Marshal(args)
 		}

@@ -95,11 +95,14 @@ func readKeys(dir string, required bool) ([]access.Key, error) {
 
 // RunIfChild runs a node and exits, if package localnet started this process. A program without daemon.Command, such
 // as a test, calls it first of all.
-func RunIfChild() {
+func RunIfChild() { RunIfChildOf(All) }
+
+// RunIfChildOf is RunIfChild for a program with roles of its own.
+func RunIfChildOf(roles daemon.Roles) {
 	if len(os.Args) < 2 || os.Args[1] != "node" {
 		return
 	}
-	cmd := daemon.Command(All)
+	cmd := daemon.Command(roles)
 	cmd.SetArgs(os.Args[2:])
 	os.Exit(daemon.ExitStatus(cmd.Execute()))
 }
