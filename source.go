@@ -10,7 +10,7 @@ import "embed"
 // A pattern cannot leave out the names that end in _test.go. So these take the names that differ from that ending in
 // its last letter, or else in the one before, and so on. Each must match a file, and a test sees that none is missed.
 //
-//go:embed go.mod go.sum proto/harborline
+//go:embed go.mod go.sum proto/harborline internal/explorer/static
 //go:embed app/*[^t].go app/*[^s]t.go app/*[^e]st.go app/*/*[^t].go app/*/*[^_]test.go app/*/*/*[^t].go app/*/*/*[^s]t.go
 //go:embed apps/*[^t].go apps/*/*[^t].go apps/*/*[^s]t.go executor/*[^t].go observer/*[^t].go
 //go:embed client/*[^t].go client/*[^s]t.go client/*[^t]est.go client/*/*[^t].go
