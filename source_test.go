@@ -14,7 +14,7 @@ func TestSourceHasAllThatAuthorsBuildAndNoTests(t *testing.T) {
 	const files = `{{if and .Module .Module.Main}}{{$p := .ImportPath}}` +
 		`{{range .GoFiles}}{{$p}}/{{.}} {{end}}{{range .IgnoredGoFiles}}{{$p}}/{{.}} {{end}}` +
 		`{{range .EmbedFiles}}{{$p}}/{{.}} {{end}}{{end}}`
-	list, err := exec.Command("go", "list", "-deps", "-f", files, "./app/...", "./apps/...", "./client", "./executor").Output()
+	list, err := exec.Command("go", "list", "-deps", "-f", files, "./app/...", "./apps/...", "./client", "./executor", "./observer").Output()
 	require.NoError(t, err)
 	require.Contains(t, string(list), "internal/resolve/chain.go")
 	for name := range strings.FieldsSeq(string(list)) {

@@ -110,6 +110,9 @@ func copySource(source fs.FS, into string, files map[string][]byte) error {
 	for i := 0; i < len(dirs) && err == nil; i++ {
 		var imported []string
 		imported, err = copyPackage(source, dirs[i], into, files)
+		if static := path.Join(dirs[i], "static"); exists(source, static) { // which the package embeds
+			imported = append(imported, static)
+		}
 		for _, dir := range imported {
 			if !slices.Contains(dirs, dir) {
 				dirs = append(dirs, dir)
@@ -117,6 +120,11 @@ func copySource(source fs.FS, into string, files map[string][]byte) error {
 		}
 	}
 	return err
+}
+
+func exists(source fs.FS, name string) bool {
+	_, err := fs.Stat(source, name)
+	return err == nil
 }
 
 // copyPackage returns the folders of Harborline that the package imports.

@@ -156,7 +156,7 @@ func main() {
 	}
 	chain := must(client.LoadNetwork(found[0])).Chain(1).Name
 	o := observe(ctx, found[0], chain, filepath.Join(dir, "first"))
-	for o.calls(ctx) < float64(*rate) {
+	for o.awaitPresent(ctx); o.calls(ctx) < float64(*rate); {
 		time.Sleep(100 * time.Millisecond)
 	}
 	o.keepUp(ctx, "keeping up", 7*time.Second)
