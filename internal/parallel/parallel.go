@@ -34,6 +34,16 @@ func For(count int, piece func(i int)) {
 	unfinished.Wait()
 }
 
+// Ranges is For over the indexes 0 to count-1, in pieces of at least so many.
+func Ranges(count, least int, piece func(from, to int)) {
+	pieces := count / least
+	if pieces <= 1 {
+		piece(0, count)
+		return
+	}
+	For(pieces, func(i int) { piece(count*i/pieces, count*(i+1)/pieces) })
+}
+
 // Do is For with a function for each piece.
 func Do(pieces ...func()) { For(len(pieces), func(i int) { pieces[i]() }) }
 

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/slab"
@@ -68,6 +69,7 @@ type Chain struct {
 	endedBy      []wire.Call
 	announced    []Provisional
 	dirty        []*item
+	settled      []settled
 	call         call
 	trials       map[*item]*groupTrial // by leg: the last that it passed
 	trialFuel    int
@@ -241,24 +243,16 @@ func (c *Chain) finish() *Output {
 // Seal completes the output of Run. It does not read final state, so the writes may be applied meanwhile.
 func (c *Chain) Seal() {
 	out := c.out
-	out.Tree = c.treeOf(out.Outcomes)
-	if len(out.Outcomes) > 0 || len(out.Writes) > 0 {
-		c.outcomes = c.hasher.Digest("harborline/outcomes/1", (*slotOutcomes)(c))
+	if min(len(out.Outcomes), len(c.dirty)) < hashPiece {
+		c.hashOutcomes()
+	} else {
+		parallel.Do(c.hashOutcomes, c.hashItems)
 	}
 	c.updateDigest()
 	out.Report = c.report()
 	out.Digest = c.digest
 	c.out, c.toldTime, c.asksTime = nil, false, false
 	clear(c.trials)
-}
-
-// treeOf is Outcomes.Tree in the chain's slabs.
-func (c *Chain) treeOf(outcomes wire.Outcomes) merkle.Tree {
-	leaves := c.slabs.hashes.Make(len(outcomes))
-	for i := range outcomes {
-		leaves[i] = outcomes[i].Digest()
-	}
-	return merkle.NewIn(leaves, &c.slabs.levels, &c.slabs.hashes)
 }
 
 // drain empties a list that is reused from slot to slot, and returns a copy of what it had.

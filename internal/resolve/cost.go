@@ -162,9 +162,10 @@ func (it *item) largeWith(output int) int {
 }
 
 // recountLarge ends a slot for an item that changed. A restored chain counts it as it is then, so this one must too.
-func (c *Chain) recountLarge(it *item) {
-	large := it.largeWith(int(it.output))
-	c.largeBytes, it.large = c.largeBytes+large-it.large, large
+func (it *item) recountLarge() (grown int) {
+	before := it.large
+	it.large = it.largeWith(int(it.output))
+	return it.large - before
 }
 
 // tooLarge reports whether an item would add to LargeCallBytes when that is reached.

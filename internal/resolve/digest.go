@@ -1,7 +1,11 @@
 package resolve
 
 import (
+	"slices"
+
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -13,15 +17,15 @@ func (c *Chain) markDirty(it *item) {
 }
 
 // hash covers all that a snapshot holds of an item. Long arguments and messages are hashed only once.
-func (c *Chain) hash(it *item) sig.Hash {
+func (it *item) hash() sig.Hash {
 	const long = 512
 	if len(it.room.bytes) < long {
-		return c.hasher.Digest("harborline/short-item/2", it)
+		return sig.Digest("harborline/short-item/2", it)
 	}
 	if it.logHash == (sig.Hash{}) {
-		it.logHash = c.hasher.Digest("harborline/item-entry/2", (*itemEntry)(it))
+		it.logHash = sig.Digest("harborline/item-entry/2", (*itemEntry)(it))
 	}
-	return c.hasher.Digest("harborline/item/2", (*hashedItem)(it))
+	return sig.Digest("harborline/item/2", (*hashedItem)(it))
 }
 
 type hashedItem item
@@ -63,18 +67,66 @@ func (c *summary) Code(coder *codec.Coder) {
 	codec.Uint(coder, &c.alarm)
 }
 
-func (c *Chain) updateDigest() {
-	for _, it := range c.dirty {
-		it.dirty = false
-		if it.stage == done {
-			c.itemHashes.Set(it.position, sig.Hash{})
-			c.recycle(it)
-		} else {
-			c.itemHashes.Set(it.position, c.hash(it))
-			c.recountLarge(it)
+// hashPiece is how many items or outcomes take long enough to hash for a thread of their own.
+const hashPiece = 256
+
+// settled is what the chain must know of an item that has changed.
+type settled struct {
+	position uint64
+	hash     sig.Hash // zero if it is done
+	grown    int      // its part of Chain.largeBytes
+	spare    bool
+}
+
+// settle ends a slot for the item, and uses nothing else.
+func (it *item) settle() settled {
+	s := settled{position: it.position}
+	if it.dirty = false; it.stage == done {
+		s.spare = it.empty()
+	} else {
+		s.hash, s.grown = it.hash(), it.recountLarge()
+	}
+	return s
+}
+
+// hashItems takes in the items that have changed. While a contended chain's reports are late, nearly every call is stacked, and
+// hashing it takes about as long as running it.
+func (c *Chain) hashItems() {
+	if len(c.dirty) == 0 {
+		return
+	}
+	c.settled = slices.Grow(c.settled, len(c.dirty))[:len(c.dirty)]
+	parallel.Ranges(len(c.dirty), hashPiece, func(from, to int) {
+		for i := from; i < to; i++ {
+			c.settled[i] = c.dirty[i].settle()
+		}
+	})
+	for i, s := range c.settled {
+		c.itemHashes.Set(s.position, s.hash)
+		if c.largeBytes += s.grown; s.spare {
+			c.addSpare(c.dirty[i])
 		}
 	}
 	clear(c.dirty)
-	c.dirty = c.dirty[:0]
+	c.dirty, c.settled = c.dirty[:0], c.settled[:0]
+}
+
+// hashOutcomes gives the output its tree, and adds it to the chain of all outcomes.
+func (c *Chain) hashOutcomes() {
+	out := c.out
+	leaves := c.slabs.hashes.Make(len(out.Outcomes))
+	parallel.Ranges(len(leaves), hashPiece, func(from, to int) {
+		for i := from; i < to; i++ {
+			leaves[i] = out.Outcomes[i].Digest()
+		}
+	})
+	out.Tree = merkle.NewIn(leaves, &c.slabs.levels, &c.slabs.hashes)
+	if len(out.Outcomes) > 0 || len(out.Writes) > 0 {
+		c.outcomes = c.hasher.Digest("harborline/outcomes/1", (*slotOutcomes)(c))
+	}
+}
+
+func (c *Chain) updateDigest() {
+	c.hashItems()
 	c.digest = c.hasher.Digest("harborline/resolution/2", (*summary)(c))
 }

@@ -158,13 +158,27 @@ func (c *Chain) newItem() *item {
 	return it
 }
 
-// recycle keeps a finished item for reuse, unless it is a large one.
+// recycle keeps a finished item for reuse.
 func (c *Chain) recycle(it *item) {
+	if it.empty() {
+		c.addSpare(it)
+	}
+}
+
+// empty makes a finished item fit for reuse, unless it is a large one. It reports whether it did.
+func (it *item) empty() bool {
 	const maxBytes, maxTouches = 1024, 16
-	if touches := it.effect.touches; len(c.spare) < maxSpare && cap(it.room.bytes) <= maxBytes &&
-		cap(touches) <= maxTouches {
-		clear(touches)
-		*it = item{room: it.room, effect: effect{touches: touches[:0]}}
+	touches := it.effect.touches
+	if cap(it.room.bytes) > maxBytes || cap(touches) > maxTouches {
+		return false
+	}
+	clear(touches)
+	*it = item{room: it.room, effect: effect{touches: touches[:0]}}
+	return true
+}
+
+func (c *Chain) addSpare(it *item) {
+	if len(c.spare) < maxSpare {
 		c.spare = append(c.spare, it)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"harborline.example/harborline/internal/parallel"
@@ -113,8 +114,9 @@ type subtree struct {
 type Tree struct {
 	root     subtree
 	nodes    *nodeStore
-	updaters [fanOut * fanOut]updater // for the subtrees that change in parallel; the first also serves the whole tree
-	changed  []leaf                   // for reuse
+	updaters [fanOut * fanOut]updater           // for the subtrees that change in parallel; the first also serves the whole tree
+	changed  []leaf                             // for reuse
+	pieces   [applyLeaves / pieceLeaves]Changes // where each piece of those begins
 
 	files  *Files                 // have the subtrees that are unloaded
 	newest *atomic.Pointer[Files] // those of the State, if that has a folder
@@ -147,34 +149,63 @@ const (
 	applyLeaves = 1 << 14
 	// parallelLeaves is how many changes take long enough, about 2 ms, to be worth other threads.
 	parallelLeaves = 1024
+	// pieceLeaves is the fewest that a thread takes.
+	pieceLeaves = parallelLeaves / fanOut
 )
 
 // Apply makes changes, which must not give a key two values. It hashes each node above them once. It blocks, and can fail, only if the
 // state is on disk. The tree is then of no further use.
-func (t *Tree) Apply(changes Changes) error {
+func (t *Tree) Apply(changes Changes) (err error) {
 	if t.newest != nil && t.newest.Load() != t.files {
 		t.follow(t.newest.Load())
 	}
-	for key, value := range changes.All() {
-		if t.changed = append(t.changed, leafOf(key, value)); len(t.changed) == applyLeaves {
-			if err := t.flush(); err != nil {
-				return err
-			}
+	for err == nil {
+		if changes = t.takeLeaves(changes); len(t.changed) == 0 {
+			break
 		}
+		err = t.flush()
 	}
-	return t.flush()
+	return err
+}
+
+// takeLeaves hashes the first changes, and returns the others.
+func (t *Tree) takeLeaves(changes Changes) Changes {
+	count := 0
+	for ; count < applyLeaves; count++ {
+		_, _, rest, ok := changes.next()
+		if !ok {
+			break
+		}
+		if count%pieceLeaves == 0 {
+			t.pieces[count/pieceLeaves] = changes
+		}
+		changes = rest
+	}
+	if t.changed = slices.Grow(t.changed[:0], count)[:count]; count < parallelLeaves {
+		hashLeaves(t.changed, t.pieces[0])
+	} else {
+		parallel.For((count-1)/pieceLeaves+1, func(i int) {
+			rest := t.changed[i*pieceLeaves:]
+			hashLeaves(rest[:min(len(rest), pieceLeaves)], t.pieces[i])
+		})
+	}
+	clear(t.pieces[:(count+pieceLeaves-1)/pieceLeaves])
+	return changes
+}
+
+func hashLeaves(into []leaf, changes Changes) {
+	for i := range into {
+		key, value, rest, _ := changes.next()
+		into[i], changes = leafOf(key, value), rest
+	}
 }
 
 func (t *Tree) flush() (err error) {
-	if len(t.changed) == 0 {
-		return nil
-	}
 	u := t.updater(0)
 	if t.root.at == unloaded {
 		t.root.at = u.load(prefix{}, t.root.hash)
 	}
 	t.root = t.crewFor(len(t.changed)).update(t.root.at, t.changed, 0)
-	t.changed = t.changed[:0]
 	for i := range t.updaters {
 		err = cmp.Or(err, t.updaters[i].err)
 	}
@@ -186,7 +217,7 @@ type crew []updater
 
 func (t *Tree) crewFor(leaves int) crew {
 	size := 1
-	if leaves >= applyLeaves {
+	if leaves >= len(t.updaters)*pieceLeaves {
 		size = len(t.updaters)
 	} else if leaves >= parallelLeaves {
 		size = fanOut

@@ -76,7 +76,12 @@ func (p *Page) decode() (outcomes wire.Outcomes, calls wire.Calls, err error) {
 
 // NewRecord describes a slot.
 func NewRecord(before Mark, content sig.Hash, slot wire.SlotOutcomes) *Record {
-	r, outcomes := &Record{Content: content, Before: before, Time: slot.Time}, slot.Outcomes
+	return Draft(before, slot).With(content)
+}
+
+// Draft is the costly half of NewRecord. With must follow.
+func Draft(before Mark, slot wire.SlotOutcomes) *Record {
+	r, outcomes := &Record{Before: before, Time: slot.Time}, slot.Outcomes
 	r.keys = appendKeys(nil, outcomes)
 	for first := 0; first < len(outcomes); {
 		count, bytes := firstPage(outcomes[first:])
@@ -92,7 +97,13 @@ func NewRecord(before Mark, content sig.Hash, slot wire.SlotOutcomes) *Record {
 		r.decoded = weak.Make(&kept)
 	}
 	r.Slot = slot.Slot
-	r.seal()
+	r.link()
+	return r
+}
+
+// With gives a record its content, and so its root.
+func (r *Record) With(content sig.Hash) *Record {
+	r.Content, r.Root = content, proof.RootOf(content, r.Link)
 	return r
 }
 
@@ -140,11 +151,15 @@ func sizeOf(o *wire.Outcome) int {
 
 // seal computes what follows from the stored fields.
 func (r *Record) seal() {
+	r.link()
+	r.With(r.Content)
+}
+
+func (r *Record) link() {
 	if r.Before.Slot = r.Slot - 1; r.Before.Time == 0 {
 		r.Before.Slot = 0 // only at genesis does a chain have no time
 	}
 	r.Link = sig.Digest("harborline/record/1", (*linked)(r))
-	r.Root = proof.RootOf(r.Content, r.Link)
 }
 
 // Bytes is the size of the record's pages.

@@ -129,19 +129,30 @@ func (c *Commitment) Add(out *resolve.Output, changes state.Changes) (*history.R
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.slot = out.Slot
-	if err := c.tree.Apply(changes); err != nil {
+	draft, err := c.applyAndDraft(out, changes)
+	if err != nil {
 		return nil, unreadable(out.Slot, err)
 	}
 	content := proof.ContentOf(c.tree.Root(), out.Digest)
 	if content == c.content {
 		return nil, nil
 	}
-	r := history.NewRecord(c.Mark, content, out.SlotOutcomes())
+	r := draft.With(content)
 	r.Tree = out.Tree
 	c.Mark = history.Mark{SlotRoot: r.SlotRoot, Time: out.Time}
 	c.content, c.Link = content, r.Link
 	c.remember(out.Digest)
 	return r, nil
+}
+
+func (c *Commitment) applyAndDraft(out *resolve.Output, changes state.Changes) (*history.Record, error) {
+	if len(out.Writes) < parallelWrites {
+		return history.Draft(c.Mark, out.SlotOutcomes()), c.tree.Apply(changes)
+	}
+	var draft *history.Record
+	var err error
+	parallel.Do(func() { err = c.tree.Apply(changes) }, func() { draft = history.Draft(c.Mark, out.SlotOutcomes()) })
+	return draft, err
 }
 
 func changesOf(writes []resolve.Write) state.Changes {
