@@ -80,7 +80,7 @@ func (t *keyTable) get(key string) *cell {
 // add takes the cell of a key that has none.
 func (t *keyTable) add(k *cell) {
 	t.count++
-	if t.count > len(t.buckets) {
+	if 4*t.count > len(t.buckets) {
 		t.grow()
 	}
 	k.linked = true

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"strings"
+	"unsafe"
 
 	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/wire"
@@ -22,6 +23,55 @@ func (c *Chain) prefetch(final Store, entries []Entry, lanes []idset.Lane) {
 	c.ids.PrefetchIDs(ids[:len(entries)], entries[0].Header.Expiry)
 	c.ids.PrefetchLanes(lanes)
 	c.predictor.prefetch(final, entries)
+	if len(c.stack) > 0 { // or else most calls use one item after another
+		prefetchSpare(c.spare[max(len(c.spare)-len(entries), 0):])
+	}
+}
+
+// touch reads each cache line of an item. Like the next two, it returns a sum of what it read, or the compiler would drop the reads.
+func (it *item) touch() (read byte) {
+	const lineBytes = 64
+	bytes := (*[unsafe.Sizeof(*it)]byte)(unsafe.Pointer(it))
+	for i := 0; i < len(bytes); i += lineBytes {
+		read += bytes[i]
+	}
+	return read
+}
+
+//go:noinline
+func prefetchSpare(items []*item) (read byte) {
+	for _, it := range items {
+		read += it.touch()
+	}
+	for _, it := range items {
+		if room := it.room.bytes; len(room) > 0 {
+			read += room[0] + room[len(room)-1]
+		}
+		touches := it.effect.touches[:cap(it.effect.touches)]
+		for i := range touches {
+			read += byte(touches[i].mode)
+		}
+	}
+	return read
+}
+
+//go:noinline
+func prefetchEffects(items []*item) (read byte) {
+	for _, it := range items {
+		read += it.touch()
+	}
+	for _, it := range items {
+		for i := range it.effect.touches {
+			read += byte(it.effect.touches[i].mode)
+		}
+	}
+	for _, it := range items {
+		for i := range it.effect.touches {
+			k := it.effect.touches[i].cell
+			read += byte(int(k.hash) + k.users + len(k.top))
+		}
+	}
+	return read
 }
 
 // predictor predicts the key that a call will read: its signer's, in the table in which the last call read its own.

@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"slices"
+
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
 )
@@ -96,9 +98,10 @@ func (c *Chain) cover(it *item) {
 }
 
 func (c *Chain) uncover(it *item) {
-	c.stackedBy[it.signer]--
-	if c.stackedBy[it.signer] == 0 {
+	if count := c.stackedBy[it.signer]; count == 1 {
 		delete(c.stackedBy, it.signer)
+	} else {
+		c.stackedBy[it.signer] = count - 1
 	}
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
@@ -119,9 +122,12 @@ func (c *Chain) promote(leg *item, reason wire.Reason) {
 	for end < len(c.stack) && !c.stack[end].isLeg() {
 		end++
 	}
-	for _, it := range c.stack[:end] {
-		c.uncover(it)
-		c.record(it, it.effect.reason, c.cfg.Chain)
+	for items := range slices.Chunk(c.stack[:end], prefetchEntries) {
+		prefetchEffects(items)
+		for _, it := range items {
+			c.uncover(it)
+			c.record(it, it.effect.reason, c.cfg.Chain)
+		}
 	}
 	clear(c.stack[:end])
 	c.stack = c.stack[end:]
