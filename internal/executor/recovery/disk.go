@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// A checkpoint is taken at the next chores once a crash would cost saveEffort, or after saveLatest.
-	saveEffort = 50_000
-	saveLatest = 12 * time.Second
+	// A checkpoint is taken at the next chores once a crash would cost saveEffort, or after saveLatest. Its files and syncs cost the
+	// same however little they hold, so while calls keep coming it waits for busyEffort.
+	saveEffort, busyEffort = 50_000, 200_000
+	saveLatest             = 12 * time.Second
 	// saveEarlyBytes in memory start a checkpoint at once, and maxUnsavedBytes stop slots from running until the
 	// disk has caught up. A record counts for recordOverhead besides its outcomes.
 	saveEarlyBytes  = 48 << 20
@@ -53,9 +54,10 @@ type disk struct {
 	complainedAt time.Time
 	writingSince time.Time // zero unless a checkpoint is being written
 
-	reviews int
-	saving  bool
-	due     bool // a checkpoint is wanted as soon as none is being saved
+	reviews  int
+	reviewed uint64 // the replica's effort at the last one
+	saving   bool
+	due      bool // a checkpoint is wanted as soon as none is being saved
 	// keepUntil is how long a peer may still read the files of an earlier checkpoint.
 	keepUntil time.Time
 	walk      *state.Cursor
@@ -121,7 +123,12 @@ func (d *disk) review() {
 		d.reviews = cmp.Or(d.reviews, d.cfg.Rand().IntN(turns)) + 1
 		late = d.reviews%turns == 0
 	}
-	if d.broken || (r.Last.Slot > d.series.End().Slot && (r.Effort-d.series.Effort() >= saveEffort || late)) {
+	worth := uint64(busyEffort)
+	if r.Effort == d.reviewed {
+		worth = saveEffort
+	}
+	d.reviewed = r.Effort
+	if d.broken || (r.Last.Slot > d.series.End().Slot && (r.Effort-d.series.Effort() >= worth || late)) {
 		d.due = true
 	}
 }
