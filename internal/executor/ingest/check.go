@@ -39,7 +39,7 @@ type grain struct {
 }
 
 var (
-	usualGrain = grain{30 * time.Microsecond, 3 * time.Microsecond, 6 * time.Millisecond, 512}
+	usualGrain = grain{30 * time.Microsecond, 3 * time.Microsecond, 6 * time.Millisecond, 2 * cheapGroup}
 	// An EVM chain recovers a transaction's sender as it decodes it, which no group makes cheaper.
 	evmGrain = grain{90 * time.Microsecond, 60 * time.Microsecond, 2 * time.Millisecond, 48}
 )
