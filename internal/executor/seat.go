@@ -107,7 +107,7 @@ func (s *seat) registryChanged() error {
 func (s *seat) delivered(p *wire.ProvenSlice) {
 	s.journal.Delivered(s.of.follower.Mark())
 	s.stretch.Delivered(p, s.of.Network.Params)
-	s.reporter.Delivered(p, s.stretch.Get())
+	s.reporter.Delivered(p)
 	s.ahead.Delivered(p)
 	s.standby.Delivered(p.Slice.Reports, s.stretch.Get())
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"time"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -238,6 +239,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	least := minPatience
 	if !f.Wide() { // far apart, slots are never stretched
 		least += patientStretches * params.StretchOf(params.IntervalOf(gap, f.batched && f.inRow))
+		least += time.Duration(f.reportLag(p)) * params.SlotInterval()
 	}
 	f.patience = max(f.patience-f.patience/16, least)
 	f.gap, f.batched = gap, len(p.Slice.Batches) > 0
@@ -270,6 +272,17 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	case wasProbed && f.wake > f.head: // the probe took the place of the caller's wish
 		f.renew(false)
 	}
+}
+
+// reportLag is how many slots the chain's last report in a slice has missed, up to those that a prompt one may take. A chain that waits
+// for verdicts may hear nothing for so many.
+func (f *Follower) reportLag(p *wire.ProvenSlice) (missed wire.Slot) {
+	for i := range p.Slice.Reports {
+		if r := &p.Slice.Reports[i]; r.Chain == f.opts.Topic {
+			missed = min(p.Header.Slot-r.Slot, ledger.ReportSlots) - 1
+		}
+	}
+	return missed
 }
 
 // gains reports whether the source keeps the follower up to date, or is bringing it there quickly.

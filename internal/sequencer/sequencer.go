@@ -300,9 +300,12 @@ func (s *sequencer) admitted(refusal error) {
 
 // checkPool verifies pending signatures. What arrives meanwhile makes the next batch.
 func (s *sequencer) checkPool() {
-	if _, leader, tip := s.engine.Coming(); leader == s.cfg.Self || s.engine.Wide() {
+	_, leader, tip := s.engine.Coming()
+	leads := leader == s.cfg.Self || s.engine.Wide()
+	if leads {
 		s.pool.Lead(tip)
 	}
+	s.pool.PutOffShares(!leads && tip.Busy(s.cfg.Network)) // in an idle log, a valid report tells a voter that a block is due
 	for s.checks == 0 || (s.checks < maxChecks && s.pool.Backlogged()) {
 		check := s.pool.NextCheck()
 		if check == nil {

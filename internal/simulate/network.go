@@ -202,6 +202,7 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 		}
 		return start(cfg)
 	})
+	m.Crowded = r.result.Seed%3 == 0 // so that slots stretch
 	if id.Role == wire.RoleExecutor && r.isShared(r.Network.Member(id).Key) {
 		m.Key = r.successors[r.Network.Member(id).Key]
 	}

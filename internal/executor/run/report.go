@@ -24,9 +24,9 @@ const (
 	// firstUsual stands in until a report has been admitted, and errs on the long side. In a large network every
 	// executor would otherwise send its first reports to all sequencers, just as load begins.
 	firstUsual = 64 * time.Millisecond
-	// While slots are stretched, reports are late rather than lost, and resending them would slow the sequencers further.
-	// So each wait grows by resendStretches times the stretch.
-	resendStretches = 6
+	// A share is late rather than lost while the log stands or its slots are long, and resending it would slow the sequencers further.
+	// So before maxResend, the log must have gone on for missedSlots without it. The first of them may have been proposed before it left.
+	missedSlots = 3
 )
 
 // Log is what a reporter knows of the sequencers. A follower is one.
@@ -49,9 +49,8 @@ type Reporter struct {
 	sent      []sentShare
 	blocks    []block         // delivered with a slice, as far back as an admissible report may rest on them
 	usual     timing.Estimate // from sending to admission
-	stretch   time.Duration   // of slots
 	failures  int             // resends since the last admission
-	due       time.Time       // of the next resend
+	wait      wait            // for the next resend
 	entrusted wire.Slot       // of the newest report whose share went straight to a leader
 	skipped   wire.View       // the views that made no slot, up to the last delivered
 
@@ -62,6 +61,13 @@ type sentShare struct {
 	*wire.ReportShare
 	digest sig.Hash
 	at     time.Time
+	head   wire.Slot // of the log then
+}
+
+// wait ends at its soonest if the log has reached a slot by then, and otherwise at that slot or at its latest. The zero wait never ends.
+type wait struct {
+	soonest, latest time.Time
+	slot            wire.Slot
 }
 
 type block struct {
@@ -80,9 +86,9 @@ func NewReporter(cfg node.Config, log Log) *Reporter {
 // Resume is called when the replica may have unconfirmed reports up to a slot that have not been sent. They are resent
 // after a pause, or at once if they are urgent.
 func (r *Reporter) Resume(through wire.Slot, urgent bool) {
-	r.newest, r.due = through, r.cfg.Now()
+	r.newest, r.wait = through, wait{soonest: r.cfg.Now()}
 	if !urgent {
-		r.due = r.due.Add(minResend)
+		r.wait.soonest = r.wait.soonest.Add(minResend)
 	}
 }
 
@@ -98,8 +104,8 @@ func (r *Reporter) Send(report *wire.Report, fresh bool) {
 	if !r.admissible(report) {
 		return
 	}
-	if r.due.IsZero() {
-		r.due = r.cfg.Now().Add(r.timeout())
+	if r.wait.soonest.IsZero() {
+		r.Postpone()
 	}
 	if !fresh {
 		return
@@ -176,12 +182,19 @@ func (r *Reporter) sendToAll(share sentShare) {
 		func(id wire.NodeID) bool { return id == relay })...)
 }
 
-func (r *Reporter) timeout() time.Duration {
+func (r *Reporter) waitFrom(at time.Time, head wire.Slot) wait {
+	return wait{at.Add(r.timeout()), at.Add(r.longestTimeout()), head + missedSlots}
+}
+
+func (r *Reporter) longestTimeout() time.Duration {
 	p := &r.cfg.Network.Params
-	most := min(max(time.Duration(p.ReportAge)*p.SlotInterval(), minResend)/4, maxResend)
+	return min(max(time.Duration(p.ReportAge)*p.SlotInterval(), minResend)/4, maxResend)
+}
+
+func (r *Reporter) timeout() time.Duration {
 	// Admission takes two round trips, also before usual has learnt that.
 	least := max(2*cmp.Or(r.usual.Mean(), firstUsual), 4*r.log.Reach(), minResend)
-	return timing.Backoff{Least: least, Most: most}.Pause(r.failures) + resendStretches*r.stretch
+	return timing.Backoff{Least: least, Most: r.longestTimeout()}.Pause(r.failures)
 }
 
 func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share sentShare, isNew bool) {
@@ -191,7 +204,7 @@ func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share sentSha
 	}
 	share = sentShare{
 		ReportShare: &wire.ReportShare{Report: *report, Basis: basis, Endorsement: wire.Endorsement{Index: r.cfg.Self.Index}},
-		digest:      report.DigestOn(r.cfg.Network, basis), at: r.cfg.Now(),
+		digest:      report.DigestOn(r.cfg.Network, basis), at: r.cfg.Now(), head: r.log.Head(),
 	}
 	if r.cfg.Commons == nil {
 		share.Endorsement.Signature, share.MACs = r.cfg.Key.Sign(share.digest), r.cfg.Network.Sequencers().Vouch(r.pairs, share.digest)
@@ -201,9 +214,8 @@ func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share sentSha
 	return share, true
 }
 
-// Delivered takes each final slice, and by how much slots are stretched.
-func (r *Reporter) Delivered(p *wire.ProvenSlice, stretch time.Duration) {
-	r.stretch = stretch
+// Delivered takes each final slice.
+func (r *Reporter) Delivered(p *wire.ProvenSlice) {
 	r.noteBlock(p)
 	before, reports := r.admitted, p.Slice.Reports
 	for i := range reports {
@@ -218,14 +230,16 @@ func (r *Reporter) Delivered(p *wire.ProvenSlice, stretch time.Duration) {
 		return !r.admissible(&s.Report)
 	})
 	if r.newest <= r.admitted {
-		r.due = time.Time{}
+		r.wait = wait{}
 	} else if r.admitted > before && len(r.sent) > 0 {
-		r.due = r.sent[0].at.Add(r.timeout())
+		r.wait = r.waitFrom(r.sent[0].at, r.sent[0].head)
 	}
-	// A view has failed, and its leader has most likely taken the share with it.
+	// A view has failed, and its leader has most likely taken the shares with it. The source is alive, and relays them.
 	if skipped := p.Header.View - wire.View(p.Header.Slot); skipped != r.skipped {
 		if r.entrusted > r.admitted {
-			r.due = r.cfg.Now()
+			for _, share := range r.sent {
+				r.send(share, r.log.Source())
+			}
 		}
 		r.skipped, r.entrusted = skipped, 0
 	}
@@ -244,15 +258,20 @@ func (r *Reporter) noteBlock(p *wire.ProvenSlice) {
 }
 
 // Due is when Resend should be called, or zero.
-func (r *Reporter) Due() time.Time { return r.due }
+func (r *Reporter) Due() time.Time {
+	if r.log.Head() < r.wait.slot {
+		return r.wait.latest
+	}
+	return r.wait.soonest
+}
 
 // Postpone moves the resend, for a replica that is in no state to make it.
-func (r *Reporter) Postpone() { r.due = r.cfg.Now().Add(r.timeout()) }
+func (r *Reporter) Postpone() { r.wait = r.waitFrom(r.cfg.Now(), r.log.Head()) }
 
 // Resend sends all admissible reports to every sequencer, since each needs the one before it. They must be of final
 // slots. They go on the final basis, on which all replicas meet, whatever each was shown or has forgotten.
 func (r *Reporter) Resend(unconfirmed []*wire.Report) {
-	r.due = time.Time{}
+	r.wait = wait{}
 	waiting := slices.DeleteFunc(unconfirmed, func(report *wire.Report) bool { return !r.admissible(report) })
 	if len(waiting) == 0 {
 		return

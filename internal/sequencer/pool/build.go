@@ -25,7 +25,8 @@ const maxLaneBatches = 16
 func (p *Pool) Build(
 	parent *ledger.State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,
 ) (*wire.Proposal, *ledger.Entry, *ledger.State) {
-	if p.Lead(parent) { // the lead came unforeseen
+	if p.Lead(parent) || p.sharesPutOff { // the lead came unforeseen
+		p.sharesPutOff = false
 		for range unforeseenChecks {
 			if check := p.NextCheck(); check != nil {
 				check.Run()

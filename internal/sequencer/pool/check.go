@@ -50,19 +50,30 @@ func (p *Pool) Lead(tip *ledger.State) (found bool) {
 	return found
 }
 
+// PutOffShares says whether NextCheck leaves the signatures of reports alone. Only a leader needs them, and after a failed view every
+// sequencer may be sent them all.
+func (p *Pool) PutOffShares(putOff bool) { p.sharesPutOff = putOff }
+
+func (p *Pool) dueWarrants() int {
+	if p.sharesPutOff {
+		return 0
+	}
+	return len(p.uncheckedWarrants)
+}
+
 // Backlogged reports whether enough signatures wait to be worth a Check beside those that are running.
 func (p *Pool) Backlogged() bool {
 	const ofBatch = 9 // as is usual
-	return len(p.uncheckedWarrants)+ofBatch*len(p.uncheckedBatches) >= maxCheckSignatures/2
+	return p.dueWarrants()+ofBatch*len(p.uncheckedBatches) >= maxCheckSignatures/2
 }
 
 // NextCheck returns signatures that stand between pending input and a block, or nil if there are none.
 func (p *Pool) NextCheck() *Check {
-	if len(p.uncheckedWarrants)+len(p.uncheckedBatches)+len(p.uncheckedAnnounced) == 0 {
+	if p.dueWarrants()+len(p.uncheckedBatches)+len(p.uncheckedAnnounced) == 0 {
 		return nil
 	}
 	c := &Check{swept: true}
-	for len(p.uncheckedWarrants) > 0 && c.batch.Len() < maxCheckSignatures {
+	for p.dueWarrants() > 0 && c.batch.Len() < maxCheckSignatures {
 		p.checkWarrant(c, pop(&p.uncheckedWarrants))
 	}
 	for limit := c.batch.Len() + maxCheckSignatures; len(p.uncheckedBatches) > 0 && c.batch.Len() < limit; {

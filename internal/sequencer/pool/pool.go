@@ -64,6 +64,7 @@ type Pool struct {
 	uncheckedAnnounced []*announced
 	uncheckedBatches   []*pendingBatch
 	uncheckedWarrants  []*warrant
+	sharesPutOff       bool
 }
 
 // account is a sender's room, or the part of it for the shares of one executor.
@@ -221,6 +222,7 @@ func (p *Pool) Advance(final *ledger.State) {
 		p.dropReports(chain)
 		return len(p.chains[chain]) == 0
 	})
+	p.uncheckedWarrants = slices.DeleteFunc(p.uncheckedWarrants, (*warrant).useless)
 	for sender := range p.forged {
 		if p.forged[sender] -= forgivenPerSlot; p.forged[sender] <= 0 {
 			delete(p.forged, sender)

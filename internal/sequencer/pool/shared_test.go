@@ -96,3 +96,18 @@ func TestAVoterHoldsAWarrantToWhatWasSigned(t *testing.T) {
 		require.False(t, holds(edit), name)
 	}
 }
+
+func TestSharesThatArePutOffAreCheckedOnlyForAnOwnBlock(t *testing.T) {
+	l := sharedLog(t)
+	voter := pooltest.PoolOf(l.Network, l.State, 1)
+	for _, p := range []*pool.Pool{l.Pool, voter} {
+		p.PutOffShares(true)
+		require.NoError(t, p.AddShares(signTogether(l, 0, 1, 2)))
+		require.NoError(t, p.AddShares(signTogether(l, 1, 1, 2)))
+		require.Nil(t, p.NextCheck())
+	}
+	require.Len(t, l.Next().Block.Body.Reports, 2)
+	voter.Advance(l.State)
+	voter.PutOffShares(false)
+	require.Nil(t, voter.NextCheck())
+}

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -28,6 +30,10 @@ type warrant struct {
 	crowded   bool
 	state     warrantState
 	shares    []*share // until it is checked
+}
+
+func (w *warrant) useless() bool {
+	return !slices.ContainsFunc(w.shares, func(s *share) bool { return !s.of.dropped() })
 }
 
 // evidence gathers the wire.Evidence for a list of reports.
