@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -28,4 +29,33 @@ func TestANewStorageSeatIsReadySoonButNotOnACopyOfItsFirstFolder(t *testing.T) {
 			require.Greater(t, w.slot(), started+wire.GrantedLife(w.Network.Params), "all that it may have signed for has expired")
 		})
 	}
+}
+
+func TestAStorageSeatTakesUpOnlyWhatItsOwnKeyHasArchived(t *testing.T) {
+	const batches = 40
+	w, seat := newChanging(t), seatOf(wire.RoleStorage, 1)
+	archiving := node.Archiving{Archive: sim.NewArchive(), SegmentBytes: 1 << 10}
+	// rebuilds empties a node, and returns how many batches it then gets from its peers.
+	rebuilds := func(n *sim.Node) (count float64) {
+		n.Wipe()
+		n.Archiving = archiving
+		require.NoError(t, n.Start())
+		require.True(t, w.RunUntil(15*time.Second, n.Core.Ready))
+		families, err := n.Metrics.Gather()
+		require.NoError(t, err)
+		for _, family := range families {
+			if family.GetName() == "harborline_storage_repaired_batches_total" {
+				count = family.GetMetric()[0].GetCounter().GetValue()
+			}
+		}
+		return count
+	}
+	rebuilds(w.Node(seat))
+	for range batches {
+		w.commits(time.Second, w.send(add(1)))
+	}
+	w.Run(10 * time.Second)
+	require.Less(t, rebuilds(w.Node(seat)), 3.0)
+	w.Run(10 * time.Second)
+	require.EqualValues(t, batches, rebuilds(w.reseats(seat)))
 }

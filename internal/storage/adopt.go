@@ -11,8 +11,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// The node adopts each page in the log of pages, whichever disk wrote it. A page counts only once the sequencers have shown its mark,
-// and a record in each of its segments has been read. A later page replaces those that it overlaps.
+// The node adopts each page in the log of pages, whichever disk wrote it. A page counts only if the node's key has signed it, the
+// sequencers have shown its mark, and a record in each of its segments has been read. A later page replaces those that it overlaps.
 
 // adoptAtOnce pages are checked side by side.
 const adoptAtOnce = 16
@@ -24,64 +24,81 @@ type offer struct {
 	sound  bool
 }
 
-// unproven is pages that share a mark.
-type unproven struct {
-	mark   follower.Mark
+// adoption is the next pages of the log.
+type adoption struct {
 	offers []*offer
 	next   disklog.Position
+	// shown has the time that the log gives each marked slot, or zero while that is being asked for.
+	shown map[wire.Slot]wire.Time
 }
 
 // readPages begins a step of the backfill.
 func (n *Node) readPages() {
 	b, log, from := n.backfill, n.pages.log, n.books.checkpoint.AdoptAt
 	b.busy = true
-	w := &unproven{next: log.End()}
+	w := &adoption{next: log.End(), shown: map[wire.Slot]wire.Time{}}
 	var err error
 	n.cfg.LongWork(func() {
 		entries := 0
 		err = log.WithArchive().Replay(from, func(e disklog.Entry) bool {
 			o := &offer{record: disklog.Record{From: e.At, To: e.Next}}
 			readable := e.Damage == nil && codec.Decode(e.Data, &o.page) == nil
-			if entries++; entries > adoptAtOnce || (readable && len(w.offers) > 0 && o.Mark != w.mark) {
+			replaces := slices.ContainsFunc(w.offers, func(earlier *offer) bool { return earlier.Slots.Overlaps(o.Slots) })
+			if entries++; entries > adoptAtOnce || replaces {
 				w.next = e.At
 				return false
 			}
 			if readable {
-				w.mark, w.offers = o.Mark, append(w.offers, o)
+				w.offers = append(w.offers, o)
 			}
 			return true
 		})
 	}, func() {
-		switch {
-		case err != nil:
+		if err != nil {
 			n.noteArchive(b, err)
 			b.busy = false
-		case w.mark == b.proven || len(w.offers) == 0 || w.mark.Slot > n.books.checkpoint.Head:
-			n.checkPages(b, w)
-		default:
-			b.unproven = w
-			n.askMark()
+			return
 		}
+		for _, o := range w.offers {
+			if o.Mark.Slot != 0 && o.Mark.Slot <= n.books.checkpoint.Head {
+				w.shown[o.Mark.Slot] = 0
+			}
+		}
+		b.adoption = w
+		n.learnMark(b.folded)
+		n.askMarks()
 	})
 }
 
-func (n *Node) askMark() {
-	if w := n.backfill.unproven; w != nil {
-		n.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Slot: w.mark.Slot, Changes: wire.NoAmendments}, n.cfg.Network.Sequencers().Nodes...)
+func (w *adoption) awaited() []wire.Slot {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.shown)), func(slot wire.Slot) bool { return w.shown[slot] != 0 })
+}
+
+func (n *Node) askMarks() {
+	if w := n.backfill.adoption; w != nil {
+		for _, slot := range w.awaited() {
+			n.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Slot: slot, Changes: wire.NoAmendments}, n.cfg.Network.Sequencers().Nodes...)
+		}
 	}
 }
 
-// learnMark takes a verified header.
-func (n *Node) learnMark(h *wire.BlockHeader) {
-	b := n.backfill
-	if w := b.unproven; w != nil && w.mark.Slot == h.Slot {
-		b.unproven, b.proven = nil, follower.Mark{Slot: h.Slot, Time: h.Time}
+// learnMark takes a slot of the log, and its time.
+func (n *Node) learnMark(m follower.Mark) {
+	b, w := n.backfill, n.backfill.adoption
+	if w == nil {
+		return
+	}
+	if _, marked := w.shown[m.Slot]; marked {
+		w.shown[m.Slot] = m.Time
+	}
+	if len(w.awaited()) == 0 {
+		b.adoption = nil
 		n.checkPages(b, w)
 	}
 }
 
 // checkPages passes over pages whose mark the log does not have.
-func (n *Node) checkPages(b *backfill, w *unproven) {
+func (n *Node) checkPages(b *backfill, w *adoption) {
 	running, failure := 1, error(nil)
 	checked := func(err error) {
 		if running, failure = running-1, cmp.Or(failure, err); running > 0 {
@@ -101,13 +118,23 @@ func (n *Node) checkPages(b *backfill, w *unproven) {
 		}})
 	}
 	for _, o := range w.offers {
-		if w.mark == b.proven {
+		if shown, known := w.shown[o.Mark.Slot]; known && shown == o.Mark.Time {
 			var err error
 			running++
-			n.cfg.Work(func() { o.sound, err = n.findsAll(&o.page) }, func() { checked(err) })
+			n.cfg.Work(func() { o.sound, err = n.mayAdopt(o) }, func() { checked(err) })
 		}
 	}
 	checked(nil)
+}
+
+// mayAdopt belongs in a Work. A segment on the disk may be in the middle of a compaction.
+func (n *Node) mayAdopt(o *offer) (bool, error) {
+	onDisk := firstOnDisk(n.log)
+	if slices.ContainsFunc(o.Batches, func(f located) bool { return f.At.Segment() >= onDisk }) ||
+		(!n.trustsArchive && !n.cfg.Key.Public().Verify(o.digest(), o.Signature)) {
+		return false, nil
+	}
+	return n.findsAll(&o.page)
 }
 
 // findsAll reads a page's last record in each of its segments. The error is one that says nothing of them.
@@ -127,7 +154,7 @@ func (n *Node) findsAll(p *page) (bool, error) {
 }
 
 // adopt enters the sound pages in place of their batches, and returns their number. It passes over one if the index knows better of any
-// of its batches. It sees only the stored pages, so an update may adopt once.
+// of its batches. It sees only the stored pages, so no two offers of an update may overlap.
 func (u *update) adopt(offers []*offer) int {
 	offers = slices.DeleteFunc(slices.Clone(offers), func(o *offer) bool {
 		return !o.sound || slices.ContainsFunc(o.Batches, func(f located) bool {
@@ -147,7 +174,7 @@ func (u *update) adopt(offers []*offer) int {
 				u.unplace(f.root)
 			}
 			u.payAny(f.Slot, f.root)
-			u.checkpoint.End = max(u.checkpoint.End, f.At+1)
+			u.checkpoint.End, u.checkpoint.Folded = max(u.checkpoint.End, f.At+1), max(u.checkpoint.Folded, f.At.Segment())
 		}
 		u.writes.Set(pageKey(o.Slots.Until), codec.Encode(new(o.ref(o.record))))
 		p := &u.checkpoint

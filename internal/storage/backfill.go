@@ -43,13 +43,16 @@ type backfill struct {
 	restUntil time.Time
 	pager     *follower.Pager
 
-	proven   follower.Mark // the last that the log has shown
-	unproven *unproven
+	adoption *adoption       // that waits for the sequencers
+	folded   follower.Mark   // of the last fold, and so of the log
 	foldAt   disklog.Segment // once the segments before this have left the disk
 }
 
 // newOverArchive reports whether the index is new, and has yet to learn what the archive holds.
 func (p *checkpoint) newOverArchive() bool { return p.Head == 0 && len(p.Unscanned) > 0 }
+
+// foreign reports whether an earlier holder of the seat may have written what the archive has of a slot. It may have been replaced for lying.
+func (n *Node) foreign(slot wire.Slot) bool { return !n.trustsArchive && !n.heldSeatAt(slot-1) }
 
 // leap skips to the newest slot if the node is far behind it. It first lets the follower see that the log is the same.
 func (n *Node) leap() {

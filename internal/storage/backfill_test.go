@@ -137,8 +137,8 @@ func TestWhatAnOldArchiveLosesDoesNotCountUntilItIsRebuilt(t *testing.T) {
 	for name, harm := range map[string]func(*sim.Archive){
 		"a segment":     func(a *sim.Archive) { delete(a.Files, namesIn(a, "shards")[20]) },
 		"its zeros":     func(a *sim.Archive) { clear(a.Files[namesIn(a, "shards")[20]]) },
-		"some pages":    func(a *sim.Archive) { delete(a.Files, namesIn(a, "pages")[0]) },
-		"a page's byte": func(a *sim.Archive) { a.Files[namesIn(a, "pages")[0]][100] ^= 1 },
+		"some pages":    func(a *sim.Archive) { delete(a.Files, namesIn(a, "slot-index")[0]) },
+		"a page's byte": func(a *sim.Archive) { a.Files[namesIn(a, "slot-index")[0]][100] ^= 1 },
 		"all":           func(a *sim.Archive) { clear(a.Files) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -168,7 +168,7 @@ func TestTheScrubFindsLostPagesAndTheirSegments(t *testing.T) {
 	r, all := newOldRig(t)
 	r.cutRepair()
 	delete(all[0].Files, namesIn(all[0], "shards")[20])
-	delete(all[1].Files, namesIn(all[1], "pages")[0])
+	delete(all[1].Files, namesIn(all[1], "slot-index")[0])
 	r.Run(12 * time.Second)
 	require.False(t, r.core(0).Ready())
 	require.Equal(t, 11, r.redundancy())
@@ -187,5 +187,20 @@ func TestThePagesOfAnotherLogAreNotAdopted(t *testing.T) {
 	r.empty(0)
 	r.awaitReady(10*time.Second, 0)
 	require.Zero(t, r.metric(0, "adopted_pages_total"))
+	r.requireHoldsAll(0)
+}
+
+func TestSegmentsThatAreCopiedBackFromTheArchiveAreNotTakenForWaste(t *testing.T) {
+	r, all := newOldRig(t)
+	n := r.nodes[0]
+	r.Run(flushEvery)
+	n.Kill()
+	for _, name := range namesIn(all[0], "shards")[:10] {
+		n.Disk.WriteFile(sim.Dir+"/"+name, all[0].Files[name])
+	}
+	n.Archiving.KeepBytes = 1 << 30
+	require.NoError(t, n.Start())
+	r.age(3 * flushEvery)
+	require.Zero(t, r.metric(0, "freed_segments_total"))
 	r.requireHoldsAll(0)
 }

@@ -56,9 +56,9 @@ func (n *Node) foldIfDue() {
 		if err := f.collect(x); err != nil {
 			return err
 		}
-		return f.write(x, n.pages.log)
+		return f.write(x, n.pages.log, n.cfg.Key)
 	}, func(err error) {
-		if b.proven = f.mark(); err != nil || !f.cut {
+		if b.folded = f.mark(); err != nil || !f.cut {
 			b.foldAt = onDisk + foldSegments - 1
 		}
 		if err != nil {
@@ -117,7 +117,7 @@ func (f *fold) trim() {
 }
 
 // write makes pages of the slots that have none, and seals their file.
-func (f *fold) write(x *index, log *disklog.Log) error {
+func (f *fold) write(x *index, log *disklog.Log, key *sig.Key) error {
 	if len(f.batches) == 0 {
 		return nil
 	}
@@ -129,6 +129,9 @@ func (f *fold) write(x *index, log *disklog.Log) error {
 	for _, due := range (spans.Set[wire.Slot]{{Until: f.until}}).Without(f.checkpoint.Paged...) {
 		for !due.Empty() {
 			p := page{Slots: due, Mark: f.mark(), Closed: segments{After: left[0].segment - 1}}
+			if due.After == 0 { // no page needs an earlier segment
+				p.Closed.After = 0
+			}
 			for size := 0; p.Slots.Has(left[0].slot); left = left[1:] {
 				l, err := x.locate(left[0].root)
 				if err != nil || l.Slot != left[0].slot {
@@ -140,6 +143,7 @@ func (f *fold) write(x *index, log *disklog.Log) error {
 				}
 			}
 			p.Closed.Until, due.After = left[0].segment-1, p.Slots.Until
+			p.Signature = key.Sign(p.digest())
 			if _, err := log.Append(codec.Encode(&p)); err != nil {
 				return err
 			}

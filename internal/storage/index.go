@@ -32,6 +32,7 @@ type index struct {
 	store      kv.Store
 	checkpoint checkpoint
 	givenUp    func(debt) bool
+	archived   func(disklog.Segment) bool
 	hasGapFile *bool // nil until that is known
 }
 
@@ -57,6 +58,7 @@ type checkpoint struct {
 	Gaps, Paged spans.Set[wire.Slot]       // up to Head, and no slot is in both
 	Unscanned   spans.Set[disklog.Segment] // archived, and may have records for the gaps
 	AdoptAt     disklog.Position           // each page before this has been adopted, or passed over
+	Folded      disklog.Segment            // the last that a page points into
 }
 
 // marks is what the node has found out about itself, and must still know after a restart.
@@ -75,10 +77,11 @@ type location struct {
 
 // debt is an ordered batch that the node lacks, or cannot read. It keeps any location that it has until it is paid.
 type debt struct {
-	slot   wire.Slot
-	root   sig.Hash
-	lost   bool
-	header *wire.BatchHeader // nil if repair has to ask for it
+	slot    wire.Slot
+	root    sig.Hash
+	lost    bool
+	header  *wire.BatchHeader // nil if repair has to ask for it
+	foreign bool              // the archive may have a forged record of it, so only one on the disk is claimed
 }
 
 // usage decides when a segment is compacted. A crash can make it count a record twice.
@@ -117,6 +120,7 @@ func (p *checkpoint) Code(c *codec.Coder) {
 		p.Paged.Code(c)
 		p.Unscanned.Code(c)
 		codec.Uint(c, &p.AdoptAt)
+		codec.Uint(c, &p.Folded)
 	}
 }
 
@@ -172,12 +176,12 @@ func (p *checkpoint) owed() uint64 { return p.Lost + p.Missed }
 var errNewerIndex = errors.New("the storage index was written by a newer release; run that one")
 
 // openIndex opens the index. One that turns out to be new gets the checkpoint first.
-func openIndex(cfg node.Config, first checkpoint) (*index, error) {
+func openIndex(cfg node.Config, log *disklog.Log, first checkpoint) (*index, error) {
 	store, err := cfg.OpenStore(indexName)
 	if err != nil {
 		return nil, ofIndex(err)
 	}
-	x := &index{store: store, givenUp: givenUpFor(cfg)}
+	x := &index{store: store, givenUp: givenUpFor(cfg), archived: log.Archived}
 	switch value, getErr := store.Get([]byte{checkpointKey}); {
 	case getErr != nil:
 		err = ofIndex(getErr)

@@ -219,7 +219,7 @@ func (n *Node) refuse(gateway wire.NodeID, root sig.Hash, cause wire.StorageCaus
 // marks.
 func (n *Node) restore(m marks) (err error) {
 	n.books.written = n.log.End()
-	if n.index, err = openIndex(n.cfg, n.firstCheckpoint(m)); err == nil {
+	if n.index, err = openIndex(n.cfg, n.log, n.firstCheckpoint(m)); err == nil {
 		err = n.replay()
 	}
 	if !indexDamaged(err) {
@@ -227,7 +227,7 @@ func (n *Node) restore(m marks) (err error) {
 	}
 	n.warnOfIndex(err)
 	n.intake, n.books.damages = newIntake(), nil
-	if n.index, err = newIndex(n.cfg, n.index, n.firstCheckpoint(m)); err != nil {
+	if n.index, err = newIndex(n.cfg, n.log, n.index, n.firstCheckpoint(m)); err != nil {
 		return indexError(err)
 	}
 	return nil

@@ -29,8 +29,9 @@ type page struct {
 	// Mark is a slot and its time, from which it follows that the page is of this log.
 	Mark follower.Mark
 	// Closed segments have no record that a later page needs.
-	Closed  segments
-	Batches []located // by slot
+	Closed    segments
+	Batches   []located     // by slot
+	Signature sig.Signature // of its node
 }
 
 // pageRef is what the index keeps of a page.
@@ -41,6 +42,15 @@ type pageRef struct {
 }
 
 func (p *page) Code(c *codec.Coder) {
+	p.codeSigned(c)
+	p.Signature.Code(c)
+}
+
+func (p *page) digest() sig.Hash {
+	return sig.Digest("harborline/index-page/1", codec.Func(p.codeSigned))
+}
+
+func (p *page) codeSigned(c *codec.Coder) {
 	c.Version(pageVersion)
 	p.Slots.Code(c)
 	codec.Uint(c, &p.Mark.Slot)
@@ -151,7 +161,7 @@ func (n *Node) openPages() {
 	cfg.Metrics, cfg.Archiving.PartOf = nil, nil
 	cfg.Archiving.KeepBytes, cfg.Archiving.SegmentBytes = 0, 0
 	cfg.Archiving.ScrubBytes = cmp.Or(cfg.Archiving.ScrubBytes, disklog.DefaultScrubBytes) / foldSegments
-	log, err := disklog.OpenArchived(cfg, "pages", disklog.Options{})
+	log, err := disklog.OpenArchived(cfg, "slot-index", disklog.Options{})
 	if err != nil {
 		n.indexFailed(err)
 		return

@@ -29,20 +29,22 @@ func (n *Node) firstCheckpoint(m marks) checkpoint {
 	end, onDisk := n.books.written, firstOnDisk(n.log)
 	p := checkpoint{From: end, ScanEnd: end, marks: m, Era: n.cfg.Network.EraRank()}
 	if n.cfg.Archiving.Archive != nil {
-		p.ScanAt, p.Unscanned = min(onDisk.Start(), end), p.Unscanned.With(segments{Until: onDisk - 1})
+		if p.ScanAt = min(onDisk.Start(), end); !n.successor || n.begun() {
+			p.Unscanned = p.Unscanned.With(segments{Until: onDisk - 1})
+		}
 	}
 	return p
 }
 
 // newIndex replaces the index, which may be nil.
-func newIndex(cfg node.Config, old *index, first checkpoint) (*index, error) {
+func newIndex(cfg node.Config, log *disklog.Log, old *index, first checkpoint) (*index, error) {
 	if old != nil {
 		_ = old.store.Close() // it is known to be damaged
 	}
 	if err := removeIndex(cfg); err != nil {
 		return nil, err
 	}
-	return openIndex(cfg, first)
+	return openIndex(cfg, log, first)
 }
 
 func removeIndex(cfg node.Config) error {
@@ -139,7 +141,7 @@ func (n *Node) replaceIndex() {
 	k.running = new(round)
 	fresh, first := n.index, n.firstCheckpoint(marks{Rebuilding: true, Emptied: n.standing.emptied})
 	var err error
-	n.cfg.Work(func() { fresh, err = newIndex(n.cfg, fresh, first) }, func() {
+	n.cfg.Work(func() { fresh, err = newIndex(n.cfg, n.log, fresh, first) }, func() {
 		if n.index = fresh; err != nil {
 			n.cfg.Stop(indexError(err))
 			return

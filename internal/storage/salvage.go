@@ -41,6 +41,7 @@ func (n *Node) salvageStep() {
 	var debts []debt
 	for _, job := range n.repairs.active {
 		if job.unserved() && now.Sub(job.started) > salvageAfter && now.Sub(job.salvaged).Abs() > salvageEvery {
+			job.foreign = n.foreign(job.slot)
 			job.salvaged, debts = now, append(debts, job.debt)
 		}
 	}
@@ -62,7 +63,8 @@ func (n *Node) copyOwn(debts []debt) {
 			if err != nil {
 				return err
 			}
-			if unlocated = unlocated || l.At == 0; l.At == 0 || (down && n.log.Archived(l.At.Segment())) {
+			if unlocated = unlocated || l.At == 0; l.At == 0 || (down && n.log.Archived(l.At.Segment())) ||
+				(debts[i].foreign && x.unvouched(l)) {
 				continue
 			}
 			record, err := n.log.WithArchive().Read(l.At)

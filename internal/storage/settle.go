@@ -114,10 +114,12 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 
 // batchesIn returns this seat's batches of an overview.
 func (n *Node) batchesIn(p *wire.ProvenSlice) (own []debt) {
+	foreign := len(p.Slice.Batches) > 0 && n.foreign(p.Header.Slot)
 	for i := range p.Slice.Batches {
 		b := &p.Slice.Batches[i]
 		if coding := b.Header.Coding; coding.Group == n.group && n.position < coding.Shards { // or the seat was added later
-			own = append(own, debt{slot: p.Header.Slot, root: b.Root, lost: slices.Contains(b.Signers, n.position), header: &b.Header})
+			signed := slices.Contains(b.Signers, n.position)
+			own = append(own, debt{slot: p.Header.Slot, root: b.Root, lost: signed, header: &b.Header, foreign: foreign})
 		}
 	}
 	return own

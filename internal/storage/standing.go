@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -104,7 +105,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	s := &n.standing
 	s.newest = max(s.newest, p.Header.Slot)
 	if s.placed {
-		n.learnMark(&p.Header)
+		n.learnMark(follower.Mark{Slot: p.Header.Slot, Time: p.Header.Time})
 		if n.learnHeaders(p); !s.signing || !s.introduced {
 			n.judge()
 		}

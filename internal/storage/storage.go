@@ -65,6 +65,8 @@ type Node struct {
 
 	group, position uint8 // its storage group, and its index there
 	anyShard        bool  // one shard rebuilds a batch, so another node's is as good as its own
+	trustsArchive   bool  // also with what earlier holders of the seat have put there
+	successor       bool  // its key and disk are new, so it has put nothing in its archive
 
 	intake    intake
 	gathering gathering
@@ -109,6 +111,8 @@ func Start(cfg node.Config) (node.Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, err = cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, restoredMark))
+	n.trustsArchive, err = err == nil, nil
 	n.standing.start = cfg.Rand().Uint64()
 	starting := true
 	disklog.TakeUp(cfg, n.log, func() {
@@ -174,6 +178,7 @@ func (n *Node) open() error {
 		return err
 	}
 	founder := n.heldSeatAt(0)
+	n.successor = !founder && !n.trustsArchive
 	if err := n.restore(marks{Rebuilding: !founder}); err != nil {
 		return err
 	}
@@ -263,7 +268,7 @@ func (n *Node) tick() {
 		}
 		n.scrub()
 		n.openPages()
-		n.askMark()
+		n.askMarks()
 	}
 	n.leap()
 	n.backfillOn()

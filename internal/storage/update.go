@@ -125,13 +125,16 @@ func (u *update) payAny(slot wire.Slot, root sig.Hash) {
 // order claims the record of an ordered batch, or else owes the batch and returns true.
 func (u *update) order(d debt) (owed bool) {
 	l := u.location(d.root)
-	if l.At == 0 {
+	if owed = l.At == 0 || (d.foreign && u.unvouched(l)); owed {
 		u.owe(d)
 	} else if l.Slot == 0 {
 		u.claim(d, l)
 	}
-	return l.At == 0
+	return owed
 }
+
+// unvouched reports whether a record was only found in the archive.
+func (x *index) unvouched(l location) bool { return l.Slot == 0 && x.archived(l.At.Segment()) }
 
 // lose turns the batches in damaged stretches into debts, and returns the number of new ones. They keep their
 // locations, since the bytes may be readable later, unless those are past the log's end, where other records will go.

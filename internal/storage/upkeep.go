@@ -37,7 +37,8 @@ type upkeep struct {
 }
 
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
-// before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short.
+// before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short. Compacting
+// does not know what pages hold, so it leaves alone a segment that has been copied back from the archive.
 func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
 	if x.checkpoint.reindexing() || x.checkpoint.Gaps.Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
 		return 0, nil
@@ -62,7 +63,7 @@ func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
 	for _, segment := range onDisk {
 		u := usages[segment]
 		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
-		if due && x.checkpoint.spares(u, sure) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
+		if due && segment > x.checkpoint.Folded && x.checkpoint.spares(u, sure) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
 			return segment, err
 		}
 	}
