@@ -210,7 +210,7 @@ func describeSequencer(node recovery.Survivor) string {
 		words += ", on a disk that was emptied, damaged or old"
 	}
 	if node.Lacks {
-		words += "; it cannot read some earlier slots"
+		words += "; it lacks some earlier slots"
 	}
 	if node.Renounced != nil {
 		words += "; it has stopped for a recovery that was not finished"

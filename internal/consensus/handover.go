@@ -93,6 +93,11 @@ func (e *Engine) handOver() {
 	e.seat()
 	e.raiseFloor(e.Final().View)
 	e.persist(func() {})
+	e.replaceCommittee(old)
+}
+
+// replaceCommittee forgets what was known of the members of an earlier epoch.
+func (e *Engine) replaceCommittee(old *wire.Committee) {
 	for i, member := range e.committee.Members {
 		if member.Key != old.Members[i].Key {
 			e.pace.replaced(i)

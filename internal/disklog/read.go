@@ -115,6 +115,11 @@ func (l Reader) ReplaySegment(segment Segment, visit func(Entry) bool) error {
 	return l.replay(segment.Start(), segment, visit)
 }
 
+// ReplayStretch is Replay for the entries that start within a stretch.
+func (l Reader) ReplayStretch(s Stretch, visit func(Entry) bool) error {
+	return l.replay(s.From, (max(s.To, 1) - 1).Segment(), func(e Entry) bool { return e.At < s.To && visit(e) })
+}
+
 func (l Reader) replay(from Position, last Segment, visit func(Entry) bool) error {
 	end, more := l.log.End(), true
 	for segment := range l.between(from.Segment(), min(last, end.Segment())) {
@@ -122,7 +127,11 @@ func (l Reader) replay(from Position, last Segment, visit func(Entry) bool) erro
 		if segment == end.Segment() {
 			limit = end.offset()
 		}
-		err := l.scan(max(from, segment.Start()), limit, windowBytes, func(e Entry, h header) bool {
+		step := int64(windowBytes)
+		if l.fromArchive && !l.log.segments.has(segment) {
+			step = archiveStepBytes
+		}
+		err := l.scan(max(from, segment.Start()), limit, step, func(e Entry, h header) bool {
 			reached = e.At.offset()
 			more = !h.isRecord() || visit(e) // damage has an empty header, or a record's
 			return more

@@ -33,10 +33,14 @@ func (s *State) beginBases(old *wire.Network) {
 	}
 }
 
-// VerifyBase checks that a decoded state is the one before a final block. n must have learnt the registry of that block.
+// VerifyBase checks that a decoded state is the one before a final block. It fails unless n has learnt the state's registry.
 func VerifyBase(n *wire.Network, base *State, first *wire.FinalBlock) error {
 	if base.digest() != first.Block.Body.Base {
 		return ErrBase
 	}
-	return first.Verify(n)
+	if err := first.Verify(n); err != nil {
+		return err
+	}
+	_, err := base.withRegistry(n)
+	return err
 }

@@ -88,8 +88,11 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	if p.Recovery, err = s.Network.PlanRecovery(era, end.Amendments); err != nil {
 		return nil, err
 	}
-	if !s.keepsAHolder(p) {
+	if !s.keeps(p, func(v Survivor) bool { return v.Tip.View() >= era.Kept.View() }) {
 		return nil, errors.New("the plan replaces every sequencer that holds the end of the log; replace those later")
+	}
+	if slices.ContainsFunc(s.Survivors, holdsThePast) && !s.keeps(p, holdsThePast) {
+		return nil, errors.New("the plan replaces every sequencer that holds all the earlier slots; replace those later")
 	}
 	s.assess(p)
 	return p, nil
@@ -234,10 +237,14 @@ func (s *Survey) readByStorage() (latest wire.Time) {
 	return latest
 }
 
-// keepsAHolder reports whether the new era's sequencers can get the kept blocks from one of their own.
-func (s *Survey) keepsAHolder(p *Plan) bool {
+func holdsThePast(v Survivor) bool {
+	return v.ID.Role == wire.RoleSequencer && v.Tip != nil && !v.Lacks
+}
+
+// keeps reports whether one of the new era's sequencers has slots, and holds what the others will need of it.
+func (s *Survey) keeps(p *Plan, holds func(Survivor) bool) bool {
 	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool {
-		if v.ID.Role != wire.RoleSequencer || v.Tip == nil || v.Tip.View() < p.Era.Kept.View() {
+		if v.ID.Role != wire.RoleSequencer || v.Tip == nil || !holds(v) {
 			return false
 		}
 		seated := p.Kept.Member(v.ID).Key

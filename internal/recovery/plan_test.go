@@ -45,6 +45,17 @@ func TestAMistypedKeyIsMendedByAnotherRecoveryThatKeepsTheOtherSeats(t *testing.
 	require.NoError(t, s.begin(p))
 }
 
+func TestAPlanKeepsASequencerWithTheEarlierSlots(t *testing.T) {
+	s := newStage(t)
+	seats := s.lose(wire.RoleSequencer, 4, 7)
+	s.each(wire.RoleSequencer, 1, 4, func(l *wire.LogState) { l.Lacks = true })
+	whole := s.network.Entry(s.seats(wire.RoleSequencer)[0])
+	whole.Key[0]++
+	_, err := s.survey().Plan(recovery.Wishes{Seats: append(seats, whole)})
+	require.ErrorContains(t, err, "all the earlier slots")
+	require.True(t, s.plan(recovery.Wishes{Seats: seats}).Era.Lossless)
+}
+
 func TestLiarsNeitherLengthenAPlanNorMakeItLoseSlots(t *testing.T) {
 	s := newStage(t)
 	seats := s.lose(wire.RoleSequencer, 5, 7)

@@ -109,7 +109,7 @@ func (a *arrival) makeJournal(stored *store, renouncedFor wire.EraRank) error {
 	}
 	// The last kept slots may be in a page that ends with lost ones, and so is no longer read.
 	slots, err := stored.file.slots(stored.pages)
-	if err != nil && !errors.Is(err, errPageDamaged) {
+	if err != nil && !errors.Is(err, errPageDamaged) && !errors.Is(err, errInGap) {
 		return err
 	}
 	for i := range slots {

@@ -134,11 +134,12 @@ func (c *cluster) await(limit time.Duration, what string, done func() bool) {
 	require.True(c.t, c.RunUntil(limit, done), "seed %d at %v: waiting for %s", c.seed, c.Elapsed(), what)
 }
 
+// awaitReady also waits for the backfills.
 func (c *cluster) awaitReady() {
 	c.t.Helper()
 	c.await(10*time.Second, "every live sequencer to join", func() bool {
 		return !slices.ContainsFunc(c.sequencers, func(n *sim.Node) bool {
-			return n.Up() && !c.liars[n.ID] && !n.Core.Ready()
+			return n.Up() && !c.liars[n.ID] && (!n.Core.Ready() || hasGap(n))
 		})
 	})
 }

@@ -2,8 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,30 +11,24 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	// catchUpPages is how many pages may wait for the disk before catching up and repairs pause.
-	catchUpPages = 16
-	// repairRetry is the least that a repair waits for one peer.
-	repairRetry = 250 * time.Millisecond
-)
+// catchUpPages is how many pages may wait for the disk before catching up pauses.
+const catchUpPages = 16
 
-// history passes slots between sequencers: to one that is behind, or has a damaged page.
+// history passes slots between sequencers: to one that is behind, or lacks pages.
 type history struct {
 	cfg     node.Config
 	metrics *metrics
 	store   *store
 	engine  *consensus.Engine
+	behind  func(peer wire.NodeID) // is told that further slots are to be had
 
-	ahead, repairs portions // the requests for new slots, and for those of a damaged page
-	verifying      [wire.MaxMembers]bool
+	fetches   []*pageFetch
+	ahead     portions // the requests for new slots
+	verifying [wire.MaxMembers]bool
 	// adopting is when the check of new slots began, or zero. It holds the next request back, but no longer than a
 	// peer's silence would, since the slots may be forged.
 	adopting  time.Time
 	rereading bool
-
-	// One page is repaired at a time. Others are noticed again when they are next read.
-	repairing bool
-	mended    *page // what has come of it so far
 }
 
 func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
@@ -93,17 +85,32 @@ func (h *history) reread() {
 
 func (h *history) diskKeepsUp() bool { return len(h.store.unwritten) < catchUpPages }
 
+// peerAfter goes round the other sequencers. After none, it names one that is likely to be up.
+func (h *history) peerAfter(last wire.NodeID) wire.NodeID {
+	if last.Role != wire.RoleSequencer {
+		return h.engine.Peer()
+	}
+	all := h.cfg.Network.Sequencers().Nodes
+	next := (int(last.Index) + 1) % len(all)
+	if all[next] == h.cfg.Self {
+		next = (next + 1) % len(all)
+	}
+	return all[next]
+}
+
 func (h *history) receive(from wire.NodeID, m *wire.History) {
+	// The slots of a later epoch can be verified only once its hand-over has been learnt.
+	epoch := h.cfg.Network.Epoch()
+	m.Slots = slices.DeleteFunc(m.Slots, func(f wire.FinalBlock) bool { return f.Block.Header.View.Epoch() > epoch })
+	for _, f := range h.fetches {
+		f.receive(from, m.Slots)
+	}
 	if h.verifying[from.Index] {
 		return
 	}
-	// The slots of a later epoch can be verified only once its hand-over has been adopted.
-	epoch := h.cfg.Network.Epoch()
-	m.Slots = slices.DeleteFunc(m.Slots, func(f wire.FinalBlock) bool { return f.Block.Header.View.Epoch() > epoch })
-	slots := slotsAfter(h.store.state, m.Slots)
 	if len(m.Slots) == 0 {
 		h.ahead.lacked(from)
-	} else if len(slots) > 0 {
+	} else if slots := slotsAfter(h.store.state, m.Slots); len(slots) > 0 {
 		if h.ahead.answered(&h.cfg, from) {
 			h.adopting = h.cfg.Now()
 		}
@@ -111,15 +118,9 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 			h.metrics.fetchedSlots.Add(float64(len(slots)))
 			h.engine.Adopt(slots)
 			if h.adopting = (time.Time{}); m.Last > h.store.state.Slot {
-				h.catchUp(h.engine.Peer())
+				h.behind(h.engine.Peer())
 			}
 		})
-	} else if p := h.mended; p != nil {
-		slots = slotsAfter(p.state, m.Slots)
-		if slots = slots[:min(len(slots), pageSlots-len(p.entries))]; len(slots) > 0 {
-			h.repairs.answered(&h.cfg, from)
-			h.verify(from, slots, func() { h.mend(slots) })
-		}
 	}
 }
 
@@ -137,10 +138,7 @@ func (h *history) verify(from wire.NodeID, slots []wire.FinalBlock, proven func(
 	var forged bool
 	h.verifying[from.Index] = true
 	h.cfg.Work(func() {
-		forged = slices.ContainsFunc(slots, func(f wire.FinalBlock) bool {
-			header := &f.Block.Header
-			return f.Block.Body.Digest() != header.Body || f.Finality.Verify(h.cfg.Network, header) != nil
-		})
+		forged = slices.ContainsFunc(slots, func(f wire.FinalBlock) bool { return f.Verify(h.cfg.Network) != nil })
 	}, func() {
 		if h.verifying[from.Index] = false; forged {
 			h.metrics.refused.WithLabelValues("forged history").Inc()
@@ -148,67 +146,4 @@ func (h *history) verify(from wire.NodeID, slots []wire.FinalBlock, proven func(
 			proven()
 		}
 	})
-}
-
-// repair fetches a damaged page again. Its base state comes from the page before, which may need repair first.
-func (h *history) repair(number pageNumber) {
-	if h.repairing {
-		return
-	}
-	begin := func(base *ledger.State) {
-		h.cfg.Log.Warn("stored slots are damaged, and will be fetched from peers", "from", base.Slot+1)
-		h.repairing, h.mended = true, newPage(base)
-		h.keepRepairing(h.mended)
-	}
-	if number == 0 {
-		begin(ledger.Genesis(h.cfg.Network))
-		return
-	}
-	h.repairing = true
-	h.store.with(h.cfg.Self, number.before(), func(previous *page) {
-		if h.repairing = false; previous != nil {
-			begin(previous.state)
-		} else if errors.Is(h.store.failure, errPageDamaged) {
-			h.repair(number - 1)
-		}
-	})
-}
-
-func (h *history) keepRepairing(p *page) {
-	if h.mended == p {
-		h.askForRepair()
-		h.cfg.After(repairRetry, func() { h.keepRepairing(p) })
-	}
-}
-
-func (h *history) askForRepair() {
-	if h.mended != nil && h.repairs.due(h.cfg.Now(), repairRetry) && h.diskKeepsUp() {
-		h.repairs.ask(&h.cfg, h.mended.state.Slot+1, h.engine.Peer())
-	}
-}
-
-func (h *history) mend(slots []wire.FinalBlock) {
-	p := h.mended
-	for i := 0; p != nil && i < len(slots); i++ {
-		if slots[i].Block.Header.Slot != p.state.Slot+1 {
-			continue
-		}
-		if err := p.replay(h.cfg.Network, &slots[i]); err != nil {
-			h.cfg.Stop(fmt.Errorf("the final slot %d does not fit this node's log: %w", p.state.Slot+1, err))
-			return
-		}
-		if p.full() {
-			h.metrics.repairedPages.Inc()
-			h.store.put(p)
-			h.repairing, h.mended = false, nil
-			h.checkNext(p)
-			return
-		}
-	}
-	h.askForRepair()
-}
-
-// checkNext reads the page after a repaired one, since damage often spans several.
-func (h *history) checkNext(p *page) {
-	h.store.with(h.cfg.Self, p.state.Slot+1, func(*page) {})
 }

@@ -9,9 +9,9 @@ import (
 type metrics struct {
 	slot, lagging, poolBytes, followers, unwrittenPages              prometheus.Gauge
 	batches, reports, slices, pageReads, fetchedSlots, repairedPages prometheus.Counter
-	scrubPasses, proposed                                            prometheus.Counter
-	diskFull, damagedPages                                           prometheus.Gauge
-	refused                                                          *prometheus.CounterVec
+	scrubPasses, proposed, leaps                                     prometheus.Counter
+	diskFull, damagedPages, gapSlots                                 prometheus.Gauge
+	refused, backfilled                                              *prometheus.CounterVec
 	syncSeconds                                                      prometheus.Histogram
 }
 
@@ -31,6 +31,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		fetchedSlots:   family.Counter("fetched_slots", "Slots taken from peers to catch up."),
 		repairedPages:  family.Counter("repaired_pages", "Damaged pages fetched again from peers."),
 		damagedPages:   family.Gauge("damaged_pages", "Pages that were found damaged or missing, and are not mended yet."),
+		leaps:          family.Counter("leaps", "Times that the node went on from a recent page, without the earlier ones."),
+		gapSlots:       family.Gauge("gap_slots", "Slots that the node has passed over, and has yet to backfill."),
+		backfilled:     family.CounterBy("source", "backfilled_pages", "Pages of the gap that came from its own segments, or from peers."),
 		scrubPasses:    family.Counter("scrub_passes", "Passes of the scrub over the pages on the disk."),
 		diskFull:       family.Gauge("disk_full", "1 while the node stays out of consensus for lack of room."),
 		refused:        family.CounterBy("reason", "refused", "Certificates, shares and requests that were dropped."),

@@ -36,6 +36,7 @@ func (n pageNumber) before() wire.Slot { return wire.Slot(n) * pageSlots }
 type page struct {
 	base, state *ledger.State
 	entries     []*ledger.Entry
+	skips       gap // what lies between the stored pages and this one, if the node leaps to it
 }
 
 func newPage(base *ledger.State) *page { return &page{base: base, state: base} }
@@ -65,6 +66,7 @@ type pageFile struct {
 	log      *disklog.Log
 	index    vfs.File
 	registry *registryFile
+	gap      gapFile
 }
 
 func storedSlot(f *wire.FinalBlock) codec.Func {
@@ -92,7 +94,13 @@ func openPageFile(cfg node.Config, registry *registryFile, kept pageNumber) (*pa
 		return nil, 0, errors.Join(err, log.Close())
 	}
 	f := &pageFile{n: cfg.Network, log: log, index: index, registry: registry}
-	pages, err := f.reindexEnd()
+	pages, err := f.indexed()
+	if err == nil {
+		err = f.gap.load(cfg, pages)
+	}
+	if err == nil {
+		pages, err = f.reindexEnd()
+	}
 	if err = errors.Join(err, index.Sync(), durable.SyncDir(cfg.FS, dir)); err != nil {
 		return nil, 0, errors.Join(err, f.close())
 	}
@@ -107,6 +115,11 @@ func (f *pageFile) write(pages []*page) (positions []disklog.Position, err error
 	for i, p := range pages {
 		if err := f.registry.save(f.n); err != nil {
 			return nil, err
+		}
+		if !p.skips.empty() {
+			if err := f.gap.widen(p.skips); err != nil {
+				return nil, err
+			}
 		}
 		records := [][]byte{codec.Encode(p.base)}
 		for _, entry := range p.entries {
@@ -124,7 +137,16 @@ func (f *pageFile) write(pages []*page) (positions []disklog.Position, err error
 			return nil, err
 		}
 	}
-	return positions, f.index.SyncData()
+	if err := f.index.SyncData(); err != nil {
+		return nil, err
+	}
+	return positions, f.gap.change(func(g *gap) {
+		for _, p := range pages {
+			if g.has(p.number()) && p.number() == g.from {
+				g.from++
+			}
+		}
+	})
 }
 
 // read returns a page. The error wraps errPageDamaged if a peer's copy would mend it.
@@ -133,12 +155,12 @@ func (f *pageFile) read(from disklog.Reader, number pageNumber) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
+	slots, err := decodeSlots(records[1:])
+	if err != nil {
+		return nil, err
+	}
 	p := newPage(base)
-	for _, record := range records[1:] {
-		var slot wire.FinalBlock
-		if err := codec.Decode(record, storedSlot(&slot)); err != nil {
-			return nil, err
-		}
+	for _, slot := range slots {
 		if err := p.replay(f.n, &slot); errors.Is(err, ledger.ErrRegistry) {
 			return nil, fmt.Errorf("%w: %w", errPageDamaged, err)
 		} else if err != nil {
@@ -149,23 +171,29 @@ func (f *pageFile) read(from disklog.Reader, number pageNumber) (*page, error) {
 }
 
 // slots returns those of a page, unchecked, even if it ends with lost slots.
-func (f *pageFile) slots(number pageNumber) (slots []wire.FinalBlock, _ error) {
+func (f *pageFile) slots(number pageNumber) ([]wire.FinalBlock, error) {
 	_, records, err := f.records(f.log.WithArchive(), number, 1+pageSlots)
 	if err != nil && !errors.Is(err, errPageLost) {
 		return nil, err
 	}
-	for _, record := range records[1:] {
-		var slot wire.FinalBlock
-		if err := codec.Decode(record, storedSlot(&slot)); err != nil {
+	return decodeSlots(records[1:])
+}
+
+func decodeSlots(records [][]byte) ([]wire.FinalBlock, error) {
+	slots := make([]wire.FinalBlock, len(records))
+	for i, record := range records {
+		if err := codec.Decode(record, storedSlot(&slots[i])); err != nil {
 			return nil, err
 		}
-		slots = append(slots, slot)
 	}
 	return slots, nil
 }
 
 // records returns a page's base state and its first records, also with errPageLost. Its errors are as those of read.
 func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*ledger.State, [][]byte, error) {
+	if f.gap.get().has(number) {
+		return nil, nil, errInGap
+	}
 	at, err := f.position(number)
 	if err != nil {
 		return nil, nil, err

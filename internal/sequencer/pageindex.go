@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -102,29 +103,39 @@ func (f *pageFile) judgedPositions(first pageNumber, count int) (_ []disklog.Pos
 	return around[1 : 1+count], doubtful, nil
 }
 
-// reindex reads a stretch of the log, and enters each whole page whose entry does not lead to a copy of it. The entry
-// of the damaged page is known not to. It reports whether it has changed any.
-func (f *pageFile) reindex(from disklog.Reader, s disklog.Stretch, damaged pageNumber) (changed bool, err error) {
+// eachPage visits the whole pages in a stretch of the log, unchecked, until visit returns false.
+func eachPage(from disklog.Reader, s disklog.Stretch, visit func(number pageNumber, at disklog.Position, records [][]byte) bool) error {
 	var number pageNumber
 	var start, next disklog.Position
-	missing := 0 // of the slots of the page at start
-	readErr := from.Replay(s.From, func(e disklog.Entry) bool {
+	var records [][]byte // of the page at start
+	return from.ReplayStretch(s, func(e disklog.Entry) bool {
 		base := new(ledger.State)
 		switch {
-		case e.At >= s.To:
-			return false
 		case e.Damage != nil:
-			missing = 0
-		case missing > 0 && e.At == next:
-			if missing--; missing == 0 && f.misplaces(number, start, damaged) && !f.lost(e.Data) {
-				changed, err = true, f.enter(number, start)
-			}
+			records = nil
+		case records != nil && e.At == next:
+			records = append(records, bytes.Clone(e.Data))
 		case codec.Decode(e.Data, base) == nil && base.Slot%pageSlots == 0:
-			number, start, missing = pageOf(base.Slot+1), e.At, pageSlots
+			number, start, records = pageOf(base.Slot+1), e.At, [][]byte{bytes.Clone(e.Data)}
 		default:
-			missing = 0
+			records = nil
 		}
-		next = e.Next
+		if next = e.Next; len(records) <= pageSlots {
+			return true
+		}
+		whole := records
+		records = nil
+		return visit(number, start, whole)
+	})
+}
+
+// reindex reads a stretch of the log, and enters each page below end whose entry does not lead to a copy of it. The entry
+// of the damaged page is known not to. It reports whether it has changed any.
+func (f *pageFile) reindex(from disklog.Reader, s disklog.Stretch, end, damaged pageNumber) (changed bool, err error) {
+	readErr := eachPage(from, s, func(number pageNumber, at disklog.Position, records [][]byte) bool {
+		if number < end && f.misplaces(number, at, damaged) && !f.lost(records[pageSlots]) {
+			changed, err = true, f.enter(number, at)
+		}
 		return err == nil
 	})
 	if changed && err == nil {
@@ -159,7 +170,7 @@ func (f *pageFile) reindexEnd() (pageNumber, error) {
 			rest.From, _ = f.position(pages - 1) // zero only makes it read more
 		}
 	}
-	if _, err := f.reindex(f.log.Reader, rest, noPage); err != nil {
+	if _, err := f.reindex(f.log.Reader, rest, noPage, noPage); err != nil {
 		return 0, err
 	}
 	return f.indexed()

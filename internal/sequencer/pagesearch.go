@@ -44,7 +44,7 @@ func (s *search) start(number pageNumber) {
 
 // step reads one segment, and goes on until the page's entry has changed, also by a repair.
 func (s *search) step(number pageNumber, entry disklog.Position, segment disklog.Segment, left int) {
-	file, cfg := s.store.file, s.store.cfg
+	file, cfg, end := s.store.file, s.store.cfg, max(s.store.pages, s.store.listed)
 	if left == 0 || file.log.End() == 0 {
 		s.busy, s.restUntil = false, cfg.Now().Add(disklog.ScrubPause)
 		return
@@ -53,7 +53,7 @@ func (s *search) step(number pageNumber, entry disklog.Position, segment disklog
 	var now disklog.Position
 	var err, unread error
 	cfg.Work(func() {
-		changed, err = file.reindex(file.log.WithArchive(), segment.Whole(), number)
+		changed, err = file.reindex(file.log.WithArchive(), segment.Whole(), end, number)
 		now, unread = file.position(number)
 	}, func() {
 		s.found = s.found || changed

@@ -22,6 +22,7 @@ const (
 // One request is out. It is given three times as long as the last answer took, and is then made again of another peer,
 // for half as much. So however slow the line is, the copies on their way are together no larger than the first answer.
 type portions struct {
+	most    int           // bytes in one request
 	bytes   int           // zero before the first request
 	took    time.Duration // by the last answer
 	from    wire.Slot     // that the last request was for
@@ -50,7 +51,7 @@ func (p *portions) answered(cfg *node.Config, peer wire.NodeID) bool {
 	}
 	p.took, p.out, p.askedAt[peer.Index] = cfg.Now().Sub(p.askedAt[peer.Index]), false, time.Time{}
 	if prompt := portionTime + cfg.RoundTrip(peer); p.took < prompt {
-		p.bytes = min(2*p.bytes, maxHistoryBytes)
+		p.bytes = min(2*p.bytes, p.most)
 	} else if p.took > 2*prompt {
 		p.bytes = max(p.bytes/2, leastPortion)
 	}
@@ -59,3 +60,6 @@ func (p *portions) answered(cfg *node.Config, peer wire.NodeID) bool {
 
 // lacked takes an empty answer.
 func (p *portions) lacked(peer wire.NodeID) { p.out = p.out && peer != p.peer }
+
+// owes reports whether a peer's last request has brought no slots.
+func (p *portions) owes(peer wire.NodeID) bool { return !p.askedAt[peer.Index].IsZero() }

@@ -127,7 +127,8 @@ func (s *sequencer) logState() *wire.LogState {
 	n, last := s.cfg.Network, s.store.state
 	state := &wire.LogState{
 		Era: n.Era(), Clock: wire.TimeOf(s.cfg.Now()), Slot: last.Slot, Time: last.Time,
-		Whole: s.engine.Whole(), Restored: s.restored, Lacks: len(s.store.lacking) > 0, Notarized: s.engine.Notarized(),
+		Whole: s.engine.Whole(), Restored: s.restored, Notarized: s.engine.Notarized(),
+		Lacks: len(s.store.lacking) > 0 || s.store.gapPages() > 0,
 	}
 	if s.hasRenounced() {
 		state.Renounced = s.renounced.recovery

@@ -23,20 +23,20 @@ const (
 type scrubber struct {
 	cfg      node.Config
 	store    *store
-	history  *history
-	archiver *disklog.Archiver
+	repairer *repairer
+	archiver *disklog.Archiver // nil until the log has taken up its archive
 
 	disk, archive      pass
 	restUntil          time.Time
 	suspects, checking []disklog.Stretch
-	// doubts says that some of those are news. The patrol also repeats what it has told before.
+	// doubts says that some of those are news. The archiver also repeats what it has told before.
 	doubts bool
 }
 
-func newScrubber(cfg node.Config, store *store, history *history, room *disklog.Room) *scrubber {
-	s := &scrubber{cfg: cfg, store: store, history: history}
-	s.archiver = disklog.NewArchiver(cfg, store.file.log, room, s)
-	if cfg.Archiving.Archive == nil { // or else the patrol tells of segments that are nowhere
+func newScrubber(cfg node.Config, store *store, repairer *repairer, room *disklog.Room) *scrubber {
+	s := &scrubber{cfg: cfg, store: store, repairer: repairer}
+	store.takeUp(func() { s.archiver = disklog.NewArchiver(cfg, store.file.log, room, s) })
+	if cfg.Archiving.Archive == nil { // or else the archiver tells of segments that are nowhere
 		next := disklog.Segment(1)
 		for _, segment := range store.file.log.Segments() {
 			if segment > next {
@@ -48,14 +48,19 @@ func newScrubber(cfg node.Config, store *store, history *history, room *disklog.
 	return s
 }
 
-// whole reports whether the node can be taken to hold every page: none is known to be lost, or is yet to be looked for
+// whole reports whether the node can be taken to hold every page outside its gap: none is known to be lost, or is yet to be looked for
 // after a loss. An archive that gives no answer may be gone for good, so what lies there does not count.
 func (s *scrubber) whole() bool { return !s.doubts && len(s.store.lacking) == 0 && s.archiveHolds() }
 
 func (s *scrubber) archiveHolds() bool {
 	log := s.store.file.log
-	return s.archiver.Vouches() || len(log.Segments()) == int(log.End().Segment())
+	return (s.archiver != nil && s.archiver.Vouches()) || len(log.Segments()) == int(log.End().Segment())
 }
+
+// relisting reports whether some archived pages are still unknown to the archive's scrub.
+func (s *scrubber) relisting() bool { return s.archiver != nil && s.archiver.Relisting() }
+
+func (s *scrubber) crowded() bool { return s.archiver != nil && s.archiver.Crowded() }
 
 // archiveFault reports whether it is for the archive that the node is not whole.
 func (s *scrubber) archiveFault() bool {
@@ -80,8 +85,8 @@ func (s *scrubber) Suspect(damage []disklog.Stretch) {
 
 func (s *scrubber) tick() {
 	// No peer may have the page that is being asked for. If it is still damaged, its next reader asks again.
-	if p := s.history.mended; p != nil && (s.store.search.found || !s.store.lacking[p.number()]) {
-		s.history.repairing, s.history.mended = false, nil
+	if p := s.repairer.fetch.page; p != nil && (s.store.search.found || !s.store.lacking[p.number()]) {
+		s.repairer.fetch.stop()
 	}
 	s.store.search.found = false
 	s.store.retry()
@@ -119,13 +124,19 @@ func (s *scrubber) checkSuspects() {
 
 // step calls sound if it finds no fault.
 func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segment) bool, sound func(ended bool)) {
-	if p.busy || s.history.repairing {
+	if p.busy || s.repairer.busy() {
 		return
 	}
 	p.busy = true
 	next, end, file := p.next, s.store.pages, s.store.file
+	gap, limit := file.gap.get(), end
+	if gap.has(next) {
+		next = min(gap.to, end)
+	} else if next < gap.from {
+		limit = min(gap.from, end)
+	}
 	var err error
-	s.cfg.Work(func() { next, err = file.scrub(from, next, min(end, next+scrubEntries), wanted) }, func() {
+	s.cfg.Work(func() { next, err = file.scrub(from, next, min(limit, next+scrubEntries), wanted) }, func() {
 		switch p.busy, p.next = false, next; {
 		case errors.Is(err, errPageDamaged):
 			s.store.damaged(next) // the next step looks again
@@ -134,7 +145,7 @@ func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segmen
 				p.next = 0
 			}
 			sound(next >= end)
-		case !errors.Is(err, disklog.ErrUnreachable):
+		case !errors.Is(err, disklog.ErrUnreachable) && !errors.Is(err, errInGap):
 			s.cfg.Log.Warn("reading stored slots failed; trying again", "error", err)
 		}
 	})

@@ -4,6 +4,7 @@
 // vote leaves. The store holds slots, is written a page at a time off the path of consensus, and is the only one
 // that grows: the journal is cut behind it. Start-up reads the store's last page and the journal. What is missing or
 // damaged comes from peers, and a disk that fails stops the node. The store's old segments may move to an archive.
+// A node that joins far behind leaps to a recent page, and backfills the gap while it votes (leap.go, backfill.go).
 //
 // While its disk is full the node takes no part in consensus, as if it were cut off, and goes on serving what it has.
 package sequencer
@@ -51,6 +52,8 @@ type sequencer struct {
 	engine    *consensus.Engine
 	feed      *feed
 	history   *history
+	leaper    *leaper
+	backfill  *backfill
 	scrubber  *scrubber
 	relay     relay
 	clearance clearance
@@ -116,10 +119,13 @@ func Start(cfg node.Config) (node.Core, error) {
 	s.pool.ProposeOnly(s.clearance.mayPropose)
 	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs), byNode: map[wire.NodeID]*subscription{}}
 	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}
-	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
+	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine, behind: s.Fetch}
+	s.history.ahead.most = maxHistoryBytes
 	s.relay = relay{cfg: cfg, pool: s.pool, engine: s.engine}
 	s.room = disklog.WatchRoom(cfg, reserveBytes)
-	s.scrubber = newScrubber(cfg, s.store, s.history, s.room)
+	repairer := newRepairer(s.history)
+	s.leaper, s.backfill = newLeaper(s.history), newBackfill(s.history, s.room)
+	s.scrubber = newScrubber(cfg, s.store, repairer, s.room)
 	node.Every(cfg, scrubEvery, func() {
 		if s.diskFull() {
 			s.metrics.diskFull.Set(1)
@@ -129,13 +135,15 @@ func Start(cfg node.Config) (node.Core, error) {
 		}
 		s.scrubber.tick()
 		s.history.reread()
+		s.backfill.tick()
 	})
-	s.store.onDamage = s.history.repair
+	s.store.onDamage, s.store.onLeap = repairer.repair, s.leapt
 	s.store.onWritten = func(view wire.View) {
 		s.engine.Stored(view)
 		if _, signs := s.engine.Tip(); signs || !s.journal.unread {
 			s.journal.trim(view)
 		}
+		s.backfill.step()
 	}
 	s.metrics.slot.Set(float64(s.store.state.Slot))
 	s.engine.Start(newDisk)
@@ -161,17 +169,21 @@ func (s *sequencer) EndTurn() time.Time {
 	return timing.Earliest(deadline, s.feed.endTurn(now), s.relay.endTurn(now))
 }
 
-// Ready reports whether the log can count on the node: it serves, slots reach it, its disk answers, and it has all
-// the old slots.
-func (s *sequencer) Ready() bool {
+// Ready reports whether the log can count on the node: it works, and the slots in its gap are safe without it.
+func (s *sequencer) Ready() bool { return s.works() && s.backfill.covered() }
+
+// works reports whether the node serves, slots reach it, its disk answers, and it has all the old slots outside its gap.
+func (s *sequencer) works() bool {
 	current := s.cfg.Now().Sub(s.engine.Progressed()) < follower.Lately(s.cfg.Network.Params)
 	return s.serves() && current && !s.engine.Halted() && !s.journal.writer.Stalled() && !s.store.stalled() && s.scrubber.whole()
 }
 
+// fitness counts the node as fit only if it has the whole log.
 func (s *sequencer) fitness(ask *wire.AskFitness) *wire.Fitness {
+	works, backfilling := s.works() && s.engine.Final().Slot >= ask.Slot, s.store.gapPages() > 0 || s.scrubber.relisting()
 	return &wire.Fitness{
-		Request: ask.Request, Fit: s.Ready() && s.engine.Final().Slot >= ask.Slot,
-		ArchiveFault: s.scrubber.archiveFault(), ArchiveCrowded: s.scrubber.archiver.Crowded(),
+		Request: ask.Request, Fit: works && !backfilling, Backfilling: works && backfilling,
+		ArchiveFault: s.scrubber.archiveFault(), ArchiveCrowded: s.scrubber.crowded(),
 	}
 }
 
@@ -187,7 +199,7 @@ func (s *sequencer) refuseIfFull(from wire.NodeID, m wire.Message) bool {
 		return false
 	}
 	switch m := m.(type) {
-	case *wire.Follow, *wire.Unfollow, *wire.AskSlice, *wire.AskSlices, *wire.AskTip, *wire.AskHistory, *wire.AskFitness:
+	case *wire.Follow, *wire.Unfollow, *wire.AskSlice, *wire.AskSlices, *wire.AskTip, *wire.AskHistory, *wire.AskBase, *wire.AskFitness:
 		return false
 	case *wire.Certificate:
 		s.cfg.Send(&wire.StoreRefused{Root: m.Header.Root(), Cause: wire.StorageDiskFull}, from)
@@ -264,6 +276,7 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		s.cfg.Send(s.fitness(m), from)
 	case *wire.Fitness:
 		s.clearance.hearFitness(from, m)
+		s.backfill.hearFitness(from, m)
 	case *wire.Cleared:
 		s.clearance.hear(from.Index, m.Change)
 	case *wire.VoteMACs:
@@ -272,6 +285,10 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		s.history.serve(from, m)
 	case *wire.History:
 		s.history.receive(from, m)
+	case *wire.AskBase:
+		s.leaper.serve(from, m)
+	case *wire.Base:
+		s.leaper.receive(from, m)
 	default:
 		s.engine.Receive(from, m)
 	}
@@ -367,7 +384,11 @@ func (s *sequencer) Finalizing(b wire.Ballot, concerned []wire.ChainID) (durable
 }
 
 // Fetch implements consensus.Host.
-func (s *sequencer) Fetch(peer wire.NodeID) { s.history.catchUp(peer) }
+func (s *sequencer) Fetch(peer wire.NodeID) {
+	if s.leaper.ask(peer); !s.leaper.underWay() {
+		s.history.catchUp(peer)
+	}
+}
 
 // Turned implements consensus.Host.
 func (s *sequencer) Turned() { s.relay.owed = true }

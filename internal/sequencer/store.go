@@ -26,12 +26,13 @@ const (
 	maxWaitsPerNode = 64
 )
 
-// store is every slot so far: the newest in memory, and all full pages on disk.
+// store is every slot so far, apart from those in the gap: the newest in memory, and all full pages on disk.
 type store struct {
 	cfg     node.Config
 	metrics *metrics
 	file    *pageFile
-	// onWritten hears the last view that is safe on disk, and onDamage of a page that cannot be read.
+	// onWritten hears the last view that is safe on disk, onDamage of a page that cannot be read, and onLeap of a new last slot.
+	onLeap    func()
 	onWritten func(wire.View)
 	onDamage  func(pageNumber)
 
@@ -39,8 +40,9 @@ type store struct {
 	state *ledger.State
 
 	open      *page
-	unwritten []*page // full, in the order of writing
-	writing   bool
+	unwritten []*page         // full, in the order of writing
+	writing   bool            // also until the log has taken up its archive
+	inherited disklog.Stretch // what it took up then
 	stall     disklog.Stall
 	full      bool             // the last write found no room
 	pages     pageNumber       // how many are written
@@ -95,12 +97,28 @@ func openStore(cfg node.Config, m *metrics, registry *registryFile, kept pageNum
 	return s, nil
 }
 
+// takeUp gives an empty log the segments that the seat's earlier disks have archived. No page is written before done.
+func (s *store) takeUp(done func()) {
+	log := s.file.log
+	empty := log.End() == 0
+	s.writing = true
+	disklog.TakeUp(s.cfg, log, func() {
+		if s.writing = false; empty && log.End() != 0 {
+			s.inherited = disklog.Stretch{From: disklog.Segment(1).Start(), To: log.End()}
+		}
+		done()
+		s.write()
+	})
+}
+
 // resume goes back to the last page that can be read. If the registry's file is behind, that page has an amendment
 // which the later ones need, so it then goes forward again.
 func (s *store) resume(pages pageNumber) error {
 	number, unlearnt := pages, false
 	for ; number > 0 && s.last == nil; number-- {
-		if err := s.resumeAfter(number - 1); errors.Is(err, errPageDamaged) {
+		if gap := s.file.gap.get(); gap.has(number - 1) {
+			number = gap.from + 1
+		} else if err := s.resumeAfter(number - 1); errors.Is(err, errPageDamaged) {
 			if number == pages && !errors.Is(err, errPageLost) {
 				s.cfg.Log.Warn("the newest stored slots cannot be read; trying again, and asking peers", "error", err)
 			}
@@ -109,7 +127,7 @@ func (s *store) resume(pages pageNumber) error {
 			return err
 		}
 	}
-	for number = s.pages; unlearnt && number < pages; number++ {
+	for number = s.pages; unlearnt && number < pages && !s.file.gap.get().has(number); number++ {
 		if err := s.resumeAfter(number); err != nil && !errors.Is(err, errPageDamaged) {
 			return err
 		}
@@ -171,7 +189,27 @@ func (s *store) append(entry *ledger.Entry, after *ledger.State) {
 	}
 }
 
-// put writes a full page, new or repaired.
+// leap writes a page that lies ahead of the last slot. The store goes on from there once it is on disk.
+func (s *store) leap(p *page) {
+	if p.number() > s.open.number() {
+		p.skips = gap{from: s.pages, to: p.number(), inherited: s.inherited}
+		s.put(p)
+	}
+}
+
+func (s *store) leaping() bool {
+	return slices.ContainsFunc(s.unwritten, func(p *page) bool { return !p.skips.empty() })
+}
+
+// gapPages is how many pages the store lacks before those that it has.
+func (s *store) gapPages() pageNumber {
+	if gap := s.file.gap.get(); gap.to < s.pages {
+		return gap.to - gap.from
+	}
+	return 0
+}
+
+// put writes a full page.
 func (s *store) put(p *page) {
 	if s.unwritten = append(s.unwritten, p); len(s.unwritten) > maxUnwrittenPages {
 		s.cfg.Stop(errDiskStuck)
@@ -186,7 +224,7 @@ func (s *store) write() {
 	}
 	s.writing = true
 	s.stall.Begin(s.cfg)
-	pages := slices.Clone(s.unwritten)
+	pages, gap := slices.Clone(s.unwritten), s.file.gap.get()
 	var positions []disklog.Position
 	var err error
 	s.cfg.LongWork(func() { positions, err = s.file.write(pages) }, func() {
@@ -206,8 +244,14 @@ func (s *store) write() {
 			if p.number()+1 >= s.pages {
 				s.pages, s.newest = p.number()+1, positions[i]
 			}
-			s.cache = slices.Delete(s.cache, 0, min(max(len(s.cache)+1-recentPages, 0), 2))
-			s.remember(p)
+			if p.state.Slot > s.state.Slot {
+				s.last, s.state, s.open = p.entries[pageSlots-1], p.state, newPage(p.state)
+				s.onLeap()
+			}
+			if !gap.has(p.number()) {
+				s.cache = slices.Delete(s.cache, 0, min(max(len(s.cache)+1-recentPages, 0), 2))
+				s.remember(p)
+			}
 			s.sound(p.number())
 			s.onWritten(p.state.View)
 		}
@@ -239,10 +283,25 @@ func (s *store) held(slot wire.Slot) *page {
 	return p
 }
 
-// with calls use with the page of a slot up to the last, now or once it is read. The page is nil if it is damaged,
-// if the archive or the read fails for now, or if too many of the asker's requests wait.
+// with calls use with the page of a slot up to the last, now or once it is read. The page is nil if it is damaged
+// or in the gap, if the archive or the read fails for now, or if too many of the asker's requests wait.
 func (s *store) with(asker wire.NodeID, slot wire.Slot, use func(*page)) {
 	s.get(slot, waiter{asker: asker, use: use})
+}
+
+// baseOf is with for the state before a page.
+func (s *store) baseOf(number pageNumber, use func(*ledger.State)) {
+	if number == 0 {
+		use(ledger.Genesis(s.cfg.Network))
+		return
+	}
+	s.with(s.cfg.Self, number.before(), func(previous *page) {
+		if previous == nil {
+			use(nil)
+		} else {
+			use(previous.state)
+		}
+	})
 }
 
 // onward is with for an asker that goes through the log.
@@ -253,6 +312,8 @@ func (s *store) onward(asker wire.NodeID, slot wire.Slot, use func(*page)) {
 func (s *store) get(slot wire.Slot, w waiter) {
 	if p := s.held(slot); p != nil {
 		w.use(p)
+	} else if s.file.gap.get().has(pageOf(slot)) {
+		w.use(nil)
 	} else {
 		s.await(&s.disk, pageOf(slot), w)
 	}
@@ -304,6 +365,8 @@ func (s *store) finishRead(q *queue, r *read, p *page, err error) {
 	case errors.Is(err, errPageDamaged):
 		s.lacksArchived = s.lacksArchived || q == &s.archive
 		s.damaged(r.number)
+	case errors.Is(err, errInGap): // a second leap has widened it
+		s.sound(r.number)
 	case !archived && q == &s.disk && !disklog.IsShortage(err): // nothing that an archive does stops the node
 		s.cfg.Stop(fmt.Errorf("reading slots: %w", err))
 		return

@@ -180,6 +180,12 @@ func (r *run) misinformer(seat wire.NodeID) {
 			if m.Last = 1 << 40; len(m.Slots) > 0 {
 				m.Slots[r.Rand.IntN(len(m.Slots))].Block.Body = wire.Body{Nonces: make([]wire.Nonce, 1)}
 			}
+		case *wire.Base:
+			r.saw("lie/false base")
+			if m.State[r.Rand.IntN(len(m.State))] ^= 1; r.Chance(0.5) {
+				m.First.Block.Body.Base[0] ^= 1
+				m.First.Block.Header.Body = m.First.Block.Body.Digest()
+			}
 		case *wire.RelayedShares:
 			for i := range m.Reports {
 				m.Reports[i].Verdicts = nil

@@ -280,7 +280,11 @@ func (r *run) unreadyNode() string {
 	return ""
 }
 
-func (m *machine) ready() bool { return m.Up() && m.Core.Ready() }
+// ready also asks for the past, which a sequencer may lack while a quorum has it.
+func (m *machine) ready() bool {
+	_, noGap := m.Disk.FS.Stat(m.Disk.FS.PathJoin(sim.Dir, node.GapFile))
+	return m.Up() && m.Core.Ready() && noGap != nil
+}
 
 // counted sums each counter over some of a node's lives.
 func counted(lives []*prometheus.Registry) map[string]int {
@@ -300,8 +304,10 @@ const snapshotsAdopted, slotsRunAhead = "harborline_executor_snapshots_total", "
 
 // paths names the counters that show a rare path of a core to have run.
 var paths = map[string]string{
-	"harborline_sequencer_fetched_slots_total":  "sequencer caught up",
-	"harborline_storage_repaired_batches_total": "shards repaired",
+	"harborline_sequencer_fetched_slots_total":    "sequencer caught up",
+	"harborline_sequencer_leaps_total":            "leap",
+	"harborline_sequencer_backfilled_pages_total": "page backfilled",
+	"harborline_storage_repaired_batches_total":   "shards repaired",
 	snapshotsAdopted:                           "snapshot adopted",
 	"harborline_gateway_stuck_lanes_total":     "lane given up",
 	slotsRunAhead:                              "slot run ahead",

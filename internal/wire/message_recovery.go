@@ -66,7 +66,7 @@ type LogState struct {
 	// Whole says that its disk has every vote of its key, as far as it can tell.
 	Whole    bool
 	Restored bool // from a backup, and it has not voted since
-	Lacks    bool // some of its stored slots cannot be read
+	Lacks    bool // some of its earlier slots cannot be read, or are yet to be backfilled
 	// Renounced is the recovery for which it has left its era, if it has.
 	Renounced *Recovery
 	// Notarized is the highest view in which it knows of a notarized block, even if it lacks that block.

@@ -1,0 +1,92 @@
+package sequencer
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
+)
+
+var errInGap = errors.New("the page is yet to be backfilled")
+
+// gap is the pages that a leap has passed over and that are yet to be backfilled: from one up to but without another. None of
+// them is read. Their entries in the index are only hints, which lead to copies that nobody has verified.
+type gap struct {
+	from, to pageNumber
+	// inherited is what is left to search of the segments that the seat's earlier disks have archived.
+	inherited disklog.Stretch
+}
+
+func (g gap) empty() bool { return g.from >= g.to }
+
+func (g gap) has(number pageNumber) bool { return g.from <= number && number < g.to }
+
+// Code implements codec.Value.
+func (g *gap) Code(c *codec.Coder) {
+	c.Version(1)
+	codec.Uint(c, &g.from)
+	codec.Uint(c, &g.to)
+	codec.Uint(c, &g.inherited.From)
+	codec.Uint(c, &g.inherited.To)
+}
+
+// gapFile keeps the gap in node.GapFile, and is safe for concurrent use.
+type gapFile struct {
+	cfg      node.Config
+	changing sync.Mutex
+	current  atomic.Pointer[gap]
+}
+
+func (f *gapFile) path() string { return f.cfg.FS.PathJoin(f.cfg.Dir, node.GapFile) }
+
+func (f *gapFile) get() gap { return *f.current.Load() }
+
+// load is given how many entries the index has. If the file is damaged, all but the last have to be verified again.
+func (f *gapFile) load(cfg node.Config, indexed pageNumber) error {
+	f.cfg = cfg
+	g := new(gap)
+	f.current.Store(g)
+	switch data, err := disklog.ReadFile(cfg.FS, f.path()); {
+	case err == nil:
+		return codec.Decode(data, g)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case disklog.IsDamage(err):
+		g.to = max(indexed, 2) - 1
+		return nil
+	default:
+		return err
+	}
+}
+
+// change is durable when it returns.
+func (f *gapFile) change(edit func(*gap)) (err error) {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	g := f.get()
+	switch edit(&g); {
+	case g == f.get():
+	case g.empty():
+		g, err = gap{}, removeMark(f.cfg, node.GapFile)
+	default:
+		err = disklog.WriteFile(f.cfg.FS, f.path(), codec.Encode(&g))
+	}
+	if err == nil {
+		f.current.Store(&g)
+	}
+	return err
+}
+
+// widen comes before the first page past a leap is written. The pages between an earlier gap and this one are verified again.
+func (f *gapFile) widen(by gap) error {
+	return f.change(func(g *gap) {
+		if g.empty() {
+			*g = by
+		}
+		g.from, g.to = min(g.from, by.from), max(g.to, by.to)
+	})
+}

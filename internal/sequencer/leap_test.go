@@ -1,0 +1,293 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+const gapPath = sim.Dir + "/" + node.GapFile
+
+func hasGap(n *sim.Node) bool {
+	_, err := n.Disk.FS.Stat(gapPath)
+	return err == nil
+}
+
+// withholdThePast drops every request for slots that are not among the last few pages now.
+func (c *cluster) withholdThePast() {
+	recent := c.gateway.follower.Head() - 2*64
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskHistory); ok && ask.From < recent {
+			return nil
+		}
+		return m
+	}
+}
+
+func (c *cluster) empty(n *sim.Node) {
+	n.Wipe()
+	c.start(n)
+}
+
+func (c *cluster) awaitSigning(limit time.Duration, nodes ...*sim.Node) {
+	c.t.Helper()
+	c.await(limit, "them to sign", func() bool { return c.Elapsed()%(50*ms) < ms && c.signers(nodes...) == len(nodes) })
+}
+
+func (c *cluster) fitnessOf(n *sim.Node) wire.Fitness {
+	c.gateway.answers = nil
+	c.gateway.cfg.Send(&wire.AskFitness{Slot: 1}, n.ID)
+	c.Run(50 * ms)
+	at := slices.IndexFunc(c.gateway.answers, func(m wire.Message) bool { _, is := m.(*wire.Fitness); return is })
+	return *c.gateway.answers[at].(*wire.Fitness)
+}
+
+// requireWholeAlone stops the node's peers, and reads the whole log from it.
+func (c *cluster) requireWholeAlone(n *sim.Node) {
+	c.t.Helper()
+	c.gateway.sending = false
+	c.Run(time.Second)
+	kill(slices.DeleteFunc(slices.Clone(c.sequencers), func(peer *sim.Node) bool { return peer == n })...)
+	require.Equal(c.t, c.gateway.sent, c.readAll(n, 2, c.gateway.follower.Head()))
+}
+
+func aged(t *testing.T, seed uint64, sequencers int) *cluster {
+	c := newCluster(t, seed, sequencers, governed)
+	c.gateway.sending = true
+	c.await(time.Minute, "some pages", func() bool { return c.gateway.follower.Head() > 8*64 })
+	return c
+}
+
+func TestAnEmptiedSequencerVotesWithoutThePastAndSaysThatItLacksIt(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 1, 4)
+	victim := c.sequencers[0]
+	c.withholdThePast()
+	c.empty(victim)
+	for range 2 {
+		c.await(2*time.Second, "it to be ready", victim.Core.Ready)
+		require.Equal(t, wire.Fitness{Backfilling: true}, c.fitnessOf(victim))
+		require.True(t, ask[*wire.LogState](c, victim, new(wire.AskLogState)).Lacks)
+		require.Nil(t, ask[*wire.LogState](c, victim, &wire.AskLogState{Slot: 70}).Tip)
+		require.GreaterOrEqual(t, c.metric(victim, "gap_slots"), 6*64.0)
+		require.Zero(t, c.metric(victim, "damaged_pages"))
+		c.restart(victim)
+	}
+	c.awaitSigning(time.Second, victim)
+	c.sequencers[1].Kill()
+	c.awaitProgress(2 * time.Second)
+	c.await(5*time.Second, "it to see that too few have the past", func() bool { return !victim.Core.Ready() })
+
+	c.tamper = nil
+	c.awaitReady()
+	require.Equal(t, wire.Fitness{Fit: true}, c.fitnessOf(victim))
+	c.requireWholeAlone(victim)
+}
+
+func TestSequencersThatAreEmptiedInTurnAsEachIsReadyLoseNoSlot(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 1, 7)
+	mostGaps := 0
+	for _, n := range c.sequencers {
+		c.withholdThePast()
+		c.empty(n)
+		if !c.RunUntil(3*time.Second, n.Core.Ready) {
+			mostGaps = max(mostGaps, len(slices.DeleteFunc(slices.Clone(c.sequencers), func(n *sim.Node) bool { return !hasGap(n) })))
+			c.tamper = nil
+			c.await(10*time.Second, "it to be ready", n.Core.Ready)
+		}
+	}
+	require.Equal(t, 3, mostGaps)
+	c.tamper = nil
+	c.awaitReady()
+	c.requireWholeAlone(c.sequencers[6])
+}
+
+func TestNoSeatIsReplacedOnTheWordOfASequencerWithAGap(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 1, 4)
+	c.withholdThePast()
+	c.empty(c.sequencers[1])
+	c.await(2*time.Second, "it to be ready", c.sequencers[1].Core.Ready)
+	c.proposeHandover()
+	c.Run(6 * time.Second)
+	require.Zero(t, c.sequencers[0].Learnt().Epoch())
+}
+
+func TestTwoLiarsNeitherMisleadNorHoldUpALeap(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]func(m, old *wire.Base){
+		"state":         func(m, _ *wire.Base) { m.State[len(m.State)-2] ^= 1 },
+		"another state": func(m, old *wire.Base) { m.State = old.State },
+		"body":          func(m, old *wire.Base) { m.State, m.First.Block.Body = old.State, old.First.Block.Body },
+		"header": func(m, old *wire.Base) {
+			m.State, m.First.Block.Body, m.First.Block.Header.Body = old.State, old.First.Block.Body, old.First.Block.Header.Body
+		},
+		"registry": func(m, _ *wire.Base) {
+			m.Registry = &wire.ProvenRegistry{Header: m.First.Block.Header, Finality: m.First.Finality, Amendments: make([]wire.Amendment, 1)}
+			m.Registry.Header.Registry.Changes, m.Registry.Amendments[0].Change = 1, wire.SwitchTo(wire.NewestRules+1)
+		},
+		"a true base whose page nobody gives": func(m, old *wire.Base) { *m = *old },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := aged(t, 1, 7)
+			victim, liars, lies := c.sequencers[0], map[*sim.Node]bool{}, 0
+			var old *wire.Base
+			c.withholdThePast()
+			withhold := c.tamper
+			c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+				if base, ok := m.(*wire.Base); ok && old == nil {
+					old = base
+				} else if ok && (liars[from] || len(liars) < 2) {
+					liars[from], lies = true, lies+1
+					lie(base, old)
+				}
+				return withhold(from, to, m)
+			}
+			c.sequencers[1].Do(func() { c.sequencers[1].Core.Receive(victim.ID, &wire.AskBase{Until: 4 * 64}) })
+			c.await(time.Second, "an old base", func() bool { return old != nil })
+			c.empty(victim)
+			c.await(3*time.Second, "it to be ready", victim.Core.Ready)
+			require.Equal(t, 2, lies)
+			require.EqualValues(t, 1, c.metric(victim, "leaps_total"))
+			kill(c.sequencers[5:]...)
+			goal := c.gateway.follower.Head() + 2*64 // it could not vote for a page's first block with a false state
+			c.await(10*time.Second, "two pages", func() bool { return c.gateway.follower.Head() > goal })
+		})
+	}
+}
+
+func TestALeapCrossesAnEraAndAHandover(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 1, 4)
+	kill(c.sequencers[2:]...)
+	c.Run(time.Second)
+	c.withholdThePast()
+	c.recoverWithout(c.sequencers[:2], c.sequencers[2:]...)
+	require.True(t, hasGap(c.sequencers[2]) || hasGap(c.sequencers[3]))
+	c.tamper = nil
+	c.awaitReady()
+
+	beforeHandover := c.sequencers[0].Learnt().Clone()
+	c.handOver()
+	c.withholdThePast()
+	c.start(c.sequencers[3])
+	c.await(3*time.Second, "the successor to be ready", c.sequencers[3].Core.Ready)
+	require.True(t, hasGap(c.sequencers[3]))
+	c.tamper = nil
+	c.Run(3 * time.Second)
+
+	victim := c.sequencers[1]
+	c.withholdThePast()
+	victim.Wipe()
+	victim.Network = beforeHandover
+	c.start(victim)
+	c.await(3*time.Second, "it to be ready", victim.Core.Ready)
+	require.EqualValues(t, 2, c.metric(victim, "epoch"))
+	c.tamper = nil
+	c.awaitReady()
+	c.readAll(victim, 1, c.gateway.follower.Head())
+}
+
+func TestADiskThatMayHaveAllItsVotesPassesOverNoSlot(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 1, 4)
+	c.sequencers[0].Kill()
+	c.Run(4 * time.Second)
+	c.start(c.sequencers[0])
+	c.awaitReady()
+	require.Zero(t, c.metric(c.sequencers[0], "leaps_total"))
+	require.Greater(t, c.metric(c.sequencers[0], "fetched_slots_total"), 3*64.0)
+}
+
+func TestAnEmptiedSequencerTakesUpItsOwnArchive(t *testing.T) {
+	c, all := archiving(t)
+	victim := c.sequencers[0]
+	for range 2 {
+		before := maps.Clone(all[0].Files)
+		c.empty(victim)
+		c.awaitReady()
+		c.Run(5 * time.Second)
+		require.GreaterOrEqual(t, c.metric(victim, "backfilled_pages_total", "own"), float64(c.gateway.follower.Head()/64-7))
+		require.LessOrEqual(t, c.metric(victim, "backfilled_pages_total", "peers"), 1.0)
+		require.Subset(t, all[0].Files, before)
+	}
+	c.restart(victim)
+	c.awaitReady()
+	require.Zero(t, c.metric(victim, "repaired_pages_total"))
+	c.requireWholeAlone(victim)
+}
+
+func TestAnArchiveWithAnotherLogOrWithDamageMisleadsNoBackfill(t *testing.T) {
+	c, all := archiving(t)
+	var foreign *sim.Archive // of the same genesis and keys
+	t.Run("another log", func(t *testing.T) {
+		other := layOutCluster(t, 2, 4, governed)
+		foreign = sim.NewArchive()
+		other.sequencers[0].Archiving = node.Archiving{Archive: foreign, SegmentBytes: 4 << 10}
+		other.start(other.Nodes()...)
+		other.order(8 * time.Second)
+	})
+	for i, harm := range []func(files map[string][]byte){
+		func(files map[string][]byte) {
+			clear(files)
+			maps.Copy(files, foreign.Files)
+		},
+		func(files map[string][]byte) {
+			for i, name := range slices.Sorted(maps.Keys(files)) {
+				if files[name][len(files[name])/2] ^= byte(i % 3 / 2); i%3 == 1 {
+					delete(files, name)
+				}
+			}
+		},
+	} {
+		c.sequencers[i].Kill()
+		harm(all[i].Files)
+		c.empty(c.sequencers[i])
+		c.awaitReady()
+		require.Greater(t, c.metric(c.sequencers[i], "backfilled_pages_total", "peers"), 2.0)
+	}
+	c.restart(c.sequencers[:2]...)
+	c.awaitReady()
+	kill(c.sequencers[2:]...)
+	for _, n := range c.sequencers[:2] {
+		require.Equal(t, c.gateway.sent, c.readAll(n, 2, c.gateway.follower.Head()))
+	}
+}
+
+func TestALeapAndItsBackfillSurviveAPowerCutAtAnySync(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := layOutCluster(t, seed, 4)
+			victim := c.sequencers[0]
+			if seed%2 == 0 {
+				victim.Archiving = node.Archiving{Archive: sim.NewArchive(), SegmentBytes: 4 << 10}
+			}
+			c.start(c.Nodes()...)
+			c.order(8 * time.Second)
+			c.empty(victim)
+			for range 30 {
+				c.Run(c.Upto(20 * ms))
+				victim.CrashAtSync()
+				c.await(5*time.Second, "the crash", func() bool { return !victim.Up() })
+				if require.NoError(t, victim.Err); hasGap(victim) && c.Chance(0.2) {
+					victim.Disk.WriteFile(gapPath, []byte("rot"))
+				}
+				c.start(victim)
+			}
+			c.awaitReady()
+			c.requireWholeAlone(victim)
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package sequencer
+
+import (
+	"errors"
+
+	"harborline.example/harborline/internal/ledger"
+)
+
+// repairer fetches damaged pages again, one at a time. Others are noticed again when they are next read.
+type repairer struct {
+	*history
+	fetch   *pageFetch
+	reading bool // the page before, for its state
+}
+
+func newRepairer(h *history) *repairer {
+	r := &repairer{history: h}
+	r.fetch = h.newFetch(func(p *page) {
+		h.metrics.repairedPages.Inc()
+		h.store.put(p)
+		h.store.with(h.cfg.Self, p.state.Slot+1, func(*page) {}) // damage often spans several pages
+	})
+	return r
+}
+
+func (r *repairer) busy() bool { return r.reading || r.fetch.active() }
+
+// repair may have to begin with the page before.
+func (r *repairer) repair(number pageNumber) {
+	if r.busy() {
+		return
+	}
+	r.reading = true
+	r.store.baseOf(number, func(base *ledger.State) {
+		if r.reading = false; base != nil {
+			r.cfg.Log.Warn("stored slots are damaged, and will be fetched from peers", "from", base.Slot+1)
+			r.fetch.start(base, number+1)
+		} else if errors.Is(r.store.failure, errPageDamaged) {
+			r.repair(number - 1)
+		}
+	})
+}
