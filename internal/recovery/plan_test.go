@@ -50,7 +50,7 @@ func TestAPlanKeepsASequencerWithTheEarlierSlots(t *testing.T) {
 	seats := s.lose(wire.RoleSequencer, 4, 7)
 	s.each(wire.RoleSequencer, 1, 4, func(l *wire.LogState) { l.Lacks = true })
 	whole := s.network.Entry(s.seats(wire.RoleSequencer)[0])
-	whole.Key[0]++
+	whole.Key[0], whole.Address = whole.Key[0]+1, newAddress(whole.ID())
 	_, err := s.survey().Plan(recovery.Wishes{Seats: append(seats, whole)})
 	require.ErrorContains(t, err, "all the earlier slots")
 	require.True(t, s.plan(recovery.Wishes{Seats: seats}).Era.Lossless)

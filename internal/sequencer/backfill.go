@@ -130,6 +130,9 @@ func (o *ownPages) wanted() pageNumber { return pageOf(o.state.Slot + 1) }
 // step returns zero if it has got anywhere, and otherwise the first later page that the segments may have.
 func (o *ownPages) step() (lacksUntil pageNumber, _ error) {
 	g := o.gap.get()
+	if g.empty() || g.from != o.wanted() { // a page that was written for another cause has moved the gap
+		return 0, nil
+	}
 	hints, err := o.positions(g.from, int(min(g.to-g.from, backfillPages)))
 	if err != nil {
 		return 0, err
@@ -151,7 +154,7 @@ func (o *ownPages) step() (lacksUntil pageNumber, _ error) {
 		err = o.index.SyncData()
 	}
 	if err == nil {
-		err = o.gap.change(func(now *gap) { now.from, now.inherited = o.wanted(), g.inherited })
+		err = o.gap.change(func(now *gap) { now.from, now.inherited = max(now.from, o.wanted()), g.inherited })
 	}
 	return 0, errors.Join(unread, err)
 }

@@ -59,8 +59,8 @@ func (c *cluster) requireWholeAlone(n *sim.Node) {
 	require.Equal(c.t, c.gateway.sent, c.readAll(n, 2, c.gateway.follower.Head()))
 }
 
-func aged(t *testing.T, seed uint64, sequencers int) *cluster {
-	c := newCluster(t, seed, sequencers, governed)
+func aged(t *testing.T, sequencers int) *cluster {
+	c := newCluster(t, 1, sequencers, governed)
 	c.gateway.sending = true
 	c.await(time.Minute, "some pages", func() bool { return c.gateway.follower.Head() > 8*64 })
 	return c
@@ -68,7 +68,7 @@ func aged(t *testing.T, seed uint64, sequencers int) *cluster {
 
 func TestAnEmptiedSequencerVotesWithoutThePastAndSaysThatItLacksIt(t *testing.T) {
 	t.Parallel()
-	c := aged(t, 1, 4)
+	c := aged(t, 4)
 	victim := c.sequencers[0]
 	c.withholdThePast()
 	c.empty(victim)
@@ -94,7 +94,7 @@ func TestAnEmptiedSequencerVotesWithoutThePastAndSaysThatItLacksIt(t *testing.T)
 
 func TestSequencersThatAreEmptiedInTurnAsEachIsReadyLoseNoSlot(t *testing.T) {
 	t.Parallel()
-	c := aged(t, 1, 7)
+	c := aged(t, 7)
 	mostGaps := 0
 	for _, n := range c.sequencers {
 		c.withholdThePast()
@@ -113,7 +113,7 @@ func TestSequencersThatAreEmptiedInTurnAsEachIsReadyLoseNoSlot(t *testing.T) {
 
 func TestNoSeatIsReplacedOnTheWordOfASequencerWithAGap(t *testing.T) {
 	t.Parallel()
-	c := aged(t, 1, 4)
+	c := aged(t, 4)
 	c.withholdThePast()
 	c.empty(c.sequencers[1])
 	c.await(2*time.Second, "it to be ready", c.sequencers[1].Core.Ready)
@@ -139,7 +139,7 @@ func TestTwoLiarsNeitherMisleadNorHoldUpALeap(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := aged(t, 1, 7)
+			c := aged(t, 7)
 			victim, liars, lies := c.sequencers[0], map[*sim.Node]bool{}, 0
 			var old *wire.Base
 			c.withholdThePast()
@@ -168,7 +168,7 @@ func TestTwoLiarsNeitherMisleadNorHoldUpALeap(t *testing.T) {
 
 func TestALeapCrossesAnEraAndAHandover(t *testing.T) {
 	t.Parallel()
-	c := aged(t, 1, 4)
+	c := aged(t, 4)
 	kill(c.sequencers[2:]...)
 	c.Run(time.Second)
 	c.withholdThePast()
@@ -200,7 +200,7 @@ func TestALeapCrossesAnEraAndAHandover(t *testing.T) {
 
 func TestADiskThatMayHaveAllItsVotesPassesOverNoSlot(t *testing.T) {
 	t.Parallel()
-	c := aged(t, 1, 4)
+	c := aged(t, 4)
 	c.sequencers[0].Kill()
 	c.Run(4 * time.Second)
 	c.start(c.sequencers[0])

@@ -203,10 +203,8 @@ func (s *store) leaping() bool {
 
 // gapPages is how many pages the store lacks before those that it has.
 func (s *store) gapPages() pageNumber {
-	if gap := s.file.gap.get(); gap.to < s.pages {
-		return gap.to - gap.from
-	}
-	return 0
+	gap := s.file.gap.get()
+	return min(gap.to, s.pages) - min(gap.from, s.pages)
 }
 
 // put writes a full page.

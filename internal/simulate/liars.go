@@ -150,7 +150,7 @@ func (r *run) postDater(seat wire.NodeID) {
 func (r *run) misinformer(seat wire.NodeID) {
 	rate, oldest := pick(r, 0.1, 0.5, 1), map[wire.ChainID]wire.ProvenSlice{}
 	r.add(seat, &liar{says: func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if !r.lie("misinformer", rate) {
+		if _, seldom := m.(*wire.Base); !r.lie("misinformer", rate) && !seldom {
 			return m
 		}
 		switch m := m.(type) {

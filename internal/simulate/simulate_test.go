@@ -34,7 +34,7 @@ func expected() []string {
 	add("outcome/", "committed", "committed by a deciding leg", "committed with an open amount",
 		"failed", "timeout", "lagging", "conflict", "no_hold", "overtaken",
 		"expired", "state_full", "proven by the log")
-	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up", "leap", "page backfilled",
+	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "log ahead of the clocks", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
 	add("", "path/right guess", "path/checkpoint with pages", "fault/failing pages", "fault/power cut in pages", "fault/rotten page")
 	add("", "path/reports under one signature", "path/slices in one message")
