@@ -14,9 +14,13 @@ import (
 var errInGap = errors.New("the page is yet to be backfilled")
 
 // gap is the pages that a leap has passed over and that are yet to be backfilled: from one up to but without another. None of
-// them is read. Their entries in the index are only hints, which lead to copies that nobody has verified.
+// them is read. Their entries in the index are only hints, which lead to copies that may be false.
 type gap struct {
 	from, to pageNumber
+	// The copies of the first so many pages are verified, and follow each other. They may still be of a second log with the same
+	// keys, so they leave the gap only once a page of the present log follows them.
+	checked   pageNumber
+	peersOnly bool // copies have proven to be of another log, so no hint counts
 	// inherited is what is left to search of the segments that the seat's earlier disks have archived.
 	inherited disklog.Stretch
 }
@@ -25,11 +29,23 @@ func (g gap) empty() bool { return g.from >= g.to }
 
 func (g gap) has(number pageNumber) bool { return g.from <= number && number < g.to }
 
+// next is the page that the backfill needs.
+func (g gap) next() pageNumber { return g.from + g.checked }
+
+// noteWritten takes a page of the present log that has been stored.
+func (g *gap) noteWritten(p *page) {
+	if number := p.number(); g.has(number) && (number == g.from || (p.backfilled && number == g.next())) {
+		g.from, g.checked = number+1, max(g.next(), number+1)-(number+1)
+	}
+}
+
 // Code implements codec.Value.
 func (g *gap) Code(c *codec.Coder) {
 	c.Version(1)
 	codec.Uint(c, &g.from)
 	codec.Uint(c, &g.to)
+	codec.Uint(c, &g.checked)
+	c.Bool(&g.peersOnly)
 	codec.Uint(c, &g.inherited.From)
 	codec.Uint(c, &g.inherited.To)
 }
@@ -87,6 +103,8 @@ func (f *gapFile) widen(by gap) error {
 		if g.empty() {
 			*g = by
 		}
-		g.from, g.to = min(g.from, by.from), max(g.to, by.to)
+		if g.to = max(g.to, by.to); by.from < g.from {
+			g.from, g.checked = by.from, 0
+		}
 	})
 }

@@ -229,19 +229,19 @@ func TestAnEmptiedSequencerTakesUpItsOwnArchive(t *testing.T) {
 
 func TestAnArchiveWithAnotherLogOrWithDamageMisleadsNoBackfill(t *testing.T) {
 	c, all := archiving(t)
-	var foreign *sim.Archive // of the same genesis and keys
-	t.Run("another log", func(t *testing.T) {
-		other := layOutCluster(t, 2, 4, governed)
-		foreign = sim.NewArchive()
-		other.sequencers[0].Archiving = node.Archiving{Archive: foreign, SegmentBytes: 4 << 10}
-		other.start(other.Nodes()...)
-		other.order(8 * time.Second)
-	})
-	for i, harm := range []func(files map[string][]byte){
-		func(files map[string][]byte) {
+	other, foreign := layOutCluster(t, 2, 4, governed), sim.NewArchive() // with the same genesis and keys
+	other.sequencers[0].Archiving = node.Archiving{Archive: foreign, SegmentBytes: 4 << 10}
+	other.start(other.Nodes()...)
+	otherLogAfter := func(more time.Duration) func(map[string][]byte) {
+		return func(files map[string][]byte) {
+			other.order(more)
+			require.Greater(t, len(foreign.Files), 2)
 			clear(files)
 			maps.Copy(files, foreign.Files)
-		},
+		}
+	}
+	for i, harm := range []func(files map[string][]byte){
+		otherLogAfter(4 * time.Second), otherLogAfter(8 * time.Second), // shorter than the gap, and longer
 		func(files map[string][]byte) {
 			for i, name := range slices.Sorted(maps.Keys(files)) {
 				if files[name][len(files[name])/2] ^= byte(i % 3 / 2); i%3 == 1 {
@@ -252,14 +252,26 @@ func TestAnArchiveWithAnotherLogOrWithDamageMisleadsNoBackfill(t *testing.T) {
 	} {
 		c.sequencers[i].Kill()
 		harm(all[i].Files)
+		c.withholdThePast()
 		c.empty(c.sequencers[i])
+		c.await(time.Second, "the leap", func() bool { return hasGap(c.sequencers[i]) })
+		c.Run(time.Second)
+		require.Nil(t, ask[*wire.LogState](c, c.sequencers[i], &wire.AskLogState{Slot: 1}).Tip)
+		c.tamper = nil
 		c.awaitReady()
+		require.Greater(t, c.metric(c.sequencers[i], "backfilled_pages_total", "own"), 2.0)
 		require.Greater(t, c.metric(c.sequencers[i], "backfilled_pages_total", "peers"), 2.0)
 	}
-	c.restart(c.sequencers[:2]...)
+	c.sequencers[1].Kill()
+	index := c.sequencers[1].Disk.ReadFile(indexPath)
+	clear(index[:3*8]) // it then looks for those pages in its segments
+	c.sequencers[1].Disk.WriteFile(indexPath, index)
+	c.withholdThePast()
+	c.restart(c.sequencers[:3]...)
+	c.Run(5 * time.Second)
 	c.awaitReady()
-	kill(c.sequencers[2:]...)
-	for _, n := range c.sequencers[:2] {
+	c.sequencers[3].Kill()
+	for _, n := range c.sequencers[:3] {
 		require.Equal(t, c.gateway.sent, c.readAll(n, 2, c.gateway.follower.Head()))
 	}
 }

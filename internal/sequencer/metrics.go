@@ -33,7 +33,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		damagedPages:   family.Gauge("damaged_pages", "Pages that were found damaged or missing, and are not mended yet."),
 		leaps:          family.Counter("leaps", "Times that the node went on from a recent page, without the earlier ones."),
 		gapSlots:       family.Gauge("gap_slots", "Slots that the node has passed over, and has yet to backfill."),
-		backfilled:     family.CounterBy("source", "backfilled_pages", "Pages of the gap that came from its own segments, or from peers."),
+		backfilled:     family.CounterBy("source", "backfilled_pages", "Pages of the gap that were verified, from its own segments or from peers."),
 		scrubPasses:    family.Counter("scrub_passes", "Passes of the scrub over the pages on the disk."),
 		diskFull:       family.Gauge("disk_full", "1 while the node stays out of consensus for lack of room."),
 		refused:        family.CounterBy("reason", "refused", "Certificates, shares and requests that were dropped."),

@@ -36,7 +36,8 @@ func (n pageNumber) before() wire.Slot { return wire.Slot(n) * pageSlots }
 type page struct {
 	base, state *ledger.State
 	entries     []*ledger.Entry
-	skips       gap // what lies between the stored pages and this one, if the node leaps to it
+	skips       gap  // what lies between the stored pages and this one, if the node leaps to it
+	backfilled  bool // it follows the gap's checked pages
 }
 
 func newPage(base *ledger.State) *page { return &page{base: base, state: base} }
@@ -142,9 +143,7 @@ func (f *pageFile) write(pages []*page) (positions []disklog.Position, err error
 	}
 	return positions, f.gap.change(func(g *gap) {
 		for _, p := range pages {
-			if g.has(p.number()) && p.number() == g.from {
-				g.from++
-			}
+			g.noteWritten(p)
 		}
 	})
 }
@@ -155,6 +154,10 @@ func (f *pageFile) read(from disklog.Reader, number pageNumber) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.decode(base, records)
+}
+
+func (f *pageFile) decode(base *ledger.State, records [][]byte) (*page, error) {
 	slots, err := decodeSlots(records[1:])
 	if err != nil {
 		return nil, err
@@ -194,6 +197,11 @@ func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*
 	if f.gap.get().has(number) {
 		return nil, nil, errInGap
 	}
+	return f.copyOf(from, number, count)
+}
+
+// copyOf is records, also for a page in the gap.
+func (f *pageFile) copyOf(from disklog.Reader, number pageNumber, count int) (*ledger.State, [][]byte, error) {
 	at, err := f.position(number)
 	if err != nil {
 		return nil, nil, err

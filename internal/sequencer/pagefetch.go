@@ -23,6 +23,7 @@ const (
 type pageFetch struct {
 	*history
 	got     func(*page) // is given each full page
+	misfit  func(error) // hears that a final slot does not follow the base, which ends the fetch
 	backlog int         // the fetch pauses while so many pages wait for the disk
 
 	page      *page      // what has come of the next one, or nil while nothing is wanted
@@ -35,7 +36,7 @@ type pageFetch struct {
 }
 
 func (h *history) newFetch(got func(*page)) *pageFetch {
-	f := &pageFetch{history: h, got: got, backlog: catchUpPages, asks: portions{most: fetchPortion}}
+	f := &pageFetch{history: h, got: got, misfit: h.cfg.Stop, backlog: catchUpPages, asks: portions{most: fetchPortion}}
 	h.fetches = append(h.fetches, f)
 	return f
 }
@@ -92,9 +93,11 @@ func (f *pageFetch) receive(from wire.NodeID, slots []wire.FinalBlock) {
 		switch f.verifying[from.Index] = false; {
 		case errors.Is(err, errNotFinal):
 			f.metrics.refused.WithLabelValues("forged history").Inc()
+		case f.page != before:
 		case err != nil:
-			f.cfg.Stop(err)
-		case f.page == before:
+			f.stop()
+			f.misfit(err)
+		default:
 			f.cfg.Network.Adopt(n)
 			f.asks.answered(&f.cfg, from)
 			if f.page = rest; rest.number() == f.until {

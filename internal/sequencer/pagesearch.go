@@ -49,6 +49,11 @@ func (s *search) step(number pageNumber, entry disklog.Position, segment disklog
 		s.busy, s.restUntil = false, cfg.Now().Add(disklog.ScrubPause)
 		return
 	}
+	if s.store.inherited.Covers(segment.Start()) { // only the backfill can tell those pages from another log's
+		own := max(s.store.inherited.To.Segment(), segment+1)
+		s.step(number, entry, own, max(left-int(own-segment), 1))
+		return
+	}
 	var changed bool
 	var now disklog.Position
 	var err, unread error

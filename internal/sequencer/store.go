@@ -42,7 +42,7 @@ type store struct {
 	open      *page
 	unwritten []*page         // full, in the order of writing
 	writing   bool            // also until the log has taken up its archive
-	inherited disklog.Stretch // what it took up then
+	inherited disklog.Stretch // the segments of the seat's earlier disks
 	stall     disklog.Stall
 	full      bool             // the last write found no room
 	pages     pageNumber       // how many are written
@@ -95,20 +95,6 @@ func openStore(cfg node.Config, m *metrics, registry *registryFile, kept pageNum
 	}
 	s.open = newPage(s.state)
 	return s, nil
-}
-
-// takeUp gives an empty log the segments that the seat's earlier disks have archived. No page is written before done.
-func (s *store) takeUp(done func()) {
-	log := s.file.log
-	empty := log.End() == 0
-	s.writing = true
-	disklog.TakeUp(s.cfg, log, func() {
-		if s.writing = false; empty && log.End() != 0 {
-			s.inherited = disklog.Stretch{From: disklog.Segment(1).Start(), To: log.End()}
-		}
-		done()
-		s.write()
-	})
 }
 
 // resume goes back to the last page that can be read. If the registry's file is behind, that page has an amendment
