@@ -168,6 +168,8 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	if err := c.migrate(); err != nil {
 		return nil, err
 	}
+	c.beginGuessing(final, in.Batches)
+	defer c.endGuessing() // if a read fails
 	c.tryReady(lastPhaseHolding)
 	heeded := c.toldTime || timer == in.Slot // any other slot may be left out
 	if heeded {
@@ -175,13 +177,12 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	}
 	c.admitBatches(final, &in)
 	c.tryReady(phaseDeciding)
+	c.endGuessing()
 	c.asksTime = (heeded || len(c.keys.rescheduled) > 0) && c.setAlarm()
 	return c.finish(), nil
 }
 
 func (c *Chain) admitBatches(final Store, in *Input) {
-	c.beginGuessing(final, in.Batches)
-	defer c.endGuessing()
 	for i := range in.Batches {
 		c.lastWork = c.slot
 		c.boundGrowth()
@@ -210,7 +211,7 @@ func (c *Chain) tryReady(until phase) {
 		it := c.ready[0].item
 		c.ready.removeAt(it.phase, it)
 		c.reauthorize(it)
-		c.try(it)
+		c.tryInTurn(it)
 	}
 }
 

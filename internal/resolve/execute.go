@@ -23,7 +23,7 @@ func (c *Chain) admitBatch(batch *Batch, final Store, lagging []wire.ChainID) {
 		}
 		c.prefetch(final, entries, lanes[:len(entries)])
 		for i := range entries {
-			c.guessing.position = c.position + 1
+			c.beginEntry()
 			c.admit(&entries[i], lanes[i], batch, lagging)
 			c.endTurn()
 		}

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/speculate"
+	"harborline.example/harborline/internal/wire"
 )
 
 // Speculating is a Store on which calls may also run ahead of their turn. No result depends on it.
@@ -14,81 +15,129 @@ type Speculating interface {
 	Shared() speculate.State
 }
 
-// guessing serves the first run of each of a slot's new entries. Calls that have waited, deciding legs, and legs with open amounts,
-// several calls or another key's account run only at their turn.
+// guessing serves one run of each of a slot's new entries, and of each call that is ready as the slot begins. Those that become ready
+// later, and legs with several calls or another key's account, run only at their turn.
 type guessing struct {
 	speculator *speculate.Speculator
 	slot       *speculate.Slot // nil unless there are guesses
-	position   uint64          // of the item whose turn it is, until it has taken its guess
-	missed     bool            // the last run was a replay that failed, so its record is of no use
-	touched    []string        // the keys that the runs of this turn may have changed
-	changes    []speculate.Change
+	// turns has the position of each call that has waited, and 0 for each new entry, in the order in which the slot will try them.
+	turns    []uint64
+	turn     int
+	position uint64   // of the item whose turn it is, until it has taken its guess
+	missed   bool     // the last run was a replay that failed, so its record is of no use
+	touched  []string // the keys that may have changed since the last turn
+	changes  []speculate.Change
 }
 
-// beginGuessing comes before a slot's first entry, and endGuessing after its last.
+// beginGuessing comes before a slot tries its first call, and endGuessing after its last.
 func (c *Chain) beginGuessing(final Store, batches []Batch) {
 	store, ok := final.(Speculating)
 	if c.guessing.speculator = nil; !ok {
 		return
 	}
-	count := 0
+	count := len(c.ready)
 	for i := range batches {
 		count += len(batches[i].Entries)
 	}
-	if c.guessing.speculator = store.Speculator(); !store.Speculator().Wants(count) || c.migration.active() || c.cfg.Suspended {
+	g := &c.guessing
+	if g.speculator = store.Speculator(); !g.speculator.Wants(count) || c.migration.active() || c.cfg.Suspended {
 		return
 	}
-	calls := make([]speculate.Call, 0, count)
+	calls, ready := make([]speculate.Call, 0, count), c.ready
+	addReady := func(until phase) {
+		for ; len(ready) > 0 && ready[0].due <= until; ready = ready[1:] {
+			calls, g.turns = append(calls, c.itemToGuess(ready[0].item)), append(g.turns, ready[0].item.position)
+		}
+	}
+	g.turns, g.turn = g.turns[:0], 0
+	addReady(lastPhaseHolding)
 	for i := range batches {
 		for j := range batches[i].Entries {
-			calls = append(calls, c.callToGuess(&batches[i].Entries[j]))
+			calls, g.turns = append(calls, c.entryToGuess(&batches[i].Entries[j])), append(g.turns, 0)
 		}
 	}
-	changed := map[string][]byte{}
+	addReady(phaseDeciding)
 	for _, k := range c.keys.written {
-		changed[k.key] = k.final
+		g.touched = append(g.touched, k.key)
 	}
 	for _, it := range c.stack {
-		for _, t := range it.effect.touches {
-			if t.changes() {
-				changed[t.key] = t.cell.top
-			}
-		}
+		g.addTouched(it.effect.touches)
 	}
-	c.guessing.slot = store.Speculator().Begin(store.Shared(), changed, calls)
+	g.slot = g.speculator.Begin(store.Shared(), c.takeChanges(), calls)
 }
 
 func (c *Chain) endGuessing() {
 	if g := &c.guessing; g.slot != nil {
 		g.slot.End()
-		g.slot = nil
+		clear(g.changes[:cap(g.changes)])
+		g.slot, g.touched = nil, g.touched[:0]
 	}
 }
 
-func (c *Chain) callToGuess(e *Entry) speculate.Call {
-	if len(e.Header.Amounts) > 0 || e.Header.Decider == c.cfg.Chain || e.Leg.Account != nil || len(e.Leg.MoreCalls) > 0 {
+func (c *Chain) entryToGuess(e *Entry) speculate.Call {
+	if e.Header.Decider == c.cfg.Chain || e.Leg.Account != nil || len(e.Leg.MoreCalls) > 0 {
 		return speculate.Call{}
 	}
-	it, version := item{signer: e.Leg.Signer}, c.cfg.App
-	if len(e.Header.Messages) > 0 {
-		it.messages = e.Header.Messages
+	it := item{signer: e.Leg.Signer, messages: e.Header.Messages, amounts: amountsOf(&e.Header)}
+	return c.callToGuess(c.invocation(&it, c.setting(), tentativeState), e.Call, &e.Leg)
+}
+
+// itemToGuess copies what it takes from the item, whose memory may serve another before the slot ends.
+func (c *Chain) itemToGuess(it *item) speculate.Call {
+	if it.refused() || it.effect.reason.Cause != wire.Committed || c.awaitsTurn(it) || it.agent != nil || it.several {
+		return speculate.Call{}
 	}
-	return speculate.Call{In: c.invocation(&it, c.setting(), tentativeState), Prepare: func() func() app.Runnable {
-		if call := e.Call; call != nil && call.GasLimit() > 0 { // which no run changes, and whose signature is dear
-			return func() app.Runnable { return call }
-		}
-		leg := e.Leg
-		leg.Args = bytes.Clone(leg.Args)
-		return func() app.Runnable { return DecodeAhead(version, &leg) }
+	in := speculate.Detached(c.invocation(it, c.setting(), tentativeState))
+	return c.callToGuess(in, it.call, &wire.Leg{Method: it.methodToRun(), Args: bytes.Clone(it.args)})
+}
+
+func (c *Chain) callToGuess(in app.Invocation, decoded app.Runnable, leg *wire.Leg) speculate.Call {
+	if len(in.Messages) == 0 {
+		in.Messages = nil
+	}
+	if decoded != nil && decoded.GasLimit() > 0 { // which no run changes, and whose signature is dear
+		return speculate.Call{In: in, Prepare: func() func() app.Runnable { return func() app.Runnable { return decoded } }}
+	}
+	version := c.cfg.App
+	return speculate.Call{In: in, Prepare: func() func() app.Runnable {
+		own := wire.Leg{Method: leg.Method, Args: bytes.Clone(leg.Args)}
+		return func() app.Runnable { return DecodeAhead(version, &own) }
 	}}
 }
 
-// endTurn follows each entry.
-func (c *Chain) endTurn() {
+// beginEntry comes before each new entry, and endTurn after it.
+func (c *Chain) beginEntry() {
 	g := &c.guessing
-	if g.slot == nil {
+	for g.slot != nil && g.turns[g.turn] != 0 { // that call has ended without a try
+		c.endTurn()
+	}
+	g.position = c.position + 1
+}
+
+// tryInTurn is try for an item that has waited.
+func (c *Chain) tryInTurn(it *item) {
+	g := &c.guessing
+	if g.slot == nil || g.turn == len(g.turns) || g.turns[g.turn] != it.position {
+		c.try(it)
 		return
 	}
+	g.position = it.position
+	c.try(it)
+	c.endTurn()
+}
+
+func (c *Chain) endTurn() {
+	g := &c.guessing
+	if g.position = 0; g.slot != nil {
+		g.slot.Next(c.takeChanges())
+		g.turn++
+	}
+}
+
+// takeChanges returns the values of the touched keys, in a list that is valid until the next call.
+func (c *Chain) takeChanges() []speculate.Change {
+	g := &c.guessing
+	g.changes = g.changes[:0]
 	for _, key := range g.touched {
 		if k := c.keys.find(key, c.keys.hash(key)); k != nil && k.changers > 0 {
 			g.changes = append(g.changes, speculate.Change{Key: key, Value: k.top})
@@ -96,13 +145,18 @@ func (c *Chain) endTurn() {
 			g.changes = append(g.changes, speculate.Change{Key: key, Value: k.final})
 		}
 	}
-	g.slot.Next(g.changes)
-	clear(g.changes)
-	g.touched, g.changes = g.touched[:0], g.changes[:0]
+	g.touched = g.touched[:0]
+	return g.changes
 }
 
-func (g *guessing) note(touches []touch) {
-	for i := 0; g.slot != nil && i < len(touches); i++ {
+func (g *guessing) note(touches ...touch) {
+	if g.slot != nil {
+		g.addTouched(touches)
+	}
+}
+
+func (g *guessing) addTouched(touches []touch) {
+	for i := range touches {
 		if touches[i].changes() {
 			g.touched = append(g.touched, touches[i].key)
 		}

@@ -119,7 +119,7 @@ func (c *Chain) absorb(run *call) {
 	c.counts.Runs++
 	c.out.Fuel += min(run.fuel, max(run.maxFuel, 0))
 	c.predictor.learn(run.item, run.touches)
-	c.guessing.note(run.touches)
+	c.guessing.note(run.touches...)
 	if c.out.Panic == "" {
 		c.out.Panic = run.result.Panic
 	}

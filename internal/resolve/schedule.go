@@ -77,6 +77,7 @@ func (c *Chain) startScheduled() {
 		}
 		appointment := app.DecodeAppointment(c.keys.read(k))
 		c.keys.write(k, nil)
+		c.guessing.note(touch{key: k.key, written: true})
 		c.startAppointment(appointment, started)
 		started++
 	}

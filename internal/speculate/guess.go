@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxAccesses bounds a record. A call that makes more runs only at its turn.
-	maxAccesses, usualAccesses = 1024, 4
+	maxAccesses, usualAccesses, usualMeteredAccesses = 1024, 4, 16
 	// accessBytes is what an access or an event takes besides its own bytes.
 	accessBytes = 256
 )
@@ -30,30 +30,41 @@ const (
 type access struct {
 	kind   kind
 	key    string
-	known  *key
-	value  []byte // the key's afterwards
+	value  []byte
 	amount int64
 	err    *app.Error
 }
 
-func (a *access) writes() bool { return a.kind == set || a.kind == change }
+// cell is a guess's use of one key.
+type cell struct {
+	name         string
+	key          *key
+	found, value []byte // before the guess, and so far
+	foundChanged bool   // from its value in the State
+
+	read, set, counted bool // read is of the value that it found
+}
 
 // Guess is a run of a call ahead of its turn.
 type Guess struct {
-	slot     *Slot
-	index    int // of its call
-	sees     int // the turn whose state it has run on
-	accesses []access
-	result   app.Result
-	took     time.Duration
-	spoilt   bool // its host has unwound it
-	// stoppedAt, unless it is nil, is a key that it was about to read while an earlier call was expected to write it.
-	stoppedAt *key
+	slot  *Slot
+	index int // of its call
+	sees  int // the turn whose state it has run on, unless it is metered
+	// metered says that gas ends the run on any state, so it may see other guesses' writes.
+	metered bool
+
+	accesses      []access
+	cells         []cell
+	writes, bytes int
+	result        app.Result
+	took          time.Duration
+	spoilt        bool // its host has unwound it
+	stopped       bool // that was at a key whose value it could not know yet
 }
 
-// detached returns an invocation that shares none of a slot's bytes.
-func detached(in app.Invocation, scratch *app.Context) app.Invocation {
-	in.Scratch, in.Messages = scratch, slices.Clone(in.Messages)
+// Detached returns an invocation that shares none of a slot's bytes.
+func Detached(in app.Invocation) app.Invocation {
+	in.Values, in.Messages = slices.Clone(in.Values), slices.Clone(in.Messages)
 	for i := range in.Messages {
 		in.Messages[i].Data = bytes.Clone(in.Messages[i].Data)
 	}
@@ -62,20 +73,24 @@ func detached(in app.Invocation, scratch *app.Context) app.Invocation {
 
 // run reports whether the guess is of any use. A panic is left to the call's turn, which logs it.
 func (g *Guess) run(decode func() app.Runnable, in app.Invocation) (usable bool) {
-	defer func() { _, usable = recover(), usable || g.stoppedAt != nil }()
+	defer func() { _, usable = recover(), usable || g.stopped }()
+	defer func() { g.slot.bytes.Add(int64(g.bytes)) }()
 	call := decode()
 	if call == nil {
 		return false
 	}
 	began := time.Now()
-	g.accesses = make([]access, 0, usualAccesses)
+	room := usualAccesses
+	if g.metered = call.GasLimit() > 0; g.metered {
+		room = usualMeteredAccesses
+	}
+	g.accesses, g.cells = make([]access, 0, room), make([]cell, 0, room*2/3)
 	g.result = call.Run((*recorder)(g), in)
 	g.took = time.Since(began)
-	size := len(g.result.Value)
+	g.bytes += len(g.result.Value)
 	for _, event := range g.result.Events {
-		size += accessBytes + len(event.Data)
+		g.bytes += accessBytes + len(event.Data)
 	}
-	g.slot.bytes.Add(int64(size))
 	return !g.spoilt && g.result.Panic == ""
 }
 
@@ -95,6 +110,7 @@ func (g *Guess) Replay(host Host) (_ app.Result, same bool) {
 	}()
 	for i := range g.accesses {
 		if !g.accesses[i].repeat(host) {
+			g.slot.missed()
 			return app.Result{}, false
 		}
 	}
@@ -104,11 +120,12 @@ func (g *Guess) Replay(host Host) (_ app.Result, same bool) {
 	return g.result, true
 }
 
+func sameValue(a, b []byte) bool { return bytes.Equal(a, b) && (a == nil) == (b == nil) }
+
 func (a *access) repeat(host Host) (same bool) {
 	switch a.kind {
 	case get:
-		value := host.Get(a.key)
-		return bytes.Equal(value, a.value) && (value == nil) == (a.value == nil)
+		return sameValue(host.Get(a.key), a.value)
 	case change:
 		return host.Change(a.key, a.amount) == a.err
 	case set:
@@ -130,62 +147,79 @@ func (r *recorder) spoil() {
 }
 
 func (r *recorder) add(a access) {
-	size := int64(accessBytes + len(a.key) + len(a.value))
-	if r.spoilt || len(r.accesses) >= maxAccesses || r.slot.bytes.Add(size) > maxSlotBytes || r.slot.over.Load() {
+	r.bytes += accessBytes + len(a.key)
+	if r.spoilt || len(r.accesses) >= maxAccesses || r.bytes > maxGuessBytes || r.slot.bytes.Load() > maxSlotBytes || r.slot.over.Load() {
 		r.spoil()
 	}
 	r.accesses = append(r.accesses, a)
 }
 
-// use returns an access with the key's value so far. It reads that also for a write, which spares the chain's core a wait for the disk.
-func (r *recorder) use(k kind, name string) access {
-	for i := len(r.accesses) - 1; i >= 0; i-- {
-		if earlier := &r.accesses[i]; earlier.known != nil && earlier.key == name {
-			return access{kind: k, key: name, known: earlier.known, value: earlier.value}
+// use returns a key's cell. It reads the value also for a write, which spares the chain's core a wait for the disk.
+func (r *recorder) use(how kind, name string) *cell {
+	for i := len(r.cells) - 1; i >= 0; i-- {
+		if r.cells[i].name == name {
+			return &r.cells[i]
 		}
 	}
-	r.slot.mu.Lock()
-	a := access{kind: k, key: name, known: r.slot.key(name)}
-	versions := a.known.versions
-	// A guess on a state on disk is of use anyway, since it fetches the call's other keys.
-	stops := k == get && !r.spoilt && !r.slot.state.OnDisk && a.known.nextWriter(r.slot.turn) < r.index
-	r.slot.mu.Unlock()
-	if stops {
-		r.accesses, r.stoppedAt = append(r.accesses, a), a.known
+	if r.spoilt {
 		r.spoil()
 	}
-	for _, v := range slices.Backward(versions) {
-		if v.turn <= r.sees {
-			a.value = v.value
-			return a
+	r.cells = append(r.cells, cell{name: name, key: r.slot.key(name), read: how == get})
+	c := &r.cells[len(r.cells)-1]
+	if c.key.written.Load() {
+		if r.findWritten(c); r.stopped {
+			r.spoil()
 		}
 	}
-	var err error
-	if a.value, err = r.slot.state.Read(name); err != nil { // if the call needs that key, it fails again at its turn
-		r.spoil()
+	if !c.foundChanged {
+		var err error
+		if c.found, err = r.slot.firstValue(c.key, name); err != nil { // if the call needs that key, it fails again at its turn
+			r.spoil()
+		}
 	}
-	return a
+	c.value = c.found
+	return c
+}
+
+func (r *recorder) findWritten(c *cell) {
+	s, k := r.slot, c.key
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	newest := k.lastBefore(r.index)
+	seen := newest
+	if !r.metered {
+		seen = k.lastBefore(r.sees)
+	}
+	if seen != nil {
+		c.found, c.foundChanged = seen.value, true
+	}
+	if c.read {
+		s.addReader(k, r.index)
+		// A guess on a state on disk is of use anyway, since it fetches the call's other keys.
+		r.stopped = !s.state.OnDisk && (seen != newest || s.mustWait((*Guess)(r), k))
+	}
 }
 
 func (r *recorder) Get(key string) []byte {
-	a := r.use(get, key)
-	r.add(a)
-	return a.value
+	c := r.use(get, key)
+	c.read = c.read || !c.set
+	r.add(access{kind: get, key: key, value: c.value})
+	return c.value
 }
 
 func (r *recorder) Set(key string, value []byte) {
-	a := r.use(set, key)
-	a.value = value
-	r.add(a)
+	c := r.use(set, key)
+	c.value, c.set, r.writes, r.bytes = value, true, r.writes+1, r.bytes+len(value)
+	r.add(access{kind: set, key: key, value: value})
 }
 
 // Change does not make the guess depend on other calls' changes to the counter, unless they alter whether it succeeds.
-func (r *recorder) Change(key string, delta int64) *app.Error {
-	a := r.use(change, key)
-	a.amount = delta
-	a.value, a.err = app.ChangeCounter(a.value, delta)
-	r.add(a)
-	return a.err
+func (r *recorder) Change(key string, delta int64) (err *app.Error) {
+	c := r.use(change, key)
+	c.value, err = app.ChangeCounter(c.value, delta)
+	c.counted = c.counted || err == nil
+	r.add(access{kind: change, key: key, amount: delta, err: err})
+	return err
 }
 
 func (r *recorder) AllowGrowth(bytes uint16, repeatable bool) {

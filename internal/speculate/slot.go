@@ -16,7 +16,7 @@ const (
 	// Up to mostWaiting workers stay awake without work, since waking one takes about as long as a call.
 	mostWaiting = 3
 	// maxSlotBytes bounds the records of one slot's guesses. Past it, calls run at their turn.
-	maxSlotBytes = 64 << 20
+	maxSlotBytes, maxGuessBytes = 64 << 20, 4 << 20
 )
 
 // Slot is the guessing at one slot's calls, which have their turns in order. Its methods are for the chain's goroutine.
@@ -32,35 +32,42 @@ type Slot struct {
 	over         atomic.Bool  // set under mu
 	offers       atomic.Int64 // of work to the workers that wait
 
+	keys   sync.Map // of *key, by name
+	misses int
+
 	mu             spinLock
 	tasks          []task
-	keys           map[string]*key
 	turn           int   // the calls before this one have had theirs
 	unguessed      int   // no guess at this call or a later one has begun
 	again          []int // ascending: the calls whose guesses are to be repeated
 	workers, limit int
 	waiting        int // of the workers
+
+	changed, confirmed []*key // by the call whose turn is ending
 }
 
 type task struct {
 	Call
-	guess   *Guess // the newest that has ended, or nil
-	guesses int
-	awaited []*key      // at which its guesses have stopped
-	running atomic.Bool // set under the slot's mu
+	last        *Guess // that has ended or stopped, or nil while one is running
+	guesses     int
+	read, wrote []*key // that list it among their readers, and their writes
+
+	// These are set under the slot's mu.
+	fresh   atomic.Pointer[Guess] // last, if that has ended and is not known to be out of date
+	running atomic.Bool
 }
 
 // Begin takes a slot's calls, and the values in which the first of them finds the state changed. End must follow.
-func (s *Speculator) Begin(state State, changed map[string][]byte, calls []Call) *Slot {
+func (s *Speculator) Begin(state State, changed []Change, calls []Call) *Slot {
 	slot := &Slot{
 		of: s, state: state, began: time.Now(), patience: 2 * s.cost, limit: s.workersFor(state, len(calls)),
-		tasks: make([]task, len(calls)), keys: make(map[string]*key, len(changed)+2*len(calls)),
+		tasks: make([]task, len(calls)),
 	}
 	for i := range calls {
 		slot.tasks[i].Call = calls[i]
 	}
-	for name, value := range changed {
-		slot.key(name).versions = []version{{0, value}}
+	for _, c := range changed {
+		slot.key(c.Key).put(write{index: -1, value: c.Value})
 	}
 	s.stats.Calls, s.guessing = s.stats.Calls+uint64(len(calls)), true
 	slot.mu.Lock()
@@ -78,14 +85,15 @@ func (s *Slot) Take(in app.Invocation) *Guess {
 		spin(began.Add(s.patience), t.running.Load)
 		s.saved -= time.Since(began)
 	}
-	s.mu.Lock()
-	if waited && t.guesses == 1 { // the workers are too few, so a later call is left to this core
-		s.unguessed++
+	g := t.fresh.Load()
+	if waited && g != nil && !g.metered {
+		s.mu.Lock()
+		if t.guesses == 1 { // the workers are too few, so a later call is left to this core
+			s.unguessed++
+		}
+		s.mu.Unlock()
 	}
-	g := t.guess
-	fresh := g != nil && !g.stale()
-	s.mu.Unlock()
-	if in.Scratch = nil; !fresh || !reflect.DeepEqual(&in, &t.In) {
+	if in.Scratch = nil; g == nil || !reflect.DeepEqual(&in, &t.In) {
 		return nil
 	}
 	return g
@@ -97,11 +105,20 @@ type Change struct {
 	Value []byte
 }
 
-// Next ends a call's turn.
+// missed follows a replay that got another answer.
+func (s *Slot) missed() {
+	if s.misses++; s.misses > 1 && s.misses&(s.misses-1) == 0 {
+		s.mu.Lock()
+		s.reviewAll()
+		s.hireAndUnlock()
+	}
+}
+
+// Next ends a call's turn. It takes all that has changed since the last one's.
 func (s *Slot) Next(changes []Change) {
 	s.mu.Lock()
 	s.turn++
-	s.passed(&s.tasks[s.turn-1], changes)
+	s.passed(s.turn-1, changes)
 	s.hireAndUnlock()
 }
 
@@ -137,15 +154,17 @@ func (s *Slot) work(guesses int) {
 			s.unguessed++
 		}
 		t, g := &s.tasks[index], &Guess{slot: s, index: index, sees: s.turn}
-		decode, in := t.Prepare(), detached(t.In, scratch)
-		t.guesses++
+		decode, in := t.Prepare(), Detached(t.In)
+		in.Scratch = scratch
+		t.guesses, t.last = t.guesses+1, nil
 		t.running.Store(true)
 		s.hireAndUnlock()
 		usable := g.run(decode, in)
 		s.mu.Lock()
-		if t.running.Store(false); usable && index >= s.turn {
+		if usable && index >= s.turn {
 			s.keep(g)
 		}
+		t.running.Store(false)
 	}
 	if s.limit > 0 {
 		s.workers--

@@ -1,0 +1,97 @@
+package speculate
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+)
+
+// key is what a slot knows of one. Most are only read, which takes no lock.
+type key struct {
+	first   atomic.Pointer[[]byte] // its value in the State, once that has been read
+	written atomic.Bool            // it has had a write. Set under the slot's mu, which the rest needs
+
+	writes  []write // ascending
+	readers []int   // ascending: the calls whose guesses have read it since it was written
+	// surplus is how many more of its readers have gone on to write it than have not.
+	surplus int
+}
+
+// write is what a call has left in a key, or its guess if the call has yet to have its turn.
+type write struct {
+	index   int // of the call, or -1 for what came before the first
+	value   []byte
+	guessed bool
+	counted bool // the guess has only added to it, and so does not know the value
+}
+
+func (s *Slot) key(name string) *key {
+	k, known := s.keys.Load(name)
+	if !known {
+		k, _ = s.keys.LoadOrStore(name, new(key))
+	}
+	return k.(*key)
+}
+
+func (s *Slot) firstValue(k *key, name string) ([]byte, error) {
+	if value := k.first.Load(); value != nil {
+		return *value, nil
+	}
+	value, err := s.state.Read(name)
+	if err == nil {
+		s.bytes.Add(int64(len(value)))
+		k.first.Store(&value)
+	}
+	return value, err
+}
+
+// readersWrite reports whether a guess that reads the key is expected to write it too.
+func (k *key) readersWrite() bool { return k.surplus >= 0 }
+
+// writesBefore counts those of the calls before one.
+func (k *key) writesBefore(index int) int {
+	return sort.Search(len(k.writes), func(i int) bool { return k.writes[i].index >= index })
+}
+
+// lastBefore returns nil if no earlier call has a write.
+func (k *key) lastBefore(index int) *write {
+	if count := k.writesBefore(index); count > 0 {
+		return &k.writes[count-1]
+	}
+	return nil
+}
+
+// put reports whether the call's write had that value already.
+func (k *key) put(w write) (same bool) {
+	at := k.writesBefore(w.index)
+	if at == len(k.writes) || k.writes[at].index != w.index {
+		k.writes = slices.Insert(k.writes, at, w)
+		k.written.Store(true)
+		return false
+	}
+	same = !k.writes[at].counted && sameValue(k.writes[at].value, w.value)
+	k.writes[at] = w
+	return same
+}
+
+// dropGuessed reports whether a call had a guessed write.
+func (k *key) dropGuessed(index int) bool {
+	at := k.writesBefore(index)
+	had := at < len(k.writes) && k.writes[at].index == index && k.writes[at].guessed
+	if had {
+		k.writes = slices.Delete(k.writes, at, at+1)
+	}
+	return had
+}
+
+func from(ascending []int, least int) []int {
+	at, _ := slices.BinarySearch(ascending, least)
+	return ascending[at:]
+}
+
+func with(ascending []int, index int) []int {
+	if at, found := slices.BinarySearch(ascending, index); !found {
+		return slices.Insert(ascending, at, index)
+	}
+	return ascending
+}
