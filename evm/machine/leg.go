@@ -10,12 +10,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/wire"
 )
 
 // leg is the app.GasCall of record.MethodCalls.
@@ -26,11 +26,8 @@ type leg struct {
 	spareGas uint64 // for its calls that state no gas
 }
 
-// gasPerLeg is what a leg counts against the chain's budget besides its calls.
-const gasPerLeg = params.TxGas
-
 func (v *Version) decodeLeg(args record.Leg) (app.GasCall, error) {
-	l := &leg{Leg: args, version: v, gasLimit: gasPerLeg}
+	l := &leg{Leg: args, version: v}
 	if len(l.Calls)+len(l.Then) > record.MaxCalls {
 		return nil, app.ErrBadArguments.Withf("a leg has at most %d calls", record.MaxCalls)
 	}
@@ -46,18 +43,16 @@ func (v *Version) decodeLeg(args record.Leg) (app.GasCall, error) {
 		gas, call.Data, call.Args = gas+call.Gas, input, nil
 	}
 	l.spareGas = record.MaxLegGas - gas
-	l.gasLimit += l.mostGasOf(l.Calls) + uint64(1+len(bounds))*l.mostGasOf(l.Then)
+	l.gasLimit = wire.EVMLegGas{Calls: gasOf(l.Calls), Then: gasOf(l.Then)}.Limit()
 	return l, nil
 }
 
-func (l *leg) mostGasOf(calls []record.Call) (gas uint64) {
-	var open uint64
-	for _, call := range calls {
-		if gas += call.Gas; call.Gas == 0 {
-			open = l.spareGas
-		}
+func gasOf(calls []record.Call) []wire.EVMCallGas {
+	stated := make([]wire.EVMCallGas, len(calls))
+	for i := range calls {
+		stated[i].Gas = calls[i].Gas
 	}
-	return gas + open
+	return stated
 }
 
 func (l *leg) GasLimit() uint64  { return l.gasLimit }
@@ -78,7 +73,7 @@ type legRun struct {
 }
 
 func (l *leg) Run(ctx app.GasContext) (_ []byte, _ uint64, err error) {
-	r := &legRun{leg: l, ctx: ctx, from: record.AddressOf(ctx.Signer()), gas: gasPerLeg, spare: l.spareGas}
+	r := &legRun{leg: l, ctx: ctx, from: record.AddressOf(ctx.Signer()), gas: wire.EVMGasPerLeg, spare: l.spareGas}
 	if r.setting, err = l.version.settingOf(ctx); err == nil {
 		err = r.run()
 	}

@@ -20,15 +20,15 @@ const (
 	// Its result is Records.
 	MethodTx = wire.EVMTransaction
 	// MethodCalls takes a Leg, and returns a LegResult.
-	MethodCalls = "calls"
+	MethodCalls = wire.EVMCalls
 	// MethodTick does nothing. Its outcome closes a block, or makes an empty one.
 	MethodTick = wire.EVMTick
 )
 
-// Limits of one Leg. Its gas is below a transaction's, because a bundle that aborts pays nothing.
+// Limits of one Leg.
 const (
 	MaxCalls  = 16
-	MaxLegGas = 5_000_000
+	MaxLegGas = wire.MaxEVMLegGas
 )
 
 // Leg is calls from the address of the leg's signer. Each pays for its gas, and none uses a nonce.

@@ -199,9 +199,6 @@ const codeDeclined = -32003
 
 // SendBundle adds a wallet's signature to a prepared bundle, and waits for its verified outcome. To call it again is safe.
 func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexutil.Bytes) (*bundleOutcome, error) {
-	if a.failures.tooMany(jsonrpc.CallerOf(ctx)) {
-		return nil, errFailures
-	}
 	s, err := client.ParseSubmission(a.chain.client.Network(), submission)
 	if err != nil {
 		return nil, err
@@ -210,15 +207,16 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 	if len(unsigned) != 1 {
 		return nil, errors.New("the bundle must lack just one signer's signature")
 	}
-	if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
+	gas, err := unpaidGas(a.chain.client.Network(), submission)
+	if err != nil {
 		return nil, err
 	}
-	o, err := a.chain.submitBundle(ctx, s, unsigned[0])
-	if err == nil {
-		a.failures.note(jsonrpc.CallerOf(ctx), o.Reason.Cause)
-	} else if ctx.Err() != nil { // as for the gateway, to hang up is to fail
-		a.failures.note(jsonrpc.CallerOf(ctx), client.Failed)
-	}
+	o, err := a.failures.limit(ctx, jsonrpc.CallerOf(ctx), gas, func() (*client.Outcome, error) {
+		if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
+			return nil, err
+		}
+		return a.chain.submitBundle(ctx, s, unsigned[0])
+	})
 	if client.IsDeclined(err) || client.CodeOf(err) == client.CodeExpired {
 		return nil, &jsonrpc.Error{Code: codeDeclined, Message: err.Error(), Data: client.CodeOf(err)}
 	} else if err != nil {

@@ -47,17 +47,6 @@ func (n *Network) RunsEVM(chain ChainID) bool {
 	return n.HasChain(chain) && n.Chain(chain).Options.EVM.ChainID != 0
 }
 
-// EVMTransaction and EVMTick are the methods of an EVM chain that cannot compute and then fail.
-const (
-	EVMTransaction = "tx"
-	EVMTick        = "tick"
-)
-
-// MayGoUnpaid reports whether a leg may use an EVM chain's gas in a submission that aborts.
-func (n *Network) MayGoUnpaid(chain ChainID, leg *Leg, inBundle bool) bool {
-	return n.RunsEVM(chain) && (inBundle || len(leg.MoreCalls) > 0 || (leg.Method != EVMTransaction && leg.Method != EVMTick))
-}
-
 // checkEVM holds a chain's EVMOptions to their rules. old is the entry that it replaces.
 func (r *roster) checkEVM(old *entry, o EVMOptions) error {
 	switch {

@@ -2,9 +2,11 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { createRequire } from "node:module";
 import { after, before, test } from "node:test";
+import { inspect } from "node:util";
 import {
   type Abi,
   type Address,
+  type Client,
   createClient,
   createWalletClient,
   custom,
@@ -172,4 +174,21 @@ test("a sponsor's server passes transactions, and the bundles that would commit"
     code: "no_pass",
     message: /leg on payments fails with insufficient.*no_pass/,
   });
+});
+
+test("a server limits a caller's failed bundles by their gas, and takes the same bundle later", async () => {
+  const wallet = await connect(market.chain.rpcUrls.default.http[0]!, generatePrivateKey());
+  await market.sendTransactionSync({ to: wallet.account.address, value: parseEther("1") });
+  await market.write(Token, gold, "transfer", wallet.account.address, 1);
+  const calls = [{ to: gold, abi: erc20Abi, functionName: "transfer", args: [me, 1n], gas: 4_900_000n }];
+  const sign = () => harborline.signBundle(wallet, { legs: [{ chain: "market", calls }] });
+  const [first, ...stale] = await Promise.all(Array.from({ length: 20 }, sign));
+  await harborline.sendSignedBundle(wallet, first!);
+
+  const impatient = createClient({ chain: wallet.chain, transport: http(undefined, { retryCount: 0 }) });
+  const errorOf = (server: Client) => harborline.sendSignedBundle(server, stale[0]!).catch(inspect);
+  while (stale.length > 0 && /BundleAbortedError/.test(String(await errorOf(impatient)))) stale.shift();
+  assert.ok(stale.length > 0 && stale.length <= 14, `${19 - stale.length} bundles have failed`);
+  const patient = createClient({ chain: wallet.chain, transport: http(undefined, { retryCount: 6 }) });
+  assert.match(String(await errorOf(patient)), /BundleAbortedError/);
 });

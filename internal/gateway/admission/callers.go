@@ -32,8 +32,8 @@ type Claim struct {
 	mark   mark // in the gateway's window
 	bytes  int32
 	chain  wire.ChainID
-	weight uint8 // of its signature
-	unpaid bool
+	weight uint8  // of its signature
+	unpaid uint32 // gas
 }
 
 // NewClaim weighs a leg. It is safe for concurrent use.

@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"harborline.example/harborline/internal/ledger"
@@ -13,6 +13,8 @@ import (
 const (
 	failuresPerSecond = 50
 	failureBurst      = 10 * time.Second
+	// A submission counts as a failure for each gasPerFailure that its legs may use, and as one at least.
+	gasPerFailure = 500_000
 	// So many commits, which pay, make up for one failure. A busy caller's usual share of failures therefore never adds up.
 	commitsPerFailure = 4
 )
@@ -23,11 +25,11 @@ var ErrFailures = refusal.New(refusal.OverQuota, "too many of the caller's legs 
 // Failures is one caller's debt of submissions that have failed unpaid.
 type Failures struct{ debt ledger.Bucket }
 
-// Note takes a submission's end, for a caller who may have so many failures a second.
-func (f *Failures) Note(cause wire.Cause, perSecond uint64, now time.Time) {
+// Note takes a submission's end and its unpaid gas, for a caller who may have so many failures a second.
+func (f *Failures) Note(cause wire.Cause, gas, perSecond uint64, now time.Time) {
 	switch cause {
 	case wire.Failed:
-		f.debt = f.debt.Charge(wire.TimeOf(now), 1, perSecond)
+		f.debt = f.debt.Charge(wire.TimeOf(now), max(gas, gasPerFailure), perSecond*gasPerFailure)
 	case wire.Committed:
 		f.debt -= min(f.debt, ledger.Bucket(uint64(time.Second)/perSecond/commitsPerFailure))
 	}
@@ -36,15 +38,22 @@ func (f *Failures) Note(cause wire.Cause, perSecond uint64, now time.Time) {
 // TooMany reports whether the caller has to wait.
 func (f *Failures) TooMany(now time.Time) bool { return f.debt.Debt(wire.TimeOf(now)) > failureBurst }
 
-// Unpaid marks the claim of a leg for which wire.Network.MayGoUnpaid holds.
-func (c Claim) Unpaid(unpaid bool) Claim {
-	c.unpaid = unpaid
+// Unpaid gives the claim its leg's wire.Network.UnpaidGas.
+func (c Claim) Unpaid(gas uint64) Claim {
+	c.unpaid = uint32(min(gas, math.MaxUint32))
 	return c
 }
 
 // Ended takes the cause of an ordered submission's outcome. One that its caller has not waited for counts as having failed.
 func (c *Control) Ended(claims []Claim, cause wire.Cause, now time.Time) {
-	if at := slices.IndexFunc(claims, func(claim Claim) bool { return claim.unpaid }); at >= 0 {
-		c.flowOf(claims[at]).account.failures.Note(cause, failuresPerSecond, now)
+	var gas uint64
+	var last Claim
+	for _, claim := range claims {
+		if claim.unpaid > 0 {
+			gas, last = gas+uint64(claim.unpaid), claim
+		}
+	}
+	if gas > 0 {
+		c.flowOf(last).account.failures.Note(cause, gas, failuresPerSecond, now)
 	}
 }

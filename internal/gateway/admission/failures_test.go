@@ -14,7 +14,7 @@ func TestCommitsMakeUpForFailuresButCannotBeSavedUp(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	note := func(cause wire.Cause, count int) {
 		for range count {
-			f.Note(cause, failuresPerSecond, now)
+			f.Note(cause, wire.EVMGasPerLeg, failuresPerSecond, now)
 		}
 	}
 	for range 10_000 {
@@ -28,4 +28,13 @@ func TestCommitsMakeUpForFailuresButCannotBeSavedUp(t *testing.T) {
 	require.True(t, f.TooMany(now))
 	note(wire.Committed, commitsPerFailure)
 	require.False(t, f.TooMany(now))
+}
+
+func TestAFailureCountsByItsGas(t *testing.T) {
+	var f Failures
+	now, failed := time.Unix(1e9, 0), 0
+	for ; !f.TooMany(now); failed++ {
+		f.Note(wire.Failed, wire.MaxEVMLegGas, failuresPerSecond, now)
+	}
+	require.Equal(t, 51, failed)
 }

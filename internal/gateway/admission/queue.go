@@ -196,7 +196,7 @@ func (c *Control) judgeArrival(claims []Claim, now time.Time) (waits bool, _ *re
 func (c *Control) judge(f *flow, claim Claim, now time.Time) (fits bool, _ *refusal.Error) {
 	if f.account.owesForForgeries(claim, now) {
 		return false, errForged
-	} else if claim.unpaid && f.account.failures.TooMany(now) {
+	} else if claim.unpaid > 0 && f.account.failures.TooMany(now) {
 		return false, ErrFailures
 	}
 	allowed, no := c.judgeQuotas(f, claim)

@@ -150,7 +150,7 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
 		f.Size += f.EntryBytes(i)
-		unpaid := n.MayGoUnpaid(leg.Chain, &splitter.Legs[i], f.bundle())
+		unpaid := n.UnpaidGas(leg.Chain, &splitter.Legs[i], f.bundle())
 		f.claims = append(f.claims, admission.NewClaim(s.caller, leg.Signer(), leg.Chain, f.EntryBytes(i)).Unpaid(unpaid))
 	}
 	return f, f.ID, nil
