@@ -103,6 +103,9 @@ func (n *Network) Add(name string, application *app.Application, genesis []byte,
 	return c
 }
 
+// Digest covers all of the chain's outcomes and writes so far. A test that records it finds any change to a released version's results.
+func (c *Chain) Digest() [32]byte { return c.replicas[0].core.Digest() }
+
 func (c *Chain) requireSame(what string, first, second any) {
 	c.net.t.Helper()
 	if !reflect.DeepEqual(first, second) {
