@@ -96,7 +96,7 @@ func (c *Chain) callToGuess(in app.Invocation, decoded app.Runnable, leg *wire.L
 		in.Messages = nil
 	}
 	if decoded != nil && decoded.GasLimit() > 0 { // which no run changes, and whose signature is dear
-		return speculate.Call{In: in, Prepare: func() func() app.Runnable { return func() app.Runnable { return decoded } }}
+		return speculate.Call{In: in, Metered: decoded}
 	}
 	version := c.cfg.App
 	return speculate.Call{In: in, Prepare: func() func() app.Runnable {

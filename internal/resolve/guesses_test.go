@@ -128,6 +128,50 @@ func TestAGuessThatLoopsOrPanicsHarmsNothing(t *testing.T) {
 	require.Eventually(t, func() bool { return s.Wants(3) }, time.Minute, time.Millisecond)
 }
 
+// metered is an app.GasCall.
+type metered func(app.GasContext)
+
+func (metered) GasLimit() uint64  { return 1 }
+func (metered) MayGoUnpaid() bool { return false }
+func (m metered) Run(ctx app.GasContext) ([]byte, uint64, error) {
+	m(ctx)
+	return nil, 1, nil
+}
+
+func TestMeteredGuessesSeeEachOthersWrites(t *testing.T) {
+	t.Parallel()
+	const calls = 50
+	for _, first := range []string{"wait", "wait and write"} {
+		a, reached := app.New("metered", 1), make(chan bool, calls)
+		app.JSONGasCall[app.None](a, "do", "", func(what string) (app.GasCall, error) {
+			return metered(func(ctx app.GasContext) {
+				if what == first {
+					select {
+					case <-reached:
+					case <-time.After(time.Minute):
+						t.Error("the guesses have waited for the first call's turn")
+					}
+				}
+				if what != "wait" {
+					line := append(ctx.Get("line"), 1)
+					if ctx.Set("line", line); len(line) == calls {
+						reached <- true
+					}
+				}
+			}), nil
+		})
+		l := newLone(t, a, resolve.Map{})
+		l.replica.speculator = speculate.Always(1)
+		l.orderAll("do", append([]any{first}, slices.Repeat([]any{"write"}, calls)...)...)
+		if first == "wait" {
+			require.Len(t, l.replica.state["line"], calls)
+			require.GreaterOrEqual(t, l.replica.speculator.Stats().Replayed, uint64(calls-1))
+		} else {
+			require.Len(t, l.replica.state["line"], calls+1)
+		}
+	}
+}
+
 // BenchmarkGuesses runs slots of calls that each compute on one key for about 100 µs.
 func BenchmarkGuesses(b *testing.B) {
 	a := app.New("costly", 1)

@@ -69,7 +69,7 @@ func (s *Slot) keep(g *Guess) {
 func (s *Slot) passed(index int, changes []Change) {
 	t := &s.tasks[index]
 	for _, c := range changes {
-		k := s.key(c.Key)
+		k := s.keys.get(c.Key)
 		if k.put(write{index: index, value: c.Value}) && t.fresh.Load() != nil {
 			s.confirmed = append(s.confirmed, k)
 		} else {

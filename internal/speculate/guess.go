@@ -10,7 +10,9 @@ import (
 
 const (
 	// maxAccesses bounds a record. A call that makes more runs only at its turn.
-	maxAccesses, usualAccesses, usualMeteredAccesses = 1024, 4, 16
+	maxAccesses = 1024
+	// A record begins with room for as many as recent ones had, up to mostRoom.
+	mostRoom = 128
 	// accessBytes is what an access or an event takes besides its own bytes.
 	accessBytes = 256
 )
@@ -37,7 +39,6 @@ type access struct {
 
 // cell is a guess's use of one key.
 type cell struct {
-	name         string
 	key          *key
 	found, value []byte // before the guess, and so far
 	foundChanged bool   // from its value in the State
@@ -74,19 +75,18 @@ func Detached(in app.Invocation) app.Invocation {
 // run reports whether the guess is of any use. A panic is left to the call's turn, which logs it.
 func (g *Guess) run(decode func() app.Runnable, in app.Invocation) (usable bool) {
 	defer func() { _, usable = recover(), usable || g.stopped }()
-	defer func() { g.slot.bytes.Add(int64(g.bytes)) }()
 	call := decode()
 	if call == nil {
 		return false
 	}
 	began := time.Now()
-	room := usualAccesses
-	if g.metered = call.GasLimit() > 0; g.metered {
-		room = usualMeteredAccesses
-	}
-	g.accesses, g.cells = make([]access, 0, room), make([]cell, 0, room*2/3)
+	room := g.slot.of.accesses.Load()
+	g.metered, g.accesses, g.cells = call.GasLimit() > 0, make([]access, 0, room), make([]cell, 0, room*3/4)
 	g.result = call.Run((*recorder)(g), in)
 	g.took = time.Since(began)
+	if made := int32(min(len(g.accesses), mostRoom)); !g.spoilt && (made > room || made < room/4) {
+		g.slot.of.accesses.Store(made)
+	}
 	g.bytes += len(g.result.Value)
 	for _, event := range g.result.Events {
 		g.bytes += accessBytes + len(event.Data)
@@ -114,7 +114,7 @@ func (g *Guess) Replay(host Host) (_ app.Result, same bool) {
 			return app.Result{}, false
 		}
 	}
-	g.slot.saved += g.took
+	g.slot.replayed += g.took
 	g.slot.of.stats.Replayed++
 	g.slot.of.learn(g.took)
 	return g.result, true
@@ -148,7 +148,7 @@ func (r *recorder) spoil() {
 
 func (r *recorder) add(a access) {
 	r.bytes += accessBytes + len(a.key)
-	if r.spoilt || len(r.accesses) >= maxAccesses || r.bytes > maxGuessBytes || r.slot.bytes.Load() > maxSlotBytes || r.slot.over.Load() {
+	if r.spoilt || len(r.accesses) >= maxAccesses || r.bytes > maxGuessBytes || r.slot.over.Load() {
 		r.spoil()
 	}
 	r.accesses = append(r.accesses, a)
@@ -156,15 +156,16 @@ func (r *recorder) add(a access) {
 
 // use returns a key's cell. It reads the value also for a write, which spares the chain's core a wait for the disk.
 func (r *recorder) use(how kind, name string) *cell {
+	k := r.slot.keys.get(name)
 	for i := len(r.cells) - 1; i >= 0; i-- {
-		if r.cells[i].name == name {
+		if r.cells[i].key == k {
 			return &r.cells[i]
 		}
 	}
 	if r.spoilt {
 		r.spoil()
 	}
-	r.cells = append(r.cells, cell{name: name, key: r.slot.key(name), read: how == get})
+	r.cells = append(r.cells, cell{key: k, read: how == get})
 	c := &r.cells[len(r.cells)-1]
 	if c.key.written.Load() {
 		if r.findWritten(c); r.stopped {
@@ -172,13 +173,23 @@ func (r *recorder) use(how kind, name string) *cell {
 		}
 	}
 	if !c.foundChanged {
-		var err error
-		if c.found, err = r.slot.firstValue(c.key, name); err != nil { // if the call needs that key, it fails again at its turn
-			r.spoil()
-		}
+		c.found = r.firstValue(k)
 	}
 	c.value = c.found
 	return c
+}
+
+func (r *recorder) firstValue(k *key) []byte {
+	if value := k.first.Load(); value != nil {
+		return *value
+	}
+	value, err := r.slot.state.Read(k.name)
+	if err != nil { // if the call needs that key, it fails again at its turn
+		r.spoil()
+	}
+	r.bytes += len(value)
+	k.first.Store(&value)
+	return value
 }
 
 func (r *recorder) findWritten(c *cell) {

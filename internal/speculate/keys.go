@@ -1,6 +1,8 @@
 package speculate
 
 import (
+	"hash/maphash"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -8,6 +10,10 @@ import (
 
 // key is what a slot knows of one. Most are only read, which takes no lock.
 type key struct {
+	name  string
+	hash  uint64
+	below [2]atomic.Pointer[key] // in the keyTable
+
 	first   atomic.Pointer[[]byte] // its value in the State, once that has been read
 	written atomic.Bool            // it has had a write. Set under the slot's mu, which the rest needs
 
@@ -25,24 +31,26 @@ type write struct {
 	counted bool // the guess has only added to it, and so does not know the value
 }
 
-func (s *Slot) key(name string) *key {
-	k, known := s.keys.Load(name)
-	if !known {
-		k, _ = s.keys.LoadOrStore(name, new(key))
-	}
-	return k.(*key)
-}
+// keyTable is safe for concurrent use. It is a forest of binary tries by hash, with a key at each node. A sync.Map took a tenth of a swap.
+type keyTable []atomic.Pointer[key]
 
-func (s *Slot) firstValue(k *key, name string) ([]byte, error) {
-	if value := k.first.Load(); value != nil {
-		return *value, nil
+var seed = maphash.MakeSeed()
+
+func newKeyTable(keys int) keyTable { return make(keyTable, 1<<bits.Len(uint(keys))) }
+
+func (t keyTable) get(name string) *key {
+	hash := maphash.String(seed, name)
+	at := &t[hash&uint64(len(t)-1)]
+	for path := hash; ; path <<= 1 {
+		if at.Load() == nil {
+			at.CompareAndSwap(nil, &key{name: name, hash: hash})
+		}
+		k := at.Load()
+		if k.hash == hash && k.name == name {
+			return k
+		}
+		at = &k.below[path>>63]
 	}
-	value, err := s.state.Read(name)
-	if err == nil {
-		s.bytes.Add(int64(len(value)))
-		k.first.Store(&value)
-	}
-	return value, err
 }
 
 // readersWrite reports whether a guess that reads the key is expected to write it too.

@@ -15,7 +15,9 @@ const (
 	mostGuesses = 6
 	// Up to mostWaiting workers stay awake without work, since waking one takes about as long as a call.
 	mostWaiting = 3
-	// maxSlotBytes bounds the records of one slot's guesses. Past it, calls run at their turn.
+	// A run of briefGas takes about a millisecond.
+	briefGas = 1_000_000
+	// These bound the records of guesses. Past them, calls run at their turn.
 	maxSlotBytes, maxGuessBytes = 64 << 20, 4 << 20
 )
 
@@ -23,17 +25,18 @@ const (
 //
 // Workers guess at the calls in order. A guess that is out of date is repeated, as conflicts.go decides.
 type Slot struct {
-	of           *Speculator
-	state        State
-	began, ended time.Time
-	patience     time.Duration // of any wait
-	saved        time.Duration // by replays, less the waits for them
-	bytes        atomic.Int64
-	over         atomic.Bool  // set under mu
-	offers       atomic.Int64 // of work to the workers that wait
+	// Every access of a guess reads these, so they share no cache line with what changes often.
+	of       *Speculator
+	state    State
+	keys     keyTable
+	patience time.Duration // of any wait
+	over     atomic.Bool   // set under mu
+	_        [64]byte
 
-	keys   sync.Map // of *key, by name
-	misses int
+	began, ended     time.Time
+	replayed, waited time.Duration // what the right guesses took, and the chain's waits for them
+	misses           int
+	offers           atomic.Int64 // of work to the workers that wait
 
 	mu             spinLock
 	tasks          []task
@@ -41,6 +44,7 @@ type Slot struct {
 	unguessed      int   // no guess at this call or a later one has begun
 	again          []int // ascending: the calls whose guesses are to be repeated
 	workers, limit int
+	bytes          int
 	waiting        int // of the workers
 
 	changed, confirmed []*key // by the call whose turn is ending
@@ -61,13 +65,13 @@ type task struct {
 func (s *Speculator) Begin(state State, changed []Change, calls []Call) *Slot {
 	slot := &Slot{
 		of: s, state: state, began: time.Now(), patience: 2 * s.cost, limit: s.workersFor(state, len(calls)),
-		tasks: make([]task, len(calls)),
+		tasks: make([]task, len(calls)), keys: newKeyTable(len(changed) + 4*len(calls)),
 	}
 	for i := range calls {
 		slot.tasks[i].Call = calls[i]
 	}
 	for _, c := range changed {
-		slot.key(c.Key).put(write{index: -1, value: c.Value})
+		slot.keys.get(c.Key).put(write{index: -1, value: c.Value})
 	}
 	s.stats.Calls, s.guessing = s.stats.Calls+uint64(len(calls)), true
 	slot.mu.Lock()
@@ -82,8 +86,10 @@ func (s *Slot) Take(in app.Invocation) *Guess {
 		s.work(r.IntN(4))
 	} else if waited = t.running.Load(); waited {
 		began := time.Now()
-		spin(began.Add(s.patience), t.running.Load)
-		s.saved -= time.Since(began)
+		for t.Metered != nil && t.running.Load() && s.help() { //nolint:revive // the condition is the work
+		}
+		spin(time.Now().Add(t.patience(s.patience)), t.running.Load)
+		s.waited += time.Since(began)
 	}
 	g := t.fresh.Load()
 	if waited && g != nil && !g.metered {
@@ -132,7 +138,8 @@ func (s *Slot) End() {
 	}
 	took := s.ended.Sub(s.began)
 	s.of.guessing = false
-	s.of.judge(s.ended, took, s.of.savedBy(len(s.tasks), took, s.saved))
+	s.of.width += (s.replayed.Seconds()/max(took, 1).Seconds() - s.of.width) / 4
+	s.of.judge(s.ended, took, s.of.savedBy(len(s.tasks), took, s.replayed-s.waited))
 }
 
 func (s *Slot) idle() bool {
@@ -143,28 +150,9 @@ func (s *Slot) idle() bool {
 
 // work makes up to so many guesses. A worker ends when there is none to make.
 func (s *Slot) work(guesses int) {
-	scratch := scratches.Get().(*app.Context)
-	defer scratches.Put(scratch)
 	s.mu.Lock()
 	for ; guesses > 0 && s.awaitWork(); guesses-- {
-		index := s.unguessed
-		if len(s.again) > 0 {
-			index, s.again = s.again[0], s.again[1:]
-		} else {
-			s.unguessed++
-		}
-		t, g := &s.tasks[index], &Guess{slot: s, index: index, sees: s.turn}
-		decode, in := t.Prepare(), Detached(t.In)
-		in.Scratch = scratch
-		t.guesses, t.last = t.guesses+1, nil
-		t.running.Store(true)
-		s.hireAndUnlock()
-		usable := g.run(decode, in)
-		s.mu.Lock()
-		if usable && index >= s.turn {
-			s.keep(g)
-		}
-		t.running.Store(false)
+		s.guessAtNext()
 	}
 	if s.limit > 0 {
 		s.workers--
@@ -172,9 +160,60 @@ func (s *Slot) work(guesses int) {
 	s.mu.Unlock()
 }
 
+// help has the chain's own core make a guess, if the next is sure to end soon.
+func (s *Slot) help() (helped bool) {
+	s.mu.Lock()
+	if helped = s.hasWork() && s.tasks[s.next()].isBrief(); helped {
+		s.guessAtNext()
+	}
+	s.hireAndUnlock()
+	return helped
+}
+
+// patience is longer for a metered call, which is sure to end, and on which later guesses may be waiting.
+func (c *Call) patience(usual time.Duration) time.Duration {
+	if c.Metered != nil {
+		return 3 * mostCallCost
+	}
+	return usual
+}
+
+func (c *Call) isNone() bool  { return c.Metered == nil && c.Prepare == nil }
+func (c *Call) isBrief() bool { return c.Metered != nil && c.Metered.GasLimit() <= briefGas }
+
 var scratches = sync.Pool{New: func() any { return new(app.Context) }}
 
 // The methods below need mu.
+
+// next is the call that most needs a guess, if the slot has work.
+func (s *Slot) next() int {
+	if len(s.again) > 0 {
+		return s.again[0]
+	}
+	return s.unguessed
+}
+
+// guessAtNext gives up mu meanwhile.
+func (s *Slot) guessAtNext() {
+	index := s.next()
+	s.again, s.unguessed = from(s.again, index+1), max(s.unguessed, index+1)
+	t, g := &s.tasks[index], &Guess{slot: s, index: index, sees: s.turn}
+	decode, in := func() app.Runnable { return t.Metered }, Detached(t.In)
+	if t.Metered == nil {
+		decode = t.Prepare()
+	}
+	t.guesses, t.last = t.guesses+1, nil
+	t.running.Store(true)
+	s.hireAndUnlock()
+	in.Scratch = scratches.Get().(*app.Context)
+	usable := g.run(decode, in)
+	scratches.Put(in.Scratch)
+	s.mu.Lock()
+	if s.bytes += g.bytes; usable && index >= s.turn {
+		s.keep(g)
+	}
+	t.running.Store(false)
+}
 
 // hireAndUnlock adds a worker if there is work for one. Each hires the next, which spares the chain's own core.
 func (s *Slot) hireAndUnlock() {
@@ -193,7 +232,7 @@ func (s *Slot) hireAndUnlock() {
 
 func (s *Slot) awaitWork() bool {
 	for until := time.Now().Add(s.patience); !s.hasWork(); {
-		if s.waiting >= min(mostWaiting, s.limit/2) || s.state.OnDisk || s.over.Load() || time.Now().After(until) {
+		if s.waiting >= min(mostWaiting, s.limit/4) || s.state.OnDisk || s.over.Load() || time.Now().After(until) {
 			return false
 		}
 		seen := s.offers.Load()
@@ -210,8 +249,8 @@ func (s *Slot) awaitWork() bool {
 func (s *Slot) hasWork() bool {
 	first := s.turn + min(s.limit, 1)
 	s.again = from(s.again, first)
-	for s.unguessed < len(s.tasks) && (s.unguessed < first || s.tasks[s.unguessed].Prepare == nil) {
+	for s.unguessed < len(s.tasks) && (s.unguessed < first || s.tasks[s.unguessed].isNone()) {
 		s.unguessed++
 	}
-	return (len(s.again) > 0 || s.unguessed < len(s.tasks)) && !s.over.Load() && s.bytes.Load() < maxSlotBytes
+	return (len(s.again) > 0 || s.unguessed < len(s.tasks)) && !s.over.Load() && s.bytes < maxSlotBytes
 }

@@ -4,13 +4,15 @@
 // the real host. If every answer is the same, so is the result, since a machine is deterministic. Otherwise the call runs as it would
 // have without a guess. So no result depends on a guess, on the number of workers or on the clock, and a core may use this package.
 //
-// A guess sees the state as it was between two calls, and never a mixture. The chain waits for one only about as long as a call
-// takes, so a guess that never returns costs a core, and stops nothing.
+// A guess at an ordinary call sees the state as it was between two calls, and never a mixture. The chain waits for one only about as
+// long as a call takes, so a guess that never returns costs a core, and stops nothing. Gas ends a metered call on any state, so its
+// guess also sees what earlier guesses have written.
 package speculate
 
 import (
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/app"
@@ -21,6 +23,8 @@ const (
 	// Guessing costs a few microseconds a call, and waking the workers about 100 a slot. It begins when a call takes leastCallCost and
 	// a slot's calls leastSlotCost.
 	leastCallCost, leastSlotCost = 15 * time.Microsecond, 500 * time.Microsecond
+	// A metered call uses four times as many keys, and each adds to what its guess costs.
+	leastMeteredCost = 40 * time.Microsecond
 	// One call in timeEvery is timed, and counts for one part in costSamples. A time over mostCallCost counts as that, since it may be
 	// that of a pause.
 	timeEvery, costSamples, mostCallCost = 8, 32, 200 * time.Microsecond
@@ -31,6 +35,8 @@ const (
 
 	// mostWorkers keep a chain's own core busy with replays of calls of 100 µs. diskWorkers keep a disk busy.
 	mostWorkers, diskWorkers = 12, 24
+	// Calls that depend on each other leave further workers waiting. So past leastWorkers, a slot gets few more than were lately of use.
+	leastWorkers, widthGrowth = 2, 1.25
 	// A slot gets a worker for each workerShare of its calls' time. The chain's own core and the events need otherProcs besides.
 	workerShare, otherProcs = 2 * time.Millisecond, 3
 	// While a guess goes on for overdueAfter its slot, no other is made.
@@ -39,6 +45,8 @@ const (
 
 // Call is one of a slot's. The zero value is one that is not to be guessed at.
 type Call struct {
+	// Metered is a decoded app.GasCall. Any other call has Prepare.
+	Metered app.Runnable
 	// Prepare is called on any goroutine before the slot ends. It returns a function that decodes the call, or gives nil, and that may be
 	// called at any later time. So that must use copies of the slot's bytes.
 	Prepare func() (decode func() app.Runnable)
@@ -67,8 +75,11 @@ type Speculator struct {
 	cost time.Duration // of a call, lately
 	// alone is the same in slots without guesses. Beside guesses, which share caches and locks, a call can take thrice as long.
 	alone     time.Duration
+	metered   bool    // the last call that was timed
+	width     float64 // how many right guesses have lately run at once
 	guessing  bool
 	untimed   int
+	accesses  atomic.Int32 // of a recent guess
 	trial     struct{ took, saved time.Duration }
 	rest      time.Duration // after the next trial, if that fails
 	restUntil time.Time
@@ -112,7 +123,7 @@ func (s *Speculator) Wants(calls int) bool {
 		return false
 	}
 	return s.workers > 0 ||
-		(s.cost >= leastCallCost && s.Expects(calls-1) >= leastSlotCost && time.Now().After(s.restUntil))
+		(s.cost >= leastCallCost && (!s.metered || s.cost >= leastMeteredCost) && s.Expects(calls-1) >= leastSlotCost && time.Now().After(s.restUntil))
 }
 
 func (s *Speculator) reviewLingering() (overdue bool) {
@@ -133,7 +144,7 @@ func (s *Speculator) Run(call app.Runnable, host app.Host, in app.Invocation) ap
 	}
 	began := time.Now()
 	result := call.Run(host, in)
-	s.untimed = 0
+	s.untimed, s.metered = 0, call.GasLimit() > 0
 	cost := time.Since(began)
 	if s.learn(cost); !s.guessing {
 		s.alone += (min(cost, trialTime/8) - s.alone) / costSamples
@@ -149,7 +160,7 @@ func (s *Speculator) workersFor(state State, calls int) int {
 	if s.workers > 0 || s.schedule != nil {
 		return s.workers
 	}
-	wanted := min(1+int(s.Expects(calls)/workerShare), mostWorkers)
+	wanted := min(1+int(s.Expects(calls)/workerShare), max(1+int(s.width*widthGrowth), leastWorkers), mostWorkers)
 	if parallel.Demand(parallel.Guesses, wanted+otherProcs); state.OnDisk {
 		return diskWorkers
 	}
