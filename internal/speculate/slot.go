@@ -138,7 +138,6 @@ func (s *Slot) End() {
 	}
 	took := s.ended.Sub(s.began)
 	s.of.guessing = false
-	s.of.width += (s.replayed.Seconds()/max(took, 1).Seconds() - s.of.width) / 4
 	s.of.judge(s.ended, took, s.of.savedBy(len(s.tasks), took, s.replayed-s.waited))
 }
 

@@ -35,8 +35,6 @@ const (
 
 	// mostWorkers keep a chain's own core busy with replays of calls of 100 µs. diskWorkers keep a disk busy.
 	mostWorkers, diskWorkers = 12, 24
-	// Calls that depend on each other leave further workers waiting. So past leastWorkers, a slot gets few more than were lately of use.
-	leastWorkers, widthGrowth = 2, 1.25
 	// A slot gets a worker for each workerShare of its calls' time. The chain's own core and the events need otherProcs besides.
 	workerShare, otherProcs = 2 * time.Millisecond, 3
 	// While a guess goes on for overdueAfter its slot, no other is made.
@@ -75,8 +73,7 @@ type Speculator struct {
 	cost time.Duration // of a call, lately
 	// alone is the same in slots without guesses. Beside guesses, which share caches and locks, a call can take thrice as long.
 	alone     time.Duration
-	metered   bool    // the last call that was timed
-	width     float64 // how many right guesses have lately run at once
+	metered   bool // the last call that was timed
 	guessing  bool
 	untimed   int
 	accesses  atomic.Int32 // of a recent guess
@@ -160,7 +157,7 @@ func (s *Speculator) workersFor(state State, calls int) int {
 	if s.workers > 0 || s.schedule != nil {
 		return s.workers
 	}
-	wanted := min(1+int(s.Expects(calls)/workerShare), max(1+int(s.width*widthGrowth), leastWorkers), mostWorkers)
+	wanted := min(1+int(s.Expects(calls)/workerShare), mostWorkers)
 	if parallel.Demand(parallel.Guesses, wanted+otherProcs); state.OnDisk {
 		return diskWorkers
 	}
