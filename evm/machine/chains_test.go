@@ -71,6 +71,7 @@ func (n network) addEVM(name string, gasPerSecond uint64, edits ...func(*machine
 	c.setting = machine.Setting{Version: machine.Versions[0], Config: g.Config, ChainID: uint64(name[0]), State: c.keys.Get}
 	c.Chain = n.Add(name, c.setting.Version.Application(), data, apptest.EVM(c.setting.ChainID, gasPerSecond))
 	g.FirstState(c.set)
+	c.pin(&g)
 	return c
 }
 
