@@ -128,7 +128,7 @@ type testServer struct {
 
 func openTestServer(t testing.TB, fs vfs.FS) *testServer {
 	c := &chain{options: wire.EVMOptions{ChainID: 1, BlockMillis: 250}, config: testGenesis().Config, versionAt: func(client.Slot) uint32 { return 1 }}
-	d, err := openDisk(fs, "store", c.firstBlock(testGenesis(), nil), func(error) {})
+	d, err := openDisk(fs, "store", nil, func() (*block, error) { return c.firstBlock(testGenesis(), nil), nil }, func(error) {})
 	require.NoError(t, err)
 	c.store = newStore(d)
 	ctx, cancel := context.WithCancel(t.Context())

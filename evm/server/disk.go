@@ -59,27 +59,31 @@ func catchReadFailure(err *error) {
 	}
 }
 
-// openDisk begins an empty folder with the first block.
-func openDisk(fs vfs.FS, dir string, first *block, onFailure func(error)) (*disk, error) {
+// openDisk begins an empty folder with the first block, which has the identity as its extra data, and may take seconds to make.
+func openDisk(fs vfs.FS, dir string, identity []byte, first func() (*block, error), onFailure func(error)) (*disk, error) {
 	db, err := pebblekv.OpenLarge(fs, dir, slog.Default())
 	if err != nil {
 		return nil, fmt.Errorf("%w\nEach server needs a folder of its own. If this one is damaged, delete it, and the server rebuilds it", err)
 	}
 	d := &disk{db, dir, onFailure}
-	if err := d.begin(first); err != nil {
+	if err := d.begin(identity, first); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return d, nil
 }
 
-func (d *disk) begin(first *block) (err error) {
+func (d *disk) begin(identity []byte, first func() (*block, error)) (err error) {
 	defer catchReadFailure(&err)
-	if stored := d.block(0); stored == nil {
-		return d.write(first)
-	} else if stored.hash != first.hash {
+	if stored := d.block(0); stored != nil && !bytes.Equal(stored.header.Extra, identity) {
 		return fmt.Errorf("%s has the blocks of another chain: name another folder, or delete it", d.dir)
+	} else if stored != nil {
+		return nil
 	}
-	return nil
+	b, err := first()
+	if err != nil {
+		return err
+	}
+	return d.write(b)
 }
 
 // unlessFull abandons the work once a write waits for room. A server that waited too would give old blocks as the latest.

@@ -44,13 +44,20 @@ const maxConnections = 16384
 // Run serves on a listener until the context ends, and then returns nil.
 func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer listener.Close()
-	c, first, err := openChain(cfg)
+	c, identity, err := openChain(cfg)
 	if err != nil {
 		return err
 	}
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	d, err := openDisk(vfs.Default, cfg.Dir, first, fail)
+	d, err := openDisk(vfs.Default, cfg.Dir, identity, func() (*block, error) {
+		genesis, err := machine.ParseGenesis(cfg.Genesis)
+		if err != nil {
+			return nil, err
+		}
+		c.config = genesis.Config
+		return c.firstBlock(genesis, identity), nil
+	}, fail)
 	if err != nil {
 		return err
 	}
@@ -84,6 +91,9 @@ func serve(ctx context.Context, c *chain, d *disk, entry *door, meters *metrics)
 func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, meters *metrics) (err error) {
 	defer catchReadFailure(&err)
 	c.store = newStore(d)
+	if c.config, err = machine.ConfigIn(c.store.latest()); err != nil {
+		return err
+	}
 	p, in := newPool(&c, time.Duration(c.options.BlockMillis)*time.Millisecond), newIntake()
 	f := newFollower(&c, func(b *block) {
 		go p.onBlock(b) // which may have many transactions to sign
@@ -108,8 +118,8 @@ func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, mete
 	return group.Wait()
 }
 
-// openChain gives the chain no store yet.
-func openChain(cfg Config) (_ *chain, first *block, _ error) {
+// openChain gives the chain no store and no config yet.
+func openChain(cfg Config) (_ *chain, identity []byte, _ error) {
 	n := cfg.Client.Network()
 	id, listed := n.ChainNamed(cfg.Chain)
 	switch {
@@ -118,12 +128,8 @@ func openChain(cfg Config) (_ *chain, first *block, _ error) {
 	case wire.ChainGenesisDigest(cfg.Genesis) != n.Chain(id).Genesis:
 		return nil, nil, fmt.Errorf("that is not the genesis data that %s was registered with", cfg.Chain)
 	}
-	genesis, err := machine.ParseGenesis(cfg.Genesis)
-	if err != nil {
-		return nil, nil, err
-	}
-	c := &chain{client: cfg.Client, name: cfg.Chain, id: id, options: n.Chain(id).Options.EVM, config: genesis.Config}
+	c := &chain{client: cfg.Client, name: cfg.Chain, id: id, options: n.Chain(id).Options.EVM}
 	c.sponsor = &sponsor{key: cfg.Sponsor}
 	c.versionAt = func(slot client.Slot) uint32 { return n.Chain(id).VersionAt(slot) }
-	return c, c.firstBlock(genesis, crypto.Keccak256(n.ID[:], n.Chain(id).Genesis[:], []byte(c.name))), nil
+	return c, crypto.Keccak256(n.ID[:], n.Chain(id).Genesis[:], []byte(c.name)), nil
 }

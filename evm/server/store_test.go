@@ -175,7 +175,7 @@ func TestAFolderOfAnotherChainIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	s := openTestServer(t, fs)
 	s.close()
-	_, err := openDisk(fs, "store", s.firstBlock(testGenesis(), []byte("other")), nil)
+	_, err := openDisk(fs, "store", []byte("other"), nil, nil)
 	require.ErrorContains(t, err, "another chain")
 }
 
