@@ -63,7 +63,7 @@ type Waiter struct {
 	claims     []Claim
 	places     []place // by claim
 	rank       uint64
-	behind     int // the lines in which it is not first, and one more while it is detained
+	behind     int // the lines in which it is not first, and one more while it is blocked
 	turns      int // that it has had, on its chains in order
 	state      waiterState
 	urgent     bool
@@ -72,7 +72,7 @@ type Waiter struct {
 type waiterState uint8
 
 const (
-	detained waiterState = iota
+	blocked waiterState = iota
 	inLine
 	gone // it may still be among a flow's heads, and its chains' bundles
 )
@@ -143,21 +143,21 @@ func (c *Control) Wait(submission any, claims []Claim, now time.Time) (*Waiter, 
 		return nil, no
 	}
 	w := c.join(submission, claims)
-	c.Discharge(w)
+	c.Unblock(w)
 	return w, nil
 }
 
-// Detain is Wait for a submission that also waits for something else, until Discharge or Drop. Its senders' later ones wait
+// Block is Wait for a submission that also waits for something else, until Unblock or Drop. Its senders' later ones wait
 // behind it.
-func (c *Control) Detain(submission any, claims []Claim, now time.Time) (*Waiter, *refusal.Error) {
+func (c *Control) Block(submission any, claims []Claim, now time.Time) (*Waiter, *refusal.Error) {
 	if _, no := c.judgeArrival(claims, now); no != nil {
 		return nil, no
 	}
 	return c.join(submission, claims), nil
 }
 
-// Discharge undoes Detain.
-func (c *Control) Discharge(w *Waiter) {
+// Unblock undoes Block.
+func (c *Control) Unblock(w *Waiter) {
 	w.state = inLine
 	c.advance(w)
 }
@@ -169,10 +169,10 @@ func (c *Control) advance(w *Waiter) {
 	}
 }
 
-// Drop is Discharge for a submission that is not to be handed back.
+// Drop is Unblock for a submission that is not to be handed back.
 func (c *Control) Drop(w *Waiter) {
 	w.submission = nil
-	c.Discharge(w)
+	c.Unblock(w)
 }
 
 func (c *Control) judgeArrival(claims []Claim, now time.Time) (waits bool, _ *refusal.Error) {
@@ -256,7 +256,7 @@ func (c *Control) findRoom(f *flow, claim Claim, now time.Time) *refusal.Error {
 	return chain.refusal()
 }
 
-// join returns a detained waiter.
+// join returns a blocked waiter.
 func (c *Control) join(submission any, claims []Claim) *Waiter {
 	c.arrivals++
 	w := &Waiter{submission: submission, claims: claims, places: make([]place, len(claims)), rank: c.arrivals, behind: 1}

@@ -192,7 +192,7 @@ func (t *Table) wait(f *flight, now time.Time) (*admission.Waiter, *refusal.Erro
 	if f.ticket == nil {
 		return t.cfg.Admission.Wait(f, f.claims, now)
 	}
-	return t.detain(f, now)
+	return t.block(f, now)
 }
 
 // needsBatch is false for a submission that goes in none, and may be owed an outcome.

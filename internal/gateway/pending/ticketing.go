@@ -8,16 +8,16 @@ import (
 	"harborline.example/harborline/internal/refusal"
 )
 
-// A bundle that may hold a hot key is detained in admission's queues until it has its ticket. That is asked for only once its
+// A bundle that may hold a hot key is blocked in admission's queues until it has its ticket. That is asked for only once its
 // signatures hold, or a forger could take the room of keys that only their owner can write.
 
-// unchecked has each caller's detained bundles whose signatures are yet to be checked, oldest first. One check runs for each
+// unchecked has each caller's blocked bundles whose signatures are yet to be checked, oldest first. One check runs for each
 // caller that is listed, so a flood delays only its own caller.
 type unchecked map[admission.Caller][]*batching.Submission
 
-// detain is admission's Wait for a flight that needs a ticket.
-func (t *Table) detain(f *flight, now time.Time) (*admission.Waiter, *refusal.Error) {
-	waiter, no := t.cfg.Admission.Detain(f, f.claims, now)
+// block is admission's Wait for a flight that needs a ticket.
+func (t *Table) block(f *flight, now time.Time) (*admission.Waiter, *refusal.Error) {
+	waiter, no := t.cfg.Admission.Block(f, f.claims, now)
 	if no != nil {
 		return nil, no
 	}
@@ -27,25 +27,25 @@ func (t *Table) detain(f *flight, now time.Time) (*admission.Waiter, *refusal.Er
 		return nil, no
 	}
 	if t.unchecked[caller] = append(t.unchecked[caller], &f.Submission); len(t.unchecked[caller]) == 1 {
-		t.checkDetained(caller)
+		t.checkBlocked(caller)
 	}
 	return waiter, nil
 }
 
-func (t *Table) checkDetained(caller admission.Caller) {
+func (t *Table) checkBlocked(caller admission.Caller) {
 	batching.CheckAhead(t.cfg.Env, t.unchecked[caller], func(checked []*batching.Submission) {
 		for _, s := range checked {
 			t.askTicket(s.Handle.(*flight))
 		}
 		if t.unchecked[caller] = t.unchecked[caller][len(checked):]; len(t.unchecked[caller]) > 0 {
-			t.checkDetained(caller)
+			t.checkBlocked(caller)
 		} else {
 			delete(t.unchecked, caller)
 		}
 	})
 }
 
-// askTicket takes a detained flight whose signatures have been checked.
+// askTicket takes a blocked flight whose signatures have been checked.
 func (t *Table) askTicket(f *flight) {
 	if f.BadLeg() < 0 {
 		t.tickets.Ask(f.ticket, t.cfg.Now(), func(no *refusal.Error) { t.ticketAnswered(f, no) })
@@ -59,7 +59,7 @@ func (t *Table) askTicket(f *flight) {
 
 func (t *Table) ticketAnswered(f *flight, no *refusal.Error) {
 	if no == nil {
-		t.cfg.Admission.Discharge(f.waiter)
+		t.cfg.Admission.Unblock(f.waiter)
 		return
 	}
 	t.cfg.Admission.Drop(f.waiter)
