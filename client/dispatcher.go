@@ -86,7 +86,7 @@ func (d *dispatcher) admit(r *request) *Error {
 	if d.closed {
 		return errClosed()
 	}
-	if len(d.pending) >= d.options.MaxPending || d.pendingBytes+r.size > d.options.MaxPendingBytes {
+	if d.pending.len() >= d.options.MaxPending || d.pendingBytes+r.size > d.options.MaxPendingBytes {
 		return newError(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
 	}
 	r.born, r.deadline = d.born.Add(now), now+min(d.options.Timeout, math.MaxInt64-now)
@@ -149,8 +149,9 @@ func (d *dispatcher) cancel(r *request, err error) {
 func (d *dispatcher) close() {
 	now := d.lock()
 	defer d.unlock()
-	for d.closed = true; len(d.pending) > 0; {
-		d.fail(d.pending[len(d.pending)-1], errClosed(), now)
+	d.closed = true
+	for _, r := range slices.Concat(d.pending.soon, d.pending.later) {
+		d.fail(r, errClosed(), now)
 	}
 }
 
@@ -354,11 +355,11 @@ func (d *dispatcher) step() (sleep time.Duration, busy bool) {
 	if d.nextCheck != 0 && now >= d.nextCheck {
 		d.checkHealth(now)
 	}
-	for len(d.pending) > 0 && d.pending[0].due <= now {
-		d.revisit(d.pending[0], now)
+	for r := d.pending.firstDue(now); r != nil; r = d.pending.firstDue(now) {
+		d.revisit(r, now)
 	}
-	if d.nextStep = d.nextCheck; len(d.pending) > 0 && (d.nextStep == 0 || d.pending[0].due < d.nextStep) {
-		d.nextStep = d.pending[0].due
+	if d.nextStep = d.pending.next(); d.nextCheck != 0 {
+		d.nextStep = min(cmp.Or(d.nextStep, d.nextCheck), d.nextCheck)
 	}
 	return max(d.nextStep-now, leastSleep), d.nextStep != 0
 }
