@@ -18,6 +18,29 @@ import (
 // Audit is Count on a running network, at a recent slot. It examines the named chains, or else all, and verifies all that it reads.
 // It follows each one's history from the first slot, and takes any account that has signed there or that an event names.
 func Audit(ctx context.Context, c *client.Client, asset bank.Asset, only ...string) (*Report, error) {
+	return new(Census).Audit(ctx, c, asset, only...)
+}
+
+// Census is the accounts that audits have found. Keep it, as JSON, and the next audit reads only the history since then.
+type Census struct {
+	Network client.Hash          `json:"network"`
+	Asset   bank.Asset           `json:"asset"`
+	Chains  map[string]*Accounts `json:"chains"`
+}
+
+// Accounts are those in a chain's history before a cursor.
+type Accounts struct {
+	Cursor string               `json:"cursor"`
+	Found  map[app.Account]bool `json:"found"`
+}
+
+// Audit is the function of that name. It brings the census up to date.
+func (known *Census) Audit(ctx context.Context, c *client.Client, asset bank.Asset, only ...string) (*Report, error) {
+	if known.Chains == nil {
+		*known = Census{c.Network().ID, asset, map[string]*Accounts{}}
+	} else if known.Network != c.Network().ID || known.Asset != asset {
+		return nil, app.ErrBadArguments.Withf("the census is of another network or asset")
+	}
 	home, err := asset.Home()
 	if asset != "" && err != nil {
 		return nil, err
@@ -27,7 +50,11 @@ func Audit(ctx context.Context, c *client.Client, asset bank.Asset, only ...stri
 		return nil, err
 	}
 	for id, n := app.ChainID(1), c.Network(); n.HasChain(id); id++ {
-		chain := &census{Chain: Chain{ID: id, Name: n.Chain(id).Name}, cursor: "1", found: map[app.Account]bool{}}
+		name := n.Chain(id).Name
+		if known.Chains[name] == nil || known.Chains[name].Found == nil {
+			known.Chains[name] = &Accounts{firstSlot, map[app.Account]bool{}}
+		}
+		chain := &followed{Chain: Chain{ID: id, Name: name}, known: known.Chains[name]}
 		if len(only) == 0 || id == home || slices.Contains(only, chain.Name) {
 			chain.Ask = func(query string, args any) ([]byte, error) { return a.ask(ctx, chain.Name, query, args) }
 		}
@@ -45,7 +72,7 @@ func Audit(ctx context.Context, c *client.Client, asset bank.Asset, only ...stri
 	}
 	var chains []Chain
 	for _, chain := range a.chains {
-		chain.Accounts = slices.Collect(maps.Keys(chain.found))
+		chain.Accounts = slices.Collect(maps.Keys(chain.known.Found))
 		chains = append(chains, chain.Chain)
 	}
 	report, err := count(asset, chains, parallelChains)
@@ -59,15 +86,15 @@ type auditor struct {
 	client *client.Client
 	asset  bank.Asset
 	slot   client.Slot
-	chains []*census
+	chains []*followed
 }
 
-// census is the accounts of a chain's history, up to a cursor.
-type census struct {
+const firstSlot = "1"
+
+type followed struct {
 	Chain
-	cursor string
-	until  client.Slot
-	found  map[app.Account]bool
+	known *Accounts
+	until client.Slot
 }
 
 func (a *auditor) ask(ctx context.Context, chain, query string, args any) (answer json.RawMessage, _ error) {
@@ -83,7 +110,7 @@ func (a *auditor) ask(ctx context.Context, chain, query string, args any) (answe
 }
 
 func (a *auditor) catchUp(ctx context.Context) error {
-	var banks []*census
+	var banks []*followed
 	var probes errgroup.Group
 	for _, chain := range a.chains {
 		if chain.Ask != nil && chain.until == 0 {
@@ -114,24 +141,27 @@ func (a *auditor) catchUp(ctx context.Context) error {
 
 var accountText = regexp.MustCompile(`"[0-9a-f]{64}"`)
 
-func (a *auditor) follow(ctx context.Context, chain *census) error {
-	for span, err := range a.client.Follow(ctx, chain.Name, chain.cursor) {
-		if err != nil {
+func (a *auditor) follow(ctx context.Context, chain *followed) error {
+	for span, err := range a.client.Follow(ctx, chain.Name, chain.known.Cursor) {
+		if client.CodeOf(err) == client.CodeRolledBack && chain.known.Cursor != firstSlot {
+			chain.known.Cursor = firstSlot // the accounts of lost slots hold nothing, and do no harm
+			return a.follow(ctx, chain)
+		} else if err != nil {
 			return fmt.Errorf("following %s: %w", chain.Name, err)
 		}
 		for _, outcome := range span.Outcomes {
 			a.note(chain, &outcome)
 		}
-		if chain.cursor, chain.until = span.Next, span.Until; span.Until >= a.slot {
+		if chain.known.Cursor, chain.until = span.Next, span.Until; span.Until >= a.slot {
 			return nil
 		}
 	}
 	return ctx.Err()
 }
 
-func (a *auditor) note(chain *census, outcome *client.ChainOutcome) {
+func (a *auditor) note(chain *followed, outcome *client.ChainOutcome) {
 	if a.asset == "" {
-		chain.found[outcome.Signer] = true
+		chain.known.Found[outcome.Signer] = true
 	}
 	for _, event := range outcome.Events {
 		if a.asset != "" && !slices.Contains(credits, event.Name) {
@@ -140,7 +170,7 @@ func (a *auditor) note(chain *census, outcome *client.ChainOutcome) {
 		for _, text := range accountText.FindAll(event.Data, -1) {
 			var account app.Account
 			if account.UnmarshalText(text[1:len(text)-1]) == nil {
-				chain.found[account] = true
+				chain.known.Found[account] = true
 			}
 		}
 	}

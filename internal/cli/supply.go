@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -11,15 +13,18 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client/books"
+	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/textfile"
 )
 
 func supplyCommand() *cobra.Command {
 	var chains []string
+	var censusPath string
 	cmd := Online(&cobra.Command{
 		Use:   "supply [ASSET]",
 		Short: "Check that an asset's holdings on all chains add up to its supply, verified",
 		Long: "Check that an asset's holdings on all chains add up to its supply, at one slot. Without an asset it counts the banks' own\n" +
-			"unit. It finds the accounts in each chain's history, so it reads all of that.",
+			"unit. It finds the accounts in each chain's history, so without --census it reads all of that.",
 		Example: "  harborline supply usd@2\n  harborline supply --chains payments,cards",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(in *Invocation, args []string) error {
@@ -32,7 +37,7 @@ func supplyCommand() *cobra.Command {
 				return err
 			}
 		}
-		report, err := books.Audit(in.ctx, in.client, asset, chains...)
+		report, err := in.auditBooks(censusPath, asset, chains)
 		if errors.Is(err, app.ErrBadArguments) || errors.Is(err, bank.ErrNoSuchAsset) {
 			return badInput("%s", safe(err.Error()))
 		} else if err != nil {
@@ -44,7 +49,29 @@ func supplyCommand() *cobra.Command {
 		return &failure{Code: "books_differ", Message: "the books do not balance", exit: exitFailed, told: true}
 	})
 	cmd.Flags().StringSliceVar(&chains, "chains", nil, "the chains to examine, with commas, besides the asset's home (default all)")
+	cmd.Flags().StringVar(&censusPath, "census", "", "keep the accounts in this `file`, so that the next run reads only newer history")
 	return cmd
+}
+
+func (in *Invocation) auditBooks(censusPath string, asset bank.Asset, chains []string) (*books.Report, error) {
+	if censusPath == "" {
+		return books.Audit(in.ctx, in.client, asset, chains...)
+	}
+	var census books.Census
+	if text, err := textfile.Read(censusPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	} else if err == nil && (json.Unmarshal(text, &census) != nil || census.Chains == nil) {
+		return nil, badInput("%s is not a census: name a new file", censusPath)
+	}
+	report, err := census.Audit(in.ctx, in.client, asset, chains...)
+	if err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(census)
+	if err != nil {
+		return nil, err
+	}
+	return report, durable.WriteFile(censusPath, text, 0o644)
 }
 
 func (in *Invocation) writeBooks(w io.Writer, r *books.Report) {

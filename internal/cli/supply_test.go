@@ -8,9 +8,14 @@ import (
 
 func assetSteps(u *user) {
 	before := runJSON[books.Report](u, 0, "supply")
+	u.run(0, "supply --census unit.json")
 	u.run(0, "keys new gil")
 	u.run(0, "faucet gil")
 	require.Equal(u, before.Found, runJSON[books.Report](u, 0, "supply").Found, "an account that is newer than the genesis counts too")
+	require.Equal(u, before.Found, runJSON[books.Report](u, 0, "supply --census unit.json").Found)
+	u.run(exitBadInput, "supply usd@2 --census unit.json", "another network or asset")
+	u.write("notes.json", "{}")
+	u.run(exitBadInput, "supply --census notes.json", "not a census")
 
 	u.run(exitBadInput, "supply usd@2", "no asset usd@2")
 	u.run(exitBadInput, "supply USD", "named as usd@2")
