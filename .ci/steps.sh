@@ -74,15 +74,20 @@ build() {
 	go build -o bin/ ./cmd/harborline-bench
 }
 
-lint() {
+lint() { side_by_side lint_go lint_node; }
+
+lint_go() {
 	go mod tidy -diff
 	bin/golangci-lint run --timeout 10m ./...
 	GOOS=darwin GOARCH=arm64 go build ./...
+	go -C evm mod tidy -diff
+	(cd evm && ../bin/golangci-lint run --timeout 10m ./...)
+}
+
+lint_node() {
 	npm --prefix clients/typescript run lint
 	npm --prefix clients/typescript run build # the checker's linter needs its types
 	npm --prefix checker run lint
-	go -C evm mod tidy -diff
-	(cd evm && ../bin/golangci-lint run --timeout 10m ./...)
 	npm --prefix evm/viem run lint
 	npm --prefix evm/contracts run build
 	git diff --exit-code evm/contracts/compiled
