@@ -232,11 +232,12 @@ func TestAPageWithAGapOrAChangeIsRefused(t *testing.T) {
 	page, err := w.Page(1, slot)
 	require.NoError(t, err)
 	require.Greater(t, len(page.Found.Slices), 4)
+	reported := slices.IndexFunc(page.Found.Slices, func(s wire.ProvenSlice) bool { return len(s.Slice.Reports) > 0 })
 	for name, spoil := range map[string]func(s []wire.ProvenSlice) []wire.ProvenSlice{
 		"empty":         func([]wire.ProvenSlice) []wire.ProvenSlice { return nil },
 		"too early":     func(s []wire.ProvenSlice) []wire.ProvenSlice { return s[1:] },
 		"a gap":         func(s []wire.ProvenSlice) []wire.ProvenSlice { return append(s[:1], s[2:]...) },
-		"no verdicts":   func(s []wire.ProvenSlice) []wire.ProvenSlice { s[1].Slice.Reports = nil; return s },
+		"no verdicts":   func(s []wire.ProvenSlice) []wire.ProvenSlice { s[reported].Slice.Reports = nil; return s },
 		"another time":  func(s []wire.ProvenSlice) []wire.ProvenSlice { s[1].Header.Time--; return s },
 		"not final":     func(s []wire.ProvenSlice) []wire.ProvenSlice { s[0].Finality.Votes = nil; return s },
 		"another chain": func(s []wire.ProvenSlice) []wire.ProvenSlice { s[1].Topic = 2; return s },
