@@ -132,6 +132,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Fixtures of the stored formats](fixtures.md)
 - [Versions of the rules, and a bound on reports](rules-versions.md)
 - [Version 2 was pinned before any fix](pinning-version-2.md)
+- [Freezing version 4](freezing-version-4.md)
 - [Old rules leave the live code, and execution gets three seams](frozen-rules.md)
 - [The formats of version 4](formats-of-version-4.md)
 - [Clients that outlive a version of the rules](clients-that-outlive-rules.md)

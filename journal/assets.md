@@ -62,7 +62,7 @@ second run was within 0.7 ms of each.
 | a payment from the home to another chain | 10.8 ms | 14.2 ms |
 
 Minting for 49,920 new accounts took 3.3 and 3.5 s. The audit took 80 ms with some 50 accounts, and 0.8 and 0.9 s with 51,892. It exists in Go and on the command line, and
-TypeScript has only the check by counters. Its time follows the chains' whole histories, so it will be slow on a busy chain that is old.
+TypeScript has only the check by counters. Its time follows the chains' whole histories, so it will be slow on a busy chain that is old. `--census` now keeps the accounts between runs.
 
 A freeze needs its target's counter to itself, so I feared that a stream of the target's bundles would keep it out. Against 32 of those in flight at all times, six freezes of six
 committed, in 15 to 38 ms.

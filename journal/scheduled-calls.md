@@ -23,6 +23,23 @@ index by time as those writes become final. The index is the tree of ordered tab
 It leaves the state as its call starts. The other way, in which the call deletes it, would repeat a call that fails for ever. A call that aborts for a cause other than its own
 refusal is put back for 2 s later.
 
+## Taking turns
+
+At first due calls started in the order of their times. A slot may have room for only one heavy call, so one account's backlog of 200 could delay any later call by 200 slots.
+
+| option | result |
+|---|---|
+| Bound what an account may schedule | Not built. Keys are free, and a market's operator has good reason to schedule thousands |
+| Accounts take turns | Not built. One account is harmless, but 100 keys would still delay a call by 100 slots |
+| **Turns, and one in three goes to the account that came due last** | Chosen. Beside 100 accounts' heavy backlogs a call is made within 3 slots, and beside one account's 4,000 light ones within 1 |
+
+Many keys can still delay a call by scheduling for both before and after it, again and again. A chain does not know callers, so only sponsors bound that.
+
+A scheduled call that schedules another must not escape its account's turn. So its signer carries 8 bytes of that account, and no field was added to a call. They are not the first 8, by
+which history indexes accounts. The price of turns is that two accounts' calls which are due in one slot start in any order.
+
+The simulator schedules calls in one seed of five, and caught both bugs that were planted for it in the second such seed. One round of the checker's faults judged 187 of them.
+
 ## What went wrong
 
 - The seeded test with lost reports found an appointment that never rang. A slot without a slice had made it final. Starting due calls then updated the index, and so hid from the end of

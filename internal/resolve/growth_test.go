@@ -11,6 +11,8 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/resolve/versioned"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -215,4 +217,14 @@ func (l *lone) committed() (count int) {
 		}
 	}
 	return count
+}
+
+func TestOnlyVersionsThatRanBeforeTheCapOnKeysAreSparedIt(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 1, Storage: 1, Gateways: 1, Chains: 1, Executors: 1}, func(g *wire.Genesis) {
+		g.Version, g.Chains[0].AppVersion = 3, 1
+		g.Chains[0].Upgrades = []wire.Upgrade{{Slot: 5, Version: 2}, {Slot: 20, Version: 3}, {Slot: 30, Version: 1}}
+	}).Amended(wire.Amendment{Slot: 10, Change: wire.SwitchTo(4)})
+	for slot, want := range map[wire.Slot]resolve.KeyCap{15: resolve.CapInHugeState, 20: resolve.CapInLargeState, 30: resolve.CapInHugeState} {
+		require.Equal(t, want, versioned.ConfigFor(n, 1, slot, nil).KeyCap, "slot %d", slot)
+	}
 }

@@ -12,18 +12,15 @@ owner has listed it since. `new-key` makes another key if an owner has listed th
 
 **Rejected.** A signature by each new executor's key. It would change the signed bytes of every chain's change, and its commands.
 
-**Left.** An owner who learns a key before its change is admitted can still get that change refused. The admins then make another. Letting the
-admins' change win would give one key two seats, while links and folders find a node's seat by its key. It would also let admins seat a key whose secret an
-owner really has. Neither was built.
+**The refusal.** An owner who learned a key before its change was admitted could still get that change refused. Under version 4, no owner may list a new key that starts
+with `5ea`, and `new-key` and `keygen --genesis` draw keys until one does. That takes 4,096 tries on average.
 
-We looked again for a fix under version 3, and built none. All of this is reasoned:
+We had rejected this once, since `keygen` does not know a key's role. But it knows enough: an executor's folder for a running network has its chain's genesis data, or is shared.
+Executors that already have such a key keep it. One in 4,096 of the folders that an earlier release made, and that have no seat yet, must be made again.
 
 | option | why not |
 |---|---|
-| a new executor's key signs, in the entry or among the approvals | the log cannot tell this theft from an honest owner who lists `KEY@HOST:PORT` as both releases tell them to, so it would refuse those too |
-| the admins' change wins if the new key approves it | the node's machine must then sign each change, which is more work than making another key. And the key still has two seats |
-| keys of shared nodes come from a class that executors may not use | `keygen` does not know a key's role, and some keys that exist would fall in that class |
+| a new executor's key signs, in the entry or among the approvals | the log cannot tell this theft from an honest owner who lists `KEY@HOST:PORT` as the releases tell them to, so it would refuse those too |
+| the admins' change wins | one key would have two seats, while links and folders find a node's seat by its key |
 
-Each refusal costs the owner one of its chain's 100 unaided changes, and shows who did it.
-
-**Test.** `TestAnOwnerWhoListsANodesKeysChangesNothingForIt`. `TestAnOwnerWhoLearnsANextKeyCannotGetItsChangeRefused` is expected to fail.
+**Tests.** `TestAnOwnerWhoListsANodesKeysChangesNothingForIt`, `TestAnOwnerWhoLearnsANextKeyCannotGetItsChangeRefused`.
