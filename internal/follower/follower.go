@@ -76,6 +76,8 @@ type Follower struct {
 	head   wire.Slot
 	time   wire.Time
 	gap    time.Duration // between slots, on average since the delivery before
+	// reportLag is how many slots the chain's last report has missed, up to those that a prompt one may.
+	reportLag wire.Slot
 
 	inRow    bool // the last two deliveries were of consecutive slots
 	batched  bool // the last delivery had batches
@@ -236,10 +238,11 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	f.settleHints(&p.Header)
 	f.inRow = p.Header.Slot == f.head+1
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
+	f.noteReportLag(p)
 	least := minPatience
 	if !f.Wide() { // far apart, slots are never stretched
 		least += patientStretches * params.StretchOf(params.IntervalOf(gap, f.batched && f.inRow))
-		least += time.Duration(f.reportLag(p)) * params.SlotInterval()
+		least += time.Duration(f.reportLag) * params.SlotInterval() // verdicts take as long
 	}
 	f.patience = max(f.patience-f.patience/16, least)
 	f.gap, f.batched = gap, len(p.Slice.Batches) > 0
@@ -274,15 +277,12 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	}
 }
 
-// reportLag is how many slots the chain's last report in a slice has missed, up to those that a prompt one may take. A chain that waits
-// for verdicts may hear nothing for so many.
-func (f *Follower) reportLag(p *wire.ProvenSlice) (missed wire.Slot) {
+func (f *Follower) noteReportLag(p *wire.ProvenSlice) {
 	for i := range p.Slice.Reports {
 		if r := &p.Slice.Reports[i]; r.Chain == f.opts.Topic {
-			missed = min(p.Header.Slot-r.Slot, ledger.ReportSlots) - 1
+			f.reportLag = min(p.Header.Slot-r.Slot, ledger.ReportSlots) - 1
 		}
 	}
-	return missed
 }
 
 // gains reports whether the source keeps the follower up to date, or is bringing it there quickly.

@@ -51,10 +51,13 @@ func (f *Follower) Leader() wire.NodeID {
 	return f.Source()
 }
 
-// SecondLeader returns the leader after Leader, if a share should go there too. Slots that come sooner than their interval
-// overlap, so the next may have been proposed already.
+// SecondLeader returns the leader after the next, if a share should go there too. The next may have proposed already, if slots come sooner
+// than their interval or the chain's last report missed a slot. The share then need not wait for a relay.
 func (f *Follower) SecondLeader() (_ wire.NodeID, needed bool) {
-	return f.leaderIn(2 + len(f.shown)), f.inTurn() && f.gap < f.cfg.Network.Params.SlotInterval()*2/3
+	n, second := f.cfg.Network, f.leaderIn(2+len(f.shown))
+	hastened := f.inTurn() && f.gap < n.Params.SlotInterval()*2/3
+	late := f.reportLag > 0 && !f.Wide() && n.ExecutorProcesses() <= mostDirectExecutors && !f.cfg.Crowded()
+	return second, (hastened || late) && second != f.Leader()
 }
 
 // Leaders is where a new certificate should go: to the next few leaders while slots come at full pace, and otherwise
