@@ -369,6 +369,11 @@ func (r *replicator) EndTurn() time.Time {
 	r.checkpointer.EndTurn()
 	signerAt := r.signer.endTurn(now)
 	r.steerFollower(now)
+	if !more.IsZero() && r.runner.LargeNext() { // all parts have had the replica, and the calls need not wait for the links too
+		if _, err := r.runSlots(now); err != nil {
+			r.Stop(err)
+		}
+	}
 	return timing.Earliest(more, aheadAt, fetchAt, answerAt, signerAt)
 }
 

@@ -33,7 +33,8 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 
 // Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
 func (c *Chain) Snapshot() []byte {
-	return codec.Encode(&snapshot{
+	const itemBytes = 256 // besides those that the backlog counts
+	return codec.Append(make([]byte, 0, c.backlogBytes+itemBytes*len(c.items)), &snapshot{
 		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition), c.closed, c.gas, c.alarm,
 	})
 }

@@ -76,14 +76,20 @@ func (r *Runner) isLarge(in *resolve.Input) bool {
 	if r.cfg.Speculator.Expects(entriesOf(in)) >= largeSlot*entryCost {
 		return true
 	}
-	if r.cfg.Network.RunsEVM(r.cfg.Self.Chain) { // where a verdict may give a costly leg its turn
-		calls := entriesOf(in)
-		for i := range in.Reports {
-			calls += len(in.Reports[i].Verdicts)
-		}
-		return calls >= cmp.Or(r.cfg.LargeSlot, largeEVMSlot)
+	calls, large := entriesOf(in), largeSlot
+	for i := range in.Reports { // a verdict may give a leg its turn, or make many calls final
+		calls += len(in.Reports[i].Verdicts)
 	}
-	return entriesOf(in) >= cmp.Or(r.cfg.LargeSlot, largeSlot)
+	if r.cfg.Network.RunsEVM(r.cfg.Self.Chain) {
+		large = largeEVMSlot
+	}
+	return calls >= cmp.Or(r.cfg.LargeSlot, large)
+}
+
+// LargeNext reports whether the oldest queued slot has yet to begin, and would run beside the events.
+func (r *Runner) LargeNext() bool {
+	next := r.queue.Next()
+	return next != nil && !r.Busy() && r.isLarge(next)
 }
 
 // OnDisk reports whether the state is. No event may then run a call or compute a root.
