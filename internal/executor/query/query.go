@@ -36,7 +36,7 @@ type Replica interface {
 	WhenFinal(event func())
 	// MarkAt returns the last change of the root up to a final and recent slot.
 	MarkAt(wire.Slot) (history.Mark, bool)
-	// TimeOf returns the time of a final slot, if that changed the root and its time is known.
+	// TimeOf returns the time of a slot that the chain has stepped, if that is known.
 	TimeOf(wire.Slot) (wire.Time, bool)
 	// HeldAt reports whether the state after a final slot is known to have been the chain's at a time.
 	HeldAt(wire.Slot, wire.Time) bool

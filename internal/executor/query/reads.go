@@ -30,7 +30,7 @@ type readKey struct {
 type caller struct {
 	allowance
 	key     readKey // with Caller in place of the request
-	due     []*read // whose slots are final, oldest first
+	due     []*read // whose slots can be read, oldest first
 	running int     // reads in rounds
 }
 
@@ -39,7 +39,7 @@ type reads struct {
 	*base
 	open       map[readKey]*read
 	byGateway  map[uint8]int
-	early      []*read // whose slots are not final, or wait for their time
+	early      []*read // whose slots cannot be read yet, or wait for their time
 	dates      dates
 	callers    []*caller
 	byKey      map[readKey]*caller
@@ -115,11 +115,12 @@ func (s *reads) endTurn(now time.Time) (deadline time.Time) {
 	return timing.Earliest(deadline, s.sweep)
 }
 
-// queueDue gives the reads whose slots are final to their callers. It returns when to ask again for a slot's time.
+// queueDue gives the reads whose slots are final to their callers. One that was asked ahead needs only a slot that has run, so its
+// query does not hold up that slot's outcomes. It returns when to ask again for a slot's time.
 func (s *reads) queueDue(now time.Time) (deadline time.Time) {
-	final := s.replica.Final()
+	final, ran := s.replica.Final(), s.replica.Ran()
 	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
-		if r.Slot > final {
+		if r.Slot > ran || (r.Slot > final && !r.Ahead) {
 			return false
 		}
 		if r.Ahead {
@@ -321,21 +322,31 @@ func (s *reads) endRound(r *round) {
 		}
 		c.due = append(back, c.due...)
 	}
-	var now, later []answer // a provisional reading's slot may not have its root yet
+	var now, later []*query // a reading's slot may not be final yet
 	for i := range r.queries[:r.ran] {
 		q := &r.queries[i]
 		if q.Status == wire.ReadServed && !s.replica.Keeps(q.Reading.Slot) { // slots have run meanwhile
 			q.answer = q.asked.refusal(wire.ReadTooOld)
 		}
-		if s.close(q.asked); q.Reading.Slot <= s.replica.Final() {
-			now = append(now, q.answer)
+		if q.Reading.Slot <= s.replica.Final() {
+			now = append(now, q)
 		} else {
-			later = append(later, q.answer)
+			later = append(later, q)
 		}
 	}
-	if s.send(now); len(later) > 0 {
-		s.replica.WhenFinal(func() { s.send(later) })
+	if s.answer(now); len(later) > 0 {
+		s.replica.WhenFinal(func() { s.answer(later) })
 	}
+}
+
+// answer closes the reads only now, so that their limit also bounds those that wait for a disk.
+func (s *reads) answer(queries []*query) {
+	answers := make([]answer, len(queries))
+	for i, q := range queries {
+		s.close(q.asked)
+		answers[i] = q.answer
+	}
+	s.send(answers)
 }
 
 // charge divides one allowance among the callers that are using theirs up. A round that had to be stopped is charged

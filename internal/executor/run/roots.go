@@ -81,8 +81,12 @@ func (r *Runner) MarkAt(slot wire.Slot) (history.Mark, bool) {
 	return r.roots.marks[count-1].Mark, true
 }
 
-// TimeOf returns the time of a final and recent slot, if that changed the root and its time is known.
+// TimeOf returns the time of a recent slot that the chain has stepped, if that is known.
 func (r *Runner) TimeOf(slot wire.Slot) (wire.Time, bool) {
+	if count := r.roots.slotsUpTo(slot); count > 0 {
+		s := r.roots.slots[count-1]
+		return s.latest, s.Slot == slot && s.earliest == s.latest
+	}
 	count := r.roots.marksUpTo(slot)
 	if count == 0 {
 		return 0, false
