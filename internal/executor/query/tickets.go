@@ -20,6 +20,8 @@ const (
 	// A key has room for firstTickets until outcomes show how many it serves within the patience. With leastTickets one leg is
 	// always ready for the next round, and mostTickets fill half of the places at a contended chain's key.
 	firstTickets, leastTickets, mostTickets = 4, 2, 48
+	// On an EVM chain, each leg that waits takes its whole limit from the budget of gas in every round.
+	mostEVMTickets = 16
 	// A ticket lapses so long after it was asked for, in case its gateway has gone.
 	ticketLife = 3 * wire.TicketWait
 	// All legs whose keys are unknown count as writing unknownKey.
@@ -36,12 +38,12 @@ type ticketKey struct {
 // keyRoom lasts for as long as a ticket needs it.
 type keyRoom struct {
 	ticketKey
-	users, writers, granted, limit int
+	users, writers, granted, limit, most int
 }
 
 // learn takes the slots from a leg's place to its outcome, and how many tickets were out when it got its own.
 func (k *keyRoom) learn(out int, slots, patience wire.Slot, cause wire.Cause) {
-	served := min(max(out*int(patience)/int(max(slots, 1)), leastTickets), mostTickets)
+	served := min(max(out*int(patience)/int(max(slots, 1)), leastTickets), k.most)
 	switch {
 	case cause == wire.Busy:
 		k.limit = max(k.limit/2, leastTickets)
@@ -208,7 +210,10 @@ func (s *tickets) write(t *ticket, key uint64) {
 func (s *tickets) use(t *ticket, key ticketKey, writes bool) {
 	room := s.rooms[key]
 	if room == nil {
-		room = &keyRoom{ticketKey: key, limit: firstTickets}
+		room = &keyRoom{ticketKey: key, limit: firstTickets, most: mostTickets}
+		if s.Network.RunsEVM(s.Self.Chain) {
+			room.most = mostEVMTickets
+		}
 		if key.signer != (sig.PublicKey{}) { // whoever comes first must not take all
 			room.limit = leastTickets
 		}
