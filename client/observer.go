@@ -89,7 +89,11 @@ func fromObserver(err error) *Error {
 	if r := refusalSent(err); Code(r.GetCode()) == CodeRolledBack {
 		return &Error{Code: CodeRolledBack, Message: r.GetMessage(), Rollback: &Rollback{Kept: Slot(r.GetKeptSlot()), Cursor: r.GetCursor()}}
 	}
-	return fromCall(err)
+	e := fromCall(err)
+	if refusalIn(err) == nil {
+		e.Message = "the observer does not answer: " + err.Error()
+	}
+	return e
 }
 
 func garbled(err error) *Error {

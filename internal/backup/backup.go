@@ -120,8 +120,9 @@ func below(dir, path string) string {
 }
 
 // findNodes returns the nodes in dir that have a seat, in the order of copying. It also returns the folders that belong
-// to no other folder's copy: those of nodes and archives.
+// to no other folder's copy: those of nodes, archives and observers.
 func findNodes(dir string) (nodes []*layout.Folder, apart []string, _ error) {
+	apart = []string{layout.ObserversDir(dir)}
 	for _, nodeDir := range nodeDirs(dir, nodeDepth) {
 		apart = append(apart, nodeDir)
 		f, err := layout.Read(nodeDir)

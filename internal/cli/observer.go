@@ -153,11 +153,12 @@ func (in *Invocation) printChanges(part *client.StateChanges) error {
 	return in.Print(v, func(w io.Writer) {
 		if v.Restart {
 			fmt.Fprintln(w, "The whole state follows.")
-		} else if v.Cursor != "" && len(v.Entries) > 0 {
-			fmt.Fprintf(w, "slot %d\n", v.Slot)
 		}
 		for _, e := range v.Entries {
 			fmt.Fprintf(w, "  %-10s %s: %s\n", safe(e.Table), show(e.Key, e.RawKey), show(e.Value, e.RawValue))
+		}
+		if v.Cursor != "" && len(v.Entries) > 0 {
+			fmt.Fprintf(w, "as of slot %d\n", v.Slot)
 		}
 	})
 }

@@ -15,11 +15,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	// An observer asks for the executors' roots every compareEvery. The slot is a multiple of compareSlots, so that a gateway
-	// can give all observers the same answers.
-	compareEvery, compareSlots = 500 * time.Millisecond, 8
-)
+// compareEvery is how often an observer asks for the executors' roots.
+const compareEvery = 500 * time.Millisecond
 
 // Audience is told in events how far an observer has come.
 type Audience interface {
@@ -115,7 +112,7 @@ func (s *seatless) endTurn(now time.Time) time.Time {
 		if s.toCompare != 0 && !s.of.runner.Behind() { // or the executors may have forgotten that root
 			s.Send(&wire.AskSignedRoot{Slot: s.toCompare}, s.Network.Executors(s.Self.Chain).Nodes...)
 		}
-		s.comparedAt, s.toCompare = now, final-final%compareSlots
+		s.comparedAt, s.toCompare = now, final-final%wire.ComparedSlots
 	}
 	return time.Time{}
 }

@@ -15,6 +15,9 @@ const (
 	EnvGenesis = "HARBORLINE_GENESIS"
 )
 
+// ObserversDir is where the observers beside a network's genesis file have their folders, unless they are given others.
+func ObserversDir(dir string) string { return filepath.Join(dir, "observers") }
+
 // DefaultDir is the local network's folder where no flag names one.
 func DefaultDir() string { return cmp.Or(os.Getenv(EnvDir), NearestDir()) }
 

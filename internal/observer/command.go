@@ -119,7 +119,7 @@ func (p *place) connect(ctx context.Context, cmd *cobra.Command, chains ...strin
 }
 
 func (p *place) folderOf(chain string) string {
-	return cmp.Or(p.folder, filepath.Join(filepath.Dir(p.genesis), "observers", chain))
+	return cmp.Or(p.folder, filepath.Join(layout.ObserversDir(filepath.Dir(p.genesis)), chain))
 }
 
 // subject fails unless the program can run a chain. It may start the process again.

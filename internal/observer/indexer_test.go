@@ -175,3 +175,25 @@ func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
 	w.requireExact(d)
 	require.Empty(t, w.read(o, client.ReadOptions{}, "lost"))
 }
+
+func TestObserversAndTheIndexerGoOnFromANamedCheckpoint(t *testing.T) {
+	w := newWorld(t)
+	d, o := newDatabase(t), w.observe("")
+	w.start("index --observer " + o.url + " --database " + d.url)
+	w.call("put", note{"1", "before"})
+	saver := w.net.Node("executor:notes:0")
+	require.Eventually(t, func() bool {
+		roots, err := w.client.Roots(t.Context(), "notes", 0, 1, 1)
+		return err == nil && len(roots.Roots) > 0
+	}, patience, tick)
+	require.NoError(t, saver.Stop())
+	w.call("put", note{"2", "between"})
+	w.requireExact(d)
+	w.run(0, "chain checkpoint --new-results "+saver.Dir)
+	require.NoError(t, saver.Start())
+	last := w.call("put", note{"1", "after"})
+	d.await("SELECT (redone > 0)::text FROM notes.positions WHERE feed = 'outcomes'", "true")
+	w.requireExact(d)
+	require.Equal(t, "after", w.read(w.observe("--folder "+t.TempDir()), client.ReadOptions{AtLeast: last.Slot}, "1"))
+	require.Contains(t, w.run(0, "replay "+last.ID.String()), `"before"} -> {"name":"1","text":"after"}`)
+}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -195,8 +196,8 @@ func conclude(ctx context.Context, c *subject, began *wire.Network, reason error
 	case len(c.Network.Redos(c.ID, 0)) != len(began.Redos(c.ID, 0)):
 		return errAgain
 	case differs:
-		return fmt.Errorf("%w\nCheck that it runs the very program that they do. Then delete %s, and start it again.\nThe difference: %w",
-			ErrDiffers, c.dir, reason)
+		return fmt.Errorf("%w\nCheck that it runs the very program that they do. Then delete %s, and start it again.\nThe difference: %s",
+			ErrDiffers, c.dir, strings.TrimSuffix(reason.Error(), "; "+replica.DivergedAdvice))
 	}
 	return reason
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -19,6 +23,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 // outcomesUpTo collects a chain's whole history from a Follow.
@@ -209,4 +216,40 @@ func TestAStateOnDiskIsSentWholeAndReplayed(t *testing.T) {
 	require.Contains(t, entries[`notes "0-2"`], "later")
 	require.Contains(t, entries[`notes "199-199"`], text)
 	require.Contains(t, w.run(0, "replay "+last.ID.String(), littleMemory), text+`"} -> {"name":"0-2","text":"later"}`)
+}
+
+func TestAGatewayRefusesWhatNoObserverAsksAndKeepsRoomForOthers(t *testing.T) {
+	w := newWorld(t)
+	slot, ctx := uint64(w.call("put", note{"a", "one"}).Slot), t.Context()
+	caller := func(address string) harborlinev1connect.RelayServiceClient {
+		transport := &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}}).DialContext}
+		t.Cleanup(transport.CloseIdleConnections)
+		return harborlinev1connect.NewRelayServiceClient(&http.Client{Transport: transport}, w.net.Network.Gateway(0).URL)
+	}
+	ask := func(by harborlinev1connect.RelayServiceClient, executor uint32, m wire.Message) error {
+		_, err := by.RelayQuestion(ctx, &pb.RelayQuestionRequest{Chain: "notes", Executor: executor, Question: wire.AppendMessage(nil, m)})
+		return err
+	}
+	greedy := caller("127.0.0.1")
+	require.ErrorContains(t, ask(greedy, 3, new(wire.AskSnapshot)), "malformed")
+	require.ErrorContains(t, ask(greedy, 0, new(wire.TakeOver)), "malformed")
+	require.ErrorContains(t, ask(greedy, 0, &wire.AskSnapshotPart{Slot: 1}), "not_found")
+	require.ErrorContains(t, ask(greedy, 0, &wire.AskSignedRoot{Slot: 1}), "not_found")
+	for places, code := range map[int]string{0: "malformed", 1: "not_found", 1025: "malformed"} {
+		_, err := greedy.RelaySections(ctx, &pb.RelaySectionsRequest{Chain: "notes", Places: slices.Repeat([]*pb.Place{{Slot: slot, Batch: 99}}, places)})
+		require.ErrorContains(t, err, code)
+	}
+	_, err := greedy.RelayLog(ctx, &pb.RelayLogRequest{Chain: "notes", AfterSlot: math.MaxUint64, UntilSlot: math.MaxUint64})
+	require.ErrorContains(t, err, "not_found")
+
+	answers := make(chan error, 100)
+	for i := range cap(answers) { // no executor answers these, so each holds its place
+		go func() { answers <- ask(greedy, 0, &wire.AskRecords{Until: 1<<40 + wire.Slot(i)}) }()
+	}
+	for range cap(answers) - 32 {
+		require.ErrorContains(t, <-answers, "overloaded")
+	}
+	if runtime.GOOS == "linux" { // where all of 127/8 is loopback
+		require.NoError(t, ask(caller("127.0.0.2"), 0, new(wire.AskGenesisPiece)))
+	}
 }

@@ -60,10 +60,19 @@ func (g *Guests) serveNext() {
 			question := asker.questions[0]
 			g.serving, asker.questions = true, asker.questions[1:]
 			g.answer(asker, question)
-			g.rest(asker, 0)
+			g.rest(asker, leastCost(question))
 			return
 		}
 	}
+}
+
+// leastCost is what it takes to send a piece of history, which may be in memory already.
+func leastCost(question wire.Message) time.Duration {
+	const byteCost = 4 * time.Nanosecond
+	if m, ok := question.(*wire.AskRecords); ok {
+		return time.Duration(min(m.Length, maxPieceBytes)) * byteCost
+	}
+	return 0
 }
 
 func (g *Guests) rest(asker *guest, took time.Duration) {

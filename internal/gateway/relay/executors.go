@@ -14,6 +14,7 @@ const (
 	answerLife                     = 5 * time.Second
 	answersAtOnce, keptAnswerBytes = 1 << 20, 64 << 20
 	keptRootBytes                  = 2 << 20
+	signedSlots                    = 4096
 	// An executor has one snapshot on offer for a gateway, so all its observers take that one. It is given to newcomers until it has
 	// been unused for offerIdle, and for at most offerLife and what it takes to send at leastOfferRate bytes a second.
 	offerIdle, offerLife, leastOfferRate = 5 * time.Second, 30 * time.Second, 1 << 20
@@ -21,6 +22,7 @@ const (
 
 var (
 	errSilentExecutor = refusal.New(refusal.Unavailable, "the executor does not answer, or does not have that").After(time.Second)
+	errNoRoot         = refusal.New(refusal.NotFound, "roots are given only for snapshots, and for one in %d of the recent slots", wire.ComparedSlots)
 	errNoOffer        = refusal.New(refusal.NotFound, "that is no part of the snapshot that is on offer")
 )
 
@@ -152,10 +154,17 @@ func (s *Service) fromOffers(to wire.NodeID, m wire.Message) ([]byte, *refusal.E
 		}
 		o.used = s.cfg.Now()
 	case *wire.AskSignedRoot:
+		// Each root costs an executor a signature, so there are few to be had.
+		allowed := m.Slot%wire.ComparedSlots == 0 && m.Slot <= s.newest() && s.newest()-m.Slot < signedSlots
 		for _, seat := range s.cfg.Network.Executors(to.Chain).Nodes {
-			if o := s.offerOf(seat); o != nil && o.Slot == m.Slot && o.roots[to.Index] != nil {
-				return *o.roots[to.Index], nil
+			if o := s.offers[seat]; o != nil && o.Slot == m.Slot {
+				if allowed = true; o.roots[to.Index] != nil {
+					return *o.roots[to.Index], nil
+				}
 			}
+		}
+		if !allowed {
+			return nil, errNoRoot
 		}
 	}
 	return nil, nil
