@@ -46,7 +46,7 @@ const caughtUp, pause = 100 * time.Millisecond, 4 * time.Second
 
 var (
 	rate    = flag.Int("rate", 25_000, "calls a second")
-	seconds = flag.Int("seconds", 24, "of load")
+	seconds = flag.Int("seconds", 28, "of load")
 	bin     = flag.String("bin", "bin", "the folder of the programs")
 )
 
@@ -68,7 +68,7 @@ func observe(ctx context.Context, genesis, chain, folder string) *observer {
 	listen, admin := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
 	cmd := exec.CommandContext(ctx, filepath.Join(*bin, "harborline"), "observe", chain, "--genesis", genesis, "--folder", folder,
 		"--listen", listen, "--admin", admin, "--supervised")
-	cmd.Stderr = os.Stderr
+	cmd.Stderr = must(os.Create(folder + ".log"))
 	must(cmd.StdinPipe())
 	must(cmd, cmd.Start())
 	go func() { _ = cmd.Wait() }()
@@ -141,7 +141,7 @@ func (o *observer) serveReads(ctx context.Context, chain string) {
 
 func main() {
 	flag.Parse()
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(2**seconds)*time.Second)
 	dir := must(os.MkdirTemp("", "observer-speed-"))
 	defer os.RemoveAll(dir)
 	defer cancel()
@@ -155,15 +155,18 @@ func main() {
 		found = slices.Concat(must(filepath.Glob(dir+"/*/genesis.json")), must(filepath.Glob(dir+"/*/*/genesis.json")))
 	}
 	chain := must(client.LoadNetwork(found[0])).Chain(1).Name
+	began := time.Now()
 	o := observe(ctx, found[0], chain, filepath.Join(dir, "first"))
 	for o.awaitPresent(ctx); o.calls(ctx) < float64(*rate); {
 		time.Sleep(100 * time.Millisecond)
 	}
+	fmt.Printf("measuring from %.1f s on\n", time.Since(began).Seconds())
 	o.keepUp(ctx, "keeping up", 7*time.Second)
 	o.catchUp(ctx)
 	o.serveReads(ctx, chain)
-	began := time.Now()
+	began = time.Now()
 	observe(ctx, found[0], chain, filepath.Join(dir, "second")).awaitPresent(ctx)
 	fmt.Printf("a new observer: caught up in %.2f s\n", time.Since(began).Seconds())
+	fmt.Printf("%.300s", must(os.ReadFile(filepath.Join(dir, "second.log"))))
 	must(bench, bench.Wait())
 }
