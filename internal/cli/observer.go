@@ -80,7 +80,7 @@ func observable(cmd *cobra.Command, byDefault string, run func(in *Invocation, a
 		if err = run(in, args); client.CodeOf(err) == client.CodeUnavailable {
 			return &failure{
 				Code: string(client.CodeUnavailable), Retryable: true, exit: exitUnavailable,
-				Message: err.Error() + "\nIs the observer at " + *url + " running? One is started with: harborline observe CHAIN",
+				Message: err.Error() + "\nIs the observer at " + *url + " running, and can it reach the network? One is started with: harborline observe CHAIN",
 			}
 		}
 		return err

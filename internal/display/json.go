@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"unicode"
 	"unicode/utf16"
 )
@@ -14,6 +15,10 @@ import (
 func WriteJSON(w io.Writer, value any) error {
 	var plain, escaped bytes.Buffer
 	if err := EncodeJSON(&plain, value); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(plain.Bytes(), func(b byte) bool { return b > '~' }) { // the encoder has escaped those below a space
+		_, err := plain.WriteTo(w)
 		return err
 	}
 	for _, r := range plain.String() {
