@@ -94,6 +94,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [One paced stream to each gateway](client-stream.md)
 - [When the client leaves a gateway](client-failover.md)
 - [One kind of spare, and gateways that stutter](spares.md)
+- [Observers](observers.md)
 - [Judging statements by current keys](current-keys.md)
 - [Proving that a bundle did not commit](proven-aborts.md)
 - [A TypeScript client that verifies](typescript-client.md)

@@ -60,7 +60,7 @@ func TestTheExamplesWorkAsWritten(t *testing.T) {
 	r := newReader(t)
 	r.run(`go build -C "$ROOT" -o "$SHELF/harborline" ./cmd/harborline
 		export PATH=$SHELF:$PATH
-		cp -R "$ROOT"/{go.mod,go.sum,source.go,app,apps,client,executor,internal,proto,examples} .`)
+		cp -R "$ROOT"/{go.mod,go.sum,source.go,app,apps,client,executor,internal,observer,proto,examples} .`)
 	r.start("harborline up")
 	r.follow(pool, "")
 	r.follow(lend, "")

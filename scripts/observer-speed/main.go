@@ -46,7 +46,7 @@ const caughtUp, pause = 100 * time.Millisecond, 4 * time.Second
 
 var (
 	rate    = flag.Int("rate", 25_000, "calls a second")
-	seconds = flag.Int("seconds", 28, "of load")
+	seconds = flag.Int("seconds", 45, "of load")
 	bin     = flag.String("bin", "bin", "the folder of the programs")
 )
 
