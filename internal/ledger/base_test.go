@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/pinned"
 	"harborline.example/harborline/internal/sequencer/pool/pooltest"
 	"harborline.example/harborline/internal/wire"
 )
@@ -43,4 +44,16 @@ func TestSequencersWhoseOldBucketsDifferAgreeOnEveryBase(t *testing.T) {
 	replayed.Next()
 	stored.Next()
 	require.Equal(t, codec.Encode(replayed.State), codec.Encode(stored.State))
+}
+
+// The state has the hash of its block, which covers the slices, the lagging chains and the bases.
+func TestFourthRulesKeepTheirStates(t *testing.T) {
+	l, sum := pooltest.New(t, metered), pinned.Sum(t)
+	for i := range uint64(10 * ledger.PageSlots) {
+		if i < 2*ledger.PageSlots {
+			l.Submit(l.Certificate(wire.Lane{}, i, 1000, 1, 2))
+		}
+		l.Next()
+		sum.Write(codec.Encode(l.State))
+	}
 }
