@@ -50,7 +50,7 @@ func (n *Node) foldIfDue() {
 		return
 	}
 	f := &fold{checkpoint: k.checkpoint, onDisk: onDisk, open: onDisk, until: k.complete}
-	f.settled = k.complete == k.checkpoint.Head && !k.checkpoint.reindexing() && n.sure()
+	f.settled = k.complete == k.checkpoint.Head && !k.checkpoint.reindexing() && n.oldReceiptsExpired()
 	b.busy = true
 	n.readIndex(func(x *index) error {
 		if err := f.collect(x); err != nil {

@@ -23,7 +23,7 @@ type gateway struct {
 func (n *Node) awaitedGateways() (awaited []wire.NodeID) {
 	network, s, life := n.cfg.Network, &n.standing, wire.GrantedLife(n.cfg.Network.Params)
 	// Only a gateway that lies gives its batches a longer life, and that one can as well deny them.
-	if s.placed && n.follower.Head() >= min(s.sure, s.target+life+life/leadShare) {
+	if s.placed && n.follower.Head() >= min(s.oldReceiptsUntil, s.target+life+life/leadShare) {
 		return nil
 	}
 	ids := network.Gateways().Nodes
@@ -38,8 +38,8 @@ func (n *Node) awaitedGateways() (awaited []wire.NodeID) {
 	return awaited
 }
 
-// released reports whether the node has read the slot of any batch that a gateway had open at its start.
-func (n *Node) released() bool { return len(n.awaitedGateways()) == 0 }
+// openBatchesSettled reports whether the node has read the slot of any batch that a gateway had open at its start.
+func (n *Node) openBatchesSettled() bool { return len(n.awaitedGateways()) == 0 }
 
 func (n *Node) askGateways() {
 	for _, id := range n.awaitedGateways() {

@@ -39,7 +39,7 @@ func (n *Node) horizonAt(newest wire.Slot) wire.Slot {
 // known a later slot than the sequencers named, as a gateway may.
 func (n *Node) outlived() bool {
 	s, lead := &n.standing, wire.GrantedLife(n.cfg.Network.Params)/leadShare
-	return s.placed && n.follower.Head() >= min(s.sure, n.horizonAt(s.target+lead))
+	return s.placed && n.follower.Head() >= min(s.oldReceiptsUntil, n.horizonAt(s.target+lead))
 }
 
 // postpone keeps a batch that lies beyond the horizon.

@@ -9,11 +9,11 @@ import (
 
 // A node on an old disk may lack batches that it signed for and that are not ordered yet, so no certificate shows it.
 // After each start it is therefore unaccounted until their fate is known. That is so once the log has passed
-// standing.sure. It is so much sooner if the batches that enough of the others held at that time are decided,
+// standing.oldReceiptsUntil. It is so much sooner if the batches that enough of the others held at that time are decided,
 // since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
 // way to the others, and of which only its gateway can tell (gateways.go). A gateway may lie, so a node is
 // ready only once all that it may have signed for has expired (horizon.go), except at its first start (first.go).
-// One that knows of a loss does not vouch before standing.sure.
+// One that knows of a loss does not vouch before standing.oldReceiptsUntil.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
 const peerSilence = 3 * time.Second
@@ -46,8 +46,8 @@ type peer struct {
 
 // accounted reports whether the node has read the slot of any batch that it signed for before its start.
 func (n *Node) accounted() bool {
-	if s := &n.standing; n.sure() || !s.placed || n.follower.Head() < s.target {
-		return n.sure()
+	if s := &n.standing; n.oldReceiptsExpired() || !s.placed || n.follower.Head() < s.target {
+		return n.oldReceiptsExpired()
 	}
 	return n.countPeers(n.decided) >= n.enoughPeers()
 }
@@ -89,7 +89,7 @@ func (n *Node) asksPeers() bool {
 func (n *Node) seekAccount() {
 	s := &n.standing
 	waits := s.emptied || !n.cleared()
-	if asks := n.asksPeers(); asks || waits || !n.released() {
+	if asks := n.asksPeers(); asks || waits || !n.openBatchesSettled() {
 		n.askGateways()
 		if asks {
 			n.tellHoldings()
@@ -99,7 +99,7 @@ func (n *Node) seekAccount() {
 			// At the idle pace it could take minutes.
 			if waits && s.introduced {
 				n.cfg.Send(&wire.Rush{}, n.cfg.Network.Sequencers().Nodes...)
-			} else if waits || n.ticks > 2*ticksPerSecond || (n.ticks > 1 && !n.released()) {
+			} else if waits || n.ticks > 2*ticksPerSecond || (n.ticks > 1 && !n.openBatchesSettled()) {
 				n.cfg.Send(&wire.Hurry{}, n.cfg.Network.Sequencers().Nodes...)
 			}
 		}

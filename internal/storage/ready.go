@@ -32,14 +32,14 @@ func (n *Node) takesPart() bool {
 
 func (n *Node) readyOnceHeard() bool {
 	return n.takesPart() && n.accounted() &&
-		n.rebuilt() && n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
+		n.rebuilt() && n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
 }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
 // yet to be ordered.
 func (n *Node) vouches() bool {
 	return n.accounted() && !n.standing.emptied && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
-		n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations()
+		n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations()
 }
 
 func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {

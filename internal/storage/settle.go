@@ -61,23 +61,23 @@ type change struct {
 
 // round is one change of the index, and the reads that must see it.
 type round struct {
-	held, dropped []batch
-	debts         []debt
-	doubts        int
-	damages       []damage
-	unread        []archived
-	found         []located
-	changes       []change
-	life          wire.Slot // of a batch
-	marks         marks
-	sure          bool // no batch that was signed before the start can still be ordered
-	head          wire.Slot
-	headMark      follower.Mark
-	from, scrubAt disklog.Position
-	emptied       disklog.Segment // to be deleted, if not zero
-	flush         bool
-	load          *debtLoad
-	writeOffFrom  []byte // nil unless the round takes a step of a writeOff
+	held, dropped      []batch
+	debts              []debt
+	doubts             int
+	damages            []damage
+	unread             []archived
+	found              []located
+	changes            []change
+	life               wire.Slot // of a batch
+	marks              marks
+	oldReceiptsExpired bool // no batch that was signed before the start can still be ordered
+	head               wire.Slot
+	headMark           follower.Mark
+	from, scrubAt      disklog.Position
+	emptied            disklog.Segment // to be deleted, if not zero
+	flush              bool
+	load               *debtLoad
+	writeOffFrom       []byte // nil unless the round takes a step of a writeOff
 
 	writeOffNext []byte
 	damaged      int
@@ -217,7 +217,7 @@ func (n *Node) plan() *round {
 	ripe := max(n.heads[graceTicks], n.standing.rebuildTo)
 	r := &round{
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
-		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), sure: n.sure(),
+		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), oldReceiptsExpired: n.oldReceiptsExpired(),
 		headMark:     n.follower.Mark(),
 		writeOffFrom: n.nextWriteOff(),
 		changes:      k.changes, life: n.cfg.Network.Params.BatchLife,
@@ -280,7 +280,7 @@ func (n *Node) run(r *round) (err error) {
 		if err := x.flush(); err != nil {
 			return err
 		}
-		if r.wasteful, err = x.wasteful(n.log, r.sure); err != nil {
+		if r.wasteful, err = x.wasteful(n.log, r.oldReceiptsExpired); err != nil {
 			return err
 		}
 		if r.wasteful != 0 && r.wasteful == n.log.End().Segment() {
@@ -323,7 +323,7 @@ func (r *round) enter(u *update) error {
 			u.checkpoint.Unclaimed = max(u.checkpoint.Unclaimed, b.LastSlot)
 		}
 	}
-	if r.freed = r.emptied != 0 && u.checkpoint.spares(*u.usage(r.emptied.Start()), r.sure); r.freed {
+	if r.freed = r.emptied != 0 && u.checkpoint.spares(*u.usage(r.emptied.Start()), r.oldReceiptsExpired); r.freed {
 		u.forget(r.emptied)
 	}
 	if u.checkpoint.marks = r.marks; r.doubted {
@@ -331,7 +331,7 @@ func (r *round) enter(u *update) error {
 	}
 	u.checkpoint.Head, u.checkpoint.From, u.checkpoint.ScrubAt = r.head, r.from, r.scrubAt
 	u.checkpoint.HeadTime, u.checkpoint.LastSlice = r.headMark.Time, r.headMark.LastSlice
-	if r.sure && r.head != 0 { // the records of a log that was given up name later slots
+	if r.oldReceiptsExpired && r.head != 0 { // the records of a log that was given up name later slots
 		u.checkpoint.Unclaimed = min(u.checkpoint.Unclaimed, r.head)
 	}
 	return u.commit()

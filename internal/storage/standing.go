@@ -16,14 +16,14 @@ type standing struct {
 	answered []uint8
 	target   wire.Slot
 	newest   wire.Slot // that any sequencer has proven when asked
-	// sure is the last slot that could order a batch signed before the start.
-	sure wire.Slot
+	// oldReceiptsUntil is the last slot that could order a batch signed before the start.
+	oldReceiptsUntil wire.Slot
 	// rebuildTo is set once the disk turns out to be empty or old. Certificates leave out some receipts, so the
 	// node may have signed for any batch up to this slot, and needs them all to be ready.
 	rebuildTo wire.Slot
 	// unreadTo is the last slot with a batch that the node held and could not read. It needs them all to be ready.
 	unreadTo wire.Slot
-	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to sure.
+	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to oldReceiptsUntil.
 	emptied bool
 	// founding lets a new disk sign before it is placed, while all that it has seen says that the network is new too.
 	founding bool
@@ -65,8 +65,10 @@ func (n *Node) marks() marks {
 	}
 }
 
-// sure reports whether every batch that the node signed for before its start has been ordered, or has expired.
-func (n *Node) sure() bool { return n.standing.placed && n.follower.Head() >= n.standing.sure }
+// oldReceiptsExpired reports whether every batch that the node signed for before its start has been ordered, or has expired.
+func (n *Node) oldReceiptsExpired() bool {
+	return n.standing.placed && n.follower.Head() >= n.standing.oldReceiptsUntil
+}
 
 // seekPause is shorter than a tick, since sequencers that start at the same moment do not answer at once.
 const seekPause = 60 * time.Millisecond
@@ -76,7 +78,7 @@ func (n *Node) seekPlace(tries int) {
 	const mostTries = 16
 	n.askNewest()
 	n.seekAccount()
-	if (n.asksPeers() || !n.released()) && tries < mostTries {
+	if (n.asksPeers() || !n.openBatchesSettled()) && tries < mostTries {
 		n.cfg.After(seekPause, func() { n.seekPlace(tries + 1) })
 	}
 }
@@ -115,9 +117,9 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 		s.answered = append(s.answered, from.Index)
 	}
 	if len(s.answered) >= n.cfg.Network.Sequencers().Quorum {
-		s.placed, s.target, s.sure = true, s.newest, s.newest+windowLives*n.cfg.Network.Params.BatchLife
+		s.placed, s.target, s.oldReceiptsUntil = true, s.newest, s.newest+windowLives*n.cfg.Network.Params.BatchLife
 		if !n.cfg.Network.EverUsed(n.group) { // so it has signed nothing
-			s.sure = s.newest
+			s.oldReceiptsUntil = s.newest
 		}
 		life := n.cfg.Network.Params.BatchLife
 		s.first = s.first && (s.newest <= life || !n.heldSeatAt(s.newest-life))
@@ -179,7 +181,7 @@ func (n *Node) judge() {
 		}
 		s.rebuildTo, s.founding, s.stuck, s.warned = 0, false, false, false
 	}
-	s.emptied = s.emptied && !n.sure()
+	s.emptied = s.emptied && !n.oldReceiptsExpired()
 	was := s.signing && s.introduced
 	s.signing = (caughtUp || s.founding) && !n.books.broken && !n.books.checkpoint.scanning()
 	s.introduced = s.introduced || n.knownToGroup()

@@ -68,23 +68,23 @@ type Node struct {
 	trustsArchive   bool  // also with what earlier holders of the seat have put there
 	successor       bool  // its key and disk are new, so it has put nothing in its archive
 
-	intake    intake
-	gathering gathering
-	books     books
-	standing  standing
-	server    server
-	recalls   recalls
-	repairs   repairs
-	upkeep    upkeep
-	tracing   tracing
-	sweep     sweep
-	salvage   salvage
-	peers     peers
-	gateways  gateways
-	reliance  reliance
-	writeOff  writeOff
-	backfill  *backfill
-	pages     pageLog
+	intake      intake
+	gathering   gathering
+	books       books
+	standing    standing
+	server      server
+	recalls     recalls
+	repairs     repairs
+	upkeep      upkeep
+	tracing     tracing
+	sweep       sweep
+	salvage     salvage
+	peers       peers
+	gateways    gateways
+	archiveNeed archiveNeed
+	writeOff    writeOff
+	backfill    *backfill
+	pages       pageLog
 
 	listingDebts bool
 
@@ -274,7 +274,7 @@ func (n *Node) tick() {
 	n.backfillOn()
 	n.traceSuspects()
 	n.sweepOn()
-	n.reviewReliance()
+	n.reviewArchiveNeed()
 	n.salvageStep()
 	n.compact()
 	n.observe()

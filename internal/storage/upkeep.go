@@ -39,7 +39,7 @@ type upkeep struct {
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
 // before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short. Compacting
 // does not know what pages hold, so it leaves alone a segment that has been copied back from the archive.
-func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
+func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool) (disklog.Segment, error) {
 	if x.checkpoint.reindexing() || x.checkpoint.Gaps.Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
 		return 0, nil
 	}
@@ -63,7 +63,7 @@ func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
 	for _, segment := range onDisk {
 		u := usages[segment]
 		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
-		if due && segment > x.checkpoint.Folded && x.checkpoint.spares(u, sure) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
+		if due && segment > x.checkpoint.Folded && x.checkpoint.spares(u, oldReceiptsExpired) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
 			return segment, err
 		}
 	}
@@ -71,9 +71,9 @@ func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
 }
 
 // spares reports whether a segment may go once what the index holds in it is copied. One that is damaged or unknown may
-// have the last copy of any batch that is owed, or that is yet to be ordered unless the node is sure, so it stays.
-func (p *checkpoint) spares(u usage, sure bool) bool {
-	return (!u.Damaged && u != usage{}) || (sure && p.owed() == 0 && len(p.Gaps) == 0)
+// have the last copy of any batch that is owed, or that is yet to be ordered until old receipts have expired, so it stays.
+func (p *checkpoint) spares(u usage, oldReceiptsExpired bool) bool {
+	return (!u.Damaged && u != usage{}) || (oldReceiptsExpired && p.owed() == 0 && len(p.Gaps) == 0)
 }
 
 func (n *Node) flushed(r *round) {

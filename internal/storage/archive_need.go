@@ -2,12 +2,12 @@ package storage
 
 import "slices"
 
-// relianceRest is the ticks between two looks at the index.
-const relianceRest = 2 * ticksPerSecond
+// archiveNeedRest is the ticks between two looks at the index.
+const archiveNeedRest = 2 * ticksPerSecond
 
-// reliance is whether the node needs an archive that is not vouched for. It does not once its peers have supplied all
+// archiveNeed is whether the node needs an archive that is not vouched for. It does not once its peers have supplied all
 // that lay there, as when a new index has passed over it.
-type reliance struct {
+type archiveNeed struct {
 	busy      bool
 	restUntil int  // a tick
 	spared    bool // the last look found every batch on the disk
@@ -15,12 +15,12 @@ type reliance struct {
 
 // archiveHolds reports whether the archive can be taken to hold all that the index looks for there.
 func (n *Node) archiveHolds() bool {
-	return n.pagesHold() && (n.archiver.Vouches() || (n.reliance.spared && len(n.books.checkpoint.Paged) == 0))
+	return n.pagesHold() && (n.archiver.Vouches() || (n.archiveNeed.spared && len(n.books.checkpoint.Paged) == 0))
 }
 
-// reviewReliance looks for one batch that is not on the disk.
-func (n *Node) reviewReliance() {
-	r := &n.reliance
+// reviewArchiveNeed looks for one batch that is not on the disk.
+func (n *Node) reviewArchiveNeed() {
+	r := &n.archiveNeed
 	moot := func() bool { return n.archiver.Vouches() || n.damaged() }
 	if moot() {
 		r.spared = false
@@ -38,6 +38,6 @@ func (n *Node) reviewReliance() {
 			return spared
 		})
 	}, func(err error) {
-		r.busy, r.restUntil, r.spared = false, n.ticks+relianceRest, spared && err == nil && !moot()
+		r.busy, r.restUntil, r.spared = false, n.ticks+archiveNeedRest, spared && err == nil && !moot()
 	})
 }
