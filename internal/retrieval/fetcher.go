@@ -27,9 +27,10 @@ const (
 	fullRequests, gatherFor = 2, 250 * time.Millisecond
 )
 
-// A want that no node could serve rests. After its first promptRests it goes to the front of the queue, since
-// later slots wait for it.
-const promptRests = 3
+// A want that no node could serve rests. After its first promptRests it goes to the front of the queue, since later slots wait
+// for it. After growingRests it joins the unserved, of which one group is tried in each longest pause, so that lost
+// batches cost little however many they are. Each of those that is served lets two more go.
+const promptRests, growingRests = 3, 6
 
 var restPause = timing.Backoff{Least: 10 * time.Millisecond, Most: 500 * time.Millisecond}
 
@@ -46,6 +47,8 @@ type Fetcher struct {
 	elsewhere Elsewhere // nil unless it stands in for storage; flight then counts groups
 
 	waiting  []*Want // for room, oldest first
+	unserved []*Want // in the order of their next tries
+	retryDue bool
 	touched  []*Want // in flight, and changed since the last step
 	flight   int
 	stepDue  bool
@@ -296,12 +299,20 @@ func (f *Fetcher) restAndRetry(w *Want) {
 	if a.resting = true; f.flight >= f.window.bytes/2 {
 		f.ground(w)
 	}
-	f.cfg.After(restPause.Pause(w.rests), func() {
+	pause := restPause.Pause(w.rests)
+	if w.rests >= growingRests {
+		pause = restPause.Most / 2 // so that it is in time for the next group
+	}
+	f.cfg.After(pause, func() {
 		if a.resting = false; a.rebuilding {
 			return
 		}
 		f.ground(w)
-		if w.rests > promptRests {
+		if w.rests > growingRests {
+			f.unserved = append(f.unserved, w)
+			f.retryUnserved()
+			return
+		} else if w.rests > promptRests {
 			f.enqueue(w)
 			return
 		}
@@ -309,6 +320,28 @@ func (f *Fetcher) restAndRetry(w *Want) {
 		f.stepSoon()
 	})
 	w.rests++
+}
+
+// retryUnserved lets the next group go, unless one has just gone.
+func (f *Fetcher) retryUnserved() {
+	if f.retryDue || len(f.unserved) == 0 {
+		return
+	}
+	f.retryDue = true
+	f.cfg.After(0, func() { f.retry(wire.MaxAskedSections) }) // with all whose rests end now
+	f.cfg.After(restPause.Most, func() {
+		f.retryDue, f.unserved = false, slices.DeleteFunc(f.unserved, func(w *Want) bool { return w.done == nil })
+		f.retryUnserved()
+	})
+}
+
+func (f *Fetcher) retry(most int) {
+	due := f.unserved[:min(most, len(f.unserved))]
+	for _, w := range due {
+		f.enqueue(w)
+	}
+	f.unserved = f.unserved[len(due):]
+	clear(due)
 }
 
 type rebuildJob struct {
@@ -353,7 +386,9 @@ func (f *Fetcher) conclude(job *rebuildJob) {
 		if a.spare == 0 {
 			f.window.observe(w.cost(), f.cfg.Now().Sub(a.began), len(f.waiting) > 0 && !f.paused)
 		}
-		f.fetched += uint64(w.ref.Length)
+		if f.fetched += uint64(w.ref.Length); w.rests > growingRests {
+			f.retry(2)
+		}
 		done := w.done
 		w.Cancel()
 		f.fetchedBytes.Add(float64(w.ref.Length))

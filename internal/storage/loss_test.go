@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -45,4 +46,29 @@ func TestNodesAreReadyOnceAllThatTheyLackIsGivenUp(t *testing.T) {
 	r.awaitReady(time.Second, span(0, 12)...)
 	require.Empty(t, r.core(0).repairs.byRoot)
 	require.NotEmpty(t, r.ask(9, last).Shards, "a node keeps what it has")
+}
+
+func TestBatchesThatNobodyHasAreAskedForSeldom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	for i := range maxRepairs + 200 {
+		if r.send(r.seal(8, 8, 8)); i%25 == 0 {
+			r.Run(slotEvery)
+		}
+	}
+	r.Run(time.Second)
+	for i := range r.nodes {
+		r.empty(i)
+	}
+	r.Run(2 * warnAfter)
+	asked := 0
+	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskShards); ok && from == r.nodes[0] {
+			asked += len(ask.Sections)
+		}
+		return m
+	}
+	r.Run(3 * time.Second)
+	require.Positive(t, asked)
+	require.Less(t, asked/3, 15_000, "sections a second, of all its peers")
 }

@@ -23,6 +23,8 @@ const (
 	graceTicks = 3
 	// A repair that is stuck for stuckAfter makes way for queued ones. Its debt comes round again.
 	stuckAfter = 3 * time.Second
+	// While no debt has been paid for warnAfter, only so many do in each tick.
+	fewStuck = 8
 	// A node whose rebuild has been stuck for warnAfter says so, and goes on trying.
 	warnAfter = 5 * time.Second
 )
@@ -211,14 +213,20 @@ func (r *repairs) end(job *repair) {
 func (n *Node) reviewRepairs() {
 	r, now := &n.repairs, n.cfg.Now()
 	blocked := r.crowded() && len(r.queue) > 0
-	needed, served := false, false
+	needed, served, mayEnd := false, false, len(r.active)
+	if now.Sub(r.paid) > warnAfter {
+		mayEnd = fewStuck
+	}
 	for _, job := range slices.Clone(r.active) {
 		if n.needs(job.debt) {
 			needed, served = true, served || (!job.unserved() && now.Sub(job.started) > stuckAfter)
 			r.refused = r.refused || job.refused()
 		}
-		if n.adopt(job.debt) != nil || (blocked && job.unserved() && now.Sub(job.started) > stuckAfter) {
+		if n.adopt(job.debt) != nil {
 			r.end(job)
+		} else if blocked && job.unserved() && now.Sub(job.started) > stuckAfter && mayEnd > 0 {
+			r.end(job)
+			mayEnd--
 		}
 	}
 	if (served && !r.refused) || (!needed && !blocked) || !n.hearsQuorum() {

@@ -100,7 +100,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	}
 	n.group, n.position = cfg.Network.Position(cfg.Self.Index)
 	n.anyShard = wire.QuorumOf(cfg.Network.FirstSize(n.group)) == cfg.Network.FirstSize(n.group)
-	n.intake, n.repairs.gained = newIntake(), cfg.Now()
+	n.intake, n.repairs.gained, n.repairs.paid = newIntake(), cfg.Now(), cfg.Now()
 	n.server.queued = map[wire.NodeID]int{}
 	n.repairs.byRoot, n.repairs.headers.open = map[sig.Hash]*repair{}, map[wire.Slot]headerAsk{}
 
