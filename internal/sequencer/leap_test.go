@@ -212,9 +212,12 @@ func TestADiskThatMayHaveAllItsVotesPassesOverNoSlot(t *testing.T) {
 func TestAnEmptiedSequencerTakesUpItsOwnArchive(t *testing.T) {
 	c, all := archiving(t)
 	victim := c.sequencers[0]
-	for range 2 {
+	for _, answersLate := range []bool{false, true} {
 		before := maps.Clone(all[0].Files)
+		all[0].Down = answersLate
 		c.empty(victim)
+		c.Run(500 * ms)
+		all[0].Down = false
 		c.awaitReady()
 		c.Run(5 * time.Second)
 		require.GreaterOrEqual(t, c.metric(victim, "backfilled_pages_total", "own"), float64(c.gateway.follower.Head()/64-7))

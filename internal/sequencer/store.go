@@ -178,7 +178,7 @@ func (s *store) append(entry *ledger.Entry, after *ledger.State) {
 // leap writes a page that lies ahead of the last slot. The store goes on from there once it is on disk.
 func (s *store) leap(p *page) {
 	if p.number() > s.open.number() {
-		p.skips = gap{from: s.pages, to: p.number(), inherited: s.inherited}
+		p.skips = gap{from: s.pages, to: p.number()}
 		s.put(p)
 	}
 }
@@ -209,6 +209,9 @@ func (s *store) write() {
 	s.writing = true
 	s.stall.Begin(s.cfg)
 	pages, gap := slices.Clone(s.unwritten), s.file.gap.get()
+	for _, p := range pages {
+		p.skips.inherited = s.inherited // which a leap may have come before
+	}
 	var positions []disklog.Position
 	var err error
 	s.cfg.LongWork(func() { positions, err = s.file.write(pages) }, func() {
