@@ -129,6 +129,9 @@ func (l *Log) End() Position { return Position(l.end.Load()) }
 // Segments lists the segments on the disk in order. All but the last are sealed, and never change.
 func (l *Log) Segments() []Segment { return l.segments.list() }
 
+// SegmentBytes is the size at which a segment is sealed.
+func (l *Log) SegmentBytes() int { return l.opts.SegmentBytes }
+
 // Sparse reports whether a segment has reached its size, and these many bytes are under half of it. Small syncs leave
 // such segments, since each takes a whole block.
 func (l *Log) Sparse(segment Segment, bytes uint64) bool {

@@ -47,6 +47,9 @@ func WatchRoomEvery(cfg node.Config, reserve uint64, every time.Duration) *Room 
 // Full reports whether the node should take no new data.
 func (r *Room) Full() bool { return r.full }
 
+// Tight reports whether all that can go to the archive should.
+func (r *Room) Tight() bool { return r.tight }
+
 // Spent reports whether half of the reserve is gone too, so that the node should write nothing that can wait.
 func (r *Room) Spent() bool { return r.free < r.reserve/2 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor/history"
@@ -212,4 +213,51 @@ func TestOldHistoryMovesToTheArchiveAndIsMendedThere(t *testing.T) {
 	require.NoError(t, n.Start())
 	w.awaitHistory(n)
 	requireAll()
+}
+
+func TestAnIndexThatCrowdsTheDiskMovesToTheArchive(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 24, 1)
+	n, archive := w.executor(1, 0), sim.NewArchive()
+	n.Kill()
+	n.Archiving = node.Archiving{Archive: archive, SegmentBytes: 1024}
+	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 50 << 30, TotalBytes: 100 << 30})
+	require.NoError(t, n.Start())
+	var all []*wire.Submission
+	for range 3 {
+		all = append(all, w.load(time.Second, 5)...)
+		w.Run(15 * time.Second)
+	}
+	indexBytes := func() (bytes int) {
+		for _, path := range n.Disk.Files() {
+			if strings.HasSuffix(path, ".index") {
+				bytes += len(n.Disk.ReadFile(path))
+			}
+		}
+		return bytes
+	}
+	before := indexBytes()
+	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 15 << 30, TotalBytes: 100 << 30})
+	w.Run(time.Minute)
+	require.Less(t, indexBytes(), before/4)
+
+	oldest := &wire.AskListing{
+		Selection: wire.Selection{Account: all[0].Legs[0].Signer, OldestFirst: true, Limit: 3}, Newest: w.log.head(),
+	}
+	require.Equal(t, ask[*wire.ListingShare](w, w.executor(1, 1), oldest).Listing, ask[*wire.ListingShare](w, n, oldest).Listing)
+	w.requireTold(n, all[0])
+	standingOf := func(wanted wire.Wanted) wire.IDState {
+		return ask[*wire.Unresolved](w, n, &wire.AskOutcomes{IDs: []wire.Wanted{wanted}}).IDs[0].State
+	}
+	require.Equal(t, wire.IDUnseen, standingOf(wire.Wanted{ID: wire.ID{1}}))
+
+	w.Run(w.Network.Params.Lifetime())
+	expired := wire.Wanted{ID: wire.ID{2}, Expiry: wire.TimeOf(w.Now())}
+	w.load(100*time.Millisecond, 1)
+	archive.Down = true
+	require.Equal(t, wire.IDExpired, standingOf(expired), "a recent submission needs no archive")
+	w.heard = nil
+	w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: all[0].Header.ID()}, {ID: all[1].Header.ID(), Expiry: all[1].Header.Expiry}}}, n.ID)
+	w.Run(time.Second)
+	require.Empty(t, w.heard, "an archive that is down makes no id absent")
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"iter"
@@ -58,16 +59,30 @@ func appendAccountEntries(entries []entry, accounts []key, page key) []entry {
 	return entries
 }
 
-// pagesOf yields the keys of the saved pages that have an account's key, from a page on. The step is 1 or -1.
+// pagesOf yields the keys of the saved pages that have an account's key, from a page on. The step is 1 or -1. It turns to an archived
+// table only once it comes to that table's pages, and then to as many more as it has needed so far.
 func (x index) pagesOf(account, from key, step int) iter.Seq[key] {
 	return func(yield func(key) bool) {
-		var last key // a page has two entries if it was stored twice
-		for e := range x.entries(entry{account, disklog.Position(from - key(min(step, 0)))}, step) {
-			page := key(e.at)
-			if e.key != account || (page != last && !yield(page)) {
+		next, open := from, x
+		var closed []*cursor
+		open.cursors, closed = x.split(step)
+		closed = slices.DeleteFunc(closed, func(c *cursor) bool { return cmp.Compare(from, c.edge(-step)) == step })
+		for count := 1; ; count *= 2 {
+			for e := range open.entries(entry{account, disklog.Position(next - key(min(step, 0)))}, step) {
+				page := key(e.at)
+				if e.key != account || (len(closed) > 0 && cmp.Compare(closed[0].edge(step), page) != step) {
+					break
+				}
+				if page != next-key(step) && !yield(page) { // a page has two entries if it was stored twice
+					return
+				}
+				next = page + key(step)
+			}
+			if _, err := open.failure(); err != nil || len(closed) == 0 {
 				return
 			}
-			last = page
+			count = min(count, len(closed))
+			open.cursors, closed = append(open.cursors, closed[:count]...), closed[count:]
 		}
 	}
 }

@@ -13,12 +13,13 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// The log has two kinds of entry, each named by its first byte. A block is pieces, compressed with S2: either some
+// The log has three kinds of entry, each named by its first byte. A block is pieces, compressed with S2: either some
 // records of at most one page, or one page of a larger record. A commit follows the blocks of one Add, and has their
-// number and the coverage with them. Blocks without a commit do not count.
+// number and the coverage with them. Blocks without a commit do not count. A chunk is a part of an archived table.
 const (
 	tagBlock  = 1
 	tagCommit = 2
+	tagChunk  = 3
 	// blockBytes ends a block. A lookup reads one.
 	blockBytes = 64 << 10
 	// pieceBytes is the most that a piece takes without its outcomes.

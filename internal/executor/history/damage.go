@@ -9,27 +9,48 @@ import (
 )
 
 // Lose stops using the segments that some stretches of the log touch, so their slots become gaps. It reports whether
-// any did. The files stay until their records have been got again, since a Salvage may yet read them.
+// any did. The files stay until their records have been got again, since a Salvage may yet read them. An archived table with a chunk
+// there goes too, with the segments that it led to.
 func (s *Store) Lose(damage ...disklog.Stretch) (bool, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	next := *s.state
 	var lost []disklog.Segment
 	for _, stretch := range damage {
 		for segment := range stretch.Segments() {
-			if next.counts(entry{at: segment.Start()}) {
+			if s.state.counts(entry{at: segment.Start()}) {
 				lost = append(lost, segment)
 			}
 		}
 	}
-	if len(lost) == 0 {
+	if s.move != nil && slices.ContainsFunc(damage, s.move.moved.archived.chunks.Overlaps) {
+		s.abandonMove()
+	}
+	return s.lose(lost, func(t *table) bool { return slices.ContainsFunc(damage, t.archived.chunks.Overlaps) })
+}
+
+// lose gives up some segments, and some of the archived tables.
+func (s *Store) lose(lost []disklog.Segment, broken func(*table) bool) (bool, error) {
+	next := *s.state
+	gone := slices.DeleteFunc(slices.Clone(next.tables), func(t *table) bool { return t.archived == nil || !broken(t) })
+	if len(lost)+len(gone) == 0 {
 		return false, nil
+	}
+	unindexed := newIndex(&state{tables: gone, lost: next.lost}, nil)
+	for e := range unindexed.blocksFrom(0) {
+		if len(lost) == 0 || lost[len(lost)-1] != e.at.Segment() {
+			lost = append(lost, e.at.Segment())
+		}
+	}
+	if _, err := unindexed.failure(); errors.Is(err, errIndex) {
+		return true, s.forget(next.End)
+	} else if err != nil {
+		return false, err
 	}
 	slices.Sort(lost)
 	// A block has all the records since the block before it, unless a gap lies between.
 	var after, slot wire.Slot
 	var used []disklog.Segment
-	index := newIndex(&next)
+	index := newIndex(&next, nil)
 	for e := range index.blocksFrom(0) {
 		if e.key.slot() > slot {
 			after, slot = slot, e.key.slot()
@@ -53,9 +74,10 @@ func (s *Store) Lose(damage ...disklog.Stretch) (bool, error) {
 		}
 		used = append(used, last)
 	}
-	if len(used) == 0 {
+	if len(used)+len(gone) == 0 {
 		return false, nil
 	}
+	next.tables = without(next.tables, gone)
 	next.lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.lost, used))))
 	if err := s.save(next); err != nil {
 		return false, err

@@ -18,9 +18,10 @@ type Miss uint8
 
 // The zero Miss is that of an id that was found.
 const (
-	Absent   Miss = iota + 1 // it has no outcome, unless in a gap
-	Archived                 // it may have one that a view of the Disk cannot read
-	Skipped                  // Find had read too much
+	Absent    Miss = iota + 1 // it has no outcome, unless in a gap
+	Archived                  // it may have one that a view of the Disk cannot read
+	NotRecent                 // it has none after ArchivedUntil, and a view of the Disk cannot say more
+	Skipped                   // Find had read too much
 )
 
 // Find returns the pages with the outcomes of some ids, and the ids that it did not find.
@@ -32,10 +33,57 @@ func (v *View) Find(ids []wire.ID) (found []Found, missing map[wire.ID]Miss, err
 	if err := s.inMemory(ids, v.unsaved); err != nil {
 		return nil, nil, err
 	}
-	candidates := v.candidates(slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return s.missing[id] == 0 }))
-	if err := v.indexError(); err != nil {
+	local, archived := v.index.split(-1)
+	if err := s.inBlocks(v, v.candidates(local, s.absent(ids))); err != nil {
 		return nil, nil, err
 	}
+	if len(archived) > 0 {
+		if err := s.inBlocks(v, s.archivedCandidates(v, archived, s.absent(ids))); err != nil {
+			return nil, nil, err
+		}
+	}
+	return s.found, s.missing, nil
+}
+
+// absent returns those of some ids that have no outcome so far, by key.
+func (s *search) absent(ids []wire.ID) []wire.ID {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return s.missing[id] != Absent })
+	slices.SortFunc(ids, func(a, b wire.ID) int { return cmp.Compare(keyOfID(&a), keyOfID(&b)) })
+	return ids
+}
+
+// archivedCandidates notes all the chunks that it lacks in one try.
+func (s *search) archivedCandidates(v *View, cursors []*cursor, ids []wire.ID) (list []candidate) {
+	var lacking error
+	var entries int
+	for _, c := range cursors {
+		entries += int(c.count)
+	}
+	for i, id := range ids {
+		switch {
+		case v.Source == Disk:
+			s.missing[id] = NotRecent
+		case min(i*len(cursors)*chunkEntries, entries)*entryBytes > maxFindBytes:
+			s.missing[id] = Skipped
+		default:
+			list = append(list, v.candidates(cursors, ids[i:i+1])...)
+			for _, c := range cursors {
+				if errors.Is(c.err, disklog.ErrArchived) {
+					lacking, c.err = c.err, nil
+				}
+			}
+		}
+	}
+	cursors[0].err = cmp.Or(cursors[0].err, lacking)
+	return list
+}
+
+// inBlocks reads the newest first.
+func (s *search) inBlocks(v *View, candidates []candidate) (err error) {
+	if err := v.indexError(); err != nil {
+		return err
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.at, a.at) })
 	var lacking []disklog.Record
 	for _, c := range candidates {
 		if v.lacks(c.at) {
@@ -44,20 +92,20 @@ func (v *View) Find(ids []wire.ID) (found []Found, missing map[wire.ID]Miss, err
 	}
 	if len(lacking) > 0 {
 		v.want(slices.Values(lacking), len(lacking), maxWantedBytes)
-		return nil, nil, disklog.ErrArchived
+		return disklog.ErrArchived
 	}
 	var miss Miss // of the last block
 	for i, c := range candidates {
 		if i == 0 || c.at != candidates[i-1].at {
 			if miss, err = s.inBlock(v, c.at); err != nil {
-				return nil, nil, err
+				return err
 			}
 		}
 		if s.missing[c.id] != 0 {
 			s.missing[c.id] = max(s.missing[c.id], miss)
 		}
 	}
-	return s.found, s.missing, nil
+	return nil
 }
 
 // candidate is a block that has an id, or one with the same key.
@@ -66,10 +114,8 @@ type candidate struct {
 	at disklog.Position
 }
 
-// candidates come newest first.
-func (v *View) candidates(ids []wire.ID) (list []candidate) {
-	slices.SortFunc(ids, func(a, b wire.ID) int { return cmp.Compare(keyOfID(&a), keyOfID(&b)) })
-	for _, c := range v.index.cursors {
+func (v *View) candidates(cursors []*cursor, ids []wire.ID) (list []candidate) {
+	for _, c := range cursors {
 		for _, id := range ids {
 			k := keyOfID(&id)
 			for i := c.search(entry{key: k}); i < c.count && c.at(i).key == k; i++ {
@@ -79,7 +125,6 @@ func (v *View) candidates(ids []wire.ID) (list []candidate) {
 			}
 		}
 	}
-	slices.SortStableFunc(list, func(a, b candidate) int { return cmp.Compare(b.at, a.at) })
 	return list
 }
 

@@ -58,6 +58,17 @@ func (e entry) before(other entry) bool {
 	return e.key < other.key || (e.key == other.key && e.at < other.at)
 }
 
+func (e entry) appendTo(raw []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(raw, uint64(e.key)), uint64(e.at))
+}
+
+func decodeEntries(entries []entry, raw []byte) []entry {
+	for ; len(raw) > 0; raw = raw[entryBytes:] {
+		entries = append(entries, entry{key(binary.BigEndian.Uint64(raw)), disklog.Position(binary.BigEndian.Uint64(raw[8:]))})
+	}
+	return entries
+}
+
 func byKey(a, b entry) int {
 	if a.key == b.key {
 		return cmp.Compare(a.at, b.at)
@@ -107,11 +118,12 @@ func mergeEntries(a, b []entry) []entry {
 
 // table is a file of the index, or the newest entries, which are in memory.
 type table struct {
-	number uint64
-	count  uint64
-	blocks uint64 // how many of the keys, from the first on, are of pages
-	last   key    // the highest of those
-	ids    uint64 // how many, up to the last, are of ids. Those of accounts lie between
+	number   uint64
+	count    uint64
+	blocks   uint64        // how many of the keys, from the first on, are of pages
+	last     key           // the highest of those
+	ids      uint64        // how many, up to the last, are of ids. Those of accounts lie between
+	archived *archivedPart // nil while all is on the disk
 
 	memory []entry
 	file   vfs.File
@@ -161,17 +173,21 @@ func (w *tableWriter) add(e entry) {
 	} else if e.key >= firstIDKey {
 		w.ids++
 	}
-	w.buf = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.buf, uint64(e.key)), uint64(e.at))
+	w.buf = e.appendTo(w.buf)
 	sector, filled := w.written/sectorEntries, int(w.written%sectorEntries)+1
 	if w.written++; filled == sectorEntries || w.written == w.count {
 		w.buf = binary.BigEndian.AppendUint32(w.buf, w.checksum(sector, w.buf[len(w.buf)-filled*entryBytes:]))
 	}
 }
 
-// flush must come at the end of a sector.
+// flush writes the sectors that are complete.
 func (w *tableWriter) flush() error {
-	_, err := w.out.Write(w.buf)
-	w.buf = w.buf[:0]
+	complete := len(w.buf)
+	if w.written < w.count {
+		complete -= int(w.written%sectorEntries) * entryBytes
+	}
+	_, err := w.out.Write(w.buf[:complete])
+	w.buf = append(w.buf[:0], w.buf[complete:]...)
 	return err
 }
 
@@ -182,6 +198,10 @@ type cursor struct {
 	entries []entry
 	raw     []byte
 	err     error
+
+	// An archived table has a cursor for its file, and needs a view for its chunks.
+	kept *cursor
+	view *View
 }
 
 var errIndex = fmt.Errorf("%w: its index", ErrDamaged)
@@ -190,7 +210,7 @@ func (c *cursor) at(i uint64) entry {
 	if c.memory != nil {
 		c.entries = c.memory
 	} else if c.err == nil && i-c.first >= uint64(len(c.entries)) {
-		c.err = c.load(i / sectorEntries)
+		c.err = c.load(i)
 	}
 	if c.err != nil {
 		return entry{}
@@ -198,7 +218,11 @@ func (c *cursor) at(i uint64) entry {
 	return c.entries[i-c.first]
 }
 
-func (c *cursor) load(sector uint64) error {
+func (c *cursor) load(i uint64) error {
+	if c.archived != nil {
+		return c.loadArchived(i)
+	}
+	sector := i / sectorEntries
 	c.first = sector * sectorEntries
 	size := int(min(c.count-c.first, sectorEntries)) * entryBytes
 	c.raw, c.entries = slices.Grow(c.raw[:0], sectorBytes)[:size+crc32.Size], slices.Grow(c.entries[:0], sectorEntries)
@@ -209,10 +233,7 @@ func (c *cursor) load(sector uint64) error {
 	if n < len(c.raw) || binary.BigEndian.Uint32(c.raw[size:]) != c.checksum(sector, c.raw[:size]) {
 		return errIndex
 	}
-	for raw := c.raw[:size]; len(raw) > 0; raw = raw[entryBytes:] {
-		c.entries = append(c.entries,
-			entry{key(binary.BigEndian.Uint64(raw)), disklog.Position(binary.BigEndian.Uint64(raw[8:]))})
-	}
+	c.entries = decodeEntries(c.entries, c.raw[:size])
 	return nil
 }
 
@@ -233,6 +254,8 @@ func (c *cursor) search(e entry) uint64 {
 	from, to, low, high := c.kindOf(k)
 	if k > high {
 		return to
+	} else if c.archived != nil && k >= firstAccountKey {
+		return c.searchChunks(e)
 	}
 	for guesses := 0; from < to; guesses++ {
 		guess := from + (to-from)/2

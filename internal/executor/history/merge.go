@@ -13,6 +13,8 @@ const (
 	// history grows eightfold, and there are at most seven tables of each size.
 	mergeBits  = 3
 	mergeWidth = 1 << mergeBits
+	// A merge of large tables takes at most one part in mergeShare of the disk.
+	mergeShare = 10
 	// stepEntries are merged in one step, which keeps other writes waiting: 2 MB.
 	stepEntries = 512 * sectorEntries
 )
@@ -28,9 +30,12 @@ type merge struct {
 }
 
 // dueMerge returns the smallest tables that should be merged, or nil. It names the same ones until they are.
-func (st *state) dueMerge() (due []*table) {
+func (s *Store) dueMerge(st *state) (due []*table) {
 	byLevel := map[int][]*table{}
 	for _, t := range st.tables {
+		if bytes := t.count * entryBytes; t.archived != nil || (bytes >= s.leastMoved && bytes*mergeWidth > s.diskBytes/mergeShare) {
+			continue
+		}
 		like := append(byLevel[t.level()], t)
 		if byLevel[t.level()] = like; len(like) == mergeWidth && (due == nil || t.level() < due[0].level()) {
 			due = like
@@ -40,13 +45,13 @@ func (st *state) dueMerge() (due []*table) {
 }
 
 // MergeDue reports whether Merge has work. It does not block.
-func (s *Store) MergeDue() bool { return s.current().dueMerge() != nil }
+func (s *Store) MergeDue() bool { return s.dueMerge(s.current()) != nil }
 
 // Merge does one short step of merging the index. A large merge pauses while a smaller one is due.
 func (s *Store) Merge() (err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	inputs := s.state.dueMerge()
+	inputs := s.dueMerge(s.state)
 	if inputs == nil {
 		return nil
 	}
@@ -69,16 +74,25 @@ func (s *Store) Merge() (err error) {
 		return err
 	}
 	delete(s.merges, level)
-	if err := errors.Join(m.out.Close(), s.openTable(m.table)); err != nil {
+	return s.replace(inputs, m.table, m.out)
+}
+
+// replace puts a table whose file has been written and synced in the place of others.
+func (s *Store) replace(old []*table, t *table, written vfs.File) error {
+	if err := errors.Join(written.Close(), s.openTable(t)); err != nil {
 		return err
 	}
 	next := *s.state
-	next.tables = append(slices.DeleteFunc(slices.Clone(next.tables),
-		func(t *table) bool { return slices.Contains(inputs, t) }), m.table)
-	if err = s.save(next); err != nil {
-		_ = m.file.Close() // it was only read
+	next.tables = append(without(next.tables, old), t)
+	err := s.save(next)
+	if err != nil {
+		_ = t.file.Close() // it was only read
 	}
 	return err
+}
+
+func without(all, some []*table) []*table {
+	return slices.DeleteFunc(slices.Clone(all), func(t *table) bool { return slices.Contains(some, t) })
 }
 
 func (s *Store) startMerge(inputs []*table) (m *merge, err error) {

@@ -30,6 +30,10 @@ type Recalled struct {
 // Wants reports whether the last try has failed for want of blocks.
 func (r *Recalled) Wants() bool { return len(r.wanted) > 0 }
 
+func (r *Recalled) add(block disklog.Record) {
+	r.wanted, r.bytes = append(r.wanted, block), r.bytes+int(block.To-block.From)
+}
+
 type recalledBlock struct {
 	data   []byte
 	damage error
@@ -54,7 +58,7 @@ func (r Recaller) Recall(into *Recalled, done func(error)) {
 	var failure error
 	into.wanted = nil
 	slices.SortFunc(wanted, func(a, b disklog.Record) int { return cmp.Compare(a.From, b.From) })
-	for _, block := range wanted {
+	for _, block := range slices.Compact(wanted) {
 		if data, ok := r.records.Kept(block); ok {
 			into.blocks[block.From] = recalledBlock{data: data}
 			continue
@@ -89,7 +93,7 @@ func (v *View) want(blocks iter.Seq[disklog.Record], count, bytes int) {
 	for block := range blocks {
 		if size := int(block.To - block.From); block.From != last {
 			if bytes -= size; v.lacks(block.From) {
-				r.wanted, r.bytes = append(r.wanted, block), r.bytes+size
+				r.add(block)
 			}
 		}
 		if last, count = block.From, count-1; count <= 0 || bytes <= 0 {

@@ -30,7 +30,7 @@ func (*archived) EndTurn() time.Time                { return time.Time{} }
 func (*archived) Ready() bool                       { return true }
 func (*archived) Suspect([]disklog.Stretch)         {}
 
-func newArchived(t *testing.T, c *chain, recordsPerRun int) *archived {
+func startArchived(t *testing.T) *archived {
 	a := &archived{World: sim.NewWorld(1, sim.NewNetwork(sim.SmallShape)), t: t, archive: sim.NewArchive()}
 	n := a.World.Add(wire.NodeID{Role: wire.RoleStorage}, func(cfg node.Config) (node.Core, error) {
 		log, err := disklog.OpenArchived(cfg, "log", disklog.Options{})
@@ -43,6 +43,11 @@ func newArchived(t *testing.T, c *chain, recordsPerRun int) *archived {
 	})
 	n.Archiving = node.Archiving{Archive: a.archive, SegmentBytes: 400_000}
 	require.NoError(t, n.Start())
+	return a
+}
+
+func newArchived(t *testing.T, c *chain, recordsPerRun int) *archived {
+	a := startArchived(t)
 	for i := 0; i < len(c.records); i += recordsPerRun {
 		require.NoError(t, add(a.Store, c.run(i, min(i+recordsPerRun, len(c.records)))))
 	}
@@ -76,7 +81,13 @@ func (a *archived) read(use func(*View) error) (waits int, err error) {
 func TestRecalledBlocksGiveTheSameAnswers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	c := newChain(random, 600)
-	a, plain := newArchived(t, c, 3), mustOpen(t, vfs.NewMem())
+	require.Greater(t, newArchived(t, c, 3).requireSameAnswers(c, random, 4), 200)
+}
+
+// requireSameAnswers compares with a store that has no archive. It returns how often the questions waited in all.
+func (a *archived) requireSameAnswers(c *chain, random *rand.Rand, mostWaits int) int {
+	t := a.t
+	plain := mustOpen(t, vfs.NewMem())
 	require.NoError(t, add(plain, c.run(0, len(c.records))))
 	last, waited := c.marks[len(c.records)].Slot, 0
 	for i := range 120 {
@@ -110,11 +121,11 @@ func TestRecalledBlocksGiveTheSameAnswers(t *testing.T) {
 			})
 			require.NoError(t, err)
 			require.Equal(t, want, got)
-			require.LessOrEqual(t, waits, 4)
+			require.LessOrEqual(t, waits, mostWaits)
 			waited += waits
 		}
 	}
-	require.Greater(t, waited, 200)
+	return waited
 }
 
 func TestAPageOfAnAccountWaitsOnceForTheArchive(t *testing.T) {

@@ -77,6 +77,9 @@ func (v *View) markUpTo(slot wire.Slot) (Mark, error) {
 	}
 }
 
+// passes reports whether a table is archived, and leads past the cut.
+func (c *cut) passes(t *table) bool { return t.archived != nil && t.last.slot() > c.end.Slot }
+
 // drops reports whether an entry of the index leads past the cut.
 func (c *cut) drops(e entry) bool {
 	switch {
@@ -94,10 +97,13 @@ func (s *Store) apply(c cut) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.abandonMerges()
+	if _, err := s.lose(nil, c.passes); err != nil { // peers have what those would keep, and the archive may be away
+		return err
+	}
 	next := *s.state
 	next.Coverage, next.tables = Coverage{End: c.end}, nil
 	for _, g := range s.state.Gaps {
-		if g.Until <= c.end.Slot {
+		if g.Until = min(g.Until, c.end.Slot); g.After < g.Until {
 			next.Gaps = append(next.Gaps, g)
 		}
 	}

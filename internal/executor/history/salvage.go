@@ -102,6 +102,13 @@ func (s *Salvage) unused() (list []disklog.Segment, err error) {
 	for e := range v.index.blocksFrom(0) {
 		used[e.at.Segment()] = true
 	}
+	for _, t := range v.index.tables {
+		if t.archived != nil {
+			for segment := range t.archived.chunks.Segments() {
+				used[segment] = v.index.counts(entry{at: segment.Start()})
+			}
+		}
+	}
 	for segment := disklog.Segment(1); segment < s.store.log.End().Segment(); segment++ {
 		if !used[segment] && !s.read[segment] {
 			list = append(list, segment)

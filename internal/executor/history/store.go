@@ -2,7 +2,7 @@
 //
 // Records lie in a disklog.Log, whose old segments may move to the archive. They are added in any order: the newest
 // at each checkpoint, and older ones as they come from a peer or from a replay of the chain. An index on the disk
-// finds them by slot, by id and by account, so memory does not grow with history.
+// finds them by slot, by id and by account, so memory does not grow with history. Large parts of it can follow the records.
 //
 // A store knows exactly which slots it lacks (Coverage). What it finds damaged becomes such a gap, so it never takes
 // a lost outcome for one that did not happen. Unless told to, it deletes no record before it has it again, and a Salvage finds those in gaps.
@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -31,7 +32,7 @@ import (
 
 const (
 	manifestName    = "manifest"
-	manifestVersion = 1
+	manifestVersion = 2 // the first had no archived tables
 	// flushEntries in memory are written out as a table: 1 MB.
 	flushEntries = 1 << 16
 	// appendBytes of blocks go to the log in one write.
@@ -58,7 +59,8 @@ type state struct {
 
 // Code implements codec.Value.
 func (st *state) Code(c *codec.Coder) {
-	c.Version(manifestVersion)
+	version := uint8(manifestVersion)
+	c.VersionUpTo(&version, manifestVersion)
 	st.owner.Code(c)
 	st.Coverage.Code(c)
 	codec.Uint(c, &st.indexed)
@@ -67,7 +69,9 @@ func (st *state) Code(c *codec.Coder) {
 		if c.Decoding() {
 			*t = new(table)
 		}
-		(*t).Code(c)
+		if (*t).Code(c); version > 1 {
+			codec.Optional(c, &(*t).archived)
+		}
 	})
 }
 
@@ -82,12 +86,16 @@ type Store struct {
 	dir string
 	log *disklog.Log
 
+	diskBytes  uint64 // the size of the disk
+	leastMoved uint64 // bytes of a table that may be archived
+
 	mu    sync.Mutex // never held while waiting for the disk
 	state *state     // changed under both locks
 
 	writing  sync.Mutex
 	numbered uint64         // the newest table
 	merges   map[int]*merge // by level
+	move     *move          // or nil
 }
 
 // DropIndex deletes the index of a store that is not open, durably. The next Open counts it as damaged.
@@ -101,6 +109,10 @@ func Open(files vfs.FS, dir string, log *disklog.Log, owner sig.Hash) (*Store, e
 	s := &Store{fs: files, dir: dir, log: log, state: &state{owner: owner}, merges: map[int]*merge{}}
 	if err := durable.MkdirAll(files, dir, 0o700); err != nil {
 		return nil, errors.Join(err, s.Close())
+	}
+	s.leastMoved, s.diskBytes = leastMovedSegments*uint64(log.SegmentBytes()), math.MaxUint64
+	if usage, err := files.GetDiskUsage(dir); err == nil {
+		s.diskBytes = usage.TotalBytes
 	}
 	damage := s.load()
 	err := damage
@@ -164,7 +176,7 @@ func (s *Store) catchUp(next state) error {
 			damage = disklog.ErrGone
 		}
 		switch segment = e.At.Segment(); {
-		case damage != nil:
+		case damage != nil, len(e.Data) > 0 && e.Data[0] == tagChunk:
 		case len(e.Data) > 0 && e.Data[0] == tagBlock:
 			blocks = append(blocks, nil)
 			blocks[len(blocks)-1], damage = entriesOf(e.Data, e.At)
@@ -395,6 +407,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) abandonMerges() {
+	s.abandonMove()
 	for _, level := range slices.Sorted(maps.Keys(s.merges)) {
 		s.abandon(level)
 	}

@@ -90,8 +90,10 @@ func add(s *Store, run Run) error {
 }
 
 // check returns the first error of a read. Whatever the store does say must be true.
-func (c *chain) check(t *testing.T, s *Store) error {
-	v := s.View(Run{}, Disk)
+func (c *chain) check(t *testing.T, s *Store) error { return c.checkFrom(t, s, Disk) }
+
+func (c *chain) checkFrom(t *testing.T, s *Store, source Source) error {
+	v := s.View(Run{}, source)
 	defer v.Close()
 	ids, want := []wire.ID{{7}}, map[wire.ID]wire.Slot{}
 	for i, r := range c.records {

@@ -19,10 +19,14 @@ type index struct {
 	cursors []*cursor
 }
 
-func newIndex(st *state) index {
+// newIndex needs no view if only the entries of blocks are read.
+func newIndex(st *state, v *View) index {
 	x := index{state: st}
 	for _, t := range append(slices.Clip(st.tables), memoryTable(st.recent)) {
-		x.cursors = append(x.cursors, &cursor{table: t})
+		c := &cursor{table: t, view: v}
+		if x.cursors = append(x.cursors, c); t.archived != nil {
+			c.kept = &cursor{table: t.stub()}
+		}
 	}
 	return x
 }
@@ -121,7 +125,8 @@ type View struct {
 // View takes the records past some slot. Their Until is not used.
 func (s *Store) View(unsaved Run, source Source) *View {
 	st := s.acquire()
-	v := &View{Coverage: st.Coverage, store: s, index: newIndex(st), Source: source}
+	v := &View{Coverage: st.Coverage, store: s, Source: source}
+	v.index = newIndex(st, v)
 	if after := unsaved.After; after.Slot > st.End.Slot || st.End == (Mark{}) {
 		v.Coverage = st.with(after, after)
 		v.End = after
@@ -144,8 +149,7 @@ func (v *View) indexError() error {
 	return err
 }
 
-// read returns a block's pieces, and tells the store of damage.
-func (v *View) read(at disklog.Position) ([]piece, error) {
+func (v *View) readEntry(at disklog.Position) ([]byte, error) {
 	log, data := v.store.log.Reader, v.ahead[at]
 	var err error
 	if v.waits {
@@ -154,8 +158,14 @@ func (v *View) read(at disklog.Position) ([]piece, error) {
 		data, err = r.blocks[at].data, r.blocks[at].damage
 	}
 	if data == nil && err == nil {
-		data, err = log.Read(at)
+		return log.Read(at)
 	}
+	return data, err
+}
+
+// read returns a block's pieces, and tells the store of damage.
+func (v *View) read(at disklog.Position) ([]piece, error) {
+	data, err := v.readEntry(at)
 	if err != nil && !disklog.IsDamage(err) {
 		return nil, err
 	}

@@ -274,8 +274,12 @@ func (s *lookups) look(group []*lookup, v *history.View) error {
 	}
 	for _, l := range group {
 		for _, w := range l.wanted {
-			switch missing[w.ID] {
-			case history.Archived:
+			miss := missing[w.ID]
+			if miss == history.NotRecent && w.Expiry != 0 && wire.AbsenceOf(s.Network, s.Self.Chain, w.ID, w.Expiry).From > v.ArchivedUntil() {
+				miss = history.Absent
+			}
+			switch miss {
+			case history.Archived, history.NotRecent:
 				l.archived = append(l.archived, w)
 			case history.Absent:
 				// An id that is used up has its outcome in a gap, and is left to the other executors.

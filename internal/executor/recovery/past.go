@@ -103,14 +103,21 @@ func (p *past) read(unsaved history.Run, source history.Source, use func(*histor
 	return err
 }
 
-// merge goes on until the index needs no more of it, or the disk fails.
+// merge goes on until the index needs neither merging nor archiving, or the disk fails.
 func (p *past) merge() {
-	if p.merging || !p.store.MergeDue() {
+	step := p.store.Merge
+	switch {
+	case p.merging:
+		return
+	case p.store.MergeDue():
+	case p.indexCrowdsTheDisk():
+		step = p.store.MoveTable
+	default:
 		return
 	}
 	p.merging = true
 	var err error
-	p.cfg.LongWork(func() { err = p.store.Merge() }, func() {
+	p.cfg.LongWork(func() { err = step() }, func() {
 		p.note(err)
 		p.cfg.After(mergePause, func() {
 			p.merging = false
@@ -119,6 +126,13 @@ func (p *past) merge() {
 			}
 		})
 	})
+}
+
+// indexCrowdsTheDisk reports whether room is tight although the archive has taken all but the segments that are on their way.
+func (p *past) indexCrowdsTheDisk() bool {
+	const fewSegments = 4
+	return p.cfg.Archiving.Archive != nil && p.room.Tight() && !p.room.Spent() && len(p.log.Segments()) <= fewSegments &&
+		p.store.HasMovableTable()
 }
 
 // Movable implements disklog.Owner.
