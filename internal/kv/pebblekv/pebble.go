@@ -23,9 +23,9 @@ import (
 // far larger flushes: they would merge every second one into a level of 64 MiB, which writes each byte 90 times.
 const (
 	memTableBytes = 1 << 20
-	// Memtables count against the cache, so this leaves blocks to the system's. In a build with cgo, cached blocks
-	// spread over the C library's arenas, one for each thread, which then keep several times their size.
-	cacheBytes   = memTableBytes
+	// Memtables count against the cache. The rest has the filters and indexes of about two million keys, which every lookup needs.
+	// In a build with cgo, a larger cache takes twice its size, since its blocks spread over the C library's arenas.
+	cacheBytes   = 8 << 20
 	maxOpenFiles = 128
 	// flushesPerMerge gather before they are merged into a first level of baseLevelBytes.
 	flushesPerMerge = 16

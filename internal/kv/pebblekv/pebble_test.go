@@ -125,3 +125,25 @@ func TestAStoreOpensOnAFullDiskAndWritesOnceThereIsRoom(t *testing.T) {
 	require.EqualValues(t, 2, batches(t, s))
 	require.NoError(t, s.Close())
 }
+
+// BenchmarkMissingKey is what a storage node asks of its index for each new batch.
+func BenchmarkMissingKey(b *testing.B) {
+	s, err := Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(b, err)
+	defer s.Close()
+	random, key := rand.NewChaCha8([32]byte{}), make([]byte, 33)
+	for range 1800 {
+		batch := s.NewBatch()
+		for range 1000 {
+			_, _ = random.Read(key)
+			batch.Set(key, key[:12])
+		}
+		require.NoError(b, batch.Commit())
+	}
+	require.NoError(b, s.Flush())
+	for b.Loop() {
+		_, _ = random.Read(key)
+		_, err := s.Get(key)
+		require.NoError(b, err)
+	}
+}
