@@ -2,6 +2,7 @@ package host
 
 import (
 	"math"
+	"os"
 	"runtime/debug"
 	"time"
 
@@ -34,7 +35,8 @@ func UsableMemory() uint64 { return uint64(min(askedLimit, outerLimit())) }
 // outerLimit is the usable memory of the process, the container or the machine, whichever has least.
 func outerLimit() int64 {
 	least := uint64(math.MaxInt64)
-	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem, dataLimit} {
+	high := func() (uint64, error) { return throttledFrom(os.DirFS("/")) }
+	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, high, memlimit.FromSystem, dataLimit} {
 		if limit, err := provider(); err == nil && limit > 0 { // otherwise there is none, or none to be known
 			least = min(least, limit)
 		}

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +51,18 @@ func TestTheHeapGetsWhatTheStateLeavesOfTheLimit(t *testing.T) {
 func TestEveryMachineHasALimit(t *testing.T) {
 	require.Greater(t, outerLimit(), int64(64<<20))
 	require.Less(t, outerLimit(), int64(1<<50))
+}
+
+func TestTheLeastMemoryHighAboveAProcessCounts(t *testing.T) {
+	root := fstest.MapFS{
+		"proc/self/cgroup":                       {Data: []byte("1:net_cls:/other\n0::/system.slice/harborline@storage-4.service\n")},
+		"sys/fs/cgroup/other/memory.high":        {Data: []byte("1\n")},
+		"sys/fs/cgroup/system.slice/memory.high": {Data: []byte("4096\n")},
+	}
+	for own, want := range map[string]uint64{"max\n": 4096, "8192\n": 4096, "2048\n": 2048} {
+		root["sys/fs/cgroup/system.slice/harborline@storage-4.service/memory.high"] = &fstest.MapFile{Data: []byte(own)}
+		got, err := throttledFrom(root)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
 }
