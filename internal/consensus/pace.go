@@ -33,7 +33,10 @@ const (
 func (p *pacemaker) adaptInterval(proposal *wire.Proposal) {
 	least := p.cfg.Network.Params.SlotInterval()
 	step, voting := least/stepsPerInterval, p.leaders.voting-p.leaders.reach
-	late, chains := p.lateChains(proposal)
+	var late, chains int
+	if mostlyCrowded(proposal) {
+		late, chains = p.lateChains(&proposal.Block)
+	}
 	wasBusy := p.busy
 	p.busy = late >= max(leastLateChains, chains/busyDivisor)
 	switch {
@@ -52,24 +55,30 @@ func (p *pacemaker) adaptInterval(proposal *wire.Proposal) {
 	p.metrics.interval.Set(p.interval().Seconds())
 }
 
-// lateChains counts the chains that have a report in a block, and those that have a late one from a crowded machine.
-func (p *pacemaker) lateChains(proposal *wire.Proposal) (late, chains int) {
-	block := &proposal.Block
-	reports := block.Body.Reports
-	crowded := make([]bool, 1+len(reports)) // by wire.Cover.Number
+// mostlyCrowded reports whether most of a proposal's reports come from crowded machines. A few such machines must not slow all others,
+// however many chains they share.
+func mostlyCrowded(proposal *wire.Proposal) bool {
+	balance := 0
 	for i := range proposal.Evidence.Warrants {
-		for _, cover := range proposal.Evidence.Warrants[i].Covers {
-			if proposal.Evidence.Warrants[i].Crowded && int(cover.Number) < len(crowded) {
-				crowded[cover.Number] = true
-			}
+		w := &proposal.Evidence.Warrants[i]
+		if reports := len(w.Covers) - len(w.Absent); w.Crowded {
+			balance += reports
+		} else {
+			balance -= reports
 		}
 	}
+	return balance > 0
+}
+
+// lateChains counts the chains that have a report in a block, and those that have a late one.
+func (p *pacemaker) lateChains(block *wire.Block) (late, chains int) {
+	reports := block.Body.Reports // by chain, and then by slot
 	for i := range reports {
 		if i > 0 && reports[i].Chain == reports[i-1].Chain {
 			continue
 		}
 		chains++
-		if missed := block.Header.Slot - reports[i].Slot - 1; crowded[i+1] && time.Duration(missed)*p.beat() >= reportTime {
+		if missed := block.Header.Slot - reports[i].Slot - 1; time.Duration(missed)*p.beat() >= reportTime {
 			late++
 		}
 	}

@@ -14,10 +14,10 @@ import (
 
 // pace shows a pacemaker with quick votes blocks in which some of the chains report late, and returns its interval.
 func pace(p *pacemaker, blocks, late, chains int) time.Duration {
-	return paceWith(p, blocks, late, chains, true)
+	return paceWith(p, blocks, late, chains, chains)
 }
 
-func paceWith(p *pacemaker, blocks, late, chains int, crowded bool) time.Duration {
+func paceWith(p *pacemaker, blocks, late, chains, crowded int) time.Duration {
 	proposal := &wire.Proposal{Block: wire.Block{Header: wire.BlockHeader{Slot: 100}}}
 	block, warrants := &proposal.Block, &proposal.Evidence.Warrants
 	for chain := range chains {
@@ -26,7 +26,7 @@ func paceWith(p *pacemaker, blocks, late, chains int, crowded bool) time.Duratio
 			report.Slot = 97
 		}
 		block.Body.Reports = append(block.Body.Reports, report)
-		*warrants = append(*warrants, wire.Warrant{Covers: []wire.Cover{{Number: uint32(chain + 1)}}, Crowded: crowded})
+		*warrants = append(*warrants, wire.Warrant{Covers: []wire.Cover{{Number: uint32(chain + 1)}}, Crowded: chain < crowded})
 	}
 	for range blocks {
 		p.adaptInterval(proposal)
@@ -44,7 +44,8 @@ func TestSlotsStretchWhileManyChainsReportLate(t *testing.T) {
 
 	require.Equal(t, least, pace(p, 100, 7, 7), "a few slow chains do not slow the others")
 	require.Equal(t, least, pace(p, 100, 40, 400))
-	require.Equal(t, least, paceWith(p, 100, 40, 40, false), "longer slots do nothing for machines that have room")
+	require.Equal(t, least, paceWith(p, 100, 40, 40, 0), "longer slots do nothing for machines that have room")
+	require.Equal(t, least, paceWith(p, 100, 40, 40, 20), "and half of them have")
 	for range 20 {
 		require.Equal(t, least, pace(p, 1, 40, 40), "nor do hiccups")
 		pace(p, 1, 0, 40)

@@ -12,8 +12,8 @@ const (
 	judgeEvery     = 500 * time.Millisecond
 )
 
-// usage is how the processors that the process may use have been used so far, by anyone. Time that a hypervisor took is in neither
-// count, since doing less would not bring it back.
+// usage is how the processors that the process may use have been used so far, by anyone. Time that a hypervisor took counts
+// as idle, since doing less would not bring it back.
 type usage struct {
 	busy, idle uint64 // in ticks
 	throttled  uint64 // times that the control group has used up its quota

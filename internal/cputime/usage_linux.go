@@ -35,23 +35,23 @@ func readUsage() usage {
 	return parseUsage(textOf("/proc/stat"), textOf(groupStat()), &allowed)
 }
 
-// parseUsage reads lines such as "cpu7 user nice system idle iowait irq softirq steal", as in proc_stat(5).
+// parseUsage reads lines such as "cpu7 user nice system idle iowait irq softirq steal guest", as in proc_stat(5).
 func parseUsage(stat, group string, allowed *unix.CPUSet) (u usage) {
-	const idle, iowait, steal = 4, 5, 8
+	const idle, iowait, steal, fields = 4, 5, 8, 9
 	for line := range strings.Lines(stat) {
 		line, ofProcessor := strings.CutPrefix(line, "cpu")
 		if !ofProcessor {
 			break
 		}
-		var numbers [steal]uint64
+		var numbers [fields]uint64
 		var err error
-		for i := 0; i < steal && err == nil; i++ {
+		for i := 0; i < fields && err == nil; i++ {
 			var field string
 			field, line, _ = strings.Cut(line, " ")
 			numbers[i], err = strconv.ParseUint(field, 10, 64) // fails for the line of all processors together
 		}
-		for i := 1; i < steal && err == nil && allowed.IsSet(int(numbers[0])); i++ {
-			if i == idle || i == iowait {
+		for i := 1; i < fields && err == nil && allowed.IsSet(int(numbers[0])); i++ {
+			if i == idle || i == iowait || i == steal {
 				u.idle += numbers[i]
 			} else {
 				u.busy += numbers[i]
