@@ -85,6 +85,7 @@ type Follower struct {
 	voters   wire.MemberSet // who finalized the last slot, and have not been left since
 	repeats  repeats
 	shunned  shunning
+	left     left
 	currency currency
 
 	wake      wire.Slot // wanted by the caller
@@ -109,6 +110,7 @@ type Follower struct {
 // New starts following. The replicas of a chain begin with different sequencers.
 func New(cfg node.Config, opts Options) *Follower {
 	f := &Follower{cfg: cfg, opts: opts, pairs: cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key)), head: opts.After, patience: minPatience}
+	f.left = left{}
 	if opts.Mark.Slot == opts.After {
 		f.mark = opts.Mark
 	}
@@ -269,6 +271,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	case !staying && (age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age) || f.drops > mostDropCost):
 		f.move()
 	case age < behindAfter && f.shuns(lastView, p.Header.View, now):
+	case age < behindAfter && f.joinsNeighbours(from, p.Header.Slot, now):
 	case f.goesNearer(now):
 	case f.unacked >= wire.FollowWindow/2 || now.Sub(f.renewed) >= renewEvery:
 		f.renew(false)
@@ -298,10 +301,16 @@ func (f *Follower) gains(now time.Time, age time.Duration) bool {
 
 const unknownAge = time.Duration(1 << 62)
 
+// abandon replaces a source that is at fault.
+func (f *Follower) abandon() {
+	f.leave()
+	f.left[f.source] = f.cfg.Now()
+	f.source = f.nextSource()
+}
+
 func (f *Follower) move() {
 	f.repeats.moved(f.cfg.Now())
-	f.leave()
-	f.source = f.nextSource()
+	f.abandon()
 	f.patience = min(f.patience+f.patience/2, maxPatience)
 	f.subscribe()
 }
@@ -316,15 +325,15 @@ func (f *Follower) noteVoters(proof *wire.Finality) {
 // nextSource prefers the last slot's voters, which were alive a moment ago. A random choice keeps the replicas of a
 // chain from gathering on one sequencer.
 func (f *Follower) nextSource() int {
-	size, left := f.cfg.Network.Sequencers().Size(), wire.MemberSet{}
+	size, others := f.cfg.Network.Sequencers().Size(), wire.MemberSet{}
 	var choices []int
 	for voter := range f.voters.All() {
 		if int(voter) != f.source && int(voter) < size {
 			choices = append(choices, int(voter))
-			left.Add(voter)
+			others.Add(voter)
 		}
 	}
-	if f.voters = left; len(choices) > 0 {
+	if f.voters = others; len(choices) > 0 {
 		return choices[f.cfg.Rand().IntN(len(choices))]
 	}
 	return (f.source + 1 + f.cfg.Rand().IntN(max(size-1, 1))) % size

@@ -33,8 +33,7 @@ func (f *Follower) shuns(before, view wire.View, now time.Time) bool {
 		if s.since.IsZero() {
 			s.source, s.since = f.source, now
 		}
-		f.leave()
-		f.source = f.nextSource()
+		f.abandon()
 	case !s.since.IsZero() && leader == s.source && now.Sub(s.since).Abs() >= shunFor:
 		f.leave()
 		f.source, *s = leader, shunning{}

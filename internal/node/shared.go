@@ -42,6 +42,8 @@ type Commons interface {
 	// Proven reports whether a seat has called NoteProven for this block of a slot, to say that it is final.
 	Proven(slot wire.Slot, block sig.Hash) bool
 	NoteProven(slot wire.Slot, block sig.Hash)
+	// FirstSource notes that a sequencer has brought a final slot, and returns the one that first brought any seat the newest.
+	FirstSource(sequencer uint8, slot wire.Slot) uint8
 	// Note durably replaces the seat's note, of up to MaxNoteBytes. After an error either note may be kept.
 	Note(note []byte, done func(error))
 	// EarlierNote returns what the seat had last noted when it started, or nil. It may be called in a Work.
