@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -83,6 +84,7 @@ func (s *serving) serveEra(ctx context.Context, c *subject) error {
 	if err != nil {
 		return err
 	}
+	h.Govern(runtime.GOMAXPROCS(0)) // for the memory's sake; it keeps its processors for its readers
 	closeServers, err := s.startServers(listener, d, h, metrics)
 	if err != nil {
 		h.Do(func() { h.Stop(err) })
