@@ -38,3 +38,17 @@ func TestACallersFailuresOnEVMChainsAreLimited(t *testing.T) {
 		require.False(t, refused(add(1)))
 	}
 }
+
+func TestFewerFailuresAreAllowedOfLegsWithMuchGas(t *testing.T) {
+	t.Parallel()
+	for method, limited := range map[string]bool{"fail": false, wire.EVMTransaction: true} {
+		w := startWorld(t, func(g *wire.Genesis) {
+			g.Chains[0].Options.EVM = wire.EVMOptions{ChainID: 7, GasPerSecond: wire.DefaultGasPerSecond}
+		})
+		for range 20 {
+			w.send(call{chain: 1, method: method}, call{chain: 2, method: "fail"})
+		}
+		w.Run(500 * time.Millisecond)
+		require.Equal(t, limited, w.await(time.Second, w.send(add(1))).Refusal != nil, method)
+	}
+}

@@ -46,7 +46,7 @@ func (n *Network) UnpaidGas(chain ChainID, leg *Leg, inBundle bool) (gas uint64)
 	}
 	for _, call := range leg.Calls() {
 		switch stated := (EVMLegGas{}); {
-		case call.Method == EVMTick:
+		case call.Method != EVMCalls && call.Method != EVMTransaction: // which runs no code
 			gas += EVMGasPerLeg
 		case call.Method == EVMCalls && json.Unmarshal(call.Args, &stated) == nil:
 			gas += stated.Limit()

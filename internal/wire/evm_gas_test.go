@@ -1,0 +1,26 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestUnpaidGasIsTheMostThatALegStates(t *testing.T) {
+	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+		g.Chains[0].Options.EVM = wire.EVMOptions{ChainID: 7, GasPerSecond: wire.DefaultGasPerSecond}
+	})
+	for args, gas := range map[string]uint64{
+		`{"deposit":true}`:                                   21_000,
+		`{"calls":[{"gas":1000},{"g\u0061s":2000}]}`:         24_000,
+		`{"calls":[{"gas":1000},{}]}`:                        5_021_000,
+		`{"calls":[{"gas":1000}],"then":[{"gas":2000}]}`:     28_000,
+		`{"calls":[{"gas":18446744073709551615},{"gas":2}]}`: 5_021_000,
+		`{"calls":[{"gas":"1000"}]}`:                         1 << 24,
+	} {
+		require.Equal(t, gas, n.UnpaidGas(1, &wire.Leg{Method: wire.EVMCalls, Args: []byte(args)}, false), args)
+	}
+}
