@@ -30,6 +30,14 @@ groups:
           summary: "{{ $labels.instance }} has not been doing its job for 10 minutes."
           runbook: docs/runbooks.md#nodenotready
 
+      - alert: BackfillStands
+        expr: harborline_sequencer_gap_slots > 0 and changes(harborline_sequencer_gap_slots[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks old slots, and is getting none of them back."
+          runbook: docs/runbooks.md#backfillstands
+
       - alert: NodeRestarting
         expr: changes(process_start_time_seconds{job="harborline"}[15m]) > 2
         labels: {severity: warning}

@@ -34,6 +34,12 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="NodeNotReady",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'harborline_sequencer_gap_slots{instance="sequencer:0"}', values: 6400-64x20 5120x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="BackfillStands"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="BackfillStands",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'process_start_time_seconds{job="harborline",instance="storage:0"}', values: 1x20 2+1x20}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="NodeRestarting"}'}

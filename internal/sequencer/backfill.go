@@ -78,11 +78,11 @@ func (b *backfill) covered() bool {
 }
 
 func (b *backfill) step() {
-	b.metrics.gapSlots.Set(float64(b.store.gapPages() * pageSlots))
-	if b.store.gapPages() == 0 || b.working || b.fetch.active() || b.room.Free() < backfillRoom {
+	g, pages := b.store.file.gap.get(), b.store.gapPages()
+	b.metrics.gapSlots.Set(float64(max(pages-min(g.checked, pages), min(pages, 1)) * pageSlots))
+	if pages == 0 || b.working || b.fetch.active() || b.room.Free() < backfillRoom {
 		return
 	}
-	g := b.store.file.gap.get()
 	if b.state != nil && b.state.Slot < g.next().before() {
 		b.state = nil
 	}

@@ -36,7 +36,10 @@ func (s *store) takeUp(done func()) {
 // inheritedEnd counts all that a log has before its first page. If the file is damaged, it counts all that has left the disk.
 func (s *store) inheritedEnd() (end disklog.Position, _ error) {
 	log, path := s.file.log, s.cfg.FS.PathJoin(s.cfg.Dir, inheritedFile)
-	stored := codec.Func(func(c *codec.Coder) { codec.Uint(c, &end) })
+	stored := codec.Func(func(c *codec.Coder) {
+		c.Version(1)
+		codec.Uint(c, &end)
+	})
 	if onDisk := log.Segments(); len(onDisk) > 0 {
 		end = onDisk[0].Start()
 	} else {
