@@ -51,5 +51,7 @@ In one run on a busy machine, five observers went through the death of two of fo
 
 - The indexer stopped in about one start in 25. It made its temporary table in the same batch as the first rows, if those had already come, and pgx prepares a whole batch first.
 - The clients call a gateway's `rolled_back` unverified, since they work that out from the registry. An observer's client has none, and had to be given the word.
+- We blamed the nodes' governor for a run with 8,600 reads a second, at 10,000 calls a second on 8 cores, after two without it had 12,900 and 13,600. The next, with only its limit on memory, had 5,400, and every role took more
+  processor time in both. So the machine had probably grown busier, and the runs decide nothing. An observer keeps only that limit, which leaves the collector as it was for the figures above.
 - A new chain's module lacked the explorer's files, which the API embeds.
 - A user's `\u0000` is valid JSON that `jsonb` refuses, and would have stopped the indexer for good.

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"context"
+	"runtime/metrics"
 	"time"
 
 	"harborline.example/harborline/internal/node"
@@ -41,3 +43,12 @@ func (noLinks) Outdated(wire.NodeID) bool                                       
 func (noLinks) RoundTrip(wire.NodeID) time.Duration                               { return 0 }
 func (noLinks) Congested(wire.NodeID, time.Time) bool                             { return false }
 func (noLinks) Close() error                                                      { return nil }
+
+// KeepWithinMemory is the part of Govern that holds the collector to the process's memory. It returns when ctx ends.
+func KeepWithinMemory(ctx context.Context) {
+	g, live := newMemoryGovernor(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for tick := time.Tick(gcEvery); ctx.Err() == nil; <-tick {
+		metrics.Read(live)
+		g.adjust(time.Now(), int64(live[0].Value.Uint64()))
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"time"
 
@@ -84,7 +83,7 @@ func (s *serving) serveEra(ctx context.Context, c *subject) error {
 	if err != nil {
 		return err
 	}
-	h.Govern(runtime.GOMAXPROCS(0)) // for the memory's sake; it keeps its processors for its readers
+	go host.KeepWithinMemory(calls)
 	closeServers, err := s.startServers(listener, d, h, metrics)
 	if err != nil {
 		h.Do(func() { h.Stop(err) })
