@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -256,8 +257,9 @@ func (d *dispatcher) obstacle(r *request) (*spot, *Error) {
 			continue
 		}
 		for _, s := range before.request.spots {
-			if l := s.line; l.refusal != nil && d.causeOf(l.refusal).chain == l.key.chain && !slices.Contains(r.chains, l.key.chain) {
-				return before, l.refusal
+			e, chain := cmp.Or(s.line.refusal, before.request.setback), s.line.key.chain
+			if e != nil && d.causeOf(e).chain == chain && !slices.Contains(r.chains, chain) {
+				return before, e
 			}
 		}
 	}

@@ -580,6 +580,34 @@ func TestABundleThatGivesWayPassesNoEarlierCallOnThatChain(t *testing.T) {
 	})
 }
 
+func TestARefusedBundleGivesWayThoughItsChainHasSinceSavedAnEarlierCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, late := newSender(t), new(frame.Reply)
+		gateways := newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			switch {
+			case len(submission.Legs) > 1:
+				refuses(client.CodeChainLagging, 500*time.Millisecond)(m, tag, submission)
+				m.Refused[len(m.Refused)-1].Refusal.Chain = "chain-3"
+			case submission.Header.LegOn(3) >= 0:
+				s.saves(late, tag, submission)
+			default:
+				s.saves(m, tag, submission)
+			}
+		})
+		gateways[0].unasked = make(chan *frame.Reply, 1)
+		c := dial(t, gateways, client.Options{})
+		s.send(c, "chain-3")
+		s.send(c, "chain-1", "chain-3")
+		time.Sleep(50 * time.Millisecond)
+		synctest.Wait()
+		gateways[0].unasked <- late
+		time.Sleep(50 * time.Millisecond)
+		began := time.Now()
+		mustCommit(t, c, s.note(build(t, "chain-1")))
+		require.Less(t, time.Since(began), 50*time.Millisecond)
+	})
+}
+
 func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSender(t)

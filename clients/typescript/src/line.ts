@@ -52,6 +52,8 @@ interface Spot {
   lines: Line[];
   number: number;
   isSent?: boolean;
+  /** Its own last one, until its next attempt. */
+  refusal?: HarborlineError | undefined;
   prev?: Spot | undefined;
   next?: Spot | undefined;
 }
@@ -151,11 +153,11 @@ export class Turn {
   /** Removes the requests just before this one that wait because of a chain which this one does not name. */
   clearWay(): void {
     for (const spot of this.spots) {
-      const isObstacle = ({ chain, refusal }: Line) =>
-        refusal?.chain === chain && !spot.lines.some((own) => own.chain === chain);
       while (spot.prev) {
-        const { member, lines } = spot.prev;
-        const refusal = lines.find(isObstacle)?.refusal;
+        const { member, lines, refusal: own } = spot.prev;
+        const [refusal] = lines.flatMap(({ chain, refusal = own }) =>
+          refusal?.chain === chain && !spot.lines.some((line) => line.chain === chain) ? refusal : [],
+        );
         if (!refusal || member.openAt().length > 0) break;
         member.giveWay(refusal);
       }
@@ -172,6 +174,7 @@ export class Turn {
       if ((lastOpen.get(gateway)?.number ?? 0) < spot.number) lastOpen.set(gateway, spot);
       if (!spot.isSent) spot.line.sent++;
       spot.isSent = true;
+      spot.refusal = undefined;
     }
     this.nudgeNext();
   }
@@ -179,6 +182,7 @@ export class Turn {
   noteRefusal(refusal: HarborlineError): void {
     const named = this.spots.filter(({ line }) => line.chain === refusal.chain);
     for (const { line } of named.length > 0 ? named : this.spots) line.refusal = refusal;
+    for (const spot of this.spots) spot.refusal = refusal;
     this.nudgeNext();
   }
 

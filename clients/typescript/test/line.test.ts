@@ -11,8 +11,9 @@ import { decode, encode } from "../src/codec.js";
 import type { Life } from "../src/carrier.js";
 import { OutOfTurn } from "../src/errors.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
-import { Client, type HarborlineError, Key, Network, Submission } from "../src/index.js";
+import { Client, HarborlineError, Key, Network, Submission } from "../src/index.js";
 import { signedBy } from "../src/legs.js";
+import { Lines, type Member } from "../src/line.js";
 import * as frames from "../src/stream/frames.js";
 import { Stream } from "../src/stream/stream.js";
 import * as wire from "../src/wire.js";
@@ -399,6 +400,21 @@ test("a submission is not sent behind one that its stream has never had", async 
   for (const ahead of [first.life.tag ?? assert.fail(), 0])
     await s.within(assert.rejects(send(ahead).end, OutOfTurn), 100);
   assert.deepEqual(s.received, [0]);
+});
+
+test("a refused bundle gives way, though its chain has since saved an earlier call", () => {
+  const lines = new Lines();
+  const join = (...chains: string[]) => {
+    const none = () => undefined;
+    const member: Member = { openAt: () => [], attemptAt: none, nudge: none, giveWay: () => turn.leave() };
+    const turn = lines.join({ chains, signers: chains.map(() => "alice") }, member);
+    return turn;
+  };
+  const [earlier, bundle, later] = [join("slow"), join("quick", "slow"), join("quick")];
+  bundle.noteRefusal(new HarborlineError("chain_lagging", "it lags", { chain: "slow" }));
+  earlier.leave(true);
+  later.clearWay();
+  assert.ok(later.isFirst);
 });
 
 test("a call that already waits goes on once a chain that it does not name holds up the one before it", async (t) => {
