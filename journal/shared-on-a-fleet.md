@@ -64,3 +64,8 @@ reported saved were read back, and no promise broke. A quarter of the run's subm
 of the load, 7 s later, so this does not show when the full rate returns.
 
 **Next.** One report for all the chains of a shared executor would cut a block's reports from 290 to 20. After that the slices, and the serial path of the busiest chain.
+
+## With a lighter loop
+
+**The question.** A shared executor's reports now travel together, its slices come in one message, a turn's large writes share several threads, and slots stretch only for machines that are short of processor time.
+On one machine that shortens the sequencer's serial work. Does a round on separate machines now fit a short slot, and what does a bundle then wait for? The fleet is the same as above.
