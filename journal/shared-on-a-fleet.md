@@ -69,3 +69,15 @@ of the load, 7 s later, so this does not show when the full rate returns.
 
 **The question.** A shared executor's reports now travel together, its slices come in one message, a turn's large writes share several threads, and slots stretch only for machines that are short of processor time.
 On one machine that shortens the sequencer's serial work. Does a round on separate machines now fit a short slot, and what does a bundle then wait for? The fleet is the same as above.
+
+The code was that of "Check a section of 256 entries or more in pieces". Hosts took 10 to 55% of the time of a quarter of the machines, among them a sequencer's. All valid bundles committed, and every check passed.
+
+| bundles: median; p99, ms | final | generator | batching | storing | ordering | running | resolving | client | slots a second |
+|---|---|---|---|---|---|---|---|---|---|
+| first run | 211; 521 | 0; 129 | 16; 46 | 11; 37 | 41; 85 | 33; 138 | 73; 301 | 13; 118 | 26 |
+| second run | 278; 594 | 0; 146 | 23; 62 | 16; 60 | 57; 112 | 36; 177 | 111; 268 | 11; 158 | 20 |
+
+A block was final 11 and 16 ms after it arrived, but its reports came after 30 and 49. So the executors now set the round, and slots still stretched. A shared executor took 100 µs of processor time for each call.
+The generators themselves sent 1% of the bundles over 129 ms late, which counts against the network.
+
+A third run was void. My script emptied the machines while others still ran the last network with the same keys, so new sequencers took up the old log. It showed by accident that nodes asked without pause for batches that none had.

@@ -58,7 +58,7 @@ func TestARunChecksEveryPromiseAndLeavesNothing(t *testing.T) {
 	if runtime.GOOS == "linux" {
 		require.Len(t, r.Roles, 6)
 		for role, f := range r.Roles {
-			for _, count := range []float64{f.Wakeups, f.ReadCalls, f.WriteCalls, f.Allocations, f.AllocatedKB} {
+			for _, count := range []float64{f.Wakeups, f.ReadCalls, f.WriteCalls, f.Allocations, f.AllocatedKB, f.PSSMB} {
 				require.Positive(t, count, "%s: %+v", role, f)
 			}
 			require.Equal(t, role != result.Generator, f.Messages > 0, role)

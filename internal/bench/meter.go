@@ -58,6 +58,7 @@ func startMeter(nodes []*localnet.Node, start time.Time, interval time.Duration)
 			more = m.sleep(sampleInterval)
 		}
 		m.addCounts(takeCensus(nodes).since(before))
+		m.addPSS(processes)
 	})
 	m.running.Go(func() {
 		for at := interval / 2; interval >= leastKeysInterval && m.sleep(time.Until(start.Add(at))); at += interval {
@@ -115,6 +116,18 @@ func (m *meter) sample(processes []*metered) {
 	}
 	m.all.RSSBytes = max(m.all.RSSBytes, rss)
 	m.memory = append(m.memory, sample)
+}
+
+// addPSS comes after the load, since the kernel walks all of a process's pages for it.
+func (m *meter) addPSS(processes []*metered) {
+	for _, p := range processes {
+		pss, _ := proc.PSS(p.cpu.PID()) // a process that is gone has none
+		usage := m.roles[p.role]
+		usage.PSSBytes += pss
+		if m.roles[p.role] = usage; p.role != result.Generator {
+			m.all.PSSBytes += pss
+		}
+	}
 }
 
 func (m *meter) addCounts(roles map[string]proc.Counts) {

@@ -77,7 +77,7 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 				options.Progress = cmd.OutOrStdout()
 			}
 			host.PreferHugePages()
-			debug.SetGCPercent(gcPercent(w))
+			debug.SetGCPercent(gcPercent)
 			r, err := bench.Run(cmd.Context(), w, options)
 			switch {
 			case r == nil:
@@ -124,12 +124,8 @@ func addSharedFlag(cmd *cobra.Command, groups *uint8) {
 	cmd.Flags().Lookup("shared-executors").NoOptDefVal = fmt.Sprint(bench.DefaultSharedGroups)
 }
 
-// gcPercent makes collections rare, since each delays submissions, which would count against the network. A long
-// run's record is so large that a smaller share of it leaves as much room.
-func gcPercent(w *workload.Workload) int {
-	const roomInRecords = 10_000_000 // about 3 GB
-	return min(max(100*roomInRecords/max(w.Schedule().Count(), 1), 10), 200)
-}
+// gcPercent makes collections rare, since each delays submissions, which would count against the network.
+const gcPercent = 200
 
 // parseShare reads the flags by which several generators share a workload.
 func parseShare(options *bench.Options, part, startAt string) (err error) {

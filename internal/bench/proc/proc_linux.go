@@ -30,6 +30,18 @@ func RSS(pid int) (int64, error) {
 	return resident * int64(os.Getpagesize()), err
 }
 
+// PSS is like RSS, but divides each shared page among the processes that have it.
+func PSS(pid int) (int64, error) {
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
+	if err != nil {
+		return 0, err
+	}
+	var kibibytes int64
+	_, value, _ := bytes.Cut(data, []byte("\nPss:"))
+	_, err = fmt.Sscan(string(value), &kibibytes)
+	return kibibytes << 10, err
+}
+
 // Stopped reports whether a signal has stopped every thread of a process.
 func Stopped(pid int) (bool, error) {
 	dir := fmt.Sprintf("/proc/%d/task", pid)

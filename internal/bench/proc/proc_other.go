@@ -21,3 +21,6 @@ func Stopped(int) (bool, error) { return false, errors.ErrUnsupported }
 func Writing(int) ([]os.FileInfo, error) { return nil, errors.ErrUnsupported }
 
 func kernelCounts(int) (Counts, error) { return Counts{}, errors.ErrUnsupported }
+
+// PSS needs Linux.
+func PSS(int) (int64, error) { return 0, errors.ErrUnsupported }

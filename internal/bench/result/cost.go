@@ -10,6 +10,7 @@ import (
 type Usage struct {
 	CPU      time.Duration
 	RSSBytes int64 // the highest sum at one time
+	PSSBytes int64 // as the load ends
 	proc.Counts
 }
 
@@ -31,6 +32,7 @@ type Footprint struct {
 	CPUCores           float64 `json:"cpu_cores"`
 	CPUMicros          float64 `json:"cpu_us_per_submission"`
 	RSSMB              float64 `json:"rss_mb"`
+	PSSMB              float64 `json:"pss_mb"`
 	StoredBytesPerByte float64 `json:"stored_bytes_per_byte"`
 	BusiestLoop        float64 `json:"busiest_loop"`
 
@@ -48,7 +50,7 @@ type Footprint struct {
 func (r *Result) AddCost(length time.Duration, all Usage, roles map[string]Usage, grown map[string]int64) {
 	cost := func(u Usage, grown int64) Footprint {
 		c := Footprint{CPUCores: round(u.CPU.Seconds() / length.Seconds()), RSSMB: round(float64(u.RSSBytes) / 1e6)}
-		c.BusiestLoop = round(u.Busy.Seconds() / length.Seconds())
+		c.BusiestLoop, c.PSSMB = round(u.Busy.Seconds()/length.Seconds()), round(float64(u.PSSBytes)/1e6)
 		if r.served > 0 && r.savedBytes > 0 {
 			each := func(count int64) float64 { return round(float64(count) / float64(r.served)) }
 			c.CPUMicros, c.Wakeups, c.Preemptions = each(u.CPU.Microseconds()), each(u.Wakeups), each(u.Preemptions)

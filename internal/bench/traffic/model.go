@@ -32,7 +32,7 @@ func (g *Generator) NewModel(chain wire.ChainID) (*Model, error) {
 	if g.keyless(chain) > 0 {
 		application = g.withNamedKeyless(chain)
 	}
-	data, err := g.genesisWith(chain, 0)
+	data, err := g.genesisWith(chain, min(g.keyless(chain), 1)) // a bank without any answers audits otherwise
 	if err != nil {
 		return nil, err
 	}

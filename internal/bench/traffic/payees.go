@@ -75,7 +75,7 @@ type chainAccount struct {
 func (g *Generator) withNamedKeyless(chain wire.ChainID) *app.Application {
 	return bank.New(payments.Name, g.chains[chain-1].AppVersion, bank.Extension{Genesis: func(ctx *app.Context, first *bank.Genesis) error {
 		for _, account := range g.namedKeyless()[chain] {
-			if err := bank.Balances.Add(ctx, account, first.Balance); err != nil {
+			if err := bank.Balances.Add(ctx, account, first.Balance-bank.Balances.Get(ctx, account)); err != nil {
 				return err
 			}
 		}

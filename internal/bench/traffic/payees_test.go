@@ -3,9 +3,11 @@ package traffic
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/apps/payments"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestAModelWithOnlyTheNamedPayeesAnswersAsTheWholeChain(t *testing.T) {
@@ -25,8 +27,12 @@ func TestAModelWithOnlyTheNamedPayeesAnswersAsTheWholeChain(t *testing.T) {
 		got, _ := all[0].Query(g.Read(i).Questions[0].Question)
 		require.JSONEq(t, string(want), string(got))
 	}
-	all[0] = whole
-	accounts, err := g.Audit(all.ask)
+	accounts, err := g.Audit(func(_ wire.ChainID, q wire.Question) ([]byte, error) {
+		want, err := whole.Query(q)
+		got, _ := all[0].Query(q)
+		assert.JSONEq(t, string(want), string(got))
+		return want, err
+	})
 	require.NoError(t, err)
 	require.Greater(t, accounts, g.config.Users+count/4)
 }
