@@ -66,6 +66,19 @@ func (c *custody) requireHolds(t *testing.T, m *machine, until wire.Slot) {
 	}
 }
 
+func (r *run) liarsBeside(m *machine) int {
+	return len(r.where(func(other *machine) bool { return other.liar != nil && r.fellows(other.ID, m.ID) }))
+}
+
+// emptiable returns the storage nodes whose groups can bear a lost disk. A batch that was just saved may have only its certificate's
+// shards, so a group of four bears a liar or a lost disk, and not both.
+func (r *run) emptiable() []*machine {
+	return slices.DeleteFunc(r.honest(wire.RoleStorage), func(m *machine) bool {
+		return r.liarsBeside(m) >= r.bearableStorageLosses(r.groupOf(m.ID))
+	})
+}
+
+// Every other run has a liar among its storage nodes.
 // The operator empties the next node as soon as all are ready, and every third time its archive too. Half of the nodes crash on
 // their way back.
 func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
@@ -74,11 +87,13 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 		seeds = 1
 	}
 	var pages atomic.Int64
-	t.Cleanup(func() { require.True(t, pages.Load() > 0 || testing.Short(), "no emptied node has adopted a page") })
-	for seed := uint64(1); seed <= seeds; seed++ {
-		if newRun(seed, nil).drops.alone {
+	t.Cleanup(func() { require.Positive(t, pages.Load(), "no emptied node has adopted a page") })
+	for seed, chosen := uint64(1), uint64(0); chosen < seeds; seed++ {
+		r, _ := newArchivingRun(seed, nil)
+		if r.drops.alone || !slices.ContainsFunc(r.emptiable(), func(m *machine) bool { return chosen%2 == 1 || r.liarsBeside(m) > 0 }) {
 			continue
 		}
+		chosen++
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var log io.Writer
@@ -86,7 +101,10 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 				log = t.Output()
 			}
 			r, _ := newArchivingRun(seed, log)
-			c, nodes := watchCustody(r), r.honest(wire.RoleStorage)
+			c, nodes := watchCustody(r), r.emptiable()
+			for _, m := range nodes {
+				m.Archiving.SegmentBytes = 1 << 10
+			}
 			r.supervise()
 			r.Run(r.calmAt / 2)
 			for i, m := range nodes[:min(len(nodes), 5)] {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -76,12 +77,15 @@ func TestAnEmptiedNodeSignsWithoutAnySlotOfThePast(t *testing.T) {
 	for range 2 {
 		r.load(flushEvery + time.Second)
 		r.requireSignsUncounted()
+		require.True(t, r.fitness.Backfilling)
+		require.Contains(t, r.nodes[0].Disk.Files(), sim.Dir+"/"+node.GapFile)
 		require.Equal(t, wire.StorageCatchingUp, r.ask(0, r.sent[0]).Cause)
 		r.nodes[0].Crash()
 		require.NoError(t, r.nodes[0].Start())
 	}
 	r.Filter = nil
 	r.awaitReady(5*time.Second, 0)
+	require.NotContains(t, r.nodes[0].Disk.Files(), sim.Dir+"/"+node.GapFile)
 	r.requireHoldsAll(0)
 }
 
@@ -202,5 +206,29 @@ func TestSegmentsThatAreCopiedBackFromTheArchiveAreNotTakenForWaste(t *testing.T
 	require.NoError(t, n.Start())
 	r.age(3 * flushEvery)
 	require.Zero(t, r.metric(0, "freed_segments_total"))
+	r.requireHoldsAll(0)
+}
+
+func TestANewEraKeepsWhatItCanOfAPageWhoseLastSlotsAreLost(t *testing.T) {
+	r, _ := newOldRig(t)
+	kept := r.sent[100].slot
+	pages, err := r.core(0).index.pagesOf(slots{After: kept - 1, Until: kept + 1})
+	require.NoError(t, err)
+	require.Len(t, pages, 1)
+	r.slots, r.lastFull, r.sent, r.feeds = r.slots[:kept], kept, r.sent[:101], map[wire.NodeID]*feed{}
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if follow, ok := m.(*wire.Follow); ok && int(follow.After) > len(r.slots) {
+			return nil
+		}
+		return m
+	}
+	r.recover()
+	r.awaitReady(10*time.Second, span(0, 12)...)
+	require.Zero(t, r.metric(0, "repaired_batches_total"))
+	r.requireHoldsAll(0)
+	r.age(10 * time.Second) // past the slots of the lost pages
+	r.empty(0)
+	r.awaitReady(10*time.Second, 0)
+	require.LessOrEqual(t, r.metric(0, "repaired_batches_total"), 2)
 	r.requireHoldsAll(0)
 }

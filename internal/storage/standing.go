@@ -147,7 +147,8 @@ func (n *Node) lostReceipt(slot wire.Slot) {
 func (n *Node) warnOfStuckRebuild() {
 	if !n.standing.stuck {
 		n.standing.stuck = true
-		n.cfg.Log.Error("the other nodes cannot supply some shards; still trying", "batches", n.books.checkpoint.owed())
+		n.cfg.Log.Error("the other nodes cannot supply some shards; still trying", "batches", n.books.checkpoint.owed(),
+			"first_slot", n.books.complete+1)
 	}
 }
 
