@@ -30,7 +30,8 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [What makes a sync cheap](fsync.md)
 - [Durable writes with no thread that waits](direct-writes.md)
 - [Moving history off the disk](archive.md)
-- [A budget for checking the archive](scrub-budget.md)
+- [One scrub of the archive, with a budget](scrub-budget.md)
+- [A storage node whose return does not depend on the log's age](storage-backfill.md)
 - [How many nodes may depend on one archive](shared-archives.md)
 - [Who checks that a node can be replaced](guarding-replacements.md)
 

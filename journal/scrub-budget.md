@@ -1,4 +1,6 @@
-# A budget for checking the archive
+# One scrub of the archive, with a budget
+
+## First, a budget on top of three checks
 
 **Problem.** A node listed its archive every 5 s and read a whole segment every minute, however idle it was. An earlier study put that at 2.9 TB and 520,000 lists a month for each of 139 nodes, which
 also ruled out cold storage classes. Each start listed every file before the node was ready, and then asked for each: after a year at peak, 6,300 lists and 6.3 million reads. I did not measure those figures.
@@ -26,4 +28,24 @@ The older tests of how soon a loss is found pass unchanged, but they all run wit
 
 **A trap.** A node is told of each lost file again at every start, since it may not have got those records yet. A sample would have passed most of them over, so a start first asks for those that it has reported.
 
-**Left.** While the catalog has unlisted segments, the search for them lists once a minute outside the budget. A folder is read whole for each list, so one with millions of files makes a start slow.
+## Then one scrub in their place
+
+The table above rejects that, and was half right. The jobs of the census and of the trial cannot go, but their machinery could. The three had five timers between them, two budgets,
+four cursors, and a census with six flags for four kinds of round.
+
+| job | before | now |
+|---|---|---|
+| go round the archive | a cursor each for lists, probes and reads, and two budgets | one step: a list, and as much credit toward reading the next file |
+| find a lost archive whole | a census, with lists of two lengths and probes that doubled | the same cursor owes one round after the last alarm |
+| tell a bad file from a bad archive | a trial: three rounds of 16 shuffled reads | one queue of doubts, for lists and readers alike. A failure is a strike if another file answers next, and 24 in a row convict |
+| a start with 40,000 files | 17 lists and 1,000 reads | no list, and 256 reads |
+
+An archive that refuses a share p of reads blindly gives a strike before an answer with a chance of p / (1 + p), which is under a half. So shuffling added nothing. A large archive's start lists nothing because
+a folder is read whole for each list.
+
+It saved less than a review had estimated: about 100 lines of 685, and not 600. The tests of the three pass as they were, but for the start's, which got stricter. Two wrong guesses on the way:
+
+- The witness moved on at each step, and so walked into a run of locked files. It now stays while any doubt is open.
+- Fetching any file that stays unreadable from the peers, with no witness, would rebuild a whole archive after a long outage.
+
+**Left.** A storage node or sequencer still reads one byte every 5 s, since it must not count for over 20 s on an archive that is gone. A start still reads its catalog, which has 32 bytes for each file.

@@ -1,5 +1,7 @@
 # How a storage node knows what it owes
 
+A node no longer rebuilds before it signs, but before it is ready: see [the backfill](storage-backfill.md).
+
 ## An old disk, or only downtime?
 
 A node that lost shards it signed for must rebuild them before it signs again, and its disk cannot tell it whether
