@@ -12,6 +12,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Waiting less for a leader that has gone quiet](paused-leaders.md)
 - [What the slowest bundles at peak wait for](peak-tail.md)
 - [What a slot costs the sequencers](sequencer-cpu.md)
+- [Short rounds for many chains](short-rounds.md)
 - [What small sections cost in storage](small-sections.md)
 - [What an idle chain costs a sequencer](idle-chains.md)
 - [What a sequencer stores, and how it starts](sequencer-storage.md)
