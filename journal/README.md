@@ -22,6 +22,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Clocks that jump](clock-jumps.md)
 - [A gap of over an hour between slots](long-gaps.md)
 - [Catching up over a slow link](catching-up.md)
+- [A sequencer that votes before it has the past](leaping.md)
 - [What a node's return costs](returns.md)
 
 ## Storage
@@ -66,6 +67,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [Each gateway gets its own outcomes](outcome-excerpts.md)
 - [Outcomes are kept for good](history.md)
 - [Reading history from a far archive](archived-history.md)
+- [An executor's index in the archive](archived-index.md)
 - [The state and its tree](state-tree.md)
 - [A chain bounds its own growth](state-and-writes.md)
 - [State on disk](state-on-disk.md)

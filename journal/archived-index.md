@@ -1,0 +1,25 @@
+# An executor's index in the archive
+
+**Problem.** The index of outcomes grew by 25 GB a day at 6,000 transfers a second, and a merge needed as much again. Nothing could leave the disk, so by arithmetic a busy chain filled a terabyte
+within six weeks.
+
+To say that an id has no outcome, an executor must consult something that covers every id. So a bounded disk means that such a lookup reads the archive. Only the last option was built.
+
+| option | judgement |
+|---|---|
+| Forget old ids | It breaks the promise that any outcome can be proven for good |
+| Merge tables in the archive too | A lookup would read about 35 tables at most. But an archive deletes nothing, so it would hold four copies of the index |
+| Archive by age | Every chain's "not found" would depend on its archive, also where the disk has room for decades |
+| **Archive the largest table when the disk is tight** | Nothing changes until the alternative is a full disk. Lookups then cost one read for each archived table |
+
+- Chunks of 1,024 entries go into the history's own log, so moving, scrubbing and backups need nothing new.
+- The disk keeps each chunk's last entry and position, and the entries of blocks. Spans, exports and the handling of damage thus never need a chunk. What stays still grows, by about
+  25 GB a year at that rate (arithmetic), in place of 9 TB.
+- A merge may take a tenth of the disk. On a terabyte the largest tables then have 32 GB, of which such a chain makes about 280 a year.
+- A submission's expiry says that it cannot be in an old table, so proofs of expiry need no archive. A listing opens an archived table only when it comes to that table's slots.
+- A lost chunk makes a gap of its whole table, which peers fill. That is a lot to fetch for one file. Making the table again from the executor's own blocks would be cheaper.
+
+**What failed.** A rewind into an archived table first gave that table up, and then looked for its place again. That place lay before the new gap, and so in the table before, and so on
+until nothing was left. It now keeps its first cut.
+
+This has run in tests and on simulated executors with small segments. No real disk has been filled with it.
