@@ -81,3 +81,8 @@ A block was final 11 and 16 ms after it arrived, but its reports came after 30 a
 The generators themselves sent 1% of the bundles over 129 ms late, which counts against the network.
 
 A third run was void. My script emptied the machines while others still ran the last network with the same keys, so new sequencers took up the old log. It showed by accident that nodes asked without pause for batches that none had.
+
+## With slots that do not stretch
+
+**The question.** Stolen time no longer counts as load, a shared executor keeps its seats with one source, and the busiest chain's slots overlap. Do slots now stay short on that fleet, and is 16 ms
+then better than 24, where a machine's tunnel has one thread? And why are the generators late?
