@@ -86,3 +86,16 @@ A third run was void. My script emptied the machines while others still ran the 
 
 **The question.** Stolen time no longer counts as load, a shared executor keeps its seats with one source, and the busiest chain's slots overlap. Do slots now stay short on that fleet, and is 16 ms
 then better than 24, where a machine's tunnel has one thread? And why are the generators late?
+
+The code was that of "Record what shortens a round, and what a slot costs a sequencer", with "Check a shared executor's pushes before their slot". A third of the machines lost 10 to 55% of their time to their hosts.
+Each row is one run, in this order, and passed every check.
+
+| bundles: median; p99, ms | committed | final | generator | batching | storing | ordering | running | resolving | client |
+|---|---|---|---|---|---|---|---|---|---|
+| default, while profiled; the fleet's first load | all | 258; 753 | 0; 258 | 15; 74 | 18; 97 | 55; 150 | 41; 272 | 82; 330 | 15; 286 |
+| `slot_micros = 24000` | all | 207; 498 | 0; 24 | 15; 60 | 12; 74 | 44; 102 | 23; 152 | 76; 200 | 13; 83 |
+| default | 96.5% | 210; none | 0; 528 | 11; 57 | 11; 68 | 40; 127 | 24; 236 | 75; 338 | 11; 471 |
+
+- **The interval stayed at 16 ms** where I looked, but only 40 slots came in a second. A sequencer's loop still took 13 ms for each, and one sequencer's views were skipped.
+- **The generators are late because their hosts take their time.** In the last run one lost half of it while it needed over half. So the p99 on such a fleet says more of its hosts than of the code, and the median is the better guide.
+- **The median is about 210 ms,** where the earlier fleets gave 282 to 308 and da203992 had 294. Those were other hosts, and da203992 did not run on these.
