@@ -54,6 +54,10 @@ Late reports and slow votes were taken for a lack of processor time. Slow links 
 **The first version still stretched on real machines,** to 30 and 47 ms. It left stolen time out of the count, so a machine that was 30% busy and lost 55% to its host seemed crowded. And it counted late chains on crowded machines, of which one shared executor has
 more than the eighth that it takes. That cause is inferred, since the nodes' word was not recorded. Stolen time now counts as idle, and most executors must be crowded.
 
+On the next fleet the interval stayed at 16 to 21 ms, and a block was final 13 ms after its arrival. Yet slots came every 25 ms, or every 32 with an interval of 24. A seventh of the views were skipped, and two sequencers' clocks
+differed by 40 ms. A leader whose clock is behind counts from the parent's arrival, so each grace then adds to the interval. With such clocks the noisy network's slots took 19 and 20 ms in place of 16 and 17.
+"Try making up for a late block without the clocks" brought that to 18, and the bundles' median from 120 and 124 to 117 and 119. That was too little for a further rule about time, so it was taken out.
+
 ## The storms
 
 Many timers had been kept quiet by the stretch. These are the counts in 6 s of the noisy network, with one seed.

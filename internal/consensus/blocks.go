@@ -25,7 +25,6 @@ type candidate struct {
 	block     *wire.Block
 	hash      sig.Hash
 	seen      time.Time
-	late      time.Duration // by the word of its leader
 	entry     *ledger.Entry // with state, set once the block is known to follow from its parent
 	state     *ledger.State
 	invalid   bool

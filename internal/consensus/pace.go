@@ -144,21 +144,8 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 
 // proposes reports whether the moment has come for this node's block, which is scheduled.
 func (p *pacemaker) proposes(r *round, parent *candidate, now time.Time) bool {
-	due := earliest(p.clock.moment(parent.state.Time).Add(r.pause+p.datesBack(now)), p.dueAfter(r, parent))
+	due := earliest(p.clock.moment(parent.state.Time).Add(r.pause+p.datesBack(now)), r.due)
 	return p.reached(now, due) && p.graceOver(r, parent, due, now)
-}
-
-// dueAfter is when this node's block is due if its parent had left in time, whatever the clocks say.
-func (p *pacemaker) dueAfter(r *round, parent *candidate) time.Time {
-	if p.wide() {
-		return r.due
-	}
-	return latest(parent.seen.Add(p.span(r.pause)-min(parent.late, r.pause/2)), p.urgentSince)
-}
-
-// ownDue is when this node's block with a time was due.
-func (p *pacemaker) ownDue(r *round, parent *candidate, at wire.Time) time.Time {
-	return earliest(p.clock.moment(at), p.dueAfter(r, parent))
 }
 
 // tellClock lets gateways find the phase of slots, whatever their own clocks say.

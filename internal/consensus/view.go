@@ -25,9 +25,6 @@ func (e *Engine) onProposal(from wire.NodeID, p *wire.Proposal) {
 	}
 	if o := e.round(view).offerOf(from.Index); o.proposal == nil {
 		o.proposal, o.proposed, o.proposedAt = p, e.hold(&p.Block), e.cfg.Now()
-		if o.proposed != nil {
-			o.proposed.late = time.Duration(p.LateMicros) * time.Microsecond
-		}
 	}
 }
 
@@ -78,7 +75,6 @@ func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Ti
 	e.metrics.steps.graced.Observe(max(began.Sub(e.pace.clock.moment(at)), 0).Seconds())
 	proposal, entry, state := e.build(view, parent, at)
 	proposal.Crowded = e.cfg.Crowded()
-	proposal.LateMicros = uint32(min(max(e.cfg.Now().Sub(e.pace.ownDue(r, parent, at)), 0), r.pause).Microseconds())
 	e.pace.tellClock(&proposal.Block) // first, since the reading would age behind a large proposal
 	e.cfg.Send(proposal, e.audience()...)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}

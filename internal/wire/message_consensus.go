@@ -20,8 +20,6 @@ type Proposal struct {
 	Evidence    Evidence        // a quorum for each report
 	ReceiptMACs [][]sig.MACs    // that came with Receipts, for the voters that were sent no certificate
 	Crowded     bool            // the leader's machine is short of processor time
-	// LateMicros is how long after it was due the block left. The next leader makes up for that, even if its clock is behind.
-	LateMicros uint32
 }
 
 // Vote is a signed ballot.
@@ -130,7 +128,6 @@ func (p *Proposal) Code(c *codec.Coder) {
 	p.Evidence.Code(c)
 	codec.Each(c, &p.ReceiptMACs, MaxBlockBatches, codeQuorumMACs)
 	c.Bool(&p.Crowded)
-	codec.Uint(c, &p.LateMicros)
 }
 
 // Code implements codec.Value.
