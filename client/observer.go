@@ -27,7 +27,7 @@ type Observer struct {
 // ObserverPosition is how far an observer has come.
 type ObserverPosition struct {
 	Network, Chain string
-	Slot           Slot // the newest that it has run
+	Slot           Slot // the newest that it answers for
 	Time           time.Time
 	// Current says that the slot is recent. Otherwise the observer refuses to speak for the present.
 	Current bool

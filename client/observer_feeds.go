@@ -24,6 +24,9 @@ const FromNow = "now"
 type StateChanges struct {
 	// Restart says to forget all entries first. The changes from here to the next Cursor are the whole state.
 	Restart bool
+	// Lost comes with a Restart if a recovery has lost changes that the copy has. Stop showing it at once, since the whole state
+	// follows only when the log runs again.
+	Lost bool
 	// Entries may have a key more than once.
 	Entries []StateEntry
 	// Cursor, unless it is empty, says that the copy is now exactly the state after Slot. Store it together with all entries since
@@ -62,7 +65,7 @@ func (o *Observer) Changes(ctx context.Context, chain, cursor string, tables ...
 			for _, e := range m.GetChanges() {
 				step = append(step, StateEntry{e.GetKey(), e.GetValue(), e.GetTable(), rawOrNil(e.GetKeyJson()), rawOrNil(e.GetValueJson())})
 			}
-			part := &StateChanges{Restart: m.GetRestart(), Entries: step, Cursor: m.GetCursor(), Slot: Slot(m.GetSlot())}
+			part := &StateChanges{Restart: m.GetRestart(), Lost: m.GetLost(), Entries: step, Cursor: m.GetCursor(), Slot: Slot(m.GetSlot())}
 			if part.Cursor != "" {
 				if err := part.Root.UnmarshalText([]byte(m.GetRoot())); err != nil {
 					return false, garbled(err)

@@ -89,6 +89,7 @@ func observable(cmd *cobra.Command, byDefault string, run func(in *Invocation, a
 
 type changesView struct {
 	Restart bool        `json:"restart,omitempty"`
+	Lost    bool        `json:"lost,omitempty"`
 	Entries []entryView `json:"entries"`
 	Cursor  string      `json:"cursor,omitempty"`
 	Slot    client.Slot `json:"slot,omitempty"`
@@ -138,7 +139,7 @@ func changesCommand() *cobra.Command {
 }
 
 func (in *Invocation) printChanges(part *client.StateChanges) error {
-	v := changesView{part.Restart, []entryView{}, part.Cursor, part.Slot}
+	v := changesView{part.Restart, part.Lost, []entryView{}, part.Cursor, part.Slot}
 	for _, e := range part.Entries {
 		v.Entries = append(v.Entries, entryView{e.Table, rawJSON(e.KeyJSON), rawJSON(e.ValueJSON), hex.EncodeToString(e.Key), hex.EncodeToString(e.Value)})
 	}
@@ -151,7 +152,9 @@ func (in *Invocation) printChanges(part *client.StateChanges) error {
 		return "0x" + raw
 	}
 	return in.Print(v, func(w io.Writer) {
-		if v.Restart {
+		if v.Lost {
+			fmt.Fprintln(w, "A recovery has lost some of the changes so far.")
+		} else if v.Restart {
 			fmt.Fprintln(w, "The whole state follows.")
 		}
 		for _, e := range v.Entries {

@@ -17,6 +17,6 @@ func StartKeyless(cfg node.Config, application app.Machine, genesis func() ([]by
 
 type nobody struct{}
 
-func (nobody) Installed(history.Mark)    {}
-func (nobody) Changed(*run.Slot)         {}
-func (nobody) Reached(*wire.ProvenSlice) {}
+func (nobody) Installed(history.Mark)                   {}
+func (nobody) Changed(*run.Slot)                        {}
+func (nobody) Reached(*wire.ProvenSlice, wire.SlotRoot) {}

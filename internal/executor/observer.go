@@ -12,20 +12,25 @@ import (
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
-// compareEvery is how often an observer asks for the executors' roots.
-const compareEvery = 500 * time.Millisecond
+const (
+	// askAgainAfter is how long an observer waits for an executor's root.
+	askAgainAfter = 500 * time.Millisecond
+	// maxUnsigned slices wait for their roots to be signed. Older ones are passed over.
+	maxUnsigned = wire.ComparedSlots
+)
 
 // Audience is told in events how far an observer has come.
 type Audience interface {
 	// Installed says that the observer goes on from a state: at its start, and after a snapshot.
 	Installed(history.Mark)
-	// Changed takes each slot that has changed the root, in order.
+	// Changed takes each slot that has changed the root, in order. The executors may yet sign another.
 	Changed(*run.Slot)
-	// Reached takes each delivered slice, once all slots up to it have been told.
-	Reached(*wire.ProvenSlice)
+	// Reached takes a delivered slice and the last change of the root up to it, once a quorum of the executors has signed that.
+	Reached(*wire.ProvenSlice, wire.SlotRoot)
 }
 
 // Observer is the core of a replica without a seat or a key. It sends what an executor would send to sequencers and peers,
@@ -45,7 +50,7 @@ func StartObserver(
 	_, err := startReplicator(cfg, program, genesis, func(r *replicator) signer {
 		o.replicator = r
 		r.fetcher.Use(sections)
-		return &seatless{Config: r.Config, of: r, audience: audience}
+		return &seatless{Config: r.Config, of: r, audience: audience, asked: map[wire.NodeID]rootQuestion{}}
 	})
 	return o, err
 }
@@ -75,10 +80,24 @@ type seatless struct {
 	of       *replicator
 	audience Audience
 
-	noted      wire.Slot
-	coming     []*wire.ProvenSlice // delivered, and not final yet
-	comparedAt time.Time
-	toCompare  wire.Slot // was final here at that time, so even a standby has it by the next
+	noted    wire.Slot
+	coming   []*wire.ProvenSlice // delivered, and not final yet
+	unsigned []unsignedSlice     // final, and not told yet
+	asked    map[wire.NodeID]rootQuestion
+}
+
+type unsignedSlice struct {
+	*wire.ProvenSlice
+	root wire.SlotRoot
+	// needs is the last slot up to it in which the chain had something to do. A signed root of that slot or a later one covers it.
+	needs wire.Slot
+}
+
+// rootQuestion is the last that an executor was asked.
+type rootQuestion struct {
+	slot     wire.Slot
+	at       time.Time
+	answered bool
 }
 
 func (s *seatless) follow(o follower.Options) *follower.Follower {
@@ -103,18 +122,47 @@ func (s *seatless) SlotFinal(slot *run.Slot) {
 }
 
 func (s *seatless) endTurn(now time.Time) time.Time {
-	final := s.of.runner.Final()
-	for len(s.coming) > 0 && s.coming[0].Header.Slot <= final {
-		s.audience.Reached(s.coming[0])
+	for len(s.coming) > 0 && s.coming[0].Header.Slot <= s.of.runner.Final() {
+		p := s.coming[0]
+		if mark, ok := s.of.runner.MarkAt(p.Header.Slot); ok {
+			s.unsigned = append(s.unsigned[max(len(s.unsigned)+1-maxUnsigned, 0):],
+				unsignedSlice{p, mark.SlotRoot, max(mark.Slot, follower.MarkOf(p).LastSlice, 1)})
+		}
 		s.coming[0], s.coming = nil, s.coming[1:]
 	}
-	if now.Sub(s.comparedAt).Abs() >= compareEvery {
-		if s.toCompare != 0 && !s.of.runner.Behind() { // or the executors may have forgotten that root
-			s.Send(&wire.AskSignedRoot{Slot: s.toCompare}, s.Network.Executors(s.Self.Chain).Nodes...)
-		}
-		s.comparedAt, s.toCompare = now, final-final%wire.ComparedSlots
+	for len(s.unsigned) > 0 && s.unsigned[0].needs <= s.of.checkpointer.Agreed() {
+		s.audience.Reached(s.unsigned[0].ProvenSlice, s.unsigned[0].root)
+		s.unsigned[0], s.unsigned = unsignedSlice{}, s.unsigned[1:]
 	}
-	return time.Time{}
+	if len(s.unsigned) == 0 {
+		return time.Time{}
+	}
+	return s.askRoots(now, s.unsigned[len(s.unsigned)-1])
+}
+
+// askRoots keeps one question open to each executor, so that one which is slow or dead costs few.
+func (s *seatless) askRoots(now time.Time, newest unsignedSlice) (deadline time.Time) {
+	head := newest.Header.Slot
+	for _, executor := range s.Network.Executors(s.Self.Chain).Nodes {
+		last := s.asked[executor]
+		if covers := last.slot >= newest.needs; (last.answered && !covers) || now.Sub(last.at).Abs() >= askAgainAfter {
+			// An idle chain's executors hear of empty slots late, so the earliest slot is the quickest. One that has just started may lack it.
+			last = rootQuestion{slot: max(newest.needs, head-min(head, wire.ComparedSlots/2)), at: now}
+			if covers {
+				last.slot = head
+			}
+			s.asked[executor] = last
+			s.Send(&wire.AskSignedRoot{Slot: last.slot}, executor)
+		}
+		deadline = timing.Earliest(deadline, last.at.Add(askAgainAfter))
+	}
+	return deadline
+}
+
+func (s *seatless) receive(from wire.NodeID, m wire.Message) {
+	if root, ok := m.(*wire.SignedRoot); ok && root.Slot == s.asked[from].slot {
+		s.asked[from] = rootQuestion{root.Slot, s.asked[from].at, true}
+	}
 }
 
 func (s *seatless) Note(slot wire.Slot, _ sig.Hash, noted func()) {
@@ -130,7 +178,6 @@ func (*seatless) Vouched(sig.Hash) (sig.Hash, bool)     { return sig.Hash{}, fal
 func (*seatless) Checked(wire.SectionDigests, int)      {}
 func (*seatless) SlotRan(*run.Slot)                     {}
 func (*seatless) Sign(sig.Hash, *wire.TreeSignature)    {}
-func (*seatless) receive(wire.NodeID, wire.Message)     {}
 func (*seatless) registryChanged() error                { return nil }
 func (*seatless) chores()                               {}
 func (*seatless) beginTurn(time.Time) ingest.Mode       { return ingest.Ordered }

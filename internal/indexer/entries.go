@@ -38,6 +38,12 @@ func (f *feed) followEntries(ctx context.Context) error {
 		var statements []statement
 		latest := map[string]client.StateEntry{}
 		for _, part := range parts {
+			if part.Lost {
+				f.Log.Warn("the chain has given up slots, so the entries are deleted until the log runs again")
+				if err := f.commit(ctx, "", 0, statement{sql: "DELETE FROM entries"}); err != nil {
+					return err
+				}
+			}
 			if part.Restart {
 				f.Log.Info("copying the whole state")
 				table, statements = "pg_temp.copied", []statement{emptyCopy}

@@ -33,18 +33,21 @@ const (
 
 var errManyCopies = refusal.New(refusal.Overloaded, "the observer is sending as many copies of its state as it can").After(time.Second)
 
-// cursor is a position in the feed. Its era only tells whether a slot that has not been reached is worth waiting for.
+// cursor is a position in the feed. Its era tells whether a recovery has lost it.
 type cursor struct {
 	wire.SlotRoot
-	era sig.Hash
+	since wire.Slot // the state has been the same from this slot on
+	era   sig.Hash
 }
 
-func (c cursor) String() string { return fmt.Sprintf("%d.%s.%s", c.Slot, c.Root, c.era) }
+func (c cursor) String() string { return fmt.Sprintf("%d.%d.%s.%s", c.Slot, c.since, c.Root, c.era) }
 
 func parseCursor(text string) (c cursor, _ error) {
-	if parts := strings.SplitN(text, ".", 3); len(parts) == 3 {
-		slot, err := strconv.ParseUint(parts[0], 10, 64)
-		if c.Slot = wire.Slot(slot); cmp.Or(err, c.Root.UnmarshalText([]byte(parts[1])), c.era.UnmarshalText([]byte(parts[2]))) == nil {
+	if parts := strings.SplitN(text, ".", 4); len(parts) == 4 {
+		slot, badSlot := strconv.ParseUint(parts[0], 10, 64)
+		since, badSince := strconv.ParseUint(parts[1], 10, 64)
+		c.Slot, c.since = wire.Slot(slot), wire.Slot(since)
+		if cmp.Or(badSlot, badSince, c.Root.UnmarshalText([]byte(parts[2])), c.era.UnmarshalText([]byte(parts[3]))) == nil {
 			return c, nil
 		}
 	}
@@ -66,7 +69,7 @@ type feed struct {
 // Changes implements api.Observer.
 func (d *desk) Changes(ctx context.Context, caller string, req *pb.ChangesRequest, send func(*pb.ChangesResponse) error) error {
 	chain, _ := d.network.ChainNamed(cmp.Or(req.GetChain(), d.name()))
-	if no := cmp.Or(d.Check(chain), d.checkTables(req.GetTables()), d.behind()); no != nil {
+	if no := cmp.Or(d.Check(chain), d.checkTables(req.GetTables())); no != nil {
 		return no
 	}
 	f := &feed{desk: d, call: ctx, caller: caller, tables: req.GetTables(), send: send, next: new(pb.ChangesResponse)}
@@ -94,77 +97,87 @@ func (d *desk) checkTables(tables []string) *refusal.Error {
 }
 
 func (f *feed) resume(text string) (*changelog.Reader, error) {
-	switch text {
-	case "":
-		return nil, changelog.ErrGone
-	case "now":
-		end, _ := f.changes.End()
-		return f.changes.After(end)
+	if text == "" || text == "now" {
+		if no := f.behind(); no != nil {
+			return nil, no
+		} else if text == "" {
+			return nil, changelog.ErrGone
+		}
+		return f.changes.After(f.head.Load().root)
 	}
 	from, err := parseCursor(text)
 	if err != nil {
 		return nil, err
 	}
 	kept, known := f.network.KeptOf(from.era)
-	if !known {
-		return nil, refusal.New(refusal.OtherLog, "the cursor is of another network, or of an era that this observer has no record of")
-	}
-	// Another observer may have been ahead of this one.
-	for late := time.After(questionLife); from.Slot <= kept; {
-		h := f.head.Load()
-		if max(h.Header.Slot, h.root.Slot) >= from.Slot {
-			break
+	if known && from.since > kept { // this is told at once, though no state can be had until the log runs again
+		if err := f.send(&pb.ChangesResponse{Restart: true, Lost: true}); err != nil {
+			return nil, err
 		}
+		return f.resume("")
+	} else if no := f.behind(); no != nil {
+		return nil, no
+	} else if !known {
+		return nil, refusal.New(refusal.OtherLog, "the cursor is of another network, or of an era that this observer has no record of")
+	} else if err := f.reach(min(from.Slot, kept)); err != nil { // another observer may have been ahead of this one
+		return nil, err
+	}
+	return f.changes.After(wire.SlotRoot{Slot: from.since, Root: from.Root})
+}
+
+// reach waits for the head to come to a slot.
+func (f *feed) reach(slot wire.Slot) error {
+	late := time.After(questionLife)
+	for h := f.head.Load(); h.Header.Slot < slot; h = f.head.Load() {
 		select {
 		case <-h.passed:
 		case <-late:
-			return nil, refusal.New(refusal.SlotNotReached, "the observer has not reached slot %d", from.Slot).After(time.Second)
+			return refusal.New(refusal.SlotNotReached, "the observer has not reached slot %d", slot).After(time.Second)
 		case <-f.call.Done():
-			return nil, f.call.Err()
+			return f.call.Err()
 		}
 	}
-	return f.changes.After(from.SlotRoot)
+	return nil
+}
+
+// lacks reports whether a reader has a change to come that the head covers. The log also has later ones, which nobody has signed yet.
+func lacks(reader *changelog.Reader, h *head) bool {
+	return reader.At.Slot < h.root.Slot && reader.At.Root != h.root.Root
+}
+
+func (f *feed) addNext(reader *changelog.Reader) error {
+	record, err := reader.Next()
+	if record == nil {
+		return cmp.Or(err, changelog.ErrGone)
+	}
+	return f.add(record.Changes)
 }
 
 // follow sends a step for each slot, and an empty one after each silence. It ends with an error.
-func (f *feed) follow(reader *changelog.Reader) error {
+func (f *feed) follow(reader *changelog.Reader) (err error) {
 	silence := time.NewTimer(0)
 	defer silence.Stop()
-	for {
-		_, grown := f.changes.End()
-		record, err := reader.Next()
-		if err != nil {
-			return err
-		} else if record != nil {
+	for h := f.head.Load(); err == nil; h = f.head.Load() {
+		if lacks(reader, h) {
 			silence.Reset(heartbeat)
-			if err = f.add(record.Changes); err == nil {
-				err = f.endStep(reader.At)
+			if err = f.addNext(reader); err == nil {
+				err = f.endStep(reader.At, reader.At.Slot)
 			}
-		} else {
-			select {
-			case <-grown:
-			case <-silence.C:
-				silence.Reset(heartbeat)
-				err = f.beat(reader)
-			case <-f.call.Done():
-				err = f.call.Err()
+			continue
+		}
+		select {
+		case <-h.passed:
+		case <-silence.C:
+			silence.Reset(heartbeat)
+			if no := f.behind(); no != nil { // an observer that has been cut off must not seem idle
+				return no
 			}
+			err = f.endStep(reader.At, h.Header.Slot)
+		case <-f.call.Done():
+			err = f.call.Err()
 		}
-		if err != nil {
-			return err
-		}
 	}
-}
-
-// beat tells how far the state is known to be the same. An observer that has been cut off says so, and does not seem idle.
-func (f *feed) beat(reader *changelog.Reader) error {
-	if no := f.behind(); no != nil {
-		return no
-	}
-	if h := f.head.Load(); h.root.Root == reader.At.Root {
-		reader.At.Slot = max(reader.At.Slot, h.Header.Slot)
-	}
-	return f.endStep(reader.At)
+	return err
 }
 
 func (f *feed) add(changes state.Changes) error {
@@ -185,8 +198,10 @@ func (f *feed) add(changes state.Changes) error {
 	return f.call.Err()
 }
 
-func (f *feed) endStep(at wire.SlotRoot) error {
-	f.next.Cursor, f.next.Slot, f.next.Root = cursor{at, f.network.Era()}.String(), uint64(at.Slot), at.Root.String()
+// endStep says that the state is that of a change, up to a slot.
+func (f *feed) endStep(change wire.SlotRoot, until wire.Slot) error {
+	at := cursor{wire.SlotRoot{Slot: until, Root: change.Root}, change.Slot, f.network.Era()}
+	f.next.Cursor, f.next.Slot, f.next.Root = at.String(), uint64(at.Slot), at.Root.String()
 	return f.flush()
 }
 
@@ -215,7 +230,7 @@ func (f *feed) sendState() (*changelog.Reader, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	end, _ := f.changes.End()
+	end := f.head.Load()
 	f.next, f.bytes = &pb.ChangesResponse{Restart: true}, 0
 	if err := f.flush(); err != nil {
 		return nil, err
@@ -225,10 +240,8 @@ func (f *feed) sendState() (*changelog.Reader, error) {
 		return nil, err
 	}
 	reader, err := f.changes.After(at)
-	for record := new(changelog.Record); err == nil && record != nil && reader.At.Slot < end.Slot; {
-		if record, err = reader.Next(); record != nil {
-			err = f.add(record.Changes)
-		}
+	for err == nil && lacks(reader, end) {
+		err = f.addNext(reader)
 	}
 	if errors.Is(err, changelog.ErrGone) {
 		return nil, refusal.New(refusal.Unavailable,
@@ -236,13 +249,16 @@ func (f *feed) sendState() (*changelog.Reader, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return reader, f.endStep(reader.At)
+	return reader, f.endStep(reader.At, max(reader.At.Slot, end.Header.Slot))
 }
 
 // sendCheckpoint works in a folder of its own.
 func (f *feed) sendCheckpoint(dir string) (at wire.SlotRoot, err error) {
 	cfg := f.folders(f.network)
 	saved, err := recovery.LinkStore(cfg, filepath.Join(dir, "chain"))
+	if err == nil && saved != nil {
+		err = f.reach(saved.End().Slot)
+	}
 	if err == nil && (saved == nil || saved.OnGenesis()) {
 		at, err = f.sendGenesis()
 	}

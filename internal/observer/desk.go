@@ -47,7 +47,6 @@ type desk struct {
 	head atomic.Pointer[head] // nil until a slot has been reached
 
 	// Only events use these.
-	root   wire.SlotRoot                 // the last change of it
 	slices [keptSlices]*wire.ProvenSlice // by slot, in a ring
 	questions
 
@@ -55,10 +54,10 @@ type desk struct {
 	copies  *ask.Budget[string]
 }
 
-// head is the newest slot that the observer has run and knows the header of.
+// head is the newest slot that the observer has run, knows the header of, and has the executors' signatures for.
 type head struct {
 	wire.FinalHeader
-	root    wire.SlotRoot // the last change of it, which may be of a later slot
+	root    wire.SlotRoot // the last change of it
 	encoded func() []byte
 	passed  chan struct{} // is closed when there is a newer one
 }
@@ -66,21 +65,19 @@ type head struct {
 func newDesk(ctx context.Context, c *subject, own *wire.Network, changes *changelog.Log, metrics prometheus.Registerer) *desk {
 	return &desk{
 		subject: c, ctx: ctx, network: own, redos: own.Redos(c.ID, 0), changes: changes, entries: app.EntriesOf(c.versions...),
-		lag:       metric.Of(metrics, "observer").Gauge("lag_seconds", "The age of the newest slot when it had run."),
+		lag:       metric.Of(metrics, "observer").Gauge("lag_seconds", "The age of the newest slot when the observer could first answer for it."),
 		questions: newQuestions(), copies: ask.NewBudget[string](maxCopies),
 	}
 }
 
 // Installed implements executor.Audience.
 func (d *desk) Installed(at history.Mark) {
-	d.root = at.SlotRoot
-	d.noteWrite(d.changes.Resume(d.root))
+	d.noteWrite(d.changes.Resume(at.SlotRoot))
 }
 
 // Changed implements executor.Audience.
 func (d *desk) Changed(s *run.Slot) {
-	d.root = s.Record.SlotRoot
-	d.noteWrite(d.changes.Append(changelog.Record{SlotRoot: d.root, Changes: s.Changes}))
+	d.noteWrite(d.changes.Append(changelog.Record{SlotRoot: s.Record.SlotRoot, Changes: s.Changes}))
 }
 
 func (d *desk) noteWrite(err error) {
@@ -90,8 +87,8 @@ func (d *desk) noteWrite(err error) {
 }
 
 // Reached implements executor.Audience.
-func (d *desk) Reached(p *wire.ProvenSlice) {
-	next := &head{FinalHeader: wire.FinalHeader{Header: p.Header, Finality: p.Finality}, root: d.root, passed: make(chan struct{})}
+func (d *desk) Reached(p *wire.ProvenSlice, root wire.SlotRoot) {
+	next := &head{FinalHeader: wire.FinalHeader{Header: p.Header, Finality: p.Finality}, root: root, passed: make(chan struct{})}
 	next.encoded = sync.OnceValue(func() []byte { return codec.Encode(&next.FinalHeader) })
 	if last := d.head.Swap(next); last != nil {
 		close(last.passed)
@@ -107,8 +104,8 @@ func (d *desk) behind() *refusal.Error {
 	if h == nil {
 		return refusal.New(refusal.Unavailable, "the observer is starting").After(time.Second)
 	} else if age := time.Since(h.Header.Time.Std()); age > maxLag {
-		return refusal.New(refusal.Unavailable, "the observer is behind: by its clock, its newest slot is %v old", age.Round(time.Second)).
-			After(time.Second)
+		return refusal.New(refusal.Unavailable, "the observer is behind: by its clock, the newest slot that it has run and executors have signed is %v old",
+			age.Round(time.Second)).After(time.Second)
 	}
 	return nil
 }

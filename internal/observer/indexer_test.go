@@ -171,6 +171,8 @@ func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
 	}
 	require.NoError(t, w.net.Start())
 	w.run(0, "recover --key operator "+regexp.MustCompile(`--lose-after \d+`).FindString(w.run(0, "recover")))
+	d.await(`SELECT (SELECT count(*) FROM notes.entries WHERE key = '"lost"') || ' ' || count(*) FROM notes.outcomes`, "0 "+kept[32:])
+	require.Equal(t, []string{"0"}, d.must("SELECT slot::text FROM notes.positions WHERE feed = 'entries'"), "lost rows stayed until the log ran")
 	d.await(everything, kept)
 	w.requireExact(d)
 	require.Empty(t, w.read(o, client.ReadOptions{}, "lost"))

@@ -2,6 +2,7 @@ package observer_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -11,15 +12,19 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -91,7 +96,28 @@ func TestAnObserverServesItsChainThroughRestartsAndAMigration(t *testing.T) {
 
 func TestAnObserverWithOtherResultsStops(t *testing.T) {
 	w := newWorld(t)
+	o, m := w.observe("", "MISCOUNT=1"), new(mirror)
+	require.Empty(t, w.follow(o, m, 1))
+	alive, died := context.WithCancel(t.Context())
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for part, err := range o.Changes(alive, "notes", m.cursor) {
+			assert.False(t, err == nil && len(part.Entries) > 0, "it has fed a change")
+		}
+	})
+	asking.Go(func() {
+		for span, err := range o.Follow(alive, "notes", "1") {
+			assert.False(t, err == nil && len(span.Outcomes) > 0, "it has told an outcome")
+		}
+	})
 	outcome := w.call("put", note{"a", "one"})
+	asking.Go(func() {
+		_, err := o.Read(alive, client.ReadOptions{AtLeast: outcome.Slot}, client.Query{Chain: "notes", Name: "get", Args: "a"})
+		assert.Error(t, err, "it has answered a read")
+	})
+	require.EqualError(t, o.Wait(), "exit status 3")
+	died()
+	asking.Wait()
 	require.Contains(t, w.run(3, "observe notes --listen 127.0.0.1:0", "MISCOUNT=1"), "results differ from those that the chain's executors")
 	require.Contains(t, w.run(1, "replay "+outcome.ID.String(), "MISCOUNT=1"), "does not run the chain as its executors did")
 }
@@ -113,10 +139,7 @@ func TestAReplayShowsWhatACallDid(t *testing.T) {
 
 // forger is a gateway that spoils a byte near the end of each reply but the registry's.
 func (w *world) forger(honest string) string {
-	target, err := url.Parse(honest)
-	require.NoError(w, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
+	proxy := w.proxy(honest)
 	proxy.ModifyResponse = func(r *http.Response) error {
 		body, err := io.ReadAll(r.Body)
 		if len(body) > 40 && strings.Contains(r.Request.URL.Path, "Relay") {
@@ -126,6 +149,14 @@ func (w *world) forger(honest string) string {
 		return err
 	}
 	return w.serve(proxy)
+}
+
+func (w *world) proxy(gateway string) *httputil.ReverseProxy {
+	target, err := url.Parse(gateway)
+	require.NoError(w, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
+	return proxy
 }
 
 func (w *world) serve(handler http.Handler) string {
@@ -186,6 +217,31 @@ func TestObserversStartFromASnapshotAmongLiarsAndShareTheirLoads(t *testing.T) {
 	require.Less(t, w.loads("section")-before, 20, "a call may be ordered twice, but not once for each observer")
 }
 
+func TestAnObserverLeavesAGatewayThatIsSteadilySlow(t *testing.T) {
+	w := newWorld(t)
+	var opened atomic.Bool
+	lead := map[string]*atomic.Int64{"RelayLog": {}, "RelaySections": {}, "RelayQuestion": {}} // of the quick one, in calls
+	gateway := func(index uint8, delay time.Duration, weight int64) string {
+		proxy := w.proxy(w.net.Network.Gateway(index).URL)
+		return " --gateway " + w.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if delay == 0 && !opened.Load() {
+				out.WriteHeader(http.StatusServiceUnavailable)
+				return
+			} else if count := lead[path.Base(r.URL.Path)]; count != nil {
+				count.Add(weight)
+			}
+			time.Sleep(delay)
+			proxy.ServeHTTP(out, r)
+		}))
+	}
+	o := w.observe(gateway(0, 60*time.Millisecond, -1) + gateway(1, 0, 1))
+	for i := 0; min(lead["RelayLog"].Load(), lead["RelaySections"].Load(), lead["RelayQuestion"].Load()) <= 0; i++ {
+		require.Less(t, i, 200, "it still prefers the slow one")
+		w.read(o, client.ReadOptions{AtLeast: w.call("put", note{"a", fmt.Sprint(i)}).Slot}, "a")
+		opened.Store(i >= 5)
+	}
+}
+
 func TestAStateOnDiskIsSentWholeAndReplayed(t *testing.T) {
 	w := newWorld(t)
 	const littleMemory = "GOMEMLIMIT=700MiB"
@@ -234,7 +290,7 @@ func TestAGatewayRefusesWhatNoObserverAsksAndKeepsRoomForOthers(t *testing.T) {
 	require.ErrorContains(t, ask(greedy, 3, new(wire.AskSnapshot)), "malformed")
 	require.ErrorContains(t, ask(greedy, 0, new(wire.TakeOver)), "malformed")
 	require.ErrorContains(t, ask(greedy, 0, &wire.AskSnapshotPart{Slot: 1}), "not_found")
-	require.ErrorContains(t, ask(greedy, 0, &wire.AskSignedRoot{Slot: 1}), "not_found")
+	require.ErrorContains(t, ask(greedy, 0, &wire.AskSignedRoot{Slot: 1 << 40}), "not_found")
 	for places, code := range map[int]string{0: "malformed", 1: "not_found", 1025: "malformed"} {
 		_, err := greedy.RelaySections(ctx, &pb.RelaySectionsRequest{Chain: "notes", Places: slices.Repeat([]*pb.Place{{Slot: slot, Batch: 99}}, places)})
 		require.ErrorContains(t, err, code)

@@ -240,7 +240,7 @@ func (d *desk) Read(req gateway.ReadRequest, done func(*gateway.ReadReply, *refu
 	r.reach(d, req.Slot, func(h *head) {
 		if req.Mode != gateway.ReadExactly {
 			r.start(&h.Header)
-		} else if h.Header.Slot-req.Slot > state.ViewSlots && req.Slot < d.root.Slot {
+		} else if h.Header.Slot-req.Slot > state.ViewSlots && req.Slot < h.root.Slot {
 			r.refuse(tooOld(req.Slot))
 		} else {
 			r.atEnd(d.FetchSlot(req.Memory.Caller(), req.Slot, func(found *gateway.FetchReply, no *refusal.Error) {

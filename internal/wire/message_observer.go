@@ -5,8 +5,8 @@ import "harborline.example/harborline/internal/codec"
 // GenesisPieceBytes is the length of every piece of genesis data but the last.
 const GenesisPieceBytes = 1 << 20
 
-// ComparedSlots divides the slots whose signed roots observers ask for, so that a gateway can give them all the same answers.
-const ComparedSlots = 8
+// ComparedSlots is how many of the newest slots have signed roots that observers can ask for.
+const ComparedSlots = 1024
 
 // AskGenesisPiece asks an executor for a piece of its chain's genesis data, which an observer starts from.
 type AskGenesisPiece struct{ Index uint32 }

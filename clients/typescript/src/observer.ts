@@ -48,6 +48,8 @@ export interface StateEntry {
 export interface StateChanges {
   /** Forget all entries first. The changes from here to the next cursor are the whole state. */
   restart: boolean;
+  /** Comes with a restart if a recovery has lost changes that the copy has. The whole state follows only when the log runs again. */
+  lost: boolean;
   /** A key may come more than once. */
   entries: StateEntry[];
   /**
@@ -167,7 +169,7 @@ export class Observer {
       const reached = part.cursor ? { cursor: part.cursor, slot: Number(part.slot), root: part.root } : undefined;
       if (reached) [cursor, copying] = [reached.cursor, false];
       else if (!copying) continue;
-      yield { restart: part.restart, entries: step.splice(0), reached };
+      yield { restart: part.restart, lost: part.lost, entries: step.splice(0), reached };
     }
   }
 

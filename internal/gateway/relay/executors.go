@@ -13,8 +13,7 @@ const (
 	// An executor has answerLife for a question. Its queue is its own bound, so none is kept here.
 	answerLife                     = 5 * time.Second
 	answersAtOnce, keptAnswerBytes = 1 << 20, 64 << 20
-	keptRootBytes                  = 2 << 20
-	signedSlots                    = 4096
+	keptRootBytes                  = 8 << 20
 	// An executor has one snapshot on offer for a gateway, so all its observers take that one. It is given to newcomers until it has
 	// been unused for offerIdle, and for at most offerLife and what it takes to send at leastOfferRate bytes a second.
 	offerIdle, offerLife, leastOfferRate = 5 * time.Second, 30 * time.Second, 1 << 20
@@ -22,7 +21,7 @@ const (
 
 var (
 	errSilentExecutor = refusal.New(refusal.Unavailable, "the executor does not answer, or does not have that").After(time.Second)
-	errNoRoot         = refusal.New(refusal.NotFound, "roots are given only for snapshots, and for one in %d of the recent slots", wire.ComparedSlots)
+	errNoRoot         = refusal.New(refusal.NotFound, "roots are given only for snapshots, and for the last %d slots", wire.ComparedSlots)
 	errNoOffer        = refusal.New(refusal.NotFound, "that is no part of the snapshot that is on offer")
 )
 
@@ -61,7 +60,7 @@ func (s *Service) startExecutors() {
 				s.cfg.Send(r.Message, q.to)
 			}
 		},
-		Pause:  timing.Backoff{Least: answerLife / 32, Most: answerLife}.Pause,
+		Pause:  timing.Backoff{Least: 4 * time.Millisecond, Most: answerLife / 10}.Pause,
 		GiveUp: func(_ question, r *relayed) { r.done(nil) }, Life: answerLife,
 	})
 }
@@ -89,10 +88,12 @@ func (s *Service) RelayQuestion(
 		s.executorCalls[to] = ask.NewBudget[string](maxExecutorCalls)
 	}
 	budget := s.executorCalls[to]
-	if kept.find(key) != nil || len(kept.callers[key]) > 0 { // it costs the executor nothing more
+	if isRoot { // observers' answers wait for these, so snapshots and history must not crowd them out
+		budget = s.calls[live]
+	} else if kept.find(key) != nil || len(kept.callers[key]) > 0 { // it costs the executor nothing more
 		budget = s.sharedCalls
 	}
-	end, cancel := admit(s, budget, chain, caller, done)
+	end, cancel := admit(s, budget, caller, done)
 	if end == nil {
 		return cancel
 	}
@@ -155,7 +156,7 @@ func (s *Service) fromOffers(to wire.NodeID, m wire.Message) ([]byte, *refusal.E
 		o.used = s.cfg.Now()
 	case *wire.AskSignedRoot:
 		// Each root costs an executor a signature, so there are few to be had.
-		allowed := m.Slot%wire.ComparedSlots == 0 && m.Slot <= s.newest() && s.newest()-m.Slot < signedSlots
+		allowed := m.Slot <= s.newest()+fewSlots && m.Slot+wire.ComparedSlots > s.newest() // another gateway may be a little ahead
 		for _, seat := range s.cfg.Network.Executors(to.Chain).Nodes {
 			if o := s.offers[seat]; o != nil && o.Slot == m.Slot {
 				if allowed = true; o.roots[to.Index] != nil {

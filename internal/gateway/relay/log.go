@@ -102,7 +102,7 @@ func (s *Service) RelayLog(
 		done(nil, refusal.New(refusal.NotFound, "the chain has no slot past %d and up to %d", after, until))
 		return ask.NothingToCancel
 	}
-	end, cancel := admit(s, s.calls[s.ageOf(after+1)], 0, caller, done)
+	end, cancel := admit(s, s.calls[s.ageOf(after+1)], caller, done)
 	if end != nil {
 		s.await(after+1, func(came bool) {
 			if came {

@@ -98,18 +98,18 @@ func (s *Service) ageOf(slot wire.Slot) age {
 // admit takes room for a call. Unless it has refused the call, it returns the function that ends it. A caller that has gone
 // keeps its room until then, since the other nodes do the work all the same.
 func admit[T any](
-	s *Service, budget *ask.Budget[string], chain wire.ChainID, caller string, done func(T, *refusal.Error),
+	s *Service, budget *ask.Budget[string], caller string, done func(T, *refusal.Error),
 ) (end func(T, *refusal.Error), _ ask.Cancel) {
 	var none T
 	if !s.view.Joined {
 		done(none, view.ErrBehind)
 		return nil, ask.NothingToCancel
-	} else if !budget.Take(chain, caller) {
+	} else if !budget.Take(0, caller) {
 		done(none, errCrowded)
 		return nil, ask.NothingToCancel
 	}
 	return func(reply T, no *refusal.Error) {
-		if budget.Free(chain, caller); done != nil {
+		if budget.Free(0, caller); done != nil {
 			done(reply, no)
 		}
 	}, func() { done = nil }

@@ -37,7 +37,7 @@ func (s *Service) RelaySections(
 		done(nil, refusal.New(refusal.NotFound, "the chain has no slice of slot %d", first))
 		return ask.NothingToCancel
 	}
-	end, cancel := admit(s, s.calls[s.ageOf(first)], 0, caller, done)
+	end, cancel := admit(s, s.calls[s.ageOf(first)], caller, done)
 	if end != nil {
 		s.await(last, func(came bool) {
 			if came {

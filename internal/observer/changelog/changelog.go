@@ -49,7 +49,6 @@ type Log struct {
 	files []*file // oldest first; each begins with an empty record of the position that it leads on from
 	last  *os.File
 	end   wire.SlotRoot
-	grown chan struct{} // is closed and replaced at each change
 }
 
 type file struct {
@@ -61,7 +60,7 @@ type file struct {
 
 // Open returns a log that keeps about so many bytes. It has no positions until Resume.
 func Open(dir string, limit int64) *Log {
-	return &Log{dir: dir, limit: limit, grown: make(chan struct{})}
+	return &Log{dir: dir, limit: limit}
 }
 
 func (l *Log) path(f *file) string { return filepath.Join(l.dir, fmt.Sprintf("%020d", f.first)) }
@@ -70,7 +69,6 @@ func (l *Log) path(f *file) string { return filepath.Join(l.dir, fmt.Sprintf("%0
 func (l *Log) Resume(at wire.SlotRoot) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	defer l.wake()
 	l.forget()
 	if err := os.MkdirAll(l.dir, 0o700); err != nil {
 		return err
@@ -195,7 +193,6 @@ func (l *Log) write(r Record) error {
 func (l *Log) Append(r Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	defer l.wake()
 	if len(l.files) == 0 {
 		return os.ErrClosed
 	}
@@ -205,11 +202,6 @@ func (l *Log) Append(r Record) error {
 		}
 	}
 	return l.write(r)
-}
-
-func (l *Log) wake() {
-	close(l.grown)
-	l.grown = make(chan struct{})
 }
 
 func (l *Log) forget() {
@@ -227,14 +219,6 @@ func (l *Log) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.forget()
-	l.wake()
-}
-
-// End returns the newest position, and a channel that is closed at the next change.
-func (l *Log) End() (wire.SlotRoot, <-chan struct{}) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.end, l.grown
 }
 
 // Reader goes through the records in order. It is for one goroutine, and holds no file open.

@@ -102,18 +102,23 @@ func (c *Chain) advance(ctx context.Context, from *gateway, r *Reading, until wi
 	}
 }
 
-// Next moves a reading on toward a later slot. It returns the slices that are not empty, and that of the slot which it has come to.
-func (c *Chain) Next(ctx context.Context, r *Reading, until wire.Slot) ([]*wire.ProvenSlice, error) {
-	type step struct {
-		Reading
-		page []*wire.ProvenSlice
-	}
-	start := *r
-	next, err := persist(ctx, c.Gateways, &c.forLog, func(ctx context.Context, from *gateway) (s step, err error) {
+// step is a page, and the reading after it.
+type step struct {
+	Reading
+	page []*wire.ProvenSlice
+}
+
+func (c *Chain) stepFrom(start Reading, until wire.Slot) call[step] {
+	return func(ctx context.Context, from *gateway) (s step, err error) {
 		s.Reading = start
 		s.page, err = c.advance(ctx, from, &s.Reading, until)
 		return s, err
-	})
+	}
+}
+
+// Next moves a reading on toward a later slot. It returns the slices that are not empty, and that of the slot which it has come to.
+func (c *Chain) Next(ctx context.Context, r *Reading, until wire.Slot) ([]*wire.ProvenSlice, error) {
+	next, err := persist(ctx, c.Gateways, &c.forLog, c.stepFrom(*r, until))
 	if err == nil {
 		*r = next.Reading
 	}

@@ -10,12 +10,12 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// feed stands in for one sequencer's subscription. Each new one has another gateway, so the follower leaves a slow gateway
+// feed stands in for one sequencer's subscription. Each new one begins with another gateway, so the follower leaves a slow gateway
 // just as it leaves a slow sequencer. A call that is under way then still delivers, in case the line is what is slow.
 type feed struct {
 	sequencer wire.NodeID
 	reading   Reading
-	via       *gateway    // nil until one is chosen
+	via       *habit      // nil until a gateway is chosen
 	unacked   []wire.Slot // delivered past the follower's last word
 	active    bool
 	restarts  int
@@ -69,20 +69,19 @@ func (l *Links) poll(f *feed) {
 		return
 	}
 	if f.via == nil {
-		f.via = l.nextSource()
+		f.via = &habit{first: l.nextSource()}
 	}
 	ctx, hangUp := context.WithTimeout(l.ctx, callLife)
 	f.calling, f.hangUp, f.began = true, hangUp, time.Now()
 	reading, via, restarts, failures := f.reading, f.via, f.restarts, f.failures
 	go func() {
 		defer hangUp()
-		page, err := l.chain.advance(ctx, via, &reading, math.MaxUint64)
-		if err != nil {
-			if l.chain.shun(via, err); failures > 0 && ctx.Err() == nil {
-				l.chain.complain(err)
-				sleep(ctx, retryPause.Pause(failures-1))
-			}
+		next, err := once(ctx, l.chain.Gateways, via, l.chain.stepFrom(reading, math.MaxUint64))
+		if err != nil && failures > 0 && ctx.Err() == nil {
+			l.chain.complain(err)
+			sleep(ctx, retryPause.Pause(failures-1))
 		}
+		reading, page := next.Reading, next.page
 		l.post(func() {
 			f.calling = false
 			switch {

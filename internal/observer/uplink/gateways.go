@@ -33,6 +33,8 @@ const (
 	callLife = time.Minute
 	// A gateway that has failed is asked last for shunFor.
 	shunFor = 5 * time.Second
+	// raceEvery is how often a kind of call goes to two gateways at once, so that one which is steadily slow loses its place.
+	raceEvery = time.Second
 	// complainEvery is the time between two lines of log about gateways that all fail.
 	complainEvery = 10 * time.Second
 )
@@ -76,6 +78,9 @@ type gateway struct {
 type habit struct {
 	first *gateway
 	took  timing.Estimate
+	raced time.Time
+	// loyal is for answers that are judged only later, where a quick liar would win every race.
+	loyal bool
 }
 
 // NewGateways makes no call yet.
@@ -136,6 +141,18 @@ func (g *Gateways) shunned(to *gateway) bool {
 	return time.Since(to.failed) < shunFor
 }
 
+// races reports whether a habit's first gateway is due to have a rival.
+func (g *Gateways) races(h *habit) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Since(h.raced) < raceEvery {
+		return false
+	}
+	due := !h.raced.IsZero()
+	h.raced = time.Now()
+	return due
+}
+
 // call is a try at one gateway. It fails unless the answer holds.
 type call[T any] func(context.Context, *gateway) (T, error)
 
@@ -158,7 +175,9 @@ func once[T any](ctx context.Context, g *Gateways, h *habit, try call[T]) (none 
 				value, err := try(ctx, to)
 				results <- result{to, value, err, time.Since(began)}
 			}(all[asked], time.Now())
-			late, asked, open = time.After(took.Timeout(sparePause, asked)), asked+1, open+1
+			if late, asked, open = time.After(took.Timeout(sparePause, asked)), asked+1, open+1; asked == 1 && !h.loyal && g.races(h) {
+				continue
+			}
 		}
 		select {
 		case <-late:

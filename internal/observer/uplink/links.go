@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -16,6 +17,8 @@ const (
 	keptPlaces = 1 << 17
 	// maxOpenQuestions bounds the calls for single slices and to executors. A core asks again for what is dropped.
 	maxOpenQuestions = 128
+	// rootLife keeps the questions to a dead executor from using those up.
+	rootLife = 6 * time.Second
 )
 
 // Links is an observer's node.Env. What the core sends to a sequencer or an executor becomes a call to a gateway, and the answer
@@ -36,6 +39,7 @@ type Links struct {
 	// places has those of the batches in recent slices, in two generations.
 	places    [2]map[sig.Hash]wire.Place
 	open      map[openQuestion]bool
+	forRoots  map[wire.NodeID]*habit
 	snapshots snapshots
 }
 
@@ -49,6 +53,7 @@ func NewLinks(ctx context.Context, cfg node.Config, chain *Chain, post func(even
 	return &Links{
 		Env: cfg.Env, ctx: ctx, chain: chain, network: cfg.Network, post: post, served: served, feeds: map[wire.NodeID]*feed{},
 		places: [2]map[sig.Hash]wire.Place{{}, {}}, open: map[openQuestion]bool{}, snapshots: snapshots{leastRate: firstLeastRate},
+		forRoots: map[wire.NodeID]*habit{},
 	}
 }
 
@@ -122,8 +127,12 @@ func (l *Links) findSlice(sequencer wire.NodeID, slot wire.Slot) {
 }
 
 func (l *Links) askRoot(executor wire.NodeID, question wire.AskSignedRoot) {
+	h := cmp.Or(l.forRoots[executor], new(habit))
+	l.forRoots[executor] = h
 	l.inquire(executor, &question, func() (wire.Message, error) {
-		return once(l.ctx, l.chain.Gateways, new(habit), func(ctx context.Context, via *gateway) (wire.Message, error) {
+		ctx, cancel := context.WithTimeout(l.ctx, rootLife)
+		defer cancel()
+		return once(ctx, l.chain.Gateways, h, func(ctx context.Context, via *gateway) (wire.Message, error) {
 			answer, err := l.chain.ask(ctx, via, executor.Index, &question)
 			if err != nil {
 				return nil, err
@@ -140,7 +149,7 @@ func (l *Links) askRoot(executor wire.NodeID, question wire.AskSignedRoot) {
 // relay is for answers that only the core can judge. Each goes through a random gateway, so no liar spoils every try.
 func (l *Links) relay(question wire.Message, executors []wire.NodeID) {
 	if startsAnew(question) {
-		l.snapshots.forPieces = new(habit)
+		l.snapshots.forPieces = &habit{loyal: true}
 	}
 	h := l.snapshots.forPieces
 	for _, executor := range executors {

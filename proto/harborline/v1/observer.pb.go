@@ -93,8 +93,11 @@ type ChangesResponse struct {
 	// If set, the entries so far are exactly the state after slot. Otherwise more of the same step follows.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// These come with a cursor.
-	Slot          uint64 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
-	Root          string `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Slot uint64 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	Root string `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	// Comes with a restart: a recovery has lost changes that were sent, so stop showing the old entries now. The whole state follows
+	// only once the log runs again.
+	Lost          bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +165,13 @@ func (x *ChangesResponse) GetRoot() string {
 		return x.Root
 	}
 	return ""
+}
+
+func (x *ChangesResponse) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 type Entry struct {
@@ -282,7 +292,7 @@ type PositionResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	Chain     string                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	// The newest slot that the observer has run, and its time.
+	// The newest slot that the observer answers for, and its time.
 	Slot uint64                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	Time *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	// That slot is recent, so the observer answers.
@@ -759,13 +769,14 @@ const file_harborline_v1_observer_proto_rawDesc = "" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06tables\x18\x03 \x03(\tR\x06tables\"\x9b\x01\n" +
+	"\x06tables\x18\x03 \x03(\tR\x06tables\"\xaf\x01\n" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\bR\arestart\x12.\n" +
 	"\achanges\x18\x02 \x03(\v2\x14.harborline.v1.EntryR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\x04R\x04slot\x12\x12\n" +
-	"\x04root\x18\x05 \x01(\tR\x04root\"\x7f\n" +
+	"\x04root\x18\x05 \x01(\tR\x04root\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\x7f\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
