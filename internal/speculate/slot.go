@@ -30,7 +30,6 @@ type Slot struct {
 	state    State
 	keys     keyTable
 	patience time.Duration // of any wait
-	pressed  bool          // it has begun right after the last
 	over     atomic.Bool   // set under mu
 	_        [64]byte
 
@@ -66,7 +65,7 @@ type task struct {
 func (s *Speculator) Begin(state State, changed []Change, calls []Call) *Slot {
 	slot := &Slot{
 		of: s, state: state, began: time.Now(), patience: 2 * s.cost, limit: s.workersFor(state, len(calls)),
-		tasks: make([]task, len(calls)), keys: newKeyTable(len(changed) + 4*len(calls)), pressed: time.Since(s.lastEnd) < shortGap && !state.OnDisk,
+		tasks: make([]task, len(calls)), keys: newKeyTable(len(changed) + 4*len(calls)),
 	}
 	for i := range calls {
 		slot.tasks[i].Call = calls[i]
@@ -75,7 +74,6 @@ func (s *Speculator) Begin(state State, changed []Change, calls []Call) *Slot {
 		slot.keys.get(c.Key).put(write{index: -1, value: c.Value})
 	}
 	s.stats.Calls, s.guessing = s.stats.Calls+uint64(len(calls)), true
-	s.current.Store(slot)
 	slot.mu.Lock()
 	slot.hireAndUnlock()
 	return slot
@@ -139,8 +137,7 @@ func (s *Slot) End() {
 		s.of.lingering = append(s.of.lingering, s)
 	}
 	took := s.ended.Sub(s.began)
-	s.of.guessing, s.of.lastEnd = false, s.ended
-	s.of.current.Store(nil)
+	s.of.guessing = false
 	s.of.judge(s.ended, took, s.of.savedBy(len(s.tasks), took, s.replayed-s.waited))
 }
 
@@ -148,33 +145,6 @@ func (s *Slot) idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.workers == 0
-}
-
-// serve is a worker.
-func (s *Slot) serve() {
-	for ; s != nil; s = s.joinNext() {
-		s.work(math.MaxInt)
-	}
-}
-
-// joinNext returns the next slot, if that begins soon and has room for another worker.
-func (s *Slot) joinNext() (next *Slot) {
-	if s.pressed {
-		spin(time.Now().Add(shortGap), func() bool {
-			next = s.of.current.Load()
-			return next == nil || next == s
-		})
-	}
-	if next == nil || next == s {
-		return nil
-	}
-	next.mu.Lock()
-	defer next.mu.Unlock()
-	if next.workers >= next.limit {
-		return nil
-	}
-	next.workers++
-	return next
 }
 
 // work makes up to so many guesses. A worker ends when there is none to make.
@@ -255,7 +225,7 @@ func (s *Slot) hireAndUnlock() {
 		s.workers, hired = s.workers+1, true
 	}
 	if s.mu.Unlock(); hired { // waking a thread takes too long to hold the lock
-		go s.serve()
+		go s.work(math.MaxInt)
 	}
 }
 

@@ -37,8 +37,6 @@ const (
 	mostWorkers, diskWorkers = 12, 24
 	// A slot gets a worker for each workerShare of its calls' time. The chain's own core and the events need otherProcs besides.
 	workerShare, otherProcs = 2 * time.Millisecond, 3
-	// Go wakes threads one after another. So while slots follow each other within shortGap, workers stay awake for so long.
-	shortGap = 2 * time.Millisecond
 	// While a guess goes on for overdueAfter its slot, no other is made.
 	overdueAfter = 100 * time.Millisecond
 )
@@ -82,8 +80,6 @@ type Speculator struct {
 	trial     struct{ took, saved time.Duration }
 	rest      time.Duration // after the next trial, if that fails
 	restUntil time.Time
-	current   atomic.Pointer[Slot]
-	lastEnd   time.Time
 	lingering []*Slot // that have ended while guesses were running
 	stats     Stats
 }
