@@ -50,4 +50,6 @@ With 50 users and 300 bundles a second, of which one signer sent 78, all committ
 | A dry run before each bundle | A contract can tell a dry run from a real one by the time or the state |
 | A budget for each caller, at gateways and servers | Chosen. Commits make up for failures, or a server with 2% of slippage would be refused for its size |
 
-Gateways do not know a leg's gas, so they count legs. One caller at four gateways can still waste 200 million gas a second, which is a fifth of the legs' share. Ten addresses can have a server's bundles refused.
+At first every failed bundle counted as one, so a caller could waste 250 million gas a second at each gateway, on each of eight chains. Now it counts by the gas that its legs state, which leaves a tenth of
+that, for all chains together. The gas used would be fairer, but an abort does not tell it for the legs that succeeded. A commit makes up for a fixed amount, since stating gas costs nothing.
+Ten addresses can have a server's bundles refused.

@@ -66,10 +66,40 @@ Each cell is the p99 in ms of one run of 8 to 10 s. A column has all the changes
 A transfer now takes 35 µs of its slot, and a swap still 140, of which 108 are the call. Guessing mostly rests for both. The bundles' median is 99 ms, against 64 at a fifth of the load, with the busiest
 chain's thread 55% busy. Once that chain's reports come late, holds last longer, and busy signers' legs run more often. So it falls behind abruptly.
 
+## Guesses that see each other, and deciding legs
+
+A profile of the busiest chain of `evm-bundles` showed its thread of calls 53% busy. Nearly half of that was calls that had waited, mostly deciding legs, which had no guesses. A bundle needs three slots'
+runs in a row, and a run of 8 ms often misses the next block. `BenchmarkCalls` in `evm/bench` now times swaps without a network. These are single runs on eight cores of a busy machine:
+
+| | swaps a second | CPU µs each |
+|---|---|---|
+| serial | 7,900 to 8,800 | 115 to 126 |
+| guesses as they were | 10,600 | 405 |
+| a metered guess sees earlier guesses' writes, and a slot copies each contract's code once, and not for each guess | 18,100 | 269 |
+| a table of keys of our own, in place of `sync.Map` | 19,200 | 247 |
+| the chain's core guesses while it waits | 18,800 | 243 |
+| it waits three times as long, and one idle worker stays awake in place of three | 19,300 | 233 |
+| only three workers | 20,100 | 165 |
+
+The last four differ in rate by less than the noise. A third of the swaps are on one pool, so the limit is about 25,000. A guess that reads a key which its readers usually write counts as its next writer.
+Otherwise all workers would take the same value of a pool, and all but one would be wrong.
+
+The last row led to giving a slot only a quarter more workers than had lately been of use ("Spend less processor time on guesses"). It lost on 32 cores, and was taken out.
+
+| p99 of `evm-bundles`, ms | three runs | the median bundle |
+|---|---|---|
+| before, with the comparison of legs' logs | 180, 166, 144 | 91 to 96 |
+| with all of the above, guesses at calls that have waited, and fewer workers | 123, 157 | 77, 92 |
+| without that limit on workers | 111; and on a later commit 116, 127, 116 | 71 to 78 |
+
+The rows are from different hosts, and not in turn. The comparison of logs costs nothing that shows: the p99 was 174 without it, and all trials together are a twelfth of the thread's work.
+Of the 69 ms of a median bundle at its server, batching takes 8, saving 10, the three slots 46, and the way back 2. So the goal of 80 at p99 needs shorter slots, and not faster calls.
+Guesses at transfers gained a quarter for three times the processor time, so metered calls are guessed at only from 40 µs on.
+
 ## Not built
 
 | idea | gain | why not |
 |---|---|---|
 | The carrier states the sender, and the standby takes the primaries' word for it | 6% of all processor time | A false sender would keep its section from being vouched for, which any user could then cause |
 | Many transactions in one submission | most of the Ed25519 and gateway work, about a fifth | One held key would stop them all, and guesses and gas budgets work by call |
-| Guesses that see other guesses' writes | up to 3 times on swaps | [Calls in parallel](parallel-calls.md) says why Go chains cannot. The EVM could, since gas ends every run |
+| A stopped guess waits, and goes on from its key | the part of a swap before its pool's reserves, an estimated fifth | Each would keep a goroutine and an EVM, whose memory is cold by then |

@@ -73,3 +73,6 @@ The hottest of 50,000 users signs about 4% of the bundles. Each holds that user'
 
 Arbitrage between two pools, paced by the gateways, had a p99 of 84 ms at 100 a second on a busy machine. At 200 and 500 a second bundles waited, and none aborted.
 That needs one chain to decide always. With three legs and mixed deciders, 1.6% aborted at 300 a second and 18% at 600.
+
+Most of those aborts came from the budget of gas. A key had 48 tickets, and each waiting leg is charged its whole limit in every round. Of 4,000 such bundles at 400 a second, 631 and 1,087 aborted,
+and with 16 tickets 34. Arbitrage with two legs took as long with either number, and none of 4,000 aborted. To charge only the gas used was not tried: a run that is unwound does not tell it.

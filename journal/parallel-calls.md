@@ -75,3 +75,18 @@ A wait that spins takes its time from other processes there.
 ## On an EVM chain
 
 Of 60,000 transfers among 2,000 users, with one kill, three executors guessed at 9,566, 11,892 and 33,477, and had the same roots. A serial replay gave the same outcomes.
+
+An EVM call's guess now [sees other guesses](evm-speed.md#guesses-that-see-each-other-and-deciding-legs).
+
+## What limits calls that are spread out
+
+Three executors compute each call for about 130 µs, and all else takes 290, so 32 vCPUs would be full at 47,000 a second. At 38,000 a fifth of the machine is idle, and calls queue at the executors.
+A slot of 670 calls takes 16 ms, with 2.5 more before the next, so fewer than six guesses run at once. I guessed that waking workers one after another was the cause. It was not. Each figure is one run:
+
+| | calls a second |
+|---|---|
+| as it is | 36,400; 37,500; 37,800; 38,700; 39,000; 40,300 |
+| workers stay awake between slots ("Keep workers awake between slots that follow each other at once") | 35,300; 36,500; 37,600 |
+| 7 workers; 24 | 39,100; 38,900 |
+| no idle worker spins | 36,600 |
+| 12,000 calls in flight | 35,500 |
