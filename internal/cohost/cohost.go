@@ -43,6 +43,7 @@ type Core struct {
 	timers  timing.Queue // that wake seats
 	began   time.Time
 	rounds  rounds
+	coming  coming
 	commons commons
 	trips   trips
 
@@ -107,8 +108,22 @@ func (c *Core) ReceiveFor(chain wire.ChainID, from wire.NodeID, m wire.Message, 
 const decodedPerByte = 6
 
 func (c *Core) deliver(chain wire.ChainID, from wire.NodeID, m wire.Message, bytes int, lazy bool) {
-	if s := c.byChain[chain]; s != nil && !s.deliver(from, m, bytes, lazy) {
+	s := c.byChain[chain]
+	if s == nil {
+		return
+	}
+	if !s.deliver(from, m, bytes, lazy) {
 		c.dropped.Inc()
+	}
+	switch m := m.(type) {
+	case *wire.Push:
+		if !c.cfg.Network.Executors(chain).Standby(s.self.Index) {
+			c.coming.pushed(s, m, lazy)
+		}
+	case *wire.ProvenSlice:
+		if !lazy && len(m.Slice.Batches) > 0 {
+			c.rounds.expect(c.coming.ordered())
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/parallel"
 )
 
 // patience is the longest that a round lasts. The seats that have had their turn are then served, and a further worker
@@ -16,10 +17,12 @@ const patience = 2 * time.Millisecond
 
 // rounds hands the seats that have something to do to workers. One is enough while it keeps up, and wakes no further thread.
 type rounds struct {
-	env   node.Env
-	count uint64    // the present round, whose worker is the newest
-	due   time.Time // when it ends at the latest; zero if its worker has returned
-	taken []*seat   // memory for collect
+	env     node.Env
+	count   uint64    // the present round, whose workers are the newest
+	due     time.Time // when it ends at the latest; zero if they have returned
+	working int       // of those
+	wanted  int       // workers for the next round
+	taken   []*seat   // memory for collect
 
 	mu               sync.Mutex
 	waiting          []*seat
@@ -38,6 +41,13 @@ func (r *rounds) add(s *seat) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waiting = append(r.waiting, s)
+}
+
+// expect gives the next round at least so many workers.
+func (r *rounds) expect(workers int) {
+	if r.wanted = max(r.wanted, workers); workers > 1 {
+		parallel.Demand(parallel.Checks, workers)
+	}
 }
 
 // collect returns the seats whose turns have ended since the last call, and whether no round is under way.
@@ -65,16 +75,23 @@ func (r *rounds) start(now time.Time) (deadline time.Time) {
 	r.started.Inc()
 	round := r.count
 	r.due = now.Add(patience)
-	r.env.Work(func() {
-		for s := r.swap(nil); s != nil; s = r.swap(s) {
-			s.turn()
-		}
-	}, func() {
-		if round == r.count {
-			r.due = time.Time{}
-		}
-	})
+	r.working, r.wanted = max(r.wanted, 1), 0
+	for range r.working {
+		r.env.Work(r.work, func() {
+			if round == r.count {
+				if r.working--; r.working == 0 {
+					r.due = time.Time{}
+				}
+			}
+		})
+	}
 	return r.due
+}
+
+func (r *rounds) work() {
+	for s := r.swap(nil); s != nil; s = r.swap(s) {
+		s.turn()
+	}
 }
 
 // swap takes a worker's seat, unless that is nil, and gives it the next or nil.

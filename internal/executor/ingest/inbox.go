@@ -102,13 +102,15 @@ type section struct {
 // New returns an empty inbox. first is the version of the application that decodes calls until a slot is taken.
 func New(cfg node.Config, first app.Machine, fetcher *retrieval.Fetcher, peers Peers) *Inbox {
 	family := metric.Of(cfg.Metrics, "executor")
-	return &Inbox{
+	in := &Inbox{
 		cfg: cfg, fetcher: fetcher, peers: peers, pushes: newPushes(family), checker: newChecker(cfg, first, peers, family),
 		pushed:  family.Counter("sections_pushed", "Ordered sections that a push supplied."),
 		fetched: family.Counter("sections_fetched", "Ordered sections that came from storage."),
 		invalid: family.Counter("sections_invalid", "Ordered sections that failed the recoding check."),
 		queued:  family.Gauge("queued_slots", "Delivered slots that wait to run."),
 	}
+	in.pushes.allEarly = cfg.Commons != nil
+	return in
 }
 
 // InputOf is a slot without its entries. It visits the chain's section of each of the input's batches.
@@ -274,7 +276,7 @@ func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
 // checkAhead takes pushes that are not ordered yet. Those that it leaves are checked with the rest of their slot.
 func (in *Inbox) checkAhead(mode Mode) {
 	least := 0
-	if mode == Thrifty {
+	if mode == Thrifty && !in.pushes.allEarly {
 		least = cheapGroup
 	}
 	for len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {

@@ -38,9 +38,11 @@ type push struct {
 type pushes struct {
 	byName map[pushName]*push
 	byAge  []*push // some have left
-	large  []*push // to be checked ahead; some have left
+	early  []*push // to be checked ahead; some have left
 	bytes  [wire.MaxMembers]int
 	last   time.Time
+	// allEarly is for a seat of a shared executor, whose small checks are batched with those of other chains.
+	allEarly bool
 
 	held    prometheus.Gauge
 	dropped prometheus.Counter
@@ -70,8 +72,8 @@ func (c *pushes) add(gateway uint8, coding wire.Coding, m *wire.Push, now time.T
 	}
 	c.last = now
 	c.byAge = append(c.byAge, p)
-	if m.Large() {
-		c.large = append(c.large, p)
+	if m.Large() || c.allEarly {
+		c.early = append(c.early, p)
 	}
 	c.bytes[gateway] += len(m.Section) + pushOverhead
 	c.held.Add(float64(len(m.Section)))
@@ -108,13 +110,13 @@ func (c *pushes) remove(name pushName) *body {
 	return b
 }
 
-// nextGroup returns the oldest large pushes that nothing has been done with, as many as have some entries together. If all have
+// nextGroup returns the oldest early pushes that nothing has been done with, as many as have some entries together. If all have
 // fewer, it returns none.
 func (c *pushes) nextGroup(entries int) []*push {
-	c.large = slices.DeleteFunc(c.large, func(p *push) bool { return p.body == nil || p.body.started })
-	for i, p := range c.large {
+	c.early = slices.DeleteFunc(c.early, func(p *push) bool { return p.body == nil || p.body.started })
+	for i, p := range c.early {
 		if entries -= p.body.guess; entries <= 0 {
-			return c.large[:i+1]
+			return c.early[:i+1]
 		}
 	}
 	return nil
@@ -131,7 +133,7 @@ func (c *pushes) expire(happened time.Time) {
 		c.remove(oldest.name)
 		c.dropped.Inc()
 	}
-	for len(c.large) > 0 && c.large[0].body == nil {
-		c.large = c.large[1:]
+	for len(c.early) > 0 && c.early[0].body == nil {
+		c.early = c.early[1:]
 	}
 }
