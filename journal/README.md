@@ -58,6 +58,8 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [What is left in the executors once their notes are cheap](after-the-note.md)
 - [Huge pages, and how little else is left in an executor](huge-pages.md)
 - [What held up a busy chain's slots](stalls-of-a-busy-chain.md)
+- [What a whole kind of an executor's work is worth](executor-bounds.md)
+- [Why a chain that was half busy fell behind for good](late-reports.md)
 - [What a call costs a replica](cost-of-a-call.md)
 - [How fast one chain can go](one-chain.md)
 - [The executor's turn, and the standby](standby.md)
