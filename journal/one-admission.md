@@ -110,7 +110,7 @@ With all of them the neighbour had none refused in four rounds, and a p99 of 513
 On a seventh of a core or less, `TestASlowChainShedsOnlyItsExcess` still failed in 1 run of 32: saving stalled for 2 s, the window grew with that to hold 2,607, and all reached the chain at once.
 So saving and the delay of answers now share one bound, of 400 ms and two slots beyond the usual. With that bound only for chains that are not saturated, 1 run of 16 failed. With it
 for all, and credit that a small leg does not cut back, none of 16 did, and no window held over 790. Sixteen runs do not prove so rare a failure gone. Later, with a whole network on one core that had other work, 12 of 12 passed. With a quarter of a core, where
-the bystander alone is too much, 4 of 8 failed. The price is that a flooded chain
+the bystander alone is too much, 4 of 8 failed. That is no fault of admission. Beside 55 busy loops on its core the network finished about 200 calls a second in all, and the bystander, which offers 200, had 1 to 4% refused in 2 of 4 cases. Beside 12 or 30, all 12 passed. The price is that a flooded chain
 is partly idle while saving takes a second or more (reasoned).
 
 These changes were not timed on a quiet machine. One run of `bursts.toml`, cut to 12 s and before the last step, committed all, with a bundle p99 of 118 ms against 95.

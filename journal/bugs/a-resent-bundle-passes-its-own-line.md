@@ -35,3 +35,11 @@ it needs no signed byte, and no care from a client that leaves copies behind. In
 
 **What still aborts.** A bundle that waits for a stopped chain gives way to its signer's calls on other chains. If a failed gateway may have ordered it, only its outcome can settle it, and that is `overtaken`.
 In these runs that was 2% of bundles, beside 40% that ended with `chain_lagging`. A call can also pass an earlier one if the only call between them has expired.
+
+After the fix, four runs with 600,000 transactions had none overtaken. In two of them the sequencers and storage paused too.
+
+## The benchmark's own aborts
+
+A fleet had 3,016 after a power cut, and 956 while a chain was shed. We traced a small network through both faults, twice, after the fix. Of 173 overtaken submissions, 172 were the benchmark's resends through a chosen
+gateway, and one was a bundle. The benchmark signs its positions ahead, and resends a share of all submissions, also those that were refused. Those come after their signers' later calls, and must abort.
+The fleet's runs were not traced.
