@@ -50,14 +50,51 @@ loop waits behind eight checks of 6 ms. The commit "Keep one of a gateway's proc
 The goal is 250 ms, so that was at most a small part of the cause. A gateway with two cores would also lose nearly half its rate of wallets' signatures (reasoned). The next commit takes it out.
 Our next guess, which is not tested, is the system's scheduler: after each slot 120 executors want a core at once, and the loop gets one thread's share.
 
+## A third round: counting kinds of work
+
+The aim was again 2.2 cores, and half the loop's work. **Both were missed.** The gateways took 2.64 to 3.01 cores at peak before and after, by the machine and the hour.
+
+At peak a gateway has 100 submissions and 20 reads in a slot. For those it wakes 32 times, writes 89 times, reads 92 times, and makes 2,000 allocations of 1.1 MB. These are single profiles on 32 vCPUs.
+
+| share of the gateways' CPU time | `peak` | `full-small` |
+|---|---|---|
+| users' signatures | 26% | 48% |
+| encrypting and writing to nodes | 23% | 8% |
+| reading from nodes, with the handlers | 15% | 11% |
+| coding | 5% | 2% |
+| clients' requests, and replies | 10%, 3% | 9%, 4% |
+| all turns of the loop, which overlap the rows above | 49% | 28% |
+
+**Wrong guess.** We took flights and admission for the loop's load. Warm, they cost 1.1 µs of the 50 that a small submission takes. In `full-small` the loop is in a turn for 87% of the time and
+gets 0.36 of a core, on a machine that is full. Sharding it by chain would add writes to storage and give it no processor, so that was not built.
+
+To bound each kind, we took it away.
+
+| taken away | gateways' CPU time | price |
+|---|---|---|
+| all reads, at a quarter of the peak, two runs | 7% less, against the executors' | |
+| three frames in four, by a pace of 8 ms, one run at peak | 2.40 cores against 2.78; the generator's 1.66 against 1.86 | 7 ms of bundles' median, and 11 of their p99 |
+| all processors but one, at a quarter of the peak, two runs | 9% less | a p99 of 118 and 134 ms, against 77 |
+
+| built | gain |
+|---|---|
+| a budget remembers its last caller | `BenchmarkSlot`: 1,096, 877 and 943 ns in turns, against 1,272, 1,091 and 1,045 |
+| the Go client sorts only the requests that are due soon | `BenchmarkDispatcher`: 1,224, 1,204 and 1,093 ns, against 1,528, 1,544 and 1,555 |
+| groups of up to 512 signatures, which form only while slots are stretched | 16 µs each against 19 in a group of 256. It was not timed alone in a network |
+| a stream's writer waits for news first, and then for its pace | none in three pairs of runs, and no fewer wakeups. It was dropped |
+| "Try keeping frequent signers' keys unpacked, by a vote for each seat" | none in two pairs at peak: 2.78 and 3.03 cores against 2.64 and 2.97. The next commit takes it out |
+
+`full-small`, cut to 8 s, had a transactions' p99 of 2,346 ms before. One run on a calm host then committed all with 326 ms. It had the unpacked keys too, and the executors' savings, which took them from 16.3 cores to 15.3.
+Three runs whose host kept the cores waiting committed 61 to 91% of bundles.
+
+**The next thing to try** is frames that follow the slots. A gateway needs submissions only just before its checks, and reads only once a slot. If clients knew those moments, they could have perhaps half the gain of the slow pace, without its price.
+
 ## Not built
 
 These are estimates.
 
 | idea | why not |
 |---|---|
-| a cache of decompressed keys | a third of the signers would hit, and save a sixth of a check |
-| groups of 512 signatures | 7% cheaper, but a check would take 10 ms |
 | pushes to a standby once in four slots | 0.04 cores in all, and a standby that takes over would lack them |
 | receipts that are not checked | 0.1 cores in all, but one lying storage node could stall a lane for a rotation of leaders |
 | frames every 4 ms | 0.1 cores in all, for 2 ms |

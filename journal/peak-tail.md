@@ -94,6 +94,25 @@ One run each on 32 vCPUs, cut to 30 s, which doubles the density of faults. No r
 The last two say nothing of the code: calm peak was as slow in that spell. In `every-layer` the slowest bundles come while the exchange's executor replays, 1.5 to 3 s after its return, on the cores that the others use.
 A frozen leader costs its bundles about 45 ms once. Slowing the replay would help only a shared machine, so it was left.
 
+### Which fault makes the worst window
+
+A later build noted each bundle over 100 ms with its stages, and each turn over 15 ms. A window's p99 passes 100 ms with 75 such bundles. Runs were of about 30 s on 32 calm vCPUs, and one had the faults one by one.
+The worst windows were 130 and 125 ms for `every-layer`, and 125 and 111 for `hot-chain-lags`. The whole `every-layer` has outages twice as long, and so twice the replay.
+
+| event | bundles over 100 ms |
+|---|---|
+| **the exchange's executor replays, on ten processors, 2.2 s after its start** | 156, 220, 157 |
+| the leader is killed | 71; 107 with three other nodes |
+| a paused sequencer goes on | 0; 85 with a storage node and an executor |
+| a gateway, a sequencer or a storage node starts again | up to 3 each; 74 for all together with an executor |
+| 1.5 s after the exchange is cut off | 65 |
+| the same, when only one executor of the quietest chain is | 59 |
+
+So the worst window of `hot-chain-lags` is probably the benchmark's own work: for 1.5 s it sets filters on every socket of the network. That was not shown directly.
+
+A few bundles waited in their client, for up to 400 ms, behind a bundle of their signer for the lagging chain. One way to that is fixed: a save of an earlier call cleared the line's refusal, and the refused bundle then did not give way during its backoff.
+The wait until a gateway stops the chain remains.
+
 ## In turn with da203992
 
 `peak.toml` for 20 s on 32 vCPUs, with every change of this entry and those to gateways and executors. The first run on a new machine is slower whatever its code, so each series leaves its first pair out.
