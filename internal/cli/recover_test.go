@@ -23,7 +23,7 @@ func TestARecoveryRefusesMistakesAndCanBeCutShort(t *testing.T) {
 
 	o.nodes["sequencer:2"].Kill()
 	o.nodes["sequencer:3"].Kill()
-	o.run(exitUnavailable, "status", `"harborline recover"`)
+	o.awaitStatus(exitUnavailable, `"harborline recover"`)
 	o.run(exitRefused, "recover", "LOST  No slot", "at least 1 of sequencer:2, sequencer:3")
 	line := "recover --replace sequencer:3=" + strings.TrimSpace(o.keygen(false))
 	o.run(0, line, "Nothing has been signed")
