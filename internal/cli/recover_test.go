@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/recovery"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
@@ -84,6 +85,22 @@ func TestNobodySignsALossWithoutNamingItsSlot(t *testing.T) {
 	require.ErrorContains(t, f.checkLoss(era), "up to slot 70, not 7")
 	f.loseAfter = 70
 	require.NoError(t, f.checkLoss(era))
+}
+
+func TestAPlanSaysThatNoSequencerHasAllTheKeptSlots(t *testing.T) {
+	upTo := func(slot wire.Slot) *wire.LogEnd {
+		return &wire.LogEnd{Final: wire.FinalHeader{Header: wire.BlockHeader{Slot: slot}}}
+	}
+	leapt, restored := &wire.LogState{Tip: upTo(700), Lacks: true}, &wire.LogState{Tip: upTo(200)}
+	warnings := func() []string {
+		seat := recovery.Node{ID: wire.NodeID{Role: wire.RoleSequencer}}
+		v := surveyView{survey: &recovery.Survey{Survivors: []recovery.Survivor{{Node: seat, LogState: leapt}, {Node: seat, LogState: restored}}}}
+		v.checkPast(&recovery.Plan{Recovery: &wire.Recovery{Era: wire.Era{Kept: *upTo(700)}}})
+		return v.Warnings
+	}
+	require.Contains(t, strings.Join(warnings(), ""), "No sequencer has all the slots up to 700")
+	restored.Tip = upTo(700)
+	require.Empty(t, warnings())
 }
 
 func FuzzARecoveryFileHoldsOnlyWithAProvenLog(f *testing.F) {

@@ -64,6 +64,7 @@ func viewSurvey(s *recovery.Survey, plan *recovery.Plan) *surveyView {
 	if plan != nil {
 		v.Plan = viewPlan(n, plan.Kept, &plan.Era)
 		v.checkSeats(plan)
+		v.checkPast(plan)
 		v.checkLoss(plan)
 		v.checkBatches(plan)
 	}
@@ -85,6 +86,13 @@ func (v *surveyView) checkSeats(plan *recovery.Plan) {
 		if holder := v.survey.Of(plan.Kept, seat.ID()); holder != nil && holder.Key != seat.Key {
 			v.warn("%s answers, and would lose its seat for good. Is that the seat that you mean?", plan.Kept.Name(seat.ID()))
 		}
+	}
+}
+
+func (v *surveyView) checkPast(plan *recovery.Plan) {
+	if final := plan.Era.Kept.Final.Header.Slot; !v.Runs && !v.survey.HasAllUpTo(final) {
+		v.warn("No sequencer has all the slots up to %d. They fetch them from each other, so run this again in a while. If that does not help, "+
+			"start one from a disk, backup or archive that has them. Until then no sequencer gets ready, and no chain can be replayed.", final)
 	}
 }
 

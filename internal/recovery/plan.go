@@ -241,6 +241,11 @@ func holdsThePast(v Survivor) bool {
 	return v.ID.Role == wire.RoleSequencer && v.Tip != nil && !v.Lacks
 }
 
+// HasAllUpTo reports whether some sequencer holds every slot up to one.
+func (s *Survey) HasAllUpTo(slot wire.Slot) bool {
+	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool { return holdsThePast(v) && v.Tip.Last().Slot >= slot })
+}
+
 // keeps reports whether one of the new era's sequencers has slots, and holds what the others will need of it.
 func (s *Survey) keeps(p *Plan, holds func(Survivor) bool) bool {
 	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool {
