@@ -58,4 +58,3 @@ a sequencer's return was 130, 77 and 170 ms if it was emptied, and 140 and 120 m
 
 - A follower that asks for a slot in the gap gets no answer, and moves on after its usual patience.
 - An emptied executor does not take up its archive, and stores its history again.
-- `restore --archive-of` trusts every file of the seat, also those of a second log that a later disk had inherited and refused.

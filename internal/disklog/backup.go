@@ -46,7 +46,7 @@ var ErrUnknownEra = errors.New("the archive has files of an era that the node's 
 
 // Extension says how Extend treats the later segments.
 type Extension struct {
-	// Fetch copies them to the disk, up to the first that is missing. Otherwise they are only entered in the catalog.
+	// Fetch copies them to the disk. Otherwise they are only entered in the catalog.
 	Fetch bool
 	// Before is called ahead of the first change.
 	Before func() error
@@ -62,7 +62,7 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 		return 0, err
 	}
 	defer s.close()
-	later, err := s.later(how.Fetch)
+	later, err := s.later()
 	if err == nil && len(later) > 0 && how.Before != nil {
 		err = how.Before()
 	}
@@ -83,7 +83,7 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 }
 
 // later finds the archive's files past the log's end: a longer copy of its last segment, and those that follow it.
-func (s *segments) later(unbroken bool) (map[Segment]listing, error) {
+func (s *segments) later() (map[Segment]listing, error) {
 	files, err := s.archive.List(s.fs.PathBase(s.dir) + "/0")
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
@@ -108,11 +108,6 @@ func (s *segments) later(unbroken bool) (map[Segment]listing, error) {
 	for segment, m := range s.likeliest(files) {
 		found[segment] = m.listing
 	}
-	gap := last + 1
-	for found[gap].size > 0 {
-		gap++
-	}
-	maps.DeleteFunc(found, func(segment Segment, _ listing) bool { return unbroken && segment > gap })
 	return found, nil
 }
 

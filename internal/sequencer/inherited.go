@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/node"
 )
 
 // backfillPages are verified in one step, which takes about a second.
@@ -33,20 +34,27 @@ func (s *store) takeUp(done func()) {
 	})
 }
 
+func storedEnd(end *disklog.Position) codec.Func {
+	return func(c *codec.Coder) {
+		c.Version(1)
+		codec.Uint(c, end)
+	}
+}
+
+func markInherited(cfg node.Config, end disklog.Position) error {
+	return disklog.WriteFile(cfg.FS, cfg.FS.PathJoin(cfg.Dir, inheritedFile), codec.Encode(storedEnd(&end)))
+}
+
 // inheritedEnd counts all that a log has before its first page. If the file is damaged, it counts all that has left the disk.
 func (s *store) inheritedEnd() (end disklog.Position, _ error) {
 	log, path := s.file.log, s.cfg.FS.PathJoin(s.cfg.Dir, inheritedFile)
-	stored := codec.Func(func(c *codec.Coder) {
-		c.Version(1)
-		codec.Uint(c, &end)
-	})
 	if onDisk := log.Segments(); len(onDisk) > 0 {
 		end = onDisk[0].Start()
 	} else {
 		end = log.End()
 	}
 	if s.listed == 0 && end > disklog.Segment(1).Start() {
-		return end, disklog.WriteFile(s.cfg.FS, path, codec.Encode(stored))
+		return end, markInherited(s.cfg, end)
 	}
 	switch data, err := disklog.ReadFile(s.cfg.FS, path); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -54,7 +62,7 @@ func (s *store) inheritedEnd() (end disklog.Position, _ error) {
 	case disklog.IsDamage(err):
 		return end, nil
 	case err == nil:
-		err = codec.Decode(data, stored)
+		err = codec.Decode(data, storedEnd(&end))
 		return end, err
 	default:
 		return 0, err
