@@ -27,6 +27,9 @@ Real processes on three busy cores: four storage nodes, 100 payments of 2 KB a s
 | the log's age | first receipt after an emptied start | ready, with its archive | ready, without | index on the disk |
 |---|---|---|---|---|
 | 4 minutes, 29,000 slots | 145 to 165 ms | 4.9, 6.1 and 4.9 s | 18 s | 56 to 92 KB |
+| 40 minutes, 265,000 slots | 189 to 636 ms | 30, 31 and 36 s | 215 s | 176 to 216 KB |
+
+The cores were busier for the second row. No older log was run.
 
 ## What went wrong
 
