@@ -59,7 +59,7 @@ func (e Entries) Show(key, value []byte) ShownEntry {
 func showJSON(value any) (shown []byte) {
 	defer func() { _ = recover() }()
 	if encoded, err := appjson.Encode(value); err == nil {
-		return encoded
+		return bytes.ToValidUTF8(encoded, []byte("\uFFFD")) // a json.RawMessage may hold any bytes
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ var schema string
 
 const (
 	retryPause = time.Second
+	// maxSilence ends a feed, which the client would retry without a word. The next begins at the stored cursor, and so hears if that is lost.
+	maxSilence = 30 * time.Second
 	// partsAhead are fetched while the database is busy, and are then written together.
 	partsAhead = 64
 	// maxNameBytes is the longest name that PostgreSQL keeps whole.
@@ -198,14 +200,21 @@ func inBatches[T any](ctx context.Context, follow func(context.Context) iter.Seq
 			}
 		}
 	}()
-	for first := range parts {
-		batch := []T{first}
-		for range len(parts) {
-			batch = append(batch, <-parts)
-		}
-		if err := write(batch); err != nil {
-			return err
+	for {
+		select {
+		case <-time.After(maxSilence):
+			return fmt.Errorf("the observer has sent nothing for %v: it may be down or behind", maxSilence)
+		case first, open := <-parts:
+			if !open {
+				return ended
+			}
+			batch := []T{first}
+			for range len(parts) {
+				batch = append(batch, <-parts)
+			}
+			if err := write(batch); err != nil {
+				return err
+			}
 		}
 	}
-	return ended
 }

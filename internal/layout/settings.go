@@ -75,24 +75,10 @@ func (s *Settings) check(dir string) error {
 			return fmt.Errorf(`%s: %q is not an address: give a host and a port, as in "127.0.0.1:7401"`, a[0], a[1])
 		}
 	}
-	if s.Clients != nil {
-		if err := s.checkClients(dir); err != nil {
-			return fmt.Errorf("[clients] %w", err)
-		}
+	if s.Clients == nil {
+		return nil
+	} else if s.API == "" {
+		return errors.New("[clients] is for gateways only: remove it, or set api")
 	}
-	return nil
-}
-
-func (s *Settings) checkClients(dir string) error {
-	c := s.Clients
-	if s.API == "" {
-		return errors.New("is for gateways only: remove it, or set api")
-	} else if err := c.Check(); err != nil || c.TLSKey == "" {
-		return err
-	}
-	c.TLSCertificate, c.TLSKey = beside(dir, c.TLSCertificate), beside(dir, c.TLSKey)
-	if err := checkPrivate(c.TLSKey, 0o640); err != nil { // certificates are often shared through a group
-		return fmt.Errorf("tls_key: %w", err)
-	}
-	return nil
+	return checkClients(dir, s.Clients)
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// messageBytes of entries end a message.
 	messageBytes = 256 << 10
+	// maxShownBytes bounds the JSON of a value, which can be far larger than the value, so that clients can take its message.
+	maxShownBytes = 8 << 20
 	// heartbeat is the longest silence on a feed.
 	heartbeat = time.Second
 	// maxCopies of the whole state are sent at once, and at most half of those to one caller.
@@ -186,6 +188,9 @@ func (f *feed) add(changes state.Changes) error {
 			continue
 		}
 		shown := f.entries.Show(key, value)
+		if len(shown.Value) > maxShownBytes {
+			shown.Value = nil
+		}
 		f.next.Changes = append(f.next.Changes, &pb.Entry{
 			Key: key, Value: value, Table: shown.Table, KeyJson: string(shown.Key), ValueJson: string(shown.Value),
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/keyed"
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/display"
@@ -22,7 +23,6 @@ import (
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/observer/uplink"
-	"harborline.example/harborline/internal/tomlfile"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -185,7 +185,7 @@ func (p *place) claim(ctx context.Context, c *subject) (unlock func() error, _ e
 
 func observeCommand(program Program) *cobra.Command {
 	p, s := &place{program: program}, new(serving)
-	var clients, keptChanges string
+	var keptChanges string
 	var supervised bool
 	cmd := &cobra.Command{
 		Use: "observe CHAIN", Short: "Run a read-only copy of a chain, and serve its reads, history and changes", Args: cobra.ExactArgs(1),
@@ -193,7 +193,7 @@ func observeCommand(program Program) *cobra.Command {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cmd.SilenceUsage = true
-		if err := s.configure(clients, keptChanges); err != nil {
+		if err := s.configure(keptChanges); err != nil {
 			return err
 		}
 		if supervised {
@@ -215,7 +215,7 @@ func observeCommand(program Program) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&s.listen, "listen", DefaultAddress, "the address for clients")
 	flags.StringVar(&s.admin, "admin", "", "an address for /metrics, /readyz and, on loopback, profiles")
-	flags.StringVar(&clients, "clients", "", "a TOML file with TLS, keys and quotas, as under [clients] in a gateway's settings")
+	flags.StringVar(&s.clientsFile, "clients", "", "a TOML file with TLS, keys and quotas under [clients], as in a gateway's settings")
 	flags.StringVar(&keptChanges, "keep-changes", "1GiB", "how much of the latest changes of state to keep for followers")
 	flags.IntVar(&s.keptStates, "keep-states", 6, "how many past states to keep for replays")
 	flags.BoolVar(&supervised, "supervised", false, "exit when standard input closes")
@@ -240,21 +240,21 @@ func (p *place) observe(cmd *cobra.Command, s *serving, name string) error {
 	return errors.Join(s.serve(cmd.Context(), c), unlock())
 }
 
-func (s *serving) configure(clients, keptChanges string) error {
-	const leastKept = 1 << 20
+func (s *serving) configure(keptChanges string) error {
+	// A whole state is a checkpoint and the changes since, of which a replica may have this much.
+	const leastKept = 256 << 20
 	bytes, err := humanize.ParseBytes(keptChanges)
 	if s.keptChanges = int64(bytes); err != nil || bytes < leastKept || bytes > math.MaxInt64 {
-		return fmt.Errorf("--keep-changes takes a size of at least 1MiB, such as 10GiB, and not %q", keptChanges)
+		return fmt.Errorf("--keep-changes takes a size of at least 256MiB, such as 10GiB, and not %q", keptChanges)
 	} else if s.keptStates < 0 {
 		return errors.New("--keep-states must be 0 or more")
-	} else if clients == "" {
-		return nil
+	} else if s.clientsFile != "" {
+		s.clients, err = layout.ReadClients(s.clientsFile)
 	}
-	if err := tomlfile.Read(clients, &s.clients); err != nil {
-		return err
-	}
-	if err := s.clients.Check(); err != nil {
-		return fmt.Errorf("%s: %w", clients, err)
-	}
-	return nil
+	return err
+}
+
+func (s *serving) readKeys() ([]access.Key, error) {
+	clients, err := layout.ReadClients(s.clientsFile)
+	return layout.KeysOf(s.clientsFile, &clients, err, s.clients.RequireKey)
 }

@@ -3,6 +3,7 @@ package observer_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -55,7 +56,12 @@ type note struct {
 var (
 	notes = app.NewTable[string, note]("notes")
 	edits = app.NewCounters[app.None]("edits")
+	blobs = app.NewTable[string, json.RawMessage]("blobs")
+	lists = app.NewTable[string, []wordy]("lists")
 )
+
+// wordy takes a byte to store, and about 60 to show.
+type wordy struct{ ThisNameIsRepeatedInTheJSONOfEveryElementOfAList bool }
 
 // notesApp counts wrongly if $MISCOUNT is set. Its second version migrates every note.
 func notesApp(version uint32) *app.Application {
@@ -78,6 +84,14 @@ func notesApp(version uint32) *app.Application {
 		return app.None{}, edits.Take(ctx, app.None{}, amount)
 	})
 	app.Call(a, "fall", "", func(*app.Context, app.None) (app.None, error) { panic("out of ink") })
+	app.Call(a, "keep", "", func(ctx *app.Context, data []byte) (app.None, error) {
+		blobs.Set(ctx, string(data[:min(len(data), 40)]), data)
+		return app.None{}, nil
+	})
+	app.Call(a, "list", "", func(ctx *app.Context, length uint32) (app.None, error) {
+		lists.Set(ctx, "long", make([]wordy, length))
+		return app.None{}, nil
+	})
 	app.Query(a, "get", "", func(v *app.View, name string) (string, error) {
 		n, _ := notes.Get(v, name)
 		return n.Text, nil

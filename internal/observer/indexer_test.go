@@ -2,6 +2,7 @@ package observer_test
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -176,6 +178,19 @@ func TestTheIndexerStaysExactThroughCrashesAndANewEra(t *testing.T) {
 	d.await(everything, kept)
 	w.requireExact(d)
 	require.Empty(t, w.read(o, client.ReadOptions{}, "lost"))
+}
+
+func TestNoValueStopsTheFeedOrTheIndexer(t *testing.T) {
+	w := newWorld(t)
+	d, o := newDatabase(t), w.observe("")
+	w.start("index --observer " + o.url + " --database " + d.url)
+	odd := []string{"\"\xff\"", "\xff", "\x00", `"\ud800"`, `{"\u0000":1}`, "1e999999", "{", strings.Repeat("[", 9000) + strings.Repeat("]", 9000)}
+	for _, data := range odd {
+		require.True(t, w.call("keep", base64.StdEncoding.EncodeToString([]byte(data))).Committed())
+	}
+	require.True(t, w.call("list", 600_000).Committed())
+	d.await("SELECT count(*)::text FROM notes.entries WHERE table_name = 'blobs'", fmt.Sprint(len(odd)))
+	d.await("SELECT (length(raw_value) > 600000 AND value IS NULL)::text FROM notes.entries WHERE table_name = 'lists'", "true")
 }
 
 func TestObserversAndTheIndexerGoOnFromANamedCheckpoint(t *testing.T) {

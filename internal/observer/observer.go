@@ -46,8 +46,9 @@ var errAgain = errors.New("the observer has to start again")
 // serving is what only "observe" is told.
 type serving struct {
 	listen, admin string
-	clients       access.Settings
-	keptChanges   int64 // bytes
+	clientsFile   string
+	clients       access.Settings // as they were at the start
+	keptChanges   int64           // bytes
 	keptStates    int
 	// ready is called when the observer has caught up, each time that it has started.
 	ready func(url string)
@@ -119,9 +120,16 @@ func (d *desk) start(metrics prometheus.Registerer) (*host.Host, error) {
 }
 
 func (s *serving) startServers(listener net.Listener, d *desk, h *host.Host, metrics *prometheus.Registry) (stop func(), _ error) {
-	server, err := api.NewObserverServer(d, api.Config{
+	cfg := api.Config{
 		Network: d.network, Do: h.Do, Post: h.Post, Clients: s.clients, Memory: host.UsableMemory(), Log: d.log, Metrics: metrics,
-	})
+	}
+	if s.clientsFile != "" {
+		cfg.ReadKeys = s.readKeys
+		if keys, err := s.readKeys(); err == nil { // a new era must not bring revoked ones back
+			cfg.Clients.Keys = keys
+		}
+	}
+	server, err := api.NewObserverServer(d, cfg)
 	if err != nil {
 		return func() {}, err
 	}

@@ -60,6 +60,7 @@ func TestAnObserverServesItsChainThroughRestartsAndAMigration(t *testing.T) {
 	o.process = w.start(o.line)
 	require.Equal(t, map[string]string{`notes "b"`: `{"name":"b","text":"three"}`, "edits {}": "4"}, w.follow(o, m, last.Slot))
 	require.Contains(t, w.run(1, o.line), "in use by another process")
+	require.Contains(t, w.run(1, o.line+" --keep-changes 1MiB"), "at least 256MiB")
 
 	require.NoError(t, o.Process.Signal(os.Interrupt))
 	require.NoError(t, o.Wait())

@@ -54,7 +54,10 @@ type stepView struct {
 }
 
 func viewReplay(entries app.Entries, outcome *client.Outcome, leg *client.LegOutcome, runs []resolve.TracedRun) *replayView {
-	v := &replayView{outcome.ID, leg.Chain, leg.Place.Slot, leg.Slot, outcome.Committed(), nil, leg.Result, []runView{}}
+	v := &replayView{outcome.ID, leg.Chain, leg.Place.Slot, leg.Slot, outcome.Committed(), nil, nil, []runView{}}
+	if v.Result = leg.Result; len(leg.Result) > 0 && !json.Valid(leg.Result) {
+		v.Result = jsonOrHex(nil, leg.Result)
+	}
 	if r := outcome.Reason; !v.Committed {
 		v.Reason = &reasonView{outcome.Culprit, r.Cause.String(), r.Name, r.Detail}
 	}

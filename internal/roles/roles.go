@@ -2,13 +2,10 @@
 package roles
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,7 +22,6 @@ import (
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
 	"harborline.example/harborline/internal/storage"
-	"harborline.example/harborline/internal/textfile"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -75,22 +71,9 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 	}
 }
 
-// readKeys takes a file that has no word left of require_key or of any key for one that is still being written, which
-// must revoke no key. In a file that has a key, require_key would have come before it.
 func readKeys(dir string, required bool) ([]access.Key, error) {
 	settings, err := layout.ReadSettings(dir)
-	if err == nil {
-		clients := cmp.Or(settings.Clients, new(access.Settings))
-		if !required || clients.RequireKey || len(clients.Keys) > 0 {
-			return clients.Keys, nil
-		}
-		err = errors.New("the settings lack require_key, and turning that off takes a restart")
-	}
-	text, _ := textfile.Read(layout.SettingsPath(dir))
-	if lower := strings.ToLower(string(text)); !required || strings.Contains(lower, "require_key") || strings.Contains(lower, "sha256") {
-		return nil, &access.Faulty{Err: err, Text: string(text)}
-	}
-	return nil, err
+	return layout.KeysOf(layout.SettingsPath(dir), settings.Clients, err, required)
 }
 
 // RunIfChild runs a node and exits, if package localnet started this process. A program without daemon.Command, such

@@ -1,0 +1,33 @@
+package indexer
+
+import (
+	"context"
+	"iter"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASilentFeedEndsButASlowDatabaseDoesNotEndIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		follow := func(ctx context.Context) iter.Seq2[int, error] {
+			return func(yield func(int, error) bool) {
+				for i := 0; i < 3*partsAhead && yield(i, nil); {
+					i++
+				}
+				<-ctx.Done()
+			}
+		}
+		written := 0
+		require.ErrorContains(t, inBatches(ctx, follow, func(parts []int) error {
+			written += len(parts)
+			time.Sleep(time.Minute)
+			return nil
+		}), "has sent nothing")
+		require.Equal(t, 3*partsAhead, written)
+	})
+}
