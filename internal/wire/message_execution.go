@@ -111,8 +111,8 @@ type Read struct {
 	Caller  uint64 // the same for all reads of one of the gateway's callers
 	Slot    Slot
 	Time    Time // of Slot. An executor hears only of the slots that concern its chain
-	// Ahead says that Slot had not come yet, so there is no Time. The read is answered only if that slot changes the
-	// chain's root. Otherwise the gateway asks again.
+	// Ahead says that Slot had not come yet, so there is no Time. The read is answered only if the chain steps
+	// that slot. Otherwise the gateway asks again.
 	Ahead       bool
 	Provisional bool
 	Question    Question
