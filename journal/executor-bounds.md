@@ -53,6 +53,9 @@ only with all writes since the last tree, which is a megabyte or so on the busie
 | A chain whose calls keep coming saves after 200 ms of effort, and not 50. So a quiet one saves every 9 to 12 s, and not every 3 | about 1% by the profile; not timed by itself |
 | Reads that were asked ahead run while their slot's note is written | They were a part of the 0.3 to 0.6 ms between the note and the outcomes; not timed by itself |
 
+Two pairs of runs of `peak`, without and with these and [the busy chain's changes](late-reports.md), had 9.2 and 10.0 cores of executors against 9.3 and 9.2. The host was busy, so that shows no gain. In the calmest run the
+busiest chain's outcomes left 6.4 ms after its slice came, of which 3.8 were the wait for the note, on a disk that all nodes share.
+
 At first that effort held for all chains. One that had gone idle then kept an old snapshot for up to 12 s, and a wiped replica that could not reach storage was not ready in time.
 
 ## Memory

@@ -47,4 +47,14 @@ On a fleet, reports came 19 ms after their slot was final (I did not measure tha
 | bundles' p99 | 208, 211 | 209, 258 |
 | cores of executors | 2.01, 1.92 | 2.00, 2.03 |
 
-So on one machine it gained nothing in all, probably since the checks then take the sequencers' cores. It is meant for separate machines.
+So on eight cores it gained nothing in all, probably since the checks then take the sequencers' cores. On 32 cores, one run each in turn, without and with all the changes of this entry:
+
+| | without | with |
+|---|---|---|
+| 66 chains at 36,000 a second in slots of 32 ms: "running", median | 15.1 | 9.8 |
+| its bundles' median; p99 | 91; 137 | 87; 146 |
+| its executors' cores | 6.4 | 6.8 |
+| `many-chains` cut to 12 s: p99 at 25,000; at 50,000 | 149; 341 | 126; 239 |
+| its executors' cores | 12.3 | 12.7 |
+
+The host took two to five times as much time from the runs without, so the p99s prove little. The further turns cost 3 to 6% of the executors' time. It stays, since a report that misses its block costs a whole slot.

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -83,6 +84,19 @@ func (c *busyChain) step(tb testing.TB, late wire.Slot) (calls, root time.Durati
 		c.mail[in.Slot+late] = append(c.mail[in.Slot+late], *out.Report)
 	}
 	return ran.Sub(began), time.Since(ran)
+}
+
+func TestADeepStackHasTheSameRootOnOneProcessorAsOnMany(t *testing.T) {
+	rootOn := func(procs int) sig.Hash {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(procs))
+		c := newBusyChain(t, 5000)
+		for range 6 {
+			c.step(t, 2)
+		}
+		require.Greater(t, c.Chain.Stats().Provisional, busyCalls/2)
+		return c.Commitment.Mark.Root
+	}
+	require.Equal(t, rootOn(1), rootOn(8))
 }
 
 // BenchmarkBusySlot reports the medians of the two stages. Once its reports are late, nearly all of an exchange's calls are provisional first.
