@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -20,7 +21,8 @@ func TestSlowLinksNeitherStretchSlotsNorBringAStorm(t *testing.T) {
 	w.Conditions.Delay, w.Conditions.Jitter, w.WorkTime = 1500*time.Microsecond, 4*time.Millisecond, 4*time.Millisecond
 	var head wire.Slot
 	var resent, moves int
-	w.Watch = func(_ *sim.Node, m wire.Message) {
+	oldest := map[*sim.Node]wire.Slot{} // of the reports that each has resent
+	w.Watch = func(from *sim.Node, m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Proposal:
 			head = m.Block.Header.Slot
@@ -28,7 +30,7 @@ func TestSlowLinksNeitherStretchSlotsNorBringAStorm(t *testing.T) {
 			moves++
 		case *wire.ReportShare:
 			if m.NoRelay {
-				resent++
+				resent, oldest[from] = resent+1, cmp.Or(oldest[from], m.Report.Slot)
 			}
 		}
 	}
@@ -50,8 +52,12 @@ func TestSlowLinksNeitherStretchSlotsNorBringAStorm(t *testing.T) {
 	}
 	w.Run(20 * time.Millisecond) // the last slices arrive
 	resent = 0
+	clear(oldest)
 	w.Run(130 * time.Millisecond)
-	require.Less(t, resent, chains/2, "only shares that were already overdue when the log stopped")
+	require.Less(t, resent, chains/2)
+	for _, slot := range oldest {
+		require.LessOrEqual(t, slot+3, head, "only a share that three slots had missed is resent while the log stands")
+	}
 	load(8 * time.Millisecond)
 	moves = 0
 	load(8 * time.Millisecond)
