@@ -9,6 +9,7 @@
 - **A replay needs to know how far a history is complete.** What is sent after a slot was told cannot be in that slot. So a sheet's newest slot that was told before the next sheet's first row was due is
   complete for that generator, and the least of those is complete for all. A later row that names an earlier slot is a violation, which no check found before.
 - **Fresh reads** need only two times for each slot: when it was first told, and when the last read that was answered at it began.
+- **Data can be lost after its sheet was read back,** by a later fault or on its way to the archive. So 64 rows of each sheet that is checked during the load are read again in the end.
 - **Waits go into histograms,** but for bundles, which keep 16 bytes each so that the main figure and the worst window stay exact.
 
 **Options left out.**

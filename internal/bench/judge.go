@@ -47,8 +47,12 @@ func (j *judge) ask() load.Inspector {
 	return in
 }
 
+// A sheet that is read back during the load can still be lost afterwards. So this many of its rows are read again in the end.
+const rowsReadAgain = 64
+
 // takeSheets runs beside the load.
 func (j *judge) takeSheets(ctx context.Context) error {
+	early := &record.Record{Network: j.network}
 	for i := range j.sent.SheetCount() {
 		sheet, err := j.sent.Take(ctx, i, j.start)
 		if err != nil {
@@ -57,6 +61,9 @@ func (j *judge) takeSheets(ctx context.Context) error {
 		j.incomplete = cmp.Or(j.incomplete, j.ask().LookUp(ctx, sheet, j.start, j.sent))
 		if err := j.deal(sheet); err != nil {
 			return err
+		}
+		if time.Since(j.start) < j.workload.Duration() {
+			early.AddSaved(sheet, rowsReadAgain)
 		}
 		j.unread = cmp.Or(j.unread, j.ask().ReadBack(ctx, sheet, j.ReadBack/time.Duration(j.sent.SheetCount())))
 		j.checker.Add(sheet)
@@ -69,6 +76,8 @@ func (j *judge) takeSheets(ctx context.Context) error {
 		}
 		j.tally.Add(sheet, outages)
 	}
+	j.unread = cmp.Or(j.unread, j.ask().ReadBack(ctx, early, j.ReadBack))
+	j.checker.AddReadAgain(early)
 	return nil
 }
 

@@ -409,3 +409,17 @@ func TestAPartialRecordIsNotReplayed(t *testing.T) {
 	require.Empty(t, report.Violations)
 	require.Zero(t, report.Checked[SerialReplay]+report.Checked[FinalReads])
 }
+
+func TestALossAfterASheetWasCheckedIsCaught(t *testing.T) {
+	w := newWorld(t)
+	c, early := New(w.Network, w.source), &record.Record{Network: w.Network}
+	early.AddSaved(w.Record, 3)
+	require.Len(t, early.Submissions, 3)
+	want, _ := w.SavedAt(&w.Submissions[0])
+	place, saved := early.SavedAt(&early.Submissions[0])
+	require.True(t, saved)
+	require.Equal(t, want, place)
+	early.Submissions[2].Stored = record.Lost
+	c.AddReadAgain(early)
+	require.Equal(t, 1, c.Finish().Broken[SavedData])
+}

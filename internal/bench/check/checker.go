@@ -54,6 +54,17 @@ func (c *Checker) Add(sheet *record.Record) {
 	c.sideBySide(sheet, work)
 }
 
+// AddReadAgain checks submissions of earlier sheets, which were read back a second time.
+func (c *Checker) AddReadAgain(sample *record.Record) {
+	c.sideBySide(sample, []func(*job){func(j *job) {
+		for i := range j.Submissions {
+			if s := &j.Submissions[i]; s.Stored != record.Intact { // the others have been counted
+				j.savedData(s)
+			}
+		}
+	}})
+}
+
 // Replay takes one hand from each generator, and runs the chains as far as their histories are complete.
 func (c *Checker) Replay(hands []Hand) {
 	complete := allSlots

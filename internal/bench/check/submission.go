@@ -9,12 +9,16 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// submission makes the checks that need only one submission's own attempts.
-func (c *job) submission(s *record.Submission) {
+func (c *job) savedData(s *record.Submission) {
 	if s.Stored != record.NotRead && c.breaks(SavedData, s.Stored == record.Intact) {
 		c.blame(SavedData, s, "was saved, but storage returned %s",
 			map[record.Stored]string{record.Altered: "other bytes", record.Lost: "nothing"}[s.Stored])
 	}
+}
+
+// submission makes the checks that need only one submission's own attempts.
+func (c *job) submission(s *record.Submission) {
+	c.savedData(s)
 	resolved := c.Resolved(s)
 	for a := range c.AttemptsOf(s) {
 		c.stages(s, a, resolved)

@@ -256,6 +256,18 @@ func (r *Record) SavedAt(s *Submission) (wire.Place, bool) {
 	return wire.Place{}, false
 }
 
+// AddSaved takes in at most so many of a sheet's saved submissions, evenly spread, with only what it takes to read them back.
+func (r *Record) AddSaved(sheet *Record, most int) {
+	for row := 0; row < len(sheet.Submissions); row += (len(sheet.Submissions)-1)/most + 1 {
+		s := sheet.Submissions[row]
+		if place, saved := sheet.SavedAt(&s); saved {
+			s.Attempts = [purposes]Span{First: r.Attempts.Add(Attempt{Place: place})}
+			s.Stored = NotRead
+			r.Submissions = append(r.Submissions, s)
+		}
+	}
+}
+
 // AllRefused reports whether a submission was sent, and refused each time.
 func (r *Record) AllRefused(s *Submission) bool {
 	first, again := r.Attempt(s, First), r.Attempt(s, Copy)
