@@ -21,6 +21,7 @@ const USAGE = `checker/check [flags]
   --crowd N           also send N a second, and at times 8 N, to four more chains (default: none)
   --crowd peak        also send the benchmark's peak load, to 40 more chains
   --run-ahead         have executors run proposed blocks, and sign outcomes ahead
+  --shared            run the eight chains on two groups of shared executors
   --archive           have the nodes archive their data within seconds
   --host ADDRESS=CMD  run a share of the nodes at this address, through this command; repeatable
   --topology HOSTS    print this seed's topology for these hosts, separated by commas, and do nothing else
@@ -37,6 +38,7 @@ const { values: flags } = parseArgs({
     crowd: text,
     faults: text,
     "run-ahead": { type: "boolean", default: false },
+    shared: { type: "boolean", default: false },
     archive: { type: "boolean", default: false },
     host: { ...text, multiple: true },
     topology: text,
@@ -91,12 +93,13 @@ async function main(): Promise<boolean> {
   if (flags.help || flags.topology !== undefined) {
     const hosts = flags.topology?.split(",");
     const crowded = hosts && crowd !== 0 ? new Crowd("crowd", seed, crowd, 1).chains(hosts) : "";
-    console.log(hosts ? topology(seed, hosts, 7400, { crowd: crowded, runAhead }) : USAGE);
+    console.log(hosts ? topology(seed, hosts, 7400, { crowd: crowded, runAhead, shared: flags.shared }) : USAGE);
     return true;
   }
   const chosen = {
     runAhead,
     archive: flags.archive,
+    shared: flags.shared,
     faults: chosenFaults(),
     hosts: chosenHosts(),
     crowd,

@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Fault, now } from "../record.js";
 import { eventually, inParallel, must, type Random, range } from "../util.js";
-import type { LocalNetwork } from "./nodes.js";
+import { type LocalNetwork, seatsOf } from "./nodes.js";
 import { askStatus } from "./observers.js";
 import { CHAINS, GUEST } from "./plan.js";
 import type { Session } from "./session.js";
@@ -40,20 +40,18 @@ export class Changes {
   succession(): Promise<Fault> {
     const { session, network } = this;
     const { name } = this.random.pick(CHAINS.slice(0, 4));
-    const old = this.random.some(network.role(`executor:${name}`));
-    return during(
-      session,
-      { name: "succession", action: "replace", nodes: old.map(({ seat }) => seat) },
-      async (evidence) => {
-        for (const node of old) {
-          evidence[`the registry has the new key of ${node.seat}`] = (await network.replace(node)).listed;
-          await askStatus(session);
-          node.retiredBy = session.slot;
-          await network.unready();
-        }
-        session.succeeded = name;
-      },
-    );
+    const role = `executor:${name}`;
+    const seats = this.random.some(network.role(role).flatMap((node) => node.seatsIn(role)));
+    return during(session, { name: "succession", action: "replace", nodes: seats }, async (evidence) => {
+      for (const seat of seats) {
+        const old = network.holder(seat);
+        evidence[`the registry has the new key of ${seat}`] = (await network.replace(seat)).listed;
+        await askStatus(session);
+        old.leftBy.set(seat, session.slot);
+        await network.unready();
+      }
+      session.succeeded = name;
+    });
   }
 
   /** Adds a storage group, and has new batches go to it alone while the first is down, and then to all. */
@@ -62,7 +60,7 @@ export class Changes {
     const first = network.role("storage");
     return during(session, { name: "growth", action: "add-group", nodes: [] }, async (evidence, fault) => {
       const nodes = await network.secondGroup();
-      fault.nodes = nodes.map(({ seat }) => seat);
+      fault.nodes = seatsOf(nodes);
       await network.unready();
       await network.change("member", "use-groups", "1");
       await sleep(2000);

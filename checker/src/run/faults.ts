@@ -6,7 +6,7 @@ import { type Fault, now } from "../record.js";
 import { eventually, inParallel, must, Random } from "../util.js";
 import { Changes, during } from "./changes.js";
 import type { Users } from "./users.js";
-import type { LocalNetwork, Node } from "./nodes.js";
+import { type LocalNetwork, type Node, seatsOf } from "./nodes.js";
 import { askStatus } from "./observers.js";
 import { CHAINS, GUEST } from "./plan.js";
 import type { Session } from "./session.js";
@@ -50,6 +50,10 @@ const silent = (node: Node, forMs?: number) => eventually(10, async () => !(awai
 
 const all = async (nodes: Node[], step: (node: Node) => Promise<boolean> | boolean) =>
   (await Promise.all(nodes.map(async (node) => step(node)))).every(Boolean);
+
+/** The chains that have no quorum without these nodes. */
+const stoppedWith = (nodes: Node[]) =>
+  CHAINS.map(({ name }) => name).filter((name) => nodes.flatMap((node) => node.seatsIn(`executor:${name}`)).length > 1);
 
 export class Faults {
   readonly #random: Random;
@@ -97,9 +101,10 @@ export class Faults {
       },
       "dead-chains": () => {
         const hot = random.pick(CHAINS.slice(0, 4));
-        const chains = [...new Set([hot, random.pick([hot, ...CHAINS])])].map(({ name }) => name);
+        const struck = [...new Set([hot, random.pick([hot, ...CHAINS])])].map(({ name }) => name);
         const action = random.pick<Action>(["kill", "pause", "wipe"]);
-        const nodes = chains.flatMap((chain) => network.role(`executor:${chain}`));
+        const nodes = [...new Set(struck.flatMap((chain) => network.role(`executor:${chain}`)))];
+        const chains = stoppedWith(nodes);
         return this.#outage({ name: "whole chains", action, nodes, expect: "dead chains", chains });
       },
       stall: () => {
@@ -137,12 +142,13 @@ export class Faults {
     const random = this.#random;
     const some = (role: string, most: number) =>
       random.some(this.network.role(role), random.chance(0.6) ? most : random.between(1, most));
-    return [
+    const drawn = [
       ...some("sequencer", 2),
       ...some("storage", 3),
       ...random.some(CHAINS, random.between(2, CHAINS.length)).flatMap(({ name }) => some(`executor:${name}`, 1)),
       ...(action === "kill" || action === "pause" ? some("gateway", 2) : []),
     ];
+    return drawn.reduce<Node[]>((down, node) => (stoppedWith([...down, node]).length > 0 ? down : [...down, node]), []);
   }
 
   async #outage({ name, action, nodes, expect, chains, meanwhile }: Outage): Promise<Fault> {
@@ -185,7 +191,7 @@ export class Faults {
       if (action === "pause") node.signal("SIGCONT");
       else node.start();
     }
-    const seats = nodes.map(({ seat }) => seat);
+    const seats = seatsOf(nodes);
     const times = { start, end, startSlot, endSlot, missedSlots };
     return { name, action, nodes: seats, expect, chains, ...times, evidence, unready: [] };
   }
@@ -234,18 +240,14 @@ export class Faults {
     const nodes = this.network.role(`executor:${random.pick(CHAINS.slice(0, 4)).name}`);
     const stoppedMs = random.between(700, 3000);
     const snatches = Math.ceil(8000 / stoppedMs);
-    return during(
-      this.session,
-      { name: "slow chain", action: "stutter", nodes: nodes.map(({ seat }) => seat) },
-      async (evidence) => {
-        for (let i = 0; i < snatches; i++) {
-          evidence[`they were stopped, ${i + 1}`] = await all(nodes, (node) => node.signal("SIGSTOP"));
-          await sleep(stoppedMs);
-          for (const node of nodes) node.signal("SIGCONT");
-          await sleep(random.between(5, 60));
-        }
-      },
-    );
+    return during(this.session, { name: "slow chain", action: "stutter", nodes: seatsOf(nodes) }, async (evidence) => {
+      for (let i = 0; i < snatches; i++) {
+        evidence[`they were stopped, ${i + 1}`] = await all(nodes, (node) => node.signal("SIGSTOP"));
+        await sleep(stoppedMs);
+        for (const node of nodes) node.signal("SIGCONT");
+        await sleep(random.between(5, 60));
+      }
+    });
   }
 
   async #lowQuota(): Promise<Fault> {
@@ -262,11 +264,11 @@ export class Faults {
     const nodes: string[] = [];
     return during(session, { name: "members", action: "replace", nodes }, async (evidence) => {
       for (const role of this.#random.some(["sequencer", "storage", "executor", "gateway"], 2)) {
-        const old = this.#random.pick(this.network.role(role).filter(({ seat }) => !seat.includes(GUEST.name)));
-        const { url, listed } = await this.network.replace(old);
-        if (role === "gateway") must(session.gateways[Number(old.seat.split(":")[1])]).url = url;
-        evidence[`the registry has the new key of ${old.seat}`] = listed;
-        nodes.push(old.seat);
+        const seat = this.#random.pick(seatsOf(this.network.role(role)).filter((seat) => !seat.includes(GUEST.name)));
+        const { url, listed } = await this.network.replace(seat);
+        if (role === "gateway") must(session.gateways[Number(seat.split(":")[1])]).url = url;
+        evidence[`the registry has the new key of ${seat}`] = listed;
+        nodes.push(seat);
         await this.network.unready();
       }
     });

@@ -10,7 +10,7 @@ import type { Exit } from "../record.js";
 import { eventually, must, range } from "../util.js";
 import type { Crowd } from "./crowd.js";
 import type { Signer } from "../liar/canonical.js";
-import { GUEST, topology } from "./plan.js";
+import { GUEST, groupOf, topology } from "./plan.js";
 
 export const BIN = fileURLToPath(new URL("../../../../bin", import.meta.url));
 const HOST = "127.0.0.1";
@@ -21,6 +21,7 @@ export interface Site {
   /** Each host's address, and the command that runs a program there. They share this machine's files and processes. */
   hosts: Map<string, string[]>;
   runAhead: boolean;
+  shared: boolean;
   /** Nodes move their data to an archive within seconds. */
   archive: boolean;
 }
@@ -62,13 +63,13 @@ export class Node {
   readonly #admin: string;
   readonly key: string;
   retired = false;
-  /** A slot by which its key had surely retired. */
-  retiredBy = Infinity;
+  /** For some of its former seats, a slot by which it had surely left. */
+  readonly leftBy = new Map<string, number>();
   env: Record<string, string> = {};
 
   constructor(
-    /** Such as storage:4 or executor:cards:1. */
-    readonly seat: string,
+    /** Such as storage:4 or executor:cards:1. Only a shared executor has several. */
+    public seats: string[],
     readonly folder: string,
     readonly host: string,
     private readonly command: string[],
@@ -77,6 +78,11 @@ export class Node {
     const port = must(/^admin = '.*:(\d+)'/m.exec(readFileSync(join(folder, "node.toml"), "utf8"))?.[1]);
     this.#admin = `${host}:${port}`;
     this.key = readFileSync(join(folder, "node.key"), "utf8").trim();
+  }
+
+  /** Its seats that start so, such as "storage" or "executor:cards". */
+  seatsIn(prefix: string): string[] {
+    return this.seats.filter((seat) => seat.startsWith(`${prefix}:`));
   }
 
   /** Under any name, and in its log too. */
@@ -136,6 +142,8 @@ export class Node {
   }
 }
 
+export const seatsOf = (nodes: Node[]): string[] => nodes.flatMap(({ seats }) => seats);
+
 export class LocalNetwork {
   /** The seats' present holders. */
   readonly nodes: Node[] = [];
@@ -144,6 +152,7 @@ export class LocalNetwork {
   /** The nodes of the second storage group. The usual faults leave them alone. */
   readonly #added: Node[] = [];
   #nextPort = 0;
+  #replaced = 0;
 
   constructor(
     private readonly folder: string,
@@ -159,7 +168,13 @@ export class LocalNetwork {
     const firstPort = await freePorts();
     this.#nextPort = firstPort + PORTS - LATER_PORTS;
     const [hosts, guest] = [[...this.site.hosts.keys()], join(this.folder, "guest.json")];
-    const extras = { crowd: crowd?.chains(hosts), admin, guest, runAhead: this.site.runAhead };
+    const extras = {
+      crowd: crowd?.chains(hosts),
+      admin,
+      guest,
+      runAhead: this.site.runAhead,
+      shared: this.site.shared,
+    };
     const plan = topology(seed, hosts, firstPort, extras);
     const trusted = range(plan.split("[[chain]]").length - 2).map((i) => i + 1);
     writeFileSync(guest, JSON.stringify({ version: 1, trusted, balance: 0 }));
@@ -176,9 +191,13 @@ export class LocalNetwork {
       ...executors,
       ...Object.entries({ gateway: gateways, sequencer: sequencers, storage }),
     ]) {
+      const group = this.site.shared && groupOf(role.replace("executor:", ""));
+      const name = group ? `shared-${group}` : role.replace(":", "-");
       for (const [index, { address }] of members.entries()) {
-        const folder = join(this.folder, "net", "nodes", `${role.replace(":", "-")}-${index}`);
-        this.nodes.push(this.#node(`${role}:${index}`, folder, must(address.split(":")[0])));
+        const folder = join(this.folder, "net", "nodes", `${name}-${index}`);
+        const known = this.nodes.find((node) => node.folder === folder);
+        if (known) known.seats.push(`${role}:${index}`);
+        else this.nodes.push(this.#node(`${role}:${index}`, folder, must(address.split(":")[0])));
       }
     }
     for (const node of this.role(`executor:${GUEST.name}`)) node.env = { GUEST_LACKS_VERSION_2: "1" };
@@ -202,7 +221,7 @@ export class LocalNetwork {
   #node(seat: string, folder: string, host: string): Node {
     this.#setArchive(seat, folder);
     const program = join(BIN, isGuest(seat) ? "checker-guest" : "harborline");
-    return new Node(seat, folder, host, [...must(this.site.hosts.get(host)), program], this.onExit);
+    return new Node([seat], folder, host, [...must(this.site.hosts.get(host)), program], this.onExit);
   }
 
   /** Takes three ports, of which the first is for a gateway's API. */
@@ -215,9 +234,10 @@ export class LocalNetwork {
 
   /** Of the guest, every key. Of another chain, those that had retired by a slot, or else the first seat's. */
   stolenKeys(chain: string, slot: number): Signer[] {
-    const seats = this.role(`executor:${chain}`);
-    const keys = seats.flatMap((node, index) => {
-      const gone = this.retired.find(({ seat, retiredBy }) => seat === node.seat && retiredBy < slot);
+    const seats = this.role(`executor:${chain}`).map((_, index) => `executor:${chain}:${index}`);
+    const keys = seats.flatMap((seat, index) => {
+      const node = this.holder(seat);
+      const gone = [...this.retired, ...this.nodes].find(({ leftBy }) => (leftBy.get(seat) ?? Infinity) < slot);
       const owner = chain === GUEST.name ? node : (gone ?? (index === 0 ? node : undefined));
       return owner ? [{ index, secret: Buffer.from(owner.key, "hex") }] : [];
     });
@@ -243,9 +263,13 @@ export class LocalNetwork {
     return nodes;
   }
 
-  /** Those whose seat starts so, such as "storage" or "executor:cards". */
+  holder(seat: string): Node {
+    return must(this.nodes.find(({ seats }) => seats.includes(seat)));
+  }
+
+  /** Those with a seat that starts so. */
   role(prefix: string): Node[] {
-    return this.nodes.filter(({ seat }) => seat.startsWith(`${prefix}:`));
+    return this.nodes.filter((node) => node.seatsIn(prefix).length > 0);
   }
 
   /** Waits for every node to be ready, and returns the seats that are not after two minutes. */
@@ -256,32 +280,35 @@ export class LocalNetwork {
       waiting = waiting.filter((_, i) => !ready[i]);
       return waiting.length === 0;
     });
-    return waiting.map(({ seat }) => seat);
+    return seatsOf(waiting);
   }
 
   /**
    * Gives a seat to a new node. The old one is left to notice. Returns a new gateway's URL, and if the key is
    * listed.
    */
-  async replace(old: Node): Promise<{ url: string; listed: boolean }> {
-    const [role, chain = "", index = ""] = old.seat.split(":");
-    const folder = join(this.folder, "net", "nodes", `${old.seat.replaceAll(":", "-")}.${this.retired.length + 1}`);
+  async replace(seat: string): Promise<{ url: string; listed: boolean }> {
+    const old = this.holder(seat);
+    const [role, chain = "", index = ""] = seat.split(":");
+    const folder = join(this.folder, "net", "nodes", `${seat.replaceAll(":", "-")}.${++this.#replaced}`);
     const url = `http://${old.host}:${this.#nextPort}`;
     const network = ["--genesis", this.genesis];
     const served = role === "gateway" ? ["--url", url] : [];
-    const data = role === "executor" ? ["--chain-genesis", join(old.folder, "chain-genesis")] : [];
+    const home = basename(old.folder).startsWith("shared-") ? join(old.folder, "seats", chain) : old.folder;
+    const data = role === "executor" ? ["--chain-genesis", join(home, "chain-genesis")] : [];
     // The genesis's gateways may all be gone one day, so keep the way in that the manual describes up to date.
     await this.#run("member", "list", "--save", ...network);
     const key = await this.#keygen(folder, old.host, ...served, ...data);
     const change =
       role === "executor"
         ? ["chain", "replace-executor", chain, index, "--executor", key]
-        : ["member", "replace", old.seat, key, ...served];
-    old.retired = true;
-    this.retired.push(old);
+        : ["member", "replace", seat, key, ...served];
+    old.retired = old.seats.length === 1;
+    if (old.retired) this.retired.push(old);
     await this.#run(...change, "--key", "admin", ...network);
-    const successor = this.#node(old.seat, folder, old.host);
-    this.nodes[this.nodes.indexOf(old)] = successor;
+    const successor = this.#node(seat, folder, old.host);
+    old.seats = old.seats.filter((other) => other !== seat);
+    this.nodes.splice(this.nodes.indexOf(old), old.retired ? 1 : 0, successor);
     successor.start();
     // A gateway that is behind, such as the one just retired, still lists the old key.
     const list = () => this.#run(role === "executor" ? "chain" : "member", "list", "--json", ...network);

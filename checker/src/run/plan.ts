@@ -18,6 +18,12 @@ export const CHAINS: Chain[] = [...apps, ...apps].map((app, i) => ({
   contended: i === apps.indexOf("exchange"),
 }));
 
+const GROUPS = ["even", "odd"];
+
+/** The chain's group, if executors are shared. The guest and the crowd's chains have none. */
+export const groupOf = (chain: string): string | undefined =>
+  GROUPS[CHAINS.findIndex(({ name }) => name === chain) % GROUPS.length];
+
 /** It takes a leg only with a pass. */
 export const SPONSORED = must(CHAINS.find(({ name }) => name === "points2"));
 
@@ -47,11 +53,12 @@ export interface Extras {
   /** The file with the guest's genesis data. */
   guest?: string;
   runAhead?: boolean;
+  shared?: boolean;
 }
 
 /** Deals each role's nodes out over the hosts. The crowd's chains must be the first. */
 export function topology(seed: string, hosts: string[], firstPort: number, extras: Extras): string {
-  const { crowd = "", admin, guest, runAhead } = extras;
+  const { crowd = "", admin, guest, runAhead, shared } = extras;
   let next = 0;
   const nodes = (count: number) => JSON.stringify(range(count).map(() => must(hosts[next++ % hosts.length])));
   const accounts = JSON.stringify(keysOf(seed).map((key) => key.account));
@@ -65,6 +72,7 @@ export function topology(seed: string, hosts: string[], firstPort: number, extra
     `sequencers = ${nodes(7)}`,
     `storage = ${nodes(12)}`,
     crowd,
+    ...(shared ? GROUPS.map((name) => `\n[[shared]]\nname = "${name}"\nexecutors = ${nodes(3)}`) : []),
     ...CHAINS.flatMap((chain) => [
       "\n[[chain]]",
       `name = "${chain.name}"`,
@@ -73,7 +81,7 @@ export function topology(seed: string, hosts: string[], firstPort: number, extra
       `balance = ${BALANCE}`,
       `accounts = ${accounts}`,
       ...(chain.app === "points" ? ["redeemable = true"] : []),
-      `executors = ${nodes(3)}`,
+      shared ? `shared = "${must(groupOf(chain.name))}"` : `executors = ${nodes(3)}`,
       ...(chain === SPONSORED ? [`sponsors = ["${sponsorOf(seed).account}"]`] : []),
     ]),
     ...(guest
