@@ -81,12 +81,16 @@ export const historyChecks = {
     }
   },
 
-  /** A case is a bundle that timed out while one of its chains was dead, and well before that came back. */
+  /** A case is a bundle that timed out while one of its chains was dead, and was asked for, well before that came back. */
   dead_chain_delays_no_answer({ bundles, record }, expect) {
     for (const fault of record.fault.filter((fault) => fault.expect === "dead chains")) {
       for (const { id, chains, attempts, stages, outcomes } of bundles) {
         const slot = outcomes.find(({ cause }) => cause === "timeout")?.slot ?? 0;
-        if (slot <= fault.startSlot || slot + ANSWER_SLOTS + (fault.missedSlots ?? 0) > fault.endSlot) continue;
+        if (slot <= fault.startSlot) continue;
+        // The liar may keep its user waiting, who only then turns to a true gateway.
+        const askedAt = Math.min(...attempts.filter(({ gateway }) => gateway >= 0).map(({ start }) => start));
+        const askedIn = record.status.findLast(({ at, slot }) => at < askedAt && slot > 0)?.slot ?? 0;
+        if (Math.max(slot, askedIn) + ANSWER_SLOTS + (fault.missedSlots ?? 0) > fault.endSlot) continue;
         if (!fault.chains?.some((chain) => chains.includes(chain))) continue;
         expect(
           stages.some(({ stage, at }) => stage === "final" && at < fault.end) ||
