@@ -42,4 +42,9 @@ In the run with 133 ms, the executors' own reads had a p99 of 96 ms, against 37 
 
 A model built from the executors' verified history checked feeds that moved between two observers, reads, and snapshots of PostgreSQL, slot by slot.
 Nodes, observers and the indexer were killed and paused, PostgreSQL was crashed, one observer was wiped again and again, and one gateway dripped or spoiled a sixth of its replies.
-Over 49 faults and 64,576 calls, all 20,097 steps, 11,937 reads and 427 snapshots were exact.
+In two runs with 116 faults and 193,562 calls, all 64,993 steps, 26,542 reads and 1,040 snapshots were exact.
+
+Twelve callers sent the relay about 2,400 calls a second, and gave up on each after 10 ms. In one run on 8 idle cores, a sender's p95 was 16 ms before, and 22 ms during and after.
+In one run on cores that were busy with other work, it went from 24 to 189 ms.
+
+Replays were right for 40 bundles that waited for one key, a leg with several calls, and a scheduled call. Observers also served a network upgraded from 0.3.0, and one with shared executors.
