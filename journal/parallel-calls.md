@@ -90,3 +90,16 @@ A slot of 670 calls takes 16 ms, with 2.5 more before the next, so fewer than si
 | 7 workers; 24 | 39,100; 38,900 |
 | no idle worker spins | 36,600 |
 | 12,000 calls in flight | 35,500 |
+
+Timers in the workers then showed where their 16 ms go. Each starts 3 ms after it is hired, sleeps 2 ms on the slot's lock, and runs for 8. So a thread that is woken waits 3 or 4 ms for a processor,
+although some are idle. I take that to be the kernel's placing of 40 workers on a machine that three executors share, but have not shown it. These ran in turn, three times:
+
+| | calls a second |
+|---|---|
+| as it is | 37,300; 39,200; 42,400 |
+| the chain leaves itself no calls | 33,300; 37,800; 39,300 |
+| the lock spins for 3 ms | 38,000; 38,700; 40,900 |
+| that, with 24 workers | 34,800; 39,100; 37,500 |
+| the chain waits a quarter as long for a guess | 36,000; 39,900; 42,100 |
+
+None is better, so none was kept. What is left is less processor time for each call outside the application, or executors on machines of their own.
