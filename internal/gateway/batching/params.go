@@ -27,7 +27,7 @@ const (
 	signatureCost = 22 * time.Microsecond
 	// fullGroup signatures are checked at once, since larger groups are hardly cheaper. Fewer than earlyGroup are not
 	// worth a check ahead of the seal.
-	fullGroup, earlyGroup = 512, 48
+	fullGroup, earlyGroup = 256, 48
 	// maxChecks of one lane run at a time.
 	maxChecks = 8
 )
