@@ -80,7 +80,7 @@ To bound each kind, we took it away.
 |---|---|
 | a budget remembers its last caller | `BenchmarkSlot`: 1,096, 877 and 943 ns in turns, against 1,272, 1,091 and 1,045 |
 | the Go client sorts only the requests that are due soon | `BenchmarkDispatcher`: 1,224, 1,204 and 1,093 ns, against 1,528, 1,544 and 1,555 |
-| groups of up to 512 signatures, which form only while slots are stretched | 16 µs each against 19 in a group of 256. It was not timed alone in a network |
+| groups of up to 512 signatures, which form only while slots are stretched | 16 µs each against 19 in a group of 256. It was taken out, since one forgery has its whole group checked singly |
 | a stream's writer waits for news first, and then for its pace | none in three pairs of runs, and no fewer wakeups. It was dropped |
 | "Try keeping frequent signers' keys unpacked, by a vote for each seat" | none in two pairs at peak: 2.78 and 3.03 cores against 2.64 and 2.97. The next commit takes it out |
 

@@ -48,3 +48,11 @@ other chains, and one run in three had refusals. It looked like a crowded machin
 a link with its outcomes. With large answers on the bulk link the p99 was 0.9 to 1.2 s in three runs, the same as on other
 chains. Those runs had a threshold of 16 KiB. We chose 64 KiB, which sends this neighbour's answers the same way and leaves
 busy rounds of small reads where they were.
+
+## Forgeries on starved cores
+
+On a crowded machine, 20,000 forged signatures a second got bystanders refused. Only wallets' and passkeys' forgeries were charged to their caller, and Ed25519 was left to the windows. But a window learns only from
+what is saved, so it kept thousands of forgeries in front of everyone's checks. We first suspected groups of 512 signatures, and it failed with 256 too.
+
+Now Ed25519 is charged as well. In four runs each on three cores beside six busy loops, 5,400 to 7,700 forgeries were checked in place of 14,000 to 22,400. Bystanders' median was 0.4 to 3.3 s in place of 1.7 to 5.5, and no run failed
+where one had. What a forger gets in before its first thousand verdicts is still checked.

@@ -65,3 +65,23 @@ func TestALegOfSeveralCallsRunsThemAll(t *testing.T) {
 	w.commits(time.Second, w.submit(0, wiretest.Sign(w.Network, s, sig.Ed25519, sig.Ethereum)))
 	w.requireTotal(0, 2, 2)
 }
+
+func TestACallersForgeriesAreNotCheckedForEver(t *testing.T) {
+	w := newWorld(t)
+	forge := func() *attempt {
+		s := w.sign(time.Minute, add(1))
+		s.Legs[0].Signature[40]++
+		return w.submit(0, s)
+	}
+	var flood []*attempt
+	for w.caller = "forger"; len(flood) < 3000; w.Run(time.Millisecond / 10) {
+		flood = append(flood, forge())
+	}
+	require.Equal(t, refusal.BadSignature, w.await(time.Second, flood[900]).Refusal.Code)
+	require.Equal(t, refusal.OverQuota, w.await(time.Second, flood[2000]).Refusal.Code)
+	w.caller = "another"
+	w.commits(time.Second, w.send(add(1)))
+	w.Run(2 * time.Second)
+	w.caller = "forger"
+	w.commits(time.Second, w.send(add(1)))
+}

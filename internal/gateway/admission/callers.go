@@ -56,8 +56,9 @@ func (c Claim) cost() int { return int(c.weight) + int(c.bytes)/costBytes }
 type account struct {
 	flows    int
 	spent    spending      // of the gateway's quota
-	forged   ledger.Bucket // the weight of its costly signatures that did not hold
 	failures Failures
+	// The weights of its signatures that did not hold: by Ed25519, and by wallets and passkeys.
+	forged, forgedCostly ledger.Bucket
 }
 
 // flow is one caller's work for one chain. Windows, queues and quotas are shared among flows.
@@ -112,28 +113,35 @@ func (c *Control) forgetCallers(now time.Time) {
 		}
 	}
 	for caller, a := range c.accounts {
-		if a.spent *= kept; a.flows == 0 && a.spent.negligible(c.quota) && max(a.forged, a.failures.debt).Debt(wire.TimeOf(now)) == 0 {
+		if a.spent *= kept; a.flows == 0 && a.spent.negligible(c.quota) && max(a.forged, a.forgedCostly, a.failures.debt).Debt(wire.TimeOf(now)) == 0 {
 			delete(c.accounts, caller)
 		}
 	}
 }
 
-// forgedWeight is how much a caller's bad signatures of the costly kinds may weigh in a second: about 2% of a core.
+// forgedWeight is how much a caller's bad signatures may weigh in a second: some 2% of a core for the costly kinds, and 5% for Ed25519.
 const forgedWeight = 1000
 
-var errForged = refusal.New(refusal.OverQuota, "too many of the caller's wallet and passkey signatures do not hold").After(time.Second)
+var errForged = refusal.New(refusal.OverQuota, "too many of the caller's signatures do not hold").After(time.Second)
 
-// Forged charges the check of a submission with a bad signature to its caller. Ed25519 is checked in groups, and is left
-// to the windows.
+// forgeries returns the bucket for a leg's kind of signature.
+func (a *account) forgeries(claim Claim) *ledger.Bucket {
+	if claim.weight > 1 {
+		return &a.forgedCostly
+	}
+	return &a.forged
+}
+
+// Forged charges the check of a submission with a bad signature to its caller. Windows would not hold a forger back, since they learn only from
+// what is saved.
 func (c *Control) Forged(claims []Claim, now time.Time) {
 	for _, claim := range claims {
-		if a := c.flowOf(claim).account; claim.weight > 1 {
-			a.forged = a.forged.Charge(wire.TimeOf(now), uint64(claim.weight), forgedWeight)
-		}
+		b := c.flowOf(claim).account.forgeries(claim)
+		*b = b.Charge(wire.TimeOf(now), uint64(claim.weight), forgedWeight)
 	}
 }
 
-// owesForForgeries reports whether a leg's signature is of a costly kind, and its caller has had too many bad ones.
+// owesForForgeries reports whether a leg's caller has had too many bad signatures of its kind.
 func (a *account) owesForForgeries(claim Claim, now time.Time) bool {
-	return claim.weight > 1 && a.forged.Debt(wire.TimeOf(now)) > time.Second
+	return a.forgeries(claim).Debt(wire.TimeOf(now)) > time.Second
 }
