@@ -360,9 +360,7 @@ func (r *replicator) EndTurn() time.Time {
 		r.Stop(err)
 		return time.Time{}
 	}
-	if r.inbox.CanWiden() {
-		more = now
-	}
+	more = timing.Earliest(more, r.inbox.WidenAt(now))
 	aheadAt := r.signer.afterSlots(now)
 	r.runner.Finalize(r.checkpointer.Holds())
 	answerAt := r.queries.EndTurn(now)
