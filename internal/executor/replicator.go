@@ -360,7 +360,9 @@ func (r *replicator) EndTurn() time.Time {
 		r.Stop(err)
 		return time.Time{}
 	}
-	more = timing.Earliest(more, r.inbox.WidenAt(now))
+	if r.inbox.CanWiden() {
+		more = now
+	}
 	aheadAt := r.signer.afterSlots(now)
 	r.runner.Finalize(r.checkpointer.Holds())
 	answerAt := r.queries.EndTurn(now)

@@ -63,7 +63,6 @@ type Inbox struct {
 	peers   Peers
 	pushes  pushes
 	checker checker
-	catchUp catchUp
 
 	queue []*slot
 	// The window is the oldest slots, whose sections are being gathered.
@@ -252,7 +251,7 @@ func (in *Inbox) Unvouched() sig.Hash { return in.unvouched }
 // EndTurn finds the bytes of the window's sections, and starts their checks. All that one turn finds is checked
 // together, since a signature costs several times more alone than in a group.
 func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
-	in.widen(now)
+	in.widen()
 	in.unvouched = sig.Hash{}
 	open := in.open[:0]
 	for _, s := range in.open {
@@ -291,19 +290,15 @@ func (in *Inbox) checkAhead(mode Mode) {
 	}
 }
 
-// WidenAt returns when EndTurn can take a further queued slot into the window, or zero. Pop may change that.
-func (in *Inbox) WidenAt(now time.Time) time.Time {
+// CanWiden reports whether the window has room for a further queued slot, as it may after Pop. EndTurn takes that in.
+func (in *Inbox) CanWiden() bool {
 	w := &in.window
-	if w.slots == len(in.queue) || w.bytes >= windowBytes || w.sections >= windowSections {
-		return time.Time{}
-	}
-	return in.catchUp.due(in.queue[w.slots], in.pushes.last, now)
+	return w.slots < len(in.queue) && w.bytes < windowBytes && w.sections < windowSections
 }
 
-func (in *Inbox) widen(now time.Time) {
-	for w := &in.window; timing.Due(in.WidenAt(now), now); w.slots++ {
+func (in *Inbox) widen() {
+	for w := &in.window; in.CanWiden(); w.slots++ {
 		s := in.queue[w.slots]
-		in.catchUp.gathered(s, now)
 		w.bytes += s.bytes
 		w.sections += len(s.sections)
 		for i := range s.sections {
