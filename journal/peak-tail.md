@@ -110,6 +110,9 @@ The worst windows were 130 and 125 ms for `every-layer`, and 125 and 111 for `ho
 
 So the worst window of `hot-chain-lags` is probably the benchmark's own work: for 1.5 s it sets filters on every socket of the network. That was not shown directly.
 
+The replay may hurt by taking cores, or by its reads from storage, which would matter on separate machines too. "Pace a returning executor's reads while its chain does without it" holds it to 32 MB a second, or four times
+the log's speed. All its runs met a busy host, so the next commit takes it out.
+
 A few bundles waited in their client, for up to 400 ms, behind a bundle of their signer for the lagging chain. One way to that is fixed: a save of an earlier call cleared the line's refusal, and the refused bundle then did not give way during its backoff.
 The wait until a gateway stops the chain remains.
 
