@@ -55,7 +55,7 @@ func (c Claim) cost() int { return int(c.weight) + int(c.bytes)/costBytes }
 // account is what is kept of a caller beside its flows.
 type account struct {
 	flows    int
-	spent    spending      // of the gateway's quota
+	spent    spending // of the gateway's quota
 	failures Failures
 	// The weights of its signatures that did not hold: by Ed25519, and by wallets and passkeys.
 	forged, forgedCostly ledger.Bucket
