@@ -133,6 +133,7 @@ groups:
         expr: >
           increase(harborline_storage_damaged_batches_total[1h]) > 0
           or increase(harborline_storage_lost_segments_total[1h]) > 0
+          or increase(harborline_storage_unread_pieces_total[1h]) > 0
           or increase(harborline_storage_reindexes_total[1h]) > 0
           or increase(harborline_sequencer_repaired_pages_total[1h]) > 0
           or increase(harborline_executor_rebuilds_total[1h]) > 0
@@ -140,6 +141,7 @@ groups:
           or (
             harborline_storage_damaged_batches_total > 0
             or harborline_storage_lost_segments_total > 0
+            or harborline_storage_unread_pieces_total > 0
             or harborline_storage_reindexes_total > 0
             or harborline_sequencer_repaired_pages_total > 0
             or harborline_executor_rebuilds_total > 0

@@ -109,6 +109,11 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="DataDamaged",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'harborline_storage_unread_pieces_total{instance="storage:0"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="DataDamaged",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_executor_state_bytes{instance="executor:payments:0"}', values: 700x20 1100x20}
       - {series: 'harborline_executor_state_limit_bytes{instance="executor:payments:0"}', values: 1000x41}
     promql_expr_test:

@@ -133,7 +133,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 func (n *Node) foundLoss(slot wire.Slot) {
 	s := &n.standing
 	if !s.warned && !n.books.checkpoint.reindexing() {
-		n.cfg.Log.Warn("the disk is empty or old; rebuilding its shards in the background", "slot", slot)
+		n.cfg.Log.Warn("the disk is empty or old, or the archive is damaged; rebuilding the shards in the background", "slot", slot)
 	}
 	s.rebuildTo, s.founding, s.warned = max(s.rebuildTo, slot), false, true
 }
