@@ -23,3 +23,16 @@ To say that an id has no outcome, an executor must consult something that covers
 until nothing was left. It now keeps its first cut.
 
 This has run in tests and on simulated executors with small segments. No real disk has been filled with it.
+
+## What an executor's start depends on
+
+Starts took 0.13 s after 4 minutes of payments, and 0.6 s after 40. The cause is the state, and not the history. These are three starts each of a real process, on busy cores.
+
+| the chain has had | seconds until ready | processor time, s | checkpoints, MB |
+|---|---|---|---|
+| 24,000 payments to one account | 0.14 to 0.16 | 0.11 to 0.13 | 0.6 |
+| 240,000, each to a new account | 0.54 to 0.80 | 0.63 to 0.67 | 13.9 |
+| 240,000 to one account, within the last lifetime, so that it keeps their ids | 0.19 to 0.29 | 0.21 to 0.26 | 4.5 |
+| the same, over three lifetimes of 60 s ago | 0.07 to 0.11 | 0.10 to 0.13 | 0.2 |
+
+A storage node's start is a wait: 579 and 607 slots went by in its 4.9 and 6.1 s, for 0.4 and 0.5 s of processor time. It [waits out its old receipts](storage-backfill.md#two-smaller-things).
