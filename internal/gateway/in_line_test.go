@@ -139,3 +139,17 @@ func TestACopyDoesNotTakeThePlaceOfOneThatIsOutOfTurn(t *testing.T) {
 	w.isolate(w.Network.Executors(1), false)
 	require.Contains(t, l.stages(again), gateway.OutOfTurn)
 }
+
+// Chain 2 is silent too, but is not known to have stopped, so the search waits for it.
+func TestASubmissionThatIsLookedForSaysThatItWaits(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	w.send(add(1))
+	w.Run(time.Second)
+	w.isolate(w.Network.Executors(2), true)
+	l := w.openLiner()
+	bundle := l.send(nil, []call{add(1), add(2)})
+	w.Run(300 * time.Millisecond)
+	require.Equal(t, []gateway.Stage{gateway.Waiting}, l.attempts[bundle].stages())
+	require.Equal(t, []gateway.Stage{gateway.Waiting, gateway.Refused}, l.stages(bundle))
+}

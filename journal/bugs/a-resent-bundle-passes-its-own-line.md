@@ -38,6 +38,19 @@ In these runs that was 2% of bundles, beside 40% that ended with `chain_lagging`
 
 After the fix, four runs with 600,000 transactions had none overtaken. In two of them the sequencers and storage paused too.
 
+## A silent search
+
+Such bundles also aborted when no gateway had failed, if two chains paused at about the same time, as those of shared executors do. The search for a bundle asks each of its chains that is not yet known
+to have stopped, and waited for that one without a word. After 400 ms the client tried a second gateway, so the bundle might have been ordered, and only `overtaken` could settle it.
+A gateway now says `waiting` during a search, as it does for a queue.
+
+| overtaken, while two to five of six shared executors pause for up to 2 s at a time | before | after |
+|---|---|---|
+| 40 s, about 24,000 submissions | 11 | 0 |
+| 70 s, about 40,000 | 31 | 0 |
+
+The slowest answers were 2.4 and 4.1 s before, and 5.1 and 4.3 s after. More ended with `chain_lagging`: 9.5 and 6.5% before, and 11.8 and 7.9% after. The load was random, so two runs cannot tell whether that is a cost.
+
 ## The benchmark's own aborts
 
 A fleet had 3,016 after a power cut, and 956 while a chain was shed. We traced a small network through both faults, twice, after the fix. Of 173 overtaken submissions, 172 were the benchmark's resends through a chosen

@@ -38,7 +38,8 @@ type Reply struct {
 	// Registry, unless it is empty, is a wire.ProvenRegistry with the amendments since the last reply. It spares a gateway a
 	// call from each of its clients after every change.
 	Registry []byte
-	// Waiting has submissions that have a place in the gateway's queues, and keep it if they are sent elsewhere too.
+	// Waiting has submissions that have a place in the gateway's queues, and keep it if they are sent elsewhere too. It also has
+	// those that the gateway is looking for in the log.
 	Waiting []uint64
 	// OutOfTurn ends those that were not taken, since one that they follow was refused.
 	OutOfTurn []uint64

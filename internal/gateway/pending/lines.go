@@ -10,7 +10,7 @@ import (
 // A client that keeps its senders' submissions in lines names those that each follows. A flight enters a batch only behind
 // all that it follows, and is sent back otherwise. So no gateway has a call overtaken, however late or often it gets a line.
 //
-// Such a client is also told of a submission that waits in a queue. That would seem lost, and be sent through a second gateway.
+// Such a client is also told of a submission that waits in a queue, or for a search of the log. That would seem lost, and be sent through a second gateway.
 
 // Line is what such a client says of a submission.
 type Line struct {
@@ -109,19 +109,19 @@ func (t *Table) sendBackHeld() {
 	t.outOfTurn = nil
 }
 
-// longWait is a flight that was queued at some time.
+// longWait is a flight that began to wait at some time.
 type longWait struct {
 	flight *flight
 	since  time.Time
 }
 
-// tellWaits tells of the flights that have been queued for long.
+// tellWaits tells of the flights that have waited for long.
 func (t *Table) tellWaits(now time.Time) {
 	for len(t.longWaits) > 0 && now.Sub(t.longWaits[0].since).Abs() >= tellWaitAfter {
 		f := t.longWaits[0].flight
 		t.longWaits[0], t.longWaits = longWait{}, t.longWaits[1:]
 		for _, w := range f.watchers {
-			if w.inLine && f.state == queued {
+			if w.inLine && (f.state == queued || (f.merelyAsked() && !f.over)) {
 				w.tell(f, &update.Update{Stage: update.Waiting})
 			}
 		}

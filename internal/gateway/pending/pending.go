@@ -289,7 +289,7 @@ func (t *Table) stopOf(f *flight) *refusal.Error {
 // no batch, and its sender is owed the outcome.
 func (t *Table) recall(f *flight, no *refusal.Error) {
 	f.dropBytes()
-	f.state = passive
+	f.state, t.longWaits = passive, append(t.longWaits, longWait{f, t.cfg.Now()})
 	subject := f.subject()
 	stopped := func(chain wire.ChainID) bool { return t.cfg.Admission.Stop(chain) != nil }
 	lagging := subject.Chains[slices.IndexFunc(subject.Chains, stopped)]
@@ -315,6 +315,7 @@ func (t *Table) recall(f *flight, no *refusal.Error) {
 // refuseUnlessSaved is for a flight that lacks a chain's ticket, or a pass. One that was saved before needs neither.
 func (t *Table) refuseUnlessSaved(f *flight, chain wire.ChainID, no *refusal.Error, holds func() bool) {
 	t.makePassive(f)
+	t.longWaits = append(t.longWaits, longWait{f, t.cfg.Now()})
 	started := t.cfg.Log.AskSaved(f.claims[0].Caller().String(), f.subject(), chain, func(place wire.Place, _ error) {
 		if place.Slot != 0 {
 			t.adopt(f, place)

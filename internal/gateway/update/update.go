@@ -17,7 +17,7 @@ type Stage uint8
 // comes without Saved if nothing shows that all its legs were ordered together.
 //
 // Only a submission with a pending.Line hears Waiting or OutOfTurn. The first comes before Saved, and says that it waits for
-// its turn or a ticket. The second is a refusal, because it would pass one that it follows.
+// its turn, a ticket or a search of the log. The second is a refusal, because it would pass one that it follows.
 const (
 	Waiting Stage = iota + 1
 	Saved
