@@ -85,7 +85,7 @@ To bound each kind, we took it away.
 | "Try keeping frequent signers' keys unpacked, by a vote for each seat" | none in two pairs at peak: 2.78 and 3.03 cores against 2.64 and 2.97. The next commit takes it out |
 
 `full-small`, cut to 8 s, had a transactions' p99 of 2,346 ms before. One run on a calm host then committed all with 326 ms. It had the unpacked keys too, and the executors' savings, which took them from 16.3 cores to 15.3.
-Three runs whose host kept the cores waiting committed 61 to 91% of bundles.
+A calm run without the keys committed all with 840 ms. Both had groups of 512. Four runs whose host kept the cores waiting committed 61 to 91% of bundles.
 
 **The next thing to try** is frames that follow the slots. A gateway needs submissions only just before its checks, and reads only once a slot. If clients knew those moments, they could have perhaps half the gain of the slow pace, without its price.
 

@@ -97,7 +97,7 @@ A frozen leader costs its bundles about 45 ms once. Slowing the replay would hel
 ### Which fault makes the worst window
 
 A later build noted each bundle over 100 ms with its stages, and each turn over 15 ms. A window's p99 passes 100 ms with 75 such bundles. Runs were of about 30 s on 32 calm vCPUs, and one had the faults one by one.
-The worst windows were 130 and 125 ms for `every-layer`, and 125 and 111 for `hot-chain-lags`. The whole `every-layer` has outages twice as long, and so twice the replay.
+The worst windows were 130, 125 and 133 ms for `every-layer`, and 125 and 111 for `hot-chain-lags`. The whole `every-layer` has outages twice as long, and so twice the replay.
 
 | event | bundles over 100 ms |
 |---|---|
@@ -111,7 +111,9 @@ The worst windows were 130 and 125 ms for `every-layer`, and 125 and 111 for `ho
 So the worst window of `hot-chain-lags` is probably the benchmark's own work: for 1.5 s it sets filters on every socket of the network. That was not shown directly.
 
 The replay may hurt by taking cores, or by its reads from storage, which would matter on separate machines too. "Pace a returning executor's reads while its chain does without it" holds it to 32 MB a second, or four times
-the log's speed. All its runs met a busy host, so the next commit takes it out.
+the log's speed. Its first runs met a busy host, so the next commit takes it out. Later, in one calm pair with only that fault, the replay made 4 slow bundles in place of 61, and the
+worst window was 92 ms in place of 103. Ten busy loops for 0.6 s made 0 and 21, so the cores are not the whole cause. But in one pair of `every-layer` it was 155 against 133: the shortened run has the leader's death and
+the pauses in one window, before any replay. Three pairs of the whole workload should decide.
 
 A few bundles waited in their client, for up to 400 ms, behind a bundle of their signer for the lagging chain. One way to that is fixed: a save of an earlier call cleared the line's refusal, and the refused bundle then did not give way during its backoff.
 The wait until a gateway stops the chain remains.
