@@ -76,3 +76,36 @@ That needs one chain to decide always. With three legs and mixed deciders, 1.6% 
 
 Most of those aborts came from the budget of gas. A key had 48 tickets, and each waiting leg is charged its whole limit in every round. Of 4,000 such bundles at 400 a second, 631 and 1,087 aborted,
 and with 16 tickets 34. Arbitrage with two legs took as long with either number, and none of 4,000 aborted. To charge only the gas used was not tried: a run that is unwound does not tell it.
+
+## An attempt to make or lose tokens
+
+An independent test found no way to do either. It ran three EVM chains as real processes, through JSON-RPC. All their coin came from `payments`, at a `weiPerUnit` that is not round.
+One had a `coinbase`, and a base fee that no purse can pay. After each stage a transaction read all balances on the executors, and these held to the wei:
+
+- Each token's balances add up to its supply, and the server shows the same balances.
+- What is locked equals the wrapped supply, plus what is `owed` on both sides.
+- Each chain's coin equals its deposits less its withdrawals, and `payments` has the rest.
+
+A build whose purse forgot the gas that it had paid failed this check at once.
+
+| tried | result |
+|---|---|
+| A contract that, after the signature, reverts or repeats an inner `send` or `sendCoin`, reverts an `accept`, or uses `STATICCALL` or `DELEGATECALL` | the bundle aborts |
+| A forged message, one to the same chain, a second `accept` or deposit, and an open amount that has no name, is set twice or is set by its receiver | the dry run refuses it |
+| A `then` that, between its bounds, uses other slots, reverts, loops, logs, pays or collects fees, followed by two `claim`s | the bundle commits, and the sums hold |
+| Tokens with a fee of 3%, paused during `claim`, or calling `claim` again | the debt stays while it cannot be paid, and the second entry fails |
+| Units from 1 to 2^256 - 1, and a `sendCoin` one wei short of two units | the sums hold |
+| One signature, also with a high `s` and another `v`, twice through each of three servers | it pays once, and is refused for another bundle |
+| Six rounds of 20 s of random bundles and transactions from two or eight signers, who drain their balances. In two rounds, two chains' `harborline-evm up` was killed | 6,299 bundles committed, and the sums held |
+
+`evm-faults` also ran on 8 cores of a busy machine, with 90% swaps, mostly on one chain. The runs that ended had equal roots, and matched the serial run.
+
+| submissions a second | the hot chain's calls in slots with guesses, on one executor | result |
+|---|---|---|
+| 2,500 | 769 | passed |
+| 3,500 | 2,885 | passed, but fell up to 29,000 submissions behind |
+| 6,000 | not known | overloaded, and stopped at a time limit before its check had ended |
+| 2,000, built with `speculate.Always(3)` | 28,142, of which 16,878 were replayed | passed |
+
+So on few cores an executor seldom guesses, and such a run says little about `speculate` unless guessing is forced. Two of the six random rounds forced it too.
+Not tried: a chain that lies, a wrapped token that is wrapped again, and a chain at its limit of state.
