@@ -35,11 +35,14 @@ func (n *Node) horizonAt(newest wire.Slot) wire.Slot {
 	return newest + life + max(life/leadShare, min(life, leastLead))
 }
 
-// outlived reports whether the node has read every slot that could order a receipt from before its start. It may then have
+// outlived reports whether the node has read every slot that could order a receipt from before its start.
+func (n *Node) outlived() bool { return n.standing.placed && n.follower.Head() >= n.oldHorizon() }
+
+// oldHorizon is the highest last slot for which a placed node may have signed before its start. It may then have
 // known a later slot than the sequencers named, as a gateway may.
-func (n *Node) outlived() bool {
+func (n *Node) oldHorizon() wire.Slot {
 	s, lead := &n.standing, wire.GrantedLife(n.cfg.Network.Params)/leadShare
-	return s.placed && n.follower.Head() >= min(s.oldReceiptsUntil, n.horizonAt(s.target+lead))
+	return min(s.oldReceiptsUntil, n.horizonAt(s.target+lead))
 }
 
 // postpone keeps a batch that lies beyond the horizon.

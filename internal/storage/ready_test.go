@@ -151,3 +151,45 @@ func TestAFirstFolderInANewNetworkIsNotReadyWhileAGatewayHasAnOpenBatch(t *testi
 	r.awaitReady(2*batchLife*slotEvery, 0)
 	require.GreaterOrEqual(t, wire.Slot(len(r.slots)), b.stores[0].Header.LastSlot)
 }
+
+func TestAnEmptiedNodeIsNotReadyWithoutABatchWhoseCertificateLeavesOutItsOldReceipt(t *testing.T) {
+	t.Parallel()
+	const expiry = (windowLives + 1) * batchLife * slotEvery
+	for name, meanwhile := range map[string]func(*rig){
+		"it runs on": func(*rig) {},
+		"it restarts": func(r *rig) {
+			r.Run(expiry + flushEvery)
+			r.nodes[0].Crash()
+			require.NoError(r.t, r.nodes[0].Start())
+		},
+		"it is down when the batch is ordered": func(r *rig) {
+			r.nodes[0].Crash()
+			r.Run(expiry)
+			require.NoError(r.t, r.nodes[0].Start())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.load(time.Second)
+			b := r.seal(1000)
+			b.withheld = true
+			r.send(b)
+			r.Run(100 * time.Millisecond)
+			require.Len(t, b.receipts, len(r.nodes))
+			r.empty(0)
+			r.awaitRebuilt(time.Second, 0)
+			r.Run(time.Second)
+			r.cutShards()
+			require.Less(t, wire.Slot(len(r.slots)), b.stores[0].Header.LastSlot)
+			b.receipts = slices.DeleteFunc(b.receipts, func(e wire.Endorsement) bool { return e.Index == 0 })
+			r.certified = append(r.certified, b)
+			meanwhile(r)
+			require.False(t, r.RunUntil(expiry, r.core(0).Ready))
+			require.False(t, r.fit(0))
+			r.requireAllSign()
+			r.Filter = nil
+			r.awaitReady(10*time.Second, 0)
+			r.requireHoldsAll(0)
+		})
+	}
+}

@@ -100,9 +100,14 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	n.repairs.pace.observe(p, n.cfg.Network.Params.SlotInterval(), k.checkpoint.owed() > 0, n.cfg.Now())
 	for _, d := range n.batchesIn(p) {
 		n.peers.loaded, k.ordered = max(n.peers.loaded, d.slot), append(k.ordered, d)
-		if b := n.intake.recent[d.root]; d.lost && (b == nil || b.at == 0) {
+		if b := n.intake.recent[d.root]; b != nil && b.at != 0 {
+			continue
+		}
+		if d.lost {
 			k.doubts++
 			n.lostReceipt(d.slot)
+		} else if n.mayHaveLost(d) {
+			n.standing.rebuildTo = max(n.standing.rebuildTo, d.slot)
 		}
 	}
 	n.judge()

@@ -41,7 +41,7 @@ type standing struct {
 // recallMarks takes up what the node knew of itself before the start.
 func (n *Node) recallMarks() {
 	s, p := &n.standing, &n.books.checkpoint
-	if p.Rebuilding || s.founding {
+	if p.Rebuilding || p.Emptied || s.founding {
 		s.rebuildTo = 1 // and so up to the newest slot, once that is known
 	}
 	if p.Lost > 0 {
@@ -142,6 +142,12 @@ func (n *Node) foundLoss(slot wire.Slot) {
 func (n *Node) lostReceipt(slot wire.Slot) {
 	n.foundLoss(slot)
 	n.standing.emptied = n.standing.emptied || (!n.books.checkpoint.reindexing() && n.heldSeatAt(slot))
+}
+
+// mayHaveLost reports whether an emptied node may have signed for a batch before its start, though the certificate does not say so.
+func (n *Node) mayHaveLost(d debt) bool {
+	s := &n.standing
+	return s.emptied && (!s.placed || d.header.LastSlot <= n.oldHorizon())
 }
 
 func (n *Node) warnOfStuckRebuild() {
