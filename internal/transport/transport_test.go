@@ -112,7 +112,12 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 			from.send(sent[i])
 		}
 		for _, m := range sent {
-			require.Equal(t, delivery{sender, m}, <-to.inbox)
+			select {
+			case got := <-to.inbox:
+				require.Equal(t, delivery{sender, m}, got)
+			case <-time.After(patience):
+				t.Fatalf("a message has not arrived; the sender has dropped bytes: %t", from.hasDropped(t))
+			}
 		}
 	}
 }
