@@ -134,3 +134,25 @@ had 86, 119 and 87 ms on 14.4, 15.1 and 14.4 cores, with waits of 5, 39 and 8 s.
 
 The ratio of cores was 0.86 before these changes, so together they saved none that can be told from the noise, though each showed a gain by itself. Some new work may have taken it back, which I did not look for.
 Huge pages are the likely cause of the further memory.
+
+## After the work on age and scale
+
+The same series, after observers, leaps, warrants and small sections. In the pair that is left out, the host kept da203992's cores waiting for 134 s, and it had 453 ms against 84.
+
+| | da203992 | now | ratio of medians | target |
+|---|---|---|---|---|
+| cores | 15.4, 15.8, 15.5 | 13.7, 13.8, 13.0 | 0.88 | 0.72: **missed** |
+| bundles' p99, ms | 93, 94, 91 | 83, 82, 79 | 0.88 | 0.82: **missed** |
+
+Both builds were quicker on this machine, and neither ratio has improved. On a calm host the p99 is at the bound that the interval sets, so only a shorter interval can lower it.
+
+The next machine's host was busy. These are one run each, in this order, with no violation. They show what such a host costs, and cannot rule out a regression.
+
+| workload, cut to | the host kept cores waiting for | result |
+|---|---|---|
+| `leader-changes`, 30 s | 264 s | all commit; worst 5 s of 843 ms |
+| `storage-loss`, 30 s | 108 s | all commit; 186 ms |
+| `light`, 10 s | 4 s | a p99 of 29 ms |
+| `crowd`, 10 s | 51 s | 60,000 served; a p99 of 124 ms for bundles and 98 for watches |
+| `full-large`, 9 s | 133 s | 88% of valid bundles commit |
+| `full-small`, 9 s | 51 s | 84% commit |
