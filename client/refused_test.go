@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
 )
 
 // Each of these errors would otherwise tell the sender to sign anew, and so to pay twice.
@@ -49,9 +50,11 @@ func TestWhatOthersCanStillOrderIsNeverCalledRefused(t *testing.T) {
 		requireDeclined(t, closed(t).Send(again, client.Watch{}), client.CodeClosed)
 	})
 	run(t, "another call is about to send it", func(t *testing.T) {
-		c, s, ended := dial(t, newFakes(t, commits), client.Options{MaxPending: 1}), build(t, "chain-1"), make(chan error, 1)
+		held := make(chan *wire.Submission) // the gateway answers only once this is read
+		c, s, ended := dial(t, newFakes(t, hoarding(held, commits)), client.Options{MaxPending: 1}), build(t, "chain-1"), make(chan error, 1)
 		require.NoError(t, c.Send(s, client.Watch{Final: func(_ *client.Outcome, err error) { ended <- err }}))
 		requireDeclined(t, c.Send(s, client.Watch{}), client.CodeBufferFull)
+		<-held
 		require.NoError(t, <-ended)
 	})
 	run(t, "a resend has a wrong option", func(t *testing.T) {

@@ -146,7 +146,7 @@ The same series, after observers, leaps, warrants and small sections. In the pai
 
 Both builds were quicker on this machine, and neither ratio has improved. On a calm host the p99 is at the bound that the interval sets, so only a shorter interval can lower it.
 
-The next machine's host was busy. These are one run each, in this order, with no violation. They show what such a host costs, and cannot rule out a regression.
+The next machine's host was busy. These are one run each, in this order, with no violation. They show what such a host costs.
 
 | workload, cut to | the host kept cores waiting for | result |
 |---|---|---|
@@ -156,3 +156,12 @@ The next machine's host was busy. These are one run each, in this order, with no
 | `crowd`, 10 s | 51 s | 60,000 served; a p99 of 124 ms for bundles and 98 for watches |
 | `full-large`, 9 s | 133 s | 88% of valid bundles commit |
 | `full-small`, 9 s | 51 s | 84% commit |
+
+A third machine then ran the code before that work in turn with this, one pair for each row. All of these miss their targets.
+
+| | before | after |
+|---|---|---|
+| `full-large`, the machine's first pair: transactions' p99 | 1,500 | 597 |
+| `full-large` again | 278 | 310 |
+| `full-small`: the same; valid bundles committed | 2,285; 94.7% | 3,648; 97.4% |
+| `leader-changes`: worst 5 s | 138 | 155 |
