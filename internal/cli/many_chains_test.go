@@ -50,7 +50,7 @@ func TestANetworkOfTwoChainsGrowsTo400UnderLoad(t *testing.T) {
 	registering.SetLimit(8)
 	for i := range 397 {
 		registering.Go(func() error {
-			return register(fmt.Sprint("idle-", i), wire.Member{Key: sig.GenerateKey().Public(), Address: nobody.Addr().String()})
+			return register(fmt.Sprint("idle-", i), wire.Member{Key: wire.GenerateNodeKey(false).Public(), Address: nobody.Addr().String()})
 		})
 	}
 	require.NoError(t, registering.Wait())

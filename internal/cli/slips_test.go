@@ -115,7 +115,7 @@ func newChainSteps(u *user) {
 	change.Change.Expiry = wire.TimeOf(time.Now().Add(time.Minute))
 	late := &change.Change.Chain
 	late.Name, late.Owner = "late", admin.Public()
-	late.Executors = []wire.Member{{Key: client.GenerateKey().Public(), Address: nobodysAddress(u)}}
+	late.Executors = []wire.Member{{Key: wire.GenerateNodeKey(false).Public(), Address: nobodysAddress(u)}}
 	change.Approve(c.Network(), admin)
 	_, err = c.ChangeRegistry(u.Context(), change)
 	require.NoError(u, err)

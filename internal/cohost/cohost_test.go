@@ -182,7 +182,7 @@ func TestASeatThatIsReplacedEndsAndIsHeardNoMore(t *testing.T) {
 	r.add(2, echo)
 	r.requireEcho(1)
 	next := *r.network.Chain(1)
-	next.Executors = []wire.Member{{Key: sig.GenerateKey().Public()}, next.Executors[1], next.Executors[2]}
+	next.Executors = []wire.Member{{Key: wire.GenerateNodeKey(false).Public()}, next.Executors[1], next.Executors[2]}
 	moved := r.network.Amended(wire.Amendment{Slot: 5, Change: wire.Change{Revision: 1, Chain: next}})
 	r.add(3, func(cfg node.Config, m *wire.Push) { // as if its slice had brought the amendment
 		cfg.Network.Adopt(moved)

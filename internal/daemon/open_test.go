@@ -123,7 +123,7 @@ func (s *stage) nextKey() sig.PublicKey {
 
 func TestAnExecutorsAddressKeepsNoOtherNodeFromStarting(t *testing.T) {
 	s := newStage(t)
-	s.executor(wire.Member{Key: sig.GenerateKey().Public(), Address: s.listen})
+	s.executor(wire.Member{Key: wire.GenerateNodeKey(false).Public(), Address: s.listen})
 	s.save()
 	s.open()
 }

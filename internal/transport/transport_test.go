@@ -266,7 +266,7 @@ func TestAnExecutorIsNotHeardByThoseOfAnotherChain(t *testing.T) {
 }
 
 func TestLinksFollowTheRegistry(t *testing.T) {
-	seat, successor := wire.NodeID{Role: wire.RoleExecutor, Chain: 1}, sig.GenerateKey()
+	seat, successor := wire.NodeID{Role: wire.RoleExecutor, Chain: 1}, wire.GenerateNodeKey(false)
 	listener, first, second := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
 	genesis := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
 		g.Sequencers[1].Address, g.Chains[0].Executors[0].Address = listener.Addr().String(), first.Addr().String()
