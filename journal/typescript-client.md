@@ -27,7 +27,7 @@ JavaScript (the review's figures). Small transfers, 512 in flight, on one networ
 | before | 480 | 3,700 µs |
 | after | 6,500 | 210 µs |
 
-Go took 14,500 a second just after, so the gap is about 2.5. [The manual](../docs/typescript.md#speed) has the other loads.
+Go took 14,500 a second just after, so the gap is about 2.5. [The last section](#all-loads) has the other loads.
 The steps were made together, so only these single operations show what each is worth:
 
 | in Node 20 | before | after |
@@ -58,3 +58,24 @@ merit. The machine's noise was larger than either effect. The pool stayed so tha
 
 **A wrong guess.** Chromium was expected to be far behind Node, as it hashes in JavaScript. It is level, but for large
 submissions, where it is three times slower. Hashing is the likely cause, and `build` needs the digest at once.
+
+## All loads
+
+Requests a second, and the median time of one, with the clients' default settings. Building, signing and verifying are included.
+
+| load | in flight | Go | Node 20 | Chromium |
+|---|---|---|---|---|
+| small transfers | 512 | 14,500; 34 ms | 5,700; 86 ms | 6,300; 77 ms |
+| bundles of two transfers | 512 | 9,100; 51 ms | 4,100; 127 ms | 5,100; 107 ms |
+| reads of a balance | 512 | 16,700; 32 ms | 11,500; 46 ms | 13,100; 39 ms |
+| transfers with a 200 KB memo | 32 | 530; 55 ms | 590; 53 ms | 190; 178 ms |
+| small transfers, or reads | 1 | 16 ms | 16 ms | 16 ms |
+| bundles | 1 | 32 ms | 32 ms | 32 ms |
+| transfers with a 200 KB memo | 1 | 30 ms | 16 ms | 16 ms |
+
+`npm run speed` in `clients/typescript` starts `harborline up` and times the three in turn. Each worker sends its next
+request when its last is answered, so a lone one's time is a whole number of slots. These figures were taken with slots of 16 ms, as under `steady_slots`.
+By default, a light load gets [quicker slots](../docs/architecture.md#the-pace-of-slots). Each figure is of one second after a warm-up, on 32 cores that were busy with other work: trust the ratios. The first row is the median of three runs,
+and the others are of one.
+
+Signing on the calling thread took a browser about 1 ms.
