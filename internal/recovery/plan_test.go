@@ -149,6 +149,34 @@ func TestARunningLogIsRecoveredOnlyIfNoChangeCanMendIt(t *testing.T) {
 	require.Zero(t, s.asked)
 }
 
+func TestSequencersThatStartOneByOneDoNotPassForARunningLog(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		s, started := newStage(t), 4
+		if restored {
+			s.restore(lastSlot)
+		}
+		s.each(wire.RoleSequencer, started, 7, func(l *wire.LogState) { l.Tip = nil })
+		s.onWait = func() {
+			started = min(started+1, 7)
+			from := started - 1
+			if restored { // the others fetch its slots
+				from = 0
+			}
+			s.each(wire.RoleSequencer, from, started, func(l *wire.LogState) { s.hold(l, lastSlot+wire.Slot(started)) })
+		}
+		survey := s.survey()
+		require.False(t, survey.Runs)
+		require.EqualValues(t, lastSlot+7, survey.FinalSlot())
+	}
+}
+
+func TestALogRunsThoughOnlyRestoredSequencersShowIt(t *testing.T) {
+	s := newStage(t)
+	s.restore(lastSlot)
+	s.onWait = func() { s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, l.Slot+1) }) }
+	require.True(t, s.survey().Runs)
+}
+
 func TestAPlanThatLosesSlotsEndsBeforeABatchThatAChainNeedsAndNobodyHas(t *testing.T) {
 	s := newStage(t)
 	s.each(wire.RoleStorage, 0, 9, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })

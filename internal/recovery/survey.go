@@ -121,7 +121,9 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		}
 		before := s
 		if s, quiet = look(), quiet+1; s.FinalSlot() > before.FinalSlot() {
-			grown, quiet = grown+1, 0
+			if quiet = 0; s.orderedSince(before) || waited >= patience {
+				grown++
+			}
 		}
 		s.Runs, s.Unsettled = grown >= growingLooks && quiet < standingLooks, s.catchingUp(before)
 	}
@@ -131,6 +133,15 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		}))
 	}
 	return s, nodes.Wait(0)
+}
+
+// orderedSince reports whether slots were ordered after an earlier look. Those of a sequencer that has just started, or that
+// has been restored, may have lain on a disk.
+func (s *Survey) orderedSince(before *Survey) bool {
+	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool {
+		return v.ID.Role == wire.RoleSequencer && !v.Restored && v.Tip != nil && v.Tip.Final.Header.Slot > before.FinalSlot() &&
+			slices.ContainsFunc(before.Survivors, func(was Survivor) bool { return was.Node == v.Node && was.Tip != nil })
+	})
 }
 
 // findNodes asks the nodes that are not yet known for their registries, and returns those that answer. It also tries the
