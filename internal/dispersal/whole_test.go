@@ -53,7 +53,8 @@ func TestBareShardsRebuildTheirSectionAndNameTheLiars(t *testing.T) {
 		}
 		rebuilt := Rebuild(coding, ref, given)
 		require.Equal(t, randomBytes(0, length), rebuilt.Data)
-		if length >= int(coding.Needed) { // or else the lies may change only the padding
+		// Where the last data shard is all padding, the lies may change nothing else.
+		if length > int(coding.Needed-1)*ShardBytes(coding, ref.Length) {
 			require.Equal(t, []int{0, 1, 2}, rebuilt.Forged)
 			require.Equal(t, Rebuilt{Bare: []int{0, 1, 2, 3, 4, 5}}, Rebuild(coding, ref, given[:6]))
 		}
