@@ -76,7 +76,7 @@ func layerOf(t *testing.T, dir string) int {
 // eachSource visits every Go file of the module but the tests.
 func eachSource(t *testing.T, visit func(path, dir string, file *ast.File)) {
 	require.NoError(t, filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && slices.Contains([]string{"testdata", "node_modules", "tools", "evm", ".harborline"}, entry.Name()) {
+		if err == nil && slices.Contains([]string{"testdata", "node_modules", "dist", "bin", "tools", "evm", ".harborline"}, entry.Name()) {
 			return filepath.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {

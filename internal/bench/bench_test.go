@@ -2,7 +2,7 @@ package bench
 
 import (
 	"context"
-	"net"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -103,16 +103,14 @@ func startPrepared(t *testing.T, w *workload.Workload) *localnet.Net {
 func TestPartsThatMeetAreCheckedAsOneRun(t *testing.T) {
 	w := tiny(t)
 	network := startPrepared(t, w)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, free.Close())
+	meet := fmt.Sprint("127.0.0.1:", localnettest.Ports(t))
 
 	var parts errgroup.Group
 	results := make([]*result.Result, 3)
 	for i := range results {
 		parts.Go(func() (err error) {
 			results[i], err = Run(t.Context(), w,
-				Options{Genesis: network.GenesisPath, Part: load.Part{Index: i, Of: 3}, Meet: free.Addr().String(), Sheets: load.Sheets{Rows: 3, Kept: 1}})
+				Options{Genesis: network.GenesisPath, Part: load.Part{Index: i, Of: 3}, Meet: meet, Sheets: load.Sheets{Rows: 3, Kept: 1}})
 			return err
 		})
 	}

@@ -54,7 +54,7 @@ func newRig(t *testing.T) *rig {
 		require.NoError(t, err)
 	}
 	key := sim.Key(node.SharedSelf)
-	r.network = sim.NewNetwork(sim.Shape{Sequencers: 1, Storage: 1, Gateways: 1, Chains: chains + 1, Executors: 3}, func(g *wire.Genesis) {
+	r.network = sim.NewNetwork(sim.Shape{Sequencers: 1, Storage: 1, Gateways: 1, Chains: chains + 1, Executors: 3}, sim.Unique, func(g *wire.Genesis) {
 		g.Gateways[0].Address = listeners[0].Addr().String()
 		for c := range chains {
 			g.Chains[c].Executors[c] = wire.Member{Key: key.Public(), Address: listeners[1].Addr().String()}

@@ -24,6 +24,7 @@ import (
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -57,14 +58,6 @@ func optionalSettings(t *testing.T, dir string, role wire.Role) string {
 	return "[clients]\ntls_certificate = 'api.pem'\ntls_key = 'api.pem'\n"
 }
 
-// freeAddress is on loopback, and nothing listens on it yet.
-func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // metricNames runs a node of each role in turn. A scrape would miss the metrics whose labels have no value yet.
 func metricNames(t *testing.T) map[string]bool {
 	// The nodes never meet. What they dial is a port that this test holds.
@@ -92,9 +85,10 @@ func metricNames(t *testing.T) map[string]bool {
 
 	names := map[string]bool{}
 	for role, dir := range dirs {
-		admin := freeAddress(t)
-		settings := fmt.Sprintf("listen = %q\nadmin = %q\napi = %q\n%s",
-			freeAddress(t), admin, freeAddress(t), optionalSettings(t, dir, role))
+		port := localnettest.Ports(t)
+		admin := fmt.Sprint("127.0.0.1:", port+1)
+		settings := fmt.Sprintf("listen = '127.0.0.1:%d'\nadmin = %q\napi = '127.0.0.1:%d'\n%s",
+			port, admin, port+2, optionalSettings(t, dir, role))
 		require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(settings), 0o600))
 		require.NoError(t, os.WriteFile(filepath.Join(dir, layout.GenesisFile), encoded, 0o600))
 		for _, name := range describeNode(t, role, dir, admin) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -20,6 +21,10 @@ var SmallShape = Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Execut
 func Key(id wire.NodeID) *sig.Key {
 	return sig.NewKey(sig.Seed(sig.DigestBytes("harborline/sim-key/1", fmt.Append(nil, id))))
 }
+
+// Unique is an edit for a network on real sockets. All made-up networks have the same keys, and ports are soon given out again,
+// so without it a node of another test could pass for one of this network.
+func Unique(g *wire.Genesis) { g.Name = fmt.Sprint("sim-", rand.Uint64()) }
 
 // NewNetwork makes up a network whose chains are named "chain-1" and so on, and have empty genesis data. It has
 // the default parameters, but slots of 10 ms, by which scripts count. The edits are applied to its genesis first.

@@ -17,7 +17,9 @@ import (
 func oldNode(t *testing.T) (end, *wire.Network) {
 	t.Parallel()
 	listener := listen(t, "127.0.0.1:0")
-	first := sim.NewNetwork(sim.SmallShape, sim.WithAdmin, func(g *wire.Genesis) { g.Sequencers[1].Address = listener.Addr().String() })
+	first := sim.NewNetwork(sim.SmallShape, sim.WithAdmin, sim.Unique, func(g *wire.Genesis) {
+		g.Sequencers[1].Address = listener.Addr().String()
+	})
 	kept := wire.FinalHeader{Header: wire.BlockHeader{Slot: 5}}
 	kept.Finality = finalityOf(first, &kept.Header)
 	return open(t, first, sim.Key(receiver), listener), sim.Recovered(first, wire.Era{Kept: wire.LogEnd{Final: kept}})

@@ -40,7 +40,7 @@ type testPath struct {
 func newTestPath(t *testing.T, roundTrip time.Duration) *testPath {
 	p := &testPath{t: t, state: socketState{roundTrip: roundTrip, window: 20_000, room: 20_000}, now: time.Now()}
 	var listeners [2]net.Listener
-	network := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+	network := sim.NewNetwork(sim.SmallShape, sim.Unique, func(g *wire.Genesis) {
 		for i := range listeners {
 			var err error
 			listeners[i], err = net.Listen("tcp", "127.0.0.1:0")

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/host"
+	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -51,7 +53,7 @@ func listen(t *testing.T, address string) net.Listener {
 }
 
 func networkWithReceiverOn(listener net.Listener) *wire.Network {
-	return sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Sequencers[1].Address = listener.Addr().String() })
+	return sim.NewNetwork(sim.SmallShape, sim.Unique, func(g *wire.Genesis) { g.Sequencers[1].Address = listener.Addr().String() })
 }
 
 func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listener) end {
@@ -123,7 +125,7 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 }
 
 func TestALinkReturnsWithItsPeer(t *testing.T) {
-	listener := listen(t, "127.0.0.1:0")
+	listener := listen(t, fmt.Sprint("127.0.0.1:", localnettest.Ports(t))) // which nobody takes while it is closed
 	network := networkWithReceiverOn(listener)
 	from := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
 	for range 2 {
@@ -251,7 +253,7 @@ func TestNothingIsHeardFromAnUnlistedKey(t *testing.T) {
 
 func TestAnExecutorIsNotHeardByThoseOfAnotherChain(t *testing.T) {
 	listener := listen(t, "127.0.0.1:0")
-	network := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+	network := sim.NewNetwork(sim.SmallShape, sim.Unique, func(g *wire.Genesis) {
 		g.Chains[0].Executors[0].Address = listener.Addr().String()
 	})
 	own, foreign := network.Executors(1).Nodes, network.Executors(2).Nodes
@@ -268,7 +270,7 @@ func TestAnExecutorIsNotHeardByThoseOfAnotherChain(t *testing.T) {
 func TestLinksFollowTheRegistry(t *testing.T) {
 	seat, successor := wire.NodeID{Role: wire.RoleExecutor, Chain: 1}, wire.GenerateNodeKey(false)
 	listener, first, second := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
-	genesis := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+	genesis := sim.NewNetwork(sim.SmallShape, sim.Unique, func(g *wire.Genesis) {
 		g.Sequencers[1].Address, g.Chains[0].Executors[0].Address = listener.Addr().String(), first.Addr().String()
 	})
 	chain := *genesis.Chain(1)

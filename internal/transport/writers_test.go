@@ -15,7 +15,7 @@ import (
 func TestWritesOnSeveralThreadsReachEachPeerInOrder(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(6))
 	var listeners []net.Listener
-	network := sim.NewNetwork(sim.FullShape, func(g *wire.Genesis) {
+	network := sim.NewNetwork(sim.FullShape, sim.Unique, func(g *wire.Genesis) {
 		for i := range g.Sequencers {
 			listeners = append(listeners, listen(t, "127.0.0.1:0"))
 			g.Sequencers[i].Address = listeners[i].Addr().String()
