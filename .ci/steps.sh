@@ -19,11 +19,14 @@ side_by_side() {
 	return $failed
 }
 
+# download runs a command that needs a registry, which may be out of reach for a moment.
+download() { "$@" || { sleep 10 && "$@"; } || { sleep 60 && "$@"; }; }
+
 # Tests skip without the programs that these steps install, which must not happen here.
 
 install_go_tools() {
-	GOBIN=$PWD/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-	GOBIN=$PWD/bin go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.3
+	GOBIN=$PWD/bin download go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+	GOBIN=$PWD/bin download go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.3
 }
 
 install_debian_packages() {
@@ -31,21 +34,21 @@ install_debian_packages() {
 	[ "$(id -u)" = 0 ] || as_root=sudo
 	for tool in chromium curl git openssl; do command -v $tool || missing+=("$tool"); done
 	PATH=$PATH:/usr/sbin command -v ip || missing+=(iproute2)
-	if [ ${#missing[@]} != 0 ] || ! command -v promtool; then $as_root apt-get update -qq; fi
+	if [ ${#missing[@]} != 0 ] || ! command -v promtool; then download $as_root apt-get update -qq; fi
 	if [ ${#missing[@]} != 0 ]; then
-		$as_root apt-get install -qq -y --no-install-recommends "${missing[@]}" fonts-dejavu-core >/dev/null
+		download $as_root apt-get install -qq -y --no-install-recommends "${missing[@]}" fonts-dejavu-core >/dev/null
 	fi
 	# The indexer's test starts a PostgreSQL of its own, so the package is to make none.
 	if ! compgen -G '/usr/lib/postgresql/*/bin/initdb'; then
-		$as_root apt-get update -qq
-		$as_root apt-get install -qq -y --no-install-recommends postgresql-common >/dev/null
+		download $as_root apt-get update -qq
+		download $as_root apt-get install -qq -y --no-install-recommends postgresql-common >/dev/null
 		echo 'create_main_cluster = false' | $as_root tee -a /etc/postgresql-common/createcluster.conf
-		$as_root apt-get install -qq -y --no-install-recommends postgresql >/dev/null
+		download $as_root apt-get install -qq -y --no-install-recommends postgresql >/dev/null
 	fi
 	# This package is only unpacked, since installing it starts a server.
 	if ! command -v promtool; then
 		cd bin
-		apt-get download -qq prometheus
+		download apt-get download -qq prometheus
 		dpkg -x prometheus_*.deb prometheus
 		cp prometheus/usr/bin/promtool .
 	fi
@@ -53,35 +56,53 @@ install_debian_packages() {
 
 WEED=$(command -v weed || echo "$PWD/bin/seaweedfs/bin/weed")
 install_s3_server() {
-	[ -x "$WEED" ] || micromamba create -q -y -p "$PWD/bin/seaweedfs" -c conda-forge seaweedfs
+	[ -x "$WEED" ] || download micromamba create -q -y -p "$PWD/bin/seaweedfs" -c conda-forge seaweedfs=4.18
 }
 
 install_npm_packages() {
-	npm --prefix clients/typescript ci --no-audit --no-fund
-	npm --prefix checker ci --no-audit --no-fund
-	npm --prefix evm/contracts ci --no-audit --no-fund
-	npm --prefix evm/viem ci --no-audit --no-fund
+	download npm --prefix clients/typescript ci --no-audit --no-fund
+	download npm --prefix checker ci --no-audit --no-fund
+	download npm --prefix evm/contracts ci --no-audit --no-fund
+	download npm --prefix evm/viem ci --no-audit --no-fund
 }
 
 # Hardhat and Ponder need a later Node than the rest, which is tested on the oldest that it supports.
 install_evm_tools() {
-	[ -x bin/node/bin/node ] || micromamba create -q -y -r "$PWD/bin/mamba" -p "$PWD/bin/node" -c conda-forge nodejs=22
-	PATH=$PWD/bin/node/bin:$PATH npm --prefix evm/tools ci --no-audit --no-fund
+	[ -x bin/node/bin/node ] || download micromamba create -q -y -r "$PWD/bin/mamba" -p "$PWD/bin/node" -c conda-forge nodejs=22
+	PATH=$PWD/bin/node/bin:$PATH download npm --prefix evm/tools ci --no-audit --no-fund
 }
 
+# A package is live if its tests start processes or open sockets, and so run in real time. The others only compute.
+live_imports=' (net|net/http/httptest|os/exec|[^ ]*/localnet[^ ]*) '
+packages() { go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}} ' ./... | grep -E "$@" | cut -d' ' -f1; }
+live_packages() { packages "$live_imports"; }
+computing_packages() { packages -v "$live_imports"; }
+
+# This compiles what the live checks need, so that compilers do not crowd them later.
 build() {
+	download go mod download
+	download go -C evm mod download
+	side_by_side build_plain build_race build_other_json
+}
+
+build_plain() {
 	go build ./...
 	go build -o bin/ ./cmd/harborline-bench
+	go build -C evm ./...
 }
+
+build_race() { go build -race ./cmd/...; }
+
+build_other_json() { GOEXPERIMENT=jsonv2 go build ./internal/cli ./internal/roles; }
 
 lint() { side_by_side lint_go lint_node; }
 
 lint_go() {
 	go mod tidy -diff
-	bin/golangci-lint run --timeout 10m ./...
+	bin/golangci-lint run --timeout 30m ./...
 	GOOS=darwin GOARCH=arm64 go build ./...
 	go -C evm mod tidy -diff
-	(cd evm && ../bin/golangci-lint run --timeout 10m ./...)
+	(cd evm && ../bin/golangci-lint run --timeout 30m ./...)
 }
 
 lint_node() {
@@ -93,29 +114,47 @@ lint_node() {
 	git diff --exit-code evm/contracts/compiled
 }
 
-tests() {
-	go test ./...
-	go test -C evm ./...
-	CGO_ENABLED=0 go test -C evm ./machine # results must not depend on the library that checks signatures
-}
-
 short_tests() {
 	go test -short ./...
 	go test -C evm -short ./...
 }
 
-# Roots must not depend on which encoding/json a program is built with.
-other_json() {
-	GOEXPERIMENT=jsonv2 go test ./app/... ./apps/... ./internal/fixture
-	GOEXPERIMENT=jsonv2 go test ./internal/resolve -run Toolchain
+# These get only the processor time that the live checks leave.
+computing_checks() {
+	chrt --idle --pid 0 $BASHPID || renice -n 19 -p $BASHPID
+	side_by_side lint_go computing_tests computing_race
 }
 
-# The tests of these packages run each core on one goroutine, so they can show no race. race_workloads runs the same cores on threads.
-unthreaded='/(apps|examples|internal/(consensus|gateway|ledger|resolve|sequencer|simulate|storage))(/|$)'
+# Roots must depend neither on which encoding/json a program is built with, nor on the library that checks signatures.
+computing_tests() {
+	computing_packages | xargs go test -timeout 30m
+	GOEXPERIMENT=jsonv2 go test ./app/... ./apps/...
+	GOEXPERIMENT=jsonv2 go test ./internal/resolve -run Toolchain
+	CGO_ENABLED=0 go test -C evm ./machine
+}
+
+# The tests of these packages run their code on one goroutine, so they can show no race. race_workloads runs the same code on threads.
+unthreaded='/(apps|examples|internal/(consensus|executor/(checkpoint|history)|follower|gateway|ledger|resolve|sequencer|simulate|storage|wire))(/|$)'
 
 # Short mode leaves out the longest runs, which the race detector would slow tenfold.
-race() {
-	go list ./... | grep -Ev "$unthreaded" | xargs go test -race -short -timeout 30m
+race() { grep -Ev "$unthreaded" | xargs go test -race -short -timeout 30m; }
+
+computing_race() { computing_packages | race; }
+
+# The linter, the TypeScript tests and the checker each compile the client, so no two of them run together.
+live_checks() {
+	side_by_side live_tests other_json lint_node
+	side_by_side live_race evm_tests typescript_then_evm_tools
+}
+
+live_tests() { live_packages | xargs go test -timeout 30m; }
+
+evm_tests() { go test -C evm ./...; }
+
+other_json() { GOEXPERIMENT=jsonv2 go test ./internal/fixture; }
+
+live_race() {
+	live_packages | race
 	go test -race -tags portable ./internal/transport # the poller of systems other than Linux
 }
 
@@ -178,7 +217,17 @@ upgrades() {
 
 # Each disaster on real processes, and the way back that the manual gives.
 recovery() {
-	scripts/recovery/run
+	JOBS=$((($(nproc) + 3) / 4)) scripts/recovery/run # the workloads beside it need most of the cores
+}
+
+all_workloads() {
+	side_by_side workloads
+	side_by_side race_workloads
+}
+
+checker_then_upgrades() {
+	side_by_side checker
+	upgrades
 }
 
 # Both of these compile the package for viem.
