@@ -117,7 +117,7 @@ function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
     );
   }
   if (reason.cause === "committed") {
-    const where = legs.length > 1 ? `all ${legs.length} chains` : legs[0].chain;
+    const where = { 1: legs[0].chain, 2: "both chains" }[legs.length] ?? `all ${legs.length} chains`;
     if (legs.some((leg) => leg.call?.ethereum_hash)) {
       const caveat = "Only its receipt says whether the Ethereum transaction succeeded or reverted.";
       return h("p.banner.good", h("b", `It became final on ${where}`), `${when}. ${caveat}`);
