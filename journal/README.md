@@ -1,12 +1,12 @@
 # The journal
 
 Each entry records one decision: the problem, what was tried, and why one way was chosen. It describes the code of its day, and its figures are of that code.
-The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has an entry for each bug that was fixed.
+The [manual](../README.md#the-manual) describes the present. Each bug that was fixed has an entry too, in [an index of its own](bugs/README.md).
 
 ## Ordering
 
 - [Timeouts, skipping and pace in Simplex](consensus-timing.md)
-- [When a slot comes](slot-pace.md)
+- [When a slot comes](slot-pace.md) (under a light load, replaced by [slots that follow events](light-load.md))
 - [When a gateway seals](beat.md)
 - [Slots that follow events under a light load](light-load.md)
 - [Waiting less for a leader that has gone quiet](paused-leaders.md)
@@ -27,7 +27,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 
 ## Storage
 
-- [How a storage node knows what it owes](storage-node.md)
+- [How a storage node knows what it owes](storage-node.md) (its rebuild before signing was replaced by [a backfill](storage-backfill.md))
 - [Storage groups](storage-groups.md)
 - [What makes a sync cheap](fsync.md)
 - [Durable writes with no thread that waits](direct-writes.md)
@@ -40,28 +40,28 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 ## Bundles
 
 - [Making a slot cost what changed in it](resolution-core.md)
-- [Limits on unresolved work](resolution-limits.md)
+- [Limits on unresolved work](resolution-limits.md) (its queue at a held key was replaced by [groups](groups.md))
 - [Queues that fed themselves](waiting.md)
 - [Many legs on one held key](groups.md)
 - [Claims that nobody has funded](claims.md)
 - [Amounts that follow the run](open-amounts.md)
-- [Bundles on hot keys](hot-keys.md) (its pacing was replaced by [tickets](tickets.md))
+- [Bundles on hot keys](hot-keys.md)
 - [Tickets for hot keys](tickets.md)
-- [Two busy chains in one bundle](two-busy-chains.md)
+- [Two busy chains in one bundle](two-busy-chains.md) (its pacing at the gateway was replaced by [tickets](tickets.md))
 - [Time and versions must not go back for a call](time-and-holds.md)
 - [A sender's order is signed](senders-order.md)
 - [A bound on remembered ids, in the rules](bound-on-ids.md)
 
 ## Executors and state
 
-- [Where the executors' time goes](executor-cpu.md)
+- [Where the executors' time goes](executor-cpu.md) (its way to spare the third executor was replaced by [the standby](standby.md))
 - [What is left in the executors once their notes are cheap](after-the-note.md)
 - [Huge pages, and how little else is left in an executor](huge-pages.md)
 - [What held up a busy chain's slots](stalls-of-a-busy-chain.md)
 - [What a whole kind of an executor's work is worth](executor-bounds.md)
 - [Why a chain that was half busy fell behind for good](late-reports.md)
 - [What a call costs a replica](cost-of-a-call.md)
-- [How fast one chain can go](one-chain.md)
+- [How fast one chain can go](one-chain.md) (its decision against [calls in parallel](parallel-calls.md) was reversed for costly calls)
 - [The executor's turn, and the standby](standby.md)
 - [Pushing sections against pulling them](executor-pushes.md)
 - [Queries run in rounds between slots](executor-reads.md)
@@ -81,7 +81,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 - [One queue for each chain, and one kind of window](one-admission.md)
 - [Shedding a lagging chain](admission.md) (replaced by [one admission](one-admission.md))
 - [More load than the network can carry](overload.md) (replaced by [one admission](one-admission.md))
-- [A gateway refused work because of its own pause, or of another chain's flood](pauses-and-floods-at-a-gateway.md)
+- [A gateway refused work because of its own pause, or of another chain's flood](pauses-and-floods-at-a-gateway.md) (the admission that it mends was replaced by [one admission](one-admission.md))
 - [A gateway's memory](gateway-memory.md)
 - [Where a gateway spends its time](gateway-loop.md)
 - [Gateways leave executors' signatures to the client](unchecked-signatures.md)
@@ -98,7 +98,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 ## Clients and tools
 
 - [One paced stream to each gateway](client-stream.md)
-- [When the client leaves a gateway](client-failover.md)
+- [When the client leaves a gateway](client-failover.md) (partly replaced by [one way to try again](spares.md))
 - [One kind of spare, and gateways that stutter](spares.md)
 - [Observers](observers.md)
 - [Judging statements by current keys](current-keys.md)
@@ -137,7 +137,7 @@ The [manual](../README.md#the-manual) describes the present. [bugs/](bugs/) has 
 
 - [One small codec between nodes, Protobuf at the edge](encoding.md)
 - [Fixtures of the stored formats](fixtures.md)
-- [Versions of the rules, and a bound on reports](rules-versions.md)
+- [Versions of the rules, and a bound on reports](rules-versions.md) (old versions have since [left the live code](frozen-rules.md))
 - [Version 2 was pinned before any fix](pinning-version-2.md)
 - [Freezing version 4](freezing-version-4.md)
 - [Old rules leave the live code, and execution gets three seams](frozen-rules.md)

@@ -85,3 +85,5 @@ A client of 137 lines was written in Python from [the page](../docs/protocol.md)
 for submissions, outcomes, reads, listings, spans, the registry and section roots. On running networks, one of them upgraded
 from 0.1.0, it sent a transaction, a bundle and one with an open amount, and verified commits, an abort, reads and a page of
 history. The page lacked that the vectors have no `not_before`. It did not check a proof from the log.
+
+With 10 million outcomes, the same benchmark opened the history in 0.17 s and held 0.5 MB of memory. A lookup took 1.1 ms, or 0.15 ms for an unknown id. That was on one core of a busy AMD EPYC.

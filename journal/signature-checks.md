@@ -42,3 +42,7 @@ My own figures: medians of 41 on one core of a busy machine. Only a column's fig
 - **Signing** takes 11 µs with voi and 19 with the standard library, so it stays.
 
 The lever that is left is the size of a group.
+
+## The three kinds of signer
+
+One check took about 20 µs for Ed25519, 180 for a wallet and 90 for a passkey, on one core of an AMD EPYC (`go test -run '^$' -bench 'Verify|Checks' ./internal/sig ./internal/wire`).
