@@ -263,7 +263,7 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     await search(page, id);
     await shows(".empty", /^By the word of payments this id is ordered/);
     await page.unrouteAll();
-    await shows(".banner", /took effect on/);
+    await shows(".banner", /took effect on both chains/);
   });
 
   browse("blames no chain for an abort that is disputed", async (page, shows) => {
