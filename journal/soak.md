@@ -109,3 +109,8 @@ once for each process.
 
 From minute 3 on, a new key adds about 170 bytes. Beyond that an executor grew by 1.5 MB and a storage node by 3, most of
 it by minute 20.
+
+## Half an hour with version 4
+
+**The question.** Does anything grow with time under version 4, and does the checker's memory stay flat now that it drops its sheets? The run stores about 80 GB,
+which is more than one machine here has free. The smallest fleet that holds it with cores to spare has 14 machines and 60 cores.
