@@ -114,3 +114,18 @@ it by minute 20.
 
 **The question.** Does anything grow with time under version 4, and does the checker's memory stay flat now that it drops its sheets? The run stores about 80 GB,
 which is more than one machine here has free. The smallest fleet that holds it with cores to spare has 14 machines and 60 cores.
+
+The first run had the code of "Give tests' executors no reserved keys". No check failed, and the network refused nothing. The one generator left 1,124 of 45 million submissions unsent, since it was short of
+processor time. The bundles' median was 99 ms and their p99 330. Hosts took up to a seventh of a machine's time over the run, most from a sequencer's.
+
+| minute | 3 | 10 | 20 | 25 | 29 |
+|---|---|---|---|---|---|
+| 7 sequencers, proportional MB | 608 | 700 | 737 | 708 | 729 |
+| 4 gateways | 563 | 727 | 818 | 802 | 1,094 |
+| 12 storage nodes | 1,004 | 1,120 | 1,160 | 1,168 | 1,176 |
+| 120 executors | 8,417 | 10,615 | 10,205 | 11,270 | 11,306 |
+| the generator | 4,077 | 10,516 | 11,384 | 14,988 | 15,129 |
+| a storage node's descriptors | 160 | 237 | 318 | 375 | 387 |
+
+- **The descriptors looked like a leak.** By their peers they are links: a storage node had about 220 with 120 executors. I take it that each executor opens its pair when it first needs shards, and keeps it.
+- **The checker's live heap** was 2.7 GB after 5 minutes, 4.2 after 10 and 4.6 at the end, with a peak of 5.5. The whole record took 16 GB before it was kept in sheets.
