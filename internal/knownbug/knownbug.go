@@ -10,8 +10,8 @@ type T interface {
 
 // Shows ends a test that has staged a known bug. broken says how the promise was broken, and is nil if it held.
 //
-// The test is skipped while the bug shows. It fails once the bug is gone, so that it becomes an ordinary test and the
-// README loses its line. Whatever else goes wrong must fail the test in the ordinary way, before this call.
+// The test is skipped while the bug shows. It fails once the bug is gone, so that it becomes an ordinary test and
+// that page loses its line. Whatever else goes wrong must fail the test in the ordinary way, before this call.
 func Shows(t T, broken error) {
 	t.Helper()
 	if broken == nil {
