@@ -310,6 +310,21 @@ test("a leg may fail for a deciding leg that is not final yet, and for nothing e
   );
 });
 
+test("only a late first question excuses an answer that comes after a dead chain is back", () => {
+  const status = (change: (r: Recording) => unknown) => {
+    const record = soundRecord();
+    record.status.push({ at: 290, slot: 290, silent: [] }, { at: 400, slot: 400, silent: [] });
+    for (const { stages } of attempts(record, "stranded")) must(stages[1]).at = 451;
+    change(record);
+    return statusOf(record, "dead_chain_delays_no_answer");
+  };
+  const askedAt = (start: number) => (r: Recording) => attempts(r, "stranded").map((a) => (a.start = start));
+  const neverEnds = (r: Recording) => (r.attempt = r.attempt.filter(({ id }) => id !== "stranded"));
+  assert.notEqual(status(askedAt(401)), "VIOLATED");
+  assert.equal(status(askedAt(291)), "VIOLATED");
+  assert.equal(status(neverEnds), "VIOLATED");
+});
+
 /** The status of a record in which a submission ends early as a conflict. */
 function conflict(id: string, culprit: string, detail: string, ...changes: ((r: Recording) => unknown)[]) {
   const record = structuredClone(soundRecord());

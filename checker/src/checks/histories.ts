@@ -88,7 +88,8 @@ export const historyChecks = {
         const slot = outcomes.find(({ cause }) => cause === "timeout")?.slot ?? 0;
         if (slot <= fault.startSlot) continue;
         // The liar may keep its user waiting, who only then turns to a true gateway.
-        const askedAt = Math.min(...attempts.filter(({ gateway }) => gateway >= 0).map(({ start }) => start));
+        const starts = attempts.filter(({ gateway }) => gateway >= 0).map(({ start }) => start);
+        const askedAt = starts.length > 0 ? Math.min(...starts) : 0; // a call that never ends is not recorded
         const askedIn = record.status.findLast(({ at, slot }) => at < askedAt && slot > 0)?.slot ?? 0;
         if (Math.max(slot, askedIn) + ANSWER_SLOTS + (fault.missedSlots ?? 0) > fault.endSlot) continue;
         if (!fault.chains?.some((chain) => chains.includes(chain))) continue;
