@@ -49,6 +49,7 @@ func (e *Engine) FromBackup() { e.join.restored = true }
 // Renounce ends this engine's voting for good. It calls durable once all that the engine knows is on disk.
 func (e *Engine) Renounce(durable func()) {
 	e.renounced = true
+	e.journalAdopted()
 	e.persist(durable)
 }
 

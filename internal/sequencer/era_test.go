@@ -181,6 +181,38 @@ func TestAnEraKeepsASlotWhoseFinalizationDiedWithItsHolders(t *testing.T) {
 	require.Equal(t, kept.Last().Hash(), served.Tip.Last().Hash())
 }
 
+// The survivor has yet to end its catching up, and so has those slots only in memory.
+func TestAnEraKeepsTheSlotsThatItsOnlySurvivorHadJustFetched(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	survivors, gone := c.sequencers[:1], c.sequencers[1:]
+	kill(survivors...)
+	c.Run(150 * ms)
+	c.tamper = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskViews); ok {
+			if ask.Joining = false; to != gone[0] { // so no block has its nonce, and too few answer for it to fall back
+				return nil
+			}
+		}
+		return m
+	}
+	missed := c.metric(gone[0], "slot")
+	c.start(survivors...)
+	c.await(time.Second, "the missed slots", func() bool { return c.metric(survivors[0], "slot") >= missed })
+	kill(gone...)
+	c.tamper = nil
+	c.Run(time.Second)
+
+	require.Zero(t, c.signers(survivors...))
+	r := c.plan(false, survivors, gone...)
+	require.Empty(t, c.renounce(r, survivors...))
+	c.seatHeirs(c.begin(r), gone...)
+	c.Run(3 * time.Second)
+	for _, n := range c.sequencers {
+		require.EqualValues(t, r.Era.Kept.Last().Slot, c.metric(n, "slot"), n.ID)
+	}
+}
+
 func TestAnEraKeepsAHandoverThatWasOnlyNotarized(t *testing.T) {
 	t.Parallel()
 	c := governedCluster(t, 1)
