@@ -173,12 +173,15 @@ func (m *model) nextSlot() {
 }
 
 func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
-	for _, latency := range []time.Duration{slot, 240 * time.Millisecond} { // as on a machine with no core to spare
+	for latency, firstWait := range map[time.Duration]time.Duration{
+		slot:                   450*time.Millisecond + slot,
+		240 * time.Millisecond: 750 * time.Millisecond, // as on a machine with no core to spare
+	} {
 		m := newModel(1)
 		m.saves, m.latency = 400, latency
 		flood := &source{count: 1000}
 		m.run(4*time.Second, flood)
-		require.Less(t, flood.longest, 900*time.Millisecond, "before the window has narrowed, since a flood begins as a burst")
+		require.Less(t, flood.longest, firstWait, "before the window has narrowed, since a flood begins as a burst")
 		m.run(16*time.Second, flood)
 		require.Equal(t, 400*1000, flood.served)
 		require.Less(t, flood.longest, 300*time.Millisecond+slot, "to be saved, and a slot to run")
