@@ -3,12 +3,15 @@ package cli
 import (
 	"context"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/layout"
 )
+
+const registryPause = 250 * time.Millisecond
 
 // Service is a server for one chain. It gives a chain's program commands of its own.
 type Service struct {
@@ -55,8 +58,30 @@ func (s *Service) ServeCommand(cmd *cobra.Command) *cobra.Command {
 		if err := in.connect(); err != nil {
 			return err
 		}
-		return in.explain(s.serve(in.ctx, in, s.nameIn(args), &from))
+		name := s.nameIn(args)
+		if in.awaitRegistry(name); in.ctx.Err() != nil {
+			return nil //nolint:nilerr // a signal is how a server ends
+		}
+		return in.explain(s.serve(in.ctx, in, name, &from))
 	})
+}
+
+// awaitRegistry waits until it is known whether the network has a chain. A server may start before the nodes, as after a power cut.
+func (in *Invocation) awaitRegistry(name string) {
+	for told := false; in.ctx.Err() == nil; told = true {
+		_, err := in.chainID(name)
+		if err == nil || failureOf(err).exit != exitUnavailable {
+			return
+		}
+		if !told {
+			in.note("Waiting for the network: %s", failureOf(err).Message)
+		}
+		select {
+		case <-in.ctx.Done():
+		case <-time.After(registryPause):
+			_, in.stale = in.refresh()
+		}
+	}
 }
 
 // UpCommand completes a command that does what "chain run" does, with this program, and runs the service beside the executors.

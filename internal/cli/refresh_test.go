@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -30,9 +32,13 @@ type oneSlotGateway struct {
 	age     time.Duration
 	refusal string
 	watch   func() // is called when a watch begins
+	behind  atomic.Bool
 }
 
 func (g *oneSlotGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.RegistryResponse, error) {
+	if g.behind.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the gateway has not caught up with the log"))
+	}
 	if g.refusal != "" {
 		err := connect.NewError(connect.CodeInvalidArgument, errors.New("refused"))
 		detail, _ := connect.NewErrorDetail(&pb.Refusal{Code: "malformed", Message: g.refusal})
@@ -108,4 +114,25 @@ func TestAGatewaysTextStaysOnItsLine(t *testing.T) {
 	var out strings.Builder
 	health.Diagnose(n, []*client.Status{{Closed: &client.Error{Message: text}}}).Write(&out)
 	require.Contains(t, out.String(), `no\nIt has had no effect.\x1b[2J`)
+}
+
+// catchingUp ends a gateway's lag once something is written to it.
+type catchingUp struct {
+	strings.Builder
+	gateway *oneSlotGateway
+}
+
+func (c *catchingUp) Write(text []byte) (int, error) {
+	c.gateway.behind.Store(false)
+	return c.Builder.Write(text)
+}
+
+func TestAServerWaitsForTheRegistry(t *testing.T) {
+	g := new(oneSlotGateway)
+	g.behind.Store(true)
+	userOf(t, g)
+	serve, notes := new(Service).ServeCommand(&cobra.Command{Use: "serve"}), &catchingUp{gateway: g}
+	serve.SetErr(notes)
+	require.Equal(t, exitBadInput, Execute(t.Context(), serve, []string{"newer"}), notes.String())
+	require.Regexp(t, `(?s)Waiting for the network.*has no chain "newer"`, notes.String())
 }

@@ -64,6 +64,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node with tiny segments rewrote one batch for ever](endless-rewrite.md)
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
 - [Two legs of one signer swapped their logs](evm-legs-swap-their-logs.md)
+- [An EVM server exited after a power cut](evm-server-exits-after-a-power-cut.md)
 - [After one failed sync an executor never saved again](executor-never-saves-again.md)
 - [An executor would not start once another chain had listed its key](executor-takes-another-chains-seat.md)
 - [Executors went on from a state that was not of a restored log](executors-ahead-of-the-log.md)
