@@ -119,8 +119,7 @@ func (c *connection) send(ctx context.Context, socket *frame.Socket, logTime sig
 	look := time.NewTicker(unusedFor)
 	defer look.Stop()
 	for {
-		began := time.Now()
-		if err := logTime.checkLead(began); err != nil {
+		if err := logTime.checkLead(c.link.pacer.Begin()); err != nil {
 			return err
 		}
 		busy, more := c.dispatcher.fill(c.link, &f)
@@ -134,7 +133,7 @@ func (c *connection) send(ctx context.Context, socket *frame.Socket, logTime sig
 			continue
 		}
 		if busy && requests > 0 {
-			time.Sleep(frame.Pace(len(c.dispatcher.fleet().usual())) - time.Since(began))
+			c.link.pacer.Pause(len(c.dispatcher.fleet().usual()))
 		}
 		if err := c.awaitWork(ctx, look.C); err != nil {
 			return err

@@ -22,6 +22,7 @@ type link struct {
 
 	// These are shared with the link's connection.
 	woken    chan struct{}                // tells it that there is something to send
+	pacer    frame.Pacer                  // spaces its frames
 	tried    chan struct{}                // closed once a stream has opened, or has failed to
 	socket   atomic.Pointer[frame.Socket] // once the gateway has answered on it
 	handling atomic.Bool                  // it is busy with a reply, so it cannot hear the next
@@ -66,7 +67,7 @@ type openCall struct {
 
 func newLink(ctx context.Context, index int, e *endpoint) *link {
 	l := &link{
-		index: index, endpoint: e, woken: make(chan struct{}, 1), tried: make(chan struct{}),
+		index: index, endpoint: e, woken: make(chan struct{}, 1), pacer: frame.NewPacer(), tried: make(chan struct{}),
 		attempts: map[uint64]*request{}, earlier: map[uint64]*request{}, calls: map[uint64]openCall{},
 		outrun: map[uint64]time.Duration{}, nextProbe: map[ChainID]time.Duration{}, subscriptions: map[uint64]*subscription{},
 	}
@@ -87,6 +88,9 @@ func (l *link) add(r *request) {
 		l.held, l.nextPing = append(l.held, r.tag), 0
 	} else {
 		l.unsent = append(l.unsent, r.tag)
+	}
+	if r.submission != nil && len(r.chains) > 1 {
+		l.pacer.Urge()
 	}
 }
 

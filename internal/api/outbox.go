@@ -59,6 +59,7 @@ type batch struct {
 // outbox passes news from the core's events to a stream's writer, and counts what is still owed.
 type outbox struct {
 	woken    chan struct{}
+	pacer    frame.Pacer
 	memory   *access.Lease
 	metrics  *metrics
 	write    func() // is the writer. It runs until rest allows it to return, or else is not started again
@@ -79,7 +80,7 @@ type outbox struct {
 }
 
 func newOutbox(memory *access.Lease, m *metrics, write, overflow func()) *outbox {
-	return &outbox{woken: make(chan struct{}, 1), memory: memory, metrics: m, write: write, overflow: overflow}
+	return &outbox{woken: make(chan struct{}, 1), pacer: frame.NewPacer(), memory: memory, metrics: m, write: write, overflow: overflow}
 }
 
 // expect counts requests that were read, or cancelled if negative, and takes a ping if it is not zero.
@@ -140,6 +141,9 @@ func (o *outbox) putUpdates(updates []gateway.Update) {
 		u := &updates[i]
 		if o.put(news{Update: *u, size: updateBytes(u)}); u.Stage.Last() {
 			o.open--
+		}
+		if len(u.Outcomes)+len(u.Absences)+len(u.LogProofs) > 1 { // a bundle's ending
+			o.pacer.Urge()
 		}
 	}
 	o.wake()

@@ -313,7 +313,7 @@ func (st *stream) write() {
 func (st *stream) writeWhileUsed() (resting bool, _ error) {
 	var batch batch
 	for st.ctx.Err() == nil {
-		sent := time.Now()
+		sent := st.outbox.pacer.Begin()
 		batch = st.outbox.take(batch.news)
 		if err := st.sendAll(batch); err != nil {
 			return false, err
@@ -328,7 +328,7 @@ func (st *stream) writeWhileUsed() (resting bool, _ error) {
 				return true, nil
 			}
 		} else if batch.open > 1 {
-			time.Sleep(frame.Pace(st.network.Gateways().Size()) - time.Since(sent))
+			st.outbox.pacer.Pause(st.network.Gateways().Size())
 		}
 		select {
 		case <-st.outbox.woken:
