@@ -153,3 +153,19 @@ func TestASubmissionThatIsLookedForSaysThatItWaits(t *testing.T) {
 	require.Equal(t, []gateway.Stage{gateway.Waiting}, l.attempts[bundle].stages())
 	require.Equal(t, []gateway.Stage{gateway.Waiting, gateway.Refused}, l.stages(bundle))
 }
+
+func TestNothingPassesASubmissionByWayOfAnExpiredOne(t *testing.T) {
+	w := newWorld(t)
+	w.sender = ann
+	old := codec.Encode(w.sign(100*time.Millisecond, add(2)))
+	w.isolate(w.Network.Executors(1), true)
+	w.send(add(1))
+	w.Run(time.Second)
+	l := w.openLiner()
+	bundle := l.send(nil, []call{add(1), add(2)})
+	expired := l.sendBytes(nil, old, []uint64{bundle})
+	last := l.send(nil, []call{add(2)}, expired)
+	require.Equal(t, gateway.Refused, w.await(time.Second, l.attempts[bundle]).Stage)
+	require.Equal(t, gateway.OutOfTurn, w.await(time.Second, l.attempts[last]).Stage)
+	w.commits(time.Second, l.attempts[l.resend(last, l.resend(expired))])
+}

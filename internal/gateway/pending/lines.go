@@ -20,7 +20,7 @@ type Line struct {
 
 // inLine is a flight's part in its client's lines.
 type inLine struct {
-	follows []*flight // until it enters a batch
+	follows []*flight // until it enters a batch, or has had its turn and is expired
 	joined  *flight   // the copy that has taken it over
 	heldUp  []*flight // are sent back once it is saved or has ended. If that were sooner, they would only come again
 }
@@ -56,7 +56,7 @@ func (t *Table) obstacle(f *flight) (found *flight) {
 		case ahead.over:
 			return ahead
 		case ahead.state.unsaved() && ahead.claims[0].Caller() == f.claims[0].Caller(): // order.go keeps f behind it
-		case ahead.expiry != 0 && t.expired(ahead):
+		case ahead.expiry != 0 && t.expired(ahead) && len(ahead.follows) == 0:
 		default:
 			found = ahead
 		}

@@ -391,6 +391,7 @@ func (t *Table) stillLive(f *flight) bool {
 		return true
 	}
 	t.unbatch(f)
+	f.followNone()
 	t.askAbout(f)
 	t.dropIfUnwatched(f)
 	return false
