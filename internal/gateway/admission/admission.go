@@ -8,7 +8,8 @@
 //
 // Otherwise it waits in its chains' queues, where callers take turns, and it is refused if that wait would be too long
 // (queue.go). A window starts small, and follows what its stage gets done (window.go). The gateway's also narrows while its
-// lines are full (lines.go). A chain that stands still or is suspended gets nothing (chain.go).
+// lines are full (lines.go). A chain that stands still gets only the little that would hold up other chains' work, and one that
+// the log has flagged, or that is suspended, gets nothing (chain.go).
 package admission
 
 import (
@@ -188,7 +189,7 @@ func (c *Control) Stop(id wire.ChainID) *refusal.Error {
 	switch chain := c.chains[id]; {
 	case chain.suspended:
 		return chain.errSuspended
-	case chain.stuck:
+	case chain.stuck && !chain.hastens():
 		return chain.errStuck
 	}
 	return nil

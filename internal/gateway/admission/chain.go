@@ -37,6 +37,7 @@ type chain struct {
 	stuck              bool // it is flagged, or has stood still for too long
 	lagged             bool // since it became saturated
 	slowed             bool // its limit fell a third below what it held, and it still holds too much
+	staked             int  // the legs that it held when it began to shed, and those that have gone ahead since
 
 	admitted, refused int // legs since counted
 	counted           time.Time
@@ -107,7 +108,7 @@ func (c *chain) reported(slot, covered wire.Slot) {
 
 // admits counts the first limit in legs, or large submissions would start one at a time.
 func (c *chain) admits(f *flow, claim Claim) bool {
-	return c.window.admits(f.flying+claim.cost(), len(c.flows)) || (!c.window.saturated && c.legs < c.window.first)
+	return !c.stuck && (c.window.admits(f.flying+claim.cost(), len(c.flows)) || (!c.window.saturated && c.legs < c.window.first))
 }
 
 // saved takes a leg of the newest slot.
@@ -129,6 +130,13 @@ func (c *chain) saved(f *flow, cost int, slot wire.Slot, now time.Time) {
 // sheds reports whether a wait for the chain may be long: it stands still, has slowed, or is flooded.
 func (c *chain) sheds(now time.Time) bool {
 	return c.stuck || c.slowed || (c.lagged && c.window.refusing(now))
+}
+
+// hastens reports whether what holds up work for other chains goes into the log, past the window of a chain that sheds. It would
+// otherwise be refused, and could not be sent again, since its senders' later calls pass it. So a short stop costs only time.
+// All that is staked waits for the deadline if the chain stays away, so that is no more than an unknown chain gets.
+func (c *chain) hastens() bool {
+	return (c.stuck || c.slowed) && !c.flagged && !c.window.refusing(c.window.adjusted) && c.staked < c.window.first
 }
 
 // refusal is that of a caller whose wait would be too long.
@@ -161,6 +169,9 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	w := &c.window
 	w.adjust(now, false)
 	c.slowed = c.lagged && (2*w.held > 3*w.limit || (c.slowed && w.held > w.limit))
+	if !c.sheds(now) {
+		c.staked = c.legs
+	}
 	if now.Sub(c.counted).Abs() >= 2*spanLasts {
 		c.shed = float64(c.refused) / float64(c.admitted+c.refused+1)
 		c.admitted, c.refused = 0, 0

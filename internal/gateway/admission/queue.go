@@ -111,7 +111,7 @@ func (f *flow) next() *Waiter {
 	switch {
 	case len(f.heads) == 0:
 		return nil
-	case len(f.urgent) > 0 && !f.hurried:
+	case len(f.urgent) > 0 && (!f.hurried || f.chain.hastens()):
 		return f.urgent[0]
 	}
 	return f.heads[0]
@@ -179,6 +179,7 @@ func (c *Control) judgeArrival(claims []Claim, now time.Time) (waits bool, _ *re
 	for _, claim := range claims {
 		f := c.flowOf(claim)
 		fits, no := c.judge(f, claim, now)
+		fits = fits && f.chain.admits(f, claim)
 		if f.parked > 0 && f.parked >= MaxUnsaved-c.parked {
 			no = f.chain.errFull
 		}
@@ -192,7 +193,7 @@ func (c *Control) judgeArrival(claims []Claim, now time.Time) (waits bool, _ *re
 	return waits, nil
 }
 
-// judge reports whether the windows and quotas have room for a leg. If not it has to wait, or else is refused.
+// judge reports whether the gateway's window and the quotas have room for a leg. If not it has to wait, or else is refused.
 func (c *Control) judge(f *flow, claim Claim, now time.Time) (fits bool, _ *refusal.Error) {
 	if f.account.owesForForgeries(claim, now) {
 		return false, errForged
@@ -200,7 +201,7 @@ func (c *Control) judge(f *flow, claim Claim, now time.Time) (fits bool, _ *refu
 		return false, ErrFailures
 	}
 	allowed, no := c.judgeQuotas(f, claim)
-	return allowed && f.chain.admits(f, claim) && c.gatewayAdmits(f, claim), no
+	return allowed && c.gatewayAdmits(f, claim), no
 }
 
 // gatewayAdmits shares the gateway's window among callers, and a caller's share among its chains.
@@ -280,6 +281,7 @@ func (c *Control) join(submission any, claims []Claim) *Waiter {
 	for _, p := range w.places {
 		if p.before != nil && slices.ContainsFunc(p.before.places, func(other place) bool { return w.legOn(other.flow.chain) < 0 }) {
 			hurry(p.before)
+			c.changed = true
 		}
 	}
 	return w
@@ -313,7 +315,9 @@ func (c *Control) Release(now time.Time, release func(submission any, no *refusa
 		return
 	}
 	for _, chain := range c.shedding {
-		c.giveWay(chain, release)
+		if !chain.hastens() {
+			c.giveWay(chain, release)
+		}
 	}
 	c.shedding = c.shedding[:0]
 	var blocked []*flow // those that had no turn come first
@@ -342,7 +346,11 @@ func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error
 	var no *refusal.Error
 	if !pointless {
 		var fits bool
-		if fits, no = c.judge(f, w.claims[w.turns], now); no == nil && (!fits || f.chain.stuck) {
+		switch fits, no = c.judge(f, w.claims[w.turns], now); {
+		case no != nil:
+		case fits && w.urgent && f.chain.hastens():
+			f.chain.staked++
+		case !fits || !f.chain.admits(f, w.claims[w.turns]):
 			return false
 		}
 	}

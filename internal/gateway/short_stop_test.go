@@ -1,0 +1,64 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Ann's calls on chain 2 may not pass her bundles, nor those her calls on chain 1.
+func TestAChainThatStopsForLessThanTheReportAgeCostsOnlyItsOwnWorkTime(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{500 * time.Millisecond, 800 * time.Millisecond, time.Second} {
+		for _, late := range []time.Duration{0, 150 * time.Millisecond} { // its answers, as on a busy machine
+			t.Run(fmt.Sprint(away, " ", late), func(t *testing.T) {
+				c := newSlowChain(t, 1)
+				var own, elsewhere []*attempt
+				load := func(d time.Duration) {
+					for range d / (2 * tick) {
+						c.sender, c.free = ann, c.Elapsed()+late
+						own, elsewhere = append(own, c.send(add(1)), c.send(add(1), add(2))), append(elsewhere, c.send(add(2)))
+						c.sender = nil
+						own = append(own, c.send(add(1)), c.send(add(1), add(2)))
+						c.Run(2 * tick)
+					}
+				}
+				load(500 * time.Millisecond)
+				c.whilePaused(1, func() { load(away) })
+				load(time.Second)
+				c.commits(2*time.Second, own...)
+				require.Less(t, c.longestWait(elsewhere), 150*time.Millisecond)
+			})
+		}
+	}
+}
+
+// Whatever a dead chain is given can end only at its deadline, or at the chain's return.
+func TestLittleGoesAheadToAChainThatStaysAway(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.sender = ann
+	var bundles, elsewhere []*attempt
+	w.whilePaused(1, func() {
+		w.send(add(1))
+		w.Run(500 * time.Millisecond)
+		for range 1000 {
+			bundles, elsewhere = append(bundles, w.send(add(1), add(2))), append(elsewhere, w.send(add(2)))
+			w.Run(time.Millisecond)
+		}
+		require.Less(t, w.longestWait(elsewhere), 150*time.Millisecond)
+	})
+	taken, _ := split(bundles)
+	require.InDelta(t, 256, len(taken), 20)
+}
+
+func (w *world) whilePaused(chain wire.ChainID, run func()) {
+	for _, id := range w.Network.Executors(chain).Nodes {
+		w.Node(id).Pause()
+		defer w.Node(id).Resume()
+	}
+	run()
+}
