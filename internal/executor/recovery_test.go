@@ -47,6 +47,24 @@ func TestRestartsChangeNoRoot(t *testing.T) {
 	require.Zero(t, w.roots(crashing).Since)
 }
 
+func TestTheSecondExecutorOfARollingRestartHasLittleToRunAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 2)
+	first, second := w.executor(1, 0), w.executor(1, 1)
+	for range 10 {
+		w.load(100*time.Millisecond, 2)
+		w.Run(900 * time.Millisecond)
+	}
+	for _, n := range []*sim.Node{first, second} {
+		n.Crash()
+		require.NoError(t, n.Start())
+		w.Run(500 * time.Millisecond)
+	}
+	w.requireSameRoots(1)
+	require.Positive(t, w.metric(first, "outcomes_total"))
+	require.Zero(t, w.metric(second, "outcomes_total"))
+}
+
 func TestSnapshotIsCheckedAgainstSignedRoots(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2, 2)

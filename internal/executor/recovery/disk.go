@@ -133,6 +133,14 @@ func (d *disk) review() {
 	}
 }
 
+// notePeerBehind asks for a checkpoint unless the last is recent. Until that peer has caught up, the chain stands still for as long as a
+// restart here takes. What the peer was just offered stays on the disk.
+func (d *disk) notePeerBehind() {
+	if now := d.cfg.Now(); now.Sub(d.savedAt) > ChoresEvery && d.chain.Ran() > d.series.End().Slot && !d.chain.Behind() {
+		d.due, d.keepUntil = true, now.Add(offerLife)
+	}
+}
+
 // saveIfDue captures the replica now, and saves it once its slot is final.
 func (d *disk) saveIfDue(sweepThrough uint64, saved func()) {
 	if d.saving || (!d.due && d.unsavedBytes <= saveEarlyBytes && !d.chain.Pressed()) {

@@ -112,6 +112,7 @@ func (c *Checkpointer) Receive(from wire.NodeID, m wire.Message) {
 		}
 	case *wire.AskSnapshot:
 		c.offers[from.Index].offerSnapshot()
+		c.disk.notePeerBehind()
 	case *wire.AskSnapshotPart:
 		c.offers[from.Index].servePart(m)
 	case *wire.AskRecords:
