@@ -37,6 +37,22 @@ func TestAChainThatStopsForLessThanTheReportAgeCostsOnlyItsOwnWorkTime(t *testin
 	}
 }
 
+// The chain's answers are late, as on a starved machine, but it could run far more than it is given.
+func TestALightLoadIsNotRefusedAfterAStall(t *testing.T) {
+	c := newSlowChain(t, 1)
+	var calls []*attempt
+	for i := range 100 {
+		c.free = c.Elapsed() + 300*time.Millisecond
+		stalled := i >= 40 && i < 55
+		c.isolate(c.Network.Storage(), stalled)
+		if calls = append(calls, c.offer(2, nil)...); i == 70 { // what its clients have held back
+			calls = append(calls, c.offer(200, nil)...)
+		}
+		c.Run(5 * tick)
+	}
+	c.commits(3*time.Second, calls...)
+}
+
 // Whatever a dead chain is given can end only at its deadline, or at the chain's return.
 func TestLittleGoesAheadToAChainThatStaysAway(t *testing.T) {
 	w := newWorld(t, shippedSlots)

@@ -42,6 +42,7 @@ type Control struct {
 	window   window
 	saving   timing.Estimate
 	moved    time.Time // when something was last saved, or nothing was unsaved
+	stood    time.Time // when a wait of over mostInStage for that last ended
 	parked   int       // the cost that is
 	chains   []*chain  // by wire.ChainID, so the first is nil
 	awake    []*chain  // those that are not at rest, or have only just come to it
@@ -286,7 +287,9 @@ func (c *Control) Saved(claims []Claim, admitted, now time.Time) {
 		c.window.pass(claim.cost(), claim.mark, took, c.view.Interval, now)
 		f.chain.saved(f, claim.cost(), c.view.Header.Slot, now)
 	}
-	c.saving.Observe(took)
+	if c.saving.Observe(took); now.Sub(c.moved) > mostInStage+c.window.own {
+		c.stood = now
+	}
 	c.moved, c.changed = now, true
 }
 

@@ -28,6 +28,7 @@ type chain struct {
 	ran   wire.Slot   // reports cover all up to here
 	moved wire.Slot   // when a report last covered work, an outcome came, or work appeared
 	lag   wire.Slot
+	stood time.Time // when it was last stuck
 	// answered says that work has left since the last slot. A slow chain's reports are far apart, and it is not stuck.
 	answered bool
 
@@ -160,7 +161,9 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	if c.window.saturated && c.window.refusing(now) {
 		bounds.still += bounds.queue
 	}
-	c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > bounds.still)
+	if c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > bounds.still); c.stuck {
+		c.stood = now
+	}
 	c.lagged = c.lag > bounds.healthy || (c.lagged && c.window.saturated)
 	c.window.passed = 0
 	for i := 0; i < len(c.unrun) && c.unrun[i].slot <= c.ran; i++ { // transactions that wait for a key

@@ -231,6 +231,9 @@ func (c *Control) findRoom(f *flow, claim Claim, now time.Time) *refusal.Error {
 	if f.spans <= 1 && f.flying+f.waiting < chainWindow.lump { // others' calls say little of how long a newcomer's will take
 		atChain = true
 	}
+	if chain.backlog.cost < chain.window.first && c.recovers(chain, now) {
+		atChain = true
+	}
 	if chain.window.saturated != c.window.saturated { // the other stage gets only what that one lets through, and its rate says nothing
 		atChain, atGateway = atChain || c.window.saturated, atGateway || chain.window.saturated
 	}
@@ -255,6 +258,12 @@ func (c *Control) findRoom(f *flow, claim Claim, now time.Time) *refusal.Error {
 		return errSender
 	}
 	return chain.refusal()
+}
+
+// recovers reports whether a chain or the log has lately stood still, and the chain has had nothing refused. A chain with little
+// work shows only how much it was given, so the backlog of a stall would seem to be a flood.
+func (c *Control) recovers(chain *chain, now time.Time) bool {
+	return min(now.Sub(chain.stood).Abs(), now.Sub(c.stood).Abs()) < mostPatience && !chain.window.refusing(now)
 }
 
 // join returns a blocked waiter.
