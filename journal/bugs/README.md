@@ -7,6 +7,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
+- [A chain that stopped for half a second had bundles refused for good](a-short-stop-refuses-bundles.md)
 - [TypeScript said `refused` of a payment that committed, through a signal or a callback](a-signal-brings-anothers-refusal.md)
 - [A test of links waited for ever](a-test-of-links-hung.md)
 - [After a storage node was added, the warning on redundancy never ended](added-storage-never-whole.md)
