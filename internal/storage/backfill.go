@@ -67,7 +67,7 @@ func (n *Node) leap() {
 		return
 	}
 	gap := spans.Of(head, max(head, s.target-1))
-	k.awaitsLeap, k.leaptTo = false, gap.Until
+	k.awaitsLeap, k.leaptTo, s.missedTo = false, gap.Until, max(s.missedTo, gap.Until)
 	k.changes = append(k.changes, change{apply: func(u *update) { u.addGap(gap) }})
 	n.peers.loaded = max(n.peers.loaded, gap.Until)
 	n.follower.Skip(gap.Until)

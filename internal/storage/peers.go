@@ -62,7 +62,10 @@ func (n *Node) enoughPeers() int {
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
 
 // cleared reports whether the log can no longer order a receipt that the node may have lost.
-func (n *Node) cleared() bool { return n.outlived() || (n.firstConfirmed() && !n.standing.emptied) }
+func (n *Node) cleared() bool { return n.outlived() || n.neverSigned() }
+
+// neverSigned reports whether the node is known to have given no receipt before this start.
+func (n *Node) neverSigned() bool { return n.firstConfirmed() && !n.standing.emptied }
 
 func (n *Node) hearsQuorum() bool {
 	return 1+n.countPeers(n.alive) >= n.cfg.Network.Group(n.group).Quorum

@@ -31,8 +31,8 @@ func (n *Node) takesPart() bool {
 }
 
 func (n *Node) readyOnceHeard() bool {
-	return n.takesPart() && n.accounted() &&
-		n.rebuilt() && n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
+	return n.takesPart() && n.accounted() && n.rebuilt() && !n.owesMissed() &&
+		n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
 }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
@@ -48,6 +48,6 @@ func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
 	return &wire.Fitness{
 		Request: m.Request, Fit: able && heard, Unheard: able && !heard,
 		ArchiveFault: n.archiveFault(), ArchiveCrowded: n.archiver.Crowded(),
-		Backfilling: heard && n.takesPart() && !n.rebuilt(),
+		Backfilling: heard && n.takesPart() && (!n.rebuilt() || n.owesMissed()),
 	}
 }

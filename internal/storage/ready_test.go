@@ -193,3 +193,37 @@ func TestAnEmptiedNodeIsNotReadyWithoutABatchWhoseCertificateLeavesOutItsOldRece
 		})
 	}
 }
+
+// No certificate shows that such a disk is old, so the node cannot tell that batch from one that it has missed.
+func TestAnOldDiskIsNotReadyWithoutABatchWhoseCertificateLeavesOutItsReceipt(t *testing.T) {
+	t.Parallel()
+	const expiry = (windowLives + 1) * batchLife * slotEvery
+	for name, times := range map[string]struct{ order, start time.Duration }{
+		"ordered before the start":      {start: 4 * slotEvery},
+		"ordered long before the start": {start: expiry},
+		"ordered after the start":       {order: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.load(time.Second)
+			old, b := r.nodes[0].Backup(), r.seal(1000)
+			b.withheld = true
+			r.send(b)
+			r.Run(100 * time.Millisecond)
+			require.Len(t, b.receipts, len(r.nodes))
+			b.receipts = slices.DeleteFunc(b.receipts, func(e wire.Endorsement) bool { return e.Index == 0 })
+			r.nodes[0].Rewind(old)
+			r.cutShards()
+			r.After(times.order, func() { r.certified = append(r.certified, b) })
+			r.Run(times.start)
+			require.NoError(t, r.nodes[0].Start())
+			require.False(t, r.RunUntil(expiry, r.core(0).Ready))
+			require.False(t, r.fit(0))
+			require.True(t, r.fitness.Backfilling)
+			r.requireAllSign()
+			r.Filter = nil
+			r.awaitReady(10*time.Second, 0)
+			r.requireHoldsAll(0)
+		})
+	}
+}

@@ -188,14 +188,16 @@ func (n *Node) pay(d debt, encode func(*label) []byte) {
 	n.keep(b, encode(&b.label), func() {
 		n.metrics.repaired.Inc()
 		n.startRepairs()
-		if n.standing.rebuildTo != 0 && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
+		if (n.standing.rebuildTo != 0 || n.owesMissed()) && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
 			n.settle() // this may have been all that kept the node from being ready
 		}
 	})
 }
 
 // needs reports whether a debt keeps the node from being ready.
-func (n *Node) needs(d debt) bool { return d.lost || d.slot <= n.standing.rebuildTo }
+func (n *Node) needs(d debt) bool {
+	return d.lost || d.slot <= max(n.standing.rebuildTo, n.standing.missedTo)
+}
 
 func (r *repairs) end(job *repair) {
 	for _, want := range job.wants {

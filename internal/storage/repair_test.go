@@ -66,23 +66,20 @@ func TestALostDiskIsRebuiltBeforeItsNodeCounts(t *testing.T) {
 
 func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
 	t.Parallel()
-	// To be ready it must hear its peers, and needs none of their shards.
-	for name, c := range map[string]struct {
-		cut   func(*rig)
-		await func(*rig, time.Duration, ...int)
-	}{"no peers": {(*rig).cutRepair, (*rig).awaitSigning}, "no shards": {(*rig).cutShards, (*rig).awaitStarted}} {
+	for name, cut := range map[string]func(*rig){"no peers": (*rig).cutRepair, "no shards": (*rig).cutShards} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
 			r.load(500 * time.Millisecond)
 			r.nodes[0].Crash()
 			r.load(5 * time.Second)
-			c.cut(r)
+			cut(r)
 			require.NoError(t, r.nodes[0].Start())
-			c.await(r, 100*time.Millisecond, 0)
+			r.awaitSigning(100*time.Millisecond, 0)
 			r.load(time.Second)
 			require.Equal(t, 100, r.metric(0, "missed_batches"))
 			r.Filter = nil
 			r.Run(2 * time.Second)
+			require.True(t, r.core(0).Ready())
 			r.readBack(0, 1, 2, 3)
 		})
 	}
@@ -123,7 +120,7 @@ func TestRepairKeepsToItsBudget(t *testing.T) {
 	r.awaitReady(peerSilence+2*tickEvery-(r.Elapsed()-start), 0) // the three that are down may hold open batches
 }
 
-func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
+func TestStuckBatchesBlockNeitherOtherRepairsNorSigningAfterARestart(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.nodes[0].Kill()
@@ -149,9 +146,11 @@ func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
 	require.Equal(t, len(stuck), r.metric(0, "missed_batches"))
 	r.nodes[0].Crash()
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitStarted(100*time.Millisecond, 0)
+	r.awaitSigning(100*time.Millisecond, 0)
+	require.False(t, r.RunUntil(2*batchLife*slotEvery, r.core(0).Ready), "an old disk would look the same")
 	r.Filter = nil
 	r.Run(2 * time.Second)
+	require.True(t, r.core(0).Ready())
 	require.Zero(t, r.metric(0, "missed_batches"))
 	r.readBack(0, 1, 2, 3)
 }

@@ -106,8 +106,8 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 		if d.lost {
 			k.doubts++
 			n.lostReceipt(d.slot)
-		} else if n.mayHaveLost(d) {
-			n.standing.rebuildTo = max(n.standing.rebuildTo, d.slot)
+		} else if n.mayHaveSigned(d) {
+			n.standing.missedTo = max(n.standing.missedTo, d.slot)
 		}
 	}
 	n.judge()

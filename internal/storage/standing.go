@@ -21,6 +21,9 @@ type standing struct {
 	// rebuildTo is set once the disk turns out to be empty or old. Certificates leave out some receipts, so the
 	// node may have signed for any batch up to this slot, and needs them all to be ready.
 	rebuildTo wire.Slot
+	// missedTo is the last slot that may have a batch which the node lacks, and signed for before its start. An old disk that
+	// lacks only such batches looks as if it had missed them, so the node needs them all to be ready.
+	missedTo wire.Slot
 	// unreadTo is the last slot with a batch that the node held and could not read. It needs them all to be ready.
 	unreadTo wire.Slot
 	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to oldReceiptsUntil.
@@ -48,6 +51,9 @@ func (n *Node) recallMarks() {
 		n.foundLoss(p.Head)
 	}
 	s.emptied, n.sweep.due, n.sweep.doubted = p.Emptied, p.Unswept || p.Doubted, p.Doubted
+	if p.Missed > 0 || len(p.Gaps) > 0 {
+		s.missedTo = p.Head
+	}
 	if p.Doubted {
 		s.unreadTo = p.Head
 	}
@@ -144,10 +150,9 @@ func (n *Node) lostReceipt(slot wire.Slot) {
 	n.standing.emptied = n.standing.emptied || (!n.books.checkpoint.reindexing() && n.heldSeatAt(slot))
 }
 
-// mayHaveLost reports whether an emptied node may have signed for a batch before its start, though the certificate does not say so.
-func (n *Node) mayHaveLost(d debt) bool {
-	s := &n.standing
-	return s.emptied && (!s.placed || d.header.LastSlot <= n.oldHorizon())
+// mayHaveSigned reports whether the node may have signed for a batch before its start, though the certificate does not say so.
+func (n *Node) mayHaveSigned(d debt) bool {
+	return !n.standing.placed || d.header.LastSlot <= n.oldHorizon()
 }
 
 func (n *Node) warnOfStuckRebuild() {
@@ -158,11 +163,14 @@ func (n *Node) warnOfStuckRebuild() {
 	}
 }
 
-// rebuilt reports whether the node has every ordered batch that it may have signed for, as far as it has read the log.
+// rebuilt reports whether the node has made up for every loss that it knows of, as far as it has read the log.
 func (n *Node) rebuilt() bool {
 	k := &n.books
 	return !n.damaged() && !n.hasGap() && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= n.standing.rebuildTo
 }
+
+// owesMissed reports whether a batch that the node may have signed for before its start may still be a debt.
+func (n *Node) owesMissed() bool { return n.books.complete < n.standing.missedTo && !n.neverSigned() }
 
 // owesUnread reports whether a batch that the node held and could not read may still be a debt.
 func (n *Node) owesUnread() bool { return n.books.complete < n.standing.unreadTo }
