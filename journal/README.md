@@ -23,6 +23,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [A gap of over an hour between slots](long-gaps.md)
 - [Catching up over a slow link](catching-up.md)
 - [A sequencer that votes before it has the past](leaping.md)
+- [Giving up old slots that no sequencer has](lost-slots.md)
 - [What a node's return costs](returns.md)
 
 ## Storage

@@ -16,7 +16,7 @@ import (
 func withSettings(s layout.Settings, w *watchdog, start node.Start) node.Start {
 	return func(cfg node.Config) (node.Core, error) {
 		cfg.RunAhead, cfg.Watchdog = s.RunAhead, w.watch
-		cfg.BatchSlots = s.BatchSlots
+		cfg.BatchSlots, cfg.LostSlots = s.BatchSlots, s.LostPages()
 		if s.ConfirmedTime != nil {
 			cfg.ConfirmedTime = wire.TimeOf(*s.ConfirmedTime)
 		}

@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -216,6 +217,22 @@ func TestAWrongSettingIsExplained(t *testing.T) {
 		require.NoError(t, os.Chmod(layout.SettingsPath(dir), 0o644))
 		_, err := layout.ReadSettings(dir)
 		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestLostSlotsAreWholePages(t *testing.T) {
+	read := func(ranges string) (layout.Settings, error) {
+		dir := t.TempDir()
+		text := "listen = '127.0.0.1:1'\nadmin = '127.0.0.1:2'\nlost_slots = " + ranges
+		require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(text), 0o644))
+		return layout.ReadSettings(dir)
+	}
+	settings, err := read("[[200, 257], [1, 64], [65, 65]]")
+	require.NoError(t, err)
+	require.Equal(t, spans.Set[wire.Slot]{{After: 0, Until: 128}, {After: 192, Until: 320}}, settings.LostPages())
+	for _, wrong := range []string{"[1, 64]", "[[64]]", "[[0, 64]]", "[[65, 64]]", "[[1, 2, 3]]", "64"} {
+		_, err := read(wrong)
+		require.ErrorContains(t, err, "lost_slots", wrong)
 	}
 }
 

@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/archive"
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/tomlfile"
+	"harborline.example/harborline/internal/wire"
 )
 
 // Settings are a node's own, which its operator may change.
@@ -26,6 +30,8 @@ type Settings struct {
 	BatchSlots uint8 `toml:"batch_slots,omitempty" comment:"A busy gateway seals a batch once in so many slots."`
 	// ConfirmedTime is for sequencers.
 	ConfirmedTime *time.Time `toml:"confirmed_time,omitempty" comment:"Slots may be dated so, whatever storage's clocks read."`
+	// LostSlots is for sequencers and storage nodes.
+	LostSlots [][]int64 `toml:"lost_slots,omitempty" comment:"The first and last of old slots that no sequencer has."`
 
 	// Archive is for sequencers, storage nodes and executors.
 	Archive *archive.Settings `toml:"archive,omitempty"`
@@ -40,6 +46,15 @@ func ReadSettings(dir string) (s Settings, err error) {
 		return s, fmt.Errorf("%s: %w", SettingsPath(dir), err)
 	}
 	return s, nil
+}
+
+// LostPages widens the checked LostSlots to whole pages, since a page is kept or lost as one.
+func (s *Settings) LostPages() (lost spans.Set[wire.Slot]) {
+	const page = ledger.PageSlots
+	for _, r := range s.LostSlots {
+		lost = lost.With(spans.Of(wire.Slot(r[0]-1)/page*page, (wire.Slot(r[1])+page-1)/page*page))
+	}
+	return lost
 }
 
 // SettingsPath is the file of a node's settings.
@@ -57,6 +72,9 @@ func (s *Settings) check(dir string) error {
 	}
 	if s.ConfirmedTime != nil && s.ConfirmedTime.Unix() < 0 {
 		return errors.New("confirmed_time: give the present time, as in 2030-01-31T12:00:00Z")
+	}
+	if slices.ContainsFunc(s.LostSlots, func(r []int64) bool { return len(r) != 2 || r[0] < 1 || r[1] < r[0] }) {
+		return errors.New("lost_slots: give the first and the last slot of each range, as in [[1, 4096]]")
 	}
 	if !s.RunAhead.Valid() {
 		return errRunAhead

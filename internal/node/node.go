@@ -9,6 +9,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,7 @@ import (
 
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/wire"
 )
@@ -186,9 +188,20 @@ type Config struct {
 	BatchSlots uint8
 	// ConfirmedTime, unless it is zero, has come by the word of a sequencer's operator.
 	ConfirmedTime wire.Time
+	// LostSlots are whole pages of the log that no sequencer has, by the word of a sequencer's or a storage node's operator.
+	LostSlots spans.Set[wire.Slot]
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+}
+
+// CheckLostSlots stops the node, and returns false, if its operator has given up a slot that is not in the past.
+func (c *Config) CheckLostSlots(newest wire.Slot) bool {
+	ahead := c.LostSlots.Without(spans.Of(0, newest))
+	if len(ahead) > 0 {
+		c.Stop(fmt.Errorf("lost_slots in node.toml reaches slot %d, but the log ends at %d: correct it", ahead[0].Until, newest))
+	}
+	return len(ahead) == 0
 }
 
 // CallRunner is a chain whose calls a host watches.

@@ -18,7 +18,7 @@ const (
 // backfill closes the gap from its oldest page on, so that each page is checked against a state that follows from the genesis. It
 // takes a page from the segments of the seat's earlier disks where they have it, which stores nothing twice, and otherwise from peers.
 type backfill struct {
-	*history
+	*losses
 	room  *disklog.Room
 	fetch *pageFetch
 
@@ -28,8 +28,8 @@ type backfill struct {
 	whole   [wire.MaxMembers]time.Time // when each peer last said that it is fit
 }
 
-func newBackfill(h *history, room *disklog.Room) *backfill {
-	b := &backfill{history: h, room: room}
+func newBackfill(l *losses, room *disklog.Room) *backfill {
+	b, h := &backfill{losses: l, room: room}, l.history
 	b.fetch = h.newFetch(func(p *page) {
 		h.metrics.backfilled.WithLabelValues("peers").Inc()
 		b.state, p.backfilled = p.state, true
@@ -87,9 +87,12 @@ func (b *backfill) step() {
 		b.state = nil
 	}
 	switch {
+	case g.has(g.next()) && b.store.file.givenUp(g.next()):
+		b.state = nil
+		b.takeOwn()
 	case b.state == nil && g.checked == 0:
 		b.working = true
-		b.store.baseOf(g.from, func(base *ledger.State) {
+		b.baseOf(g.from, func(base *ledger.State) {
 			if b.working, b.state = false, base; base != nil {
 				b.step()
 			}
@@ -115,7 +118,7 @@ func (b *backfill) takeOwn() {
 			b.cfg.Log.Warn("the archive's slots do not lead to the present log, so peers supply them")
 		}
 		if lacksUntil != 0 {
-			b.fetch.start(b.state, lacksUntil)
+			b.fetch.start(b.state, b.store.file.beforeLost(search.wanted(), lacksUntil))
 		} else {
 			b.step()
 		}

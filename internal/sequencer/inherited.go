@@ -84,6 +84,9 @@ func (o *ownPages) wanted() pageNumber { return pageOf(o.state.Slot + 1) }
 func (o *ownPages) step() (lacksUntil pageNumber, _ error) {
 	g := o.gap.get()
 	switch {
+	case g.has(g.next()) && o.givenUp(g.next()):
+		o.state = nil
+		return 0, o.passOverLost(g)
 	case g.empty() || (o.state == nil && g.checked == 0) || (o.state != nil && o.wanted() != g.next()):
 		return 0, nil // a page that was written for another cause has moved the gap
 	case o.refuted:
@@ -172,7 +175,7 @@ func (o *ownPages) read(from disklog.Position) (next disklog.Position, unread, e
 			return false
 		case !g.has(number) || number < o.wanted():
 		case number == o.wanted():
-			if o.take(records) {
+			if !o.givenUp(number+1) && o.take(records) { // or no page could show that it is of the present log
 				err = o.enter(number, at)
 			}
 		default:

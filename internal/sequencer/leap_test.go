@@ -1,7 +1,6 @@
 package sequencer_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -111,29 +109,6 @@ func TestSequencersThatAreEmptiedInTurnAsEachIsReadyLoseNoSlot(t *testing.T) {
 	c.tamper = nil
 	c.awaitReady()
 	c.requireWholeAlone(c.sequencers[6])
-}
-
-func TestSequencersGetReadyAfterARecoveryThoughNoneHasTheOldSlots(t *testing.T) {
-	t.Parallel()
-	c := aged(t, 4)
-	c.withholdThePast()
-	for _, n := range c.sequencers {
-		c.empty(n)
-		c.awaitSigning(2*time.Second, n)
-	}
-	c.tamper = nil
-	kill(c.sequencers[2:]...)
-	c.Run(time.Second)
-	r := c.plan(true, c.sequencers[:2])
-	require.Empty(t, c.renounce(r, c.sequencers[:2]...))
-	c.start(c.sequencers[2:]...)
-	c.begin(r)
-	c.await(10*time.Second, "new slots", func() bool { return c.metric(c.sequencers[0], "slot") > float64(r.Era.Kept.Last().Slot+5) })
-	var broken error
-	if !c.RunUntil(2*time.Second, c.sequencers[0].Core.Ready) {
-		broken = errors.New("they order, but wait for their gaps for good")
-	}
-	knownbug.Shows(t, broken)
 }
 
 func TestNoSeatIsReplacedOnTheWordOfASequencerWithAGap(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -68,6 +69,8 @@ type pageFile struct {
 	index    vfs.File
 	registry *registryFile
 	gap      gapFile
+
+	lostSlots spans.Set[wire.Slot]
 }
 
 func storedSlot(f *wire.FinalBlock) codec.Func {
@@ -94,7 +97,7 @@ func openPageFile(cfg node.Config, registry *registryFile, kept pageNumber) (*pa
 	if err != nil {
 		return nil, 0, errors.Join(err, log.Close())
 	}
-	f := &pageFile{n: cfg.Network, log: log, index: index, registry: registry}
+	f := &pageFile{n: cfg.Network, log: log, index: index, registry: registry, lostSlots: cfg.LostSlots}
 	pages, err := f.indexed()
 	if err == nil {
 		err = f.gap.load(cfg, pages)

@@ -137,6 +137,9 @@ func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segmen
 	}
 	var err error
 	s.cfg.Work(func() { next, err = file.scrub(from, next, min(limit, next+scrubEntries), wanted) }, func() {
+		if errors.Is(err, errPageDamaged) && file.givenUp(next) {
+			next, err = min(file.pastLost(next), limit), nil
+		}
 		switch p.busy, p.next = false, next; {
 		case errors.Is(err, errPageDamaged):
 			s.store.damaged(next) // the next step looks again

@@ -53,6 +53,7 @@ type sequencer struct {
 	feed      *feed
 	history   *history
 	leaper    *leaper
+	losses    *losses
 	backfill  *backfill
 	scrubber  *scrubber
 	relay     relay
@@ -123,8 +124,9 @@ func Start(cfg node.Config) (node.Core, error) {
 	s.history.ahead.most = maxHistoryBytes
 	s.relay = relay{cfg: cfg, pool: s.pool, engine: s.engine}
 	s.room = disklog.WatchRoom(cfg, reserveBytes)
-	repairer := newRepairer(s.history)
-	s.leaper, s.backfill = newLeaper(s.history), newBackfill(s.history, s.room)
+	s.losses = &losses{history: s.history, bases: map[pageNumber]*ledger.State{}}
+	repairer := newRepairer(s.losses)
+	s.leaper, s.backfill = newLeaper(s.history), newBackfill(s.losses, s.room)
 	s.scrubber = newScrubber(cfg, s.store, repairer, s.room)
 	node.Every(cfg, scrubEvery, func() {
 		if s.diskFull() {
@@ -136,6 +138,9 @@ func Start(cfg node.Config) (node.Core, error) {
 		s.scrubber.tick()
 		s.history.reread()
 		s.backfill.tick()
+		if s.losses.tick(); s.serves() {
+			cfg.CheckLostSlots(s.store.state.Slot)
+		}
 	})
 	s.store.onDamage, s.store.onLeap = repairer.repair, s.leapt
 	s.store.onWritten = func(view wire.View) {
@@ -289,6 +294,7 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		s.leaper.serve(from, m)
 	case *wire.Base:
 		s.leaper.receive(from, m)
+		s.losses.receive(from, m)
 	default:
 		s.engine.Receive(from, m)
 	}

@@ -349,6 +349,7 @@ func (s *store) finishRead(q *queue, r *read, p *page, err error) {
 		s.metrics.pageReads.Inc()
 		s.remember(p)
 		s.sound(r.number)
+	case errors.Is(err, errPageDamaged) && s.file.givenUp(r.number):
 	case errors.Is(err, errPageDamaged):
 		s.lacksArchived = s.lacksArchived || q == &s.archive
 		s.damaged(r.number)

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -43,8 +44,9 @@ type Node struct {
 	Bandwidth, Received int
 	// Congested, if set, answers for node.Env. The simulated links lose no more for it.
 	Congested func(peer wire.NodeID) bool
-	// Archiving is given to the core when it starts.
+	// Archiving and LostSlots are given to the core when it starts.
 	Archiving node.Archiving
+	LostSlots spans.Set[wire.Slot]
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
 	// Ended and Paused, if set, are told when a running node has ended, and when it is paused or resumed.
@@ -84,7 +86,7 @@ func (n *Node) Start() error {
 	core, err := n.start(node.Config{
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
-		Archiving: n.Archiving, Log: n.logger(), Metrics: n.Metrics, Crowded: func() bool { return n.Crowded },
+		Archiving: n.Archiving, LostSlots: n.LostSlots, Log: n.logger(), Metrics: n.Metrics, Crowded: func() bool { return n.Crowded },
 	})
 	if l.over() {
 		return n.Err

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,6 +118,9 @@ func (n *Node) backfillOn() {
 	case len(p.Unscanned) > 0 && rested:
 		n.scanArchive()
 	case !caughtUp || (!rested && now.Sub(b.stalledAt) < archivePatience):
+	case slices.ContainsFunc(n.cfg.LostSlots, p.Gaps.Overlaps): // nobody can tell their batches
+		b.busy = true
+		n.endStep(b, change{apply: func(u *update) { u.checkpoint.Gaps = u.checkpoint.Gaps.Without(n.cfg.LostSlots...) }})
 	case len(p.Gaps) > 0 && (p.owed() < debtsAhead || now.Sub(n.repairs.paid) > repairPatience):
 		n.readGap(p.Gaps[0])
 	case rested:

@@ -232,3 +232,40 @@ func TestANewEraKeepsWhatItCanOfAPageWhoseLastSlotsAreLost(t *testing.T) {
 	require.LessOrEqual(t, r.metric(0, "repaired_batches_total"), 2)
 	r.requireHoldsAll(0)
 }
+
+func TestAnEmptiedNodeGetsReadyWithoutTheSlotsThatItsOperatorGivesUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(10 * time.Second)
+	lost := slots{After: 64, Until: 128}
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		p, _ := m.(*wire.ProvenSlice)
+		if found, ok := m.(*wire.FoundSlice); ok {
+			p = &found.ProvenSlice
+		}
+		if p != nil && lost.Has(p.Header.Slot) {
+			return nil
+		}
+		return m
+	}
+	r.Run(2 * flushEvery)
+	r.nodes[1].Kill()
+	r.failReads(1, r.segmentFiles(1)[0])
+	require.NoError(t, r.nodes[1].Start())
+	r.empty(0)
+	require.False(t, r.RunUntil(2*flushEvery, func() bool { return r.core(0).Ready() || r.core(1).Ready() }))
+	r.sent = slices.DeleteFunc(r.sent, func(b *sent) bool { return lost.Has(b.slot) })
+	for i, stop := range []func(){r.nodes[0].Crash, r.nodes[1].Crash, r.nodes[2].Wipe} {
+		stop()
+		r.nodes[i].LostSlots = []slots{lost}
+		require.NoError(t, r.nodes[i].Start())
+		r.awaitReady(5*time.Second, i)
+		r.requireHoldsAll(i)
+	}
+
+	r.nodes[0].Crash()
+	r.nodes[0].LostSlots = []slots{{Until: 6400}}
+	require.NoError(t, r.nodes[0].Start())
+	r.Run(time.Second)
+	require.ErrorContains(t, r.nodes[0].Err, "lost_slots")
+}

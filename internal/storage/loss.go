@@ -11,7 +11,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A batch that the admins have given up is no debt. The node keeps and serves whatever it has of one.
+// A batch that the admins have given up is no debt, nor is one whose header was only in a lost slot. The node
+// keeps and serves whatever it has of one.
 
 const (
 	// listedDebts of each kind make an answer, with the rest of their last slot.
@@ -29,12 +30,18 @@ type writeOff struct {
 // givenUpFor returns a test of a node's debts that is safe in a Work.
 func givenUpFor(cfg node.Config) func(debt) bool {
 	group, _ := cfg.Network.Position(cfg.Self.Index)
-	return func(d debt) bool { return cfg.Network.GivenUp(d.slot, group, d.root) != 0 }
+	return func(d debt) bool {
+		return cfg.Network.GivenUp(d.slot, group, d.root) != 0 || (d.header == nil && cfg.LostSlots.Has(d.slot))
+	}
 }
 
 // nextWriteOff returns where a round should go on with the pass, or nil.
 func (n *Node) nextWriteOff() []byte {
-	if loss := n.cfg.Network.LastLoss(); loss != n.writeOff.loss {
+	loss := n.cfg.Network.LastLoss()
+	if len(n.cfg.LostSlots) > 0 && n.standing.placed {
+		loss = max(loss, 1)
+	}
+	if loss != n.writeOff.loss {
 		n.writeOff = writeOff{loss: loss, cursor: []byte{lostKeys}}
 	}
 	return n.writeOff.cursor

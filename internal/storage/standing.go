@@ -122,7 +122,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	if !isOld && !slices.Contains(s.answered, from.Index) && !n.books.checkpoint.scanning() {
 		s.answered = append(s.answered, from.Index)
 	}
-	if len(s.answered) >= n.cfg.Network.Sequencers().Quorum {
+	if len(s.answered) >= n.cfg.Network.Sequencers().Quorum && n.cfg.CheckLostSlots(s.newest) {
 		s.placed, s.target, s.oldReceiptsUntil = true, s.newest, s.newest+windowLives*n.cfg.Network.Params.BatchLife
 		if !n.cfg.Network.EverUsed(n.group) { // so it has signed nothing
 			s.oldReceiptsUntil = s.newest

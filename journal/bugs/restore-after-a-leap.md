@@ -20,4 +20,4 @@ through the files. Repairs, leaps and inherited segments all break that order.
 Without a fork every page counts, also past a hole, which another seat's archive may fill. With one, only the log that was written last counts, and it must be whole.
 
 **The plan.** If the only surviving disk has a gap and the backups end before it, restored nodes leap too, and nobody has the slots between. `recover` said that it kept all. It now says
-what is missing. Such a network orders, but its sequencers never get ready, since the admins have no act that gives old slots up.
+what is missing. Such a network orders, but its sequencers get ready only once their operators [give those slots up](../lost-slots.md).

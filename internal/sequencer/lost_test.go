@@ -1,0 +1,133 @@
+package sequencer_test
+
+import (
+	"bytes"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/wire"
+)
+
+var missingSlots = regexp.MustCompile(`no peer has supplied.* first=(\d+) last=(\d+)`)
+
+// giveUpMissing does as the manual says: it gives every sequencer the shortest range that one of them logs.
+func (c *cluster) giveUpMissing() (lost spans.Span[wire.Slot]) {
+	var log bytes.Buffer
+	c.Log = &log
+	c.restart(c.sequencers...)
+	c.Run(15 * time.Second)
+	named := missingSlots.FindAllStringSubmatch(log.String(), -1)
+	require.Len(c.t, named, len(c.sequencers))
+	for _, line := range named {
+		first, _ := strconv.Atoi(line[1])
+		if last, _ := strconv.Atoi(line[2]); lost.Empty() || wire.Slot(last) < lost.Until {
+			lost = spans.Of(wire.Slot(first-1), wire.Slot(last))
+		}
+	}
+	for _, n := range c.sequencers {
+		require.False(c.t, n.Core.Ready())
+	}
+	for _, n := range c.sequencers {
+		n.LostSlots = spans.Set[wire.Slot]{lost}
+		c.restart(n)
+		c.Run(500 * ms)
+	}
+	return lost
+}
+
+// requireAllBut requires that every sequencer is fit, and has just the pages that are not lost.
+func (c *cluster) requireAllBut(lost spans.Span[wire.Slot]) {
+	c.awaitReady()
+	head := wire.Slot(c.metric(c.sequencers[0], "slot"))
+	for _, n := range c.sequencers {
+		require.Equal(c.t, wire.Fitness{Fit: true}, c.fitnessOf(n))
+		for slot := wire.Slot(1); slot+64 < head; slot += 64 {
+			require.Equal(c.t, lost.Has(slot), ask[*wire.LogState](c, n, &wire.AskLogState{Slot: slot}).Tip == nil, "%v, slot %d", n.ID, slot)
+		}
+	}
+}
+
+func TestSequencersThatAllHaveAGapGetReadyOnceItsCommonPartIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 4)
+	for _, n := range c.sequencers { // each gap is longer than the last
+		c.Run(2 * time.Second)
+		c.withholdThePast()
+		c.empty(n)
+		c.awaitSigning(2*time.Second, n)
+	}
+	c.tamper = nil
+	kill(c.sequencers[2:]...)
+	c.Run(time.Second)
+	r := c.plan(true, c.sequencers[:2])
+	require.Empty(t, c.renounce(r, c.sequencers[:2]...))
+	c.start(c.sequencers[2:]...)
+	c.begin(r)
+	c.await(10*time.Second, "new slots", func() bool { return c.metric(c.sequencers[0], "slot") > float64(r.Era.Kept.Last().Slot+5) })
+
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if base, ok := m.(*wire.Base); ok {
+			base.State[len(base.State)-2] ^= 1
+		}
+		return m
+	}
+	lost := c.giveUpMissing()
+	require.False(t, c.RunUntil(3*time.Second, c.sequencers[3].Core.Ready))
+	require.Positive(t, c.metric(c.sequencers[3], "refused_total", "forged base"))
+	c.tamper = nil
+	c.requireAllBut(lost)
+}
+
+func TestAHoleInEveryArchiveCanBeGivenUp(t *testing.T) {
+	c, all := archiving(t)
+	kept := maps.Clone(all[0].Files)
+	for i, a := range all {
+		for _, name := range slices.Sorted(maps.Keys(a.Files))[2 : 5+i%2] { // some lack the next page too
+			delete(a.Files, name)
+		}
+	}
+	lost := c.giveUpMissing()
+	require.Positive(t, lost.After)
+	c.requireAllBut(lost)
+
+	// One has checked its archived pages up to the hole before it is told.
+	victim := c.sequencers[1]
+	victim.LostSlots = nil
+	c.empty(victim)
+	c.Run(3 * time.Second)
+	require.True(t, hasGap(victim))
+	victim.LostSlots = spans.Set[wire.Slot]{lost}
+	c.restart(victim)
+	c.requireAllBut(lost)
+
+	c.handOver()
+	c.sequencers[3].LostSlots = victim.LostSlots
+	c.start(c.sequencers[3])
+	c.requireAllBut(lost)
+
+	maps.Copy(all[0].Files, kept) // they turn up again
+	for _, n := range c.sequencers {
+		n.LostSlots = nil
+	}
+	c.restart(c.sequencers...)
+	c.Run(10 * time.Second)
+	c.requireAllBut(spans.Span[wire.Slot]{})
+}
+
+func TestASequencerGivesUpNoSlotThatIsYetToCome(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	victim := c.sequencers[0]
+	victim.LostSlots = spans.Set[wire.Slot]{{Until: 6400}}
+	c.restart(victim)
+	c.await(3*time.Second, "it to stop", func() bool { return !victim.Up() })
+	require.ErrorContains(t, victim.Err, "lost_slots")
+}
