@@ -78,7 +78,14 @@ func (r *run) emptiable() []*machine {
 	})
 }
 
-// Every other run has a liar among its storage nodes.
+// atTheBound returns the other honest storage nodes. Their groups bear a lost disk only once each node has made up what it missed.
+func (r *run) atTheBound() []*machine {
+	return slices.DeleteFunc(r.honest(wire.RoleStorage), func(m *machine) bool {
+		return r.liarsBeside(m) == 0 || slices.Contains(r.emptiable(), m)
+	})
+}
+
+// Every other run has a liar among its storage nodes. Further runs have groups at their bound, and so wait for the traffic to end.
 // The operator empties the next node as soon as all are ready, and every third time its archive too. Half of the nodes crash on
 // their way back.
 func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
@@ -88,9 +95,13 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 	}
 	var pages atomic.Int64
 	t.Cleanup(func() { require.Positive(t, pages.Load(), "no emptied node has adopted a page") })
-	for seed, chosen := uint64(1), uint64(0); chosen < seeds; seed++ {
+	for seed, chosen := uint64(1), uint64(0); chosen < seeds+seeds/3; seed++ {
 		r, _ := newArchivingRun(seed, nil)
-		if r.drops.alone || !slices.ContainsFunc(r.emptiable(), func(m *machine) bool { return chosen%2 == 1 || r.liarsBeside(m) > 0 }) {
+		victims, beginAt := (*run).emptiable, r.calmAt/2
+		if chosen >= seeds {
+			victims, beginAt = (*run).atTheBound, r.calmAt+5*time.Second
+		}
+		if r.drops.alone || !slices.ContainsFunc(victims(r), func(m *machine) bool { return chosen%2 == 1 || r.liarsBeside(m) > 0 }) {
 			continue
 		}
 		chosen++
@@ -101,12 +112,12 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 				log = t.Output()
 			}
 			r, _ := newArchivingRun(seed, log)
-			c, nodes := watchCustody(r), r.emptiable()
+			c, nodes := watchCustody(r), victims(r)
 			for _, m := range nodes {
 				m.Archiving.SegmentBytes = 1 << 10
 			}
 			r.supervise()
-			r.Run(r.calmAt / 2)
+			r.Run(beginAt)
 			for i, m := range nodes[:min(len(nodes), 5)] {
 				head := r.witness.head
 				if m.Wipe(); i%3 == 2 {
