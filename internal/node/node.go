@@ -196,10 +196,10 @@ type Config struct {
 }
 
 // CheckLostSlots stops the node, and returns false, if its operator has given up a slot that is not in the past.
-func (c *Config) CheckLostSlots(newest wire.Slot) bool {
-	ahead := c.LostSlots.Without(spans.Of(0, newest))
+func (cfg *Config) CheckLostSlots(newest wire.Slot) bool {
+	ahead := cfg.LostSlots.Without(spans.Of(0, newest))
 	if len(ahead) > 0 {
-		c.Stop(fmt.Errorf("lost_slots in node.toml reaches slot %d, but the log ends at %d: correct it", ahead[0].Until, newest))
+		cfg.Stop(fmt.Errorf("lost_slots in node.toml reaches slot %d, but the log ends at %d: correct it", ahead[0].Until, newest))
 	}
 	return len(ahead) == 0
 }
