@@ -39,6 +39,32 @@ func TestAnOutcomeThatWaitedForItsSlotIsNotToldWithAReplacedKey(t *testing.T) {
 	w.commits(5*time.Second, a)
 }
 
+// A link names the seat that has sent a message, and not the key.
+func TestAnOutcomeIsNotToldWithAKeyThatWasReplacedWhileItWasOnItsWay(t *testing.T) {
+	w := newChanging(t)
+	w.register(stepping(1))
+	w.commits(time.Second, w.submit(1, w.sign(time.Minute, add(late))))
+	learn, second := w.Filter, w.secondGateway()
+	var held []func()
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, is := m.(*wire.Results); is && to == second {
+			held = append(held, func() { second.Deliver(from.ID, m) })
+			return nil
+		}
+		return learn(from, to, m)
+	}
+	w.verifies = true
+	a := w.submit(1, w.sign(time.Minute, add(late)))
+	w.Run(50 * time.Millisecond)
+	w.revise(func(c *wire.Chain) { c.Executors[0].Key = sig.NewKey(sig.Seed{0, 3}).Public() })
+	require.True(t, w.RunUntil(time.Second, func() bool { return second.Learnt().Registry() == w.Network.Registry() }))
+	for _, deliver := range held {
+		deliver()
+	}
+	w.Filter = learn
+	w.commits(5*time.Second, a)
+}
+
 // The gateway gets the slot that proves an outcome, and learns later in the same turn that a signer is replaced.
 func TestAnOutcomeIsNotToldWithAKeyThatWasReplacedInItsTurn(t *testing.T) {
 	w := newChanging(t)

@@ -17,3 +17,11 @@ decides. A change can still overtake an answer that has left the core, and the c
 **Cost.** An outcome that is on its way at such a change waits for a poll, even if its own signers stay.
 
 **Tests.** `TestAnOutcomeThatWaitedForItsSlotIsNotToldWithAReplacedKey`, `TestAnOutcomeIsNotToldWithAKeyThatWasReplacedInItsTurn`, and the simulator, which has no excuse for it.
+
+## Again, with unchecked signatures
+
+Once gateways [left signatures to the client](../unchecked-signatures.md), 3 of 6,000 seeds showed this again: 213,009,368, 213,010,237 and 613,008,058 at e013c09f. A replaced executor's message
+was still on its way when the gateway learnt of the change. A link names the seat and not the key, so the gateway took it for the successor's.
+
+A gateway now checks the signatures for every slot that other executors ran. That needs no timer, and costs nothing for later slots. We did not widen the simulator's excuse for a liar's signature, though the
+client recovers in the same way. `TestAnOutcomeIsNotToldWithAKeyThatWasReplacedWhileItWasOnItsWay` fails without the fix.

@@ -170,6 +170,11 @@ func (o *outcomes) signersReplaced(a *attested) bool {
 	return a.executors != o.cfg.Network.Executors(a.statement.Chain)
 }
 
+// predatesSigners reports whether other executors ran an attestation's slot. What they sent may arrive as if from their successors.
+func (o *outcomes) predatesSigners(a *attested) bool {
+	return a.executors != o.cfg.Network.ExecutorsAt(a.statement.Chain, a.statement.Slot)
+}
+
 // agreed takes the first quorum of an attestation's signatures.
 func (o *outcomes) agreed(a *attested, signatures []wire.TreeSignature) {
 	a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
@@ -220,7 +225,7 @@ func (o *outcomes) advance(a *attested) {
 		if a.signed == nil || o.signersReplaced(a) {
 			return
 		}
-		if a.collector == nil && o.taker.needsCheck(a.statement.Chain, a.proven) {
+		if a.collector == nil && (o.predatesSigners(a) || o.taker.needsCheck(a.statement.Chain, a.proven)) {
 			o.check(a)
 			return
 		}
