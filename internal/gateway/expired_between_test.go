@@ -10,10 +10,9 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 )
 
-// A submission names only those just before it, and one that has expired holds none up. The bundle is still being looked for in the log.
+// A submission names only those just before it. The bundle is still being looked for in the log.
 func TestNothingPassesASubmissionThoughTheOneBetweenThemHasExpired(t *testing.T) {
 	passes := func(t *testing.T, life time.Duration) error {
 		w := newWorld(t)
@@ -35,5 +34,5 @@ func TestNothingPassesASubmissionThoughTheOneBetweenThemHasExpired(t *testing.T)
 		return nil
 	}
 	t.Run("while it lives", func(t *testing.T) { require.NoError(t, passes(t, time.Minute)) })
-	t.Run("once it has expired", func(t *testing.T) { knownbug.Shows(t, passes(t, 100*time.Millisecond)) })
+	t.Run("once it has expired", func(t *testing.T) { require.NoError(t, passes(t, 100*time.Millisecond)) })
 }
