@@ -54,7 +54,12 @@ func startNetwork(t testing.TB) live {
 	net, err := localnet.Create(filepath.Join(t.TempDir(), "net"), topology)
 	require.NoError(t, err)
 	localnettest.Start(t, net)
-	c, err := client.Open(net.GenesisPath, client.Options{RetryFor: 20 * time.Second, Timeout: 30 * time.Second})
+	// A copy through the other gateway could be ordered too, so that a submission had two places.
+	return connectTo(t, net, time.Minute)
+}
+
+func connectTo(t testing.TB, net *localnet.Net, slack time.Duration) live {
+	c, err := client.Open(net.GenesisPath, client.Options{RetryFor: 20 * time.Second, Timeout: 30 * time.Second, Slack: slack})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	return live{net, c}
@@ -102,7 +107,7 @@ func TestOnARealNetwork(t *testing.T) {
 	t.Run("events", l.events)
 	t.Run("history", l.history)
 	t.Run("a commit beside a silent chain", l.silentChain)
-	t.Run("failover", l.failover)
+	t.Run("failover", connectTo(t, l.Net, 0).failover)
 }
 
 func (l live) commit(t *testing.T) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,8 +37,16 @@ func TestAnAbortIsProvenWhileAChainAndAGatewayAreDead(t *testing.T) {
 	l.Node("gateway:0").Kill()
 	outcome := <-ended
 	require.NotNil(t, outcome)
-	require.Equal(t, []any{client.TimedOut, "pay-1", place, place.Slot + l.Network.Params.Deadline, 1},
-		[]any{outcome.Reason.Cause, outcome.Culprit, outcome.Place, outcome.Slot, len(outcome.Legs)})
+	require.Equal(t, []any{client.TimedOut, "pay-1", place, place.Slot + l.Network.Params.Deadline},
+		[]any{outcome.Reason.Cause, outcome.Culprit, outcome.Place, outcome.Slot})
+	// The log speaks for the live chain too if that is a moment late, so its own word is taken from its history.
+	for span, err := range l.c.Events(t.Context(), "pay-0", outcome.Slot) {
+		require.NoError(t, err)
+		require.Len(t, span.Outcomes, 1)
+		own := span.Outcomes[0]
+		require.Equal(t, []any{s.ID(), outcome.Reason, "pay-1", place, outcome.Slot}, []any{own.ID, own.Reason, own.Culprit, own.Place, own.Slot})
+		break
+	}
 
 	other, err := client.Open(l.GenesisPath, client.Options{Gateways: []int{1}, RetryFor: time.Second})
 	require.NoError(t, err)
@@ -46,9 +55,18 @@ func TestAnAbortIsProvenWhileAChainAndAGatewayAreDead(t *testing.T) {
 	require.NoError(t, err)
 	looked, err := other.Lookup(t.Context(), s.ID(), "pay-0")
 	require.NoError(t, err)
-	sent := s.Draft().Legs[0] // which a lookup cannot know
-	looked.Legs[0].Signer, looked.Legs[0].Method = sent.Signer, sent.Method
-	outcome.Timing, again.Timing, looked.Timing = client.Timing{}, client.Timing{}, client.Timing{}
+	legs := slices.Concat(outcome.Legs, again.Legs)
+	for _, leg := range looked.Legs {
+		sent := s.Draft().Legs[0] // which a lookup cannot know
+		leg.Signer, leg.Method = sent.Signer, sent.Method
+		legs = append(legs, leg)
+	}
+	for _, leg := range legs {
+		require.Equal(t, []any{"pay-0", legs[0]}, []any{leg.Chain, leg})
+	}
+	for _, o := range []*client.Outcome{outcome, again, looked} {
+		o.Legs, o.Timing = nil, client.Timing{}
+	}
 	require.Equal(t, []*client.Outcome{outcome, outcome}, []*client.Outcome{again, looked})
 	_, err = other.Submit(t.Context(), l.build(t, draft))
 	requireDeclined(t, err, client.CodeChainLagging)
