@@ -43,6 +43,8 @@ type Options struct {
 	// ReadBack bounds the time spent on reading saved data back. Zero reads all of it.
 	ReadBack time.Duration
 	Sheets   load.Sheets // if zero, the default
+	// MaxLate lets the generator fall further behind than usual before it leaves rows out. It is for tests that count rows.
+	MaxLate time.Duration
 
 	// Genesis is the genesis file of a running network. If it is empty, the run starts its own.
 	Genesis string
@@ -142,7 +144,7 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.Record.Partial = !fresh
+	l.Record.Partial, l.MaxLate = !fresh, max(l.MaxLate, b.MaxLate)
 	others := &meeting{parts: 1}
 	if b.Meet != "" {
 		ctx, leave := context.WithCancel(ctx)

@@ -40,6 +40,12 @@ phase = [{seconds = 1, rate = 100}]`))
 	return w
 }
 
+// runAll sends every row, however long the generator goes without a core.
+func runAll(t *testing.T, w *workload.Workload, o Options) (*result.Result, error) {
+	o.MaxLate = time.Hour
+	return Run(t.Context(), w, o)
+}
+
 func requirePassed(t *testing.T, r *result.Result) {
 	require.Empty(t, r.Violations)
 	require.Empty(t, r.Failures)
@@ -48,7 +54,7 @@ func requirePassed(t *testing.T, r *result.Result) {
 
 func TestARunChecksEveryPromiseAndLeavesNothing(t *testing.T) {
 	dir := t.TempDir()
-	r, err := Run(t.Context(), tiny(t), Options{Dir: dir})
+	r, err := runAll(t, tiny(t), Options{Dir: dir})
 	require.NoError(t, err)
 	requirePassed(t, r)
 	for name, cases := range r.Checked {
@@ -109,7 +115,7 @@ func TestPartsThatMeetAreCheckedAsOneRun(t *testing.T) {
 	results := make([]*result.Result, 3)
 	for i := range results {
 		parts.Go(func() (err error) {
-			results[i], err = Run(t.Context(), w,
+			results[i], err = runAll(t, w,
 				Options{Genesis: network.GenesisPath, Part: load.Part{Index: i, Of: 3}, Meet: meet, Sheets: load.Sheets{Rows: 3, Kept: 1}})
 			return err
 		})
@@ -133,7 +139,7 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 	results := make([]*result.Result, 2)
 	for i := range results {
 		parts.Go(func() (err error) {
-			results[i], err = Run(t.Context(), w, Options{Genesis: net.GenesisPath, Part: load.Part{Index: i, Of: 2}})
+			results[i], err = runAll(t, w, Options{Genesis: net.GenesisPath, Part: load.Part{Index: i, Of: 2}})
 			return err
 		})
 	}
@@ -144,17 +150,17 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 		require.Contains(t, r.Notes[0], "one part cannot check serial_replay")
 	}
 
-	_, err := Run(t.Context(), w, Options{Genesis: net.GenesisPath})
+	_, err := runAll(t, w, Options{Genesis: net.GenesisPath})
 	require.ErrorContains(t, err, "the chains have been used")
 	w.Users++
-	_, err = Run(t.Context(), w, Options{Genesis: net.GenesisPath})
+	_, err = runAll(t, w, Options{Genesis: net.GenesisPath})
 	require.ErrorContains(t, err, "does not have this workload's")
 }
 
 func TestTightAccountsAndRandomArrivalsPassEveryCheck(t *testing.T) {
 	w := tiny(t)
 	w.Traffic.TightShare, w.Traffic.RandomArrivals, w.Phases[0].Seconds = 0.5, true, 2
-	r, err := Run(t.Context(), w, Options{Genesis: startPrepared(t, w).GenesisPath, Sheets: load.Sheets{Rows: 7}})
+	r, err := runAll(t, w, Options{Genesis: startPrepared(t, w).GenesisPath, Sheets: load.Sheets{Rows: 7}})
 	require.NoError(t, err)
 	requirePassed(t, r)
 	require.Positive(t, r.Outcomes["tight:aborted:short_of_funds"])

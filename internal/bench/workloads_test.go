@@ -28,7 +28,7 @@ func runShortened(t *testing.T, name string, share workload.Seconds) *result.Res
 			*w.Faults[i].Lasts *= share
 		}
 	}
-	r, err := Run(t.Context(), w, Options{Dir: t.TempDir()})
+	r, err := runAll(t, w, Options{Dir: t.TempDir()})
 	require.NoError(t, err)
 	requirePassed(t, r)
 	require.Equal(t, r.SavedCount, r.Checked["saved_data"])

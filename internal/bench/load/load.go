@@ -49,6 +49,7 @@ func (p Part) number(row int) uint64 { return uint64(row*p.Of + p.Index) }
 type Load struct {
 	Record             *record.Record // the last sheet, which has no rows
 	Submissions, Reads int            // of this part
+	MaxLate            time.Duration  // may be raised before Run
 
 	cut       Sheets
 	sheets    []sheet
@@ -81,7 +82,7 @@ type Load struct {
 // New prepares a load with clients of its own. Call Drain in the end.
 func New(w *workload.Workload, source *traffic.Generator, network *client.Network, part Part, cut Sheets) (*Load, error) {
 	l := &Load{source: source, schedule: w.Schedule(), reads: w.Traffic.ReadsPerWrite, part: part, cut: cut, drained: make(chan struct{})}
-	l.firstLane = 1 + rand.Uint32N(1<<31)
+	l.MaxLate, l.firstLane = maxLate, 1+rand.Uint32N(1<<31)
 	for _, phase := range w.Phases {
 		l.rate = max(l.rate, phase.Rate/float64(part.Of))
 	}
@@ -208,7 +209,7 @@ func (l *Load) pace(ctx context.Context, s stream) {
 			for c := range queues[turn] {
 				<-c.ready
 				for i, send := range c.sends {
-					if at := s.due(c.first + i); l.sleepUntil(ctx, at) && send != nil && l.now()-at <= maxLate {
+					if at := s.due(c.first + i); l.sleepUntil(ctx, at) && send != nil && l.now()-at <= l.MaxLate {
 						send(through)
 					} else {
 						s.unsent.Add(1)
@@ -235,7 +236,7 @@ func (l *Load) prepare(ctx context.Context, s stream, queues []chan chunk, ahead
 			for i := range c.sends {
 				// With the sender's own limit here, an overloaded generator would sign only what it then drops.
 				at := s.due(first + i)
-				c.sends[i] = s.prepare(first+i, at, l.now()-at > maxLate/2)
+				c.sends[i] = s.prepare(first+i, at, l.now()-at > l.MaxLate/2)
 			}
 			<-cores
 			close(c.ready)
