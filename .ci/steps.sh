@@ -122,12 +122,13 @@ short_tests() {
 # These get only the processor time that the live checks leave.
 computing_checks() {
 	chrt --idle --pid 0 $BASHPID || renice -n 19 -p $BASHPID
-	side_by_side lint_go computing_tests computing_race
+	side_by_side lint_go computing_tests computing_race other_libraries
 }
 
+computing_tests() { computing_packages | xargs go test -timeout 30m; }
+
 # Roots must depend neither on which encoding/json a program is built with, nor on the library that checks signatures.
-computing_tests() {
-	computing_packages | xargs go test -timeout 30m
+other_libraries() {
 	GOEXPERIMENT=jsonv2 go test ./app/... ./apps/...
 	GOEXPERIMENT=jsonv2 go test ./internal/resolve -run Toolchain
 	CGO_ENABLED=0 go test -C evm ./machine
@@ -143,11 +144,14 @@ computing_race() { computing_packages | race; }
 
 # The linter, the TypeScript tests and the checker each compile the client, so no two of them run together.
 live_checks() {
-	side_by_side live_tests other_json lint_node
+	side_by_side load_tests live_tests other_json lint_node
 	side_by_side live_race evm_tests typescript_then_evm_tools
 }
 
-live_tests() { live_packages | xargs go test -timeout 30m; }
+# These offer load at a fixed rate, which a network that is short of cores has to refuse. So the others give way to them.
+load_tests() { live_packages | grep /internal/bench | xargs go test -timeout 30m; }
+
+live_tests() { live_packages | grep -v /internal/bench | xargs nice -n 5 go test -timeout 30m; }
 
 evm_tests() { go test -C evm ./...; }
 
