@@ -31,7 +31,7 @@ func (a keptArchive) Put(name string, data *io.SectionReader) error {
 	return err
 }
 
-// turns is a small network without liars, whose storage nodes have archives.
+// turns is a small network without liars, whose storage nodes may have archives.
 type turns struct {
 	*run
 	storage  []*machine
@@ -61,14 +61,30 @@ func newTurns(seed uint64) *turns {
 	return s
 }
 
+// withAndWithoutArchives has two runs, since an archive tells a node that its disk is not new, and makes its start slower.
+func withAndWithoutArchives(t *testing.T, seed uint64, stage func(*turns, *testing.T)) {
+	t.Parallel()
+	t.Run("with archives", newTurns(seed).parallel(stage))
+	bare := &turns{run: smallRun(2)} // whose batches live for 3 s
+	bare.storage = bare.honest(wire.RoleStorage)
+	t.Run("without", bare.parallel(stage))
+}
+
+func (s *turns) parallel(stage func(*turns, *testing.T)) func(*testing.T) {
+	return func(t *testing.T) {
+		t.Parallel()
+		stage(s, t)
+	}
+}
+
 // fill sends traffic, and runs until it has ended and every node has archived some of it.
 func (s *turns) fill(t *testing.T) {
 	s.scheduleTraffic()
 	s.RunUntil(s.calmAt-s.Elapsed(), s.broken)
 	require.True(t, s.recovers(), s.result)
 	s.Run(12 * time.Second)
-	for _, m := range s.storage {
-		require.NotEmpty(t, s.archives[m].Files)
+	for _, archive := range s.archives {
+		require.NotEmpty(t, archive.Files)
 	}
 }
 
@@ -101,8 +117,10 @@ func (s *turns) end(t *testing.T) {
 }
 
 func TestFirstFoldersInTurnLoseNothing(t *testing.T) {
-	t.Parallel()
-	s := newTurns(2)
+	withAndWithoutArchives(t, 2, (*turns).putBackFirstFolders)
+}
+
+func (s *turns) putBackFirstFolders(t *testing.T) {
 	s.fill(t)
 	s.inTurn(t, func(m *machine) { m.Rewind(sim.NewDisk()) })
 	s.end(t)
@@ -139,8 +157,10 @@ func TestOldDisksBesideAnArchiveLoseNothing(t *testing.T) {
 }
 
 func TestWipesInTurnWhileOrderingStandsLoseNothing(t *testing.T) {
-	t.Parallel()
-	s := newTurns(5)
+	withAndWithoutArchives(t, 5, (*turns).wipeBehindALateCertificate)
+}
+
+func (s *turns) wipeBehindALateCertificate(t *testing.T) {
 	s.fill(t)
 	var held []func()
 	release := s.weather.add(&link{
