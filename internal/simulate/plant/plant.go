@@ -4,6 +4,7 @@
 package plant
 
 import (
+	"cmp"
 	"context"
 	_ "embed" // for the bugs
 	"encoding/json"
@@ -32,8 +33,8 @@ var lossesFile []byte
 //go:embed eras.toml
 var erasFile []byte
 
-// maxSeeds is how many seeds the simulator gets to catch a bug.
-const maxSeeds = 500
+// usualSeeds is how many seeds the simulator gets to catch a bug.
+const usualSeeds = 500
 
 // baseWorkload ends within its traffic table, so that a bug may add keys to that as well as faults.
 const baseWorkload = `
@@ -52,6 +53,7 @@ type Bug struct {
 	Edit
 	Also   []Edit   `toml:"also"` // further edits that the bug takes
 	Checks []string `toml:"checks"`
+	Seeds  int      `toml:"seeds"` // for a bug that few runs meet
 	// Test is set for a bug that the simulator cannot see. It names a package, and Checks then names tests of it.
 	Test string `toml:"test"`
 	// Lies are edits of other files that make real nodes tell the lie which the bug lets through.
@@ -113,15 +115,16 @@ func (b *Bug) Simulate(ctx context.Context, root, dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	seeds := cmp.Or(b.Seeds, usualSeeds)
 	out, err := run(ctx, root, dir, append(b.Edits(), fast...), "harborline-sim",
-		"sweep", "--first", fmt.Sprint(max(b.firstSeed, 1)), "--seeds", fmt.Sprint(maxSeeds), "--until", strings.Join(b.Checks, ","))
+		"sweep", "--first", fmt.Sprint(max(b.firstSeed, 1)), "--seeds", fmt.Sprint(seeds), "--until", strings.Join(b.Checks, ","))
 	if err != nil {
 		return "", err
 	}
 	found := regexp.MustCompile(
 		`seed (\d+):.*\n(?:  .*\n)*?  broke ((?:` + strings.Join(b.Checks, "|") + `): .*)`).FindSubmatch(out)
 	if found == nil {
-		return "", fmt.Errorf("%d seeds broke none of %v", maxSeeds, b.Checks)
+		return "", fmt.Errorf("%d seeds broke none of %v", seeds, b.Checks)
 	}
 	return fmt.Sprintf("seed %s broke %s", found[1], found[2]), nil
 }
