@@ -16,7 +16,8 @@ type caller struct {
 	registry   *registry
 }
 
-// unaryCall is one attempt. It returns an *Error, or the error of the call itself.
+// unaryCall is one attempt. It returns an *Error, or the error of the call itself. As a spare it runs beside other attempts,
+// and may outlive the call, so it must use nothing that the caller changes afterwards.
 type unaryCall[T any] func(ctx context.Context, l *link) (T, error)
 
 func (try unaryCall[T]) at(ctx context.Context, l *link) (T, *Error) {

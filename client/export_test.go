@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 // Dialling returns the options with another way to make connections.
@@ -43,6 +45,23 @@ func (c *Client) HasTimer() bool {
 // VerifyProgress judges the answer to a lookup. A caller cannot choose to end its context just as the answer comes.
 func (c *Client) VerifyProgress(ctx context.Context, s proof.Subject, p *pb.Progress) (*Outcome, error) {
 	return c.verifier.verifyProgress(ctx, &link{}, s, p)
+}
+
+// DelayFetches holds up each attempt once it has its reply, as busy processors would.
+func (c *Client) DelayFetches(delay time.Duration) {
+	for _, l := range c.dispatcher.fleet().links {
+		l.unary = delayedFetches{l.unary, delay}
+	}
+}
+
+type delayedFetches struct {
+	harborlinev1connect.GatewayServiceClient
+	delay time.Duration
+}
+
+func (d delayedFetches) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
+	defer time.Sleep(d.delay)
+	return d.GatewayServiceClient.Fetch(ctx, req)
 }
 
 // ForgetClocks drops what the process has seen of the logs' clocks, which must not outlast a test's own time.

@@ -111,20 +111,21 @@ func (c *logCache) fetchSections(reads []*sectionRead) ([][]byte, error) {
 	first, chains := reads[0], []ChainID{reads[0].chain}
 	show := func(p Place) *pb.Place { return &pb.Place{Slot: uint64(p.Slot), Batch: uint32(p.Batch)} }
 	req := &pb.FetchRequest{Place: show(first.place), Chains: []string{c.network.Chain(first.chain).Name}}
+	var more []proof.Batch // an attempt may still need these when the reads are done
 	for _, read := range reads[1:] {
-		req.More = append(req.More, show(read.place))
+		req.More, more = append(req.More, show(read.place)), append(more, read.batch)
 	}
 	return askForLog(c, first.place.Slot, func(ctx context.Context, l *link) ([][]byte, error) {
 		reply, err := l.unary.Fetch(ctx, req)
 		if err != nil {
 			return nil, err
-		} else if len(reply.GetMore()) >= len(reads) {
+		} else if len(reply.GetMore()) > len(more) {
 			return nil, unverified(l, errors.New("it returned more sections than were asked for"))
 		}
 		valid, err := verifySections(c.network, first.place, chains, reply)
 		found := [][]byte{valid[first.chain]}
 		for i := 0; i < len(reply.GetMore()) && err == nil; i++ {
-			b := reads[1+i].batch
+			b := more[i]
 			valid, err = proveSections(&b.Header, chains, reply.GetMore()[i:i+1])
 			found = append(found, valid.In(c.network, &b.Slice.Header)[first.chain])
 		}

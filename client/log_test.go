@@ -241,3 +241,16 @@ func TestASlowGatewayCannotKeepTheLogFromAClient(t *testing.T) {
 		})
 	}
 }
+
+func TestASpareMayOutliveItsReadOfTheLog(t *testing.T) {
+	run(t, "it has further sections to verify", func(t *testing.T) {
+		l, gateways := newFakeLog(t, 390, 390), newFakes(t, swallows, swallows)
+		l.trip, gateways[0].log, gateways[1].log = 0, l, l
+		c := dial(t, gateways, client.Options{})
+		c.DelayFetches(2 * time.Second)
+		outcome, err := c.Lookup(t.Context(), l.s.ID(), "chain-3")
+		require.NoError(t, err)
+		require.EqualValues(t, 390, outcome.Place.Slot)
+		time.Sleep(2 * time.Second) // for the last spare
+	})
+}
