@@ -89,6 +89,14 @@ A calm run without the keys committed all with 840 ms. Both had groups of 512. F
 
 **The next thing to try** is frames that follow the slots. A gateway needs submissions only just before its checks, and reads only once a slot. If clients knew those moments, they could have perhaps half the gain of the slow pace, without its price.
 
+## Why bundles fail in `full-small`
+
+They are refused or never sent, and none aborts for a conflict or a deadline. We made six runs of 10 s on 32 vCPUs, and counted the outcomes of the four that were not profiled. The first on that machine committed 87% of its bundles: 31,334 submissions
+ended as `overloaded`, 23,013 were unsent, and 154 were overtaken. The other three committed all, with a transactions' p99 of 1,294, 448 and 492 ms.
+
+Nodes and generator then take over 24 cores on average, with the ramp, and every stage waits for a processor. The gateways have 4.7 of those, of which users' signatures take 52%. The generator has 2.6, and its largest part is the 21% that checks
+outcomes and readings. Neither profile has a part that could be dropped, and nothing was changed.
+
 ## Not built
 
 These are estimates.

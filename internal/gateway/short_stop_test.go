@@ -53,6 +53,24 @@ func TestALightLoadIsNotRefusedAfterAStall(t *testing.T) {
 	c.commits(3*time.Second, calls...)
 }
 
+func TestAFewCallsAtOnceAreNoFloodOfAChainWithLateAnswers(t *testing.T) {
+	t.Parallel()
+	for late, lump := range map[time.Duration]int{100 * time.Millisecond: 60, 400 * time.Millisecond: 60} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			c := newSlowChain(t, 1)
+			var calls []*attempt
+			for i := range 150 {
+				c.free = c.Elapsed() + late
+				if calls = append(calls, c.send(add(1), add(2))); i == 100 {
+					calls = append(calls, c.offer(lump, nil)...)
+				}
+				c.Run(2 * tick)
+			}
+			c.commits(3*time.Second, calls...)
+		})
+	}
+}
+
 // Whatever a dead chain is given can end only at its deadline, or at the chain's return.
 func TestLittleGoesAheadToAChainThatStaysAway(t *testing.T) {
 	w := newWorld(t, shippedSlots)

@@ -231,7 +231,7 @@ func (c *Control) findRoom(f *flow, claim Claim, now time.Time) *refusal.Error {
 	if f.spans <= 1 && f.flying+f.waiting < chainWindow.lump { // others' calls say little of how long a newcomer's will take
 		atChain = true
 	}
-	if chain.backlog.cost < chain.window.first && c.recovers(chain, now) {
+	if chain.backlog.cost < c.leastRoom(chain, now) {
 		atChain = true
 	}
 	if chain.window.saturated != c.window.saturated { // the other stage gets only what that one lets through, and its rate says nothing
@@ -260,10 +260,16 @@ func (c *Control) findRoom(f *flow, claim Claim, now time.Time) *refusal.Error {
 	return chain.refusal()
 }
 
-// recovers reports whether a chain or the log has lately stood still, and the chain has had nothing refused. A chain with little
-// work shows only how much it was given, so the backlog of a stall would seem to be a flood.
-func (c *Control) recovers(chain *chain, now time.Time) bool {
-	return min(now.Sub(chain.stood).Abs(), now.Sub(c.stood).Abs()) < mostPatience && !chain.window.refusing(now)
+// leastRoom is what may wait for a chain however slow it seems. A chain with little work shows only how much it was given, so
+// a hiccup's backlog would seem to be a flood. That is largest if the chain or the log has just stood still.
+func (c *Control) leastRoom(chain *chain, now time.Time) int {
+	switch {
+	case chain.window.refusing(now):
+		return 0
+	case min(now.Sub(chain.stood).Abs(), now.Sub(c.stood).Abs()) < mostPatience:
+		return chain.window.first
+	}
+	return chain.window.first / 4
 }
 
 // join returns a blocked waiter.
