@@ -22,9 +22,11 @@ waits for a chain that it does not name, or the bundle can never run. The fault 
 
 We made the restarts overlap, with each executor down for 1.95 s, and ran four such networks on 8 cores. Of 3,000 submissions, 1, 2, 4 and 11 were refused before. With the first fix alone, none was.
 With that fix alone the whole workload still failed in 4 runs of 7 on three cores that had much other work. Those runs showed the other two causes. Before 64 legs could always wait, 1 run of 13 still had a bundle refused as `overloaded`.
+With all fixes, 22 of 22 passed, two at a time on those cores.
 
 **What still fails.** Once the log has flagged a chain, the rules abort each new bundle that names it. A bundle that holds up other calls is then refused, or ends as `overtaken` if a dead gateway may have ordered it.
 The same holds from the 26th slot on for a chain that gets more than about 600 legs a second from one gateway (computed). With three networks on those three cores, faults overlapped for seconds, and all three failed submissions.
+In one run of `faults-overtake`, whose chains stop for about 2 s, 221 to 328 of each client's bundles were still overtaken.
 
 ## A call passed an earlier one by way of an expired one
 
