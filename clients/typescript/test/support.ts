@@ -37,7 +37,7 @@ export async function startNetwork() {
     stdio: "inherit",
   });
   for (let tries = 1; ; tries++) {
-    const drawn = 10_000 + 100 * Math.floor(Math.random() * 100); // below the checker's ports
+    const drawn = 9_000 + 100 * Math.floor(Math.random() * 10); // below the ports of the Go tests and the checker
     const up = spawn(program, ["up", "--dir", dir, "--port", process.env.HARBORLINE_TEST_PORT ?? String(drawn)]);
     process.once("exit", () => up.kill("SIGINT")); // also if the tests crash
     const exited = once(up, "exit");
