@@ -103,3 +103,8 @@ although some are idle. I take that to be the kernel's placing of 40 workers on 
 | the chain waits a quarter as long for a guess | 36,000; 39,900; 42,100 |
 
 None is better, so none was kept. What is left is less processor time for each call outside the application, or executors on machines of their own.
+
+## One key, again
+
+Two further pairs on 32 cores gave 6,883 and 7,020 calls a second, in turn with 6,921 and 6,925 without guesses. On eight cores of a busy machine, six pairs gave 6,400 to 7,700 with guesses, and 5,900 to 8,800 without.
+So the 83% of one earlier pair may well have been the machine's doing.
