@@ -44,6 +44,8 @@ type Host interface {
 	Finalizing(b wire.Ballot, concerned []wire.ChainID) (durable func())
 	// Turned says that Coming may have changed.
 	Turned()
+	// SteppingIn says that this node is about to lead in place of one that may have been sent the newest reports.
+	SteppingIn()
 }
 
 // Pool is what waits for a block.
@@ -194,9 +196,7 @@ func (e *Engine) Coming() (wire.View, wire.NodeID, *ledger.State) {
 	if r := e.round(view); r.proposed != nil && r.proposed.state != nil {
 		view, tip = view+1, r.proposed.state
 	}
-	for e.pace.skips(e.pace.leaders.of(view), now) {
-		view++
-	}
+	view = e.pace.firstLed(view, now)
 	return view, e.committee.Nodes[e.pace.leaders.of(view)], tip
 }
 

@@ -9,10 +9,12 @@ import (
 // Whatever misses a block by a moment waits a whole interval, and a bundle has three chances to. So a leader gives
 // what is evidently on its way a little grace. The block keeps its time, and the next one is due as before.
 const (
-	// Both are sixteenths of the interval. The grace stays under the half by which a block may be late.
+	// The shares are sixteenths of the interval. The grace stays under the half by which a block may be late.
 	graceShare = 6
 	// reportShare is how long after a slot is final its reports take to reach the next leader.
 	reportShare = 7
+	// recallShare is how long they take once a leader that steps in has called for them.
+	recallShare = 4
 	// mostGraced keeps the grace under the third of minTimeout from which voters count a leader as late.
 	mostGraced = 32 * time.Millisecond
 	// A gateway is expected while the last steadySlots have had steadyBatches of it. One that missed a slot has two in the
@@ -23,7 +25,8 @@ const (
 type grace struct {
 	slot     wire.Slot // the last
 	finalAt  time.Time
-	gateways []supply // by index
+	calledAt time.Time // for the reports that a lost leader had
+	gateways []supply  // by index
 }
 
 // supply is how a gateway's batches have lately come.
@@ -79,7 +82,7 @@ func (p *pacemaker) graceOver(r *round, parent *candidate, due, now time.Time) b
 	case len(parent.block.Body.Batches)+len(parent.block.Body.Reports) == 0:
 		return true
 	case parent.state.Slot == p.grace.slot:
-		end = earliest(end, p.grace.finalAt.Add(reportShare*sixteenth))
+		end = earliest(end, latest(p.grace.finalAt.Add(reportShare*sixteenth), p.grace.calledAt.Add(recallShare*sixteenth)))
 	}
 	return p.reached(now, end)
 }

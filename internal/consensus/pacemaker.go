@@ -10,7 +10,7 @@ import (
 )
 
 // pacemaker makes every choice that only speed depends on: when a block is due (pace.go, grace.go, clock.go), who leads
-// (terms.go), how long a leader is waited for (leaders.go), and how far votes run ahead (depth.go). It has no way to the
+// (terms.go), how long a leader is waited for (leaders.go, punctual.go), and how far votes run ahead (depth.go). It has no way to the
 // engine, and signs nothing. Whatever it answers, the log stays safe, provided that depth is no less than in
 // this key's earlier life (join.go).
 type pacemaker struct {
@@ -36,6 +36,8 @@ type pacemaker struct {
 	lead    lead
 	behind  time.Duration // how far back a block must be dated for a quorum's clocks, by their last answers
 	grace   grace
+	// lateness is the most that a recent proposal came after it was due.
+	lateness time.Duration
 
 	measuredAt    time.Time // the distance between the sequencers
 	spoils        int       // views that were spoilt, since all terms last came round without one
@@ -67,6 +69,7 @@ func (p *pacemaker) enter(view wire.View) {
 // joined gives every member a fresh start when this node begins to sign.
 func (p *pacemaker) joined() {
 	p.entered = p.cfg.Now()
+	p.noteLateness(p.leaders.timeout())
 	for _, peer := range p.committee.Nodes {
 		p.leaders.heardFrom(peer.Index, p.view-1, p.entered)
 	}
@@ -108,6 +111,8 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 	case r.proposal == nil:
 		if p.reached(now, p.proposalDeadline(r, timeout)) {
 			reason, blamed = "timeout", true
+		} else if p.outOfPatience(r, now) {
+			reason = "late"
 		}
 	case r.check == checking || (notarize.own != nil && notarize.released.IsZero()):
 		// A busy processor or disk is no fault of the leader's, and would hold up the vote to nullify just as long.
@@ -142,6 +147,7 @@ func (p *pacemaker) notarized(r *round, now time.Time) {
 		return
 	}
 	late := max(r.proposedAt.Sub(r.due), 0)
+	p.noteLateness(late)
 	p.leaders.voting = now.Sub(latest(r.proposedAt, p.entered))
 	p.leaders.measured(p.leaders.voting + late)
 	p.adaptInterval(r.proposal)

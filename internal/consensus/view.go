@@ -147,6 +147,10 @@ func (e *Engine) watch(r *round, now time.Time) {
 	e.metrics.nullified.WithLabelValues(reason).Inc()
 	e.fetch.resentAt = now
 	e.cast(wire.Ballot{Kind: wire.Nullify, View: e.view})
+	if e.pace.passOver(r, now) {
+		e.pace.grace.calledAt = now
+		e.host.SteppingIn()
+	}
 }
 
 func (e *Engine) onHeldBack(m *wire.HeldBack) {

@@ -78,6 +78,11 @@ func (s *seat) receive(from wire.NodeID, m wire.Message) {
 		if isGateway && m.Provisional {
 			s.results.AskProvisional(from.Index)
 		}
+	case *wire.Hurry:
+		if from.Role == wire.RoleSequencer {
+			s.of.follower.DoubtRotation()
+			s.reporter.Redirect(from)
+		}
 	case *wire.FollowSpans:
 		if isGateway {
 			s.results.Follow(from.Index)

@@ -31,6 +31,9 @@ func (r *rotation) note(h *wire.BlockHeader, now time.Time) {
 	}
 }
 
+// DoubtRotation says that a view may have failed, which no slot shows yet.
+func (f *Follower) DoubtRotation() { f.rotation.skippedBy = f.rotation.view }
+
 // inTurn reports whether every sequencer has lately led in its turn, and the last slot is fresh.
 func (f *Follower) inTurn() bool {
 	r, size := &f.rotation, wire.View(f.cfg.Network.Sequencers().Size())

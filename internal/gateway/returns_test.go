@@ -19,12 +19,12 @@ type centre struct {
 	longest time.Duration // of the gaps between those
 }
 
-func newCentre(t *testing.T) *centre {
+func newCentre(t *testing.T, change ...func(*wire.Genesis)) *centre {
 	skipIfShort(t)
-	c := &centre{world: newWorld(t, shippedSlots, func(g *wire.Genesis) {
+	c := &centre{world: newWorld(t, append(change, shippedSlots, func(g *wire.Genesis) {
 		grow(&g.Sequencers, wire.RoleSequencer, 7)
 		grow(&g.Storage, wire.RoleStorage, 12)
-	})}
+	})...)}
 	c.WorkTime, c.sender, c.plain = 4*time.Millisecond, sim.Key(wire.NodeID{}), true
 	c.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
 		if _, ok := m.(*wire.History); ok { // which takes a real node a while to check
@@ -86,6 +86,28 @@ func TestLosingASequencerCostsOneTimeoutAndItsReturnNothing(t *testing.T) {
 				assert.Less(t, gap, 30*time.Millisecond, "the return of %d", id.Index)
 			}
 		})
+	}
+}
+
+func TestAtFullPaceALostLeaderCostsNoWholeTimeout(t *testing.T) {
+	c := newCentre(t, fullPace)
+	var proposed wire.View
+	c.Watch = func(_ *sim.Node, m wire.Message) {
+		if p, ok := m.(*wire.Proposal); ok {
+			proposed = p.Block.Header.View
+		}
+	}
+	for _, leader := range []wire.View{2, 5} {
+		for (proposed+2)%7 != leader {
+			c.load(5 * time.Millisecond)
+		}
+		wait, gap := c.cost(300*time.Millisecond, func() {
+			c.RunUntil(time.Second, func() bool { return (proposed+1)%7 == leader })
+			c.After(12*time.Millisecond, c.Node(c.Network.Sequencers().Nodes[leader]).Pause) // after its last vote
+		})
+		t.Log(wait, gap)
+		assert.Less(t, wait, 105*time.Millisecond)
+		assert.Less(t, gap, 48*time.Millisecond)
 	}
 }
 

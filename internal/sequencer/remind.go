@@ -6,6 +6,14 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// SteppingIn implements consensus.Host. An executor that is hurried sends its waiting shares to that sequencer.
+func (s *sequencer) SteppingIn() {
+	_, _, tip := s.engine.Coming()
+	for chain := range tip.Owing(tip.Slot) {
+		s.cfg.Send(&wire.Hurry{}, tip.Registry().Executors(chain).Nodes...)
+	}
+}
+
 // remind hurries the executors of each chain whose report is late, while it can still be in time. An idle executor
 // takes seconds to notice that its source has died or restarted, and the push that would tell it may be lost.
 func remind(cfg node.Config, head *ledger.State) {

@@ -44,15 +44,16 @@ type Reporter struct {
 	log   Log
 	pairs *sig.Pairs
 
-	admitted  wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
-	newest    wire.Slot // no report of this replica is later
-	sent      []sentShare
-	blocks    []block         // delivered with a slice, as far back as an admissible report may rest on them
-	usual     timing.Estimate // from sending to admission
-	failures  int             // resends since the last admission
-	wait      wait            // for the next resend
-	entrusted wire.Slot       // of the newest report whose share went straight to a leader
-	skipped   wire.View       // the views that made no slot, up to the last delivered
+	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
+	newest   wire.Slot // no report of this replica is later
+	sent     []sentShare
+	blocks   []block         // delivered with a slice, as far back as an admissible report may rest on them
+	usual    timing.Estimate // from sending to admission
+	failures int             // resends since the last admission
+	wait     wait            // for the next resend
+	holder   wire.NodeID     // the one sequencer that has the newest share, or zero once another has it too
+	direct   bool            // it was chosen as a leader, and not as the source
+	skipped  wire.View       // the views that made no slot, up to the last delivered
 
 	resends prometheus.Counter
 }
@@ -163,9 +164,8 @@ func (r *Reporter) sendNew(share sentShare) {
 		r.sendToAll(share)
 	default:
 		leader := r.log.Leader()
-		if r.send(share, leader); leader != r.log.Source() {
-			r.entrusted = share.Report.Slot
-		}
+		r.send(share, leader)
+		r.holder, r.direct = leader, leader != r.log.Source()
 		if second, needed := r.log.SecondLeader(); needed {
 			r.send(share, second)
 		}
@@ -234,14 +234,21 @@ func (r *Reporter) Delivered(p *wire.ProvenSlice) {
 	} else if r.admitted > before && len(r.sent) > 0 {
 		r.wait = r.waitFrom(r.sent[0].at, r.sent[0].head)
 	}
-	// A view has failed, and its leader has most likely taken the shares with it. The source is alive, and relays them.
-	if skipped := p.Header.View - wire.View(p.Header.Slot); skipped != r.skipped {
-		if r.entrusted > r.admitted {
-			for _, share := range r.sent {
-				r.send(share, r.log.Source())
-			}
-		}
-		r.skipped, r.entrusted = skipped, 0
+	// A leader whose view has failed, or a source that was left, has most likely taken the shares with it. The source is alive, and relays them.
+	if skipped := p.Header.View - wire.View(p.Header.Slot); skipped != r.skipped || !r.direct {
+		r.skipped = skipped
+		r.Redirect(r.log.Source())
+	}
+}
+
+// Redirect gives the waiting shares to a sequencer that is alive, at most once for each new share.
+func (r *Reporter) Redirect(to wire.NodeID) {
+	if r.holder.Role != wire.RoleSequencer || r.holder == to {
+		return
+	}
+	r.holder = wire.NodeID{}
+	for _, share := range r.sent {
+		r.send(share, to)
 	}
 }
 
