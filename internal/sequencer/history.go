@@ -137,7 +137,7 @@ func slotsAfter(state *ledger.State, slots []wire.FinalBlock) []wire.FinalBlock 
 func (h *history) verify(from wire.NodeID, slots []wire.FinalBlock, proven func()) {
 	var forged bool
 	h.verifying[from.Index] = true
-	h.cfg.Work(func() {
+	h.cfg.LongWork(func() {
 		forged = slices.ContainsFunc(slots, func(f wire.FinalBlock) bool { return f.Verify(h.cfg.Network) != nil })
 	}, func() {
 		if h.verifying[from.Index] = false; forged {

@@ -336,7 +336,7 @@ func (s *store) startReads(q *queue) {
 		r := q.reads[q.running]
 		var p *page
 		var err error
-		s.cfg.Work(func() { p, err = s.file.read(q.from, r.number) }, func() { s.finishRead(q, r, p, err) })
+		s.cfg.LongWork(func() { p, err = s.file.read(q.from, r.number) }, func() { s.finishRead(q, r, p, err) })
 	}
 }
 
