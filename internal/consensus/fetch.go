@@ -110,7 +110,7 @@ func (e *Engine) askViews(from wire.View, peers ...wire.NodeID) {
 
 func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
 	if ask.Joining {
-		e.nonces[from.Index] = ask.Nonce
+		e.nonces[from.Index], e.pace.leaders.members[from.Index].joining = ask.Nonce, e.cfg.Now()
 	}
 	if ask.View > e.view {
 		e.askSoon(from)

@@ -22,6 +22,8 @@ const (
 	// A leader that votes, yet proposes late or not at all, is skipped for a time that doubles with each relapse.
 	minPenalty = 500 * time.Millisecond
 	maxPenalty = 16 * time.Second
+	// After longAway a member's links may have been given up. They come back one by one, within minPenalty.
+	longAway = time.Second
 )
 
 // leaders judges how long to wait for a leader, and whom not to wait for. Only speed depends on it.
@@ -34,12 +36,14 @@ type leaders struct {
 	reach    time.Duration // the round trip to a quorum
 	timeouts int           // since the last finalization
 	backoff  int           // doublings of the timeout
+	wasAway  time.Time     // when this node last seemed to be the one that returns
 }
 
 type standing struct {
 	heard   wire.View // the highest that it voted in
 	heardAt time.Time
 	spokeAt time.Time // its last vote, in any view
+	joining time.Time // when it last said that it has just started, and so has dialled its links itself
 	wasLate bool
 	penalty time.Duration
 	until   time.Time
@@ -66,6 +70,26 @@ func (l *leaders) measured(length time.Duration) {
 func (l *leaders) heardFrom(member uint8, view wire.View, now time.Time) {
 	if m := &l.members[member]; view > m.heard {
 		m.heard, m.heardAt = view, now
+	}
+}
+
+// noteReturn takes a vote before heardFrom does. A member that was long away is skipped a little longer, since it would lead without
+// some voters, batches and reports.
+func (l *leaders) noteReturn(member uint8, view wire.View, now time.Time) {
+	away := func(i uint8) bool { return l.silent(i, view, now) && now.Sub(l.members[i].heardAt) > longAway }
+	if !away(member) || now.Sub(l.members[member].joining) < longAway {
+		return
+	}
+	count := 0
+	for i := range uint8(len(l.members)) {
+		if away(i) {
+			count++
+		}
+	}
+	if m := &l.members[member]; count > l.faults {
+		l.wasAway = now
+	} else if now.Sub(l.wasAway) > longAway {
+		m.penalty, m.until = max(m.penalty, minPenalty), latest(m.until, now.Add(minPenalty))
 	}
 }
 

@@ -83,6 +83,9 @@ func (p *pacemaker) replaced(member int) {
 func (p *pacemaker) heard(member uint8, b wire.Ballot) {
 	if b.View+viewsAhead >= p.view { // an older vote comes from a member that has just woken, and is far behind
 		now := p.cfg.Now()
+		if !p.wide() { // far apart, the lead does not come to it that soon
+			p.leaders.noteReturn(member, p.view, now)
+		}
 		p.leaders.heardFrom(member, b.View, now)
 		p.leaders.members[member].spokeAt = now
 	}

@@ -91,24 +91,39 @@ func TestLosingASequencerCostsOneTimeoutAndItsReturnNothing(t *testing.T) {
 
 func TestAtFullPaceALostLeaderCostsNoWholeTimeout(t *testing.T) {
 	c := newCentre(t, fullPace)
-	var proposed wire.View
-	c.Watch = func(_ *sim.Node, m wire.Message) {
-		if p, ok := m.(*wire.Proposal); ok {
-			proposed = p.Block.Header.View
-		}
-	}
 	for _, leader := range []wire.View{2, 5} {
-		for (proposed+2)%7 != leader {
-			c.load(5 * time.Millisecond)
-		}
-		wait, gap := c.cost(300*time.Millisecond, func() {
-			c.RunUntil(time.Second, func() bool { return (proposed+1)%7 == leader })
-			c.After(12*time.Millisecond, c.Node(c.Network.Sequencers().Nodes[leader]).Pause) // after its last vote
+		wait, gap := c.cost(400*time.Millisecond, func() {
+			c.Watch = func(_ *sim.Node, m wire.Message) {
+				if p, ok := m.(*wire.Proposal); ok && (p.Block.Header.View+1)%7 == leader {
+					c.After(12*time.Millisecond, c.Node(c.Network.Sequencers().Nodes[leader]).Pause) // after its last vote
+					c.Watch = nil
+				}
+			}
 		})
-		t.Log(wait, gap)
 		assert.Less(t, wait, 105*time.Millisecond)
 		assert.Less(t, gap, 48*time.Millisecond)
 	}
+}
+
+func TestASequencerThatReturnsLeadsOnlyOnceItsLinksCanBeBack(t *testing.T) {
+	c := newCentre(t, fullPace)
+	n, led := c.Node(c.Network.Sequencers().Nodes[3]), 0
+	n.Isolated = true
+	c.load(1200 * time.Millisecond)
+	wait, _ := c.cost(400*time.Millisecond, func() {
+		linkedAt := c.Elapsed() + 300*time.Millisecond
+		n.Isolated, c.Filter = false, func(from, to *sim.Node, m wire.Message) wire.Message {
+			if p, ok := m.(*wire.ProvenSlice); ok && p.Header.View%7 == 3 {
+				led++
+			}
+			if to == n && from.ID.Role != wire.RoleSequencer && c.Elapsed() < linkedAt {
+				return nil
+			}
+			return m
+		}
+	})
+	require.Less(t, wait, 80*time.Millisecond)
+	require.Positive(t, led)
 }
 
 func TestNoStandbyIsCalledWhileTheLogStandsStill(t *testing.T) {
