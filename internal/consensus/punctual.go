@@ -19,7 +19,7 @@ const (
 
 // noteLateness takes how long after it was due a proposal came.
 func (p *pacemaker) noteLateness(late time.Duration) {
-	p.lateness = max(min(late, 2*minTimeout), p.lateness-p.lateness/latenessViews)
+	p.lateness = max(min(late, p.leaders.timeout()), p.lateness-p.lateness/latenessViews)
 }
 
 // patience is how long the current view's leader is waited for, if that is less than the timeout.
