@@ -16,7 +16,8 @@
 | before | 124, 131, 149 | 96, 107, 114 | 15.4, 14.9, 15.0 | 25, 3, 7 |
 | after | 90, 100, 94 | 85, 89, 87 | 14.7, 15.1, 14.7 | 2, 6, 2 |
 
-In those runs a restarted sequencer waited 0.5 s too. It no longer does, since it dials its links itself.
+In those runs a restarted sequencer waited 0.5 s too. It no longer does, since it dials its links itself. Three more runs then had 142, 176 and 93 ms, while the host kept cores waiting for 43, 32 and 3 s.
+In the first two the worst window had the return, and the seconds before it were slow too. With two sequencers away, each slot waits for the slowest of the other five.
 
 **Each change alone.** With only the first two, the worst window was 143 and 145 ms, and it was the return's. A third run met a busy host, and had 409. In the simulator those two take the slowest bundle from 162 ms to 92,
 and the last takes it from 85 to 74. The third was not timed alone.
@@ -26,4 +27,5 @@ so it is not blamed for that. It gets the whole timeout at its next turn, or a l
 
 **Not built.** Skipping a leader as soon as its connection closes helps only when it was killed, and its followers would still wait 30 ms. Sending each report to two leaders costs as much while nothing fails.
 
-**Storage.** `storage-loss.toml` had 186 ms on a busy host. On a calm one its worst window was 95 ms in one run, so we changed nothing for it.
+**Storage.** `storage-loss.toml` had worst windows of 95 and 77 ms on a calm host, and no fault stood out in the one of those that was traced. It had 233 and 1,232 ms while the host kept cores waiting for 108 and 217 s.
+We changed nothing for it.
