@@ -133,11 +133,12 @@ func (c *chain) sheds(now time.Time) bool {
 	return c.stuck || c.slowed || (c.lagged && c.window.refusing(now))
 }
 
-// hastens reports whether what holds up work for other chains goes into the log, past the window of a chain that sheds. It would
+// hastens reports whether what holds up work for other chains goes into the log, past the window of a chain that has slowed or lately stood still. It would
 // otherwise be refused, and could not be sent again, since its senders' later calls pass it. So a short stop costs only time.
 // All that is staked waits for the deadline if the chain stays away, so that is no more than an unknown chain gets.
 func (c *chain) hastens() bool {
-	return (c.stuck || c.slowed) && !c.flagged && !c.window.refusing(c.window.adjusted) && c.staked < c.window.first
+	now := c.window.adjusted
+	return (c.slowed || now.Sub(c.stood) < calmAfter) && !c.flagged && !c.window.refusing(now) && c.staked < c.window.first
 }
 
 // refusal is that of a caller whose wait would be too long.
