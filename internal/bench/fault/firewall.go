@@ -123,13 +123,20 @@ func (f *firewall) sweep() error {
 
 // probe confirms that a connection to the node hangs, and also one from its address to another node.
 func (f *firewall) probe(ctx context.Context, node *localnet.Node) error {
-	hangs := func(from string, to *localnet.Node) error {
+	dial := func(from string, to *localnet.Node) error {
 		dialer := net.Dialer{Timeout: probeTimeout, LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
 		conn, err := dialer.DialContext(ctx, "tcp", to.Settings.Listen)
 		if err == nil {
 			return errors.Join(fmt.Errorf("a connection from %s to %s still gets through", from, to.Name), conn.Close())
 		}
 		return nil
+	}
+	hangs := func(from string, to *localnet.Node) error {
+		if dial(from, to) == nil {
+			return nil
+		}
+		// A node that is starting may have begun to listen only after the last sweep.
+		return errors.Join(f.change(nil, 0), dial(from, to))
 	}
 	other := slices.IndexFunc(f.nodes, func(other *localnet.Node) bool { return other != node && other.PID() != 0 })
 	if other < 0 {
