@@ -32,7 +32,7 @@ export class Session {
   readonly saved: { id: string; chain: string; place: Place }[] = [];
   /** The newest slot that a gateway has named. */
   slot = 0;
-  /** When the newest submission that is known to have committed was first sent. */
+  /** When the newest submission that is known to have committed was signed. A resend shows no progress. */
   lastCommitted = 0;
   /** A chain whose executors have all been replaced. */
   succeeded: string | undefined;

@@ -168,6 +168,7 @@ export class Users {
     const memo = random.chance(0.005)
       ? new Uint8Array(random.between(1, 200_000)).fill(random.between(0, 255))
       : undefined;
+    const signed = now();
     const { id, bytes } = this.#sign(draft, lifeMs, stale ? { stale } : {}, memo);
 
     if (random.chance(0.01)) {
@@ -179,7 +180,7 @@ export class Users {
     }
     const copies = random.chance(0.1) ? session.gateways : [random.skewed(session.gateways)];
     const chain = random.pick(draft.legs).chain;
-    await Promise.all(copies.map((gateway) => this.#pursue(id, chain, bytes, gateway, random)));
+    await Promise.all(copies.map((gateway) => this.#pursue(id, chain, bytes, gateway, random, { signed })));
     if (random.chance(0.05)) {
       await sleep(random.between(0, 5000));
       await this.#pursue(id, chain, bytes, random.pick(session.gateways), random);
@@ -205,10 +206,9 @@ export class Users {
     bytes: Buffer,
     gateway: Gateway,
     random: Random,
-    { loyal = false, mayBeOrdered = false } = {},
+    { loyal = false, mayBeOrdered = false, signed = 0 } = {},
   ): Promise<string | undefined> {
     const { session } = this;
-    const first = now();
     for (let tries = 1; this.#state !== "ended"; tries++, gateway = loyal ? gateway : random.pick(session.gateways)) {
       const { stages, error } = await this.#attempt(
         id,
@@ -222,7 +222,7 @@ export class Users {
       const saved = placed[0];
       const last = stages.at(-1);
       if (last?.outcomes[0]?.cause === "committed") {
-        session.lastCommitted = Math.max(session.lastCommitted, first);
+        session.lastCommitted = Math.max(session.lastCommitted, signed);
         // A read straight after an outcome is the hardest case for freshness.
         if (random.chance(0.1)) await session.read([{ chain, name: "balance", args: { account: "0".repeat(64) } }]);
       }
