@@ -53,6 +53,7 @@ func TestACallThatIsGivenUpTakesItsConnectionWithIt(t *testing.T) {
 		if peers <- r.RemoteAddr; ctx.Err() == nil {
 			giveUp(errStuck)
 			<-r.Context().Done()
+			panic(http.ErrAbortHandler) // an answer could still reach a client that is closing
 		}
 		_, _ = io.WriteString(w, "x")
 	}))
