@@ -99,3 +99,8 @@ Each row is one run, in this order, and passed every check.
 - **The interval stayed at 16 ms** where I looked, but only 40 slots came in a second. A sequencer's loop still took 13 ms for each, and one sequencer's views were skipped.
 - **The generators are late because their hosts take their time.** In the last run one lost half of it while it needed over half. So the p99 on such a fleet says more of its hosts than of the code, and the median is the better guide.
 - **The median is about 210 ms,** where the earlier fleets gave 282 to 308 and da203992 had 294. Those were other hosts, and da203992 did not run on these.
+
+## The last runs
+
+**The question.** How does the final code stand to da203992 on the same machines, with shared executors and without, and at 2 KB? What is the worst 5 s when five machines are lost early in the load?
+Does all saved data outlast a power cut, now that emptied and restarted nodes catch up differently? One machine cannot carry this rate, and the fleet is again that of the target.
