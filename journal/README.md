@@ -26,6 +26,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Catching up over a slow link](catching-up.md)
 - [A sequencer that votes before it has the past](leaping.md)
 - [Giving up old slots that no sequencer has](lost-slots.md)
+- [Taking back lost slots, and other tests on real processes](bugs/lost-slots-taken-back.md)
 - [What a node's return costs](returns.md)
 
 ## Storage

@@ -30,7 +30,7 @@ type Settings struct {
 	BatchSlots uint8 `toml:"batch_slots,omitempty" comment:"A busy gateway seals a batch once in so many slots."`
 	// ConfirmedTime is for sequencers.
 	ConfirmedTime *time.Time `toml:"confirmed_time,omitempty" comment:"Slots may be dated so, whatever storage's clocks read."`
-	// LostSlots is for sequencers and storage nodes.
+	// LostSlots is for sequencers, storage nodes and executors.
 	LostSlots [][]int64 `toml:"lost_slots,omitempty" comment:"The first and last of old slots that no sequencer has."`
 
 	// Archive is for sequencers, storage nodes and executors.

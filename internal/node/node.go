@@ -188,7 +188,7 @@ type Config struct {
 	BatchSlots uint8
 	// ConfirmedTime, unless it is zero, has come by the word of a sequencer's operator.
 	ConfirmedTime wire.Time
-	// LostSlots are whole pages of the log that no sequencer has, by the word of a sequencer's or a storage node's operator.
+	// LostSlots are whole pages of the log that no sequencer has, by the word of the node's operator.
 	LostSlots spans.Set[wire.Slot]
 
 	Log     *slog.Logger

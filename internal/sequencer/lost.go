@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
@@ -16,6 +17,10 @@ import (
 
 // missingTicks is how long a page is looked for before the log names it.
 const missingTicks = 10
+
+// passedMark is a file that says that pages have left the gap without a copy. Each start then looks for those that are no
+// longer given up, and is not ready before it has them.
+const passedMark = "passed-lost-slots"
 
 // pastLost returns the first page from this one on that is not given up.
 func (f *pageFile) pastLost(number pageNumber) pageNumber {
@@ -39,6 +44,9 @@ func (f *pageFile) beforeLost(from, to pageNumber) pageNumber {
 func (f *pageFile) passOverLost(g gap) error {
 	if g.checked > 0 { // no page will follow the last of those, so a peer has to supply it
 		return f.gap.change(func(now *gap) { now.checked -= min(now.checked, 1) })
+	}
+	if err := disklog.WriteFile(f.gap.cfg.FS, f.gap.cfg.FS.PathJoin(f.gap.cfg.Dir, passedMark), nil); err != nil {
+		return err
 	}
 	until := min(f.pastLost(g.from), g.to, g.from+scrubEntries)
 	// Their entries are hints, which must not be believed once they are outside the gap.

@@ -131,3 +131,17 @@ func TestASequencerGivesUpNoSlotThatIsYetToCome(t *testing.T) {
 	c.await(3*time.Second, "it to stop", func() bool { return !victim.Up() })
 	require.ErrorContains(t, victim.Err, "lost_slots")
 }
+
+func TestASequencerIsUnreadyUntilItHasTheSlotsThatAreNoLongerGivenUp(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	victim.LostSlots = spans.Set[wire.Slot]{{After: 64, Until: 4 * 64}}
+	c.empty(victim)
+	c.awaitReady()
+	victim.LostSlots = nil
+	c.restart(victim)
+	c.awaitReady()
+	require.EqualValues(t, 3, c.metric(victim, "repaired_pages_total"))
+	c.requireWholeAlone(victim)
+}

@@ -45,6 +45,9 @@ func newScrubber(cfg node.Config, store *store, repairer *repairer, room *disklo
 			next = segment + 1
 		}
 	}
+	if passed, err := hasMark(cfg, passedMark); passed || err != nil { // any pass checks the entries that lead nowhere
+		s.suspects, s.doubts = append(s.suspects, disklog.Stretch{}), true
+	}
 	return s
 }
 

@@ -233,11 +233,8 @@ func TestANewEraKeepsWhatItCanOfAPageWhoseLastSlotsAreLost(t *testing.T) {
 	r.requireHoldsAll(0)
 }
 
-func TestAnEmptiedNodeGetsReadyWithoutTheSlotsThatItsOperatorGivesUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	r.load(10 * time.Second)
-	lost := slots{After: 64, Until: 128}
+// withhold keeps some slots from all nodes.
+func (r *rig) withhold(lost slots) {
 	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
 		p, _ := m.(*wire.ProvenSlice)
 		if found, ok := m.(*wire.FoundSlice); ok {
@@ -248,16 +245,35 @@ func TestAnEmptiedNodeGetsReadyWithoutTheSlotsThatItsOperatorGivesUp(t *testing.
 		}
 		return m
 	}
+}
+
+func TestAnEmptiedNodeGetsReadyWithoutTheSlotsThatItsOperatorGivesUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(10 * time.Second)
+	lost := slots{After: 64, Until: 128}
+	r.withhold(lost)
 	r.Run(2 * flushEvery)
 	r.nodes[1].Kill()
 	r.failReads(1, r.segmentFiles(1)[0])
 	require.NoError(t, r.nodes[1].Start())
 	r.empty(0)
 	require.False(t, r.RunUntil(2*flushEvery, func() bool { return r.core(0).Ready() || r.core(1).Ready() }))
+	all := slices.Clone(r.sent)
 	r.sent = slices.DeleteFunc(r.sent, func(b *sent) bool { return lost.Has(b.slot) })
 	for i, stop := range []func(){r.nodes[0].Crash, r.nodes[1].Crash, r.nodes[2].Wipe} {
 		stop()
 		r.nodes[i].LostSlots = []slots{lost}
+		require.NoError(t, r.nodes[i].Start())
+		r.awaitReady(5*time.Second, i)
+		r.requireHoldsAll(i)
+	}
+
+	r.Filter, r.sent = nil, all // the slots turn up again
+	r.Run(2 * flushEvery)
+	for _, i := range []int{0, 2} {
+		r.nodes[i].Crash()
+		r.nodes[i].LostSlots = nil
 		require.NoError(t, r.nodes[i].Start())
 		r.awaitReady(5*time.Second, i)
 		r.requireHoldsAll(i)
@@ -268,4 +284,20 @@ func TestAnEmptiedNodeGetsReadyWithoutTheSlotsThatItsOperatorGivesUp(t *testing.
 	require.NoError(t, r.nodes[0].Start())
 	r.Run(time.Second)
 	require.ErrorContains(t, r.nodes[0].Err, "lost_slots")
+}
+
+func TestNoPageClaimsToListTheBatchesOfLostSlots(t *testing.T) {
+	r, all := newOldRig(t)
+	r.nodes[0].Wipe()
+	clear(all[0].Files)
+	r.nodes[0].LostSlots = []slots{{After: 192, Until: 256}}
+	r.withhold(r.nodes[0].LostSlots[0])
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(30*time.Second, 0)
+	r.age(6 * time.Second)
+	require.Positive(t, r.metric(0, "adopted_pages_total"))
+	r.nodes[0].LostSlots, r.Filter = nil, nil
+	r.empty(0)
+	r.awaitReady(30*time.Second, 0)
+	r.requireHoldsAll(0)
 }

@@ -50,6 +50,9 @@ func (n *Node) foldIfDue() {
 		return
 	}
 	f := &fold{checkpoint: k.checkpoint, onDisk: onDisk, open: onDisk, until: k.complete}
+	for _, lost := range n.cfg.LostSlots { // a page would claim to list all their batches
+		f.checkpoint.Paged = f.checkpoint.Paged.With(lost)
+	}
 	f.settled = k.complete == k.checkpoint.Head && !k.checkpoint.reindexing() && n.oldReceiptsExpired()
 	b.busy = true
 	n.readIndex(func(x *index) error {

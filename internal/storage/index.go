@@ -20,6 +20,7 @@ const indexVersion = 4
 const (
 	batchKeys     = 'b' // root: location
 	checkpointKey = 'c'
+	givenUpKey    = 'g' // the lost slots of the last start
 	lostKeys      = 'l' // slot, root: the header, if it is known
 	missedKeys    = 'm' // the same
 	pageKeys      = 'p' // last slot: pageRef
@@ -192,6 +193,9 @@ func openIndex(cfg node.Config, log *disklog.Log, first checkpoint) (*index, err
 		err = errNewerIndex
 	default:
 		err = ofIndex(codec.Decode(value, &x.checkpoint))
+	}
+	if err == nil {
+		err = x.reopenGivenUp(cfg.LostSlots)
 	}
 	if err != nil {
 		_ = store.Close() // the first error is the cause

@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -33,6 +35,20 @@ func givenUpFor(cfg node.Config) func(debt) bool {
 	return func(d debt) bool {
 		return cfg.Network.GivenUp(d.slot, group, d.root) != 0 || (d.header == nil && cfg.LostSlots.Has(d.slot))
 	}
+}
+
+// reopenGivenUp makes a gap of the slots that are no longer given up, since the node may have passed over their batches.
+func (x *index) reopenGivenUp(lost spans.Set[wire.Slot]) error {
+	var before spans.Set[wire.Slot]
+	if _, err := x.get([]byte{givenUpKey}, &before); err != nil || slices.Equal(before, lost) {
+		return err
+	}
+	u := x.begin()
+	for _, found := range before.Without(lost...) {
+		u.addGap(spans.Of(found.After, min(found.Until, u.checkpoint.Head)))
+	}
+	u.writes.Set([]byte{givenUpKey}, codec.Encode(&lost))
+	return errors.Join(u.commit(), x.flush())
 }
 
 // nextWriteOff returns where a round should go on with the pass, or nil.

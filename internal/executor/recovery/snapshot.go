@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -156,7 +157,7 @@ func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 // leaves its replica as far behind as it has taken, so one that is not twice as far behind runs the log. Otherwise a busy chain's
 // replica would follow each snapshot with another, for the slots that passed meanwhile.
 func (t *transfer) quicker(m *wire.Snapshot) bool {
-	if t.needed > t.chain.Ran() && m.Slot >= t.needed {
+	if ran := t.chain.Ran(); (t.needed > ran && m.Slot >= t.needed) || t.cfg.LostSlots.Overlaps(spans.Of(ran, m.Slot)) {
 		return true
 	}
 	cost := float64(m.LoadEffort)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -25,4 +26,12 @@ func TestASnapshotIsNotFollowedByAnotherForTheSlotsThatPassedMeanwhile(t *testin
 	}
 	require.False(t, quicker(took+10*time.Second))
 	require.True(t, quicker(3*took))
+}
+
+func TestASnapshotPastLostSlotsIsTakenThoughItSavesNoEffort(t *testing.T) {
+	next, offer := transfer{chain: lagging{lag: time.Minute}}, &wire.Snapshot{Slot: 200}
+	require.False(t, next.quicker(offer))
+	next.cfg.LostSlots = spans.Set[wire.Slot]{{After: 64, Until: 128}}
+	require.True(t, next.quicker(offer))
+	require.False(t, next.quicker(&wire.Snapshot{Slot: 64}))
 }
