@@ -203,11 +203,11 @@ func TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-// The key comes free in slot 201, and the leg's report then takes five slots.
-func TestALongWaitLeavesItsReportTimeThoughThePatienceIsShort(t *testing.T) {
+// endsOfLongWaits has a key come free in slot 201, after waits of many lengths. The leg's report then takes some slots.
+func endsOfLongWaits(t *testing.T, patience wire.Slot, reportSlots int) map[wire.Cause]int {
 	causes := map[wire.Cause]int{}
 	for waits := 95; waits <= 120; waits++ {
-		s := newStory(t, limit(resolve.LegsPerGroup, 1), func(c *resolve.Config) { c.Params.Patience = 2 })
+		s := newStory(t, limit(resolve.LegsPerGroup, 1), func(c *resolve.Config) { c.Params.Patience = patience })
 		s.cutOff = 2
 		s.bundle(1, 2, set(0, 1))
 		s.run(200 - waits)
@@ -215,7 +215,7 @@ func TestALongWaitLeavesItsReportTimeThoughThePatienceIsShort(t *testing.T) {
 		s.run(waits + 1)
 		slow := s.mail
 		s.mail = nil
-		s.run(4)
+		s.run(reportSlots - 1)
 		s.mail = append(s.mail, slow...)
 		s.run(200)
 		for _, f := range s.chains[1].history {
@@ -224,5 +224,18 @@ func TestALongWaitLeavesItsReportTimeThoughThePatienceIsShort(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, map[wire.Cause]int{wire.Committed: 6, wire.Conflict: 20}, causes)
+	return causes
+}
+
+func TestALongWaitLeavesItsReportTimeThoughThePatienceIsShort(t *testing.T) {
+	require.Equal(t, map[wire.Cause]int{wire.Committed: 6, wire.Conflict: 20}, endsOfLongWaits(t, 2, 5))
+}
+
+func TestALongWaitLeavesASlowReportTimeToo(t *testing.T) {
+	usual := wire.DefaultParams()
+	var broken error
+	if causes := endsOfLongWaits(t, usual.Patience, int(usual.ReportAge/3)); causes[wire.TimedOut] > 0 {
+		broken = errors.New("a bundle timed out, though all its chains were up and reported in time")
+	}
+	knownbug.Shows(t, broken)
 }
