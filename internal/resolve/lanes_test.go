@@ -1,11 +1,13 @@
 package resolve_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -140,6 +142,22 @@ func TestAMarkOutlastsTheCallsThatItOvertakes(t *testing.T) {
 			s.expect(earlier, wire.Overtaken, c.earlier)
 		})
 	}
+}
+
+// By the client's clock the earlier call lives for a minute, so it gives the later one no lasting number.
+func TestAMarkOutlastsTheCallsThatItOvertakesThoughTheLogIsBehind(t *testing.T) {
+	const behind = 20 * slotsPerSecond
+	const soon, usual = behind + 2*slotsPerSecond, behind + 60*slotsPerSecond
+	s := newStory(t)
+	s.tx(1).numbered(2).expiringIn(soon)
+	s.run(usual - 1)
+	earlier := s.tx(1).numbered(1).expiringIn(usual)
+	s.run(1)
+	var broken error
+	if s.endings([]*submission{earlier})["committed"] > 0 {
+		broken = errors.New("a call ran after one that its sender had sent later")
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestMarksAreForgotten(t *testing.T) {
