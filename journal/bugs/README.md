@@ -37,6 +37,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying chain pushed other chains' outcomes off an account's pages](chain-crowds-others-off-an-accounts-pages.md)
 - [The checker failed sound runs](checker-behind-the-manual.md)
 - [The checker blamed a bundle that had committed before its chain was killed](checker-takes-a-stale-slot.md)
+- [Checks failed by chance](checks-failed-by-chance.md)
 - [The clients reordered one sender's calls](clients-reorder-a-sender.md)
 - [The client libraries signed other values than they were given](clients-sign-other-values.md)
 - [An executor whose clock was set back at its start served no final reads](clock-set-back-at-start.md)
