@@ -211,3 +211,27 @@ We first had a node with a lost disk abstain for ten views also after the fallba
 timed out in a row while the timeout doubled: 19 of 200 schedules made no progress in 5 s. Now only a join by nonce
 abstains, and the first timeout ends it. A vote that was cast ahead and came back from a peer stalled views in the same
 way (2 of 200), until such views were given up at once.
+
+## The figures of release 450da15
+
+Round trips between regions were 80 ms, and packets had 1,500 bytes. Sequencers were spread as 2, 2, 2 and 1, on virtual machines
+of 4 cores. Each region had 3 storage machines of 3 cores, 3 executor machines of 5, 2 gateways of 8 and a generator. A chain's
+replicas were in three regions. The tunnel between the machines adds 2 to 4 ms to each hop at peak.
+
+Each figure is one run from an idle network. The first three rows are `peak.toml` whole, but cut to 20 s for release 0.1.0. The
+others have its traffic for 10 to 15 s, with 200,000 users. Every valid bundle committed unless a cell says otherwise. The 29% and the
+565 are from an earlier set of such machines. [The last runs](#the-last-runs) has all runs, also those on machines whose hosts were overloaded, which were much slower.
+
+| p99, in ms | release 0.1.0 | 450da15 | target | goal |
+|---|---|---|---|---|
+| bundles | 731 | 496, 508, 488 | 520 | 450 |
+| those on the hot chain | 829 | 513, 531, 502 | 530 | 450 |
+| transactions | 515 | 362, 376, 360 | 400 | 300 |
+| bundles at 3,000 a second, with 0.1% of packets lost | 29% fail | 495, 487, 477 | 600 | |
+| at peak, with 0.1% lost | | 565 | | 600 |
+| at 3,000 a second, with 1% lost | 75% fail | 548, 775, 630 | 1,200 | 800 |
+| their worst 5 s at peak, while a region with 2 sequencers is cut off and its clients move to others | 1,432 | 883, 1,203, 858 | 900 | 700 |
+
+The median bundle at peak takes about 355 ms, and the median transaction 250. Five leaders that were killed in one run at peak
+aborted no valid bundle. When a region is lost, its clients and the other gateways turn to idle connections, which take some
+round trips to reach their rate. That made one of three runs miss the target.

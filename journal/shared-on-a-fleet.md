@@ -104,3 +104,23 @@ Each row is one run, in this order, and passed every check.
 
 **The question.** How does the final code stand to da203992 on the same machines, with shared executors and without, and at 2 KB? What is the worst 5 s when five machines are lost early in the load?
 Does all saved data outlast a power cut, now that emptied and restarted nodes catch up differently? One machine cannot carry this rate, and the fleet is again that of the target.
+
+The code was that of "Never answer the call that a test of buckets gives up". I set all clocks by the first machine's, from which they had differed by up to 64 ms. In the first run, the only one
+in which I looked, hosts took 10 to 47% of the time of 31 of the network's 67 machines. Each row is one run, in this order, and passed every check.
+
+| bundles: median; p99, ms | committed | final | batching | storing | ordering | running | resolving | client |
+|---|---|---|---|---|---|---|---|---|
+| shared; the fleet's first load | all | 245; 668 | 14; 53 | 14; 67 | 50; 218 | 47; 270 | 88; 406 | 6; 82 |
+| da203992 | 96.0% | 319; none | 26; 69 | 18; 85 | 45; 135 | 49; 912 | 120; 1,646 | 12; 1,375 |
+| shared | all | 192; 422 | 11; 43 | 10; 48 | 41; 126 | 33; 168 | 70; 192 | 7; 71 |
+| a process for each executor | all | 292; 919 | 16; 57 | 15; 48 | 54; 184 | 50; 430 | 113; 514 | 8; 95 |
+| shared, at 2 KB | 99.98% | 248; 1,324 | 14; 118 | 20; 205 | 55; 511 | 46; 551 | 90; 711 | 8; 184 |
+| shared | 99.998% | 225; 1,264 | 12; 56 | 12; 58 | 42; 512 | 48; 489 | 86; 783 | 8; 150 |
+| shared, 30 s; five machines cut off from 11.5 s on | all | 167; 440 | 10; 34 | 10; 24 | 35; 118 | 28; 152 | 61; 180 | 5; 42 |
+
+- **The targets of 350 and 500 ms are missed.** The two runs over a second had their worst seconds just after the ramp, from 6 to 13 s, when the log once stood for 0.3 to 0.4 s. I did not find out whether the hosts or the code caused that.
+- **Losing five machines cost nothing that I could see.** The worst 5 s had a p99 of 543, and the slowest bundles came before the fault. After it no bundle took over 470 ms.
+
+**The power cut.** From 12 s into a load of 30 s, the storage machines, sequencers, executors and gateways lost their power in turn, within 3 s. All were started 1.6 s after the last. The log stood for 5.1 s.
+All 4,062,906 submissions that were reported saved were read back, and no promise broke. **But the full rate did not return in the 13 s that were left.** 1.3 million submissions were refused as `chain_lagging`,
+16,308 aborted as `timeout` and 4,550 as `overtaken`. My guess is that executors replay from their last checkpoints while the full load goes on. I did not trace it.
