@@ -186,6 +186,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Caveats that were bugs](caveats.md)
 - [The checks that had been loosened](loosened-checks.md)
 - [The last check of version 3](last-check.md)
+- [The last sweep of version 4](last-sweep-of-version-4.md)
 - [The last check of version 4](last-check-of-version-4.md)
 - [Four small wrong answers](small-wrong-answers.md)
 - [Leads about the gateway and the clients, and what came of them](gateway-leads.md)

@@ -17,7 +17,7 @@ against the manual, by somebody who wrote none of them. A check follows the manu
 | the checker's model of an upgraded exchange, 5d0163c | went with [its fault](bugs/upgraded-market-closes-out.md) |
 | isolation's bystanders, 4852c05 | it hid [a fault](bugs/decoding-starves-the-gateway.md), which is fixed for requests, and open for watchers. They still resend on `unavailable` for a minute. See below |
 | isolation's shares, f15d0fa | a flooder's neighbours need two thirds again, with [their fault](bugs/one-sender-crowds-out-its-chain.md) fixed. A slow chain still needs a third only with `-timed`, and in simulated time |
-| a flood's first waits, 079abf8 and 6032c08 | still 0.9 s, and not 450 ms. The manual says that an open window holds about a second of work, so that a burst waits and is not refused |
+| a flood's first waits, 079abf8 and 6032c08 | still 0.9 s, and not 450 ms. The manual says that an open window holds about a second of work, so that a burst waits and is not refused. It is [strict again since](last-sweep-of-version-4.md) |
 
 On two idle cores no bystander resent in any test of isolation. Beside six busy loops they did, by the thousand, when a neighbour kept many long reads open. A gateway rightly says
 `unavailable` once nothing has been saved for a second, and a machine that is busy enough brings that about. So a test without the resends would be a timed one, and the cause that we found has a test of its own.

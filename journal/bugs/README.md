@@ -64,6 +64,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An empty signer or decider stood for the default](empty-name-stands-for-the-default.md)
 - [Sealing a segment of 0.1.0 wrote into a block with synced records](end-mark-beside-synced-records.md)
 - [A storage node with tiny segments rewrote one batch for ever](endless-rewrite.md)
+- [A recovery kept slots that its only survivor then forgot](era-forgets-fetched-slots.md)
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
 - [A spare that had lost could panic the Go client](late-spare-panics-the-client.md)
 - [Two legs of one signer swapped their logs](evm-legs-swap-their-logs.md)
