@@ -176,6 +176,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Ten times the peak](ten-times-peak.md)
 - [Shared executors on separate machines](shared-on-a-fleet.md)
 - [What the fixes for version 3 cost at peak](cost-of-the-fixes.md)
+- [Figures of earlier commits](earlier-figures.md) (replaced by the last runs)
+- [The last runs of release 0.4.0](last-runs.md)
 
 ## Tests and reviews
 

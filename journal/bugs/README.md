@@ -66,7 +66,6 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node with tiny segments rewrote one batch for ever](endless-rewrite.md)
 - [A recovery kept slots that its only survivor then forgot](era-forgets-fetched-slots.md)
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
-- [A spare that had lost could panic the Go client](late-spare-panics-the-client.md)
 - [Two legs of one signer swapped their logs](evm-legs-swap-their-logs.md)
 - [An EVM server exited after a power cut](evm-server-exits-after-a-power-cut.md)
 - [After one failed sync an executor never saved again](executor-never-saves-again.md)
@@ -122,6 +121,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Small calls that emit much ran executors out of memory, and open amounts passed the state's limit](large-outcomes.md)
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)
 - [A late resend had no ending while a chain was down](late-expiry-unproven.md)
+- [A spare that had lost could panic the Go client](late-spare-panics-the-client.md)
 - [A gateway whose turn came late refused every chain's work](late-turn-refuses-all-chains.md)
 - [A late upload replaced a verified segment by an empty file](late-upload-empties-a-segment.md)
 - [A later Take used up the funds of a middle call, when the first took more than it had claimed](later-take-starves-the-middle-call.md)
@@ -142,6 +142,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After a restore, a lost hand-over in one `registry` stopped the log past the manual's remedy](lost-handover-outlives-the-remedy.md)
 - [Lost history that was larger than the room was never replaced](lost-history-larger-than-the-room.md)
 - [Getting lost history again needed twice its room](lost-history-needs-twice-the-room.md)
+- [Taking back lost slots lost data](lost-slots-taken-back.md)
 - [Lowering a flooded chain's quota stopped all chains](lowered-quota-stops-all-chains.md)
 - [A lowered quota was ignored for many seconds when slots were slow](lowered-quota-with-slow-slots.md)
 - [With 200 callers on a hot key, valid bundles were saved and then aborted](many-callers-overfill-a-hot-key.md)
@@ -160,6 +161,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A disk from before a hand-over could pass for current](old-disk-across-a-handover.md)
 - [A storage node on an old disk was ready while a lying gateway hid its receipt](old-disk-hides-a-receipt.md)
 - [An old disk wrote a shorter segment over its archived one](old-disk-overwrites-the-archive.md)
+- [A storage node on an old disk was ready without a batch that it had signed for](old-disk-passes-for-a-node-that-was-down.md)
 - [A storage node with a release's index ran on ahead of a restored log](old-index-ahead-of-a-restored-log.md)
 - [Commands took a cut-off gateway's registry for the present one](old-registry-passes-for-the-present.md)
 - [An older release ran on an upgraded folder](old-release-runs-on-new-data.md)
@@ -267,6 +269,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A later Take used up the funds of a leg whose forecast had ended early](take-passes-a-failed-forecast.md)
 - [The test kit refused what a network commits](test-kit-stays-busy.md)
 - [A test of the transport read its counter too early](test-reads-a-counter-too-early.md)
+- [Tests of clients and observers assumed that nobody is late](tests-assume-that-nobody-is-late.md)
 - [Tests that run side by side could draw the same ports](tests-draw-the-same-ports.md)
 - [The command line signed a text argument as a number](text-argument-signed-as-a-number.md)
 - [On a thin line an abort beside a silent chain was never told](thin-line-never-carries-the-log.md)
