@@ -129,3 +129,7 @@ processor time. The bundles' median was 99 ms and their p99 330. Hosts took up t
 
 - **The descriptors looked like a leak.** By their peers they are links: a storage node had about 220 with 120 executors. I take it that each executor opens its pair when it first needs shards, and keeps it.
 - **The checker's live heap** was 2.7 GB after 5 minutes, 4.2 after 10 and 4.6 at the end, with a peak of 5.5. The whole record took 16 GB before it was kept in sheets.
+
+The second run had the code of "Get back what a node passed over once its slots are no longer given up", and two generators. No check failed. The bundles' median was 90 ms and their p99 312.
+The network refused 11 submissions, and the generators left 7,353 unsent, being short of processor time again. One machine of executors lost a sixth of its time to its host.
+From minute 10 to 29, the sequencers went from 784 to 1,071 MB, the gateways from 946 to 1,162, the storage nodes from 1,111 to 1,235 and the executors from 9,336 to 11,413. I did not look into the first two.
