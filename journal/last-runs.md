@@ -59,3 +59,19 @@ The wait for the host is known only for each group of runs, so it does not say w
 | 5 s; 3,211 s | `big-state-faults`, whole, transactions | 40/321 | its phases were not printed |
 
 The EVM runs look like [earlier ones on a busy host](earlier-figures.md#evm-chains). But they were also twice as long as those that met the targets, so they do not rule out that these rates cannot be sustained.
+
+## EVM chains and the crowd again
+
+So I ran them again on another machine, the EVM workloads whole. The code also had "Get back what a node passed over once its slots are no longer given up". Every valid bundle committed, and no check failed.
+
+| waited for the host; processor time used | workload, in order | median/p99 | note |
+|---|---|---|---|
+| 21 s; 366 s | the first run, 6 s at peak, left out | 65/145 | |
+| 16 s; 953 s | `evm-transfers`, transactions | 234/376 | |
+| 2 s; 733 s | `evm-swaps`, likewise | 185/324 | |
+| 27 s; 1,141 s | `evm-bundles` | 89/265 | 118 during the ramp |
+| 74 s; 1,251 s | `peak`, 15 s | 59/116 | 15.4 cores |
+| | `crowd`, 15 s | 84/176 | watchers 59/139 |
+| 2 s; 755 s | `crowd-loses-a-gateway`, 15 s | 66/280 | all 60,000 served, and moved within 1.4 s |
+
+The rates of transfers and swaps can be sustained. The EVM bundles' p99 and the crowd's ratio miss their targets here, and one run each cannot say how much of that is the host's doing.
