@@ -214,9 +214,14 @@ upgrade_from_da203992() {
 	scripts/upgrade da203992 rolling 8000
 	scripts/upgrade da203992 at-once 8000
 }
+upgrade_from_c054976b() {
+	scripts/upgrade c054976b rolling 8400
+	scripts/upgrade c054976b at-once 8400
+}
 
 upgrades() {
 	side_by_side upgrade_from_0_1_0 upgrade_from_450da15 upgrade_from_da203992
+	side_by_side upgrade_from_c054976b
 }
 
 # Each disaster on real processes, and the way back that the manual gives.

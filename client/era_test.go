@@ -33,7 +33,8 @@ const keptSlot = 5
 type recoveries struct{ first *wire.Network }
 
 func newRecoveries() recoveries {
-	return recoveries{sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 1, Executors: 3}, sim.WithAdmin)}
+	return recoveries{sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 1, Executors: 3}, sim.WithAdmin,
+		func(g *wire.Genesis) { g.Version = 4 })}
 }
 
 // finalize has the sequencers of n's newest epoch sign a header.

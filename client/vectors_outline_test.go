@@ -71,7 +71,8 @@ func (a *aging) storage(choice int) wire.Change {
 
 func newAging(t *testing.T) *aging {
 	withURL := func(g *wire.Genesis) { g.Gateways[0].URL, g.Gateways[1].URL = "http://first", "http://second" }
-	return &aging{t: t, Network: sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 2, Executors: 3}, sim.WithAdmin, withURL)}
+	return &aging{t: t, Network: sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 2, Executors: 3}, sim.WithAdmin, withURL,
+		func(g *wire.Genesis) { g.Version = 4 })}
 }
 
 var lostBatch = wire.OrderedBatch{Root: sig.Hash{7}}

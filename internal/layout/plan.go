@@ -23,7 +23,7 @@ type plan struct {
 
 func newPlan(t *Topology) (_ *plan, err error) {
 	p := &plan{
-		topology: t, genesis: wire.Genesis{Version: wire.GenesisVersion, Name: t.Name, Params: wire.DefaultParams()},
+		topology: t, genesis: wire.Genesis{Version: wire.CommonGenesisVersion, Name: t.Name, Params: wire.DefaultParams()},
 		folders: map[sig.PublicKey]*draftFolder{}, ownKeys: map[sig.PublicKey]bool{},
 		nextPort: map[string]int{}, taken: map[string]bool{}, shared: map[string][]wire.Member{},
 	}

@@ -33,7 +33,9 @@ export const maxLegs = 8;
 export const maxLegCalls = 64;
 export const maxMessages = 32;
 export const maxMessageBytes = 1 << 10;
-export const newestRules = 4;
+export const newestRules = 5;
+/** Under any later rules, an entry of an unknown format is skipped. */
+const extensibleRules = 4;
 /** The version of all that this client signs and verifies. Each switch of the rules names the one that it needs. */
 export const clientFormat = 1;
 const maxChains = 4096;
@@ -395,7 +397,7 @@ export function entriesUnder(rules: number, section: Uint8Array): Entry[] {
   const entries = [];
   try {
     for (const input = new Reader(section); input.left > 0;) {
-      if (rules > newestRules && (input.next ?? 0) > newestHeader) {
+      if (rules > extensibleRules && (input.next ?? 0) > newestHeader) {
         laterEntry.read(input);
         continue;
       }
