@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -20,6 +21,10 @@ func (c *Chain) setting() setting {
 	}
 	return s
 }
+
+// quirks are those of the slot that is being run. Restore, NextTimer and the digest must not ask, since a chain that is not running
+// a slot may be configured with older rules.
+func (c *Chain) quirks() *quirk.Set { return quirk.Of(quirk.Under(c.cfg.App.Rules())) }
 
 // note takes account of a run in this setting.
 func (s *setting) note(run *call) { s.readTime = s.readTime || run.result.ReadTime }
