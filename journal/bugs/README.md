@@ -296,3 +296,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)
+
+## Fixed in 0.5.0
+
+- [A scheduled call that changes another due call](stale-agenda.md)
