@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -8,7 +9,8 @@ import (
 
 // fence keeps sequencers from beginning a second log. If a quorum of them start on old or empty disks, their own records
 // look like those after a blackout. But storage nodes follow the log too. So a node falls back to signing only once a quorum
-// of a storage group knows of no slot that it lacks. Nothing could be saved without such a quorum anyway.
+// of each storage group in use knows of no slot that it lacks. One group cannot speak for another: it may have been down while
+// the other saved batches.
 //
 // The first slot needs more, since storage may have been set up again too: some sequencer's disk must not be blank, and
 // the registry must have no hand-over.
@@ -44,35 +46,36 @@ func (e *Engine) passesFence(blankPeers int, now time.Time) bool {
 	if end, _ := e.notarizedEnd(); end != nil {
 		held = end.state.Slot
 	}
-	agree, _ := e.storageSays(func(seat uint8) bool { return e.fence.answered.Has(seat) && e.fence.heads[seat] <= held })
-	_, contradict := e.storageSays(func(seat uint8) bool { return e.fence.heads[seat] > held })
+	n, agree, contradict := e.cfg.Network, true, false
+	for number := range n.GroupCount() {
+		group := n.Group(number)
+		ahead := countSeats(group, func(seat uint8) bool { return e.fence.heads[seat] > held })
+		if slices.Contains(n.GroupsInUse(), number) && countSeats(group, e.fence.answered.Has)-ahead < group.Quorum {
+			agree = false
+		}
+		contradict = contradict || ahead > group.Faults()
+	}
 	allBlank := e.blank() && blankPeers == e.committee.Size()-1
-	unfounded := e.unbegun() && (allBlank || e.cfg.Network.Epoch() > 0)
+	unfounded := e.unbegun() && (allBlank || n.Epoch() > 0)
 	switch {
 	case unfounded || (contradict && e.unbegun()):
 		e.explainWait(now, "no sequencer that answers has the log, and none will begin a second one: give them their disks back, "+
 			"or for a network that has never run, the folders that init made")
-	case agree:
-		return true
 	case contradict:
 		e.explainWait(now, "storage has read slots that no sequencer that answers has: give them their own disks"+orRecover)
+	case agree:
+		return true
 	default:
-		e.explainWait(now, "too few storage nodes answer to confirm that this node has the whole log: start them"+orRecover)
+		e.explainWait(now, "too few storage nodes answer to confirm that this node has the whole log: start those of every group"+orRecover)
 	}
 	return false
 }
 
-// storageSays reports whether something holds for a quorum of some storage group in use, and whether it holds for more
-// members of one than may lie.
-func (e *Engine) storageSays(holds func(seat uint8) bool) (quorum, credible bool) {
-	for _, number := range e.cfg.Network.GroupsInUse() {
-		group, count := e.cfg.Network.Group(number), 0
-		for _, id := range group.Nodes {
-			if holds(id.Index) {
-				count++
-			}
+func countSeats(group *wire.Committee, holds func(seat uint8) bool) (count int) {
+	for _, id := range group.Nodes {
+		if holds(id.Index) {
+			count++
 		}
-		quorum, credible = quorum || count >= group.Quorum, credible || count > group.Faults()
 	}
-	return quorum, credible
+	return count
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -43,8 +44,10 @@ func (e *Engine) gapConfirmed(c *candidate) bool {
 	if e.gap.after != parent {
 		return false
 	}
-	confirmed, _ := e.storageSays(func(seat uint8) bool { return e.gap.clocks[seat] >= at.Add(-longestGap) })
-	return confirmed
+	return slices.ContainsFunc(e.cfg.Network.GroupsInUse(), func(number uint8) bool {
+		group := e.cfg.Network.Group(number)
+		return countSeats(group, func(seat uint8) bool { return e.gap.clocks[seat] >= at.Add(-longestGap) }) >= group.Quorum
+	})
 }
 
 // askAboutGap asks storage for its clocks, again and again while a vote waits for them.
