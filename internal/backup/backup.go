@@ -35,6 +35,9 @@ const unfinishedSuffix = ".unfinished"
 // nodeDepth is how deep a network's folder has those of its nodes: in chains/NAME/NODE.
 const nodeDepth = 3
 
+// markPath leads from a node's folder to its node.BackupMark.
+var markPath = path.Join(layout.DataDir(""), node.BackupMark)
+
 var roleOrder = []wire.Role{wire.RoleExecutor, wire.RoleGateway, wire.RoleSequencer, wire.RoleStorage}
 
 // Copied is one node's part of a backup.
@@ -187,8 +190,9 @@ func (m *manifest) copyFolder(ctx context.Context, from, to string, skip func(pa
 	}
 	m.Owner = ownerOf(info)
 	w := &writer{ctx: ctx, dir: to, owner: m.Owner}
-	if mark := filepath.ToSlash(filepath.Join(layout.DataDir(""), node.BackupMark)); m.Node != "" && s.files[mark] == nil && m.Files[mark] == (file{}) {
-		if m.Files[mark], err = w.write(mark, 0o644, strings.NewReader("")); err != nil {
+	s.release(markPath) // it dates the restore of that disk, not of this copy
+	if m.Node != "" && m.Files[markPath] == (file{}) {
+		if m.Files[markPath], err = w.write(markPath, 0o644, strings.NewReader("")); err != nil {
 			return err
 		}
 	}

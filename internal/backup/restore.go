@@ -233,7 +233,7 @@ func (r *restore) begin() error {
 		}
 	}
 	if err == nil {
-		_, err = r.writer.write(filepath.Join(layout.DataDir(""), node.BackupMark), 0o644, strings.NewReader(""))
+		_, err = r.writer.write(markPath, 0o644, strings.NewReader(""))
 	}
 	return err
 }
@@ -295,6 +295,10 @@ func (r *restore) extend() (count int, err error) {
 		}
 	}
 	if err := f.ClaimData(); err != nil {
+		return 0, err
+	}
+	now := max(wire.TimeOf(time.Now()), f.Network.EraRank().Time) // whatever the clock says, a known era is in the past
+	if err := durable.WriteFile(filepath.Join(r.dir, markPath), []byte(node.RestoredAt(now)), 0o644); err != nil {
 		return 0, err
 	}
 	own := func(path string, _ os.DirEntry, _ error) error { return ignoreMissing(r.own(path)) }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
@@ -116,10 +117,12 @@ func (a *arrival) makeJournal(stored *store, renouncedFor wire.EraRank) error {
 		kept.AddSlot(&slots[i])
 	}
 	first := kept.Record(n, stored.state.View)
+	awaited, err := a.awaitedSeat()
+	if err != nil {
+		return err
+	}
 	// A disk that has seen the era planned is newer than any vote in it.
-	if renouncedFor == n.EraRank() || slices.ContainsFunc(presentEra(n).Changes, func(c wire.Change) bool {
-		return c.Seat != nil && c.Seat.Key == cfg.Key.Public()
-	}) {
+	if renouncedFor == n.EraRank() || awaited {
 		first.Trusted = true
 		if err := removeBackupMark(cfg); err != nil {
 			return err
@@ -137,6 +140,23 @@ func (a *arrival) makeJournal(stored *store, renouncedFor wire.EraRank) error {
 		return err
 	}
 	return durable.Rename(cfg.FS, dir, cfg.FS.PathJoin(cfg.Dir, journalName(n.EraRank())))
+}
+
+// awaitedSeat reports whether the era gives the node its seat, and the disk was in place when the era was planned. A backup that is
+// restored later has the same key, which may have voted in the era since.
+func (a *arrival) awaitedSeat() (bool, error) {
+	cfg, era := a.cfg, presentEra(a.cfg.Network)
+	if !slices.ContainsFunc(era.Changes, func(c wire.Change) bool { return c.Seat != nil && c.Seat.Key == cfg.Key.Public() }) {
+		return false, nil
+	}
+	file, err := cfg.FS.Open(cfg.FS.PathJoin(cfg.Dir, node.BackupMark))
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	mark, err := io.ReadAll(file)
+	return node.RestoredBefore(mark, era.Time), errors.Join(err, file.Close())
 }
 
 func hasMark(cfg node.Config, name string) (bool, error) {

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -279,5 +280,49 @@ func TestARecoveryThatTheLogHasOverrunTakesNoSlotBack(t *testing.T) {
 	c.requireLogGoesOn()
 	for _, n := range c.sequencers {
 		require.Equal(t, c.Network.ID, n.Learnt().Era())
+	}
+}
+
+// The era lists the sequencers' own keys, at new addresses.
+func TestABackupThatIsRestoredAfterAnEraHasSeatedItsKeySignsNothing(t *testing.T) {
+	t.Parallel()
+	for _, dated := range []bool{false, true} {
+		c := governedCluster(t, 1)
+		c.Run(time.Second)
+		var backups []*sim.Disk
+		for _, n := range c.sequencers {
+			backups = append(backups, n.Backup())
+			n.Rewind(c.markedBackup(n))
+		}
+		c.start(c.sequencers...)
+		c.Run(time.Second)
+		tip, now := ask[*wire.LogState](c, c.sequencers[0], new(wire.AskLogState)), wire.TimeOf(c.Now())
+		era := wire.Era{Kept: *tip.Tip, Time: now, LostUntil: now}
+		for _, n := range c.sequencers {
+			seat := c.Network.Entry(n.ID)
+			seat.Address = fmt.Sprint("moved:", 7400+int(n.ID.Index))
+			era.Changes = append(era.Changes, wire.Change{Seat: &seat})
+		}
+		r, err := c.Network.PlanRecovery(era, tip.Amendments)
+		require.NoError(t, err)
+		r.Approve(c.Network, admin)
+		require.Empty(t, c.renounce(r, c.sequencers...))
+		known := c.begin(r)
+		c.Run(proof.MaxAge)
+		c.awaitReady()
+
+		kill(c.sequencers...)
+		for i, n := range c.sequencers {
+			var mark []byte
+			if dated {
+				mark = []byte(node.RestoredAt(wire.TimeOf(c.Now())))
+			}
+			backups[i].WriteFile(sim.Dir+"/"+node.BackupMark, mark)
+			n.Rewind(backups[i])
+			n.Network = known.Clone()
+		}
+		c.start(c.sequencers...)
+		c.Run(10 * time.Second)
+		require.Zero(t, c.signers(c.sequencers...))
 	}
 }
