@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // has the tracers below
+	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/server/jsonrpc"
@@ -64,8 +65,12 @@ func (c traceConfig) trace(
 		tracer.Stop(errTraceTooLarge)
 		cancel()
 	}}
+	hooks := watch.hooks()
+	if c.Tracer == "erc7562Tracer" {
+		hooks.OnOpcode = watch.countPreimage
+	}
 	var result json.RawMessage
-	if err = run(machine.Options{Until: ctx, Tracer: watch.hooks()}); err == nil {
+	if err = run(machine.Options{Until: ctx, Tracer: hooks}); err == nil {
 		result, err = tracer.GetResult()
 	}
 	if max(watch.bytes, len(result)) > maxTraceBytes {
@@ -84,10 +89,29 @@ type traceWatch struct {
 
 func (w *traceWatch) count(data []byte) {
 	const bytesPerEvent = 100
-	if w.bytes += bytesPerEvent + 2*len(data); w.bytes > maxTraceBytes {
+	w.add(bytesPerEvent + 2*len(data))
+}
+
+func (w *traceWatch) add(bytes int) {
+	if w.bytes += bytes; w.bytes > maxTraceBytes {
 		w.stop()
 	}
 }
+
+// countPreimage is OnOpcode for a tracer that keeps the input of each KECCAK256. One that fails has hashed nothing, and paid nothing.
+func (w *traceWatch) countPreimage(pc uint64, op byte, gas, cost uint64, scope tracing.OpContext, returned []byte, depth int, err error) {
+	if hashes := vm.OpCode(op) == vm.KECCAK256; hashes && err != nil {
+		scope = emptyInput{scope}
+	} else if stack := scope.StackData(); hashes {
+		w.add(int(stack[len(stack)-2].Uint64()))
+	}
+	w.inner.OnOpcode(pc, op, gas, cost, scope, returned, depth, err)
+}
+
+// emptyInput shows an offset and a size of zero as an instruction's operands.
+type emptyInput struct{ tracing.OpContext }
+
+func (emptyInput) StackData() []uint256.Int { return make([]uint256.Int, 2) }
 
 func (w *traceWatch) hooks() *tracing.Hooks {
 	hooks := *w.inner
