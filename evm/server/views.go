@@ -81,7 +81,10 @@ func (c *chain) viewMined(m *minedTx) *txView {
 		return nil
 	}
 	view, b := viewPending(m.tx, m.record.From), m.block
-	view.GasPrice, view.TransactionIndex = c.priceOf(m), (*quantity)(&m.index)
+	if m.tx.Type() >= types.DynamicFeeTxType { // the earlier types sign their price
+		view.GasPrice = c.priceOf(m)
+	}
+	view.TransactionIndex = (*quantity)(&m.index)
 	view.BlockHash, view.BlockNumber, view.BlockTimestamp = &b.hash, new(quantity(b.number())), (*quantity)(&b.header.Time)
 	return view
 }
