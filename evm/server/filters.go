@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/semaphore"
 
 	"harborline.example/harborline/evm/server/jsonrpc"
 )
@@ -24,8 +25,36 @@ type filter struct {
 	query *logQuery // nil unless it is of logs
 	used  time.Time
 
-	mu      sync.Mutex
-	changes func(context.Context) (any, error) // moves the place
+	// changes gives those from a place on, and the place after them.
+	changes func(context.Context, filterPlace) (any, filterPlace, error)
+
+	polling *semaphore.Weighted // is held from a poll's start until its answer has room, or is refused
+	next    filterPlace
+}
+
+// filterPlace is the number of a block or of an arrival, and the index of a log in that block.
+type filterPlace struct{ number, log uint64 }
+
+// poll moves the filter only once its changes are in the answer.
+func (f *filter) poll(ctx context.Context) (any, error) {
+	if f.polling.Acquire(ctx, 1) != nil {
+		return nil, jsonrpc.ErrBusy
+	}
+	var changes any
+	var after filterPlace
+	if err := jsonrpc.Guarded(func() (err error) {
+		changes, after, err = f.changes(ctx, f.next)
+		return err
+	}); err != nil {
+		f.polling.Release(1)
+		return nil, err
+	}
+	return jsonrpc.Tentative{Value: changes, Settle: func(given bool) {
+		if given {
+			f.next = after
+		}
+		f.polling.Release(1)
+	}}, nil
 }
 
 type filterSet struct {
@@ -33,7 +62,7 @@ type filterSet struct {
 	byID map[string]*filter
 }
 
-func (s *filterSet) add(f *filter) (string, error) {
+func (s *filterSet) add(first uint64, f *filter) (string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.byID) == maxFilters {
@@ -43,7 +72,7 @@ func (s *filterSet) add(f *filter) (string, error) {
 		return "", jsonrpc.Errorf(jsonrpc.CodeLimit, "the server has %d filters already: use eth_getLogs, or a subscription", maxFilters)
 	}
 	id := jsonrpc.NewID()
-	s.byID[id], f.used = f, time.Now()
+	s.byID[id], f.used, f.next, f.polling = f, time.Now(), filterPlace{number: first}, semaphore.NewWeighted(1)
 	return id, nil
 }
 
@@ -66,38 +95,35 @@ type filtersAPI struct {
 
 // NewFilter gives changes from the next block on. Earlier logs of its range are for GetFilterLogs.
 func (a filtersAPI) NewFilter(q logQuery) (string, error) {
-	next, end := max(a.store.head().number()+1, boundOf(q.FromBlock, 0)), boundOf(q.ToBlock, noBlock)
+	first, end := max(a.store.head().number()+1, boundOf(q.FromBlock, 0)), boundOf(q.ToBlock, noBlock)
 	if boundOf(q.FromBlock, 0) > end {
 		return "", errRange
 	}
-	return a.filters.add(&filter{query: &q, changes: func(ctx context.Context) (any, error) {
+	return a.filters.add(first, &filter{query: &q, changes: func(ctx context.Context, next filterPlace) (any, filterPlace, error) {
 		to := min(a.store.head().number(), end)
-		if next > to || q.BlockHash != nil {
-			return []logView{}, nil
+		if next.number > to || q.BlockHash != nil {
+			return []logView{}, next, nil
 		}
-		logs, last, err := a.store.logs(ctx, &q, next, to)
-		if err == nil {
-			next = last + 1
-		}
-		return logs, err
+		return a.store.logsFrom(ctx, &q, next, to)
 	}})
 }
 
 func (a filtersAPI) NewBlockFilter() (string, error) {
 	const maxHashes = 1 << 14
-	next := a.store.head().number() + 1
-	return a.filters.add(&filter{changes: func(context.Context) (any, error) {
+	return a.filters.add(a.store.head().number()+1, &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
 		hashes := []common.Hash{}
-		for last := a.store.head().number(); next <= last && len(hashes) < maxHashes; next++ {
-			hashes = append(hashes, a.store.numbered(next).hash)
+		for last := a.store.head().number(); next.number <= last && len(hashes) < maxHashes; next.number++ {
+			hashes = append(hashes, a.store.numbered(next.number).hash)
 		}
-		return hashes, nil
+		return hashes, next, nil
 	}})
 }
 
 func (a filtersAPI) NewPendingTransactionFilter() (string, error) {
-	news := a.arrivals.follow()
-	return a.filters.add(&filter{changes: func(context.Context) (any, error) { return news(), nil }})
+	return a.filters.add(a.arrivals.next(), &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
+		hashes, after := a.arrivals.from(next.number)
+		return hashes, filterPlace{number: after}, nil
+	}})
 }
 
 func (a filtersAPI) UninstallFilter(id string) bool {
@@ -113,9 +139,7 @@ func (a logsAPI) GetFilterChanges(ctx context.Context, id string) (any, error) {
 	if f == nil {
 		return nil, errNoFilter
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.changes(ctx)
+	return f.poll(ctx)
 }
 
 func (a logsAPI) GetFilterLogs(ctx context.Context, id string) ([]logView, error) {
@@ -129,29 +153,33 @@ func (a logsAPI) GetFilterLogs(ctx context.Context, id string) ([]logView, error
 // arrivals has the hashes of the last transactions that have entered the pool.
 type arrivals struct {
 	mu    sync.Mutex
-	count int
-	ring  [1 << 16]common.Hash
+	count uint64
+	ring  [keptArrivals]common.Hash
 }
+
+const keptArrivals = 1 << 16
 
 func (a *arrivals) add(hash common.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.ring[a.count%len(a.ring)] = hash
+	a.ring[a.count%keptArrivals] = hash
 	a.count++
 }
 
-// follow returns a function that gives those since its last call, as far as they are remembered.
-func (a *arrivals) follow() func() []common.Hash {
+// next is the number that the next one gets.
+func (a *arrivals) next() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	next := a.count
-	return func() []common.Hash {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		hashes := []common.Hash{}
-		for next = max(next, a.count-len(a.ring)); next < a.count; next++ {
-			hashes = append(hashes, a.ring[next%len(a.ring)])
-		}
-		return hashes
+	return a.count
+}
+
+// from gives those from a number on, as far as they are remembered, and the number after them.
+func (a *arrivals) from(first uint64) (hashes []common.Hash, next uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	hashes = []common.Hash{}
+	for next = a.count - min(a.count-first, keptArrivals); next < a.count; next++ {
+		hashes = append(hashes, a.ring[next%keptArrivals])
 	}
+	return hashes, next
 }

@@ -96,7 +96,7 @@ func (s *store) eachLog(ctx context.Context, q *logQuery, from, to uint64, visit
 func (s *store) logs(ctx context.Context, q *logQuery, from, to uint64) (logs []logView, last uint64, err error) {
 	logs, size := []logView{}, 0
 	err = s.eachLog(ctx, q, from, to, func(l logView) error {
-		logs, size = append(logs, l), size+bytesPerLog+2*len(l.Data)
+		logs, size = append(logs, l), size+l.size()
 		if size > jsonrpc.MaxAnswerBytes || (size > maxLogsBytes && l.BlockNumber != logs[0].BlockNumber) {
 			return jsonrpc.ErrTooLarge
 		}
@@ -110,6 +110,29 @@ func (s *store) logs(ctx context.Context, q *logQuery, from, to uint64) (logs []
 	}
 	return logs, to, err
 }
+
+// logsFrom returns as many as one poll gives, which may end within a block, and the place after them.
+func (s *store) logsFrom(ctx context.Context, q *logQuery, from filterPlace, to uint64) ([]logView, filterPlace, error) {
+	logs, size, next := []logView{}, 0, filterPlace{number: to + 1}
+	err := s.eachLog(ctx, q, from.number, to, func(l logView) error {
+		at := filterPlace{uint64(l.BlockNumber), uint64(l.LogIndex)}
+		if at.number == from.number && at.log < from.log {
+			return nil
+		} else if size += l.size(); size > maxLogsBytes && len(logs) > 0 {
+			next = at
+			return jsonrpc.ErrTooLarge
+		}
+		logs = append(logs, l)
+		return nil
+	})
+	if errors.Is(err, jsonrpc.ErrTooLarge) {
+		err = nil
+	}
+	return logs, next, err
+}
+
+// size is about that of its JSON.
+func (l *logView) size() int { return bytesPerLog + 2*len(l.Data) }
 
 var errRange = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
 

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"math/big"
+	"net/http/httptest"
+	"runtime"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -137,4 +141,72 @@ func TestTooManyLogsAreSplitAtABlock(t *testing.T) {
 	s.follow(l)
 	require.ErrorContains(t, s.Call(nil, "eth_getLogs", object{"fromBlock": "0x2"}), "should work: [0x2, 0x10]")
 	require.ErrorContains(t, s.Call(nil, "eth_getLogs", object{"toBlock": "0x15"}), "beyond current head")
+}
+
+func TestATraceCopiesOnlyThePreimagesThatItHasRoomFor(t *testing.T) {
+	s := newTestServer(t)
+	// Without input it calls itself with 60 gas, and each number from 2^20 down. With input it hashes that many bytes.
+	const code = "0x36602057621000005b60019003805f525f5f60205f30603cfa506008560000005b5f355f2000"
+	config := object{"tracer": "erc7562Tracer", "stateOverrides": object{notepads[0].Hex(): object{"code": code}}}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := s.Call(nil, "debug_traceCall", object{"to": notepads[0], "gas": quantity(50_000)}, "latest", config)
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2*maxTraceBytes))
+	require.NoError(t, err)
+}
+
+func TestAMinedTransactionOfEachTypeDecodesToItsHash(t *testing.T) {
+	l, s, price := newTestLog(t), newTestServer(t), big.NewInt(3e9)
+	for _, data := range []types.TxData{
+		&types.LegacyTx{GasPrice: price}, &types.AccessListTx{GasPrice: price}, &types.DynamicFeeTx{GasFeeCap: price},
+	} {
+		tx := types.MustSignNewTx(testKey, types.NewPragueSigner(common.Big1), data)
+		raw, err := tx.MarshalBinary()
+		require.NoError(t, err)
+		l.slot(time.Second, client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{{Tx: raw, From: testSender}})})
+		s.follow(l)
+		require.Equal(t, tx.Hash(), answerTo[*types.Transaction](s, "eth_getTransactionByHash", tx.Hash()).Hash())
+	}
+}
+
+func TestFiltersGiveAllLogsThatOneAnswerHasNoRoomFor(t *testing.T) {
+	for name, c := range map[string]struct{ filters, logs int }{"a full batch": {3, 11}, "a full block": {1, 33}} {
+		t.Run(name, func(t *testing.T) {
+			l, s := newTestLog(t), newTestServer(t)
+			web := httptest.NewServer(newMethods(s.chain, newPool(s.chain, 0), newIntake()))
+			defer web.Close()
+			poller, err := rpc.Dial(web.URL)
+			require.NoError(t, err)
+			defer poller.Close()
+			polls, pages := make([]rpc.BatchElem, c.filters), make([][]struct{ LogIndex quantity }, c.filters)
+			for i := range polls {
+				var id string
+				require.NoError(t, poller.Call(&id, "eth_newFilter", object{}))
+				polls[i] = rpc.BatchElem{Method: "eth_getFilterChanges", Args: []any{id}, Result: &pages[i]}
+			}
+			outcomes := make([]client.ChainOutcome, c.logs)
+			for i := range outcomes {
+				r := l.run(notepads[0], nil, false)
+				r.Logs[0].Data = make([]byte, 1<<20)
+				outcomes[i] = client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{r})}
+			}
+			l.slot(time.Second, outcomes...)
+			s.follow(l)
+			got := make([]int, c.filters)
+			for range 3 {
+				clear(pages)
+				require.NoError(t, poller.BatchCall(polls))
+				for i, page := range pages {
+					for _, log := range page {
+						require.EqualValues(t, got[i], log.LogIndex)
+						got[i]++
+					}
+				}
+			}
+			for _, count := range got {
+				require.Equal(t, c.logs, count)
+			}
+		})
+	}
 }

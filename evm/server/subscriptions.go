@@ -94,10 +94,12 @@ func (a subscriptionsAPI) receipts(only struct{ TransactionHashes []common.Hash 
 
 func (a subscriptionsAPI) pending(full bool) (jsonrpc.Stream, error) {
 	const pace = 50 * time.Millisecond
-	news := a.transactions.arrivals.follow()
+	next := a.transactions.arrivals.next()
 	return func(ctx context.Context, notify notifier) (err error) {
 		for ; err == nil && ctx.Err() == nil; time.Sleep(pace) {
-			for _, hash := range news() {
+			var news []common.Hash
+			news, next = a.transactions.arrivals.from(next)
+			for _, hash := range news {
 				if err != nil {
 					break
 				} else if !full {

@@ -132,13 +132,21 @@ func (x *exchange) await(ctx context.Context, later Later) (any, error) {
 // conclude gives the answer with a call's result.
 func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, result Result) (answer []byte) {
 	var failed error
-	refused := x.inTurn(ctx, c.method.class, func() error {
+	refused := x.inTurn(ctx, c.method.class, func() (noRoom error) {
 		if err := x.holdAnswer(0); err != nil { // so a batch whose answer is too large does no more work
 			return err
 		}
 		var text []byte
-		failed = Guarded(func() (err error) {
-			text, err = x.encode(c, result)
+		settle := func(bool) {}
+		defer func() { settle(failed == nil && noRoom == nil) }()
+		failed = Guarded(func() error {
+			value, err := result()
+			if t, is := value.(Tentative); is {
+				value, settle = t.Value, t.Settle
+			}
+			if err == nil {
+				text, err = x.encode(c, value)
+			}
 			return err
 		})
 		answer = c.answer(text, failed)
@@ -165,11 +173,8 @@ func (x *exchange) inTurn(ctx context.Context, class Class, work func() error) e
 	return work()
 }
 
-func (x *exchange) encode(c *call, compute Result) ([]byte, error) {
-	result, err := compute()
-	if err == nil {
-		result, err = x.onSocket(c.Method, result)
-	}
+func (x *exchange) encode(c *call, result any) ([]byte, error) {
+	result, err := x.onSocket(c.Method, result)
 	if err != nil {
 		return nil, err
 	}

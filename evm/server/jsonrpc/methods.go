@@ -27,6 +27,13 @@ type Later func(caller Caller, reply func(Result))
 // Result computes a call's result when its answer is about to be written.
 type Result func() (any, error)
 
+// Tentative is the result of a method that gives something only once, and so must know whether the answer has room for it.
+type Tentative struct {
+	Value any
+	// Settle is called once. Unless the value is given, the caller gets an error.
+	Settle func(given bool)
+}
+
 // Failure is a Result with an error.
 func Failure(err error) Result { return func() (any, error) { return nil, err } }
 
