@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sort"
-	"sync"
 	"time"
 
 	"harborline.example/harborline/client"
@@ -21,7 +20,7 @@ const idleBlockInterval = time.Second
 type follower struct {
 	chain    *chain
 	onBlock  func(*block)
-	caughtUp chan struct{} // is closed once it has all that was final at its start
+	caughtUp chan struct{} // is closed once it has reached the present
 
 	blocks wire.EVMBlocks
 	cursor wire.Cursor // after the span that it is taking
@@ -41,9 +40,8 @@ func newFollower(c *chain, onBlock func(*block)) *follower {
 func (f *follower) run(ctx context.Context) (err error) {
 	defer catchReadFailure(&err)
 	c := f.chain
-	n, newest := c.client.Network(), c.newestSlot(ctx)
+	n, race := c.client.Network(), newCatchUp(func() client.Slot { return c.newestSlot(ctx) })
 	cursor := cmp.Or(c.store.head().next.cursor, n.CursorAt(max(n.Registered(c.id), 1)))
-	catchUp := sync.OnceFunc(func() { close(f.caughtUp) })
 	for span, err := range c.client.Follow(ctx, c.name, cursor) {
 		if err == nil {
 			err = f.take(ctx, span)
@@ -51,8 +49,9 @@ func (f *follower) run(ctx context.Context) (err error) {
 		if err != nil {
 			return fmt.Errorf("following %s: %w", c.name, err)
 		}
-		if span.Until >= newest {
-			catchUp()
+		if race != nil && race.endsWith(span) {
+			race = nil
+			close(f.caughtUp)
 		}
 	}
 	return nil
