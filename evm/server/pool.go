@@ -40,6 +40,7 @@ const (
 var (
 	errKnown       = errors.New("already known")
 	errUnderpriced = errors.New("replacement transaction underpriced")
+	errReserved    = errors.New("authority already reserved: an authorization in the pool uses this nonce")
 	errPoolFull    = errors.New("txpool is full")
 	errReplaced    = errors.New("another transaction has taken its nonce")
 	errExpired     = errors.New("it waited too long, and was dropped")
@@ -71,18 +72,19 @@ func (c *chain) latest() record.State { return c.store.latest() }
 
 // sender has transactions in the pool.
 type sender struct {
-	mu        sync.Mutex
-	address   common.Address
-	carrier   *client.Key // signs its submissions, which therefore keep their order; nil before the first
-	txs       map[uint64]*pooledTx
-	lowest    uint64 // txs has no lower nonce
-	next      uint64 // all lower nonces are used, or on their way
-	mined     uint64 // all lower nonces are in blocks
-	gapless   uint64 // all lower nonces are in blocks, or in txs
-	window    uint64
-	pausing   bool
-	lastPause time.Duration
-	left      bool // the pool has forgotten it
+	mu         sync.Mutex
+	address    common.Address
+	carrier    *client.Key // signs its submissions, which therefore keep their order; nil before the first
+	txs        map[uint64]*pooledTx
+	authorized map[uint64]int // how many of txs use a nonce by an authorization
+	lowest     uint64         // txs has no lower nonce
+	next       uint64         // all lower nonces are used, or on their way
+	mined      uint64         // all lower nonces are in blocks
+	gapless    uint64         // all lower nonces are in blocks, in txs, or authorized
+	window     uint64
+	pausing    bool
+	lastPause  time.Duration
+	left       bool // the pool has forgotten it
 }
 
 type pooledTx struct {
@@ -92,6 +94,8 @@ type pooledTx struct {
 	added  time.Time
 	caller jsonrpc.Caller
 	sent   bool
+	// authorized has the further nonces of its sender that it uses.
+	authorized []uint64
 	// backlogged holds from an attempt on, until the chain refuses it. A gateway's refusal shows that others would wait too.
 	backlogged bool
 	// An attempt whose fate is unknown may commit until unsureUntil.
@@ -231,6 +235,7 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 	if err != nil {
 		return nil, err
 	}
+	authorized := ownAuthorizations(tx, from)
 	s := p.lock(from, true)
 	defer p.unlock(s)
 	state, old := p.chain.latest(), s.txs[tx.Nonce()]
@@ -255,8 +260,10 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 		return old, errKnown
 	case old != nil && (old.mayCommit() || tx.GasFeeCapCmp(old.tx) <= 0):
 		return nil, errUnderpriced
+	case s.authorized[tx.Nonce()] > 0:
+		return nil, errReserved
 	}
-	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), caller: caller}
+	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), caller: caller, authorized: authorized}
 	if err := p.enter(t, tx.Nonce() > s.firstMissing(nonce)); err != nil {
 		return nil, err
 	}
@@ -264,8 +271,34 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 		p.remove(s, old, errReplaced)
 	}
 	s.txs[tx.Nonce()] = t
+	s.countAuthorized(t, 1)
 	t.watch(w)
 	return t, nil
+}
+
+// ownAuthorizations lists the nonces of a transaction's sender that its authorizations use, by the rules of EIP-7702.
+func ownAuthorizations(tx *types.Transaction, from common.Address) (nonces []uint64) {
+	next := tx.Nonce() + 1
+	for _, a := range tx.SetCodeAuthorizations() {
+		if a.Nonce != next || (!a.ChainID.IsZero() && a.ChainID.CmpBig(tx.ChainId()) != 0) {
+			continue
+		}
+		if authority, err := a.Authority(); err == nil && authority == from {
+			nonces, next = append(nonces, next), next+1
+		}
+	}
+	return nonces
+}
+
+func (s *sender) countAuthorized(t *pooledTx, more int) {
+	for _, nonce := range t.authorized {
+		if s.authorized == nil {
+			s.authorized = map[uint64]int{}
+		}
+		if s.authorized[nonce] += more; s.authorized[nonce] == 0 {
+			delete(s.authorized, nonce)
+		}
+	}
 }
 
 func (t *pooledTx) watch(w *watcher) {
@@ -304,6 +337,7 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 	if delete(s.txs, t.tx.Nonce()); why != nil {
 		s.gapless = min(s.gapless, t.tx.Nonce())
 	}
+	s.countAuthorized(t, -1)
 	p.byHash.Delete(t.tx.Hash())
 	p.bytes.Add(-t.size())
 	p.total.Add(-1)
@@ -390,7 +424,7 @@ func (s *sender) reach(nonce uint64) { s.mined, s.next = max(s.mined, nonce), ma
 
 // firstMissing is the first nonce, from the chain's on, that the pool lacks.
 func (s *sender) firstMissing(nonce uint64) uint64 {
-	for s.gapless = max(s.gapless, nonce); s.txs[s.gapless] != nil; {
+	for s.gapless = max(s.gapless, nonce); s.txs[s.gapless] != nil || s.authorized[s.gapless] > 0; {
 		s.gapless++
 	}
 	return s.gapless

@@ -229,3 +229,32 @@ func TestAWatcherIsToldOnceUnlessItHasGone(t *testing.T) {
 		require.False(t, d.unwatch(pooled, patient))
 	})
 }
+
+// signedDestination takes each transaction for one of testSender's.
+type signedDestination struct{ *fakeDestination }
+
+func (signedDestination) checkTx(raw []byte) (*types.Transaction, common.Address, error) {
+	tx := new(types.Transaction)
+	return tx, testSender, tx.UnmarshalBinary(raw)
+}
+
+func (signedDestination) latest() record.State { return func(string) []byte { return nil } }
+
+func TestAPooledAuthorizationUsesItsSendersNonce(t *testing.T) {
+	for chain, pending := range []uint64{2, 2, 1} { // any chain, this one, and another
+		p := newPool(signedDestination{new(fakeDestination)}, 0)
+		offer := func(tx types.TxData) error {
+			raw, err := types.NewTx(tx).MarshalBinary()
+			require.NoError(t, err)
+			_, err = p.add(raw, 0, nil)
+			return err
+		}
+		own, err := types.SignSetCode(testKey, types.SetCodeAuthorization{ChainID: *uint256.NewInt(uint64(chain)), Nonce: 1})
+		require.NoError(t, err)
+		require.NoError(t, offer(&types.SetCodeTx{ChainID: uint256.NewInt(1), AuthList: []types.SetCodeAuthorization{own}}))
+		require.Equal(t, pending, p.pendingNonce(testSender))
+		require.Equal(t, pending == 1, offer(&types.DynamicFeeTx{Nonce: 1}) == nil)
+		require.NoError(t, offer(&types.DynamicFeeTx{Nonce: 2}))
+		require.EqualValues(t, 3, p.pendingNonce(testSender))
+	}
+}
