@@ -11,7 +11,7 @@ import (
 
 // allowBrowsers lets pages of any origin call the API. That is safe because a browser adds neither a
 // signature nor an API key by itself.
-func allowBrowsers(next http.Handler) http.Handler {
+func (s *service) allowBrowsers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Access-Control-Allow-Origin", "*")
@@ -23,7 +23,7 @@ func allowBrowsers(next http.Handler) http.Handler {
 		h.Set("Access-Control-Allow-Methods", "GET, POST")
 		h.Set("Access-Control-Allow-Headers", "*, Authorization") // the wildcard leaves that one out
 		h.Set("Access-Control-Max-Age", "7200")
-		w.WriteHeader(http.StatusNoContent)
+		s.answerUnplaced(w, r, func() { w.WriteHeader(http.StatusNoContent) })
 	})
 }
 

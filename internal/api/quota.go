@@ -28,12 +28,31 @@ func (s *service) limitCallers(next http.Handler) http.Handler {
 		}
 		ctx, ended, no := s.admit(r.Context(), w, r)
 		if no != nil {
-			refuse(w, r, no)
+			s.answerUnplaced(w, r, func() { refuse(w, r, no) })
 			return
 		}
 		defer ended()
-		next.ServeHTTP(w, r.WithContext(ctx))
+		if next.ServeHTTP(w, r.WithContext(ctx)); r.ProtoMajor > 1 {
+			sendRest(w, r)
+		}
 	})
+}
+
+// answerUnplaced answers a request that has no place. HTTP/1 has one request on a connection at a time, so that bounds them.
+func (s *service) answerUnplaced(w http.ResponseWriter, r *http.Request, answer func()) {
+	if r.ProtoMajor == 1 {
+		answer()
+		return
+	}
+	defer s.guard.Unplaced(r.Context())()
+	answer()
+	sendRest(w, r)
+}
+
+// sendRest waits until the client has taken a reply. The HTTP/2 server would wait after the handler's end, where nothing counts it.
+func sendRest(w http.ResponseWriter, r *http.Request) {
+	r.Body.Close()
+	_ = http.NewResponseController(w).Flush() // it fails only if the client has gone
 }
 
 // admit returns a context with the request's caller, and a function to call when the call has ended.

@@ -177,7 +177,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 		go guard.FollowKeys(ctx, cfg.ReadKeys, log)
 	}
 	server := &http.Server{
-		Handler:           limitTransfers(allowBrowsers(s.noteCalls(s.limitCallers(s.limitMemory(s.routes(mux, options)))))),
+		Handler:           limitTransfers(s.allowBrowsers(s.noteCalls(s.limitCallers(s.limitMemory(s.routes(mux, options)))))),
 		TLSConfig:         secure,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       access.ConnContext,

@@ -43,6 +43,7 @@ type Guard struct {
 	keyless             prometheus.Counter
 	memory              memory
 	calls, keylessCalls pool
+	unplaced            unplaced
 	callers             atomic.Uint64 // ever made
 	room                atomic.Pointer[Room]
 

@@ -113,6 +113,7 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
+	ctx = context.WithValue(ctx, connKey{}, conn)
 	switch c, ok := conn.(*countedConn); {
 	case ok && c.refusal != nil:
 		return context.WithValue(ctx, refusalKey{}, c)

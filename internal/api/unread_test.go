@@ -1,0 +1,69 @@
+package api
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
+)
+
+// leaveUnread calls Status on an HTTP/2 connection that has no window for a reply's body. It returns once all replies have begun.
+func leaveUnread(t *testing.T, url string, calls uint32) {
+	const headersFrame, settingsFrame, initialWindow, wholeRequest = 1, 4, 4, 5
+	out := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+	put := func(kind, flags byte, stream uint32, payload []byte) {
+		out = append(binary.BigEndian.AppendUint32(append(out, 0, 0, byte(len(payload)), kind, flags), stream), payload...)
+	}
+	var headers []byte
+	for _, field := range [][]string{
+		{":method", "POST"}, {":scheme", "http"}, {":path", harborlinev1connect.GatewayServiceStatusProcedure}, {"content-type", "application/json"},
+	} {
+		headers = append(headers, 0)
+		for _, text := range field {
+			headers = append(append(headers, byte(len(text))), text...)
+		}
+	}
+	put(settingsFrame, 0, 0, []byte{0, initialWindow, 0, 0, 0, 0})
+	for i := range calls {
+		put(headersFrame, wholeRequest, 2*i+1, headers)
+	}
+	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	_, err = conn.Write(out)
+	require.NoError(t, err)
+	for head := make([]byte, 9); calls > 0; {
+		_, err = io.ReadFull(conn, head)
+		require.NoError(t, err)
+		_, err = io.CopyN(io.Discard, conn, int64(binary.BigEndian.Uint32(head)>>8))
+		require.NoError(t, err)
+		if head[3] == headersFrame {
+			calls--
+		}
+	}
+}
+
+func TestUnreadRefusalsAreBounded(t *testing.T) {
+	const each = 1000
+	f := serveTo(t, access.Settings{RequireKey: true})
+	for range access.MaxUnplaced/each + 3 {
+		leaveUnread(t, f.url, each)
+	}
+	require.Eventually(t, func() bool { return f.server.guard.Connections()*each <= access.MaxUnplaced }, 10*time.Second, time.Millisecond)
+	_, reply := f.post(t, "Status", "{}")
+	require.Contains(t, reply, "API key")
+}
+
+func TestACallKeepsItsPlaceUntilItsReplyIsTaken(t *testing.T) {
+	f := serveTo(t, access.Settings{Quota: access.Quota{Calls: 1}})
+	leaveUnread(t, f.url, 1)
+	_, reply := f.post(t, "Status", "{}")
+	require.Contains(t, reply, "calls at once")
+}
