@@ -17,10 +17,10 @@ import {
   toFunctionSignature,
   TransactionRejectedRpcError,
   type Transport,
-  type TypedDataDefinition,
 } from "viem";
 import { signTypedData } from "viem/actions";
 import { request } from "./chains.js";
+import { checkedTypedData, type EncodedLeg, type Prepared } from "./prepared.js";
 
 /** A call from the signer's address. Its gas is estimated if it states none. */
 export type Call = { to: Address; value?: bigint; gas?: bigint } & (
@@ -135,14 +135,8 @@ export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client 
     decider: bundle.decider,
   };
   const { submission, typedData } = await request<Prepared>(server, "harborline_prepareBundle", asked);
-  const { legs, amounts, id } = typedData.message;
-  const shown = legs.flatMap((leg) => leg.calls.map((call) => ({ chain: leg.chain, ...call })));
-  const isBundle = typedData.domain?.name === "Harborline" && typedData.primaryType === "Submission";
-  const forAnother = legs.some(({ account }) => account !== "0x"); // the wallet may be a key of other accounts
-  if (!isBundle || forAnother || terms(shown, amounts) !== terms(asked.legs, asked.amounts)) {
-    throw new Error("The server has prepared another bundle than the one that it was asked for.");
-  }
-  return { id, submission, signature: await signTypedData(wallet, typedData) };
+  const checked = checkedTypedData(asked, typedData);
+  return { id: typedData.message.id, submission, signature: await signTypedData(wallet, checked) };
 }
 
 /** Is the second half of sendBundle. */
@@ -166,34 +160,6 @@ export async function sendSignedBundle(server: Client, signed: SignedBundle): Pr
     legs,
     amounts: Object.fromEntries(Object.entries(amounts).map(([name, value]) => [name, BigInt(value)])),
   };
-}
-
-interface EncodedLeg {
-  chain: string;
-  method: string;
-  args: string;
-}
-
-type Bounds = { name: string; min: string | number; max: string | number };
-
-interface Prepared {
-  submission: Hex;
-  typedData: TypedDataDefinition & {
-    message: {
-      id: Hex;
-      legs: { chain: string; account: Hex; calls: Omit<EncodedLeg, "chain">[] }[];
-      amounts: Bounds[];
-    };
-  };
-}
-
-/** Is what a server must leave as it is, which is all but the calls' gas. */
-function terms(legs: EncodedLeg[], amounts: Bounds[]): string {
-  const withoutGas = (name: string, value: unknown) => (name === "gas" ? undefined : value);
-  return stringify([
-    legs.map((l) => [l.chain, l.method, l.method === "calls" ? JSON.parse(l.args, withoutGas) : l.args]),
-    amounts.map((a) => `${a.name} ${a.min} ${a.max}`),
-  ]);
 }
 
 /** Writes an EVM leg as the server does: in this order, in lower case, and without what is empty. */

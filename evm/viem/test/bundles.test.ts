@@ -151,6 +151,31 @@ test("a wallet is not asked to sign what a server has changed", async () => {
   await assert.rejects(harborline.sendBundle(home, await harborline.depositBundle(home, 7n), liar), /another bundle/);
 });
 
+test("a server can change no term of a bundle", async () => {
+  const bundle = await swap(usd, parseEther("1"), gold, parseEther("0.6"));
+  (bundle.legs[0] as harborline.EvmLeg).calls!.unshift({ to: me, gas: 54_321n });
+  let prepared: unknown;
+  const through = (request: (call: never) => Promise<unknown>) =>
+    harborline.signBundle(home, bundle, createClient({ transport: custom({ request }) }));
+  await through(async (call) => (prepared = await home.request(call)));
+  for (const [term, lie] of [
+    [/"signer":"0x.{8}/, '"signer":"0x00000000'],
+    [/"memo":"0x/, "$&01"],
+    [/:54321/, "$&0"],
+    [/"args":"{/, '$&\\"calls\\":[{\\"value\\":\\"1\\"}],'],
+    [/"setter":"/, "$&1"],
+    [/"decider":"/, "$&1"],
+    [/"expiry":"/, "$&1"],
+  ] as const) {
+    const changed: unknown = JSON.parse(JSON.stringify(prepared).replace(term, lie));
+    await assert.rejects(
+      through(async () => changed),
+      /The server has prepared/,
+      String(term),
+    );
+  }
+});
+
 test("transactions wait behind a gap in nonces, and Multicall3 is there", async () => {
   const nonce = await home.getTransactionCount(home.account);
   const hash = await home.sendTransaction({ to: me, nonce: nonce + 1 });
