@@ -51,6 +51,9 @@ func (l *Log) WithArchive() Reader { return Reader{l, true} }
 // Archived reports whether a segment is not on the disk, and is or may be in the archive.
 func (l *Log) Archived(segment Segment) bool { return l.segments.archived(segment) }
 
+// Dropped reports whether a segment is neither on the disk nor in the archive.
+func (l *Log) Dropped(segment Segment) bool { return !l.segments.has(segment) && !l.Archived(segment) }
+
 func (s *segments) archived(segment Segment) bool {
 	if s.archive == nil || segment == 0 || uint32(segment) > s.newest.Load() || s.has(segment) {
 		return false

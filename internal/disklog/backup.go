@@ -48,6 +48,8 @@ var ErrUnknownEra = errors.New("the archive has files of an era that the node's 
 type Extension struct {
 	// Fetch copies them to the disk. Otherwise they are only entered in the catalog.
 	Fetch bool
+	// Twins also takes the files whose numbers other disks of the seat have used again, by copies under new numbers in the archive.
+	Twins bool
 	// Before is called ahead of the first change.
 	Before func() error
 }
@@ -62,7 +64,7 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 		return 0, err
 	}
 	defer s.close()
-	later, err := s.later()
+	later, err := s.later(how.Twins)
 	if err == nil && len(later) > 0 && how.Before != nil {
 		err = how.Before()
 	}
@@ -83,7 +85,7 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 }
 
 // later finds the archive's files past the log's end: a longer copy of its last segment, and those that follow it.
-func (s *segments) later() (map[Segment]listing, error) {
+func (s *segments) later(twins bool) (map[Segment]listing, error) {
 	files, err := s.archive.List(s.fs.PathBase(s.dir) + "/0")
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
@@ -107,6 +109,9 @@ func (s *segments) later() (map[Segment]listing, error) {
 	found := map[Segment]listing{}
 	for segment, m := range s.likeliest(files) {
 		found[segment] = m.listing
+	}
+	if twins {
+		return found, s.copyTwins(files, found)
 	}
 	return found, nil
 }

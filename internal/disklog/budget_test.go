@@ -93,3 +93,15 @@ func TestAStartChecksASampleOfALargeArchive(t *testing.T) {
 		k.archive.Files[names[inSample]] = kept
 	}
 }
+
+func TestAnEmptiedArchiveIsNoticedThoughTheBudgetIsSpent(t *testing.T) {
+	k := newKeeper(t, 1)
+	k.write("a")
+	for round := range disklog.Segment(4) { // in the later ones, most files are known to be lost
+		k.write("bcdefghij")
+		k.Run(3 * time.Hour)
+		clear(k.archive.Files)
+		k.Run(6 * time.Second)
+		require.Equal(t, run(1, 3*round+3), k.suspected())
+	}
+}

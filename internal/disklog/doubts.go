@@ -3,6 +3,7 @@ package disklog
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,9 @@ type doubt struct {
 type piece struct{ offset, length int64 }
 
 func lastByte(l listing) piece { return piece{l.size - 1, 1} }
+
+// like is as many bytes at the end of another file.
+func (p piece) like(l listing) piece { return piece{max(l.size-p.length, 0), min(p.length, l.size)} }
 
 // failedReads has one read for each of some files, until the scrub takes them.
 type failedReads struct {
@@ -65,7 +69,7 @@ func (s *scrub) isDue(d *doubt) bool {
 
 // ask settles the first doubts that are due. If there are none, it asks the witness.
 func (s *scrub) ask() {
-	files, witness := s.log.segments, s.witness
+	files, witness, lost := s.log.segments, s.witness, maps.Clone(s.known)
 	for _, d := range files.failed.take() {
 		if !slices.ContainsFunc(s.doubts, d.repeats) {
 			s.doubts = append(s.doubts, d)
@@ -85,7 +89,7 @@ func (s *scrub) ask() {
 	s.silentSince = cmp.Or(s.silentSince, s.cfg.Now())
 	findings, running := make([]finding, len(due)), len(due)
 	for i, d := range due {
-		s.cfg.Work(func() { findings[i] = files.try(d, witness) }, func() {
+		s.cfg.Work(func() { findings[i] = files.try(d, witness, lost) }, func() {
 			if running--; running == 0 {
 				s.step(s.judge(due, findings))
 			}
@@ -98,10 +102,11 @@ type finding struct {
 	own     error   // of that file
 	silence error   // nil if any file has answered
 	asked   Segment // the last, which may be the witness
+	lost    bool    // that is the witness, and it is missing or too short
 }
 
 // try asks for a file, and for the witness if that gives no answer. It counts the doubt's strikes.
-func (s *segments) try(d *doubt, witnessFrom Segment) (f finding) {
+func (s *segments) try(d *doubt, witnessFrom Segment, lost map[Segment]bool) (f finding) {
 	l, err := s.fileOf(d.segment)
 	for range strikesPerStep {
 		read := cmp.Or(d.failed, lastByte(l))
@@ -111,19 +116,20 @@ func (s *segments) try(d *doubt, witnessFrom Segment) (f finding) {
 			}
 		}
 		var witness listing
-		if f.asked, witness, f.silence = s.fileFrom(witnessFrom); f.asked == d.segment {
+		if f.asked, witness, f.silence = s.witnessFrom(witnessFrom, lost); f.asked == d.segment {
 			f.asked, witness, f.silence = s.fileFrom(d.segment + 1)
 		}
-		if f.asked == 0 {
-			break
-		}
-		like := piece{max(witness.size-read.length, 0), min(read.length, witness.size)}
+		like := read.like(witness)
 		if f.asked == d.segment { // it is the only file, so its other end must do
 			if like = lastByte(l); read.offset > 0 {
 				like.offset = 0
 			}
 		}
-		if f.silence = s.probe(f.asked, witness, like); !isAnswer(f.silence) {
+		if f.asked != 0 {
+			f.silence = s.probe(f.asked, witness, like)
+		}
+		f.lost = errors.Is(f.silence, ErrCorrupt)
+		if answered := f.asked != 0 && isAnswer(f.silence); !answered && (err != nil || !s.beside.answers(read)) {
 			break
 		}
 		if f.silence = nil; err != nil {
@@ -137,12 +143,26 @@ func (s *segments) try(d *doubt, witnessFrom Segment) (f finding) {
 	return f
 }
 
+// answers reports whether the archive answers a like read of a file of this log, which may be nil.
+func (s *segments) answers(read piece) bool {
+	if s == nil {
+		return false
+	}
+	segment, l, _ := s.fileFrom(Segment(s.catalog.last.Load()))
+	return segment != 0 && isAnswer(s.probe(segment, l, read.like(l)))
+}
+
 // isAnswer reports whether a probe's result shows that the archive works.
 func isAnswer(failure error) bool { return failure == nil || errors.Is(failure, ErrCorrupt) }
 
 // judge reports the files that are lost or bad, and keeps the open doubts. It returns an error if no file has answered.
 func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
 	var damage []Stretch
+	lose := func(segment Segment) {
+		if !s.known[segment] && !slices.ContainsFunc(damage, segment.Whole().Overlaps) {
+			damage = appendStretch(damage, segment.Whole())
+		}
+	}
 	silence, s.witness = findings[0].silence, s.anySegment()
 	for i, d := range asked {
 		f := findings[i]
@@ -159,13 +179,14 @@ func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
 				s.clear(d.segment)
 			}
 		case errors.Is(f.own, ErrCorrupt) || s.log.segments.isBad(d.segment):
-			if !s.known[d.segment] && !slices.ContainsFunc(damage, d.segment.Whole().Overlaps) {
-				damage = appendStretch(damage, d.segment.Whole())
-			}
+			lose(d.segment)
 		case !errors.Is(f.own, ErrGone):
 			d.askAt, s.doubts = s.cfg.Now().Add(retryEvery), append(s.doubts, d)
 		case f.silence != nil && f.asked != 0 && len(s.doubts) == 0:
 			s.doubts = append(s.doubts, &doubt{segment: f.asked})
+		}
+		if f.lost {
+			lose(f.asked)
 		}
 	}
 	s.report(damage, true)
@@ -181,11 +202,24 @@ func (s *segments) fileOf(segment Segment) (listing, error) {
 	return l, err
 }
 
+// witnessFrom prefers a file that the log still counts on, since one that is known to be lost cannot show a further loss.
+func (s *segments) witnessFrom(from Segment, lost map[Segment]bool) (Segment, listing, error) {
+	if segment, l, err := s.fileExcept(from, lost); segment != 0 || err != nil {
+		return segment, l, err
+	}
+	return s.fileFrom(from)
+}
+
 // fileFrom goes round the catalog to the first file that is not bad. It returns segment zero if there is none.
-func (s *segments) fileFrom(from Segment) (Segment, listing, error) {
+func (s *segments) fileFrom(from Segment) (Segment, listing, error) { return s.fileExcept(from, nil) }
+
+func (s *segments) fileExcept(from Segment, except map[Segment]bool) (Segment, listing, error) {
 	last := Segment(s.catalog.last.Load())
 	for i := range last {
 		segment := (max(from, 1)-1+i)%last + 1
+		if except[segment] {
+			continue
+		}
 		if l, err := s.fileOf(segment); err == nil && !s.isBad(segment) {
 			return segment, l, nil
 		} else if err != nil && !errors.Is(err, ErrGone) {

@@ -59,3 +59,11 @@ func Explain(err error) error {
 	}
 	return err
 }
+
+// unreadable is Explain for a segment. Whatever the system gives as the cause, a log does not hold what it cannot read.
+func unreadable(err error) error {
+	if _, refused := errors.AsType[syscall.Errno](err); refused && !IsShortage(err) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return Explain(err)
+}

@@ -24,7 +24,8 @@ type segments struct {
 	fs  vfs.FS
 	dir string
 
-	archive     *metered // or nil
+	archive     *metered  // or nil
+	beside      *segments // of Options.Beside, or nil
 	catalog     catalog
 	searches    searches
 	inheritance inheritance
@@ -55,6 +56,9 @@ func openSegments(fs vfs.FS, dir string, opts Options) (s *segments, twins []seg
 	}
 	s = &segments{fs: fs, dir: dir, archive: opts.archive, onDisk: map[Segment]identity{}}
 	s.catalog.eras, s.searches.noGuessing, s.searches.keptErasOnly = opts.eras, opts.NoGuessing, opts.KeptErasOnly
+	if opts.Beside != nil {
+		s.beside = opts.Beside.segments
+	}
 	if err = s.catalog.open(fs, dir, s.archive != nil); err == nil {
 		twins, err = s.findFiles()
 	}
@@ -147,7 +151,7 @@ func (s *segments) acquireFile(segment Segment) (*reader, error) {
 	}
 	file, err := s.fs.Open(s.path(segment, id))
 	if err != nil {
-		return nil, Explain(err)
+		return nil, unreadable(err)
 	}
 	disableReadAhead(file)
 	if len(s.readers) == maxOpenSegments {
@@ -204,7 +208,7 @@ func (r *reader) explain(err error) error {
 	if r.file == nil {
 		return err
 	}
-	return Explain(err)
+	return unreadable(err)
 }
 
 // remove deletes a segment's file, once the catalog says where it went.

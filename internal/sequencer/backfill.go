@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/disklog"
@@ -83,7 +84,9 @@ func (b *backfill) step() {
 	if pages == 0 || b.working || b.fetch.active() || b.room.Free() < backfillRoom {
 		return
 	}
-	if b.state != nil && b.state.Slot < g.next().before() {
+	// Only fetched pages that wait for the disk put the state ahead of the gap. A search's do not count if the gap has moved under it.
+	writing := slices.ContainsFunc(b.store.unwritten, func(p *page) bool { return p.backfilled })
+	if b.state != nil && (b.state.Slot < g.next().before() || (b.state.Slot > g.next().before() && !writing)) {
 		b.state = nil
 	}
 	switch {

@@ -60,7 +60,7 @@ func (n *Node) readPages() {
 			return
 		}
 		for _, o := range w.offers {
-			if o.Mark.Slot != 0 && o.Mark.Slot <= n.books.checkpoint.Head {
+			if o.Mark.Slot != 0 && o.Mark.Slot <= n.books.checkpoint.Head && !n.cfg.LostSlots.Has(o.Mark.Slot) {
 				w.shown[o.Mark.Slot] = 0
 			}
 		}
@@ -159,7 +159,10 @@ func (u *update) adopt(offers []*offer) int {
 	offers = slices.DeleteFunc(slices.Clone(offers), func(o *offer) bool {
 		return !o.sound || slices.ContainsFunc(o.Batches, func(f located) bool {
 			l := u.location(f.root)
-			return l.Slot != 0 && (l.At != f.At || u.has(debt{slot: l.Slot, root: f.root}) || u.has(debt{slot: l.Slot, root: f.root, lost: true}))
+			if l.Slot == 0 {
+				return l.At > f.At // a later copy may have been made since the page's was damaged
+			}
+			return l.At != f.At || u.has(debt{slot: l.Slot, root: f.root}) || u.has(debt{slot: l.Slot, root: f.root, lost: true})
 		})
 	})
 	for _, o := range offers {

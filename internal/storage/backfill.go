@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,13 +81,13 @@ func (u *update) addGap(gap slots) {
 // hasGap reports whether there are slots before the head that the node has not accounted for.
 func (n *Node) hasGap() bool {
 	k := &n.books
-	return len(k.checkpoint.Gaps) > 0 || k.checkpoint.Head < k.leaptTo
+	return len(n.openGaps()) > 0 || k.checkpoint.Head < k.leaptTo
 }
 
 // keepGapFile tells backups whether the node lacks a part of its past. After a failure the next round tries again.
 func (x *index) keepGapFile(cfg node.Config) {
 	p, path := &x.checkpoint, cfg.FS.PathJoin(cfg.Dir, node.GapFile)
-	lacks := len(p.Gaps) > 0 || p.Lost > 0 || (p.Rebuilding && p.Missed > 0)
+	lacks := len(x.openGaps()) > 0 || p.Lost > 0 || (p.Rebuilding && p.Missed > 0)
 	if x.hasGapFile != nil && *x.hasGapFile == lacks {
 		return
 	}
@@ -110,7 +109,7 @@ func (n *Node) backfillOn() {
 		return
 	}
 	unadopted, rested := n.pages.log != nil && p.AdoptAt < n.pages.log.End(), !now.Before(b.restUntil)
-	caughtUp := n.standing.placed && p.Head >= n.standing.target
+	caughtUp, gaps := n.standing.placed && p.Head >= n.standing.target, n.openGaps()
 	switch {
 	case unadopted && !caughtUp:
 	case unadopted && rested:
@@ -118,11 +117,8 @@ func (n *Node) backfillOn() {
 	case len(p.Unscanned) > 0 && rested:
 		n.scanArchive()
 	case !caughtUp || (!rested && now.Sub(b.stalledAt) < archivePatience):
-	case slices.ContainsFunc(n.cfg.LostSlots, p.Gaps.Overlaps): // nobody can tell their batches
-		b.busy = true
-		n.endStep(b, change{apply: func(u *update) { u.checkpoint.Gaps = u.checkpoint.Gaps.Without(n.cfg.LostSlots...) }})
-	case len(p.Gaps) > 0 && (p.owed() < debtsAhead || now.Sub(n.repairs.paid) > repairPatience):
-		n.readGap(p.Gaps[0])
+	case len(gaps) > 0 && (p.owed() < debtsAhead || now.Sub(n.repairs.paid) > repairPatience):
+		n.readGap(gaps[0])
 	case rested:
 		n.foldIfDue()
 	}

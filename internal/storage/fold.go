@@ -53,7 +53,7 @@ func (n *Node) foldIfDue() {
 	for _, lost := range n.cfg.LostSlots { // a page would claim to list all their batches
 		f.checkpoint.Paged = f.checkpoint.Paged.With(lost)
 	}
-	f.settled = k.complete == k.checkpoint.Head && !k.checkpoint.reindexing() && n.oldReceiptsExpired()
+	f.settled = k.complete == k.checkpoint.Head && len(k.checkpoint.Gaps) == 0 && !k.checkpoint.reindexing() && n.oldReceiptsExpired()
 	b.busy = true
 	n.readIndex(func(x *index) error {
 		if err := f.collect(x); err != nil {

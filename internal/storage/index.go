@@ -20,7 +20,7 @@ const indexVersion = 4
 const (
 	batchKeys     = 'b' // root: location
 	checkpointKey = 'c'
-	givenUpKey    = 'g' // the lost slots of the last start
+	givenUpKey    = 'g' // the lost slots that an earlier release has cut out of the gaps
 	lostKeys      = 'l' // slot, root: the header, if it is known
 	missedKeys    = 'm' // the same
 	pageKeys      = 'p' // last slot: pageRef
@@ -34,6 +34,10 @@ type index struct {
 	checkpoint checkpoint
 	givenUp    func(debt) bool
 	archived   func(disklog.Segment) bool
+	dropped    func(disklog.Segment) bool
+	lostSlots  spans.Set[wire.Slot]
+	// undecided has the segments with an unclaimed record that a gap may have ordered, and the slots that can tell.
+	undecided  map[disklog.Segment]slots
 	hasGapFile *bool // nil until that is known
 }
 
@@ -182,7 +186,10 @@ func openIndex(cfg node.Config, log *disklog.Log, first checkpoint) (*index, err
 	if err != nil {
 		return nil, ofIndex(err)
 	}
-	x := &index{store: store, givenUp: givenUpFor(cfg), archived: log.Archived}
+	x := &index{
+		store: store, givenUp: givenUpFor(cfg), archived: log.Archived, dropped: log.Dropped, lostSlots: cfg.LostSlots,
+		undecided: map[disklog.Segment]slots{},
+	}
 	switch value, getErr := store.Get([]byte{checkpointKey}); {
 	case getErr != nil:
 		err = ofIndex(getErr)
@@ -195,7 +202,7 @@ func openIndex(cfg node.Config, log *disklog.Log, first checkpoint) (*index, err
 		err = ofIndex(codec.Decode(value, &x.checkpoint))
 	}
 	if err == nil {
-		err = x.reopenGivenUp(cfg.LostSlots)
+		err = x.restoreCutGaps()
 	}
 	if err != nil {
 		_ = store.Close() // the first error is the cause
@@ -255,10 +262,11 @@ func (x *index) scanSegments(visit func(disklog.Segment, usage) bool) error {
 	})
 }
 
-// complete is the slot up to which nothing is owed, or in a gap.
+// complete is the slot up to which nothing is owed, or in an open gap.
 func (x *index) complete() (slot wire.Slot, err error) {
-	if slot = x.checkpoint.Head; len(x.checkpoint.Gaps) > 0 {
-		slot = x.checkpoint.Gaps[0].After
+	slot = x.checkpoint.Head
+	if gaps := x.openGaps(); len(gaps) > 0 {
+		slot = gaps[0].After
 	}
 	for _, kind := range []byte{lostKeys, missedKeys} {
 		if *x.checkpoint.debts(kind == lostKeys) > 0 {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/spans"
@@ -37,17 +36,25 @@ func givenUpFor(cfg node.Config) func(debt) bool {
 	}
 }
 
-// reopenGivenUp makes a gap of the slots that are no longer given up, since the node may have passed over their batches.
-func (x *index) reopenGivenUp(lost spans.Set[wire.Slot]) error {
-	var before spans.Set[wire.Slot]
-	if _, err := x.get([]byte{givenUpKey}, &before); err != nil || slices.Equal(before, lost) {
+// openGaps are those that the node must close. Lost slots stay gaps, since they may turn up again, but nothing waits for them.
+func (n *Node) openGaps() spans.Set[wire.Slot] {
+	return n.books.checkpoint.Gaps.Without(n.cfg.LostSlots...)
+}
+
+// openGaps is Node.openGaps for a round.
+func (x *index) openGaps() spans.Set[wire.Slot] { return x.checkpoint.Gaps.Without(x.lostSlots...) }
+
+// restoreCutGaps makes gaps again of the lost slots that an earlier release has passed over.
+func (x *index) restoreCutGaps() error {
+	var cut spans.Set[wire.Slot]
+	if found, err := x.get([]byte{givenUpKey}, &cut); err != nil || !found {
 		return err
 	}
 	u := x.begin()
-	for _, found := range before.Without(lost...) {
-		u.addGap(spans.Of(found.After, min(found.Until, u.checkpoint.Head)))
+	for _, lost := range cut {
+		u.addGap(spans.Of(lost.After, min(lost.Until, u.checkpoint.Head)))
 	}
-	u.writes.Set([]byte{givenUpKey}, codec.Encode(&lost))
+	u.writes.Delete([]byte{givenUpKey})
 	return errors.Join(u.commit(), x.flush())
 }
 
@@ -106,7 +113,7 @@ func (n *Node) listDebts(from wire.Slot, answer func(wire.Message)) {
 	}
 	n.listingDebts = true
 	list := &wire.Debts{Through: n.books.checkpoint.Head}
-	if gaps := n.books.checkpoint.Gaps; len(gaps) > 0 {
+	if gaps := n.openGaps(); len(gaps) > 0 {
 		list.Through = gaps[0].After
 	}
 	n.readIndex(func(x *index) error {

@@ -93,7 +93,7 @@ func (n *Node) observe() {
 	m.lost.Set(float64(n.books.checkpoint.Lost))
 	m.missed.Set(float64(n.books.checkpoint.Missed))
 	var gapSlots wire.Slot
-	for _, gap := range n.books.checkpoint.Gaps {
+	for _, gap := range n.openGaps() {
 		gapSlots += gap.Until - gap.After
 	}
 	m.gapSlots.Set(float64(gapSlots))

@@ -328,7 +328,7 @@ func (r *round) enter(u *update) error {
 			u.checkpoint.Unclaimed = max(u.checkpoint.Unclaimed, b.LastSlot)
 		}
 	}
-	if r.freed = r.emptied != 0 && u.checkpoint.spares(*u.usage(r.emptied.Start()), r.oldReceiptsExpired); r.freed {
+	if r.freed = r.emptied != 0 && u.spares(&u.checkpoint, *u.usage(r.emptied.Start()), r.oldReceiptsExpired); r.freed {
 		u.forget(r.emptied)
 	}
 	if u.checkpoint.marks = r.marks; r.doubted {

@@ -51,7 +51,7 @@ func (n *Node) recallMarks() {
 		n.foundLoss(p.Head)
 	}
 	s.emptied, n.sweep.due, n.sweep.doubted = p.Emptied, p.Unswept || p.Doubted, p.Doubted
-	if p.Missed > 0 || len(p.Gaps) > 0 {
+	if p.Missed > 0 || len(n.openGaps()) > 0 {
 		s.missedTo = p.Head
 	}
 	if p.Doubted {

@@ -125,6 +125,10 @@ func (u *update) payAny(slot wire.Slot, root sig.Hash) {
 // order claims the record of an ordered batch, or else owes the batch and returns true.
 func (u *update) order(d debt) (owed bool) {
 	l := u.location(d.root)
+	if l.At != 0 && l.Slot == 0 && u.dropped(l.At.Segment()) { // the entry has outlived its record
+		u.unplace(d.root)
+		l = location{}
+	}
 	if owed = l.At == 0 || (d.foreign && u.unvouched(l)); owed {
 		u.owe(d)
 	} else if l.Slot == 0 {

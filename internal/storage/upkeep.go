@@ -40,7 +40,7 @@ type upkeep struct {
 // before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short. Compacting
 // does not know what pages hold, so it leaves alone a segment that has been copied back from the archive.
 func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool) (disklog.Segment, error) {
-	if x.checkpoint.reindexing() || x.checkpoint.Gaps.Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
+	if x.checkpoint.reindexing() || x.openGaps().Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
 		return 0, nil
 	}
 	last := log.End().Segment()
@@ -61,9 +61,12 @@ func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool) (disklog.Seg
 	}
 	err = errors.Join(err, forget.commit())
 	for _, segment := range onDisk {
+		if x.checkpoint.Gaps.Overlaps(x.undecided[segment]) {
+			continue
+		}
 		u := usages[segment]
 		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
-		if due && segment > x.checkpoint.Folded && x.checkpoint.spares(u, oldReceiptsExpired) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
+		if due && segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, oldReceiptsExpired) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
 			return segment, err
 		}
 	}
@@ -71,9 +74,9 @@ func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool) (disklog.Seg
 }
 
 // spares reports whether a segment may go once what the index holds in it is copied. One that is damaged or unknown may
-// have the last copy of any batch that is owed, or that is yet to be ordered until old receipts have expired, so it stays.
-func (p *checkpoint) spares(u usage, oldReceiptsExpired bool) bool {
-	return (!u.Damaged && u != usage{}) || (oldReceiptsExpired && p.owed() == 0 && len(p.Gaps) == 0)
+// have the last copy of any batch that is owed, is of a lost slot, or is yet to be ordered until old receipts have expired, so it stays.
+func (x *index) spares(p *checkpoint, u usage, oldReceiptsExpired bool) bool {
+	return (!u.Damaged && u != usage{}) || (oldReceiptsExpired && p.owed() == 0 && len(p.Gaps)+len(x.lostSlots) == 0)
 }
 
 func (n *Node) flushed(r *round) {
@@ -123,7 +126,7 @@ func (n *Node) scrub() {
 }
 
 // compact takes one tick's step. Only what it copies counts as upkeep, so a segment of waste goes at once, and a
-// gateway that has nothing ordered cannot fill the disk.
+// gateway that has nothing ordered cannot fill the disk. No record is waste while a slot that could order it is unread.
 func (n *Node) compact() {
 	u := &n.upkeep
 	if u.busy || n.books.broken || u.compactAt == 0 || n.writer.Full() ||
@@ -134,8 +137,13 @@ func (n *Node) compact() {
 	s := n.newStep(u.compactAt, (segment + 1).Start(), upkeepStepBytes)
 	var copies []*batch
 	var records [][]byte
+	var unclaimed []slots // for each such record, those that could order it
+	life := windowLives * n.cfg.Network.Params.BatchLife
 	n.takeStep(s, func(e disklog.Entry, old label) error {
 		held, err := n.index.locate(old.Root)
+		if last := max(old.LastSlot, old.Slot); held.At == e.At && held.Slot == 0 {
+			unclaimed = append(unclaimed, slots{After: last - min(last, life+1), Until: last})
+		}
 		if held.At != e.At || held.Slot == 0 {
 			s.budget += len(e.Data)
 			return err
@@ -144,6 +152,11 @@ func (n *Node) compact() {
 		copies, records = append(copies, b), append(records, relabel(e.Data, &b.label))
 		return nil
 	}, func() {
+		if at := slices.IndexFunc(unclaimed, n.books.checkpoint.Gaps.Overlaps); at >= 0 {
+			u.compactAt = 0
+			n.books.changes = append(n.books.changes, change{apply: func(u *update) { u.undecided[segment] = unclaimed[at] }})
+			return
+		}
 		for i, b := range copies {
 			n.keep(b, records[i], func() {})
 		}

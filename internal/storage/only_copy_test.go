@@ -1,0 +1,129 @@
+package storage
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+)
+
+func (r *rig) startWithoutIndex(i int) {
+	n := r.nodes[i]
+	n.Kill()
+	files := n.Disk.FS
+	n.Wipe()
+	n.Disk.FS = files
+	require.NoError(r.t, n.Start())
+}
+
+func TestANewIndexKeepsTheShardsOfLostSlots(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(10 * time.Second)
+	n := r.nodes[0]
+	n.LostSlots = []slots{{After: 64, Until: 128}}
+	r.withhold(n.LostSlots[0])
+	r.startWithoutIndex(0)
+	r.awaitReady(10*time.Second, 0)
+	r.load(4 * flushEvery)
+	n.Kill()
+	n.LostSlots, r.Filter = nil, nil
+	require.NoError(t, n.Start())
+	r.awaitReady(10*time.Second, 0)
+	r.requireHoldsAll(0)
+	require.Zero(t, r.metric(0, "repaired_batches_total"))
+}
+
+func TestANewIndexKeepsTheRepairOfArchivedRot(t *testing.T) {
+	r, all := newOldRig(t)
+	r.nodes[0].Kill()
+	r.nodes[0].Archiving.KeepBytes = 1 << 30
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(10*time.Second, 0)
+	all[0].Files[namesIn(all[0], "shards")[2]][100] ^= 1
+	for _, b := range r.sent {
+		r.ask(0, b)
+	}
+	r.Run(20 * time.Second)
+	require.Positive(t, r.metric(0, "repaired_batches_total"))
+	r.startWithoutIndex(0)
+	r.awaitReady(10*time.Second, 0)
+	r.load(3 * flushEvery)
+	r.requireHoldsAll(0)
+}
+
+func TestAnEmptiedNodeWaitsForNoMarkInALostSlot(t *testing.T) {
+	r, _ := newOldRig(t)
+	mark := r.core(0).backfill.folded.Slot
+	lost := slots{After: mark - 1, Until: mark}
+	r.load(time.Second)
+	r.nodes[0].LostSlots = []slots{lost}
+	r.withhold(lost)
+	r.empty(0)
+	r.awaitReady(20*time.Second, 0)
+	r.sent = slices.DeleteFunc(r.sent, func(b *sent) bool { return lost.Has(b.slot) })
+	r.requireHoldsAll(0)
+}
+
+func TestASegmentThatMayNotBeOpenedIsRebuilt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	n := r.nodes[0]
+	r.load(2 * time.Second)
+	n.Kill()
+	require.NoError(t, n.Start())
+	r.load(2 * flushEvery)
+	n.Kill()
+	locked := r.segmentFiles(0)[0]
+	n.DiskFault = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, locked) {
+			return syscall.EACCES
+		}
+		return nil
+	}
+	require.NoError(t, n.Start())
+	r.Run(45 * time.Second)
+	r.requireHoldsAll(0)
+}
+
+func TestPagesThatAllCannotBeReadAreMadeAgain(t *testing.T) {
+	r, all := newOldRig(t)
+	all[0].BadByte = map[string]int{}
+	for _, name := range namesIn(all[0], "slot-index") {
+		all[0].BadByte[name] = len(all[0].Files[name]) - 1
+	}
+	r.nodes[0].Kill()
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(90*time.Second, 0)
+	r.requireHoldsAll(0)
+}
+
+func TestARestoreTakesTheFilesOfEveryDiskOfTheSeat(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	n, archived := r.nodes[0], r.sent[:len(r.sent)/2]
+	all[0].Down = true
+	r.cutRepair()
+	r.empty(0)
+	r.Run(10 * time.Second)
+	all[0].Down = false
+	r.age(time.Second)
+	files := 0
+	for try := range 2 {
+		n.Wipe()
+		_, err := Extend(node.Config{Network: network, FS: n.Disk.FS, Dir: sim.Dir, Archiving: n.Archiving})
+		require.NoError(t, err)
+		require.True(t, try == 0 || len(all[0].Files) == files, "no file is copied twice")
+		files = len(all[0].Files)
+	}
+	require.NoError(t, n.Start())
+	r.Run(20 * time.Second)
+	r.sent = archived
+	r.requireHoldsAll(0)
+}
