@@ -145,3 +145,17 @@ func TestASequencerIsUnreadyUntilItHasTheSlotsThatAreNoLongerGivenUp(t *testing.
 	require.EqualValues(t, 3, c.metric(victim, "repaired_pages_total"))
 	c.requireWholeAlone(victim)
 }
+
+func TestASequencerThatHoldsSlotsWhichAreGivenUpIsNotReady(t *testing.T) {
+	c, _ := archiving(t)
+	var log bytes.Buffer
+	c.Log = &log
+	victim := c.sequencers[0]
+	victim.LostSlots = spans.Set[wire.Slot]{{After: 64, Until: 3 * 64}}
+	c.restart(victim)
+	require.False(t, c.RunUntil(5*time.Second, victim.Core.Ready))
+	require.Regexp(t, "that this node holds.* first=65 last=192", log.String())
+	victim.LostSlots = nil
+	c.restart(victim)
+	c.awaitReady()
+}

@@ -54,6 +54,7 @@ type sequencer struct {
 	history   *history
 	leaper    *leaper
 	losses    *losses
+	lostCheck *lostCheck
 	backfill  *backfill
 	scrubber  *scrubber
 	relay     relay
@@ -125,6 +126,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	s.relay = relay{cfg: cfg, pool: s.pool, engine: s.engine}
 	s.room = disklog.WatchRoom(cfg, reserveBytes)
 	s.losses = &losses{history: s.history, bases: map[pageNumber]*ledger.State{}}
+	s.lostCheck = newLostCheck(s.store)
 	repairer := newRepairer(s.losses)
 	s.leaper, s.backfill = newLeaper(s.history), newBackfill(s.losses, s.room)
 	s.scrubber = newScrubber(cfg, s.store, repairer, s.room)
@@ -138,6 +140,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		s.scrubber.tick()
 		s.history.reread()
 		s.backfill.tick()
+		s.lostCheck.step()
 		if s.losses.tick(); s.serves() {
 			cfg.CheckLostSlots(s.store.state.Slot)
 		}
@@ -180,7 +183,8 @@ func (s *sequencer) Ready() bool { return s.works() && s.backfill.covered() }
 // works reports whether the node serves, slots reach it, its disk answers, and it has all the old slots outside its gap.
 func (s *sequencer) works() bool {
 	current := s.cfg.Now().Sub(s.engine.Progressed()) < follower.Lately(s.cfg.Network.Params)
-	return s.serves() && current && !s.engine.Halted() && !s.journal.writer.Stalled() && !s.store.stalled() && s.scrubber.whole()
+	return s.serves() && current && !s.engine.Halted() && !s.journal.writer.Stalled() && !s.store.stalled() && s.scrubber.whole() &&
+		s.lostCheck.passed()
 }
 
 // fitness counts the node as fit only if it has the whole log.

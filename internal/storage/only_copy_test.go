@@ -93,13 +93,28 @@ func TestASegmentThatMayNotBeOpenedIsRebuilt(t *testing.T) {
 	r.requireHoldsAll(0)
 }
 
+// locking refuses to read some files.
+type locking struct {
+	node.Archive
+	locked []string
+}
+
+func (a locking) Get(name string, offset int64, length int) ([]byte, error) {
+	if slices.Contains(a.locked, name) {
+		return nil, syscall.EACCES
+	}
+	return a.Archive.Get(name, offset, length)
+}
+
 func TestPagesThatAllCannotBeReadAreMadeAgain(t *testing.T) {
 	r, all := newOldRig(t)
-	all[0].BadByte = map[string]int{}
-	for _, name := range namesIn(all[0], "slot-index") {
-		all[0].BadByte[name] = len(all[0].Files[name]) - 1
+	for range 2 { // so that no later start has anything to fold
+		r.nodes[0].Kill()
+		require.NoError(t, r.nodes[0].Start())
+		r.Run(2 * flushEvery)
 	}
 	r.nodes[0].Kill()
+	r.nodes[0].Archiving.Archive = locking{all[0], namesIn(all[0], "slot-index")}
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitReady(90*time.Second, 0)
 	r.requireHoldsAll(0)
