@@ -183,7 +183,7 @@ func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
 		case !errors.Is(f.own, ErrGone):
 			d.askAt, s.doubts = s.cfg.Now().Add(retryEvery), append(s.doubts, d)
 		case f.silence != nil && f.asked != 0 && len(s.doubts) == 0:
-			s.doubts = append(s.doubts, &doubt{segment: f.asked})
+			s.doubts = append(s.doubts, &doubt{segment: f.asked, ofReview: s.reviewing})
 		}
 		if f.lost {
 			lose(f.asked)

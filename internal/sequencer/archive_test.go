@@ -125,16 +125,3 @@ func TestAQuietChainsFollowerPassesOverEmptyPages(t *testing.T) {
 	t.Logf("%v of %d pages read", c.metric(source, "page_reads_total"), head/64)
 	require.Less(t, c.metric(source, "page_reads_total"), float64(head/64/4))
 }
-
-func TestABackfillGoesOnAfterTheGapHasMovedUnderItsSearch(t *testing.T) {
-	c, _ := archiving(t)
-	victim := c.sequencers[0]
-	c.gateway.sending = true
-	c.await(2*time.Minute, "a long log", func() bool { return c.gateway.follower.Head() > 24*64 })
-	for round := range time.Duration(24) {
-		victim.WorkTime = ms << (round % 6)
-		c.empty(victim)
-		c.awaitSigning(10*time.Second, victim)
-		c.await(20*time.Second, "the gap to close", func() bool { return c.Elapsed()%(50*ms) < ms && !hasGap(victim) })
-	}
-}

@@ -12,4 +12,4 @@
 
 **Cost.** One page is read again.
 
-**Test.** `TestABackfillGoesOnAfterTheGapHasMovedUnderItsSearch`.
+**Test.** None yet. Emptying a simulated sequencer 24 times with a slow disk did not bring the race about.

@@ -6,7 +6,7 @@
 
 **Cause.** A failure counts against a file only if another file answers, and that one was sought in the same log.
 
-**Fix.** The log of pages also takes a file of the shards as its witness.
+**Fix.** The log of pages also takes a file of the shards as its witness. That alone did not suffice after a start, when the doubt of the first file that failed was never due. It now belongs to the review.
 
 **Options that lost.** The node's mark is too short for a read of the same length.
 
