@@ -116,7 +116,7 @@ func (p *replay) take(o *client.ChainOutcome) error {
 			records[i].Apply(p.keys.Get, p.set)
 			continue
 		}
-		tx, err := records.Transaction(i, o.Method, o.ID)
+		tx, err := records.Transaction(i, o.Method, o.ID, wire.NewestRules) // no run depends on a leg's nonce
 		if err != nil {
 			return err
 		}

@@ -95,7 +95,7 @@ func (c *chain) follow(method string, result []byte) record.Records {
 	require.NoError(t, err)
 	for i := range records {
 		if r := &records[i]; r.Tx != nil {
-			tx, err := records.Transaction(i, method, wire.ID{31: 1}) // which is a valid r
+			tx, err := records.Transaction(i, method, wire.ID{31: 1}, wire.NewestRules) // which is a valid r
 			require.NoError(t, err)
 			_, err = types.NewPragueSigner(tx.ChainId()).Sender(tx)
 			require.Equal(t, method == record.MethodTx, err == nil, "only a transaction has a signature")

@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -88,15 +89,23 @@ func AddressOf(account app.Account) common.Address {
 // transaction can have the hash of a leg's call.
 var unsignable = new(big.Int).Rsh(common.MaxHash.Big(), 1)
 
+// firstLegNonce is far beyond any wallet's, since tools take a mined transaction with their sender and nonce for a replacement of
+// their own. Indexers keep nonces in 31 bits.
+const firstLegNonce = 2_147_483_000
+
 // Transaction decodes the record's. A leg's call is shown as an ordinary transaction, so that every tool can decode it. It has
-// its bundle's id as r, and its record's position as its nonce.
-func (list Records) Transaction(i int, method string, id wire.ID) (*types.Transaction, error) {
+// its bundle's id as r, and its record's position in its nonce. The rules are those of the outcome's slot.
+func (list Records) Transaction(i int, method string, id wire.ID, rules wire.Rules) (*types.Transaction, error) {
 	tx := new(types.Transaction)
 	if err := tx.UnmarshalBinary(list[i].Tx); err != nil || method != MethodCalls {
 		return tx, err
 	}
+	nonce := uint64(i)
+	if !quirk.Of(quirk.Under(rules)).LowLegNonces {
+		nonce += firstLegNonce
+	}
 	return types.NewTx(&types.DynamicFeeTx{
 		ChainID: tx.ChainId(), To: tx.To(), Value: tx.Value(), Data: tx.Data(), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(),
-		R: new(big.Int).SetBytes(id[:]), S: unsignable, Nonce: uint64(i),
+		R: new(big.Int).SetBytes(id[:]), S: unsignable, Nonce: nonce,
 	}), nil
 }

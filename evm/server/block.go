@@ -29,6 +29,7 @@ type chain struct {
 	sponsor *sponsor
 	// versionAt gives the application's.
 	versionAt func(client.Slot) uint32
+	rulesAt   func(client.Slot) wire.Rules
 }
 
 // block never changes once it is sealed. Its header's nonce is its last slot, and it has no state root.
@@ -39,6 +40,7 @@ type block struct {
 	count, txBytes uint64
 	closedBy       client.Slot // its last, or else the first of the next block
 	next           position
+	format         uint8 // on disk
 
 	stored bool // it was read from disk, without the fields below: ask the store
 	txs    []*minedTx
@@ -77,7 +79,7 @@ type credits []credit
 func (b *block) number() uint64 { return b.header.Number.Uint64() }
 
 func (c *chain) newBlock(number, time uint64) *block {
-	return &block{header: &types.Header{
+	return &block{format: diskFormat, header: &types.Header{
 		Number: new(big.Int).SetUint64(number), Time: time, Coinbase: c.config.Coinbase, MixDigest: c.config.MixHash,
 		GasLimit: uint64(c.config.GasLimit), BaseFee: new(big.Int).SetUint64(uint64(c.config.BaseFee)),
 		Difficulty: new(big.Int), UncleHash: types.EmptyUncleHash, WithdrawalsHash: &types.EmptyWithdrawalsHash,
@@ -95,7 +97,7 @@ func (c *chain) firstBlock(genesis *machine.Genesis, identity []byte) *block {
 }
 
 // add takes the outcomes of the next slot of a block that is open, and applies them to the state.
-func (b *block) add(outcomes []client.ChainOutcome, state *overlay) error {
+func (b *block) add(outcomes []client.ChainOutcome, rules wire.Rules, state *overlay) error {
 	const perWorker = 64 // take half a millisecond
 	b.header.Nonce = types.EncodeNonce(uint64(outcomes[0].Slot))
 	parts := slices.Collect(slices.Chunk(outcomes, perWorker))
@@ -103,7 +105,7 @@ func (b *block) add(outcomes []client.ChainOutcome, state *overlay) error {
 	var workers errgroup.Group
 	for i := range parts {
 		workers.Go(func() (err error) {
-			decoded[i], err = decodeOutcomes(parts[i])
+			decoded[i], err = decodeOutcomes(parts[i], rules)
 			return err
 		})
 	}
@@ -119,7 +121,7 @@ func (b *block) add(outcomes []client.ChainOutcome, state *overlay) error {
 }
 
 // decodeOutcomes does all that needs no earlier outcome, such as hashing. It gives a credit no transaction.
-func decodeOutcomes(outcomes []client.ChainOutcome) (all []*minedTx, _ error) {
+func decodeOutcomes(outcomes []client.ChainOutcome, rules wire.Rules) (all []*minedTx, _ error) {
 	for _, o := range outcomes {
 		records, err := record.Of(o.Method, o.Result)
 		for i := 0; i < len(records) && err == nil; i++ {
@@ -127,7 +129,7 @@ func decodeOutcomes(outcomes []client.ChainOutcome) (all []*minedTx, _ error) {
 			if all = append(all, m); m.record.Tx == nil {
 				continue
 			}
-			if m.tx, err = records.Transaction(i, o.Method, o.ID); err == nil {
+			if m.tx, err = records.Transaction(i, o.Method, o.ID, rules); err == nil {
 				m.bloom, _ = m.logsBloom(), m.tx.Hash() // which it keeps
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
+	"harborline.example/harborline/internal/wire"
 )
 
 // bundlesAPI lets a wallet that knows only JSON-RPC send bundles, whose legs may be on any chains of the network.
@@ -236,7 +237,7 @@ func (a bundlesAPI) viewOutcome(s *client.Submission, o *client.Outcome) (_ *bun
 	for i, leg := range s.Draft().Legs {
 		out := legOutcome{Chain: leg.Chain}
 		if a.hasCalls(leg) {
-			if out.Transactions, err = hashesOf(o.Legs[i].Result, o.ID); err != nil {
+			if out.Transactions, err = hashesOf(o.Legs[i].Result, o.ID, a.chain.rulesAt(o.Legs[i].Slot)); err != nil {
 				return nil, fmt.Errorf("bundle %s has committed, but its result on %s is malformed: %w", o.ID, leg.Chain, err)
 			}
 		} else if json.Valid(o.Legs[i].Result) {
@@ -253,7 +254,7 @@ func (a bundlesAPI) viewOutcome(s *client.Submission, o *client.Outcome) (_ *bun
 	return view, nil
 }
 
-func hashesOf(result []byte, id client.ID) (hashes []common.Hash, _ error) {
+func hashesOf(result []byte, id client.ID, rules wire.Rules) (hashes []common.Hash, _ error) {
 	records, err := record.Of(record.MethodCalls, result)
 	if err != nil {
 		return nil, err
@@ -262,7 +263,7 @@ func hashesOf(result []byte, id client.ID) (hashes []common.Hash, _ error) {
 		if records[i].Tx == nil {
 			continue
 		}
-		tx, err := records.Transaction(i, record.MethodCalls, id)
+		tx, err := records.Transaction(i, record.MethodCalls, id, rules)
 		if err != nil {
 			return nil, err
 		}

@@ -128,6 +128,7 @@ type testServer struct {
 
 func openTestServer(t testing.TB, fs vfs.FS) *testServer {
 	c := &chain{options: wire.EVMOptions{ChainID: 1, BlockMillis: 250}, config: testGenesis().Config, versionAt: func(client.Slot) uint32 { return 1 }}
+	c.rulesAt = func(client.Slot) wire.Rules { return wire.NewestRules }
 	d, err := openDisk(fs, "store", nil, func() (*block, error) { return c.firstBlock(testGenesis(), nil), nil }, func(error) {})
 	require.NoError(t, err)
 	c.store = newStore(d)

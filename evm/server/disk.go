@@ -34,7 +34,8 @@ const (
 	tableTxs     = 't' // block, index: the transaction with its record
 )
 
-const diskFormat = 1
+// A block of format 1 has the same layout, but its legs' calls have the nonces of version 4 of the rules, whatever its slots.
+const diskFormat = 2
 
 // disk has all blocks up to one. Each is written in one batch, and a crash loses only the last batches.
 //
@@ -266,7 +267,7 @@ func (b *block) Code(c *codec.Coder) {
 	if !c.Decoding() {
 		header, _ = rlp.EncodeToBytes(b.header) // which has no negative number
 	}
-	c.Version(diskFormat)
+	c.VersionUpTo(&b.format, diskFormat)
 	c.Bytes(&header, maxBytes)
 	c.Fixed(b.hash[:])
 	codec.Uint(c, &b.count)

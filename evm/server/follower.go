@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -71,12 +72,27 @@ func (c *chain) newestSlot(ctx context.Context) client.Slot {
 }
 
 func (f *follower) take(ctx context.Context, span *client.Span) (err error) {
+	if err := f.chain.checkFormat(); err != nil {
+		return err
+	}
 	f.cursor, err = wire.ParseCursor(span.Next)
 	for rest := span.Outcomes; len(rest) > 0 && err == nil; {
 		count := sort.Search(len(rest), func(i int) bool { return rest[i].Slot > rest[0].Slot })
 		err, rest = f.takeSlot(ctx, rest[:count]), rest[count:]
 	}
 	return err
+}
+
+// checkFormat has the blocks taken back that release 0.4.0 made of later rules' slots, since other servers give them other hashes.
+// The client knows the rules of the store's slots once it has given a span.
+func (c *chain) checkFormat() error {
+	differs := func(slot int) bool { return !quirk.Of(quirk.Under(c.rulesAt(client.Slot(slot)))).LowLegNonces }
+	head := c.store.head()
+	if head.format == diskFormat || !differs(int(head.closedBy)) {
+		return nil
+	}
+	first := client.Slot(sort.Search(int(head.closedBy), differs))
+	return &client.Error{Code: client.CodeRolledBack, Rollback: &client.Rollback{Kept: first - 1}}
 }
 
 func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome) error {
@@ -93,7 +109,7 @@ func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome)
 	if f.open == nil {
 		f.open, f.state = f.chain.newBlock(number, uint64(now.Unix())), overlayOn(f.chain.store.latest())
 	}
-	if err := f.open.add(outcomes, f.state); err != nil {
+	if err := f.open.add(outcomes, f.chain.rulesAt(slot), f.state); err != nil {
 		return err
 	}
 	if f.blocks.Closed < number {

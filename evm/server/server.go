@@ -79,7 +79,7 @@ func serve(ctx context.Context, c *chain, d *disk, entry *door, meters *metrics)
 	for err == nil && ctx.Err() == nil {
 		err = serveUntilRollback(ctx, *c, d, entry, meters)
 		if back := client.RollbackOf(err); back != nil {
-			slog.Warn("a recovery has lost slots, so the server takes their blocks back", "kept", back.Kept)
+			slog.Warn("the server takes back blocks that a recovery has lost, or that an earlier release made", "kept", back.Kept)
 			meters.rollbacks.Inc()
 			err = d.rewind(back.Kept)
 		}
@@ -129,7 +129,7 @@ func openChain(cfg Config) (_ *chain, identity []byte, _ error) {
 		return nil, nil, fmt.Errorf("that is not the genesis data that %s was registered with", cfg.Chain)
 	}
 	c := &chain{client: cfg.Client, name: cfg.Chain, id: id, options: n.Chain(id).Options.EVM}
-	c.sponsor = &sponsor{key: cfg.Sponsor}
+	c.sponsor, c.rulesAt = &sponsor{key: cfg.Sponsor}, n.RulesAt
 	c.versionAt = func(slot client.Slot) uint32 { return n.Chain(id).VersionAt(slot) }
 	return c, crypto.Keccak256(n.ID[:], n.Chain(id).Genesis[:], []byte(c.name)), nil
 }

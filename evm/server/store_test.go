@@ -20,6 +20,7 @@ import (
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/wire"
 )
 
 func (l *testLog) randomSlots(random *rand.Rand, count int) {
@@ -217,7 +218,7 @@ func BenchmarkBusyBlocks(b *testing.B) {
 		open, state := s.newBlock(number, 0), overlayOn(s.store.latest())
 		timed("add", func() {
 			for _, outcomes := range l.slots {
-				require.NoError(b, open.add(outcomes, state))
+				require.NoError(b, open.add(outcomes, wire.NewestRules, state))
 			}
 		})
 		open.body.changes = state.changes
