@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
 // catchUpWait is how long a request waits for the server to catch up, so that a restart fails none that has connected.
@@ -21,18 +23,30 @@ type door struct {
 
 func newDoor(tell func(open bool)) *door { return &door{tell: tell, opened: make(chan struct{})} }
 
-// open returns when the context has ended, and the door is shut again.
-func (d *door) open(ctx context.Context, handler http.Handler) {
-	d.mu.Lock()
-	d.handler = handler
-	close(d.opened)
-	d.mu.Unlock()
-	d.tell(true)
-	<-ctx.Done()
-	d.tell(false)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.handler, d.opened = nil, make(chan struct{})
+var errBehind = jsonrpc.Errorf(jsonrpc.CodeLimit, "the server is catching up with the chain")
+
+// serve has the door open whenever the follower is near the present, until the context ends.
+func (d *door) serve(ctx context.Context, p *presence, handler http.Handler) {
+	for p.await(ctx) {
+		d.mu.Lock()
+		d.handler = handler
+		close(d.opened)
+		d.mu.Unlock()
+		d.tell(true)
+		p.keep(ctx)
+		d.tell(false)
+		d.mu.Lock()
+		d.handler, d.opened = nil, make(chan struct{})
+		d.mu.Unlock()
+	}
+}
+
+// refusal is for the calls of sockets that were opened before the door shut.
+func (d *door) refusal() error {
+	if handler, _ := d.state(); handler == nil {
+		return errBehind
+	}
+	return nil
 }
 
 func (d *door) state() (http.Handler, <-chan struct{}) {
@@ -59,7 +73,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if handler == nil {
 		w.Header().Set("Retry-After", "1")
-		http.Error(w, "the server is catching up with the chain", http.StatusServiceUnavailable)
+		http.Error(w, errBehind.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	handler.ServeHTTP(w, r)

@@ -21,7 +21,7 @@ const idleBlockInterval = time.Second
 type follower struct {
 	chain    *chain
 	onBlock  func(*block)
-	caughtUp chan struct{} // is closed once it has reached the present
+	presence *presence
 
 	blocks wire.EVMBlocks
 	cursor wire.Cursor // after the span that it is taking
@@ -33,7 +33,7 @@ type follower struct {
 
 func newFollower(c *chain, onBlock func(*block)) *follower {
 	return &follower{
-		chain: c, onBlock: onBlock, caughtUp: make(chan struct{}), blocks: c.store.head().next.blocks, nextTick: time.NewTimer(0),
+		chain: c, onBlock: onBlock, presence: newPresence(c.newestSlot), blocks: c.store.head().next.blocks, nextTick: time.NewTimer(0),
 	}
 }
 
@@ -41,7 +41,8 @@ func newFollower(c *chain, onBlock func(*block)) *follower {
 func (f *follower) run(ctx context.Context) (err error) {
 	defer catchReadFailure(&err)
 	c := f.chain
-	n, race := c.client.Network(), newCatchUp(func() client.Slot { return c.newestSlot(ctx) })
+	c.newestSlot(ctx) // which brings the registry up to date
+	n := c.client.Network()
 	cursor := cmp.Or(c.store.head().next.cursor, n.CursorAt(max(n.Registered(c.id), 1)))
 	for span, err := range c.client.Follow(ctx, c.name, cursor) {
 		if err == nil {
@@ -50,10 +51,7 @@ func (f *follower) run(ctx context.Context) (err error) {
 		if err != nil {
 			return fmt.Errorf("following %s: %w", c.name, err)
 		}
-		if race != nil && race.endsWith(span) {
-			race = nil
-			close(f.caughtUp)
-		}
+		f.presence.note(span)
 	}
 	return nil
 }
@@ -131,7 +129,12 @@ func (f *follower) close(ctx context.Context, by, next client.Slot, blocks wire.
 }
 
 // tick gives the chain an outcome whenever a block is due. A chain's time moves only with the slots that have something for it.
-func (f *follower) tick(ctx context.Context) {
+func (f *follower) tick(ctx context.Context, begin <-chan struct{}) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-begin:
+	}
 	key := client.GenerateKey()
 	for {
 		select {

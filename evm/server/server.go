@@ -103,18 +103,15 @@ func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, mete
 	group.Go(func() error { return f.run(ctx) })
 	group.Go(func() error { return c.store.write(ctx) })
 	group.Go(func() error { in.run(ctx); return nil })
-	select {
-	case <-f.caughtUp:
-		go f.tick(ctx)
-		pooling, empty := context.WithCancel(context.Background())
-		defer empty() // only after the last call, so that none hears that a transaction on its way was dropped
-		go p.expire(pooling)
-		methods := newMethods(&c, p, in)
-		methods.Observe = meters.onCall
-		entry.open(ctx, methods)
-		methods.Close()
-	case <-ctx.Done():
-	}
+	_, opened := entry.state()
+	go f.tick(ctx, opened)
+	pooling, empty := context.WithCancel(context.Background())
+	defer empty() // only after the last call, so that none hears that a transaction on its way was dropped
+	go p.expire(pooling)
+	methods := newMethods(&c, p, in)
+	methods.Observe, methods.Refusal = meters.onCall, entry.refusal
+	entry.serve(ctx, f.presence, methods)
+	methods.Close()
 	return group.Wait()
 }
 

@@ -110,6 +110,11 @@ func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) 
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	return x.conclude(ctx, c, began, func() (any, error) {
+		if x.Refusal != nil && !c.method.class.waits() {
+			if err := x.Refusal(); err != nil {
+				return nil, err
+			}
+		}
 		result, err := c.method.call(ctx, c.Params)
 		if later, deferred := result.(Later); deferred {
 			return x.await(ctx, later)

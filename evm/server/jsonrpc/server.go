@@ -57,6 +57,8 @@ const Callers = 256
 type Server struct {
 	// Observe, if not nil, is told of each call of a method that exists.
 	Observe func(method string, took time.Duration, err error)
+	// Refusal, if not nil, may give an error in place of any call that does not wait for the network.
+	Refusal func() error
 
 	methods               map[string]*method
 	calls, large, streams *semaphore.Weighted
