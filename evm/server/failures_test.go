@@ -3,22 +3,28 @@ package server
 import (
 	"context"
 	"io"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/evm/server/jsonrpc"
+	"harborline.example/harborline/internal/gateway/admission"
 )
 
 func TestOnlyFailuresAndHangUpsCountAgainstACaller(t *testing.T) {
 	gone, hangUp := context.WithCancel(t.Context())
 	hangUp()
 	submitted := func(ctx context.Context, gas uint64, cause client.Cause, err error) (count int) {
-		f, o := new(failures), new(client.Outcome)
+		o := new(client.Outcome)
 		o.Reason.Cause = cause
 		synctest.Test(t, func(*testing.T) { // in which no time passes
+			f := newFailures()
 			for range 100 {
 				_, _ = f.limit(ctx, 1, gas, func() (*client.Outcome, error) {
 					count++
@@ -34,4 +40,64 @@ func TestOnlyFailuresAndHangUpsCountAgainstACaller(t *testing.T) {
 	require.Equal(t, 100, submitted(t.Context(), record.MaxLegGas, client.Committed, nil))
 	require.Equal(t, 100, submitted(t.Context(), record.MaxLegGas, client.Conflict, nil))
 	require.Equal(t, 100, submitted(t.Context(), record.MaxLegGas, client.Committed, io.EOF))
+}
+
+func TestNoCallersCanUseUpTheServersAllowanceAtAGateway(t *testing.T) {
+	const gas = 3_000_000
+	for name, c := range map[string]struct{ callers, atOnce int }{"a burst": {1, 300}, "a crowd": {30, 3}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var mu sync.Mutex
+				var gateway admission.Failures
+				submit := func(cause client.Cause) (*client.Outcome, error) {
+					time.Sleep(50 * time.Millisecond)
+					mu.Lock()
+					defer mu.Unlock()
+					if gateway.TooMany(time.Now()) && cause == client.Committed {
+						return nil, admission.ErrFailures
+					}
+					gateway.Note(cause, gas, 50, time.Now())
+					return &client.Outcome{Reason: client.Reason{Cause: cause}}, nil
+				}
+				f := newFailures()
+				var floods sync.WaitGroup
+				defer floods.Wait()
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				for i := range c.callers * c.atOnce {
+					floods.Go(func() {
+						for ; ctx.Err() == nil; time.Sleep(time.Second) {
+							_, _ = f.limit(ctx, jsonrpc.Caller(1+i%c.callers), gas, func() (*client.Outcome, error) { return submit(client.Failed) })
+						}
+					})
+				}
+				for range 20 {
+					time.Sleep(time.Second)
+					began := time.Now()
+					_, err := f.limit(ctx, 0, gas, func() (*client.Outcome, error) { return submit(client.Committed) })
+					require.NoError(t, err)
+					require.Less(t, time.Since(began), 5*time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestABurstOfBundlesThatCommitIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all sync.WaitGroup
+		var committed atomic.Int32
+		f := newFailures()
+		for range 1000 {
+			all.Go(func() {
+				_, _ = f.limit(t.Context(), 1, record.MaxLegGas, func() (*client.Outcome, error) {
+					time.Sleep(50 * time.Millisecond)
+					committed.Add(1)
+					return new(client.Outcome), nil
+				})
+			})
+		}
+		all.Wait()
+		require.EqualValues(t, 1000, committed.Load())
+	})
 }

@@ -24,7 +24,7 @@ func newMethods(c *chain, p *pool, in intake) *jsonrpc.Server {
 	s.Register("txpool", jsonrpc.Costly, poolAPI{p})
 	s.Register("net", jsonrpc.Quick, netAPI{c})
 	s.Register("web3", jsonrpc.Quick, web3API{})
-	s.Register("harborline", jsonrpc.Waiting, bundlesAPI{c, new(failures)})
+	s.Register("harborline", jsonrpc.Waiting, bundlesAPI{c, newFailures()})
 
 	s.Refuse("the server holds no keys, so sign in the client, and use eth_sendRawTransaction",
 		"eth_sendTransaction", "eth_sign", "eth_signTransaction", "eth_signTypedData_v4", "personal_sign")

@@ -12,7 +12,8 @@ import (
 // A leg on an EVM chain may use its gas and then fail, and an abort pays nothing. Keys are free, so failures are limited by caller.
 const (
 	failuresPerSecond = 50
-	failureBurst      = 10 * time.Second
+	// FailureBurst is the debt past which a caller has to wait.
+	FailureBurst = 10 * time.Second
 	// A submission counts as a failure for each gasPerFailure that its legs may use, and as one at least.
 	gasPerFailure = 500_000
 	// So many commits, which pay, make up for one failure. A busy caller's usual share of failures therefore never adds up.
@@ -36,7 +37,15 @@ func (f *Failures) Note(cause wire.Cause, gas, perSecond uint64, now time.Time) 
 }
 
 // TooMany reports whether the caller has to wait.
-func (f *Failures) TooMany(now time.Time) bool { return f.debt.Debt(wire.TimeOf(now)) > failureBurst }
+func (f *Failures) TooMany(now time.Time) bool { return f.Debt(now) > FailureBurst }
+
+// Debt is how long the caller's failures take to be forgotten.
+func (f *Failures) Debt(now time.Time) time.Duration { return f.debt.Debt(wire.TimeOf(now)) }
+
+// DebtOf is what one failure would add.
+func DebtOf(gas, perSecond uint64) time.Duration {
+	return ledger.Bucket(0).Charge(0, max(gas, gasPerFailure), perSecond*gasPerFailure).Debt(0)
+}
 
 // Unpaid gives the claim its leg's wire.Network.UnpaidGas.
 func (c Claim) Unpaid(gas uint64) Claim {
