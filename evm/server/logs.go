@@ -161,6 +161,9 @@ func (a logsAPI) GetLogs(ctx context.Context, q logQuery) ([]logView, error) {
 	logs, last, err := s.logs(ctx, &q, from, to)
 	if last < to { // indexers look for these words
 		return nil, jsonrpc.Errorf(jsonrpc.CodeLimit, "Log response size exceeded: this block range should work: [%#x, %#x]", from, last)
+	} else if errors.Is(err, jsonrpc.ErrTooLarge) {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeLimit,
+			"the logs of block %s alone are too many for one answer: name fewer addresses or topics, or read its receipts one by one", logs[0].BlockNumber)
 	}
 	return logs, err
 }

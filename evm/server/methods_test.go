@@ -210,3 +210,22 @@ func TestFiltersGiveAllLogsThatOneAnswerHasNoRoomFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAPrestateOfTooMuchCodeIsNotBuilt(t *testing.T) {
+	l, s, code := newTestLog(t), newTestServer(t), make([]byte, 24<<10)
+	r, reader := l.run(notepads[0], nil, false), program.New()
+	r.Writes = append(r.Writes, record.Write{Key: record.CodeKey(word(1)), Value: code})
+	for i := range 5000 {
+		address := common.BytesToAddress(word(1<<20 + i).Bytes())
+		r.Writes = append(r.Writes, record.Write{Key: record.CodeHashKey(address), Value: []byte{1}})
+		reader.Push(address).Op(vm.BALANCE, vm.POP)
+	}
+	l.slot(time.Second, client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{r})})
+	s.follow(l)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := s.Call(nil, "debug_traceCall", noteCall(0, 0), "latest", object{"tracer": "prestateTracer", "stateOverrides": withCode(reader)})
+	runtime.ReadMemStats(&after)
+	require.EqualError(t, err, errTraceTooLarge.Error())
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2*maxTraceBytes))
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +23,8 @@ import (
 
 // Limits of the pool.
 const (
-	// maxPoolBytes holds some 200,000 transfers, which is four seconds of the busiest chain. Those behind a gap get a quarter.
+	// maxPoolBytes holds some 200,000 transfers, which is four seconds of the busiest chain. Those behind a gap, or past
+	// their sender's balance, get a quarter.
 	maxPoolBytes, maxGappedBytes = 256 << 20, 64 << 20
 	bytesPerPooled               = 1024 // besides its own
 	maxNoncesAhead               = 1 << 14
@@ -44,6 +47,7 @@ var (
 	errPoolFull    = errors.New("txpool is full")
 	errReplaced    = errors.New("another transaction has taken its nonce")
 	errExpired     = errors.New("it waited too long, and was dropped")
+	errCrowdedOut  = errors.New("it fell behind a gap in nonces while the pool was crowded, and was dropped")
 	errAbandoned   = errors.New("the server has stopped following it, and it may still commit")
 )
 
@@ -59,6 +63,7 @@ type pool struct {
 	byHash       sync.Map // of *pooledTx
 	bytes, total atomic.Int64
 	carriers     chan *client.Key // that no sender is using
+	relayed      relayedNonces
 }
 
 // destination is the chain, as the pool needs it.
@@ -81,6 +86,7 @@ type sender struct {
 	next       uint64         // all lower nonces are used, or on their way
 	mined      uint64         // all lower nonces are in blocks
 	gapless    uint64         // all lower nonces are in blocks, in txs, or authorized
+	cost       big.Int        // of txs
 	window     uint64
 	pausing    bool
 	lastPause  time.Duration
@@ -94,8 +100,10 @@ type pooledTx struct {
 	added  time.Time
 	caller jsonrpc.Caller
 	sent   bool
-	// authorized has the further nonces of its sender that it uses.
+	// authorized has the further nonces of its sender that it uses, and relayed those of other accounts.
 	authorized []uint64
+	relayed    []accountNonce
+	reserves   bool // the relayed ones
 	// backlogged holds from an attempt on, until the chain refuses it. A gateway's refusal shows that others would wait too.
 	backlogged bool
 	// An attempt whose fate is unknown may commit until unsureUntil.
@@ -172,6 +180,7 @@ func (p *pool) send(s *sender, t *pooledTx) bool {
 		s.carrier = p.takeCarrier()
 	}
 	p.setBacklogged(t, true)
+	p.relayed.set(t, true)
 	err := p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
 		if err != nil {
 			go p.failed(t, client.Reason{}, !client.IsRefused(err))
@@ -212,6 +221,25 @@ func (p *pool) failed(t *pooledTx, reason client.Reason, unknown bool) {
 	lasting := (reason.Cause == client.Failed && reason.Name != machine.ErrNonceHigh.Code) || reason.Cause == client.StateFull
 	if lasting && !t.mayCommit() {
 		p.remove(s, t, errors.New("the chain refused it: "+reason.Detail))
+		p.strandAll(s)
+	} else {
+		p.strand(s, t)
+	}
+}
+
+// strand treats a transaction that has fallen behind a gap like one that arrives there.
+func (p *pool) strand(s *sender, t *pooledTx) {
+	if t.mayCommit() || t.tx.Nonce() < p.firstUnused(s.address, s, s.mined) {
+		return
+	}
+	if p.relayed.set(t, false); p.bytes.Load() > maxGappedBytes {
+		p.remove(s, t, errCrowdedOut)
+	}
+}
+
+func (p *pool) strandAll(s *sender) {
+	for _, nonce := range slices.Backward(slices.Sorted(maps.Keys(s.txs))) {
+		p.strand(s, s.txs[nonce])
 	}
 }
 
@@ -235,12 +263,12 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 	if err != nil {
 		return nil, err
 	}
-	authorized := ownAuthorizations(tx, from)
 	s := p.lock(from, true)
 	defer p.unlock(s)
 	state, old := p.chain.latest(), s.txs[tx.Nonce()]
 	nonce, balance := state.Nonce(from), state.Word(record.BalanceKey(from))
-	if balance.CmpBig(tx.Cost()) < 0 { // most senders have no purse, and to learn that takes the disk
+	owed := new(big.Int).Add(&s.cost, tx.Cost())
+	if balance.CmpBig(owed) < 0 { // most senders have no purse, and to learn that takes the disk
 		balance = state.Balance(from)
 	}
 	if len(s.txs) == 0 {
@@ -260,45 +288,24 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 		return old, errKnown
 	case old != nil && (old.mayCommit() || tx.GasFeeCapCmp(old.tx) <= 0):
 		return nil, errUnderpriced
-	case s.authorized[tx.Nonce()] > 0:
+	case s.authorized[tx.Nonce()] > 0 || p.relayed.has(from, tx.Nonce()):
 		return nil, errReserved
 	}
-	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), caller: caller, authorized: authorized}
-	if err := p.enter(t, tx.Nonce() > s.firstMissing(nonce)); err != nil {
+	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), caller: caller}
+	t.authorized, t.relayed = authorizedBy(tx, from)
+	gapped := tx.Nonce() > p.firstUnused(from, s, nonce)
+	if err := p.enter(t, gapped || (tx.Nonce() > nonce && balance.CmpBig(owed) < 0)); err != nil {
 		return nil, err
 	}
 	if old != nil {
 		p.remove(s, old, errReplaced)
 	}
 	s.txs[tx.Nonce()] = t
+	s.cost.Add(&s.cost, tx.Cost())
 	s.countAuthorized(t, 1)
+	p.relayed.set(t, !gapped)
 	t.watch(w)
 	return t, nil
-}
-
-// ownAuthorizations lists the nonces of a transaction's sender that its authorizations use, by the rules of EIP-7702.
-func ownAuthorizations(tx *types.Transaction, from common.Address) (nonces []uint64) {
-	next := tx.Nonce() + 1
-	for _, a := range tx.SetCodeAuthorizations() {
-		if a.Nonce != next || (!a.ChainID.IsZero() && a.ChainID.CmpBig(tx.ChainId()) != 0) {
-			continue
-		}
-		if authority, err := a.Authority(); err == nil && authority == from {
-			nonces, next = append(nonces, next), next+1
-		}
-	}
-	return nonces
-}
-
-func (s *sender) countAuthorized(t *pooledTx, more int) {
-	for _, nonce := range t.authorized {
-		if s.authorized == nil {
-			s.authorized = map[uint64]int{}
-		}
-		if s.authorized[nonce] += more; s.authorized[nonce] == 0 {
-			delete(s.authorized, nonce)
-		}
-	}
 }
 
 func (t *pooledTx) watch(w *watcher) {
@@ -323,8 +330,8 @@ func (t *pooledTx) mayCommit() bool { return t.sent || time.Now().Before(t.unsur
 
 func (t *pooledTx) size() int64 { return int64(bytesPerPooled + 2*len(t.raw)) }
 
-func (p *pool) enter(t *pooledTx, gapped bool) error {
-	if bytes := p.bytes.Add(t.size()); bytes > maxPoolBytes || (gapped && bytes > maxGappedBytes) {
+func (p *pool) enter(t *pooledTx, doubtful bool) error {
+	if bytes := p.bytes.Add(t.size()); bytes > maxPoolBytes || (doubtful && bytes > maxGappedBytes) {
 		p.bytes.Add(-t.size())
 		return errPoolFull
 	}
@@ -337,7 +344,9 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 	if delete(s.txs, t.tx.Nonce()); why != nil {
 		s.gapless = min(s.gapless, t.tx.Nonce())
 	}
+	s.cost.Sub(&s.cost, t.tx.Cost())
 	s.countAuthorized(t, -1)
+	p.relayed.set(t, false)
 	p.byHash.Delete(t.tx.Hash())
 	p.bytes.Add(-t.size())
 	p.total.Add(-1)
@@ -396,6 +405,7 @@ func (p *pool) expire(ctx context.Context) {
 						p.remove(s, t, errExpired)
 					}
 				}
+				p.strandAll(s) // which had to spare those that might commit
 				p.unlock(s)
 			}
 		}
@@ -414,17 +424,29 @@ func (p *pool) pendingNonce(address common.Address) uint64 {
 	nonce := p.chain.latest().Nonce(address)
 	if s != nil {
 		defer p.unlock(s)
+	}
+	return p.firstUnused(address, s, nonce)
+}
+
+// firstUnused is firstMissing, but also passes the nonces that others' transactions use. The sender may be nil.
+func (p *pool) firstUnused(address common.Address, s *sender, nonce uint64) uint64 {
+	if s != nil {
 		nonce = s.firstMissing(nonce)
+	}
+	for p.relayed.has(address, nonce) || (s != nil && s.uses(nonce)) {
+		nonce++
 	}
 	return nonce
 }
+
+func (s *sender) uses(nonce uint64) bool { return s.txs[nonce] != nil || s.authorized[nonce] > 0 }
 
 // reach notes the sender's nonce after a block.
 func (s *sender) reach(nonce uint64) { s.mined, s.next = max(s.mined, nonce), max(s.next, nonce) }
 
 // firstMissing is the first nonce, from the chain's on, that the pool lacks.
 func (s *sender) firstMissing(nonce uint64) uint64 {
-	for s.gapless = max(s.gapless, nonce); s.txs[s.gapless] != nil || s.authorized[s.gapless] > 0; {
+	for s.gapless = max(s.gapless, nonce); s.uses(s.gapless); {
 		s.gapless++
 	}
 	return s.gapless

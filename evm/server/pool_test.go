@@ -258,3 +258,76 @@ func TestAPooledAuthorizationUsesItsSendersNonce(t *testing.T) {
 		require.EqualValues(t, 3, p.pendingNonce(testSender))
 	}
 }
+
+// poorDestination's sender has a million wei.
+type poorDestination struct{ *fakeDestination }
+
+func (poorDestination) latest() record.State {
+	return func(key string) []byte {
+		if key == record.BalanceKey(common.Address{}) {
+			return big.NewInt(1e6).Bytes()
+		}
+		return nil
+	}
+}
+
+func TestOverdraftsGetOnlyTheRoomOfThoseBehindGaps(t *testing.T) {
+	p := newPool(poorDestination{new(fakeDestination)}, 0)
+	var err error
+	for nonce := uint64(0); err == nil; nonce++ {
+		raw, _ := types.NewTx(&types.DynamicFeeTx{Nonce: nonce, Value: big.NewInt(1e5), Data: make([]byte, 100<<10)}).MarshalBinary()
+		_, err = p.add(raw, 0, nil)
+	}
+	require.ErrorIs(t, err, errPoolFull)
+	require.LessOrEqual(t, p.bytes.Load(), int64(maxGappedBytes))
+}
+
+func TestARefusalLeavesNoFullPoolBehindItsGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newFakeDestination(t)
+		var err error
+		for nonce := uint64(0); err == nil; nonce++ {
+			_, err = d.offer(nonce, 1, 80<<10)
+		}
+		d.flying[0].final(&client.Outcome{Reason: client.Reason{Cause: client.Failed, Name: machine.ErrFunds.Code}}, nil)
+		synctest.Wait()
+		d.flying = d.flying[1:]
+		d.mine(never)
+		require.LessOrEqual(t, d.bytes.Load(), int64(maxGappedBytes))
+	})
+}
+
+// relayingDestination takes each transaction with authorizations for a stranger's, and the others for testSender's.
+type relayingDestination struct{ signedDestination }
+
+func (d relayingDestination) checkTx(raw []byte) (*types.Transaction, common.Address, error) {
+	tx, from, err := d.signedDestination.checkTx(raw)
+	if tx.Type() == types.SetCodeTxType {
+		from = common.Address{1}
+	}
+	return tx, from, err
+}
+
+func TestAnothersTransactionUsesAnAuthorizedNonceOnlyWhileItIsOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newFakeDestination(t)
+		p := newPool(relayingDestination{signedDestination{d}}, 0)
+		offer := func(tx types.TxData) error {
+			raw, err := types.NewTx(tx).MarshalBinary()
+			require.NoError(t, err)
+			_, err = p.add(raw, 0, nil)
+			return err
+		}
+		signed, err := types.SignSetCode(testKey, types.SetCodeAuthorization{})
+		require.NoError(t, err)
+		require.NoError(t, offer(&types.SetCodeTx{Nonce: 5, AuthList: []types.SetCodeAuthorization{signed}}))
+		require.Zero(t, p.pendingNonce(testSender))
+		require.NoError(t, offer(&types.SetCodeTx{AuthList: []types.SetCodeAuthorization{signed}}))
+		require.EqualValues(t, 1, p.pendingNonce(testSender))
+		require.ErrorIs(t, offer(&types.DynamicFeeTx{}), errReserved)
+		d.flying[0].final(&client.Outcome{Reason: client.Reason{Cause: client.Failed, Name: machine.ErrFunds.Code}}, nil)
+		synctest.Wait()
+		require.Zero(t, p.pendingNonce(testSender))
+		require.NoError(t, offer(&types.DynamicFeeTx{}))
+	})
+}

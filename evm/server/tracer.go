@@ -47,6 +47,12 @@ func (c traceConfig) tracer(s *machine.Setting, place *tracers.Context) (*tracer
 	return &tracers.Tracer{Hooks: l.Hooks(), GetResult: l.GetResult, Stop: l.Stop}, nil
 }
 
+func (c traceConfig) listsCode() bool {
+	var options struct{ DisableCode bool }
+	_ = json.Unmarshal(c.TracerConfig, &options) // the tracer has checked it
+	return c.Tracer == "prestateTracer" && !options.DisableCode
+}
+
 // trace never returns a part of a trace, unless the caller has set a limit.
 func (c traceConfig) trace(
 	ctx context.Context, s *machine.Setting, place *tracers.Context, logsBefore uint64, run func(machine.Options) error,
@@ -68,9 +74,11 @@ func (c traceConfig) trace(
 	hooks := watch.hooks()
 	if c.Tracer == "erc7562Tracer" {
 		hooks.OnOpcode = watch.countPreimage
+	} else if c.listsCode() {
+		hooks.OnTxStart = watch.countCode
 	}
 	var result json.RawMessage
-	if err = run(machine.Options{Until: ctx, Tracer: hooks}); err == nil {
+	if err = run(machine.Options{Until: ctx, Tracer: hooks}); err == nil && watch.bytes <= maxTraceBytes {
 		result, err = tracer.GetResult()
 	}
 	if max(watch.bytes, len(result)) > maxTraceBytes {
@@ -108,6 +116,28 @@ func (w *traceWatch) countPreimage(pc uint64, op byte, gas, cost uint64, scope t
 	w.inner.OnOpcode(pc, op, gas, cost, scope, returned, depth, err)
 }
 
+// countCode is OnTxStart for a tracer that lists each account's code, for which no gas pays.
+func (w *traceWatch) countCode(env *tracing.VMContext, tx *types.Transaction, from common.Address) {
+	watched := *env
+	watched.StateDB = &codeCounter{env.StateDB, w, map[common.Address]bool{}}
+	w.inner.OnTxStart(&watched, tx, from)
+}
+
+type codeCounter struct {
+	tracing.StateDB
+	watch *traceWatch
+	seen  map[common.Address]bool
+}
+
+func (c *codeCounter) GetCode(address common.Address) []byte {
+	code := c.StateDB.GetCode(address)
+	if !c.seen[address] {
+		c.seen[address] = true
+		c.watch.count(code)
+	}
+	return code
+}
+
 // emptyInput shows an offset and a size of zero as an instruction's operands.
 type emptyInput struct{ tracing.OpContext }
 
@@ -116,7 +146,7 @@ func (emptyInput) StackData() []uint256.Int { return make([]uint256.Int, 2) }
 func (w *traceWatch) hooks() *tracing.Hooks {
 	hooks := *w.inner
 	if hooks.OnEnter == nil || hooks.OnExit == nil {
-		return w.inner // it keeps no frames
+		return &hooks // it keeps no frames
 	}
 	hooks.OnEnter = func(depth int, kind byte, from, to common.Address, input []byte, gas uint64, value *big.Int) {
 		w.count(input)
