@@ -108,6 +108,7 @@ func (s *seatless) follow(o follower.Options) *follower.Follower {
 func (s *seatless) installed(wire.Slot) {
 	mark, _ := s.of.runner.Newest()
 	s.audience.Installed(mark)
+	s.unsigned = nil // the roots that are signed from now on say nothing about those
 	for len(s.coming) > 0 && s.coming[0].Header.Slot < mark.Slot {
 		s.coming = s.coming[1:]
 	}

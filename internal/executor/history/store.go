@@ -295,9 +295,19 @@ func (r *Run) RootAt(slot wire.Slot) sig.Hash {
 
 // Add stores what it lacks of a run, durably, and returns the bytes written. After an error it may be called again.
 // If the store ends within the run and with another root, it is not of the same history, and is emptied first.
+// If a gap begins so, all becomes a gap, to be filled with only what leads up to the store's end.
 func (s *Store) Add(run Run) (written int, err error) {
+	contradicted, err := s.contradicts(run)
+	if err != nil {
+		return 0, err
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if contradicted {
+		if err := s.forget(s.state.End); err != nil {
+			return 0, err
+		}
+	}
 	if end := s.state.End; end.Time != 0 && run.After.Slot <= end.Slot && end.Slot <= run.Until.Slot &&
 		run.RootAt(end.Slot) != end.Root {
 		if err := s.forget(Mark{}); err != nil {

@@ -51,6 +51,9 @@ func openPast(
 		return nil, err
 	}
 	p.note(err)
+	if p.believedAlone() { // no root of this replica's will vouch for later records
+		kept = min(kept, loaded.Slot)
+	}
 	if err = p.store.Rewind(kept); err != nil {
 		return nil, errors.Join(fmt.Errorf("taking the chain's history back to slot %d: %w", kept, err), p.store.Close())
 	}
@@ -66,6 +69,9 @@ func openPast(
 	}
 	return p, nil
 }
+
+// believedAlone reports whether this is an observer's history. It has no key, so no quorum checks what it tells.
+func (p *past) believedAlone() bool { return p.cfg.Key == nil }
 
 func (p *past) start() {
 	p.room = disklog.WatchRoomEvery(p.cfg, historyReserve, ChoresEvery)
