@@ -193,6 +193,10 @@ func (f *fakeCore) Confirm(no *refusal.Error, holds func() bool, done func(*refu
 	return func() {}
 }
 
+func (f *fakeCore) CatchUp(done func(*refusal.Error)) gateway.Cancel {
+	return f.Confirm(nil, func() bool { return true }, done)
+}
+
 func (f *fakeCore) FinalHeader() []byte { return f.header }
 
 // finalHeader is past every slot that a test reaches.

@@ -16,11 +16,12 @@ import (
 
 var errOnlyObserves = refusal.New(refusal.Malformed, "this is an observer, which serves only Read, History, Watch, Changes and Position")
 
-// Observer is served in a gateway's place. Its first six methods are as a gateway's, but give no signatures. The others
+// Observer is served in a gateway's place. Its first seven methods are as a gateway's, but give no signatures. The others
 // are no events.
 type Observer interface {
 	FinalHeader() []byte
 	Confirm(no *refusal.Error, holds func() bool, done func(*refusal.Error)) gateway.Cancel
+	CatchUp(done func(*refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel
 	FetchSlot(string, wire.Slot, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Span(gateway.SpanRequest, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel

@@ -47,6 +47,7 @@ type core interface {
 	FinalHeader() []byte
 	Lookup(string, wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
 	Confirm(no *refusal.Error, holds func() bool, done func(*refusal.Error)) gateway.Cancel
+	CatchUp(done func(*refusal.Error)) gateway.Cancel
 	Ending(any, *wire.Header, func(*gateway.Update, *refusal.Error)) gateway.Cancel
 	Slices(string, wire.ChainID, wire.Slot, func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel

@@ -82,7 +82,13 @@ func (s *service) resume(ctx context.Context, wanted *watch.Request, text string
 	if err = cmp.Or(err, wanted.Filter.Check()); err != nil {
 		return connectError(refusal.New(refusal.Malformed, "%v", err))
 	}
-	wanted.From = cmp.Or(cursor.Slot, slot)
+	if wanted.From = cmp.Or(cursor.Slot, slot); wanted.From == 0 { // the next slot of a core that is behind lies in the past
+		if _, err := await(ctx, s, func(done func(struct{}, *refusal.Error)) gateway.Cancel {
+			return s.core.CatchUp(func(no *refusal.Error) { done(struct{}{}, no) })
+		}); err != nil {
+			return err
+		}
+	}
 	cursor.Position = wire.Position{Slot: wanted.From, Index: wanted.Page} // a page counts only as being inside the slot
 	return s.checkCursor(ctx, cursor)
 }

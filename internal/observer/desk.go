@@ -135,6 +135,9 @@ func (d *desk) Confirm(no *refusal.Error, _ func() bool, done func(*refusal.Erro
 	return ask.NothingToCancel
 }
 
+// CatchUp implements api.Observer.
+func (d *desk) CatchUp(done func(*refusal.Error)) gateway.Cancel { return d.Confirm(nil, nil, done) }
+
 // Position implements api.Observer.
 func (d *desk) Position() *pb.PositionResponse {
 	shown := &pb.PositionResponse{NetworkId: d.network.ID.String(), Chain: d.name(), Current: d.behind() == nil}

@@ -331,12 +331,6 @@ func (d *desk) Listing(
 // Span implements api.Observer. It waits however long it takes.
 func (d *desk) Span(req gateway.SpanRequest, done func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel {
 	c := &call[*gateway.SpanReply]{done: done}
-	if req.From == 0 && c.refuse(d.behind()) {
-		return c.cancel
-	}
-	if req.From == 0 {
-		req.From, req.Page = d.head.Load().Header.Slot+1, 0
-	}
 	c.reach(d, req.From, func(h *head) {
 		question := &wire.AskSpan{From: req.From, Until: h.Header.Slot, FromPage: req.Page, Short: req.Short}
 		c.atEnd(share(d, d.spans, wire.SpanMissing{From: req.From, FromPage: req.Page}, question, c.end))

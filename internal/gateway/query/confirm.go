@@ -19,6 +19,15 @@ func (b *base) Confirm(no *refusal.Error, holds func() bool, done func(*refusal.
 		done(no)
 		return ask.NothingToCancel
 	}
+	return b.afterCatchingUp(no, holds, done)
+}
+
+// CatchUp calls done with nil once the gateway has every slot that is final now, or else with a retryable refusal.
+func (b *base) CatchUp(done func(*refusal.Error)) ask.Cancel {
+	return b.afterCatchingUp(nil, func() bool { return true }, done)
+}
+
+func (b *base) afterCatchingUp(no *refusal.Error, holds func() bool, done func(*refusal.Error)) ask.Cancel {
 	if b.unconfirmed == maxUnconfirmed {
 		done(errOverloaded)
 		return ask.NothingToCancel
