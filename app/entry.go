@@ -2,6 +2,7 @@ package app
 
 import (
 	"bytes"
+	"reflect"
 
 	"harborline.example/harborline/app/internal/appjson"
 )
@@ -65,10 +66,11 @@ func showJSON(value any) (shown []byte) {
 }
 
 // showWith says how the keyspace's values are decoded.
-func (s *keyspace[K]) showWith(decode func(value []byte) (any, bool)) {
+func (s *keyspace[K]) showWith(values reflect.Type, decode func(value []byte) (any, bool)) {
 	declared.Lock()
 	defer declared.Unlock()
 	if code := s.code; s.name != nil && !declared.closed {
+		s.name.shown = []reflect.Type{reflect.TypeFor[K](), values}
 		s.name.show = func(key, value []byte) (k, v any, ok bool) {
 			k, err := code.decode(key)
 			if ok = err == nil; ok && len(value) > 0 {

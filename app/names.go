@@ -31,6 +31,7 @@ type declaration struct {
 	bundled bool                                        // its package is one of Harborline's own applications
 	holds   func(key []byte) bool                       // whether what follows the name and slash can be one of its keys
 	show    func(key, value []byte) (k, v any, ok bool) // nil if it has no types
+	shown   []reflect.Type                              // of those two
 	rivals  atomic.Pointer[[]*declaration]
 	public  bool // other packages may use its keys raw
 }

@@ -70,7 +70,7 @@ type Counters[K any] struct{ keyspace[K] }
 func NewCounters[K any](name string) Counters[K] {
 	c := Counters[K]{newKeyspace[K](name)}
 	c.declare(name, "counters")
-	c.showWith(showCounter)
+	c.showWith(reflect.TypeFor[uint64](), showCounter)
 	return c
 }
 
@@ -129,7 +129,7 @@ func newTable[K, V any](name, kind string) Table[K, V] {
 	fields := t.declare(name, kind+fieldsOf(reflect.TypeFor[V]()))
 	hash := sha256.Sum256([]byte(fields))
 	t.header = append([]byte{tableFormat}, hash[:layoutHashBytes]...)
-	t.showWith(t.showValue)
+	t.showWith(reflect.TypeFor[V](), t.showValue)
 	return t
 }
 

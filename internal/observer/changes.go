@@ -4,18 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/observer/changelog"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -34,27 +30,6 @@ const (
 )
 
 var errManyCopies = refusal.New(refusal.Overloaded, "the observer is sending as many copies of its state as it can").After(time.Second)
-
-// cursor is a position in the feed. Its era tells whether a recovery has lost it.
-type cursor struct {
-	wire.SlotRoot
-	since wire.Slot // the state has been the same from this slot on
-	era   sig.Hash
-}
-
-func (c cursor) String() string { return fmt.Sprintf("%d.%d.%s.%s", c.Slot, c.since, c.Root, c.era) }
-
-func parseCursor(text string) (c cursor, _ error) {
-	if parts := strings.SplitN(text, ".", 4); len(parts) == 4 {
-		slot, badSlot := strconv.ParseUint(parts[0], 10, 64)
-		since, badSince := strconv.ParseUint(parts[1], 10, 64)
-		c.Slot, c.since = wire.Slot(slot), wire.Slot(since)
-		if cmp.Or(badSlot, badSince, c.Root.UnmarshalText([]byte(parts[2])), c.era.UnmarshalText([]byte(parts[3]))) == nil {
-			return c, nil
-		}
-	}
-	return c, refusal.New(refusal.Malformed, `%.40q is not a cursor of changes: give one that a feed has sent, or "now", or none`, text)
-}
 
 // feed is a call of Changes.
 type feed struct {
@@ -124,7 +99,7 @@ func (f *feed) resume(text string) (*changelog.Reader, error) {
 	} else if err := f.reach(min(from.Slot, kept)); err != nil { // another observer may have been ahead of this one
 		return nil, err
 	}
-	return f.changes.After(wire.SlotRoot{Slot: from.since, Root: from.Root})
+	return f.changes.After(wire.SlotRoot{Slot: from.since, Root: f.form.mask(from.Root)})
 }
 
 // reach waits for the head to come to a slot.
@@ -205,8 +180,8 @@ func (f *feed) add(changes state.Changes) error {
 
 // endStep says that the state is that of a change, up to a slot.
 func (f *feed) endStep(change wire.SlotRoot, until wire.Slot) error {
-	at := cursor{wire.SlotRoot{Slot: until, Root: change.Root}, change.Slot, f.network.Era()}
-	f.next.Cursor, f.next.Slot, f.next.Root = at.String(), uint64(at.Slot), at.Root.String()
+	at := cursor{wire.SlotRoot{Slot: until, Root: f.form.mask(change.Root)}, change.Slot, f.network.Era()}
+	f.next.Cursor, f.next.Slot, f.next.Root = at.String(), uint64(at.Slot), change.Root.String()
 	return f.flush()
 }
 

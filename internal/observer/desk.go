@@ -42,6 +42,7 @@ type desk struct {
 	core    executor.Observer
 	changes *changelog.Log
 	entries app.Entries
+	form    form
 	lag     prometheus.Gauge
 
 	head atomic.Pointer[head] // nil until a slot has been reached
@@ -63,8 +64,9 @@ type head struct {
 }
 
 func newDesk(ctx context.Context, c *subject, own *wire.Network, changes *changelog.Log, metrics prometheus.Registerer) *desk {
+	entries := app.EntriesOf(c.versions...)
 	return &desk{
-		subject: c, ctx: ctx, network: own, redos: own.Redos(c.ID, 0), changes: changes, entries: app.EntriesOf(c.versions...),
+		subject: c, ctx: ctx, network: own, redos: own.Redos(c.ID, 0), changes: changes, entries: entries, form: formOf(entries),
 		lag:       metric.Of(metrics, "observer").Gauge("lag_seconds", "The age of the newest slot when the observer could first answer for it."),
 		questions: newQuestions(), copies: ask.NewBudget[string](maxCopies),
 	}
