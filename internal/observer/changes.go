@@ -45,7 +45,7 @@ type feed struct {
 
 // Changes implements api.Observer.
 func (d *desk) Changes(ctx context.Context, caller string, req *pb.ChangesRequest, send func(*pb.ChangesResponse) error) error {
-	chain, _ := d.network.ChainNamed(cmp.Or(req.GetChain(), d.name()))
+	chain, _ := d.network.ChainNamed(cmp.Or(req.GetChain(), d.Name))
 	if no := cmp.Or(d.Check(chain), d.checkTables(req.GetTables())); no != nil {
 		return no
 	}

@@ -46,7 +46,7 @@ func Carrying(versions ...*app.Application) Program {
 
 // ExitStatus is that of a program whose command ended with err.
 func ExitStatus(err error) int {
-	if errors.Is(err, ErrDiffers) {
+	if errors.Is(err, ErrDiffers) || errors.Is(err, errChainLost) {
 		return daemon.ExitForGood
 	}
 	return daemon.ExitStatus(err)
@@ -146,7 +146,7 @@ func (p *place) genesisData(ctx context.Context, c *subject) (data []byte, kept 
 	case err == nil && wire.ChainGenesisDigest(data) == digest:
 		return data, p.data == "", nil
 	case p.data != "":
-		return nil, false, fmt.Errorf("--data: %w", cmp.Or(err, fmt.Errorf("%s is not the genesis data of %s, byte for byte", p.data, c.name())))
+		return nil, false, fmt.Errorf("--data: %w", cmp.Or(err, fmt.Errorf("%s is not the genesis data of %s, byte for byte", p.data, c.Name)))
 	}
 	data, err = c.Genesis(ctx)
 	return data, false, err
@@ -154,7 +154,7 @@ func (p *place) genesisData(ctx context.Context, c *subject) (data []byte, kept 
 
 // claim prepares the observer's folder, and locks it.
 func (p *place) claim(ctx context.Context, c *subject) (unlock func() error, _ error) {
-	owner, path := fmt.Sprintf("chain %s of network %s\n", c.name(), c.Network.ID), filepath.Join(c.dir, ownerFile)
+	owner, path := fmt.Sprintf("chain %s of network %s\n", c.Name, c.Network.ID), filepath.Join(c.dir, ownerFile)
 	entries, _ := os.ReadDir(c.dir) // making it tells what is wrong
 	switch found, err := os.ReadFile(path); {
 	case err == nil && string(found) != owner:

@@ -115,7 +115,7 @@ func (d *desk) behind() *refusal.Error {
 // Check implements api.Observer.
 func (d *desk) Check(chain wire.ChainID) *refusal.Error {
 	if chain != d.ID {
-		return refusal.New(refusal.UnknownChain, "this observer has only the chain %s", d.name())
+		return refusal.New(refusal.UnknownChain, "this observer has only the chain %s", d.Name)
 	}
 	return nil
 }
@@ -142,7 +142,7 @@ func (d *desk) CatchUp(done func(*refusal.Error)) gateway.Cancel { return d.Conf
 
 // Position implements api.Observer.
 func (d *desk) Position() *pb.PositionResponse {
-	shown := &pb.PositionResponse{NetworkId: d.network.ID.String(), Chain: d.name(), Current: d.behind() == nil}
+	shown := &pb.PositionResponse{NetworkId: d.network.ID.String(), Chain: d.Name, Current: d.behind() == nil}
 	d.host.Do(func() {
 		shown.AgreedSlot, shown.HistorySinceSlot = uint64(d.core.Agreed()), uint64(d.core.HistorySince())
 	})

@@ -41,6 +41,8 @@ const learnEvery = 2 * time.Second
 // ErrDiffers is why an observer stops if its results are not the chain's.
 var ErrDiffers = errors.New("this observer's results differ from those that the chain's executors have signed")
 
+var errChainLost = errors.New("a recovery has lost the chain's registration")
+
 var errAgain = errors.New("the observer has to start again")
 
 // serving is what only "observe" is told.
@@ -199,6 +201,8 @@ func conclude(ctx context.Context, c *subject, began *wire.Network, reason error
 	switch {
 	case reason == nil:
 		return nil
+	case !c.isRegisteredAsIn(began):
+		return fmt.Errorf("%w\nIf %s is registered anew, delete %s and start the observer again", errChainLost, c.Name, c.dir)
 	case c.Network.Era() != began.Era():
 		c.log.Info("the admins have begun a new era; starting again in it", "era", c.Network.Era())
 		return errAgain
@@ -220,7 +224,11 @@ type subject struct {
 	log      *slog.Logger
 }
 
-func (c *subject) name() string { return c.Network.Chain(c.ID).Name }
+// isRegisteredAsIn is false once a later era lacks the chain, even if another has taken its name or its number.
+func (c *subject) isRegisteredAsIn(earlier *wire.Network) bool {
+	id, found := c.Network.ChainNamed(c.Name)
+	return found && id == c.ID && c.Network.Registered(id) == earlier.Registered(id)
+}
 
 func (c *subject) program() (machines []app.Machine) {
 	for _, version := range c.versions {

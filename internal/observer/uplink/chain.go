@@ -30,20 +30,20 @@ const (
 type Chain struct {
 	*Gateways
 	ID   wire.ChainID
-	name string
+	Name string
 
 	forLog, forSections habit
 }
 
 // Chain is for one that the Network has.
 func (g *Gateways) Chain(id wire.ChainID) *Chain {
-	return &Chain{Gateways: g, ID: id, name: g.Network.Chain(id).Name}
+	return &Chain{Gateways: g, ID: id, Name: g.Network.Chain(id).Name}
 }
 
 // page returns proven slices, oldest first. The last is of a slot past after and up to until, and the others are all that are
 // not empty from the first on.
 func (c *Chain) page(ctx context.Context, from *gateway, after, until wire.Slot) ([]*wire.ProvenSlice, error) {
-	reply, err := from.relay.RelayLog(ctx, &pb.RelayLogRequest{Chain: c.name, AfterSlot: uint64(after), UntilSlot: uint64(until)})
+	reply, err := from.relay.RelayLog(ctx, &pb.RelayLogRequest{Chain: c.Name, AfterSlot: uint64(after), UntilSlot: uint64(until)})
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +167,7 @@ func (c *Chain) SectionsOf(ctx context.Context, page []*wire.ProvenSlice) ([][]b
 func (c *Chain) Sections(ctx context.Context, wanted []Placed) (all [][]byte, _ error) {
 	for len(all) < len(wanted) {
 		rest := wanted[len(all):min(len(wanted), len(all)+sectionsAtOnce)]
-		req := &pb.RelaySectionsRequest{Chain: c.name}
+		req := &pb.RelaySectionsRequest{Chain: c.Name}
 		for _, s := range rest {
 			req.Places = append(req.Places, &pb.Place{Slot: uint64(s.Place.Slot), Batch: uint32(s.Place.Batch)})
 		}
@@ -195,7 +195,7 @@ func (c *Chain) Sections(ctx context.Context, wanted []Placed) (all [][]byte, _ 
 
 // ask returns what a gateway says is an executor's answer to a wire.Relayed question.
 func (c *Chain) ask(ctx context.Context, via *gateway, executor uint8, question wire.Message) (wire.Message, error) {
-	req := &pb.RelayQuestionRequest{Chain: c.name, Executor: uint32(executor), Question: wire.AppendMessage(nil, question)}
+	req := &pb.RelayQuestionRequest{Chain: c.Name, Executor: uint32(executor), Question: wire.AppendMessage(nil, question)}
 	reply, err := via.relay.RelayQuestion(ctx, req)
 	if connect.IsWireError(err) {
 		return nil, fmt.Errorf("%w: %w", errBlameless, err)
