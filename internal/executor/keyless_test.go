@@ -115,3 +115,31 @@ func TestAnObserverForgetsTheOutcomesPastItsState(t *testing.T) {
 	w.Run(300 * time.Millisecond)
 	require.Equal(t, truth, ask[*wire.SpanShare](w, n, question).Data)
 }
+
+func TestAnObserverGoesOnAfterItsSlowClockIsPutRight(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	n := w.executor(1, 0)
+	n.Kill()
+	s := w.pay(1)
+	w.submit(0, s)
+	w.outcome(0, s)
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		_, isSection := m.(*wire.Shards)
+		if probe, ok := m.(*wire.AskSlice); (ok && from == n && probe.Slot == 0) || (isSection && to.Skew != 0) {
+			return nil // no gateway tells an observer which slot is the newest
+		}
+		return m
+	}
+	w.keyless, n.Skew = n.ID, -time.Hour
+	require.NoError(t, n.Start())
+	w.Run(2 * time.Second)
+	n.Skew = 0
+	w.Run(10 * time.Second)
+	require.True(t, n.Core.Ready())
+	s = w.pay(1)
+	w.submit(0, s)
+	slot := w.outcome(0, s).attestation.Slot
+	w.Run(time.Second)
+	require.Greater(t, w.roots(n).Head, slot)
+}

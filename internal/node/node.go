@@ -195,6 +195,9 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
+// Observes reports whether the node is an observer, which has no key and reaches others only through gateways.
+func (cfg *Config) Observes() bool { return cfg.Key == nil }
+
 // CheckLostSlots stops the node, and returns false, if its operator has given up a slot that is not in the past.
 func (cfg *Config) CheckLostSlots(newest wire.Slot) bool {
 	ahead := cfg.LostSlots.Without(spans.Of(0, newest))

@@ -51,7 +51,7 @@ func openPast(
 		return nil, err
 	}
 	p.note(err)
-	if p.believedAlone() { // no root of this replica's will vouch for later records
+	if cfg.Observes() { // it is believed alone, and none of its roots will vouch for later records
 		kept = min(kept, loaded.Slot)
 	}
 	if err = p.store.Rewind(kept); err != nil {
@@ -69,9 +69,6 @@ func openPast(
 	}
 	return p, nil
 }
-
-// believedAlone reports whether this is an observer's history. It has no key, so no quorum checks what it tells.
-func (p *past) believedAlone() bool { return p.cfg.Key == nil }
 
 func (p *past) start() {
 	p.room = disklog.WatchRoomEvery(p.cfg, historyReserve, ChoresEvery)

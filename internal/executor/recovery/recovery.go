@@ -217,7 +217,7 @@ func (c *Checkpointer) Unsaved() history.Run { return c.disk.unsaved() }
 // ReadHistory belongs in a Work.
 func (c *Checkpointer) ReadHistory(unsaved history.Run, source history.Source, use func(*history.View) error) error {
 	return c.disk.past.read(unsaved, source, func(v *history.View) error {
-		if c.disk.past.believedAlone() {
+		if c.cfg.Observes() {
 			v.KeepToVouched()
 		}
 		return use(v)

@@ -68,7 +68,9 @@ func (c *Clock) beforeStart(t wire.Time) bool {
 
 // Delivered takes the time of a slot that has just come.
 func (c *Clock) Delivered(t wire.Time) {
-	c.newest = t
+	if c.newest = t; c.cfg.Observes() { // nobody answers its probes, so an offset from a slow clock would outlast that
+		c.offset = 0
+	}
 	if c.note(t) > doubtAfter {
 		c.Probe()
 	}
