@@ -34,6 +34,8 @@ const (
 	outpaceTicks = 8
 	// usualPartBytes is how much may have crossed the link without showing as a part.
 	usualPartBytes = 1 << 20
+	// An observer that has been offered snapshots for stuckFor, and has run no slot meanwhile, takes one whatever it costs.
+	stuckFor = 8 * time.Second
 	// shunFor is how long a peer's offers are passed over after one failed, and four times what that took.
 	shunFor = 10 * time.Second
 )
@@ -58,6 +60,9 @@ type transfer struct {
 	askedAt time.Time
 	active  *download
 	loaded  *replica.Replica // verified, and waiting for the stages to drain
+	// stoodAt is the slot that the chain had run at the last offer, and stoodSince the time of the first offer at that slot.
+	stoodAt    wire.Slot
+	stoodSince time.Time
 	// firstBatch is the earliest in which those two can have written pages.
 	firstBatch uint64
 }
@@ -138,6 +143,9 @@ func (t *transfer) look() {
 
 func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 	t.sources[from.Index].bytes = m.Bytes
+	if ran := t.chain.Ran(); ran != t.stoodAt || t.stoodSince.IsZero() {
+		t.stoodAt, t.stoodSince = ran, t.cfg.Now()
+	}
 	if t.active != nil || t.loaded != nil || !t.quicker(m) || !t.chain.Behind() ||
 		!t.plausible(m.Bytes) || m.Parts == 0 ||
 		t.cfg.Now().Before(t.sources[from.Index].shunnedUntil) {
@@ -158,6 +166,9 @@ func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 // replica would follow each snapshot with another, for the slots that passed meanwhile.
 func (t *transfer) quicker(m *wire.Snapshot) bool {
 	if ran := t.chain.Ran(); (t.needed > ran && m.Slot >= t.needed) || t.cfg.LostSlots.Overlaps(spans.Of(ran, m.Slot)) {
+		return true
+	}
+	if t.cfg.Observes() && m.Slot > t.stoodAt && t.cfg.Now().Sub(t.stoodSince) >= stuckFor { // nobody tells it of lost slots
 		return true
 	}
 	cost := float64(m.LoadEffort)

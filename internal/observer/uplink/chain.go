@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxStride is the most slots that one call reaches over.
-	maxStride = 1 << 24
+	// A stride, the slots that one call reaches over, grows up to maxStride. That of wholeLog reaches the newest slot.
+	maxStride, wholeLog = 1 << 24, 1 << 62
 	// maxGenesisPieces bounds what a liar can make an observer hold.
 	maxGenesisPieces = 256
 	// sectionsAtOnce is what a gateway takes in one call.

@@ -74,6 +74,9 @@ func (l *Links) poll(f *feed) {
 	ctx, hangUp := context.WithTimeout(l.ctx, callLife)
 	f.calling, f.hangUp, f.began = true, hangUp, time.Now()
 	reading, via, restarts, failures := f.reading, f.via, f.restarts, f.failures
+	if failures%2 == 1 { // the next slots may be lost, and a later one may show that they had nothing for the chain
+		reading.stride = wholeLog
+	}
 	go func() {
 		defer hangUp()
 		next, err := once(ctx, l.chain.Gateways, via, l.chain.stepFrom(reading, math.MaxUint64))
