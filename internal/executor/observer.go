@@ -71,6 +71,13 @@ func (o Observer) HistorySince() wire.Slot {
 	return o.checkpointer.HistorySince()
 }
 
+// SuspectStore takes the error of a read from a link to the newest checkpoint.
+func (o Observer) SuspectStore(err error) {
+	if o.running() {
+		o.checkpointer.SuspectStore(err)
+	}
+}
+
 // OnDisk reports whether the state has outgrown the memory.
 func (o Observer) OnDisk() bool { return o.running() && o.runner.OnDisk() }
 

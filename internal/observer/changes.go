@@ -80,7 +80,7 @@ func (f *feed) resume(text string) (*changelog.Reader, error) {
 		} else if text == "" {
 			return nil, changelog.ErrGone
 		}
-		return f.changes.After(f.head.Load().root)
+		return f.after(f.head.Load().root)
 	}
 	from, err := parseCursor(text)
 	if err != nil {
@@ -99,7 +99,15 @@ func (f *feed) resume(text string) (*changelog.Reader, error) {
 	} else if err := f.reach(min(from.Slot, kept)); err != nil { // another observer may have been ahead of this one
 		return nil, err
 	}
-	return f.changes.After(wire.SlotRoot{Slot: from.since, Root: f.form.mask(from.Root)})
+	return f.after(wire.SlotRoot{Slot: from.since, Root: f.form.mask(from.Root)})
+}
+
+func (f *feed) after(at wire.SlotRoot) (*changelog.Reader, error) {
+	reader, err := f.changes.After(at)
+	if errors.Is(err, changelog.ErrDamaged) {
+		f.log.Warn("a follower has to take the whole state, from the next checkpoint", "error", err)
+	}
+	return reader, err
 }
 
 // reach waits for the head to come to a slot.
@@ -219,7 +227,7 @@ func (f *feed) sendState() (*changelog.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader, err := f.changes.After(at)
+	reader, err := f.after(at)
 	for err == nil && lacks(reader, end) {
 		err = f.addNext(reader)
 	}
@@ -236,7 +244,9 @@ func (f *feed) sendState() (*changelog.Reader, error) {
 func (f *feed) sendCheckpoint(dir string) (at wire.SlotRoot, err error) {
 	cfg := f.folders(f.network)
 	saved, err := recovery.LinkStore(cfg, filepath.Join(dir, "chain"))
-	if err == nil && saved != nil {
+	if err != nil {
+		f.suspectStore(err)
+	} else if saved != nil {
 		err = f.reach(saved.End().Slot)
 	}
 	if err == nil && (saved == nil || saved.OnGenesis()) {
@@ -245,8 +255,18 @@ func (f *feed) sendCheckpoint(dir string) (at wire.SlotRoot, err error) {
 	if err != nil || saved == nil {
 		return at, err
 	}
-	return saved.End().SlotRoot, saved.EachChange(f.addPart)
+	var unsent error
+	err = saved.EachChange(func(part state.Changes) error {
+		unsent = f.addPart(part)
+		return unsent
+	})
+	if err != nil && unsent == nil {
+		f.suspectStore(err)
+	}
+	return saved.End().SlotRoot, err
 }
+
+func (f *feed) suspectStore(err error) { f.host.Do(func() { f.core.SuspectStore(err) }) }
 
 // addPart sends something even if no entry is wanted, so that a long search does not look like silence.
 func (f *feed) addPart(part state.Changes) error {

@@ -200,6 +200,9 @@ func (c *Checkpointer) EndTurn() {
 	c.comparer.endTurn()
 }
 
+// SuspectStore has the store written anew, if the error of a read from it shows damage.
+func (c *Checkpointer) SuspectStore(err error) { c.disk.afterRead(c.disk.series, err) }
+
 // Whole reports whether the disk leads to the replica, takes checkpoints, and has the recent history that peers can supply.
 func (c *Checkpointer) Whole() bool { return !c.disk.broken && !c.disk.stuck() && !c.Backfilling() }
 

@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"sync"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
@@ -31,6 +32,9 @@ const (
 
 // ErrGone says that the log does not lead on from a position.
 var ErrGone = errors.New("the changes after that slot are not kept")
+
+// ErrDamaged comes with ErrGone if a file could not be read.
+var ErrDamaged = errors.New("a file of changes is damaged")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -84,7 +88,7 @@ func (l *Log) Resume(at wire.SlotRoot) error {
 	kept := holding(found, at.Slot) + 1
 	if kept > 0 {
 		last := found[kept-1]
-		if last.bytes, _ = l.offsetAfter(last, last.bytes, at); last.bytes == 0 {
+		if last.bytes, _, _ = l.offsetAfter(last, last.bytes, at); last.bytes == 0 {
 			kept = 0
 		}
 	}
@@ -113,21 +117,22 @@ func holding(files []*file, slot wire.Slot) int {
 }
 
 // offsetAfter returns where the records after a position begin in a file, and the slot in which it got its root. It returns zeros if
-// the file lacks that root.
-func (l *Log) offsetAfter(f *file, bytes int64, at wire.SlotRoot) (offset int64, since wire.Slot) {
+// the file lacks that root, and an error too if it cannot be read so far.
+func (l *Log) offsetAfter(f *file, bytes int64, at wire.SlotRoot) (offset int64, since wire.Slot, _ error) {
 	opened, err := os.Open(l.path(f))
 	if err != nil {
-		return 0, 0
+		return 0, 0, err
 	}
 	defer opened.Close()
-	for {
+	for offset < bytes {
 		r, err := readRecord(opened, &offset, bytes)
 		if err != nil || r.Slot > at.Slot {
-			return 0, 0
+			return 0, 0, err
 		} else if r.Root == at.Root {
-			return offset, r.Slot
+			return offset, r.Slot, nil
 		}
 	}
+	return 0, 0, nil
 }
 
 func readRecord(from *os.File, offset *int64, end int64) (r Record, _ error) {
@@ -170,7 +175,7 @@ func (l *Log) beginFile() (err error) {
 		total += f.bytes
 	}
 	for ; total > l.limit && len(l.files) > 2; l.files = l.files[1:] {
-		total, l.files[0].gone, err = total-l.files[0].bytes, true, cmp.Or(err, os.Remove(l.path(l.files[0])))
+		total, l.files[0].gone, err = total-l.files[0].bytes, true, cmp.Or(err, os.RemoveAll(l.path(l.files[0])))
 	}
 	return cmp.Or(err, l.write(Record{SlotRoot: l.end}))
 }
@@ -242,11 +247,30 @@ func (l *Log) After(at wire.SlotRoot) (*Reader, error) {
 	bytes := f.bytes
 	l.mu.Unlock()
 	at.Slot = max(at.Slot, f.first) // a root lasts through the slots that change nothing
-	r := &Reader{At: at, log: l, file: f}
-	if r.offset, r.At.Slot = l.offsetAfter(f, bytes, at); r.offset == 0 {
+	offset, since, err := l.offsetAfter(f, bytes, at)
+	if err != nil && !disklog.IsShortage(err) {
+		return nil, errors.Join(ErrGone, ErrDamaged, l.leave(f))
+	} else if offset == 0 {
 		return nil, ErrGone
 	}
-	return r, nil
+	return &Reader{At: wire.SlotRoot{Slot: since, Root: at.Root}, log: l, file: f, offset: offset}, nil
+}
+
+// leave goes on in a new file if a damaged one is the last, since no position past the damage can be found in it.
+func (l *Log) leave(damaged *file) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if damaged.gone || damaged.next != nil {
+		return nil
+	}
+	if damaged.first == l.end.Slot { // the new one takes its name
+		damaged.gone, l.files = true, l.files[:len(l.files)-1]
+	}
+	err := cmp.Or(os.MkdirAll(l.dir, 0o700), l.beginFile())
+	if err != nil {
+		l.forget()
+	}
+	return err
 }
 
 // Next returns nil at the end. Its only error is ErrGone.
