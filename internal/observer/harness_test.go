@@ -36,7 +36,8 @@ func TestMain(m *testing.M) {
 	switch command := append(os.Args, "-")[1]; {
 	case strings.HasPrefix(command, "-"):
 		os.Exit(m.Run())
-	case command == "observe", command == "replay", command == "node" && strings.Contains(filepath.Base(os.Args[len(os.Args)-1]), "executor"):
+	case command == "observe", command == "replay", command == "versions", command == "check",
+		command == "node" && strings.Contains(filepath.Base(os.Args[len(os.Args)-1]), "executor"):
 		observer.Main(notesApp(1), notesApp(2))
 	case command == "index":
 		os.Args = os.Args[1:]
@@ -59,6 +60,16 @@ var (
 	blobs = app.NewTable[string, json.RawMessage]("blobs")
 	lists = app.NewTable[string, []wordy]("lists")
 )
+
+// A table has a field renamed if $RENAME is set.
+var _ = func() any {
+	if os.Getenv("RENAME") == "" {
+		return app.NewTable[string, struct{ Serial uint64 }]("prints")
+	}
+	return app.NewTable[string, struct {
+		Edition uint64 `stored:"Serial"`
+	}]("prints")
+}()
 
 // wordy takes a byte to store, and about 60 to show.
 type wordy struct{ ThisNameIsRepeatedInTheJSONOfEveryElementOfAList bool }

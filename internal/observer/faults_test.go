@@ -1,0 +1,146 @@
+package observer_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
+)
+
+// watchFromNow returns the refusal of a watch without a cursor, or nil.
+func (w *world) watchFromNow(url string) error {
+	ctx, hangUp := context.WithCancel(w.Context())
+	defer hangUp()
+	stream, err := harborlinev1connect.NewGatewayServiceClient(http.DefaultClient, url).Watch(ctx, &pb.WatchRequest{Chain: "notes"})
+	if err == nil && !stream.Receive() {
+		err = stream.Err()
+	}
+	return err
+}
+
+func TestNobodyWhoIsBehindTakesAWatchFromNow(t *testing.T) {
+	w := newWorld(t)
+	var cut atomic.Bool
+	gateway := w.net.Network.Gateway(0).URL
+	proxy := w.proxy(gateway)
+	o := w.observe("--gateway " + w.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if cut.Load() {
+			out.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			proxy.ServeHTTP(out, r)
+		}
+	})))
+	cut.Store(true)
+	require.Eventually(t, func() bool {
+		at, err := o.Position(t.Context())
+		return err == nil && time.Since(at.Time) > 7*time.Second
+	}, patience, tick)
+	require.ErrorContains(t, w.watchFromNow(o.url), "the observer is behind")
+	cut.Store(false)
+	require.Eventually(t, func() bool { return w.watchFromNow(o.url) == nil && w.watchFromNow(gateway) == nil }, patience, tick)
+
+	for index := range 4 {
+		w.net.Node(fmt.Sprint("sequencer:", index)).Kill()
+	}
+	require.ErrorContains(t, w.watchFromNow(gateway), "has not caught up")
+}
+
+func TestAFeedRestartsOnlyIfTheProgramShowsItsTablesOtherwise(t *testing.T) {
+	w := newWorld(t)
+	o, m := w.observe(""), new(mirror)
+	w.follow(o, m, w.call("put", note{"a", "one"}).Slot)
+	for restarts, env := range []string{"RENAME=", "RENAME=1"} {
+		o.kill()
+		o.process = w.start(o.line, env)
+		w.follow(o, m, w.call("put", note{"b", env}).Slot)
+		require.Equal(t, 1+restarts, m.restarts)
+	}
+}
+
+func TestANewObserverGetsPastLostSlots(t *testing.T) {
+	w := newWorld(t)
+	work := w.call("put", note{"a", "one"}).Slot
+	lostUpTo, proxy := uint64(work+2*wire.MaxFoundSlices), w.proxy(w.net.Network.Gateway(0).URL)
+	o := w.observe("--gateway " + w.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if asked := new(pb.RelayLogRequest); path.Base(r.URL.Path) == "RelayLog" && proto.Unmarshal(body, asked) == nil &&
+			(asked.GetUntilSlot() <= lostUpTo || asked.GetAfterSlot() < uint64(work)) {
+			out.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			proxy.ServeHTTP(out, r)
+		}
+	})))
+	require.Equal(t, "one", w.read(o, client.ReadOptions{}, "a"))
+}
+
+// spoil flips a bit in each of an observer's files that has a text, once one does.
+func (w *world) spoil(pattern, text string) {
+	require.Eventually(w, func() (spoilt bool) {
+		paths, _ := filepath.Glob(filepath.Join(w.dir, "observers/notes", pattern))
+		for _, path := range paths {
+			data, _ := os.ReadFile(path)
+			if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+				if at := bytes.Index(data, []byte(text)); at >= 0 {
+					_, err = file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+					spoilt = spoilt || err == nil
+				}
+				file.Close()
+			}
+		}
+		return spoilt
+	}, patience, tick)
+}
+
+func TestDamageStopsNoNewFeed(t *testing.T) {
+	t.Parallel()
+	for name, pattern := range map[string]string{"changes": "changes/*", "checkpoint": "data/chain/*"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			o, slot := w.observe(""), w.call("put", note{"a", "a long text"}).Slot
+			want := w.follow(o, new(mirror), slot)
+			w.spoil(pattern, "a long text")
+			require.Equal(t, want, w.follow(o, new(mirror), slot))
+		})
+	}
+}
+
+func TestAnObserverSaysThatARecoveryHasLostItsChain(t *testing.T) {
+	w := newWorld(t)
+	backup, data := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "empty")
+	w.call("put", note{"a", "one"})
+	w.run(0, "backup "+w.dir+" "+backup)
+	require.NoError(t, os.WriteFile(data, []byte("{}"), 0o600))
+	w.run(0, "chain register late --program "+os.Args[0]+" --data "+data)
+	o := w.start("observe late --listen 127.0.0.1:0 --data " + data + " --folder " + filepath.Join(filepath.Dir(data), "observer"))
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(filepath.Dir(data), "observer", "changes"))
+		return err == nil
+	}, patience, tick)
+	w.net.Kill()
+	for _, node := range w.net.Nodes {
+		require.NoError(t, os.RemoveAll(node.Dir))
+		w.run(0, "restore "+filepath.Join(backup, "nodes", filepath.Base(node.Dir))+" "+node.Dir)
+	}
+	require.NoError(t, w.net.Start())
+	w.run(0, "recover --key operator "+regexp.MustCompile(`--lose-after \d+`).FindString(w.run(0, "recover")))
+	defer time.AfterFunc(patience, func() { _ = o.Process.Kill() }).Stop()
+	require.EqualError(t, o.Wait(), "exit status 3")
+	require.Contains(t, o.String(), "a recovery has lost the chain's registration")
+}
