@@ -45,7 +45,12 @@ install_debian_packages() {
 		echo 'create_main_cluster = false' | $as_root tee -a /etc/postgresql-common/createcluster.conf
 		download $as_root apt-get install -qq -y --no-install-recommends postgresql >/dev/null
 	fi
-	# This package is only unpacked, since installing it starts a server.
+	# These packages are only unpacked, since installing them starts servers.
+	if ! command -v pgbouncer; then
+		download $as_root apt-get update -qq
+		download $as_root apt-get install -qq -y --no-install-recommends libc-ares2 libevent-2.1-7 >/dev/null
+		(cd bin && download apt-get download -qq pgbouncer && dpkg -x pgbouncer_*.deb pooler && cp pooler/usr/sbin/pgbouncer .)
+	fi
 	if ! command -v promtool; then
 		cd bin
 		download apt-get download -qq prometheus

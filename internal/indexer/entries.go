@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 
+	"github.com/jackc/pgx/v5"
+
 	"harborline.example/harborline/client"
 )
 
@@ -14,54 +16,73 @@ const overwrite = ` ON CONFLICT (raw_key) DO UPDATE
 
 const entryColumns = "raw_key, raw_value, table_name, key, value"
 
-// A whole state gathers in a temporary table, and replaces the entries in one transaction.
-var (
-	createCopy = statement{sql: "CREATE TEMPORARY TABLE copied (raw_key bytea PRIMARY KEY, raw_value bytea, table_name text, key jsonb, value jsonb)"}
-	emptyCopy  = statement{sql: "TRUNCATE pg_temp.copied"}
-	endCopy    = []statement{
-		{sql: "ANALYZE pg_temp.copied"},
-		{sql: "DELETE FROM entries e WHERE NOT EXISTS (SELECT FROM pg_temp.copied c WHERE c.raw_key = e.raw_key)"},
-		{sql: "INSERT INTO entries AS e (" + entryColumns + ") SELECT " + entryColumns + " FROM pg_temp.copied" + overwrite},
-		emptyCopy,
-	}
+// A whole state gathers in a temporary table, and replaces the entries at the end of the same transaction. Its JSON stays text until then.
+const (
+	staged     = "pg_temp.staged"
+	createCopy = "CREATE TEMPORARY TABLE " + staged + " (raw_key bytea PRIMARY KEY, raw_value bytea, table_name text, key text, value text) ON COMMIT DROP"
 )
 
+var endCopy = []statement{
+	{sql: "ANALYZE " + staged},
+	{sql: "DELETE FROM entries e WHERE NOT EXISTS (SELECT FROM " + staged + " c WHERE c.raw_key = e.raw_key)"},
+	{sql: "INSERT INTO entries AS e (" + entryColumns + ") SELECT raw_key, raw_value, table_name, key::jsonb, value::jsonb FROM " + staged + overwrite},
+}
+
 func (f *feed) followEntries(ctx context.Context) error {
+	from := f.stored.cursor
 	changes := func(ctx context.Context) iter.Seq2[*client.StateChanges, error] {
-		return f.Observer.Changes(ctx, f.chain, f.cursor)
+		return f.Observer.Changes(ctx, f.chain, from)
 	}
-	if err := f.write(ctx, createCopy); err != nil { // by itself, since the statements of a batch are all prepared first
+	w := entryWriter{feed: f}
+	return inBatches(ctx, changes, func(parts []*client.StateChanges) error { return w.take(ctx, parts) })
+}
+
+type entryWriter struct {
+	*feed
+	copying pgx.Tx // or nil; it ends with the connection at the latest
+}
+
+func (w *entryWriter) take(ctx context.Context, parts []*client.StateChanges) error {
+	latest := map[string]client.StateEntry{}
+	for _, part := range parts {
+		if part.Restart {
+			if err := w.beginCopy(ctx, part.Lost); err != nil {
+				return err
+			}
+			clear(latest)
+		}
+		for _, e := range part.Entries {
+			latest[string(e.Key)] = e
+		}
+	}
+	tx, last := w.copying, parts[len(parts)-1]
+	if tx == nil {
+		return w.commit(ctx, last.Cursor, last.Slot, setEntries("entries", latest)...)
+	}
+	if err := send(ctx, tx, "$1", setEntries(staged, latest)); err != nil || last.Cursor == "" {
 		return err
 	}
-	table := "entries"
-	return inBatches(ctx, changes, func(parts []*client.StateChanges) error {
-		var statements []statement
-		latest := map[string]client.StateEntry{}
-		for _, part := range parts {
-			if part.Lost {
-				f.Log.Warn("the chain has given up slots, so the entries are deleted until the log runs again")
-				if err := f.commit(ctx, "", 0, statement{sql: "DELETE FROM entries"}); err != nil {
-					return err
-				}
-			}
-			if part.Restart {
-				f.Log.Info("copying the whole state")
-				table, statements = "pg_temp.copied", []statement{emptyCopy}
-				clear(latest)
-			}
-			for _, e := range part.Entries {
-				latest[string(e.Key)] = e
-			}
+	w.copying = nil
+	return w.advance(ctx, tx, last.Cursor, last.Slot, endCopy...)
+}
+
+func (w *entryWriter) beginCopy(ctx context.Context, lost bool) (err error) {
+	if w.copying != nil {
+		if err := w.copying.Rollback(ctx); err != nil {
+			return err
 		}
-		statements = append(statements, setEntries(table, latest)...)
-		last := parts[len(parts)-1]
-		if last.Cursor == "" { // only within a copy
-			return f.write(ctx, statements...)
-		} else if table != "entries" {
-			table, statements = "entries", append(statements, endCopy...)
+	}
+	if lost {
+		w.Log.Warn("the chain has given up slots, so the entries are deleted until the log runs again")
+		if err := w.commit(ctx, "", 0, statement{sql: "DELETE FROM entries"}); err != nil {
+			return err
 		}
-		return f.commit(ctx, last.Cursor, last.Slot, statements...)
-	})
+	}
+	w.Log.Info("copying the whole state")
+	if w.copying, err = w.begin(ctx); err == nil {
+		_, err = w.copying.Exec(ctx, createCopy)
+	}
+	return err
 }
 
 func setEntries(table string, entries map[string]client.StateEntry) (statements []statement) {

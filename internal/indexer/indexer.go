@@ -2,6 +2,9 @@
 //
 // Each transaction holds whole slots and the cursor after them. So the tables are exact as of the slots in "positions", whenever
 // the indexer, the observer or the database may stop.
+//
+// Nothing outlasts a transaction on the database's side: no setting, lock, temporary table or prepared statement. A pooler may give
+// each transaction another session, and a session may outlive its indexer by hours.
 package indexer
 
 import (
@@ -80,17 +83,17 @@ type feed struct {
 	network, chain, name string
 
 	conn   *pgx.Conn
-	cursor string
-	redone client.Slot
+	stored position    // as this indexer has last read or written it
+	redone client.Slot // of the next position
 }
 
 func (f *feed) connect(ctx context.Context) (err error) {
-	if f.conn, err = pgx.ConnectConfig(ctx, f.Database); err != nil {
-		return err
+	cfg := f.Database.Copy()
+	cfg.RuntimeParams["client_encoding"] = "UTF8"
+	if cfg.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+		cfg.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
 	}
-	if _, err = f.conn.Exec(ctx, "SET client_encoding TO 'UTF8'; SET search_path TO "+pgx.Identifier{f.Schema}.Sanitize()); err != nil {
-		f.conn.Close(ctx)
-	}
+	f.conn, err = pgx.ConnectConfig(ctx, cfg)
 	return err
 }
 
@@ -102,13 +105,10 @@ func (f *feed) createTables(ctx context.Context) error {
 	if encoding := f.conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
 		return fmt.Errorf("the database's encoding is %s, and has to be UTF8", encoding)
 	}
-	return pgx.BeginFunc(ctx, f.conn, func(tx pgx.Tx) error {
+	return f.withSchema(ctx, func(tx pgx.Tx) error {
 		var hasSchema, hasTables bool
-		_, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", "harborline "+f.Schema)
-		if err == nil {
-			err = tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
-				EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'positions')`, f.Schema).Scan(&hasSchema, &hasTables)
-		}
+		err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
+			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'positions')`, f.Schema).Scan(&hasSchema, &hasTables)
 		if err == nil && !hasSchema {
 			_, err = tx.Exec(ctx, "CREATE SCHEMA "+pgx.Identifier{f.Schema}.Sanitize())
 		}
@@ -131,6 +131,8 @@ func (f feed) keep(ctx context.Context, name string, follow func(*feed, context.
 		}
 		if ctx.Err() != nil || lasts(err) {
 			return fmt.Errorf("indexing %s: %w", name, cmp.Or(err, ctx.Err()))
+		} else if errors.Is(err, errTaken) {
+			time.Sleep(retryPause)
 		} else if err != nil {
 			f.Log.Warn("trying again", "feed", name, "error", err)
 			time.Sleep(retryPause)
@@ -138,8 +140,8 @@ func (f feed) keep(ctx context.Context, name string, follow func(*feed, context.
 	}
 }
 
-// passingClasses are those of PostgreSQL's errors for connections, deadlocks, resources, locks and shutdowns.
-var passingClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
+// passingClasses are those of PostgreSQL's errors for connections, logins, deadlocks, resources, locks, shutdowns and its own faults.
+var passingClasses = []string{"08", "25", "28", "40", "53", "55", "57", "58", "XX"}
 
 func lasts(err error) bool {
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
@@ -152,34 +154,6 @@ func lasts(err error) bool {
 
 func inClass(err *pgconn.PgError, classes ...string) bool {
 	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(err.Code, class) })
-}
-
-// claim waits until no other connection writes the feed, not even that of an indexer which was killed, and reads its position.
-func (f *feed) claim(ctx context.Context) error {
-	lock, locked := "harborline "+f.Schema+" "+f.name, false
-	err := f.conn.QueryRow(ctx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", lock).Scan(&locked)
-	if err == nil && !locked {
-		f.Log.Info("another indexer writes this schema, so this one waits to take over", "feed", f.name)
-		_, err = f.conn.Exec(ctx, "SELECT pg_advisory_lock(hashtextextended($1, 0))", lock)
-	}
-	if err != nil {
-		return err
-	}
-	var other string
-	err = f.conn.QueryRow(ctx, "SELECT chain || ' of network ' || network FROM positions WHERE (network, chain) <> ($1, $2)", f.network, f.chain).
-		Scan(&other)
-	if !errors.Is(err, pgx.ErrNoRows) {
-		return cmp.Or(err, error(lasting{fmt.Errorf("the schema %s holds the chain %s: name another with --schema", f.Schema, other)}))
-	}
-	return f.conn.QueryRow(ctx, `INSERT INTO positions (feed, network, chain) VALUES ($1, $2, $3)
-		ON CONFLICT (feed) DO UPDATE SET feed = $1 RETURNING cursor, redone`, f.name, f.network, f.chain).Scan(&f.cursor, &f.redone)
-}
-
-// commit writes some rows together with the position after them.
-func (f *feed) commit(ctx context.Context, cursor string, slot client.Slot, statements ...statement) error {
-	return f.write(ctx, append(statements, statement{
-		"UPDATE positions SET cursor = $2, slot = $3, redone = $4 WHERE feed = $1", []any{f.name, cursor, int64(slot), int64(f.redone)},
-	})...)
 }
 
 // inBatches gives write all that a feed has brought since its last call. It ends with an error.

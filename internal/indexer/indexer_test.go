@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,4 +31,10 @@ func TestASilentFeedEndsButASlowDatabaseDoesNotEndIt(t *testing.T) {
 		}), "has sent nothing")
 		require.Equal(t, 3*partsAhead, written)
 	})
+}
+
+func TestOnlyAnErrorThatNoRetryMendsEndsTheIndexer(t *testing.T) {
+	for code, want := range map[string]bool{"28P01": false, "28000": false, "XX000": false, "57P01": false, "42P01": true, "23505": true} {
+		require.Equal(t, want, lasts(&pgconn.PgError{Code: code}), code)
+	}
 }

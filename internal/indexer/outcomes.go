@@ -14,8 +14,9 @@ import (
 
 // followOutcomes returns nil once it has gone back, so that it starts again from there.
 func (f *feed) followOutcomes(ctx context.Context) error {
+	from := cmp.Or(f.stored.cursor, "1")
 	spans := func(ctx context.Context) iter.Seq2[*client.Span, error] {
-		return f.Observer.Follow(ctx, f.chain, cmp.Or(f.cursor, "1"))
+		return f.Observer.Follow(ctx, f.chain, from)
 	}
 	var checked time.Time
 	err := inBatches(ctx, spans, func(spans []*client.Span) error {

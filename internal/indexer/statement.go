@@ -19,21 +19,54 @@ type statement struct {
 
 var toJSONB = regexp.MustCompile(`(\w+)::jsonb`)
 
-// write runs statements in one transaction. If PostgreSQL cannot take some JSON, such as a number of a million digits, it
-// runs them again in a slower way that leaves that value null. So no user's data can stop the indexer.
-func (f *feed) write(ctx context.Context, statements ...statement) error {
-	run := func(cast string) error {
-		batch := new(pgx.Batch)
-		for _, s := range statements {
-			batch.Queue(toJSONB.ReplaceAllString(s.sql, cast), s.args...)
-		}
-		return pgx.BeginFunc(ctx, f.conn, func(tx pgx.Tx) error { return tx.SendBatch(ctx, batch).Close() })
+// begin starts a transaction in the feed's schema. PostgreSQL ends it within 45 s if the indexer or its machine falls silent, which
+// is longer than maxSilence.
+func (f *feed) begin(ctx context.Context) (pgx.Tx, error) {
+	return f.conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: `BEGIN ISOLATION LEVEL READ COMMITTED;
+		SET LOCAL idle_in_transaction_session_timeout TO '45s'; SET LOCAL tcp_user_timeout TO '45s';
+		SET LOCAL tcp_keepalives_idle TO 15; SET LOCAL tcp_keepalives_interval TO 10; SET LOCAL tcp_keepalives_count TO 3;
+		SET LOCAL search_path TO ` + pgx.Identifier{f.Schema}.Sanitize()})
+}
+
+func (f *feed) transact(ctx context.Context, do func(pgx.Tx) error) error {
+	tx, err := f.begin(ctx)
+	if err != nil {
+		return err
 	}
-	err := run("$0")
+	defer func() { _ = tx.Rollback(ctx) }() // or else the connection is closed
+	if err := do(tx); err != nil {
+		return err
+	}
+	return tx.Commit(ctx)
+}
+
+// withSchema is transact for one of a schema's indexers at a time.
+func (f *feed) withSchema(ctx context.Context, do func(pgx.Tx) error) error {
+	return f.transact(ctx, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", "harborline "+f.Schema); err != nil {
+			return err
+		}
+		return do(tx)
+	})
+}
+
+// write runs statements. If PostgreSQL cannot take some JSON, such as a number of a million digits, it
+// runs them again in a slower way that leaves that value null. So no user's data can stop the indexer.
+func write(ctx context.Context, tx pgx.Tx, statements ...statement) error {
+	err := pgx.BeginFunc(ctx, tx, func(savepoint pgx.Tx) error { return send(ctx, savepoint, "$0", statements) })
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && inClass(refusal, "22", "54") {
-		return run("jsonb_or_null($1)")
+		return send(ctx, tx, "jsonb_or_null($1)", statements)
 	}
 	return err
+}
+
+// send takes the replacement for toJSONB.
+func send(ctx context.Context, tx pgx.Tx, cast string, statements []statement) error {
+	batch := new(pgx.Batch)
+	for _, s := range statements {
+		batch.Queue(toJSONB.ReplaceAllString(s.sql, cast), s.args...)
+	}
+	return tx.SendBatch(ctx, batch).Close()
 }
 
 // asText replaces what PostgreSQL's text cannot hold.
