@@ -91,9 +91,11 @@ func (m *nomination) nominate(in *Invocation, dir string, seat wire.NodeID) (*wi
 	}
 	c, path, err := recovery.Nominate(node.Config{
 		Network: in.client.Network(), Self: seat, FS: durable.OS, Dir: data, CheckpointDir: layout.CheckpointDir(dir),
-	}, m.file)
+	}, m.file, m.forfeit)
 	if errors.Is(err, recovery.ErrNoState) {
 		return nil, badInput("%w: name another executor's folder or a --file, or else give --from-genesis", err)
+	} else if errors.Is(err, recovery.ErrLostState) {
+		return nil, badInput("%w: name the folder of an executor that has run in the present era", err)
 	} else if err != nil {
 		return nil, badInput("%w", err)
 	}

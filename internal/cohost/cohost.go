@@ -46,6 +46,9 @@ type Core struct {
 	coming  coming
 	commons commons
 	trips   trips
+	// stopping is set by Settle. settled is nil once it is called.
+	stopping bool
+	settled  func()
 
 	dropped prometheus.Counter
 }
@@ -65,13 +68,13 @@ func New(cfg node.Config) (*Core, error) {
 func (c *Core) Add(g Guest) bool {
 	network := c.cfg.Network.Clone()
 	self, seated := network.SeatIn(g.Chain, c.cfg.Key.Public())
-	if !seated || c.byChain[g.Chain] != nil {
+	if !seated || c.stopping || c.byChain[g.Chain] != nil {
 		return false
 	}
 	random := c.cfg.Rand()
 	s := &seat{
 		of: c, self: self, ended: g.Ended, network: network, earlierNote: c.commons.notes.Of(g.Chain),
-		rand: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+		known: condition{loading: true}, rand: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
 	}
 	cfg := c.cfg
 	cfg.Env, cfg.Commons, cfg.Self, cfg.Network = s, s, self, network
@@ -138,6 +141,11 @@ func (c *Core) EndTurn() time.Time {
 		c.commons.serve()
 	}
 	c.dismissReplaced()
+	if settled := c.settled; settled != nil && !slices.ContainsFunc(c.seats, func(s *seat) bool { return !s.closing && !s.known.settled }) {
+		c.settled = nil
+		settled()
+		return time.Time{}
+	}
 	c.timers.RunDue(now, new(bool))
 	for _, s := range c.woken {
 		if !s.away && !s.closing {
@@ -265,6 +273,24 @@ func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
 		}
 	}
 	answer(state)
+}
+
+// Loading implements node.Loader.
+func (c *Core) Loading() bool {
+	return slices.ContainsFunc(c.seats, func(s *seat) bool {
+		if !s.away && !s.closing {
+			s.known = s.look()
+		}
+		return !s.closing && s.known.loading
+	})
+}
+
+// Settle implements node.Settler. Each seat saves by itself, so one that hangs costs no other its checkpoint.
+func (c *Core) Settle(settled func()) {
+	c.stopping, c.settled = true, settled
+	for _, s := range c.seats {
+		s.post(func() { node.Settle(s.core, func() { s.seen.settled = true }) })
+	}
 }
 
 // Close implements node.Core.

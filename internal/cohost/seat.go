@@ -84,11 +84,12 @@ type parcel struct {
 
 // condition is what others may ask of a seat while it is away.
 type condition struct {
-	ready bool
-	log   *wire.LogState
+	ready, loading, settled bool
+	log                     *wire.LogState
 }
 
 func (s *seat) look() (c condition) {
+	c.loading, c.settled = s.core == nil || node.Loading(s.core), s.seen.settled
 	if s.core != nil {
 		c.ready = s.core.Ready()
 		node.Respond(s.core, s.network, new(wire.AskLogState), func(m wire.Message) { c.log, _ = m.(*wire.LogState) })

@@ -1,12 +1,17 @@
 package executor_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/executor/recovery"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -161,4 +166,115 @@ func TestAnExecutorWhoseRegistryIsOlderThanItsFolderKeepsItsData(t *testing.T) {
 	w.Run(time.Second)
 	require.True(t, n.Core.Ready())
 	require.Zero(t, w.metric(n, "sections_fetched_total"))
+}
+
+// loseTwoMinutes returns a recovery that keeps none of the executors' checkpoints.
+func (w *world) loseTwoMinutes() *wire.Network {
+	restore := w.log.backup()
+	for range 120 {
+		w.load(20*time.Millisecond, 2)
+		w.Run(time.Second)
+	}
+	w.Run(16 * time.Second)
+	return w.recoverAt(restore)
+}
+
+// shelved lists the files with a prefix in an executor's folder "checkpoints".
+func (w *world) shelved(n *sim.Node, prefix string) (paths []string) {
+	names, _ := n.Disk.FS.List(sim.Dir + "/checkpoints")
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, prefix) {
+			paths = append(paths, sim.Dir+"/checkpoints/"+name)
+		}
+	}
+	return paths
+}
+
+func TestAChainWithLostSlotsGoesBackWithoutThem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, sim.WithAdmin)
+	first := w.sign("pay", payment{1, newcomer, 5}, 1)
+	w.submit(0, first)
+	w.Run(16 * time.Second)
+	clear(w.shards)
+	lost := spans.Set[wire.Slot]{spans.Of(0, w.log.head()-1)}
+	restart := func() {
+		for _, n := range w.executors() {
+			n.Kill()
+			n.LostSlots = lost
+			require.NoError(t, n.Start())
+		}
+		w.Run(8 * time.Second)
+	}
+	restart()
+	restore := w.log.backup()
+	for range 2 { // a later start must not replace the early state
+		for range 60 {
+			w.load(20*time.Millisecond, 2)
+			w.Run(time.Second)
+		}
+		restart()
+	}
+	era := w.recoverAt(restore)
+	for _, n := range w.executors() {
+		n.Teach(era)
+	}
+	w.Run(5 * time.Second)
+	require.True(t, w.newcomerHas(1, 5))
+}
+
+func TestAStateOfLostSlotsIsKeptAndTakenOnlyByAForfeit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, sim.WithAdmin)
+	w.loadAndSave()
+	before := w.Network
+	era := w.loseTwoMinutes()
+	away, back := w.executor(1, 2), w.executor(1, 0)
+	away.Kill()
+	back.Teach(era)
+	w.executor(1, 1).Teach(era)
+	w.Run(5 * time.Second)
+	require.Len(t, w.shelved(back, "lost-"), 1)
+
+	folderOf := func(n *sim.Node, known *wire.Network) node.Config {
+		return node.Config{Network: known, Self: n.ID, FS: n.Disk.FS, Dir: sim.Dir}
+	}
+	for n, path := range map[*sim.Node]string{away: "", back: w.shelved(back, "lost-")[0]} {
+		_, _, err := recovery.Nominate(folderOf(n, era), path, false)
+		require.ErrorIs(t, err, recovery.ErrLostState)
+		c, _, err := recovery.Nominate(folderOf(n, era), path, true)
+		require.NoError(t, err)
+		require.Greater(t, c.Slot, era.EraBegan())
+	}
+
+	// The change may also have been made before the recovery, and be sent after it.
+	c, _, err := recovery.Nominate(folderOf(back, before), w.shelved(back, "lost-")[0], false)
+	require.NoError(t, err)
+	require.True(t, w.RunUntil(time.Hour, func() bool { return w.log.head() > c.Slot }))
+	w.act(wire.Change{Checkpoint: c})
+	w.Run(8 * time.Second)
+	require.ErrorIs(t, back.Err, recovery.ErrLostState)
+}
+
+func TestAnExecutorThatIsReadingItsDiskAgreesToNoEra(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, sim.WithAdmin)
+	last, now := w.log.slots[w.log.head()-1][0], wire.TimeOf(w.Now())
+	tooEarly := sim.Recovered(w.Network, wire.Era{
+		Kept: wire.LogEnd{Final: wire.FinalHeader{Header: last.Header, Finality: last.Finality}}, Time: now, LostUntil: now,
+	})
+	w.loadAndSave()
+	n := w.executor(1, 0)
+	n.Kill()
+	require.NoError(t, n.Start())
+	for range 10 {
+		n.Ask(new(wire.AskLogState), func(m wire.Message) {
+			if state, ok := m.(*wire.LogState); ok {
+				require.Greater(t, state.Slot, last.Header.Slot)
+			}
+		})
+		n.Teach(tooEarly)
+		w.Run(100 * time.Millisecond)
+	}
+	require.Equal(t, w.Network.Era(), n.Learnt().Era())
 }

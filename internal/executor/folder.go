@@ -17,6 +17,7 @@ type folder struct {
 	journal      run.Journal
 	// missing is a checkpoint that must be fetched before the folder can be opened.
 	missing *wire.Checkpoint
+	reached wire.Time // by the store, while one is missing
 }
 
 // open belongs in a Work. If the folder is of an earlier era, each part first forgets the slots that the present era does not keep.
@@ -31,7 +32,7 @@ func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Pr
 	if err != nil {
 		return err
 	}
-	if f.missing = redo.Missing; f.missing != nil {
+	if f.missing, f.reached = redo.Missing, redo.Time(); f.missing != nil {
 		return nil
 	}
 	if err := redo.Begin(); err != nil {

@@ -34,7 +34,7 @@ func (w *world) act(change wire.Change) {
 // nominate has an executor of chain 1 put its newest checkpoint, or a file, on its shelf.
 func (w *world) nominate(index uint8, path string) *wire.Checkpoint {
 	n := w.executor(1, index)
-	c, _, err := recovery.Nominate(node.Config{Network: w.Network, Self: n.ID, FS: n.Disk.FS, Dir: sim.Dir}, path)
+	c, _, err := recovery.Nominate(node.Config{Network: w.Network, Self: n.ID, FS: n.Disk.FS, Dir: sim.Dir}, path, false)
 	require.NoError(w.t, err)
 	return c
 }

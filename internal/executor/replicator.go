@@ -44,6 +44,10 @@ type replicator struct {
 	queries      *query.Service
 	guests       *recovery.Guests
 
+	loading bool      // a Work reads the disk
+	reached wire.Time // by the folder, while it waits for a checkpoint
+	stop    cleanStop
+
 	held []func() // questions that wait until the state is checked
 
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
@@ -125,8 +129,9 @@ func startReplicator(
 func (r *replicator) open(origin replica.Origin) {
 	f := folder{opening: r.opening}
 	var err error
+	r.loading = true
 	r.Work(func() { err = f.open(r.Config, origin, r.program, r.acts.redos, r.signer) }, func() {
-		if f.missing != nil {
+		if r.loading, r.reached = false, f.reached; f.missing != nil {
 			r.courier.Fetch(f.missing, func() { r.open(origin) })
 			return
 		}
@@ -246,13 +251,16 @@ func (r *replicator) answer(gateway wire.NodeID, question wire.Message) {
 	}
 }
 
+// Loading implements node.Loader.
+func (r *replicator) Loading() bool { return r.loading && !r.opening.FoundEmpty() }
+
 // Respond implements node.Respondent.
 func (r *replicator) Respond(question wire.Message, answer func(wire.Message)) {
-	if _, ok := question.(*wire.AskLogState); !ok {
+	if _, ok := question.(*wire.AskLogState); !ok || r.Loading() {
 		answer(nil)
 		return
 	}
-	state := &wire.LogState{Era: r.Network.Era(), Clock: wire.TimeOf(r.Now())}
+	state := &wire.LogState{Era: r.Network.Era(), Clock: wire.TimeOf(r.Now()), Time: r.reached}
 	if r.runner != nil {
 		state.Slot, state.Time = r.runner.Ran(), r.runner.Time()
 		state.Complete, state.Owed = state.Slot, uint64(r.inbox.Len())
@@ -341,7 +349,7 @@ func (r *replicator) EndTurn() time.Time {
 	if err := r.acts.review(); err != nil {
 		r.Stop(err)
 	}
-	if !r.running() {
+	if r.settle(); !r.running() {
 		return time.Time{}
 	}
 	now := r.Now()
@@ -378,7 +386,7 @@ func (r *replicator) EndTurn() time.Time {
 }
 
 func (r *replicator) runSlots(now time.Time) (deadline time.Time, err error) {
-	if r.runner.Busy() || r.queries.HoldsState() {
+	if r.runner.Busy() || r.queries.HoldsState() || r.stop.begun {
 		return time.Time{}, nil
 	}
 	if snapshot := r.checkpointer.Snapshot(); snapshot != nil {

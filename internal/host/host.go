@@ -164,7 +164,7 @@ var ErrWorkHangs = errors.New("some work does not end, so the next start recover
 func (h *Host) Wait(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
-		h.Do(func() { h.Stop(nil) })
+		h.settle()
 	case <-h.ended:
 	}
 	err := h.closeSockets()
@@ -172,6 +172,16 @@ func (h *Host) Wait(ctx context.Context) error {
 		return h.failure
 	}
 	return errors.Join(err, h.Close())
+}
+
+// settle stops the node once its core has saved its work.
+func (h *Host) settle() {
+	h.Do(func() { node.Settle(h.core, func() { h.Stop(nil) }) })
+	select {
+	case <-h.ended:
+	case <-time.After(closePatience):
+		h.Do(func() { h.Stop(ErrWorkHangs) })
+	}
 }
 
 // Close lets the Works end, and closes the core, unless Wait has done so. After Wait has returned a core's reason, the process

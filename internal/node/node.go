@@ -39,6 +39,33 @@ type Core interface {
 	Close() error
 }
 
+// Settler is a Core that needs some turns before a clean stop.
+type Settler interface {
+	// Settle has the core begin no new work, and save what it has done. It calls settled once, in this event or a later one.
+	Settle(settled func())
+}
+
+// Settle begins a clean stop. It must be called during an event.
+func Settle(core Core, settled func()) {
+	if settler, ok := core.(Settler); ok {
+		settler.Settle(settled)
+	} else {
+		settled()
+	}
+}
+
+// Loader is a Core that reads its disk beside its first events.
+type Loader interface {
+	// Loading reports whether the core has yet to learn which slots its disk has.
+	Loading() bool
+}
+
+// Loading is that of a Loader, and false for any other core.
+func Loading(core Core) bool {
+	loader, ok := core.(Loader)
+	return ok && loader.Loading()
+}
+
 // RegistryKeeper is a Core with state that follows the registry.
 type RegistryKeeper interface {
 	// NoteRegistry is called in each event in which the host has taught the core's Network.
@@ -69,6 +96,7 @@ func Respond(core Core, own *wire.Network, question wire.Message, answer func(wi
 func Teach(core Core, own, known *wire.Network) error {
 	switch known = known.Clone(); {
 	case !known.Newer(own):
+	case known.Era() != own.Era() && Loading(core): // it may have overrun that era, and will be told again
 	case known.Era() != own.Era():
 		var err error = &wire.NewEraError{Network: known}
 		Respond(core, own, new(wire.AskLogState), func(answer wire.Message) {

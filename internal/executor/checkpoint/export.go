@@ -20,7 +20,7 @@ import (
 // Each of them follows its length, in 4 bytes. The parts are those of a snapshot, so the root in the heading checks them.
 
 const (
-	exportVersion = 1
+	exportVersion = 2
 	// maxExportPart is the most that a snapshot's part can have, since each fits in a message.
 	maxExportPart = wire.MaxFrameBytes
 )
@@ -30,25 +30,30 @@ type Heading struct {
 	Owner sig.Hash // as in New
 	wire.SlotRoot
 	Parts uint32
+	// Era is the one in which the state was computed. Version 1 names none, and has zero here.
+	Era sig.Hash
 }
 
 // Code implements codec.Value.
 func (h *Heading) Code(c *codec.Coder) {
-	c.Version(exportVersion)
+	version := uint8(exportVersion)
+	c.VersionUpTo(&version, exportVersion)
 	h.Owner.Code(c)
 	h.SlotRoot.Code(c)
-	codec.Uint(c, &h.Parts)
+	if codec.Uint(c, &h.Parts); version > 1 {
+		h.Era.Code(c)
+	}
 }
 
-// Export writes the newest checkpoint.
-func (a *Series) Export(to io.Writer) error {
+// Export writes the newest checkpoint, which is of this era.
+func (a *Series) Export(to io.Writer, era sig.Hash) error {
 	out := bufio.NewWriterSize(to, bufferBytes)
 	put := func(data []byte) {
 		_, _ = out.Write(binary.BigEndian.AppendUint32(nil, uint32(len(data)))) // the buffer keeps the first error
 		_, _ = out.Write(data)
 	}
 	parts, _ := a.Parts()
-	put(codec.Encode(&Heading{Owner: a.owner, SlotRoot: a.End().SlotRoot, Parts: uint32(len(parts))}))
+	put(codec.Encode(&Heading{Owner: a.owner, SlotRoot: a.End().SlotRoot, Parts: uint32(len(parts)), Era: era}))
 	for _, p := range parts {
 		data, err := a.Read(p)
 		if err != nil {

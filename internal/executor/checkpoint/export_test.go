@@ -18,7 +18,7 @@ func FuzzImport(f *testing.F) {
 	series, _, err = series.Save(&Checkpoint{Walk: state.Changes{}.Add([]byte("key"), []byte("value")), Replaces: true}, false)
 	require.NoError(f, err)
 	var whole bytes.Buffer
-	require.NoError(f, series.Export(&whole))
+	require.NoError(f, series.Export(&whole, sig.Hash{}))
 	_, err = NewImport(bytes.NewReader(whole.Bytes()), sig.Hash{1})
 	require.ErrorContains(f, err, "another chain")
 

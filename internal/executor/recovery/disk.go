@@ -52,6 +52,7 @@ type disk struct {
 	unsavedBytes int
 	savedAt      time.Time
 	complainedAt time.Time
+	refused      bool      // the last write, for a shortage
 	writingSince time.Time // zero unless a checkpoint is being written
 
 	reviews  int
@@ -193,7 +194,7 @@ func (d *disk) write(change func() (*checkpoint.Series, error), done func()) {
 	var saved *checkpoint.Series
 	var err error
 	d.cfg.LongWork(func() { saved, err = change() }, func() {
-		if err == nil {
+		if d.refused = err != nil; err == nil {
 			d.series, d.saving = saved, false
 			d.metrics.savedSlot.Set(float64(saved.End().Slot))
 			done()
@@ -261,7 +262,16 @@ func (d *disk) complete(c *checkpoint.Checkpoint) {
 	d.ids = nil
 }
 
-// saveLast saves what has run at a clean stop, unless that fell into the middle of a stage.
+// saveAll asks for a checkpoint of all that has run, and reports whether there is one.
+func (d *disk) saveAll() bool {
+	if d.chain.Busy() || d.saving {
+		return false
+	}
+	d.due = d.chain.Replica().Last.Slot > d.series.End().Slot
+	return !d.due
+}
+
+// saveLast saves what has run when the executor starts again for a redo, unless that falls into the middle of a stage.
 func (d *disk) saveLast() error {
 	if d.saving || d.chain.Busy() || !d.chain.Idle() || d.chain.Replica().Last.Slot <= d.series.End().Slot {
 		return nil

@@ -2,7 +2,7 @@ package recovery
 
 import "harborline.example/harborline/internal/wire"
 
-// insurer puts a checkpoint on the shelf after each loss of batches, since a replay of the chain may need those.
+// insurer puts a checkpoint on the shelf after each loss of batches or slots, since a replay of the chain may need those.
 type insurer struct {
 	disk    *disk
 	loss    wire.Slot // the newest that the shelf is known to be past
@@ -13,6 +13,9 @@ func (i *insurer) chores() {
 	d := i.disk
 	n, saved := d.cfg.Network, d.series
 	loss := n.LastLoss()
+	for _, lost := range d.cfg.LostSlots {
+		loss = max(loss, lost.Until)
+	}
 	if i.working {
 		d.keepUntil = d.cfg.Now().Add(offerLife)
 	}
@@ -31,15 +34,16 @@ func (i *insurer) chores() {
 	i.working, d.keepUntil = true, d.cfg.Now().Add(offerLife)
 	d.cfg.Work(func() {
 		s := shelfOf(d.cfg)
-		if _, slot := s.newestOwn(n, redos); slot < min(loss, saved.End().Slot) {
-			err = s.put(s.own(n.Era()), saved.Export)
+		var slot wire.Slot
+		if _, slot, err = s.newestOwn(redos); err == nil && slot < min(loss, saved.End().Slot) {
+			err = s.keep(s.own(n.Era(), saved.End().Slot), saved, n.Era())
 		}
 	}, func() {
 		if err == nil {
 			i.working, i.loss = false, loss
 			return
 		}
-		d.cfg.Log.Warn("a checkpoint could not be kept for the batches that were given up; trying again", "error", err)
+		d.cfg.Log.Warn("a checkpoint could not be kept for what was given up; trying again", "error", err)
 		d.cfg.After(warnEvery, func() { i.working = false })
 	})
 }

@@ -35,24 +35,6 @@ func refused(err error) bool {
 	return system && !disklog.IsDamage(disklog.Explain(err))
 }
 
-// rewindStores leaves no checkpoint of a slot past kept. It empties a damaged store, which a later start might load.
-func rewindStores(cfg node.Config, kept wire.Slot) error {
-	if kept == run.AllKept {
-		return nil
-	}
-	for _, name := range []string{storeName, asideName, replayName} {
-		dir := cfg.FS.PathJoin(cfg.Dir, name)
-		err := checkpoint.Rewind(cfg.FS, dir, OwnerOf(cfg.Network, cfg.Self.Chain), kept)
-		if err != nil && !refused(err) && !errors.Is(err, checkpoint.ErrForeign) {
-			err = checkpoint.Clear(cfg.FS, dir)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // load reads the disk, in the first Work.
 func load(opening *Opening, o replica.Origin) (*replica.Replica, *checkpoint.Series, error) {
 	cfg, m := opening.cfg, opening.metrics
@@ -79,6 +61,7 @@ func load(opening *Opening, o replica.Origin) (*replica.Replica, *checkpoint.Ser
 			return nil, nil, err
 		}
 	}
+	opening.empty.Store(true)
 	o.Superseded, o.Crowded = opening.arrived, opening.coming.Load
 	build := func(pages *state.Folder) (*replica.Replica, error) { return firstState(cfg, o, pages) }
 	if r, saved, err = begin(cfg, dir, build); disklog.IsFull(err) && opening.makeRoom() {

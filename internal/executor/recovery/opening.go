@@ -37,6 +37,7 @@ type Opening struct {
 	working  bool
 	ended    bool
 	snapshot atomic.Int32
+	empty    atomic.Bool // the store has no state that can be loaded
 	coming   atomic.Bool // a download has begun
 }
 
@@ -48,6 +49,9 @@ const (
 )
 
 func (o *Opening) arrived() bool { return o.snapshot.Load() == snapshotStored }
+
+// FoundEmpty reports whether the store is known to have no slots. A genesis may then still take long.
+func (o *Opening) FoundEmpty() bool { return o.empty.Load() }
 
 // emptyChain is the chain that has yet to be built.
 type emptyChain struct{}

@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -35,6 +36,7 @@ type Redoing struct {
 	Missing *wire.Checkpoint
 
 	cfg     node.Config
+	ofEra   wire.Slot // the last of the folder's slots that the present era has
 	redos   wire.Redos
 	noted   redone
 	pending wire.Redos
@@ -43,7 +45,7 @@ type Redoing struct {
 
 // PlanRedo only reads the disk. kept is the last of the folder's slots that the present era has.
 func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, error) {
-	r, s := &Redoing{Kept: kept, cfg: cfg, redos: redos}, shelfOf(cfg)
+	r, s := &Redoing{Kept: kept, ofEra: kept, cfg: cfg, redos: redos}, shelfOf(cfg)
 	data, err := disklog.ReadFile(cfg.FS, r.path(redoneName))
 	if refused(err) && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -58,7 +60,11 @@ func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, erro
 	if r.saved, err = checkpoint.Peek(cfg.FS, r.path(storeName), s.owner); refused(err) || errors.Is(err, checkpoint.ErrForeign) {
 		return nil, err
 	}
-	ahead := slices.DeleteFunc(slices.Clone(redos), func(redo wire.Redo) bool { return r.saved != nil && r.saved.End().Slot > redo.Through })
+	// The numbers of lost slots are used again, so only kept ones show that the store has passed a change.
+	passed := func(redo wire.Redo) bool {
+		return r.saved != nil && r.saved.End().Slot > redo.Through && kept >= redo.Through
+	}
+	ahead := slices.DeleteFunc(slices.Clone(redos), passed)
 	if c := ahead.Checkpoint(); c != nil && c.Slot != 0 && !s.holds(s.named(c.Slot, c.File), c) {
 		r.Missing = c
 	}
@@ -71,18 +77,28 @@ func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, erro
 
 func (r *Redoing) path(name string) string { return r.cfg.FS.PathJoin(r.cfg.Dir, name) }
 
-// Begin comes before anything past Kept is forgotten. It puts a state that is void on the shelf, since the change may be a
-// mistake, and that state the only one from which the chain can go on.
+// Time is that of the store's newest checkpoint. It is known while one is Missing.
+func (r *Redoing) Time() wire.Time {
+	if r.saved == nil {
+		return 0
+	}
+	return r.saved.End().Time
+}
+
+// Begin comes before anything past Kept is forgotten. It retires a state that is lost or void.
 func (r *Redoing) Begin() error {
+	s := shelfOf(r.cfg)
+	if r.ofEra != run.AllKept {
+		if err := retire(r.cfg, func(slot wire.Slot) bool { return slot > r.ofEra }, s.lost); err != nil {
+			return err
+		}
+	}
 	if len(r.pending) == 0 {
 		return nil
 	}
 	r.cfg.Log.Info("a change of the registry has the chain run slots again", "from", r.Kept+1, "through", r.pending.Through())
-	s := shelfOf(r.cfg)
-	if path := s.before(r.pending.Through()); r.saved != nil && r.pending.Voids(r.saved.End().Slot) && !s.has(path) {
-		if err := s.put(path, r.saved.Export); refused(err) || disklog.IsShortage(err) { // any other means that it is damaged
-			return err
-		}
+	if err := retire(r.cfg, r.pending.Voids, func(sig.Hash) string { return s.before(r.pending.Through()) }); err != nil {
+		return err
 	}
 	if r.pending.Checkpoint() == nil {
 		return nil
@@ -112,7 +128,9 @@ func (r *Redoing) Finish() error {
 // log names, or the genesis.
 func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replica.Replica, error) {
 	s, redos := shelfOf(cfg), cfg.Network.Redos(cfg.Self.Chain, 0)
-	if path, _ := s.newestOwn(cfg.Network, redos); path != "" {
+	if path, _, err := s.newestOwn(redos); err != nil {
+		return nil, err
+	} else if path != "" {
 		r, err := s.load(o, pages, path)
 		if err == nil || refused(err) {
 			return r, err
@@ -120,19 +138,4 @@ func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replic
 		cfg.Log.Warn("the executor's own checkpoint is damaged, and is passed over", "error", err)
 	}
 	return s.loadNamed(o, pages, redos.Checkpoint())
-}
-
-// newestOwn returns no path if the shelf has none that still stands.
-func (s shelf) newestOwn(n *wire.Network, redos wire.Redos) (path string, slot wire.Slot) {
-	eras := []sig.Hash{n.ID}
-	for _, era := range n.Eras() {
-		eras = append(eras, era.Name(n))
-	}
-	for _, era := range eras {
-		kept, _ := n.KeptOf(era)
-		if c, err := s.describe(s.own(era)); err == nil && c.Slot > slot && c.Slot <= kept && !redos.Voids(c.Slot) {
-			path, slot = s.own(era), c.Slot
-		}
-	}
-	return path, slot
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,15 +26,17 @@ import (
 //
 //	SLOT-HASH     one that a change of the registry names, or is about to
 //	before-SLOT   the executor's own state, as it was when the change in that slot made it void
-//	own-ERA       the executor's own state after the newest batch that was given up
+//	lost-ERA      the executor's own state, as it was when a recovery gave up that era's last slots
+//	own-ERA-SLOT  the executor's own state after batches or slots that were given up
 type shelf struct {
-	fs    vfs.FS
-	dir   string
-	owner sig.Hash
+	fs      vfs.FS
+	dir     string
+	owner   sig.Hash
+	network *wire.Network
 }
 
 func shelfOf(cfg node.Config) shelf {
-	return shelf{cfg.FS, cmp.Or(cfg.CheckpointDir, cfg.FS.PathJoin(cfg.Dir, "checkpoints")), OwnerOf(cfg.Network, cfg.Self.Chain)}
+	return shelf{cfg.FS, cmp.Or(cfg.CheckpointDir, cfg.FS.PathJoin(cfg.Dir, "checkpoints")), OwnerOf(cfg.Network, cfg.Self.Chain), cfg.Network}
 }
 
 func (s shelf) path(format string, args ...any) string {
@@ -40,7 +45,10 @@ func (s shelf) path(format string, args ...any) string {
 
 func (s shelf) named(slot wire.Slot, file sig.Hash) string { return s.path("%d-%s", slot, file) }
 func (s shelf) before(slot wire.Slot) string               { return s.path("before-%d", slot) }
-func (s shelf) own(era sig.Hash) string                    { return s.path("own-%x", era[:8]) }
+func (s shelf) lost(era sig.Hash) string                   { return s.path("lost-%x", era[:8]) }
+func (s shelf) own(era sig.Hash, slot wire.Slot) string    { return s.path("%s-%d", ownPrefix(era), slot) }
+
+func ownPrefix(era sig.Hash) string { return fmt.Sprintf("own-%x", era[:8]) }
 
 func (s shelf) has(path string) bool {
 	_, err := s.fs.Stat(path)
@@ -54,6 +62,17 @@ func (s shelf) put(path string, fill func(io.Writer) error) error {
 		return err
 	}
 	return durable.Replace(s.fs, path, func(file vfs.File) error { return fill(file) })
+}
+
+// keep exports a state of an era, unless the path is taken: no state on the shelf is ever replaced.
+func (s shelf) keep(path string, saved *checkpoint.Series, era sig.Hash) error {
+	if s.has(path) {
+		return nil
+	}
+	if err := s.put(path, func(to io.Writer) error { return saved.Export(to, era) }); err != nil {
+		return fmt.Errorf("keeping the chain's state as %s: %w", path, err)
+	}
+	return nil
 }
 
 func (s shelf) read(path string, use func(vfs.File) error) error {
@@ -80,6 +99,23 @@ func (s shelf) describe(path string) (c wire.Checkpoint, err error) {
 	return c, err
 }
 
+// ErrLostState says that a state may have the effects of slots which the log no longer has.
+var ErrLostState = errors.New("the state may be of slots that a recovery has given up, or of a drill")
+
+// checkEra returns ErrLostState unless the log has all the slots of a file's state. unnamed is the era of a file that names none.
+func (s shelf) checkEra(path string, unnamed sig.Hash) error {
+	return s.read(path, func(file vfs.File) error {
+		export, err := checkpoint.NewImport(file, s.owner)
+		if err != nil {
+			return err
+		}
+		if kept, _ := s.network.KeptOf(cmp.Or(export.Era, unnamed)); export.Slot > kept {
+			return ErrLostState
+		}
+		return nil
+	})
+}
+
 // load refuses a state that does not have the root which its file states.
 func (s shelf) load(o replica.Origin, pages *state.Folder, path string) (r *replica.Replica, err error) {
 	err = s.read(path, func(file vfs.File) error {
@@ -99,6 +135,9 @@ func (s shelf) loadNamed(o replica.Origin, pages *state.Folder, c *wire.Checkpoi
 	}
 	path := s.named(c.Slot, c.File)
 	r, err := s.load(o, pages, path)
+	if err == nil && !c.Forfeit { // a chain that has gone on from a file without an era must still replay
+		err = s.checkEra(path, s.network.Era())
+	}
 	if err == nil && r.Last.SlotRoot != (wire.SlotRoot{Slot: c.Slot, Root: c.Root}) {
 		err = fmt.Errorf("%s has another state than the log names", path)
 	}
@@ -114,36 +153,27 @@ func (s shelf) holds(path string, c *wire.Checkpoint) bool {
 	return err == nil && found.File == c.File
 }
 
-// ErrNoState says that an executor has saved no checkpoint.
-var ErrNoState = errors.New("this executor has no state of its chain on its disk")
-
-// Nominate puts a checkpoint on an executor's shelf, where its peers can fetch it once the log names it. It takes the
-// executor's newest, or else the export at a path. The executor may be running.
-//
-// Of cfg it uses only the network, the seat and the folders.
-func Nominate(cfg node.Config, path string) (*wire.Checkpoint, string, error) {
-	s := shelfOf(cfg)
-	draft := s.path("nominated")
-	err := s.put(draft, func(to io.Writer) error {
-		if path != "" {
-			return s.read(path, func(file vfs.File) error {
-				_, err := io.Copy(to, file)
-				return err
-			})
-		}
-		saved, err := checkpoint.Peek(cfg.FS, cfg.FS.PathJoin(cfg.Dir, storeName), s.owner)
-		if err != nil || saved == nil {
-			return cmp.Or(err, ErrNoState)
-		}
-		return saved.Export(to)
-	})
-	if err != nil {
-		return nil, "", err
+// newestOwn returns no path if the shelf has none that still stands.
+func (s shelf) newestOwn(redos wire.Redos) (newest string, slot wire.Slot, _ error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", 0, err
 	}
-	c, err := s.describe(draft)
-	if err != nil {
-		return nil, "", errors.Join(errors.Unwrap(err), s.fs.Remove(draft))
+	slices.Sort(names)
+	eras := []sig.Hash{s.network.ID}
+	for _, era := range s.network.Eras() {
+		eras = append(eras, era.Name(s.network))
 	}
-	c.Chain, path = cfg.Self.Chain, s.named(c.Slot, c.File)
-	return &c, path, durable.Rename(s.fs, draft, path)
+	for _, name := range names {
+		at := slices.IndexFunc(eras, func(era sig.Hash) bool { return strings.HasPrefix(name, ownPrefix(era)) })
+		if at < 0 || strings.Contains(name, ".") { // an unfinished file has a suffix
+			continue
+		}
+		path := s.fs.PathJoin(s.dir, name)
+		kept, _ := s.network.KeptOf(eras[at])
+		if c, err := s.describe(path); err == nil && c.Slot > slot && c.Slot <= kept && !redos.Voids(c.Slot) {
+			newest, slot = path, c.Slot
+		}
+	}
+	return newest, slot, nil
 }

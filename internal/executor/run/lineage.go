@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -17,8 +19,11 @@ const eraName = "era"
 // AllKept stands for the last kept slot of a folder that has nothing to forget.
 const AllKept wire.Slot = math.MaxUint64
 
-// LastKept returns the last slot that the data folder's era shares with the present one. It belongs in a Work.
-func LastKept(cfg node.Config) (wire.Slot, error) {
+// unknownEra stands for that of a folder whose note is damaged. No log shares a slot with it.
+var unknownEra = sig.Hash{1}
+
+// FolderEra names the data folder's era. It belongs in a Work.
+func FolderEra(cfg node.Config) (sig.Hash, error) {
 	var own wire.EraRank
 	data, err := disklog.ReadFile(cfg.FS, cfg.FS.PathJoin(cfg.Dir, eraName))
 	if err == nil {
@@ -26,15 +31,21 @@ func LastKept(cfg node.Config) (wire.Slot, error) {
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-	case disklog.IsDamage(err): // the folder may be of any era
-		return 0, nil
+	case disklog.IsDamage(err):
+		return unknownEra, nil
 	case err != nil:
-		return 0, err
+		return unknownEra, err
 	case own.Compare(cfg.Network.EraRank()) > 0:
-		return 0, wire.ErrLaterEra
+		return unknownEra, wire.ErrLaterEra
 	}
-	kept, _ := cfg.Network.KeptOf(own.Name)
-	return kept, nil
+	return cmp.Or(own.Name, cfg.Network.ID), nil
+}
+
+// LastKept returns the last slot that the data folder's era shares with the present one. It belongs in a Work.
+func LastKept(cfg node.Config) (wire.Slot, error) {
+	era, err := FolderEra(cfg)
+	kept, _ := cfg.Network.KeptOf(era)
+	return kept, err
 }
 
 // EnterEra notes that the data folder is of the present era, once all past LastKept is forgotten. It belongs in a Work.
