@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ type rig struct {
 	metrics         *prometheus.Registry
 	heard           chan delivery // by the gateway
 	ended           chan error
+	stopNewest      func() // of the hosts, which is the shared one
 }
 
 func newRig(t *testing.T) *rig {
@@ -65,7 +67,10 @@ func newRig(t *testing.T) *rig {
 			Network: r.network.Clone(), Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler), Metrics: metrics,
 		}, t.TempDir(), core)
 		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, h.Wait(t.Context())) })
+		ended, end := context.WithCancel(t.Context())
+		end()
+		r.stopNewest = sync.OnceFunc(func() { require.NoError(t, h.Wait(ended)) })
+		t.Cleanup(r.stopNewest)
 		return h
 	}
 	r.gateway = start(gateway, sim.Key(gateway), listeners[0], prometheus.NewRegistry(), func(node.Config) (node.Core, error) {
@@ -238,4 +243,29 @@ func TestARoundHasOneSignatureAndEachSeatItsOwnVerdicts(t *testing.T) {
 		}
 		return len(signatures) == 1
 	}, patience, time.Millisecond)
+}
+
+// saver is a core whose clean stop needs a Work.
+type saver struct {
+	sim.Receiver
+	cfg   node.Config
+	saved chan<- wire.ChainID
+}
+
+func (s saver) Settle(settled func()) {
+	s.cfg.Work(func() {}, func() {
+		s.saved <- s.cfg.Self.Chain
+		settled()
+	})
+}
+
+func TestACleanStopWaitsForEverySeatsSave(t *testing.T) {
+	r, saved := newRig(t), make(chan wire.ChainID, chains)
+	r.shared.Do(func() {
+		for chain := range wire.ChainID(chains) {
+			r.core.Add(cohost.Guest{Chain: chain + 1, Start: func(cfg node.Config) (node.Core, error) { return saver{cfg: cfg, saved: saved}, nil }})
+		}
+	})
+	r.stopNewest()
+	require.Len(t, saved, chains)
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/bench/proc"
 	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
@@ -198,12 +197,8 @@ func TestObserversAndTheIndexerGoOnFromANamedCheckpoint(t *testing.T) {
 	w := newWorld(t)
 	d, o := newDatabase(t), w.observe("")
 	w.start("index --observer " + o.url + " --database " + d.url)
-	before := w.call("put", note{"1", "before"})
+	w.call("put", note{"1", "before"})
 	saver := w.net.Node("executor:notes:0")
-	require.Eventually(t, func() bool { // an executor that is stopped in the middle of a slot saves nothing
-		saved, _ := proc.Gauge(t.Context(), saver.AdminURL(), "harborline_executor_saved_slot")
-		return saved >= float64(before.Slot)
-	}, patience, tick)
 	require.NoError(t, saver.Stop())
 	w.call("put", note{"2", "between"})
 	w.requireExact(d)

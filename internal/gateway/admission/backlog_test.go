@@ -10,6 +10,8 @@ import (
 
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
+
+	"harborline.example/harborline/internal/wire"
 )
 
 // On starved cores slots are far apart, and saving is slow. The chain is then tried with little and looks prompt, so its burst grows.
@@ -118,6 +120,22 @@ func TestASlowLogOpensNoChainsWindowToSecondsOfWork(t *testing.T) {
 		m.run(slot, s)
 		if w := &m.gateways[0].chains[1].window; !w.saturated {
 			require.Less(t, w.limit, m.runs*perSecond*5/4)
+		}
+	}
+}
+
+func TestAShortStopGetsNothingRefusedAtAnyRate(t *testing.T) {
+	for _, perSlot := range []int{1, 5, 20, 100, 400} {
+		m, s := newModel(1), &source{count: perSlot}
+		m.runs = 4 * perSlot
+		m.run(5*time.Second, s)
+		for _, stop := range []wire.Slot{30, 50, m.params.ReportAge - 2*m.params.Heartbeat} {
+			m.runs = 0
+			m.run(time.Duration(stop)*slot, s)
+			require.Empty(t, s.refused, "%d a slot, in a stop of %d slots", perSlot, stop)
+			m.runs = 4 * perSlot
+			m.run(5*time.Second, s)
+			require.Empty(t, s.refused, "%d a slot, after a stop of %d slots", perSlot, stop)
 		}
 	}
 }

@@ -39,6 +39,7 @@ type chain struct {
 	lagged             bool // since it became saturated
 	slowed             bool // its limit fell a third below what it held, and it still holds too much
 	staked             int  // the legs that it held when it began to shed, and those that have gone ahead since
+	untilFlagged       int  // what it would do before the log flags it, at its rate when it was last not shed
 
 	admitted, refused int // legs since counted
 	counted           time.Time
@@ -67,11 +68,12 @@ func newChain(id wire.ChainID, name string) *chain {
 	}
 }
 
-// lagBounds are in slots.
+// lagBounds say when a chain is late.
 type lagBounds struct {
-	healthy wire.Slot // the most lag of a chain without a queue
-	still   wire.Slot // the longest that a chain with work may go without progress
-	queue   wire.Slot // how much longer a flooded one may, since one slot can have all that its window holds
+	healthy wire.Slot     // the most lag of a chain without a queue
+	still   wire.Slot     // the longest that a chain with work may go without progress
+	queue   wire.Slot     // how much longer a flooded one may, since one slot can have all that its window holds
+	flag    time.Duration // after which the log flags a chain that stands still
 }
 
 func lagBoundsOf(params wire.Params, roundTrip time.Duration) lagBounds {
@@ -79,7 +81,8 @@ func lagBoundsOf(params wire.Params, roundTrip time.Duration) lagBounds {
 	healthy := params.Heartbeat + reportSlots + transit
 	// Whatever is let in before the stop waits for the chain's return, so the stop comes well before the flag.
 	still := min(healthy+wire.Slot(harmlessPause/params.SlotInterval()), params.ReportAge*9/20)
-	return lagBounds{healthy, max(still, 2*params.Heartbeat+transit), wire.Slot(mostInStage / params.SlotInterval())}
+	flag := time.Duration(params.ReportAge) * params.SlotInterval()
+	return lagBounds{healthy, max(still, 2*params.Heartbeat+transit), wire.Slot(mostInStage / params.SlotInterval()), flag}
 }
 
 // idle reports whether further slots would change nothing in it.
@@ -135,11 +138,14 @@ func (c *chain) sheds(now time.Time) bool {
 
 // hastens reports whether what holds up work for other chains goes into the log, past the window of a chain that has slowed or lately stood still. It would
 // otherwise be refused, and could not be sent again, since its senders' later calls pass it. So a short stop costs only time.
-// All that is staked waits for the deadline if the chain stays away, so that is no more than an unknown chain gets.
+// All that is staked waits for the deadline if the chain stays away, so that is no more than a short stop's work.
 func (c *chain) hastens() bool {
 	now := c.window.adjusted
-	return (c.slowed || now.Sub(c.stood) < calmAfter) && !c.flagged && !c.window.refusing(now) && c.staked < c.window.first
+	return (c.slowed || now.Sub(c.stood) < calmAfter) && !c.flagged && !c.window.refusing(now) && c.staked < c.shortStopWork()
 }
+
+// shortStopWork is what the chain has lately done in the time after which the log flags it, or what an unknown chain gets.
+func (c *chain) shortStopWork() int { return max(c.untilFlagged, c.window.first) }
 
 // refusal is that of a caller whose wait would be too long.
 func (c *chain) refusal() *refusal.Error {
@@ -174,7 +180,8 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	w.adjust(now, false)
 	c.slowed = c.lagged && (2*w.held > 3*w.limit || (c.slowed && w.held > w.limit))
 	if !c.sheds(now) {
-		c.staked = c.legs
+		rate, _ := w.best(keptSpans)
+		c.staked, c.untilFlagged = c.legs, worth(rate, bounds.flag+w.before+w.own)
 	}
 	if now.Sub(c.counted).Abs() >= 2*spanLasts {
 		c.shed = float64(c.refused) / float64(c.admitted+c.refused+1)

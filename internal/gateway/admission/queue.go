@@ -267,7 +267,7 @@ func (c *Control) leastRoom(chain *chain, now time.Time) int {
 	case chain.window.refusing(now):
 		return 0
 	case min(now.Sub(chain.stood).Abs(), now.Sub(c.stood).Abs()) < mostPatience:
-		return chain.window.first
+		return chain.shortStopWork()
 	}
 	return chain.window.first / 4
 }
