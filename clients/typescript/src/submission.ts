@@ -436,8 +436,32 @@ function argsOf({ args, signedArgs }: Call): Uint8Array {
   return signedArgs && isSameJson(parseArguments(signedArgs), args) ? signedArgs : toJsonBytes(args);
 }
 
+const callFields = ["method", "args", "signedArgs"];
+const legFields = [...callFields, "chain", "memo", "signer", "account", "then"];
+const draftFields = ["legs", "messages", "amounts", "decider", "expiry", "notBefore", "salt", "passes", "micros"];
+
+/** Refuses what a draft says and its submission would not. Types allow further fields wherever a value is no literal. */
+function checkFields(draft: Draft): void {
+  const check = (what: string, given: object, isKept: (field: string, value: unknown) => boolean) => {
+    for (const [field, value] of Object.entries(given)) {
+      if (value !== undefined && !isKept(field, value)) throw new Error(`${what} cannot have its own "${field}"`);
+    }
+  };
+  check("a draft", draft, (field) => draftFields.includes(field));
+  for (const leg of draft.legs) {
+    check(`the leg on ${leg.chain}`, leg, (field) => legFields.includes(field));
+    for (const call of leg.then ?? []) {
+      check(`a further call of the leg on ${leg.chain}`, call, (field, value) => {
+        if (field === "chain" || field === "signer" || field === "account") return value === leg[field];
+        return field === "then" ? Array.isArray(value) && value.length === 0 : callFields.includes(field);
+      });
+    }
+  }
+}
+
 /** Copies a draft, with its JSON as bytes, so that its caller may change it while it waits to be built. */
 export function ownDraft(draft: Draft): Draft {
+  checkFields(draft);
   const { legs, messages, amounts, decider, expiry, notBefore, salt, passes, micros } = draft;
   const ownCall = (call: Call): Call => ({ method: call.method, args: ownBytes(argsOf(call)) });
   const ownLeg = (leg: Leg): Leg => {
@@ -484,6 +508,7 @@ function legOf(given: Leg, firstKey?: Key): wire.Leg {
 }
 
 function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
+  checkFields(draft);
   if (draft.legs.length > wire.maxLegs) throw new Error(`a bundle has at most ${wire.maxLegs} legs`);
   const id = (chain: string) => network.chain(chain).id;
   const legs = draft.legs.map((given) => ({ leg: legOf(given, firstKey), chain: id(given.chain) }));

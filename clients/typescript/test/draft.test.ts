@@ -73,3 +73,28 @@ test("a dry run keeps a leg whose result or event has a number that would be rou
 test("an answer that is no dry run does not pass for one that succeeded", async () => {
   for (const answer of ["", "null", "[]", "7", "{"]) await assert.rejects(tried(answer), { code: "malformed" }, answer);
 });
+
+test("a further call is refused if it says what its leg cannot honour", async () => {
+  const call = { chain: "chain-1", method: "pay" };
+  const draftWith = (more: object) => ({ legs: [{ ...call, then: [{ ...call, ...more }] }] });
+  const { account } = Key.generate();
+  for (const more of [
+    { chain: "chain-2" },
+    { then: [call] },
+    { account },
+    { signer: account },
+    { memo: toUtf8("a") },
+  ]) {
+    assert.throws(() => Submission.build(network, draftWith(more), key), { code: "malformed" });
+    await assert.rejects(fake.dial({}).prepare(draftWith(more), key), { code: "malformed" });
+  }
+  Submission.build(network, draftWith({ then: [], memo: undefined }), key);
+});
+
+test("a field that a draft does not have is refused", async () => {
+  const [leg, { account }] = [{ chain: "chain-1", method: "pay" }, Key.generate()];
+  for (const draft of [{ legs: [leg], account }, { legs: [{ ...leg, from: account }] }]) {
+    assert.throws(() => Submission.build(network, draft, key), { code: "malformed" });
+    await assert.rejects(fake.dial({}).prepare(draft, key), { code: "malformed" });
+  }
+});
