@@ -99,7 +99,7 @@ func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor,
 		f.failover, f.filter = following(), filter
 		way := c.dispatcher.routeForWatch(id, !filter.KeepsAll())
 		if err == nil && from.Slot == 0 {
-			f.told, err = c.findStart(ctx)
+			f.told, err = c.findStart(ctx, time.Now())
 		}
 		if f.next = f.told; err == nil {
 			err = c.caller.pursue(ctx, way, &f.failover, f.follow)

@@ -77,9 +77,18 @@ func (c *Client) findHead(ctx context.Context, r route, f *failover) (proof.Tip,
 	return head, nil
 }
 
-// findStart returns a cursor no later than the first after the present, for a follower. It waits out any outage.
-func (c *Client) findStart(ctx context.Context) (start wire.Cursor, _ error) {
-	began := time.Now()
+// CursorSince returns the cursor at which a Follow without one would start, had it been called at an earlier moment of this
+// process. It waits out any outage.
+func (c *Client) CursorSince(ctx context.Context, began time.Time) (string, error) {
+	start, err := c.findStart(ctx, began)
+	if err != nil {
+		return "", err
+	}
+	return start.String(), nil
+}
+
+// findStart returns a cursor no later than the first after a moment, for a follower.
+func (c *Client) findStart(ctx context.Context, began time.Time) (start wire.Cursor, _ error) {
 	for retries := 0; ; retries++ {
 		head, err := c.findHead(ctx, c.routeTo(0), new(following()))
 		if err != nil {

@@ -44,6 +44,7 @@ type Invocation struct {
 
 	ctx       context.Context
 	cmd       *cobra.Command
+	began     time.Time
 	genesis   string
 	timeout   time.Duration
 	serves    bool // it runs a Service
@@ -61,7 +62,7 @@ func plain(cmd *cobra.Command, run func(in *Invocation, args []string) error) *c
 	in := &Invocation{described: map[string]*app.Description{}}
 	cmd.Flags().BoolVar(&in.JSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		in.ctx, in.cmd = cmd.Context(), cmd
+		in.ctx, in.cmd, in.began = cmd.Context(), cmd, time.Now()
 		return run(in, args)
 	}
 	return cmd

@@ -30,12 +30,14 @@ type oneSlotGateway struct {
 	harborlinev1connect.UnimplementedRegistryServiceHandler
 	network *wire.Network
 	age     time.Duration
+	delay   time.Duration
 	refusal string
 	watch   func() // is called when a watch begins
 	behind  atomic.Bool
 }
 
 func (g *oneSlotGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.RegistryResponse, error) {
+	time.Sleep(g.delay)
 	if g.behind.Load() {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the gateway has not caught up with the log"))
 	}

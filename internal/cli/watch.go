@@ -61,11 +61,11 @@ func watchCommand() *cobra.Command {
 			asked = client.Filter{}
 		}
 		if from.Slot == 0 { // so that there is always a slot to go on from
-			newest, err := in.client.Refresh(in.ctx)
+			cursor, err := in.client.CursorSince(in.ctx, in.began)
 			if err != nil {
 				return err
 			}
-			from.Slot, from.Era = newest+1, wire.Shorten(in.client.Network().EraAt(newest+1))
+			from, _ = wire.ParseCursor(cursor) // the client has made it
 		}
 		shown := uint(0)
 		for span, err := range in.client.FollowMatching(in.ctx, args[0], from.String(), asked) {

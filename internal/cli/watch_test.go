@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -83,4 +84,10 @@ func TestAWatchThatIsInterruptedBeforeItsEndFails(t *testing.T) {
 		require.Contains(t, out.String(), `"code":"interrupted"`)
 		require.Contains(t, notes, fmt.Sprintf(resumeHint, "10-"))
 	}
+}
+
+func TestAWatchThatStartsSlowlyLeavesOutNoSlotSinceItsStart(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	u := userOf(t, &oneSlotGateway{watch: interrupt, delay: 600 * time.Millisecond})
+	require.Less(t, u.watchUntil(ctx, io.Discard, "chain-1"), client.Slot(9))
 }
