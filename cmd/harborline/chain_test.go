@@ -251,6 +251,8 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	}, chainPatience, 100*time.Millisecond)
 	require.Contains(t, a.run(3, "lookup "+dud), "Aborted")
 	require.Contains(t, a.run(2, "fetch "+dud), "scheduled for itself")
+	rang := strings.Fields(a.run(0, "watch tickets --from-slot 1 --event rang --count 1"))[3]
+	require.Contains(t, a.run(0, "lookup "+rang), "Committed")
 
 	require.Contains(t, a.run(3, "call tickets hoard --from bob"), "out_of_fuel")
 	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
 )
 
 // maxLookups is how many chains are asked at once about an id.
@@ -123,6 +124,9 @@ func (in *Invocation) search(
 // confirmCommit reads a submission where one chain says that it committed, and asks its chains: all of them, or
 // those among some.
 func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*client.Outcome, error) {
+	if chain, _ := in.chainID(said.Legs[0].Chain); wire.IsScheduled(said.ID, chain, said.Legs[0].Place) {
+		return said, nil // it has no submission, and no other chain
+	}
 	s, err := in.client.Fetch(in.ctx, said.ID, said.Place, said.Legs[0].Chain)
 	if err == nil {
 		legs := slices.DeleteFunc(s.Draft().Legs, func(leg client.Leg) bool {
