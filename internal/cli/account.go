@@ -89,6 +89,7 @@ func (in *Invocation) writeKeys(w io.Writer, all []chainKeys) {
 type keyChanging struct {
 	building
 	chains  []string
+	named   bool   // by --chains
 	change  string // in JSON
 	revokes bool
 	done    []string // the chains that have it
@@ -106,7 +107,7 @@ func changingKeys(cmd *cobra.Command, plan func(*Invocation, *keyChanging, []cli
 		if err != nil {
 			return err
 		}
-		named := len(k.chains) > 0
+		k.named = len(k.chains) > 0
 		if k.chains, err = in.chainsWithKeys(k.chains); err != nil {
 			return err
 		}
@@ -118,8 +119,8 @@ func changingKeys(cmd *cobra.Command, plan func(*Invocation, *keyChanging, []cli
 		if err := encodeJSON(&text, change); err != nil {
 			return err
 		}
-		if k.change, k.revokes = text.String(), change.RemoveAll || len(change.Remove) > 0; named {
-			return k.send(in, k.chains)
+		if k.change, k.revokes = text.String(), change.RemoveAll || len(change.Remove) > 0; k.named {
+			return k.sendToNamed(in)
 		}
 		return k.sendWhereItWorks(in)
 	}))

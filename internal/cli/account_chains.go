@@ -88,12 +88,16 @@ func (l leftOut) failure() error {
 	}
 	var text strings.Builder
 	chains := slices.Sorted(maps.Keys(l))
-	text.WriteString("these chains were left out, and the account's keys there stay as they are:\n")
+	state, exit := "stay as they are", exitFailed
+	if slices.ContainsFunc(chains, func(chain string) bool { return failureOf(l[chain]).exit == exitUnknown }) {
+		state, exit = "may not have changed", exitUnknown
+	}
+	fmt.Fprintf(&text, "these chains were left out, and the account's keys there %s:\n", state)
 	for _, chain := range chains {
-		fmt.Fprintf(&text, "  %s: %s\n", chain, safe(l[chain].Error()))
+		fmt.Fprintf(&text, "  %s: %s\n", chain, safe(cmp.Or(l[chain].Error(), "see above")))
 	}
 	fmt.Fprintf(&text, "To try them again, add: --chains %s", strings.Join(chains, ","))
-	return &failure{Code: "chains_left_out", Message: text.String(), exit: exitFailed}
+	return &failure{Code: "chains_left_out", Message: text.String(), exit: exit}
 }
 
 // sendWhereItWorks makes the change on each chain that would take it, and fails if there are others.
@@ -116,12 +120,18 @@ func (k *keyChanging) sendWhereItWorks(in *Invocation) error {
 			return missed[k.chains[0]]
 		}
 		inOrder := slices.DeleteFunc(slices.Clone(k.chains), func(chain string) bool { return !slices.Contains(ready, chain) })
-		if err := k.send(in, inOrder); err != nil {
-			if len(missed) > 0 {
-				in.note("Also, %v", missed.failure())
-			}
+		if err := k.send(in, inOrder, missed); err != nil {
 			return err
 		}
+	}
+	return missed.failure()
+}
+
+// sendToNamed makes the change on the chains of --chains.
+func (k *keyChanging) sendToNamed(in *Invocation) error {
+	missed := leftOut{}
+	if err := k.send(in, k.chains, missed); err != nil {
+		return err
 	}
 	return missed.failure()
 }
@@ -164,17 +174,20 @@ func (k *keyChanging) wouldTake(in *Invocation, s *client.Submission, passes []c
 	return &failure{Code: string(client.CodeWouldAbort), Message: fmt.Sprintf("%s (%s)", run.Legs[0].Code, run.Legs[0].Detail), exit: exitAborted}
 }
 
-// send makes one bundle for every eight chains.
-func (k *keyChanging) send(in *Invocation, chains []string) error {
+// send makes one bundle for every eight chains. It adds those that it goes on without to missed.
+func (k *keyChanging) send(in *Invocation, chains []string, missed leftOut) error {
 	if k.out != "" && len(chains) > client.MaxLegs {
 		return badInput("a file holds one bundle: name at most %d --chains", client.MaxLegs)
 	}
 	for group := range slices.Chunk(chains, client.MaxLegs) {
 		err := k.sendTogether(in, group...)
-		if k.revokes && len(group) > 1 && err != nil && failureOf(err).exit == exitAborted && failureOf(err).Retryable {
-			err = k.sendApart(in, group)
+		if err != nil && k.goesOnAfter(in, err) {
+			err = k.sendApart(in, group, err, missed)
 		}
 		if err != nil {
+			if len(missed) > 0 {
+				in.note("Also, %v", missed.failure())
+			}
 			if len(k.done) > 0 {
 				left := slices.DeleteFunc(slices.Clone(k.chains), func(chain string) bool { return slices.Contains(k.done, chain) })
 				in.note("To go on where this stopped, add: --chains %s", strings.Join(left, ","))
@@ -197,12 +210,41 @@ func (k *keyChanging) sendTogether(in *Invocation, chains ...string) error {
 	return err
 }
 
-// sendApart gets a revocation past the open legs of the key that it revokes. A bundle waits only briefly for those, and a transaction
-// until they end. It returns the first error, once it has tried every chain.
-func (k *keyChanging) sendApart(in *Invocation, chains []string) (first error) {
-	in.note("Sending the change to each chain by itself, so that it can outwait the key's open bundles.")
-	for _, chain := range chains {
-		first = cmp.Or(first, k.sendTogether(in, chain))
+// goesOnAfter reports whether the other chains are to get the change though a submission has failed.
+func (k *keyChanging) goesOnAfter(in *Invocation, err error) bool {
+	if len(k.chains) == 1 || k.out != "" || k.dryRun || in.ctx.Err() != nil {
+		return false
 	}
-	return first
+	switch f := failureOf(err); f.exit {
+	case exitAborted:
+		return !k.named || (k.revokes && f.Retryable)
+	case exitUnknown: // it may yet commit, and only a revocation is sure to do no harm twice
+		return k.revokes
+	case exitBadInput:
+		return f.Code == string(client.CodeTooLarge) && (!k.named || k.revokes)
+	}
+	return !k.named || k.revokes
+}
+
+// sendApart follows a failed bundle with a transaction for each of its chains, so that none can hold up the others. That also
+// gets a revocation past the open legs of the key that it revokes: a bundle waits only briefly for those, and a transaction
+// until they end.
+func (k *keyChanging) sendApart(in *Invocation, chains []string, together error, missed leftOut) error {
+	if len(chains) == 1 {
+		missed[chains[0]] = together
+		return nil
+	}
+	in.note("Sending the change to each chain by itself, since their bundle has failed.")
+	for _, chain := range chains {
+		switch err := k.sendTogether(in, chain); {
+		case err == nil:
+		case in.ctx.Err() != nil:
+			return err
+		case failureOf(together).exit == exitUnknown: // the bundle's commit may be why this one has failed
+			missed[chain] = together
+		default:
+			missed[chain] = err
+		}
+	}
+	return nil
 }
