@@ -45,6 +45,13 @@ func accountSteps(u *user) {
 		then = [{ call = "transfer", args = { to = "dana", amount = 60 } }]`)
 	u.run(0, "bundle two.toml")
 	u.requireBalance("payments", "erin", 9)
+	ring, err := openKeyring(LocalDir)
+	require.NoError(u, err)
+	alice, err := ring.account("alice")
+	require.NoError(u, err)
+	u.write("hex.toml", fmt.Sprintf(`legs = [{ chain = "payments", call = "transfer", signer = "%s", args = { to = "dana", amount = 10 } }]`, alice))
+	u.run(exitAborted, "bundle hex.toml --from alice --account erin --dry-run", "insufficient")
+	u.run(exitBadInput, "bundle hex.toml --account erin", "applies to no leg")
 	u.run(exitAborted, "account remove carol --account erin --from alice", "only a recovery key")
 	leftOutSteps(u)
 }
@@ -59,6 +66,17 @@ func leftOutSteps(u *user) {
 	u.run(exitAborted, "call payments transfer to=bob amount=0 --from fay", "not_authorized")
 	u.write("carol.pass", u.run(0, "pass issue points carol --from bob"))
 	u.run(exitFailed, "account replace alice --account fay --from carol --pass @carol.pass", "--chains exchange\n")
+	refusedRevocationSteps(u)
+}
+
+// A dry run does not show that a pass is used up.
+func refusedRevocationSteps(u *user) {
+	u.run(0, "keys new ida")
+	u.write("ida.pass", u.run(0, "pass issue points ida --calls 1 --per 24h --from bob"))
+	const flags = " --chains points,payments --from ida --pass @ida.pass"
+	u.run(0, "account add bob --role owner"+flags)
+	u.run(exitFailed, "account remove bob"+flags, "Committed", "--chains points\n")
+	u.run(exitAborted, "call payments transfer to=bob amount=0 --from bob --account ida", "not_authorized")
 }
 
 func suspendedKeysSteps(u *user) {

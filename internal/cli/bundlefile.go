@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"harborline.example/harborline/client"
@@ -101,12 +102,31 @@ func emptyName(written any) string {
 	return ""
 }
 
-// accountOf returns the file's account if that applies to a leg, which it does only together with the file's signer.
-func (f *bundleFile) accountOf(leg *fileLeg) string {
-	if leg.Signer == "" || leg.Signer == f.Signer {
-		return f.Account
+// applyAccount gives the file's account to the legs of the file's signer that name none. It compares keys, since one key
+// can be written in several ways.
+func (in *Invocation) applyAccount(file *bundleFile, legs []client.Leg) error {
+	if file.Account == "" {
+		return nil
 	}
-	return ""
+	account, err := in.keys.account(file.Account)
+	if err != nil {
+		return fmt.Errorf("the account: %w", err)
+	}
+	var signer client.PublicKey
+	if file.Signer != "" {
+		if signer, err = in.keys.account(file.Signer); err != nil {
+			return fmt.Errorf("the signer for the account %s: %w", file.Account, err)
+		}
+	}
+	for i := range legs {
+		if legs[i].Signer == signer && file.Legs[i].Account == "" {
+			legs[i].Account = account
+		}
+	}
+	if !slices.ContainsFunc(legs, func(leg client.Leg) bool { return leg.Account == account }) {
+		return badInput("the account %s applies to no leg: name the key that acts for it with --from, or give a leg that account", file.Account)
+	}
+	return nil
 }
 
 // draft looks up a file's names, and holds its arguments to what each chain says of its calls.
@@ -132,7 +152,7 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 		if d.Legs[i].Args, err = in.argsFor(leg.Chain, leg.Call, in.described[leg.Chain].Calls, leg.Args); err != nil {
 			return d, err
 		}
-		if d.Legs[i].Account, err = in.keys.account(cmp.Or(leg.Account, file.accountOf(&leg), signer)); err != nil {
+		if d.Legs[i].Account, err = in.keys.account(cmp.Or(leg.Account, signer)); err != nil {
 			return d, fmt.Errorf("the account on %s: %w", leg.Chain, err)
 		}
 		for _, call := range leg.Then {
@@ -142,6 +162,9 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 			}
 			d.Legs[i].Then = append(d.Legs[i].Then, client.Call{Method: call.Call, Args: args})
 		}
+	}
+	if err := in.applyAccount(file, d.Legs); err != nil {
+		return d, err
 	}
 	for _, a := range file.Amounts {
 		if a.Min == nil || a.Max == nil {
