@@ -35,6 +35,9 @@ const unfinishedSuffix = ".unfinished"
 // nodeDepth is how deep a network's folder has those of its nodes: in chains/NAME/NODE.
 const nodeDepth = 3
 
+// markPatience lets running nodes that have just got ready mark their data as whole.
+const markPatience = 3 * time.Second
+
 // markPath leads from a node's folder to its node.BackupMark.
 var markPath = path.Join(layout.DataDir(""), node.BackupMark)
 
@@ -45,7 +48,7 @@ type Copied struct {
 	Node  string `json:"node"`
 	Files int    `json:"files"`
 	Bytes int64  `json:"bytes"`
-	// Gap says that the node was still getting its past back, which the backup therefore lacks too.
+	// Gap says that the node lacked a part of its past, or had not shown that it has all of it.
 	Gap bool `json:"gap,omitempty"`
 }
 
@@ -76,7 +79,7 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 	copyPart := func(from, name string) (*manifest, error) {
 		m := &manifest{Version: manifestVersion, Network: network.ID, Node: name, Taken: time.Now().UTC()}
 		return m, m.copyInParts(ctx, from, filepath.Join(draft, below(dir, from)), func(path string) bool {
-			return layout.Disposable(filepath.Base(path)) || filepath.Base(path) == manifestFile || slices.Contains(apart, path)
+			return layout.Disposable(below(from, path)) || below(from, path) == manifestFile || slices.Contains(apart, path)
 		})
 	}
 	var top *manifest
@@ -85,9 +88,13 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 			return nil, err
 		}
 	}
+	patientUntil := time.Now().Add(markPatience)
 	for _, f := range nodes {
+		stores := f.Self.Role != wire.RoleGateway
+		wasWhole := stores && awaitWhole(ctx, f.Dir, patientUntil)
 		m, err := copyPart(f.Dir, f.Name())
 		if err == nil {
+			m.Unproven = stores && (!wasWhole || !layout.IsWhole(f.Dir))
 			err = m.write(filepath.Join(draft, below(dir, f.Dir)))
 		}
 		if err != nil {
@@ -103,6 +110,16 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 		}
 	}
 	return copied, durable.Rename(durable.OS, draft, to)
+}
+
+// awaitWhole reports whether a node has marked its data as whole.
+func awaitWhole(ctx context.Context, dir string, until time.Time) bool {
+	if !layout.IsWhole(dir) && layout.InUse(dir) {
+		for !layout.IsWhole(dir) && time.Now().Before(until) && ctx.Err() == nil {
+			time.Sleep(markPatience / 100)
+		}
+	}
+	return layout.IsWhole(dir)
 }
 
 // absolute also refuses two folders of which one lies in the other.

@@ -197,3 +197,43 @@ func TestTheCopyOfABusyLogHasNoGapOrDamage(t *testing.T) {
 		require.NoError(t, os.RemoveAll(to))
 	}
 }
+
+func TestABackupLeavesOutOnlyWhatBelongsToTheDisk(t *testing.T) {
+	f := newFolders(t)
+	var kept []string
+	for _, name := range []string{"lock", layout.LogFile, node.NewDiskMark, node.RenouncedFile, "whole", "backup.json"} {
+		for _, parent := range []string{"chains", "nodes/sequencer-0/seats", "nodes/sequencer-0/data/seats"} {
+			kept = append(kept, filepath.Join(parent, name, "file"))
+			require.NoError(t, os.MkdirAll(filepath.Join(f.net, parent, name), 0o700))
+			f.write(filepath.Join(f.net, parent, name, "file"), name)
+		}
+	}
+	left := []string{"lock", layout.LogFile, "data/" + node.NewDiskMark, "data/" + node.RenouncedFile}
+	for _, name := range left {
+		f.write(f.node("sequencer-0", name), "")
+	}
+	f.take()
+	for _, name := range kept {
+		require.FileExists(t, filepath.Join(f.backup, name))
+	}
+	for _, name := range left {
+		require.NoFileExists(t, f.copy("sequencer-0", name))
+	}
+}
+
+func TestNoRunningNodeKeepsTheOthersFromBeingRestored(t *testing.T) {
+	f := newFolders(t)
+	f.take()
+	restoreBeside := func(name string) error {
+		running, err := layout.Open(f.node(name))
+		require.NoError(t, err)
+		defer running.Close()
+		require.NoError(t, os.RemoveAll(f.node(name, "data")))
+		require.NoError(t, os.RemoveAll(f.node("sequencer-2", "data")))
+		_, err = f.restore(f.backup, f.net)
+		require.FileExists(t, f.node("sequencer-2", "data", "file"))
+		return err
+	}
+	require.NoError(t, restoreBeside("gateway-0"))
+	require.ErrorContains(t, restoreBeside("sequencer-0"), "in use by another process")
+}

@@ -30,6 +30,8 @@ type manifest struct {
 	Node    string    `json:"node,omitempty"` // empty for a network's folder
 	Taken   time.Time `json:"taken"`
 	Owner   string    `json:"owner"` // the user whose folder it was
+	// Unproven says that the node had not marked its data as whole.
+	Unproven bool `json:"unproven,omitempty"`
 	// Parts are the nodes' folders in a network's, each of which has a manifest of its own.
 	Parts []string        `json:"parts,omitempty"`
 	Files map[string]file `json:"files"`
@@ -42,7 +44,7 @@ type file struct {
 }
 
 func (m *manifest) copied() Copied {
-	c := Copied{Node: m.Node, Files: len(m.Files)}
+	c := Copied{Node: m.Node, Files: len(m.Files), Gap: m.Unproven}
 	for name, f := range m.Files {
 		c.Bytes += f.Size
 		c.Gap = c.Gap || (layout.InData(name) && path.Base(name) == node.GapFile)

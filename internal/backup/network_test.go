@@ -213,3 +213,33 @@ func TestABackupOfALoadedNetworkRestoresWhole(t *testing.T) {
 		require.NotRegexp(t, "damage|corrupt|cannot be read", string(log), node.Name)
 	}
 }
+
+func TestABackupIsWholeOnlyIfItsNodeHasShownThatItHasItsPast(t *testing.T) {
+	n := startNetwork(t)
+	status := func(args ...string) int {
+		root := &cobra.Command{Use: "harborline"}
+		root.AddCommand(cli.Commands()...)
+		root.SetOut(io.Discard)
+		root.SetErr(io.Discard)
+		return cli.Execute(t.Context(), root, args)
+	}
+	whole := func(dir string) bool {
+		to := filepath.Join(t.TempDir(), "backup")
+		taken := status("backup", dir, to)
+		require.DirExists(t, to)
+		require.Equal(t, taken, status("backup", "--check", to))
+		return taken == 0
+	}
+	require.True(t, whole(n.dir))
+	n.Kill()
+	require.True(t, whole(n.dir), "a stopped network")
+
+	for _, role := range []wire.Role{wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor} {
+		node := n.Nodes[slices.IndexFunc(n.Nodes, func(node *localnet.Node) bool { return node.ID.Role == role })]
+		require.NoError(t, node.Start())
+		require.Eventually(t, func() bool { return !whole(node.Dir) }, time.Minute, 50*time.Millisecond, "%s has started alone", role)
+		node.Kill()
+		require.NoError(t, os.RemoveAll(layout.DataDir(node.Dir)))
+		require.False(t, whole(node.Dir), "%s has no data", role)
+	}
+}

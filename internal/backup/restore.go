@@ -31,7 +31,7 @@ type Restored struct {
 	Node   string        `json:"node"`
 	Folder string        `json:"folder"`
 	Key    sig.PublicKey `json:"key,omitzero"`
-	// Survived says that the folder had data, and was left as it was.
+	// Survived says that the folder had data or a running gateway, and was left as it was.
 	Survived bool      `json:"survived"`
 	Taken    time.Time `json:"taken,omitzero"` // of the backup
 	// FromArchive is the number of later segments that the node's archive had.
@@ -107,16 +107,22 @@ func (m *manifest) read(dir, name string, use func(content io.Reader, check func
 // Restore puts a backup back in dir, for each node that has no data there. It replaces no file that has survived.
 // Sequencers and storage nodes also get what they archived after the backup.
 //
-// A node does not start from a restore that was cut short, and the same call finishes that.
+// A node does not start from a restore that was cut short, and the same call finishes that. One node's failure does not hold up the others.
 func Restore(ctx context.Context, from, dir string, o Options) error {
 	if _, _, err := absolute(dir, from); err != nil {
 		return err
 	}
-	return eachPart(from, func(part string, m *manifest) error {
+	var failures []error
+	err := eachPart(from, func(part string, m *manifest) error {
 		r := restore{Options: o, manifest: m, from: filepath.Join(from, part)}
 		r.writer = writer{ctx: ctx, dir: filepath.Join(dir, part), owner: m.Owner}
-		return r.run()
+		err := r.run()
+		if part != "." && ctx.Err() == nil {
+			failures, err = append(failures, err), nil
+		}
+		return err
 	})
+	return errors.Join(append(failures, err)...)
 }
 
 // RestoreFromArchive is Restore without a backup, for a node's folder whose settings name the archive of a seat.
@@ -157,7 +163,7 @@ func (r *restore) run() error {
 	if r.Node == "" {
 		return r.copyMissing()
 	}
-	result := Restored{Node: r.Node, Folder: r.dir, Taken: r.Taken, Survived: layout.HasData(r.dir)}
+	result := Restored{Node: r.Node, Folder: r.dir, Taken: r.Taken, Survived: layout.HasData(r.dir) || r.runsAsGateway()}
 	if !result.Survived {
 		var err error
 		if result.FromArchive, err = r.fill(); err != nil {
@@ -169,6 +175,12 @@ func (r *restore) run() error {
 	}
 	r.Done(result)
 	return nil
+}
+
+// runsAsGateway reports whether the folder's node runs, and is of the one role that has no data to lose.
+func (r *restore) runsAsGateway() bool {
+	f, err := layout.Read(r.dir)
+	return err == nil && f.Self.Role == wire.RoleGateway && layout.InUse(r.dir)
 }
 
 // refuseOthers keeps a backup out of the folder of another network or node.
@@ -223,12 +235,13 @@ func (r *restore) begin() error {
 	if err := os.WriteFile(filepath.Join(data, layout.RestoringFile), nil, 0o644); err != nil { // with no draft, which would look like data
 		return err
 	}
-	if err := r.sync(); err != nil {
+	if err := errors.Join(layout.MarkWhole(r.dir, false), r.sync()); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(data)
 	for i := 0; err == nil && i < len(entries); i++ {
-		if name := entries[i].Name(); !slices.Contains(marks, name) && (name == node.NewDiskMark || !layout.Disposable(name)) {
+		name := entries[i].Name()
+		if !slices.Contains(marks, name) && (name == node.NewDiskMark || !layout.Disposable(filepath.Join(layout.DataDir(""), name))) {
 			err = os.RemoveAll(filepath.Join(data, name))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/harborline/internal/backup"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -42,8 +43,8 @@ func backupCommand() *cobra.Command {
 			}
 		}
 		if len(partial) > 0 {
-			return fmt.Errorf("%s is sound, but not whole: %s had yet to get the past back. Keep the earlier backups, "+
-				`and take another once "harborline status" is content`, to, someOf(partial))
+			return fmt.Errorf("%s is sound, but not whole as far as is known: %s had not been ready since starting, or had yet to get "+
+				`the past back. Keep the earlier backups, and take another once "harborline status" is content`, to, someOf(partial))
 		}
 		return in.Print(map[string]any{"backup": to, "nodes": nodes}, func(w io.Writer) {
 			fmt.Fprintf(w, "%s is a whole backup of %s, in %s.\n", to, someOf(names), humanize.IBytes(uint64(bytes)))
@@ -97,6 +98,9 @@ func restoreCommand() *cobra.Command {
 func describeRestored(w io.Writer, r backup.Restored) {
 	source := "as of " + r.Taken.Format(time.RFC3339)
 	switch {
+	case r.Survived && !layout.HasData(r.Folder):
+		fmt.Fprintf(w, "%s is running, and is left as it is.\n", safe(r.Node))
+		return
 	case r.Survived:
 		fmt.Fprintf(w, "%s has data in %s, and is left as it is. To restore it all the same, move that data away.\n", safe(r.Node), r.Folder)
 		return

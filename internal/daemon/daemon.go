@@ -37,6 +37,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	if folder.Warning != nil {
 		log.Warn("the node's old key may still be on its disk", "error", folder.Warning)
 	}
+	if err := layout.MarkWhole(dir, false); err != nil { // anything may have happened to the disk or the archive meanwhile
+		return err
+	}
 
 	ended := make(chan struct{})
 	defer close(ended)
@@ -83,7 +86,11 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	}
 	announcing, stopAnnouncing := context.WithCancel(ctx)
 	defer stopAnnouncing()
-	go announce(announcing, watch.ready, role, log)
+	go func() {
+		if announce(announcing, watch.ready, role, log); self.Role != wire.RoleGateway {
+			keepWholeMark(announcing, dir, h, watch.ready, log)
+		}
+	}()
 	drained, forgetDrain := servers.afterDrain(ctx)
 	err = h.Wait(drained)
 	forgetDrain()

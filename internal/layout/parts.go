@@ -31,16 +31,24 @@ func IsNodeDir(dir string) bool { return has(dir, settingsFile) && has(dir, keyF
 // InData reports whether a path from a node's folder, with slashes, lies in its data.
 func InData(name string) bool { return strings.HasPrefix(name, dataDir+"/") }
 
-// Disposable reports whether a file or folder of this name belongs to its disk, and not in a copy.
-func Disposable(name string) bool {
-	return slices.Contains([]string{lockFile, LogFile, lostAndFound, node.NewDiskMark, node.RenouncedFile}, name)
+// Disposable reports whether what has this path from a node's folder belongs to its disk, and not in a copy. The last name alone
+// cannot tell, since it may be a chain's.
+func Disposable(path string) bool {
+	switch name := filepath.Base(path); filepath.Dir(path) {
+	case ".":
+		return slices.Contains([]string{lostAndFound, lockFile, LogFile}, name)
+	case dataDir:
+		return slices.Contains([]string{lostAndFound, node.NewDiskMark, node.RenouncedFile, wholeMark}, name)
+	default:
+		return name == lostAndFound
+	}
 }
 
 // HasData reports whether the node with this folder has stored anything there.
 func HasData(dir string) bool {
 	entries, _ := os.ReadDir(DataDir(dir))
 	return !has(DataDir(dir), RestoringFile) && slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return !Disposable(entry.Name()) && entry.Name() != ownerFile
+		return !Disposable(filepath.Join(dataDir, entry.Name())) && entry.Name() != ownerFile
 	})
 }
 
