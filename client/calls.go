@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/wire"
@@ -107,6 +108,9 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 	}
 	if reply.GetNetworkId() != c.network.ID.String() {
 		return nil, unverified(l, errors.New("it serves another network"))
+	}
+	if reply.Seat != nil && int(reply.GetSeat()) != l.index {
+		return nil, unverified(l, fmt.Errorf("its URL leads to gateway %d", reply.GetSeat()))
 	}
 	s := StatusOf(l.index, reply)
 	if s.Outdated { // which explains more than its lack of a stream does

@@ -230,7 +230,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		return nil, err
 	}
 	reply := &pb.StatusResponse{
-		NetworkId: s.network.ID.String(), Ready: status.Ready, Slot: uint64(status.Slot),
+		NetworkId: s.network.ID.String(), Seat: new(uint32(s.seat)), Ready: status.Ready, Slot: uint64(status.Slot),
 		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight), LinkVersion: wire.LinkVersion,
 		Clock: timestamppb.Now(), Connections: uint32(s.guard.Connections()), ConnectionLimit: uint32(s.guard.Room().Connections),
 	}

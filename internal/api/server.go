@@ -69,6 +69,7 @@ type service struct {
 	network  *wire.Network
 	core     core
 	do, post func(event func())
+	seat     uint8
 	outdated func(peer wire.NodeID) bool
 	log      *slog.Logger
 	metrics  *metrics
@@ -142,7 +143,7 @@ func (s *Server) Close() error {
 func newServer(c core, cfg Config) (*Server, error) {
 	n, log := cfg.Network, cfg.Log
 	s := &service{
-		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
+		network: n, seat: cfg.Seat, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 	}
 	s.watchers, s.heavyCalls, s.newcomers = newBudget(watchCores), newBudget(callCores), newBudget(newcomerCores)
 	descriptors := socket.OpenFiles()

@@ -288,8 +288,8 @@ func chainUpgradeCommand() *cobra.Command {
 			return r.done()
 		case slot == 0 && cmd.Flags().Changed("out"):
 			return badInput("name a --slot far enough past %d to gather the signatures", r.slot)
-		case slot == 0: // time enough to ask the executors, also if one is down, and to admit the change
-			next.Slot = r.slot + in.client.Network().Params.Deadline
+		case slot == 0:
+			return r.upgradeSoon(in, past, next.Version)
 		case next.Slot <= r.slot:
 			return badInput("slot %d has passed: the newest is %d", slot, r.slot)
 		}
@@ -387,4 +387,22 @@ func chainNewExecutorCommand() *cobra.Command {
 	cmd.Flags().StringVar(&into, "into", "", "add the chain to the shared executor with this `folder`, in place of making one")
 	from.addDataFlags(cmd)
 	return cmd
+}
+
+// upgradeSoon names a slot shortly after the change's own. How many pass until then depends on the load, and on whether an executor
+// has to be waited for. So a change that has come too late is made again, with twice as many slots to spare as it took.
+func (r *revision) upgradeSoon(in *Invocation, past []wire.Upgrade, version uint32) error {
+	for took := wire.Slot(0); ; {
+		next := wire.Upgrade{Slot: r.slot + 2*took + in.client.Network().Params.Deadline, Version: version}
+		r.chain.Upgrades = append(slices.Clip(past), next)
+		refused := r.done()
+		if client.CodeOf(refused) != client.CodeChangeRefused {
+			return refused
+		}
+		newest, err := in.client.Refresh(in.ctx)
+		if err != nil || newest+1 < next.Slot {
+			return refused
+		}
+		r.slot, took = newest, newest-r.slot
+	}
 }

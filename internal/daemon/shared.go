@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,7 +30,7 @@ const steadyAfter = time.Minute
 // With sharedProcs processors, a round goes on beside a chain that is slow or saves its state.
 const sharedProcs = 2
 
-// The seats that there are when one starts share the memory for states evenly, but each has leastStateMemory.
+// The seats share the memory for states evenly, but each has leastStateMemory.
 const leastStateMemory = 32 << 20
 
 // lodgers starts a shared executor's seats, and starts them again when they stop, as a supervisor does with processes.
@@ -40,6 +41,7 @@ type lodgers struct {
 	host   *host.Host
 	core   *cohost.Core
 	ended  chan struct{} // has a token after a seat has stopped
+	count  atomic.Int64  // of the chains that list the node
 
 	mu    sync.Mutex
 	seats map[wire.ChainID]*lodger
@@ -74,6 +76,7 @@ func (l *lodgers) tend(ctx context.Context, known *wire.Network) {
 	l.folder.Network.Adopt(known)
 	l.host.Do(func() {}) // a turn, in which seats that have been replaced are stopped
 	seats := known.Seats(l.folder.Key.Public())
+	l.count.Store(int64(len(seats)))
 	l.mu.Lock()
 	maps.DeleteFunc(l.seats, func(chain wire.ChainID, s *lodger) bool {
 		return s.metrics == nil && !slices.ContainsFunc(seats, func(id wire.NodeID) bool { return id.Chain == chain })
@@ -89,12 +92,12 @@ func (l *lodgers) tend(ctx context.Context, known *wire.Network) {
 		due := s.metrics == nil && !s.forGood && !time.Now().Before(s.retryAt)
 		l.mu.Unlock()
 		if due && ctx.Err() == nil {
-			l.start(ctx, known, seat, s, len(seats))
+			l.start(ctx, known, seat, s)
 		}
 	}
 }
 
-func (l *lodgers) start(ctx context.Context, known *wire.Network, seat wire.NodeID, s *lodger, among int) {
+func (l *lodgers) start(ctx context.Context, known *wire.Network, seat wire.NodeID, s *lodger) {
 	log, metrics := l.log.With("chain", s.name), prometheus.NewRegistry()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	l.mu.Lock()
@@ -113,11 +116,12 @@ func (l *lodgers) start(ctx context.Context, known *wire.Network, seat wire.Node
 		ended(err)
 		return
 	}
-	usable := host.UsableMemory()
+	all := run.StateMemory(node.Config{Memory: host.UsableMemory()})
+	share := func() int { return max(all/int(max(l.count.Load(), 1)), leastStateMemory) }
 	l.host.Do(func() {
 		if !l.core.Add(cohost.Guest{Chain: seat.Chain, Ended: ended, Start: func(cfg node.Config) (node.Core, error) {
 			cfg.Dir, cfg.Log, cfg.Metrics = folder.Data, log, metrics
-			cfg.StateMemory = max(run.StateMemory(node.Config{Memory: usable})/among, leastStateMemory)
+			cfg.StateMemory, cfg.StateShare = share(), share
 			return role.Start(cfg)
 		}}) {
 			ended(wire.ErrRetired)
@@ -191,12 +195,14 @@ func (l *lodgers) ready(chain string) bool {
 }
 
 // metricsOf returns a chain's. Those of allChains have its name as a label, and without a name there is only the node's readiness.
+// Asking for a seat that does not run fails, as it would for a process, since alerts go by that.
 func (l *lodgers) metricsOf(chain string) prometheus.Gatherer {
 	own := prometheus.NewRegistry()
 	if chain == "" {
 		observeReadiness(own, func() bool { return l.ready("") })
 		return own
 	}
+	runs := false
 	for name, ready := range l.readiness(chain) {
 		var labels prometheus.Labels
 		if chain == allChains {
@@ -208,8 +214,14 @@ func (l *lodgers) metricsOf(chain string) prometheus.Gatherer {
 		l.mu.Lock()
 		if s := l.seats[id]; s != nil && s.metrics != nil {
 			labelled.MustRegister(s.metrics)
+			runs = true
 		}
 		l.mu.Unlock()
+	}
+	if !runs && chain != allChains {
+		own.MustRegister(prometheus.CollectorFunc(func(to chan<- prometheus.Metric) {
+			to <- prometheus.NewInvalidMetric(prometheus.NewDesc("seat", "A chain's executor.", nil, nil), errors.New("it does not run here"))
+		}))
 	}
 	return own
 }

@@ -253,3 +253,25 @@ func TestAnEmptiedExecutorDoesNotWaitForALongGenesis(t *testing.T) {
 	w.requireSameRoots(1)
 	w.requireTold(n, first)
 }
+
+func TestAQuietStateMovesToTheDiskWhenItsShareFalls(t *testing.T) {
+	t.Parallel()
+	w, share := newWorld(t, 1, 1), 1<<30
+	w.configure = func(cfg *node.Config) { cfg.StateShare = func() int { return share } }
+	n := w.executor(1, 0)
+	n.Kill()
+	require.NoError(t, n.Start())
+	w.loadAndSave()
+	pages := func() []string {
+		names, _ := n.Disk.FS.List(sim.Dir + "/chain/pages")
+		return names
+	}
+	require.Empty(t, pages())
+	share = littleMemory
+	w.Run(5 * time.Second)
+	require.NotEmpty(t, pages())
+	w.load(time.Second, 5)
+	n.Crash()
+	require.NoError(t, n.Start())
+	w.requireSameRoots(1)
+}

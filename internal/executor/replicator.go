@@ -161,6 +161,7 @@ func (r *replicator) open(origin replica.Origin) {
 
 // install goes on from a loaded state.
 func (r *replicator) install(loaded *replica.Replica) {
+	loaded.State.Share(r.StateShare)
 	r.runner.Install(loaded)
 	if r.WatchCalls != nil {
 		r.WatchCalls(loaded.Chain)

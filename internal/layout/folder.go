@@ -155,7 +155,7 @@ func (f *Folder) ClaimData() error {
 	case found.Network != self.Network:
 		return fmt.Errorf("%s belongs to another network, %s: restore that network's genesis, or move the data away",
 			dir, found.Network)
-	case found.Node != self.Node:
+	case found.Node != self.Node && !f.heldEarlier(found.Node):
 		return fmt.Errorf("%s belongs to %s, but the key is that of %s: restore the right key, or move the data away",
 			dir, found.Node, self.Node)
 	case era.Compare(wire.EraRank{Time: found.EraTime, Name: found.Era}) < 0:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -106,4 +107,11 @@ func CreateShared(path string, network *wire.Network, address string) (wire.Memb
 		return wire.Member{}, err
 	}
 	return CreateNode(path, NewNode{Address: address, Genesis: genesis, Shared: true})
+}
+
+// heldEarlier reports whether this is a shared executor's seat, and the name that of another seat in its chain. The data is then
+// the same key's, of the same chain. A start under an old registry leaves that name even in a folder that was emptied.
+func (f *Folder) heldEarlier(name string) bool {
+	return f.Self.Role == wire.RoleExecutor && f.Dir != f.Home &&
+		slices.ContainsFunc(f.Network.Executors(f.Self.Chain).Nodes, func(id wire.NodeID) bool { return f.Network.Name(id) == name })
 }

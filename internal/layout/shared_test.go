@@ -38,6 +38,11 @@ func TestASharedFolderHasAPartForEachOfItsChains(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "accounts", string(genesis))
 
+	for _, index := range []uint8{0, 1} { // as when the chain returns with another index
+		_, err = folder.Seat(network, network.Executors(seats[1].Chain).Nodes[index])
+		require.NoError(t, err)
+	}
+
 	require.NoError(t, os.Rename(two.Data, layout.SeatDataDir(dir, "one")))
 	_, err = folder.Seat(network, seats[0])
 	require.ErrorContains(t, err, "belongs to executor:two:1")

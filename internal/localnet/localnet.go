@@ -46,10 +46,7 @@ func Open(dir, host string) (*Net, error) {
 			n.Elsewhere = append(n.Elsewhere, n.Network.Name(id))
 			continue
 		}
-		node, err := OpenNode(dir, n.Network, id)
-		if err != nil {
-			return nil, err
-		}
+		node, _ := OpenNode(dir, n.Network, id) // the node tells of bad settings itself, and the others run
 		n.Nodes = append(n.Nodes, node)
 	}
 	if len(n.Nodes) == 0 && len(n.Elsewhere) > 0 {

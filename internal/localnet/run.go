@@ -94,6 +94,9 @@ func (n *Node) revive(warnings io.Writer) {
 		n.Forget() // so that it is reported once
 		fmt.Fprintln(warnings, failure)
 	default:
+		if settings, err := layout.ReadSettings(n.Dir); err == nil { // they may have been mended
+			n.Settings = settings
+		}
 		fmt.Fprintf(warnings, "%v\nStarting it again.\n", errors.Join(failure, n.Start()))
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 )
 
@@ -61,4 +62,16 @@ func TestANodeThatRetiresAsItIsStoppedHasStoppedCleanly(t *testing.T) {
 		require.Eventually(t, func() bool { return starts(net.Nodes[0]) == 2 }, time.Minute, 10*time.Millisecond)
 		require.Equal(t, clean, net.Stop() == nil)
 	}
+}
+
+func TestOneNodesBadSettingsKeepNoOtherDown(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "net")
+	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 1}.Scratch("typo", nil)
+	require.NoError(t, err)
+	sound, err := localnet.Create(dir, topology)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(layout.SettingsPath(sound.Nodes[0].Dir), []byte("admin = 127.0.0.1:1\n"), 0o600))
+	net, err := localnet.Open(dir, "")
+	require.NoError(t, err)
+	require.Len(t, net.Nodes, len(sound.Nodes), "that node is started too, and runs once its file is mended")
 }

@@ -206,8 +206,10 @@ type Config struct {
 	Crowded func() bool
 	// Memory is the bytes that the process may use, or zero if that is not known.
 	Memory uint64
-	// StateMemory is how much of that an executor's state may keep. Zero stands for the usual share. Only tests set it.
+	// StateMemory is how much of that an executor's state may keep. Zero stands for the usual share.
 	StateMemory int
+	// StateShare, unless it is nil, lowers that as other chains join the process. It may be called on any goroutine.
+	StateShare func() int
 	// Speculator, unless it is nil, runs an executor's costly calls in parallel. No other core may have the same one.
 	Speculator *speculate.Speculator
 	// Commons is nil unless the core is one seat of a shared executor.

@@ -48,6 +48,7 @@ type Folder struct {
 type counts struct {
 	batches        atomic.Uint64 // no file is of a later batch
 	reads, written atomic.Uint64
+	share          atomic.Pointer[func() int] // see State.Share
 }
 
 // OpenFolder changes nothing on the disk, and the folder need not exist.
@@ -71,12 +72,29 @@ func NeededMemory(stateBytes uint64) uint64 {
 
 func (s Size) counted() int64 { return int64(s.Bytes) + wire.StateBytesPerKey*int64(s.Keys) }
 
+// Share bounds the state's memory by a figure that may fall. The next Flush heeds it.
+func (s *State) Share(bytes func() int) {
+	if s.folder != nil && bytes != nil {
+		s.folder.share.Store(&bytes)
+	}
+}
+
+// Outgrown reports whether the next Flush will move the state to the disk.
+func (s *State) Outgrown() bool { return s.table != nil && !s.folder.fitsMemory(s.table.size()) }
+
+func (d *Folder) allowed() int64 {
+	if share := d.share.Load(); share != nil {
+		return int64(min(d.memory, (*share)()))
+	}
+	return int64(d.memory)
+}
+
 func (d *Folder) fitsMemory(s Size) bool {
-	return d == nil || s.counted() <= min(int64(d.memory), mostInMemory)
+	return d == nil || s.counted() <= min(d.allowed(), mostInMemory)
 }
 
 func (d *Folder) changesBytes(s Size) int {
-	return int(min(int64(d.memory), max(changesBytes, s.counted()/statePerChange)))
+	return int(min(d.allowed(), max(changesBytes, s.counted()/statePerChange)))
 }
 
 // Little memory makes files and pages small too, so that a test's few keys fill many.

@@ -129,7 +129,7 @@ func (d *disk) review() {
 		worth = saveEffort
 	}
 	d.reviewed = r.Effort
-	if d.broken || (r.Last.Slot > d.series.End().Slot && (r.Effort-d.series.Effort() >= worth || late)) {
+	if d.broken || r.State.Outgrown() || (r.Last.Slot > d.series.End().Slot && (r.Effort-d.series.Effort() >= worth || late)) {
 		d.due = true
 	}
 }

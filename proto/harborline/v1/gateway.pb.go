@@ -2827,6 +2827,8 @@ type StatusResponse struct {
 	Clock *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Why the gateway now refuses all submissions, if it does.
 	Closed *Refusal `protobuf:"bytes,10,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The index of the gateway that answers.
+	Seat *uint32 `protobuf:"varint,11,opt,name=seat,proto3,oneof" json:"seat,omitempty"`
 	// Its clients' open connections, and how many it has room for.
 	Connections     uint32 `protobuf:"varint,20,opt,name=connections,proto3" json:"connections,omitempty"`
 	ConnectionLimit uint32 `protobuf:"varint,21,opt,name=connection_limit,json=connectionLimit,proto3" json:"connection_limit,omitempty"`
@@ -2934,6 +2936,13 @@ func (x *StatusResponse) GetClosed() *Refusal {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetSeat() uint32 {
+	if x != nil && x.Seat != nil {
+		return *x.Seat
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetConnections() uint32 {
@@ -3978,7 +3987,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\aunready\x18\x04 \x01(\bR\aunready\x12#\n" +
 	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\x12'\n" +
 	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\x12 \n" +
-	"\vbackfilling\x18\a \x01(\bR\vbackfilling\"\x89\x04\n" +
+	"\vbackfilling\x18\a \x01(\bR\vbackfilling\"\xab\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -3991,10 +4000,12 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\flink_version\x18\b \x01(\rR\vlinkVersion\x120\n" +
 	"\x05clock\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12.\n" +
 	"\x06closed\x18\n" +
-	" \x01(\v2\x16.harborline.v1.RefusalR\x06closed\x12 \n" +
+	" \x01(\v2\x16.harborline.v1.RefusalR\x06closed\x12\x17\n" +
+	"\x04seat\x18\v \x01(\rH\x00R\x04seat\x88\x01\x01\x12 \n" +
 	"\vconnections\x18\x14 \x01(\rR\vconnections\x12)\n" +
 	"\x10connection_limit\x18\x15 \x01(\rR\x0fconnectionLimit\x12*\n" +
-	"\x04full\x18\x16 \x01(\v2\x16.harborline.v1.RefusalR\x04full\"\xe3\x02\n" +
+	"\x04full\x18\x16 \x01(\v2\x16.harborline.v1.RefusalR\x04fullB\a\n" +
+	"\x05_seat\"\xe3\x02\n" +
 	"\rStreamRequest\x12=\n" +
 	"\asubmits\x18\x01 \x03(\v2#.harborline.v1.StreamRequest.SubmitR\asubmits\x127\n" +
 	"\x05reads\x18\x02 \x03(\v2!.harborline.v1.StreamRequest.ReadR\x05reads\x12\x18\n" +
@@ -4241,6 +4252,7 @@ func file_harborline_v1_gateway_proto_init() {
 		(*ReadRequest_AtLeastSlot)(nil),
 		(*ReadRequest_ExactlySlot)(nil),
 	}
+	file_harborline_v1_gateway_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
