@@ -41,8 +41,9 @@ type Method struct {
 // is required unless it can be nil, or is tagged omitempty or omitzero. Tools hold their users to that; a chain takes
 // a missing field for zero.
 type Schema struct {
-	Type        string             `json:"type,omitempty"`   // empty if it may be anything
-	Format      string             `json:"format,omitempty"` // "account", "chain", "base64", "bigint", or an integer's Go type
+	Type        string             `json:"type,omitempty"`     // empty if it may be anything
+	Format      string             `json:"format,omitempty"`   // "account", "chain", "base64", "bigint", or an integer's Go type
+	Nullable    bool               `json:"nullable,omitempty"` // the chain writes null here for a nil pointer
 	Description string             `json:"description,omitempty"`
 	Properties  map[string]*Schema `json:"properties,omitempty"`
 	Required    []string           `json:"required,omitempty"`
@@ -94,7 +95,9 @@ func (d direction) schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 	case kind == reflect.String:
 		return &Schema{Type: "string"}
 	case kind == reflect.Pointer:
-		return d.schemaOf(t.Elem(), within)
+		schema := d.schemaOf(t.Elem(), within)
+		schema.Nullable = d == written
+		return schema
 	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8 && d.schemaOf(t.Elem(), within).Format == "uint8":
 		return &Schema{Type: "string", Format: "base64"}
 	case kind == reflect.Slice, kind == reflect.Array:
@@ -145,8 +148,11 @@ func (d direction) objectOf(t reflect.Type, within []reflect.Type) *Schema {
 		schema.Description = field.Tag.Get("doc")
 		name := cmp.Or(options[0], field.Name)
 		properties[name] = schema
-		optional[name] = canBeNil || slices.Contains(options[1:], "omitempty") ||
-			slices.Contains(options[1:], "omitzero")
+		omitted := slices.Contains(options[1:], "omitempty") || slices.Contains(options[1:], "omitzero")
+		if omitted && field.Type.Kind() == reflect.Pointer {
+			schema.Nullable = schema.Nullable && field.Type.Elem().Kind() == reflect.Pointer
+		}
+		optional[name] = canBeNil || omitted
 	}
 	required := slices.DeleteFunc(slices.Sorted(maps.Keys(properties)), func(name string) bool { return optional[name] })
 	return &Schema{Type: "object", Properties: properties, Required: required}

@@ -31,7 +31,7 @@ func jsonMode(quirks *quirk.Set) appjson.Mode {
 
 func (v *View) encodeJSON(value any) ([]byte, error) {
 	m := v.memory
-	data, err := appjson.Append(m.buf[:0], value)
+	data, err := appjson.Append(m.buf[:0], value, quirk.Of(v).UnaddressedJSON)
 	switch {
 	case err == nil:
 		m.buf = data

@@ -29,9 +29,9 @@ export async function read<Q extends keyof Queries & string>(client: Client, nam
   return reading?.result as Queries[Q]["result"];
 }
 
-/** The result of this chain's leg, if that has made this one call and the outcome has the chain's word. */
+/** The result of this chain's leg, if that has made this one call and the outcome has the chain's word. A lookup's does not tell the calls. */
 export function resultOf<M extends keyof Calls & string>(outcome: Outcome, method: M) {
-  const leg = outcome.legs.find((one) => one.chain === chain && (one.method ?? method) === method);
+  const leg = outcome.legs.find((one) => one.chain === chain && (one.method ?? method) === method && !("furtherCalls" in one));
   return leg?.result as Calls[M]["result"] | undefined;
 }
 
@@ -74,27 +74,30 @@ func comment(text, indent string) string {
 	return indent + "/** " + strings.ReplaceAll(safe(text), "*/", "* /") + " */\n"
 }
 
-// typeScriptOf gives the type of a schema's values. Those that a chain has written have null for a list or a map that is nil.
+// typeScriptOf gives the type of a schema's values. Those that a chain has written have null for a pointer, a list or a map that is nil.
 func typeScriptOf(s *app.Schema, indent string, written bool) string {
-	orNull := ""
-	if written {
-		orNull = " | null"
+	s = cmp.Or(s, &app.Schema{})
+	text := typeWithoutNull(s, indent, written)
+	if written && (s.Nullable || s.Format == "base64" || s.Type == "array" || s.Values != nil) {
+		text += " | null"
 	}
-	switch s = cmp.Or(s, &app.Schema{}); {
+	return text
+}
+
+func typeWithoutNull(s *app.Schema, indent string, written bool) string {
+	switch {
 	case s.Type == "integer" && slices.Contains([]string{"chain", "int8", "int16", "int32", "uint8", "uint16", "uint32"}, s.Format):
 		return "number"
 	case s.Type == "integer":
 		return "number | bigint"
 	case s.Type == "string" && s.Format == "base64" && !written:
 		return "string | Uint8Array"
-	case s.Type == "string" && s.Format == "base64":
-		return "string" + orNull
 	case s.Type == "string", s.Type == "number", s.Type == "boolean":
 		return s.Type
 	case s.Type == "array":
-		return "Array<" + typeScriptOf(s.Items, indent, written) + ">" + orNull
+		return "Array<" + typeScriptOf(s.Items, indent, written) + ">"
 	case s.Type == "object" && s.Values != nil:
-		return "Record<string, " + typeScriptOf(s.Values, indent, written) + ">" + orNull
+		return "Record<string, " + typeScriptOf(s.Values, indent, written) + ">"
 	case s.Type == "object" && len(s.Properties) == 0:
 		return "Record<string, never>"
 	case s.Type == "object":

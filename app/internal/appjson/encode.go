@@ -21,14 +21,15 @@ import (
 
 var errUnwritable = errors.New("the value cannot be written as JSON")
 
-// Encode writes a value as JSON, in the same bytes under all rules.
-func Encode(value any) ([]byte, error) { return Append(nil, value) }
+// Encode writes a value as JSON.
+func Encode(value any) ([]byte, error) { return Append(nil, value, false) }
 
-// Append is Encode onto the end of buf. A value's own methods may use buf meanwhile.
-func Append(buf []byte, value any) ([]byte, error) {
+// Append is Encode onto the end of buf. A value's own methods may use buf meanwhile. With unaddressed, those of its pointer
+// count only where it has an address, as in encoding/json.
+func Append(buf []byte, value any, unaddressed bool) ([]byte, error) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	*e = encoder{out: e.out[:0]}
+	*e = encoder{out: e.out[:0], unaddressed: unaddressed}
 	if !e.dynamic(reflect.ValueOf(value)) {
 		return nil, errUnwritable
 	}
@@ -42,6 +43,8 @@ type encoder struct {
 	out   []byte
 	depth int
 	open  map[reference]bool // those being written, past cycleDepth
+
+	unaddressed bool
 }
 
 // cycleDepth is where the encoder starts to look for a value that contains itself.
@@ -74,6 +77,10 @@ func (e *encoder) value(p *plan, v reflect.Value, quoted bool) bool {
 		return e.write("null")
 	case p.addrWrite != byKind && v.CanAddr():
 		return e.byMethod(p.addrWrite, v.Addr())
+	case p.addrWrite > p.writes && !e.unaddressed && v.CanInterface():
+		copied := reflect.New(p.typ)
+		copied.Elem().Set(v)
+		return e.byMethod(p.addrWrite, copied)
 	case p.writes != byKind:
 		return e.byMethod(p.writes, v)
 	}

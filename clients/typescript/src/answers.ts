@@ -60,11 +60,12 @@ export interface Outcome extends Ending {
    * ahead, as across regions. An abort lacks the chains that never got the bundle, or for which the log spoke. If they
    * disagree, the outcome's reason is the log's, or that of a chain that blames itself. Failing both, its cause is
    * disputed, with no culprit. The signer and method are those of the leg that was sent, so a lookup has none.
+   * So is the count of further calls, if there are any. The result is then a list.
    *
    * A commit has a leg for each chain. If that is fromLog, the chain gave no word and the log proves that it committed.
    * It then has no time, index, root, result or events, which a lookup gives once the chain is back.
    */
-  legs: (ChainOutcome & { root: string; fromLog?: true; signer?: string; method?: string })[];
+  legs: (ChainOutcome & { root: string; fromLog?: true; signer?: string; method?: string; furtherCalls?: number })[];
 }
 
 /** A leg that has run. Nobody vouches for it, and it may yet be rolled back. An integer past 2^53 is a string here. */

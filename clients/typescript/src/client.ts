@@ -120,6 +120,8 @@ export class Client {
     for (const leg of outcome.legs) {
       const at = chains.indexOf(leg.chain);
       Object.assign(leg, { signer: submission.body.legs[at]?.account ?? signers[at], method: methods[at] });
+      const further = submission.body.legs[at]?.moreCalls?.length;
+      if (further) leg.furtherCalls = further;
     }
     return outcome;
   }

@@ -29,6 +29,9 @@ exchange.call("order", { market: 0, side: "buy", price: 1, size: 1, receive: [{ 
 const outcome = await client.submit(client.build({ legs }, Key.fromSeed("${seed}")), { verifySaved: true });
 const { balance } = await points.read(client, "balance", { account: args.to });
 const paid = payments.eventsOf(outcome).map((event) => event.name === "transfer" && event.data.amount);
+const twice = { legs: [{ ...payments.call("transfer", args), then: [payments.call("transfer", args)] }] };
+const listed = await client.submit(client.build(twice, Key.fromSeed("${seed}")));
+if (payments.resultOf(listed, "transfer") !== undefined) throw new Error("a list of results passes for one");
 for await (const { outcomes } of client.watch("points", { from: outcome.slot })) {
   console.log(JSON.stringify([outcome.committed, balance, paid, outcomes.some(({ id }) => id === outcome.id)]));
   break;
