@@ -34,12 +34,13 @@ type account struct {
 type readingRow struct {
 	Chain string `json:"chain"`
 	Query string `json:"query"`
+	Asset string `json:"asset,omitempty"`
 	Final string `json:"final"`
 	// Provisional is set if unresolved or newer work gives another answer.
 	Provisional string `json:"provisional,omitempty"`
 }
 
-// account asks each chain those of its queries that take an account and nothing else, and for a page of its history.
+// account asks each chain those of its queries that take just an account or also an asset, and for a page of its history.
 // That is of all chains, unless only names one.
 func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, before mark) (*account, error) {
 	status, err := e.source.Status(ctx, &pb.StatusRequest{})
@@ -72,8 +73,8 @@ func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, 
 
 func (e *explorer) readings(
 	ctx context.Context, key sig.PublicKey, chain chainVersion, slot uint64,
-) (rows []readingRow, _ error) {
-	queries, err := e.descriptions.queries(ctx, e.source, chain, key)
+) ([]readingRow, error) {
+	rows, queries, err := e.questions(ctx, key, chain)
 	if err != nil || len(queries) == 0 {
 		return nil, err
 	}
@@ -85,14 +86,38 @@ func (e *explorer) readings(
 	if err != nil {
 		return nil, err
 	}
-	for i, query := range queries {
-		row := readingRow{Chain: query.GetChain(), Query: query.GetName(), Final: textOf(&final[i])}
-		if text := textOf(&provisional[i]); text != row.Final {
-			row.Provisional = text
+	for i := range rows {
+		rows[i].Final = textOf(&final[i])
+		if text := textOf(&provisional[i]); text != rows[i].Final {
+			rows[i].Provisional = text
 		}
-		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+// questions returns a chain's queries about an account, each with a row for its answer.
+func (e *explorer) questions(ctx context.Context, key sig.PublicKey, chain chainVersion) (rows []readingRow, queries []*pb.Query, _ error) {
+	ask := func(q accountQuery, asset string) {
+		fields := map[string]any{q.argument: key}
+		if asset != "" {
+			fields["asset"] = asset
+		}
+		args, _ := json.Marshal(fields) // keys and strings always encode
+		queries = append(queries, &pb.Query{Chain: chain.name, Name: q.name, Arguments: &pb.Query_RawArgs{RawArgs: args}})
+		rows = append(rows, readingRow{Chain: chain.name, Query: q.name, Asset: asset})
+	}
+	known, err := e.descriptions.of(ctx, e.source, chain)
+	for _, q := range known.queries {
+		ask(q, "")
+	}
+	var assets []string
+	if known.hasAssets {
+		assets, err = e.assetsOf(ctx, key, chain.name)
+	}
+	for _, asset := range assets {
+		ask(assetBalance, asset)
+	}
+	return rows, queries, err
 }
 
 func (e *explorer) readable(status *pb.StatusResponse) (chains []chainVersion, skipped []string) {
@@ -154,6 +179,8 @@ type description struct {
 	version uint32
 	queries []accountQuery
 	methods *methods
+
+	hasAssets bool
 }
 
 func (d *descriptions) of(ctx context.Context, source Source, chain chainVersion) (description, error) {
@@ -165,23 +192,9 @@ func (d *descriptions) of(ctx context.Context, source Source, chain chainVersion
 	if err != nil {
 		return description{}, err
 	}
-	known := description{chain.version, accountQueries(readings[0].Result), methodsOf(readings[0].Result)}
+	known := description{chain.version, accountQueries(readings[0].Result), methodsOf(readings[0].Result), hasAssets(readings[0].Result)}
 	d.byChain.Store(chain.name, known)
 	return known, nil
-}
-
-func (d *descriptions) queries(
-	ctx context.Context, source Source, chain chainVersion, key sig.PublicKey,
-) (queries []*pb.Query, _ error) {
-	known, err := d.of(ctx, source, chain)
-	if err != nil {
-		return nil, err
-	}
-	for _, q := range known.queries {
-		args, _ := json.Marshal(map[string]sig.PublicKey{q.argument: key}) // a key always encodes
-		queries = append(queries, &pb.Query{Chain: chain.name, Name: q.name, Arguments: &pb.Query_RawArgs{RawArgs: args}})
-	}
-	return queries, nil
 }
 
 // accountQueries trusts nothing in a description, since a chain's owner wrote it.

@@ -38,6 +38,7 @@ type historyRow struct {
 	Signer     sig.PublicKey `json:"signer,omitzero"`
 	Method     string        `json:"method"`
 	Abort      string        `json:"abort,omitempty"`
+	Culprit    string        `json:"culprit,omitempty"` // if the abort is due to another chain
 	Events     []eventRow    `json:"events"`
 	MoreEvents int           `json:"more_events,omitzero"`
 }
@@ -127,8 +128,14 @@ func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains [
 	slices.Sort(shown.Chains)
 	all, seen := shown.Rows, map[string]bool{}
 	slices.SortFunc(all, func(a, b historyRow) int { return b.mark.compare(a.mark) })
+	nextSlot := end.Slot // in which the next page may begin
 	if len(all) > accountRows && all[accountRows].mark.compare(end) >= 0 {
-		end = all[accountRows-1].mark
+		end, nextSlot = all[accountRows-1].mark, all[accountRows].Slot
+	}
+	// A bundle's legs share a slot, so a page that would part them leaves all of that slot to the next.
+	if nextSlot == end.Slot && slices.ContainsFunc(all, func(r historyRow) bool { return r.Slot == end.Slot && r.mark.chain != end.chain }) &&
+		all[0].Slot > end.Slot {
+		end = mark{Position: wire.Position{Slot: end.Slot + 1}}
 	}
 	shown.Rows = nil
 	for i, row := range all {
@@ -160,7 +167,11 @@ func inRange(l *wire.Listing, outcomes []wire.Listed) bool {
 	return !slices.ContainsFunc(outcomes, func(o wire.Listed) bool { return outside(o.Position) })
 }
 
-// historyRow has all the events of a call that the account signed, and otherwise those that name it, if one is given.
+// concerns reports whether an account has signed an event's call, or is named in it. All concern the zero account.
+func concerns(account sig.PublicKey, l *wire.Listed, event wire.Event) bool {
+	return account == (sig.PublicKey{}) || l.Signer == account || strings.Contains(string(event.Data), account.String())
+}
+
 func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire.Listed) historyRow {
 	row := historyRow{
 		mark: mark{l.Position, chain}, ID: l.Outcome.ID, Chain: e.chainName(chain), Slot: l.Slot,
@@ -168,10 +179,13 @@ func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire
 	}
 	if reason := l.Outcome.Reason; reason.Cause != wire.Committed {
 		row.Abort = cmp.Or(reason.Name, reason.Cause.String())
+		if culprit := l.Outcome.Culprit; culprit != 0 && culprit != chain {
+			row.Culprit = e.chainName(culprit)
+		}
 	}
 	for _, event := range l.Outcome.Events {
 		switch {
-		case account != (sig.PublicKey{}) && l.Signer != account && !strings.Contains(string(event.Data), account.String()):
+		case !concerns(account, l, event):
 		case len(row.Events) == maxShownEvents:
 			row.MoreEvents++
 		default:

@@ -69,3 +69,20 @@ func TestPagesOfHistoryHaveEachChainsOutcomesOnce(t *testing.T) {
 	require.False(t, slices.ContainsFunc(page.Rows, func(r historyRow) bool { return r.Chain != "chain-1" }))
 	require.Len(t, page.Rows, accountRows)
 }
+
+func TestNoBundleIsOnTwoPages(t *testing.T) {
+	source := pasts{of: map[wire.ChainID][]wire.Position{}}
+	for slot := wire.Slot(60); slot > 0; slot-- {
+		source.of[1], source.of[2] = append(source.of[1], wire.Position{Slot: slot}), append(source.of[2], wire.Position{Slot: slot})
+	}
+	e, rows := &explorer{network: network, source: source}, 0
+	for before, more := (mark{}), true; more; more = before.Slot != 0 {
+		page := e.history(t.Context(), sig.PublicKey{1}, []chainVersion{{name: "chain-1"}, {name: "chain-2"}}, before)
+		require.Zero(t, len(page.Rows)%2)
+		rows += len(page.Rows)
+		var err error
+		before, err = parseMark(page.Older)
+		require.NoError(t, err)
+	}
+	require.Equal(t, 120, rows)
+}

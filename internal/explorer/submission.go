@@ -60,6 +60,8 @@ type leg struct {
 	Call    *call          `json:"call"`
 	Verdict *loggedVerdict `json:"verdict"`
 	Outcome *legOutcome    `json:"outcome"` // nil unless this chain has said that it is final
+	// LateRefusal is a no that was logged only after the abort.
+	LateRefusal *pb.Reason `json:"late_refusal,omitempty"`
 }
 
 type call struct {

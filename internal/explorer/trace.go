@@ -13,6 +13,9 @@ import (
 // A chain that keeps up gives its verdict within a few.
 const traceSlots = 32
 
+// lateSlots after an abort are searched for further refusals.
+const lateSlots = 4
+
 // trace is what the log says of a submission.
 type trace struct {
 	// Times has the time of each slot that was read, in microseconds since 1970.
@@ -32,10 +35,7 @@ func (e *explorer) trace(ctx context.Context, shown *submission, found *sections
 	place := wire.Place{Slot: wire.Slot(shown.Place.GetSlot()), Batch: uint16(shown.Place.GetBatch())}
 	last := wire.Slot(shown.Slot)
 	if last == 0 {
-		last = place.Slot
-		for _, slot := range e.source.Pulse().Slots {
-			last = max(last, slot.Slot)
-		}
+		last = max(place.Slot, e.newestSlot())
 	}
 	shown.Times = map[wire.Slot]wire.Time{}
 	for slot := place.Slot; slot <= last; slot++ {
@@ -49,7 +49,35 @@ func (e *explorer) trace(ctx context.Context, shown *submission, found *sections
 		shown.Times[slot] = proven.Header.Time
 		shown.noteVerdicts(proven, found, place)
 	}
+	if len(shown.Legs) > 1 && shown.Reason.GetCause() == wire.Failed.String() {
+		e.findLateRefusals(ctx, shown, found, chain, place)
+	}
 	return nil
+}
+
+func (e *explorer) newestSlot() (newest wire.Slot) {
+	for _, slot := range e.source.Pulse().Slots {
+		newest = max(newest, slot.Slot)
+	}
+	return newest
+}
+
+// findLateRefusals looks past an abort, since it is chance which of several failing legs is logged first.
+func (e *explorer) findLateRefusals(ctx context.Context, shown *submission, found *sections.Found, chain wire.ChainID, place wire.Place) {
+	later, last := submission{Legs: slices.Clone(shown.Legs), Amounts: slices.Clone(shown.Amounts)}, min(wire.Slot(shown.Slot)+lateSlots, e.newestSlot())
+	unheard := func(l leg) bool { return l.Verdict == nil && !l.Decides }
+	for slot := wire.Slot(shown.Slot) + 1; slot <= last && slices.ContainsFunc(later.Legs, unheard); slot++ {
+		proven, err := e.source.Slice(ctx, chain, slot)
+		if err != nil {
+			break // the page is true without them
+		}
+		later.noteVerdicts(proven, found, place)
+	}
+	for i, l := range later.Legs {
+		if shown.Legs[i].Verdict == nil && l.Verdict != nil && !commits(l.Verdict.Reason) {
+			shown.Legs[i].LateRefusal = l.Verdict.Reason
+		}
+	}
 }
 
 // noteVerdicts counts, as executors do, each chain's first verdict that has the bundle's place and chains.

@@ -1,14 +1,14 @@
 import { directory } from "./directory.js";
 import { h } from "./dom.js";
 import { historyPanel } from "./history.js";
-import { chainLink, empty, hexLink, json, number, panel, table, tag } from "./parts.js";
+import { chainLink, empty, hexLink, json, number, panel, table, tag, verdict } from "./parts.js";
 import { isWallet, signerKind } from "./signers.js";
 
 export const hasHistory = ({ history }) => Boolean(history.rows || history.further);
 
 const hasEVM = () => directory.chains.some((chain) => chain.evm);
 
-export function accountPage(account, part, data) {
+export function accountPage(account, part, data, overview) {
   const unknown = !hasHistory(data) && !part.only && !part.before;
   return h(
     "div.stack",
@@ -19,6 +19,7 @@ export function accountPage(account, part, data) {
       signerKind(account) && h("p.dim", `Its first key is ${signerKind(account)}.`),
       unknown && h("p.dim", "If you meant a submission: ", hexLink("submission", account)),
     ),
+    verdict(overview),
     readingsPanel("On each chain", data),
     h("div.history.steady", historyPanel(account, part, data.history)),
     isWallet(account) &&
@@ -42,9 +43,9 @@ export function undecidedPage(hex, { silent }, account) {
 }
 
 function readingsPanel(title, { slot, readings, skipped }) {
-  const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
+  const rows = (readings ?? []).map(({ chain, query, asset, final, provisional }) => [
     chainLink(chain),
-    h("code", query),
+    h("code", query, asset && ` ${asset}`),
     [json(final), provisional && h("div.unsettled", tag("provisional", "provisional"), json(provisional))],
   ]);
   return panel(
@@ -53,6 +54,7 @@ function readingsPanel(title, { slot, readings, skipped }) {
     rows.length > 0
       ? table(["Chain", "Query", "Answer"], rows)
       : empty(`No ${skipped ? "chain that answers" : "chain"} has a query that takes just an account.`),
+    rows.length > 0 && empty("Of assets, only the last 16 in its newest 100 outcomes on each chain are listed."),
     skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
   );
 }

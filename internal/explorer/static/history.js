@@ -19,7 +19,7 @@ function joinOutcomes(outcomes) {
 }
 
 function row(account, { parts, events }) {
-  const [{ id, slot, time_ms, abort }] = parts;
+  const [{ id, slot, time_ms, abort, culprit }] = parts;
   const who = (hex, kind = "account") => (hex === account ? h("b", "this account") : hexLink(kind, hex));
   const withLinks = (text) =>
     text.split(/"([0-9a-f]{64})"/).map((piece, i) => (i % 2 ? who(piece, "search") : json(piece)));
@@ -33,7 +33,7 @@ function row(account, { parts, events }) {
     h("code.clip", { title: methods }, methods),
     h(
       "div.events",
-      abort && h("div", tag("bad", "aborted"), " ", h("code", abort)),
+      abort && h("div", tag("bad", "aborted"), " ", h("code", abort), culprit && [" on ", chainLink(culprit)]),
       events.map(({ name, data, payment, part }) =>
         h(
           "div",
@@ -74,7 +74,16 @@ export function historyPanel(account, { only, before }, { rows, older, further, 
     rows?.length > 0
       ? outcomeTable(rows, account)
       : empty(before || older || silent ? "Nothing in this stretch." : nothing),
-    further && [empty("Further back, the next outcome of each other chain:"), outcomeTable(further, account)],
+    further &&
+      h(
+        "p.empty.further",
+        "Further back: ",
+        further.map(({ chain, slot, time_ms }, i) => [
+          i > 0 && "; ",
+          h("a", { href: pathOf(chain) + (before ? `/${before}` : "") }, chain),
+          time_ms ? `, last on ${date(time_ms)}` : `, last in slot ${number(slot)}`,
+        ]),
+      ),
     silent && empty(`Left out, since they did not answer: ${silent.join(", ")}.`),
     only
       ? h("p.empty", h("a", { href: pathOf() }, "All chains"))

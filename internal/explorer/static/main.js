@@ -1,7 +1,7 @@
 // Shows the page that the URL's fragment names, and keeps it fresh at the pace that the gateway sets.
 
 import { directory } from "./directory.js";
-import { h, update } from "./dom.js";
+import { h, held, update } from "./dom.js";
 import { empty, tag } from "./parts.js";
 import { badLink, route } from "./routes.js";
 
@@ -13,11 +13,12 @@ const [page, connection, network, search] = ["page", "connection", "network", "s
 
 class BadRequest extends Error {}
 
-function draw({ content, live, serving = true }) {
+function draw({ content, live, serving }) {
   update(page.firstChild, content);
   page.classList.remove("stale");
   network.textContent = directory.name;
-  const state = serving ? tag("good", "live") : tag("bad", "not fully serving");
+  const fresh = page.querySelector(held()) ? tag("warn", "list paused") : tag("good", "live");
+  const state = serving ? fresh : tag("bad", "not fully serving");
   connection.replaceChildren(live ? state : "");
 }
 

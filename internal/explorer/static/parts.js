@@ -21,7 +21,7 @@ export function duration(ms) {
 
 const dates = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
-export const date = (ms) => dates.format(new Date(ms));
+export const date = (ms) => dates.format(new Date(ms)).replace(/\p{Cf}/gu, ""); // or they would be escaped
 
 export const plural = (count, one, many = `${one}s`) => `${number(count)} ${count === 1 ? one : many}`;
 

@@ -17,13 +17,17 @@ function parse(text) {
 
 const fits = (pattern, value) => typeof value === "string" && pattern.test(value);
 
-/** Returns the payment that a chain's "transfer", "send" or "receive" states, or null. */
-function paymentOf(kind, chain, fields) {
-  const { to, amount, open, chain: number, ...rest } = fields ?? {};
+/** Returns the payment that a chain's "transfer", "send" or "receive" states, or their twins for an asset, or null. */
+function paymentOf(name, chain, fields) {
+  const kind = name.replace(/^asset_/, "");
+  const { to, amount, open, asset, chain: number, ...rest } = fields ?? {};
+  if (kind === name ? asset !== undefined : !fits(/^\w+@\d+$/, asset)) return null;
+  const from = name === "asset_transfer" && fits(/^[0-9a-f]{64}$/, rest.from) && rest.from;
+  if (from) delete rest.from;
   const sized = open === undefined ? fits(/^\d+$/, amount) : amount === undefined && fits(/./, open);
   if (!fits(/^[0-9a-f]{64}$/, to) || !sized || Object.keys(rest).length > 0) return null;
   const other = fits(/^\d+$/, number) && directory.chains[number - 1]?.name;
-  const between = (source, target) => ({ kind, source, target, to, amount, open });
+  const between = (source, target) => ({ kind, source, target, from, to, amount, open, asset });
   if (kind === "transfer" && number === undefined) return between(chain, chain);
   if (kind === "send" && other) return between(chain, other);
   return kind === "receive" && other ? between(other, chain) : null;
@@ -34,11 +38,14 @@ export const announcedPayment = (chain, { name, data }) => paymentOf(name, chain
 /** Lists what a call's arguments ask to pay. */
 export function requestedPayments(chain, payer, { method, args }) {
   const fields = parse(args);
-  const sends = Array.isArray(fields?.send) && fields.asset === undefined ? fields.send : []; // an asset is no cash
-  const send = ({ all, ...terms }) => paymentOf("send", chain, { to: payer, ...terms });
-  return [method === "transfer" && paymentOf(method, chain, fields), ...sends.filter(Boolean).map(send)].filter(
-    Boolean,
-  );
+  const sends = Array.isArray(fields?.send) ? fields.send : [];
+  const asset = fields?.asset;
+  const send = ({ all, ...terms }) =>
+    paymentOf(asset === undefined ? "send" : "asset_send", chain, { to: payer, ...terms, asset });
+  return [
+    /^(asset_)?transfer$/.test(method) && paymentOf(method, chain, fields),
+    ...sends.filter(Boolean).map(send),
+  ].filter(Boolean);
 }
 
 /**
@@ -47,7 +54,8 @@ export function requestedPayments(chain, payer, { method, args }) {
  */
 export function pairUp(events) {
   const receives = new Set(events.filter(({ payment }) => payment?.kind === "receive"));
-  const alike = (a, b) => ["source", "target", "to", "amount"].every((field) => a.payment[field] === b.payment[field]);
+  const alike = (a, b) =>
+    ["source", "target", "to", "amount", "asset"].every((field) => a.payment[field] === b.payment[field]);
   const pairs = [];
   for (const send of events.filter(({ payment }) => payment?.kind === "send")) {
     const receive = [...receives].find((other) => alike(send, other));
@@ -67,11 +75,13 @@ export function joinPayments(events) {
 }
 
 /** Says a payment in words. `who` shows an account. */
-export function paymentText({ kind, source, target, to, amount, open }, who) {
+export function paymentText({ kind, source, target, from, to, amount, open, asset }, who) {
   const way = {
     payment: [", from ", chainLink(source), " to ", chainLink(target)],
+    transfer: from && [", from ", who(from)],
     send: [", bound for ", chainLink(target)],
     receive: [", out of ", chainLink(source)],
   };
-  return [open ? ["the open amount ", h("code", open)] : h("b", exact(amount)), " to ", who(to), way[kind]];
+  const size = open ? ["the open amount ", h("code", open), asset && " of"] : h("b", exact(amount));
+  return [size, asset && [" ", h("code", asset)], " to ", who(to), way[kind]];
 }

@@ -13,7 +13,7 @@ import { isSettled, submissionPage } from "./submission.js";
 const mark = String.raw`(?:/(\d+(?:\.\d+)*-\d+))?`;
 const routes = [
   ["", overview],
-  ["aborts", () => async (get) => live(abortsPage(await get("aborts")))],
+  ["aborts", () => async (get) => live(abortsPage(await get("aborts")), await get("overview"))],
   [`chain/([^/]+)${mark}`, chain],
   [`account/([0-9a-f]{64})(?:@([^/]+))?${mark}`, account],
   ["submission/([0-9a-f]{64})", submission],
@@ -38,7 +38,7 @@ function decoded(fragment) {
   }
 }
 
-const live = (content, serving) => ({ content, live: true, again: true, serving });
+const live = (content, { serving }) => ({ content, live: true, again: true, serving });
 
 export const badLink = (why) => notFound("This link leads nowhere", why);
 
@@ -66,7 +66,7 @@ const noChain = (name) => () => notFound("Nothing found", ["No chain is named ",
 function overview() {
   return async (get) => {
     const data = await get("overview");
-    return live(overviewPage(data), data.serving);
+    return live(overviewPage(data), data);
   };
 }
 
@@ -74,21 +74,24 @@ function chain(name, before = "") {
   if (!chainNamed(name)) return noChain(name);
   return async (get) => {
     const [data, all] = await Promise.all([get(`chains/${name}?before=${before}`), get("overview")]);
-    return live(chainPage(name, before, data, all), all.serving);
+    return live(chainPage(name, before, data, all), all);
   };
 }
 
 function account(hex, only = "", before = "") {
   if (only && !chainNamed(only)) return noChain(only);
   const path = `accounts/${hex}${only || before ? `?chain=${only}&before=${before}` : ""}`;
-  return async (get) => live(accountPage(hex, { only, before }, await get(path)));
+  return async (get) => {
+    const [data, all] = await Promise.all([get(path), get("overview")]);
+    return live(accountPage(hex, { only, before }, data, all), all);
+  };
 }
 
 function submission(hex) {
   return async (get) => {
     const data = await get(`submissions/${hex}`);
     const content = submissionPage(hex, data);
-    return isSettled(data) ? { content } : live(content);
+    return isSettled(data) ? { content } : live(content, await get("overview"));
   };
 }
 

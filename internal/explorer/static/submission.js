@@ -124,14 +124,23 @@ function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
     }
     return h("p.banner.good", h("b", `It took effect on ${where}`), `${when}.`);
   }
-  const deed = (reason.cause === "failed" && keyRefusals.get(reason.code)) || causes[reason.cause] || reason.cause;
-  const blame = `${culprit || legs[0].chain} ${deed}`;
+  const refusal = (chain, { cause, code, detail }) => [
+    h("b", `${chain} ${(cause === "failed" && keyRefusals.get(code)) || causes[cause] || cause}`),
+    code && [" with ", h("code", code)],
+    detail && [": ", h("q", detail)],
+    ". ",
+  ];
+  // The log names the first no as the reason, which is chance if several legs fail.
+  const blamed = culprit || legs[0].chain;
+  const others = legs
+    .map(({ chain, verdict, late_refusal }) => [chain, verdict?.reason ?? late_refusal])
+    .filter(([chain, why]) => chain !== blamed && why && why.cause !== "committed");
   return h(
     "p.banner.bad",
-    h("b", reason.cause === "disputed" ? "Its chains give different reasons, so none is believed" : blame),
-    reason.code && [" with ", h("code", reason.code)],
-    reason.detail && [": ", h("q", reason.detail)],
-    `. It aborted${when}, with no effect on any chain.`,
+    reason.cause === "disputed"
+      ? [h("b", "Its chains give different reasons, so none is believed"), ". "]
+      : [refusal(blamed, reason), others.map(([chain, why]) => refusal(chain, why))],
+    `It aborted${when}, with no effect on any chain.`,
   );
 }
 

@@ -34,13 +34,14 @@ function stepsOf({ call, verdict, outcome }, data) {
   return steps;
 }
 
-function remark({ call, verdict, outcome, decides }, { legs, partial, reason }) {
+function remark({ chain, call, verdict, outcome, decides }, { legs, partial, reason, culprit }) {
   if (!call) return "not in the batch";
   if (reason && !outcome) return "has yet to tell its outcome";
   if (verdict || legs.length === 1) return decides && "decides";
+  if (decides && culprit && chain !== culprit) return "never had to run";
   if (partial) return "no verdict in the slots read";
   if (!reason) return decides ? "decides, once the others say yes" : "no verdict yet";
-  return "no verdict was logged in time";
+  return reason.cause === "timeout" ? "no verdict was logged in time" : "it ended without this chain's verdict";
 }
 
 export function timeline(data) {

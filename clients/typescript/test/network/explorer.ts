@@ -8,7 +8,7 @@ import { test } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { changeKeys, ethereumAccount, Key } from "../../src/index.js";
+import { changeKeys, ethereumAccount, Key, type Leg } from "../../src/index.js";
 import { needsBrowser, openPage } from "../browser.js";
 import { type LocalNetwork, payTwice } from "../support.js";
 
@@ -107,7 +107,11 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     const from = `by ${alice.account.slice(0, 10)}`;
     await shows("tr", new RegExp(`${new Date().getFullYear()}.*points${from}transfer.*112 to this account`));
     assert.equal(await page.locator("tr", { hasText: from }).count(), 20);
-    await shows("tr", /cardsby this account<img/); // though other chains fill the page
+    await shows(".further", /cards, last on/); // though other chains fill the page
+    assert.equal(await page.locator(".history tbody tr").count(), 20);
+    await page.locator(".further").getByRole("link", { name: "cards" }).click();
+    await shows("tr", /cardsby this account<img/);
+    await page.goBack();
     await page.getByText("One chain alone").getByRole("link", { name: "points", exact: true }).click();
     await shows("main", /History on points/);
     assert.equal(await page.locator("tr", { hasText: from }).count(), 12);
@@ -178,6 +182,85 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
       ".payments tbody",
       new RegExp(`^payments1,200 to ${short(to)}, from payments to pointsby ${short(alice.account)}$`),
     );
+  });
+
+  browse("shows an account's assets, and their payments beside those of cash", async (page, shows) => {
+    const operator = Key.fromSeed(readFileSync(join(dir, "keys/operator.key"), "utf8").trim());
+    const [asset, to] = [`gold@${numberOf("payments")}`, Key.generate().account];
+    const submit = async (key: Key, ...legs: Leg[]) => {
+      const outcome = await client.submit(await client.prepare({ legs }, key));
+      assert.ok(outcome.committed);
+      return outcome.id;
+    };
+    const chain = "payments";
+    await submit(operator, { chain, method: "asset_create", args: { symbol: "gold", issuer: alice.account } });
+    await submit(alice, { chain, method: "asset_mint", args: { asset, to: alice.account, amount: 100 } });
+    const then = [{ method: "asset_transfer", args: { asset, to, amount: 7 } }];
+    await search(page, await submit(alice, { chain, method: "transfer", args: { to, amount: 3 }, then }));
+    await shows(".payments", new RegExp(`3 to.*7 ${asset} to`));
+    await submit(
+      alice,
+      { chain, method: "asset_send", args: { asset, send: [{ chain: numberOf("points"), to, amount: 9 }] } },
+      {
+        chain: "points",
+        method: "asset_receive",
+        args: { asset, receive: [{ chain: numberOf(chain), to, amount: 9 }] },
+      },
+    );
+    await search(page, to);
+    await shows("tr", new RegExp(`^paymentsasset_balance ${asset}{"balance": 7}`));
+    await shows("tr", new RegExp(`^pointsasset_balance ${asset}{"balance": 9}`));
+    await shows(".history tr", new RegExp(`payment 9 ${asset} to this account, from payments to points`));
+    assert.equal(await page.locator(".history tbody tr").count(), 2);
+  });
+
+  browse("gives each refusal to the chain that made it", async (page, shows) => {
+    const payer = Key.generate();
+    const legs = [
+      { chain: "payments", method: "transfer", args: { to: alice.account, amount: 1 } },
+      { chain: "points", method: "send" },
+    ];
+    const { id } = await client.submit(client.build({ legs, decider: null }, payer));
+    await search(page, payer.account);
+    await shows(".history tr", /pointsby this account.*aborted insufficient on payments/);
+
+    const json = (await (await fetch(`${url}/explorer/submissions/${id}`)).json()) as { legs: { verdict: object }[] };
+    const [first, second] = json.legs;
+    assert.ok(first && second);
+    second.verdict = { ...first.verdict, reason: { cause: "failed", code: "frozen" } };
+    await page.route(`**/explorer/submissions/${id}`, (route) => route.fulfill({ json }));
+    await search(page, id);
+    await shows(".banner.bad", /^payments refused the call with insufficient.*points refused the call with frozen/);
+    Object.assign(second, { verdict: null, late_refusal: { cause: "failed", code: "claim_limit" } });
+    await page.reload();
+    await shows(".banner.bad", /points refused the call with claim_limit/);
+  });
+
+  browse("calls no deciding leg late that never had to run", async (page, shows) => {
+    const draft = { ...payTwice(alice, 1, 1), decider: "points" };
+    await search(page, (await client.submit(client.build(draft, Key.generate()))).id);
+    await shows(".timeline", /pointsnever had to run/);
+  });
+
+  browse("holds a list still only for a mouse or a keyboard, and says so", async (page, shows) => {
+    const shop = Key.generate();
+    await client.submit(client.build(payTwice(shop, 1, 2), alice));
+    await search(page, shop.account);
+    await page.locator(".history time").first().hover();
+    await shows("#connection", /list paused/);
+    const { x = 0, y = 0 } = (await page.locator(".history time").first().boundingBox()) ?? {};
+    const device = await page.context().newCDPSession(page);
+    await device.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x: x + 5, y: y + 5 }] });
+    await device.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    await client.submit(client.build(payTwice(shop, 77, 2), alice));
+    await shows(".history tr", /77 to this account/);
+    await shows("#connection", /^live$/);
+  });
+
+  browse("escapes the characters that reorder or hide text", async (page, shows) => {
+    const legs = [{ chain: "points", method: "send", memo: new TextEncoder().encode("pay \u202e001\u200b") }];
+    await search(page, (await client.submit(client.build({ legs }, alice))).id);
+    await shows("dd", /^pay \\u202e001\\u200b$/);
   });
 
   browse("shows a session's several calls, and credits no account with a stranger's", async (page, shows) => {
@@ -305,6 +388,11 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
       assert.deepEqual(await page.locator(".banner li").allInnerTexts(), problems);
       await shows("#connection", /not fully serving/);
       await shows("tr", /^payments.*stalled$/);
+      await search(page, alice.account);
+      await shows("h1", /^Account/);
+      await shows(".banner.bad", /NOT fully serving/);
+      await shows("#connection", /not fully serving/);
+      await page.getByRole("link", { name: "Harborline" }).click();
     });
     await shows("#connection", /^live$/);
     await shows("tr", /^payments.*keeping up$/);
