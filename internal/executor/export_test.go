@@ -12,11 +12,17 @@ import (
 // StartKeyless starts an observer on a seat's links.
 func StartKeyless(cfg node.Config, application app.Machine, genesis func() ([]byte, error)) (node.Core, error) {
 	cfg.Key = nil
-	return StartObserver(cfg, replica.Program{application}, genesis, nil, nobody{})
+	return StartObserver(cfg, replica.Program{application}, genesis, nil, new(bystander))
 }
 
-type nobody struct{}
+// Reached is the newest slot that an observer may tell of.
+func Reached(core node.Core) wire.Slot {
+	return core.(Observer).signer.(*seatless).audience.(*bystander).reached
+}
 
-func (nobody) Installed(history.Mark)                   {}
-func (nobody) Changed(*run.Slot)                        {}
-func (nobody) Reached(*wire.ProvenSlice, wire.SlotRoot) {}
+type bystander struct{ reached wire.Slot }
+
+func (*bystander) Installed(history.Mark) {}
+func (*bystander) Changed(*run.Slot)      {}
+
+func (b *bystander) Reached(p *wire.ProvenSlice, _ wire.SlotRoot) { b.reached = p.Header.Slot }

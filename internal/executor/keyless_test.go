@@ -143,3 +143,33 @@ func TestAnObserverGoesOnAfterItsSlowClockIsPutRight(t *testing.T) {
 	w.Run(time.Second)
 	require.Greater(t, w.roots(n).Head, slot)
 }
+
+func TestAnObserverNeedsSignaturesOnlyForWhatItsProgramDid(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 1)
+	n := w.executor(1, 0)
+	n.Kill()
+	w.keyless = n.ID
+	require.NoError(t, n.Start())
+	w.Run(time.Second)
+	pay := func() wire.Slot {
+		s := w.pay(1)
+		w.submit(0, s)
+		return w.outcome(0, s).attestation.Slot
+	}
+	signed := pay()
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if root, ok := m.(*wire.SignedRoot); ok && root.Slot > signed {
+			return nil
+		}
+		return m
+	}
+	w.Run(10 * time.Second)
+	present := w.log.head()
+	w.Run(3 * time.Second)
+	require.GreaterOrEqual(t, executor.Reached(n.Core), present, "the chain's own report holds it up")
+
+	unsigned := pay()
+	w.Run(10 * time.Second)
+	require.Less(t, executor.Reached(n.Core), unsigned)
+}

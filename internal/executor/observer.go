@@ -29,7 +29,8 @@ type Audience interface {
 	Installed(history.Mark)
 	// Changed takes each slot that has changed the root, in order. The executors may yet sign another.
 	Changed(*run.Slot)
-	// Reached takes a delivered slice and the last change of the root up to it, once a quorum of the executors has signed that.
+	// Reached takes a delivered slice and the last change of the root up to it, once a quorum of the executors has signed all that the
+	// program has done by then.
 	Reached(*wire.ProvenSlice, wire.SlotRoot)
 }
 
@@ -91,12 +92,13 @@ type seatless struct {
 	coming   []*wire.ProvenSlice // delivered, and not final yet
 	unsigned []unsignedSlice     // final, and not told yet
 	asked    map[wire.NodeID]rootQuestion
+	acts     programActs
 }
 
 type unsignedSlice struct {
 	*wire.ProvenSlice
 	root wire.SlotRoot
-	// needs is the last slot up to it in which the chain had something to do. A signed root of that slot or a later one covers it.
+	// needs is the last slot up to it in which the program had a say. A signed root of that slot or a later one covers it.
 	needs wire.Slot
 }
 
@@ -112,7 +114,8 @@ func (s *seatless) follow(o follower.Options) *follower.Follower {
 	return follower.New(s.Config, o)
 }
 
-func (s *seatless) installed(wire.Slot) {
+func (s *seatless) installed(slot wire.Slot) {
+	s.acts = programActs{last: max(slot, 1), stepped: slot, busy: s.busy()}
 	mark, _ := s.of.runner.Newest()
 	s.audience.Installed(mark)
 	s.unsigned = nil // the roots that are signed from now on say nothing about those
@@ -132,9 +135,9 @@ func (s *seatless) SlotFinal(slot *run.Slot) {
 func (s *seatless) endTurn(now time.Time) time.Time {
 	for len(s.coming) > 0 && s.coming[0].Header.Slot <= s.of.runner.Final() {
 		p := s.coming[0]
+		needs := s.acts.lastUpTo(p)
 		if mark, ok := s.of.runner.MarkAt(p.Header.Slot); ok {
-			s.unsigned = append(s.unsigned[max(len(s.unsigned)+1-maxUnsigned, 0):],
-				unsignedSlice{p, mark.SlotRoot, max(mark.Slot, follower.MarkOf(p).LastSlice, 1)})
+			s.unsigned = append(s.unsigned[max(len(s.unsigned)+1-maxUnsigned, 0):], unsignedSlice{p, mark.SlotRoot, needs})
 		}
 		s.coming[0], s.coming = nil, s.coming[1:]
 	}
@@ -184,7 +187,6 @@ func (*seatless) Earlier() wire.Slot                    { return 0 }
 func (*seatless) Confirm(sig.Hash) error                { return nil }
 func (*seatless) Vouched(sig.Hash) (sig.Hash, bool)     { return sig.Hash{}, false }
 func (*seatless) Checked(wire.SectionDigests, int)      {}
-func (*seatless) SlotRan(*run.Slot)                     {}
 func (*seatless) Sign(sig.Hash, *wire.TreeSignature)    {}
 func (*seatless) registryChanged() error                { return nil }
 func (*seatless) chores()                               {}

@@ -87,3 +87,26 @@ func TestAChainCannotMakeItsPageLarge(t *testing.T) {
 	require.Equal(t, 1000-maxShownMethods, listed.More)
 	require.Less(t, len(listed.Rows[0].Doc), 2*maxShownBytes)
 }
+
+// logUpTo is a gateway that has seen a slot.
+type logUpTo struct {
+	*besideALiar
+	newest wire.Slot
+}
+
+func (l logUpTo) Pulse() *gateway.Pulse {
+	return &gateway.Pulse{Slots: []recent.SlotPulse{{Slot: l.newest}}}
+}
+
+func TestARefusalJustAfterTheAbortIsShown(t *testing.T) {
+	b := newBesideALiar(1, 2)
+	b.words, b.ending = map[string]*pb.Progress{"chain-1": word(wire.Failed), "chain-2": word(wire.Failed)}, word(wire.Failed)
+	no := wire.Verdict{
+		ID: b.saved.Header.ID(), Place: wire.Place{Slot: 5}, Chains: []wire.ChainID{1, 2}, Reason: wire.Reason{Cause: wire.Failed, Name: "insufficient"},
+	}
+	b.reports = map[wire.Slot][]wire.Report{7: {{Chain: 1, Slot: 5, Verdicts: []wire.Verdict{no}}}}
+	shown, err := (&explorer{network: network, source: logUpTo{b, 9}}).submission(t.Context(), no.ID)
+	require.NoError(t, err)
+	require.Equal(t, "insufficient", shown.Legs[0].LateRefusal.GetCode())
+	require.Nil(t, shown.Legs[0].Verdict)
+}

@@ -78,6 +78,9 @@ func TestAnObserverServesItsChainThroughRestartsAndAMigration(t *testing.T) {
 	signed, err := w.client.History(t.Context(), "notes", client.HistoryOptions{Limit: 3})
 	require.NoError(t, err)
 	all := w.outcomesUpTo(w.client.Follow(t.Context(), "notes", "1"), last.Slot)
+	for seat := range 3 {
+		w.net.Node(fmt.Sprint("executor:notes:", seat)).Kill()
+	}
 	page, err := o.History(t.Context(), "notes", client.HistoryOptions{Limit: 3})
 	require.NoError(t, err)
 	require.Equal(t, signed.Outcomes, page.Outcomes)
@@ -90,10 +93,6 @@ func TestAnObserverServesItsChainThroughRestartsAndAMigration(t *testing.T) {
 	require.Contains(t, w.run(7, "changes notes --table nodes --observer "+o.url), `no table "nodes"`)
 	require.Contains(t, w.run(2, "changes notes --cursor 12 --observer "+o.url), "not a cursor")
 
-	// Without the executors it still has the past. It may refuse the present, since they may have left a change unsigned.
-	for seat := range 3 {
-		w.net.Node(fmt.Sprint("executor:notes:", seat)).Kill()
-	}
 	require.Equal(t, all, w.outcomesUpTo(o.Follow(t.Context(), "notes", "1"), last.Slot))
 	at, err := o.Position(t.Context())
 	require.NoError(t, err)

@@ -9,4 +9,4 @@
 **Fix.** The banner adds every other no that was logged up to 4 slots after the abort, and a row names the chain that its abort is due to.
 The outcome's own reason stays, since it is signed and true.
 
-**Test.** The browser test "gives each refusal to the chain that made it".
+**Test.** The browser test "gives each refusal to the chain that made it", and `TestARefusalJustAfterTheAbortIsShown`.
