@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
@@ -114,7 +115,8 @@ func (b *bucket) get(ctx context.Context, name string, offset int64, length int)
 	if offset > 0 && !strings.HasPrefix(aws.ToString(reply.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
 		return nil, errors.New("the server does not honour ranges") // which HTTP allows it
 	}
-	// An answer that breaks off is a failure, and one that says it is short is the file's end.
+	// An answer that breaks off is a failure, and one that says it is short is the file's end, unless it names a longer file.
+	wanted := length
 	if reply.ContentLength != nil && *reply.ContentLength >= 0 {
 		length = int(min(int64(length), *reply.ContentLength))
 	}
@@ -122,7 +124,14 @@ func (b *bucket) get(ctx context.Context, name string, offset int64, length int)
 	if _, err := io.ReadFull(watchedStream{ctx, reply.Body}, data); err != nil {
 		return nil, err
 	}
-	return data, nil
+	_, total, _ := strings.Cut(aws.ToString(reply.ContentRange), "/")
+	if size, _ := strconv.ParseInt(total, 10, 64); length == wanted || size <= offset+int64(length) {
+		return data, nil
+	} else if length == 0 {
+		return nil, errors.New("the server gives an empty range")
+	}
+	rest, err := b.get(ctx, name, offset+int64(length), wanted-length)
+	return append(data, rest...), err
 }
 
 func (b *bucket) list(ctx context.Context, prefix string) (files []node.ArchivedFile, err error) {

@@ -396,7 +396,7 @@ func (r *revision) upgradeSoon(in *Invocation, past []wire.Upgrade, version uint
 		next := wire.Upgrade{Slot: r.slot + 2*took + in.client.Network().Params.Deadline, Version: version}
 		r.chain.Upgrades = append(slices.Clip(past), next)
 		refused := r.done()
-		if client.CodeOf(refused) != client.CodeChangeRefused {
+		if refused == nil || failureOf(refused).Code != string(client.CodeChangeRefused) {
 			return refused
 		}
 		newest, err := in.client.Refresh(in.ctx)

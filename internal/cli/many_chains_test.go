@@ -67,8 +67,11 @@ func TestANetworkOfTwoChainsGrowsTo400UnderLoad(t *testing.T) {
 
 	for _, only := range [][]string{nil, {"left", "last"}} {
 		late := o.dial(filepath.Join(LocalDir, layout.GenesisFile), client.Options{Chains: only})
-		_, err = late.Refresh(t.Context())
-		require.NoError(t, err)
+		o.eventually("the client's gateway has the slot that registered the chain", func() bool {
+			slot, err := late.Refresh(t.Context())
+			require.NoError(t, err)
+			return slot >= c.Network().Registered(400)
+		})
 		require.Len(t, late.Network().Amendments(), map[bool]int{true: 399, false: 2}[only == nil]) // with the switch of the rules
 		payment := bank.Payment{To: o.payer.Public(), Amount: 1}
 		s, err := client.Build(late.Network(), client.Draft{Legs: []client.Leg{

@@ -59,7 +59,7 @@ func TestAnUpgradeThatTakesManySlotsToAdmitStillLands(t *testing.T) {
 			admitted = pay()
 		}
 		if r.chain.Upgrades[0].Slot <= admitted {
-			return &client.Error{Code: client.CodeChangeRefused}
+			return refusedChange("its slot has passed")
 		}
 		return nil
 	}

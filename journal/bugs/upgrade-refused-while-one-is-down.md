@@ -10,6 +10,8 @@
 
 **What lost.** A lead for the quickest pace is 800 slots, which an idle network needs minutes for (computed).
 
+**A wrong guess.** The first fix looked for the client's error, which the command has replaced by then. Its test made the same mistake, and only real processes showed it.
+
 **Cost.** Such an upgrade is signed and checked twice.
 
 **Test.** `TestAnUpgradeThatTakesManySlotsToAdmitStillLands`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,7 +46,12 @@ func linkFiles(fs vfs.FS, from, to string) error {
 		if name == pagesName {
 			continue
 		}
-		if err := vfs.LinkOrCopy(fs, fs.PathJoin(from, name), fs.PathJoin(to, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		old, link := fs.PathJoin(from, name), fs.PathJoin(to, name)
+		err := vfs.LinkOrCopy(fs, old, link)
+		if errors.Is(err, syscall.EPERM) { // how Linux says that it makes no hard link here, which LinkOrCopy takes as final
+			err = vfs.Copy(fs, old, link)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
