@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
@@ -31,6 +30,7 @@ type Restored struct {
 	Node   string        `json:"node"`
 	Folder string        `json:"folder"`
 	Key    sig.PublicKey `json:"key,omitzero"`
+	Era    sig.Hash      `json:"era,omitzero"`
 	// Survived says that the folder had data or a running gateway, and was left as it was.
 	Survived bool      `json:"survived"`
 	Taken    time.Time `json:"taken,omitzero"` // of the backup
@@ -42,6 +42,8 @@ type Restored struct {
 type Options struct {
 	// NoArchive leaves out what was archived after the backup.
 	NoArchive bool
+	// Era, unless it is empty, is the start of the name of the era to restore into. Otherwise that is the archive's latest.
+	Era string
 	// Drill makes a copy, whose recovery counts for no real node or client.
 	Drill bool
 	// Done hears of each node.
@@ -117,7 +119,7 @@ func Restore(ctx context.Context, from, dir string, o Options) error {
 		r := restore{Options: o, manifest: m, from: filepath.Join(from, part)}
 		r.writer = writer{ctx: ctx, dir: filepath.Join(dir, part), owner: m.Owner}
 		err := r.run()
-		if part != "." && ctx.Err() == nil {
+		if part != "." && ctx.Err() == nil && !errors.Is(err, ErrTwoLogs) { // which the next node may be unable to see
 			failures, err = append(failures, err), nil
 		}
 		return err
@@ -126,7 +128,7 @@ func Restore(ctx context.Context, from, dir string, o Options) error {
 }
 
 // RestoreFromArchive is Restore without a backup, for a node's folder whose settings name the archive of a seat.
-func RestoreFromArchive(ctx context.Context, seat, dir string, done func(Restored)) error {
+func RestoreFromArchive(ctx context.Context, seat, dir string, o Options) error {
 	f, err := layout.ReadAs(dir, seat)
 	if err != nil {
 		return err
@@ -134,7 +136,7 @@ func RestoreFromArchive(ctx context.Context, seat, dir string, done func(Restore
 	if f.Settings.Archive == nil || extenders[f.Self.Role] == nil {
 		return fmt.Errorf("%s is not the folder of a sequencer or storage node with an archive", dir)
 	}
-	r := restore{Options: Options{Done: done}, manifest: &manifest{Network: f.Network.ID, Node: f.Network.Name(f.Self)}}
+	r := restore{Options: o, manifest: &manifest{Network: f.Network.ID, Node: f.Network.Name(f.Self)}}
 	r.writer = writer{ctx: ctx, dir: dir}
 	return r.run()
 }
@@ -171,7 +173,7 @@ func (r *restore) run() error {
 		}
 	}
 	if f, err := layout.ReadAs(r.dir, r.Node); err == nil {
-		result.Key = f.Key.Public()
+		result.Key, result.Era = f.Key.Public(), f.Network.Era()
 	}
 	r.Done(result)
 	return nil
@@ -297,8 +299,11 @@ func (r *restore) extend() (count int, err error) {
 		if err != nil {
 			return 0, err
 		}
-		if err := layout.LearnArchivedEras(cfg.Archiving.Archive, f.Network); err != nil {
-			return 0, fmt.Errorf("%w: %w", disklog.ErrUnreachable, err)
+		if cfg.Archiving.Archive, err = r.chooseEra(cfg); err != nil {
+			return 0, err
+		}
+		if err := r.refuseOtherEra(f.Network); err != nil {
+			return 0, err
 		}
 		if err := layout.SaveRegistry(r.dir, f.Network); err != nil {
 			return 0, err

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/kv/pebblekv"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/recovery"
@@ -48,7 +50,10 @@ func ReadSequencer(ctx context.Context, dir string, n *wire.Network, log *slog.L
 
 // configOf has what a role needs to work on its data while it does not run.
 func configOf(ctx context.Context, f *layout.Folder) (cfg node.Config, err error) {
-	cfg = node.Config{Self: f.Self, Network: f.Network, FS: durable.OS, Dir: layout.DataDir(f.Dir)}
+	cfg = node.Config{Self: f.Self, Network: f.Network, FS: durable.OS, Dir: layout.DataDir(f.Dir), Log: slog.New(slog.DiscardHandler)}
+	cfg.OpenStore = func(name string) (kv.Store, error) {
+		return pebblekv.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), cfg.Log)
+	}
 	cfg.Archiving, err = f.Archiving(ctx)
 	return cfg, err
 }

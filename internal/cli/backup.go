@@ -76,11 +76,15 @@ func restoreCommand() *cobra.Command {
 		Args:    oneFewerWith("archive-of", 2),
 	}, func(in *Invocation, args []string) error {
 		o.Done = func(r backup.Restored) { in.printDone(r, func(w io.Writer) { describeRestored(w, r) }) }
+		var err error
 		if seat != "" {
-			return backup.RestoreFromArchive(in.ctx, seat, args[0], o.Done)
+			err = backup.RestoreFromArchive(in.ctx, seat, args[0], o)
+		} else {
+			err = backup.Restore(in.ctx, args[0], args[1], o)
 		}
-		err := backup.Restore(in.ctx, args[0], args[1], o)
-		if errors.Is(err, disklog.ErrUnreachable) {
+		if errors.Is(err, backup.ErrTwoLogs) {
+			err = fmt.Errorf("%w\nName the one to keep with --era, for every node. Restore anew any that is in the other by now", err)
+		} else if errors.Is(err, disklog.ErrUnreachable) && seat == "" {
 			err = fmt.Errorf("%w\nRun this again once the archive answers. If it is gone for good, add --no-archive", err)
 		} else if errors.Is(err, disklog.ErrUnknownEra) {
 			err = fmt.Errorf("%w\nCopy a file %s from after that recovery into the node's folder, and run this again", err, wire.RegistryFile)
@@ -90,6 +94,8 @@ func restoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&o.NoArchive, "no-archive", false, "leave out what was archived after the backup")
 	cmd.Flags().StringVar(&seat, "archive-of", "", "with no BACKUP, use only the files of this `seat` in the archive that FOLDER names")
 	cmd.Flags().BoolVar(&o.Drill, "drill", false, "make a copy to rehearse on; no real node or client takes its recovery")
+	cmd.Flags().StringVar(&o.Era, "era", "", "if there are two logs, the `name` of the era to keep, or its start (default the archive's latest)")
+	cmd.MarkFlagsMutuallyExclusive("no-archive", "era")
 	cmd.MarkFlagsMutuallyExclusive("no-archive", "archive-of")
 	cmd.MarkFlagsMutuallyExclusive("drill", "archive-of")
 	return cmd
@@ -109,5 +115,5 @@ func describeRestored(w io.Writer, r backup.Restored) {
 	case r.FromArchive > 0:
 		source += fmt.Sprintf(", with %d later segments from its archive", r.FromArchive)
 	}
-	fmt.Fprintf(w, "%s is restored %s. Its key is %s.\n", safe(r.Node), source, r.Key)
+	fmt.Fprintf(w, "%s is restored %s, in era %x. Its key is %s.\n", safe(r.Node), source, r.Era[:4], r.Key)
 }

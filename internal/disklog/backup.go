@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 )
 
 // IsSegment reports whether a file's name is that of a segment.
@@ -43,6 +44,55 @@ func Written(file io.ReaderAt, size int64) (int64, error) {
 
 // ErrUnknownEra says that a node cannot tell which of its archive's files a recovery has given up.
 var ErrUnknownEra = errors.New("the archive has files of an era that the node's registry lacks")
+
+// WithoutEras is an archive whose lists leave out the segments of some eras.
+func WithoutEras(archive node.Archive, names []sig.Hash) node.Archive {
+	return withoutEras{archive, names}
+}
+
+type withoutEras struct {
+	node.Archive
+	names []sig.Hash
+}
+
+func (a withoutEras) List(prefix string) ([]node.ArchivedFile, error) {
+	files, err := a.Archive.List(prefix)
+	return slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
+		n, _ := parseName(file.Name)
+		return slices.ContainsFunc(a.names, func(name sig.Hash) bool { return n.era == tagOf(name) })
+	}), err
+}
+
+// ReadLastArchived gives read a log of only the last segment that the core's archive has of its present era, if there is one.
+func ReadLastArchived(cfg node.Config, name string, read func(*Log) error) error {
+	opts := Options{archive: meter(cfg.Archiving.Archive, prometheus.NewRegistry()), eras: erasOf(cfg.Network)}
+	files, err := opts.archive.List(name + "/0")
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	memory := vfs.NewMem()
+	s, _, err := openSegments(memory, name, opts)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	found := s.likeliest(slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
+		n, _ := parseName(file.Name)
+		return n.era != opts.eras.present()
+	}))
+	if len(found) == 0 {
+		return nil
+	}
+	last := slices.Max(slices.Collect(maps.Keys(found)))
+	if err := s.fetch(last, found[last].listing); err != nil {
+		return err
+	}
+	log, err := Open(memory, name, Options{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(log), log.Close())
+}
 
 // Extension says how Extend treats the later segments.
 type Extension struct {

@@ -12,6 +12,11 @@ import (
 // first era. A core lives in one era and never appends to the segment of an earlier run, so no segment spans two.
 type eraTag uint32
 
+// tagOf is for an era after the first.
+func tagOf(name sig.Hash) eraTag {
+	return eraTag(max(binary.BigEndian.Uint32(name[:]), formatVersion+1)) // see identity.seed
+}
+
 // knownEra is one that the log's node knows of.
 type knownEra struct {
 	tag  eraTag
@@ -22,10 +27,7 @@ type knownEra struct {
 type eras []knownEra
 
 func erasOf(n *wire.Network) (known eras) {
-	add := func(name sig.Hash) {
-		tag := eraTag(max(binary.BigEndian.Uint32(name[:]), formatVersion+1)) // see identity.seed
-		known = append(known, knownEra{tag, n.LostSince(name)})
-	}
+	add := func(name sig.Hash) { known = append(known, knownEra{tagOf(name), n.LostSince(name)}) }
 	known = eras{{lost: n.LostSince(n.ID)}}
 	for _, era := range n.Eras() {
 		for _, dropped := range slices.Backward(era.Dropped) {

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -26,21 +28,24 @@ func ArchiveEra(archive node.Archive, n *wire.Network) error {
 	return archive.Put(fmt.Sprintf("%s-%x", prefix, digest[:8]), io.NewSectionReader(bytes.NewReader(saved), 0, int64(len(saved))))
 }
 
-// LearnArchivedEras teaches n the latest era that an archive proves.
-func LearnArchivedEras(archive node.Archive, n *wire.Network) error {
+// ArchivedEras returns the registries of n's network that an archive proves, from the earliest era to the latest.
+func ArchivedEras(archive node.Archive, n *wire.Network) (all []*wire.Network, _ error) {
 	const maxBytes = 1 << 30
 	files, err := archive.List(eraFiles)
 	for _, file := range files {
-		if file.Locked { // such as the folder of an upload's drafts
+		if strings.Contains(file.Name, ".") { // an upload's drafts
 			continue
 		}
 		saved, err := archive.Get(erasFolder+file.Name, 0, int(min(file.Size, maxBytes)))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		Learn(n, saved)
+		if told := n.After(0); told.Restore(saved) == nil {
+			all = append(all, told)
+		}
 	}
-	return err
+	slices.SortStableFunc(all, func(a, b *wire.Network) int { return a.EraRank().Compare(b.EraRank()) })
+	return all, err
 }
 
 // Learn teaches n a saved registry that anyone may have written. It passes over one that is older, or does not hold.

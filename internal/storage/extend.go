@@ -2,12 +2,16 @@ package storage
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 // restoredMark is a file that says that the operator has given the node its archive, whoever held the seat.
@@ -20,4 +24,25 @@ func Extend(cfg node.Config) (int, error) {
 		mark := cfg.FS.PathJoin(cfg.Dir, restoredMark)
 		return cmp.Or(durable.Replace(cfg.FS, mark, func(vfs.File) error { return nil }), removeIndex(cfg))
 	}})
+}
+
+// ReachedOnDisk is the time of the newest slot that the data of a storage node which is not running has in its network's era. It is
+// zero if the index cannot tell.
+func ReachedOnDisk(cfg node.Config) (wire.Time, error) {
+	if _, err := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, indexName)); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	var value []byte
+	store, err := cfg.OpenStore(indexName)
+	if err == nil {
+		value, err = store.Get([]byte{checkpointKey})
+		err = errors.Join(err, store.Close())
+	}
+	var p checkpoint
+	if err != nil && !indexDamaged(ofIndex(err)) {
+		return 0, err
+	} else if codec.Decode(value, &p) == nil && p.Era == cfg.Network.EraRank() {
+		return p.HeadTime, nil
+	}
+	return 0, nil
 }

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/storage"
+	"harborline.example/harborline/internal/wire"
+)
+
+// ErrTwoLogs says that an archive has an era which may have been abandoned, since an earlier one went on after it.
+var ErrTwoLogs = errors.New("there are two logs")
+
+// chooseEra teaches cfg's network the era that the node is restored into, and returns its archive without the abandoned eras.
+// A registry in a node's folder is its operator's consent to lose slots. So unless the operator names the era, it must pass the
+// check that a running node would make.
+func (r *restore) chooseEra(cfg node.Config) (node.Archive, error) {
+	own := cfg.Network
+	archived, err := layout.ArchivedEras(cfg.Archiving.Archive, own)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", disklog.ErrUnreachable, err)
+	}
+	choices := []*wire.Network{own}
+	for _, n := range archived {
+		if n.EraRank().Compare(own.EraRank()) >= 0 {
+			choices = append(choices, n)
+		}
+	}
+	if r.Era != "" {
+		choices = slices.DeleteFunc(choices, func(n *wire.Network) bool { return !r.wants(n) })
+	} else if err := refuseOverrun(cfg, choices); err != nil {
+		return nil, err
+	}
+	for _, n := range choices {
+		layout.Learn(own, n.Saved())
+	}
+	var abandoned []sig.Hash
+	for _, n := range archived {
+		if _, known := own.KeptOf(n.Era()); !known {
+			abandoned = append(abandoned, n.Era())
+		}
+	}
+	return disklog.WithoutEras(cfg.Archiving.Archive, abandoned), nil
+}
+
+func (r *restore) wants(n *wire.Network) bool { return strings.HasPrefix(n.Era().String(), r.Era) }
+
+func (r *restore) refuseOtherEra(n *wire.Network) error {
+	if r.wants(n) {
+		return nil
+	}
+	return fmt.Errorf("%s is in era %.8s, and its archive has no later era %s. If the former was abandoned, delete that folder's data "+
+		"and its file %s, and run this again", r.dir, n.Era().String(), r.Era, wire.RegistryFile)
+}
+
+// refuseOverrun is given the backup's own era first, and the latest one last.
+func refuseOverrun(cfg node.Config, eras []*wire.Network) error {
+	sources := []func(node.Config) (wire.Time, error){storage.ReachedOnDisk}
+	if cfg.Self.Role == wire.RoleSequencer {
+		sources = []func(node.Config) (wire.Time, error){sequencer.ReachedOnDisk, sequencer.ReachedInArchive}
+	}
+	latest := eras[len(eras)-1]
+	for _, cfg.Network = range eras {
+		era := cfg.Network.Era()
+		for i := 0; i < len(sources) && era != latest.Era(); i++ {
+			if reached, err := sources[i](cfg); err != nil {
+				return err
+			} else if latest.Overran(era, reached) {
+				return fmt.Errorf("%w: era %.8s went on until %s, past all that era %.8s of %s gives up", ErrTwoLogs, era.String(),
+					reached.Std().UTC().Format(time.RFC3339), latest.Era().String(), latest.EraRank().Time.Std().UTC().Format(time.RFC3339))
+			}
+		}
+	}
+	return nil
+}
