@@ -29,6 +29,8 @@ const (
 	archivePatience = 10 * time.Second
 	// The third also waits while it is so many debts ahead of the repairs, unless those have stood for repairPatience.
 	debtsAhead, repairPatience = 2048, 2 * time.Second
+	// placePatience is the ticks for which the first step waits for the newest slot.
+	placePatience = 2 * ticksPerSecond
 )
 
 type (
@@ -57,7 +59,10 @@ func (n *Node) foreign(slot wire.Slot) bool { return !n.trustsArchive && !n.held
 // leap skips to the newest slot if the node is far behind it. It first lets the follower see that the log is the same.
 func (n *Node) leap() {
 	s, k, head := &n.standing, &n.books, n.follower.Head()
-	if !s.placed || k.broken {
+	if k.broken {
+		return
+	} else if !s.placed {
+		n.readUnplaced()
 		return
 	}
 	if k.awaitsLeap {
@@ -66,12 +71,42 @@ func (n *Node) leap() {
 		s.target <= head+windowLives*n.cfg.Network.Params.BatchLife {
 		return
 	}
-	gap := spans.Of(head, max(head, s.target-1))
+	n.passOver(spans.Of(head, max(head, s.target-1)))
+	n.follower.Wake(s.target)
+}
+
+// unplaceable reports whether the sequencers name no newest slot, as while they await a recovery. Its plan rests on what storage
+// has. So the node scans all of its archive in place of adopting pages, and reads the overview from its start.
+func (n *Node) unplaceable() bool {
+	return !n.standing.placed && n.ticks-n.standing.soughtAt > placePatience
+}
+
+// readUnplaced stands in for the leap of a new index.
+func (n *Node) readUnplaced() {
+	p, stalledAt := &n.books.checkpoint, n.backfill.stalledAt
+	archiveFails := !stalledAt.IsZero() && n.cfg.Now().Sub(stalledAt) >= archivePatience
+	if !n.books.awaitsLeap || !n.unplaceable() || p.scanning() || (len(p.Unscanned) > 0 && !archiveFails) {
+		return
+	}
+	unread := spans.Of(n.seatAdded(), n.seatAdded())
+	for _, lost := range n.cfg.LostSlots {
+		unread.Until = max(unread.Until, lost.Until)
+	}
+	if head := n.follower.Head(); head < unread.Until {
+		n.follower.Skip(unread.Until)
+		n.follower.Wake(unread.Until + 1)
+	} else if head > unread.Until || unread.Until == unread.After { // a later slot shows that the lost ones are in the past
+		n.passOver(unread)
+	}
+}
+
+// passOver makes a gap, and follows the log from its end.
+func (n *Node) passOver(gap slots) {
+	s, k := &n.standing, &n.books
 	k.awaitsLeap, k.leaptTo, s.missedTo = false, gap.Until, max(s.missedTo, gap.Until)
 	k.changes = append(k.changes, change{apply: func(u *update) { u.addGap(gap) }})
 	n.peers.loaded = max(n.peers.loaded, gap.Until)
 	n.follower.Skip(gap.Until)
-	n.follower.Wake(s.target)
 }
 
 func (u *update) addGap(gap slots) {
@@ -111,8 +146,8 @@ func (n *Node) backfillOn() {
 	unadopted, rested := n.pages.log != nil && p.AdoptAt < n.pages.log.End(), !now.Before(b.restUntil)
 	caughtUp, gaps := n.standing.placed && p.Head >= n.standing.target, n.openGaps()
 	switch {
-	case unadopted && !caughtUp:
-	case unadopted && rested:
+	case unadopted && !caughtUp && !n.unplaceable():
+	case unadopted && caughtUp && rested:
 		n.readPages()
 	case len(p.Unscanned) > 0 && rested:
 		n.scanArchive()

@@ -166,6 +166,7 @@ func (n *Node) replaceIndex() {
 // rereadOverview starts the overview again for a new index. The follower stays paused while the log is scanned.
 func (n *Node) rereadOverview() {
 	n.standing.placed, n.standing.answered, n.books.awaitsLeap = false, nil, n.books.checkpoint.newOverArchive()
+	n.standing.soughtAt = n.ticks
 	n.follower.Skip(n.seatAdded())
 	n.pace()
 	n.settle()

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -202,4 +204,32 @@ func TestAnIndexOfAnEarlierReleaseEntersAnEra(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, l.Slot)
 	require.Equal(t, b.slot, l.Slot)
+}
+
+// Restored sequencers name no newest slot before their recovery, whose plan rests on what storage has.
+func TestANodeAccountsForItsArchiveThoughNoSequencerNamesTheNewestSlot(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]spans.Set[wire.Slot]{"a whole log": nil, "lost slots": {{Until: 64}}} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := newOldRig(t)
+			r.stalled = true
+			r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+				ask, asks := m.(*wire.AskSlice)
+				if follow, ok := m.(*wire.Follow); (ok && lost.Has(follow.After+1)) || (asks && ask.Slot == 0) {
+					return nil
+				}
+				return m
+			}
+			r.nodes[0].LostSlots = lost
+			r.empty(0)
+			require.True(t, r.RunUntil(time.Minute, func() bool { return r.core(0).books.complete >= r.lastFull }))
+			require.Less(t, r.metric(0, "repaired_batches_total"), len(r.sent)/4)
+			require.False(t, r.core(0).standing.signing)
+
+			r.Filter, r.stalled = nil, false
+			r.awaitReady(time.Minute, 0)
+			r.sent = slices.DeleteFunc(r.sent, func(b *sent) bool { return lost.Has(b.slot) })
+			r.requireHoldsAll(0)
+		})
+	}
 }

@@ -13,6 +13,7 @@ type standing struct {
 	start uint64 // tells this start, and the answers to it, from others
 	// placed says that target is known: the newest slot that a quorum of sequencers named after the start.
 	placed   bool
+	soughtAt int // the tick since which it has asked for that
 	answered []uint8
 	target   wire.Slot
 	newest   wire.Slot // that any sequencer has proven when asked
