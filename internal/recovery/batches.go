@@ -88,6 +88,13 @@ func (s *Survey) runnableThrough() wire.Slot {
 	return max(run, slices.MinFunc(s.Gaps(), func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
 }
 
+// hasStatePast reports whether any executor has run slots past an end, beyond those in which the bundles from before it are decided.
+func (s *Survey) hasStatePast(end *End) bool {
+	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool {
+		return v.ID.Role == wire.RoleExecutor && min(v.Slot, v.Complete) > end.Last().Slot+end.Network.Params.Deadline
+	})
+}
+
 // catchingUp reports whether there is a gap that may yet close.
 func (s *Survey) catchingUp(before *Survey) bool {
 	gaps := s.Gaps()

@@ -51,7 +51,7 @@ type Shortage struct {
 }
 
 // Plan keeps all that any survivor proves. If slots are lost in any case, and a chain could not run the last ones, it ends
-// before those unless the wishes say otherwise.
+// before those, unless that undoes the state of another chain or the wishes say otherwise.
 func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	end := s.End
 	if s.inVain() {
@@ -66,7 +66,8 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 		return nil, err
 	}
 	lossless := s.Runs || s.lossless(end) // a running log is paused, and planned again, before anything is signed
-	if cut := s.Runnable; cut != nil && (w.LoseAfter == cut.Last().Slot || (w.LoseAfter != end.Last().Slot && !lossless)) {
+	if cut := s.Runnable; cut != nil &&
+		(w.LoseAfter == cut.Last().Slot || (w.LoseAfter != end.Last().Slot && !lossless && !s.hasStatePast(cut))) {
 		end, lossless = cut, false
 	}
 	era := wire.Era{Kept: *end.LogEnd, Time: s.Now(), Lossless: lossless, Nonce: w.Nonce}

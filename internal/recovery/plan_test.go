@@ -195,6 +195,20 @@ func TestAPlanThatLosesSlotsEndsBeforeABatchThatAChainNeedsAndNobodyHas(t *testi
 	require.NoError(t, s.begin(p))
 }
 
+func TestNoPlanUndoesAChainsSurvivingStateUnasked(t *testing.T) {
+	s := newStageOf(t, 2)
+	s.restore(lastSlot)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 5, 40 })
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 0, 5, 1 })
+	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
+	require.EqualValues(t, 5, s.plan(recovery.Wishes{LoseAfter: 5}).Era.Kept.Last().Slot)
+
+	for _, id := range s.network.Executors(2).Nodes {
+		s.nodes[s.network.Member(id)].Slot = 4 // its last with work
+	}
+	require.EqualValues(t, 5, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
+}
+
 func TestALostBatchShortensAPlanOnlyIfAChainWaitsForIt(t *testing.T) {
 	s := newStage(t)
 	s.restore(lastSlot)

@@ -27,9 +27,11 @@ type stage struct {
 	asked   int                  // to renounce
 }
 
-func newStage(t *testing.T) *stage {
+func newStage(t *testing.T) *stage { return newStageOf(t, 1) }
+
+func newStageOf(t *testing.T, chains int) *stage {
 	s := &stage{T: t, nodes: map[wire.Member]*wire.LogState{}, now: timeOf(2 * lastSlot), onWait: func() {}, refuses: map[wire.NodeID]bool{}}
-	s.network = sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 2, Chains: 1, Executors: 3}, sim.WithAdmin)
+	s.network = sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 2, Chains: chains, Executors: 3}, sim.WithAdmin)
 	for _, id := range s.network.Nodes() {
 		s.nodes[s.network.Member(id)] = &wire.LogState{Era: s.network.ID, Slot: lastSlot, Complete: lastSlot}
 	}
