@@ -16,6 +16,8 @@ const (
 	signatureCost = 25 * time.Microsecond
 	// groupSize signatures make a full check. Larger ones are hardly cheaper.
 	groupSize = 128
+	// keptShare of a check is left to each later queue that has signatures, so that none waits for ever.
+	keptShare = groupSize / 8
 	// maxChecks run at once, so that a backlog can use several processors.
 	maxChecks = 8
 )
@@ -24,8 +26,8 @@ const (
 type Verifier struct {
 	env  node.Env
 	memo sig.Memo // one signature of an executor covers all its statements of a turn
-	// Readings have the second queue. A flood of reads must not keep receipts and outcomes waiting.
-	queues  [2][]*Collector
+	// Readings have the second queue, and absences the third. A flood of those must not keep receipts and outcomes waiting.
+	queues  [3][]*Collector
 	queued  int // signatures
 	running int
 }
@@ -44,8 +46,11 @@ func (v *Verifier) EndTurn() {
 		batch.Grow(min(v.queued, groupSize))
 		var taken []*Collector
 		for i, queue := range v.queues {
-			count := 0
-			for ; count < len(queue) && batch.Len() < groupSize; count++ {
+			count, room := 0, groupSize
+			for _, later := range v.queues[i+1:] {
+				room -= min(len(later), keptShare)
+			}
+			for ; count < len(queue) && (count == 0 || batch.Len() < room); count++ {
 				queue[count].addTo(&batch)
 			}
 			taken, v.queues[i] = append(taken, queue[:count]...), queue[count:]
@@ -159,8 +164,11 @@ func (v *Verifier) CollectStatement(
 		},
 		network: n, signatures: make([]wire.TreeSignature, executors.Size()),
 	}
-	if _, reading := s.(*wire.Reading); reading {
+	switch s.(type) {
+	case *wire.Reading:
 		c.queue = 1
+	case *wire.Absence:
+		c.queue = 2
 	}
 	c.done = func(quorum []wire.Endorsement) {
 		signatures := make([]wire.TreeSignature, len(quorum))

@@ -88,3 +88,25 @@ func TestReceiptsDoNotWaitForAFloodOfReadings(t *testing.T) {
 	}
 	require.Equal(t, 5000, read)
 }
+
+func TestNoFloodOfOtherStatementsKeepsAReadingWaiting(t *testing.T) {
+	absence := wire.AbsenceOf(network, 1, wire.ID{}, 1)
+	env := new(turns)
+	v, read := quorum.NewVerifier(env), false
+	offer := func(s wire.Statement, done func([]wire.TreeSignature)) {
+		c := v.CollectStatement(network, s, done)
+		for _, id := range network.Executors(1).Nodes {
+			c.Offer(id.Index, network.Sign(id.Index, sim.Key(id), s))
+		}
+	}
+	for range 600 {
+		offer(&absence, func([]wire.TreeSignature) {})
+		c := v.Collect(network.Storage(), sig.Hash{1}, func([]wire.Endorsement) {})
+		for member := range network.Storage().Quorum {
+			c.Offer(endorse(network.Storage(), member, sig.Hash{1}))
+		}
+	}
+	offer(&wire.Reading{Chain: 1, Slot: 1}, func([]wire.TreeSignature) { read = true })
+	env.next(v)
+	require.True(t, read)
+}

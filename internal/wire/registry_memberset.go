@@ -18,6 +18,9 @@ func (s *MemberSet) Add(index uint8) bool {
 	return !had
 }
 
+// Remove takes a member out.
+func (s *MemberSet) Remove(index uint8) { s[index/64] &^= 1 << (index % 64) }
+
 // Count is the number of members.
 func (s *MemberSet) Count() (n int) {
 	for _, word := range s {

@@ -123,7 +123,7 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 		case *wire.Tip:
 			s.barrier.receive(from.Index, m)
 		case *wire.FoundSlice:
-			s.slices.receive(&m.ProvenSlice)
+			s.slices.receive(from.Index, &m.ProvenSlice)
 		case *wire.FoundSlices:
 			s.pages.receive(from.Index, m)
 		}

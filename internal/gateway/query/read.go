@@ -104,6 +104,7 @@ type read struct {
 	held     int        // of Memory
 	fresh    bool       // it does not wait for the barrier
 	unwait   ask.Cancel // stops the wait for a past slot's header
+	queued   bool       // for that header, behind its caller's other reads
 
 	attempt
 }
@@ -147,7 +148,7 @@ func (r *read) free(bytes int) {
 type reads struct {
 	*base
 	barrier  *barrier
-	slices   *pastSlices
+	headers  *headers
 	readings *readings
 	budget   *ask.Budget[string]
 	salt     []byte // keeps a caller from choosing a name that executors take for another's
@@ -161,12 +162,16 @@ type reads struct {
 
 func newReads(b *base, barrier *barrier, past *pastSlices, readings *readings, family metric.Family) *reads {
 	s := &reads{
-		base: b, barrier: barrier, slices: past, readings: readings, budget: ask.NewBudget[string](wire.MaxOpenReads),
+		base: b, barrier: barrier, readings: readings, budget: ask.NewBudget[string](wire.MaxOpenReads),
 		salt:   binary.BigEndian.AppendUint64(nil, b.cfg.Rand().Uint64()),
 		served: family.Counter("reads", "Reads served."),
 	}
 	s.held = ask.NewTable(ask.Policy[*read, struct{}]{GiveUp: s.giveUp, Life: questionLife})
-	readings.progress, readings.fail = s.advance, s.finish
+	s.headers = &headers{slices: past, lines: map[string]*headerLine{}, found: func(r *read, h *wire.BlockHeader) {
+		s.held.Close(r)
+		s.askAbout(r, h)
+	}}
+	readings.progress, readings.fail, readings.abandoned = s.advance, s.finish, newAbandoned(s.budget)
 	return s
 }
 
@@ -269,10 +274,7 @@ func (s *reads) askExactly(r *read) {
 		s.askAbout(r, new(wire.BlockHeader))
 	default:
 		s.held.Open(r, struct{}{}, s.cfg.Now())
-		r.unwait = s.slices.get(wire.Overview, r.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
-			s.held.Close(r)
-			s.askAbout(r, &p.Header)
-		})
+		s.headers.get(r)
 	}
 }
 
@@ -346,17 +348,21 @@ func (s *reads) stopWaiting() {
 func (s *reads) EndTurn(now time.Time) {
 	s.held.EndTurn(now)
 	s.readings.endTurn(now)
+	s.readings.abandoned.EndTurn(now)
 }
 
 // Deadline implements part.
 func (s *reads) Deadline() time.Time {
-	return timing.Earliest(s.held.Deadline(), s.readings.asked.Deadline())
+	return timing.Earliest(s.held.Deadline(), s.readings.asked.Deadline(), s.readings.abandoned.Deadline())
 }
 
 func (s *reads) giveUp(r *read, _ struct{}) {
-	if r.Slot > s.newest() {
+	switch {
+	case r.Slot > s.newest():
 		s.finish(r, s.notReached(r.Slot))
-	} else {
+	case r.queued:
+		s.finish(r, errOverloaded)
+	default:
 		s.finish(r, errNoSequencers)
 	}
 }
@@ -392,10 +398,12 @@ func (s *reads) close(r *read) {
 	r.done = nil
 	r.unwait()
 	s.held.Close(r)
-	s.readings.closeAll(r)
 	for i := range r.admitted {
-		s.budget.Free(r.Questions[i].Chain, r.caller)
+		if i >= len(r.inquiries) || !s.readings.abandon(&r.inquiries[i]) {
+			s.budget.Free(r.Questions[i].Chain, r.caller)
+		}
 	}
+	s.readings.closeAll(r)
 	r.free(r.held)
 	r.Questions = nil // lists may keep the read for a while, and its memory is no longer paid for
 }

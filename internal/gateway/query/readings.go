@@ -29,6 +29,7 @@ type inquiry struct {
 	index   int
 	chain   wire.ChainID
 	request uint64
+	opened  time.Time
 	since   time.Time // when it could first be answered
 	settled time.Time
 	closed  bool
@@ -37,6 +38,7 @@ type inquiry struct {
 	prompted         time.Time      // when asked was last cleared
 	asked            wire.MemberSet // promptly
 	answered, tooOld wire.MemberSet
+	owing            wire.MemberSet // were sent it after their last answer of any kind
 	versions         []*version
 }
 
@@ -55,6 +57,7 @@ type readings struct {
 	executors *preference
 	progress  func(*read) // is told of each reading
 	fail      func(*read, *refusal.Error)
+	abandoned *abandoned
 
 	request  uint64
 	asked    *ask.Table[uint64, *inquiry]
@@ -110,6 +113,7 @@ func (s *readings) openNext(r *read) {
 	r.inquiries = r.inquiries[:index+1]
 	q := &r.inquiries[index]
 	*q = inquiry{read: r, index: index, chain: r.Questions[index].Chain, request: s.request, since: s.cfg.Now()}
+	q.opened = q.since
 	s.asked.Open(q.request, q, q.since)
 }
 
@@ -117,6 +121,16 @@ func (s *readings) closeAll(r *read) {
 	for i := range r.inquiries {
 		s.close(&r.inquiries[i], nil)
 	}
+}
+
+// abandon reports whether an inquiry keeps its place after its read has ended. One that has had all its time keeps none.
+func (s *readings) abandon(q *inquiry) bool {
+	now := s.cfg.Now()
+	if q.closed || q.owing.Count() == 0 || now.Sub(q.opened) >= questionLife {
+		return false
+	}
+	s.abandoned.Open(q.request, &leftover{q.chain, q.read.caller, q.owing}, now)
+	return true
 }
 
 // close frees all of an inquiry's versions but the one to keep.
@@ -185,6 +199,7 @@ func (s *readings) prompt(q *inquiry, executors []uint8) {
 
 func (s *readings) post(q *inquiry, executor uint8, lazy bool) {
 	r, at := q.read, address{s.net.Executors(q.chain).Nodes[executor], lazy}
+	q.owing.Add(executor)
 	box := s.boxes[at]
 	if box == nil {
 		box = new(wire.AskReads)
@@ -219,8 +234,13 @@ func (s *readings) endTurn(now time.Time) {
 func (s *readings) receive(from wire.NodeID, m *wire.Answers) {
 	for i := range m.Answers {
 		a := &m.Answers[i]
-		switch q := s.asked.Get(a.Request); {
-		case q == nil || q.chain != from.Chain || q.answered.Has(from.Index):
+		q := s.asked.Get(a.Request)
+		if q == nil || q.chain != from.Chain {
+			s.abandoned.answered(a.Request, from)
+			continue
+		}
+		switch q.owing.Remove(from.Index); {
+		case q.answered.Has(from.Index):
 		case a.Status == wire.ReadServed && q.fits(&a.Reading):
 			s.heard[from] = s.cfg.Now()
 			q.answered.Add(from.Index)

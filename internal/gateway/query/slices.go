@@ -26,11 +26,14 @@ const (
 // pastSlices reads single slices from the sequencers. Its callers limit how many they want, and for how long.
 type pastSlices struct {
 	*base
-	asked *ask.Table[wire.AskSlice, *ask.Callers[*wire.ProvenSlice]]
+	asked     *ask.Table[wire.AskSlice, *ask.Callers[*wire.ProvenSlice]]
+	offered   map[sliceAnswer]*wire.ProvenSlice
+	unchecked []sliceAnswer // of which the first is being checked
 }
 
 func newPastSlices(b *base) *pastSlices {
-	return &pastSlices{b, ask.NewTable(ask.Policy[wire.AskSlice, *ask.Callers[*wire.ProvenSlice]]{
+	offered := map[sliceAnswer]*wire.ProvenSlice{}
+	return &pastSlices{base: b, offered: offered, asked: ask.NewTable(ask.Policy[wire.AskSlice, *ask.Callers[*wire.ProvenSlice]]{
 		Send:  func(m wire.AskSlice, _ *ask.Callers[*wire.ProvenSlice], try int) { b.cfg.Send(&m, b.sequencer(try)) },
 		Pause: b.pause(sequencerPause),
 	})}
@@ -58,12 +61,45 @@ func (s *pastSlices) get(topic wire.ChainID, slot wire.Slot, done func(*wire.Pro
 	})
 }
 
-func (s *pastSlices) receive(p *wire.ProvenSlice) {
-	key := wire.AskSlice{Topic: p.Topic, Slot: p.Header.Slot}
-	if callers := s.asked.Get(key); callers != nil && p.Verify(s.net) == nil {
-		s.asked.Close(key)
-		callers.Answer(p, nil)
+// sliceAnswer is a sequencer's answer to a question.
+type sliceAnswer struct {
+	wire.AskSlice
+	from uint8
+}
+
+func (s *pastSlices) receive(from uint8, p *wire.ProvenSlice) {
+	o := sliceAnswer{wire.AskSlice{Topic: p.Topic, Slot: p.Header.Slot}, from}
+	if s.asked.Get(o.AskSlice) == nil || s.offered[o] != nil {
+		return
 	}
+	s.offered[o] = p
+	if s.unchecked = append(s.unchecked, o); len(s.unchecked) == 1 {
+		s.checkNext()
+	}
+}
+
+// checkNext checks one slice at a time, beside the events, so that no number of them delays a submission.
+func (s *pastSlices) checkNext() {
+	for len(s.unchecked) > 0 && s.asked.Get(s.unchecked[0].AskSlice) == nil {
+		s.dropFirst()
+	}
+	if len(s.unchecked) == 0 {
+		return
+	}
+	key, p, valid := s.unchecked[0].AskSlice, s.offered[s.unchecked[0]], false
+	s.cfg.Work(func() { valid = p.Verify(s.net) == nil }, func() {
+		if callers := s.asked.Get(key); callers != nil && valid {
+			s.asked.Close(key)
+			callers.Answer(p, nil)
+		}
+		s.dropFirst()
+		s.checkNext()
+	})
+}
+
+func (s *pastSlices) dropFirst() {
+	delete(s.offered, s.unchecked[0])
+	s.unchecked = s.unchecked[1:]
 }
 
 // pages reads chains' past slices from the sequencers, many at a time.
