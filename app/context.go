@@ -157,6 +157,7 @@ type Context struct {
 	emitted  int // the bytes of their data
 	genesis  bool
 	gas      uint64 // that a GasCall has used
+	slowGas  uint64
 	told     []byte // by a GasCall
 
 	begun                   []wire.LegCall // in a leg of several calls: those up to the one that is running

@@ -95,6 +95,9 @@ func (c GasContext) Reserve(key string, amount uint64) bool {
 	return amount <= MaxCounter && c.host.Change(key, -int64(amount)) == nil && c.host.Change(key, int64(amount)) == nil
 }
 
+// CountSlowGas comes before work that takes far longer than its price says. It takes the ordinary gas that would take as long.
+func (c GasContext) CountSlowGas(gas uint64) { c.slowGas += gas }
+
 // Tell states all that the run lets its users see besides the state. Legs of one signer keep their order if that depends on it.
 // The bytes must never change afterwards.
 func (c GasContext) Tell(all []byte) { c.told = all }

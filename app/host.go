@@ -68,13 +68,14 @@ type Decoded struct {
 
 // Result is what a run came to, apart from what it did to its Host.
 type Result struct {
-	Err    *Error
-	Value  []byte // JSON; empty for None
-	Events []Event
-	Fuel   int64
-	Gas    uint64 // of a GasCall
-	Told   []byte // what a GasCall passed to Tell
-	Panic  string // the value and stack of a panic. It differs between replicas, so it is only for logs.
+	Err     *Error
+	Value   []byte // JSON; empty for None
+	Events  []Event
+	Fuel    int64
+	Gas     uint64 // of a GasCall
+	SlowGas uint64 // that it passed to CountSlowGas
+	Told    []byte // what a GasCall passed to Tell
+	Panic   string // the value and stack of a panic. It differs between replicas, so it is only for logs.
 
 	ReadTime bool // the run asked for View.Time
 
@@ -218,6 +219,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 		if result.Err != nil && ctx.begun != nil {
 			result.Err = callFailed(result.Err, ctx.begun, len(ctx.begun)-1)
 		}
+		result.SlowGas = ctx.slowGas
 		result.Fuel, result.Gas, result.ReadTime, ctx.host = fuel-ctx.fuel, ctx.gas, ctx.readTime, nil
 	}()
 	value, err := d.body.run(ctx)

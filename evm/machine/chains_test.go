@@ -46,9 +46,12 @@ type network struct {
 	*apptest.Network
 	t       testing.TB
 	records io.Writer // takes the result of each call that is followed
+	rules   wire.Rules
 }
 
-func newNetwork(t testing.TB) network { return network{apptest.New(t), t, io.Discard} }
+func newNetwork(t testing.TB) network {
+	return network{apptest.New(t), t, io.Discard, wire.NewestRules}
+}
 
 // chain is an EVM chain, and the state that a follower has of it.
 type chain struct {
@@ -69,7 +72,7 @@ func (n network) addEVM(name string, gasPerSecond uint64, edits ...func(*machine
 	require.NoError(n.t, err)
 	c := &chain{net: n, keys: resolve.Map{}}
 	c.setting = machine.Setting{Version: machine.Versions[0], Config: g.Config, ChainID: uint64(name[0]), State: c.keys.Get}
-	c.Chain = n.Add(name, c.setting.Version.Application(), data, apptest.EVM(c.setting.ChainID, gasPerSecond))
+	c.Chain = n.Add(name, c.setting.Version.Application().Under(n.rules), data, apptest.EVM(c.setting.ChainID, gasPerSecond))
 	g.FirstState(c.set)
 	c.pin(&g)
 	return c

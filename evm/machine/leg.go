@@ -154,7 +154,7 @@ func (r *legRun) keep(rec record.Record) error {
 // of the spare gas that its sender can pay for.
 func (r *legRun) runOn(state record.State, call *record.Call, spare *uint64, o Options) (*Effect, error) {
 	s := *r.setting
-	s.State = state
+	s.State, o.countSlow = state, r.ctx.CountSlowGas
 	gas := call.Gas
 	if gas == 0 {
 		gas = s.payableGas(r.from, call.Value, *spare)

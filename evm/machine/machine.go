@@ -91,7 +91,7 @@ func (t *signedTx) Run(ctx app.GasContext) ([]byte, uint64, error) {
 	if t.tx.Protected() && t.tx.ChainId().Uint64() != s.ChainID {
 		return nil, gasOfInvalid, ErrInvalid.Withf("it was signed for another chain")
 	}
-	effect, err := s.Run(s.Message(t.tx, t.from), Options{reserve: ctx.Reserve})
+	effect, err := s.Run(s.Message(t.tx, t.from), Options{reserve: ctx.Reserve, countSlow: ctx.CountSlowGas})
 	if err != nil {
 		return nil, gasOfInvalid, refusalOf(err)
 	}

@@ -32,7 +32,7 @@ func TestFourthRulesKeepTheirDigests(t *testing.T) {
 	} {
 		options.ChainID = c.setting.ChainID
 		state, core := maps.Clone(c.keys), resolve.New(resolve.Config{
-			Chain: c.ID, App: c.setting.Version.Application(), Params: wire.DefaultParams(), Limits: resolve.DefaultLimits(), EVM: options,
+			Chain: c.ID, App: c.setting.Version.Application().Under(4), Params: wire.DefaultParams(), Limits: resolve.DefaultLimits(), EVM: options,
 		})
 		for _, in := range slots {
 			out, err := core.Step(state, in)
@@ -46,7 +46,7 @@ func TestFourthRulesKeepTheirDigests(t *testing.T) {
 // newPinnedNetwork holds its EVM chains to what they were at the freeze: their first states, their digests, and each call's record.
 func newPinnedNetwork(t *testing.T) network {
 	n := newNetwork(t)
-	n.records = pinned.Sum(t)
+	n.records, n.rules = pinned.Sum(t), 4
 	return n
 }
 

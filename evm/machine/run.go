@@ -37,7 +37,8 @@ type Options struct {
 
 	bundle bundle // of a leg's call
 	// reserve, if not nil, reports whether a counter has an amount, without reading it.
-	reserve func(key string, amount uint64) bool
+	reserve   func(key string, amount uint64) bool
+	countSlow func(gas uint64) // or nil
 }
 
 // Effect is what a run did. It has changed no state.
@@ -146,9 +147,10 @@ func (s Setting) Replay(r *record.Record, tx *types.Transaction, leg bool, o Opt
 
 // engine is an EVM with its state.
 type engine struct {
-	evm    *vm.EVM
-	db     *stateDB
-	random common.Hash
+	evm       *vm.EVM
+	db        *stateDB
+	random    common.Hash
+	countSlow func(gas uint64)
 }
 
 // jumpDests holds a pure function of code, so no result depends on it.
@@ -169,10 +171,14 @@ func (s *Setting) engine(o *Options) (e *engine) {
 		}
 		e.evm = vm.NewEVM(block, e.db, s.Version.ChainConfig(0), vm.Config{NoBaseFee: o.Free, Tracer: o.Tracer})
 		precompiles := vm.ActivePrecompiledContracts(s.Version.Rules())
+		for address, precompile := range precompiles {
+			precompiles[address] = &metered{precompile, slownessOf(address), e}
+		}
 		precompiles[contracts.System] = &e.db.system
 		e.evm.SetPrecompiles(precompiles)
 		e.evm.SetJumpDestCache(jumpDests)
 	}
+	e.countSlow = o.countSlow
 	block := &e.evm.Context
 	block.Coinbase, block.GasLimit, block.Time, e.random = s.Coinbase, uint64(s.GasLimit), s.Time, s.MixHash
 	block.BlockNumber.SetUint64(s.Block)

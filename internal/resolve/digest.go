@@ -65,6 +65,7 @@ func (c *summary) Code(coder *codec.Coder) {
 	codec.Uints(coder, &c.closed, maxStored)
 	c.gas.Code(coder)
 	codec.Uint(coder, &c.alarm)
+	c.gas.codeSlow(coder)
 }
 
 // hashPiece is how many items or outcomes take long enough to hash for a thread of their own.

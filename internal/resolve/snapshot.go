@@ -113,6 +113,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 	codec.Uints(c, &s.closed, maxStored)
 	s.gas.Code(c)
 	codec.Uint(c, &s.alarm)
+	s.gas.codeSlow(c)
 }
 
 // codeInherited codes the part that an Inheritance has too. Package frozen writes these very bytes, so a field that is added

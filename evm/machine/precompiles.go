@@ -1,0 +1,38 @@
+package machine
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/crypto/kzg4844"
+)
+
+// Warm loads the trusted setup of KZG. That takes seconds, for which its first use would otherwise stop the chain.
+func Warm() {
+	_ = kzg4844.UseCKZG(false) // which is the default, and cannot fail
+}
+
+// slownessOf is about how many times as long a precompile's gas takes as an ordinary call's. It enters the chain's digest.
+func slownessOf(precompile common.Address) uint64 {
+	const identity, modExp, blake2, lastOfBLS = 0x04, 0x05, 0x09, 0x11 // KZG follows blake2
+	switch number := precompile.Big().Uint64(); {
+	case number == identity:
+		return 0
+	case number == modExp || (number >= blake2 && number <= lastOfBLS):
+		return 128
+	}
+	return 32
+}
+
+// metered is a precompile that tells the chain of its work.
+type metered struct {
+	vm.PrecompiledContract
+	slowness uint64
+	engine   *engine
+}
+
+func (m *metered) Run(input []byte) ([]byte, error) {
+	if count := m.engine.countSlow; count != nil {
+		count(m.slowness * m.RequiredGas(input))
+	}
+	return m.PrecompiledContract.Run(input)
+}
