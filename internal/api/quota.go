@@ -56,7 +56,12 @@ func sendRest(w http.ResponseWriter, r *http.Request) {
 }
 
 // admit returns a context with the request's caller, and a function to call when the call has ended.
-func (s *service) admit(ctx context.Context, w http.ResponseWriter, r *http.Request) (_ context.Context, ended func(), _ *refusal.Error) {
+func (s *service) admit(ctx context.Context, w http.ResponseWriter, r *http.Request) (_ context.Context, ended func(), no *refusal.Error) {
+	defer func() {
+		if no != nil {
+			access.SlowDown(r.Context())
+		}
+	}()
 	// A new node has no key, and learns from the registry where its peers are.
 	public := r.URL.Path == harborlinev1connect.RegistryServiceRegistryProcedure
 	if no := access.Refusal(r.Context()); no != nil {
@@ -97,7 +102,6 @@ func (s *service) takePlace(ctx context.Context, caller *access.Caller, path str
 	}
 	if !caller.StartCall() {
 		caller.Calls.Free()
-		access.SlowDown(ctx)
 		return nil, nil, s.metrics.full("calls")
 	}
 	s.metrics.calls.Inc()

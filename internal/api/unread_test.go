@@ -67,3 +67,17 @@ func TestACallKeepsItsPlaceUntilItsReplyIsTaken(t *testing.T) {
 	_, reply := f.post(t, "Status", "{}")
 	require.Contains(t, reply, "calls at once")
 }
+
+func TestEveryKindOfRefusalSlowsItsConnection(t *testing.T) {
+	const calls, leastEach = 100, 4 * time.Millisecond
+	for refusal, settings := range map[string]access.Settings{"API key": {RequireKey: true}, "calls at once": {Quota: access.Quota{Calls: 1}}} {
+		f := serveTo(t, settings)
+		leaveUnread(t, f.url, 1)
+		began := time.Now()
+		for range calls {
+			_, reply := f.post(t, "Status", "{}")
+			require.Contains(t, reply, refusal)
+		}
+		require.Greater(t, time.Since(began), calls*leastEach, refusal)
+	}
+}

@@ -50,14 +50,10 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 // addFirstFlags adds those that only a new chain has, too.
 func (s *settings) addFirstFlags(cmd *cobra.Command) {
 	s.addFlags(cmd)
-	s.flags.Uint64Var(&s.evm.ChainID, "evm-id", 0,
-		fmt.Sprintf("an EVM chain's id, as in EIP-155 (default %d plus the chain's number)", localEVMIDs))
+	s.flags.Uint64Var(&s.evm.ChainID, "evm-id", 0, "an EVM chain's id, as in EIP-155 (default one derived from the network's id)")
 	s.flags.Uint32Var(&s.evm.BlockMillis, "block-ms", wire.DefaultBlockMillis,
 		"the time between a busy EVM chain's blocks, or 0 for a block in each slot")
 }
-
-// evmApp is the application of EVM chains. Their default ids follow localEVMIDs.
-const evmApp, localEVMIDs = "evm", 484200
 
 func (s *settings) applyEVM(in *Invocation, chain *wire.Chain) error {
 	switch evm := &chain.Options.EVM; {
@@ -65,7 +61,7 @@ func (s *settings) applyEVM(in *Invocation, chain *wire.Chain) error {
 		return badInput("--evm-id, --block-ms and --gas-per-second are for EVM chains, and %s is none", chain.Name)
 	case chain.App == evmApp && s.flags.Lookup("evm-id") != nil:
 		if *evm = s.evm; !s.flags.Changed("evm-id") {
-			evm.ChainID = localEVMIDs + uint64(in.client.Network().ChainCount()) + 1
+			evm.ChainID = defaultEVMID(in.client.Network().ID, in.client.Network().ChainCount()+1)
 		}
 	case s.flags.Changed("gas-per-second"):
 		evm.GasPerSecond = s.evm.GasPerSecond
@@ -146,6 +142,9 @@ func (r *registration) register(in *Invocation, name, program string) error {
 	data, err := r.genesisData(name)
 	if err == nil {
 		err = checkGenesis(in, program, data)
+	}
+	if forTests := r.defaultData != nil; err == nil && first.Name == evmApp && !forTests {
+		err = checkBacking(data)
 	}
 	if err != nil {
 		return err

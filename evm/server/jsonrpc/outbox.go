@@ -2,8 +2,10 @@ package jsonrpc
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 )
@@ -80,9 +82,15 @@ func (f frames) Write(p []byte) (int, error) {
 // timed gives each write transferTime.
 type timed struct{ conn net.Conn }
 
-func (t timed) Write(p []byte) (int, error) {
-	_ = t.conn.SetWriteDeadline(time.Now().Add(transferTime)) // if that fails, so does the write
-	return t.conn.Write(p)
+// Write tries anew each second, since Linux wakes a writer only when much of its buffer is free.
+func (t timed) Write(p []byte) (written int, _ error) {
+	for end := time.Now().Add(transferTime); ; {
+		_ = t.conn.SetWriteDeadline(time.Now().Add(time.Second)) // if that fails, so does the write
+		n, err := t.conn.Write(p[written:])
+		if written += n; !errors.Is(err, os.ErrDeadlineExceeded) || !time.Now().Before(end) {
+			return written, err
+		}
+	}
 }
 
 func (l *line) hold() {

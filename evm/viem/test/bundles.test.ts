@@ -158,7 +158,10 @@ test("a server can change no term of a bundle", async () => {
   const through = (request: (call: never) => Promise<unknown>) =>
     harborline.signBundle(home, bundle, createClient({ transport: custom({ request }) }));
   await through(async (call) => (prepared = await home.request(call)));
+  bundle.network = (prepared as { typedData: { domain: { salt: `0x${string}` } } }).typedData.domain.salt;
+  await through(async () => prepared);
   for (const [term, lie] of [
+    [/"salt":"0x.{8}/, '"salt":"0x00000000'],
     [/"signer":"0x.{8}/, '"signer":"0x00000000'],
     [/"memo":"0x/, "$&01"],
     [/:54321/, "$&0"],

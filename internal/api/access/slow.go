@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// To refuse a call takes CPU time, and a caller may ask again at once. So each call that finds no room delays the next read of
+// To refuse a call takes CPU time, and a caller may ask again at once. So each refused call delays the next read of
 // its connection, which makes the caller's retries wait in its own socket.
 const delayPerRefusal, mostDelay = 5 * time.Millisecond, time.Second
 
@@ -17,7 +17,7 @@ func (d *readDelay) wait() { time.Sleep(min(time.Duration(d.owed.Swap(0)), mostD
 
 type delayKey struct{}
 
-// SlowDown follows the refusal of a request for lack of room. It spares a trusted proxy's connection, which callers share.
+// SlowDown follows the refusal of a request. It spares a trusted proxy's connection, which callers share.
 func SlowDown(ctx context.Context) {
 	if d, _ := ctx.Value(delayKey{}).(*readDelay); d != nil {
 		d.owed.Add(int64(delayPerRefusal))
