@@ -140,7 +140,7 @@ other_libraries() {
 }
 
 # The tests of these packages run their code on one goroutine, so they can show no race. race_workloads runs the same code on threads.
-unthreaded='/(apps|examples|internal/(consensus|executor/(checkpoint|history)|follower|gateway|ledger|resolve|sequencer|simulate|storage|wire))(/|$)'
+unthreaded='/(apps|examples|internal/(consensus|executor/(checkpoint|history)|follower|gateway|ledger|sequencer|simulate|storage|wire))(/|$)'
 
 # Short mode leaves out the longest runs, which the race detector would slow tenfold.
 race() { grep -Ev "$unthreaded" | xargs go test -race -short -timeout 30m; }
@@ -158,7 +158,10 @@ load_tests() { live_packages | grep /internal/bench | xargs go test -timeout 30m
 
 live_tests() { live_packages | grep -v /internal/bench | xargs nice -n 5 go test -timeout 30m; }
 
-evm_tests() { go test -C evm ./...; }
+evm_tests() {
+	go test -C evm ./...
+	go test -C evm -race -short ./...
+}
 
 other_json() { GOEXPERIMENT=jsonv2 go test ./internal/fixture; }
 

@@ -137,6 +137,23 @@ func (c *Chain) tally(query string, args any) (*bank.Tally, error) {
 	return page, err
 }
 
+// tallyAccounts halves a list that is too much for one query, since an application decides what an account costs.
+func (c *Chain) tallyAccounts(asset bank.Asset, list []app.Account) (*bank.Tally, error) {
+	total, err := c.tally(bank.QueryAuditAccounts, bank.AccountList{Asset: asset, Accounts: list})
+	if len(list) < 2 || !errors.Is(err, app.ErrOutOfFuel) {
+		return total, err
+	}
+	total = bank.NewTally()
+	for half := range slices.Chunk(list, (len(list)+1)/2) {
+		page, err := c.tallyAccounts(asset, half)
+		if err != nil {
+			return nil, err
+		}
+		total.Merge(page)
+	}
+	return total, nil
+}
+
 func (c *Chain) hasBank() (bool, error) {
 	_, err := c.tally(bank.QueryAuditAccounts, bank.AccountList{})
 	if errors.Is(err, app.ErrUnknownMethod) {
@@ -170,7 +187,7 @@ func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
 	group.SetLimit(parallel)
 	for i, list := range lists {
 		group.Go(func() (err error) {
-			pages[i], err = c.tally(bank.QueryAuditAccounts, bank.AccountList{Asset: asset, Accounts: list})
+			pages[i], err = c.tallyAccounts(asset, list)
 			return err
 		})
 	}
