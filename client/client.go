@@ -57,7 +57,7 @@ type Options struct {
 type Client struct {
 	network    *Network
 	options    Options
-	lane       clientLane
+	sender     *sender
 	dispatcher *dispatcher
 	caller     *caller
 	registry   *registry
@@ -104,7 +104,7 @@ func New(n *Network, options Options) (*Client, error) {
 	if len(options.Chains) > 0 {
 		n = n.LimitedTo(options.Chains)
 	}
-	c := &Client{network: n, options: options, lane: clientLane{first: NewLane()}}
+	c := &Client{network: n, options: options, sender: &sender{lane: lane{first: NewLane()}}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
 	c.dispatcher.spares.forRead = c.readAsSpare
@@ -137,6 +137,7 @@ func (c *Client) Network() *Network { return c.network }
 
 // Close ends all that is pending with CodeClosed. A callback must not call it.
 func (c *Client) Close() error {
+	c.sender.closed.Store(true)
 	c.dispatcher.close()
 	c.stop()
 	c.running.Wait()

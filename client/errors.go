@@ -52,12 +52,13 @@ const (
 
 // The client's own findings.
 const (
-	CodeOutdated   Code = "outdated"    // the network needs a newer format of clients than this library has
-	CodeExpired    Code = "expired"     // it is proven that it did not commit, and no longer can
-	CodeWouldAbort Code = "would_abort" // a leg fails in Prepare's dry run
-	CodePending    Code = "pending"     // the id has a place, but no outcome yet
-	CodeBufferFull Code = "buffer_full" // too much is pending in this client
-	CodeRolledBack Code = "rolled_back" // the cursor lies past slots that a recovery has lost: see RollbackOf
+	CodeOutdated   Code = "outdated"     // the network needs a newer format of clients than this library has
+	CodeExpired    Code = "expired"      // it is proven that it did not commit, and no longer can
+	CodeWouldAbort Code = "would_abort"  // a leg fails in Prepare's dry run
+	CodePending    Code = "pending"      // the id has a place, but no outcome yet
+	CodeBufferFull Code = "buffer_full"  // too much is pending in this client
+	CodeOutOfOrder Code = "out_of_order" // a later call has passed an outside signature: have the same Submission signed again
+	CodeRolledBack Code = "rolled_back"  // the cursor lies past slots that a recovery has lost: see RollbackOf
 	CodeTimeout    Code = "timeout"
 	CodeClosed     Code = "closed"
 	CodeUnverified Code = "unverified" // every gateway that was asked gave an answer that does not hold
@@ -171,7 +172,7 @@ func fromRefusal(r *pb.Refusal) *Error {
 // fromFrame converts a gateway's refusal, which cannot have the code of one of the client's own findings.
 func fromFrame(r *frame.Refusal) *Error {
 	switch Code(r.Code) {
-	case CodeExpired, CodeOutdated, CodeWouldAbort, CodeBufferFull, CodeTimeout, CodeClosed, CodeRolledBack:
+	case CodeExpired, CodeOutdated, CodeWouldAbort, CodeBufferFull, CodeTimeout, CodeClosed, CodeRolledBack, CodeOutOfOrder:
 		return newError(CodeUnverified, "a gateway says %q, and gives no proof", r.Code)
 	default:
 		return (&Error{Code: Code(r.Code), Message: r.Message, Chain: r.Chain}).after(r.RetryAfter)

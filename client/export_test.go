@@ -69,3 +69,12 @@ func ForgetClocks() {
 	clockLeads.Clear()
 	logsAhead.Clear()
 }
+
+// ForgetOpenCalls lets a test begin as a new process would.
+func ForgetOpenCalls() {
+	for i := range shelves {
+		shelves[i].Lock()
+		shelves[i].series = nil
+		shelves[i].Unlock()
+	}
+}

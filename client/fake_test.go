@@ -345,6 +345,7 @@ func dial(t testing.TB, gateways []*fakeGateway, options client.Options) *client
 	}
 	c, err := client.New(network, options.Dialling(dialPipe))
 	require.NoError(t, err)
+	t.Cleanup(client.ForgetOpenCalls)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	return c
 }

@@ -8,7 +8,9 @@ import "errors"
 // markTurnedAway ends a call none of whose attempts was taken, as far as gateways say, and completes its error.
 func (s *Submission) markTurnedAway(e *Error) {
 	e.Declined = s.calls.Add(-1) > 0 || s.abroad.Load()
-	e.Refused = !e.Declined
+	if e.Refused = !e.Declined; e.Refused {
+		s.leaveOrder()
+	}
 }
 
 // repeatable reports whether the draft fixes its id, which an earlier Build may therefore have given.

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"maps"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -12,83 +10,59 @@ import (
 // A chain forgets a number after wire.ShortLife, or when its call expires if that is later. An earlier call that lives longer
 // could then run late. So until such a call has an outcome, its signer's later positions are Lasting.
 
-// longLife is the life past which a submission may outlast a later one's number. It allows for a log that is 5 s behind.
-const longLife = wire.ShortLife - 5*time.Second
-
 // Lasting returns the same place in the order, which a chain is to remember for the longest life of a submission. Clients do
-// that by themselves. Call it if you keep a lane across processes, and an earlier one left a submission that may be ordered
-// over a minute from now.
+// that by themselves. Call it if you keep a lane across processes, and an earlier one left a submission that expires after
+// this one.
 func (p Position) Lasting() Position { return Position{p.Lane, p.Number | wire.LastingBit} }
 
-// longLived belongs to no Client, like idleLanes.
-var longLived = longLivedCalls{bySigner: map[PublicKey]*openCalls{}}
-
-// longLivedCalls counts the submissions that have a position, a long life and no outcome.
-type longLivedCalls struct {
-	lastExpiry atomic.Uint64 // of all signers, which spares most submissions the lock
-
-	mu       sync.Mutex
-	bySigner map[PublicKey]*openCalls
-	sweepAt  int
+// checkLife refuses a submission that even a lasting number might not outlast. A gateway could keep it until it is valid.
+func (s *Submission) checkLife() *Error {
+	lifetime := s.network.Params.Lifetime()
+	if s.body.Header.Expiry > wire.TimeOf(Now(s.network)).Add(lifetime+wire.ShortLife-maxLead) {
+		return newError(CodeExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
+	}
+	return nil
 }
 
-type openCalls struct {
-	count      atomic.Int64
-	lastExpiry wire.Time
+// openPastExpiry is how long a call without an outcome still counts. It is far more than a clock may be ahead of the log.
+const openPastExpiry = 10 * time.Minute
+
+// openCalls counts the calls that have a position and no outcome, by their expiries in steps of expiryStep.
+type openCalls []expiring
+
+const expiryStep = 8 * time.Second
+
+type expiring struct {
+	last  wire.Time
+	count int
 }
 
-// mayOutlast reports whether one of a signer's may be ordered after a time.
-func (l *longLivedCalls) mayOutlast(signer PublicKey, t wire.Time) bool {
-	if wire.Time(l.lastExpiry.Load()) <= t {
-		return false
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	open := l.bySigner[signer]
-	return open != nil && open.mayOutlast(t)
+// keptUntil is how long a chain is sure to remember the plain number of a call. It goes by signed times, so no clock matters.
+func keptUntil(h *wire.Header) wire.Time { return max(h.Expiry, h.NotBefore.Add(wire.ShortLife)) }
+
+// mayOutlast reports whether one of them may be ordered after that.
+func (o *openCalls) mayOutlast(h *wire.Header) bool {
+	kept := keptUntil(h)
+	return slices.ContainsFunc(*o, func(e expiring) bool { return e.last > kept })
 }
 
-func (o *openCalls) mayOutlast(t wire.Time) bool { return o.count.Load() > 0 && o.lastExpiry > t }
-
-func (l *longLivedCalls) add(signer PublicKey, now, expiry wire.Time) *openCalls {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.bySigner) >= l.sweepAt {
-		maps.DeleteFunc(l.bySigner, func(_ PublicKey, open *openCalls) bool { return !open.mayOutlast(now) })
-		l.sweepAt = 2 * (len(l.bySigner) + 1)
+// add takes a count of -1 for a call that has ended.
+func (o *openCalls) add(expiry wire.Time, count int) {
+	step := wire.Time(0).Add(expiryStep)
+	if at := slices.IndexFunc(*o, func(e expiring) bool { return e.last/step == expiry/step }); at >= 0 {
+		e := &(*o)[at]
+		e.last, e.count = max(e.last, expiry), e.count+count
+		if e.count == 0 {
+			*o = slices.Delete(*o, at, at+1)
+		}
+	} else if count > 0 {
+		*o = append(*o, expiring{expiry, count})
 	}
-	open := l.bySigner[signer]
-	if open == nil {
-		open = new(openCalls)
-		l.bySigner[signer] = open
-	}
-	open.count.Add(1)
-	open.lastExpiry = max(open.lastExpiry, expiry)
-	l.lastExpiry.Store(max(l.lastExpiry.Load(), uint64(expiry)))
-	return open
 }
 
-// takePosition returns the position that a signer is to sign. The caller holds s.mu.
-func (s *Submission) takePosition(signer PublicKey, at Position) Position {
-	if at.Lane == 0 {
-		return at
-	}
-	now, expiry := wire.TimeOf(Now(s.network)), s.body.Header.Expiry
-	if longLived.mayOutlast(signer, max(expiry, now.Add(longLife))) {
-		at = at.Lasting()
-	}
-	if expiry > now.Add(longLife) {
-		s.countedIn = append(s.countedIn, longLived.add(signer, now, expiry))
-	}
-	return at
-}
-
-// noteOutcome follows a verified one, after which the submission cannot run late.
-func (s *Submission) noteOutcome() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, open := range s.countedIn {
-		open.count.Add(-1)
-	}
-	s.countedIn = nil
+// remain drops those that have long expired, and reports whether there are others.
+func (o *openCalls) remain() bool {
+	past := wire.TimeOf(time.Now().Add(-openPastExpiry))
+	*o = slices.DeleteFunc(*o, func(e expiring) bool { return e.last < past })
+	return len(*o) > 0
 }

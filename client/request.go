@@ -64,8 +64,8 @@ func (r *request) tellProvisional(leg int, p Provisional) {
 }
 
 func (r *request) tellEnd() {
-	if r.outcome != nil {
-		r.submission.noteOutcome()
+	if r.outcome != nil || (r.submission != nil && CodeOf(r.err) == CodeExpired) {
+		r.submission.leaveOrder()
 	}
 	// Outcomes prove it even if no gateway said so, but one chain alone can name any place.
 	if o := r.outcome; o != nil && len(o.Legs) == len(r.submission.body.Legs) &&

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
@@ -12,15 +13,14 @@ import (
 // covers the submission's Position.
 type signing struct {
 	keys []*Key
+	// passed has a bit for each leg whose outside signature is at a position that can no longer be sent.
+	passed atomic.Uint32
 
-	mu       sync.Mutex // guards the rest, since a submission may be sent by several calls at once
-	signed   []byte     // nil until the bytes are needed
-	taken    bool       // the program has seen them, so they must not change
-	borrowed []Position // for each key, until they are sent
-
-	asked map[PublicKey]Position // what outside signers have been asked to sign, until it is sent
-
-	countedIn []*openCalls // if it lives long, until it has an outcome
+	mu        sync.Mutex // guards the rest, since a submission may be sent by several calls at once
+	signed    []byte     // nil until the bytes are needed
+	taken     bool       // the program has seen them
+	issued    bool       // a client has got them to send
+	standings []*standing
 }
 
 // Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
@@ -49,10 +49,20 @@ func (s *signing) hasKeyOf(signer PublicKey) bool {
 	return slices.ContainsFunc(s.keys, func(key *Key) bool { return key.Public() == signer })
 }
 
-func (s *signing) dropSigned() { s.signed, s.taken, s.borrowed = nil, false, nil }
+func (s *signing) dropSigned() { s.signed, s.taken, s.issued = nil, false, false }
+
+// standingOf adds one without a position, if the signer has none. The caller holds s.mu.
+func (s *Submission) standingOf(signer PublicKey) *standing {
+	if at := slices.IndexFunc(s.standings, func(p *standing) bool { return p.signer == signer }); at >= 0 {
+		return s.standings[at]
+	}
+	p := &standing{of: s, signer: signer}
+	s.standings = append(s.standings, p)
+	return p
+}
 
 // Challenge is what an account signs whose key is kept elsewhere, or is a passkey. It covers the ID, and a position after
-// the account's last such submission that this process has sent. A submission whose id may be known elsewhere gets no
+// all that the account has sent, or been asked to sign, in this process. A submission whose id may be known elsewhere gets no
 // position, so that all who have it come to the same challenge.
 func (s *Submission) Challenge(signer PublicKey) (Hash, error) {
 	at, err := s.ask(signer)
@@ -67,20 +77,21 @@ func (s *Submission) ask(signer PublicKey) (Position, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	at, asked := s.asked[signer]
-	if asked || s.abroad.Load() || s.datedAhead() {
-		return at, nil
+	p := s.standingOf(signer)
+	switch {
+	case s.passed.Load()&s.legsOf(signer) != 0 && p.series != nil:
+		p.renew()
+	case p.at.Lane != 0 || s.abroad.Load() || s.datedAhead():
+		return p.at, nil
+	default:
+		p.reserve(true)
 	}
-	if s.asked == nil {
-		s.asked = map[PublicKey]Position{}
-	}
-	at = s.takePosition(signer, idleLanes.borrow(signer))
-	s.asked[signer] = at
-	return at, s.setLegsOf(&wire.Leg{Signer: signer, Lane: at.Lane, Number: at.Number})
+	return p.at, s.setLegsOf(&wire.Leg{Signer: signer, Lane: p.at.Lane, Number: p.at.Number})
 }
 
 // SignWith has sign make an account's signature of its Challenge, for a key that is kept in an agent or a device. Unlike with
 // AddSignature, the submission has not left this process, so an error can still say that it was never sent.
+// Send calls sign once more if another of the account's submissions has passed this one meanwhile.
 func (s *Submission) SignWith(signer PublicKey, sign func(digest Hash) (Signature, error)) error {
 	at, err := s.ask(signer)
 	if err != nil {
@@ -99,7 +110,8 @@ func (s *Submission) SignAt(at Position, signer PublicKey, sign func(digest Hash
 		return newError(CodeMalformed, "a position with a number needs a lane")
 	}
 	s.mu.Lock()
-	at = s.takePosition(signer, at)
+	p := s.standingOf(signer)
+	at = p.lastingIfNeeded(at)
 	s.mu.Unlock()
 	signature, err := sign(wire.InLane(s.id, at.Lane, at.Number))
 	if err != nil {
@@ -107,11 +119,23 @@ func (s *Submission) SignAt(at Position, signer PublicKey, sign func(digest Hash
 	}
 	abroad := s.abroad.Load()
 	defer s.abroad.Store(abroad)
-	return s.addSignature(&wire.Leg{Signer: signer, Lane: at.Lane, Number: at.Number, Signature: signature})
+	if err := s.addSignature(&wire.Leg{Signer: signer, Lane: at.Lane, Number: at.Number, Signature: signature}); err != nil {
+		return err
+	}
+	p.setPosition(at)
+	p.sign, p.signedAt, p.signature = sign, at, signature
+	return nil
 }
 
-// Bytes is the canonical encoding, which the caller must not change. Once they have all signatures, these are the bytes
-// that Send sends.
+// ForOthers keeps Bytes, Challenge and TypedData from giving the submission a position. Call it first if somebody else is to send
+// it, at a time of their choosing. Otherwise the signer's later calls from this process may overtake it.
+func (s *Submission) ForOthers() *Submission {
+	s.abroad.Store(true)
+	return s
+}
+
+// Bytes is the canonical encoding, which the caller must not change. Once they have all signatures, these are the bytes that Send
+// sends, unless their position would not follow all that the client has sent by then. Send then signs the same id at one that does.
 func (s *Submission) Bytes() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -119,41 +143,79 @@ func (s *Submission) Bytes() []byte {
 	if s.signed == nil {
 		if unique && s.Unsigned() == nil && !s.datedAhead() {
 			for _, key := range s.keys {
-				s.borrowed = append(s.borrowed, idleLanes.borrow(key.Public()))
+				s.standingOf(key.Public()).reserve(false)
 			}
 		}
-		s.signAt(Position{})
+		s.encodeSigned()
 	}
 	s.taken = true
 	return s.signed
 }
 
-// bytesToSend signs at the position that next gives, unless the bytes must stay as they are: the program has seen them, or
-// another call may have had them ordered.
-func (s *Submission) bytesToSend(next func() Position) []byte {
+// bytesToSend signs at the positions that a client's order calls for, unless another call may have had the bytes ordered.
+func (s *Submission) bytesToSend(c *sender, ordered bool) ([]byte, *Error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.signed == nil || (!s.taken && s.calls.Load() == 1) {
-		s.signAt(next())
+	switch {
+	case s.issued && s.calls.Load() > 1:
+	case ordered:
+		if e := s.settle(c); e != nil {
+			return nil, e
+		}
+	default:
+		for _, key := range s.keys {
+			if p := s.standingOf(key.Public()); !s.taken || p.sharesLane() {
+				p.setPosition(Position{})
+				s.signed = nil
+			}
+		}
 	}
-	return s.signed
+	if s.issued = true; s.signed == nil {
+		s.encodeSigned()
+	}
+	return s.signed, nil
 }
 
-// giveLanesBack ends a call that sends the submission, and lets later ones follow it. One that goes to a chosen gateway is in
-// no line, so they could overtake it.
-func (s *Submission) giveLanesBack(via []SendOption) {
-	if len(via) > 0 {
-		return
+// settle fixes each signer's position, and drops the signed bytes if one changes.
+func (s *Submission) settle(c *sender) *Error {
+	for _, key := range s.keys {
+		s.standingOf(key.Public())
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, last := range s.borrowed {
-		idleLanes.giveBack(s.keys[i].Public(), last)
+	for _, p := range s.standings {
+		before, hasKey := p.at, s.hasKeyOf(p.signer)
+		movable := hasKey || p.sign != nil
+		if (before.Lane == 0 && !hasKey) || (s.issued && !movable) { // such a resend keeps its first place in the order
+			continue
+		}
+		if e := s.checkLife(); e != nil {
+			return e
+		}
+		if !p.settle(c, movable) {
+			s.passed.Or(s.legsOf(p.signer))
+			return newError(CodeOutOfOrder, "another call of %s has been sent since this one got its position: have it signed again", p.signer)
+		}
+		if p.at != before {
+			s.signed = nil
+		}
+		if p.sign != nil && p.at != p.signedAt {
+			signature, err := p.sign(wire.InLane(s.id, p.at.Lane, p.at.Number))
+			if err != nil {
+				return newError(CodeBadSignature, "%s has not signed its new position: %v", p.signer, err)
+			}
+			p.signedAt, p.signature, s.signed = p.at, signature, nil
+		}
 	}
-	for signer, last := range s.asked {
-		idleLanes.giveBack(signer, last)
+	return nil
+}
+
+// legsOf has a bit for each leg of a signer.
+func (s *Submission) legsOf(signer PublicKey) (legs uint32) {
+	for i := range s.body.Legs {
+		if s.body.Legs[i].Signer == signer {
+			legs |= 1 << i
+		}
 	}
-	s.borrowed, s.asked = nil, nil
+	return legs
 }
 
 // datedAhead reports whether the submission is not valid yet. Its signer's next one would overtake it, so it gets no position.
@@ -161,24 +223,27 @@ func (s *Submission) datedAhead() bool {
 	return s.body.Header.NotBefore > wire.TimeOf(Now(s.network))
 }
 
-// signAt makes the signed bytes. A key that has borrowed a position signs at that one. The body stays as it is, since other
-// calls may be reading it.
-func (s *Submission) signAt(at Position) {
-	if s.signed = s.encoded; len(s.keys) == 0 {
+// encodeSigned makes the signed bytes. The body stays as it is, since other calls may be reading it.
+func (s *Submission) encodeSigned() {
+	if s.signed = s.encoded; len(s.keys)+len(s.standings) == 0 {
 		return
 	}
 	body := wire.Submission{Header: s.body.Header, Legs: slices.Clone(s.body.Legs)}
-	for k, key := range s.keys {
-		if s.borrowed != nil {
-			at = s.borrowed[k]
-		}
-		at := s.takePosition(key.Public(), at)
-		signature := key.Sign(wire.InLane(s.id, at.Lane, at.Number))
+	set := func(signer PublicKey, at Position, signature Signature) {
 		for i := range body.Legs {
-			if leg := &body.Legs[i]; leg.Signer == key.Public() {
+			if leg := &body.Legs[i]; leg.Signer == signer {
 				leg.Lane, leg.Number, leg.Signature = at.Lane, at.Number, signature
 			}
 		}
+	}
+	for _, p := range s.standings {
+		if p.sign != nil {
+			set(p.signer, p.signedAt, p.signature)
+		}
+	}
+	for _, key := range s.keys {
+		at := s.standingOf(key.Public()).at
+		set(key.Public(), at, key.Sign(wire.InLane(s.id, at.Lane, at.Number)))
 	}
 	const positionRoom = 20
 	s.signed = codec.Append(make([]byte, 0, len(s.encoded)+positionRoom*len(body.Legs)), &body)

@@ -78,7 +78,9 @@ func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
 // Unsigned lists the signers who have yet to sign.
 func (s *Submission) Unsigned() (signers []PublicKey) {
 	for i := range s.body.Legs {
-		if leg := &s.body.Legs[i]; leg.Signature == (Signature{}) && !s.hasKeyOf(leg.Signer) && !slices.Contains(signers, leg.Signer) {
+		leg := &s.body.Legs[i]
+		lacks := leg.Signature == (Signature{}) || s.passed.Load()&(1<<i) != 0
+		if lacks && !s.hasKeyOf(leg.Signer) && !slices.Contains(signers, leg.Signer) {
 			signers = append(signers, leg.Signer)
 		}
 	}

@@ -60,7 +60,6 @@ func (c *Client) via(options []SendOption) (*link, error) {
 // The same submission may be sent several times, even at once. Those of one signer on a chain take effect in the order of
 // these calls. One that a later one has passed ends with its refusal, or aborts as Overtaken.
 func (c *Client) Send(s *Submission, w Watch, options ...SendOption) error {
-	defer s.giveLanesBack(options)
 	_, err := c.send(&request{submission: s, watch: w}, options)
 	return err
 }
@@ -106,20 +105,17 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 
 func (c *Client) signAndAdmit(r *request) *Error {
 	s := r.submission
-	defer c.lane.unlock(c.lane.lock(s.keys, make([]int, 0, MaxLegs)))
-	r.signed = s.bytesToSend(func() Position {
-		if r.placed || s.datedAhead() {
-			return Position{}
-		}
-		return c.NextPosition()
-	})
-	r.size = len(r.signed)
+	defer c.sender.unlock(c.sender.lock(s, make([]int, 0, MaxLegs)))
+	signed, e := s.bytesToSend(c.sender, !r.placed && !s.datedAhead())
+	if e != nil {
+		return e
+	}
+	r.signed, r.size = signed, len(signed)
 	return c.dispatcher.admit(r)
 }
 
 // Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.
 func (c *Client) Submit(ctx context.Context, s *Submission, options ...SendOption) (*Outcome, error) {
-	defer s.giveLanesBack(options)
 	for began := time.Now(); ; {
 		outcome, err := wait(ctx, c, func(done func(*Outcome, error)) (*request, error) {
 			return c.send(&request{submission: s, watch: Watch{Final: done}, blocks: true}, options)

@@ -104,12 +104,15 @@ func (s *Submission) unsignedLegOf(signer PublicKey) int {
 
 // addSignature takes a signature that covers the position that the bytes carry for its signer, its own, or none.
 func (s *Submission) addSignature(from *wire.Leg) error {
-	if at := s.unsignedLegOf(from.Signer); at >= 0 {
+	if at := s.unsignedLegOf(from.Signer); at >= 0 && s.passed.Load()&(1<<at) == 0 {
 		leg, carried := *from, &s.body.Legs[at]
 		for _, position := range slices.Compact([]Position{{carried.Lane, carried.Number}, {from.Lane, from.Number}, {}}) {
 			leg.Lane, leg.Number = position.Lane, position.Number
 			if s.body.Header.SignedBy(s.id, &leg) {
 				s.abroad.Store(true)
+				if p := s.standingOf(from.Signer); position != p.at { // this process has not chosen it
+					p.setPosition(Position{})
+				}
 				return s.setLegsOf(&leg)
 			}
 		}
@@ -124,6 +127,7 @@ func (s *Submission) setLegsOf(from *wire.Leg) error {
 			leg.Lane, leg.Number, leg.Assertion, leg.Signature = from.Lane, from.Number, from.Assertion, from.Signature
 		}
 	}
+	s.passed.And(^s.legsOf(from.Signer))
 	s.dropSigned()
 	return s.encode()
 }

@@ -106,7 +106,7 @@ func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (*prepar
 	} else if err != nil {
 		return nil, err
 	}
-	typed, err := s.TypedData(signer)
+	typed, err := s.ForOthers().TypedData(signer) // anyone may ask, for any signer
 	return &preparedBundle{s.Bytes(), typed}, err
 }
 

@@ -178,41 +178,38 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 			return err
 		}
 	}
-	if lifetime != 0 {
-		draft.Expiry = client.Now(in.client.Network()).Add(lifetime)
-	}
-	s, err := client.Build(in.client.Network(), draft)
+	n := in.client.Network()
+	draft.Expiry = client.Now(n).Add(cmp.Or(lifetime, min(client.DefaultLifetime, n.Params.Lifetime()/2)))
+	s, err := client.Build(n, draft)
 	if err != nil {
 		return err
 	}
 	if b.out == "" {
-		return b.send(in, s, keys)
+		return b.send(in, s, keys, draft.Expiry)
 	}
 	// Nobody knows when a file will be sent, so it has no place in its signers' order.
-	if err := signAt(client.Position{}, s, keys); err != nil {
-		return err
+	for _, key := range keys {
+		if err := s.SignAt(client.Position{}, key.account, key.sign); err != nil {
+			return err
+		}
 	}
 	return in.save(s, b.out)
 }
 
-func signAt(at client.Position, s *client.Submission, keys []signer) error {
+// send has each signer sign in its own lane.
+func (b *building) send(in *Invocation, s *client.Submission, keys []signer, expiry time.Time) (err error) {
+	var lanes []*commandLane
+	defer func() {
+		for _, lane := range lanes {
+			lane.release(err != nil && slices.Contains([]int{exitUnknown, exitDeclined}, failureOf(err).exit))
+		}
+	}()
 	for _, key := range keys {
-		if err := s.SignAt(at, key.account, key.sign); err != nil {
+		lane := takeLane(key.account, client.Now(in.client.Network()), expiry)
+		lanes = append(lanes, lane)
+		if err := s.SignAt(lane.kept.Last, key.account, key.sign); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// send signs in the lane of the first signer.
-func (b *building) send(in *Invocation, s *client.Submission, keys []signer) (err error) {
-	now := client.Now(in.client.Network())
-	lane := takeLane(keys[0].account, now, now.Add(cmp.Or(b.expires, client.DefaultLifetime)))
-	defer func() {
-		lane.release(err != nil && slices.Contains([]int{exitUnknown, exitDeclined}, failureOf(err).exit))
-	}()
-	if err := signAt(lane.kept.Last, s, keys); err != nil {
-		return err
 	}
 	return in.submit(s, b.tried...)
 }

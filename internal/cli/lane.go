@@ -9,6 +9,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/proof"
 )
 
 // A command that ends without an outcome leaves a submission that may still be ordered. That must not run after the
@@ -45,7 +46,8 @@ func takeLane(account client.PublicKey, now, expiry time.Time) *commandLane {
 	}
 	l.lock = lock
 	var earlier keptLane
-	if text, err := os.ReadFile(l.path); err == nil && json.Unmarshal(text, &earlier) == nil && earlier.Last.Lane != 0 && earlier.OpenUntil.After(now) {
+	logTime := now.Add(-proof.MaxAge) // at the least, since a client sends nothing if its clock is further ahead
+	if text, err := os.ReadFile(l.path); err == nil && json.Unmarshal(text, &earlier) == nil && earlier.Last.Lane != 0 && earlier.OpenUntil.After(logTime) {
 		l.kept = keptLane{earlier.Last.Next(), earlier.OpenUntil}
 		if earlier.OpenUntil.After(expiry) {
 			l.kept.Last = l.kept.Last.Lasting()

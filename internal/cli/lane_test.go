@@ -32,11 +32,20 @@ func TestCommandsShareALaneOnlyWhileAnEarlierOneIsOpen(t *testing.T) {
 	require.NotEqual(t, ended.Lane, open.Lane)
 	require.Equal(t, open.Next(), command(2*time.Second, false))
 	require.Equal(t, open.Next().Next(), command(60*time.Second, false))
-	require.NotEqual(t, open.Lane, command(62*time.Second, false).Lane)
+	require.Equal(t, open.Lane, command(118*time.Second, false).Lane, "this clock may be a minute ahead of the log")
+	require.NotEqual(t, open.Lane, command(122*time.Second, false).Lane)
 }
 
 func TestACallThatWasGivenUpDoesNotRunAfterTheNextCommand(t *testing.T) {
+	t.Run("a call", func(t *testing.T) { requireOvertakenBy(t, "call points transfer to=bob amount=1 --from alice") })
+	t.Run("a bundle with another first signer", func(t *testing.T) { requireOvertakenBy(t, "bundle both.toml") })
+}
+
+func requireOvertakenBy(t *testing.T, next string) {
 	u := newUser(t)
+	u.write("both.toml", `legs = [
+		{ chain = "payments", call = "transfer", signer = "bob", args = { to = "alice", amount = 1 } },
+		{ chain = "points", call = "transfer", signer = "alice", args = { to = "bob", amount = 1 } }]`)
 	useOwnCache(t)
 	net := u.startNetwork()
 	for _, node := range net.Nodes {
@@ -52,7 +61,7 @@ func TestACallThatWasGivenUpDoesNotRunAfterTheNextCommand(t *testing.T) {
 
 	net.Kill() // so that no gateway has it
 	localnettest.Start(t, net)
-	u.run(0, pay+" --timeout 1m")
+	u.run(0, next+" --timeout 1m")
 	u.run(exitAborted, "send "+told.Error.File, "overtaken")
 	require.NoError(t, os.Remove(told.Error.File))
 }

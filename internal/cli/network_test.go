@@ -88,7 +88,7 @@ func callSteps(u *user) {
 	u.run(exitBadInput, "call points transfer to=bob amount=1", "--from")
 	u.run(exitBadInput, "call points balance account=bob --from bob", "its queries, for read, are balance")
 	u.run(exitBadInput, "call pints transfer --from bob", "it has exchange, payments")
-	u.run(exitDeclined, "call points transfer to=bob amount=1 --from bob --expires 2h", "expiry_too_far")
+	u.run(exitRefused, "call points transfer to=bob amount=1 --from bob --expires 2h", "expiry_too_far")
 
 	u.requireBalance("cards", "dana", 1000)
 	read := runJSON[snapshotView](u, 0, "read payments,points balance account=dana + exchange book market=1")

@@ -1,13 +1,11 @@
 package resolve_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -144,20 +142,16 @@ func TestAMarkOutlastsTheCallsThatItOvertakes(t *testing.T) {
 	}
 }
 
-// By the client's clock the earlier call lives for a minute, so it gives the later one no lasting number.
+// The earlier call expires over wire.ShortLife after the later one's NotBefore, so clients give that one a lasting number.
 func TestAMarkOutlastsTheCallsThatItOvertakesThoughTheLogIsBehind(t *testing.T) {
 	const behind = 20 * slotsPerSecond
 	const soon, usual = behind + 2*slotsPerSecond, behind + 60*slotsPerSecond
 	s := newStory(t)
-	s.tx(1).numbered(2).expiringIn(soon)
+	s.tx(1).numbered(2 | wire.LastingBit).expiringIn(soon)
 	s.run(usual - 1)
 	earlier := s.tx(1).numbered(1).expiringIn(usual)
 	s.run(1)
-	var broken error
-	if s.endings([]*submission{earlier})["committed"] > 0 {
-		broken = errors.New("a call ran after one that its sender had sent later")
-	}
-	knownbug.Shows(t, broken)
+	require.Equal(t, 1, s.endings([]*submission{earlier})["overtaken"])
 }
 
 func TestMarksAreForgotten(t *testing.T) {

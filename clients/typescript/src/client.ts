@@ -20,7 +20,6 @@ import { Endings } from "./endings.js";
 import { checkingInput, fromAttempt, HarborlineError, must, neverSent, Unsent, unverified } from "./errors.js";
 import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
 import { type Grant, grantsOf } from "./keys.js";
-import { newLane, nextPosition } from "./lane.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
 import type {
@@ -33,6 +32,7 @@ import type {
   SubmitOptions,
   WatchOptions,
 } from "./options.js";
+import { Sender } from "./order.js";
 import { parseCursor, rollbackOf, showCursor } from "./proof/cursor.js";
 import type { Judge } from "./proof/judge.js";
 import { type KeyProof, keyQuery, verifyKeyProof } from "./proof/key.js";
@@ -59,8 +59,7 @@ type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outco
 export class Client {
   readonly #caller: Caller;
   readonly #endings: Endings;
-  /** The last that it has given out. All signers share its lane, so it needs no memory for each. */
-  #position = newLane();
+  readonly #sender: Sender;
   /** Settles once the last submission has its signatures, so that none overtakes another. */
   #signed: Promise<unknown> = Promise.resolve();
 
@@ -76,6 +75,7 @@ export class Client {
       );
     }
     this.#caller = new Caller(network, options);
+    this.#sender = new Sender(this.#caller.keepsLines);
     this.#endings = new Endings(this.#caller);
   }
 
@@ -343,17 +343,18 @@ export class Client {
 
   /** Gives a submission its position. The function must put it in its lines before it first waits. */
   async #inOrder<T>(submission: Submission, send: () => Promise<T>): Promise<T> {
-    const { keepsLines } = this.#caller;
-    this.#position = nextPosition(this.#position);
-    submission.beginSending(keepsLines ? this.#position : undefined);
-    if (keepsLines) submission.giveLanesBack();
+    submission.beginSending(this.#sender);
+    let isRefused = false;
     try {
       return await send();
     } catch (error) {
-      if (error instanceof HarborlineError && (error.declined || error.refused)) submission.sendings--;
+      if (error instanceof HarborlineError && (error.declined || error.refused)) {
+        submission.sendings--;
+        isRefused = error.refused;
+      }
       throw error;
     } finally {
-      submission.giveLanesBack();
+      submission.endSending(isRefused);
     }
   }
 
@@ -373,8 +374,8 @@ export class Client {
       let news: News;
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
+        submission.endSending(true);
         if (!outcome) return "expired";
-        submission.longevity.noteOutcome();
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;

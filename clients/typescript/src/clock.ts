@@ -52,7 +52,7 @@ export function nowMs(network: Network): number {
 export const stepDoubtMs = (stepMs: number): number => Math.min(stepMs, Math.max(5_000, stepMs / 100), 60_000);
 
 /** Past this lead of the clock, a submission could commit and its outcome then be too old to verify. */
-const maxLeadMs = maxAgeMs - marginMs;
+export const maxLeadMs = maxAgeMs - marginMs;
 
 /** The log's time by one gateway's word. It needs no proof, since a gateway can only shut itself out with it. */
 export class Greeting {

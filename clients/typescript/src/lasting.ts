@@ -1,48 +1,54 @@
 // A chain forgets a number after 70 s, or when its call expires if that is later. An earlier call that lives longer could then
 // run late. So until such a call has an outcome, its signer's later numbers are lasting ones.
 
-import { lastingBit, type Position } from "./lane.js";
+import { maxLeadMs, nowMs } from "./clock.js";
+import type { Network } from "./network.js";
+import type { Header } from "./wire.js";
 
-/** The life past which a submission may outlast a later one's number. It allows for a log that is 5 s behind. */
-const longLifeMicros = 65_000_000n;
+const shortLifeMs = 70_000;
+/** How long a call without an outcome still counts. It is far more than a clock may be ahead of the log. */
+const openPastExpiryMs = 600_000;
+const expiryStepMicros = 8_000_000n;
 
-/** A signer's submissions that have a position, a long life and no outcome. */
-interface OpenCalls {
-  count: number;
-  lastExpiry: bigint;
+const micros = (ms: number) => BigInt(ms) * 1000n;
+
+/** Reports whether even a lasting number might not outlast a call. A gateway could keep it until it is valid. */
+export const livesTooLong = (network: Network, { expiry }: Header): boolean =>
+  expiry > micros(nowMs(network) + network.genesis.params.lifetime_seconds * 1000 + shortLifeMs - maxLeadMs);
+
+/** How long a chain is sure to remember the plain number of a call. It goes by signed times, so no clock matters. */
+export function keptUntil({ expiry, notBefore }: Header): bigint {
+  const least = notBefore + micros(shortLifeMs);
+  return expiry > least ? expiry : least;
 }
 
-const bySigner = new Map<string, OpenCalls>();
-let sweepAt = 0;
+/** Counts the calls that have a position and no outcome, by their expiries in steps. */
+export class OpenCalls {
+  readonly #bySteps = new Map<bigint, { last: bigint; count: number }>();
 
-const mayOutlast = (open: OpenCalls, time: bigint) => open.count > 0 && open.lastExpiry > time;
-
-function sweep(now: bigint): void {
-  for (const [signer, open] of bySigner) if (!mayOutlast(open, now)) bySigner.delete(signer);
-  sweepAt = 2 * (bySigner.size + 1);
-}
-
-/** One submission's part in that count. */
-export class Longevity {
-  readonly #countedIn: OpenCalls[] = [];
-
-  /** Returns the position that a signer is to sign. */
-  takePosition(signer: string, at: Position, now: bigint, expiry: bigint): Position {
-    if (!at.lane) return at;
-    const open = bySigner.get(signer) ?? { count: 0, lastExpiry: 0n };
-    const mustLast = mayOutlast(open, expiry) && mayOutlast(open, now + longLifeMicros);
-    if (expiry > now + longLifeMicros) {
-      if (bySigner.size >= sweepAt) sweep(now);
-      open.count++;
-      if (expiry > open.lastExpiry) open.lastExpiry = expiry;
-      bySigner.set(signer, open);
-      this.#countedIn.push(open);
-    }
-    return mustLast ? { lane: at.lane, number: at.number + lastingBit } : at;
+  /** Takes a count of -1 for a call that has ended. */
+  add(expiry: bigint, count: number): void {
+    const step = expiry / expiryStepMicros;
+    const open = this.#bySteps.get(step) ?? { last: expiry, count: 0 };
+    if (expiry > open.last) open.last = expiry;
+    open.count += count;
+    if (open.count > 0) this.#bySteps.set(step, open);
+    else this.#bySteps.delete(step);
   }
 
-  /** Follows a verified outcome, after which the submission cannot run late. */
-  noteOutcome(): void {
-    for (const open of this.#countedIn.splice(0)) open.count--;
+  mayOutlast(header: Header): boolean {
+    const kept = keptUntil(header);
+    for (const { last } of this.#bySteps.values()) if (last > kept) return true;
+    return false;
+  }
+
+  /** Drops some that have long expired, and reports whether there are others. */
+  remain(): boolean {
+    const past = micros(Date.now() - openPastExpiryMs);
+    for (const [step, { last }] of this.#bySteps) {
+      if (last >= past) return true;
+      this.#bySteps.delete(step);
+    }
+    return false;
   }
 }

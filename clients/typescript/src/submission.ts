@@ -5,12 +5,13 @@ import { defaultLifetimeMs, defaultNotBeforeMs, nowMs } from "./clock.js";
 import { decode, encode, fromUtf8, ownBytes, Reader, toUtf8 } from "./codec.js";
 import type { Key } from "./crypto.js";
 import { checkingInput, HarborlineError } from "./errors.js";
-import { isRepeatable, unbuilt } from "./fate.js";
+import { isRepeatable, turnedAway, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
-import { idleLanes, noPosition, type Position } from "./lane.js";
-import { Longevity } from "./lasting.js";
+import { noPosition, type Position } from "./lane.js";
+import { livesTooLong } from "./lasting.js";
 import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
+import { type Sender, Standing } from "./order.js";
 import { withPasses } from "./pass.js";
 import { type Binary, ethereumSignature, kindOf, type PasskeyAssertion, passkeySignature } from "./signers.js";
 import { type TypedData, typedData } from "./typed.js";
@@ -106,14 +107,10 @@ export class Submission {
   readonly #keys: Key[] = [];
   /** Those whose signatures nobody has needed yet. Sending has them made on another thread. */
   #owing: Key[] = [];
-  /** The program has seen its bytes with all their signatures, so they must not change. */
-  #isTaken = false;
-  /** Its keys' lanes are to go back to idleLanes. */
-  #hasBorrowed = false;
-  /** What outside signers have been asked to sign, until it is sent. */
-  #asked: Map<string, Position> | undefined;
-  /** @internal */
-  readonly longevity = new Longevity();
+  /** For the signers whose positions this process has chosen. */
+  readonly #standings = new Map<string, Standing>();
+  /** A client has got it to send. */
+  #isIssued = false;
 
   private constructor(
     private readonly network: Network,
@@ -155,28 +152,60 @@ export class Submission {
     });
   }
 
+  /**
+   * Keeps toBytes, challenge and typedData from giving it a position. Call this first if somebody else is to send it, at a time
+   * of their choosing. Otherwise the signer's later calls from this process may overtake it.
+   */
+  forOthers(): this {
+    this.copies++;
+    return this;
+  }
+
+  /**
+   * Once they have all signatures, these are the bytes that are sent, unless their position would not follow all that the client
+   * has sent by then. It then signs the same id at one that does.
+   */
   toBytes(): Uint8Array {
-    this.#isTaken = this.unsigned.length === 0;
     // If others have the id, all should come to the same bytes.
-    if (this.#isTaken && this.copies === 0 && this.sendings === 0) this.#moveTo(undefined);
+    if (this.unsigned.length === 0 && this.copies === 0 && this.sendings === 0 && !this.#isDatedAhead) {
+      for (const { account } of this.#keys) this.#standingOf(account).reserve(false);
+      this.#followStandings();
+    }
     this.copies++;
     return this.encoded.slice();
   }
 
-  /**
-   * @internal Begins a sending, at a position or else in borrowed lanes. The bytes stay as they are if the program has seen
-   * them, or if another call may have had them ordered.
-   */
-  beginSending(at: Position | undefined): void {
-    if (++this.sendings === 1 && !this.#isTaken) this.#moveTo(at);
+  /** @internal Takes the positions that a client's order calls for, unless another call may have had the bytes ordered. */
+  beginSending(sender: Sender): void {
+    if (this.sendings === 0 && !this.#isDatedAhead) this.#settle(sender);
+    this.sendings++;
+    this.#isIssued = true;
   }
 
-  /** @internal Lets later submissions follow this one. */
-  giveLanesBack(): void {
-    for (const { account } of this.#hasBorrowed ? this.#keys : [])
-      idleLanes.giveBack(account, this.#positionOf(account));
-    for (const [account, last] of this.#asked ?? []) idleLanes.giveBack(account, last);
-    [this.#hasBorrowed, this.#asked] = [false, undefined];
+  #settle(sender: Sender): void {
+    for (const { account } of this.#keys) this.#standingOf(account);
+    for (const [signer, standing] of this.#standings) {
+      const movable = this.#keys.some(({ account }) => account === signer);
+      if (this.#isIssued && !movable) continue; // such a resend keeps its first place in the order
+      if (livesTooLong(this.network, this.header)) {
+        const most = `the expiry may be at most ${this.network.genesis.params.lifetime_seconds} s ahead`;
+        throw turnedAway(new HarborlineError("expiry_too_far", most), this);
+      }
+      if (!standing.settle(sender, movable)) {
+        this.#setLegsOf({ signer, ...standing.at, signature: blank, assertion: undefined });
+        const passed = `another call of ${signer} has been sent since this one got its position: have it signed again`;
+        throw turnedAway(new HarborlineError("out_of_order", passed), this);
+      }
+    }
+    this.#followStandings();
+  }
+
+  /** @internal Follows each sending. A final one has shown that the submission cannot run late. */
+  endSending(isFinal: boolean): void {
+    for (const standing of this.#standings.values()) {
+      standing.endSending();
+      if (isFinal) standing.close();
+    }
   }
 
   /** One that is not valid yet gets no position, since its signer's next would overtake it. */
@@ -184,16 +213,22 @@ export class Submission {
     return this.header.notBefore > timeOf(nowMs(this.network));
   }
 
-  #moveTo(at: Position | undefined): void {
-    if (this.#keys.length === 0) return;
-    if (this.#isDatedAhead) at = noPosition;
-    const positions = new Map(this.#keys.map(({ account }) => [account, this.#takePosition(account, at)]));
-    this.#recode(this.#body.legs.map((leg) => ({ ...leg, ...positions.get(leg.signer) })));
-    [this.#owing, this.#hasBorrowed] = [[...this.#keys], !at];
+  #standingOf(account: string): Standing {
+    const standing = this.#standings.get(account) ?? new Standing(this.network, this.#body, account);
+    this.#standings.set(account, standing);
+    return standing;
   }
 
-  #takePosition(account: string, at = idleLanes.borrow(account)): Position {
-    return this.longevity.takePosition(account, at, timeOf(nowMs(this.network)), this.header.expiry);
+  /** Has its own keys sign again if their positions have changed. */
+  #followStandings(): void {
+    const positions = new Map(this.#keys.map(({ account }) => [account, this.#standingOf(account).at]));
+    const hasMoved = ({ signer, lane = 0n, number = 0 }: wire.Leg) => {
+      const at = positions.get(signer);
+      return at && (at.lane !== lane || at.number !== number);
+    };
+    if (!this.#body.legs.some(hasMoved)) return;
+    this.#recode(this.#body.legs.map((leg) => ({ ...leg, ...positions.get(leg.signer) })));
+    this.#owing = [...this.#keys];
   }
 
   #positionOf(account: string): Position {
@@ -336,8 +371,8 @@ export class Submission {
 
   /**
    * What a passkey signs, with userVerification: "required", or a key that is kept elsewhere. It covers the id, and a
-   * position after the account's last such submission that this process has sent. A submission whose id may be known
-   * elsewhere gets no position, so that all who have it come to the same challenge.
+   * position after all that the account has sent, or been asked to sign, in this process. A submission whose id may be
+   * known elsewhere gets no position, so that all who have it come to the same challenge.
    */
   challenge(account: string): Uint8Array<ArrayBuffer> {
     if (!this.#unsignedLegOf(account))
@@ -351,10 +386,11 @@ export class Submission {
    * signature. But a position that came in bytes is never offered: it could overtake all that its signer has sent.
    */
   #ask(account: string): Position {
-    const asked = this.#asked?.get(account);
+    const asked = this.#standings.get(account)?.at;
     if (asked || this.copies > 0 || this.#isDatedAhead) return asked ?? noPosition;
-    const at = this.#takePosition(account);
-    (this.#asked ??= new Map()).set(account, at);
+    const standing = this.#standingOf(account);
+    standing.reserve(true);
+    const { at } = standing;
     this.#setLegsOf({ signer: account, ...at });
     return at;
   }
@@ -374,6 +410,10 @@ export class Submission {
     const isSigned = (at: Position) => first && signedBy(this.header, this.id, { ...first, ...given, ...at });
     const at = [this.#positionOf(given.signer), noPosition].find(isSigned);
     if (!at) throw new HarborlineError("bad_signature", "this is not a signature that the submission lacks");
+    if (!at.lane) {
+      this.#standings.get(given.signer)?.close();
+      this.#standings.delete(given.signer);
+    }
     this.copies++;
     this.#setLegsOf({ ...given, ...at });
     return this;
@@ -399,7 +439,6 @@ export class Submission {
       }
       this.#keys.push(key);
       this.#owing.push(key);
-      this.#isTaken = false;
     }
     return signers.length > 0;
   }

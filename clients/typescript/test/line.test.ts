@@ -14,6 +14,7 @@ import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, HarborlineError, Key, Network, Submission } from "../src/index.js";
 import { signedBy } from "../src/legs.js";
 import { Lines, type Member } from "../src/line.js";
+import { Sender } from "../src/order.js";
 import * as frames from "../src/stream/frames.js";
 import { Stream } from "../src/stream/stream.js";
 import * as wire from "../src/wire.js";
@@ -544,9 +545,11 @@ test("the order is that of sending, and not of building", async (t) => {
 test("bytes that the program has seen are those that are sent, and are not overtaken while it keeps them", async (t) => {
   const s = sender(t, {});
   await s.within(s.sendBuilt(stored()).end, 100);
-  const kept = plainly();
-  const bytes = kept.toBytes();
+  const kept = stored();
   for (const later of [stored, plainly, () => kept]) await s.within(s.sendBuilt(later()).end, 100);
+  const next = plainly();
+  const bytes = next.toBytes();
+  s.sendBuilt(next);
   await s.allInOrder();
   assert.deepEqual(Uint8Array.from(s.hoard.at(-1) ?? []), bytes);
 });
@@ -594,10 +597,11 @@ test("numbers last just while a long-lived call of their signer is open", () => 
   const long = build(key, 300_000);
   const elsewhere = Submission.build(fake.network, { legs: [legOf(key)] });
   assert.ok(!lasts(long));
+  long.beginSending(new Sender(true));
   assert.ok(lasts(build(key, 60_000)));
   assert.ok(lasts(elsewhere.addSignature(key.account, key.sign(bytesToHex(elsewhere.challenge(key.account))))));
   assert.ok(!lasts(build(Key.generate(), 60_000)));
-  long.longevity.noteOutcome();
+  long.endSending(true);
   assert.ok(!lasts(build(key, 60_000)));
 });
 
@@ -615,3 +619,104 @@ test("a submission that waits in a gateway's queue stays there for a while", asy
   await s.allInOrder();
   assert.ok(Date.now() - began >= 3_000 && Date.now() - began < 5_000, `${Date.now() - began} ms`);
 });
+
+const signings: Record<string, (unsigned: Submission, key: Key) => unknown> = {
+  plain: (unsigned, key) => unsigned.sign(key),
+  stored: (unsigned, key) => unsigned.sign(key).toBytes(),
+  prompt: (unsigned, key) => unsigned.addSignature(key.account, key.sign(bytesToHex(unsigned.challenge(key.account)))),
+};
+
+/** Sends a new signer's calls to a gateway that keeps them. */
+function hoarded(t: TestContext) {
+  const [s, key] = [sender(t, { ...swallows }), Key.generate()];
+  t.mock.method(key, "signAsync", (digest: string) => Promise.resolve(key.sign(digest)));
+  const sign = (way: string, times: { expiry?: Date; notBefore?: Date } = {}) => {
+    const submission = Submission.build(fake.network, { legs: [legOf(key)], ...times });
+    signings[way]?.(submission, key);
+    return submission;
+  };
+  const send = async (submission: Submission) => {
+    s.sendBuilt(submission);
+    await s.pass(50);
+    return s.hoard.pop() ?? new Uint8Array();
+  };
+  return { ...s, sign, send, prompt: (submission: Submission) => signings.prompt?.(submission, key) };
+}
+
+for (const first of Object.keys(signings)) {
+  for (const second of Object.keys(signings)) {
+    test(`a ${second} call follows a ${first} one, though one between them is never sent`, async (t) => {
+      const { sign, send, place } = hoarded(t);
+      const earlier = await send(sign(first));
+      sign(second);
+      assert.deepEqual([place(await send(sign(second))), place(earlier)], [true, false]);
+    });
+  }
+
+  test(`${first} calls that are all signed first have the order of sending`, async (t) => {
+    const { sign, send, prompt, place, errors } = hoarded(t);
+    const [passed, one, two, three] = [sign(first), sign(first), sign(first), sign(first)];
+    const earlier = await send(one);
+    assert.deepEqual([place(await send(two)), place(earlier)], [true, false]);
+    const third = await send(three);
+    if (first === "prompt") {
+      assert.deepEqual([(await send(passed)).length, errors.get(passed.id)?.code], [0, "out_of_order"]);
+      prompt(passed);
+    }
+    assert.deepEqual([place(await send(passed)), place(third)], [true, false]);
+  });
+
+  test(`a ${first} call that no number can outlast is not sent`, async (t) => {
+    const { sign, send, errors } = hoarded(t);
+    const far = sign(first, { expiry: new Date(Date.now() + 3_600_000) });
+    assert.deepEqual([(await send(far)).length, errors.get(far.id)?.code], [0, "expiry_too_far"]);
+  });
+}
+
+test("a number outlasts an earlier call, though the clock is fast", async (t) => {
+  const { sign, send } = hoarded(t);
+  const notBefore = new Date(Date.now() - 30_000);
+  await send(sign("plain", { notBefore }));
+  const later = await send(sign("plain", { notBefore, expiry: new Date(Date.now() + 10_000) }));
+  assert.ok((decode(wire.submission, later).legs[0]?.number ?? 0) >= 2 ** 31);
+});
+
+test("bytes for others are not overtaken", async (t) => {
+  const { sign, send, place } = hoarded(t);
+  await send(sign("plain"));
+  const voucher = sign("plain").forOthers().toBytes();
+  assert.deepEqual([place(await send(sign("plain"))), place(voucher)], [true, true]);
+});
+
+// Go's order_test.go draws the same cases.
+for (let seed = 1; seed <= 20; seed++) {
+  test(`each call keeps out all earlier ones until they expire, seed ${seed}`, async (t) => {
+    const { sign, send, prompt, errors } = hoarded(t);
+    let state = seed;
+    const draw = (n: number) => (state = (state * 48271) % (2 ** 31 - 1)) % n;
+    const signed: Submission[] = [];
+    const sent: { lane: bigint; number: number; expiry: bigint }[] = [];
+    for (let step = 0; step < 30; step++) {
+      const [way = "", life = 0, lead] = [["plain", "stored", "prompt"][draw(3)], [10, 60, 300][draw(3)], draw(50)];
+      signed.push(
+        sign(way, { notBefore: new Date(Date.now() - lead * 1000), expiry: new Date(Date.now() + life * 1000) }),
+      );
+      if (draw(3) === 0) continue;
+      const next = signed.splice(draw(signed.length), 1)[0] ?? assert.fail();
+      let bytes = await send(next);
+      if (errors.get(next.id)?.code === "out_of_order") {
+        prompt(next);
+        bytes = await send(next);
+      }
+      const { header, legs } = decode(wire.submission, bytes);
+      const { lane = 0n, number = 0 } = legs[0] ?? assert.fail();
+      for (const earlier of sent) {
+        assert.ok(lane > 0n && lane === earlier.lane && earlier.number % 2 ** 31 < number % 2 ** 31);
+        assert.ok(
+          number >= 2 ** 31 || [header.expiry, header.notBefore + 70_000_000n].some((kept) => kept >= earlier.expiry),
+        );
+      }
+      sent.push({ lane, number, expiry: header.expiry });
+    }
+  });
+}

@@ -245,11 +245,7 @@ export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwor
       ["expired", { legs: [leg], expiry: new Date(Date.now() - 5_000) }],
     ];
     for (const [code, draft] of cases) {
-      await rejectsWith(
-        (async () => client.submit(client.build(draft, alice)))(),
-        code,
-        code === "expiry_too_far" ? "declined" : "refused",
-      );
+      await rejectsWith((async () => client.submit(client.build(draft, alice)))(), code, "refused");
     }
     await rejectsWith(client.read(balances(bob), { provisional: true, verify: true }), "malformed");
     await rejectsWith(client.read(balances(bob), { exactly: -1 }), "malformed");
