@@ -111,7 +111,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
 	c.verifier = newVerifier(n, c.caller)
-	c.registry.verifier = c.verifier
+	c.registry.verifier, c.verifier.history = c.verifier, c.History
 	c.followGateways()
 	c.running.Go(c.keepTime)
 	c.running.Go(c.followLogTime)

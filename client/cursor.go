@@ -6,7 +6,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Rollback says that the network was recovered from a disaster, and may have lost slots that come before a cursor.
+// Rollback says that a recovery of the network, or of the chain, may have taken back outcomes that come before a cursor.
 type Rollback struct {
 	// Kept is the last slot that is as it was. Undo all that came from later slots.
 	Kept Slot
@@ -22,9 +22,9 @@ func RollbackOf(err error) *Rollback {
 	return nil
 }
 
-// checkCursor goes by the eras that the network has verified, so no gateway can make a follower undo anything.
-func checkCursor(n *Network, c wire.Cursor) error {
-	back := n.RollbackOf(c)
+// checkCursor goes by the registry that the network has verified, so no gateway can make a follower undo anything.
+func checkCursor(n *Network, chain ChainID, c wire.Cursor) error {
+	back := n.RollbackOn(chain, c)
 	if back == nil {
 		return nil
 	}
@@ -32,8 +32,8 @@ func checkCursor(n *Network, c wire.Cursor) error {
 }
 
 // followsCursor says why an answer that the network has just verified may not follow from a cursor.
-func followsCursor(n *Network, c wire.Cursor) error {
-	if _, known := n.EraOf(c); !known || n.RollbackOf(c) != nil {
+func followsCursor(n *Network, chain ChainID, c wire.Cursor) error {
+	if _, known := n.EraOf(c); !known || n.RollbackOn(chain, c) != nil {
 		return errors.New("it is of another era than the cursor")
 	}
 	return nil

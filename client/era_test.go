@@ -68,6 +68,9 @@ func (g *eraGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.Registr
 	reply := &pb.RegistryResponse{FinalHeader: g.header()}
 	if proven := g.network.Load().Prove(0); proven != nil {
 		reply.ProvenRegistry = codec.Encode(proven)
+	} else if n := g.network.Load(); len(n.Amendments()) > 0 {
+		final := finalize(n, wire.BlockHeader{Slot: finalSlot})
+		reply.ProvenRegistry = codec.Encode(&wire.ProvenRegistry{Header: final.Header, Finality: final.Finality, Amendments: n.Amendments()})
 	}
 	return reply, nil
 }

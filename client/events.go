@@ -137,20 +137,20 @@ type follower struct {
 // follow is one attempt. It returns nil if the caller's loop has ended.
 func (f *follower) follow(ctx context.Context, l *link) *Error {
 	n := f.verifier.network
-	if checkCursor(n, f.told) == nil {
-		if e := f.passOn(ctx, l); e == nil || checkCursor(n, f.told) == nil { // a new stream may have brought a new era
+	if checkCursor(n, f.chain, f.told) == nil {
+		if e := f.passOn(ctx, l); e == nil || checkCursor(n, f.chain, f.told) == nil { // a new stream may have brought a new era
 			return e
 		}
 	}
-	f.yield(nil, checkCursor(n, f.told))
+	f.yield(nil, checkCursor(n, f.chain, f.told))
 	return nil
 }
 
 // passOn gives the caller one gateway's spans.
 func (f *follower) passOn(ctx context.Context, l *link) *Error {
 	n := f.verifier.network
-	if n.RollbackOf(f.reached()) != nil {
-		f.next, f.page, f.gathered, f.gatheredBytes = f.told, 0, nil, 0
+	if n.RollbackOn(f.chain, f.reached()) != nil {
+		f.dropGathered()
 	}
 	usual := f.dispatcher.allowFor(l, spanPatience)
 	if !f.filter.KeepsAll() {
@@ -178,8 +178,17 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 		span, err := f.take(ctx, l, piece, finalHeader, watch.hasNext())
 		if _, stale := errors.AsType[*proof.StaleError](err); stale {
 			return unreachable(err) // the log stands, or the gateway is cut off
+		} else if err != nil && n.RollbackOn(f.chain, f.reached()) != nil {
+			return unreachable(err) // which is not the gateway's fault
 		} else if err != nil {
 			return unverified(l, err)
+		}
+		if span != nil {
+			if err := f.renewSpan(ctx, span); err != nil {
+				f.dropGathered()
+				return unreachable(err)
+			}
+			f.told, span.Next = f.next, f.next.String()
 		}
 		f.failover.progress()
 		f.stalls = 0
@@ -195,6 +204,8 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 	}
 	return unreachable(ctx.Err())
 }
+
+func (f *follower) dropGathered() { f.next, f.page, f.gathered, f.gatheredBytes = f.told, 0, nil, 0 }
 
 // reached lies inside the next slot if some of its pages have been gathered.
 func (f *follower) reached() wire.Cursor {
@@ -220,7 +231,7 @@ func (f *follower) take(ctx context.Context, l *link, piece *frame.Span, finalHe
 		want.From.Index = span.Outcomes[last].Index + 1
 	}
 	list, err := judge.Span(want, &piece.Piece)
-	if err = errors.Join(err, followsCursor(n, f.reached())); err != nil {
+	if err = errors.Join(err, followsCursor(n, f.chain, f.reached())); err != nil {
 		return nil, err
 	}
 	span.Until, span.Outcomes = piece.Until, slices.Grow(span.Outcomes, len(list))
@@ -233,6 +244,5 @@ func (f *follower) take(ctx context.Context, l *link, piece *frame.Span, finalHe
 		return nil, nil
 	}
 	f.gathered, f.gatheredBytes = nil, 0
-	f.told, span.Next = f.next, f.next.String()
 	return span, nil
 }

@@ -54,7 +54,7 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 		cursor = wire.Cursor{}
 	}
 	page, err := call(ctx, c.caller, c.routeTo(id), func(ctx context.Context, l *link) (*Page, error) {
-		if checkCursor(c.network, cursor) != nil {
+		if checkCursor(c.network, id, cursor) != nil {
 			return nil, nil //nolint:nilnil,nilerr // no other gateway is to be asked
 		}
 		want := want
@@ -66,13 +66,13 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 		}
 		want.Waited = time.Since(began)
 		page, err := c.verifier.verifyPage(ctx, l, want, reply)
-		if err = cmp.Or(err, followsCursor(c.network, cursor)); err != nil {
+		if err = cmp.Or(err, followsCursor(c.network, id, cursor)); err != nil {
 			return nil, unverified(l, err)
 		}
 		return page, nil
 	})
-	if page == nil && err == nil {
-		err = checkCursor(c.network, cursor)
+	if page == nil {
+		err = cmp.Or(checkCursor(c.network, id, cursor), err)
 	}
 	return page, err
 }

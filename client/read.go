@@ -56,6 +56,11 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 		if err != nil {
 			return nil, err
 		}
+		if taken := c.network.Takebacks(chain); mode == frame.Exactly && taken.Cover(slot) {
+			return nil, newError(CodeSlotTooOld, "%s has run slot %d again, so no state of it can be verified", query.Chain, slot)
+		} else if mode == frame.AtLeast && r.read.AtLeast <= taken.Through() {
+			r.read.AtLeast, r.read.frame.Slot = taken.Through()+1, taken.Through()+1
+		}
 		asked, err := query.question()
 		if err != nil {
 			return nil, err

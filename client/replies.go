@@ -106,7 +106,7 @@ func (h *replies) verifyEndings(judge *proof.Judge, reply *frame.Reply) {
 			}, legs, e.Absences, e.LogProofs)
 		}
 		timing := Timing(reply.Timings[e.Timing])
-		if v.forgery == nil && ending.NeedsLog() {
+		if v.forgery == nil && (ending.NeedsLog() || h.verifier.mayBeTakenBack(&ending)) {
 			h.readLog(r, ending, timing)
 			legs = nil // which the ending keeps
 			continue
@@ -118,7 +118,7 @@ func (h *replies) verifyEndings(judge *proof.Judge, reply *frame.Reply) {
 	}
 }
 
-// readLog verifies an ending that rests on the log, away from the stream. The request moves on as usual if that fails,
+// readLog verifies an ending that rests on the log or on history, away from the stream. The request moves on as usual if that fails,
 // or if the log cannot be read.
 func (h *replies) readLog(r *request, ending proof.Ending, timing Timing) {
 	ctx := h.dispatcher.awaitLog(h.link, r)

@@ -18,6 +18,7 @@ type verifier struct {
 	*proof.Verifier
 	network  *Network
 	registry *registry
+	history  func(ctx context.Context, chain string, options HistoryOptions) (*Page, error)
 	cache    atomic.Pointer[logCache]
 }
 
@@ -79,6 +80,16 @@ func claimOf(claim proof.Claim, m *pb.Progress) proof.Claim {
 // settle finishes verifying an ending, and shows it. The outcome is nil if the submission has expired. An *Error says
 // that the log could not be read, and any other that the ending does not hold.
 func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Timing) (*Outcome, error) {
+	outcome, err := v.outcomeOf(ctx, id, e, timing)
+	if outcome != nil && v.mayBeTakenBack(e) {
+		if err := v.checkStands(ctx, outcome); err != nil {
+			return nil, err
+		}
+	}
+	return outcome, err
+}
+
+func (v *verifier) outcomeOf(ctx context.Context, id ID, e *proof.Ending, timing Timing) (*Outcome, error) {
 	n, outcome := v.network, &Outcome{ID: id, Timing: timing, Legs: make([]LegOutcome, len(e.Legs))}
 	for i := range e.Legs {
 		o, a := &e.Legs[i].Outcome, e.Legs[i].Attestation

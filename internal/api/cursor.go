@@ -17,8 +17,8 @@ var (
 )
 
 // checkCursor refuses one from which a follower would skip outcomes, or keep some that the log has lost.
-func (s *service) checkCursor(ctx context.Context, c wire.Cursor) error {
-	if back := s.network.RollbackOf(c); back != nil {
+func (s *service) checkCursor(ctx context.Context, chain wire.ChainID, c wire.Cursor) error {
+	if back := s.network.RollbackOn(chain, c); back != nil {
 		return connectError(&refusal.Error{Code: refusal.RolledBack, Message: back.Explain(s.network, c), Rollback: back})
 	}
 	era, known := s.network.EraOf(c)

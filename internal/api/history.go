@@ -29,7 +29,7 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 		return nil, connectError(no)
 	}
 	if wanted.OldestFirst || !cursor.Bare() { // going backwards from a slot skips nothing
-		if err := s.checkCursor(ctx, cursor); err != nil {
+		if err := s.checkCursor(ctx, chain, cursor); err != nil {
 			return nil, err
 		}
 	}

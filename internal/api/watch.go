@@ -90,7 +90,7 @@ func (s *service) resume(ctx context.Context, wanted *watch.Request, text string
 		}
 	}
 	cursor.Position = wire.Position{Slot: wanted.From, Index: wanted.Page} // a page counts only as being inside the slot
-	return s.checkCursor(ctx, cursor)
+	return s.checkCursor(ctx, wanted.Chain, cursor)
 }
 
 func (s *service) startWatch(wanted watch.Request, to watch.Watcher) (*watch.Watch, error) {

@@ -80,6 +80,8 @@ func (j *Judge) open(a *Answer) error {
 			if err := j.recent(got.Time, a.Waited); err != nil {
 				return err
 			}
+		case j.Network.Takebacks(got.Chain).Cover(got.Slot):
+			return errors.New("the readings are of a slot that the chain has run again")
 		}
 	}
 	return nil

@@ -73,8 +73,11 @@ type Rollback struct {
 
 // Explain says what to do about a rollback of a cursor.
 func (r *Rollback) Explain(n *Network, c Cursor) string {
-	text := fmt.Sprintf("the network was recovered, and the slots after %d are not those that it had before: "+
-		"undo all that came from them, and go on from the cursor %s", r.Kept, r.Cursor)
+	what := "the network was recovered, and the slots after %d are not those that it had before"
+	if n.RollbackOf(c) == nil {
+		what = "the chain has taken back the results of the slots after %d"
+	}
+	text := fmt.Sprintf(what+": undo all that came from them, and go on from the cursor %s", r.Kept, r.Cursor)
 	if c.Bare() {
 		text += fmt.Sprintf("; if you mean slot %d of the log as it is now, use the cursor %s", c.Slot, n.CursorAt(c.Slot))
 	}
@@ -113,4 +116,25 @@ func (n *Network) RollbackOf(c Cursor) *Rollback {
 		return nil
 	}
 	return &Rollback{Kept: kept, Cursor: n.CursorAt(kept + 1)}
+}
+
+// RollbackOn is RollbackOf that also heeds what a chain has taken back since the cursor was made. One that names no block has
+// nothing before it to undo.
+func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
+	back, seen := n.RollbackOf(c), c.Seen
+	era, known := n.EraOf(c)
+	if !known || seen == 0 {
+		return back
+	}
+	if era != n.Era() {
+		kept, _ := n.KeptOf(era)
+		seen = min(seen, kept)
+	}
+	for _, r := range n.Takebacks(chain) {
+		from := max(r.From, 1)
+		if seen < r.Through && c.Compare(Position{Slot: from}) > 0 && (back == nil || from <= back.Kept) {
+			back = &Rollback{Kept: from - 1, Cursor: n.CursorAt(from)}
+		}
+	}
+	return back
 }

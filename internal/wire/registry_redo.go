@@ -65,6 +65,18 @@ func (n *Network) Redos(chain ChainID, since Slot) (list Redos) {
 	return list
 }
 
+// Takebacks lists those of a chain's redos after which its slots may have other results than clients were told.
+func (n *Network) Takebacks(chain ChainID) Redos {
+	return slices.DeleteFunc(n.Redos(chain, 0), func(r Redo) bool {
+		return r.Checkpoint != nil && !r.Checkpoint.NewResults && !r.Checkpoint.Forfeit
+	})
+}
+
+// Cover reports whether any of them has a slot run again.
+func (list Redos) Cover(slot Slot) bool {
+	return slices.ContainsFunc(list, func(r Redo) bool { return r.From <= slot && slot <= r.Through })
+}
+
 // TakesAsEmpty reports whether a chain's section of a batch in a slot counts as empty, whether or not anybody still has it.
 func (n *Network) TakesAsEmpty(chain ChainID, slot Slot, b *OrderedBatch) bool {
 	givenUp := n.GivenUp(slot, b.Header.Coding.Group, b.Root)

@@ -33,7 +33,7 @@ import type {
   WatchOptions,
 } from "./options.js";
 import { Sender } from "./order.js";
-import { parseCursor, rollbackOf, showCursor } from "./proof/cursor.js";
+import { parseCursor, rollbackOn, showCursor } from "./proof/cursor.js";
 import type { Judge } from "./proof/judge.js";
 import { type KeyProof, keyQuery, verifyKeyProof } from "./proof/key.js";
 import { resumes, verifyListing, wantListing } from "./proof/listing.js";
@@ -44,6 +44,7 @@ import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { prepare } from "./prepare.js";
 import { type Draft, ownDraft, Submission } from "./submission.js";
+import { Takebacks } from "./takeback.js";
 import { dryRun, type Read } from "./try.js";
 import { rootsOf, statusOf } from "./unverified.js";
 import { findStart, Follower } from "./watch.js";
@@ -59,6 +60,7 @@ type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outco
 export class Client {
   readonly #caller: Caller;
   readonly #endings: Endings;
+  readonly #takebacks: Takebacks;
   readonly #sender: Sender;
   /** Settles once the last submission has its signatures, so that none overtakes another. */
   #signed: Promise<unknown> = Promise.resolve();
@@ -76,7 +78,8 @@ export class Client {
     }
     this.#caller = new Caller(network, options);
     this.#sender = new Sender(this.#caller.keepsLines);
-    this.#endings = new Endings(this.#caller);
+    this.#takebacks = new Takebacks(network, (chain, wanted) => this.history(chain, wanted));
+    this.#endings = new Endings(this.#caller, this.#takebacks);
   }
 
   /** Makes a client from the text of a genesis file, and learns the chains that were registered since. */
@@ -248,7 +251,7 @@ export class Client {
     if (!keepsAll(filter)) this.#caller.settleAnywhere();
     const start = given.slot === 0 ? await findStart(this.#caller, signal) : given;
     await this.#know([chain], { signal });
-    yield* new Follower(this.#caller, this.network.chain(chain), start, filter, signal).spans();
+    yield* new Follower(this.#caller, this.#takebacks, this.network.chain(chain), start, filter, signal).spans();
   }
 
   /** Gives a page of a chain's final outcomes, verified, also that none is left out. It is as fresh as a default read. */
@@ -272,7 +275,7 @@ export class Client {
     } catch (error) {
       if (!resumes(want) || !(error instanceof HarborlineError)) throw error;
       if (error.code === "unverified") await this.refresh(options).catch(() => undefined);
-      throw rollbackOf(this.network, want.cursor) ?? error;
+      throw rollbackOn(this.network, want.chain, want.cursor) ?? error;
     }
   }
 

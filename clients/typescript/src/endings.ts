@@ -12,6 +12,7 @@ import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
 import type { Log, Reading } from "./proof/inquest.js";
 import { gather, gives } from "./proof/saved.js";
+import type { Takebacks } from "./takeback.js";
 import { Unfinished } from "./unfinished.js";
 import * as wire from "./wire.js";
 
@@ -20,7 +21,10 @@ type Leg = Outcome["legs"][number];
 export class Endings {
   #kept?: { era: string; reader: LogReader; unfinished: Unfinished };
 
-  constructor(private readonly caller: Caller) {}
+  constructor(
+    private readonly caller: Caller,
+    private readonly takebacks: Takebacks,
+  ) {}
 
   /** What has been read of the present era's log. */
   get #read() {
@@ -58,6 +62,7 @@ export class Endings {
       throw new HarborlineError("unavailable", cause.message, { retryAfterMs: 20, cause });
     });
     unfinished.forget(readings);
+    await this.#checkStand(attempt, outcome?.legs ?? []);
     if (era !== this.caller.network.era) {
       throw new HarborlineError("unavailable", "a new era began during the call", { retryAfterMs: 1 });
     }
@@ -120,12 +125,19 @@ export class Endings {
         must(leg.chain === chain, "the outcome is of another chain");
         return leg;
       });
+      await this.#checkStand(attempt, [leg]);
       if (!leg.committed) return leg;
       legs.push(leg);
     }
     if (!down) return this.caller.verified(attempt, () => commitOf(chains, legs));
     if (legs[0]) return legs[0];
     throw down;
+  }
+
+  async #checkStand(attempt: Attempt, legs: Leg[]): Promise<void> {
+    if (!(await this.takebacks.stand(legs, () => attempt.signal))) {
+      throw unverified(attempt.gateway.url, "the chain has taken that outcome back");
+    }
   }
 
   /** Throws unless storage bears out a chain's word, which is not signed, that an id is open at a place. */

@@ -50,3 +50,29 @@ export function takesAsEmpty(
   }
   return false;
 }
+
+/** Slots that a chain has run again, and that may since have other results than clients were told. */
+export interface Takeback {
+  from: number;
+  /** The slot that admitted the change. */
+  through: number;
+}
+
+export const covers = (taken: readonly Takeback[], slot: number): boolean =>
+  taken.some(({ from, through }) => from <= slot && slot <= through);
+
+/** Lists them by chain. */
+export function takebacksIn(amendments: readonly { slot: number; change: Change }[]): Map<number, Takeback[]> {
+  const all = new Map<number, Takeback[]>();
+  for (const { slot: through, change } of amendments) {
+    const add = (chain: number, from: number) =>
+      all.set(chain, [...(all.get(chain) ?? []), { from: Math.max(from, 1), through }]);
+    if (change.sized?.kind === lossKind) {
+      for (const { chain, from } of decode(loss, change.sized.body).unrun) add(chain, from);
+    } else if (change.sized?.kind === checkpointKind) {
+      const named = decode(checkpoint, change.sized.body);
+      if (named.newResults || named.forfeit) add(named.chain, named.slot + 1);
+    }
+  }
+  return all;
+}

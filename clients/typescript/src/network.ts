@@ -1,6 +1,6 @@
 import { decode, type Decoded, encode } from "./codec.js";
 import { checkingInput, HarborlineError, messageOf, must } from "./errors.js";
-import { type OrderedBatch, takesAsEmpty } from "./losses.js";
+import { type OrderedBatch, type Takeback, takebacksIn, takesAsEmpty } from "./losses.js";
 import { parseJson } from "./json.js";
 import { type Chain, epochOf, type Genesis, lastOf, Roster } from "./roster.js";
 import * as wire from "./wire.js";
@@ -22,6 +22,7 @@ export class Network {
   readonly id: string;
   #roster: Roster;
   #revision = 0;
+  #takebacks?: { of: Roster; byChain: Map<number, Takeback[]> };
 
   private constructor(
     readonly genesis: Genesis,
@@ -213,6 +214,13 @@ export class Network {
   /** @internal Reports whether a chain takes its section of a batch as empty, since the admins have given it up. */
   takesAsEmpty(chain: number, batch: OrderedBatch): boolean {
     return takesAsEmpty(this.#roster.amendments, chain, batch);
+  }
+
+  /** @internal */
+  takebacks(chain: number): readonly Takeback[] {
+    if (this.#takebacks?.of !== this.#roster)
+      this.#takebacks = { of: this.#roster, byChain: takebacksIn(this.#roster.amendments) };
+    return this.#takebacks.byChain.get(chain) ?? [];
   }
 
   /** @internal The name of the era in which a slot was made. */

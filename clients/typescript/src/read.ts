@@ -1,7 +1,8 @@
 import type { Query } from "./answers.js";
 import { encode, ownBytes, toUtf8, uint } from "./codec.js";
-import { must } from "./errors.js";
+import { HarborlineError, must } from "./errors.js";
 import { toJsonBytes } from "./json.js";
+import { covers } from "./losses.js";
 import type { Network } from "./network.js";
 import type { ReadOptions } from "./options.js";
 import type { Expectation } from "./proof/read.js";
@@ -46,7 +47,15 @@ export function planRead(network: Network, queries: Query[], options: ReadOption
     chain,
     digest: wire.question.digest({ query: toUtf8(query), args }),
   }));
-  const chosen = exactly ?? atLeast;
+  const taken = asked.flatMap(({ chain }) => network.takebacks(chain));
+  if (exactly !== undefined && covers(taken, exactly)) {
+    throw new HarborlineError(
+      "slot_too_old",
+      `a chain has run slot ${exactly} again, so no state of it can be verified`,
+    );
+  }
+  const chosen =
+    exactly ?? (atLeast === undefined ? undefined : Math.max(atLeast, ...taken.map(({ through }) => through + 1)));
   const request = { mode: provisional ? modes.provisional : modes.final, slot: chosen ?? 0, questions: asked };
   if (chosen !== undefined) {
     slotOf(chosen);

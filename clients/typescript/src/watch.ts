@@ -5,10 +5,11 @@ import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
 import { backoffMs } from "./overload.js";
 import { ReplyWait } from "./patience.js";
-import { checkFollows, type Cursor, originOf, rollbackOf } from "./proof/cursor.js";
+import { checkFollows, type Cursor, originOf, rollbackOn } from "./proof/cursor.js";
 import { maxAgeMs, Stale } from "./proof/judge.js";
 import { Joiner, keepsAll, verifyMatches, verifySpan } from "./proof/span.js";
 import { currentWithinMs } from "./registry.js";
+import type { Takebacks } from "./takeback.js";
 import type { Filter } from "./wire.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
@@ -55,6 +56,7 @@ export class Follower {
 
   constructor(
     private readonly caller: Caller,
+    private readonly takebacks: Takebacks,
     private readonly chain: { id: number; name: string },
     from: Cursor,
     private readonly filter: Filter,
@@ -98,11 +100,19 @@ export class Follower {
   /** Throws if a recovery has lost slots that the caller was given. It reports whether it has dropped a part of a lost slot. */
   #checkEra(): boolean {
     const { told, next } = this.#joiner;
-    const error = rollbackOf(this.caller.network, told);
+    const error = rollbackOn(this.caller.network, this.chain.id, told);
     if (error) throw error;
-    const isLost = rollbackOf(this.caller.network, next) !== undefined;
+    const isLost = rollbackOn(this.caller.network, this.chain.id, next) !== undefined;
     if (isLost) this.#joiner = new Joiner(told);
     return isLost;
+  }
+
+  /** If that fails, the follower goes back to the start of the span. */
+  async #renew(span: Span, start: Cursor): Promise<void> {
+    await this.takebacks.renew(span, this.filter, this.signal).catch((error: unknown) => {
+      this.#joiner = new Joiner(start);
+      throw error;
+    });
   }
 
   /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
@@ -119,13 +129,15 @@ export class Follower {
       for await (const arrival of gateway.carrier.watch(wanted(), wait)) {
         const waitedMs = wait.stop();
         spentMs += waitedMs;
+        const { told } = joiner;
         const span = await caller.judged(source, arrival.finalHeader, async (judge) => {
           const piece = await (keepsAll(filter)
             ? verifySpan(judge, chain.id, arrival.signedSpan, arrival.data)
             : verifyMatches(judge, wanted(), arrival));
-          checkFollows(caller.network, joiner.next);
+          checkFollows(caller.network, chain.id, joiner.next);
           return joiner.take(piece, arrival.hasNext);
         });
+        if (span) await this.#renew(span, told);
         this.#failover.progress();
         this.#stalls = 0;
         if (span) yield span;

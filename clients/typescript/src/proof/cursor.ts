@@ -45,7 +45,30 @@ export function rollbackOf(network: Network, cursor: Cursor): HarborlineError | 
   return new HarborlineError("rolled_back", message, { rollback: { kept, cursor: at(kept + 1) } });
 }
 
+/**
+ * Is rollbackOf that also heeds what a chain has taken back since the cursor was made. One that names no block has nothing before
+ * it to undo.
+ */
+export function rollbackOn(network: Network, chain: number, cursor: Cursor): HarborlineError | undefined {
+  let back = rollbackOf(network, cursor);
+  const [since, seen] = [sinceCursor(network, cursor), Number(cursor.origin.split("-")[2] ?? 0)];
+  if (!since || seen === 0) return back;
+  for (const { from, through } of network.takebacks(chain)) {
+    const isPast = Math.min(seen, since.kept) < through && cursor.slot + Math.sign(cursor.index) > from;
+    if (!isPast || from > (back?.rollback?.kept ?? Infinity)) continue;
+    const rollback = {
+      kept: from - 1,
+      cursor: showCursor({ slot: from, index: 0, origin: originOf({ era: network.era }) }),
+    };
+    const message =
+      `the chain has taken back the results of the slots after ${rollback.kept}: ` +
+      `undo all that came from them, and go on from the cursor ${rollback.cursor}`;
+    back = new HarborlineError("rolled_back", message, { rollback });
+  }
+  return back;
+}
+
 /** Throws unless an answer of the network's present era can follow from a cursor. */
-export function checkFollows(network: Network, cursor: Cursor): void {
-  must(sinceCursor(network, cursor) && !rollbackOf(network, cursor), "it is of another era than the cursor");
+export function checkFollows(network: Network, chain: number, cursor: Cursor): void {
+  must(sinceCursor(network, cursor) && !rollbackOn(network, chain, cursor), "it is of another era than the cursor");
 }

@@ -66,7 +66,7 @@ export async function verifyListing(
     await judge.network.checkFinal(header, finality);
   }
   await judge.check(wire.listing, signed, got.newest);
-  if (resumes(want)) checkFollows(judge.network, want.cursor);
+  if (resumes(want)) checkFollows(judge.network, want.chain, want.cursor);
   const outcomes = listedOutcomes(judge.network, got.chain, data);
   return { outcomes, next: showCursor({ ...got.next, origin: originOf(judge.tip) }), more: got.more, slot: got.newest };
 }

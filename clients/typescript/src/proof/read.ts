@@ -2,6 +2,7 @@ import type { Snapshot } from "../answers.js";
 import { decode } from "../codec.js";
 import { must } from "../errors.js";
 import { fromJsonBytes } from "../json.js";
+import { covers } from "../losses.js";
 import type { Network } from "../network.js";
 import * as wire from "../wire.js";
 import type { Judge } from "./judge.js";
@@ -28,6 +29,11 @@ export async function verifyReadings(judge: Judge, expected: Expectation, encode
     must(!got.provisional && got.slot === slot, "the readings are not all final and of one slot");
     must(expected.least <= slot && slot <= expected.most, "the readings are stale, or of another slot than was asked");
     if (expected.recent) judge.checkRecent(got.time);
+    else
+      must(
+        !covers(judge.network.takebacks(got.chain), slot),
+        "the readings are of a slot that the chain has run again",
+      );
   }
   await Promise.all(all.map((signed) => judge.check(wire.reading, signed, slot)));
   return snapshot;
