@@ -40,7 +40,7 @@ type (
 	//		Era *Era
 	//	}
 	//
-	//	// Digest is what the owner and the admins sign.
+	//	// Digest is what the owner and the admins sign. That of a drill counts for nothing on the real network.
 	//	func (*Change) Digest(n *Network) Hash
 	//
 	//	// OfChain reports whether it is a chain's entry that changes.

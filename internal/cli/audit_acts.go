@@ -26,6 +26,9 @@ func actsIn(n *wire.Network, from, to wire.Slot) []act {
 		switch c := &a.Change; {
 		case c.Era != nil:
 			kind, text = "era", describeEraAct(n, c.Era)
+			if !c.Era.Lossless && n.RulesAt(a.Slot).Since5() {
+				clear(appointed)
+			}
 		case c.Unknown != nil:
 			kind, text = "unknown", fmt.Sprintf("a change of kind %d, which only a newer release can show", c.Unknown.Kind)
 		case c.Loss != nil:

@@ -90,7 +90,7 @@ func (f *recoverFlags) recover(in *Invocation) error {
 			return err
 		}
 	}
-	order := &adminsOrder{network: s.Network, recovery: plan.Recovery}
+	order := &adminsOrder{network: s.Network, recovery: plan.Recovery, warnings: viewSurvey(s, plan).Warnings}
 	if err := f.signOrder(order); err != nil {
 		return err
 	} else if f.out != "" {

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,22 +24,28 @@ type adminsOrder struct {
 	network  *wire.Network // as the survey found it
 	recovery *wire.Recovery
 	pause    *wire.Pause
+	warnings []string // of that survey
+	// undone counts the lost changes that a file shows to a signer who has only the genesis.
+	undone int
 }
 
-// recoveryFile is an adminsOrder as signers pass it on. It has no words of its own, so what "recover sign" shows is what
-// the signature covers.
+// recoveryFile is an adminsOrder as signers pass it on. Only the warnings are words of its own, so the plan that
+// "recover sign" shows is what the signature covers.
 type recoveryFile struct {
 	Version  int      `json:"version"`
 	Network  sig.Hash `json:"network"`
 	Registry []byte   `json:"registry,omitempty"`
 	Recovery []byte   `json:"recovery,omitempty"`
 	Pause    []byte   `json:"pause,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 const (
 	recoveryFileVersion = 1
 	// maxRecoveryBytes has room for two copies of the largest registry.
 	maxRecoveryBytes = 256 << 20
+	// signersSlack is how far behind the clock of a signer may be, whose machine may have no network.
+	signersSlack = time.Hour
 )
 
 // terms returns what is signed, the signatures so far, and the admins whose signatures count. A recovery that undoes a
@@ -59,6 +69,9 @@ func (f *recoverFlags) signOrder(o *adminsOrder) error {
 		if err := f.checkLoss(&o.recovery.Era); err != nil {
 			return err
 		}
+		if recovery.DatedAfter(o.network, &o.recovery.Era, wire.TimeOf(time.Now().Add(signersSlack))) {
+			return refuse(errors.New("by this machine's clock, the plan is dated in the future. Nothing has been signed"))
+		}
 	}
 	digest, approvals, admins := o.terms()
 	for i, key := range f.keys {
@@ -70,13 +83,16 @@ func (f *recoverFlags) signOrder(o *adminsOrder) error {
 }
 
 func (o *adminsOrder) write(in *Invocation, path string) error {
-	file := recoveryFile{Version: recoveryFileVersion, Network: o.network.ID, Registry: o.network.Saved()}
+	file := recoveryFile{Version: recoveryFileVersion, Network: o.network.ID, Registry: o.network.Saved(), Warnings: o.warnings}
 	var lacks error
 	if o.pause != nil {
 		file.Pause, lacks = codec.Encode(o.pause), o.pause.Verify(o.network)
 	} else {
 		file.Recovery = codec.Encode(o.recovery)
 		_, lacks = o.recovery.Check(o.network)
+	}
+	if lacks != nil && !errors.Is(lacks, wire.ErrApproval) {
+		return refuse(lacks)
 	}
 	text, err := json.MarshalIndent(file, "", "  ")
 	if in.fileBytes = maxRecoveryBytes; err == nil {
@@ -122,19 +138,43 @@ func (f *recoveryFile) order(n *wire.Network) (o *adminsOrder, err error) {
 	} else if f.Network != n.ID {
 		return nil, fmt.Errorf("it is for another network, %s", f.Network)
 	}
-	layout.Learn(n, f.Registry)
-	if o = (&adminsOrder{network: n}); f.Pause != nil {
-		o.pause = new(wire.Pause)
-		err = wire.DecodeUntrusted(f.Pause, o.pause)
-	} else {
-		o.recovery = new(wire.Recovery)
-		if err = wire.DecodeUntrusted(f.Recovery, o.recovery); err == nil {
-			_, err = n.PlanRecovery(o.recovery.Era, o.recovery.Before)
+	if o, err = f.decode(n); err != nil {
+		return nil, fmt.Errorf("it is damaged: %w", err)
+	} else if o.recovery != nil && o.recovery.Era.Drill != n.Genesis.Drill {
+		return nil, wire.ErrDrill
+	}
+	return o, nil
+}
+
+func (f *recoveryFile) decode(n *wire.Network) (*adminsOrder, error) {
+	surveyed := n.After(0)
+	if len(f.Registry) > 0 {
+		if err := surveyed.Restore(f.Registry); err != nil {
+			return nil, err
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("it is damaged: %w", err)
+	layout.Learn(n, f.Registry)
+	o := &adminsOrder{network: n, warnings: f.Warnings}
+	if f.Pause != nil {
+		o.pause = new(wire.Pause)
+		return o, wire.DecodeUntrusted(f.Pause, o.pause)
 	}
+	r := new(wire.Recovery)
+	if err := wire.DecodeUntrusted(f.Recovery, r); err != nil {
+		return nil, err
+	}
+	if _, err := n.PlanRecovery(r.Era, r.Before); err != nil {
+		return nil, err
+	}
+	switch name := r.Era.Name(n); {
+	case r.Era.LostUntil > math.MaxInt64: // it would be shown as long past
+		return nil, errors.New("the end of its lost log is no time")
+	case len(f.Registry) == 0 && r.Era.Kept.Final.Header.Registry.Changes > 0:
+		return nil, errors.New("it lacks the registry, which shows the changes that are lost")
+	case slices.ContainsFunc(r.Approvals, func(a wire.Approval) bool { return !a.Key.Verify(name, a.Signature) }):
+		return nil, errors.New("a signature in it does not hold")
+	}
+	o.recovery, o.undone = r, len(recovery.Undone(surveyed, r.Era.Kept.Last().Slot))
 	return o, nil
 }
 
@@ -170,12 +210,23 @@ func recoverSignCommand() *cobra.Command {
 func (o *adminsOrder) show(in *Invocation) error {
 	if o.pause != nil {
 		return in.Print(map[string]any{"pause_until": o.pause.Until.Std().UTC()}, func(w io.Writer) {
-			fmt.Fprintf(w, "This pauses the log until %s at the latest, so that a recovery can be signed.\n", clockTime(o.pause.Until))
+			fmt.Fprintf(w, "This pauses the log of %s until %s at the latest, so that a recovery can be signed.\n",
+				drillOrReal(o.network.Genesis.Drill), clockTime(o.pause.Until))
 		})
 	}
 	kept, _ := o.network.CheckKept(&o.recovery.Era.Kept, o.recovery.Before) // which readOrder has done
 	view := viewPlan(o.network, kept, &o.recovery.Era)
-	return in.Print(view, view.write)
+	return in.Print(struct {
+		*planView
+		Warnings []string `json:"warnings,omitempty"`
+	}{view, o.warnings}, func(w io.Writer) {
+		if view.write(w); len(o.warnings) > 0 {
+			fmt.Fprint(w, "\nBefore you sign, as the file's maker saw it (no signature covers this):\n")
+		}
+		for _, warning := range o.warnings {
+			fmt.Fprintf(w, "  - %s\n", safe(warning))
+		}
+	})
 }
 
 func recoverSubmitCommand() *cobra.Command {
@@ -208,6 +259,8 @@ func (o *adminsOrder) submit(in *Invocation, folders []string) error {
 		return err
 	case o.pause == nil && s.Network.Era() == o.recovery.Era.Name(s.Network):
 		return begunAlready(in, s)
+	case o.pause == nil && len(recovery.Undone(s.Network, o.recovery.Era.Kept.Last().Slot)) > o.undone:
+		return refuse(cmp.Or(s.Fits(o.recovery), fmt.Errorf("%w: it loses changes that its signers were not shown", recovery.ErrStale)))
 	case o.pause == nil:
 		return begin(nodes, s, o.recovery)
 	case o.pause.Until <= s.Now() || s.Network.Era() != o.network.Era():

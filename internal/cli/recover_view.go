@@ -18,6 +18,13 @@ import (
 
 func clockTime(t wire.Time) string { return t.Std().UTC().Format(time.RFC3339) }
 
+func drillOrReal(drill bool) string {
+	if drill {
+		return "a drill"
+	}
+	return "the real network"
+}
+
 func seatNames(n *wire.Network, seats []wire.NodeID) []string {
 	names := []string{}
 	for _, id := range seats {
@@ -82,10 +89,8 @@ func (v *surveyView) warn(format string, args ...any) {
 }
 
 func (v *surveyView) checkSeats(plan *recovery.Plan) {
-	for _, seat := range recovery.Seats(&plan.Era) {
-		if holder := v.survey.Of(plan.Kept, seat.ID()); holder != nil && holder.Key != seat.Key {
-			v.warn("%s answers, and would lose its seat for good. Is that the seat that you mean?", plan.Kept.Name(seat.ID()))
-		}
+	for _, seat := range v.survey.Retired(plan) {
+		v.warn("%s answers, and would lose its seat for good. Is that the seat that you mean?", plan.Kept.Name(seat))
 	}
 }
 
@@ -229,6 +234,8 @@ func describeSequencer(node recovery.Survivor) string {
 // planView is an era's record, as its signers read it.
 type planView struct {
 	Era       sig.Hash      `json:"era"`
+	Drill     bool          `json:"drill"`
+	Planned   time.Time     `json:"planned"`
 	Slot      wire.Slot     `json:"last_kept_slot"`
 	Time      time.Time     `json:"last_kept_time"`
 	Lossless  bool          `json:"lossless"`
@@ -269,6 +276,7 @@ func viewPlan(n, kept *wire.Network, era *wire.Era) *planView {
 	v := &planView{
 		Era: era.Name(n), Slot: last.Slot, Time: last.Time.Std().UTC(), Lossless: era.Lossless, Changes: []string{}, Undone: []string{},
 		Witnessed: !era.Unwitnessed, Admins: adminsOf(kept, n), waitView: viewWait(n, era), number: len(kept.Eras()) + 2,
+		Drill: era.Drill, Planned: era.Time.Std().UTC(),
 	}
 	for i := range era.Changes {
 		v.Changes = append(v.Changes, describeLineupChange(kept, &era.Changes[i]))
@@ -280,11 +288,14 @@ func viewPlan(n, kept *wire.Network, era *wire.Era) *planView {
 			v.Undone = append(v.Undone, describeChange(n, &a.Change))
 		}
 	}
+	for _, a := range recovery.EndedAppointments(kept, era) {
+		v.Undone = append(v.Undone, fmt.Sprintf("the appointment of %s to %s, whose owner may have objected", a.Owner, chainName(kept, a.Chain)))
+	}
 	return v
 }
 
 func (v *planView) write(w io.Writer) {
-	fmt.Fprintf(w, "The plan for era %d:\n", v.number)
+	fmt.Fprintf(w, "The plan for era %d of %s, made at %s:\n", v.number, drillOrReal(v.Drill), v.Planned.Format(time.RFC3339))
 	fmt.Fprintf(w, "  KEPT  All up to slot %d, of %s.\n", v.Slot, v.Time.Format(time.RFC3339))
 	if v.Lossless {
 		fmt.Fprintln(w, "  LOST  No slot. Enough sequencers are whole to confirm that no later one was final.")

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,7 +75,31 @@ func (s *Survey) Fits(r *wire.Recovery) error {
 	case len(s.shortages(kept, &r.Era)) > 0:
 		return fmt.Errorf("%w: too few of the nodes that it keeps answer now", ErrStale)
 	}
+	if err := cmp.Or(s.checkRetired(&Plan{Recovery: r, Kept: kept}), s.checkRecord(r)); err != nil {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
 	return nil
+}
+
+// checkRecord holds the fields that a survey fills in to this one. No later era can take a time back.
+func (s *Survey) checkRecord(r *wire.Recovery) error {
+	again, err := s.Network.PlanRecovery(r.Era, r.Before)
+	if err != nil {
+		return err
+	}
+	lost, _ := s.lostUntil(0) // which fails only for a given time
+	switch {
+	case again.Era.Name(s.Network) != r.Era.Name(s.Network):
+		return errors.New("it does not follow from the eras that the nodes know")
+	case DatedAfter(s.Network, &r.Era, s.Now().Add(clockSlack)), r.Era.LostUntil > max(lost.Add(clockSlack), s.Network.LostUntil()):
+		return errors.New("by the nodes' clocks, its date or the end of the lost log is in the future")
+	}
+	return nil
+}
+
+// DatedAfter reports whether an era's date is later than a time, and than the present era requires.
+func DatedAfter(n *wire.Network, era *wire.Era, t wire.Time) bool {
+	return era.Time > max(t, n.EraRank().Time+1)
 }
 
 // Begin has the sequencers renounce their era for one that the admins have signed. It then gives the registry of the new

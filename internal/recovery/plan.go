@@ -89,14 +89,47 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	if p.Recovery, err = s.Network.PlanRecovery(era, end.Amendments); err != nil {
 		return nil, err
 	}
-	if !s.keeps(p, func(v Survivor) bool { return v.Tip.View() >= era.Kept.View() }) {
-		return nil, errors.New("the plan replaces every sequencer that holds the end of the log; replace those later")
-	}
-	if slices.ContainsFunc(s.Survivors, holdsThePast) && !s.keeps(p, holdsThePast) {
-		return nil, errors.New("the plan replaces every sequencer that holds all the earlier slots; replace those later")
+	if err := s.checkRetired(p); err != nil {
+		return nil, err
 	}
 	s.assess(p)
 	return p, nil
+}
+
+// checkRetired refuses a plan that takes their seats from nodes which answer, and whose data the others may need.
+func (s *Survey) checkRetired(p *Plan) error {
+	if !s.keeps(p, func(v Survivor) bool { return v.Tip.View() >= p.Era.Kept.View() }) {
+		return errors.New("the plan replaces every sequencer that holds the end of the log; replace those later")
+	}
+	if slices.ContainsFunc(s.Survivors, holdsThePast) && !s.keeps(p, holdsThePast) {
+		return errors.New("the plan replaces every sequencer that holds all the earlier slots; replace those later")
+	}
+	retired := s.Retired(p)
+	rest := &Survey{Network: s.Network, End: s.End, Survivors: slices.DeleteFunc(slices.Clone(s.Survivors), func(v Survivor) bool {
+		return slices.Contains(retired, v.ID)
+	})}
+	gaps := rest.Gaps()
+	for group := range p.Kept.GroupCount() {
+		c := p.Kept.Group(group)
+		at := slices.IndexFunc(retired, func(id wire.NodeID) bool { return slices.Contains(c.Nodes, id) })
+		enough := c.Size()-len(rest.silent(p.Kept, c.Nodes, new(wire.Era))) >= c.Quorum &&
+			!slices.ContainsFunc(gaps, func(g Gap) bool { return g.Group == group })
+		if at >= 0 && !enough && p.Kept.EverUsed(group) {
+			return fmt.Errorf("the plan replaces storage nodes that answer, such as %s, and the others may need their batches; "+
+				"replace those later", p.Kept.Name(retired[at]))
+		}
+	}
+	return nil
+}
+
+// Retired lists the seats whose holders answer, and that a plan gives to other keys.
+func (s *Survey) Retired(p *Plan) (seats []wire.NodeID) {
+	for _, seat := range Seats(&p.Era) {
+		if holder := s.Of(p.Kept, seat.ID()); holder != nil && holder.Key != seat.Key {
+			seats = append(seats, seat.ID())
+		}
+	}
+	return seats
 }
 
 // beyondChanges reports whether a running log needs a recovery all the same.
@@ -145,6 +178,16 @@ func (s *Survey) lossless(end *End) bool {
 // Undone lists the known changes that blocks after a slot have admitted.
 func Undone(n *wire.Network, after wire.Slot) []wire.Amendment {
 	return slices.DeleteFunc(slices.Clone(n.Amendments()), func(a wire.Amendment) bool { return a.Slot <= after })
+}
+
+// EndedAppointments lists those that stand after an era's kept block, and that it ends.
+func EndedAppointments(kept *wire.Network, era *wire.Era) (ended []*wire.Appointment) {
+	for chain := wire.ChainID(1); !era.Lossless && kept.HasChain(chain); chain++ {
+		if a := kept.Appointed(chain); a != nil {
+			ended = append(ended, a)
+		}
+	}
+	return ended
 }
 
 // seatChanges are those that are wished, and those of an era that the plan takes the place of. A node that got its seat

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"maps"
+	"math"
 	"testing"
 	"time"
 
@@ -284,4 +285,57 @@ func TestRestoredNodesAreFoundAtNewAddresses(t *testing.T) {
 	p, err := s.survey(moved...).Plan(w)
 	require.NoError(t, err)
 	require.Equal(t, w.Seats, recovery.Seats(&p.Era))
+}
+
+func TestNoPlanRetiresNodesThatHaveComeBackWithWhatTheOthersLack(t *testing.T) {
+	for name, harm := range map[string]func(*stage) []wire.SeatChange{
+		"too few storage nodes stay": func(s *stage) []wire.SeatChange { return s.lose(wire.RoleStorage, 3, 12) },
+		"those that stay lack batches": func(s *stage) []wire.SeatChange {
+			s.each(wire.RoleStorage, 0, 6, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+			return s.lose(wire.RoleStorage, 9, 12)
+		},
+		"the sequencers that stay lack old slots": func(s *stage) []wire.SeatChange {
+			s.each(wire.RoleSequencer, 0, 4, func(l *wire.LogState) { l.Lacks = true })
+			return s.lose(wire.RoleSequencer, 4, 7)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			all := maps.Clone(s.nodes)
+			wishes := recovery.Wishes{Seats: harm(s)}
+			p := s.plan(wishes)
+			require.NoError(t, s.survey().Fits(p.Recovery))
+			s.nodes = all
+			require.ErrorIs(t, s.begin(p), recovery.ErrStale)
+			require.Zero(t, s.asked)
+			_, err := s.survey().Plan(wishes)
+			require.ErrorContains(t, err, "replace those later")
+		})
+	}
+}
+
+func TestAStorageNodeThatTheOthersCanDoWithoutIsReplacedThoughItAnswers(t *testing.T) {
+	s := newStage(t)
+	all := maps.Clone(s.nodes)
+	seats := s.lose(wire.RoleStorage, 9, 12)
+	s.nodes = all
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{Seats: seats})))
+}
+
+func TestARecordThatNoSurveyWouldGiveBeginsNoEra(t *testing.T) {
+	for name, edit := range map[string]func(*wire.Era){
+		"its date":     func(e *wire.Era) { e.Time = math.MaxUint64 },
+		"its wait":     func(e *wire.Era) { e.LostUntil = e.Time.Add(time.Hour) },
+		"dropped eras": func(e *wire.Era) { e.Dropped = []wire.DroppedEra{{Shared: 1}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			p := s.plan(recovery.Wishes{})
+			edit(&p.Era)
+			p.Approvals = nil
+			p.Approve(s.network, sim.AdminKey)
+			require.ErrorIs(t, s.begin(p), recovery.ErrStale)
+			require.Zero(t, s.asked)
+		})
+	}
 }

@@ -254,3 +254,46 @@ func TestTheBytesOfActs(t *testing.T) {
 		require.Equal(t, want, hex.EncodeToString(codec.Encode(&change)))
 	}
 }
+
+func TestARecoveryThatMayHaveLostAnObjectionEndsTheAppointment(t *testing.T) {
+	for _, c := range []struct {
+		before, after    wire.Rules
+		lossless, stands bool
+	}{{5, 5, true, true}, {5, 5, false, false}, {4, 5, false, false}, {4, 4, false, true}} {
+		g := newGoverning(t)
+		g.Network = sim.NewNetwork(sim.SmallShape, func(first *wire.Genesis) { first.Version, first.Admins = 4, g.Admins() }).
+			Amended(g.Amendments()[0])
+		switchTo := func(rules wire.Rules) {
+			if g.Rules() < rules {
+				g.Network, g.slot = g.Amended(wire.Amendment{Slot: g.slot, Change: wire.SwitchTo(rules)}), g.slot+1
+			}
+		}
+		appoint := func() {
+			from := g.now.Add(g.Params.ObjectionPeriod())
+			appointment := &wire.Appointment{Chain: 3, Owner: stranger.Public(), From: from}
+			require.NoError(t, g.try(wire.Change{Appointment: appointment}, firstAdmin, secondAdmin, stranger))
+			g.now = from
+		}
+		switchTo(c.before)
+		appoint()
+		end := wire.LogEnd{Final: finalize(t, g.Network, g.slot)}
+		g.Network, g.slot = recovered(g.Network, wire.Era{Kept: end, Lossless: c.lossless}), g.slot+1
+		switchTo(c.after)
+		if !c.stands {
+			require.ErrorIs(t, g.revise(toStranger, stranger), wire.ErrApproval, c)
+			require.Nil(t, g.Appointed(3))
+			appoint()
+		}
+		require.NoError(t, g.revise(toStranger, stranger), c)
+	}
+}
+
+func TestAChangeThatIsSignedInADrillCountsOnlyThere(t *testing.T) {
+	live, drill := governed(), governed()
+	drill.Genesis.Drill = true
+	change := newChain("late", member(5))
+	rehearsed := approved(drill, change, firstAdmin, secondAdmin, owner)
+	require.NoError(t, rehearsed.Verify(drill))
+	require.ErrorIs(t, rehearsed.Verify(live), wire.ErrApproval)
+	require.NoError(t, approved(live, change, firstAdmin, secondAdmin, owner).Verify(drill), "a drill's log begins with the real one")
+}

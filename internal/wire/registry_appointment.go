@@ -14,7 +14,8 @@ const DefaultObjectionPeriod = 7 * 24 * time.Hour
 // Appointment is the admins' change that lets an account take over a chain whose owner's key is lost. From a time on, that
 // account may sign the chain's next change in place of the owner, and name itself as the owner there.
 //
-// It lapses with the chain's next change. So an owner who still has the key objects by signing any change at all.
+// It lapses with the chain's next change. So an owner who still has the key objects by signing any change at all. From
+// version 5 of the rules on, it also lapses with a recovery that may have lost such a change.
 type Appointment struct {
 	Chain ChainID       `json:"chain"`
 	Owner sig.PublicKey `json:"owner"` // zero withdraws an appointment
@@ -42,6 +43,9 @@ func (n *Network) Appointed(chain ChainID) *Appointment { return n.roster.Load()
 
 func (r *roster) appointed(chain ChainID) *Appointment {
 	a, revised := r.lineup.appointments, r.chains[chain-1].ref.Changes
+	if r.lineup.rules.Since5() {
+		revised = max(revised, r.lineup.lossyEra)
+	}
 	for a != nil && a.changes > revised && a.Chain != chain {
 		a = a.before
 	}

@@ -122,8 +122,15 @@ func (c *Change) kind() uint8 {
 	return changeOfChain
 }
 
-// Digest is what the owner and the admins sign.
-func (c *Change) Digest(n *Network) sig.Hash { return n.Digest("harborline/change/1", c) }
+// Digest is what the owner and the admins sign. That of a drill counts for nothing on the real network.
+func (c *Change) Digest(n *Network) sig.Hash {
+	if n.Genesis.Drill {
+		return n.Digest("harborline/drill-change/1", c)
+	}
+	return c.realDigest(n)
+}
+
+func (c *Change) realDigest(n *Network) sig.Hash { return n.Digest("harborline/change/1", c) }
 
 // Approval is an owner's or an admin's signature of a change.
 type Approval struct {
@@ -157,7 +164,11 @@ func (s *SignedChange) approvedBy(key sig.PublicKey) bool {
 
 // Verify checks every signature. Whether they are the right ones is for Network.Allows to say.
 func (s *SignedChange) Verify(n *Network) error {
-	return cmp.Or(verifyApprovals(s.Approvals, s.Change.Digest(n)), s.Lapse.verify(n))
+	err := verifyApprovals(s.Approvals, s.Change.Digest(n))
+	if err != nil && n.Genesis.Drill { // its log begins with the real one
+		err = verifyApprovals(s.Approvals, s.Change.realDigest(n))
+	}
+	return cmp.Or(err, s.Lapse.verify(n))
 }
 
 func verifyApprovals(approvals []Approval, digest sig.Hash) error {

@@ -98,7 +98,9 @@ func (l *lineup) begin(e *Era, v version) *lineup {
 	}
 	next := *changed
 	next.version, next.before, next.epoch, next.storageEpoch = v, l, l.epoch+1, l.storageEpoch+1
-	next.revision = l.revision + 1
+	if next.revision = l.revision + 1; !e.Lossless {
+		next.lossyEra = v.ref.Changes
+	}
 	next.eras = append(slices.Clip(l.eras), begunEra{e, e.nameIn(&l.network), next.epoch, e.Kept.hashes()})
 	return &next
 }

@@ -40,6 +40,7 @@ type lineup struct {
 	suspended    []ChainID
 	losses       *admittedLoss
 	appointments *admittedAppointment
+	lossyEra     uint32 // the changes of the registry that the last era completed which may have lost slots
 	// epoch counts the changes of a sequencer's key, and storageEpoch those that Network.StorageEpoch does.
 	epoch        Epoch
 	storageEpoch uint32
