@@ -40,6 +40,9 @@ func callWithin[T any](
 ) (value T, _ error) {
 	d := c.dispatcher
 	deadline := time.Now().Add(d.options.Timeout)
+	if !f.persistent {
+		f.endsAt = deadline
+	}
 	err := c.pursue(ctx, r, f, func(ctx context.Context, l *link) (e *Error) {
 		limit := time.Until(deadline)
 		if f.persistent { // it outlasts Timeout
@@ -93,8 +96,14 @@ func (c *caller) pursue(ctx context.Context, r route, f *failover, try func(cont
 			}
 		}
 		wait, last := c.dispatcher.afterCall(l, r, f, e)
-		if last != nil {
+		switch left := time.Until(f.endsAt); {
+		case last != nil:
 			return last
+		case wait == 0 || f.endsAt.IsZero():
+		case left <= 0:
+			return newError(CodeTimeout, "no answer within %v: %s", c.dispatcher.options.Timeout, e.Message).after(firstBackoff)
+		case left <= wait:
+			return e
 		}
 		select {
 		case <-time.After(wait):

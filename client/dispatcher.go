@@ -266,7 +266,11 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 		// This machine's clock may be ahead. The submission waits for its time, and later ones allow for the lead.
 		noteLogTime(d.network, r.submission.body.Header.NotBefore.Add(-e.RetryAfter))
 		r.rank++ // the gateway's clock may be the wrong one
-		d.leaveLines(r, now)
+		if r.hasPosition {
+			r.stall()
+		} else {
+			d.leaveLines(r, now)
+		}
 		d.schedule(r, now+min(e.RetryAfter, maxBackoff))
 		return
 	}

@@ -128,7 +128,7 @@ func (e *Error) after(d time.Duration) *Error {
 
 // ofGateway reports whether e speaks of one gateway, so that another may well do better.
 func (e *Error) ofGateway() bool {
-	return (e.Code == CodeUnavailable && e.Chain == "") || e.Code == CodeUnauthorized
+	return (e.Code == CodeUnavailable && e.Chain == "") || e.Code == CodeUnauthorized || e.Code == CodeStorageFull
 }
 
 // shed reports whether e says that there is too much load, as against an outage.

@@ -42,6 +42,8 @@ type failover struct {
 	taken bool
 	// patient retries shed load until Timeout.
 	patient bool
+	// endsAt, unless it is zero, is when a unary call has had its Timeout.
+	endsAt time.Time
 
 	rank      int            // of the gateway that is tried, in the route
 	hop       *link          // is to have the next attempt, whatever its condition

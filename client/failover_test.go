@@ -291,3 +291,17 @@ func TestAnOutageCostsALightClientNoMore(t *testing.T) {
 		require.EqualValues(t, submissions+1, gateways[0].received.Load()+gateways[1].received.Load(), "only the first tries both")
 	})
 }
+
+func TestACallEndsWithinItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits, commits)
+		c := dial(t, gateways, client.Options{Timeout: time.Second})
+		for _, g := range gateways {
+			g.frozen.Store(true)
+		}
+		began := time.Now()
+		_, err := c.Lookup(t.Context(), client.ID{1}, "chain-1")
+		require.LessOrEqual(t, time.Since(began), time.Second)
+		require.Contains(t, []client.Code{client.CodeTimeout, client.CodeUnavailable}, client.CodeOf(err))
+	})
+}

@@ -27,6 +27,8 @@ func (s *Submission) checkLife() *Error {
 // openPastExpiry is how long a call without an outcome still counts. It is far more than a clock may be ahead of the log.
 const openPastExpiry = 10 * time.Minute
 
+func longPast() wire.Time { return wire.TimeOf(time.Now().Add(-openPastExpiry)) }
+
 // openCalls counts the calls that have a position and no outcome, by their expiries in steps of expiryStep.
 type openCalls []expiring
 
@@ -62,7 +64,7 @@ func (o *openCalls) add(expiry wire.Time, count int) {
 
 // remain drops those that have long expired, and reports whether there are others.
 func (o *openCalls) remain() bool {
-	past := wire.TimeOf(time.Now().Add(-openPastExpiry))
+	past := longPast()
 	*o = slices.DeleteFunc(*o, func(e expiring) bool { return e.last < past })
 	return len(*o) > 0
 }

@@ -366,7 +366,7 @@ func TestASubmissionWaitsForNoOtherSignerOrChainNorForOneThatIsNotValidYet(t *te
 	synctest.Test(t, func(t *testing.T) {
 		gateways := newFakes(t, refuses(client.CodeNotYetValid, 30*time.Second))
 		c := dial(t, gateways, client.Options{})
-		require.NoError(t, c.Send(build(t, "chain-1"), client.Watch{}))
+		require.NoError(t, c.Send(buildDraft(t, client.Draft{NotBefore: time.Now().Add(30 * time.Second)}, alice), client.Watch{}))
 		time.Sleep(10 * time.Millisecond)
 		gateways[0].set(refuses(client.CodeSenderOverload, 2*time.Second))
 		require.NoError(t, c.Send(build(t, "chain-3"), client.Watch{}))

@@ -46,6 +46,7 @@ var shelves [signerGroups]shelf
 type shelf struct {
 	sync.Mutex
 	series  map[seriesKey]*series
+	early   map[earlyKey]*stake // of the calls that got a position before they were sent
 	sweepAt int
 }
 
@@ -56,12 +57,24 @@ type seriesKey struct {
 	sender  *sender
 }
 
+type earlyKey struct {
+	id     ID
+	signer PublicKey
+	at     Position
+	expiry wire.Time
+}
+
+// stake is shared by a submission and the copies that are parsed from its bytes. Its signer's shelf guards it.
+type stake struct {
+	series *series // in which the call counts as open, if any
+}
+
 // standing is a submission's place in the order of one of its signers. The submission's mutex guards it.
 type standing struct {
 	of     *Submission
 	signer PublicKey
 	at     Position
-	series *series // in which it counts as open, if any
+	*stake
 
 	// An agent or a device can sign again, if the position has to change.
 	sign      func(digest Hash) (Signature, error)
@@ -82,14 +95,24 @@ func (p *standing) find(c *sender) *series {
 // publish lets the signer's later calls find the series.
 func (p *standing) publish(c *sender) {
 	s := p.shelf()
-	if s.series == nil {
-		s.series = map[seriesKey]*series{}
-	}
-	if len(s.series) >= s.sweepAt {
-		maps.DeleteFunc(s.series, func(_ seriesKey, r *series) bool { return !r.open.remain() })
-		s.sweepAt = 2 * (len(s.series) + 1)
-	}
+	s.sweep()
 	s.series[seriesKey{p.of.network.ID, p.signer, c}] = p.series
+}
+
+// sweep comes before an entry is added.
+func (s *shelf) sweep() {
+	if s.series == nil {
+		s.series, s.early = map[seriesKey]*series{}, map[earlyKey]*stake{}
+	}
+	if len(s.series)+len(s.early) >= s.sweepAt {
+		maps.DeleteFunc(s.series, func(_ seriesKey, r *series) bool { return !r.open.remain() })
+		maps.DeleteFunc(s.early, func(key earlyKey, k *stake) bool { return k.series == nil || key.expiry < longPast() })
+		s.sweepAt = 2 * (len(s.series) + len(s.early) + 1)
+	}
+}
+
+func (p *standing) earlyKey() earlyKey {
+	return earlyKey{p.of.id, p.signer, p.at, p.of.body.Header.Expiry}
 }
 
 func (p *standing) countIn(r *series) {
@@ -125,6 +148,12 @@ func (p *standing) reserve(firm bool) {
 	if p.moveTo(r); firm {
 		p.publish(nil)
 	}
+	p.noteEarly()
+}
+
+func (p *standing) noteEarly() {
+	p.shelf().sweep()
+	p.shelf().early[p.earlyKey()] = p.stake
 }
 
 // setPosition takes one that the program has chosen, or none.
@@ -154,7 +183,10 @@ func (p *standing) lastingIfNeeded(at Position) Position {
 func (p *standing) renew() {
 	p.shelf().Lock()
 	defer p.shelf().Unlock()
-	p.moveTo(p.series)
+	if p.series != nil {
+		p.moveTo(p.series)
+		p.noteEarly()
+	}
 }
 
 // settle fixes the position at which a client sends the submission. It reports false if that has changed though it is not movable,
@@ -169,14 +201,30 @@ func (p *standing) settle(c *sender, movable bool) bool {
 	} else if p.moveTo(r); !movable {
 		return false
 	}
-	r.sender = c
+	p.noteSent(c)
+	return true
+}
+
+// adopt is settle for parsed bytes whose position this process may have given out. They are sent whatever comes of it, since they
+// may have been sent before.
+func (p *standing) adopt(c *sender) {
+	p.shelf().Lock()
+	defer p.shelf().Unlock()
+	if k := p.shelf().early[p.earlyKey()]; k != nil && k.series != nil {
+		if p.stake = k; p.of.checkLife() == nil && p.seriesFor(c, false) == k.series && p.follows(k.series) {
+			p.noteSent(c)
+		}
+	}
+}
+
+func (p *standing) noteSent(c *sender) {
+	p.series.sender = c
 	for chain := range p.chains {
-		sent := r.on(chain)
+		sent := p.series.on(chain)
 		sent.at, sent.expiry = p.at, max(sent.expiry, p.of.body.Header.Expiry)
 	}
 	p.publish(c)
 	p.publish(nil)
-	return true
 }
 
 // seriesFor returns the client's open series, or else one that it may begin or take over.
@@ -227,7 +275,7 @@ func (p *standing) chains(yield func(ChainID) bool) {
 func (s *Submission) leaveOrder() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, p := range s.standings {
+	for _, p := range slices.Concat(s.standings, s.adopted) {
 		p.shelf().Lock()
 		p.countIn(nil)
 		p.shelf().Unlock()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -169,4 +170,41 @@ func TestEachCallKeepsOutAllEarlierOnesUntilTheyExpire(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyThatIsParsedFromStoredBytesKeepsTheOrder(t *testing.T) {
+	for _, first := range []string{"stored", "prompt"} {
+		for _, second := range signings {
+			run(t, first+" then "+second, func(t *testing.T) {
+				q := newQuitter(t)
+				stored := q.sign(first, client.Draft{}).Bytes()
+				earlier := q.giveUp(parsed(t, stored))
+				later := q.giveUp(q.sign(second, client.Draft{}))
+				require.Equal(t, earlier, q.giveUp(parsed(t, stored)), "stored bytes can always be sent again")
+				q.requireOrder(earlier, later)
+			})
+		}
+	}
+}
+
+func TestABurstFromAFastClockIsNotOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(client.ForgetClocks)
+		s := newSender(t)
+		behind := func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+			if early := time.Until(submission.Header.NotBefore.Std()) + 10*time.Second; early > 0 {
+				refuses(client.CodeNotYetValid, early+time.Millisecond)(m, tag, submission)
+			} else {
+				s.saves(m, tag, submission)
+			}
+		}
+		gateways := newFakes(t, behind, behind)
+		gateways[0].refusedTags, gateways[1].refusedTags = map[uint64]bool{}, map[uint64]bool{}
+		c := dial(t, gateways, client.Options{})
+		for i := range 50 {
+			s.send(c, "chain-1")
+			time.Sleep(time.Duration(i/25) * 10 * time.Millisecond)
+		}
+		s.requireAllInOrder()
+	})
 }

@@ -22,14 +22,15 @@ type request struct {
 	earlier []attempt // that may yet bring the ending or the answer
 	failover
 	placeInLine
-	blocks   bool // its caller waits for its end
-	placed   bool // its caller has chosen its gateway
-	resend   bool // the submission was sent in an earlier call
-	finished bool
-	overdue  int // attempts that were given up as too slow
-	born     time.Time
-	deadline time.Duration
-	wantedBy atomic.Int64 // the deadline of its context, if any, on the same clock
+	blocks      bool // its caller waits for its end
+	placed      bool // its caller has chosen its gateway
+	resend      bool // the submission was sent in an earlier call
+	hasPosition bool // so a later call could overtake it
+	finished    bool
+	overdue     int // attempts that were given up as too slow
+	born        time.Time
+	deadline    time.Duration
+	wantedBy    atomic.Int64 // the deadline of its context, if any, on the same clock
 	entry
 
 	// What it ended with.

@@ -21,6 +21,7 @@ type signing struct {
 	taken     bool       // the program has seen them
 	issued    bool       // a client has got them to send
 	standings []*standing
+	adopted   []*standing // for the positions that came in bytes
 }
 
 // Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
@@ -56,7 +57,7 @@ func (s *Submission) standingOf(signer PublicKey) *standing {
 	if at := slices.IndexFunc(s.standings, func(p *standing) bool { return p.signer == signer }); at >= 0 {
 		return s.standings[at]
 	}
-	p := &standing{of: s, signer: signer}
+	p := &standing{of: s, signer: signer, stake: new(stake)}
 	s.standings = append(s.standings, p)
 	return p
 }
@@ -79,7 +80,7 @@ func (s *Submission) ask(signer PublicKey) (Position, error) {
 	defer s.mu.Unlock()
 	p := s.standingOf(signer)
 	switch {
-	case s.passed.Load()&s.legsOf(signer) != 0 && p.series != nil:
+	case s.passed.Load()&s.legsOf(signer) != 0:
 		p.renew()
 	case p.at.Lane != 0 || s.abroad.Load() || s.datedAhead():
 		return p.at, nil
@@ -162,6 +163,7 @@ func (s *Submission) bytesToSend(c *sender, ordered bool) ([]byte, *Error) {
 		if e := s.settle(c); e != nil {
 			return nil, e
 		}
+		s.adopt(c)
 	default:
 		for _, key := range s.keys {
 			if p := s.standingOf(key.Public()); !s.taken || p.sharesLane() {
@@ -208,6 +210,19 @@ func (s *Submission) settle(c *sender) *Error {
 	return nil
 }
 
+// adopt has later calls follow a copy of a submission that this process has signed.
+func (s *Submission) adopt(c *sender) {
+	for i := range s.body.Legs {
+		leg := &s.body.Legs[i]
+		hasOne := func(p *standing) bool { return p.signer == leg.Signer && p.at.Lane != 0 }
+		if leg.Lane != 0 && !slices.ContainsFunc(s.standings, hasOne) && !slices.ContainsFunc(s.adopted, hasOne) {
+			p := &standing{of: s, signer: leg.Signer, at: Position{leg.Lane, leg.Number}, stake: new(stake)}
+			p.adopt(c)
+			s.adopted = append(s.adopted, p)
+		}
+	}
+}
+
 // legsOf has a bit for each leg of a signer.
 func (s *Submission) legsOf(signer PublicKey) (legs uint32) {
 	for i := range s.body.Legs {
@@ -216,6 +231,11 @@ func (s *Submission) legsOf(signer PublicKey) (legs uint32) {
 		}
 	}
 	return legs
+}
+
+// takesPosition reports whether it has one if it is sent in order.
+func (s *Submission) takesPosition() bool {
+	return len(s.keys) > 0 || slices.ContainsFunc(s.body.Legs, func(l wire.Leg) bool { return l.Lane != 0 })
 }
 
 // datedAhead reports whether the submission is not valid yet. Its signer's next one would overtake it, so it gets no position.

@@ -106,11 +106,12 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 func (c *Client) signAndAdmit(r *request) *Error {
 	s := r.submission
 	defer c.sender.unlock(c.sender.lock(s, make([]int, 0, MaxLegs)))
-	signed, e := s.bytesToSend(c.sender, !r.placed && !s.datedAhead())
+	ordered := !r.placed && !s.datedAhead()
+	signed, e := s.bytesToSend(c.sender, ordered)
 	if e != nil {
 		return e
 	}
-	r.signed, r.size = signed, len(signed)
+	r.signed, r.size, r.hasPosition = signed, len(signed), ordered && s.takesPosition()
 	return c.dispatcher.admit(r)
 }
 

@@ -5,6 +5,7 @@ removed the key committed, then the grant did, and the removed key spent. Any of
 
 - the user dismissed one prompt between the two calls;
 - the program took the bytes of only one of them;
+- the program sent copies that it had parsed from the stored bytes;
 - on the command line, the later one was a bundle whose first leg had another signer.
 
 **Cause.** Clients had three sources of positions. Calls that were signed early borrowed a lane, and only sending gave it back. Commands used
@@ -12,7 +13,7 @@ their first signer's lane for all.
 
 **Fix.** A signer's open calls form one series in one lane, however they are signed (`order.go`, `order.ts`). As a call leaves, the client checks that
 its position overtakes all that the series has sent to its chains. If not, it signs the same id again. Where it cannot sign, it ends with `out_of_order`, and the
-same submission takes a new signature. A command takes a lane for each signer.
+same submission takes a new signature. A parsed copy counts as its original, if this process gave out its position. A command takes a lane for each signer.
 
 | rejected | why |
 |---|---|
@@ -24,7 +25,8 @@ same submission takes a new signature. A command takes a lane for each signer.
 unless they are marked `ForOthers`. The bytes that are sent can have another position than those that were stored. A client keeps some hundred bytes for each signer
 with a call that has no outcome, until ten minutes past its expiry.
 
-**Not covered.** A client cannot order what it can neither sign nor ask for: parsed bytes, and outside signatures of a submission whose id was known elsewhere first.
+**Not covered.** A client cannot order what it can neither sign nor ask for: another process's bytes, and outside signatures of a submission whose id was known elsewhere first.
+Parsed bytes are never refused, since they may be a resend. So copies of bytes that were all taken before the first was sent have no order, unless they are signed again.
 Commands that run at once have no order, and nor have calls that are open at once through a TypeScript program's own transport.
 
 **Tests.** `client/order_test.go`, and the end of `line.test.ts`, which draws the same seeded cases. `TestACallThatWasGivenUpDoesNotRunAfterTheNextCommand`.

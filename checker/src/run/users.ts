@@ -150,7 +150,7 @@ export class Users {
   #sign(draft: Draft, lifeMs: number, marks: Partial<Sent>, memo?: Uint8Array): { id: string; bytes: Buffer } {
     const expiry = now() + lifeMs;
     const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
-    const submission = this.#build(padded, lifeMs);
+    const submission = this.#build(padded, lifeMs).forOthers(); // its bytes go to gateways in any order
     return this.#record(draft, submission.id, Buffer.from(submission.toBytes()), { expiry, ...marks }, memo?.length);
   }
 

@@ -5,7 +5,7 @@ import type { Client } from "@connectrpc/connect";
 
 import type { Place, ProvisionalLeg } from "./answers.js";
 import { Greeting } from "./clock.js";
-import { Unsent } from "./errors.js";
+import { messageOf, neverConnected, Unsent } from "./errors.js";
 import { type GatewayService, type Progress, type ReadRequest, Stage } from "./gen/harborline/v1/gateway_pb.js";
 import type { Network } from "./network.js";
 import type { ReplyWait } from "./patience.js";
@@ -110,13 +110,22 @@ export class Calls implements Carrier {
     if (!this.#greeting || this.#greeting.clockFault) this.#greeting = await this.#greet(signal);
     const fault = this.#greeting?.clockFault;
     if (fault) throw new Unsent("unverified", fault, { retryAfterMs: 20 });
-    yield* reportsOf(this.rpc.follow({ submission }, { signal }));
+    try {
+      yield* reportsOf(this.rpc.follow({ submission }, { signal }));
+    } catch (error) {
+      // The transport may have tried before, so this one may have left. The next will find out before it is handed over.
+      if (neverConnected(error)) this.#greeting = undefined;
+      throw error;
+    }
     throw new Error("the stream ended early");
   }
 
   /** Stands in for a stream's first reply. A gateway that does not work is left to say so when it gets the submission. */
   async #greet(signal: AbortSignal): Promise<Greeting | undefined> {
-    const status = await this.rpc.status({}, { signal }).catch(() => undefined);
+    const status = await this.rpc.status({}, { signal }).catch((cause: unknown) => {
+      if (!neverConnected(cause)) return undefined;
+      throw new Unsent("unavailable", `no gateway answers: ${messageOf(cause)}`, { retryAfterMs: 20, cause });
+    });
     return status?.ready && status.time ? new Greeting(timestampMs(status.time)) : undefined;
   }
 

@@ -17,7 +17,7 @@ import { type Attempt, Caller } from "./caller.js";
 import { forgetFinalTime, noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
 import { Endings } from "./endings.js";
-import { checkingInput, fromAttempt, HarborlineError, must, neverSent, Unsent, unverified } from "./errors.js";
+import { checkingInput, fromAttempt, HarborlineError, must, Unsent, unverified } from "./errors.js";
 import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
 import { type Grant, grantsOf } from "./keys.js";
 import { fetchSections } from "./log.js";
@@ -62,6 +62,8 @@ export class Client {
   readonly #endings: Endings;
   readonly #takebacks: Takebacks;
   readonly #sender: Sender;
+  /** Settles once the last submission that waits for the registry, or behind one that does, has gone on. */
+  #waiting: Promise<void> | undefined;
   /** Settles once the last submission has its signatures, so that none overtakes another. */
   #signed: Promise<unknown> = Promise.resolve();
 
@@ -322,7 +324,7 @@ export class Client {
       try {
         return await this.#follow(attempt, submission, options, hear);
       } catch (cause) {
-        if (neverSent(cause)) submission.copies--;
+        if (cause instanceof Unsent) submission.copies--;
         const { code, retryAfterMs } = fromAttempt(cause);
         if (code === "expiry_too_far") forgetFinalTime(this.network);
         if (code === "not_yet_valid") noteLogTime(this.network, header.notBefore - BigInt(retryAfterMs) * 1000n);
@@ -333,15 +335,29 @@ export class Client {
     const traffic = { kind: "submissions", chains } as const;
     submission.calls++;
     try {
-      if (!this.network.find(lastRegistered)) await this.refresh(options); // another client may have built it
-      const answer = await this.#inOrder(submission, () =>
-        this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes }),
-      );
+      const send = () => this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
+      const answer = await this.#onceKnown(lastRegistered, options, () => this.#inOrder(submission, send));
       if (answer === "expired") throw expired();
       return answer;
     } finally {
       submission.calls--;
     }
+  }
+
+  /** Learns a chain first, since another client may have built the submission. Later ones wait too, or they would pass it. */
+  async #onceKnown<T>(chain: number, options: CallOptions, send: () => Promise<T>): Promise<T> {
+    const before = this.#waiting;
+    if (!before && this.network.find(chain)) return send();
+    let goOn = (): void => undefined;
+    const own = (this.#waiting = new Promise<void>((resolve) => (goOn = resolve)));
+    try {
+      if (before) await before;
+      if (!this.network.find(chain)) await this.refresh(options);
+    } finally {
+      if (this.#waiting === own) this.#waiting = undefined;
+      goOn();
+    }
+    return send();
   }
 
   /** Gives a submission its position. The function must put it in its lines before it first waits. */

@@ -119,16 +119,12 @@ export function fromAttempt(error: unknown): HarborlineError {
   const converted = refusal
     ? fromRefusal(refusal.code, refusal.message, { retryAfterMs: refusal.retryAfterMs, chain: refusal.chain })
     : new HarborlineError("unavailable", `no gateway answers: ${messageOf(error)}`, { retryAfterMs: 20, cause: error });
-  converted.declined = refusal ? refusal.code !== "outcome_unknown" : neverConnected(error);
+  converted.declined = refusal !== undefined && refusal.code !== "outcome_unknown";
   return converted;
 }
 
-/** Reports whether an attempt's request is known not to have left this process. */
-export const neverSent = (error: unknown): boolean =>
-  error instanceof HarborlineError ? error instanceof Unsent : neverConnected(error);
-
 /** Only Node tells this apart from a call whose connection broke. */
-function neverConnected(error: unknown): boolean {
+export function neverConnected(error: unknown): boolean {
   return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || neverConnected(error.cause));
 }
 

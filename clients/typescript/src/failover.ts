@@ -7,7 +7,7 @@
 import { stepDoubtMs } from "./clock.js";
 import type { HarborlineError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
-import { backoffMs, isShed, maxBackoffMs } from "./overload.js";
+import { backoffMs, isOutage, isShed, maxBackoffMs } from "./overload.js";
 import { Stale } from "./proof/judge.js";
 
 /** Bounds how long one gateway's word can keep a persistent request from the others. */
@@ -125,9 +125,9 @@ const weights = {
 };
 
 function weightOf(error: HarborlineError): number {
-  const { code, chain } = error;
+  const { code } = error;
   if (code === "unverified" || code === "unauthorized") return weights.useless;
-  if (code === "unavailable" && chain === undefined) return weights.outage;
+  if (isOutage(error)) return weights.outage;
   if (!isFinal(error)) return weights.later;
   return code === "pending" || code === "outcome_unknown" ? weights.open : weights.denial;
 }

@@ -6,7 +6,7 @@ import { GatewayService } from "./gen/harborline/v1/gateway_pb.js";
 import { RegistryService } from "./gen/harborline/v1/registry_pb.js";
 import type { Network } from "./network.js";
 import type { ClientOptions } from "./options.js";
-import { Pauses } from "./overload.js";
+import { isOutage, Pauses } from "./overload.js";
 import { leastSilenceMs } from "./stream/connection.js";
 import { Stream } from "./stream/stream.js";
 import { defaultTransport } from "./transport.js";
@@ -88,9 +88,10 @@ export class Gateway {
   }
 
   /** Avoids this gateway if an error is its own. */
-  blame({ code, chain }: HarborlineError): void {
+  blame(error: HarborlineError): void {
+    const { code } = error;
     if (code === "unverified") this.avoid(forgeryPenaltyMs);
-    else if (code === "unauthorized" || (code === "unavailable" && chain === undefined)) this.avoid();
+    else if (code === "unauthorized" || isOutage(error)) this.avoid();
     else return;
     this.#blamedUntil = this.#avoidUntil;
   }

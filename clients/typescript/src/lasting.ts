@@ -12,12 +12,16 @@ const expiryStepMicros = 8_000_000n;
 
 const micros = (ms: number) => BigInt(ms) * 1000n;
 
+export type Times = Pick<Header, "expiry" | "notBefore">;
+
+export const longPast = (): bigint => micros(Date.now() - openPastExpiryMs);
+
 /** Reports whether even a lasting number might not outlast a call. A gateway could keep it until it is valid. */
-export const livesTooLong = (network: Network, { expiry }: Header): boolean =>
+export const livesTooLong = (network: Network, { expiry }: Times): boolean =>
   expiry > micros(nowMs(network) + network.genesis.params.lifetime_seconds * 1000 + shortLifeMs - maxLeadMs);
 
 /** How long a chain is sure to remember the plain number of a call. It goes by signed times, so no clock matters. */
-export function keptUntil({ expiry, notBefore }: Header): bigint {
+export function keptUntil({ expiry, notBefore }: Times): bigint {
   const least = notBefore + micros(shortLifeMs);
   return expiry > least ? expiry : least;
 }
@@ -36,15 +40,15 @@ export class OpenCalls {
     else this.#bySteps.delete(step);
   }
 
-  mayOutlast(header: Header): boolean {
-    const kept = keptUntil(header);
+  mayOutlast(times: Times): boolean {
+    const kept = keptUntil(times);
     for (const { last } of this.#bySteps.values()) if (last > kept) return true;
     return false;
   }
 
   /** Drops some that have long expired, and reports whether there are others. */
   remain(): boolean {
-    const past = micros(Date.now() - openPastExpiryMs);
+    const past = longPast();
     for (const [step, { last }] of this.#bySteps) {
       if (last >= past) return true;
       this.#bySteps.delete(step);

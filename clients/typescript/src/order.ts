@@ -3,9 +3,9 @@
 // that this still holds.
 
 import { Lane, lastingBit, noPosition, type Position } from "./lane.js";
-import { keptUntil, livesTooLong, OpenCalls } from "./lasting.js";
+import { keptUntil, livesTooLong, longPast, OpenCalls, type Times } from "./lasting.js";
 import type { Network } from "./network.js";
-import type { Body, Header } from "./wire.js";
+import type { Body, Leg } from "./wire.js";
 
 /** A signer's open calls in one lane. Once none is open, the next call may be in any lane. */
 class Series {
@@ -42,6 +42,10 @@ class Shelf {
 /** The series that each signer has used last. It belongs to no Client, since toBytes and challenge take none. */
 const lastUsed = new Shelf();
 
+/** The calls that got a position before they were sent. Copies that are parsed from their bytes share their standings. */
+const early = new Map<string, Standing>();
+let sweepEarlyAt = 0;
+
 /** A client's part in its signers' order. */
 export class Sender {
   readonly shelf = new Shelf();
@@ -57,16 +61,17 @@ export class Standing {
   /** In which it counts as open, if any. */
   #series: Series | undefined;
   readonly #name: string;
-  readonly #header: Header;
+  readonly #times: Times;
   readonly #chains: number[];
 
   constructor(
     private readonly network: Network,
     { header, legs }: Body,
-    signer: string,
+    private readonly id: string,
+    private readonly signer: string,
   ) {
     this.#name = network.id + signer;
-    this.#header = header;
+    this.#times = { expiry: header.expiry, notBefore: header.notBefore };
     this.#chains = header.legs.filter((_, i) => legs[i]?.signer === signer).map(({ chain }) => chain);
   }
 
@@ -75,10 +80,28 @@ export class Standing {
    * first of its series. Otherwise they do so only once it is sent.
    */
   reserve(firm: boolean): void {
-    const isSendable = !livesTooLong(this.network, this.#header); // or else later numbers need not outlast it
+    const isSendable = !livesTooLong(this.network, this.#times); // or else later numbers need not outlast it
     const series = this.#series ?? (isSendable ? lastUsed.find(this.#name) : undefined) ?? new Series();
     this.#moveTo(series);
     if (firm && isSendable) lastUsed.publish(this.#name, series);
+    if (early.size >= sweepEarlyAt) {
+      for (const [key, other] of early) if (!other.#series || other.#times.expiry < longPast()) early.delete(key);
+      sweepEarlyAt = 2 * (early.size + 1);
+    }
+    early.set(this.id + this.signer, this);
+  }
+
+  /**
+   * Is settle for a leg of parsed bytes, if this process has given out its position. They are sent whatever comes of it, since they
+   * may have been sent before.
+   */
+  static adopt(sender: Sender, id: string, { signer, lane, number = 0 }: Leg): Standing | undefined {
+    const own = early.get(id + signer);
+    const series = own && own.#series;
+    if (!series || own.at.lane !== lane || own.at.number !== number) return undefined;
+    const isInOrder = own.#seriesFor(sender, false) === series && own.#follows(series);
+    if (isInOrder && !livesTooLong(own.network, own.#times)) own.settle(sender, false);
+    return own;
   }
 
   /**
@@ -91,7 +114,7 @@ export class Standing {
       this.#moveTo(series);
       if (!movable) return false;
     }
-    const { expiry } = this.#header;
+    const { expiry } = this.#times;
     for (const chain of this.#chains) {
       const last = series.sent.get(chain)?.expiry ?? 0n;
       series.sent.set(chain, { at: this.at, expiry: expiry > last ? expiry : last });
@@ -109,16 +132,16 @@ export class Standing {
 
   /** Is for a submission that can no longer run late at this position. */
   close(): void {
-    this.#series?.open.add(this.#header.expiry, -1);
+    this.#series?.open.add(this.#times.expiry, -1);
     this.#series = undefined;
   }
 
   #moveTo(series: Series): void {
     this.close();
     const { lane, number } = series.lane.next();
-    this.at = { lane, number: series.open.mayOutlast(this.#header) ? number + lastingBit : number };
+    this.at = { lane, number: series.open.mayOutlast(this.#times) ? number + lastingBit : number };
     this.#series = series;
-    series.open.add(this.#header.expiry, 1);
+    series.open.add(this.#times.expiry, 1);
   }
 
   /** Returns the client's open series, or else one that it may begin or take over. */
@@ -140,7 +163,7 @@ export class Standing {
       const sent = series.sent.get(chain);
       if (!sent || sent.at === at) return true;
       if (sent.at.number % lastingBit >= at.number % lastingBit) return false;
-      return at.number >= lastingBit || sent.expiry <= keptUntil(this.#header) || !series.open.mayOutlast(this.#header);
+      return at.number >= lastingBit || sent.expiry <= keptUntil(this.#times) || !series.open.mayOutlast(this.#times);
     };
     return series === this.#series && this.#chains.every(keepsOut);
   }

@@ -83,10 +83,14 @@ const shedCodes = ["overloaded", "chain_lagging", "over_quota", "sender_overload
 /** Reports whether an error says that there is too much load, as against an outage. */
 export const isShed = ({ code }: HarborlineError): boolean => shedCodes.includes(code);
 
+/** Reports whether an error says that one gateway does not work just now, so that another may well do better. */
+export const isOutage = ({ code, chain }: HarborlineError): boolean =>
+  (code === "unavailable" && chain === undefined) || code === "storage_full";
+
 /** Returns the account that pays for the retry of an error, unless it is free. */
-export function accountOf({ code, chain }: HarborlineError): Account | undefined {
-  if (code === "unavailable" && chain === undefined) return outage;
-  return shedCodes.includes(code) ? shedding(chain) : undefined;
+export function accountOf(error: HarborlineError): Account | undefined {
+  if (isOutage(error)) return outage;
+  return isShed(error) ? shedding(error.chain) : undefined;
 }
 
 export class RetryBudget {

@@ -113,7 +113,7 @@ export interface Plan<T> {
   gateways: Gateway[];
   attempt: (attempt: Attempt) => Promise<T>;
   /** A submission that may be ordered already is pursued until the timeout, and not just for retryForMs. */
-  submission?: { copies: number } | undefined;
+  submission?: { copies: number; hasPosition?: boolean } | undefined;
   /** Puts a submission in line behind its signer's earlier ones. */
   join?: ((member: Member) => Turn) | undefined;
   /** Set for a submission or a read. */
@@ -455,7 +455,7 @@ class Pursuit<T> implements Member {
     if (this.#exposed) this.#turn?.noteExposure();
     if (error.code === "not_yet_valid" && error.retryable && performance.now() + error.retryAfterMs < this.#endsAt) {
       this.#idle.push(gateway); // last, since its clock may be the wrong one
-      this.#turn?.leave();
+      if (!this.plan.submission?.hasPosition) this.#turn?.leave();
       this.#schedule(Math.min(error.retryAfterMs, maxBackoffMs));
       return;
     }

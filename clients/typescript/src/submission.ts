@@ -109,6 +109,8 @@ export class Submission {
   #owing: Key[] = [];
   /** For the signers whose positions this process has chosen. */
   readonly #standings = new Map<string, Standing>();
+  /** For the positions that came in bytes, from this process. */
+  #adopted: Standing[] = [];
   /** A client has got it to send. */
   #isIssued = false;
 
@@ -198,14 +200,21 @@ export class Submission {
       }
     }
     this.#followStandings();
+    const others = this.#body.legs.filter(({ signer, lane }) => lane && !this.#standings.has(signer));
+    this.#adopted = others.flatMap((leg) => Standing.adopt(sender, this.id, leg) ?? []);
   }
 
   /** @internal Follows each sending. A final one has shown that the submission cannot run late. */
   endSending(isFinal: boolean): void {
-    for (const standing of this.#standings.values()) {
+    for (const standing of [...this.#standings.values(), ...this.#adopted]) {
       standing.endSending();
       if (isFinal) standing.close();
     }
+  }
+
+  /** @internal A later call could overtake it. */
+  get hasPosition(): boolean {
+    return this.#body.legs.some(({ lane }) => lane);
   }
 
   /** One that is not valid yet gets no position, since its signer's next would overtake it. */
@@ -214,7 +223,7 @@ export class Submission {
   }
 
   #standingOf(account: string): Standing {
-    const standing = this.#standings.get(account) ?? new Standing(this.network, this.#body, account);
+    const standing = this.#standings.get(account) ?? new Standing(this.network, this.#body, this.id, account);
     this.#standings.set(account, standing);
     return standing;
   }

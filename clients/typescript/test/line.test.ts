@@ -24,7 +24,7 @@ import { simulateTime, sleep } from "./time.js";
 
 interface Gateway {
   /** Returns the code with which to refuse a submission, or "swallow". Otherwise it is saved. */
-  treat?: (chains: number[]) => string | undefined;
+  treat?: (chains: number[], header: wire.Header) => string | undefined;
   /** The chain that its refusals name. */
   blames?: string;
   tripMs?: number;
@@ -73,7 +73,10 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
           continue;
         }
         const { header } = decode(wire.submission, submission);
-        const code = gateway.treat?.(header.legs.map(({ chain }) => chain));
+        const code = gateway.treat?.(
+          header.legs.map(({ chain }) => chain),
+          header,
+        );
         hoard.push(submission);
         if (!code) {
           place(submission);
@@ -260,7 +263,9 @@ test("one that is refused for good holds up no later one", async (t) => {
 test("a submission waits for no other signer or chain, nor for one that is not valid yet", async (t) => {
   const gateway: Gateway = { treat: () => "not_yet_valid", retryAfterMs: 30_000 };
   const s = sender(t, gateway);
-  s.send([2]);
+  s.sendBuilt(
+    Submission.build(fake.network, { legs: [legOf(alice)], notBefore: new Date(Date.now() + 30_000) }, alice),
+  );
   await s.pass(50);
   Object.assign(gateway, { treat: () => "sender_overload", retryAfterMs: 2_000 });
   s.send([3]);
@@ -720,3 +725,41 @@ for (let seed = 1; seed <= 20; seed++) {
     }
   });
 }
+
+for (const first of ["stored", "prompt"]) {
+  test(`a ${first} call keeps the order as a copy that is parsed from its bytes`, async (t) => {
+    const { sign, send, place } = hoarded(t);
+    const stored = sign(first).toBytes();
+    const earlier = await send(Submission.parse(fake.network, stored));
+    const later = await send(sign("plain"));
+    assert.deepEqual(await send(Submission.parse(fake.network, stored)), earlier);
+    assert.deepEqual([place(later), place(earlier)], [true, false]);
+  });
+}
+
+test("a burst from a fast clock is not overtaken", async (t) => {
+  const treat: Gateway["treat"] = (_, { notBefore }) =>
+    notBefore > fake.micros(Date.now() - 10_000) ? "not_yet_valid" : undefined;
+  const s = sender(t, { treat, keepsLines: true }, { treat, keepsLines: true });
+  for (let i = 0; i < 50; i++) {
+    s.send([2]);
+    if (i >= 25) await s.pass(10);
+  }
+  await s.allInOrder();
+});
+
+test("a call does not pass one for which the client has to learn a chain", async (t) => {
+  const s = sender(t, {});
+  const network = Network.parse(fake.genesis);
+  const change = { revision: 0, expiry: 0n, chain: { ...network.chain(1), name: "extra" } };
+  const { provenRegistry } = fake.amending({ slot: 5, change });
+  await network.learn(provenRegistry);
+  const refresh = t.mock.method(Client.prototype, "refresh", async function (this: Client) {
+    await this.network.learn(provenRegistry);
+    return 5;
+  });
+  s.sendBuilt(Submission.build(network, { legs: [legOf(alice), { chain: "extra", method: "pay" }] }, alice));
+  s.send([2]);
+  await refresh.mock.calls[0]?.result;
+  await s.allInOrder();
+});

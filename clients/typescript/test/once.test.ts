@@ -219,3 +219,17 @@ test("an application's name that is not UTF-8 is hashed as it came", async () =>
   await network.learn(spoil(encode(wire.provenRegistry, { ...fake.finalize({ slot: 100, registry }), amendments })));
   assert.equal(network.chain("extra").app, "caf\ufffd");
 });
+
+test("a refused connection proves nothing once a transport of the program's has had the submission", async () => {
+  const fail = () => Promise.reject(Object.assign(new Error("no connection"), { code: "ECONNREFUSED" }));
+  const dial = (unary: () => Promise<never>, timeoutMs?: number) =>
+    new Client(fake.network, {
+      gateways: ["fake"],
+      retryForMs: 0,
+      timeoutMs,
+      transport: () => ({ unary, stream: fail }),
+    });
+  await rejectsWith(dial(fail).submit(fake.submissionOn(1)), "unavailable", "refused");
+  const retrying = dial(() => Promise.reject(new Error("it takes no such call")), 1000);
+  await rejectsWith(retrying.submit(fake.submissionOn(1)), "timeout", "unknown");
+});
