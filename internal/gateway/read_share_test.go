@@ -1,8 +1,10 @@
 package gateway_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +68,24 @@ func TestOneCallersReadsAskForFewPastSlotsAtOnce(t *testing.T) {
 	require.LessOrEqual(t, len(asked), 33)
 	w.Filter = nil
 	require.True(t, w.RunUntil(2*time.Second, func() bool { return answered == slots }))
+}
+
+func TestCancelledReadsOfAComingSlotAreNotKeptUntilASlotComes(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Sequencers(), true)
+	w.Run(time.Second)
+	var all []weak.Pointer[memory]
+	for range 500 {
+		w.on(0, func(g *gateway.Gateway) {
+			req := scans("impatient", 1)
+			req.Mode, req.Slot = gateway.ReadAtLeast, 1e6
+			all = append(all, weak.Make(req.Memory.(*memory)))
+			g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) { require.Fail(t, "it has ended", no) })()
+		})
+	}
+	runtime.GC()
+	for _, read := range all[:len(all)-10] {
+		require.Nil(t, read.Value())
+	}
+	runtime.KeepAlive(w)
 }

@@ -42,17 +42,19 @@ func checkClients(dir string, c *access.Settings) error {
 
 // KeysOf turns the result of reading a file again into what access.Guard.FollowKeys takes.
 //
-// It takes a file that has no word left of require_key or of any key for one that is still being written, which
+// It takes a faulty file that has no word left of require_key or of any key for one that is still being written, which
 // must revoke no key. In a file that has a key, require_key would have come before it.
 func KeysOf(path string, clients *access.Settings, err error, required bool) ([]access.Key, error) {
-	if err == nil {
+	sound := err == nil
+	if sound {
 		if clients = cmp.Or(clients, new(access.Settings)); !required || clients.RequireKey || len(clients.Keys) > 0 {
 			return clients.Keys, nil
 		}
 		err = errors.New("the settings lack require_key, and turning that off takes a restart")
 	}
 	text, _ := textfile.Read(path)
-	if lower := strings.ToLower(string(text)); !required || strings.Contains(lower, "require_key") || strings.Contains(lower, "sha256") {
+	lower := strings.ToLower(string(text))
+	if sound || !required || strings.Contains(lower, "require_key") || strings.Contains(lower, "sha256") {
 		return nil, &access.Faulty{Err: err, Text: string(text)}
 	}
 	return nil, err

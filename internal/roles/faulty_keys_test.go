@@ -58,7 +58,7 @@ func TestARemovedKeyIsRevokedThoughTheSettingsHaveAnError(t *testing.T) {
 
 func TestTheLastKeyIsRevokedByAnEditThatAlsoTurnsRequireKeyOff(t *testing.T) {
 	text, last := access.NewKey("last")
-	for _, clients := range []string{"[clients]\nrequire_key = false\n", "# [clients]\n# require_key = true\n"} {
+	for _, clients := range []string{"[clients]\nrequire_key = false\n", "# [clients]\n# require_key = true\n", ""} {
 		synctest.Test(t, func(t *testing.T) {
 			dir := t.TempDir()
 			settings := "listen = '127.0.0.1:7400'\nadmin = '127.0.0.1:7401'\napi = '127.0.0.1:7402'\n" + clients

@@ -200,6 +200,9 @@ func (s *reads) begin(r *read) ask.Cancel {
 			s.waiting = append(s.waiting, r)
 		}
 	case r.Mode != ReadProvisional && r.Slot > s.newest():
+		if len(s.early) > 2*s.held.Len() { // no slot may come to drop those that have ended
+			s.early = slices.DeleteFunc(s.early, func(r *read) bool { return r.done == nil })
+		}
 		s.early = append(s.early, r)
 		s.held.Open(r, struct{}{}, s.cfg.Now())
 	default:
