@@ -197,7 +197,7 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 			e.cfg.Stop(fmt.Errorf("the final slot %d does not fit this node's log: %w", f.Block.Header.Slot, err))
 			return
 		}
-		entry.Finality, e.adopted = f.Finality, append(e.adopted, entry)
+		entry.Finality, e.adopted, e.fetch.adoptedAt = f.Finality, append(e.adopted, entry), e.cfg.Now()
 		d := finalizationOf(entry)
 		e.audit(d)
 		e.commit(&candidate{block: &entry.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}, d)
@@ -223,6 +223,15 @@ func (e *Engine) secure() {
 	e.journalAdopted()
 	e.join.securing = true
 	e.persist(func() { e.join.secured = true })
+}
+
+// keepAdopted journals them also if catching up stands still. Their other holders may be gone, and a recovery is then
+// planned by what this node tells.
+func (e *Engine) keepAdopted(now time.Time) {
+	if len(e.adopted) > 0 && e.reached(now, e.fetch.adoptedAt.Add(standstill)) {
+		e.journalAdopted()
+		e.persist(func() {})
+	}
 }
 
 func (e *Engine) journalAdopted() {

@@ -155,12 +155,15 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 		e.fetch.lacking = false
 		e.takeHandover()
 		e.commitFinalized()
-		e.pace.clock.tick(now, e.Final().Slot, e.Final().Time)
+		if e.pace.clock.tick(now, e.Final().Slot, e.Final().Time) {
+			e.forgetBehind()
+		}
 		e.askClocks(now)
 		e.tryFallback(now)
 		e.runView(now)
 		e.fetchMissing(now)
 		e.secure()
+		e.keepAdopted(now)
 	}
 	return e.deadline
 }

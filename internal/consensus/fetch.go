@@ -17,15 +17,18 @@ const (
 	bytesPerAnswer = 4 << 20
 	// maxResendPause keeps recovery from an outage quick, however long the timeout has grown.
 	maxResendPause = 500 * time.Millisecond
+	// standstill is how long catching up may bring no slot. It is less than a recovery's survey watches a log stand.
+	standstill = time.Second
 )
 
 // fetching makes up for lost messages.
 type fetching struct {
-	lacking  bool      // the last step missed a block or a decision
-	since    time.Time // when that began, or zero
-	askedAt  time.Time
-	resentAt time.Time
-	peer     uint8 // asked last
+	lacking   bool      // the last step missed a block or a decision
+	since     time.Time // when that began, or zero
+	askedAt   time.Time
+	resentAt  time.Time
+	adoptedAt time.Time // when the last slot was
+	peer      uint8     // asked last
 	// promptedAt is when each peer was last asked because it seemed ahead. A liar can use up only its own turn.
 	promptedAt [wire.MaxMembers]time.Time
 }

@@ -72,8 +72,8 @@ func (c *steadyClock) time(moment time.Time) wire.Time {
 // moment converts to a moment of Env.Now.
 func (c *steadyClock) moment(t wire.Time) time.Time { return c.at.Add(t.Std().Sub(c.reading)) }
 
-// tick reads the machine's clocks. It takes the last slot and its time.
-func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) {
+// tick reads the machine's clocks. It takes the last slot and its time, and reports whether it has followed a jump.
+func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) (jumped bool) {
 	m := c.cfg.Clocks()
 	if c.booted.IsZero() {
 		c.period = slot / periodSlots
@@ -89,7 +89,7 @@ func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) {
 	}
 	nearer := m.Wall.Sub(last.Std()).Abs() < steady.Sub(last.Std()).Abs()
 	if step.Abs() <= smallStep || nearer || m.Uptime-c.steppedAt >= wire.StepDoubt(step) {
-		if step.Abs() > smallStep {
+		if jumped = step.Abs() > smallStep; jumped {
 			c.cfg.Log.Warn("following the jump of this machine's clock", "by", step)
 		}
 		c.booted, c.step = c.booted.Add(step), 0
@@ -117,6 +117,7 @@ func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) {
 			c.cfg.Log.Warn("cannot keep the clock, so the next start will trust the machine's", "error", err)
 		}
 	}
+	return jumped
 }
 
 // accepted takes the time of a block that a correct sequencer has voted for, and so was within ClockMargin of. Each newer

@@ -78,6 +78,14 @@ func (w *witnesses) behind(committee *wire.Committee) time.Duration {
 	return 0
 }
 
+// forgetBehind follows a jump of this node's clock. The answers to its last question, also those on their way, compare
+// the peers' clocks with what it read before.
+func (e *Engine) forgetBehind() {
+	w := &e.witnesses
+	w.disagree = w.disagree || e.pace.behind > 0
+	w.readings, e.pace.behind = nil, 0
+}
+
 func (e *Engine) askClocks(now time.Time) {
 	w, clock := &e.witnesses, &e.pace.clock
 	if !clock.onFloor() {

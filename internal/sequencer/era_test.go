@@ -182,9 +182,8 @@ func TestAnEraKeepsASlotWhoseFinalizationDiedWithItsHolders(t *testing.T) {
 }
 
 // The survivor has yet to end its catching up, and so has those slots only in memory.
-func TestAnEraKeepsTheSlotsThatItsOnlySurvivorHadJustFetched(t *testing.T) {
-	t.Parallel()
-	c := governedCluster(t, 1)
+// leaveOneSurvivorCatchingUp ends all sequencers but the first, just as that has fetched some slots.
+func (c *cluster) leaveOneSurvivorCatchingUp() {
 	survivors, gone := c.sequencers[:1], c.sequencers[1:]
 	kill(survivors...)
 	c.Run(150 * ms)
@@ -202,7 +201,13 @@ func TestAnEraKeepsTheSlotsThatItsOnlySurvivorHadJustFetched(t *testing.T) {
 	kill(gone...)
 	c.tamper = nil
 	c.Run(time.Second)
+}
 
+func TestAnEraKeepsTheSlotsThatItsOnlySurvivorHadJustFetched(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	survivors, gone := c.sequencers[:1], c.sequencers[1:]
+	c.leaveOneSurvivorCatchingUp()
 	require.Zero(t, c.signers(survivors...))
 	r := c.plan(false, survivors, gone...)
 	require.Empty(t, c.renounce(r, survivors...))
@@ -485,4 +490,16 @@ func TestSurvivorsWithDifferentEndsAllServeTheKeptLog(t *testing.T) {
 		c.Run(time.Second)
 		require.GreaterOrEqual(t, len(c.gateway.answers), lastSlots*len(c.sequencers))
 	}
+}
+
+func TestASurvivorThatRestartsKeepsTheSlotsThatItHadFetched(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	survivor := c.sequencers[0]
+	c.leaveOneSurvivorCatchingUp()
+	c.Run(time.Second)
+	told := ask[*wire.LogState](c, survivor, new(wire.AskLogState))
+	survivor.Crash()
+	c.start(survivor)
+	require.Equal(t, told.Slot, ask[*wire.LogState](c, survivor, new(wire.AskLogState)).Slot)
 }

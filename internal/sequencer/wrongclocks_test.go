@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 // A wrong clock counts as a faulty sequencer. These tests have more faults than the committee bears, so the log's time may be
@@ -52,4 +53,32 @@ func TestTheLogFallsNoFurtherBehindThanTheSlowClocksThatItNeeds(t *testing.T) {
 		require.Less(t, ahead, 100*ms)
 		require.Greater(t, ahead, -time.Hour-time.Second)
 	})
+}
+
+func TestAQuestionAboutClocksThatSpansTheirStepDatesNoSlotBack(t *testing.T) {
+	t.Parallel()
+	c := layOutCluster(t, 1, 4)
+	c.jump(2 * time.Minute)
+	first := c.Now().Add(300 * ms)
+	var oldest time.Duration
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.Proposal); ok {
+			oldest = max(oldest, c.Now().Sub(p.Block.Header.Time.Std()))
+		} else if _, ok := m.(*wire.Head); ok && c.Now().Before(first) { // which holds up the first slot
+			return nil
+		}
+		return m
+	}
+	provoke := func() {
+		for i, n := range c.sequencers { // a question with a far time makes each ask in turn
+			n.Deliver(c.sequencers[(i+1)%4].ID, new(wire.AskClock))
+		}
+	}
+	c.start(c.Nodes()...)
+	c.Run(20 * ms)
+	provoke()
+	c.jump(0)
+	provoke()
+	c.awaitReady()
+	require.Less(t, oldest, time.Second)
 }

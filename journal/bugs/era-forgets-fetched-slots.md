@@ -10,7 +10,6 @@ When it renounced its era it wrote all that it knew but those slots. A node ente
 
 **Fix.** It writes them too, before it signs its renunciation.
 
-**Left.** A survivor that is restarted before the plan is carried out still forgets them. The plan then no longer fits, and the next one says that it keeps less.
-We did not write them whenever a sequencer is asked how far its log goes, since anyone may ask that.
+A survivor that was restarted before the plan was carried out still forgot them: see `restarted-survivor-forgets-slots.md`.
 
 **Test.** `TestAnEraKeepsTheSlotsThatItsOnlySurvivorHadJustFetched` fails without the fix.
