@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,7 +18,8 @@ import (
 // observerSilence ends a call to an observer, which says something each second.
 const observerSilence = 30 * time.Second
 
-// FromNow is the cursor from which Changes gives only what is yet to come.
+// FromNow is the cursor from which Changes gives only what is yet to come. If the first try fails, it gives the whole state, since
+// it would otherwise leave out what has changed meanwhile.
 const FromNow = "now"
 
 // StateChanges is a part of a feed of changes. Applied in order, the parts keep a copy of a chain's final state.
@@ -56,7 +58,11 @@ func (o *Observer) Changes(ctx context.Context, chain, cursor string, tables ...
 		var step []StateEntry // of a slot that has come in part
 		open := func(ctx context.Context) (*connect.ServerStreamForClient[pb.ChangesResponse], error) {
 			step = nil
-			return o.service.Changes(ctx, &pb.ChangesRequest{Chain: chain, Cursor: cursor, Tables: tables})
+			req := &pb.ChangesRequest{Chain: chain, Cursor: cursor, Tables: tables}
+			if cursor == FromNow {
+				cursor = ""
+			}
+			return o.service.Changes(ctx, req)
 		}
 		err := followObserver(ctx, open, func(m *pb.ChangesResponse) (bool, error) {
 			if m.GetRestart() {
@@ -90,17 +96,20 @@ func rawOrNil(text string) json.RawMessage {
 	return json.RawMessage(text)
 }
 
-// Follow is a Client's.
+// Follow is a Client's. With the empty cursor it starts where the observer stood, or would have, as the loop began.
 func (o *Observer) Follow(ctx context.Context, chain, cursor string) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		cursor := cursor
 		var span *Span // of a slot that has come in part
+		var start watchStart
 		open := func(ctx context.Context) (*connect.ServerStreamForClient[pb.WatchResponse], error) {
 			span = nil
-			return o.endpoint.unary.Watch(ctx, &pb.WatchRequest{Chain: chain, Cursor: cursor, CanonicalOnly: true})
+			return o.endpoint.unary.Watch(ctx, &pb.WatchRequest{Chain: chain, Cursor: cursor, CanonicalOnly: true, BeganMsAgo: start.ask()})
 		}
 		err := followObserver(ctx, open, func(m *pb.WatchResponse) (bool, error) {
-			if len(m.GetSignedSpan()) == 0 { // a heartbeat
+			if cursor == "" && start.cameLate() {
+				return false, errors.New("the watch may have started late")
+			} else if len(m.GetSignedSpan()) == 0 { // a heartbeat
 				return true, nil
 			}
 			var signed wire.SignedSpan
@@ -126,6 +135,27 @@ func (o *Observer) Follow(ctx context.Context, chain, cursor string) iter.Seq2[*
 			yield(nil, err)
 		}
 	}
+}
+
+// watchStart holds a watch from now to the time of its first try, until it has a cursor.
+type watchStart struct {
+	began, asked time.Time // asked is zero once the try has had a message
+	repeated     bool
+}
+
+// ask begins a try, and returns the milliseconds since the first.
+func (w *watchStart) ask() uint32 {
+	w.asked = time.Now()
+	w.began = cmp.Or(w.began, w.asked)
+	return uint32(min(w.asked.Sub(w.began).Milliseconds(), math.MaxUint32))
+}
+
+// cameLate reports whether a try's first message took longer than a heartbeat explains, so that its request may have been held up.
+// It says so only once, since the line may just be slow.
+func (w *watchStart) cameLate() bool {
+	late := !w.repeated && !w.asked.IsZero() && time.Since(w.asked) > 2*time.Second
+	w.asked, w.repeated = time.Time{}, w.repeated || late
+	return late
 }
 
 // followObserver opens a stream again and again, until take has had enough or an error is final.

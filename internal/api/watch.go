@@ -73,7 +73,37 @@ func (s *service) parseWatch(ctx context.Context, req *pb.WatchRequest) (wanted 
 	if wanted.Chain, err = s.findChain(ctx, req.GetChain()); err == nil {
 		err = s.resume(ctx, &wanted, req.GetCursor(), wire.Slot(req.GetFromSlot()))
 	}
+	if err == nil && wanted.From == 0 && req.GetBeganMsAgo() > 0 {
+		wanted.Page = 0
+		wanted.From, err = s.firstSlotWithin(ctx, time.Duration(req.GetBeganMsAgo())*time.Millisecond)
+	}
 	return wanted, err
+}
+
+// firstSlotWithin returns the first slot that is less than so much older than the newest. It steps back by doubling strides, and then bisects.
+func (s *service) firstSlotWithin(ctx context.Context, age time.Duration) (wire.Slot, error) {
+	var newest wire.BlockHeader
+	_, _ = codec.DecodePrefix(s.core.FinalHeader(), &newest) // the core has caught up
+	outside, within := wire.Slot(0), newest.Slot
+	for stride := wire.Slot(1); outside+1 < within; stride *= 2 {
+		stride = min(stride, (within-outside)/2)
+		reply, err := await(ctx, s, func(done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
+			return s.core.FetchSlot(nameOf(ctx), within-stride, func(reply *gateway.FetchReply, no *refusal.Error) {
+				if no != nil && no.Code == refusal.NotFound { // it is from before an observer's chain
+					no = nil
+				}
+				done(reply, no)
+			})
+		})
+		if err != nil {
+			return 0, err
+		} else if reply != nil && reply.Slice.Header.Time > newest.Time.Add(-age) {
+			within -= stride
+		} else {
+			outside = within - stride
+		}
+	}
+	return within, nil
 }
 
 // resume checks a watch, and has it begin at a cursor, or else at a slot.

@@ -10,10 +10,13 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -143,4 +146,44 @@ func TestAnObserverSaysThatARecoveryHasLostItsChain(t *testing.T) {
 	defer time.AfterFunc(patience, func() { _ = o.Process.Kill() }).Stop()
 	require.EqualError(t, o.Wait(), "exit status 3")
 	require.Contains(t, o.String(), "a recovery has lost the chain's registration")
+}
+
+func TestAFollowerFromNowKeepsItsStartThroughAnOutage(t *testing.T) {
+	w := newWorld(t)
+	o := w.observe("")
+	w.read(o, client.ReadOptions{AtLeast: w.call("put", note{"a", "before"}).Slot}, "a")
+	o.kill()
+	time.Sleep(8 * time.Second) // an observer may be 5 s behind, and its follower then starts as much earlier
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var first client.ID
+	var seen []string
+	var following sync.WaitGroup
+	following.Go(func() {
+		for span, err := range o.Follow(ctx, "notes", "") {
+			if err == nil && len(span.Outcomes) > 0 {
+				first = span.Outcomes[0].ID
+				return
+			}
+		}
+	})
+	following.Go(func() {
+		for part, err := range o.Changes(ctx, "notes", client.FromNow, "notes") {
+			for i := 0; err == nil && i < len(part.Entries); i++ {
+				seen = append(seen, string(part.Entries[i].KeyJSON))
+			}
+			if err == nil && part.Cursor != "" && slices.Contains(seen, `"c"`) {
+				return
+			}
+		}
+	})
+	time.Sleep(2 * time.Second)
+	during := w.call("put", note{"b", "during"})
+	o.process = w.start(o.line)
+	w.await(o.process, "has caught up")
+	time.Sleep(3 * time.Second)
+	w.call("put", note{"c", "after"})
+	following.Wait()
+	assert.Equal(t, during.ID, first)
+	assert.Contains(t, seen, `"b"`)
 }

@@ -45,6 +45,7 @@ import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { prepare } from "./prepare.js";
 import { type Draft, ownDraft, Submission } from "./submission.js";
 import { Takebacks } from "./takeback.js";
+import { checkApiKey } from "./transport.js";
 import { dryRun, type Read } from "./try.js";
 import { rootsOf, statusOf } from "./unverified.js";
 import { findStart, Follower } from "./watch.js";
@@ -72,12 +73,7 @@ export class Client {
     options: ClientOptions = {},
   ) {
     if (options.gateways?.length === 0) throw new HarborlineError("malformed", "a client needs a gateway");
-    if (/[^ -~]/.test(options.apiKey?.trim() ?? "")) {
-      throw new HarborlineError(
-        "malformed",
-        "the API key has a line break, or another character that is not printable ASCII",
-      );
-    }
+    checkApiKey(options.apiKey);
     this.#caller = new Caller(network, options);
     this.#sender = new Sender(this.#caller.keepsLines);
     this.#takebacks = new Takebacks(network, (chain, wanted) => this.history(chain, wanted));

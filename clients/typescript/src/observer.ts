@@ -13,7 +13,7 @@ import { showReadings } from "./proof/read.js";
 import type { Names } from "./proof/show.js";
 import { spanOutcomes } from "./proof/span.js";
 import { checkReadOptions, slotOf } from "./read.js";
-import { defaultTransport } from "./transport.js";
+import { checkApiKey, defaultTransport } from "./transport.js";
 import * as wire from "./wire.js";
 
 /** Ends a call to an observer, which says something each second. */
@@ -83,6 +83,7 @@ export class Observer {
     url: string,
     private readonly options: Pick<ClientOptions, "apiKey" | "retryForMs" | "timeoutMs" | "transport"> = {},
   ) {
+    checkApiKey(options.apiKey);
     const transport =
       options.transport?.(url) ??
       defaultTransport(
@@ -130,14 +131,17 @@ export class Observer {
     return { outcomes, next: reply.next, more: got.more, slot: got.newest };
   }
 
-  /** A Client's, for all of a chain's outcomes. */
+  /** A Client's, for all of a chain's outcomes. By default it starts where the observer stood, or would have, as the loop began. */
   async *watch(chain: string, options: CallOptions & { from?: string | number } = {}): AsyncGenerator<Span> {
     let cursor = String(options.from ?? "");
     /** Of a slot that has come in part. */
     let gathered: { from: number; outcomes: PastOutcome[] } | undefined;
+    const start = new WatchStart();
     const open = (signal: AbortSignal) => {
       gathered = undefined;
-      return this.#gateway.watch({ chain, cursor, canonicalOnly: true }, { signal });
+      const ask = (beganMsAgo = 0) =>
+        this.#gateway.watch({ chain, cursor, canonicalOnly: true, beganMsAgo }, { signal });
+      return cursor ? ask() : start.attempt(ask);
     };
     for await (const piece of follow(options, open)) {
       if (piece.signedSpan.length === 0) continue;
@@ -161,7 +165,9 @@ export class Observer {
     let step: StateEntry[] = [];
     const open = (signal: AbortSignal) => {
       step = [];
-      return this.#own.changes({ chain, cursor, tables: options.tables }, { signal });
+      const request = { chain, cursor, tables: options.tables };
+      if (cursor === "now") cursor = ""; // a later try from now would leave out what has changed meanwhile
+      return this.#own.changes(request, { signal });
     };
     for await (const part of follow(options, open)) {
       if (part.restart) [cursor, copying, step] = ["", true, []];
@@ -226,6 +232,26 @@ function fromObserver(cause: unknown): HarborlineError {
   return new HarborlineError(refusal.code, refusal.message, {
     rollback: { kept: Number(refusal.keptSlot), cursor: refusal.cursor },
   });
+}
+
+/** Holds a watch from now to the time of its first try, until it has a cursor. */
+class WatchStart {
+  #began: number | undefined;
+  #repeated = false;
+
+  /** Ends if its first message takes longer than a heartbeat explains. It does so only once, since the line may just be slow. */
+  async *attempt<M>(ask: (beganMsAgo: number) => AsyncIterable<M>): AsyncGenerator<M> {
+    let asked = performance.now();
+    this.#began ??= asked;
+    for await (const message of ask(Math.min(Math.ceil(asked - this.#began), 2 ** 32 - 1))) {
+      if (!this.#repeated && performance.now() - asked > 2_000) {
+        this.#repeated = true;
+        return;
+      }
+      asked = Infinity;
+      yield message;
+    }
+  }
 }
 
 /** Opens a stream again and again, until an error is final. */

@@ -1,8 +1,19 @@
 import { Code, ConnectError, type Interceptor, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
+import { HarborlineError } from "./errors.js";
 import { RefusalSchema } from "./gen/harborline/v1/gateway_pb.js";
 import { maxReplyBytes } from "./platform/platform.js";
+
+/** Refuses a key that no header can hold. The platform's error would quote it, and pass for an outage. */
+export function checkApiKey(apiKey = ""): void {
+  if (/[^ -~]/.test(apiKey.trim())) {
+    throw new HarborlineError(
+      "malformed",
+      "the API key has a line break, or another character that is not printable ASCII",
+    );
+  }
+}
 
 /** Reports whether what is sent to a URL is safe from others on the way. */
 export function isPrivate(url: string): boolean {

@@ -1545,7 +1545,9 @@ type WatchRequest struct {
 	// If set, only the outcomes that this account signed, or that have an event which names it.
 	Account string `protobuf:"bytes,6,opt,name=account,proto3" json:"account,omitempty"`
 	// If set, only the outcomes that have an event of one of these names. At most 16.
-	Events        []string `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	Events []string `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	// Without a cursor or a slot, start so long before the newest slot. It is for a watch from now whose first tries have failed.
+	BeganMsAgo    uint32 `protobuf:"varint,8,opt,name=began_ms_ago,json=beganMsAgo,proto3" json:"began_ms_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,6 +1629,13 @@ func (x *WatchRequest) GetEvents() []string {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *WatchRequest) GetBeganMsAgo() uint32 {
+	if x != nil {
+		return x.BeganMsAgo
+	}
+	return 0
 }
 
 // WatchResponse is a span: every outcome that became final in some slots, which may be none. Each span starts where
@@ -3874,7 +3883,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05label\x18\x01 \x01(\x0e2\x14.harborline.v1.LabelR\x05label\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x122\n" +
 	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\x12!\n" +
-	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xcf\x01\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xf1\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12%\n" +
@@ -3882,7 +3891,9 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x18\n" +
 	"\aaccount\x18\x06 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06events\x18\a \x03(\tR\x06events\"\xf9\x04\n" +
+	"\x06events\x18\a \x03(\tR\x06events\x12 \n" +
+	"\fbegan_ms_ago\x18\b \x01(\rR\n" +
+	"beganMsAgo\"\xf9\x04\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfrom_slot\x18\x01 \x01(\x04R\bfromSlot\x12\x1d\n" +
 	"\n" +
