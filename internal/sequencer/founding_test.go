@@ -118,3 +118,43 @@ func TestEmptySequencersWaitThoughTheirRegistryHasAHandover(t *testing.T) {
 		})
 	}
 }
+
+func TestAStorageGroupThatWasDownAllowsNoSecondLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4, func(g *wire.Genesis) {
+		second := sim.Key(wire.NodeID{Role: wire.RoleStorage, Index: 1})
+		g.Storage, g.Params.StorageGroups = append(g.Storage, wire.Member{Key: second.Public()}), 2
+	})
+	backUp := func() (disks []*sim.Disk) {
+		for _, n := range c.sequencers {
+			disks = append(disks, n.Backup())
+		}
+		return disks
+	}
+	startFrom := func(disks []*sim.Disk) {
+		for i, n := range c.sequencers {
+			n.Rewind(disks[i])
+		}
+		c.Run(time.Second)
+		c.start(c.sequencers...)
+	}
+	old := backUp()
+	c.Run(3 * time.Second)
+	kill(c.sequencers...)
+	own, head, silent := backUp(), c.gateway.follower.Head(), true
+	c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Head); !ok || from.ID.Index == 0 { // the group that knows of no slot
+			return m
+		} else if silent {
+			return nil
+		}
+		return &wire.Head{Slot: head, Clock: wire.TimeOf(c.Now())}
+	}
+	startFrom(old)
+	for _, silent = range []bool{true, false} {
+		c.Run(5 * time.Second)
+		require.Zero(t, c.signers(c.sequencers...))
+	}
+	startFrom(own)
+	c.awaitReady()
+}
