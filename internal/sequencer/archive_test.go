@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
 	"harborline.example/harborline/internal/sim"
 )
 
@@ -124,4 +125,37 @@ func TestAQuietChainsFollowerPassesOverEmptyPages(t *testing.T) {
 	require.Equal(t, 4, c.readAll(source, 2, head))
 	t.Logf("%v of %d pages read", c.metric(source, "page_reads_total"), head/64)
 	require.Less(t, c.metric(source, "page_reads_total"), float64(head/64/4))
+}
+
+type watchedArchive struct {
+	node.Archive
+	onRead func()
+}
+
+func (a *watchedArchive) Get(name string, offset int64, length int) ([]byte, error) {
+	if length > 1 && a.onRead != nil {
+		a.onRead()
+	}
+	return a.Archive.Get(name, offset, length)
+}
+
+func TestABackfillGoesOnAfterTheGapHasMovedUnderItsSearch(t *testing.T) {
+	t.Parallel()
+	c, archive := newCluster(t, 1, 4), &watchedArchive{Archive: sim.NewArchive()}
+	victim := c.sequencers[0]
+	victim.Archiving = node.Archiving{Archive: archive, SegmentBytes: 128 << 10}
+	c.restart(victim)
+	c.gateway.sending = true
+	c.await(2*time.Minute, "a long log", func() bool { return c.gateway.follower.Head() > 16*64 })
+	moved := false
+	archive.onRead = func() {
+		if !moved {
+			var err error
+			moved, err = sequencer.FillGapDuringSearch(victim.Core, c.sequencers[1].Core)
+			require.NoError(t, err)
+		}
+	}
+	c.empty(victim)
+	c.await(10*time.Second, "the search", func() bool { return moved })
+	c.await(20*time.Second, "the gap to close", func() bool { return c.Elapsed()%(50*ms) < ms && !hasGap(victim) })
 }

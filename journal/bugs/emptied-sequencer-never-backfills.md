@@ -12,4 +12,5 @@
 
 **Cost.** One page is read again.
 
-**Test.** None yet. Emptying a simulated sequencer 24 times with a slow disk did not bring the race about.
+**Test.** `TestABackfillGoesOnAfterTheGapHasMovedUnderItsSearch` writes the page from within the search's read of the archive. Emptying a simulated sequencer 24 times did not
+bring the race about, since the simulator never runs two Works at once.
