@@ -10,6 +10,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ const (
 	slotsAtOnce = 32
 	// maxBridge is how many slots without a lost batch are read, to join the lost ones around them into one span.
 	maxBridge = 64
+	// bridgePatience is how long that may take.
+	bridgePatience = 10 * time.Second
 )
 
 // Witnesses is whom a search for lost batches asks.
@@ -192,15 +195,20 @@ func (s *search) weigh(ctx context.Context, lacking debtors) error {
 }
 
 // readBack returns the overviews that are not empty, from a slot back to just after another, or the newest maxBridge of them.
+// All but the first only serve to join spans, and may be lost slots, so it ends at one that does not come.
 func (s *search) readBack(ctx context.Context, slot, after wire.Slot) (stretch []*client.Overview, _ error) {
-	for slot > after && len(stretch) < maxBridge {
-		o, err := s.Overview(ctx, slot)
-		if err != nil {
-			return nil, err
-		}
-		stretch, slot = append(stretch, o), o.Slice.Prev
+	o, err := s.Overview(ctx, slot)
+	if err != nil {
+		return nil, err
 	}
-	return stretch, nil
+	bridging, cancel := context.WithTimeout(ctx, bridgePatience)
+	defer cancel()
+	for ; err == nil; o, err = s.Overview(bridging, o.Slice.Prev) {
+		if stretch = append(stretch, o); after == 0 || o.Slice.Prev <= after || len(stretch) == maxBridge {
+			break
+		}
+	}
+	return stretch, ctx.Err()
 }
 
 func (s *search) take(ctx context.Context, o *client.Overview, lacking debtors) error {

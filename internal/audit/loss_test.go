@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,12 +18,13 @@ import (
 
 // ruin is a log in two storage groups of 4 nodes, of which 2 rebuild a batch. All its batches are of chain 1.
 type ruin struct {
-	n        *wire.Network
-	slots    []client.Overview
-	lacking  map[wire.LostBatch]int // how many of the group's first nodes lack it
-	silent   wire.NodeID
-	reported wire.Slot
-	heads    []*client.Roots
+	n         *wire.Network
+	slots     []client.Overview
+	lacking   map[wire.LostBatch]int // how many of the group's first nodes lack it
+	silent    wire.NodeID
+	reported  wire.Slot
+	lostSlots map[wire.Slot]bool
+	heads     []*client.Roots
 }
 
 func newRuin() *ruin { return newRuinOf(1) }
@@ -49,7 +51,11 @@ func (r *ruin) order(batches ...ruined) {
 	r.slots = append(r.slots, o)
 }
 
-func (r *ruin) Overview(_ context.Context, slot wire.Slot) (*client.Overview, error) {
+func (r *ruin) Overview(ctx context.Context, slot wire.Slot) (*client.Overview, error) {
+	if r.lostSlots[slot] {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return &r.slots[slot], nil
 }
 
@@ -188,4 +194,19 @@ func TestALongLossIsGivenUpInParts(t *testing.T) {
 	found, err := r.find(t)
 	require.NoError(t, err)
 	require.Zero(t, found.Count)
+}
+
+func TestBatchesNextToLostSlotsCanBeGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		for _, lacking := range []int{0, 0, 4, 0, 4, 0, 0, 4} {
+			r.order(ruined{0, lacking})
+		}
+		r.lostSlots = map[wire.Slot]bool{1: true, 2: true, 6: true}
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		found, err := FindLoss(ctx, r, r.n, 8, nil)
+		require.NoError(t, err)
+		require.Equal(t, []wire.LostSpan{{First: 3, Last: 3}, {First: 5, Last: 5}, {First: 8, Last: 8}}, found.Spans)
+	})
 }
