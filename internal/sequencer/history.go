@@ -14,6 +14,9 @@ import (
 // catchUpPages is how many pages may wait for the disk before catching up pauses.
 const catchUpPages = 16
 
+// readOnFor is how long an answer waits for pages after its first. With one page in each round trip, a far node would never catch up.
+const readOnFor = 50 * time.Millisecond
+
 // history passes slots between sequencers: to one that is behind, or lacks pages.
 type history struct {
 	cfg     node.Config
@@ -27,8 +30,9 @@ type history struct {
 	verifying [wire.MaxMembers]bool
 	// adopting is when the check of new slots began, or zero. It holds the next request back, but no longer than a
 	// peer's silence would, since the slots may be forged.
-	adopting  time.Time
-	rereading bool
+	adopting     time.Time
+	stayingSince time.Time // with the peer that supplies new slots
+	rereading    bool
 }
 
 func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
@@ -38,18 +42,33 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 		return
 	}
 	limit := min(cmp.Or(int(ask.Bytes), maxHistoryBytes), maxHistoryBytes)
-	h.store.onward(to, ask.From, func(p *page) {
-		for slot, bytes := ask.From, 0; p != nil && slot <= reply.Last; p = h.store.held(slot) {
-			for _, entry := range p.from(slot) {
-				if bytes > limit || len(reply.Slots) == wire.MaxHistoryAtOnce {
-					h.cfg.Send(reply, to)
-					return
-				}
-				reply.Slots, bytes, slot = append(reply.Slots, entry.FinalBlock), bytes+entry.Bytes(), slot+1
+	slot, bytes, sent := ask.From, 0, false
+	send := func() {
+		if !sent {
+			sent = true
+			h.cfg.Send(reply, to)
+		}
+	}
+	var add func(*page)
+	add = func(p *page) {
+		if p == nil || sent {
+			send()
+			return
+		}
+		first := len(reply.Slots) == 0
+		for _, entry := range p.from(slot) {
+			reply.Slots, bytes, slot = append(reply.Slots, entry.FinalBlock), bytes+entry.Bytes(), slot+1
+			if bytes > limit || len(reply.Slots) == wire.MaxHistoryAtOnce || slot > reply.Last {
+				send()
+				return
 			}
 		}
-		h.cfg.Send(reply, to)
-	})
+		if first {
+			h.cfg.After(readOnFor, send)
+		}
+		h.store.onward(to, slot, add)
+	}
+	h.store.onward(to, slot, add)
 }
 
 // catchUp asks a peer for the next slots. Consensus calls again for as long as some are missing.
@@ -118,10 +137,21 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 			h.metrics.fetchedSlots.Add(float64(len(slots)))
 			h.engine.Adopt(slots)
 			if h.adopting = (time.Time{}); m.Last > h.store.state.Slot {
-				h.behind(h.engine.Peer())
+				h.behind(h.nextSource(from))
 			}
 		})
 	}
+}
+
+// nextSource stays with a far peer that has answered, for up to fetchStay, since an idle line takes many round trips to get up to speed.
+func (h *history) nextSource(last wire.NodeID) wire.NodeID {
+	const farTrip = 50 * time.Millisecond
+	now := h.cfg.Now()
+	if h.cfg.Reach(h.cfg.Network.Sequencers()) > farTrip && now.Sub(h.stayingSince).Abs() < fetchStay {
+		return last
+	}
+	h.stayingSince = now
+	return h.engine.Peer()
 }
 
 // slotsAfter returns the slots from the one that follows a state on.

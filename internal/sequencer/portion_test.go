@@ -96,3 +96,27 @@ func (h *heldWrites) release() {
 		done()
 	}
 }
+
+func TestAFarSequencerFetchesMoreThanAPageInEachRoundTrip(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4, func(g *wire.Genesis) { g.Params = g.Params.WithInterval(3000) })
+	c.gateway.sending = true
+	far := c.sequencers[0]
+	far.Kill()
+	c.await(time.Minute, "a long log", func() bool { return c.gateway.follower.Head() > 24*64 })
+	const trip = 240 * ms
+	c.Apart = func(a, b wire.NodeID) time.Duration {
+		if a == far.ID || b == far.ID {
+			return trip / 2
+		}
+		return 0
+	}
+	missed := c.metric(c.sequencers[1], "slot")
+	c.start(far)
+	c.await(time.Minute, "the first pages", func() bool { return c.Elapsed()%(10*ms) < ms && c.metric(far, "slot") >= 128 })
+	pages := time.Duration(missed-c.metric(far, "slot")) / 64
+	require.Greater(t, pages, time.Duration(8))
+	c.Run(pages * trip / 2)
+	require.GreaterOrEqual(t, c.metric(far, "slot"), missed)
+	c.await(20*time.Second, "it to catch up", far.Core.Ready)
+}
