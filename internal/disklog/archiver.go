@@ -115,7 +115,7 @@ func (a *Archiver) move(segment Segment) {
 		}
 	}, func() {
 		a.moving = slices.DeleteFunc(a.moving, func(s Segment) bool { return s == segment })
-		if err != nil {
+		if a.noteCrowding(found); err != nil {
 			if a.rest == 0 {
 				a.cfg.Log.Warn("moving a segment to the archive failed; it stays on the disk meanwhile", "error", err)
 			}
@@ -124,7 +124,7 @@ func (a *Archiver) move(segment Segment) {
 			a.log.segments.archive.failures.WithLabelValues("move").Inc()
 			return
 		}
-		if a.noteCrowding(found); found == shutOut {
+		if found == shutOut {
 			return
 		}
 		if a.rest != 0 {

@@ -48,7 +48,11 @@ func (s *segments) prefixOf(segment Segment) string {
 
 // listed returns a segment's list. It is empty if the archive allows none.
 func (s *segments) listed(segment Segment) ([]node.ArchivedFile, error) {
-	files, err := s.archive.List(s.prefixOf(segment))
+	return s.listedWith(s.prefixOf(segment))
+}
+
+func (s *segments) listedWith(prefix string) ([]node.ArchivedFile, error) {
+	files, err := s.archive.List(prefix)
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}

@@ -45,6 +45,7 @@ const (
 	uncrowded crowding = iota
 	admitted           // too many use the archive, and this node may depend on it all the same
 	shutOut            // this node must keep its segments
+	blind              // it reads its own mark, and is refused the others'
 	uncounted          // the others' marks were not read
 )
 
@@ -73,19 +74,19 @@ func (s *sharing) review(depends bool) (crowding, error) {
 		depends, err = s.has(s.self, dependantMark)
 	}
 	if err != nil {
-		return shutOut, err
+		return s.failure(s.self, dependantMark), err
 	}
 	users, ahead := 1, 0
 	for _, other := range s.others {
 		isUser, err := s.has(other, userMark)
 		if err != nil {
-			return shutOut, err
+			return s.failure(other, userMark), err
 		} else if !isUser {
 			continue
 		}
 		isDependant, err := s.has(other, dependantMark)
 		if err != nil {
-			return shutOut, err
+			return s.failure(other, dependantMark), err
 		}
 		users++
 		if isDependant || (!depends && other.Index < s.self.Index) {
@@ -101,9 +102,19 @@ func (s *sharing) review(depends bool) (crowding, error) {
 	return uncrowded, nil
 }
 
+// failure tells a mark that is refused from an archive that fails.
+func (s *sharing) failure(seat wire.NodeID, mark string) crowding {
+	if answers, _ := s.has(s.self, userMark); answers {
+		if _, err := s.has(seat, mark); err != nil {
+			return blind
+		}
+	}
+	return uncounted
+}
+
 // claim comes before each move, since an archive that has been replaced has lost its marks too.
 func (s *sharing) claim() (crowding, error) {
-	if found, err := s.review(false); found == shutOut {
+	if found, err := s.review(false); found == shutOut || err != nil {
 		return found, err
 	}
 	return s.review(true)
@@ -138,7 +149,7 @@ func (l *Log) dependsOnArchive() bool {
 }
 
 // Crowded reports whether more members of the node's committee use its archive than may fail together, and the operator has
-// not accepted that.
+// not accepted that. It also does so if the node is not allowed to count them.
 func (a *Archiver) Crowded() bool { return a.crowding != uncrowded }
 
 // watchSharing counts at the start, so that a crowded archive shows long before a disk fills.
@@ -153,10 +164,8 @@ func (a *Archiver) watchSharing() {
 		var found crowding
 		var err error
 		a.cfg.Work(func() { found, err = s.review(a.log.dependsOnArchive()) }, func() {
-			if counting = false; err == nil {
-				counted = true
-				a.noteCrowding(found)
-			}
+			counting, counted = false, counted || err == nil
+			a.noteCrowding(found)
 		})
 	}
 	node.Every(a.cfg, recountEvery, count)
@@ -167,12 +176,15 @@ func (a *Archiver) noteCrowding(found crowding) {
 	if a.cfg.Archiving.AcceptSharedLoss || found == uncounted || found == a.crowding {
 		return
 	}
-	a.crowding = found
-	if a.Crowded() {
+	switch a.crowding = found; found {
+	case blind:
+		a.crowded.Set(1)
+		a.cfg.Log.Warn("this node may not read the marks of the nodes that share its archive, so its segments stay on its disk")
+	case admitted, shutOut:
 		a.crowded.Set(1)
 		a.cfg.Log.Warn("more nodes share this archive than may fail together; give them separate archives",
 			"segments_stay_on_this_disk", found == shutOut)
-	} else {
+	default:
 		a.crowded.Set(0)
 		a.cfg.Log.Info("the archive is no longer shared by too many nodes")
 	}

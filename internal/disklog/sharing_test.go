@@ -164,3 +164,16 @@ func TestANodeThatAcceptsASharedLossNeedsToReadOnlyItsOwnSeat(t *testing.T) {
 	c.run(0)
 	require.Equal(t, []int{0}, c.movers())
 }
+
+func TestANodeThatCannotSeeWhoSharesItsArchiveSaysSoUntilItCan(t *testing.T) {
+	c := newCommons(t, 1)
+	hidden := c.keepers[1].archive
+	hidden.Down = true
+	c.run(0, 1)
+	require.True(t, c.keepers[0].archiver.Crowded())
+	require.False(t, c.keepers[1].archiver.Crowded(), "its archive only fails")
+	hidden.Down = false
+	c.Run(10 * time.Second)
+	require.False(t, c.keepers[0].archiver.Crowded())
+	require.Equal(t, []int{0, 1}, c.movers())
+}

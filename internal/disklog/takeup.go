@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -63,26 +64,44 @@ func TakeUp(cfg node.Config, log *Log, done func()) {
 // highestArchived takes steps that double until it finds no files, and then halves them.
 func (s *segments) highestArchived() (Segment, error) {
 	const allLists = math.MaxUint32 / listLength
-	var highest Segment
-	for at, full, empty := Segment(0), Segment(0), Segment(allLists); at < empty; {
+	highest, err := s.firstArchived()
+	if highest == 0 {
+		return 0, err
+	}
+	for full, empty := highest/listLength, Segment(allLists); full+1 < empty; {
+		at := min(2*full+1, (full+empty+1)/2)
 		found, err := s.listed(at * listLength)
 		if err != nil {
 			return 0, err
 		}
-		before := highest
-		for _, file := range found {
-			if n, ok := parseName(file.Name); ok {
-				highest = max(highest, n.segment)
-			}
-		}
-		if highest > before {
-			full = at
+		if last := highestOf(found); last > 0 {
+			full, highest = at, last
 		} else {
 			empty = at
 		}
-		at = min(2*full+1, (full+empty+1)/2)
 	}
 	return highest, nil
+}
+
+// firstArchived returns an archived segment, or zero if there is none. An archive that has replaced a lost one lacks the first
+// numbers, so each list covers ten times as many as the last.
+func (s *segments) firstArchived() (Segment, error) {
+	for prefix := s.prefixOf(0); strings.HasSuffix(prefix, "00"); prefix = prefix[:len(prefix)-1] {
+		files, err := s.listedWith(prefix)
+		if found := highestOf(files); found > 0 || err != nil {
+			return found, err
+		}
+	}
+	return 0, nil
+}
+
+func highestOf(files []node.ArchivedFile) (highest Segment) {
+	for _, file := range files {
+		if n, ok := parseName(file.Name); ok {
+			highest = max(highest, n.segment)
+		}
+	}
+	return highest
 }
 
 func (s *segments) inheriting() bool { return s.inheritance.next.Load() != 0 }

@@ -48,3 +48,15 @@ func TestAnEmptyLogWaitsOnlyBrieflyForItsArchive(t *testing.T) {
 		require.Equal(t, want, k.all())
 	}
 }
+
+func TestAnEmptyLogTakesUpAnArchiveThatLacksTheFirstSegments(t *testing.T) {
+	k := newKeeper(t, 1)
+	k.write(strings.Repeat("abc", 1001) + "d")
+	clear(k.archive.Files)
+	k.write("efg")
+	k.startEmptied()
+	require.True(t, k.RunUntil(time.Second, func() bool { return k.archiver != nil }))
+	k.write("ABCD")
+	require.True(t, k.RunUntil(time.Minute, func() bool { return !k.archiver.Relisting() }))
+	require.Equal(t, "defABCD", k.all())
+}

@@ -97,7 +97,8 @@ func (v *Report) checkArchives(nodes *standings) {
 		}
 	}
 	if len(names) > 0 {
-		v.Warn("The archive of %s is shared by more nodes than may fail together. Some move nothing there, and their disks will fill up. "+
+		v.Warn("The archive of %s is shared by more nodes than may fail together, or hides who shares it. "+
+			"Some move nothing there, and their disks will fill up. "+
 			"Give them separate archives: see \"ArchiveCrowded\" in the runbooks.", display.SomeOf(names))
 	}
 }

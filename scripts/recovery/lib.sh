@@ -29,6 +29,7 @@ name = "test"
 first_port = 12000
 lifetime_seconds = ${LIFETIME:-600}
 objection_seconds = 5
+${SETTINGS:-}
 admins = ["$ACCOUNT"]
 gateways = [$(hosts 2)]
 sequencers = [$(hosts "$1")]
