@@ -326,3 +326,26 @@ func TestABackupThatIsRestoredAfterAnEraHasSeatedItsKeySignsNothing(t *testing.T
 		require.Zero(t, c.signers(c.sequencers...))
 	}
 }
+
+func TestADrillReplaysTheRealNetworksChangesAndAdmitsItsOwn(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	c.handOver()
+	c.start(c.sequencers[3])
+	c.awaitReady()
+	restore := c.backUp()
+	c.Network.Genesis.Drill = true
+	known := restore(c.sequencers[3])
+	require.Equal(t, successorKey.Public(), known.Member(c.sequencers[3].ID).Key)
+
+	seat := known.Entry(c.sequencers[3].ID)
+	seat.Address = "moved:7400"
+	change := &wire.SignedChange{Change: wire.Change{
+		Revision: known.LineupRevision() + 1, Expiry: wire.TimeOf(c.Now().Add(time.Hour)), Seat: &seat,
+	}}
+	change.Approve(c.Network, admin)
+	c.gateway.cfg.Send(change, c.Network.Sequencers().Nodes...)
+	c.await(5*time.Second, "the change", func() bool { return c.sequencers[0].Learnt().Admitted(&change.Change) != 0 })
+	c.restart(c.sequencers[:3]...)
+	c.requireLogGoesOn()
+}
