@@ -24,13 +24,20 @@ var ErrTwoLogs = errors.New("there are two logs")
 // check that a running node would make.
 func (r *restore) chooseEra(cfg node.Config) (node.Archive, error) {
 	own := cfg.Network
-	archived, err := layout.ArchivedEras(cfg.Archiving.Archive, own)
+	genesis := *own.Genesis
+	genesis.Drill = true // to read the eras of drills too, which earlier releases wrote there
+	reader, err := wire.NewNetwork(&genesis)
+	if err != nil {
+		return nil, err
+	}
+	archived, err := layout.ArchivedEras(cfg.Archiving.Archive, reader)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", disklog.ErrUnreachable, err)
 	}
 	choices := []*wire.Network{own}
 	for _, n := range archived {
-		if n.EraRank().Compare(own.EraRank()) >= 0 {
+		ofDrill := slices.ContainsFunc(n.Eras(), func(e *wire.Era) bool { return e.Drill })
+		if n.EraRank().Compare(own.EraRank()) >= 0 && (own.Genesis.Drill || !ofDrill) {
 			choices = append(choices, n)
 		}
 	}

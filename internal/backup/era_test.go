@@ -68,6 +68,8 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 	}
 
 	agreed := n.archiveEra(time.Now().Add(time.Second), tip)
+	n.Network.Genesis.Drill = true
+	n.archiveEra(time.Now().Add(time.Minute), tip)
 	era, err := restore(after, "")
 	require.NoError(t, err)
 	require.Equal(t, agreed.Era().String(), era)

@@ -195,6 +195,8 @@ func (r *restore) refuseOthers() error {
 		return fmt.Errorf("%s belongs to another network than the backup %s", r.dir, r.from)
 	case r.Drill && !network.Genesis.Drill:
 		return fmt.Errorf("%s belongs to the real network: give a drill a new folder", r.dir)
+	case !r.Drill && network.Genesis.Drill && r.isOfRealNetwork():
+		return fmt.Errorf("%s belongs to a drill: give the real network a new folder, or add --drill", r.dir)
 	case r.Node == "" && layout.IsNodeDir(r.dir):
 		return fmt.Errorf("%s is one node's folder, so name that node's folder in %s", r.dir, r.from)
 	case r.Node != "" && !layout.IsNodeDir(r.dir) && len(nodeDirs(r.dir, nodeDepth)) > 0:
@@ -203,6 +205,11 @@ func (r *restore) refuseOthers() error {
 		return fmt.Errorf("%s is the folder of %s, and %s the backup of %s", r.dir, f.Name(), r.from, r.Node)
 	}
 	return nil
+}
+
+func (r *restore) isOfRealNetwork() bool {
+	n, err := layout.ReadNetwork(filepath.Join(r.from, layout.GenesisFile))
+	return r.from != "" && err == nil && !n.Genesis.Drill
 }
 
 func (r *restore) fill() (fromArchive int, err error) {
@@ -320,5 +327,6 @@ func (r *restore) extend() (count int, err error) {
 		return 0, err
 	}
 	own := func(path string, _ os.DirEntry, _ error) error { return ignoreMissing(r.own(path)) }
-	return count, errors.Join(own(filepath.Join(r.dir, wire.RegistryFile), nil, nil), filepath.WalkDir(layout.DataDir(r.dir)+"/", own))
+	return count, errors.Join(own(filepath.Join(r.dir, wire.RegistryFile), nil, nil), filepath.WalkDir(layout.DataDir(r.dir)+"/", own),
+		filepath.WalkDir(layout.DrillArchiveDir(r.dir), own))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -44,6 +45,9 @@ func Written(file io.ReaderAt, size int64) (int64, error) {
 
 // ErrUnknownEra says that a node cannot tell which of its archive's files a recovery has given up.
 var ErrUnknownEra = errors.New("the archive has files of an era that the node's registry lacks")
+
+// ErrHollow says that an archive has nothing to add to a backup, and less than it had then.
+var ErrHollow = errors.New("the archive is not all there")
 
 // WithoutEras is an archive whose lists leave out the segments of some eras.
 func WithoutEras(archive node.Archive, names []sig.Hash) node.Archive {
@@ -145,6 +149,9 @@ func (s *segments) later(twins bool) (map[Segment]listing, error) {
 			return nil, fmt.Errorf("%w, such as %s", ErrUnknownEra, file.Name)
 		}
 	}
+	if err := s.refuseHollow(files); err != nil {
+		return nil, err
+	}
 	last := Segment(s.newest.Load())
 	own, ownSize := s.identityOf(last), int64(0)
 	if s.has(last) {
@@ -164,6 +171,22 @@ func (s *segments) later(twins bool) (map[Segment]listing, error) {
 		return found, s.copyTwins(files, found)
 	}
 	return found, nil
+}
+
+// refuseHollow fails if an archive's files end before those that the log has moved there, or the seat has left no trace in it.
+func (s *segments) refuseHollow(files []node.ArchivedFile) error {
+	highest := highestOf(files)
+	if moved := s.lastListed(); moved > highest {
+		return fmt.Errorf("%w: it lacks segment %d, which the backup counts on", ErrHollow, moved)
+	} else if highest > 0 {
+		return nil
+	}
+	if _, err := s.archive.Get(userMark, 0, 1); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: it has nothing of this seat", ErrHollow)
+	} else if err != nil {
+		return fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	return nil
 }
 
 // fetch copies an archived segment to the disk, in place of any shorter copy there.

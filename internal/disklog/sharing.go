@@ -139,13 +139,16 @@ func (s *sharing) mark(mark string) error {
 }
 
 // dependsOnArchive reports whether the catalog lists a segment there. Older releases wrote no marks.
-func (l *Log) dependsOnArchive() bool {
-	for segment := Segment(l.segments.catalog.last.Load()); segment > 0; segment-- {
-		if listed, err := l.segments.catalog.get(segment); err == nil && listed.size > 0 {
-			return true
+func (l *Log) dependsOnArchive() bool { return l.segments.lastListed() > 0 }
+
+// lastListed is the last segment that the catalog has in the archive, or zero.
+func (s *segments) lastListed() Segment {
+	for segment := Segment(s.catalog.last.Load()); segment > 0; segment-- {
+		if listed, err := s.catalog.get(segment); err == nil && listed.size > 0 {
+			return segment
 		}
 	}
-	return false
+	return 0
 }
 
 // Crowded reports whether more members of the node's committee use its archive than may fail together, and the operator has

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
@@ -138,5 +139,11 @@ func (f *Folder) Archiving(ctx context.Context) (a node.Archiving, err error) {
 	if a, err = f.Settings.Archive.Open(ctx, f.Home, f.Self, prefixOf); err != nil {
 		return a, fmt.Errorf("%s: %w", SettingsPath(f.Home), err)
 	}
+	if f.Network.Genesis.Drill { // whose settings may still name the real network's archive
+		a.Archive, a.PartOf = archive.Overlay(ctx, a.Archive, DrillArchiveDir(f.Dir)), nil
+	}
 	return a, nil
 }
+
+// DrillArchiveDir is where a drill's node keeps what it archives.
+func DrillArchiveDir(dir string) string { return filepath.Join(dir, "drill-archive") }
