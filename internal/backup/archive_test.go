@@ -55,11 +55,11 @@ func TestADrillReadsItsArchiveAndNeverWritesThere(t *testing.T) {
 		require.NoError(t, err)
 		a, err := folder.Archiving(t.Context())
 		require.NoError(t, err)
-		require.NoError(t, a.Archive.Put("shards/"+name, io.NewSectionReader(strings.NewReader(name), 0, 1)))
+		require.NoError(t, a.Archive.Put("shards/0"+name, io.NewSectionReader(strings.NewReader(name), 0, 1)))
 		return a.Archive
 	}
 	contents := func(a node.Archive) (all string) {
-		files, err := a.List("shards/")
+		files, err := a.List("shards/0")
 		require.NoError(t, err)
 		for _, file := range files {
 			data, err := a.Get("shards/"+file.Name, 0, 1)
@@ -81,4 +81,10 @@ func TestARealRestoreRefusesADrillsFolders(t *testing.T) {
 		_, err := f.restore(filepath.Join(f.backup, part), filepath.Join(drill, part))
 		require.ErrorContains(t, err, "belongs to a drill")
 	}
+
+	ofDrill := filepath.Join(t.TempDir(), "backup")
+	_, err := backup.Take(t.Context(), drill, ofDrill)
+	require.NoError(t, err)
+	_, err = f.restore(ofDrill, f.net)
+	require.ErrorContains(t, err, "belongs to the real network")
 }

@@ -193,9 +193,9 @@ func (r *restore) refuseOthers() error {
 		return nil
 	case network.ID != r.Network:
 		return fmt.Errorf("%s belongs to another network than the backup %s", r.dir, r.from)
-	case r.Drill && !network.Genesis.Drill:
+	case r.makesDrill(network) && !network.Genesis.Drill:
 		return fmt.Errorf("%s belongs to the real network: give a drill a new folder", r.dir)
-	case !r.Drill && network.Genesis.Drill && r.isOfRealNetwork():
+	case !r.makesDrill(network) && network.Genesis.Drill:
 		return fmt.Errorf("%s belongs to a drill: give the real network a new folder, or add --drill", r.dir)
 	case r.Node == "" && layout.IsNodeDir(r.dir):
 		return fmt.Errorf("%s is one node's folder, so name that node's folder in %s", r.dir, r.from)
@@ -207,9 +207,13 @@ func (r *restore) refuseOthers() error {
 	return nil
 }
 
-func (r *restore) isOfRealNetwork() bool {
+// makesDrill reports whether the restored node is to be a drill's. Without a backup, it stays what its folder is.
+func (r *restore) makesDrill(folder *wire.Network) bool {
+	if r.from == "" {
+		return folder.Genesis.Drill
+	}
 	n, err := layout.ReadNetwork(filepath.Join(r.from, layout.GenesisFile))
-	return r.from != "" && err == nil && !n.Genesis.Drill
+	return r.Drill || (err == nil && n.Genesis.Drill)
 }
 
 func (r *restore) fill() (fromArchive int, err error) {

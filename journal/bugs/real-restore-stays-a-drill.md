@@ -6,7 +6,7 @@
 
 **Cause.** A restore replaces no file that has survived, so the drill's genesis stayed. Only the reverse mistake was refused.
 
-**Fix.** It refuses this one too. Replacing the genesis lost: the folder also has the drill's registry and checkpoints.
+**Fix.** It refuses this one too, and a drill's backup in a real folder. Replacing the genesis lost: the folder also has the drill's registry and checkpoints.
 
 **Cost.** None.
 
