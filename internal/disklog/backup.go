@@ -74,8 +74,7 @@ func ReadLastArchived(cfg node.Config, name string, read func(*Log) error) error
 	if err != nil {
 		return fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}
-	memory := vfs.NewMem()
-	s, _, err := openSegments(memory, name, opts)
+	s, _, err := openSegments(vfs.NewMem(), name, opts)
 	if err != nil {
 		return err
 	}
@@ -88,14 +87,7 @@ func ReadLastArchived(cfg node.Config, name string, read func(*Log) error) error
 		return nil
 	}
 	last := slices.Max(slices.Collect(maps.Keys(found)))
-	if err := s.fetch(last, found[last].listing); err != nil {
-		return err
-	}
-	log, err := Open(memory, name, Options{})
-	if err != nil {
-		return err
-	}
-	return errors.Join(read(log), log.Close())
+	return s.readApart(last, found[last].listing, read)
 }
 
 // Extension says how Extend treats the later segments.

@@ -142,3 +142,18 @@ func TestARestoreTakesTheFilesOfEveryDiskOfTheSeat(t *testing.T) {
 	r.sent = archived
 	r.requireHoldsAll(0)
 }
+
+func TestAnEmptiedNodeFindsWhatOnlyAnEarlierDiskOfTheSeatHasArchived(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	archived := r.sent[:len(r.sent)/2]
+	all[0].Down = true
+	r.cutRepair()
+	r.empty(0)
+	r.Run(10 * time.Second)
+	all[0].Down = false
+	r.age(time.Second)
+	r.empty(0)
+	r.Run(40 * time.Second)
+	r.sent = archived
+	r.requireHoldsAll(0)
+}

@@ -31,6 +31,8 @@ type salvage struct {
 	searches int
 	after    time.Time // when the next may begin
 	complete bool      // the index has every record of the log, as long as no further damage is found
+
+	twins twinSearch
 }
 
 func (n *Node) salvageStep() {
@@ -49,6 +51,8 @@ func (n *Node) salvageStep() {
 		n.copyOwn(debts)
 	} else if !s.complete && now.Sub(s.wanted).Abs() < searchFor && !now.Before(s.after) {
 		n.search()
+	} else if now.Sub(s.wanted).Abs() < searchFor {
+		n.searchTwins()
 	}
 }
 
@@ -78,20 +82,25 @@ func (n *Node) copyOwn(debts []debt) {
 		if n.salvage.busy = false; unlocated {
 			n.salvage.wanted = n.cfg.Now()
 		}
-		for i, record := range records {
-			if record == nil {
-				continue
-			}
-			n.pay(debts[i], func(l *label) []byte {
-				old, _ := decodeLabel(record)
-				l.Extents = old.Extents
-				return relabel(record, l)
-			})
-			if job := n.repairs.byRoot[debts[i].root]; job != nil && !job.started.IsZero() {
-				n.repairs.end(job)
-			}
-		}
+		n.payWithCopies(debts, records)
 	})
+}
+
+// payWithCopies passes over the debts whose records are nil.
+func (n *Node) payWithCopies(debts []debt, records [][]byte) {
+	for i, record := range records {
+		if record == nil {
+			continue
+		}
+		n.pay(debts[i], func(l *label) []byte {
+			old, _ := decodeLabel(record)
+			l.Extents = old.Extents
+			return relabel(record, l)
+		})
+		if job := n.repairs.byRoot[debts[i].root]; job != nil && !job.started.IsZero() {
+			n.repairs.end(job)
+		}
+	}
 }
 
 func (n *Node) search() {
