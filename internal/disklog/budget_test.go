@@ -105,3 +105,16 @@ func TestAnEmptiedArchiveIsNoticedThoughTheBudgetIsSpent(t *testing.T) {
 		require.Equal(t, run(1, 3*round+3), k.suspected())
 	}
 }
+
+func TestTheScrubKeepsPaceWithALargeArchive(t *testing.T) {
+	const files, day = 3000, 24 * time.Hour
+	k := newKeeper(t, 1)
+	k.write(strings.Repeat("abc", files) + "d")
+	rotten := k.archive.Files[slices.Sorted(maps.Keys(k.archive.Files))[1500]]
+	rotten[len(rotten)/2] ^= 1
+	for range 91 { // of each day, only the first minutes are simulated
+		k.node.Skew += day
+		k.Run(4 * time.Minute)
+	}
+	require.Equal(t, []disklog.Segment{1501}, k.suspected())
+}

@@ -19,6 +19,8 @@ const (
 	stepEvery, retryEvery = 5 * time.Second, time.Second
 	// readEvery lies at least between two files that it reads whole, unless the first had new damage.
 	readEvery = time.Minute
+	// Unless its operator sets a budget, a storage node or sequencer reads every file within readAllWithin.
+	readAllWithin = 90 * day
 	// After maxSilence without an answer, the archive's segments do not count as held.
 	maxSilence = 20 * time.Second
 	// A start asks for sampleFiles, and compares the archive's lists only if there are no more than startLists.
@@ -26,7 +28,8 @@ const (
 )
 
 // scrub looks for segments that the archive has lost or damaged. Its cursor goes round the archive's lists and compares
-// each with the catalog, as fast as a daily budget allows. Half of that budget goes to reading files whole.
+// each with the catalog, as fast as a daily budget allows. Half of that budget goes to reading files whole,
+// beside a slow round of all files.
 //
 // A list may be late, and a read may fail by chance, so either only puts a file in doubt (doubts.go). The archive is
 // reviewed before it counts: by a sample after a start or an outage, and by a whole round of the cursor after a loss.
@@ -47,6 +50,7 @@ type scrub struct {
 	read      Segment   // the last that was read whole
 	credit    int64     // bytes that may be read so
 	readAfter time.Time // when the next may be
+	passed    Segment   // the last whose turn in readAllWithin has come
 	reading   bool
 
 	sampled    bool // since the start, or the last outage
@@ -100,6 +104,7 @@ func (s *scrub) survey() {
 		case files.inheriting():
 			s.survey()
 		default:
+			s.passed = cmp.Or(s.passed, s.turn())
 			s.noteUnlisted(unlisted)
 			s.ask()
 		}
@@ -157,6 +162,7 @@ func (s *scrub) pause() time.Duration {
 // routine does what the budget affords, and then asks for one byte at least.
 func (s *scrub) routine() {
 	now := s.cfg.Now()
+	s.readInTurn()
 	if (s.last() == 0 && len(s.unlisted) == 0) || s.budget.wait(now) > 0 {
 		s.ask()
 		return
@@ -169,6 +175,37 @@ func (s *scrub) routine() {
 		s.readNext(s.credit)
 	}
 	s.compare(s.ask)
+}
+
+// turn is the file that the round of readAllWithin has come to. It follows from the clock, so a restart does not set it back.
+func (s *scrub) turn() Segment {
+	round := uint64(readAllWithin / time.Second)
+	return Segment(uint64(s.cfg.Now().Unix())%round*uint64(s.last())/round) + 1
+}
+
+// readInTurn bounds how long rot can go unnoticed, which a fixed budget cannot as the archive grows.
+func (s *scrub) readInTurn() {
+	turn, segment := s.turn(), s.passed%max(s.last(), 1)+1
+	if s.reading || turn == s.passed || s.cfg.Archiving.ScrubBytes != 0 || s.cfg.Self.Role == wire.RoleExecutor {
+		return
+	} else if turn < s.passed && s.passed-turn < s.last()/2 { // the clock has been set back
+		return
+	}
+	s.reading = true
+	var damage []Stretch
+	var err error
+	s.cfg.Work(func() {
+		if _, listErr := s.log.segments.fileOf(segment); listErr == nil {
+			damage, err = s.log.check(segment)
+		}
+	}, func() {
+		if s.reading = false; err == nil { // a file that keeps failing comes to count as damaged
+			s.passed = segment
+		}
+		if !s.known[segment] {
+			s.report(damage, false)
+		}
+	})
 }
 
 // sample begins the review that follows a start or an outage.
