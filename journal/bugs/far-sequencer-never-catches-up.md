@@ -11,7 +11,7 @@ peer, whose idle connection had to get up to speed again.
 archive delays it little. Backfills and repairs use the same answers. A node whose nearest quorum is far stays for 2 s with a peer that answers.
 
 **A wrong guess.** The single page had also kept the first answer small, and a node on a slow line now caught up too slowly. So the first request is for
-64 KiB, where it was for 256.
+32 KiB, about one light page, where it was for 256.
 
 **An option that lost.** Several requests at once would also lift the bound of 256 slots a round trip, but a slow line relies on there being only one.
 
