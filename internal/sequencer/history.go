@@ -14,8 +14,9 @@ import (
 // catchUpPages is how many pages may wait for the disk before catching up pauses.
 const catchUpPages = 16
 
-// readOnFor is how long an answer waits for pages after its first. With one page in each round trip, a far node would never catch up.
-const readOnFor = 50 * time.Millisecond
+// With one page in each round trip, a node that is over farTrip away may never catch up. So an answer to it waits up to readOnFor
+// for further pages to be read.
+const farTrip, readOnFor = 20 * time.Millisecond, 50 * time.Millisecond
 
 // history passes slots between sequencers: to one that is behind, or lacks pages.
 type history struct {
@@ -63,7 +64,10 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 				return
 			}
 		}
-		if first {
+		if h.cfg.RoundTrip(to) <= farTrip {
+			add(h.store.held(slot))
+			return
+		} else if first {
 			h.cfg.After(readOnFor, send)
 		}
 		h.store.onward(to, slot, add)
@@ -145,7 +149,6 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 
 // nextSource stays with a far peer that has answered, for up to fetchStay, since an idle line takes many round trips to get up to speed.
 func (h *history) nextSource(last wire.NodeID) wire.NodeID {
-	const farTrip = 50 * time.Millisecond
 	now := h.cfg.Now()
 	if h.cfg.Reach(h.cfg.Network.Sequencers()) > farTrip && now.Sub(h.stayingSince).Abs() < fetchStay {
 		return last

@@ -10,7 +10,7 @@ import (
 
 const (
 	// The bytes of history that are asked for at once.
-	leastPortion, firstPortion, maxHistoryBytes = 8 << 10, 32 << 10, 4 << 20
+	leastPortion, firstPortion, maxHistoryBytes = 8 << 10, 256 << 10, 4 << 20
 	// portionTime is about how long an answer may take, apart from the round trip, for the next to be larger.
 	portionTime = 250 * time.Millisecond
 	// longestWait is all that a slow answer can make a node wait for the next peer.

@@ -7,11 +7,11 @@
 **Cause.** An answer ended at the first page that was not in memory, so it had 64 slots whatever was asked for. Each request also went to another
 peer, whose idle connection had to get up to speed again.
 
-**Fix.** An answer reads on until it has the bytes that were asked for, or 256 slots. It waits at most 50 ms for those further pages, so a slow
+**Fix.** An answer to a node that is over 20 ms away reads on until it has the bytes that were asked for, or 256 slots. It waits at most 50 ms for those further pages, so a slow
 archive delays it little. Backfills and repairs use the same answers. A node whose nearest quorum is far stays for 2 s with a peer that answers.
 
-**A wrong guess.** The single page had also kept the first answer small, and a node on a slow line now caught up too slowly. So the first request is for
-32 KiB, about one light page, where it was for 256.
+**A wrong guess.** At first every answer read on. A near node on a slow line then caught up later than its test allows, with a first request for
+256 KiB or for 32 KiB. It gains nothing by larger answers, so it gets what it did.
 
 **An option that lost.** Several requests at once would also lift the bound of 256 slots a round trip, but a slow line relies on there being only one.
 
