@@ -193,18 +193,17 @@ func (s *scrub) readInTurn() {
 	}
 	s.reading = true
 	var damage []Stretch
+	var away bool
 	var err error
 	s.cfg.Work(func() {
-		if _, listErr := s.log.segments.fileOf(segment); listErr == nil {
-			damage, err = s.log.check(segment)
+		if l, listErr := s.log.segments.fileOf(segment); listErr == nil {
+			damage, away, err = s.log.checkFile(segment, l)
 		}
 	}, func() {
 		if s.reading = false; err == nil { // a file that keeps failing comes to count as damaged
 			s.passed = segment
 		}
-		if !s.known[segment] {
-			s.report(damage, false)
-		}
+		s.report(damage, away)
 	})
 }
 
@@ -307,8 +306,7 @@ func (s *scrub) readNext(most int64) {
 		}
 		unlisted, _ = files.survey(segment, segment, false) // and so it does here
 		if l, err = files.fileOf(segment); err == nil && l.size <= most {
-			damage, err = s.log.check(segment)
-			away = len(damage) > 0 && (files.isBad(segment) || errors.Is(files.probe(segment, l, lastByte(l)), ErrCorrupt))
+			damage, away, err = s.log.checkFile(segment, l)
 		}
 	}, func() {
 		s.reading, s.readAfter = false, s.cfg.Now().Add(readEvery)
@@ -324,6 +322,13 @@ func (s *scrub) readNext(most int64) {
 			s.credit -= l.size + (l.size/archiveStepBytes+1)*getBytes
 		}
 	})
+}
+
+// checkFile is check for an archived segment. It also reports whether the file is missing, short or unreadable.
+func (l *Log) checkFile(segment Segment, file listing) (damage []Stretch, away bool, err error) {
+	damage, err = l.check(segment)
+	away = len(damage) > 0 && (l.segments.isBad(segment) || errors.Is(l.segments.probe(segment, file, lastByte(file)), ErrCorrupt))
+	return damage, away, err
 }
 
 // noteUnlisted raises no alarm, since an unlisted segment may well have been dropped.
