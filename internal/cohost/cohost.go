@@ -46,6 +46,7 @@ type Core struct {
 	coming  coming
 	commons commons
 	trips   trips
+	absent  absent
 	// stopping is set by Settle. settled is nil once it is called.
 	stopping bool
 	settled  func()
@@ -217,6 +218,7 @@ func (c *Core) end(s *seat, reason error) {
 		c.cfg.Stop(reason)
 		return
 	}
+	c.absent.note(s)
 	if s.closing, s.waiting = true, nil; s.works > 0 {
 		return
 	}
@@ -253,36 +255,6 @@ func (c *Core) SeatReady(chain wire.ChainID) bool {
 	}
 	s.known = s.look()
 	return s.known.ready
-}
-
-// Respond implements node.Respondent. The node has come as far as its furthest seat.
-func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
-	if _, ok := question.(*wire.AskLogState); !ok {
-		answer(nil)
-		return
-	}
-	state := &wire.LogState{Era: c.cfg.Network.Era(), Clock: wire.TimeOf(c.cfg.Now())}
-	for _, s := range c.seats {
-		if !s.away && !s.closing {
-			s.known = s.look()
-		}
-		if own := s.known.log; own != nil && len(state.Seats) < wire.MaxSharedSeats {
-			state.Slot, state.Time = max(state.Slot, own.Slot), max(state.Time, own.Time)
-			state.Seats = append(state.Seats,
-				wire.SeatLogState{Chain: s.self.Chain, Slot: own.Slot, Time: own.Time, Complete: own.Complete, Owed: own.Owed})
-		}
-	}
-	answer(state)
-}
-
-// Loading implements node.Loader.
-func (c *Core) Loading() bool {
-	return slices.ContainsFunc(c.seats, func(s *seat) bool {
-		if !s.away && !s.closing {
-			s.known = s.look()
-		}
-		return !s.closing && s.known.loading
-	})
 }
 
 // Settle implements node.Settler. Each seat saves by itself, so one that hangs costs no other its checkpoint.

@@ -269,3 +269,41 @@ func TestACleanStopWaitsForEverySeatsSave(t *testing.T) {
 	r.stopNewest()
 	require.Len(t, saved, chains)
 }
+
+// teller is a core that has run the log up to a time.
+type teller struct {
+	sim.Receiver
+	reached wire.Time
+}
+
+func (c teller) Respond(_ wire.Message, answer func(wire.Message)) {
+	answer(&wire.LogState{Time: c.reached})
+}
+
+func TestASeatThatDoesNotRunCountsForANewEra(t *testing.T) {
+	r := newRig(t)
+	loading := func() (is bool) {
+		r.shared.Do(func() { is = r.core.Loading() })
+		return is
+	}
+	add := func(start node.Start) {
+		r.shared.Do(func() { r.core.Add(cohost.Guest{Chain: 1, Ended: func(err error) { r.ended <- err }, Start: start}) })
+	}
+	r.shared.Do(func() { r.core.Expect(1) })
+	require.True(t, loading())
+	broken := errors.New("the disk cannot be read")
+	add(func(node.Config) (node.Core, error) { return nil, broken })
+	require.ErrorIs(t, await(t, r.ended), broken)
+	require.True(t, loading())
+
+	add(func(cfg node.Config) (node.Core, error) {
+		return teller{func(wire.NodeID, wire.Message) { cfg.Stop(broken) }, 7}, nil
+	})
+	require.Eventually(t, func() bool { return !loading() }, patience, time.Millisecond)
+	r.push(1, nil)
+	require.ErrorIs(t, await(t, r.ended), broken)
+	require.False(t, loading(), "a chain that has stopped keeps no other in the old era")
+	var state *wire.LogState
+	r.shared.Respond(new(wire.AskLogState), func(m wire.Message) { state = m.(*wire.LogState) })
+	require.EqualValues(t, 7, state.Time)
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/cohost"
+	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
@@ -67,6 +68,11 @@ func newLodgers(folder *layout.Folder, roles Roles, log *slog.Logger) *lodgers {
 func (l *lodgers) role() Role {
 	return Role{LeastProcs: sharedProcs, Start: func(cfg node.Config) (_ node.Core, err error) {
 		l.core, err = cohost.New(cfg)
+		for _, seat := range cfg.Network.Seats(l.folder.Key.Public()) {
+			if recovery.MayHaveState(cfg.FS, layout.SeatDataDir(l.folder.Dir, cfg.Network.Chain(seat.Chain).Name)) {
+				l.core.Expect(seat.Chain)
+			}
+		}
 		return l.core, err
 	}}
 }

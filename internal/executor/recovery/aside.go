@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/executor/replica"
@@ -11,6 +13,11 @@ import (
 )
 
 // What is here works beside a core, or without one. Of a node.Config it uses only the network, the chain and the folders. It blocks.
+
+// MayHaveState is false if a data folder is known to have no checkpoint.
+func MayHaveState(fs vfs.FS, dir string) bool {
+	return !checkpoint.Empty(fs, fs.PathJoin(dir, storeName))
+}
 
 // LinkStore gives a new folder the newest checkpoint in a data folder, or returns nil if there is none.
 func LinkStore(cfg node.Config, to string) (*checkpoint.Series, error) {

@@ -168,7 +168,7 @@ func (t *transfer) quicker(m *wire.Snapshot) bool {
 	if ran := t.chain.Ran(); (t.needed > ran && m.Slot >= t.needed) || t.cfg.LostSlots.Overlaps(spans.Of(ran, m.Slot)) {
 		return true
 	}
-	if t.cfg.Observes() && m.Slot > t.stoodAt && t.cfg.Now().Sub(t.stoodSince) >= stuckFor { // nobody tells it of lost slots
+	if t.cfg.Observes() && !t.stoodSince.IsZero() && m.Slot > t.stoodAt && t.cfg.Now().Sub(t.stoodSince) >= stuckFor { // nobody tells it of lost slots
 		return true
 	}
 	cost := float64(m.LoadEffort)
