@@ -118,4 +118,4 @@ A drill's sequencers also refuse a record without the mark, since the admins' sh
 - A sequencer that has renounced votes again only in a later era. A recovery that is given up halfway has to be finished.
 - New storage nodes sign only once they have rebuilt their seats' shards. If a quorum needs one of them, nothing is saved until then.
 - Retired admins can lead a node astray that has never heard of their retirement. That counts as one failed node.
-- A sequencer that was left out drops its lost slots as it enters the era, so a later recovery cannot get them back from it.
+- A sequencer that was left out sets its lost slots aside as it enters the era. Getting them back is hand work (`bugs/left-out-sequencer-drops-its-slots.md`).

@@ -2,15 +2,20 @@ package sequencer_test
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -348,4 +353,40 @@ func TestADrillReplaysTheRealNetworksChangesAndAdmitsItsOwn(t *testing.T) {
 	c.await(5*time.Second, "the change", func() bool { return c.sequencers[0].Learnt().Admitted(&change.Change) != 0 })
 	c.restart(c.sequencers[:3]...)
 	c.requireLogGoesOn()
+}
+
+func TestASequencerSetsAsideTheLogThatAnEraTakesFromIt(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	restore := c.backUp()
+	c.Run(20 * time.Second)
+	newer := c.sequencers[0]
+	known := restore(newer)
+	newer.Isolated, c.liars[newer.ID] = true, true
+	tip := func() sig.Hash {
+		cfg := node.Config{Self: newer.ID, Network: c.Network.After(0), FS: newer.Backup().FS, Dir: sim.Dir, Log: slog.New(slog.DiscardHandler)}
+		state, err := sequencer.ReadLogState(cfg, c.Now())
+		require.NoError(t, err)
+		require.Greater(t, state.Slot, known.EraBegan()+64)
+		return state.Tip.Last().Hash()
+	}
+	lost := tip()
+	newer.Isolated, newer.Network = false, known
+	c.start(newer)
+	c.Run(time.Minute)
+	newer.Kill()
+
+	// These are the manual's steps.
+	fs, aside := newer.Disk.FS, fmt.Sprintf("%s/lost-%.8s", sim.Dir, c.Network.ID.String())
+	names, err := fs.List(sim.Dir)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "journal") || slices.Contains([]string{wire.RegistryFile, node.GapFile, node.RenouncedFile}, name) {
+			require.NoError(t, fs.RemoveAll(sim.Dir+"/"+name))
+		}
+	}
+	found, err := vfs.Clone(fs, fs, aside, sim.Dir, vfs.CloneSync)
+	require.NoError(t, err)
+	require.True(t, found, "nothing was set aside")
+	require.Equal(t, lost, tip())
 }

@@ -81,6 +81,9 @@ func (s *sequencer) load(host consensus.Host, pairs *sig.Pairs) (newDisk bool, e
 	}
 	arrival, err := planArrival(cfg)
 	if err == nil && arrival.due {
+		err = arrival.setAside()
+	}
+	if err == nil && arrival.due {
 		err = registry.save(cfg.Network)
 	}
 	if err != nil {
