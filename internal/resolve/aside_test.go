@@ -34,8 +34,9 @@ func TestALaterBundleOvertakesNoLegThatWaitsForABook(t *testing.T) {
 	require.EqualValues(t, 2, s.count(1))
 }
 
-func TestOnAContendedChainNoBundleThatWaitsDelaysItsSendersTransactions(t *testing.T) {
+func TestUnderTheFourthRulesNoBundleThatWaitsOnAContendedChainDelaysItsSendersTransactions(t *testing.T) {
 	s := newStory(t, contended)
+	s.under(fourthRules)
 	s.cutOff = 2
 	s.send(1, 1, legs{1: {set(0, 1)}, 2: nil})
 	second := s.send(1, 1, legs{1: {set(0, 2)}, 3: nil})

@@ -334,10 +334,10 @@ func (c *call) marginBesideForecasts(t *touch) margin {
 	return m
 }
 
-// follow has an item wait for a leg that stands aside. On a contended chain it stands aside too, or its sender's
-// transactions would wait for that leg after all.
+// follow has an item wait for a leg that stands aside. On a contended chain a leg stands aside too, so that it holds up
+// only those of its sender's calls that depend on it.
 func (c *Chain) follow(it, leg *item) {
-	if c.cfg.Contended && it.waited < c.longestWait(it) {
+	if c.cfg.Contended && it.isLeg() && it.waited < c.longestWait(it) {
 		c.standAside(it, behind)
 		c.stayBehind(it, leg)
 	} else if c.rehearse(it) {

@@ -126,8 +126,9 @@ func TestNoCallLosesRoomToALaterOneWhenPricesMove(t *testing.T) {
 }
 
 // Both of the first two calls are watched for further keys. The leg comes to set key 2, to which the transaction has added.
-func TestOnAContendedChainATransactionAbortsNoLegThatItOvertakes(t *testing.T) {
+func TestUnderTheFourthRulesATransactionAbortsNoLegThatItOvertakesOnAContendedChain(t *testing.T) {
 	s := newStory(t, contended)
+	s.under(fourthRules)
 	s.bundle(2, 2, set(3, 1))
 	leg := s.send(1, 1, legs{1: {{"hop", 0, 4}}, 3: nil})
 	waiting, later := s.tx(1, get(3)), s.tx(1, add(2, 1))

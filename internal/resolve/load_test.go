@@ -111,7 +111,7 @@ func TestHealthyLoadMeetsNoLimit(t *testing.T) {
 		for range 50 {
 			in := l.input("pay", 600, 160, decider)
 			for _, e := range in.Batches[0].Entries {
-				if signer := e.Leg.Signer; e.Header.Decider != 0 && !c.contended {
+				if signer := e.Leg.Signer; e.Header.Decider != 0 {
 					parked[signer] = append(parked[signer], l.slot)
 				} else {
 					forecasts += uint64(len(slices.DeleteFunc(parked[signer], func(s wire.Slot) bool { return s+l.delay < l.slot })))

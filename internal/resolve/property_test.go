@@ -414,9 +414,11 @@ func conflict(a, b map[int]resolve.Mode) bool {
 }
 
 // checkSenderOrder requires that a sender's calls commit in log order if they conflict on a key, and its transactions
-// also if both read or set keys. Only on a contended chain may a transaction overtake a leg. used has the keys of each commit.
+// also if both read or set keys. Only on a contended chain under earlier rules may a transaction overtake a leg.
+// used has the keys of each commit.
 func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.Mode) error {
 	commits := map[byte][]final{}
+	mayPass := c.config.Contended && c.config.App.Rules() <= fourthRules
 	for _, f := range c.history {
 		sub := s.all[f.ID]
 		if f.Reason.Cause != wire.Committed {
@@ -426,12 +428,12 @@ func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.M
 		modes, onlyCounters := sub.scripts[c.config.Chain].uses()
 		for _, ahead := range commits[sub.sender] {
 			if cmp.Or(cmp.Compare(ahead.Place.Slot, f.Place.Slot), cmp.Compare(ahead.Place.Batch, f.Place.Batch)) < 0 ||
-				(isLeg && c.config.Contended && len(s.all[ahead.ID].scripts) == 1) {
+				(isLeg && mayPass && len(s.all[ahead.ID].scripts) == 1) {
 				continue
 			}
 			later := s.all[ahead.ID]
 			others, othersCount := later.scripts[c.config.Chain].uses()
-			if conflict(modes, others) || ((!c.config.Contended || !isLeg) && conflict(used[f.ID], used[ahead.ID])) ||
+			if conflict(modes, others) || ((!mayPass || !isLeg) && conflict(used[f.ID], used[ahead.ID])) ||
 				(!onlyCounters && !othersCount && (!isLeg || conflict(used[f.ID], used[ahead.ID]))) {
 				return fmt.Errorf("%+v overtook %+v: %+v and %+v", later.scripts, sub.scripts, ahead, f)
 			}

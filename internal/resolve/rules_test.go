@@ -174,8 +174,9 @@ func TestOnlyABlockedCallStallsItsSender(t *testing.T) {
 	require.EqualValues(t, 6+rehearsals+forecasts, s.first().Stats().Runs)
 }
 
-func TestOnAContendedChainOnlyABlockedCallStallsItsSender(t *testing.T) {
+func TestUnderTheFourthRulesOnlyABlockedCallStallsItsSenderOnAContendedChain(t *testing.T) {
 	s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = true, []wire.ChainID{2} })
+	s.under(fourthRules)
 	s.cutOff = 2
 	s.bundle(1, 2, set(0, 1))
 	s.send(1, 1, legs{1: {set(1, 1)}, 2: nil})

@@ -14,14 +14,11 @@ import (
 //	it holds keys                           the later call may neither pass its holds nor share a contested key with it, unless they commute
 //	it is stacked                           the later call is stacked on it
 //	it has said no                          it never runs again
-//
-// The one exception is a transaction on a contended chain, which may pass a leg that stands aside (heedsLegs).
 
-// heedsLegs is false for a transaction on a contended chain, which neither waits for a leg's forecast nor counts against a leg
-// that strays. A busy sender's orders would otherwise wait several rounds for each of its bundles, and a silent counterpart
-// would stop them all. It gives no way past an earlier transaction, which must find room after those legs too.
+// heedsLegs is false only under earlier rules, for a transaction on a contended chain. That neither waits for a leg's forecast nor
+// counts against a leg that strays. It gives no way past an earlier transaction, which must find room after those legs too.
 func (c *Chain) heedsLegs(it *item) bool {
-	return it.isLeg() || !c.cfg.Contended
+	return it.isLeg() || !c.cfg.Contended || !c.quirks().PassedLegs
 }
 
 var reportMissed = wire.Reason{

@@ -203,3 +203,22 @@ func TestADecidingLegTakesNoKeyThatALaterCallHasUsed(t *testing.T) {
 		require.EqualValues(t, 7, s.count(2))
 	}
 }
+
+func TestOnAContendedChainATransactionFollowsItsSendersBundle(t *testing.T) {
+	for name, send := range map[string]func(*story) *submission{
+		"that waits for its turn": func(s *story) *submission { return s.send(1, 1, legs{1: {set(0, 1)}, 2: nil}) },
+		"that waits for a key": func(s *story) *submission {
+			s.bundle(2, 2, set(1, 1))
+			return s.bundle(1, 3, set(1, 2), set(0, 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mendedSinceFourth(t, func(s *story) bool {
+				order, cancel, unrelated := send(s), s.tx(1, set(0, 2)), s.tx(1, add(3, 1))
+				s.run(5)
+				s.expect(unrelated, wire.Committed, 1)
+				return s.committed(order) && s.committed(cancel) && s.rank(order) < s.rank(cancel)
+			}, contended, limit(resolve.LegsPerGroup, 1))
+		})
+	}
+}

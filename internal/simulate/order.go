@@ -3,6 +3,7 @@ package simulate
 import (
 	"encoding/json"
 
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -45,7 +46,7 @@ type senders struct {
 	ranks       map[firstCopy]ranked
 	commits     map[sig.PublicKey][]ranked
 	ended       []ended   // of those with a position
-	contendedAt wire.Slot // the last slot in which the chain was contended
+	contendedAt wire.Slot // the last slot in which the chain was contended, under rules that let transactions pass legs
 }
 
 func (t *twin) rank(id wire.ID, place wire.Place) {
@@ -59,7 +60,7 @@ func (t *twin) rank(id wire.ID, place wire.Place) {
 // checkOrder holds each commit of a slot against the earlier commits of its signer.
 func (t *twin) checkOrder(out *resolve.Output) {
 	t.checkSending(out)
-	if t.state.Registry().ChainAt(t.chain, out.Slot).Contended {
+	if r := t.state.Registry(); r.ChainAt(t.chain, out.Slot).Contended && quirk.Of(quirk.Under(r.RulesAt(out.Slot))).PassedLegs {
 		t.senders.contendedAt = out.Slot
 	}
 	for _, o := range out.Outcomes {

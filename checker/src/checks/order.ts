@@ -34,7 +34,7 @@ export const orderChecks = {
 
   /** A case is a commit, and a key on which it depends on an earlier commit of its signer. */
   senders_keep_their_order(evidence, expect) {
-    replay(evidence, ({ name, contended }, model) => {
+    replay(evidence, ({ name }, model) => {
       /** Of the commits so far that used a key in some way, the last in the log. */
       const last = new Map<string, Outcome>();
       return {
@@ -42,18 +42,13 @@ export const orderChecks = {
           if (!committed(outcome)) return;
           const story = must(evidence.story(outcome.id));
           const leg = must(story.legs.find(({ chain }) => chain === name));
-          const kind = story.legs.length > 1 ? "bundle" : "transaction";
-          // On a contended chain a transaction may overtake a bundle.
-          const mustWait = contended && kind === "bundle" ? ["bundle"] : ["bundle", "transaction"];
           const uses = usesOf(leg, model.run(story).changed());
           for (const [key, use] of uses) {
-            for (const other of mustWait) {
-              const ahead = last.get(`${accountOf(leg)} ${key} ${CLASHES[use]} ${other}`);
-              if (ahead) expect(comparePlaces(ahead.place, outcome.place) <= 0, key, { ahead, overtaken: outcome });
-            }
+            const ahead = last.get(`${accountOf(leg)} ${key} ${CLASHES[use]}`);
+            if (ahead) expect(comparePlaces(ahead.place, outcome.place) <= 0, key, { ahead, overtaken: outcome });
           }
           for (const [key, use] of uses) {
-            const entry = `${accountOf(leg)} ${key} ${use} ${kind}`;
+            const entry = `${accountOf(leg)} ${key} ${use}`;
             if (comparePlaces((last.get(entry) ?? outcome).place, outcome.place) <= 0) last.set(entry, outcome);
           }
         },

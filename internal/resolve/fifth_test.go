@@ -1,0 +1,40 @@
+package resolve_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/pinned"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+// mendedSinceFourth plays a story that reports whether a promise held. It must under the newest rules. Under the fourth it must not,
+// and the digests must be the recorded ones.
+func mendedSinceFourth(t *testing.T, held func(*story) bool, edits ...func(*resolve.Config)) {
+	for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
+		t.Run(fmt.Sprint(rules), func(t *testing.T) {
+			s := newStory(t, edits...)
+			if s.under(rules); rules == fourthRules {
+				s.digests = pinned.Sum(t)
+			}
+			require.Equal(t, rules != fourthRules, held(s))
+		})
+	}
+}
+
+// rank is where chain 1's history has a submission.
+func (s *story) rank(sub *submission) int {
+	at := slices.IndexFunc(s.chains[1].history, func(f final) bool { return f.ID == sub.id })
+	require.NotEqual(s.t, -1, at, "no outcome")
+	return at
+}
+
+func (s *story) committed(sub *submission) bool {
+	f := s.chains[1].history[s.rank(sub)]
+	s.t.Log(f.slot, f.Reason)
+	return f.Reason.Cause == wire.Committed
+}

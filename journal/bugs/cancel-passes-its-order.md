@@ -1,0 +1,18 @@
+# A cancel passes the order that was sent ahead of it
+
+**Found by** a check of the known issues, on real processes.
+
+**How it showed.** One client sent a bundle that places an order, and then the order's cancel. All 40 cancels committed first, and the orders stayed in the book.
+
+**Cause.** On a contended chain, `heedsLegs` let a transaction pass its sender's legs that stand aside, even on one key.
+
+**Fix.** From version 5 on there is no such exception: the transaction follows the leg, as on any other chain. The quirk `PassedLegs` keeps old slots.
+The simulator, the checker and the random schedules no longer excuse it.
+
+**Options that lost.** Heeding legs only within one lane leaves a trader with one client just as exposed to a silent chain, needs a lane in each item, and keeps an exception for calls without a position.
+Aborting the passed leg after the patience would shorten the wait, but a short stop of a chain would then fail bundles.
+
+**Cost.** A trader's orders wait for his own earlier bundles on the same book: a round of reports, or up to 120 slots beside a silent chain. Other traders do not wait.
+A waiting leg gets one trial run if a transaction of its sender follows: 8% more runs in `TestHealthyLoadMeetsNoLimit`.
+
+**Tests.** `TestOnAContendedChainATransactionFollowsItsSendersBundle` in `internal/resolve`.
