@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -142,7 +143,8 @@ func setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ error) {
 	if actor != authority.Recovery && !keepsRecovery(&before, &e.Entry) {
 		return done, ErrNotAuthorized.Withf("only a recovery key may change the account's recovery keys")
 	}
-	return done, e.store(&before)
+	grantsSession := slices.ContainsFunc(change.Add, func(g Grant) bool { return g.Role == SessionKey })
+	return done, e.store(&before, !grantsSession && !quirk.Of(ctx).NoRoomForKeys)
 }
 
 var errManyKeys = ErrTooLarge.Withf("an account has at most %d keys, which take at most %d bytes with their methods",
@@ -232,16 +234,34 @@ func (e *keyEdit) addSession(g Grant) error {
 	return nil
 }
 
-func (e *keyEdit) store(before *authority.Entry) error {
+func isOwner(g authority.Grant) bool { return g.Role == authority.Owner }
+
+// keepRoomForOwner pads an entry that has no owner, so that a recovery key can name one even if the state's reserve is used up.
+func (e *keyEdit) keepRoomForOwner() {
+	e.Ended = slices.DeleteFunc(e.Ended, isOwner)
+	if !slices.ContainsFunc(e.Grants, isOwner) && len(e.Ended) < authority.MaxKeys {
+		e.Ended = append(e.Ended, authority.Grant{Role: authority.Owner})
+	}
+}
+
+// store writes the entry. A change that grants no session is small: MaxKeys bounds what it can add. So neither the sessions
+// that a thief has left nor a full state keep it from replacing a key.
+func (e *keyEdit) store(before *authority.Entry, small bool) error {
 	ctx, account := e.ctx, e.ctx.signer
 	if !slices.ContainsFunc(e.Grants, func(g authority.Grant) bool { return g.Role != authority.Session }) {
 		return ErrBadArguments.Withf("the account must keep an owner or a recovery key")
 	} else if len(e.Grants) > authority.MaxKeys {
 		return errManyKeys
 	}
-	stored := codec.Encode(&e.Entry)
-	if len(stored) > authority.MaxEntryBytes {
+	if !small && len(codec.Encode(&e.Entry)) > authority.MaxEntryBytes {
 		return errManyKeys
+	}
+	if !quirk.Of(ctx).NoRoomForKeys {
+		e.keepRoomForOwner()
+	}
+	stored := codec.Encode(&e.Entry)
+	if small && (!slices.ContainsFunc(before.Grants, isOwner) || len(before.RevokedBy(&e.Entry)) > 0) {
+		ctx.AllowRepeatableGrowth(uint16(len(authority.EntryKey(account)) + len(stored) + StateBytesPerKey)) // accounts are free
 	}
 	ctx.host.Set(authority.EntryKey(account), stored)
 	if before.Find(account).Role != authority.Owner || e.Find(account).Role == authority.Owner {

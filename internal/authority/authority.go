@@ -103,7 +103,7 @@ func (g *Grant) lists(method string) bool {
 type Entry struct {
 	Grants []Grant
 	// Ended are the sessions whose allowances have yet to be deleted. Their legs may hold those, so a revocation that deleted one
-	// would have to wait for the key that it revokes.
+	// would have to wait for the key that it revokes. An owner among them is only padding.
 	Ended []Grant
 }
 

@@ -47,7 +47,7 @@ func (it *item) changesKeys() bool { return it.method == authority.SetKeys }
 // authorize gives a new item the account that its leg names, or else a refusal. It then stays its key's alone.
 func (c *Chain) authorize(it *item, leg *wire.Leg) {
 	if leg.Account == nil && !it.changesKeys() && c.ownsItself(&it.signer) {
-		if len(c.revocations.pending) > 0 && c.beingRevoked(it, it.grantee()) {
+		if len(c.revocations.pending) > 0 && c.beingRevoked(it, it.actor()) {
 			it.refusal = keyBeingRevoked
 		}
 		return
@@ -67,7 +67,7 @@ func (c *Chain) authorize(it *item, leg *wire.Leg) {
 // reauthorize has a woken item say no if its key has lost its role.
 func (c *Chain) reauthorize(it *item) {
 	if it.refused() || it.effect.reason.Cause != wire.Committed ||
-		(it.agent == nil && c.ownsItself(&it.signer) && !c.beingRevoked(it, it.grantee())) {
+		(it.agent == nil && c.ownsItself(&it.signer) && !c.beingRevoked(it, it.actor())) {
 		return
 	}
 	a := it.actor()
@@ -83,7 +83,7 @@ func (c *Chain) judge(it *item, a *agent) (authority.Role, wire.Reason) {
 	role, err := entry.Judge(a.key, wire.CallsOf(it.methodToRun(), it.args), c.time)
 	if err != nil {
 		return 0, reasonOf(app.ErrNotAuthorized.Withf("%v", err))
-	} else if c.beingRevoked(it, grantee{a.account, a.key}) {
+	} else if c.beingRevoked(it, *a) {
 		return 0, keyBeingRevoked
 	}
 	return role, wire.Reason{}

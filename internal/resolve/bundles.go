@@ -167,6 +167,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	c.endedBy = append(c.endedBy, wire.Call{Signer: it.account(), Method: it.method})
 	if it.changesKeys() {
 		c.unretired.forget(it.account())
+		c.revocations.changed[it.account()] = true
 		c.setRevoked(it, nil)
 	}
 	it.stage = done

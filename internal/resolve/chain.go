@@ -121,7 +121,7 @@ func New(cfg Config) *Chain {
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
 		passed: lines[kind]{}, squeezable: lines[app.Account]{},
 	}
-	c.revocations.pending = map[grantee]int{}
+	c.revocations = revocations{pending: lines[grantee]{}, recovering: lines[grantee]{}, changed: map[app.Account]bool{}}
 	c.call.scratch = new(scratch)
 	c.keys = newKeyTable(&c.call.cells)
 	c.updateDigest()
@@ -232,6 +232,7 @@ func (c *Chain) finish() *Output {
 	out := c.out
 	c.endBlock()
 	c.revocations.bound = nil
+	clear(c.revocations.changed)
 	out.Writes = c.keys.flush()
 	out.NewIDs = c.ids.Flush(&c.slabs.ids)
 	out.Outcomes = drain(&c.ended, &c.slabs.outcomes)

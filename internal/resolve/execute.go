@@ -132,7 +132,7 @@ func (c *Chain) start(it *item) {
 	if c.waitForSender(it) {
 		return
 	}
-	if c.outlasted(it) { // which spares it a run
+	if c.stillOutlasted(it) {
 		c.awaitRevoked(it)
 	} else if !it.isLeg() || !c.reportFull() {
 		c.run(it)

@@ -12,7 +12,8 @@ import (
 // the calls of those keys that have said yes or are stacked. From its first run until its end, those keys' other calls are refused.
 // So the holder of a key cannot prolong the wait.
 //
-// Changes of keys are exempt from both, since they judge their signers on an entry that they hold.
+// No change of keys is waited for, since it judges its signer on an entry that it holds. It is refused only for the sake of one
+// that outranks it, so that of two which revoke each other one goes on: a recovery key's wins, and otherwise the older.
 
 var keyBeingRevoked = wire.Reason{Cause: wire.Conflict, Detail: "a change of the account's keys that revokes its signer is under way"}
 
@@ -26,13 +27,25 @@ func (it *item) grantee() grantee {
 
 // revocations are the indexes for all this.
 type revocations struct {
-	pending map[grantee]int // how many open changes revoke each
+	pending    lines[grantee] // the open changes that revoke each
+	recovering lines[grantee] // those of them that a recovery key has signed
+	// changed has the accounts of which a change of keys has ended in this slot.
+	changed map[app.Account]bool
 	// bound lists the calls that have said yes or been stacked, and may have ended since. It is nil until a slot needs it.
 	bound map[grantee][]*item
 }
 
-func (c *Chain) beingRevoked(it *item, g grantee) bool {
-	return c.revocations.pending[g] > 0 && !it.changesKeys()
+func (c *Chain) beingRevoked(it *item, a agent) bool {
+	r, g := &c.revocations, grantee{a.account, a.key}
+	switch {
+	case !it.changesKeys():
+		return len(r.pending[g]) > 0
+	case c.quirks().UnrankedChanges:
+		return false
+	case a.role == authority.Recovery:
+		return r.recovering[g].hasOlder(it)
+	}
+	return len(r.recovering[g]) > 0 || r.pending[g].hasOlder(it)
 }
 
 // noteRevoked takes from the run in c.call which keys a change revokes.
@@ -45,21 +58,44 @@ func (c *Chain) noteRevoked(it *item) {
 	if at := c.call.indexOf(key, c.keys.hash(key)); at >= 0 && c.call.touches[at].written && c.call.result.Err == nil {
 		t := &c.call.touches[at]
 		before, after := authority.Decode(account, c.tentative(t.cell)), authority.Decode(account, t.value)
-		c.setRevoked(it, before.RevokedBy(&after))
+		revoked := before.RevokedBy(&after)
+		for _, g := range before.Grants {
+			if !c.quirks().UnguardedCaps && !slices.Contains(revoked, g.Key) && c.lowersCap(account, g) {
+				revoked = append(revoked, g.Key)
+			}
+		}
+		c.setRevoked(it, revoked)
 	}
 }
 
-func (c *Chain) setRevoked(it *item, keys []app.Account) {
-	c.countRevoked(it, -1)
-	it.revoked = keys
-	c.countRevoked(it, 1)
+// lowersCap reports whether the run in c.call leaves a session less to spend.
+func (c *Chain) lowersCap(account app.Account, g authority.Grant) bool {
+	lowers := func(key string) bool {
+		at := c.call.indexOf(key, c.keys.hash(key))
+		if at < 0 || !c.call.touches[at].written {
+			return false
+		}
+		t := &c.call.touches[at]
+		before, _ := app.DecodeCounter(c.tentative(t.cell))
+		after, _ := app.DecodeCounter(t.value)
+		return after < before
+	}
+	return (g.Spends && lowers(authority.AllowanceKey(account, g.Key))) || slices.ContainsFunc(g.Assets, func(a authority.Asset) bool {
+		return lowers(authority.AssetAllowanceKey(account, g.Key, a))
+	})
 }
 
-func (c *Chain) countRevoked(it *item, sign int) {
+func (c *Chain) setRevoked(it *item, keys []app.Account) {
+	c.indexRevoked(it, lines[grantee].remove)
+	it.revoked = keys
+	c.indexRevoked(it, lines[grantee].add)
+}
+
+func (c *Chain) indexRevoked(it *item, change func(lines[grantee], grantee, *item)) {
 	for _, key := range it.revoked {
 		g := grantee{it.account(), key}
-		if c.revocations.pending[g] += sign; c.revocations.pending[g] == 0 {
-			delete(c.revocations.pending, g)
+		if change(c.revocations.pending, g, it); it.agent.role == authority.Recovery {
+			change(c.revocations.recovering, g, it)
 		}
 	}
 }
@@ -89,6 +125,11 @@ func (c *Chain) outlasted(it *item) bool {
 	})
 }
 
+// stillOutlasted spares a waiting change a run, unless another may just have added a key that this one has to revoke too.
+func (c *Chain) stillOutlasted(it *item) bool {
+	return c.outlasted(it) && (!c.revocations.changed[it.account()] || c.quirks().UnrankedChanges)
+}
+
 // awaitRevoked has a change tried again in the next slot.
 func (c *Chain) awaitRevoked(it *item) {
 	if c.wait(it, deferred) {
@@ -100,4 +141,9 @@ func (c *Chain) awaitRevoked(it *item) {
 // account, so the limits on those bound them.
 func (c *Chain) mustGetInLine(it *item) bool {
 	return len(it.revoked) > 0 && len(it.args) <= lightBytes && len(c.senders[it.signer]) == 0
+}
+
+// mustGetInQueue marks a key's oldest change, for which other keys' changes cannot fill the queue at their account's entry.
+func (c *Chain) mustGetInQueue(it *item) bool {
+	return it.changesKeys() && !c.senders[it.signer].hasOlder(it) && !c.quirks().UnrankedChanges
 }

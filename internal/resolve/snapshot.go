@@ -80,7 +80,7 @@ func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, 
 // index enters a restored item wherever its stage has it, but among a key's waiters.
 func (c *Chain) index(it *item) {
 	c.keep(it, it.stage)
-	c.countRevoked(it, 1)
+	c.indexRevoked(it, lines[grantee].add)
 	for i := range it.effect.touches {
 		it.effect.touches[i].cell = c.keys.get(it.effect.touches[i].key)
 	}

@@ -57,7 +57,7 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 		c.refuse(it, outOfPatience)
 	case rival && c.reached(LegsPerKey, k.rivals/c.queueFactor(it)):
 		c.refuse(it, c.busy(LegsPerKey))
-	case c.reached(CallsPerKey, len(k.waiters)):
+	case !c.mustGetInQueue(it) && c.reached(CallsPerKey, len(k.waiters)):
 		c.refuse(it, c.busy(CallsPerKey))
 	default:
 		if rival && c.cfg.Contended {
