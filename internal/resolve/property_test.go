@@ -418,13 +418,12 @@ func conflict(a, b map[int]resolve.Mode) bool {
 // used has the keys of each commit.
 func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.Mode) error {
 	commits := map[byte][]final{}
-	mayPass := c.config.Contended && c.config.App.Rules() <= fourthRules
 	for _, f := range c.history {
 		sub := s.all[f.ID]
 		if f.Reason.Cause != wire.Committed {
 			continue
 		}
-		isLeg := len(sub.scripts) > 1
+		isLeg, mayPass := len(sub.scripts) > 1, c.config.Contended && f.Place.Slot <= c.beforeFifth
 		modes, onlyCounters := sub.scripts[c.config.Chain].uses()
 		for _, ahead := range commits[sub.sender] {
 			if cmp.Or(cmp.Compare(ahead.Place.Slot, f.Place.Slot), cmp.Compare(ahead.Place.Batch, f.Place.Batch)) < 0 ||

@@ -95,6 +95,7 @@ type chain struct {
 	lastRun       map[wire.ID]wildResult // the setting of each provisional result
 	announced     []resolve.Provisional
 	beforeStep    func(resolve.Input) // or nil
+	beforeFifth   wire.Slot           // the last slot under rules before version 5
 }
 
 func (c *chain) restore(slot wire.Slot) error {
@@ -149,6 +150,9 @@ func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
 func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 	if c.beforeStep != nil {
 		c.beforeStep(in)
+	}
+	if c.config.App.Rules() <= fourthRules {
+		c.beforeFifth = in.Slot
 	}
 	ahead, aheadErr := c.stepFork(in)
 	c.dense.speculator = speculate.Seeded(uint64(in.Slot)) // the other two run their calls serially
