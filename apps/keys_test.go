@@ -177,7 +177,8 @@ func TestOfTwoOwnersThatRemoveEachOtherOneStays(t *testing.T) {
 	}
 	outcomes := w.RunTogether(removal(phone, alice), removal(alice, phone))
 	outcomes[0].MustCommit()
-	outcomes[1].MustFail(app.ErrNotAuthorized)
+	require.ErrorContains(t, outcomes[1].Err, "conflict: a change of the account's keys")
+	w.RunTogether(removal(alice, phone))[0].MustFail(app.ErrNotAuthorized)
 }
 
 func TestBadChangesOfKeys(t *testing.T) {
