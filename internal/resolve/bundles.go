@@ -91,7 +91,9 @@ func (c *Chain) vote(it *item, chain wire.ChainID, v *wire.Verdict) {
 		c.resolve(it, reason, chain)
 	default:
 		before := it.awaited()
+		c.countRival(it, -1)
 		it.votes |= 1 << leg
+		c.countRival(it, 1)
 		if it.decider != 0 && wire.LateYes(c.cfg.App.Rules(), c.cfg.Params, it.place, c.slot) {
 			it.late |= 1 << leg
 		}

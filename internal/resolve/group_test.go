@@ -71,10 +71,10 @@ func TestFewLegsQueueForOneKey(t *testing.T) {
 	limits := resolve.DefaultLimits()
 	group := limits[resolve.LegsPerGroup]
 	for i, bundle := range bundles {
-		if i < group+limits[resolve.LegsPerKey] {
+		if i < 2*group+limits[resolve.LegsPerKey] { // the limit applies once the other chain has reported
 			s.expect(bundle, wire.Committed, wire.Slot(2+i/group))
 		} else {
-			s.expect(bundle, wire.Busy, 2)
+			s.expect(bundle, wire.Busy, 3)
 		}
 	}
 	s.expect(plain, wire.Committed, 2)

@@ -7,8 +7,9 @@ type hold struct {
 	mode    Mode // of all its holders; several exclusive ones are a group, which has passed a trial
 	holders line
 	reserve
-	waiters line // blocked or yielding; the first is blocked
-	rivals  int
+	waiters      line // blocked or yielding; the first is blocked
+	rivals       int
+	provenRivals int // those that are last to vote
 }
 
 // excludes reports whether the key's holders keep others from a use.

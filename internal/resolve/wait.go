@@ -55,7 +55,7 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 	case it.waited >= longest:
 		c.counts.Conflicts++
 		c.refuse(it, outOfPatience)
-	case rival && c.reached(LegsPerKey, k.rivals/c.queueFactor(it)):
+	case rival && c.reached(LegsPerKey, c.rivalsOf(it, k)/c.queueFactor(it)):
 		c.refuse(it, c.busy(LegsPerKey))
 	case !c.mustGetInQueue(it) && c.reached(CallsPerKey, len(k.waiters)):
 		c.refuse(it, c.busy(CallsPerKey))
@@ -70,6 +70,27 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 		it.key, it.rival = k.key, rival
 		c.joinWaiters(it)
 		c.limitWait(it, longest)
+	}
+}
+
+// rivalsOf counts the waiting legs that a further one must find room beside. Anyone can fill a queue with legs of bundles that will
+// fail. So those count against no leg that is last to vote, nor for the patience against one that may yet become so.
+func (c *Chain) rivalsOf(it *item, k *cell) int {
+	hopeful := it.decider == 0 && c.slot < it.place.Slot+c.cfg.Params.Patience
+	if (it.isLastToVote() || hopeful) && !c.quirks().UnrankedRivals {
+		return k.provenRivals
+	}
+	return k.rivals
+}
+
+// countRival adds a waiting item to its key's counts, or takes it out.
+func (c *Chain) countRival(it *item, sign int) {
+	if !it.rival {
+		return
+	}
+	k := c.keys.get(it.key)
+	if k.rivals += sign; it.isLastToVote() {
+		k.provenRivals += sign
 	}
 }
 
@@ -153,9 +174,7 @@ func (c *Chain) setTimer(it *item, due wire.Slot) {
 func (c *Chain) joinWaiters(it *item) {
 	k := c.keys.get(it.key)
 	k.waiters.add(it)
-	if it.rival {
-		k.rivals++
-	}
+	c.countRival(it, 1)
 	if !it.isLeg() && k.mode != Count && !authority.IsKey(k.key) {
 		c.heldUp.add(it)
 	}
@@ -173,6 +192,9 @@ func (c *Chain) wake(it *item) {
 		it.phase = phaseHolding
 	case it.stage != voted && c.takesHolds(it):
 		it.phase = phaseHolding + phase(bits.Len64(it.awaitedAmount()))
+		if !c.quirks().UnrankedRivals {
+			it.phase++
+		}
 	default:
 		it.phase = phaseFirst
 	}
@@ -213,9 +235,7 @@ func (c *Chain) stopWaiting(it *item) *cell {
 	if it.stage == blocked || it.stage == yielding {
 		k = c.keys.get(it.key)
 		k.waiters.remove(it)
-		if it.rival {
-			k.rivals--
-		}
+		c.countRival(it, -1)
 		c.heldUp.remove(it)
 	}
 	it.key, it.rival, it.due, it.since = "", false, 0, 0

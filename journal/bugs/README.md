@@ -301,4 +301,5 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
 - [A thief stops the replacement of his keys](thief-stops-a-revocation.md)
+- [Strangers' false claims fill the queue at a key](false-claims-fill-a-queue.md)
 - [A scheduled call that changes another due call](stale-agenda.md)

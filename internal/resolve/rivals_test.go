@@ -1,0 +1,28 @@
+package resolve_test
+
+import (
+	"testing"
+
+	"harborline.example/harborline/internal/resolve"
+)
+
+// Each false claim holds key 0 for a round, until its deciding leg fails.
+func TestFalseClaimsOnAKeyKeepNoFundedBundleOut(t *testing.T) {
+	for name, use := range map[string]op{"that reads it": get(0), "that writes it": set(0, 2)} {
+		t.Run(name, func(t *testing.T) {
+			mendedSinceFourth(t, func(s *story) bool {
+				var funded []*submission
+				for s.slot < 90 {
+					for range 3 {
+						s.send(byte(1+s.made%200), 2, legs{1: {set(0, 1)}, 2: {take(0, 100)}})
+					}
+					if s.slot%10 == 5 {
+						funded = append(funded, s.bundle(0, 2, use))
+					}
+					s.run(1)
+				}
+				return s.endings(funded)["committed"] == len(funded)
+			}, limit(resolve.LegsPerGroup, 1))
+		})
+	}
+}
