@@ -52,12 +52,12 @@ func (a Agenda) Follow(key string, before, after []byte) {
 	ctx, name := a.context(), [sha256.Size]byte([]byte(key[MaxKeyBytes:]))
 	if before != nil {
 		old := DecodeAppointment(before)
-		queues.remove(ctx, queuedCoder.append(nil, queued{old.By, old.At, name}))
+		queues.remove(ctx, queuedCoder.append(nil, queued{old.By, old.turn(), name}))
 		a.place(ctx, old.By, old.At <= a.Now)
 	}
 	if after != nil {
 		next := DecodeAppointment(after)
-		queues.add(ctx, queuedCoder.append(nil, queued{next.By, next.At, name}))
+		queues.add(ctx, queuedCoder.append(nil, queued{next.By, next.turn(), name}))
 		a.place(ctx, next.By, false)
 	}
 }
@@ -73,7 +73,7 @@ func (a Agenda) place(ctx *Context, by Scheduler, hadTurn bool) {
 	case first.At <= a.Now && old != nil && intact(standingCoder.decode(old)).Backlog:
 		next = old
 	default:
-		next = standingCoder.append(nil, standing{false, first.At, by})
+		next = standingCoder.append(nil, standing{false, a.dueSince(first), by})
 	}
 	if slices.Equal(old, next) {
 		return
@@ -85,6 +85,18 @@ func (a Agenda) place(ctx *Context, by Scheduler, hadTurn bool) {
 		standings.add(ctx, next)
 	}
 	ctx.set(key, next)
+}
+
+// dueSince keeps a scheduler that asks for a past time from going ahead of the others.
+func (a Agenda) dueSince(q queued) wire.Time {
+	if q.At < a.Now {
+		if stored := a.Host.Get(AppointmentKey(q.Name)); stored != nil {
+			if first := DecodeAppointment(stored); first.turn() == q.At {
+				return first.At
+			}
+		}
+	}
+	return q.At
 }
 
 // Next returns when the next call is due. If one is due already, that may be any time up to now.

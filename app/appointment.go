@@ -2,6 +2,7 @@ package app
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"strings"
 
@@ -30,15 +31,26 @@ func (s Scheduler) Signer(id wire.ID) Account {
 type Appointment struct {
 	By     Scheduler
 	At     wire.Time
+	Asked  wire.Time // the past time that At stands for, or 0
 	Method string
 	Args   []byte
 }
+
+// pastMark comes before Asked. No method is so long.
+const pastMark = 127
+
+// turn is its place in its scheduler's queue.
+func (a *Appointment) turn() wire.Time { return cmp.Or(a.Asked, a.At) }
 
 // Code implements codec.Value.
 func (a *Appointment) Code(c *codec.Coder) {
 	c.Version(1)
 	c.Fixed(a.By[:])
 	codec.Uint(c, &a.At)
+	past := a.Asked != 0
+	if c.Mark(pastMark, &past); past {
+		codec.Uint(c, &a.Asked)
+	}
 	c.String(&a.Method, wire.MaxNameBytes)
 	c.Bytes(&a.Args, MaxScheduledArgsBytes)
 }

@@ -148,17 +148,18 @@ func (v *View) stop(err *Error) {
 // choose the refusal that it returns.
 type Context struct {
 	View
-	signer   Account
-	key      Account
-	session  bool
-	messages []Message
-	handled  uint64 // a bit for each message that was sent or received
-	events   []Event
-	emitted  int // the bytes of their data
-	genesis  bool
-	gas      uint64 // that a GasCall has used
-	slowGas  uint64
-	told     []byte // by a GasCall
+	signer    Account
+	key       Account
+	session   bool
+	messages  []Message
+	handled   uint64 // a bit for each message that was sent or received
+	events    []Event
+	emitted   int // the bytes of their data
+	genesis   bool
+	migrating *program // whose migration this is a step of
+	gas       uint64   // that a GasCall has used
+	slowGas   uint64
+	told      []byte // by a GasCall
 
 	begun                   []wire.LegCall // in a leg of several calls: those up to the one that is running
 	claimed, claimedEarlier uint64

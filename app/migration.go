@@ -61,7 +61,7 @@ func (a *Application) Migration() []MigrationStep { return a.migration }
 // RunMigration runs a step, for one key if it has a prefix.
 func (a *Application) RunMigration(host Host, in Invocation, step int, key string) Result {
 	visit := Decoded{body: &invocation[string, None]{args: key, method: func(ctx *Context, key string) (None, error) {
-		ctx.genesis = true
+		ctx.genesis, ctx.migrating = true, a.program
 		return None{}, a.migration[step].run(ctx, key)
 	}}, rules: a.rules}
 	return visit.Run(host, in)

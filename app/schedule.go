@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -33,6 +34,10 @@ func Scheduled[A any](a *Application, name, doc string, run func(*Context, A) er
 // look at Time.
 func (c *Context) Schedule(name string, at time.Time, method string, args any) error {
 	data, err := c.encodeJSON(args)
+	program := c.program
+	if c.migrating != nil && !quirk.Of(c).UncheckedSchedules {
+		program = c.migrating
+	}
 	switch {
 	case err != nil:
 		return c.fail(refusal(err))
@@ -42,19 +47,32 @@ func (c *Context) Schedule(name string, at time.Time, method string, args any) e
 		return c.fail(ErrTooLarge.Withf("a scheduled call's arguments may have %d bytes", MaxScheduledArgsBytes))
 	case at.After(c.Time().AddDate(100, 0, 0)):
 		return c.fail(ErrBadArguments.Withf("a call can be scheduled at most 100 years ahead"))
-	case len(method) > wire.MaxNameBytes || (c.program != nil && c.program.scheduled[method] == nil):
+	case len(method) > wire.MaxNameBytes || (program != nil && program.scheduled[method] == nil):
 		return c.fail(ErrUnknownMethod.Withf("app.Scheduled has declared no call %+.20q", method))
 	}
-	if c.program != nil {
-		if d := c.program.under[c.rules-1].decodeCall(ScheduledMethod(method), data, MaxDecodedBytes); d.err != nil {
+	if program != nil {
+		if d := program.under[c.rules-1].decodeCall(ScheduledMethod(method), data, MaxDecodedBytes); d.err != nil {
 			return c.fail(d.err)
 		}
 	}
-	if at.Before(c.Time()) {
-		at = c.Time()
-	}
-	c.setScheduled(name, codec.Encode(&Appointment{SchedulerOf(c.signer), wire.TimeOf(at), method, data}))
+	a := Appointment{By: SchedulerOf(c.signer), Method: method, Args: data}
+	a.At, a.Asked = c.timesFor(at)
+	c.setScheduled(name, codec.Encode(&a))
 	return nil
+}
+
+// timesFor returns an Appointment's At and Asked.
+func (c *Context) timesFor(wanted time.Time) (at, asked wire.Time) {
+	switch now := c.Time(); {
+	case !wanted.Before(now):
+		return wire.TimeOf(wanted), 0
+	case quirk.Of(c).UnorderedPastCalls:
+		return wire.TimeOf(now), 0
+	case wanted.Unix() <= 0:
+		return wire.TimeOf(now), 1
+	default:
+		return wire.TimeOf(now), wire.TimeOf(wanted)
+	}
 }
 
 // Unschedule takes back the call that waits under a name, if there is one.

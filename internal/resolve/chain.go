@@ -46,6 +46,7 @@ type Chain struct {
 	keys         keyTable
 	heldKeys     int
 	timers       line
+	untimed      line    // the calls that wait for the time
 	stack        []*item // in the order that they ran; the first is a deciding leg
 	stackedBy    map[app.Account]int
 	uncovered    bool // after Restore: the cells do not show the stack yet
@@ -105,7 +106,7 @@ type progress struct {
 	position  uint64    // of the latest entry
 	pushes    uint64    // onto the stack, ever
 	confirmed wire.Slot // of the last own report in the log
-	lastWork  wire.Slot // the last slot with a batch
+	lastWork  wire.Slot // the last slot that a report has to cover
 	outcomes  sig.Hash  // chains the first state, and every slot's outcomes and writes
 }
 
@@ -165,6 +166,7 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 		return nil, c.failure
 	}
 	c.fireTimers()
+	c.wakeUntimed()
 	if err := c.migrate(); err != nil {
 		return nil, err
 	}
@@ -179,7 +181,17 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	c.tryReady(phaseDeciding)
 	c.endGuessing()
 	c.asksTime = (heeded || len(c.keys.rescheduled) > 0) && c.setAlarm()
+	c.asksTime = c.asksTime || c.mustAskTime()
+	if c.hasWorked() && !c.quirks().UnreportedWork {
+		c.lastWork = c.slot
+	}
 	return c.finish(), nil
+}
+
+// hasWorked reports whether the slot has made anything final. A migration counts only as it ends, since until then a mended program
+// may replace its steps.
+func (c *Chain) hasWorked() bool {
+	return len(c.ended) > 0 || (len(c.keys.written) > 0 && !c.migration.active())
 }
 
 func (c *Chain) admitBatches(final Store, in *Input) {
@@ -326,7 +338,7 @@ func (c *Chain) Slot() wire.Slot { return c.slot }
 // Confirmed is the slot of the last own report that has come back in the log.
 func (c *Chain) Confirmed() wire.Slot { return c.confirmed }
 
-// LastWork is the latest slot with a batch.
+// LastWork is the latest slot that a report has to cover.
 func (c *Chain) LastWork() wire.Slot { return c.lastWork }
 
 // Time is that of the latest non-empty slice.

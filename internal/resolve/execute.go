@@ -177,6 +177,8 @@ func (c *Chain) run(it *item) {
 		c.refuse(it, tooHeavy)
 	case host.overspent():
 		c.refuse(it, c.overspending())
+	case c.lacksTime(it, result.ReadTime):
+		c.awaitTime(it)
 	case earlier != nil:
 		c.follow(it, earlier)
 	case host.meetsLaterCall(result.Err != nil):

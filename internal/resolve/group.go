@@ -95,7 +95,9 @@ func (c *Chain) joinGroup(it *item, k *cell) bool {
 	if !t.fits() || t.mixesOrder() {
 		return false
 	}
-	if slices.ContainsFunc(t.legs, func(m *member) bool { return c.tooLarge(m.item, m.most) }) {
+	if slices.ContainsFunc(t.legs, func(m *member) bool {
+		return c.tooLarge(m.item, m.most) || (m.item == it && c.lacksTime(it, m.setting.readTime))
+	}) {
 		return false
 	}
 	for _, m := range t.legs {

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -27,6 +28,9 @@ const repairVersion = math.MaxUint32
 // migrationKey has a value while a migration lasts, so that a query can tell from the state of any slot. No application
 // can use a key so long.
 var migrationKey = strings.Repeat("\x00", app.MaxKeyBytes+1)
+
+// migrationTimeKey has the time that all steps of a migration see.
+var migrationTimeKey = migrationKey + "\x01"
 
 // ErrMigration says that a step of a migration failed. It does so on every replica, so none has got past it.
 var ErrMigration = errors.New("the application's migration failed")
@@ -86,8 +90,8 @@ func (c *Chain) migrate() error {
 	if !m.active() {
 		return nil
 	}
-	if !c.mayStillCommit() {
-		if err := c.runMigration(); err != nil {
+	if now := c.migrationTime(); !c.mayStillCommit() {
+		if err := c.runMigration(now); err != nil {
 			return err
 		}
 	}
@@ -97,6 +101,9 @@ func (c *Chain) migrate() error {
 		return nil
 	}
 	c.keys.write(c.keys.get(migrationKey), nil)
+	if !c.quirks().MovingMigrationTime {
+		c.keys.write(c.keys.get(migrationTimeKey), nil)
+	}
 	*m = migration{}
 	for _, e := range slices.Clone(c.timers) {
 		if e.item.stage == deferred {
@@ -104,6 +111,18 @@ func (c *Chain) migrate() error {
 		}
 	}
 	return nil
+}
+
+// migrationTime is the chain's time in the migration's first slot.
+func (c *Chain) migrationTime() wire.Time {
+	if c.quirks().MovingMigrationTime {
+		return c.time
+	}
+	k := c.keys.get(migrationTimeKey)
+	if c.keys.read(k) == nil {
+		c.keys.write(k, binary.BigEndian.AppendUint64(nil, uint64(c.time)))
+	}
+	return wire.Time(binary.BigEndian.Uint64(c.keys.read(k)))
 }
 
 func (c *Chain) queueMigration(version uint32) {
@@ -164,7 +183,7 @@ func (c *Chain) awaitMigration(it *item) {
 	}
 }
 
-func (c *Chain) runMigration() error {
+func (c *Chain) runMigration(now wire.Time) error {
 	m, host := &c.migration, &migrationHost{keys: &c.keys, final: &c.guard, constants: NewOverlay(c.keys.base)}
 	c.keys.base = host.constants // calls read constants from there, and not from cells
 	for fuel := int64(0); m.active() && fuel < migrationFuel; {
@@ -187,7 +206,7 @@ func (c *Chain) runMigration() error {
 			continue
 		}
 		host.prefix, host.visited = step.Prefix, key
-		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Scratch: &c.call.context}, int(m.step), key)
+		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: now, Scratch: &c.call.context}, int(m.step), key)
 		if err := host.failure(result); err != nil {
 			return fmt.Errorf("%w: %s, step %d%s: %w", ErrMigration, c.migrationGoal(), m.step+1, atKey(key), err)
 		}

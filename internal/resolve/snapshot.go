@@ -95,6 +95,9 @@ func (c *Chain) index(it *item) {
 	if it.due != 0 {
 		c.setTimer(it, it.due)
 	}
+	if it.awaitsTime() {
+		c.untimed.add(it)
+	}
 	switch it.stage {
 	case behind:
 		if it.after != 0 {

@@ -231,6 +231,9 @@ func (c *Chain) stopWaiting(it *item) *cell {
 	if it.stage == behind {
 		c.followers.remove(it.after, it)
 	}
+	if it.awaitsTime() {
+		c.untimed.remove(it)
+	}
 	var k *cell
 	if it.stage == blocked || it.stage == yielding {
 		k = c.keys.get(it.key)

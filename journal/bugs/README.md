@@ -302,4 +302,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
 - [A thief stops the replacement of his keys](thief-stops-a-revocation.md)
 - [Strangers' false claims fill the queue at a key](false-claims-fill-a-queue.md)
+- [A call that a timer wakes runs at an old time](stale-time.md)
+- [No report covers a scheduled call that was the last work](unreported-work.md)
+- [A backlog of scheduled calls stops its chain](backlog-stalls-a-chain.md)
+- [Scheduled calls are late or out of order](late-alarms.md)
+- [A migration sees the time move, and schedules calls that do not exist](migrations-time-and-schedules.md)
 - [A scheduled call that changes another due call](stale-agenda.md)

@@ -1,0 +1,39 @@
+package resolve
+
+import (
+	"harborline.example/harborline/internal/authority"
+)
+
+// Only a slice that is not empty tells the time, and any time may have passed since the last. So a call that a timer wakes, and whose
+// outcome depends on the time, waits until a report has brought that.
+
+// timeKey is the key of a deferred item that waits for the time.
+const timeKey = "time"
+
+func (it *item) awaitsTime() bool { return it.stage == deferred && it.key == timeKey }
+
+// lacksTime reports whether a run rests on a time that may be long past. A scheduled call that has just started is due by that very
+// time, and a change of keys must not fail for a wait at its deadline.
+func (c *Chain) lacksTime(it *item, readTime bool) bool {
+	if c.toldTime || it.place.Slot == c.slot || it.changesKeys() || c.quirks().StaleTime {
+		return false
+	}
+	return readTime || it.actor().role == authority.Session
+}
+
+func (c *Chain) awaitTime(it *item) {
+	if c.wait(it, deferred) {
+		it.key = timeKey
+		c.untimed.add(it)
+		c.setTimer(it, c.endOfWait(it))
+	}
+}
+
+func (c *Chain) wakeUntimed() {
+	for c.toldTime && len(c.untimed) > 0 {
+		c.wake(c.untimed[0].item)
+	}
+}
+
+// mustAskTime is false while a report is on its way, since that brings the time or else ends in a timer.
+func (c *Chain) mustAskTime() bool { return len(c.untimed) > 0 && len(c.unconfirmed) == 0 }
