@@ -25,13 +25,25 @@ func jsonMode(quirks *quirk.Set) appjson.Mode {
 		return appjson.Legacy
 	case quirks.RoundedJSON:
 		return appjson.Strict
+	case quirks.TextOnlyJSON:
+		return appjson.Exact
 	}
-	return appjson.Exact
+	return appjson.Keyed
 }
 
-func (v *View) encodeJSON(value any) ([]byte, error) {
+// scheduledMode is that of a scheduled call's arguments.
+func scheduledMode(quirks *quirk.Set) appjson.Mode {
+	if quirks.TextOnlyJSON {
+		return jsonMode(quirks)
+	}
+	return appjson.Bytewise
+}
+
+func (v *View) encodeJSON(value any) ([]byte, error) { return v.encodeIn(jsonMode(quirk.Of(v)), value) }
+
+func (v *View) encodeIn(mode appjson.Mode, value any) ([]byte, error) {
 	m := v.memory
-	data, err := appjson.Append(m.buf[:0], value, quirk.Of(v).UnaddressedJSON)
+	data, err := mode.Append(m.buf[:0], value, quirk.Of(v).UnaddressedJSON)
 	switch {
 	case err == nil:
 		m.buf = data

@@ -49,10 +49,10 @@ func (t Ordered[K, V]) encode(key K) []byte { return t.entries.code.append(nil, 
 
 // Range picks the keys that are within all of its bounds. The zero value has every key. It can be a query's arguments.
 type Range[K any] struct {
-	From       *K   `json:"from,omitempty" doc:"this key and those after it"`
-	After      *K   `json:"after,omitempty" doc:"the keys after this one"`
-	Through    *K   `json:"through,omitempty" doc:"this key and those before it"`
-	Before     *K   `json:"before,omitempty" doc:"the keys before this one"`
+	From       *K   `json:"from,omitempty" key:"bytewise" doc:"this key and those after it"`
+	After      *K   `json:"after,omitempty" key:"bytewise" doc:"the keys after this one"`
+	Through    *K   `json:"through,omitempty" key:"bytewise" doc:"this key and those before it"`
+	Before     *K   `json:"before,omitempty" key:"bytewise" doc:"the keys before this one"`
 	Descending bool `json:"descending,omitempty" doc:"begin with the last key"`
 }
 
@@ -92,7 +92,7 @@ func (t Ordered[K, V]) Scan(r Reader, keys Range[K]) iter.Seq2[K, V] {
 
 // Entry is one of an ordered table's.
 type Entry[K, V any] struct {
-	Key   K `json:"key"`
+	Key   K `json:"key" key:"bytewise"`
 	Value V `json:"value"`
 }
 

@@ -38,3 +38,11 @@ func (s *story) committed(sub *submission) bool {
 	s.t.Log(f.slot, f.Reason)
 	return f.Reason.Cause == wire.Committed
 }
+
+func (s *story) query(name, args string) []byte {
+	c := s.chains[1]
+	answer, reason, err := resolve.Query(c.config, c.dense.state, c.dense.Time(), wire.Question{Query: name, Args: []byte(args)})
+	require.NoError(s.t, err)
+	require.Zero(s.t, reason)
+	return answer
+}

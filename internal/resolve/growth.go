@@ -80,6 +80,8 @@ func (c *Chain) overfills(run *call) bool {
 		if t.changes() {
 			before := run.value(t.cell)
 			grows += stateBytes(t.key, t.apply(before, &c.slabs.counters)) - stateBytes(t.key, before)
+			clear(run.loads) // no fuel has paid for keeping it
+			run.loads = run.loads[:0]
 		}
 	}
 	return run.overgrows(usage, grows)

@@ -119,6 +119,14 @@ func (t *keyTable) read(k *cell) []byte {
 	return k.final
 }
 
+// Get implements State. Unlike read, it keeps nothing.
+func (t *keyTable) Get(key string) []byte {
+	if k := t.find(key, t.hash(key)); k != nil && k.loaded {
+		return k.final
+	}
+	return t.base.Get(key)
+}
+
 func (t *keyTable) keepLoaded(k *cell, final []byte) {
 	k.final, k.loaded = final, true
 	t.loosen(k)

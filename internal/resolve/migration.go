@@ -185,6 +185,7 @@ func (c *Chain) awaitMigration(it *item) {
 
 func (c *Chain) runMigration(now wire.Time) error {
 	m, host := &c.migration, &migrationHost{keys: &c.keys, final: &c.guard, constants: NewOverlay(c.keys.base)}
+	host.keeps, host.copiesAll = c.unmigrated().prefix != "", c.quirks().CopiedLargeValues
 	c.keys.base = host.constants // calls read constants from there, and not from cells
 	for fuel := int64(0); m.active() && fuel < migrationFuel; {
 		version, err := c.migrator()
@@ -212,7 +213,7 @@ func (c *Chain) runMigration(now wire.Time) error {
 		}
 		m.after, m.visits, fuel = key, m.visits+1, fuel+result.Fuel
 	}
-	c.keepOverwritten(host.overwritten)
+	c.keepOverwritten(host)
 	return nil
 }
 
@@ -249,6 +250,9 @@ type migrationHost struct {
 	final       *Guard
 	constants   *Overlay
 	overwritten []Write // each key with the value that it had
+	postponed   bool    // it has postponed a write
+
+	keeps, copiesAll bool
 
 	prefix, visited string // of the running visit
 	added           string // a key that it added to those which its step visits
@@ -278,7 +282,7 @@ type keysLeft struct {
 }
 
 // Get implements app.Host.
-func (h *migrationHost) Get(key string) []byte { return h.keys.read(h.keys.get(key)) }
+func (h *migrationHost) Get(key string) []byte { return migratedState{h.keys}.Get(key) }
 
 // Set implements app.Host.
 func (h *migrationHost) Set(key string, value []byte) {
@@ -287,9 +291,33 @@ func (h *migrationHost) Set(key string, value []byte) {
 	} else if h.prefix != "" && strings.HasPrefix(key, h.prefix) && key != h.visited && h.Get(key) == nil {
 		h.added = key
 	}
-	k := h.keys.get(key)
-	h.overwritten = append(h.overwritten, Write{key, h.keys.read(k)})
-	h.keys.write(k, value)
+	stored := h.keys.Get(key)
+	if kept := h.postponeTo(key, stored); kept != "" {
+		h.keys.write(h.keys.get(kept), encodePostponed(Write{key, value}))
+		h.postponed = true
+		return
+	}
+	if h.keeps {
+		h.overwritten = append(h.overwritten, Write{key, stored})
+	}
+	h.write(key, value)
+}
+
+// postponeTo is migratedState.keptKey, but "" if the key's first value has been replaced already.
+func (h *migrationHost) postponeTo(key string, stored []byte) string {
+	kept := migratedState{h.keys}.keptKey(key, stored)
+	if kept == "" || h.copiesAll {
+		return ""
+	}
+	earlier := h.keys.Get(kept)
+	if _, again := postponedIn(earlier); again || (earlier == nil && !h.keys.get(key).written) {
+		return kept
+	}
+	return ""
+}
+
+func (h *migrationHost) write(key string, value []byte) {
+	h.keys.write(h.keys.get(key), value)
 	if app.IsConstant(key) {
 		h.constants.Set(key, value)
 	}

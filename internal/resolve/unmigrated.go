@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -20,6 +21,8 @@ const (
 	keptDigestBytes, keptHashBytes = 11, 20
 	// keptFuel is what deleting one of them counts for.
 	keptFuel = app.FuelPerAccess / 2
+	// replacedBytesPerFuel lets the postponed writes of a slot replace some 25 MiB, which a state on disk has to read.
+	replacedBytesPerFuel = 64
 )
 
 // unmigrated is zero if a migration keeps nothing, as one does that repairs a chain or began under older rules.
@@ -57,10 +60,10 @@ type unmigratedState struct {
 
 // Get implements State. A kept value has a byte before it, since it may be empty.
 func (s unmigratedState) Get(key string) []byte {
-	switch kept := s.state.Get(s.keyFor(key)); len(kept) {
-	case 0:
+	switch kept := s.state.Get(s.keyFor(key)); {
+	case len(kept) == 0 || kept[0] == postponedMark:
 		return s.state.Get(key)
-	case 1:
+	case len(kept) == 1:
 		return nil
 	default:
 		return kept[1:]
@@ -84,7 +87,7 @@ func answering(cfg Config, state State, query string) (app.Machine, State, *app.
 	case u.stage == someKept:
 		return version, unmigratedState{u, state}, nil
 	}
-	return version, state, nil
+	return version, migratedState{state}, nil
 }
 
 func (c *Chain) unmigrated() unmigrated { return unmigratedIn(c.keys.read(c.keys.get(unmigratedKey))) }
@@ -99,12 +102,12 @@ func (c *Chain) beginKeeping(version uint32) {
 }
 
 // keepOverwritten takes what a slot's steps have overwritten, in order.
-func (c *Chain) keepOverwritten(overwritten []Write) {
+func (c *Chain) keepOverwritten(host *migrationHost) {
 	u := c.unmigrated()
-	if u.prefix == "" || len(overwritten) == 0 {
+	if u.prefix == "" || (len(host.overwritten) == 0 && !host.postponed) {
 		return
 	}
-	for _, w := range overwritten {
+	for _, w := range host.overwritten {
 		if k := c.keys.get(u.keyFor(w.Key)); c.keys.read(k) == nil {
 			c.keys.write(k, append([]byte{0}, w.Value...))
 		}
@@ -119,10 +122,11 @@ func (c *Chain) endVersion(host *migrationHost, fuel int64) (done bool) {
 	if u.prefix == "" || (len(m.versions) > 1 && u.stage != dropping) {
 		return true
 	}
-	if host.overwritten = nil; u.stage == someKept {
+	if u.stage == someKept || host.postponed {
 		u.version, u.stage = m.versions[0], dropping
 		c.setUnmigrated(u)
 	}
+	host.overwritten, host.postponed = nil, false
 	for ; u.stage == dropping; fuel -= keptFuel {
 		if fuel <= 0 {
 			return false
@@ -130,6 +134,10 @@ func (c *Chain) endVersion(host *migrationHost, fuel int64) (done bool) {
 		key, found := m.nextKey(app.MigrationStep{Prefix: u.prefix}, host)
 		if !found {
 			break
+		}
+		if w, is := postponedIn(c.keys.Get(key)); is {
+			fuel -= int64(len(w.Value) + len(c.keys.Get(w.Key))/replacedBytesPerFuel)
+			host.write(w.Key, bytes.Clone(w.Value))
 		}
 		c.keys.write(c.keys.get(key), nil)
 		m.after, m.visits = key, m.visits+1

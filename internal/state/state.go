@@ -59,13 +59,14 @@ type undo struct {
 	before Changes
 	cells  []cell // index before, by offset plus one
 
-	was Size // the state, before the slot
+	partial bool // it lacks values, since deletes can make an undo of the whole state
+	was     Size // the state, before the slot
 }
 
 func (u *undo) size() int { return len(u.before) + 8*len(u.cells) }
 
 func (u *undo) add(hash uint32, key, old []byte) {
-	if len(u.before) <= maxUndoBytes { // a longer undo is dropped, and deletes can make one of the whole state
+	if u.partial = u.partial || len(u.before) > maxUndoBytes; !u.partial {
 		place(u.cells, cell{hash, ref(len(u.before) + 1)})
 		u.before = u.before.Add(key, old)
 	}
@@ -169,14 +170,11 @@ func (s *State) WalkSize() (size Size) {
 
 // Apply makes a slot's changes. After an error the state is as it was.
 func (s *State) Apply(slot uint64, changes Changes) error {
-	var olds [][]byte
+	var olds []oldValue
 	if s.table == nil { // no view waits for the disk
-		for key := range changes.All() {
-			old, err := s.Read(key)
-			if err != nil {
-				return err
-			}
-			olds = append(olds, old)
+		var err error
+		if olds, err = s.readOlds(changes); err != nil {
+			return err
 		}
 		s.loaded.clear()
 	}
@@ -197,6 +195,34 @@ func (s *State) Apply(slot uint64, changes Changes) error {
 	return nil
 }
 
+// oldValue is what a change replaces. It has only a size if the slot's undo is too long to be kept.
+type oldValue struct {
+	value []byte
+	size  Size
+}
+
+func oldValueOf(key, value []byte) oldValue {
+	old := oldValue{value: value}
+	old.size.count(1, key, value)
+	return old
+}
+
+func (s *State) readOlds(changes Changes) (olds []oldValue, _ error) {
+	total := 0
+	for key := range changes.All() {
+		value, err := s.Read(key)
+		if err != nil {
+			return nil, err
+		}
+		old := oldValueOf(key, value)
+		if total += len(value); total > maxUndoBytes {
+			old.value = nil
+		}
+		olds = append(olds, old)
+	}
+	return olds, nil
+}
+
 func (s *State) applyInMemory(u *undo, changes Changes, count int) {
 	ahead, prefetched := changes, 0
 	for key, value := range changes.All() {
@@ -211,14 +237,17 @@ func (s *State) applyInMemory(u *undo, changes Changes, count int) {
 	}
 }
 
-func (s *State) applyOnDisk(u *undo, changes Changes, olds [][]byte) {
+func (s *State) applyOnDisk(u *undo, changes Changes, olds []oldValue) {
 	for key, value := range changes.All() {
 		hash, old := uint32(maphash.Bytes(s.seed, key)), olds[0]
-		if _, again := u.find(hash, key); again {
-			old, _ = s.paged.find(new(pathOf(key)), key)
+		if _, again := u.find(hash, key); again || u.partial {
+			if changed, from := s.paged.find(new(pathOf(key)), key); from == nil {
+				old = oldValueOf(key, changed)
+			}
 		}
-		u.add(hash, key, old)
-		s.paged.size.count(-1, key, old)
+		u.partial = u.partial || (old.value == nil && old.size.Keys > 0)
+		u.add(hash, key, old.value)
+		s.paged.size = s.paged.size.plus(Size{-old.size.Keys, -old.size.Bytes})
 		s.paged.size.count(1, key, value)
 		s.paged.set(key, value)
 		olds = olds[1:]
@@ -226,7 +255,7 @@ func (s *State) applyOnDisk(u *undo, changes Changes, olds [][]byte) {
 }
 
 func (s *State) forgetUndos(slot uint64) {
-	for len(s.undos) > 0 && (s.undos[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes) {
+	for len(s.undos) > 0 && (s.undos[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes || s.undos[len(s.undos)-1].partial) {
 		s.oldest.Store(s.undos[0].slot)
 		s.undoBytes -= s.undos[0].size()
 		s.undos[0] = undo{}

@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// Mode is a way to decode.
+// Mode is a way to decode, and to write strings.
 type Mode uint8
 
 const (
@@ -27,6 +27,10 @@ const (
 	Strict
 	// Legacy takes and refuses exactly what release 0.1.0 did, in the same words.
 	Legacy
+	// Keyed is Exact, but Bytewise within the fields that are tagged `key:"bytewise"`.
+	Keyed
+	// Bytewise is Exact, but strings come back as they were, even if they are not UTF-8.
+	Bytewise
 )
 
 var errMore = errors.New("there is more after the JSON value")
@@ -64,7 +68,8 @@ func (m Mode) DecodePrefix(data []byte, into any) (rest []byte, err error) {
 func (m Mode) decodePrefix(data []byte, into any, limit int) (rest []byte, size int, err error) {
 	d := decoders.Get().(*decoder)
 	d.scanner = scanner{data: data, lenient: m == Legacy, names: d.names[:0]}
-	d.path, d.first, d.exact, d.size, d.limit = d.path[:0], nil, m == Exact, 0, limit
+	d.path, d.first, d.exact, d.size, d.limit = d.path[:0], nil, m != Strict && m != Legacy, 0, limit
+	d.mode = m
 	if err = d.decode(reflect.ValueOf(into)); err == nil {
 		rest = data[d.at:]
 	}
@@ -86,6 +91,7 @@ type decoder struct {
 
 	size, limit int // of the memory that it has made
 	exact       bool
+	mode        Mode // of the current value
 }
 
 func (d *decoder) decode(pointer reflect.Value) error {
@@ -248,7 +254,7 @@ func (d *decoder) scalar(p *plan, v reflect.Value, token []byte) error {
 			if p.number && !isNumber(text) {
 				return d.malformed()
 			}
-			v.SetString(string(text))
+			v.SetString(d.unspell(text))
 			return nil
 		}
 	case p.number:
@@ -424,7 +430,11 @@ func (d *decoder) intoField(f *field, v reflect.Value, token []byte) error {
 			return d.malformed()
 		}
 	}
-	return d.value(f.plan, v, token)
+	outer := d.mode
+	d.mode = outer.within(f)
+	err := d.value(f.plan, v, token)
+	d.mode = outer
+	return err
 }
 
 func hasTextKeys(p *plan) bool {
@@ -461,7 +471,7 @@ func (d *decoder) intoMap(p *plan, v reflect.Value) error {
 			}
 			seen[key.Interface()] = true
 		case key.Kind() == reflect.String:
-			key.SetString(string(text))
+			key.SetString(d.unspell(text))
 		case (!d.lenient && (!isNumber(text) || string(text) == "-0")) || !setNumber(key, text):
 			if err := d.mismatch(name); err != nil {
 				return err

@@ -22,14 +22,14 @@ import (
 var errUnwritable = errors.New("the value cannot be written as JSON")
 
 // Encode writes a value as JSON.
-func Encode(value any) ([]byte, error) { return Append(nil, value, false) }
+func Encode(value any) ([]byte, error) { return Exact.Append(nil, value, false) }
 
 // Append is Encode onto the end of buf. A value's own methods may use buf meanwhile. With unaddressed, those of its pointer
 // count only where it has an address, as in encoding/json.
-func Append(buf []byte, value any, unaddressed bool) ([]byte, error) {
+func (m Mode) Append(buf []byte, value any, unaddressed bool) ([]byte, error) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	*e = encoder{out: e.out[:0], unaddressed: unaddressed}
+	*e = encoder{out: e.out[:0], mode: m, unaddressed: unaddressed}
 	if !e.dynamic(reflect.ValueOf(value)) {
 		return nil, errUnwritable
 	}
@@ -41,6 +41,7 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 // encoder's methods report whether the value could be written.
 type encoder struct {
 	out   []byte
+	mode  Mode // of the current value
 	depth int
 	open  map[reference]bool // those being written, past cycleDepth
 
@@ -132,7 +133,7 @@ func (e *encoder) scalar(p *plan, v reflect.Value) bool {
 		number := cmp.Or(v.String(), "0")
 		return isNumber([]byte(number)) && e.write(number)
 	case p.kind == reflect.String:
-		e.out = appendString(e.out, v.String())
+		e.out = appendString(e.out, e.spell(v.String()))
 	case isFloat(p.kind):
 		return e.float(v.Float(), p.typ.Bits())
 	default:
@@ -211,7 +212,7 @@ func (e *encoder) list(p *plan, v reflect.Value) bool {
 
 func (e *encoder) fromStruct(p *plan, v reflect.Value) bool {
 	e.write("{")
-	start := len(e.out)
+	start, outer := len(e.out), e.mode
 	for i := range p.fields {
 		f := &p.fields[i]
 		item, err := v.FieldByIndexErr(f.index) // fails within an embedded pointer that is nil
@@ -219,10 +220,12 @@ func (e *encoder) fromStruct(p *plan, v reflect.Value) bool {
 			continue
 		}
 		e.separate(start)
+		e.mode = outer.within(f)
 		if e.out = append(e.out, f.label...); !e.value(f.plan, item, f.quoted) {
 			return false
 		}
 	}
+	e.mode = outer
 	return e.write("}")
 }
 
@@ -266,6 +269,9 @@ func (e *encoder) fromMap(p *plan, v reflect.Value) bool {
 		name, err := nameOf(key)
 		if err != nil {
 			return false
+		}
+		if !hasTextKeys(p) {
+			name = e.spell(name)
 		}
 		members = append(members, member{name, value})
 	}

@@ -17,8 +17,8 @@ type field struct {
 	via    string // their Go names, each followed by a dot
 	plan   *plan
 
-	tagged, quoted, omitEmpty, omitZero bool
-	newer                               bool // it is tagged `legacy:"-"`, and the Legacy mode does not know it
+	tagged, quoted, omitEmpty, omitZero, isKey bool
+	newer                                      bool // it is tagged `legacy:"-"`, and the Legacy mode does not know it
 }
 
 // fieldsOf lists a struct's fields in the order of their declaration, with those of embedded structs. Of fields with
@@ -78,6 +78,7 @@ func collect(t reflect.Type, outer field, within []reflect.Type) (all []field) {
 		f.name = cmp.Or(name, declared.Name)
 		f.label, f.folded = append(appendString(nil, f.name), ':'), string(fold([]byte(f.name)))
 		f.omitEmpty, f.omitZero = slices.Contains(options, "omitempty"), slices.Contains(options, "omitzero")
+		f.isKey = declared.Tag.Get("key") == "bytewise"
 		f.newer = declared.Tag.Get("legacy") == "-"
 		f.quoted = slices.Contains(options, "string") &&
 			(isPlainKey(target.Kind()) || isFloat(target.Kind()) || target.Kind() == reflect.Bool)

@@ -53,7 +53,7 @@ func libraryDecode(data []byte, v any) error {
 
 func requireWrittenAlike(t *testing.T, value any) {
 	want, wantErr := json.Marshal(value)
-	got, err := Append(nil, value, true)
+	got, err := Exact.Append(nil, value, true)
 	require.Equal(t, wantErr == nil, err == nil, "%v", wantErr)
 	require.Equal(t, string(want), string(got))
 }
