@@ -1,6 +1,8 @@
 package apps_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,10 +13,12 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
+	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/payments"
+	"harborline.example/harborline/internal/knownbug"
 )
 
 var game, paper, phone = apptest.Account("game"), apptest.Account("paper"), apptest.Account("phone")
@@ -206,4 +210,46 @@ func TestBadChangesOfKeys(t *testing.T) {
 	evm := w.Add("evm", app.New("evm", 1), nil, apptest.EVM(1, 1e9))
 	w.ChangeKeys(alice, alice, grant(phone, app.OwnerKey), evm).MustFail(app.ErrUnknownMethod)
 	require.Equal(t, app.ErrUnknownMethod, payments.New().Under(3).DecodeCall(app.SetKeysCall, nil).Run(nil, app.Invocation{}).Err)
+}
+
+func TestASessionPartsWithNoMoreCardsThanItsCap(t *testing.T) {
+	w := newWorld(t)
+	first, second := cards.Card{Edition: alice, Number: 1}, cards.Card{Edition: alice, Number: 2}
+	call := func(method string, args any) *apptest.Outcome {
+		return w.Submit(w.cards.Call(game, method, args).For(alice))
+	}
+	granted := session(game, 0, cards.CallSell, cards.CallOffer)
+	w.change(alice, granted).MustCommit()
+	call(cards.CallSell, cards.Sale{Card: first, Buyer: bob}).MustFail(app.ErrOverCap)
+	call(cards.CallOffer, cards.Offer{Card: first, Price: 1}).MustFail(app.ErrOverCap)
+	call(cards.CallOffer, cards.Offer{Card: first}).MustCommit()
+
+	granted.Add[0].SpendAssets = map[string]uint64{"cards": 1}
+	w.change(alice, granted).MustCommit()
+	call(cards.CallSell, cards.Sale{Card: first, Buyer: bob}).MustCommit()
+	call(cards.CallSell, cards.Sale{Card: second, Buyer: bob}).MustFail(app.ErrOverCap)
+}
+
+func TestUnderTheFourthRulesASessionSellsCardsWithoutACap(t *testing.T) {
+	genesis, err := apps.Genesis(cards.Name, []app.ChainID{1}, []app.Account{alice}, funds)
+	require.NoError(t, err)
+	chain, err := apptest.NewSerial(cards.New().Under(4), 1, genesis)
+	require.NoError(t, err)
+	sale, err := json.Marshal(cards.Sale{Card: cards.Card{Edition: alice}, Buyer: bob})
+	require.NoError(t, err)
+	require.Nil(t, chain.Call(app.Invocation{Chain: 1, Signer: alice, Key: game, Session: true}, cards.CallSell, sale).Err)
+}
+
+func TestAReplacedKeyOwnsNothingOnALaterChain(t *testing.T) {
+	w := newWorld(t)
+	w.change(alice, app.KeyChange{RemoveAll: true, Add: grant(phone, app.OwnerKey).Add}).MustCommit()
+	genesis, err := apps.Genesis(cards.Name, nil, []app.Account{bob}, funds)
+	require.NoError(t, err)
+	later := w.Add("later", cards.New(), genesis)
+	w.Submit(later.Call(bob, bank.CallTransfer, bank.Payment{To: alice, Amount: 5})).MustCommit()
+	var broken error
+	if w.Submit(later.Call(alice, bank.CallTransfer, bank.Payment{To: bob, Amount: 5})).Err == nil {
+		broken = errors.New("the replaced key spent a payment")
+	}
+	knownbug.Shows(t, broken)
 }

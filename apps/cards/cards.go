@@ -7,10 +7,14 @@ package cards
 import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // Name is the application's name in the registry.
 const Name = "cards"
+
+// Cap is the name in app.Grant.SpendAssets for how often a session may sell or offer a card.
+const Cap = "cards"
 
 // The calls and queries, besides those of package bank.
 const (
@@ -150,6 +154,9 @@ func offer(ctx *app.Context, o Offer) (app.None, error) {
 func retitle(ctx *app.Context, card Card, title Title) error {
 	if titleOf(ctx, card).Owner != ctx.Signer() {
 		return ErrNotOwner
+	}
+	if parts := title != (Title{Owner: ctx.Signer()}); parts && !quirk.Of(ctx).UncappedCards {
+		ctx.CountSpendingOf(Cap, app.Fixed(1))
 	}
 	titles.Set(ctx, card, title)
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/client"
 )
 
@@ -159,7 +160,7 @@ func accountSessionCommand() *cobra.Command {
 		}
 		grant.SpendAssets = map[string]uint64{}
 		for asset, most := range assets {
-			if _, err := bank.Asset(asset).Home(); err != nil || most < 0 {
+			if _, err := bank.Asset(asset).Home(); (err != nil && asset != cards.Cap) || most < 0 {
 				return none, badInput("--spend-asset takes an asset and a cap, named as usd@2=500")
 			}
 			grant.SpendAssets[asset] = uint64(most)

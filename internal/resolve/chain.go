@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"fmt"
+	"slices"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/merkle"
@@ -188,10 +189,11 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	return c.finish(), nil
 }
 
-// hasWorked reports whether the slot has made anything final. A migration counts only as it ends, since until then a mended program
-// may replace its steps.
+// hasWorked reports whether the slot has made anything final that the log alone does not decide. A migration counts only as it
+// ends, since until then a mended program may replace its steps.
 func (c *Chain) hasWorked() bool {
-	return len(c.ended) > 0 || (len(c.keys.written) > 0 && !c.migration.active())
+	return slices.ContainsFunc(c.ended, func(o wire.Outcome) bool { return o.Reason.Cause != wire.TimedOut }) ||
+		(len(c.keys.written) > 0 && !c.migration.active())
 }
 
 func (c *Chain) admitBatches(final Store, in *Input) {

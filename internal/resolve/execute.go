@@ -110,6 +110,9 @@ func (c *Chain) try(it *item) {
 		c.refuse(it, it.effect.reason)
 	case it.passedInLine && c.claimsAreStale(it):
 		c.refuse(it, upgradedSincePassed)
+	case c.waitedPastItsTurn(it):
+		c.counts.Conflicts++
+		c.refuse(it, outOfTime)
 	case c.awaitsTurn(it):
 		c.park(it)
 	default:
@@ -145,6 +148,12 @@ func (c *Chain) start(it *item) {
 func (c *Chain) mayDecide(it *item) bool { return it.missingVotes() == 1 && c.slot < c.endOfWait(it) }
 
 func (c *Chain) awaitsTurn(it *item) bool { return it.decider == c.cfg.Chain && !c.mayDecide(it) }
+
+// waitedPastItsTurn marks a deciding leg that had its turn, and lost it in a wait. No chain is to blame for that, and a no frees
+// the other legs' keys.
+func (c *Chain) waitedPastItsTurn(it *item) bool {
+	return it.waited > 0 && c.awaitsTurn(it) && it.isLastToVote() && !c.quirks().SilentDeciders
+}
 
 func (c *Chain) takesHolds(it *item) bool { return it.isLeg() && it.decider != c.cfg.Chain }
 

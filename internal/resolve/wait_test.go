@@ -239,3 +239,16 @@ func TestALongWaitLeavesASlowReportTimeToo(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+// The bundle's other leg waits until slot 201, which leaves the deciding leg less than its longest wait.
+func TestADecidingLegThatWaitsPastItsLastTurnSaysNo(t *testing.T) {
+	mendedSinceFourth(t, func(s *story) bool {
+		s.cutOff = 2
+		s.send(1, 0, legs{2: nil, 3: {take(0, firstCount)}})
+		s.run(102)
+		s.bundle(2, 2, set(0, 1))
+		late := s.send(3, 1, legs{1: {set(0, 2)}, 3: {take(0, 1)}})
+		s.run(201)
+		return s.endings([]*submission{late})["conflict"] == 1
+	})
+}

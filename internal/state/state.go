@@ -44,7 +44,9 @@ type State struct {
 	cells     slab.Of[cell]
 	undos     []undo // by ascending slot
 	undoBytes int
-	oldest    atomic.Uint64 // the first slot that can be viewed
+	oldest    atomic.Uint64 // the first slot that can be viewed, unless it is held
+	applied   uint64        // the last slot
+	held      atomic.Pointer[[]*heldView]
 
 	folder  *Folder // may be nil
 	paged   *paged  // nil if the state is in memory
@@ -59,8 +61,9 @@ type undo struct {
 	before Changes
 	cells  []cell // index before, by offset plus one
 
-	partial bool // it lacks values, since deletes can make an undo of the whole state
-	was     Size // the state, before the slot
+	readIn  uint64 // the last slot in which the view before it was read, once that was old; atomic
+	partial bool   // it lacks values, since deletes can make an undo of the whole state
+	was     Size   // the state, before the slot
 }
 
 func (u *undo) size() int { return len(u.before) + 8*len(u.cells) }
@@ -190,6 +193,7 @@ func (s *State) Apply(slot uint64, changes Changes) error {
 		u.before, s.scratch = s.befores.Clone(u.before), u.before
 		s.undos, s.undoBytes = append(s.undos, u), s.undoBytes+u.size()
 	}
+	s.applied = slot
 	s.forgetUndos(slot)
 	s.notePressure()
 	return nil
@@ -256,6 +260,7 @@ func (s *State) applyOnDisk(u *undo, changes Changes, olds []oldValue) {
 
 func (s *State) forgetUndos(slot uint64) {
 	for len(s.undos) > 0 && (s.undos[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes || s.undos[len(s.undos)-1].partial) {
+		s.handOn(&s.undos[0])
 		s.oldest.Store(s.undos[0].slot)
 		s.undoBytes -= s.undos[0].size()
 		s.undos[0] = undo{}
@@ -271,7 +276,9 @@ type View struct {
 }
 
 // At returns the state after a slot that has been applied, or false if that is no longer kept. It never waits.
-func (s *State) At(slot uint64) (View, bool) { return View{s, slot}, slot >= s.oldest.Load() }
+func (s *State) At(slot uint64) (View, bool) {
+	return View{s, slot}, slot >= s.oldest.Load() || s.heldAt(slot) != nil
+}
 
 func (v View) laterUndos() []undo {
 	undos := v.state.undos
@@ -282,7 +289,9 @@ func (v View) laterUndos() []undo {
 func (v View) Size() Size {
 	v.state.writing.RLock()
 	defer v.state.writing.RUnlock()
-	if later := v.laterUndos(); len(later) > 0 {
+	if h := v.state.heldAt(v.slot); h != nil {
+		return h.size
+	} else if later := v.laterUndos(); len(later) > 0 {
 		return later[0].was
 	}
 	return v.state.size()
@@ -303,8 +312,11 @@ func (v View) find(at *path, key []byte) ([]byte, *file) {
 	s := v.state
 	s.writing.RLock()
 	defer s.writing.RUnlock()
-	hash := maphash.Bytes(s.seed, key)
-	for group := range slices.Chunk(v.laterUndos(), prefetchKeys) {
+	hash, later := maphash.Bytes(s.seed, key), v.laterUndos()
+	if value, found := v.findHeld(later, key); found {
+		return value, nil
+	}
+	for group := range slices.Chunk(later, prefetchKeys) {
 		prefetchUndos(group, uint32(hash))
 		for i := range group {
 			if value, ok := group[i].find(uint32(hash), key); ok {

@@ -310,4 +310,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
 - [A migration copies all the large values that it deletes](migration-copies-large-values.md)
 - [Deletes load all their old values from a state on disk](deletes-load-a-state-on-disk.md)
+- [A session with a cap of 0 gives cards away](session-gives-cards-away.md)
+- [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
+- [`supply` outlasts its slot](audit-outlasts-its-slot.md)
+- [A replaced key owns its account on a later chain (open)](replaced-key-owns-a-later-chain.md)
 - [A scheduled call that changes another due call](stale-agenda.md)

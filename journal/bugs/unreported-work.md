@@ -6,7 +6,7 @@
 
 **Cause.** Only a batch made a chain owe a heartbeat, so the log had no fingerprint from after the call. The same held for a migration, and for a call that ended after its heartbeat.
 
-**Fix.** From version 5 on, any slot with an outcome or a write owes one. A migration does so as it ends.
+**Fix.** From version 5 on, any slot with a write, or an outcome other than a timeout, owes one. A migration does so as it ends.
 
 **Options that lost.** Heartbeats during a migration would pin its first steps, which a mended program may have to replace.
 
