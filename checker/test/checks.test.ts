@@ -400,7 +400,7 @@ test("an early conflict for a revocation needs a change of its account's keys wh
   assert.equal(conflict("played", "payments", revocation, placed("played", 54)), "holds");
 });
 
-test("only a transaction may overtake its sender's bundle, and only on a contended chain", () => {
+test("no call may overtake its sender's bundle, even on a contended chain", () => {
   const status = (contended: boolean, legs: number) => {
     const record = structuredClone(soundRecord());
     must(record.setup[0]).chains = must(record.setup[0]).chains.map((chain) => ({ ...chain, contended }));
@@ -410,7 +410,7 @@ test("only a transaction may overtake its sender's bundle, and only on a contend
     }
     return statusOf(record, "senders_keep_their_order");
   };
-  assert.notEqual(status(true, 1), "VIOLATED");
+  assert.equal(status(true, 1), "VIOLATED");
   assert.equal(status(true, 2), "VIOLATED");
   assert.equal(status(false, 1), "VIOLATED");
 });
