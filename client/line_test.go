@@ -640,7 +640,7 @@ func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *test
 		}
 		var saved atomic.Int64
 		for _, submission := range all {
-			require.NoError(t, c.Send(submission, client.Watch{Saved: func(client.Place) { saved.Add(1) }}))
+			require.NoError(t, c.Send(submission, client.Watch{Unproven: true, Saved: func(client.Place) { saved.Add(1) }}))
 		}
 		time.Sleep(300 * time.Millisecond)
 		require.EqualValues(t, len(all), saved.Load())

@@ -62,7 +62,7 @@ func (h *replies) tellProgress(reply *frame.Reply) {
 	for _, saved := range reply.Saved {
 		for _, r := range requests[:len(saved.Tags)] {
 			if r != nil {
-				r.tellSaved(saved.Place)
+				h.hearSaved(r, saved.Place)
 			}
 		}
 		requests = requests[len(saved.Tags):]

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,9 @@ type request struct {
 	// telling orders the callbacks, since two gateways' answers may be handled at once.
 	telling            sync.Mutex
 	toldSaved, toldEnd bool
-	toldLegs           uint8 // a bit for each leg
+	toldLegs           uint8                        // a bit for each leg
+	heldLegs           []Provisional                // that wait for Saved
+	proving            map[*link]context.CancelFunc // the gateways whose word that it is saved is being checked
 }
 
 // The methods below are called without the dispatcher's mutex.
@@ -49,17 +52,25 @@ type request struct {
 func (r *request) tellSaved(place Place) {
 	r.telling.Lock()
 	defer r.telling.Unlock()
-	if r.watch.Saved != nil && !r.toldSaved && !r.toldEnd && r.toldLegs == 0 {
+	if r.awaitsSaved() {
 		r.toldSaved = true
+		r.stopProving()
 		r.watch.Saved(place)
+		for _, p := range r.heldLegs {
+			r.watch.Provisional(p)
+		}
 	}
 }
 
 func (r *request) tellProvisional(leg int, p Provisional) {
 	r.telling.Lock()
 	defer r.telling.Unlock()
-	if r.watch.Provisional != nil && r.toldLegs&(1<<leg) == 0 && !r.toldEnd {
-		r.toldLegs |= 1 << leg
+	if r.watch.Provisional == nil || r.toldLegs&(1<<leg) != 0 || r.toldEnd {
+		return
+	}
+	if r.toldLegs |= 1 << leg; r.awaitsSaved() {
+		r.heldLegs = append(r.heldLegs, p)
+	} else {
 		r.watch.Provisional(p)
 	}
 }
@@ -76,6 +87,7 @@ func (r *request) tellEnd() {
 	r.telling.Lock()
 	defer r.telling.Unlock()
 	r.toldEnd = true
+	r.stopProving()
 	if r.read != nil {
 		r.read.done(r.snapshot, r.err)
 	} else if r.watch.Final != nil {

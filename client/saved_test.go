@@ -12,6 +12,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 // savesAndNoMore is a gateway that hears too few of a chain's executors.
@@ -114,4 +115,24 @@ func TestAChainThatNoGatewayHearsCostsFewResendsAndMovesNoOther(t *testing.T) {
 		}
 		require.LessOrEqual(t, int(gateways[1].received.Load()), 8)
 	})
+}
+
+func TestSavedIsNoGatewaysWord(t *testing.T) {
+	for slot, want := range map[client.Slot]int{shownSlot: 20, shownSlot - 1: 0} { // the second has only one of the legs
+		synctest.Test(t, func(t *testing.T) {
+			log := newFakeLog(t, shownSlot, shownSlot)
+			gateways := newFakes(t, func(m *frame.Reply, tag uint64, _ *wire.Submission) {
+				m.Saved = append(m.Saved, frame.Saved{Place: client.Place{Slot: slot}, Tags: []uint64{tag}})
+			})
+			gateways[0].log = log
+			gateways[0].registry = func() *pb.RegistryResponse { return &pb.RegistryResponse{FinalHeader: present()} }
+			c, told := dial(t, gateways, client.Options{}), make(chan client.Place, 20)
+			for range cap(told) {
+				require.NoError(t, c.Send(log.s, client.Watch{Saved: func(p client.Place) { told <- p }}))
+			}
+			time.Sleep(3 * time.Second)
+			require.Len(t, told, want)
+			require.EqualValues(t, 1, log.fetches.Load())
+		})
+	}
 }

@@ -11,8 +11,11 @@ import (
 // Watch receives a submission's progress. Any field may be nil. The callbacks run on the client's goroutines, for
 // one submission in order and one at a time. They must not block, but may call Send and StartRead.
 type Watch struct {
-	// Saved is called at most once. Unless it is verified by Fetch, it is the gateway's word.
+	// Saved is called at most once, when it is proven that a final slot has the submission. That costs a read of its sections,
+	// which the submissions of one batch share.
 	Saved func(Place)
+	// Unproven has Saved called on one gateway's word, as for measuring a network.
+	Unproven bool
 	// Provisional is called at most once for each leg.
 	Provisional func(Provisional)
 	// Final is called exactly once and last, with a verified outcome or an *Error.

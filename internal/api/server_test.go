@@ -275,7 +275,7 @@ func BenchmarkStream(b *testing.B) {
 			}()
 			var all sync.WaitGroup
 			window := make(chan struct{}, 16_384)
-			watch := client.Watch{Saved: func(client.Place) {}, Final: func(_ *client.Outcome, err error) {
+			watch := client.Watch{Unproven: true, Saved: func(client.Place) {}, Final: func(_ *client.Outcome, err error) {
 				if err != nil {
 					b.Error(err)
 				}

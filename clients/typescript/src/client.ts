@@ -50,7 +50,7 @@ import { dryRun, type Read } from "./try.js";
 import { rootsOf, statusOf } from "./unverified.js";
 import { findStart, Follower } from "./watch.js";
 
-/** A stage of a submission. The place is verified only on request, and the legs never. */
+/** A stage of a submission. The legs are not verified. */
 type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outcome };
 
 /**
@@ -104,19 +104,24 @@ export class Client {
   /** Sends a submission and returns its verified outcome. Submitting it again is always safe. */
   async submit(submission: Submission, options: SubmitOptions = {}): Promise<Outcome> {
     let { onSaved, onProvisional } = options;
-    const outcome = await this.#send(submission, options, ({ place, legs, outcome }) => {
-      try {
-        if (place) onSaved?.(place);
-        onSaved = undefined;
-        if (legs) {
-          onProvisional?.(legs);
-          onProvisional = undefined;
+    const verifySaved = options.verifySaved ?? onSaved !== undefined;
+    const outcome = await this.#send(
+      submission,
+      { signal: options.signal, onProvisional, verifySaved },
+      ({ place, legs, outcome }) => {
+        try {
+          if (place) onSaved?.(place);
+          onSaved = undefined;
+          if (legs) {
+            onProvisional?.(legs);
+            onProvisional = undefined;
+          }
+        } catch (error) {
+          throw borrowed(error);
         }
-      } catch (error) {
-        throw borrowed(error);
-      }
-      return outcome;
-    });
+        return outcome;
+      },
+    );
     const { chains, signers, methods } = submission;
     for (const leg of outcome.legs) {
       const at = chains.indexOf(leg.chain);
@@ -127,9 +132,10 @@ export class Client {
     return outcome;
   }
 
-  /** Sends a submission and returns once it is saved. If only an abort is proven first, it throws aborted. */
+  /** Sends a submission and returns once it is proven saved. If only an abort is proven first, it throws aborted. */
   async save(submission: Submission, options: SaveOptions = {}): Promise<Place> {
-    return this.#send(submission, options, ({ place }) => {
+    const { signal, verifySaved = true } = options;
+    return this.#send(submission, { signal, verifySaved }, ({ place }) => {
       if (!place) throw aborted();
       return place;
     });
@@ -394,7 +400,7 @@ export class Client {
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;
-        if (verifySaved) await this.#checkReceipt(attempt, submission, report.place);
+        if (verifySaved && !(await this.#endings.provesSaved(attempt, submission, report.place))) continue;
         saved = report.place;
         news = { place: saved };
       } else {
@@ -408,17 +414,6 @@ export class Client {
   #sign(submission: Submission): Promise<unknown> {
     const [before, own] = [this.#signed, submission.finishSigning().catch(() => undefined)]; // encoded signs the rest
     return (this.#signed = own.then(() => before));
-  }
-
-  async #checkReceipt(attempt: Attempt, submission: Submission, place: Place): Promise<void> {
-    try {
-      await this.#fetch(attempt, submission.id, place, submission.chains);
-    } catch (cause) {
-      const error = fromAttempt(cause);
-      throw ["unavailable", "overloaded", "unverified"].includes(error.code)
-        ? error
-        : unverified(attempt.gateway.url, error);
-    }
   }
 
   async #fetch(attempt: Attempt, id: string, place: Place, chains: string[]): Promise<Submission> {

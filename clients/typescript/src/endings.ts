@@ -1,7 +1,7 @@
-// Gets the proof of how a submission ended, reading the log where a chain is silent.
+// Gets the proof that a submission is saved, and of how it ended, reading the log where a chain is silent.
 
 import { readingAhead } from "./ahead.js";
-import type { Outcome } from "./answers.js";
+import type { Outcome, Place } from "./answers.js";
 import type { Attempt, Caller } from "./caller.js";
 import { type Ending, endingOf } from "./carrier.js";
 import { encode } from "./codec.js";
@@ -67,6 +67,27 @@ export class Endings {
       throw new HarborlineError("unavailable", "a new era began during the call", { retryAfterMs: 1 });
     }
     return outcome;
+  }
+
+  /**
+   * Holds a gateway's word that a submission is saved to the log, and throws if that refutes it. It returns false if the log
+   * cannot be read, which says nothing of the gateway. The submissions of one batch share the reads.
+   */
+  async provesSaved(attempt: Attempt, { id, header }: Subject, place: Place): Promise<boolean> {
+    const { network } = this.caller;
+    const { era, reader } = this.#read;
+    try {
+      const all = await Promise.all(header.legs.map(({ chain }) => reader.section(chain, place)));
+      await this.caller.confirmEra(attempt, new Uint8Array());
+      if (era !== network.era) return false;
+      const found = await Promise.all(all.map((sections) => gather(network, sections, id)));
+      if (found.every((pieces) => pieces.has(id))) return true;
+    } catch (cause) {
+      const { code, message } = fromAttempt(cause);
+      if (code === "unverified" || code === "outdated") throw new HarborlineError(code, message, { cause });
+      return false;
+    }
+    throw unverified(attempt.gateway.url, `batch ${place.batch} of slot ${place.slot} does not hold that submission`);
   }
 
   /**

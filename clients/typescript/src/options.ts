@@ -41,7 +41,7 @@ export interface ConnectOptions extends ClientOptions, CallOptions {
 }
 
 export interface SaveOptions extends CallOptions {
-  /** Believe a receipt only once the slot is proven final and the submission has been rebuilt from storage. */
+  /** By default "saved" is proven from a final slot and from storage. False takes one gateway's word for it. */
   verifySaved?: boolean;
 }
 

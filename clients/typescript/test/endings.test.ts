@@ -13,7 +13,7 @@ import { Client, Key, Network, Submission } from "../src/index.js";
 import { sectionRoot } from "../src/proof/erasure.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
-import { rejectsWith, serveMethods } from "./support.js";
+import { refusing, rejectsWith, serveMethods } from "./support.js";
 import { simulateTime, sleep } from "./time.js";
 
 const [yes, failed, busy] = [0, 1, 5];
@@ -116,6 +116,47 @@ const byCopy = (slot: number, until = slot + deadline) => ({
   untilSlot: BigInt(until),
 });
 const byExpiry = (until: number) => ({ chainId: 1, untilSlot: BigInt(until) });
+
+const payment = () =>
+  Submission.build(
+    fake.network,
+    { legs: [{ chain: "chain-1", method: "pay" }], notBefore: timeOf(50) },
+    Key.generate(),
+  );
+
+/** Says that a submission is saved in a slot, and later proves that it has committed from slot 100. */
+const savingAt = (slot: bigint, { id }: Submission): fake.Methods & fake.RegistryMethods => ({
+  registry: () => ({ finalHeader: fake.finalHeader(present) }),
+  async *follow() {
+    yield { progress: { stage: Stage.SAVED, place: { slot } } };
+    await sleep(500);
+    const outcomes = [fake.prove(1, 101, id, { place: { slot: 100, batch: 0 } })];
+    yield { progress: { stage: Stage.FINAL, finalHeader: fake.finalHeader(present), outcomes } };
+  },
+});
+
+test("saved is no gateway's word", async (t) => {
+  const [within, s] = [simulateTime(t), payment()];
+  const log = logOf(s, { 90: { copy: "badly signed" }, 100: { copy: "true" } });
+  const dial = (slot: bigint) => fake.dialAll([{ ...log, ...savingAt(slot, s) }]);
+  assert.equal((await within(dial(100n).save(s), 400)).slot, 100);
+  await rejectsWith(within(dial(90n).save(s), 5000), "unverified", "unknown");
+  const onSaved = () => assert.fail("it was believed");
+  await rejectsWith(within(dial(90n).submit(s, { onSaved }), 5000), "unverified", "unknown");
+});
+
+test("a receipt that cannot be checked accuses nobody, and those of one batch share a read", async (t) => {
+  const [within, s] = [simulateTime(t), payment()];
+  for (const refusal of ["over_quota 50", "slot_not_reached 50", "not_found"]) {
+    const fetch = t.mock.fn(() => Promise.reject(refusing(refusal)));
+    const [client, told] = [fake.dialAll([{ ...savingAt(90n, s), fetch }]), new Set<number>()];
+    const submit = () => client.submit(s, { verifySaved: true, onSaved: ({ slot }) => told.add(slot) });
+    const outcomes = await within(Promise.all(Array.from({ length: 50 }, submit)), 10_000);
+    assert.ok(outcomes.every(({ committed }) => committed));
+    assert.deepEqual([...told], [100]);
+    assert.ok(fetch.mock.callCount() < 20, `${fetch.mock.callCount()} reads`);
+  }
+});
 
 test("one chain's word is no proof for the others", async () => {
   const [live, past] = [bundle(), bundle(200)];

@@ -122,7 +122,9 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
   const send = (chains: number[], key = alice) =>
     sendBuilt(client.build({ legs: chains.map((id) => ({ chain: `chain-${id}`, method: "pay" })) }, key));
   const sendBuilt = (submission: Submission) => {
-    const end = client.save(submission).catch((error: unknown) => errors.set(submission.id, error as HarborlineError));
+    const end = client
+      .save(submission, { verifySaved: false })
+      .catch((error: unknown) => errors.set(submission.id, error as HarborlineError));
     sent.push(submission);
     ends.push(end);
     return { id: submission.id, end };
@@ -582,7 +584,7 @@ test("with a transport of the program's, calls in turn share a lane, and calls a
     },
   });
   const key = Key.generate();
-  const save = () => client.save(client.build({ legs: [legOf(key)] }, key));
+  const save = () => client.save(client.build({ legs: [legOf(key)] }, key), { verifySaved: false });
   await save();
   await Promise.all([save(), save()]);
   const lane = positions[0]?.[0] ?? assert.fail();

@@ -77,13 +77,14 @@ test("a signal or a callback brings no other submission's fate", async () => {
   const isUnknown = (cause: unknown) => ({ code: "outcome_unknown", refused: false, declined: false, cause });
   const others = expired();
   const control = new AbortController();
-  const options = { signal: control.signal, onSaved: () => control.abort(others) };
+  const options = { signal: control.signal, verifySaved: false, onSaved: () => control.abort(others) };
   const s = fake.submissionOn(1);
   await assert.rejects(saving().submit(s, options), isUnknown(others));
   await assert.rejects(saving().save(s, options), isUnknown(others));
   await assert.rejects(saving().lookup(s.id, s.chains, options), isUnknown(others));
 
   const throwing = (error: Error) => ({
+    verifySaved: false,
     onSaved() {
       throw error;
     },

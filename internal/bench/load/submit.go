@@ -128,6 +128,7 @@ func (l *Load) send(
 	}
 	l.begin(sheet)
 	if err := c.Send(submission, client.Watch{
+		Unproven: true, // the run reads saved data back afterwards
 		Saved: func(place client.Place) {
 			a.Saved, a.Place = l.now(), place
 			l.sawSlot(place.Slot)

@@ -71,18 +71,30 @@ export interface Pieces {
   legs: (wire.Leg | undefined)[];
 }
 
-/** Gathers the entries of one id, or of all. Like executors it counts only those that are well formed, and valid there. */
-export async function gather(network: Network, sections: Sections, wanted?: string): Promise<Map<string, Pieces>> {
-  const candidates = [...sections.byChain]
+type Candidate = wire.Entry & { id: string; chain: number };
+
+/** All the submissions of a batch search the same sections at once. Decoded, those are too large to hold on to. */
+const decoded = new WeakMap<Sections, WeakRef<Candidate[]>>();
+
+function entriesOf(network: Network, sections: Sections): Candidate[] {
+  const known = decoded.get(sections)?.deref();
+  if (known) return known;
+  const entries = [...sections.byChain]
     .sort(([a], [b]) => a - b)
     .flatMap(([chain, data]) =>
-      wire.entriesUnder(network.rulesAt(sections.slot), data).map((entry) => ({
-        ...entry,
-        chain,
-        id: wire.header.digest(entry.header),
-      })),
-    )
-    .filter(({ id, header }) => (wanted === undefined || id === wanted) && takesAPlace(network, header, sections));
+      wire
+        .entriesUnder(network.rulesAt(sections.slot), data)
+        .map((entry) => ({ ...entry, chain, id: wire.header.digest(entry.header) })),
+    );
+  decoded.set(sections, new WeakRef(entries));
+  return entries;
+}
+
+/** Gathers the entries of one id, or of all. Like executors it counts only those that are well formed, and valid there. */
+export async function gather(network: Network, sections: Sections, wanted?: string): Promise<Map<string, Pieces>> {
+  const candidates = entriesOf(network, sections).filter(
+    ({ id, header }) => (wanted === undefined || id === wanted) && takesAPlace(network, header, sections),
+  );
   const valid = await Promise.all(candidates.map((candidate) => wellFormed(network, candidate)));
   const found = new Map<string, Pieces>();
   for (const { id, chain, header, leg } of candidates.filter((_, i) => valid[i])) {
@@ -119,7 +131,7 @@ function takesAPlace(network: Network, { notBefore, expiry, legs }: wire.Header,
   return live && legs.every(({ chain }) => chain <= chains);
 }
 
-async function wellFormed(network: Network, { id, chain, header, leg }: wire.Entry & { id: string; chain: number }) {
+async function wellFormed(network: Network, { id, chain, header, leg }: Candidate) {
   const at = header.legs.findIndex((ref) => ref.chain === chain);
   try {
     checkHeader(network, header);
