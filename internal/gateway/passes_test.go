@@ -123,3 +123,45 @@ func TestACopyOfASponsorsOwnLegIsNotStored(t *testing.T) {
 		require.Zero(t, w.stores)
 	}
 }
+
+func TestAResendIsNotRefusedForItsPassWhileItsChainIsDown(t *testing.T) {
+	w := newSponsored(t)
+	s := w.withPass(2*time.Second, add(1))
+	w.commits(time.Second, w.submit(0, s))
+	w.Run(3 * time.Second)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role == wire.RoleExecutor {
+			return nil
+		}
+		return m
+	}
+	here, elsewhere := w.submit(0, s), w.submit(1, s)
+	no := w.await(20*time.Second, elsewhere).Refusal
+	require.True(t, no.Retryable(), no)
+	w.Filter = nil
+	w.commits(10*time.Second, here, w.submit(1, s))
+}
+
+func TestWhatWaitsAsAChainGetsSponsorsIsHeldToThem(t *testing.T) {
+	w := newChanging(t)
+	w.register(stepping(1))
+	w.sender = wiretest.Key
+	w.commits(3*time.Second, w.send(add(late)))
+	w.isolate(w.Network.Executors(late), true)
+	var burst []*attempt
+	for range 3000 {
+		burst = append(burst, w.send(call{late, "add", 4000}))
+	}
+	p := wire.Pass{Expiry: wire.TimeOf(w.Now().Add(time.Hour)), Calls: 3, Bytes: 4000, PeriodSeconds: 30}
+	holder := wiretest.GivePass(w.Network, w.sign(time.Minute, add(late)), 0, p)
+	held := w.submit(0, holder)
+	w.Run(100 * time.Millisecond)
+	changed := w.revise(func(c *wire.Chain) { c.Options.Sponsors = []sig.PublicKey{wiretest.Sponsor.Public()} })
+	w.isolate(w.Network.Executors(late), false)
+	for _, a := range burst {
+		require.LessOrEqual(t, w.await(10*time.Second, a).Place.Slot, changed)
+	}
+	require.Equal(t, refusal.NoPass, burst[len(burst)-1].last().Refusal.Code)
+	require.True(t, w.await(10*time.Second, held).Refusal.Retryable())
+	w.commits(3*time.Second, w.submit(0, holder))
+}

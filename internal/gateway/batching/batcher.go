@@ -3,6 +3,7 @@
 package batching
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,8 @@ type Owner interface {
 	Ordered(list []*Submission, o Order)
 	// Abandoned hands back a submission whose batch can no longer be ordered. It reports whether to batch it again.
 	Abandoned(s *Submission) bool
+	// Allowed reports whether a submission may stay in an open batch, after a change of the registry.
+	Allowed(s *Submission) bool
 	// Answering returns a chain's executor that was last the quickest, and whether its standbys answer too.
 	Answering(wire.ChainID) (quickest uint8, standbys bool)
 }
@@ -116,6 +119,15 @@ func (b *Batcher) NoteRegistry() {
 		b.group, b.links = group, nil
 	}
 	b.links = append(b.links, make([]storageLink, b.storage().Size()-len(b.links))...)
+	for _, l := range b.lanes {
+		l.open = slices.DeleteFunc(l.open, func(s *Submission) bool {
+			allowed := b.owner.Allowed(s)
+			if !allowed {
+				l.openBytes -= s.Size
+			}
+			return !allowed
+		})
+	}
 }
 
 // storage is the group that keeps this gateway's batches.

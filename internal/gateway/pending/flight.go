@@ -21,6 +21,7 @@ type flight struct {
 	arrived           time.Time
 	admitted          time.Duration // after its arrival, when it last entered the gateway's window
 	number            uint64        // in the order of admission
+	judgedBy          uint32        // how many changes the registry had when its passes were judged
 	legs              []leg
 	passes            *passes
 	claims            []admission.Claim

@@ -8,7 +8,7 @@ import (
 
 // A flight is parked while a batch would do harm or no good: executors skip an entry that is not valid yet, sequencers
 // hold back a whole lane for one that is over a quota, and none may pass its senders' earlier ones (order.go). Its
-// signatures hold, and it is no longer refused. It counts in no window.
+// signatures hold, and no load has it refused. It counts in no window.
 
 func (t *Table) park(f *flight) {
 	t.cfg.Admission.Park(f.claims)
@@ -41,7 +41,7 @@ func (t *Table) unpark(now time.Time) {
 	// Each lane checks by itself, so a flight can be parked before the one that it waits for.
 	slices.SortFunc(t.parked, func(a, b *flight) int { return cmp.Compare(a.number, b.number) })
 	t.parked = slices.DeleteFunc(t.parked, func(f *flight) bool {
-		if t.reviewPlace(f); !t.stillWanted(f) || !t.hasTurn(f) {
+		if t.reviewPlace(f); !t.stillWanted(f) || !t.hasTurn(f) || !t.Allowed(&f.Submission) {
 			return true
 		}
 		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {

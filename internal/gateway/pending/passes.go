@@ -1,13 +1,18 @@
 package pending
 
 import (
+	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway/batching"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
+
+var errNewSponsors = refusal.New(refusal.Unavailable, "the chain's sponsors changed while it waited").After(20 * time.Millisecond)
 
 // passes is what the options of a flight's chains make of it. Most flights have none.
 type passes struct {
@@ -28,11 +33,11 @@ func passesOf(n *wire.Network, s *wire.RawSubmission, legs []wire.Leg, now wire.
 			found = &passes{current: view.SameRegistry(n)}
 		}
 		chain := n.Chain(raw.Chain)
-		if found.no = pass.Check(chain, &legs[i], s.EntryBytes(i), now); found.no != nil {
-			break
-		}
 		if len(chain.Options.Sponsors) > 0 {
 			found.sponsored = append(found.sponsored, raw.Chain)
+		}
+		if found.no = pass.Check(chain, &legs[i], s.EntryBytes(i), now); found.no != nil {
+			break
 		}
 		if pass.Needed(chain, &legs[i]) {
 			found.charges = append(found.charges, pass.ChargeOf(n, raw.Chain, chain.Name, i, &legs[i], s.EntryBytes(i)))
@@ -77,6 +82,44 @@ func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge,
 		t.refuseUnlessSaved(f, chain, no, p.current)
 	}
 	return no == nil
+}
+
+// Allowed implements batching.Owner. It judges a flight again if the registry has changed while it waited. One that it
+// turns down has been dealt with.
+func (t *Table) Allowed(s *batching.Submission) bool {
+	f, n := s.Handle.(*flight), t.cfg.Network
+	changes := n.Registry().Changes
+	if f.judgedBy == changes {
+		return true
+	}
+	f.judgedBy = changes
+	legs := make([]wire.Leg, len(f.Legs))
+	for i := range legs {
+		_ = codec.Decode(f.Legs[i].Bytes, &legs[i]) // it has been decoded before
+	}
+	p := passesOf(n, &f.RawSubmission, legs, t.timeAt(f.arrived))
+	if p == nil {
+		return true
+	}
+	for _, c := range p.charges {
+		if p.no == nil && !f.passes.charge(c.Leg) { // that pass has yet to be verified
+			p.no = errNewSponsors.On(n.Chain(f.legs[c.Leg].chain).Name)
+		}
+	}
+	if p.no == nil {
+		return true
+	}
+	if t.byID[f.ID] == f {
+		delete(t.byID, f.ID)
+	}
+	chain, _ := n.ChainNamed(p.no.Chain)
+	t.refuseUnlessSaved(f, chain, p.no, p.current)
+	return false
+}
+
+// charge reports whether a leg counts against a pass.
+func (p *passes) charge(leg int) bool {
+	return p != nil && slices.ContainsFunc(p.charges, func(c pass.Charge) bool { return c.Leg == leg })
 }
 
 // noteSavedPasses follows a flight's batch into the log.

@@ -316,15 +316,21 @@ func (t *Table) recall(f *flight, no *refusal.Error) {
 func (t *Table) refuseUnlessSaved(f *flight, chain wire.ChainID, no *refusal.Error, holds func() bool) {
 	t.makePassive(f)
 	t.longWaits = append(t.longWaits, longWait{f, t.cfg.Now()})
-	started := t.cfg.Log.AskSaved(f.claims[0].Caller().String(), f.subject(), chain, func(place wire.Place, _ error) {
-		if place.Slot != 0 {
+	started := t.cfg.Log.AskSaved(f.claims[0].Caller().String(), f.subject(), chain, func(place wire.Place, err error) {
+		switch {
+		case f.over:
+		case place.Slot != 0:
 			t.adopt(f, place)
-		} else if !f.over {
+		case err != nil && !no.Retryable():
+			t.refuse(f, errUnread.On(no.Chain))
+		default:
 			t.refuseIf(f, no, holds)
 		}
 	})
-	if !started {
+	if !started && no.Retryable() {
 		t.refuseIf(f, no, holds)
+	} else if !started {
+		t.refuse(f, admission.ErrOverloaded.On(no.Chain))
 	}
 }
 
@@ -366,7 +372,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	case !t.hasTurn(f):
 		return false
 	}
-	if charged := t.chargePasses(f); !charged {
+	if allowed := t.expired(f) || t.Allowed(s); !allowed || !t.chargePasses(f) {
 		return false
 	}
 	if first != nil {
@@ -412,7 +418,7 @@ func (t *Table) unbatch(f *flight) {
 // Abandoned implements batching.Owner.
 func (t *Table) Abandoned(s *batching.Submission) bool {
 	f := s.Handle.(*flight)
-	again := t.stillWanted(f)
+	again := t.stillWanted(f) && t.Allowed(s)
 	if again && t.cfg.Admission.OverQuota(f.claims) { // the quota has fallen since it was taken
 		t.park(f)
 		return false

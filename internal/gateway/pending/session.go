@@ -21,7 +21,7 @@ var (
 	errSilent    = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(400 * time.Millisecond)
 	errUnordered = refusal.New(refusal.NotFound, "none of its chains has ordered it")
 	errUnended   = refusal.New(refusal.Unavailable, "its chains have not all ended it yet").After(time.Second)
-	errUnread    = refusal.New(refusal.Unavailable, "the log cannot be read, to see whether it was saved before").After(time.Second)
+	errUnread    = refusal.New(refusal.Unavailable, "it cannot be told just now whether it was saved before").After(time.Second)
 	// To executors an expiry of zero is one that the asker does not know, so they would never say that it has passed.
 	errNoExpiry = refusal.New(refusal.Malformed, "it has no expiry")
 )
@@ -137,7 +137,7 @@ func legsOf(submission []byte, h *wire.Header) []wire.LegRef {
 
 func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submission) (*flight, wire.ID, *refusal.Error) {
 	n, f := s.table.cfg.Network, new(flight)
-	f.Legs, f.Provisional = f.inline.raw[:0], one.Provisional
+	f.Legs, f.Provisional, f.judgedBy = f.inline.raw[:0], one.Provisional, n.Registry().Changes
 	if err := splitter.Split(n, one.Bytes, &f.RawSubmission); err != nil {
 		return nil, f.ID, refusal.OfSubmission(err)
 	}

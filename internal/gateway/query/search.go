@@ -34,7 +34,7 @@ func (s *Service) FindSaved(
 }
 
 // AskSaved is FindSaved for chains that all run. It asks each, and reads only at a place that one names. The search counts
-// against one of them.
+// against one of them. A chain that does not answer counts as unread.
 func (s *Service) AskSaved(caller string, subject proof.Subject, chain wire.ChainID, done func(wire.Place, error)) bool {
 	return s.findSaved(caller, subject, chain, subject.Chains, false, done)
 }
@@ -64,20 +64,23 @@ func (s *Service) findSaved(
 
 // search is a call of FindSaved.
 type search struct {
-	pages     *pages
-	sections  *sections
-	subject   proof.Subject
-	chains    []wire.ChainID // the lagging one first
-	searchLog bool
-	pending   int                     // steps that have not ended
-	unread    error                   // ErrLater once a page or a section could not be had
-	done      func(wire.Place, error) // nil once it has been called
+	pages      *pages
+	sections   *sections
+	subject    proof.Subject
+	chains     []wire.ChainID // the lagging one first
+	searchLog  bool
+	denied     bool                    // a chain says that it was not given the submission
+	unanswered bool                    // a chain could not say
+	pending    int                     // steps that have not ended
+	unread     error                   // ErrLater once a page or a section could not be had
+	done       func(wire.Place, error) // nil once it has been called
 }
 
 func (f *search) hear(reply *LookupReply, no *refusal.Error) {
 	switch {
 	case no != nil:
-		f.searchLog = f.searchLog && no.Code != refusal.NotFound
+		f.denied = f.denied || no.Code == refusal.NotFound
+		f.unanswered = f.unanswered || no.Code != refusal.NotFound
 		f.step()
 	case reply.Outcome != nil:
 		f.check(reply.Outcome.Outcome.Place, f.chains)
@@ -111,9 +114,11 @@ func (f *search) check(place wire.Place, chains []wire.ChainID) {
 func (f *search) step() {
 	switch f.pending--; {
 	case f.pending > 0 || f.done == nil:
-	case f.searchLog:
-		f.searchLog, f.pending = false, 1
+	case f.searchLog && !f.denied:
+		f.searchLog, f.unanswered, f.pending = false, false, 1
 		f.gather(f.pages.newest(), nil)
+	case f.unanswered && !f.denied:
+		f.end(wire.Place{}, ErrLater)
 	default:
 		f.end(wire.Place{}, f.unread)
 	}
