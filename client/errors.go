@@ -54,6 +54,7 @@ const (
 const (
 	CodeOutdated   Code = "outdated"     // the network needs a newer format of clients than this library has
 	CodeExpired    Code = "expired"      // it is proven that it did not commit, and no longer can
+	CodeForfeited  Code = "forfeited"    // the bundle committed, but Error.Chain has since lost its leg
 	CodeWouldAbort Code = "would_abort"  // a leg fails in Prepare's dry run
 	CodePending    Code = "pending"      // the id has a place, but no outcome yet
 	CodeBufferFull Code = "buffer_full"  // too much is pending in this client
@@ -172,7 +173,7 @@ func fromRefusal(r *pb.Refusal) *Error {
 // fromFrame converts a gateway's refusal, which cannot have the code of one of the client's own findings.
 func fromFrame(r *frame.Refusal) *Error {
 	switch Code(r.Code) {
-	case CodeExpired, CodeOutdated, CodeWouldAbort, CodeBufferFull, CodeTimeout, CodeClosed, CodeRolledBack, CodeOutOfOrder:
+	case CodeExpired, CodeForfeited, CodeOutdated, CodeWouldAbort, CodeBufferFull, CodeTimeout, CodeClosed, CodeRolledBack, CodeOutOfOrder:
 		return newError(CodeUnverified, "a gateway says %q, and gives no proof", r.Code)
 	default:
 		return (&Error{Code: Code(r.Code), Message: r.Message, Chain: r.Chain}).after(r.RetryAfter)

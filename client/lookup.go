@@ -31,7 +31,7 @@ func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome,
 	if err != nil || (outcome.Committed() && len(outcome.Legs) == len(ids)) {
 		return outcome, err
 	}
-	if outcome, err = c.confirm(ctx, id, outcome); err != nil || !outcome.Committed() {
+	if outcome, err = unlessForfeited(c.confirm(ctx, id, outcome)); err != nil || !outcome.Committed() {
 		return outcome, err
 	}
 	all := outcome.Legs

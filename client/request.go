@@ -91,6 +91,6 @@ func (r *request) tellEnd() {
 	if r.read != nil {
 		r.read.done(r.snapshot, r.err)
 	} else if r.watch.Final != nil {
-		r.watch.Final(r.outcome, r.err)
+		r.watch.Final(unlessForfeited(r.outcome, r.err))
 	}
 }

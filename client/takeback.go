@@ -47,7 +47,8 @@ func (v *verifier) mayBeTakenBack(e *proof.Ending) bool {
 
 // checkStands holds each leg that may have been taken back to its chain's history.
 func (v *verifier) checkStands(ctx context.Context, outcome *Outcome) error {
-	for _, leg := range outcome.Legs {
+	for i := range outcome.Legs {
+		leg := &outcome.Legs[i]
 		chain, _ := v.network.ChainNamed(leg.Chain)
 		if !v.network.Takebacks(chain).Cover(leg.Slot) {
 			continue
@@ -56,11 +57,30 @@ func (v *verifier) checkStands(ctx context.Context, outcome *Outcome) error {
 		if err != nil {
 			return err
 		}
+		for _, o := range listed {
+			if leg.FromLog && o.ID == outcome.ID && isForfeit(o.Reason) { // the log has only the chain's old vote
+				leg.Reason = o.Reason
+			}
+		}
 		if !slices.ContainsFunc(listed, func(o ChainOutcome) bool { return o.ID == outcome.ID && leg.agreesWith(&o) }) {
 			return errTakenBack
 		}
 	}
 	return nil
+}
+
+func isForfeit(r Reason) bool { return r.Cause == wire.Failed && r.Name == string(CodeForfeited) }
+
+// unlessForfeited gives an error for a bundle that stands on only some of its chains. Neither a commit nor an abort would be true.
+func unlessForfeited(o *Outcome, err error) (*Outcome, error) {
+	for i := 0; err == nil && o != nil && i < len(o.Legs); i++ {
+		if leg := &o.Legs[i]; leg.FromLog && isForfeit(leg.Reason) {
+			e := newError(CodeForfeited, "the bundle committed in slot %d, but this chain has since lost its leg", o.Slot)
+			e.Chain = leg.Chain
+			return nil, e
+		}
+	}
+	return o, err
 }
 
 func (leg *LegOutcome) agreesWith(o *ChainOutcome) bool {

@@ -124,6 +124,9 @@ func sendFailure(s *client.Submission, err error) error {
 	case client.IsRefused(err):
 		f.exit, f.Message = exitRefused, f.Message+"\nIt has had no effect and cannot have any, so building it again is safe."
 		return f
+	case client.CodeOf(err) == client.CodeForfeited:
+		f.Message += "\nDo not build it again: its other legs may stand."
+		return f
 	case client.IsDeclined(err):
 		f.exit = exitDeclined
 		f.Message += "\nNo gateway says that it took it, but that has no proof: it can be ordered until " +

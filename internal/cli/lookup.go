@@ -97,9 +97,9 @@ func (in *Invocation) search(
 		})
 	}
 	_ = group.Wait()
-	for _, outcome := range outcomes {
-		if outcome != nil && !outcome.Committed() { // which is proven for all its chains
-			return outcome, nil
+	for i, outcome := range outcomes {
+		if (outcome != nil && !outcome.Committed()) || client.CodeOf(errs[i]) == client.CodeForfeited { // which is proven for all its chains
+			return outcome, errs[i]
 		}
 	}
 	for i, outcome := range outcomes {

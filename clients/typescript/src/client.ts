@@ -44,7 +44,7 @@ import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { prepare } from "./prepare.js";
 import { type Draft, ownDraft, Submission } from "./submission.js";
-import { Takebacks } from "./takeback.js";
+import { checkNotForfeited, Takebacks } from "./takeback.js";
 import { checkApiKey } from "./transport.js";
 import { dryRun, type Read } from "./try.js";
 import { rootsOf, statusOf } from "./unverified.js";
@@ -122,6 +122,7 @@ export class Client {
         return outcome;
       },
     );
+    checkNotForfeited(outcome);
     const { chains, signers, methods } = submission;
     for (const leg of outcome.legs) {
       const at = chains.indexOf(leg.chain);

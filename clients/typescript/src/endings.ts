@@ -12,7 +12,7 @@ import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
 import type { Log, Reading } from "./proof/inquest.js";
 import { gather, gives } from "./proof/saved.js";
-import type { Takebacks } from "./takeback.js";
+import { checkNotForfeited, type Takebacks } from "./takeback.js";
 import { Unfinished } from "./unfinished.js";
 import * as wire from "./wire.js";
 
@@ -119,6 +119,7 @@ export class Endings {
       return this.verify(attempt, { id, header }, endingOf(progress));
     });
     if (!outcome) throw expired();
+    checkNotForfeited(outcome);
     return namedLegs(outcome, chains);
   }
 

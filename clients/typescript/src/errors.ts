@@ -43,7 +43,7 @@ export class HarborlineError extends Error {
   ofStream = false;
 
   constructor(
-    /** A gateway's stable code, or expired, aborted, would_abort, pending, unverified, outdated, rolled_back, out_of_order, timeout or buffer_full. */
+    /** A gateway's stable code, or expired, aborted, forfeited, would_abort, pending, unverified, outdated, rolled_back, out_of_order, timeout or buffer_full. */
     readonly code: string,
     message: string,
     facts: Facts = {},
@@ -98,6 +98,7 @@ const ownFindings = [
   "aborted",
   "outdated",
   "would_abort",
+  "forfeited",
   "buffer_full",
   "out_of_order",
   "timeout",

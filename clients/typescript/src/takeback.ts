@@ -25,6 +25,9 @@ export class Takebacks {
         leg.fromLog ?? { index, result, events },
       ];
       const listed = await this.#outcomesNow(leg.chain, leg.slot, leg.slot, { signal: signal() });
+      // The log has only the chain's old vote.
+      const lost = leg.fromLog && listed.find(({ id, reason }) => id === leg.id && isForfeit(reason));
+      if (lost) Object.assign(leg, { committed: false, reason: lost.reason });
       if (!listed.some((outcome) => isSameJson(told(outcome), told(leg)))) return false;
     }
     return true;
@@ -63,6 +66,16 @@ export class Takebacks {
       if (!page.more || parseCursor(cursor).slot > until) return all;
     }
   }
+}
+
+const isForfeit = ({ cause, code }: Outcome["reason"]) => cause === "failed" && code === "forfeited";
+
+/** Throws for a bundle that stands on only some of its chains. Neither a commit nor an abort would be true. */
+export function checkNotForfeited({ legs, slot }: Outcome): void {
+  const chain = legs.find(({ fromLog, reason }) => fromLog && isForfeit(reason))?.chain;
+  if (!chain) return;
+  const message = `the bundle committed in slot ${slot}, but ${chain} has since lost its leg`;
+  throw new HarborlineError("forfeited", message, { chain });
 }
 
 /** A failure to read history says nothing of the answer that was to be checked. */

@@ -10,6 +10,7 @@ import { decode, encode, toUtf8 } from "../src/codec.js";
 import { merkleClimb } from "../src/crypto.js";
 import { GatewayService, RefusalSchema, Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, Key, Network, Submission } from "../src/index.js";
+import { parseCursor } from "../src/proof/cursor.js";
 import { sectionRoot } from "../src/proof/erasure.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
@@ -211,6 +212,33 @@ test("an abort says that a bundle was saved only at a place that all its chains 
       else await rejectsWith(client.save(s), "aborted", "refused");
     }
   }
+});
+
+test("a forfeited bundle is neither committed nor aborted", async () => {
+  const [s, place] = [bundle(), { slot: 100, batch: 0 }];
+  const forfeit = decode(wire.change, Buffer.from(`0b0100450105${"0".repeat(128)}010101`, "hex")); // of chain 1, after slot 5
+  const { registry, provenRegistry } = fake.amending({ slot: 400, change: forfeit });
+  const finalHeader = fake.finalHeader(present, { registry });
+  const reason = { ...fake.reason(failed), name: toUtf8("forfeited") };
+  const own = fake.prove(1, 103, s.id, { place, reason, culprit: 1 });
+  const { outcome } = decode(wire.provenOutcome, own.provenOutcome);
+  const whole = { finalHeader, outcomes: [fake.prove(3, 103, s.id, { place })], logProofs: [byCopy(100)] };
+  const methods: fake.Methods = {
+    ...logOf(s, { 100: { copy: "true" }, 101: { votes: [[1, yes, 100]] }, 103: { votes: [[3, yes, 100]] } }),
+    ...saying(whole),
+    lookup: ({ id }) => ({ progress: id ? { finalHeader, outcomes: [own] } : whole }),
+    history({ cursor, limit }) {
+      const call = { signer: wire.zeroHash, method: new Uint8Array() };
+      const data = encode(wire.listed, { slot: 103, index: 0, time: 1n, ...call, outcome });
+      const asked = { chain: 1, account: wire.zeroHash, oldestFirst: true, cursor: parseCursor(cursor), limit };
+      const page = { newest: present, next: { slot: 104, index: 0 }, more: false, outcomes: wire.listingDigest(data) };
+      return { finalHeader, data, signedListing: fake.vouch(wire.listing, { ...asked, ...page }) };
+    },
+  };
+  const client = fake.dial(methods, () => provenRegistry);
+  const want = { code: "forfeited", chain: "chain-1", refused: false };
+  await assert.rejects(client.submit(s), want);
+  await assert.rejects(client.lookup(s.id, ["chain-1"]), want);
 });
 
 test("the log proves a silent chain's commit, beside another chain's word", async () => {

@@ -29,6 +29,11 @@ holds() {
 }
 holds "after the forfeit" $own
 [ -n "$CONTROL" ] || "$H" history payments | grep -q forfeited || wrong "the history shows no forfeited leg"
+if [ -z "$CONTROL" ]; then
+	id=$("$H" history payments --json | sed 's/"id":/\n/g' | grep -m1 forfeited | grep -oE '[0-9a-f]{64}' | head -1)
+	"$H" lookup "$id" > said 2>&1 && wrong "a forfeited bundle is shown as committed"
+	grep -q 'forfeited (payments)' said || wrong "the lookup of a forfeited bundle: $(brief < said)"
+fi
 stop KILL $own; empty $own; holds "with emptied executors" $own
 audit_shows "forfeit"
 verdict "the chain came back" "a vote on a lost batch has ended its chain"
