@@ -80,6 +80,7 @@ type Error struct {
 	RetryAfter time.Duration
 
 	staleFor      time.Duration // how long to ask again, if the answer was only too old
+	noUpgrade     bool          // an HTTP server has refused the stream
 	needsRegistry bool          // the answer cannot be judged without amendments that are not known
 	passed        bool          // the submission was refused, and a later one of its signer has gone ahead
 	// Chain is the chain that the error is due to, if any.
@@ -151,7 +152,9 @@ func unreachable(cause error) *Error {
 	} else if e != nil && (e.Code == CodeUnverified || e.shed()) { // its registry does not hold, or it has no room
 		return e.after(max(e.RetryAfter, firstBackoff))
 	}
-	return newError(CodeUnavailable, "no gateway answers: %v", cause).after(firstBackoff)
+	e := newError(CodeUnavailable, "no gateway answers: %v", cause).after(firstBackoff)
+	e.noUpgrade = errors.Is(cause, frame.ErrNoUpgrade)
+	return e
 }
 
 func unverified(l *link, cause error) *Error {

@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	downloadPatience = 24 * time.Second
 	// catchUpPatience is how long a follower waits on one gateway in all, to reach a slot that it knows to be final.
 	catchUpPatience = 10 * time.Second
+	// upgradePatience is how long a follower tries for a stream that is refused, while the gateway takes calls.
+	upgradePatience = 10 * time.Second
 )
 
 // maxSlotBytes bounds what a chain whose executors all lie can make a follower hold.
@@ -96,7 +99,7 @@ func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor,
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
 		f := &follower{verifier: c.verifier, registry: c.registry, dispatcher: c.dispatcher, chain: id, told: from, yield: yield}
-		f.failover, f.filter = following(), filter
+		f.failover, f.filter, f.barred = following(), filter, map[*link]time.Time{}
 		way := c.dispatcher.routeForWatch(id, !filter.KeepsAll())
 		if err == nil && from.Slot == 0 {
 			f.told, err = c.findStart(ctx, time.Now())
@@ -119,8 +122,9 @@ type follower struct {
 	registry   *registry
 	dispatcher *dispatcher
 	failover   failover
-	stalls     int // gateways in a row that gave no span in time
-	cuts       int // spans that were given up while they were arriving
+	stalls     int                 // gateways in a row that gave no span in time
+	cuts       int                 // spans that were given up while they were arriving
+	barred     map[*link]time.Time // since when each has taken calls but no stream
 	chain      ChainID
 	filter     wire.Filter
 	yield      func(*Span, error) bool
@@ -138,12 +142,30 @@ type follower struct {
 func (f *follower) follow(ctx context.Context, l *link) *Error {
 	n := f.verifier.network
 	if checkCursor(n, f.chain, f.told) == nil {
-		if e := f.passOn(ctx, l); e == nil || checkCursor(n, f.chain, f.told) == nil { // a new stream may have brought a new era
+		if e := f.judgeUpgrade(ctx, l, f.passOn(ctx, l)); e == nil || checkCursor(n, f.chain, f.told) == nil { // a new stream may have brought a new era
 			return e
 		}
 	}
 	f.yield(nil, checkCursor(n, f.chain, f.told))
 	return nil
+}
+
+// judgeUpgrade makes an attempt's error final behind a proxy that passes no stream, where a follower would wait in silence. A proxy
+// whose gateway is away may refuse in the same words, but then it refuses calls too.
+func (f *follower) judgeUpgrade(ctx context.Context, l *link, e *Error) *Error {
+	since := cmp.Or(f.barred[l], time.Now())
+	if delete(f.barred, l); e == nil || !e.noUpgrade {
+		return e
+	}
+	ctx, cancel := context.WithTimeout(ctx, spanPatience)
+	defer cancel()
+	if _, err := l.unary.Status(ctx, &pb.StatusRequest{}); err != nil {
+		return e
+	}
+	if f.barred[l] = since; time.Since(since) < upgradePatience {
+		return e
+	}
+	return e.after(0)
 }
 
 // passOn gives the caller one gateway's spans.

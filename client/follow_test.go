@@ -211,3 +211,35 @@ func TestARegistryThatIsSlowToArriveIsLearnt(t *testing.T) {
 		mustCommit(t, c, build(t, "chain-1"))
 	})
 }
+
+func TestAFollowerEndsAtARefusedUpgradeOnlyIfCallsHaveLongPassedMeanwhile(t *testing.T) {
+	for name, test := range map[string]struct {
+		status      int
+		lasts       time.Duration
+		calls, ends bool
+	}{
+		"a dropped route":        {status: http.StatusNotFound, lasts: time.Minute},
+		"a limit on connections": {status: http.StatusTooManyRequests, lasts: time.Minute, calls: true},
+		"a short refusal":        {status: http.StatusNotFound, lasts: 5 * time.Second, calls: true},
+		"no upgrades":            {status: http.StatusUpgradeRequired, lasts: time.Minute, calls: true, ends: true},
+	} {
+		run(t, name, func(t *testing.T) {
+			g, mux := &logGateway{born: time.Now()}, http.NewServeMux()
+			mux.Handle(harborlinev1connect.NewGatewayServiceHandler(new(fakeGateway)))
+			mux.Handle(frame.Path, watchServer(g.watch))
+			proxy := servePipes(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if time.Since(g.born) < test.lasts && (r.URL.Path == frame.Path || !test.calls) {
+					w.WriteHeader(test.status)
+				} else {
+					mux.ServeHTTP(w, r)
+				}
+			}))
+			_, err := cursorAfter(dial(t, []*fakeGateway{{server: proxy}}, client.Options{}).Events(t.Context(), "chain-1", 1000), 1000)
+			if test.ends {
+				require.ErrorContains(t, err, frame.ErrNoUpgrade.Error())
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}

@@ -83,13 +83,19 @@ func TestAnAnswerThatArrivesForLongIsNotLost(t *testing.T) {
 }
 
 func TestThroughAProxy(t *testing.T) {
-	proxied := func(t *testing.T, rewrite func(*httputil.ProxyRequest)) *client.Client {
+	proxied := func(t *testing.T, rewrite func(*httputil.ProxyRequest), connection ...string) *client.Client {
 		gateways := newFakes(t, commits)
 		target, err := url.Parse(gateways[0].server.url)
 		require.NoError(t, err)
 		gateways[0].server = servePipes(t, &httputil.ReverseProxy{
 			Transport: &http.Transport{DialContext: dialPipe},
 			Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(target); rewrite(r) },
+			ModifyResponse: func(r *http.Response) error {
+				if connection != nil && r.StatusCode == http.StatusSwitchingProtocols {
+					r.Header["Connection"] = connection
+				}
+				return nil
+			},
 		})
 		return dial(t, gateways, client.Options{})
 	}
@@ -98,6 +104,9 @@ func TestThroughAProxy(t *testing.T) {
 		mustCommit(t, c, build(t, "chain-1"))
 		_, err := c.Status(t.Context())
 		require.NoError(t, err)
+	})
+	run(t, "that lists more than the upgrade", func(t *testing.T) {
+		mustCommit(t, proxied(t, func(*httputil.ProxyRequest) {}, "keep-alive, Upgrade"), build(t, "chain-1"))
 	})
 	run(t, "that does not", func(t *testing.T) {
 		c := proxied(t, func(r *httputil.ProxyRequest) { r.Out.Header.Del("Upgrade") })

@@ -39,7 +39,7 @@ func (d *dispatcher) subscribe(l *link, w frame.Watch) *subscription {
 	defer d.unlock()
 	s := &subscription{dispatcher: d, link: l, tag: d.newTag(), woken: make(chan struct{}, 1)}
 	if !l.connected {
-		s.err = l.absenceForWatches()
+		s.err = new(*l.absence)
 		return s
 	}
 	w.Tag, w.Credit = s.tag, watchWindow
@@ -48,14 +48,6 @@ func (d *dispatcher) subscribe(l *link, w frame.Watch) *subscription {
 	d.moveHome(l)
 	d.probe(l, now)
 	return s
-}
-
-// absenceForWatches is final behind a proxy that passes no stream, where a follower would otherwise wait in silence.
-func (l *link) absenceForWatches() *Error {
-	if errors.Is(l.failure, frame.ErrNoUpgrade) {
-		return newError(CodeUnavailable, "%v", l.failure)
-	}
-	return new(*l.absence)
 }
 
 // probe has a stream replaced unless its gateway answers a ping.

@@ -284,7 +284,7 @@ func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	}
 	clear(l.outrun)
 	for _, s := range l.subscriptions {
-		s.fail(l.absenceForWatches())
+		s.fail(new(*l.absence))
 	}
 	l.watches, l.credits = nil, nil
 	if next, _ := d.fleet().choose(d.fleet().home, 0, now); next != nil && l == d.fleet().home.home {

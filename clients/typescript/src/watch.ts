@@ -5,6 +5,7 @@ import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
 import { backoffMs } from "./overload.js";
 import { ReplyWait } from "./patience.js";
+import { noUpgrade } from "./platform/platform.js";
 import { checkFollows, type Cursor, originOf, rollbackOn } from "./proof/cursor.js";
 import { maxAgeMs, Stale } from "./proof/judge.js";
 import { Joiner, keepsAll, verifyMatches, verifySpan } from "./proof/span.js";
@@ -20,6 +21,8 @@ const progressEveryMs = 5_000;
 const downloadPatienceMs = 24_000;
 /** How long a follower waits on one gateway in all, to reach a slot that it knows to be final. */
 const catchUpPatienceMs = 10_000;
+/** How long a follower tries for a stream that is refused, while the gateway takes calls. */
+const upgradePatienceMs = 10_000;
 
 /** How many slots may come in one slot_micros. */
 const maxHaste = 4;
@@ -53,6 +56,8 @@ export class Follower {
   #stalls = 0;
   /** Spans that were given up while they were arriving. */
   #cuts = 0;
+  /** Since when each gateway has taken calls but no stream. */
+  readonly #barred = new Map<Gateway, number>();
 
   constructor(
     private readonly caller: Caller,
@@ -81,7 +86,7 @@ export class Follower {
       const gateway = next ?? inTurn(listed())[0];
       if (!gateway) throw new HarborlineError("unavailable", "the registry has no gateway");
       caller.moveHome(gateway);
-      const error = fromAttempt(yield* this.#spansOf(gateway));
+      const error = await this.#judgeUpgrade(gateway, fromAttempt(yield* this.#spansOf(gateway)));
       signal?.throwIfAborted();
       gateway.blame(error);
       left.delete(gateway);
@@ -113,6 +118,19 @@ export class Follower {
       this.#joiner = new Joiner(start);
       throw error;
     });
+  }
+
+  /**
+   * Makes an attempt's error final behind a proxy that passes no stream, where a follower would wait in silence. A proxy
+   * whose gateway is away may refuse in the same words, but then it refuses calls too.
+   */
+  async #judgeUpgrade(gateway: Gateway, error: HarborlineError): Promise<HarborlineError> {
+    const since = this.#barred.get(gateway) ?? performance.now();
+    this.#barred.delete(gateway);
+    if (!error.ofStream || !error.message.includes(noUpgrade)) return error;
+    if (!(await gateway.rpc.status({}, { timeoutMs: spanPatienceMs }).catch(() => undefined))) return error;
+    this.#barred.set(gateway, since);
+    return performance.now() - since < upgradePatienceMs ? error : new HarborlineError(error.code, error.message);
   }
 
   /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */

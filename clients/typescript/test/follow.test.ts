@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
+import { platform } from "#platform";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { createRouterTransport } from "@connectrpc/connect";
 import { encodeEnvelope } from "@connectrpc/connect/protocol";
@@ -9,6 +10,7 @@ import { Caller } from "../src/caller.js";
 import { GatewayService, WatchResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
 import { RegistryResponseSchema, RegistryService } from "../src/gen/harborline/v1/registry_pb.js";
 import { Client, Key, Network } from "../src/index.js";
+import { noUpgrade } from "../src/platform/platform.js";
 import { defaultTransport } from "../src/transport.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
@@ -242,4 +244,21 @@ test("a follower takes a span whose header has aged on the way", async (t) => {
   const within = simulateTime(t);
   const aged = following({ cutOff: 70_000 }).watch;
   await within(follow(fake.dialAll([{ ...following(), watch: aged }]), 900, 905), 10_000);
+});
+
+test("a follower ends at a refused upgrade only if calls have long passed meanwhile", async (t) => {
+  const [within, born] = [simulateTime(t), Date.now()];
+  const connect: typeof platform.connect = (_url, _protocols, events) => {
+    setTimeout(() => events.closed(noUpgrade), 1);
+    return { send: () => undefined, backlog: () => 0, close: () => undefined };
+  };
+  t.mock.method(platform, "connect", connect);
+  t.mock.method(globalThis, "fetch", () => {
+    const status = Date.now() - born < 30_000 ? 404 : 200;
+    return Promise.resolve(new Response("", { status, headers: { "Content-Type": "application/proto" } }));
+  });
+  const client = new Client(Network.parse(fake.genesis), { gateways: ["http://gateway.test"] });
+  const told = within(client.watch("chain-1", { from: 1 }).next(), 60_000);
+  await assert.rejects(told, { code: "unavailable", message: /WebSocket.*proxy/ });
+  assert.ok(Date.now() - born >= 40_000);
 });

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -45,9 +46,15 @@ func Dial(ctx context.Context, dial Dialer, secure *tls.Config, url, apiKey stri
 		counted.Conn, err = dial(ctx, network, address)
 		return counted, err
 	}
-	conn, early, _, err := dialer.Dial(ctx, "ws"+strings.TrimPrefix(strings.TrimSuffix(url, "/"), "http")+Path)
+	var answer handshake
+	dialer.WrapConn = func(conn net.Conn) net.Conn {
+		answer = handshake{Conn: conn, lines: bufio.NewReader(conn)}
+		return &answer
+	}
+	_, _, _, err := dialer.Dial(ctx, "ws"+strings.TrimPrefix(strings.TrimSuffix(url, "/"), "http")+Path)
 	// A proxy whose gateway is down answers with a server's error.
-	if status, answered := errors.AsType[ws.StatusError](err); answered && status < http.StatusInternalServerError {
+	status, answered := errors.AsType[ws.StatusError](err)
+	if answered && status < http.StatusInternalServerError && status != http.StatusTooManyRequests {
 		return nil, fmt.Errorf("%w (HTTP status %d)", ErrNoUpgrade, int(status))
 	} else if _, spoilt := errors.AsType[*ws.ConnectionRejectedError](err); spoilt {
 		return nil, fmt.Errorf("%w (%v)", ErrNoUpgrade, err) //nolint:errorlint // the library's errors are no part of this package's
@@ -55,10 +62,34 @@ func Dial(ctx context.Context, dial Dialer, secure *tls.Config, url, apiKey stri
 		return nil, err
 	}
 	counted.upgraded = true
-	s := &Socket{side: ws.StateClientSide, in: reader{conn: conn, unread: bufferedIn(early)}, counted: counted}
+	s := &Socket{side: ws.StateClientSide, in: reader{conn: answer.Conn, unread: bufferedIn(answer.lines)}, counted: counted}
 	context.AfterFunc(ctx, s.Break)
 	return s, nil
 }
+
+// handshake gives the library a server's answer line by line. The library takes no header Connection but exactly "Upgrade",
+// though RFC 6455 allows a list, as some proxies send.
+type handshake struct {
+	net.Conn
+	lines *bufio.Reader
+	line  []byte // what is left of it
+}
+
+func (h *handshake) Read(p []byte) (n int, err error) {
+	if len(h.line) == 0 {
+		if h.line, err = h.lines.ReadSlice('\n'); len(h.line) == 0 {
+			return 0, err
+		}
+		if upgradeInAList.Match(h.line) {
+			h.line = []byte("Connection: Upgrade\r\n")
+		}
+	}
+	n = copy(p, h.line)
+	h.line = h.line[n:]
+	return n, nil
+}
+
+var upgradeInAList = regexp.MustCompile(`(?i)^connection:(.*,)?[ \t]*upgrade[ \t]*[,\r\n]`)
 
 func bufferedIn(r *bufio.Reader) []byte {
 	if r == nil || r.Buffered() == 0 {

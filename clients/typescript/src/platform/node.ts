@@ -34,7 +34,8 @@ export const platform: Platform = {
     socket.on("upgrade", (response) => (line = response.socket.unref()));
     socket.on("unexpected-response", (_, { statusCode = 0 }) => {
       // A proxy whose gateway is down answers with a server's error.
-      events.closed(`${statusCode < 500 ? noUpgrade : "the gateway is down"} (HTTP status ${statusCode})`);
+      const why = statusCode < 500 && statusCode !== 429 ? noUpgrade : "the gateway is down or busy";
+      events.closed(`${why} (HTTP status ${statusCode})`);
     });
     socket.on("open", () => events.opened());
     socket.on("message", (data: Buffer) => events.received(new Uint8Array(data.buffer, data.byteOffset, data.length)));
