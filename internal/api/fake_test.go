@@ -34,10 +34,11 @@ type fakeCore struct {
 	open map[fakeTag]fakeSubmission
 	slot wire.Slot
 
-	behind atomic.Bool
-	header []byte
-	url    string
-	server *Server
+	behind  atomic.Bool
+	joining atomic.Bool
+	header  []byte
+	url     string
+	server  *Server
 }
 
 func serve(t testing.TB) *fakeCore {
@@ -197,7 +198,12 @@ func (f *fakeCore) CatchUp(done func(*refusal.Error)) gateway.Cancel {
 	return f.Confirm(nil, func() bool { return true }, done)
 }
 
-func (f *fakeCore) FinalHeader() []byte { return f.header }
+func (f *fakeCore) FinalHeader() []byte {
+	if f.joining.Load() {
+		return nil
+	}
+	return f.header
+}
 
 // finalHeader is past every slot that a test reaches.
 func finalHeader() []byte {

@@ -163,3 +163,19 @@ func TestASocketGreetsWithTheTimeOfALogThatRuns(t *testing.T) {
 	stopped := wire.FinalHeader{Header: wire.BlockHeader{Slot: 1, View: 1, Time: wire.TimeOf(time.Now().Add(-time.Hour))}}
 	require.False(t, isCurrent(codec.Encode(&stopped)), "a client would take the outage for a fault of its clock")
 }
+
+func TestAStreamThatBeganInAnOutageTakesNoSubmissionAfterIt(t *testing.T) {
+	f := serve(t)
+	submit := func(socket *frame.Socket) *frame.Reply {
+		require.NoError(t, socket.Send(&frame.Request{Submits: []frame.Submit{{Submission: transaction(t, "chain-1", 0).Bytes()}}}))
+		return awaitReply(t, socket, func(r *frame.Reply) bool { return len(r.Saved) > 0 })
+	}
+	f.joining.Store(true)
+	early := f.socket(t, "")
+	ping(t, early)
+	f.joining.Store(false)
+	reply := submit(early)
+	require.Empty(t, reply.Saved)
+	require.Positive(t, reply.End.RetryAfter)
+	require.NotEmpty(t, submit(f.socket(t, "")).Saved)
+}

@@ -96,8 +96,9 @@ type stream struct {
 	reads map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 
 	// Only the writer sets these.
-	greeted atomic.Bool // it has had its first reply
-	told    uint32      // the registry's changes, as the last reply gave them
+	greeted  atomic.Bool // it has had its first reply
+	timeless atomic.Bool // that had no final header
+	told     uint32      // the registry's changes, as the last reply gave them
 }
 
 // startStream calls ended once it has written its last reply. The error is nil if the client has closed its side and has had all
@@ -140,6 +141,10 @@ func (st *stream) read() {
 			return
 		} else if req == nil {
 			continue
+		}
+		if len(req.submits) > 0 && st.timeless.Load() && isCurrent(st.core.FinalHeader()) {
+			st.end(errGreetAgain)
+			return
 		}
 		if req.wantsRegistry {
 			st.wantsRegistry.Store(true)
@@ -352,6 +357,9 @@ func (st *stream) sendAll(b batch) error {
 		} else if !st.greeted.Load() && isCurrent(st.core.FinalHeader()) {
 			r.finalHeader = st.core.FinalHeader() // by which the client checks its clock before it sends anything
 		}
+		if !st.greeted.Load() {
+			st.timeless.Store(r.finalHeader == nil)
+		}
 		r.changes = st.network.Registry().Changes // after the header, which must not have more
 		if st.greeted.Load() && r.changes > st.told && r.changes-st.told <= mostToldChanges && st.wantsRegistry.Load() {
 			if proven := st.network.Prove(st.told); proven != nil {
@@ -365,6 +373,9 @@ func (st *stream) sendAll(b batch) error {
 		}
 	}
 }
+
+// errGreetAgain ends a stream whose client has had no chance to check its clock. It could otherwise pay, and not believe the outcome.
+var errGreetAgain = refusal.New(refusal.Unavailable, "the stream began while the log stood still: open a new one").After(time.Millisecond)
 
 // isCurrent reports whether a final header shows the present, and not the start of an outage.
 func isCurrent(finalHeader []byte) bool {
