@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,19 @@ func TestSignersOfEveryKindSignTheirOwnCopies(t *testing.T) {
 	require.NoError(t, other.AddSignaturesOf(s))
 	require.Empty(t, s.Unsigned())
 	require.Equal(t, s.Bytes(), other.Bytes())
+}
+
+func TestAWalletIsGivenNoTextThatItWouldShowInAnotherOrder(t *testing.T) {
+	signer := client.EthereumSigner(wallet.Address())
+	typed := func(method, args string) error {
+		s, err := client.Build(network, client.Draft{Legs: []client.Leg{
+			{Chain: "chain-1", Method: method, Args: json.RawMessage(args), Signer: signer},
+		}})
+		require.NoError(t, err)
+		_, err = s.TypedData(signer)
+		return err
+	}
+	require.Equal(t, client.CodeMalformed, client.CodeOf(typed("pay", "{\"note\":\"\u202e\",\"amount\":900}")))
+	require.Equal(t, client.CodeMalformed, client.CodeOf(typed("pay\u2067", "{}")))
+	require.NoError(t, typed("pay", "{\"note\":\"\u05d0 \\u202e\"}"))
 }

@@ -1,9 +1,11 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"unicode"
 	"unicode/utf8"
 
 	"harborline.example/harborline/internal/sig"
@@ -82,5 +84,9 @@ func (s *Submission) TypedData(n *Network, leg int) ([]byte, error) {
 		}
 		legs = append(legs, s.Legs[i].typed(n, s.Header.Legs[i].Chain))
 	}
-	return json.Marshal(s.Header.typedData(s.Header.ID(), &s.Legs[leg], legs))
+	data, err := json.Marshal(s.Header.typedData(s.Header.ID(), &s.Legs[leg], legs))
+	if bytes.ContainsFunc(data, func(r rune) bool { return unicode.Is(unicode.Bidi_Control, r) }) {
+		return nil, fmt.Errorf("%w: it has a character that changes the direction of text, so a wallet would show it wrongly", ErrShape)
+	}
+	return data, err
 }

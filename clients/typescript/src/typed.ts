@@ -112,5 +112,9 @@ export function typedData(network: Network, { header, legs }: wire.Body, id: str
   };
   const shown = legs.map((one, i) => typedLeg(network.chain(header.legs[i]?.chain ?? 0), one, nameOf));
   const types = Object.fromEntries(Object.keys(definitions).map((name) => [name, membersOf(name)]));
-  return { types, primaryType: "Submission", ...domainAndMessage(header, id, leg, shown) };
+  const data = { types, primaryType: "Submission", ...domainAndMessage(header, id, leg, shown) };
+  if (/\p{Bidi_Control}/u.test(JSON.stringify(data))) {
+    throw new Error("it has a character that changes the direction of text, so a wallet would show it wrongly");
+  }
+  return data;
 }

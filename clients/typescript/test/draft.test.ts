@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { encode, toUtf8 } from "../src/codec.js";
-import { Key, Network, Submission } from "../src/index.js";
+import { ethereumAccount, Key, Network, Submission } from "../src/index.js";
 import { fromJsonBytes } from "../src/json.js";
 import { dryRun, type Read } from "../src/try.js";
 import * as wire from "../src/wire.js";
@@ -97,4 +97,13 @@ test("a field that a draft does not have is refused", async () => {
     assert.throws(() => Submission.build(network, draft, key), { code: "malformed" });
     await assert.rejects(fake.dial({}).prepare(draft, key), { code: "malformed" });
   }
+});
+
+test("a wallet is given no text that it would show in another order", () => {
+  const signer = ethereumAccount(`0x${"12".repeat(20)}`);
+  const typed = (method: string, args: string) =>
+    Submission.build(network, { legs: [{ chain: "chain-1", method, args: toUtf8(args), signer }] }).typedData(signer);
+  assert.throws(() => typed("pay", '{"note":"\u202e","amount":900}'), { code: "malformed" });
+  assert.throws(() => typed("pay\u2067", "{}"), { code: "malformed" });
+  typed("pay", '{"note":"\u05d0 \\u202e"}');
 });
