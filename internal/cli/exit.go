@@ -81,7 +81,7 @@ func failureOf(err error) *failure {
 	}
 	if f.Message = err.Error(); strings.Contains(f.Message, x509.UnknownAuthorityError{}.Error()) {
 		f.Message += "\nTo trust a private authority, name its PEM file in $" + envCA + "."
-	} else if f.Code == string(client.CodeUnavailable) && f.Chain == "" {
+	} else if f.Code == string(client.CodeUnavailable) && f.Chain == "" && f.Retryable {
 		f.Message += hintNotRunning
 	} else if f.Code == string(client.CodeUnverified) && !strings.Contains(f.Message, wire.ErrUnwitnessed.Error()) {
 		f.Message += hintWrongGenesis

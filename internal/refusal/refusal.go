@@ -27,7 +27,7 @@ const (
 	ExpiryTooFar   Code = "expiry_too_far"
 	Unauthorized   Code = "unauthorized" // the API key is missing or unknown
 	NotFound       Code = "not_found"
-	SlotTooOld     Code = "slot_too_old"    // the executors no longer keep that slot's state
+	SlotTooOld     Code = "slot_too_old"    // the executors no longer keep that slot's state, or the slot is given up
 	ChangeRefused  Code = "change_refused"  // the registry does not allow the change
 	ChainSuspended Code = "chain_suspended" // by the admins
 	NoPass         Code = "no_pass"         // the chain has sponsors, and the leg has no valid pass from one

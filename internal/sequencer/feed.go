@@ -265,8 +265,19 @@ func (f *feed) findSlice(from wire.NodeID, ask *wire.AskSlice) {
 			found := &wire.FoundSlice{ProvenSlice: *entry.Prove(ask.Topic)}
 			found.Amendments = f.amendments(entry, ask.Changes)
 			f.cfg.Send(found, from)
+		} else {
+			f.tellIfLost(from, ask.Topic, slot)
 		}
 	})
+}
+
+// slotLostRules is the first version of the rules under which every gateway can read a SlotLost.
+const slotLostRules = 5
+
+func (f *feed) tellIfLost(asker wire.NodeID, topic wire.ChainID, slot wire.Slot) {
+	if asker.Role == wire.RoleGateway && f.cfg.LostSlots.Has(slot) && f.cfg.Network.RulesAt(f.store.state.Slot) >= slotLostRules {
+		f.cfg.Send(&wire.SlotLost{Topic: topic, Slot: slot}, asker)
+	}
 }
 
 // findSlices goes back as far as the slot's page does, so that one question costs at most one read.
@@ -276,6 +287,7 @@ func (f *feed) findSlices(from wire.NodeID, ask *wire.AskSlices) {
 	}
 	f.store.with(from, ask.Slot, func(p *page) {
 		if p == nil {
+			f.tellIfLost(from, ask.Topic, ask.Slot)
 			return
 		}
 		found := new(wire.FoundSlices)

@@ -52,6 +52,24 @@ func (c *cluster) requireAllBut(lost spans.Span[wire.Slot]) {
 		for slot := wire.Slot(1); slot+64 < head; slot += 64 {
 			require.Equal(c.t, lost.Has(slot), ask[*wire.LogState](c, n, &wire.AskLogState{Slot: slot}).Tip == nil, "%v, slot %d", n.ID, slot)
 		}
+		want, told := &wire.SlotLost{Slot: lost.Until}, 0
+		c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.SlotLost); ok {
+				require.Equal(c.t, want, m)
+				told++
+			}
+			return m
+		}
+		for _, question := range []wire.Message{&wire.AskSlice{Slot: lost.Until}, &wire.AskSlices{Slot: lost.Until}, &wire.AskSlice{Slot: head}} {
+			n.Do(func() { n.Core.Receive(c.Network.Gateways().Nodes[0], question) })
+		}
+		c.Run(time.Second)
+		c.tamper = nil
+		if lost.Empty() {
+			require.Zero(c.t, told)
+		} else {
+			require.Equal(c.t, 2, told)
+		}
 	}
 }
 

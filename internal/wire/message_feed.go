@@ -48,7 +48,7 @@ type Announcement struct{ BatchHeader }
 type Clock struct{ Time Time }
 
 // AskSlice asks for one slice of a final slot, or of the newest if Slot is zero. A sequencer that lacks the slot
-// stays silent.
+// stays silent, but see SlotLost.
 type AskSlice struct {
 	Topic ChainID
 	Slot  Slot
@@ -61,6 +61,18 @@ const NoAmendments = math.MaxUint32
 
 // FoundSlice answers AskSlice.
 type FoundSlice struct{ ProvenSlice }
+
+// SlotLost answers a gateway's AskSlice or AskSlices for a slot that the sequencer's operator has given up.
+type SlotLost struct {
+	Topic ChainID
+	Slot  Slot
+}
+
+// Code implements codec.Value.
+func (l *SlotLost) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Topic)
+	codec.Uint(c, &l.Slot)
+}
 
 // AskTip asks how far finality may have come. A sequencer that is not yet voting stays silent.
 type AskTip struct{ Request uint64 }

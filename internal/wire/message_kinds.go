@@ -48,7 +48,9 @@ var constructors, kindOf = index(
 		115: of[Renounced], 116: of[AskPause], 117: of[Paused],
 	}},
 	// What is lost, and the checkpoints that a chain goes on from.
-	conversation{150, 164, kinds{150: of[AskDebts], 151: of[Debts], 152: of[AskCheckpointPiece], 153: of[CheckpointPiece]}},
+	conversation{150, 164, kinds{
+		150: of[AskDebts], 151: of[Debts], 152: of[AskCheckpointPiece], 153: of[CheckpointPiece], 154: of[SlotLost],
+	}},
 	// Sequencers, before they order the replacement of a node.
 	conversation{165, 174, kinds{165: of[Cleared]}},
 	// Shared executors and sequencers.

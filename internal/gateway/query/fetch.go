@@ -119,9 +119,9 @@ func (s *fetches) start(f *fetch) ask.Cancel {
 		s.rebuild(f)
 		return func() { s.close(f) }
 	}
-	f.unask = s.slices.get(wire.Overview, f.place.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
-		if f.reply.Slice = p; f.slotOnly {
-			s.finish(f, nil)
+	f.unask = s.slices.get(wire.Overview, f.place.Slot, func(p *wire.ProvenSlice, no *refusal.Error) {
+		if f.reply.Slice = p; f.slotOnly || no != nil {
+			s.finish(f, no)
 		} else {
 			s.rebuild(f)
 		}

@@ -15,6 +15,7 @@ const headersAtOnce = 32
 type headers struct {
 	slices *pastSlices
 	found  func(*read, *wire.BlockHeader)
+	fail   func(*read, *refusal.Error)
 	lines  map[string]*headerLine
 }
 
@@ -53,10 +54,13 @@ func (h *headers) advance(caller string, line *headerLine) {
 }
 
 func (h *headers) ask(r *read, ended func()) {
-	cancel := h.slices.get(wire.Overview, r.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
+	cancel := h.slices.get(wire.Overview, r.Slot, func(p *wire.ProvenSlice, no *refusal.Error) {
 		r.unwait = ask.NothingToCancel
-		ended()
-		h.found(r, &p.Header)
+		if ended(); no != nil {
+			h.fail(r, no)
+		} else {
+			h.found(r, &p.Header)
+		}
 	})
 	r.unwait = func() { cancel(); ended() }
 }

@@ -54,9 +54,9 @@ func (m *more) list(count, pages int) {
 		m.rebuild()
 		return
 	}
-	m.pages.await(&m.pages.others, m.chain, m.places[count-1].Slot, func(page *proof.Page) {
-		if page == nil {
-			m.finish(nil, errNoData)
+	m.pages.await(&m.pages.others, m.chain, m.places[count-1].Slot, func(page *proof.Page, no *refusal.Error) {
+		if no != nil {
+			m.finish(nil, no)
 			return
 		}
 		for ; count > 0 && page.Covers(m.chain, m.places[count-1].Slot); count-- {

@@ -67,7 +67,8 @@ type Service struct {
 	pages    *pages
 	fetches  *fetches
 	sections *sections
-	searches *ask.Budget[string] // calls of FindSaved that have not ended
+	searches *ask.Budget[string]              // calls of FindSaved that have not ended
+	lost     map[wire.SlotLost]wire.MemberSet // the sequencers that have said so
 
 	parts  []part
 	levels []level
@@ -126,6 +127,8 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 			s.slices.receive(from.Index, &m.ProvenSlice)
 		case *wire.FoundSlices:
 			s.pages.receive(from.Index, m)
+		case *wire.SlotLost:
+			s.slotLost(from.Index, *m)
 		}
 	case wire.RoleStorage:
 		if m, ok := m.(*wire.Shards); ok {

@@ -167,7 +167,7 @@ func newReads(b *base, barrier *barrier, past *pastSlices, readings *readings, f
 		served: family.Counter("reads", "Reads served."),
 	}
 	s.held = ask.NewTable(ask.Policy[*read, struct{}]{GiveUp: s.giveUp, Life: questionLife})
-	s.headers = &headers{slices: past, lines: map[string]*headerLine{}, found: func(r *read, h *wire.BlockHeader) {
+	s.headers = &headers{slices: past, fail: s.finish, lines: map[string]*headerLine{}, found: func(r *read, h *wire.BlockHeader) {
 		s.held.Close(r)
 		s.askAbout(r, h)
 	}}

@@ -39,7 +39,7 @@ func newPastSlices(b *base) *pastSlices {
 	})}
 }
 
-// Slice waits, however long it takes, for a topic's slice of a final slot.
+// Slice waits, however long it takes, for a topic's slice of a final slot that is not given up.
 func (s *Service) Slice(topic wire.ChainID, slot wire.Slot, done func(*wire.ProvenSlice, *refusal.Error)) ask.Cancel {
 	if no := s.check(); no != nil {
 		return refuse(s.base, done, no)
@@ -108,7 +108,7 @@ type pages struct {
 	read prometheus.Counter
 
 	kept    proof.Pages
-	callers map[wire.AskSlices][]func(*proof.Page)
+	callers map[wire.AskSlices][]pageCaller
 	// Pages that have not been asked for yet. Those that the gateway itself needs go first.
 	own, others []wire.AskSlices
 	asked       *ask.Table[wire.AskSlices, owing]
@@ -116,11 +116,13 @@ type pages struct {
 	outside     *ask.Budget[string] // callers of Slices
 }
 
+type pageCaller func(*proof.Page, *refusal.Error)
+
 // owing has the sequencers that owe an answer, and when each was first asked.
 type owing map[uint8]time.Time
 
 func newPages(b *base, family metric.Family) *pages {
-	s := &pages{base: b, callers: map[wire.AskSlices][]func(*proof.Page){}, outside: ask.NewBudget[string](maxPageCallers)}
+	s := &pages{base: b, callers: map[wire.AskSlices][]pageCaller{}, outside: ask.NewBudget[string](maxPageCallers)}
 	s.read = family.Counter("inquest_slices", "Slices read to prove the ending of bundles with a chain that gives no word.")
 	s.asked = ask.NewTable(ask.Policy[wire.AskSlices, owing]{
 		Send: s.send, GiveUp: s.giveUp, Life: pageLife,
@@ -143,11 +145,11 @@ func (s *Service) Slices(
 	case !s.pages.outside.Take(0, caller):
 		return refuse(s.base, done, errOverloaded)
 	}
-	s.pages.await(&s.pages.others, chain, slot, func(page *proof.Page) {
+	s.pages.await(&s.pages.others, chain, slot, func(page *proof.Page, no *refusal.Error) {
 		switch s.pages.outside.Free(0, caller); {
 		case done == nil:
-		case page == nil:
-			refuse(s.base, done, errNoData)
+		case no != nil:
+			refuse(s.base, done, no)
 		default:
 			done(page.Found, nil)
 		}
@@ -157,12 +159,12 @@ func (s *Service) Slices(
 
 // get calls done with a page that covers a slot, or with nil if no sequencer gives one.
 func (s *pages) get(chain wire.ChainID, slot wire.Slot, done func(*proof.Page)) {
-	s.await(&s.own, chain, slot, done)
+	s.await(&s.own, chain, slot, func(page *proof.Page, _ *refusal.Error) { done(page) })
 }
 
-func (s *pages) await(queue *[]wire.AskSlices, chain wire.ChainID, slot wire.Slot, done func(*proof.Page)) {
+func (s *pages) await(queue *[]wire.AskSlices, chain wire.ChainID, slot wire.Slot, done pageCaller) {
 	if page := s.kept.Find(chain, slot); page != nil {
-		done(page)
+		done(page, nil)
 		return
 	}
 	key := wire.AskSlices{Topic: chain, Slot: slot}
@@ -182,7 +184,7 @@ func (s *pages) advance() {
 		key := (*queue)[0]
 		*queue = slices.Delete(*queue, 0, 1)
 		if page := s.kept.Find(key.Topic, key.Slot); page != nil {
-			s.finish(key, page)
+			s.finish(key, page, nil)
 		} else if s.asked.Get(key) == nil && len(s.callers[key]) > 0 { // it may have been in both queues
 			s.asked.Open(key, owing{}, s.cfg.Now())
 		}
@@ -197,8 +199,10 @@ func (s *pages) send(key wire.AskSlices, asked owing, try int) {
 	s.cfg.Send(&key, to)
 }
 
-func (s *pages) giveUp(key wire.AskSlices, _ owing) {
-	s.finish(key, nil)
+func (s *pages) giveUp(key wire.AskSlices, _ owing) { s.fail(key, errNoData) }
+
+func (s *pages) fail(key wire.AskSlices, no *refusal.Error) {
+	s.finish(key, nil, no)
 	s.advance()
 }
 
@@ -219,17 +223,17 @@ func (s *pages) receive(from uint8, found *wire.FoundSlices) {
 			s.read.Add(float64(len(found.Slices)))
 			s.took.Observe(min(s.cfg.Now().Sub(since), pagePause.Most))
 			s.kept.Add(page)
-			s.finish(key, page)
+			s.finish(key, page, nil)
 			s.advance()
 		}
 	})
 }
 
-func (s *pages) finish(key wire.AskSlices, page *proof.Page) {
+func (s *pages) finish(key wire.AskSlices, page *proof.Page, no *refusal.Error) {
 	callers := s.callers[key]
 	delete(s.callers, key)
 	s.asked.Close(key)
 	for _, done := range callers {
-		done(page)
+		done(page, no)
 	}
 }

@@ -1,0 +1,42 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestASlotIsCalledLostOnAQuorumsWord(t *testing.T) {
+	for sayers, want := range map[uint8]refusal.Code{1: refusal.Unavailable, wire.MaxMembers - 1: refusal.SlotTooOld} {
+		t.Run(string(want), func(t *testing.T) {
+			w := newWorld(t)
+			w.Run(time.Second)
+			w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+				var slice *wire.ProvenSlice
+				switch m := m.(type) {
+				case *wire.FoundSlice:
+					slice = &m.ProvenSlice
+				case *wire.FoundSlices:
+					slice = &m.Slices[0]
+				}
+				if slice == nil || slice.Header.Slot != 2 {
+					return m
+				} else if from.ID.Index >= sayers {
+					return nil
+				}
+				return &wire.SlotLost{Topic: slice.Topic, Slot: 2}
+			}
+			_, fetched := ask(w, 0, func(g *gateway.Gateway, done func(*gateway.FetchReply, *refusal.Error)) {
+				g.Fetch("", wire.Place{Slot: 2}, nil, done)
+			})
+			_, paged := ask(w, 0, func(g *gateway.Gateway, done func(*wire.FoundSlices, *refusal.Error)) { g.Slices("", 1, 2, done) })
+			require.Equal(t, []refusal.Code{want, want}, []refusal.Code{fetched.Code, paged.Code})
+		})
+	}
+}
