@@ -229,6 +229,9 @@ func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.Rules != 0 { // only one would be signed
 		return nil, badInput("%s: a change has just one of chain, seat, storage_groups, admins, suspension, loss, appointment and checkpoint", path)
 	}
+	if predatesALoss(n, c) {
+		return nil, badInput("%s was written before a recovery that has given up its checkpoint's slot: make the change again", path)
+	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {
 		a := wire.Approval{Key: key}

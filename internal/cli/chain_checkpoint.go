@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -101,6 +102,13 @@ func (m *nomination) nominate(in *Invocation, dir string, seat wire.NodeID) (*wi
 	}
 	in.note("The checkpoint is in %s. The other executors fetch it while this one runs.", path)
 	return c, layout.GiveToNode(home, layout.CheckpointDir(dir), path)
+}
+
+// predatesALoss reports whether a change in a file names a state that has been lost since. Executors would stop at it.
+func predatesALoss(n *wire.Network, c *wire.Change) bool {
+	return c.Checkpoint != nil && !c.Checkpoint.Forfeit && slices.ContainsFunc(n.Eras(), func(era *wire.Era) bool {
+		return c.Checkpoint.Slot > era.Kept.Last().Slot && c.Expiry <= era.Time.Add(writtenChangeLife)
+	})
 }
 
 // checkAgainstPeers refuses the state of an executor that a quorum has outvoted, since clients were told of theirs.

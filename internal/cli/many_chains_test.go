@@ -65,13 +65,16 @@ func TestANetworkOfTwoChainsGrowsTo400UnderLoad(t *testing.T) {
 	require.NoError(t, node.Start())
 	o.eventually("the last chain runs", func() bool { return node.Ready(t.Context()) })
 
+	for gateway := range c.Network().Gateways().Size() { // Refresh takes the word of one that is up to a second behind
+		o.eventually("every gateway has the slot that registered the chain", func() bool {
+			slot, err := c.Refresh(t.Context(), client.Via(gateway))
+			return err == nil && slot > c.Network().Registered(400)
+		})
+	}
 	for _, only := range [][]string{nil, {"left", "last"}} {
 		late := o.dial(filepath.Join(LocalDir, layout.GenesisFile), client.Options{Chains: only})
-		o.eventually("the client's gateway has the slot that registered the chain", func() bool {
-			slot, err := late.Refresh(t.Context())
-			require.NoError(t, err)
-			return slot >= c.Network().Registered(400)
-		})
+		_, err = late.Refresh(t.Context())
+		require.NoError(t, err)
 		require.Len(t, late.Network().Amendments(), map[bool]int{true: 399, false: 2}[only == nil]) // with the switch of the rules
 		payment := bank.Payment{To: o.payer.Public(), Amount: 1}
 		s, err := client.Build(late.Network(), client.Draft{Legs: []client.Leg{

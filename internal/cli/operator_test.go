@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -65,4 +66,17 @@ func TestAnUpgradeThatTakesManySlotsToAdmitStillLands(t *testing.T) {
 	}
 	require.NoError(t, r.upgradeSoon(&Invocation{ctx: t.Context(), client: c}, nil, 2))
 	require.Len(t, r.chain.Upgrades, 1)
+}
+
+func TestACheckpointThatWasLostWhileItWentRoundIsRefused(t *testing.T) {
+	now := wire.TimeOf(time.Now())
+	era := wire.Era{Time: now, LostUntil: now}
+	n := sim.Recovered(sim.NewNetwork(sim.SmallShape, sim.WithAdmin), era)
+	refused := func(written time.Duration, c wire.Checkpoint) bool {
+		return predatesALoss(n, &wire.Change{Expiry: now.Add(written + writtenChangeLife), Checkpoint: &c})
+	}
+	require.True(t, refused(-time.Minute, wire.Checkpoint{Slot: 1}))
+	require.False(t, refused(-time.Minute, wire.Checkpoint{Slot: 0}))
+	require.False(t, refused(-time.Minute, wire.Checkpoint{Slot: 1, Forfeit: true}))
+	require.False(t, refused(time.Minute, wire.Checkpoint{Slot: 1}))
 }

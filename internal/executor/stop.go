@@ -1,5 +1,9 @@
 package executor
 
+import "errors"
+
+var errUnsaved = errors.New("the disk does not take the chain's newest state, so the next start runs the last slots again")
+
 // cleanStop lets no further slot run, and waits for a checkpoint of those that have. If a call is not deterministic, that
 // may be the only state with the results that clients were told.
 type cleanStop struct {
@@ -8,7 +12,11 @@ type cleanStop struct {
 }
 
 // Settle implements node.Settler.
-func (r *replicator) Settle(settled func()) { r.stop = cleanStop{true, settled} }
+func (r *replicator) Settle(settled func()) {
+	if r.stop = (cleanStop{true, settled}); r.running() {
+		r.checkpointer.ForgetRefusal()
+	}
+}
 
 // settle comes first in each turn.
 func (r *replicator) settle() {
@@ -27,8 +35,8 @@ func (r *replicator) awaitsSave() bool {
 		return false
 	}
 	saved, refused := r.checkpointer.SaveAll()
-	if !saved && (refused || r.signer.stalled()) {
-		r.Log.Error("the disk does not take the chain's newest state, so the next start runs the last slots again")
+	if !saved && refused {
+		r.Stop(errUnsaved)
 		return false
 	}
 	return !saved

@@ -1,12 +1,15 @@
 package executor_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -35,5 +38,28 @@ func TestACleanStopAtAnyMomentSavesAllThatWasTold(t *testing.T) {
 		require.GreaterOrEqual(t, w.nominate(n.ID.Index, "").Slot, told)
 		require.NoError(t, n.Start())
 		w.Run(time.Second)
+	}
+}
+
+func TestACleanStopTriesAFullDiskOnceMore(t *testing.T) {
+	t.Parallel()
+	for _, roomReturns := range []bool{true, false} {
+		w := newWorld(t, 1, 1)
+		n := w.executor(1, 0)
+		n.DiskFault = sim.Failing(errorfs.OpFileWrite, syscall.ENOSPC)
+		w.load(200*time.Millisecond, 5)
+		w.Run(16 * time.Second)
+		require.Positive(t, w.metric(n, "writes_failed_total"))
+		if roomReturns {
+			n.DiskFault = nil
+		}
+		var saved float64
+		n.Do(func() { node.Settle(n.Core, func() { saved = w.metric(n, "saved_slot") }) })
+		w.Run(2 * time.Second)
+		if roomReturns {
+			require.Positive(t, saved)
+		} else {
+			require.ErrorContains(t, n.Err, "does not take the chain's newest state")
+		}
 	}
 }

@@ -206,6 +206,9 @@ func (c *Checkpointer) SuspectStore(err error) { c.disk.afterRead(c.disk.series,
 // SaveAll asks for a checkpoint of all that has run. It reports whether there is one, and else whether the disk has refused it.
 func (c *Checkpointer) SaveAll() (saved, refused bool) { return c.disk.saveAll(), c.disk.refused }
 
+// ForgetRefusal has SaveAll go by the next try, since the disk may have room again.
+func (c *Checkpointer) ForgetRefusal() { c.disk.refused = false }
+
 // Whole reports whether the disk leads to the replica, takes checkpoints, and has the recent history that peers can supply.
 func (c *Checkpointer) Whole() bool { return !c.disk.broken && !c.disk.stuck() && !c.Backfilling() }
 

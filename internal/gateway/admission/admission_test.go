@@ -316,9 +316,8 @@ func TestACutOffChainIsRefusedSoonAndServedAgainSoon(t *testing.T) {
 	m.runs = 0
 	m.run(30*slot, s)
 	ordered := len(m.saved)
-	for !m.gateways[0].chains[1].flagged {
-		m.step(slot, s)
-	}
+	m.run(time.Duration(m.params.ReportAge+1-30)*slot, s)
+	require.Zero(t, m.gateways[0].backlog.cost, "all that waited is refused once the log flags the chain")
 	require.Len(t, m.saved, ordered, "the rest has waited in the gateway")
 	m.run(time.Minute, s)
 	require.Equal(t, map[refusal.Code]int{refusal.ChainLagging: 100 * 3750}, s.refused)

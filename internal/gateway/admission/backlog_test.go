@@ -139,3 +139,11 @@ func TestAShortStopGetsNothingRefusedAtAnyRate(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMoreGoesAheadForAStoppedChainThanItWouldHaveRun(t *testing.T) {
+	m, s := newModel(1), &source{count: 20}
+	m.run(5*time.Second, s)
+	m.runs, s.count = 0, 2000
+	m.run(40*slot, s)
+	require.InEpsilon(t, 20*int(m.params.ReportAge), m.gateways[0].chains[1].shortStopWork(), 0.25)
+}
