@@ -70,13 +70,13 @@ func TestAnUpgradeThatTakesManySlotsToAdmitStillLands(t *testing.T) {
 
 func TestACheckpointThatWasLostWhileItWentRoundIsRefused(t *testing.T) {
 	now := wire.TimeOf(time.Now())
-	era := wire.Era{Time: now, LostUntil: now}
-	n := sim.Recovered(sim.NewNetwork(sim.SmallShape, sim.WithAdmin), era)
+	n := sim.NewNetwork(sim.SmallShape, sim.WithAdmin)
+	n = sim.Recovered(n, wire.Era{Time: now, LostUntil: now, Kept: wire.LogEnd{Final: sim.Final(n, wire.BlockHeader{Slot: 100, Time: 1})}})
 	refused := func(written time.Duration, c wire.Checkpoint) bool {
 		return predatesALoss(n, &wire.Change{Expiry: now.Add(written + writtenChangeLife), Checkpoint: &c})
 	}
-	require.True(t, refused(-time.Minute, wire.Checkpoint{Slot: 1}))
-	require.False(t, refused(-time.Minute, wire.Checkpoint{Slot: 0}))
-	require.False(t, refused(-time.Minute, wire.Checkpoint{Slot: 1, Forfeit: true}))
-	require.False(t, refused(time.Minute, wire.Checkpoint{Slot: 1}))
+	require.True(t, refused(-time.Minute, wire.Checkpoint{Slot: 101}))
+	require.False(t, refused(-time.Minute, wire.Checkpoint{Slot: 100}))
+	require.False(t, refused(-time.Minute, wire.Checkpoint{Slot: 101, Forfeit: true}))
+	require.False(t, refused(time.Minute, wire.Checkpoint{Slot: 101}))
 }

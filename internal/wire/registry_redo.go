@@ -52,6 +52,9 @@ func (list Redos) Checkpoint() (newest *Checkpoint) {
 // Redos lists those of a chain that the log has admitted in a slot or later.
 func (n *Network) Redos(chain ChainID, since Slot) (list Redos) {
 	r := n.roster.Load()
+	if chain == 0 || int(chain) > len(r.chains) { // a recovery can lose a chain that a client follows
+		return nil
+	}
 	for c := r.chains[chain-1].checkpoints; c != nil && c.admitted >= since; c = c.before {
 		list = append(list, Redo{From: c.Slot + 1, Through: c.admitted, Checkpoint: c.Checkpoint})
 	}
