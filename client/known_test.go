@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 // The failed gateway may have ordered the bundle, so only an outcome can end it. Meanwhile it gives way to the later call.
@@ -40,6 +43,69 @@ func TestABundleIsNotOvertakenWhenAGatewayFailsBesideAStoppedChain(t *testing.T)
 		require.NoError(t, s.errs[later.ID()])
 		if broken = s.errs[bundle.ID()]; broken != nil {
 			require.ErrorIs(t, broken, errOvertaken)
+		}
+	})
+	knownbug.Shows(t, broken)
+}
+
+func TestCallsThatTheClientCannotSignKeepTheOrderOfSending(t *testing.T) {
+	salted := func(q *quitter, salt byte) *client.Submission {
+		s, err := client.Build(network, client.Draft{
+			Salt: [8]byte{salt}, Expiry: time.Now().Add(time.Minute), Legs: []client.Leg{{Chain: "chain-1", Method: "call", Signer: q.key.Public()}},
+		})
+		require.NoError(q, err)
+		return s
+	}
+	for name, sign := range map[string]func(*testing.T, *quitter, byte) *client.Submission{
+		"bytes of other processes": func(t *testing.T, q *quitter, i byte) *client.Submission {
+			s := salted(q, i)
+			sign := func(digest client.Hash) (client.Signature, error) { return q.key.Sign(digest), nil }
+			require.NoError(t, s.SignAt(client.Position{Lane: uint64(i), Number: 1}, q.key.Public(), sign))
+			return parsed(t, s.Bytes())
+		},
+		"bytes that were all taken first": func(t *testing.T, q *quitter, _ byte) *client.Submission {
+			return parsed(t, q.sign("stored", client.Draft{}).Bytes())
+		},
+		"a wallet signs a salted draft": func(_ *testing.T, q *quitter, i byte) *client.Submission {
+			s := salted(q, i)
+			q.prompt(s)
+			return s
+		},
+		"a wallet signs parsed bytes": func(t *testing.T, q *quitter, i byte) *client.Submission {
+			s := parsed(t, salted(q, i).Bytes())
+			q.prompt(s)
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var broken error
+			synctest.Test(t, func(t *testing.T) {
+				q := newQuitter(t)
+				first, second := sign(t, q, 1), sign(t, q, 2)
+				earlier := q.giveUp(first)
+				require.True(t, q.places(q.giveUp(second)))
+				if q.places(earlier) {
+					broken = errors.New("a call ran after its sender's later one")
+				}
+			})
+			knownbug.Shows(t, broken)
+		})
+	}
+}
+
+func TestAFollowerWithAFilterNoticesWhatAGatewayLeavesOut(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		liar := func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+			if slot == 6 {
+				return &pb.WatchResponse{UntilSlot: 6, FinalHeader: present()}
+			}
+			return matchesAt(slot, func(*wire.Matches) {}, 1)
+		}
+		if slots, err := matchThrough(t, client.Filter{Account: alice.Public()}, liar, liar); err != nil {
+			require.Equal(t, client.CodeUnverified, client.CodeOf(err))
+		} else if !slices.Contains(slots, 6) {
+			broken = errors.New("the follower passed an outcome of its account without an error")
 		}
 	})
 	knownbug.Shows(t, broken)

@@ -2,6 +2,9 @@ package machine_test
 
 import (
 	"crypto/sha256"
+	"errors"
+	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"testing"
@@ -9,10 +12,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/knownbug"
 )
 
 func TestPrecompilesHaveAShareOfTheirOwn(t *testing.T) {
@@ -41,14 +46,57 @@ func TestPrecompilesHaveAShareOfTheirOwn(t *testing.T) {
 	c.transact(c.sign(ann, &blake2, rounds))
 }
 
-func TestAWarmMachineLoadsNothingInACheckOfKZG(t *testing.T) {
+// checkKZG returns the bytes that its transaction allocates.
+func checkKZG(t *testing.T) uint64 {
 	c, infinity := newNetwork(t).evm("a"), append([]byte{0xc0}, make([]byte, 47)...)
 	hash := sha256.Sum256(infinity)
 	hash[0] = 1
-	machine.Warm()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	require.False(t, c.transact(c.sign(ann, &common.Address{19: 10}, slices.Concat(hash[:], make([]byte, 64), infinity, infinity))).Failed)
 	runtime.ReadMemStats(&after)
-	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2<<20))
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestAWarmMachineLoadsNothingInACheckOfKZG(t *testing.T) {
+	machine.Warm()
+	require.Less(t, checkKZG(t), uint64(2<<20))
+}
+
+// An executor runs calls before Warm has returned. The setup loads once in a process, so the test starts another.
+func TestAMachineThatIsNotWarmYetLoadsNothingInACheckOfKZG(t *testing.T) {
+	const cold, loaded = "HARBORLINE_TEST_COLD", "the setup was loaded within a call"
+	if os.Getenv(cold) != "" {
+		require.Less(t, checkKZG(t), uint64(2<<20), loaded)
+		return
+	}
+	t.Setenv(cold, "1")
+	out, broken := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name()).CombinedOutput()
+	if broken != nil {
+		require.Contains(t, string(out), loaded)
+		broken = errors.New(loaded)
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestSmallLoopsAreBoundedAsLargeOnesAre(t *testing.T) {
+	const flood = 80_000_000
+	refuses := func(gas uint64) bool {
+		c := newNetwork(t).evm("a", withCode(somewhere, whileGasLasts(program.New())))
+		for range flood / gas {
+			o := c.submit(c.sign(ann, &somewhere, nil, func(tx *types.DynamicFeeTx) { tx.Gas = gas }))
+			if o.Err != nil {
+				require.ErrorContains(t, o.Err, "budget of gas")
+				return true
+			}
+			c.follow(record.MethodTx, o.Legs[0].Result)
+		}
+		return false
+	}
+	require.True(t, refuses(10_000_000))
+	var broken error
+	if !refuses(1_000_000) {
+		broken = errors.New("the same gas passed in smaller calls")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -18,6 +18,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/knownbug"
 )
 
 func noteCall(slot, value int) object {
@@ -228,4 +229,21 @@ func TestAPrestateOfTooMuchCodeIsNotBuilt(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	require.EqualError(t, err, errTraceTooLarge.Error())
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2*maxTraceBytes))
+}
+
+func TestASearchGivesAllLogsOfAFullBlock(t *testing.T) {
+	l, s := newTestLog(t), newTestServer(t)
+	outcomes := make([]client.ChainOutcome, 33)
+	for i := range outcomes {
+		r := l.run(notepads[0], nil, false)
+		r.Logs[0].Data = make([]byte, 1<<20)
+		outcomes[i] = client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{r})}
+	}
+	l.slot(time.Second, outcomes...)
+	s.follow(l)
+	broken := s.Call(nil, "eth_getLogs", object{})
+	if broken != nil {
+		require.ErrorContains(t, broken, "too many for one answer")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/backup"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
@@ -66,6 +68,21 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 		_, err = restore(from, "mistyped")
 		require.ErrorContains(t, err, "has no later era mistyped")
 	}
+
+	t.Run("a storage node's backup from before the logs parted", func(t *testing.T) {
+		var broken error
+		err := backup.Restore(t.Context(), filepath.Join(before, "nodes", "storage-0"), t.TempDir(), backup.Options{
+			Done: func(r backup.Restored) {
+				if r.Era == abandoned.Era() {
+					broken = fmt.Errorf("it entered the abandoned era %.8s unasked", r.Era.String())
+				}
+			},
+		})
+		if err != nil {
+			require.ErrorIs(t, err, backup.ErrTwoLogs)
+		}
+		knownbug.Shows(t, broken)
+	})
 
 	agreed := n.archiveEra(time.Now().Add(time.Second), tip)
 	n.Network.Genesis.Drill = true

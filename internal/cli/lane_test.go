@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/wire"
 )
@@ -74,4 +76,18 @@ func TestACommandsNumberOutlastsAnEarlierCommandThatIsOpen(t *testing.T) {
 	next := takeLane(account, now, now.Add(time.Minute))
 	next.release(false)
 	require.Equal(t, long.kept.Last.Next().Lasting(), next.kept.Last)
+}
+
+func TestACommandFollowsOneThatStillRuns(t *testing.T) {
+	useOwnCache(t)
+	account, now := client.GenerateKey().Public(), time.Now()
+	first := takeLane(account, now, now.Add(time.Minute))
+	defer first.release(false)
+	second := takeLane(account, now.Add(time.Second), now.Add(time.Minute))
+	defer second.release(false)
+	var broken error
+	if first.kept.Last.Lane != second.kept.Last.Lane {
+		broken = errors.New("the two commands have different lanes, so the first can run last")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -1,8 +1,12 @@
 package resolve_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 )
 
@@ -25,4 +29,27 @@ func TestFalseClaimsOnAKeyKeepNoFundedBundleOut(t *testing.T) {
 			}, limit(resolve.LegsPerGroup, 1))
 		})
 	}
+}
+
+func TestFalseClaimsOnAKeyKeepOutNoBundleThatAnotherChainDecides(t *testing.T) {
+	endings := func(claims int) map[string]int {
+		s := newStory(t, limit(resolve.LegsPerGroup, 1))
+		var funded []*submission
+		for s.slot < 90 || (s.endings(funded)["open"] > 0 && s.slot < 90+s.params.Deadline) {
+			for range claims {
+				s.send(byte(1+s.made%200), 2, legs{1: {set(0, 1)}, 2: {take(0, 100)}})
+			}
+			if s.slot < 90 && s.slot%10 == 5 {
+				funded = append(funded, s.send(0, 2, legs{1: {set(0, 2)}, 2: nil}))
+			}
+			s.run(1)
+		}
+		return s.endings(funded)
+	}
+	require.Equal(t, map[string]int{"committed": 9}, endings(0))
+	var broken error
+	if got := endings(3); got["committed"] < 9 {
+		broken = fmt.Errorf("beside claims without funds, the funded bundles ended as %v", got)
+	}
+	knownbug.Shows(t, broken)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
@@ -232,4 +234,28 @@ func TestANodeAccountsForItsArchiveThoughNoSequencerNamesTheNewestSlot(t *testin
 			r.requireHoldsAll(0)
 		})
 	}
+}
+
+func TestANodeAccountsForSoundSlotsBeforeLostOnesWithoutARecovery(t *testing.T) {
+	r, _ := newOldRig(t)
+	lost := spans.Set[wire.Slot]{{After: 64, Until: 128}}
+	r.age(2 * time.Second)
+	require.Greater(t, r.lastFull, lost[0].Until)
+	r.stalled = true
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		ask, asks := m.(*wire.AskSlice)
+		if slice, ok := m.(*wire.ProvenSlice); (ok && lost.Has(slice.Header.Slot)) || (asks && (ask.Slot == 0 || lost.Has(ask.Slot))) {
+			return nil
+		}
+		return m
+	}
+	r.nodes[0].LostSlots = lost
+	r.empty(0)
+	var broken error
+	if !r.RunUntil(time.Minute, func() bool { return r.core(0).books.complete >= r.lastFull }) {
+		broken = fmt.Errorf("it has accounted for %d of %d slots, so no plan settles", r.core(0).books.complete, r.lastFull)
+	}
+	r.Filter, r.stalled = nil, false
+	r.awaitReady(time.Minute, 0)
+	knownbug.Shows(t, broken)
 }

@@ -2,6 +2,7 @@ package watch_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -229,4 +231,43 @@ func TestAnAccountCatchesUpWithoutTheRestOfItsChain(t *testing.T) {
 		require.Less(t, int(c.spans.Load()), 2*len(w.got)+15)
 		require.Greater(t, w.next, wire.Slot(firstSlot), "it is told at once that it has caught up")
 	})
+}
+
+// stoppable is a watcher whose watch may fail.
+type stoppable struct {
+	watcher
+	failed atomic.Bool
+}
+
+func (w *stoppable) Fail(error) { w.failed.Store(true) }
+
+func TestNoWatcherKeepsWhatItsChainHasTakenBack(t *testing.T) {
+	var running, later error
+	synctest.Test(t, func(t *testing.T) {
+		c, known := &chain{born: time.Now()}, network.Clone()
+		hub := watch.NewHub(known, c)
+		start := func() *stoppable {
+			w := &stoppable{watcher: watcher{t: t, chain: c, next: firstSlot}}
+			started, err := hub.Start(watch.Request{Chain: 1, From: firstSlot}, w)
+			require.NoError(t, err)
+			t.Cleanup(started.Stop)
+			return w
+		}
+		first := start()
+		time.Sleep(5*slotTime + slotTime/2)
+		checkpoint := &wire.Checkpoint{Chain: 1, Slot: firstSlot, NewResults: true}
+		known.Adopt(known.Amended(wire.Amendment{Slot: c.Newest(), Change: wire.Change{Revision: 1, Checkpoint: checkpoint}}))
+		require.NotEmpty(t, known.Takebacks(1))
+		time.Sleep(5 * slotTime)
+		if !first.failed.Load() {
+			running = errors.New("the watch goes on without a word")
+		}
+		asked, second := c.spans.Load(), start()
+		synctest.Wait()
+		if len(second.got) > 0 && c.spans.Load() == asked {
+			later = errors.New("the watcher got the spans from before the checkpoint")
+		}
+	})
+	t.Run("a running watch", func(t *testing.T) { knownbug.Shows(t, running) })
+	t.Run("a new watch", func(t *testing.T) { knownbug.Shows(t, later) })
 }
