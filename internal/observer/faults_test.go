@@ -78,6 +78,11 @@ func TestAFeedRestartsOnlyIfTheProgramShowsItsTablesOtherwise(t *testing.T) {
 
 func TestANewObserverGetsPastLostSlots(t *testing.T) {
 	w := newWorld(t)
+	require.Equal(t, "one", w.read(w.observePastLostSlots(), client.ReadOptions{}, "a"))
+}
+
+// observePastLostSlots puts one note, and starts an observer that cannot get the log up to it.
+func (w *world) observePastLostSlots() *watcher {
 	work := w.call("put", note{"a", "one"}).Slot
 	lostUpTo, proxy := uint64(work+2*wire.MaxFoundSlices), w.proxy(w.net.Network.Gateway(0).URL)
 	o := w.observe("--gateway " + w.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
@@ -90,7 +95,7 @@ func TestANewObserverGetsPastLostSlots(t *testing.T) {
 			proxy.ServeHTTP(out, r)
 		}
 	})))
-	require.Equal(t, "one", w.read(o, client.ReadOptions{}, "a"))
+	return o
 }
 
 // spoil flips a bit in each of an observer's files that has a text, once one does.

@@ -125,13 +125,15 @@ type world struct {
 	client *client.Client
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldOf(t, 3) }
+
+func newWorldOf(t *testing.T, executors int) *world {
 	if testing.Short() {
 		t.Skip("starts a network")
 	}
 	t.Parallel()
 	w := &world{T: t, dir: filepath.Join(t.TempDir(), "net"), key: client.GenerateKey()}
-	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: 3}.Scratch("observed",
+	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: executors}.Scratch("observed",
 		[]layout.Chain{{Name: "notes", App: "notes", AppVersion: 1, Genesis: []byte("{}")}})
 	require.NoError(t, err)
 	topology.Admins, topology.LifetimeSeconds = append(topology.Admins, w.key.Public()), 20

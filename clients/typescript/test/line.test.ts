@@ -765,3 +765,26 @@ test("a call does not pass one for which the client has to learn a chain", async
   await refresh.mock.calls[0]?.result;
   await s.allInOrder();
 });
+
+test("calls that are open at once through a program's own transport keep their order", async (t) => {
+  const s = sender(t, {});
+  const kept = new Map<string, Uint8Array>();
+  const client = fake.dial({
+    async *follow({ submission }) {
+      kept.set(wire.header.digest(decode(wire.submission, submission).header), submission);
+      yield await new Promise<never>(() => undefined);
+    },
+  });
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const send = async () => {
+    const submission = client.build({ legs: [{ chain: "chain-2", method: "pay" }] }, alice);
+    client.submit(submission, { signal: stop.signal }).catch(() => undefined);
+    await s.pass(500);
+    return kept.get(submission.id) ?? assert.fail("it was not sent");
+  };
+  const [earlier, later] = [await send(), await send()];
+  assert.ok(s.place(later));
+  assert.ok(s.place(earlier), "the known bug is gone: assert the promise here, and take it out of the known issues");
+  t.todo("expected failure: a call ran after its sender's later one");
+});

@@ -179,6 +179,14 @@ test("a server can change no term of a bundle", async () => {
   }
 });
 
+test("a server cannot change the network of a bundle that names none", async (t) => {
+  const request = async (call: never): Promise<unknown> =>
+    JSON.parse(JSON.stringify(await home.request(call)).replace(/"salt":"0x.{8}/, '"salt":"0x00000000'));
+  const liar = createClient({ transport: custom({ request }) });
+  await assert.doesNotReject(harborline.signBundle(home, await harborline.depositBundle(home, 7n), liar));
+  t.todo("expected failure: the wallet signed for another network");
+});
+
 test("transactions wait behind a gap in nonces, and Multicall3 is there", async () => {
   const nonce = await home.getTransactionCount(home.account);
   const hash = await home.sendTransaction({ to: me, nonce: nonce + 1 });
