@@ -3,13 +3,16 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -81,6 +84,65 @@ func TestASubmissionThatIsSignedInADrillCountsOnlyThere(t *testing.T) {
 	if w.await(time.Second, a).Refusal == nil {
 		w.requireTotal(0, 1, 1)
 		broken = errors.New("the real network ran a drill's call")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestAPassHasOneRateAtAllGateways(t *testing.T) {
+	w := newSponsored(t)
+	for range 3 {
+		w.commits(time.Second, w.submit(0, w.withPass(time.Hour, add(1))))
+	}
+	w.refuses(refusal.PassUsedUp, w.withPass(time.Hour, add(1)))
+	var broken error
+	if w.await(time.Second, w.submit(1, w.withPass(time.Hour, add(1)))).Refusal == nil {
+		broken = errors.New("another gateway took a pass that was used up")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestALyingGatewayCannotMoveANodeThatIsNeeded(t *testing.T) {
+	w := newChanging(t)
+	w.Node(seatOf(wire.RoleStorage, 1)).Kill()
+	seat := w.Network.Entry(seatOf(wire.RoleStorage, 0))
+	seat.Address = "elsewhere:1"
+	signed := &wire.SignedChange{Change: wire.Change{Revision: 1, Seat: &seat, Expiry: wire.TimeOf(w.Now().Add(time.Hour))}}
+	_, no := w.propose(signed.Change, admin)
+	require.ErrorContains(t, no, "break a quorum")
+	signed.Approve(w.Network, admin)
+	for _, id := range w.Network.Sequencers().Nodes {
+		w.Node(id).Deliver(seatOf(wire.RoleGateway, 1), signed)
+	}
+	var broken error
+	if w.RunUntil(5*time.Second, func() bool { return w.Network.Admitted(&signed.Change) != 0 }) {
+		broken = errors.New("the sequencers admitted a change that costs storage its quorum")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout(t *testing.T) {
+	t.Parallel()
+	forgets := func(pause time.Duration) bool {
+		w := startWorld(t)
+		restore := w.backUp()
+		w.commits(time.Second, w.send(add(1)))
+		w.Run(pause)
+		others := slices.Concat(w.Network.Storage().Nodes, w.Network.Gateways().Nodes, w.Network.Executors(1).Nodes, w.Network.Executors(2).Nodes)
+		for _, id := range others {
+			w.Node(id).Crash()
+		}
+		restore(wire.RoleSequencer)
+		for _, id := range others {
+			require.NoError(t, w.Node(id).Start())
+		}
+		w.Run(10 * time.Second)
+		_, no := w.read(0, gateway.ReadRequest{}, 2) // the first chain's executors notice, and stop
+		return no == nil && w.await(time.Second, w.send(add(2))).Stage == gateway.Final
+	}
+	require.False(t, forgets(3*time.Second))
+	var broken error
+	if forgets(0) {
+		broken = errors.New("the log went on from before a call that had committed")
 	}
 	knownbug.Shows(t, broken)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -287,4 +288,33 @@ func TestScheduledCallsUnderFaults(t *testing.T) {
 		require.Zero(t, w.chains[1].dense.NextTimer(), "seed %d", seed)
 	}
 	require.Positive(t, retried)
+}
+
+func TestManyAccountsThatScheduleAroundACallDoNotDelayIt(t *testing.T) {
+	const own, due, wait = 255, 43, 30
+	w := newPlanning(t, 100)
+	var plans []delivery
+	for account := range 100 + wait {
+		at := wire.Slot(40)
+		if account < wait {
+			at = due + wire.Slot(account)
+		}
+		plans = append(plans, w.submit(byte(account), "plan", plan{Name: 1 + account, At: timeOf(at), Ring: ring{Key: -1, Burn: 4100}}))
+	}
+	w.next(plans...)
+	w.next(w.submit(own, "plan", plan{At: timeOf(due) - 1, Ring: ring{Key: -1, Token: own}}))
+	w.runTo(400)
+	var made wire.Slot
+	for _, o := range w.rung() {
+		var r ring
+		if require.NoError(t, json.Unmarshal(o.Events[0].Data, &r)); r.Token == own {
+			made = o.slot
+		}
+	}
+	require.NotZero(t, made)
+	var broken error
+	if made > due+wait {
+		broken = fmt.Errorf("it was made %d slots late", made-due)
+	}
+	knownbug.Shows(t, broken)
 }

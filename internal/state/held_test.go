@@ -1,9 +1,12 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/knownbug"
 )
 
 func TestAViewLastsWhileItIsRead(t *testing.T) {
@@ -48,4 +51,24 @@ func TestAViewThatIsReadEndsOnceItHoldsTooMuch(t *testing.T) {
 		check(s.Apply(slot, Changes{}.Add(numbered(slot%keys), nil)))
 		_, kept = s.At(keys)
 	}
+}
+
+func TestAViewLastsWhileItIsReadThoughManyKeysChange(t *testing.T) {
+	const keysPerSlot = 150
+	s := New(NewTable(), 0)
+	var broken error
+	for slot := uint64(1); slot < 3*ViewSlots && broken == nil; slot++ {
+		var changes Changes
+		for i := range uint64(keysPerSlot) {
+			changes = changes.Add(numbered(slot*keysPerSlot+i), numbered(slot))
+		}
+		check(s.Apply(slot, changes))
+		if view, kept := s.At(1); kept {
+			require.Equal(t, numbered(1), must(view.Read(numbered(keysPerSlot))))
+		} else {
+			require.Greater(t, slot, uint64(2*ViewSlots), "it was held")
+			broken = fmt.Errorf("the view ended after %d keys had changed", slot*keysPerSlot)
+		}
+	}
+	knownbug.Shows(t, broken)
 }

@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -223,4 +225,16 @@ func TestEachEraKnowsHowMuchOfTheEarlierOnesItKeeps(t *testing.T) {
 	}
 	require.Zero(t, whole.OrdersFrom())
 	require.Equal(t, cut.OrdersFrom(), restored.OrdersFrom(), "a further era does not shorten the wait")
+}
+
+func TestRetiredAdminsMisleadNoNodeThatMissedTheirRetirement(t *testing.T) {
+	n := governed()
+	inOffice := finalize(t, n, 10)
+	finalize(t, n, 20, wire.Change{Revision: 1, Admins: &wire.Admins{Keys: []sig.PublicKey{stranger.Public()}, Threshold: 1}})
+	r := planRecovery(t, n, wire.Era{Kept: wire.LogEnd{Final: inOffice}, Unwitnessed: true})
+	var broken error
+	if governed().Learn(signRecovery(t, n, r, 1, firstAdmin, secondAdmin)) == nil {
+		broken = errors.New("it entered their era")
+	}
+	knownbug.Shows(t, broken)
 }
