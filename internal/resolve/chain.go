@@ -82,6 +82,8 @@ type Chain struct {
 	predictor    predictor
 	guessing     guessing
 
+	lastBatch wire.Slot // or a later slot, after Restore; no result depends on it
+
 	counts  Stats
 	failure error
 	guard   Guard       // of the last slot's store; once it has failed, so does every slot
@@ -198,7 +200,7 @@ func (c *Chain) hasWorked() bool {
 
 func (c *Chain) admitBatches(final Store, in *Input) {
 	for i := range in.Batches {
-		c.lastWork = c.slot
+		c.lastWork, c.lastBatch = c.slot, c.slot
 		c.boundGrowth()
 		c.admitBatch(&in.Batches[i], final, in.Lagging)
 	}
@@ -299,14 +301,14 @@ func (c *Chain) keep(it *item, s stage) {
 
 // NextTimer is the next slot that must be stepped even if its slice is empty, or 0 if there is none.
 func (c *Chain) NextTimer() wire.Slot {
-	if next := c.nextDeadline(); c.alarm == 0 || (next != 0 && next < c.alarm) {
+	if next := c.nextDeadline(c.lastWork); c.alarm == 0 || (next != 0 && next < c.alarm) {
 		return next
 	}
 	return c.alarm
 }
 
-// nextDeadline is NextTimer without the alarm.
-func (c *Chain) nextDeadline() (next wire.Slot) {
+// nextDeadline is NextTimer without the alarm, if a report has to cover a slot.
+func (c *Chain) nextDeadline(covered wire.Slot) (next wire.Slot) {
 	consider := func(slot wire.Slot) {
 		if next == 0 || slot < next {
 			next = slot
@@ -325,7 +327,7 @@ func (c *Chain) nextDeadline() (next wire.Slot) {
 	if len(c.timers) > 0 {
 		consider(c.timers[0].due)
 	}
-	if c.lastWork > c.lastReport() {
+	if covered > c.lastReport() {
 		consider((c.slot/p.Heartbeat + 1) * p.Heartbeat)
 	}
 	return next

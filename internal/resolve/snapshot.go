@@ -52,7 +52,7 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 
 func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, error) {
 	c := New(cfg)
-	c.ids = ids
+	c.ids, c.lastBatch = ids, s.lastWork
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
 	c.growth, c.migration, c.closed, c.gas, c.alarm = s.growth, s.migration, s.closed, s.gas, s.alarm
 	for _, r := range s.unconfirmed {

@@ -10,6 +10,9 @@
 
 **Options that lost.** Heartbeats during a migration would pin its first steps, which a mended program may have to replace.
 
+**A wrong guess.** At first such a heartbeat was a timer like any other. Executors then expected a slice after each bundle, and left sound sequencers,
+as `TestSlowLinksNeitherStretchSlotsNorBringAStorm` showed. It now counts as an alarm, so on an idle network it can take 2.5 s.
+
 **Cost.** At most one more report after a chain's last work.
 
 **Tests.** `TestAReportCoversAScheduledCallThatWasTheLastWork` in `internal/resolve`.
