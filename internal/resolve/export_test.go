@@ -17,7 +17,7 @@ import (
 var forOneSlot = map[reflect.Type][]string{
 	reflect.TypeFor[Chain](): {
 		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "trialFuel", "outcomeBytes", "spare",
-		"hasher", "slabs", "predictor", "guessing", "counts", "giveUp", "guard", "counterparts", "unretired",
+		"hasher", "slabs", "predictor", "guessing", "counts", "giveUp", "guard", "counterparts", "unretired", "lastBatch",
 	},
 	reflect.TypeFor[migration](): {"left"},
 	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "room", "logHash", "narrowed"},
