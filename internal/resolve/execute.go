@@ -209,6 +209,8 @@ func (c *Chain) run(it *item) {
 		c.refuse(it, c.stateFull())
 	case c.outlasted(it):
 		c.awaitRevoked(it)
+	case c.passesUntimed(it):
+		c.awaitTime(it)
 	default:
 		if it.forecasting != noForecast || it.squeezed { // a holder that runs again may have no forecast
 			c.squeeze(it, host.touches)
@@ -276,6 +278,9 @@ func (c *Chain) accept(it *item, e effect) {
 		c.refuse(it, c.busy(LargeCallBytes))
 	case next == voted:
 		c.prepare(it, e, output)
+	case c.tooLateToStack(it):
+		c.counts.Conflicts++
+		c.refuse(it, outOfTime)
 	case c.reached(ProvisionalCalls, len(c.stack)):
 		c.refuse(it, c.busy(ProvisionalCalls))
 	default:

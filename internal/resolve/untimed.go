@@ -22,11 +22,31 @@ func (c *Chain) lacksTime(it *item, readTime bool) bool {
 }
 
 func (c *Chain) awaitTime(it *item) {
-	if c.wait(it, deferred) {
-		it.key = timeKey
-		c.untimed.add(it)
-		c.setTimer(it, c.endOfWait(it))
+	if it.key = timeKey; !c.wait(it, deferred) {
+		it.key = ""
+		return
 	}
+	c.untimed.add(it)
+	c.setTimer(it, c.endOfWait(it))
+}
+
+// waitsOnForTime reports whether a transaction may stay in a stage past its deadline, since only the time is missing, for it or for
+// its sender's earlier call. A bundle of its own slot frees its keys no sooner, if that times out.
+func (c *Chain) waitsOnForTime(it *item, s stage) bool {
+	if deadline := c.deadline(it); it.isLeg() || c.slot < deadline || c.slot >= deadline+c.cfg.Params.ReportAge {
+		return false
+	}
+	return (s == deferred && it.key == timeKey) || (s == behind && c.untimed.hasOlder(it))
+}
+
+// passesUntimed reports whether a leg would take holds ahead of calls that wait for the time, whose turn came first.
+func (c *Chain) passesUntimed(it *item) bool {
+	return len(c.untimed) > 0 && c.takesHolds(it) && !it.changesKeys()
+}
+
+// tooLateToStack reports whether a transaction that waited on for the time would hang on a report from after its deadline.
+func (c *Chain) tooLateToStack(it *item) bool {
+	return !it.isLeg() && c.lastReport() > c.deadline(it) && !c.quirks().StaleTime
 }
 
 func (c *Chain) wakeUntimed() {

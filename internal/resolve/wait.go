@@ -16,7 +16,7 @@ var (
 // wait sets an item aside, in its sender's line, unless a limit or its deadline makes it fail instead.
 func (c *Chain) wait(it *item, s stage) bool {
 	switch {
-	case !it.isLeg() && c.slot >= c.deadline(it):
+	case !it.isLeg() && c.slot >= c.deadline(it) && !c.waitsOnForTime(it, s):
 		c.counts.Conflicts++
 		c.refuse(it, outOfTime)
 		return false
@@ -162,6 +162,8 @@ func (c *Chain) draining() bool {
 func (c *Chain) endOfWait(it *item) wire.Slot {
 	if it.decider == c.cfg.Chain {
 		return c.deadline(it) - c.cfg.Params.ReportAge + 1
+	} else if c.waitsOnForTime(it, it.stage) {
+		return c.deadline(it) + c.cfg.Params.ReportAge
 	}
 	return c.deadline(it)
 }

@@ -303,6 +303,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A thief stops the replacement of his keys](thief-stops-a-revocation.md)
 - [Strangers' false claims fill the queue at a key](false-claims-fill-a-queue.md)
 - [A call that a timer wakes runs at an old time](stale-time.md)
+- [A call behind a timed-out bundle aborts if it reads the time](no-time-at-the-deadline.md)
 - [No report covers a scheduled call that was the last work](unreported-work.md)
 - [A backlog of scheduled calls stops its chain](backlog-stalls-a-chain.md)
 - [Scheduled calls are late or out of order](late-alarms.md)

@@ -11,6 +11,6 @@
 **Options that lost.** A time in empty slices would make executors fetch slots that they skip today. Trying again in each slot would burn the call's fuel.
 Changes of keys are exempt, since a revocation may get its turn only at its deadline.
 
-**Cost.** A further run and a round of reports, on an idle chain only. Such a call that gets its turn in the very slot of its deadline aborts as `conflict`.
+**Cost.** A further run and a round of reports, on an idle chain only. That wait [may outlast the deadline](no-time-at-the-deadline.md).
 
 **Tests.** `TestACallThatATimerWakesSeesThePresentTime` in `internal/resolve`.
