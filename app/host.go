@@ -107,9 +107,10 @@ func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
 	case name == SetKeysCall && quirk.Of(quirk.Under(a.rules)).NoKeys, a.rules < wire.NewestRules && a.rules <= a.absent[name]:
 		return &Decoded{err: ErrUnknownMethod}
 	}
-	bind, mode := a.callsInForce()[name], jsonMode
+	quirks := quirk.Of(quirk.Under(a.rules))
+	bind, mode := a.callsInForce()[name], jsonMode(quirks)
 	if bind == nil && strings.HasPrefix(name, scheduledMark) {
-		bind, mode = a.scheduled[name[len(scheduledMark):]], scheduledMode
+		bind, mode = a.scheduled[name[len(scheduledMark):]], scheduledMode(quirks, args)
 	}
 	d := a.decode(bind, mode, args, wire.MaxResultBytes, limit)
 	if d != nil {
@@ -120,10 +121,10 @@ func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
 
 // DecodeQuery is DecodeCall for a query.
 func (a *Application) DecodeQuery(name string, args []byte) *Decoded {
-	return a.decode(a.queries[name], jsonMode, args, wire.MaxAnswerBytes, math.MaxInt)
+	return a.decode(a.queries[name], jsonMode(quirk.Of(quirk.Under(a.rules))), args, wire.MaxAnswerBytes, math.MaxInt)
 }
 
-func (a *Application) decode(bind binder, mode func(*quirk.Set) appjson.Mode, args []byte, maxResult, limit int) (d *Decoded) {
+func (a *Application) decode(bind binder, mode appjson.Mode, args []byte, maxResult, limit int) (d *Decoded) {
 	if bind == nil {
 		return &Decoded{err: ErrUnknownMethod}
 	}
@@ -136,7 +137,7 @@ func (a *Application) decode(bind binder, mode func(*quirk.Set) appjson.Mode, ar
 	if quirks.UnboundedDecoding {
 		most = math.MaxInt
 	}
-	d, size, err := bind(mode(quirks), args, min(limit, most))
+	d, size, err := bind(mode, args, min(limit, most))
 	switch tooLarge := errors.Is(err, appjson.ErrTooLarge); {
 	case tooLarge && limit < most:
 		return nil

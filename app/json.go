@@ -1,6 +1,7 @@
 package app
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -31,12 +32,30 @@ func jsonMode(quirks *quirk.Set) appjson.Mode {
 	return appjson.Keyed
 }
 
-// scheduledMode is that of a scheduled call's arguments.
-func scheduledMode(quirks *quirk.Set) appjson.Mode {
-	if quirks.TextOnlyJSON {
+// bytewiseMark begins a scheduled call's arguments if their strings spell any bytes. Earlier rules wrote the same code points as
+// text, and never any white space. In the arguments, the mark stays with a call that waits or is made again.
+const bytewiseMark = " "
+
+// scheduledMode is that in which a scheduled call's arguments are read.
+func scheduledMode(quirks *quirk.Set, args []byte) appjson.Mode {
+	switch {
+	case quirks.TextOnlyJSON:
 		return jsonMode(quirks)
+	case bytes.HasPrefix(args, []byte(bytewiseMark)):
+		return appjson.Bytewise
 	}
-	return appjson.Bytewise
+	return appjson.Exact
+}
+
+func (v *View) encodeScheduled(args any) ([]byte, error) {
+	if quirk.Of(v).TextOnlyJSON {
+		return v.encodeJSON(args)
+	}
+	data, err := v.encodeIn(appjson.Bytewise, args)
+	if appjson.SpellsBytes(data) {
+		data = append([]byte(bytewiseMark), data...)
+	}
+	return data, err
 }
 
 func (v *View) encodeJSON(value any) ([]byte, error) { return v.encodeIn(jsonMode(quirk.Of(v)), value) }

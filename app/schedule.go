@@ -33,7 +33,7 @@ func Scheduled[A any](a *Application, name, doc string, run func(*Context, A) er
 // Once the chain's time has passed at, the call can be neither replaced nor taken back. Others may run before it, so they should
 // look at Time.
 func (c *Context) Schedule(name string, at time.Time, method string, args any) error {
-	data, err := c.encodeIn(scheduledMode(quirk.Of(c)), args)
+	data, err := c.encodeScheduled(args)
 	program := c.program
 	if c.migrating != nil && !quirk.Of(c).UncheckedSchedules {
 		program = c.migrating

@@ -3,12 +3,14 @@ package resolve_test
 import (
 	"encoding/json"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
 )
 
 var (
@@ -71,4 +73,34 @@ func TestAScheduledCallGetsAStringThatIsNotText(t *testing.T) {
 		s.run(20)
 		return s.committed(filled) && len(s.pages("{}")) == 0
 	}, listingTitles)
+}
+
+func TestAnUpgradeOfTheRulesChangesNoTextOfAScheduledCall(t *testing.T) {
+	type reminder struct {
+		Text string
+		Keys app.Range[string]
+	}
+	const text = "x\U0010fffd"
+	sent := reminder{text, app.Range[string]{From: new(text)}}
+	for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
+		var got atomic.Value
+		s := newStory(t, func(c *resolve.Config) {
+			a := app.New("scripted", 1)
+			app.Call(a, "run", "", func(ctx *app.Context, _ script) (app.None, error) {
+				return app.None{}, ctx.Schedule("reminder", timeOf(10).Std(), "remind", sent)
+			})
+			app.Scheduled(a, "remind", "", func(_ *app.Context, r reminder) error {
+				got.Store(r)
+				return nil
+			})
+			c.App = a
+		})
+		s.under(rules)
+		s.tx(1)
+		s.run(2)
+		require.Nil(t, got.Load())
+		s.under(wire.NewestRules)
+		s.run(20)
+		require.Equal(t, sent, got.Load(), "scheduled under version %d", rules)
+	}
 }

@@ -309,6 +309,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Scheduled calls are late or out of order](late-alarms.md)
 - [A migration sees the time move, and schedules calls that do not exist](migrations-time-and-schedules.md)
 - [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
+- [The switch to version 5 changes text in a scheduled call's arguments](upgrade-changes-scheduled-text.md)
 - [A migration copies all the large values that it deletes](migration-copies-large-values.md)
 - [Deletes load all their old values from a state on disk](deletes-load-a-state-on-disk.md)
 - [A session with a cap of 0 gives cards away](session-gives-cards-away.md)

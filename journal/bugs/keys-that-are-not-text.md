@@ -11,6 +11,6 @@
 **Options that lost.** An opaque cursor is a new field of `Range`, which changes the layout of any stored range and the arguments that old slots take. Lone surrogates do not survive `jq` or Go's clients.
 Refusing such arguments in `Schedule` would fail a call for one user's title.
 
-**Cost.** A call that was scheduled under version 4 with one of those code points, which are for private use, gets a byte in its place. A key's field that is tagged `json:"-"` is still lost.
+**Cost.** Such arguments need [a mark](upgrade-changes-scheduled-text.md). A key's field that is tagged `json:"-"` is still lost.
 
 **Tests.** `internal/resolve/bytewise_test.go`.

@@ -1,6 +1,9 @@
 package appjson
 
-import "unicode/utf8"
+import (
+	"bytes"
+	"unicode/utf8"
+)
 
 // JSON has only text, so a byte that is not valid UTF-8 is usually written as U+FFFD. Where a string must come back as it was, each such
 // byte is spelt as one of the last 128 code points instead. So are the bytes of those code points themselves.
@@ -8,6 +11,11 @@ const (
 	speltBase  = utf8.MaxRune - 0xFF
 	firstSpelt = speltBase + utf8.RuneSelf
 )
+
+// SpellsBytes reports whether JSON that was written in the Bytewise mode would be read otherwise in the Exact one.
+func SpellsBytes(data []byte) bool {
+	return bytes.ContainsFunc(data, func(r rune) bool { return r >= firstSpelt })
+}
 
 func (e *encoder) spell(text string) string {
 	if e.mode != Bytewise {
