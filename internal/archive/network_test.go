@@ -223,11 +223,16 @@ func TestANetworkOnAFolder(t *testing.T) {
 		}
 	}
 	invert()
-	n.restart(n.of(wire.RoleStorage)...) // which forget what they have read
+	for _, node := range n.of(wire.RoleStorage) { // so that it forgets what it has read
+		require.NoError(t, node.Stop())
+		require.NoError(t, node.Start())
+	}
+	n.transfer(1) // a node whose scrub has met the damage is rightly not ready, but takes part
 	failed := n.audit(6, "--timeout", "2s", "--parallel", "64")
 	require.Len(t, failed.Problems, audit.MaxProblems)
 	require.Equal(t, audit.Unreadable, failed.Problems[0].Kind)
 	invert()
 	n.transfer(10)
 	require.True(t, n.audit(0).Sound)
+	n.start() // all get ready again by themselves
 }

@@ -19,6 +19,12 @@ const lanesEvery = 4
 func (s *source) signLeg(leg *wire.Leg, key *sig.Key, of *submission) {
 	if s.result.Seed%lanesEvery == 1 && s.Network.Rules().Since4() {
 		leg.Lane, leg.Number = 1+of.client(), uint32(of.plan.Number)
+		outlives := func(earlier *submission) bool {
+			return earlier.client() == of.client() && earlier.Header.Expiry > of.Header.Expiry
+		}
+		if slices.ContainsFunc(s.submissions, outlives) { // as clients do, since the log's time may be far behind theirs
+			leg.Number |= wire.LastingBit
+		}
 	}
 	leg.Signature = key.Sign(wire.InLane(of.id, leg.Lane, leg.Number))
 }
