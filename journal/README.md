@@ -146,6 +146,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Freezing version 4](freezing-version-4.md)
 - [Old rules leave the live code, and execution gets three seams](frozen-rules.md)
 - [The formats of version 4](formats-of-version-4.md)
+- [Version 5 of the rules](version-5.md)
 - [Clients that outlive a version of the rules](clients-that-outlive-rules.md)
 
 ## Processes, links and regions

@@ -210,9 +210,9 @@ func TestANetworkOnAFolder(t *testing.T) {
 		return func() { require.NoError(t, os.Rename(dir+".away", dir)) }
 	})
 
+	files, err := fs.Glob(os.DirFS(dir), "*/storage-*/shards/*.log")
+	require.NoError(t, err)
 	invert := func() {
-		files, err := fs.Glob(os.DirFS(dir), "*/storage-*/shards/*.log")
-		require.NoError(t, err)
 		for _, file := range files {
 			data, err := os.ReadFile(filepath.Join(dir, file))
 			require.NoError(t, err)
