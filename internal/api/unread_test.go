@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -80,4 +81,29 @@ func TestEveryKindOfRefusalSlowsItsConnection(t *testing.T) {
 		}
 		require.Greater(t, time.Since(began), calls*leastEach, refusal)
 	}
+}
+
+// On HTTP/2 a delay would hold up the calls within the quota too, and ever longer while the caller keeps its pace.
+func TestCallsOverAQuotaDelayNoOthersOfTheirConnection(t *testing.T) {
+	const calls, delay = 200, 5 * time.Millisecond
+	f := serveTo(t, access.Settings{Quota: access.Quota{Calls: 1}})
+	leaveUnread(t, f.url, 1)
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	var ends []time.Time
+	quickest := time.Hour
+	for i := range calls {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+harborlinev1connect.GatewayServiceStatusProcedure, nil)
+		require.NoError(t, err)
+		r.Header.Set("Content-Type", "application/json")
+		reply, err := transport.RoundTrip(r)
+		require.NoError(t, err)
+		reply.Body.Close()
+		require.Equal(t, http.StatusTooManyRequests, reply.StatusCode)
+		if ends = append(ends, time.Now()); i >= 3 { // a read that has begun is not delayed, so one call proves nothing
+			quickest = min(quickest, ends[i].Sub(ends[i-3]))
+		}
+	}
+	require.Less(t, quickest, delay)
 }

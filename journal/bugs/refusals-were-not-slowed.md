@@ -6,7 +6,7 @@
 
 **Cause.** Only the refusal for a lack of room delayed its connection.
 
-**Fix.** Every call that is refused at its admission does.
+**Fix.** Every call that is refused at its admission does, [but for a quota over HTTP/2](quota-delays-admitted-calls.md).
 
 **Cost.** A caller's other calls on that connection wait too, for 5 ms a refusal. A trusted proxy is still spared.
 
