@@ -159,6 +159,8 @@ type Context struct {
 	migrating *program // whose migration this is a step of
 	gas       uint64   // that a GasCall has used
 	slowGas   uint64
+	skipped   uint64 // as Result.SkippedGas
+	ration    Ration
 	told      []byte // by a GasCall
 
 	begun                   []wire.LegCall // in a leg of several calls: those up to the one that is running

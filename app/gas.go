@@ -95,8 +95,22 @@ func (c GasContext) Reserve(key string, amount uint64) bool {
 	return amount <= MaxCounter && c.host.Change(key, -int64(amount)) == nil && c.host.Change(key, int64(amount)) == nil
 }
 
-// CountSlowGas comes before work that takes far longer than its price says. It takes the ordinary gas that would take as long.
-func (c GasContext) CountSlowGas(gas uint64) { c.slowGas += gas }
+// Ration bounds a run's slow gas, if it binds.
+type Ration struct {
+	Binds   bool
+	SlowGas uint64
+}
+
+// CountSlowGas comes before work whose gas takes so many times as long as ordinary gas. If it returns false, the work must be
+// left out, and the host discards the run.
+func (c GasContext) CountSlowGas(gas, slowness uint64) bool {
+	if c.ration.Binds && c.slowGas+gas*slowness > c.ration.SlowGas {
+		c.skipped += gas
+		return false
+	}
+	c.slowGas += gas * slowness
+	return true
+}
 
 // Tell states all that the run lets its users see besides the state. Legs of one signer keep their order if that depends on it.
 // The bytes must never change afterwards.

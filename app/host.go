@@ -52,6 +52,7 @@ type Invocation struct {
 	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
 	Earlier  []Machine    // the versions that the chain has run before
 	CapsKeys bool         // a call may use only MaxKeysPerCall keys
+	Ration   Ration       // of a GasCall
 	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
 }
 
@@ -68,14 +69,15 @@ type Decoded struct {
 
 // Result is what a run came to, apart from what it did to its Host.
 type Result struct {
-	Err     *Error
-	Value   []byte // JSON; empty for None
-	Events  []Event
-	Fuel    int64
-	Gas     uint64 // of a GasCall
-	SlowGas uint64 // that it passed to CountSlowGas
-	Told    []byte // what a GasCall passed to Tell
-	Panic   string // the value and stack of a panic. It differs between replicas, so it is only for logs.
+	Err        *Error
+	Value      []byte // JSON; empty for None
+	Events     []Event
+	Fuel       int64
+	Gas        uint64 // of a GasCall
+	SlowGas    uint64 // that CountSlowGas allowed it, as ordinary gas
+	SkippedGas uint64 // that CountSlowGas denied it, at its price. With any, the run has no meaning
+	Told       []byte // what a GasCall passed to Tell
+	Panic      string // the value and stack of a panic. It differs between replicas, so it is only for logs.
 
 	ReadTime bool // the run asked for View.Time
 
@@ -192,7 +194,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 	}
 	*ctx = Context{
 		View:   View{host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept, capsKeys: in.CapsKeys},
-		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages,
+		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, ration: in.Ration,
 	}
 	if len(in.Amounts) > 0 {
 		ctx.open = newOpenRun(ctx, in.Amounts, in.Values, in.Values != nil)
@@ -220,7 +222,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 		if result.Err != nil && ctx.begun != nil {
 			result.Err = callFailed(result.Err, ctx.begun, len(ctx.begun)-1)
 		}
-		result.SlowGas = ctx.slowGas
+		result.SlowGas, result.SkippedGas = ctx.slowGas, ctx.skipped
 		result.Fuel, result.Gas, result.ReadTime, ctx.host = fuel-ctx.fuel, ctx.gas, ctx.readTime, nil
 	}()
 	value, err := d.body.run(ctx)

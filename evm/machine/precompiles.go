@@ -31,8 +31,8 @@ type metered struct {
 }
 
 func (m *metered) Run(input []byte) ([]byte, error) {
-	if count := m.engine.countSlow; count != nil {
-		count(m.slowness * m.RequiredGas(input))
+	if count := m.engine.countSlow; count != nil && !count(m.RequiredGas(input), m.slowness) {
+		return nil, nil // an error would burn the gas that is left, and so hide how little the run has cost
 	}
 	return m.PrecompiledContract.Run(input)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/stretchr/testify/require"
 
@@ -99,4 +100,39 @@ func TestSmallLoopsAreBoundedAsLargeOnesAre(t *testing.T) {
 		broken = errors.New("the same gas passed in smaller calls")
 	}
 	knownbug.Shows(t, broken)
+}
+
+// floodWithBLAKE2 sends calls that ask for 917,504 rounds, and returns how many were refused.
+func floodWithBLAKE2(t *testing.T, c *chain, to common.Address, calls int) (refused int) {
+	for range calls {
+		o := c.submit(c.sign(ann, &to, append([]byte{0, 14}, make([]byte, 211)...), func(tx *types.DynamicFeeTx) { tx.Gas = 3_000_000 }))
+		if c.follow(record.MethodTx, o.Legs[0].Result); o.Err != nil {
+			require.ErrorContains(t, o.Err, "budget of gas")
+			refused++
+		}
+	}
+	return refused
+}
+
+func TestCallsOfAnyLimitPassAFloodOfPrecompiles(t *testing.T) {
+	c := newNetwork(t).evm("a")
+	usd, ecrecover := c.newToken("USD"), common.Address{19: 1}
+	require.Greater(t, floodWithBLAKE2(t, c, common.Address{19: 9}, 100), 50)
+	for _, gas := range []uint64{300_000, 600_000, 3_000_000, 16_000_000} {
+		limit := func(tx *types.DynamicFeeTx) { tx.Gas = gas }
+		require.False(t, c.transact(c.sign(bob, &usd.address, usd.call("transfer", ann.address, ether(1)).Data, limit)).Failed)
+		require.False(t, c.transact(c.sign(bob, &ecrecover, nil, limit)).Failed)
+	}
+}
+
+func TestWorkAroundARefusedPrecompileIsBounded(t *testing.T) {
+	code := program.New().Push(213).Push(0).Push(0).Op(vm.CALLDATACOPY).StaticCall(nil, 9, 0, 213, 0, 0).Op(vm.POP)
+	code, loop := code.Jumpdest()
+	n := newNetwork(t)
+	c := n.evm("a", withCode(somewhere, code.Jump(loop).Bytes()))
+	floodWithBLAKE2(t, c, somewhere, 20)
+	c.transact(c.sign(bob, &ann.address, nil, func(tx *types.DynamicFeeTx) { tx.Gas = 21_000 }))
+	require.ErrorContains(t, c.submit(c.sign(bob, &ann.address, nil)).Err, "budget of gas")
+	n.Advance(100 * time.Millisecond)
+	c.transact(c.sign(bob, &ann.address, nil))
 }

@@ -38,7 +38,7 @@ type Options struct {
 	bundle bundle // of a leg's call
 	// reserve, if not nil, reports whether a counter has an amount, without reading it.
 	reserve   func(key string, amount uint64) bool
-	countSlow func(gas uint64) // or nil
+	countSlow func(gas, slowness uint64) bool // or nil
 }
 
 // Effect is what a run did. It has changed no state.
@@ -150,7 +150,7 @@ type engine struct {
 	evm       *vm.EVM
 	db        *stateDB
 	random    common.Hash
-	countSlow func(gas uint64)
+	countSlow func(gas, slowness uint64) bool
 }
 
 // jumpDests holds a pure function of code, so no result depends on it.

@@ -2,7 +2,6 @@ package resolve
 
 import (
 	"math"
-	"math/bits"
 	"time"
 
 	"harborline.example/harborline/app"
@@ -22,8 +21,8 @@ const (
 	largeShare = 32
 	// gasBurst is how far ahead of the chain's time a share may be spent.
 	gasBurst = 250 * time.Millisecond
-	// slowStep is more than a light run can add to a share of slow gas, at the default budget. A run with plainGas calls no code.
-	slowStep, plainGas = 100 * time.Millisecond, 21_000
+	// plainGas is the limit of a run that can call no code.
+	plainGas = 21_000
 	// fuelPerGas converts for the statistics. Trials pay more, so that they take about 4 ms of a slot: slow slots prolong
 	// holds, which would cause further trials.
 	fuelPerGas, fuelPerTriedGas = 2, 4
@@ -32,7 +31,13 @@ const (
 var outOfGas = wire.Reason{Cause: wire.Busy, Detail: "the chain is at its budget of gas"}
 
 // gasBudget has, for each share, the chain's time up to which it is spent, in nanoseconds.
-type gasBudget struct{ all, large, unpaid, largeUnpaid, slow, slowUnpaid uint64 }
+type gasBudget struct {
+	all, large, unpaid, largeUnpaid uint64
+	slow, slowUnpaid                slowShares
+}
+
+// slowShares are one for slow gas, and one for the runs that were discarded for lack of it, which pay nothing.
+type slowShares struct{ used, wasted uint64 }
 
 func (b *gasBudget) Code(c *codec.Coder) {
 	codec.Uint(c, &b.all)
@@ -43,10 +48,12 @@ func (b *gasBudget) Code(c *codec.Coder) {
 
 // codeSlow must come last. It leaves the bytes of a chain that has used no slow gas as they were under version 4.
 func (b *gasBudget) codeSlow(c *codec.Coder) {
-	used := b.slow != 0 || b.slowUnpaid != 0
+	used := b.slow.used != 0 || b.slowUnpaid.used != 0
 	if c.Mark('g', &used); used {
-		codec.Uint(c, &b.slow)
-		codec.Uint(c, &b.slowUnpaid)
+		codec.Uint(c, &b.slow.used)
+		codec.Uint(c, &b.slow.wasted)
+		codec.Uint(c, &b.slowUnpaid.used)
+		codec.Uint(c, &b.slowUnpaid.wasted)
 	}
 }
 
@@ -68,25 +75,33 @@ func (c *call) eachShare(gas uint64, visit func(spentUntil *uint64, gas uint64))
 
 func (c *call) mayGoUnpaid() bool { return c.item.isLeg() || app.MayGoUnpaid(c.gasCall) }
 
-func (c *call) slowShare() *uint64 {
+func (c *call) slowShares() *slowShares {
 	if c.mayGoUnpaid() {
 		return &c.chain.gas.slowUnpaid
 	}
 	return &c.chain.gas.slow
 }
 
-// affordsSlowGas cannot know whether a run will use any. So the share may be spent further ahead for each halving of a run's limit,
-// and a flood holds up only runs that are about as large as its own, or larger.
-func (c *call) affordsSlowGas() bool {
-	limit := c.gasCall.GasLimit()
-	ahead := gasBurst + slowStep*time.Duration(bits.Len64(lightGas/limit))
-	return limit <= plainGas || *c.slowShare() <= c.chain.nanos()+uint64(ahead)
+// ration leaves a second burst to the runs that use little slow gas, as for a few signatures, so that they pass a flood of proofs.
+func (c *call) ration() app.Ration {
+	switch used, now := c.slowShares().used, c.chain.nanos(); {
+	case used <= now+uint64(gasBurst):
+		return app.Ration{}
+	case used <= now+uint64(2*gasBurst):
+		return app.Ration{Binds: true, SlowGas: lightGas}
+	}
+	return app.Ration{Binds: true}
+}
+
+// affordsWaste reports whether the chain can risk a run that it may have to discard.
+func (c *call) affordsWaste() bool {
+	return c.gasCall.GasLimit() <= plainGas || !c.ration().Binds || c.slowShares().wasted <= c.chain.nanos()+uint64(gasBurst)
 }
 
 func (c *call) affordsGas() bool {
 	var latest uint64
 	c.eachShare(c.gasCall.GasLimit(), func(spentUntil *uint64, _ uint64) { latest = max(latest, *spentUntil) })
-	return latest <= c.chain.nanos()+uint64(gasBurst) && c.affordsSlowGas()
+	return latest <= c.chain.nanos()+uint64(gasBurst) && c.affordsWaste()
 }
 
 func (c *Chain) spendGas(run *call) {
@@ -96,9 +111,13 @@ func (c *Chain) spendGas(run *call) {
 	spend := func(spentUntil *uint64, gas uint64) {
 		*spentUntil = max(*spentUntil, c.nanos()) + gas*uint64(time.Second)/c.cfg.EVM.GasPerSecond
 	}
+	if r := &run.result; r.SkippedGas > 0 {
+		spend(&run.slowShares().wasted, (r.Gas-min(r.Gas, r.SkippedGas))*largeShare+r.SlowGas)
+		return
+	}
 	run.eachShare(run.result.Gas, spend)
 	if run.result.SlowGas > 0 && !c.quirks().CheapPrecompiles {
-		spend(run.slowShare(), run.result.SlowGas)
+		spend(&run.slowShares().used, run.result.SlowGas)
 	}
 }
 
@@ -110,7 +129,13 @@ func (c *call) runOnGas(decoded app.Runnable, in app.Invocation) {
 		return
 	}
 	c.maxFuel, c.onlyLight = math.MaxInt, false
-	c.result = c.perform(decoded, in)
+	if c.paidByItem() {
+		in.Ration = c.ration()
+	}
+	if c.result = c.perform(decoded, in); c.result.SkippedGas > 0 {
+		c.fuel, c.maxFuel, c.denied = 1, 0, false
+		return
+	}
 	c.fuel, c.weight = fuelPerGas*int(c.result.Gas), 0
 	if c.sees == supposedState {
 		c.fuel = fuelPerTriedGas * int(c.result.Gas)

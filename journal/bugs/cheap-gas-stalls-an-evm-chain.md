@@ -17,3 +17,5 @@ estimates. A paying flood of small precompile calls competes with all larger cal
 1,000,000 gas still count as ordinary gas.
 
 **Tests.** `TestPrecompilesHaveAShareOfTheirOwn`. `TestFourthRulesKeepTheirInstructionsAndPrecompiles` holds version 4.
+
+Refusing runs before they start [starved ordinary calls](precompiles-starve-ordinary-calls.md), and was replaced.
