@@ -208,11 +208,11 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 	if len(unsigned) != 1 {
 		return nil, errors.New("the bundle must lack just one signer's signature")
 	}
-	gas, err := unpaidGas(a.chain.client.Network(), submission)
+	atStake, err := stakeOf(a.chain.client.Network(), submission)
 	if err != nil {
 		return nil, err
 	}
-	o, err := a.failures.limit(ctx, jsonrpc.CallerOf(ctx), gas, func() (*client.Outcome, error) {
+	o, err := a.failures.limit(ctx, jsonrpc.CallerOf(ctx), atStake, func() (*client.Outcome, error) {
 		if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,45 +33,77 @@ type failures struct {
 	all      allowance
 	byCaller [jsonrpc.Callers]allowance
 	credited lru.BasicLRU[client.ID, struct{}]
-	ended    chan struct{} // is closed when the next bundle ends
+	turn     *semaphore.Weighted // is held by the first bundle that waits for any room at all
+	ended    chan struct{}       // is closed when the next bundle ends
+}
+
+// stake is what a bundle needs room for.
+type stake struct {
+	route string // its set of chains
+	gas   uint64 // that it may leave unpaid
 }
 
 // allowance is that of a caller, or of the server.
 type allowance struct {
 	admission.Failures
 	perSecond uint64
-	open      time.Duration       // the debt that its open bundles could add
-	turn      *semaphore.Weighted // is held by the first of the bundles that wait for it
+	open      time.Duration    // the debt that its open bundles could add
+	lanes     map[string]*lane // by route
+}
+
+// lane has an allowance's bundles of one route. Those that wait for a stopped chain are thus in no others' way.
+type lane struct {
+	bundles int // open or waiting
+	open    time.Duration
+	turn    *semaphore.Weighted // is held by the first that waits
 }
 
 func newFailures() *failures {
-	f := &failures{credited: lru.NewBasicLRU[client.ID, struct{}](keptCommits), ended: make(chan struct{})}
-	f.all = allowance{perSecond: allFailuresPerSecond, turn: semaphore.NewWeighted(1)}
+	f := &failures{credited: lru.NewBasicLRU[client.ID, struct{}](keptCommits), ended: make(chan struct{}), turn: semaphore.NewWeighted(1)}
+	f.all = allowance{perSecond: allFailuresPerSecond, lanes: map[string]*lane{}}
 	for i := range f.byCaller {
-		f.byCaller[i] = allowance{perSecond: failuresPerSecond, turn: semaphore.NewWeighted(1)}
+		f.byCaller[i] = allowance{perSecond: failuresPerSecond, lanes: map[string]*lane{}}
 	}
 	return f
 }
 
-func (a *allowance) used() time.Duration { return a.Debt(time.Now()) + a.open }
-
-func (a *allowance) takeTurn(ctx context.Context) error {
-	if a.turn.TryAcquire(1) {
-		return nil
+func (f *failures) join(a *allowance, route string) (_ *lane, leave func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := a.lanes[route]
+	if l == nil {
+		l = &lane{turn: semaphore.NewWeighted(1)}
+		a.lanes[route] = l
 	}
-	return a.turn.Acquire(ctx, 1)
+	l.bundles++
+	return l, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if l.bundles--; l.bundles == 0 {
+			delete(a.lanes, route)
+		}
+	}
 }
 
-// limit submits a bundle with so much unpaid gas, unless too many of its caller's have failed.
+// room is what is left of the server's allowance.
+func (f *failures) room() time.Duration {
+	return admission.FailureBurst - f.all.Debt(time.Now()) - f.all.open
+}
+
+// limit submits a bundle, unless too many of its caller's have failed.
 func (f *failures) limit(
-	ctx context.Context, caller jsonrpc.Caller, gas uint64, submit func() (*client.Outcome, error),
+	ctx context.Context, caller jsonrpc.Caller, s stake, submit func() (*client.Outcome, error),
 ) (*client.Outcome, error) {
 	own := &f.byCaller[caller]
-	if err := f.admit(ctx, own, gas); err != nil {
+	ownLane, leaveOwn := f.join(own, s.route)
+	defer leaveOwn()
+	sharedLane, leaveShared := f.join(&f.all, s.route)
+	defer leaveShared()
+	if err := f.admit(ctx, own, ownLane, sharedLane, s); err != nil {
 		return nil, err
 	}
 	var end *client.Outcome
-	defer func() { f.settle(own, gas, end) }()
+	defer func() { f.settle(own, s, end) }()
 	o, err := submit()
 	if err == nil {
 		end = o
@@ -79,35 +113,55 @@ func (f *failures) limit(
 	return o, err
 }
 
-// admit waits until the caller and the server could both afford a failure. Half of the server's allowance is kept for the callers
-// who use none of their own.
-func (f *failures) admit(ctx context.Context, own *allowance, gas uint64) error {
-	if err := own.takeTurn(ctx); err != nil {
+// admit waits until the caller and the server could both afford a failure. The more a caller or a route has taken, the more of the
+// server's room it must leave to others: a caller up to half, and a route up to a quarter.
+func (f *failures) admit(ctx context.Context, own *allowance, ownLane, sharedLane *lane, s stake) error {
+	if err := takeTurn(ctx, ownLane.turn); err != nil {
 		return err
 	}
-	defer own.turn.Release(1)
+	defer ownLane.turn.Release(1)
 	var refused bool
 	if err := f.await(ctx, func() bool {
 		refused = own.TooMany(time.Now())
-		return refused || own.used() == 0 || (own.used() <= admission.FailureBurst && f.all.used() <= admission.FailureBurst/2)
+		used := own.Debt(time.Now()) + ownLane.open
+		return refused || used == 0 || used <= min(admission.FailureBurst, 2*f.room())
 	}); err != nil {
 		return err
 	} else if refused {
 		return errFailures
 	}
-	if err := f.all.takeTurn(ctx); err != nil {
+	if err := takeTurn(ctx, sharedLane.turn); err != nil {
 		return err
 	}
-	defer f.all.turn.Release(1)
+	defer sharedLane.turn.Release(1)
+	if err := f.await(ctx, func() bool { return sharedLane.open <= max(0, 3*f.room()) }); err != nil {
+		return err
+	}
+	if err := takeTurn(ctx, f.turn); err != nil {
+		return err
+	}
+	defer f.turn.Release(1)
 	return f.await(ctx, func() bool {
-		if f.all.used() > admission.FailureBurst {
+		if f.room() < 0 {
 			return false
 		}
-		for _, a := range []*allowance{own, &f.all} {
-			a.open += admission.DebtOf(gas, a.perSecond)
-		}
+		own.addOpen(s, 1)
+		f.all.addOpen(s, 1)
 		return true
 	})
+}
+
+func (a *allowance) addOpen(s stake, bundles int) {
+	debt := time.Duration(bundles) * admission.DebtOf(s.gas, a.perSecond)
+	a.open += debt
+	a.lanes[s.route].open += debt
+}
+
+func takeTurn(ctx context.Context, turn *semaphore.Weighted) error {
+	if turn.TryAcquire(1) {
+		return nil
+	}
+	return turn.Acquire(ctx, 1)
 }
 
 // await calls done under the lock, whenever a bundle has ended or debts have shrunk, until it holds.
@@ -128,7 +182,7 @@ func (f *failures) await(ctx context.Context, done func() bool) error {
 }
 
 // settle takes no outcome for a bundle that was not ordered.
-func (f *failures) settle(own *allowance, gas uint64, o *client.Outcome) {
+func (f *failures) settle(own *allowance, s stake, o *client.Outcome) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	counts := o != nil
@@ -137,21 +191,25 @@ func (f *failures) settle(own *allowance, gas uint64, o *client.Outcome) {
 		f.credited.Add(o.ID, struct{}{})
 	}
 	for _, a := range []*allowance{own, &f.all} {
-		if a.open -= admission.DebtOf(gas, a.perSecond); counts {
-			a.Note(o.Reason.Cause, gas, a.perSecond, time.Now())
+		if a.addOpen(s, -1); counts {
+			a.Note(o.Reason.Cause, s.gas, a.perSecond, time.Now())
 		}
 	}
 	close(f.ended)
 	f.ended = make(chan struct{})
 }
 
-func unpaidGas(n *client.Network, submission []byte) (gas uint64, _ error) {
+func stakeOf(n *client.Network, submission []byte) (stake, error) {
 	var s wire.Submission
 	if err := codec.Decode(submission, &s); err != nil {
-		return 0, err
+		return stake{}, err
 	}
+	var gas uint64
+	chains := make([]wire.ChainID, len(s.Legs))
 	for i := range s.Legs {
-		gas += n.UnpaidGas(s.Header.Legs[i].Chain, &s.Legs[i], len(s.Legs) > 1)
+		chains[i] = s.Header.Legs[i].Chain
+		gas += n.UnpaidGas(chains[i], &s.Legs[i], len(s.Legs) > 1)
 	}
-	return gas, nil
+	slices.Sort(chains)
+	return stake{fmt.Sprint(chains), gas}, nil
 }

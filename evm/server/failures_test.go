@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -26,7 +27,7 @@ func TestOnlyFailuresAndHangUpsCountAgainstACaller(t *testing.T) {
 		synctest.Test(t, func(*testing.T) { // in which no time passes
 			f := newFailures()
 			for range 100 {
-				_, _ = f.limit(ctx, 1, gas, func() (*client.Outcome, error) {
+				_, _ = f.limit(ctx, 1, stake{gas: gas}, func() (*client.Outcome, error) {
 					count++
 					return o, err
 				})
@@ -67,14 +68,14 @@ func TestNoCallersCanUseUpTheServersAllowanceAtAGateway(t *testing.T) {
 				for i := range c.callers * c.atOnce {
 					floods.Go(func() {
 						for ; ctx.Err() == nil; time.Sleep(time.Second) {
-							_, _ = f.limit(ctx, jsonrpc.Caller(1+i%c.callers), gas, func() (*client.Outcome, error) { return submit(client.Failed) })
+							_, _ = f.limit(ctx, jsonrpc.Caller(1+i%c.callers), stake{gas: gas}, func() (*client.Outcome, error) { return submit(client.Failed) })
 						}
 					})
 				}
 				for range 20 {
 					time.Sleep(time.Second)
 					began := time.Now()
-					_, err := f.limit(ctx, 0, gas, func() (*client.Outcome, error) { return submit(client.Committed) })
+					_, err := f.limit(ctx, 0, stake{gas: gas}, func() (*client.Outcome, error) { return submit(client.Committed) })
 					require.NoError(t, err)
 					require.Less(t, time.Since(began), 5*time.Second)
 				}
@@ -90,7 +91,7 @@ func TestABurstOfBundlesThatCommitIsNotRefused(t *testing.T) {
 		f := newFailures()
 		for range 1000 {
 			all.Go(func() {
-				_, _ = f.limit(t.Context(), 1, record.MaxLegGas, func() (*client.Outcome, error) {
+				_, _ = f.limit(t.Context(), 1, stake{gas: record.MaxLegGas}, func() (*client.Outcome, error) {
 					time.Sleep(50 * time.Millisecond)
 					committed.Add(1)
 					return new(client.Outcome), nil
@@ -99,5 +100,60 @@ func TestABurstOfBundlesThatCommitIsNotRefused(t *testing.T) {
 		}
 		all.Wait()
 		require.EqualValues(t, 1000, committed.Load())
+	})
+}
+
+// timeToCommit sends small bundles at once, each of which takes 50 ms.
+func timeToCommit(t *testing.T, f *failures, bundles int) time.Duration {
+	began := time.Now()
+	var all sync.WaitGroup
+	for range bundles {
+		all.Go(func() {
+			_, err := f.limit(t.Context(), 0, stake{"a", 1}, endsAfter(50*time.Millisecond, client.Committed))
+			assert.NoError(t, err)
+		})
+	}
+	all.Wait()
+	return time.Since(began)
+}
+
+func endsAfter(wait time.Duration, cause client.Cause) func() (*client.Outcome, error) {
+	return func() (*client.Outcome, error) {
+		time.Sleep(wait)
+		return &client.Outcome{Reason: client.Reason{Cause: cause}}, nil
+	}
+}
+
+func TestAStoppedChainsBundlesHoldUpNoOthers(t *testing.T) {
+	for _, callers := range []int{1, 10, 500} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFailures()
+			var stuck sync.WaitGroup
+			for i := range 500 {
+				stuck.Go(func() {
+					_, _ = f.limit(t.Context(), jsonrpc.Caller(i%callers%jsonrpc.Callers), stake{"ab", 1}, endsAfter(time.Minute, client.Conflict))
+				})
+			}
+			time.Sleep(time.Second)
+			assert.Equal(t, 50*time.Millisecond, timeToCommit(t, f, 10), callers)
+			stuck.Wait()
+			require.Empty(t, f.all.lanes)
+		})
+	}
+}
+
+func TestCallersWithFailuresLeaveRoomForAnothersBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFailures()
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		for i := range 9 * 20 {
+			crowd.Go(func() {
+				time.Sleep(time.Duration(i/9-8) * time.Second)
+				_, _ = f.limit(t.Context(), jsonrpc.Caller(1+i%9), stake{"a", 2_500_000}, endsAfter(50*time.Millisecond, client.Failed))
+			})
+		}
+		time.Sleep(3 * time.Second)
+		require.Less(t, timeToCommit(t, f, 400), 2*time.Second)
 	})
 }

@@ -18,3 +18,5 @@ failures; there a debt delays only its own caller.
 keep their room until they end.
 
 **Tests.** `TestNoCallersCanUseUpTheServersAllowanceAtAGateway`, `TestABurstOfBundlesThatCommitIsNotRefused`.
+
+The one line and the fixed half [held up other bundles](stopped-chain-holds-up-a-servers-bundles.md), and were replaced.
