@@ -56,8 +56,8 @@ export interface Bundle {
   amounts?: Amount[];
   /** The chain whose leg runs last and holds nothing. By default it sets the first amount, or else has the last leg. */
   decider?: string;
-  /** The network's id. Without it the server says which network the signature is for. */
-  network?: Hex;
+  /** The network's id, with or without `0x`. If it is left out, the server says which network the signature is for. */
+  network?: string;
 }
 
 /** To send it again is always safe. */
@@ -137,7 +137,7 @@ export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client 
     decider: bundle.decider,
   };
   const { submission, typedData } = await request<Prepared>(server, "harborline_prepareBundle", asked);
-  if (bundle.network && bundle.network.toLowerCase() !== typedData.domain.salt) {
+  if (bundle.network && bundle.network.toLowerCase().replace(/^(0x)?/, "0x") !== typedData.domain.salt) {
     throw new Error("The server has prepared the bundle for another network.");
   }
   const checked = checkedTypedData(asked, typedData);

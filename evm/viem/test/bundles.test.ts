@@ -160,6 +160,8 @@ test("a server can change no term of a bundle", async () => {
   await through(async (call) => (prepared = await home.request(call)));
   bundle.network = (prepared as { typedData: { domain: { salt: `0x${string}` } } }).typedData.domain.salt;
   await through(async () => prepared);
+  bundle.network = bundle.network.slice(2); // as the command line prints it
+  await through(async () => prepared);
   for (const [term, lie] of [
     [/"salt":"0x.{8}/, '"salt":"0x00000000'],
     [/"signer":"0x.{8}/, '"signer":"0x00000000'],
