@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/knownbug"
 )
 
 func TestOnlyFailuresAndHangUpsCountAgainstACaller(t *testing.T) {
@@ -156,4 +159,23 @@ func TestCallersWithFailuresLeaveRoomForAnothersBurst(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.Less(t, timeToCommit(t, f, 400), 2*time.Second)
 	})
+}
+
+func TestAStoppedChainsBundlesOnManyRoutesHoldUpNoOthers(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFailures()
+		var stuck sync.WaitGroup
+		defer stuck.Wait()
+		for i := range 50 {
+			stuck.Go(func() {
+				_, _ = f.limit(t.Context(), 1, stake{strconv.Itoa(i), record.MaxLegGas}, endsAfter(5*time.Second, client.Conflict))
+			})
+		}
+		time.Sleep(time.Second)
+		if took := timeToCommit(t, f, 1); took > time.Second {
+			broken = fmt.Errorf("a healthy chain's bundle took %v", took)
+		}
+	})
+	knownbug.Shows(t, broken)
 }
