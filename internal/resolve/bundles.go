@@ -119,7 +119,7 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 		c.promote(it, reason)
 		return
 	case voted:
-		c.releaseHolds(it)
+		c.releaseHolds(it, reason.Cause != wire.Committed)
 		if reason.Cause == wire.Committed && c.forfeits() {
 			c.commitOrForfeit(it)
 			return
@@ -192,7 +192,7 @@ func (c *Chain) rollBack() {
 	for _, r := range c.unconfirmed {
 		for i := range r.Verdicts {
 			if it := c.openLeg(&r.Verdicts[i]); it != nil && it.stage == voted {
-				c.releaseHolds(it)
+				c.releaseHolds(it, false)
 				again = append(again, it)
 			}
 		}

@@ -27,7 +27,7 @@ func (c *Chain) dropVerdicts() {
 		if it := e.item; it.stage != voted || !it.shared || len(it.effect.touches) > 0 {
 			c.endForecast(it)
 			if it.stage == voted {
-				c.releaseHolds(it)
+				c.releaseHolds(it, false)
 			} else {
 				c.endWait(it)
 			}

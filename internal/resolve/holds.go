@@ -7,9 +7,10 @@ type hold struct {
 	mode    Mode // of all its holders; several exclusive ones are a group, which has passed a trial
 	holders line
 	reserve
-	waiters      line // blocked or yielding; the first is blocked
-	rivals       int
-	provenRivals int // those that are last to vote
+	waiters       line // blocked or yielding; the first is blocked
+	rivals        int
+	provenRivals  int // those that are last to vote
+	decidedRivals int // those whose bundles another chain decides
 }
 
 // excludes reports whether the key's holders keep others from a use.
@@ -70,11 +71,11 @@ func (c *Chain) dropHolds(it *item) {
 }
 
 // releaseHolds also wakes all that wait for the keys. The oldest leg among them has the first claim.
-func (c *Chain) releaseHolds(it *item) {
+func (c *Chain) releaseHolds(it *item, aborted bool) {
 	c.dropHolds(it)
 	for i := range it.effect.touches {
 		for k := it.effect.touches[i].cell; len(k.waiters) > 0; {
-			c.wake(k.waiters[0].item)
+			c.wakeAfter(k.waiters[0].item, aborted)
 		}
 	}
 }

@@ -53,3 +53,18 @@ func TestFalseClaimsOnAKeyKeepOutNoBundleThatAnotherChainDecides(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+func TestTrueClaimsOnAKeyKeepOutNoBundleThatAnotherChainDecides(t *testing.T) {
+	s := newStory(t, limit(resolve.LegsPerGroup, 1))
+	var decided []*submission
+	for s.slot < 130 {
+		for sender := range byte(110) {
+			s.bundle(1+sender, 2, set(0, 1))
+		}
+		if s.slot%10 == 5 && s.slot < 30 {
+			decided = append(decided, s.send(200+byte(s.slot), 2, legs{1: {set(0, 2)}, 2: nil}))
+		}
+		s.run(1)
+	}
+	require.Equal(t, map[string]int{"committed": len(decided)}, s.endings(decided))
+}

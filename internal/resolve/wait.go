@@ -75,9 +75,13 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 
 // rivalsOf counts the waiting legs that a further one must find room beside. Anyone can fill a queue with legs of bundles that will
 // fail. So those count against no leg that is last to vote, nor for the patience against one that may yet become so.
+// The legs that get in so count as no more than LegsPerKey against one whose bundle another chain decides.
 func (c *Chain) rivalsOf(it *item, k *cell) int {
-	hopeful := it.decider == 0 && c.slot < it.place.Slot+c.cfg.Params.Patience
-	if (it.isLastToVote() || hopeful) && !c.quirks().UnrankedRivals {
+	switch {
+	case c.quirks().UnrankedRivals:
+	case it.decider != 0:
+		return k.decidedRivals + min(k.rivals-k.decidedRivals, c.cfg.Limits[LegsPerKey])
+	case it.isLastToVote() || c.slot < it.place.Slot+c.cfg.Params.Patience:
 		return k.provenRivals
 	}
 	return k.rivals
@@ -91,6 +95,8 @@ func (c *Chain) countRival(it *item, sign int) {
 	k := c.keys.get(it.key)
 	if k.rivals += sign; it.isLastToVote() {
 		k.provenRivals += sign
+	} else if it.decider != 0 {
+		k.decidedRivals += sign
 	}
 }
 
@@ -184,7 +190,11 @@ func (c *Chain) joinWaiters(it *item) {
 }
 
 // wake has an item tried again in this slot. It keeps its place in its sender's line.
-func (c *Chain) wake(it *item) {
+func (c *Chain) wake(it *item) { c.wakeAfter(it, false) }
+
+// wakeAfter takes whether the wait was for a bundle that has aborted. Only then do the legs that are last to vote go ahead of all
+// others, which could otherwise starve behind them.
+func (c *Chain) wakeAfter(it *item, abort bool) {
 	switch {
 	case it.stage == parked:
 		it.phase = phaseDeciding
@@ -194,7 +204,7 @@ func (c *Chain) wake(it *item) {
 		it.phase = phaseHolding
 	case it.stage != voted && c.takesHolds(it):
 		it.phase = phaseHolding + phase(bits.Len64(it.awaitedAmount()))
-		if !c.quirks().UnrankedRivals {
+		if abort && !c.quirks().UnrankedRivals {
 			it.phase++
 		}
 	default:

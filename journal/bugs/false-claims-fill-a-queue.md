@@ -10,6 +10,9 @@
 
 **Options that lost.** Running a leg only after its sender's yes lets mutual payments deadlock (../claims.md). Exempting proven legs from the limit altogether would let a true hot key's queue grow until its legs time out.
 
+**A bug that the fix caused.** A test of it found that 150 honest bundles without a deciding leg let only 27 of 100 with one commit. They filled its queue, and always went first.
+Now they count as at most 24 against it, and go first only after a holder has aborted (`TestTrueClaimsOnAKeyKeepOutNoBundleThatAnotherChainDecides`).
+
 **Cost.** A burst on one key gets `busy` a round later, so its bundles hold their other keys a round longer. The tests of peak traffic and cross trades still abort nothing.
 A leg whose bundle another chain decides has no yes to show, and stays exposed.
 
