@@ -238,7 +238,7 @@ func (c *call) asideBefore(failed bool) (latest *item) {
 	if len(c.chain.forecasts) == 0 || !c.chain.heedsLegs(c.item) {
 		return nil
 	}
-	latest = c.aheadOnRoute()
+	latest = cmp.Or(c.aheadOnRoute(), c.aheadInBook())
 	for i := range c.touches {
 		t := &c.touches[i]
 		f := c.chain.forecasts[forecastKey{c.item.signer, t.key}]
@@ -265,6 +265,21 @@ func (c *call) aheadOnRoute() *item {
 	}
 	if earlier := c.chain.routes[route{it.signer, it.decider}].before(it); len(earlier) > 0 {
 		return earlier[len(earlier)-1].item
+	}
+	return nil
+}
+
+// aheadInBook returns an earlier leg of its sender that a transaction on a contended chain waits for whatever its keys, or nil. A hot
+// book moves while the leg waits, so the leg would often come to need a key that the transaction had used, and abort.
+func (c *call) aheadInBook() *item {
+	if c.item.isLeg() || !c.chain.cfg.Contended || countsOnly(c.touches) {
+		return nil
+	}
+	earlier := c.chain.uncertain[kind{signer: c.item.signer, legs: true}].before(c.item)
+	for _, e := range slices.Backward(earlier[max(len(earlier)-maxCompared, 0):]) {
+		if e.item.listed && !c.chain.holdsAnyKeyFor(e.item) { // a bundle between hot books is too slow to wait for
+			return e.item
+		}
 	}
 	return nil
 }

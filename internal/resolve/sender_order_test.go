@@ -222,3 +222,13 @@ func TestOnAContendedChainATransactionFollowsItsSendersBundle(t *testing.T) {
 		})
 	}
 }
+
+// The leg reads 9 from key 0, and so would set key 1. By its turn that is 2, so it sets key 2.
+func TestOnAContendedChainAnOrderAbortsNoEarlierTradeOfItsSender(t *testing.T) {
+	s := newStory(t, func(c *resolve.Config) { c.Contended = true })
+	subs := []*submission{s.send(1, 1, legs{1: {{"hop", 0, 4}}, 2: nil}), s.tx(1, set(2, 7))}
+	s.tx(2, set(0, 2))
+	s.run(3)
+	require.Equal(t, map[string]int{"committed": 2}, s.endings(subs))
+	require.EqualValues(t, 7, s.count(2))
+}

@@ -12,7 +12,11 @@ The simulator, the checker and the random schedules no longer excuse it.
 **Options that lost.** Heeding legs only within one lane leaves a trader with one client just as exposed to a silent chain, needs a lane in each item, and keeps an exception for calls without a position.
 Aborting the passed leg after the patience would shorten the wait, but a short stop of a chain would then fail bundles.
 
-**Cost.** A trader's orders wait for his own earlier bundles on the same book: a round of reports, or up to 120 slots beside a silent chain. Other traders do not wait.
+**A bug that the fix caused.** At peak, about one valid bundle in 50,000 aborted: by its turn it needed a key that its sender's later order had used.
+So an order now waits for such a leg whatever its keys (`aheadInBook`). In 2,000 simulated slots, aborts went from 9 of 47,030 to none, and orders waited 6% longer.
+Waiting for cross trades too took orders' p99 to 11 slots, past the 9 that a test allows, so those can still abort in this way.
+
+**Cost.** A trader's orders wait for his own earlier trades: a round of reports, or up to 120 slots beside a silent chain. Other traders do not wait.
 A waiting leg gets one trial run if a transaction of its sender follows: 8% more runs in `TestHealthyLoadMeetsNoLimit`.
 
 **Tests.** `TestOnAContendedChainATransactionFollowsItsSendersBundle` in `internal/resolve`.
