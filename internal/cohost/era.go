@@ -45,7 +45,8 @@ func (c *Core) Loading() bool {
 
 // Respond implements node.Respondent. The node has come as far as its furthest seat.
 func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
-	if _, ok := question.(*wire.AskLogState); !ok {
+	ask, ok := question.(*wire.AskLogState)
+	if !ok {
 		answer(nil)
 		return
 	}
@@ -54,7 +55,11 @@ func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
 		if !s.away && !s.closing {
 			s.known = s.look()
 		}
-		if own := s.known.log; own != nil && len(state.Seats) < wire.MaxSharedSeats {
+		own := s.known.log
+		if ask.Slot != 0 {
+			own = s.known.work
+		}
+		if own != nil && len(state.Seats) < wire.MaxSharedSeats {
 			state.Slot, state.Time = max(state.Slot, own.Slot), max(state.Time, own.Time)
 			state.Seats = append(state.Seats,
 				wire.SeatLogState{Chain: s.self.Chain, Slot: own.Slot, Time: own.Time, Complete: own.Complete, Owed: own.Owed})

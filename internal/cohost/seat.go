@@ -85,7 +85,7 @@ type parcel struct {
 // condition is what others may ask of a seat while it is away.
 type condition struct {
 	ready, loading, settled bool
-	log                     *wire.LogState
+	log, work               *wire.LogState // the answers to an AskLogState without a slot, and with any
 }
 
 func (s *seat) look() (c condition) {
@@ -93,6 +93,7 @@ func (s *seat) look() (c condition) {
 	if s.core != nil {
 		c.ready = s.core.Ready()
 		node.Respond(s.core, s.network, new(wire.AskLogState), func(m wire.Message) { c.log, _ = m.(*wire.LogState) })
+		node.Respond(s.core, s.network, &wire.AskLogState{Slot: 1}, func(m wire.Message) { c.work, _ = m.(*wire.LogState) })
 	}
 	return c
 }

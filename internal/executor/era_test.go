@@ -278,3 +278,26 @@ func TestAnExecutorThatIsReadingItsDiskAgreesToNoEra(t *testing.T) {
 	}
 	require.Equal(t, w.Network.Era(), n.Learnt().Era())
 }
+
+func TestAnExecutorTellsItsLastSlotWithWorkFromEmptyOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	n := w.executor(1, 0)
+	ask := func(slot wire.Slot) (told wire.Slot) {
+		n.Ask(&wire.AskLogState{Slot: slot}, func(m wire.Message) { told = m.(*wire.LogState).Slot })
+		w.Run(100 * time.Millisecond)
+		return told
+	}
+	before := w.log.head()
+	w.load(time.Second, 2)
+	w.Run(time.Second)
+	after := w.log.head()
+	for range 2 {
+		w.Run(40 * time.Second)
+		require.Greater(t, ask(0), after)
+		require.Greater(t, ask(1), before)
+		require.LessOrEqual(t, ask(1), after)
+		n.Kill()
+		require.NoError(t, n.Start())
+	}
+}

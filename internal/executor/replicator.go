@@ -46,6 +46,7 @@ type replicator struct {
 
 	loading bool      // a Work reads the disk
 	reached wire.Time // by the folder, while it waits for a checkpoint
+	worked  wire.Slot // the last one that has changed the state
 	stop    cleanStop
 
 	held []func() // questions that wait until the state is checked
@@ -163,6 +164,7 @@ func (r *replicator) open(origin replica.Origin) {
 func (r *replicator) install(loaded *replica.Replica) {
 	loaded.State.Share(r.StateShare)
 	r.runner.Install(loaded)
+	r.worked = loaded.Last.Slot
 	if r.WatchCalls != nil {
 		r.WatchCalls(loaded.Chain)
 	}
@@ -257,7 +259,8 @@ func (r *replicator) Loading() bool { return r.loading && !r.opening.FoundEmpty(
 
 // Respond implements node.Respondent.
 func (r *replicator) Respond(question wire.Message, answer func(wire.Message)) {
-	if _, ok := question.(*wire.AskLogState); !ok || r.Loading() {
+	ask, ok := question.(*wire.AskLogState)
+	if !ok || r.Loading() {
 		answer(nil)
 		return
 	}
@@ -267,6 +270,9 @@ func (r *replicator) Respond(question wire.Message, answer func(wire.Message)) {
 		state.Complete, state.Owed = state.Slot, uint64(r.inbox.Len())
 		if next := r.inbox.Next(); next != nil { // the slots before that have nothing for the chain
 			state.Complete = next.Slot - 1
+		}
+		if ask.Slot != 0 {
+			state.Slot = r.worked
 		}
 	}
 	answer(state)
@@ -340,6 +346,9 @@ func (r *replicator) SlotRan(s *run.Slot) {
 
 // SlotFinal implements run.Observer.
 func (r *replicator) SlotFinal(s *run.Slot) {
+	if s.Record != nil {
+		r.worked = s.Record.Slot
+	}
 	r.checkpointer.Keep(s.Changes, s.NewIDs, s.Record)
 	r.signer.SlotFinal(s)
 }

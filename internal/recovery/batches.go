@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -88,10 +89,13 @@ func (s *Survey) runnableThrough() wire.Slot {
 	return max(run, slices.MinFunc(s.Gaps(), func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
 }
 
-// hasStatePast reports whether any executor has run slots past an end, beyond those in which the bundles from before it are decided.
-func (s *Survey) hasStatePast(end *End) bool {
-	return slices.ContainsFunc(s.Survivors, func(v Survivor) bool {
-		return v.ID.Role == wire.RoleExecutor && min(v.Slot, v.Complete) > end.Last().Slot+end.Network.Params.Deadline
+// hasWorkPast reports whether any executor has had work past an end, beyond the slots in which the bundles from before it are decided.
+func (s *Survey) hasWorkPast(nodes Nodes, end *End) bool {
+	return slices.ContainsFunc(askLogStates(nodes, s.running(wire.RoleExecutor), end.Last().Slot), func(v Survivor) bool {
+		if v.Era == (sig.Hash{}) { // it has not answered this time, so any slot that it has run may have had work
+			v = s.Survivors[slices.IndexFunc(s.Survivors, func(was Survivor) bool { return was.Node == v.Node })]
+		}
+		return min(v.Slot, v.Complete) > end.Last().Slot+end.Network.Params.Deadline
 	})
 }
 

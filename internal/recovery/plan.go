@@ -67,7 +67,7 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	}
 	lossless := s.Runs || s.lossless(end) // a running log is paused, and planned again, before anything is signed
 	if cut := s.Runnable; cut != nil &&
-		(w.LoseAfter == cut.Last().Slot || (w.LoseAfter != end.Last().Slot && !lossless && !s.hasStatePast(cut))) {
+		(w.LoseAfter == cut.Last().Slot || (w.LoseAfter != end.Last().Slot && !lossless && !s.workPastRunnable)) {
 		end, lossless = cut, false
 	}
 	era := wire.Era{Kept: *end.LogEnd, Time: s.Now(), Lossless: lossless, Nonce: w.Nonce}

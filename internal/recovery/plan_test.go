@@ -210,6 +210,15 @@ func TestNoPlanUndoesAChainsSurvivingStateUnasked(t *testing.T) {
 	require.EqualValues(t, 5, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
 }
 
+func TestAnIdleChainKeepsNoSlotsThatTheOthersCannotRun(t *testing.T) {
+	s := newStageOf(t, 2)
+	s.idle = 2
+	s.restore(lastSlot)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 300, 300, 1 })
+	require.EqualValues(t, 300, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
+}
+
 func TestALostBatchShortensAPlanOnlyIfAChainWaitsForIt(t *testing.T) {
 	s := newStage(t)
 	s.restore(lastSlot)

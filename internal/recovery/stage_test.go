@@ -23,6 +23,7 @@ type stage struct {
 	nodes   map[wire.Member]*wire.LogState
 	now     wire.Time
 	onWait  func()
+	idle    wire.ChainID         // has never had work
 	refuses map[wire.NodeID]bool // to renounce
 	asked   int                  // to renounce
 }
@@ -107,6 +108,9 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 			state := *s.nodes[node.Member]
 			if state.Clock = s.now; q.Slot != 0 && q.Slot <= state.Slot {
 				state.Tip = s.end(q.Slot)
+			}
+			if q.Slot != 0 && s.idle != 0 && node.ID.Chain == s.idle {
+				state.Slot = 0
 			}
 			answers[i] = &state
 		case *wire.AskRenounce:

@@ -74,6 +74,8 @@ type Survey struct {
 	Unsettled bool
 	// Runnable, if set, is the end of the slots that every chain can run. A later batch that some chain needs is lost.
 	Runnable *End
+
+	workPastRunnable bool // some chain has run it, so ending there would undo it
 }
 
 // NewSurvey is that of a log which stands, from one look at it.
@@ -131,6 +133,7 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		s.Runnable = s.best(slices.DeleteFunc(askLogStates(nodes, s.running(wire.RoleSequencer), slot), func(v Survivor) bool {
 			return v.Tip == nil || v.Tip.Last().Slot > slot
 		}))
+		s.workPastRunnable = s.Runnable != nil && s.hasWorkPast(nodes, s.Runnable)
 	}
 	return s, nodes.Wait(0)
 }

@@ -21,7 +21,9 @@ type KnownRegistry struct {
 
 // AskLogState asks a node how much of the log it has.
 type AskLogState struct {
-	Slot Slot // unless zero, a final slot at which a sequencer's Tip is to end
+	// Slot, unless zero, is a final slot at which the log may be cut. A sequencer's Tip then ends there, and an executor
+	// gives as its Slot the last one that has changed its state.
+	Slot Slot
 }
 
 // SeatLogState is the part of a LogState that differs between the seats of a shared executor.
