@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,7 @@ import (
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 // folders is a network that never runs, in which each sequencer has a file of data, and the name for its backup.
@@ -236,4 +238,31 @@ func TestNoRunningNodeKeepsTheOthersFromBeingRestored(t *testing.T) {
 	}
 	require.NoError(t, restoreBeside("gateway-0"))
 	require.ErrorContains(t, restoreBeside("sequencer-0"), "in use by another process")
+}
+
+func TestOnlyTheFolderOfAnUnusedKeyCountsAsOlderThanAPlanFromBeforeItsRestore(t *testing.T) {
+	f := newFolders(t)
+	f.take()
+	planned := time.Now().Add(-time.Minute)
+	made := planned.Add(-time.Minute)
+	successor := func() string {
+		dir := t.TempDir()
+		_, err := layout.CreateNode(dir, layout.NewNode{Address: "127.0.0.1:7500"})
+		require.NoError(t, err)
+		return dir
+	}
+	awaited := func(dir string, hasRun bool) bool {
+		mark := filepath.Join(layout.DataDir(dir), node.NewDiskMark)
+		require.NoError(t, os.Chtimes(mark, made, made))
+		if hasRun {
+			require.NoError(t, os.Remove(mark))
+		}
+		_, err := f.restore(f.copy("sequencer-1"), dir)
+		require.NoError(t, err)
+		return node.RestoredBefore([]byte(f.text(filepath.Join(layout.DataDir(dir), node.BackupMark))), wire.TimeOf(planned))
+	}
+	require.True(t, awaited(successor(), false))
+	require.False(t, awaited(successor(), true))
+	require.NoError(t, os.Remove(f.node("sequencer-1", "data", "file")))
+	require.False(t, awaited(f.node("sequencer-1"), false), "its key has a seat")
 }

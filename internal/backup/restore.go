@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -229,16 +230,39 @@ func (r *restore) fill() (fromArchive int, err error) {
 	if layout.HasData(r.dir) {
 		return 0, fmt.Errorf("%s has just got data: keep its node from starting", r.dir)
 	}
+	since := r.inPlaceSince()
 	if err := errors.Join(r.own(lock.Path()), r.begin()); err != nil {
 		return 0, err
 	}
 	if err := r.copyMissing(); err != nil {
 		return 0, err
 	}
-	if fromArchive, err = r.extend(); err != nil {
+	if fromArchive, err = r.extend(since); err != nil {
 		return 0, err
 	}
 	return fromArchive, errors.Join(os.Remove(filepath.Join(data, layout.RestoringFile)), durable.SyncDir(durable.OS, data))
+}
+
+// inPlaceSince dates the disk, for its mark. A folder that has never run, and whose key has yet to get a seat, has missed none
+// of that key's votes since it was made. Any other may have, until now.
+func (r *restore) inPlaceSince() time.Time {
+	now := time.Now()
+	made, err := os.Stat(filepath.Join(layout.DataDir(r.dir), node.NewDiskMark))
+	if err != nil || made.ModTime().After(now) {
+		return now
+	}
+	key, err := layout.NodeKey(r.dir)
+	if err != nil {
+		return now
+	}
+	for _, dir := range []string{r.dir, cmp.Or(r.from, r.dir)} {
+		if n, err := layout.LoadNetwork(dir); err == nil {
+			if _, seated := n.Seat(key.Public()); seated {
+				return now
+			}
+		}
+	}
+	return made.ModTime()
 }
 
 // begin marks the data as unfinished and as old, and removes what an earlier restore has left there.
@@ -300,7 +324,7 @@ func (r *restore) copyMissing() error {
 	return r.sync()
 }
 
-func (r *restore) extend() (count int, err error) {
+func (r *restore) extend(since time.Time) (count int, err error) {
 	f, err := layout.ReadAs(r.dir, r.Node)
 	if err != nil {
 		return 0, err
@@ -326,8 +350,8 @@ func (r *restore) extend() (count int, err error) {
 	if err := f.ClaimData(); err != nil {
 		return 0, err
 	}
-	now := max(wire.TimeOf(time.Now()), f.Network.EraRank().Time) // whatever the clock says, a known era is in the past
-	if err := durable.WriteFile(filepath.Join(r.dir, markPath), []byte(node.RestoredAt(now)), 0o644); err != nil {
+	at := max(wire.TimeOf(since), f.Network.EraRank().Time) // whatever the clock says, a known era is in the past
+	if err := durable.WriteFile(filepath.Join(r.dir, markPath), []byte(node.RestoredAt(at)), 0o644); err != nil {
 		return 0, err
 	}
 	own := func(path string, _ os.DirEntry, _ error) error { return ignoreMissing(r.own(path)) }
