@@ -113,5 +113,6 @@ func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
 	answer(&wire.LogState{
 		Era: n.cfg.Network.Era(), Clock: wire.TimeOf(n.cfg.Now()), Slot: n.reached(), Time: n.follower.Mark().Time,
 		Complete: n.books.complete, Owed: n.books.checkpoint.owed(),
+		Lacks: n.archiveFault() || n.damaged() || n.doubtsLocations() || n.owesUnread(),
 	})
 }

@@ -227,3 +227,19 @@ func TestAnOldDiskIsNotReadyWithoutABatchWhoseCertificateLeavesOutItsReceipt(t *
 		})
 	}
 }
+
+func TestARunningNodeSaysThatItLacksWhatItsArchiveHasLost(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	lacks := func() (is bool) {
+		r.core(0).Respond(new(wire.AskLogState), func(m wire.Message) { is = m.(*wire.LogState).Lacks })
+		return is
+	}
+	require.False(t, r.RunUntil(time.Minute, lacks))
+	r.cutShards()
+	clear(all[0].Files)
+	require.True(t, r.RunUntil(3*time.Minute, func() bool { return !r.core(0).Ready() }))
+	require.False(t, r.RunUntil(time.Minute, func() bool { return !lacks() }))
+	r.Filter = nil
+	r.awaitReady(2*time.Minute, 0)
+	require.False(t, lacks())
+}

@@ -63,7 +63,7 @@ type LogState struct {
 	// Seats has the same of each chain that a shared executor runs.
 	Seats []SeatLogState
 
-	// The rest is only a sequencer's.
+	// The rest is only a sequencer's, but a storage node also Lacks what it has held and may no longer be able to read.
 
 	// Whole says that its disk has every vote of its key, as far as it can tell.
 	Whole    bool
