@@ -45,6 +45,15 @@ func journalEras(cfg node.Config) (eras []wire.EraRank, err error) {
 	return eras, err
 }
 
+// ensureJournal puts a disk that has no journal in the present era, so that it enters a later one by an arrival.
+func ensureJournal(cfg node.Config) error {
+	eras, err := journalEras(cfg)
+	if len(eras) > 0 || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
+		return err
+	}
+	return durable.MkdirAll(cfg.FS, cfg.FS.PathJoin(cfg.Dir, journalName(cfg.Network.EraRank())), 0o755)
+}
+
 // arrival is a disk's way into the present era.
 type arrival struct {
 	cfg     node.Config

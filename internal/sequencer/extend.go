@@ -17,6 +17,9 @@ import (
 // Extend gives the data of a sequencer that is not running the slots that its archive has past their end, and returns
 // the number of those segments. They come to the disk.
 func Extend(cfg node.Config) (int, error) {
+	if err := ensureJournal(cfg); err != nil {
+		return 0, err
+	}
 	count, err := disklog.Extend(cfg, slotsDir, disklog.Extension{Fetch: true})
 	if count == 0 {
 		return 0, err

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -121,4 +122,40 @@ func TestANodeThatIsRestoredFromAnUnfinishedBackfillHasTheGap(t *testing.T) {
 	c.start(victim)
 	c.awaitReady()
 	c.requireWholeAlone(victim)
+}
+
+func TestSequencersThatHaveOnlyTheirArchivesVoteInTheEraThatSeatsThem(t *testing.T) {
+	t.Parallel()
+	c := layOutCluster(t, 1, 4, governed)
+	kept, lost := c.sequencers[:2], c.sequencers[2:]
+	for _, n := range lost {
+		n.Archiving = node.Archiving{Archive: sim.NewArchive(), SegmentBytes: 4 << 10}
+	}
+	c.start(c.Nodes()...)
+	c.order(5 * time.Second)
+	kill(lost...)
+	c.Run(time.Second)
+	era := wire.Era{Lossless: true}
+	for _, n := range lost {
+		n.Wipe()
+		require.NoError(t, c.extend(n))
+		n.Disk.WriteFile(sim.Dir+"/"+node.BackupMark, []byte(node.RestoredAt(wire.TimeOf(c.Now()))))
+		seat := c.Network.Entry(n.ID)
+		seat.Address = fmt.Sprint("moved:", 7400+int(n.ID.Index))
+		era.Changes = append(era.Changes, wire.Change{Seat: &seat})
+	}
+	c.Run(time.Second)
+	tip := ask[*wire.LogState](c, kept[0], new(wire.AskLogState))
+	era.Kept, era.Time = *tip.Tip, wire.TimeOf(c.Now())
+	r, err := c.Network.PlanRecovery(era, tip.Amendments)
+	require.NoError(t, err)
+	r.Approve(c.Network, admin)
+	require.Empty(t, c.renounce(r, kept...))
+	known := c.begin(r)
+	for _, n := range lost {
+		n.Network = known.Clone()
+	}
+	c.start(lost...)
+	c.awaitReady()
+	require.EqualValues(t, len(lost), c.signers(lost...))
 }
