@@ -26,6 +26,12 @@ func mendedSinceFourth(t *testing.T, held func(*story) bool, edits ...func(*reso
 	}
 }
 
+// sinceFourth runs a test under the fourth rules and the newest. The first run has the test's own name, which its recorded sum goes by.
+func sinceFourth(t *testing.T, test func(*testing.T, wire.Rules)) {
+	test(t, fourthRules)
+	t.Run("newest", func(t *testing.T) { test(t, wire.NewestRules) })
+}
+
 // rank is where chain 1's history has a submission.
 func (s *story) rank(sub *submission) int {
 	at := slices.IndexFunc(s.chains[1].history, func(f final) bool { return f.ID == sub.id })

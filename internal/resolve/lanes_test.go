@@ -181,14 +181,16 @@ func TestALastingNumberOutlastsAnyEarlierCall(t *testing.T) {
 }
 
 func TestACallDoesNotRunWithoutRoomForItsLastingNumber(t *testing.T) {
-	s := newCrampedStory(t)
-	var calls []*submission
-	for number := range uint32(mostFarIDs + 1) {
-		calls = append(calls, s.validFor(usualLife, s.tx(1).numbered(number|wire.LastingBit)))
-	}
-	usual := s.validFor(usualLife, s.tx(2).numbered(1))
-	s.run(1)
-	s.expect(calls[mostFarIDs-1], wire.Committed, 1)
-	s.expect(calls[mostFarIDs], wire.Busy, 1)
-	s.expect(usual, wire.Committed, 1)
+	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+		s := newCrampedStory(t, rules)
+		var calls []*submission
+		for number := range uint32(mostFarIDs + 1) {
+			calls = append(calls, s.validFor(usualLife, s.tx(1).numbered(number|wire.LastingBit)))
+		}
+		usual := s.validFor(usualLife, s.tx(2).numbered(1))
+		s.run(1)
+		s.expect(calls[mostFarIDs-1], wire.Committed, 1)
+		s.expect(calls[mostFarIDs], wire.Busy, 1)
+		s.expect(usual, wire.Committed, 1)
+	})
 }

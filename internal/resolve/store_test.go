@@ -77,13 +77,15 @@ func TestAFailedReadEndsItsSlotAndIsNoOutcome(t *testing.T) {
 }
 
 func TestAFailedReadIsNoFailureOfAMigration(t *testing.T) {
-	l := newNotebook(t, 5)
-	l.upgrade(notes(2))
-	require.Greater(t, failEachRead(t, newNotebook(t, 5).replica.state, func(store resolve.Store) error {
-		_, err := resolve.New(l.config).Step(store, resolve.Input{Slot: l.config.Upgraded})
-		require.NotErrorIs(t, err, resolve.ErrMigration)
-		return err
-	}), 5)
+	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+		l := newNotebook(t, rules, 5)
+		l.upgrade(notes(2))
+		require.Greater(t, failEachRead(t, newNotebook(t, rules, 5).replica.state, func(store resolve.Store) error {
+			_, err := resolve.New(l.config).Step(store, resolve.Input{Slot: l.config.Upgraded})
+			require.NotErrorIs(t, err, resolve.ErrMigration)
+			return err
+		}), 5)
+	})
 }
 
 func TestAFailedReadIsNoAnswer(t *testing.T) {
@@ -109,18 +111,20 @@ func (s inParts) FirstKeys(prefix, after string) ([]string, uint64, error) {
 }
 
 func TestAMigrationIsTheSameIfItsKeysAreListedInParts(t *testing.T) {
-	migrate := func(store func(resolve.Map) resolve.Store) (digests []sig.Hash) {
-		l := newNotebook(t, 1000)
-		l.upgrade(notes(2))
-		for chain := resolve.New(l.config); digests == nil || chain.Migrating(); {
-			out, err := chain.Step(store(l.replica.state), resolve.Input{Slot: l.config.Upgraded + wire.Slot(len(digests))})
-			require.NoError(t, err)
-			l.replica.state.Apply(out.Writes)
-			digests = append(digests, out.Digest)
+	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+		migrate := func(store func(resolve.Map) resolve.Store) (digests []sig.Hash) {
+			l := newNotebook(t, rules, 1000)
+			l.upgrade(notes(2))
+			for chain := resolve.New(l.config); digests == nil || chain.Migrating(); {
+				out, err := chain.Step(store(l.replica.state), resolve.Input{Slot: l.config.Upgraded + wire.Slot(len(digests))})
+				require.NoError(t, err)
+				l.replica.state.Apply(out.Writes)
+				digests = append(digests, out.Digest)
+			}
+			return digests
 		}
-		return digests
-	}
-	whole := migrate(func(m resolve.Map) resolve.Store { return m })
-	require.Greater(t, len(whole), 1)
-	require.Equal(t, whole, migrate(func(m resolve.Map) resolve.Store { return inParts{m} }))
+		whole := migrate(func(m resolve.Map) resolve.Store { return m })
+		require.Greater(t, len(whole), 1)
+		require.Equal(t, whole, migrate(func(m resolve.Map) resolve.Store { return inParts{m} }))
+	})
 }
