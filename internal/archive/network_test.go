@@ -222,9 +222,11 @@ func TestANetworkOnAFolder(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(dir, file), data, 0o600))
 		}
 	}
-	invert()
-	for _, node := range n.of(wire.RoleStorage) { // so that it forgets what it has read
+	for _, node := range n.of(wire.RoleStorage) { // so that it forgets what it has read, and mends nothing meanwhile
 		require.NoError(t, node.Stop())
+	}
+	invert()
+	for _, node := range n.of(wire.RoleStorage) {
 		require.NoError(t, node.Start())
 	}
 	n.transfer(1) // a node whose scrub has met the damage is rightly not ready, but takes part
