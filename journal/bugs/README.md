@@ -6,13 +6,16 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
+- [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
 - [A chain that stopped for half a second had bundles refused for good](a-short-stop-refuses-bundles.md)
 - [TypeScript said `refused` of a payment that committed, through a signal or a callback](a-signal-brings-anothers-refusal.md)
 - [A test of links waited for ever](a-test-of-links-hung.md)
+- [An abandoned era in the archive spoils a later restore](abandoned-era-spoils-a-restore.md)
 - [After a storage node was added, the warning on redundancy never ended](added-storage-never-whole.md)
 - [A node that had been down refused an address that another seat had left](address-that-was-left.md)
 - [A well storage group hid a failing one from the alerts](alerts-with-storage-groups.md)
+- [Answers differed from their description and their generated types](answers-differ-from-their-types.md)
 - [The answers of a chain's replicas could miss each other for ever](answers-of-replicas-miss-each-other.md)
 - [An executor on a full disk answered without its note](answers-without-a-note.md)
 - [An API key with its line end half worked in Go](api-key-line-end.md)
@@ -20,23 +23,34 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A node created its archive under a bare mount point](archive-under-a-bare-mount-point.md)
 - [A start checked only a sample of the archive](archive-was-only-sampled.md)
 - [A store that was set aside kept its successor from being saved](aside-store-takes-the-room.md)
+- [`supply` outlasts its slot](audit-outlasts-its-slot.md)
 - [An audit passed batches that were on no disk](audit-passes-from-memory.md)
 - [Filling a gap in history ran past the disk's reserve](backfill-overruns-the-reserve.md)
+- [A backlog of scheduled calls stops its chain](backlog-stalls-a-chain.md)
+- [A backup leaves out a chain that is named `lock`](backup-skips-a-chain-named-lock.md)
 - [A bad sector stopped a node, and was put down to the wrong segment](bad-sector-stops-a-node.md)
 - [A timeout blamed the healthy deciding chain](blamed-decider.md)
 - [The first payment after a pause was born expired](born-expired.md)
 - [A bundle file committed with a leg missing](bundle-file-loses-a-leg.md)
+- [A bundle is overtaken when a gateway fails beside a stopped chain](bundle-overtaken-beside-a-stopped-chain.md) (still open)
+- [`bundle --account` paid from another account](bundle-pays-from-another-account.md)
 - [A burst from many keys filled a slow chain's window, and shut its callers out](burst-from-many-keys-fills-a-window.md)
 - [A burst of calls of `Roots` made sound executors look silent](burst-of-roots.md)
 - [A transaction passed its sender's bundle in the gateway](call-passes-a-bundle-in-the-gateway.md)
 - [A sender's later submission passed an early, large or over-quota one in the gateway](call-passes-a-parked-or-large-one.md)
+- [In TypeScript, a call passed one that waited for the registry](call-passes-one-that-waits-for-the-registry.md)
 - [Go spent a call's whole timeout at one deaf gateway](call-spends-its-timeout-at-a-deaf-gateway.md)
+- [Go's unary calls outlasted their timeout](calls-outlast-their-timeout.md)
+- [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
+- [Cancelled reads took all of a gateway's places at the executors](cancelled-reads-fill-an-executor.md)
 - [A block that was bad in both copies of the catalog stopped the archiving for good](catalog-bad-in-both-copies.md)
 - [A sequencer behind a slow line never caught up](catch-up-on-a-slow-line.md)
 - [Catching up needed about twice the line that keeping up takes](catch-up-takes-slots-twice.md)
 - [A lying chain pushed other chains' outcomes off an account's pages](chain-crowds-others-off-an-accounts-pages.md)
+- [Precompiles within the budget of gas stalled a chain](cheap-gas-stalls-an-evm-chain.md)
 - [The checker failed sound runs](checker-behind-the-manual.md)
 - [The checker blamed a bundle that had committed before its chain was killed](checker-takes-a-stale-slot.md)
+- [A checkpoint of a lost era split bundles](checkpoint-of-a-lost-era.md)
 - [Checks failed by chance](checks-failed-by-chance.md)
 - [The clients reordered one sender's calls](clients-reorder-a-sender.md)
 - [The client libraries signed other values than they were given](clients-sign-other-values.md)
@@ -45,86 +59,132 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A command failed without an id, and its payment committed](command-hides-a-payment.md)
 - [The command line signed other values than it was given](command-line-signs-other-values.md)
 - [A bundle that committed got no answer while one of its chains was down](commit-without-an-answer.md)
+- [A committed payment's resend got `no_pass` while its chain was down](committed-call-gets-no-pass.md)
 - [The Go client spent its whole timeout at a congested gateway](congested-gateway-takes-the-timeout.md)
 - [On a contended chain, a later Take used up the funds of a transaction that waited](contended-take-passes-a-waiting-transaction.md)
 - [Putting all sequencers' clocks right takes up to a minute to count (open)](corrected-clocks-are-doubted.md)
 - [A sequencer that crashed just after its change of key never came back](crash-after-a-new-key.md)
+- [One bad byte stopped all of an observer's new feeds](damaged-change-stops-new-feeds.md)
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)
+- [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
 - [Arguments within the limits ran executors out of memory](decoded-arguments.md)
 - [On a busy machine one caller's long requests made a gateway unavailable (partly open)](decoding-starves-the-gateway.md)
+- [The default EVM id let transactions replay between networks](default-evm-id-replays.md)
 - [A slot that deleted much of the state copied it twice](deletes-copy-the-state.md)
+- [Deletes load all their old values from a state on disk](deletes-load-a-state-on-disk.md)
 - [A submission's own draft built to another id, in TypeScript](draft-builds-to-another-id.md)
+- [Signatures of a drill counted on the real network](drill-signatures-were-real.md)
+- [A drill writes to the real archive](drill-writes-to-the-real-archive.md)
 - [A sound archive was reported as damaged](dropped-segments-called-damaged.md)
 - [A dry run in TypeScript took a leg that it could not decode for one that passed](dry-run-drops-a-leg.md)
 - [A dry run passed a call that fails](dry-run-misses-a-refusal.md)
 - [A dry run passed a call that a full state refuses](dry-run-passes-on-a-full-state.md)
 - [A dry run passed a call on a suspended chain](dry-run-passes-on-a-suspended-chain.md)
 - [One submission was stored 50 times, past all quotas](early-submission-is-stored-again.md)
+- [An edited plan looked unchanged](edited-plan-looks-unchanged.md)
+- [An archive that was emptied under a running node counted as held](emptied-archive-counts-as-held.md)
 - [Storage nodes that were emptied together waited for each other](emptied-nodes-wait-for-each-other.md)
+- [An emptied sequencer with an archive never got its past back](emptied-sequencer-never-backfills.md)
 - [An empty signer or decider stood for the default](empty-name-stands-for-the-default.md)
 - [Sealing a segment of 0.1.0 wrote into a block with synced records](end-mark-beside-synced-records.md)
 - [A storage node with tiny segments rewrote one batch for ever](endless-rewrite.md)
 - [A recovery kept slots that its only survivor then forgot](era-forgets-fetched-slots.md)
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
 - [Two legs of one signer swapped their logs](evm-legs-swap-their-logs.md)
+- [An EVM server said ready, and answered from the past](evm-server-answers-from-the-past.md)
 - [An EVM server exited after a power cut](evm-server-exits-after-a-power-cut.md)
 - [After one failed sync an executor never saved again](executor-never-saves-again.md)
 - [An executor would not start once another chain had listed its key](executor-takes-another-chains-seat.md)
 - [Executors went on from a state that was not of a restored log](executors-ahead-of-the-log.md)
+- [One caller's expired submissions made others' reads fail](expired-calls-starve-reads.md)
 - [An expiry of 0 was never answered, and enough of them closed a gateway](expiry-of-zero.md)
 - [The explorer showed an aborted payment as committed](explorer-believes-one-chain.md)
 - [The explorer named the first chain for a disputed abort](explorer-blames-a-chain-for-a-dispute.md)
+- [The explorer gave one leg's refusal to all](explorer-blames-one-leg.md)
+- [The explorer called a deciding leg late that never had to run](explorer-calls-a-decider-late.md)
 - [The explorer said that an account had signed nothing while its chain was down](explorer-denies-a-down-chains-history.md)
 - [The explorer denied a committed payment while storage was down](explorer-denies-an-id-without-storage.md)
 - [One visit to an account's page ended the gateway](explorer-ends-the-gateway.md)
+- [A tap froze the explorer's list](explorer-freezes-after-a-tap.md)
+- [An account's page showed no assets](explorer-hides-assets.md)
+- [An account's page was green during an outage](explorer-is-green-in-an-outage.md)
+- [A memo could reorder the explorer's text](explorer-keeps-direction-overrides.md)
+- [The explorer showed outcomes on several pages](explorer-repeats-outcomes.md)
+- [The explorer left out payments of assets](explorer-skips-asset-payments.md)
 - [A holder strayed to a key for which its sender's later call had failed](failed-call-passes-a-holder.md)
+- [One failed login ended the indexer](failed-login-ends-the-indexer.md)
+- [Strangers' false claims fill the queue at a key](false-claims-fill-a-queue.md)
 - [A key without funds made an untrusted chain's payments abort](false-claims.md)
 - [One lying chain kept an abort or an expiry from its sender for ever](false-places-put-an-ending-off.md)
 - [A chain that had left the bank was told that its calls fail](false-warning-of-a-taken-name.md)
+- [A far sequencer never catches up after a restart](far-sequencer-never-catches-up.md)
+- [A fast clock paid on a stream that began in an outage](fast-clock-after-an-outage.md)
+- [A fast clock had a burst overtaken on a healthy network](fast-clock-overtakes-a-burst.md)
 - [Fast clocks on fewer than a quorum moved the log's time](fast-clocks-move-the-log.md)
 - [An error in node.toml kept revoked API keys working](faulty-settings-hold-back-revocation.md)
+- [The fence missed slots without batches](fence-misses-slots-without-batches.md)
 - [`Fetch` counted entries that executors skip](fetch-counts-skipped-entries.md)
 - [Archived files that were put back raised no second alarm, and a file of zeros raised one at each start](files-put-back-raise-no-second-alarm.md)
+- [A filter's refused poll lost its logs](filter-loses-logs.md)
+- [A shared executor's first chain kept all its memory](first-chain-keeps-all-memory.md)
 - [A storage node on a copy of its first folder was ready while a lying gateway hid its receipt](first-folder-hides-a-receipt.md)
+- [The first KZG call stopped a chain for seconds](first-kzg-call-stops-a-chain.md)
 - [A follower joined a second log to the first](follower-joins-a-second-log.md)
 - [A follower waited up to 24 s at a gateway that had gone deaf](follower-keeps-its-patience.md)
+- [A follower panicked when a recovery lost its chain](follower-of-a-lost-chain-panics.md)
 - [Followers ended, or fell behind for good](followers-end-or-fall-behind.md)
+- [Followers misjudged a refused upgrade](followers-misjudge-a-refused-upgrade.md)
 - [Followers of a suspended chain never got its last outcomes](followers-of-a-suspended-chain.md)
+- [A forfeited leg was shown as committed](forfeited-leg-shown-as-committed.md)
+- [A forgotten flag made a drill real](forgotten-flag-makes-a-drill-real.md)
 - [A final slot that all sequencers had forgotten could be missed by a read](forgotten-slot-passes-the-barrier.md)
 - [An account with a full balance blocked a market](full-balance-blocks-a-market.md)
+- [A block with very many logs stopped a filter for ever](full-block-stops-a-filter.md)
 - [A full disk ended an executor on a file system that copies on write](full-btrfs-ends-an-executor.md)
 - [A disk that was full to the last byte could move nothing to its archive](full-disk-cannot-write-the-catalog.md)
+- [One full storage group hid the other gateways' refusal](full-group-hides-a-refusal.md)
 - [A full state kept a trader from cancelling](full-state-blocks-a-cancel.md)
 - [A full state refuses some payouts of `cards`, and a close-out](full-state-blocks-a-payout.md)
 - [A full state kept a card player from revealing](full-state-blocks-a-reveal.md)
+- [TypeScript ran a further call on another chain than it named](further-call-runs-on-another-chain.md)
 - [Bytes that were no submission got other callers refused](garbage-takes-the-intake.md)
 - [A gateway that was behind gave final refusals](gateway-behind-refuses-for-good.md)
 - [An emptied storage node was ready while a lying gateway hid its receipt](gateway-hides-a-receipt.md)
 - [The Go client stayed at a gateway that saved, and gave no outcomes](gateway-that-only-saves.md)
 - [TypeScript signed arguments without a class's getters](getters-left-out.md)
+- [Cancelled reads grew a gateway while no slot came](given-up-reads-grow-a-gateway.md)
 - [A Go draft of a submission with a zero salt built to another id](go-draft-with-a-zero-salt.md)
+- [Going back after lost slots deleted a chain's only state](going-back-wipes-the-only-state.md)
 - [A hand-over that one sequencer saw final stopped the log](handover-seen-by-one.md)
 - [Calls that were given up left a debt that every watcher waited out](hang-ups-leave-a-debt.md)
 - [A healthy network said that too few nodes answer](healthy-nodes-called-silent.md)
 - [An executor deleted history that it could not read just then](history-deleted-after-a-failed-read.md)
 - [The history of the zero account listed everyone's](history-of-the-zero-account.md)
 - [A holder went back to a key of its old forecast, over a later call](holder-returns-to-its-forecast.md)
+- [Backups without their node's past are called whole](hollow-backup-called-whole.md)
 - [No node started under `ulimit -v 2000000`](huge-pages-pass-a-limit-on-addresses.md)
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
 - [One flipped bit in the index hung a storage node](index-rot-hangs-a-node.md)
+- [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
 - [An interrupted watch looked complete](interrupted-watch-exits-0.md)
 - [Arguments arrived as other values than were signed](json-changes-values.md)
 - [Callers without a key shut out those with one](keyless-callers-shut-keys-out.md)
+- [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
 - [A command that was killed left an empty key file](killed-while-creating-a-key.md)
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
 - [Small calls that emit much ran executors out of memory, and open amounts passed the state's limit](large-outcomes.md)
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)
+- [Scheduled calls are late or out of order](late-alarms.md)
 - [A late resend had no ending while a chain was down](late-expiry-unproven.md)
 - [A spare that had lost could panic the Go client](late-spare-panics-the-client.md)
 - [A gateway whose turn came late refused every chain's work](late-turn-refuses-all-chains.md)
 - [A late upload replaced a verified segment by an empty file](late-upload-empties-a-segment.md)
+- [A later disk's files hid the seat's earlier ones from a restore](later-disk-hides-archived-batches.md)
 - [A later Take used up the funds of a middle call, when the first took more than it had claimed](later-take-starves-the-middle-call.md)
+- [A sequencer that a recovery had left out destroyed its later slots](left-out-sequencer-drops-its-slots.md)
+- [A leg's call passed for the wallet's own transaction](leg-passes-for-a-transaction.md)
+- [Transactions of types 0 and 1 came back with another hash and sender](legacy-transaction-is-altered.md)
 - [In the lending example one user took another's supply and fees](lend-takes-suppliers-money.md)
 - [A folder archive took nothing beneath a link](linked-folder-takes-nothing.md)
 - [A node died once the reader of its log had gone](log-reader-ends-a-node.md)
@@ -132,30 +192,49 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One long error text made a chain's reports unreadable](long-error-text.md)
 - [TypeScript never finished a long reading of the log](long-inquest-is-begun-again.md)
 - [A user's long key stopped the manual's own migration](long-key-stops-a-migration.md)
+- [A range of lost slots that was too long was believed](long-range-loses-sound-slots.md)
 - [Long reads timed out on a thin line, or waited out a congested gateway](long-reads-on-a-slow-line.md)
 - [A lookup just after a gateway's start said that too few executors answer](lookup-after-a-gateways-start.md)
 - [`lookup` said of a committed payment that it was not ordered, or safe to build again](lookup-denies-a-payment.md)
+- [`harborline lookup` called a scheduled call malformed](lookup-fails-on-a-scheduled-call.md)
 - [The API's `Lookup` gave an abort no reason](lookup-gives-an-abort-no-reason.md)
 - [A lookup could return neither an outcome nor an error](lookup-with-no-outcome-and-no-error.md)
+- [Lost batches next to lost slots cannot be given up](loss-stalls-at-lost-slots.md)
 - [A storage node counted as holding an archive that it had lost](lost-archive-counts-as-held.md)
 - [One lost batch stopped every chain for good](lost-batch-stops-every-chain.md)
+- [An observer panicked when a recovery lost its chain](lost-chain-panics-an-observer.md)
 - [After a restore, a lost hand-over in one `registry` stopped the log past the manual's remedy](lost-handover-outlives-the-remedy.md)
 - [Lost history that was larger than the room was never replaced](lost-history-larger-than-the-room.md)
 - [Getting lost history again needed twice its room](lost-history-needs-twice-the-room.md)
+- [A lost slot looked like an outage](lost-slot-looks-like-an-outage.md)
+- [An emptied storage node waited for a lost slot](lost-slots-hang-an-emptied-node.md)
 - [Taking back lost slots lost data](lost-slots-taken-back.md)
 - [Lowering a flooded chain's quota stopped all chains](lowered-quota-stops-all-chains.md)
 - [A lowered quota was ignored for many seconds when slots were slow](lowered-quota-with-slow-slots.md)
 - [With 200 callers on a hot key, valid bundles were saved and then aborted](many-callers-overfill-a-hot-key.md)
 - [Many lost batches and a silent node still stopped every chain](many-lost-batches-stop-every-chain.md)
 - [A loss in the archive was reported again at every start](mended-loss-is-reported-again.md)
+- [A migration copies all the large values that it deletes](migration-copies-large-values.md)
 - [A migration ran twice, or never](migration-twice-or-never.md)
+- [A migration sees the time move, and schedules calls that do not exist](migrations-time-and-schedules.md)
 - [After a missed report, a leg failed for funds that a later call had taken](missed-report-starves-the-middle-leg.md)
+- [Restored sequencers begin a second log by themselves](moved-backup-runs-by-itself.md)
+- [A chain that joined a shared executor changed an older chain's time zone](neighbour-changes-a-chains-zone.md)
+- [A new index deleted the shards of lost slots](new-index-deletes-shards-of-lost-slots.md)
 - [A new index forgot batches, and the node was ready](new-index-forgets-batches.md)
+- [A new index undid the repair of archived rot](new-index-undoes-a-repair.md)
+- [A release with a newer client format would have refused its own log](newer-format-refuses-earlier-switches.md)
 - [A sequencer with the lost log stopped a restored one for good (partly open)](newer-sequencer-stops-a-restored-log.md)
 - [`sudo harborline member new-key` took a node down](next-key-made-by-root.md)
 - [A passing lack of descriptors failed a log for good](no-descriptors-fail-a-log.md)
 - [An executor could not start on a full disk after a power cut](no-room-for-the-mark.md)
+- [A call behind a timed-out bundle aborts if it reads the time](no-time-at-the-deadline.md)
 - [Storage nodes, gateways and running executors went on past a restored log](nodes-ahead-of-a-restored-log.md)
+- [TypeScript's `Observer` hung on a malformed API key, and printed it](observer-client-hangs-on-a-bad-key.md)
+- [An observer stalled after its slow clock was put right](observer-stalls-after-its-clock-is-set.md)
+- [An observer refused the present for want of a root that said nothing new](observer-waits-for-a-reports-root.md)
+- [A new observer waited for lost slots](observer-waits-for-lost-slots.md)
+- [An observer's follower from now skipped payments](observer-watch-skips-its-start.md)
 - [Observers answered too soon, and feeds stood still](observers-answer-too-soon.md)
 - [The abort of an older bundle was never told](old-bundles-abort-is-never-told.md)
 - [A disk from before a hand-over could pass for current](old-disk-across-a-handover.md)
@@ -163,21 +242,28 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An old disk wrote a shorter segment over its archived one](old-disk-overwrites-the-archive.md)
 - [A storage node on an old disk was ready without a batch that it had signed for](old-disk-passes-for-a-node-that-was-down.md)
 - [A storage node with a release's index ran on ahead of a restored log](old-index-ahead-of-a-restored-log.md)
+- [One caller's reads of past slots held up all payments](old-reads-hold-up-payments.md)
 - [Commands took a cut-off gateway's registry for the present one](old-registry-passes-for-the-present.md)
 - [An older release ran on an upgraded folder](old-release-runs-on-new-data.md)
 - [An audit of an older slot was taken for a loop](old-view-taken-for-a-loop.md)
+- [One caller had all of an EVM server's bundles refused](one-caller-blocks-all-bundles.md)
 - [One caller took all places for Fetch, or for changes of the registry](one-caller-takes-all-places.md)
 - [One chain took away every account's page, or hid other chains' ids](one-chain-breaks-the-explorer.md)
 - [One chain broke TypeScript clients on all chains](one-chain-breaks-typescript.md)
 - [One lying executor can hold up its chain's upgrade (open)](one-executor-holds-up-an-upgrade.md)
 - [One gateway's word ended a call, beside a good gateway](one-gateway-ends-a-call.md)
 - [One executor could stop the log](one-peer-stops-the-log.md)
+- [One chain's refusal made `harborline account` revoke nowhere](one-refusal-revokes-nowhere.md)
 - [One sender's flood got its chain's other senders refused](one-sender-crowds-out-its-chain.md)
 - [What one sender had admitted to a slow chain could take over a second](one-senders-wait-passes-a-second.md)
+- [A signer's calls were in several lanes, and had no order](one-signer-in-several-lanes.md)
+- [One trace ran an EVM server out of memory](one-trace-kills-the-server.md)
+- [One typo in one node's settings made `start` run no node](one-typo-keeps-a-host-down.md)
 - [`--out` replaced a key's only copy](out-replaces-a-key.md)
 - [A gateway told an outcome with a key that it knew to be replaced](outcome-told-with-a-replaced-key.md)
 - [A client that was too old said `unverified`](outdated-client-says-unverified.md)
 - [A client with an outline crashed when storage grew, and blamed gateways for chains that it lacked](outline-and-what-it-lacks.md)
+- [Overdrafts filled the pool of an EVM server](overdrafts-fill-the-pool.md)
 - [A scheduled call could be taken back after its time](overdue-call-taken-back.md)
 - [TypeScript called an oversized query malformed](oversized-query-is-malformed.md)
 - [A sender's earlier bundle overwrote her later calls](own-order.md)
@@ -192,12 +278,16 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A read error during the sequencers' start stopped the log](passing-read-error-stops-the-log.md)
 - [A lost archive was noticed at one segment a minute](patrol-finds-one-loss-a-minute.md)
 - [Beside two slow clocks, each pause of a right sequencer set the log back (partly open)](pauses-sink-the-log.md)
+- [A payment after a delegation was accepted, and vanished](payment-after-a-delegation-vanishes.md)
 - [A node that listened on one IPv4 address could not dial an IPv6 peer](peer-of-another-ip-version.md)
 - [Peers' ceilings gave a log back the lead that it had just lost (partly open)](peers-restore-a-lost-lead.md)
 - [A lookup said `pending` of a bundle that had committed](pending-after-a-commit.md)
 - [One chain made `lookup` say pending of any id, and a gateway wrote to the terminal](pending-on-one-chains-word.md)
+- [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
+- [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [TypeScript's `prepare` signed what its draft held later](prepare-signs-a-later-draft.md)
+- [Slots were dated back after all clocks had been set right](question-spans-a-clock-step.md)
 - [On starved cores a quiet chain's work was refused beside a slow chain's flood (partly open)](quiet-chain-is-shed-on-starved-cores.md)
 - [A quiet chain could not come back while the sequencers' archive was down](quiet-chain-waits-for-the-archive.md)
 - [A quota was reported as an outage, or as a loss](quota-looks-like-an-outage.md)
@@ -207,30 +297,44 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node whose archive was gone stayed ready](ready-with-a-silent-archive.md)
 - [A storage node was ready with an empty archive](ready-with-an-empty-archive.md)
 - [A storage node was ready for some seconds with a segment that it could not read](ready-with-an-unreadable-segment.md)
+- [A real restore into a drill's folders stays a drill](real-restore-stays-a-drill.md)
 - [A restart made a storage successor ready before it had rebuilt](rebuild-ended-by-a-restart.md)
 - [A storage node's rebuild, restore or new index never ended](rebuild-never-ends.md)
 - [An ordinary message passed for a payment](receipt-passes-for-payment.md)
+- [A recovery lost an owner's objection](recovery-loses-an-objection.md)
 - [Beside a frozen gateway, a true refusal became a minute of waiting](refusal-beside-a-frozen-gateway.md)
+- [Floods with a wrong key, or over a quota, were not slowed](refusals-were-not-slowed.md)
 - [A refused registration harmed the chains of a shared executor](refused-chain-harms-its-group.md)
 - [`Refused` was set for a payment that had committed](refused-though-committed.md)
 - [An upgrade was refused, and the log admitted it](refused-upgrade-is-admitted.md)
 - [After one failed write of the registry, sequencers dropped all later slots](registry-never-written.md)
 - [Remembered ids were outside an executor's bound on memory](remembered-ids.md)
+- [Removing all of `[clients]` revoked no key](removed-block-revokes-no-key.md)
+- [A renamed field left stale rows in the index](renamed-field-leaves-stale-rows.md)
 - [A stall of the disk during a repair ended a sequencer](repair-ends-a-sequencer.md)
+- [A replaced key owns its account on a later chain (open)](replaced-key-owns-a-later-chain.md)
 - [With a slow archive a replay of history never moved](replay-never-moves.md)
 - [A replay that found no room left its gap for ten minutes](replay-rests-after-a-full-disk.md)
 - [A submission lost its place at the gateway when it was resent](resend-loses-its-place.md)
 - [A chain's program lost a SIGTERM at its start](restart-in-utc-loses-a-signal.md)
 - [A restart split a chain's replicas](restart-splits-replicas.md)
+- [A lone survivor forgot its fetched slots in a restart](restarted-survivor-forgets-slots.md)
 - [A restore took a sequencer's archive for one log in order](restore-after-a-leap.md)
+- [A restore succeeds beside an empty archive](restore-beside-an-empty-archive.md)
+- [A restore stops at a running gateway](restore-stops-at-a-running-gateway.md)
 - [A restored log ordered a batch whose shards were gone](restored-log-orders-lost-shards.md)
 - [Retired sequencer keys could pass a dropped block for final](retired-keys-and-outcomes-signed-ahead.md)
+- [TypeScript said `refused` of a payment that a retrying transport had sent](retrying-transport-says-refused.md)
+- [A chain that returned to a shared executor did not start](returning-chain-blocks-itself.md)
 - [A revoked API key went on working](revoked-key-still-works.md)
 - [A rewrite deleted batches that a storage node had just signed for](rewrite-races-with-a-roll.md)
+- [Rot in an archive can add up unnoticed](rot-adds-up-in-an-archive.md)
 - [A node with a rotten `owner.json` did not start](rotten-owner-file.md)
 - [One sender's runs past their forecasts stalled a chain](runs-past-their-forecasts-stall-a-chain.md)
 - [A caller that waited only for `saved` overfilled a hot key](saved-bundle-gives-up-its-turn.md)
+- ["Saved" was one gateway's word, and checking it accused honest ones](saved-on-one-gateways-word.md)
 - [The resend of a saved bundle was refused for want of a turn at a hot key](saved-resend-is-paced.md)
+- [An archive that has replaced a lost one is never taken up](second-archive-is-not-taken-up.md)
 - [A resend got another ending than its first copy](second-ending.md)
 - [A draft with a salt and an expiry got a second id](second-id.md)
 - [The guard against a second log was skipped after a change of key](second-log-after-a-handover.md)
@@ -238,82 +342,93 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A good gateway that was far, paused or down lost its say](second-opinion-cut-short.md)
 - [A sequencer that was cut off, or whose disk hung, was ready](sequencer-ready-while-useless.md)
 - [A sequencer was ready while it lacked the slots of a lost archive](sequencer-ready-without-its-archive.md)
+- [An EVM server could take over a leg, and the wallet signed](server-takes-over-a-leg.md)
+- [A session with a cap of 0 gives cards away](session-gives-cards-away.md)
 - [With a short patience, a leg said yes too late for the deciding leg](short-patience-times-out-a-bundle.md)
+- [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
+- [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)
 - [Silent connections used up a full gateway's files](silent-connections.md)
 - [A slow archive never got a segment, and a dead connection was kept](slow-archive-takes-nothing.md)
 - [One slow clock could bring the log to a near stop](slow-clock-stops-the-log.md)
 - [New callers at a hot key abort where its executors are slow (open)](slow-executors-overfill-a-hot-key.md)
 - [Slow reports are taken for a hot key, and bundles on free keys go one at a time (open)](slow-reports-look-like-a-hot-key.md)
 - [With slow slots a restarted sequencer signed without its nonce](slow-slots-skip-the-nonce.md)
+- [A steady slow subscriber was dropped](slow-subscriber-is-dropped.md)
 - [The gateway cut off transfers on a slow line](slow-transfers-are-cut.md)
 - [An emptied executor of a large, busy chain never caught up](snapshot-after-snapshot.md)
+- [A snapshot made an observer's false outcomes final](snapshot-blesses-false-outcomes.md)
+- [A scheduled call that changes another due call](stale-agenda.md)
 - [After an upgrade, a waiting call overwrote its sender's later one](stale-claims.md)
+- [A stale plan retired storage nodes that had come back](stale-plan-retires-survivors.md)
+- [A call that a timer wakes runs at an old time](stale-time.md)
 - [`start` did not run a new executor](start-skips-a-new-executor.md)
 - [`start` stopped all its nodes for one of them](start-stops-all-nodes.md)
+- [A starting executor entered an era that it had refused](starting-executor-leaves-its-era.md)
 - [Under `LimitDATA` an executor ran out of memory at half of its limit](state-mapped-twice.md)
 - [`status` said that a well network was not serving, after one late answer](status-calls-well-nodes-silent.md)
+- [`status` counted a gateway that had never run](status-counts-a-missing-gateway.md)
 - [`status` blamed disks and links for a node that was unready because of its archive](status-hides-the-archive.md)
 - [`start` failed at Ctrl-C if a replaced node was just leaving](stop-fails-for-a-retiring-node.md)
+- [A clean stop often saved no state](stop-saves-no-state.md)
+- [A storage group that was down allows a second log](stopped-group-allows-a-second-log.md)
+- [A stopped shared chain raised no alert](stopped-shared-chain-raises-no-alert.md)
 - [A storage node that was cut off from the log was ready, and overstated redundancy](storage-cut-off-counts-as-well.md)
 - [A storage node set up again from its first folder was ready with an empty disk](storage-from-its-first-folder.md)
 - [A storage group in use had no gateway](storage-group-without-a-gateway.md)
 - [A storage node on a hung disk, or with no inodes, was ready](storage-on-a-hung-disk.md)
+- [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
 - [An earlier call strayed to a counter, and overwrote its sender's later Add](stray-call-overwrites-a-later-add.md)
 - [One sequencer that was newer than the backup stopped a restored network](successor-stops-a-restored-network.md)
 - [`harborline supply` found no fault while a part of the supply was missing](supply-passed-with-a-part-missing.md)
+- [`supply` ran out of fuel on a sound exchange](supply-runs-out-of-fuel.md)
 - [A payment committed on a suspended chain, and was told `chain_suspended`](suspended-chain-commits.md)
 - [A sweep took a rewritten segment for a lost one](sweep-races-a-compaction.md)
 - [An author's table shared keys with the bank's, and an imported one stopped a start](table-names-collide.md)
 - [A Take failed for good ahead of its sender's earlier credit](take-fails-ahead-of-an-unforeseen-credit.md)
 - [A later Take used up the funds of a leg whose forecast had ended early](take-passes-a-failed-forecast.md)
+- [What `--new-results` had taken back still verified](taken-back-results-still-verify.md)
 - [The test kit refused what a network commits](test-kit-stays-busy.md)
 - [A test of the transport read its counter too early](test-reads-a-counter-too-early.md)
 - [Tests of clients and observers assumed that nobody is late](tests-assume-that-nobody-is-late.md)
 - [Tests that run side by side could draw the same ports](tests-draw-the-same-ports.md)
 - [The command line signed a text argument as a number](text-argument-signed-as-a-number.md)
+- [A thief stops the replacement of his keys](thief-stops-a-revocation.md)
 - [On a thin line an abort beside a silent chain was never told](thin-line-never-carries-the-log.md)
+- [A restarted sequencer on a thin line stayed behind](thin-line-stays-full.md)
 - [A sender's third Take used up the funds of her second](third-take.md)
 - [A throttled archive had sound files reported as damaged](throttled-archive-counts-as-damaged.md)
 - [Executors in different time zones got different results](time-zone-splits-replicas.md)
 - [A Submit that timed out got a refusal, and committed](timeout-looks-like-a-refusal.md)
 - [A torn sector of the catalog made archived data unreadable](torn-catalog.md)
 - [A torn sector of the index of slots lost slots that were intact](torn-index-of-slots.md)
+- [Two checks asked for what the fixes had ended](two-checks-asked-for-old-behaviour.md)
 - [Two copies of a folder can run if they cannot reach each other (open)](two-copies-out-of-reach.md)
 - [A restore mixed the files of two disks](two-files-of-one-number.md)
 - [Two lying sequencers kept the log slow for over 20 s (partly open)](two-liars-keep-the-lead.md)
+- [A wallet could be made to show a call backwards](typed-data-with-direction-overrides.md)
 - [TypeScript could not hang up on a reply, bound it, or wait for it](typescript-replies.md)
 - [On starved cores a network answered `unavailable` for a minute (no fault found)](unavailable-on-starved-cores.md)
+- [An EVM chain's first balances could withdraw others' deposits](unbacked-evm-coins.md)
 - [Calls were run thousands of times, and nothing counted it](unmetered-runs.md)
+- [A node that may not read the others' marks looks healthy](unread-marks-go-unnamed.md)
+- [Unread refusals ran a gateway out of memory](unread-refusals-kill-a-gateway.md)
 - [One unreadable file of an archive stopped the patrol](unreadable-archived-file-stops-the-patrol.md)
 - [An archive that was listed but gave no byte counted as held](unreadable-bucket-counts-as-held.md)
 - [One unreadable segment made a storage node forget its archive](unreadable-file-forgets-the-archive.md)
 - [Archived files that were listed but could not be read counted as held](unreadable-files-count-as-held.md)
+- [An unreadable file of the archived index was never mended](unreadable-index-file-is-never-mended.md)
+- [A segment that could not be opened counted as held](unreadable-segment-counts-as-held.md)
+- [No report covers a scheduled call that was the last work](unreported-work.md)
 - [Honest nodes were called `unverified` during a rolling upgrade](unverified-during-an-upgrade.md)
+- [The switch to version 5 changes text in a scheduled call's arguments](upgrade-changes-scheduled-text.md)
 - [A folder that was upgraded on a full disk kept its old version, and could not be emptied](upgrade-on-a-full-disk.md)
+- [`chain upgrade` was refused while one executor was down](upgrade-refused-while-one-is-down.md)
 - [After the upgrade from 0.1.0, healthy new positions were closed out](upgraded-market-closes-out.md)
 - [Both clients resent a request that was still leaving](upload-is-sent-again.md)
+- [`usage` said that honest gateways lie](usage-accuses-honest-gateways.md)
+- [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
+- [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)
-
-## Fixed in 0.5.0
-
-- [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
-- [A thief stops the replacement of his keys](thief-stops-a-revocation.md)
-- [Strangers' false claims fill the queue at a key](false-claims-fill-a-queue.md)
-- [A call that a timer wakes runs at an old time](stale-time.md)
-- [A call behind a timed-out bundle aborts if it reads the time](no-time-at-the-deadline.md)
-- [No report covers a scheduled call that was the last work](unreported-work.md)
-- [A backlog of scheduled calls stops its chain](backlog-stalls-a-chain.md)
-- [Scheduled calls are late or out of order](late-alarms.md)
-- [A migration sees the time move, and schedules calls that do not exist](migrations-time-and-schedules.md)
-- [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
-- [The switch to version 5 changes text in a scheduled call's arguments](upgrade-changes-scheduled-text.md)
-- [A migration copies all the large values that it deletes](migration-copies-large-values.md)
-- [Deletes load all their old values from a state on disk](deletes-load-a-state-on-disk.md)
-- [A session with a cap of 0 gives cards away](session-gives-cards-away.md)
-- [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
-- [`supply` outlasts its slot](audit-outlasts-its-slot.md)
-- [A replaced key owns its account on a later chain (open)](replaced-key-owns-a-later-chain.md)
-- [A scheduled call that changes another due call](stale-agenda.md)
