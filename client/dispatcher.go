@@ -108,6 +108,10 @@ func (d *dispatcher) admit(r *request) *Error {
 		d.noteRefusal(r, e, now)
 		d.schedule(r, now+wait)
 	} else if ok && r.seekRoom() && !r.stalled() {
+		if e := r.checkOtherLanes(); e != nil {
+			d.leaveLines(r, now)
+			return e
+		}
 		d.attach(r, l, rank, now)
 	} else if before, _ := d.obstacle(r); before != nil {
 		d.schedule(r, now)
@@ -337,6 +341,9 @@ func (d *dispatcher) fail(r *request, e *Error, now time.Duration) {
 }
 
 func (d *dispatcher) finish(r *request, err error, now time.Duration) {
+	if r.submission != nil && err != nil && !IsRefused(err) && (!r.blocks || !isPassed(err)) {
+		r.submission.noteGivenUp() // before those behind it may leave
+	}
 	r.abandon()
 	d.leaveLines(r, now)
 	r.endEarlier(0, now)

@@ -58,7 +58,7 @@ const (
 	CodeWouldAbort Code = "would_abort"  // a leg fails in Prepare's dry run
 	CodePending    Code = "pending"      // the id has a place, but no outcome yet
 	CodeBufferFull Code = "buffer_full"  // too much is pending in this client
-	CodeOutOfOrder Code = "out_of_order" // a later call has passed an outside signature: have the same Submission signed again
+	CodeOutOfOrder Code = "out_of_order" // it must follow a call that was given up: send the same Submission again, once its Unsigned have signed
 	CodeRolledBack Code = "rolled_back"  // the cursor lies past slots that a recovery has lost: see RollbackOf
 	CodeTimeout    Code = "timeout"
 	CodeClosed     Code = "closed"

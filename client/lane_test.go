@@ -227,17 +227,10 @@ func TestBytesThatTheProgramHasSeenAreThoseThatAreSent(t *testing.T) {
 			c := dial(t, newFakes(t, hoarding(hoard, refuses(client.CodeSenderOverload, time.Second))), client.Options{RetryFor: -1})
 			submission := sign(t, c, 0)
 			stored := slices.Clone(submission.Bytes())
-			for i := range 2 {
+			for range 2 {
 				_, err := c.Submit(t.Context(), submission)
 				requireDeclined(t, err, client.CodeSenderOverload)
-				sent := <-hoard
-				own := len(sent.Legs) - 1
-				require.NotZero(t, sent.Legs[own].Lane)
-				if i == 0 && bodyOf(t, parsed(t, stored)).Legs[own].Lane == 0 { // those could run after a later call
-					require.Equal(t, parsed(t, stored).ID(), sent.Header.ID())
-					stored = slices.Clone(submission.Bytes())
-				}
-				require.Equal(t, stored, codec.Encode(sent))
+				require.Equal(t, stored, codec.Encode(<-hoard))
 			}
 		})
 	}

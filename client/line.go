@@ -341,6 +341,9 @@ func (d *dispatcher) lead(r *request) (at *link, ok bool) {
 			at = l
 		}
 	}
+	if r.awaitsOtherLane() {
+		return nil, false
+	}
 	return at, true
 }
 
@@ -402,6 +405,10 @@ func (r *request) shuns(l *link) bool {
 func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	for before, refusal := d.obstacle(r); before != nil; before, refusal = d.obstacle(r) {
 		d.giveWay(before.request, refusal, now)
+	}
+	if e := r.checkOtherLanes(); e != nil {
+		d.fail(r, e, now)
+		return nil
 	}
 	lead, ok := d.lead(r)
 	ok = ok && r.seekRoom()

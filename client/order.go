@@ -8,9 +8,11 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A call leaves a client only at a position that overtakes all of its signer's open calls from that client. This file gives
-// out those positions. A submission that is signed before it is sent gets the position that is then next, and Send checks
-// that this still holds.
+// This file gives out positions. A signer's open calls from one client share a lane, so that each overtakes those before it.
+//
+// A submission that is signed before it is sent may be sent at any time, by anyone, or never. So it borrows the lane, and later
+// calls go to another, where they cannot overtake it. They leave once the calls that were sent in the first are saved. But if one of
+// those is given up, only positions keep it from running late. All later calls then stay in its lane.
 
 // series is a signer's open calls in one lane. Once none is open, the next call may be in any lane. Its signer's shelf guards it.
 type series struct {
@@ -18,7 +20,43 @@ type series struct {
 	sender *sender // nil until a client sends one of them
 	sent   []sentTo
 	open   openCalls
+
+	givenUp openCalls // those of them that no client pursues any more
+	lent    int       // how many of them have not been sent
+	awaited int       // how many have a caller who waits. Calls that are signed meanwhile are not later ones
+	// after has the series that its calls would have joined, had their lanes been free.
+	after []*series
+	// exclusive is set once calls rely on keeping this lane, so that it cannot be lent.
+	exclusive bool
 }
+
+// binds reports whether all later calls must be in this lane.
+func (r *series) binds() bool { return r.givenUp.remain() }
+
+// hasSent reports whether any of its open calls has been sent.
+func (r *series) hasSent() bool {
+	open := 0
+	for _, e := range r.open {
+		open += e.count
+	}
+	return open > r.lent
+}
+
+// comeAfter has the series wait for the calls of another.
+func (r *series) comeAfter(other *series) {
+	if other == nil || other.lane == r.lane {
+		return
+	}
+	r.after = slices.DeleteFunc(r.after, func(o *series) bool { return !o.hasSent() })
+	for _, o := range append([]*series{other}, other.after...) {
+		if o != r && o.hasSent() && !slices.Contains(r.after, o) {
+			r.after = append(r.after, o)
+		}
+	}
+}
+
+// takesMore reports whether a call that is signed as it is sent belongs in this lane.
+func (r *series) takesMore() bool { return r.exclusive || r.lent == 0 || r.binds() }
 
 // sentTo is the highest position and the last expiry that a series has sent to a chain.
 type sentTo struct {
@@ -67,7 +105,17 @@ type earlyKey struct {
 // stake is shared by a submission and the copies that are parsed from its bytes. Its signer's shelf guards it.
 type stake struct {
 	series *series // in which the call counts as open, if any
+	phase  phase
 }
+
+type phase int
+
+const (
+	phaseUnsent phase = iota
+	phaseSent
+	phaseAwaited
+	phaseGivenUp
+)
 
 // standing is a submission's place in the order of one of its signers. The submission's mutex guards it.
 type standing struct {
@@ -75,6 +123,8 @@ type standing struct {
 	signer PublicKey
 	at     Position
 	*stake
+	signedBare bool    // its key's last signature has no position
+	chosen     *series // counts it too, if the program has chosen its position
 
 	// An agent or a device can sign again, if the position has to change.
 	sign      func(digest Hash) (Signature, error)
@@ -93,10 +143,10 @@ func (p *standing) find(c *sender) *series {
 }
 
 // publish lets the signer's later calls find the series.
-func (p *standing) publish(c *sender) {
+func (p *standing) publish(c *sender, r *series) {
 	s := p.shelf()
 	s.sweep()
-	s.series[seriesKey{p.of.network.ID, p.signer, c}] = p.series
+	s.series[seriesKey{p.of.network.ID, p.signer, c}] = r
 }
 
 // sweep comes before an entry is added.
@@ -115,13 +165,25 @@ func (p *standing) earlyKey() earlyKey {
 	return earlyKey{p.of.id, p.signer, p.at, p.of.body.Header.Expiry}
 }
 
-func (p *standing) countIn(r *series) {
-	expiry := p.of.body.Header.Expiry
-	if p.series != nil {
-		p.series.open.add(expiry, -1)
+func (p *standing) countIn(r *series, next phase) {
+	p.count(-1)
+	p.series, p.phase = r, next
+	p.count(1)
+}
+
+func (p *standing) count(n int) {
+	r, expiry := p.series, p.of.body.Header.Expiry
+	if r == nil {
+		return
 	}
-	if p.series = r; r != nil {
-		r.open.add(expiry, 1)
+	switch r.open.add(expiry, n); p.phase {
+	case phaseUnsent:
+		r.lent += n
+	case phaseSent:
+	case phaseAwaited:
+		r.awaited += n
+	case phaseGivenUp:
+		r.givenUp.add(expiry, n)
 	}
 }
 
@@ -130,24 +192,26 @@ func (p *standing) moveTo(r *series) {
 	if p.at = r.lane.next(); r.open.mayOutlast(&p.of.body.Header) {
 		p.at = p.at.Lasting()
 	}
-	p.countIn(r)
+	p.countIn(r, phaseUnsent)
 }
 
-// reserve takes a position before any client has the submission. If it is firm, the signer's later calls follow it even if it is
-// the first of its series. Otherwise they do so only once it is sent.
-func (p *standing) reserve(firm bool) {
+// reserve takes a position before any client has the submission. An offer, which lacks another's signature, stays out of a lane
+// in which later calls would overtake it.
+func (p *standing) reserve(offer bool) {
 	p.shelf().Lock()
 	defer p.shelf().Unlock()
 	r := p.find(nil)
-	if p.of.checkLife() != nil { // no client sends it, so later numbers need not outlast it
-		r, firm = nil, false
+	joins := r != nil && p.of.checkLife() == nil // or else no client sends it, so later numbers need not outlast it
+	if joins && r.binds() {
+		joins = !offer
+	} else if joins {
+		joins = r.lent+r.awaited == 0 && !r.exclusive
 	}
-	if r == nil {
+	if last := r; !joins {
 		r = &series{lane: &lane{first: NewLane()}}
+		r.comeAfter(last)
 	}
-	if p.moveTo(r); firm {
-		p.publish(nil)
-	}
+	p.moveTo(r)
 	p.noteEarly()
 }
 
@@ -162,18 +226,39 @@ func (p *standing) setPosition(at Position) {
 	defer p.shelf().Unlock()
 	if at != p.at {
 		p.at = at
-		p.countIn(nil)
+		p.countIn(nil, phaseUnsent)
 	}
+}
+
+// isBound reports whether a client has given up a call of the signer that may yet run.
+func (p *standing) isBound(c *sender) bool {
+	p.shelf().Lock()
+	defer p.shelf().Unlock()
+	return p.seriesFor(c, true).binds()
 }
 
 // sharesLane reports whether other calls may have earlier positions in its lane.
 func (p *standing) sharesLane() bool { return p.at.rank() > 1 }
 
-// lastingIfNeeded completes a position that the program has chosen.
+// program stands for the sender of all calls whose positions the program has chosen.
+var program = new(sender)
+
+// lastingIfNeeded completes a position that the program has chosen. Those that it chose before may not have been sent yet.
 func (p *standing) lastingIfNeeded(at Position) Position {
+	if at.Lane == 0 || p.of.checkLife() != nil {
+		return at
+	}
 	p.shelf().Lock()
 	defer p.shelf().Unlock()
-	if r := p.find(nil); r != nil && r.lane.has(at) && r.open.mayOutlast(&p.of.body.Header) {
+	header := &p.of.body.Header
+	if p.chosen == nil {
+		if p.chosen = p.find(program); p.chosen == nil {
+			p.chosen = new(series)
+			p.publish(program, p.chosen)
+		}
+		p.chosen.open.add(header.Expiry, 1)
+	}
+	if r := p.find(nil); p.chosen.open.mayOutlast(header) || (r != nil && r.lane.has(at) && r.open.mayOutlast(header)) {
 		return at.Lasting()
 	}
 	return at
@@ -195,13 +280,18 @@ func (p *standing) settle(c *sender, movable bool) bool {
 	p.shelf().Lock()
 	defer p.shelf().Unlock()
 	r := p.seriesFor(c, movable)
-	if p.follows(r) {
+	if p.follows(r) || (!movable && !r.binds()) {
 		r.lane.skipTo(p.at)
-		p.countIn(r)
-	} else if p.moveTo(r); !movable {
+	} else if p.moveTo(r); movable {
+		r.exclusive = true
+	} else {
 		return false
 	}
-	p.noteSent(c)
+	if movable {
+		r.comeAfter(p.find(c))
+		r.comeAfter(p.find(nil))
+	}
+	p.noteSent(c, r)
 	return true
 }
 
@@ -211,37 +301,52 @@ func (p *standing) adopt(c *sender) {
 	p.shelf().Lock()
 	defer p.shelf().Unlock()
 	if k := p.shelf().early[p.earlyKey()]; k != nil && k.series != nil {
-		if p.stake = k; p.of.checkLife() == nil && p.seriesFor(c, false) == k.series && p.follows(k.series) {
-			p.noteSent(c)
+		if p.stake = k; p.of.checkLife() == nil && k.phase == phaseUnsent && p.follows(k.series) {
+			k.series.exclusive = true // the next copy may go through another client
+			p.noteSent(c, k.series)
 		}
 	}
 }
 
-func (p *standing) noteSent(c *sender) {
-	p.series.sender = c
+func (p *standing) noteSent(c *sender, r *series) {
+	p.countIn(r, p.of.sentAs)
+	r.sender = c
 	for chain := range p.chains {
-		sent := p.series.on(chain)
-		sent.at, sent.expiry = p.at, max(sent.expiry, p.of.body.Header.Expiry)
+		sent := r.on(chain)
+		if sent.at.Lane != p.at.Lane || sent.at.rank() < p.at.rank() {
+			sent.at = p.at
+		}
+		sent.expiry = max(sent.expiry, p.of.body.Header.Expiry)
 	}
-	p.publish(c)
-	p.publish(nil)
+	p.lead(r)
+}
+
+// lead has the signer's later calls follow a series, unless those of its client must stay in another.
+func (p *standing) lead(r *series) {
+	if own := p.find(r.sender); own == nil || (!own.exclusive && !own.binds()) {
+		p.publish(r.sender, r)
+	}
+	p.publish(nil, r)
 }
 
 // seriesFor returns the client's open series, or else one that it may begin or take over.
 func (p *standing) seriesFor(c *sender, movable bool) *series {
-	if r := p.find(c); r != nil {
-		return r
+	r, last := p.find(c), p.find(nil)
+	if r == nil && last != nil && last.sender == c {
+		r = last
 	}
-	switch last := p.find(nil); {
+	switch {
+	case r != nil && (r.binds() || r.lane.has(p.at) || (movable && r.takesMore())):
+		return r
 	case p.series != nil && (!movable || p.series.isFreeFor(c)):
 		return p.series
 	case p.series == nil && c.lane.has(p.at):
 	case p.series == nil && p.at.Lane != 0: // the program keeps this lane
-		return &series{lane: &lane{first: p.at}}
-	case last != nil && last.isFreeFor(c):
+		return &series{lane: &lane{first: p.at}, exclusive: true}
+	case last != nil && last.isFreeFor(c) && last.takesMore():
 		return last
 	}
-	return &series{lane: &c.lane}
+	return &series{lane: &c.lane, exclusive: true}
 }
 
 // follows reports whether the position keeps out all that has been sent in a series, for as long as that may be ordered.
@@ -271,13 +376,42 @@ func (p *standing) chains(yield func(ChainID) bool) {
 	}
 }
 
+// outOfOrder follows a move to a position that has no signature yet.
+func (p *standing) outOfOrder() *Error {
+	if p.sign != nil || p.of.hasKeyOf(p.signer) {
+		e := newError(CodeOutOfOrder, "its position does not follow a call of %s that was given up: send it again", p.signer)
+		e.passed = true
+		return e
+	}
+	p.of.passed.Or(p.of.legsOf(p.signer))
+	return newError(CodeOutOfOrder, "its position does not follow a call of %s that was given up: have it signed again", p.signer)
+}
+
+// noteGivenUp is for a submission whose call has ended though it may yet run.
+func (s *Submission) noteGivenUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range slices.Concat(s.standings, s.adopted) {
+		p.shelf().Lock()
+		if r := p.series; r != nil && p.phase != phaseUnsent {
+			p.countIn(r, phaseGivenUp)
+			p.lead(r)
+		}
+		p.shelf().Unlock()
+	}
+}
+
 // leaveOrder is for a submission that cannot run late: it has ended, or has never left this process.
 func (s *Submission) leaveOrder() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range slices.Concat(s.standings, s.adopted) {
 		p.shelf().Lock()
-		p.countIn(nil)
+		p.countIn(nil, phaseUnsent)
+		if p.chosen != nil {
+			p.chosen.open.add(s.body.Header.Expiry, -1)
+			p.chosen = nil
+		}
 		p.shelf().Unlock()
 		if s.hasKeyOf(p.signer) {
 			p.at = Position{}

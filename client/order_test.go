@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -29,7 +30,10 @@ func newQuitter(t *testing.T) *quitter {
 	return &quitter{newSender(t), dial(t, newFakes(t, hoarding(hoard, swallows)), client.Options{}), client.GenerateKey(), hoard}
 }
 
-var signings = []string{"plain", "stored", "salted and stored", "agent", "numbered", "prompt"}
+var (
+	positioned = []string{"plain", "stored", "agent", "numbered", "prompt"}
+	signings   = append([]string{"salted and stored"}, positioned...)
+)
 
 func (q *quitter) sign(way string, d client.Draft) *client.Submission {
 	signer := q.key.Public()
@@ -79,7 +83,7 @@ func (q *quitter) requireOrder(earlier, later *wire.Submission) {
 }
 
 func TestTheOrderHoldsAcrossWaysToSignAndCallsThatAreNeverSent(t *testing.T) {
-	for _, first := range signings {
+	for _, first := range positioned {
 		for _, second := range signings {
 			run(t, first+" then "+second, func(t *testing.T) {
 				q := newQuitter(t)
@@ -92,19 +96,21 @@ func TestTheOrderHoldsAcrossWaysToSignAndCallsThatAreNeverSent(t *testing.T) {
 }
 
 func TestCallsThatAreAllSignedFirstHaveTheOrderOfSending(t *testing.T) {
-	for _, way := range signings {
+	for _, way := range positioned {
 		run(t, way, func(t *testing.T) {
 			q := newQuitter(t)
 			passed, first, second := q.sign(way, client.Draft{}), q.sign(way, client.Draft{}), q.sign(way, client.Draft{})
 			third := q.sign(way, client.Draft{})
-			q.requireOrder(q.giveUp(first), q.giveUp(second))
-			earlier := q.giveUp(third)
-			if way == "prompt" {
-				requireDeclined(t, q.try(passed), client.CodeOutOfOrder)
-				require.Empty(t, q.hoard)
-				q.prompt(passed)
+			follow := func(s *client.Submission) *wire.Submission {
+				if way == "prompt" {
+					requireDeclined(t, q.try(s), client.CodeOutOfOrder)
+					require.Empty(t, q.hoard)
+					q.prompt(s)
+				}
+				return q.giveUp(s)
 			}
-			q.requireOrder(earlier, q.giveUp(passed))
+			q.requireOrder(q.giveUp(first), follow(second))
+			q.requireOrder(follow(third), follow(passed))
 		})
 	}
 }
@@ -206,5 +212,110 @@ func TestABurstFromAFastClockIsNotOvertaken(t *testing.T) {
 			time.Sleep(time.Duration(i/25) * 10 * time.Millisecond)
 		}
 		s.requireAllInOrder()
+	})
+}
+
+func TestStoredBytesOfASaltedDraftDoNotRunLate(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		earlier := q.giveUp(q.sign("salted and stored", client.Draft{}))
+		if require.True(t, q.places(q.giveUp(q.sign("plain", client.Draft{})))); q.places(earlier) {
+			broken = errors.New("it ran after a later call")
+		}
+	})
+	knownbug.Shows(t, broken)
+}
+
+func TestADeviceThatSignsAgainMayUseTheSubmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, asked := newQuitter(t), 0
+		s := unsignedBy(t, q.key.Public())
+		require.NoError(t, s.SignWith(q.key.Public(), func(digest client.Hash) (client.Signature, error) {
+			asked++
+			s.Bytes()
+			return q.key.Sign(digest), nil
+		}))
+		q.requireOrder(q.giveUp(q.sign("plain", client.Draft{})), q.giveUp(s))
+		require.Equal(t, 2, asked)
+	})
+}
+
+// pursue sends a call, and returns what reaches the gateway at once, if anything.
+func (q *quitter) pursue(s *client.Submission, ended chan error) *wire.Submission {
+	require.NoError(q, q.client.Send(s, client.Watch{Final: func(_ *client.Outcome, err error) { ended <- err }}))
+	select {
+	case sent := <-q.hoard:
+		return sent
+	case <-time.After(50 * time.Millisecond):
+		return nil
+	}
+}
+
+func TestAnOfferIsNotOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		q.giveUp(q.sign("prompt", client.Draft{}))
+		offer, err := client.Build(network, client.Draft{Legs: []client.Leg{
+			{Chain: "chain-1", Method: "call", Signer: q.key.Public()}, {Chain: "chain-2", Method: "call", Signer: bob.Public()},
+		}})
+		require.NoError(t, err)
+		q.prompt(offer)
+		taken := parsed(t, offer.Bytes())
+		require.NoError(t, taken.Sign(bob))
+		require.True(t, q.places(q.giveUp(q.sign("prompt", client.Draft{}))))
+		require.True(t, q.places(bodyOf(t, taken)))
+	})
+}
+
+func TestWhatIsSignedEarlyCanBeSentAtAnyTimeWhileNoCallIsGivenUp(t *testing.T) {
+	for _, kept := range []string{"stored", "agent", "prompt"} {
+		for _, other := range positioned {
+			run(t, kept+" among "+other, func(t *testing.T) {
+				q := newQuitter(t)
+				gateways := newFakes(t, q.saves)
+				gateways[0].roundTrip = 10 * time.Millisecond
+				q.client = dial(t, gateways, client.Options{})
+				var early []*client.Submission
+				for range 3 {
+					q.sendBuilt(q.client, q.sign(other, client.Draft{}))
+					early = append(early, parsed(t, q.sign(kept, client.Draft{}).Bytes()), q.sign(kept, client.Draft{}))
+				}
+				q.requireAllInOrder()
+				for _, s := range slices.Backward(early) {
+					mustCommit(t, q.client, s)
+				}
+			})
+		}
+	}
+}
+
+func TestACallInAnotherLaneWaitsForThoseOnTheirWay(t *testing.T) {
+	for _, first := range positioned {
+		run(t, first, func(t *testing.T) {
+			q, ended := newQuitter(t), make(chan error, 2)
+			q.client = dial(t, newFakes(t, hoarding(q.hoard, swallows)), client.Options{Timeout: 300 * time.Millisecond})
+			earlier := q.pursue(q.sign(first, client.Draft{}), ended)
+			q.sign("prompt", client.Draft{})
+			time.Sleep(100 * time.Millisecond)
+			later := q.sign("prompt", client.Draft{})
+			require.Nil(t, q.pursue(later, ended))
+			require.Equal(t, client.CodeTimeout, client.CodeOf(<-ended))
+			requireDeclined(t, <-ended, client.CodeOutOfOrder)
+			require.Empty(t, q.hoard)
+			q.prompt(later)
+			q.requireOrder(earlier, q.giveUp(later))
+		})
+	}
+}
+
+func TestADeviceSignsFallingExpiriesAheadOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		long, short := q.sign("numbered", client.Draft{Expiry: time.Now().Add(5 * time.Minute)}), q.sign("numbered", client.Draft{})
+		signed := bodyOf(t, short).Legs[0]
+		require.NotZero(t, signed.Number&wire.LastingBit)
+		q.giveUp(long)
+		require.Equal(t, signed.Signature, q.giveUp(short).Legs[0].Signature)
 	})
 }

@@ -23,6 +23,7 @@ type request struct {
 	earlier []attempt // that may yet bring the ending or the answer
 	failover
 	placeInLine
+	orders      []signerOrder
 	blocks      bool // its caller waits for its end
 	placed      bool // its caller has chosen its gateway
 	resend      bool // the submission was sent in an earlier call

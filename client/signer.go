@@ -20,6 +20,7 @@ type signing struct {
 	signed    []byte     // nil until the bytes are needed
 	taken     bool       // the program has seen them
 	issued    bool       // a client has got them to send
+	sentAs    phase      // by the call that last asked for them
 	standings []*standing
 	adopted   []*standing // for the positions that came in bytes
 }
@@ -63,7 +64,7 @@ func (s *Submission) standingOf(signer PublicKey) *standing {
 }
 
 // Challenge is what an account signs whose key is kept elsewhere, or is a passkey. It covers the ID, and a position after
-// all that the account has sent, or been asked to sign, in this process. A submission whose id may be known elsewhere gets no
+// what this process has sent for the account. A submission whose id may be known elsewhere gets no
 // position, so that all who have it come to the same challenge.
 func (s *Submission) Challenge(signer PublicKey) (Hash, error) {
 	at, err := s.ask(signer)
@@ -85,14 +86,14 @@ func (s *Submission) ask(signer PublicKey) (Position, error) {
 	case p.at.Lane != 0 || s.abroad.Load() || s.datedAhead():
 		return p.at, nil
 	default:
-		p.reserve(true)
+		p.reserve(len(s.Unsigned()) > 1)
 	}
 	return p.at, s.setLegsOf(&wire.Leg{Signer: signer, Lane: p.at.Lane, Number: p.at.Number})
 }
 
 // SignWith has sign make an account's signature of its Challenge, for a key that is kept in an agent or a device. Unlike with
 // AddSignature, the submission has not left this process, so an error can still say that it was never sent.
-// Send calls sign once more if another of the account's submissions has passed this one meanwhile.
+// Send calls sign once more if the submission has to follow a call that was given up.
 func (s *Submission) SignWith(signer PublicKey, sign func(digest Hash) (Signature, error)) error {
 	at, err := s.ask(signer)
 	if err != nil {
@@ -109,6 +110,11 @@ func (s *Submission) SignAt(at Position, signer PublicKey, sign func(digest Hash
 	}
 	if at.Lane == 0 && at.Number != 0 {
 		return newError(CodeMalformed, "a position with a number needs a lane")
+	}
+	if s.passed.Load()&s.legsOf(signer) != 0 {
+		if _, err := s.ask(signer); err != nil { // which drops the old signature
+			return err
+		}
 	}
 	s.mu.Lock()
 	p := s.standingOf(signer)
@@ -128,8 +134,34 @@ func (s *Submission) SignAt(at Position, signer PublicKey, sign func(digest Hash
 	return nil
 }
 
+// signAgain asks the agents and devices whose positions have changed. No lock is held meanwhile, since they may take long, or use
+// the submission or the client.
+func (s *Submission) signAgain() *Error {
+	s.mu.Lock()
+	standings := slices.Clone(s.standings)
+	s.mu.Unlock()
+	for _, p := range standings {
+		s.mu.Lock()
+		at, stale := p.at, p.isStale()
+		s.mu.Unlock()
+		if !stale {
+			continue
+		}
+		signature, err := p.sign(wire.InLane(s.id, at.Lane, at.Number))
+		if err != nil {
+			return newError(CodeBadSignature, "%s has not signed its new position: %v", p.signer, err)
+		}
+		s.mu.Lock()
+		p.signedAt, p.signature, s.signed = at, signature, nil
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+func (p *standing) isStale() bool { return p.sign != nil && p.at != p.signedAt }
+
 // ForOthers keeps Bytes, Challenge and TypedData from giving the submission a position. Call it first if somebody else is to send
-// it, at a time of their choosing. Otherwise the signer's later calls from this process may overtake it.
+// it, at a time of their choosing. Otherwise the signer's later calls may overtake it, if an earlier one has been given up.
 func (s *Submission) ForOthers() *Submission {
 	s.abroad.Store(true)
 	return s
@@ -154,9 +186,12 @@ func (s *Submission) Bytes() []byte {
 }
 
 // bytesToSend signs at the positions that a client's order calls for, unless another call may have had the bytes ordered.
-func (s *Submission) bytesToSend(c *sender, ordered bool) ([]byte, *Error) {
+func (s *Submission) bytesToSend(c *sender, ordered, blocks bool) ([]byte, *Error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.sentAs = phaseSent; blocks {
+		s.sentAs = phaseAwaited
+	}
 	switch {
 	case s.issued && s.calls.Load() > 1:
 	case ordered:
@@ -184,27 +219,21 @@ func (s *Submission) settle(c *sender) *Error {
 		s.standingOf(key.Public())
 	}
 	for _, p := range s.standings {
-		before, hasKey := p.at, s.hasKeyOf(p.signer)
-		movable := hasKey || p.sign != nil
-		if (before.Lane == 0 && !hasKey) || (s.issued && !movable) { // such a resend keeps its first place in the order
+		before, movable := p.at, s.hasKeyOf(p.signer)
+		if !movable && (before.Lane == 0 || (s.issued && p.sign == nil)) { // such a resend keeps its first place in the order
+			continue
+		}
+		if s.taken && p.signedBare && !p.isBound(c) { // all who have the id come to these bytes
 			continue
 		}
 		if e := s.checkLife(); e != nil {
 			return e
 		}
-		if !p.settle(c, movable) {
-			s.passed.Or(s.legsOf(p.signer))
-			return newError(CodeOutOfOrder, "another call of %s has been sent since this one got its position: have it signed again", p.signer)
+		if p.isStale() || !p.settle(c, movable) {
+			return p.outOfOrder()
 		}
 		if p.at != before {
 			s.signed = nil
-		}
-		if p.sign != nil && p.at != p.signedAt {
-			signature, err := p.sign(wire.InLane(s.id, p.at.Lane, p.at.Number))
-			if err != nil {
-				return newError(CodeBadSignature, "%s has not signed its new position: %v", p.signer, err)
-			}
-			p.signedAt, p.signature, s.signed = p.at, signature, nil
 		}
 	}
 	return nil
@@ -262,8 +291,9 @@ func (s *Submission) encodeSigned() {
 		}
 	}
 	for _, key := range s.keys {
-		at := s.standingOf(key.Public()).at
-		set(key.Public(), at, key.Sign(wire.InLane(s.id, at.Lane, at.Number)))
+		p := s.standingOf(key.Public())
+		p.signedBare = p.at.Lane == 0
+		set(p.signer, p.at, key.Sign(wire.InLane(s.id, p.at.Lane, p.at.Number)))
 	}
 	const positionRoom = 20
 	s.signed = codec.Append(make([]byte, 0, len(s.encoded)+positionRoom*len(body.Legs)), &body)

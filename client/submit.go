@@ -77,6 +77,9 @@ func (c *Client) send(r *request, options []SendOption) (*request, error) {
 	return r, err
 }
 
+// maxSignings bounds how often one call asks a device again, since other calls may pass it each time.
+const maxSignings = 8
+
 func (c *Client) start(r *request, options []SendOption) (*request, error) {
 	s := r.submission
 	if s.network.ID != c.network.ID {
@@ -100,7 +103,13 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 			}
 		}
 	}
-	if e := c.signAndAdmit(r); e != nil {
+	e := c.signAndAdmit(r)
+	for tries := 0; e != nil && e.Code == CodeOutOfOrder && s.Unsigned() == nil && tries < maxSignings; tries++ {
+		if e = s.signAgain(); e == nil {
+			e = c.signAndAdmit(r)
+		}
+	}
+	if e != nil {
 		return nil, e
 	}
 	return r, nil
@@ -110,11 +119,14 @@ func (c *Client) signAndAdmit(r *request) *Error {
 	s := r.submission
 	defer c.sender.unlock(c.sender.lock(s, make([]int, 0, MaxLegs)))
 	ordered := !r.placed && !s.datedAhead()
-	signed, e := s.bytesToSend(c.sender, ordered)
+	signed, e := s.bytesToSend(c.sender, ordered, r.blocks)
 	if e != nil {
 		return e
 	}
 	r.signed, r.size, r.hasPosition = signed, len(signed), ordered && s.takesPosition()
+	if r.orders = nil; ordered {
+		s.noteRequest(r, c.sender)
+	}
 	return c.dispatcher.admit(r)
 }
 
@@ -125,10 +137,18 @@ func (c *Client) Submit(ctx context.Context, s *Submission, options ...SendOptio
 			return c.send(&request{submission: s, watch: Watch{Final: done}, blocks: true}, options)
 		})
 		// What has passed it was sent during this call, and so has no order with it. It can go again from the end of the line.
-		if e, failed := errors.AsType[*Error](err); !failed || !e.passed || time.Since(began) >= c.options.RetryFor {
+		if !isPassed(err) || time.Since(began) >= c.options.RetryFor {
+			if err != nil {
+				s.noteGivenUp()
+			}
 			return outcome, err
 		}
 	}
+}
+
+func isPassed(err error) bool {
+	e, failed := errors.AsType[*Error](err)
+	return failed && e.passed
 }
 
 // wait starts a request and blocks until it ends.

@@ -89,8 +89,10 @@ func (l leftOut) failure() error {
 	var text strings.Builder
 	chains := slices.Sorted(maps.Keys(l))
 	state, exit := "stay as they are", exitFailed
-	if slices.ContainsFunc(chains, func(chain string) bool { return failureOf(l[chain]).exit == exitUnknown }) {
-		state, exit = "may not have changed", exitUnknown
+	for _, open := range []int{exitDeclined, exitUnknown} {
+		if slices.ContainsFunc(chains, func(chain string) bool { return failureOf(l[chain]).exit == open }) {
+			state, exit = "may not have changed", open
+		}
 	}
 	fmt.Fprintf(&text, "these chains were left out, and the account's keys there %s:\n", state)
 	for _, chain := range chains {
@@ -242,6 +244,8 @@ func (k *keyChanging) sendApart(in *Invocation, chains []string, together error,
 			return err
 		case failureOf(together).exit == exitUnknown: // the bundle's commit may be why this one has failed
 			missed[chain] = together
+		case failureOf(together).exit == exitDeclined && failureOf(err).exit != exitDeclined && failureOf(err).exit != exitUnknown:
+			missed[chain] = together // which can still be ordered
 		default:
 			missed[chain] = err
 		}

@@ -75,7 +75,7 @@ func refusedRevocationSteps(u *user) {
 	u.write("ida.pass", u.run(0, "pass issue points ida --calls 1 --per 24h --from bob"))
 	const flags = " --chains points,payments --from ida --pass @ida.pass"
 	u.run(0, "account add bob --role owner"+flags)
-	u.run(exitFailed, "account remove bob"+flags, "Committed", "--chains points\n")
+	u.run(exitDeclined, "account remove bob"+flags, "Committed", "may not have changed", "--chains points\n")
 	u.run(exitAborted, "call payments transfer to=bob amount=0 --from bob --account ida", "not_authorized")
 }
 

@@ -21,6 +21,8 @@ same submission takes a new signature. A parsed copy counts as its original, if 
 | Equal numbers for all open prompts | Those have no order among them |
 | A lane for each prompt, and a wait for the outcomes of other lanes | One call that was given up stops its signer until it expires |
 
+[A later fix](early-positions-fail-payments.md) confines the one lane, and most of what follows, to signers with a call that was given up.
+
 **Cost.** Outside signatures must be sent in the order in which they were asked for, or be made again. Bytes that are taken while their signer has open calls can be overtaken,
 unless they are marked `ForOthers`. The bytes that are sent can have another position than those that were stored. A client keeps some hundred bytes for each signer
 with a call that has no outcome, until ten minutes past its expiry.

@@ -199,7 +199,7 @@ export class Client {
   async prepare(draft: Draft, ...keys: Key[]): Promise<Submission> {
     const chains = draft.legs.map(({ chain }) => chain);
     try {
-      draft = checkingInput(() => ownDraft(draft));
+      draft = checkingInput(() => ownDraft(draft, keys[0]));
       await this.#know(chains, {});
       return await prepare(this.network, this.#reader({}), draft, keys);
     } catch (error) {
@@ -339,7 +339,7 @@ export class Client {
     submission.calls++;
     try {
       const send = () => this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
-      const answer = await this.#onceKnown(lastRegistered, options, () => this.#inOrder(submission, send));
+      const answer = await this.#onceKnown(lastRegistered, options, () => this.#inOrder(submission, options, send));
       if (answer === "expired") throw expired();
       return answer;
     } finally {
@@ -364,19 +364,30 @@ export class Client {
   }
 
   /** Gives a submission its position. The function must put it in its lines before it first waits. */
-  async #inOrder<T>(submission: Submission, send: () => Promise<T>): Promise<T> {
+  async #inOrder<T>(
+    submission: Submission,
+    { signal, verifySaved }: SubmitOptions,
+    send: () => Promise<T>,
+  ): Promise<T> {
     submission.beginSending(this.#sender);
-    let isRefused = false;
+    let end: "final" | "saved" | "givenUp" = verifySaved ? "final" : "saved";
+    let ended = (): void => undefined;
+    const before = submission.noteSending(new Promise<void>((resolve) => (ended = resolve)));
     try {
-      return await send();
+      return await this.#sender.sendAfter(before, submission.signers, signal, () => {
+        submission.checkMayLeave();
+        return send();
+      });
     } catch (error) {
+      end = "givenUp";
       if (error instanceof HarborlineError && (error.declined || error.refused)) {
         submission.sendings--;
-        isRefused = error.refused;
+        if (error.refused) end = "final";
       }
       throw error;
     } finally {
-      submission.endSending(isRefused);
+      submission.endSending(end);
+      ended();
     }
   }
 
@@ -396,7 +407,7 @@ export class Client {
       let news: News;
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
-        submission.endSending(true);
+        submission.endSending("final");
         if (!outcome) return "expired";
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {

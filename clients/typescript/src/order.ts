@@ -1,23 +1,56 @@
-// A call leaves a client only at a position that overtakes all of its signer's open calls from that client. This file gives
-// out those positions. A submission that is signed before it is sent gets the position that is then next, and sending checks
-// that this still holds.
+// This file gives out positions. A signer's open calls from one client share a lane, so that each overtakes those before it.
+//
+// A submission that is signed before it is sent may be sent at any time, by anyone, or never. So it borrows the lane, and later
+// calls go to another, where they cannot overtake it. They leave once the calls that were sent in the first are saved. But if one of
+// those is given up, only positions keep it from running late. All later calls then stay in its lane.
 
 import { Lane, lastingBit, noPosition, type Position } from "./lane.js";
 import { keptUntil, livesTooLong, longPast, OpenCalls, type Times } from "./lasting.js";
 import type { Network } from "./network.js";
 import type { Body, Leg } from "./wire.js";
 
+type Phase = "unsent" | "sending" | "saved" | "givenUp";
+
 /** A signer's open calls in one lane. Once none is open, the next call may be in any lane. */
 class Series {
   /** Is set once a client sends one of them. */
   sender: Sender | undefined;
-  /** A call is on its way outside any line, so another in this lane might overtake it. */
-  isBusy = false;
+  /** How many of them are in each phase. */
+  readonly counts: Record<Phase, number> = { unsent: 0, sending: 0, saved: 0, givenUp: 0 };
+  /** Calls rely on keeping this lane, so it cannot be lent. */
+  isExclusive = false;
+  /** The series that its calls would have joined, had their lanes been free. */
+  after: Series[] = [];
+  /** The ends of the calls that are on their way. */
+  readonly sendings = new Set<Promise<void>>();
   /** The highest position and the last expiry that each chain has been sent. */
   readonly sent = new Map<number, { at: Position; expiry: bigint }>();
   readonly open = new OpenCalls();
+  readonly givenUp = new OpenCalls();
 
   constructor(readonly lane = new Lane()) {}
+
+  /** A call is on its way outside any line, so another in this lane might overtake it. */
+  get isBusy(): boolean {
+    return this.counts.sending > 0 && !this.sender?.keepsLines;
+  }
+
+  /** Has the series wait for the calls of another. */
+  comeAfter(other: Series | undefined): void {
+    if (!other || other.lane === this.lane) return;
+    const matters = (series: Series) => series !== this && (series.counts.sending > 0 || series.binds);
+    this.after = [...new Set([...this.after, other, ...other.after])].filter(matters);
+  }
+
+  /** All later calls must be in this lane. */
+  get binds(): boolean {
+    return this.givenUp.remain();
+  }
+
+  /** A call that is signed as it is sent belongs in this lane. */
+  get takesMore(): boolean {
+    return this.isExclusive || this.counts.unsent === 0 || this.binds;
+  }
 }
 
 /** Has a series for each signer, while that has open calls. */
@@ -51,8 +84,32 @@ export class Sender {
   readonly shelf = new Shelf();
   /** Serves all signers whose series the client begins, so that a chain has few lanes to remember. */
   readonly lane = new Lane();
+  /** For each signer, the end of its last call's wait. */
+  readonly #held = new Map<string, Promise<unknown>>();
 
   constructor(readonly keepsLines: boolean) {}
+
+  /** Sends a call once some others have ended, or its signal has. Its signers' later calls wait too, or they would pass it. */
+  async sendAfter<T>(
+    ends: Promise<unknown>[],
+    signers: string[],
+    signal: AbortSignal | undefined,
+    send: () => Promise<T>,
+  ): Promise<T> {
+    const before = [...ends, ...signers.flatMap((signer) => this.#held.get(signer) ?? [])];
+    if (before.length === 0 || signal?.aborted) return send();
+    let [goOn, stop] = [(): void => undefined, (): void => undefined];
+    const own = Promise.all([...before, new Promise<void>((resolve) => (goOn = resolve))]).then(() => {
+      for (const signer of signers) if (this.#held.get(signer) === own) this.#held.delete(signer);
+    });
+    for (const signer of signers) this.#held.set(signer, own);
+    const stopped = new Promise<void>((resolve) => (stop = resolve));
+    signal?.addEventListener("abort", stop);
+    await Promise.race([Promise.all(before), stopped]);
+    signal?.removeEventListener("abort", stop);
+    goOn();
+    return send();
+  }
 }
 
 /** A submission's place in the order of one of its signers. */
@@ -60,6 +117,8 @@ export class Standing {
   at = noPosition;
   /** In which it counts as open, if any. */
   #series: Series | undefined;
+  #phase: Phase = "unsent";
+  #awaited: Series[] = [];
   readonly #name: string;
   readonly #times: Times;
   readonly #chains: number[];
@@ -76,14 +135,15 @@ export class Standing {
   }
 
   /**
-   * Takes a position before any client has the submission. If it is firm, the signer's later calls follow it even if it is the
-   * first of its series. Otherwise they do so only once it is sent.
+   * Takes a position before any client has the submission. An offer, which lacks another's signature, stays out of a lane in which
+   * later calls would overtake it.
    */
-  reserve(firm: boolean): void {
+  reserve(isOffer: boolean): void {
     const isSendable = !livesTooLong(this.network, this.#times); // or else later numbers need not outlast it
-    const series = this.#series ?? (isSendable ? lastUsed.find(this.#name) : undefined) ?? new Series();
-    this.#moveTo(series);
-    if (firm && isSendable) lastUsed.publish(this.#name, series);
+    const last = isSendable ? lastUsed.find(this.#name) : undefined;
+    const joins = last && (last.binds ? !isOffer : last.counts.unsent === 0 && !last.isExclusive);
+    this.#moveTo(this.#series ?? (joins ? last : new Series()));
+    this.#series?.comeAfter(last);
     if (early.size >= sweepEarlyAt) {
       for (const [key, other] of early) if (!other.#series || other.#times.expiry < longPast()) early.delete(key);
       sweepEarlyAt = 2 * (early.size + 1);
@@ -99,8 +159,10 @@ export class Standing {
     const own = early.get(id + signer);
     const series = own && own.#series;
     if (!series || own.at.lane !== lane || own.at.number !== number) return undefined;
-    const isInOrder = own.#seriesFor(sender, false) === series && own.#follows(series);
-    if (isInOrder && !livesTooLong(own.network, own.#times)) own.settle(sender, false);
+    if (own.#phase === "unsent" && own.#follows(series) && !livesTooLong(own.network, own.#times)) {
+      series.isExclusive = true; // the next copy may go through another client
+      own.#noteSent(sender, series);
+    }
     return own;
   }
 
@@ -110,50 +172,96 @@ export class Standing {
    */
   settle(sender: Sender, movable: boolean): boolean {
     const series = this.#seriesFor(sender, movable);
-    if (!this.#follows(series)) {
+    if (!this.#follows(series) && (movable || series.binds)) {
       this.#moveTo(series);
       if (!movable) return false;
+      series.isExclusive = true;
     }
-    const { expiry } = this.#times;
-    for (const chain of this.#chains) {
-      const last = series.sent.get(chain)?.expiry ?? 0n;
-      series.sent.set(chain, { at: this.at, expiry: expiry > last ? expiry : last });
-    }
-    sender.shelf.publish(this.#name, series);
-    lastUsed.publish(this.#name, series);
-    [series.sender, series.isBusy] = [sender, !sender.keepsLines];
+    if (movable) for (const shelf of [sender.shelf, lastUsed]) series.comeAfter(shelf.find(this.#name));
+    this.#awaited = series.after.filter((other) => other.sender === sender && !other.binds);
+    this.#noteSent(sender, series);
     return true;
   }
 
-  /** Lets later calls follow one that was sent outside any line. */
-  endSending(): void {
-    if (this.#series) this.#series.isBusy = false;
+  /** Takes the end of a sending, and returns those in other lanes that it has to wait for. */
+  noteSending(end: Promise<void>): Promise<void>[] {
+    const sendings = this.#series?.sendings.add(end);
+    void end.then(() => sendings?.delete(end));
+    return this.#awaited.flatMap((other) => [...other.sendings]);
+  }
+
+  /** Ends that wait. If one of those calls has been given up, it moves to that one's lane and reports false. */
+  mayLeave(): boolean {
+    const bound = this.#awaited.splice(0).find(({ binds }) => binds);
+    if (!bound) return true;
+    this.#moveTo(bound);
+    bound.sender?.shelf.publish(this.#name, bound);
+    return false;
+  }
+
+  #noteSent(sender: Sender, series: Series): void {
+    const { expiry } = this.#times;
+    for (const chain of this.#chains) {
+      const last = series.sent.get(chain) ?? { at: this.at, expiry };
+      series.sent.set(chain, {
+        at: last.at.number % lastingBit > this.at.number % lastingBit ? last.at : this.at,
+        expiry: expiry > last.expiry ? expiry : last.expiry,
+      });
+    }
+    series.sender = sender;
+    this.#countIn(series, "sending");
+    this.#lead(series);
+  }
+
+  /** Has the signer's later calls follow a series, unless those of its client must stay in another. */
+  #lead(series: Series): void {
+    const own = series.sender?.shelf.find(this.#name);
+    if (!own?.isExclusive && !own?.binds) series.sender?.shelf.publish(this.#name, series);
+    lastUsed.publish(this.#name, series);
+  }
+
+  /** Follows a sending after which the submission has no outcome. */
+  endSending(phase: "saved" | "givenUp"): void {
+    const series = this.#series;
+    if (!series || this.#phase === "unsent") return;
+    this.#countIn(series, phase);
+    if (phase === "givenUp") this.#lead(series);
   }
 
   /** Is for a submission that can no longer run late at this position. */
   close(): void {
-    this.#series?.open.add(this.#times.expiry, -1);
-    this.#series = undefined;
+    this.#countIn(undefined, "unsent");
+  }
+
+  #countIn(series: Series | undefined, phase: Phase): void {
+    this.#count(-1);
+    [this.#series, this.#phase] = [series, phase];
+    this.#count(1);
+  }
+
+  #count(count: number): void {
+    if (!this.#series) return;
+    this.#series.open.add(this.#times.expiry, count);
+    this.#series.counts[this.#phase] += count;
+    if (this.#phase === "givenUp") this.#series.givenUp.add(this.#times.expiry, count);
   }
 
   #moveTo(series: Series): void {
     this.close();
     const { lane, number } = series.lane.next();
     this.at = { lane, number: series.open.mayOutlast(this.#times) ? number + lastingBit : number };
-    this.#series = series;
-    series.open.add(this.#times.expiry, 1);
+    this.#countIn(series, "unsent");
   }
 
   /** Returns the client's open series, or else one that it may begin or take over. */
   #seriesFor(sender: Sender, movable: boolean): Series {
     // Two clients' calls would overtake each other in one lane.
     const ifFree = (series: Series | undefined) => ((series?.sender ?? sender) === sender ? series : undefined);
-    return (
-      sender.shelf.find(this.#name) ??
-      (movable ? ifFree(this.#series) : this.#series) ??
-      ifFree(lastUsed.find(this.#name)) ??
-      new Series(sender.keepsLines ? sender.lane : undefined)
-    );
+    const open = sender.shelf.find(this.#name) ?? ifFree(lastUsed.find(this.#name));
+    const own = movable ? ifFree(this.#series) : this.#series;
+    // Bytes that the program has seen need not change for calls that are saved.
+    if (open && (open.binds || (movable && open.takesMore && (!own || open.counts.sending > 0)))) return open;
+    return own ?? new Series(movable && sender.keepsLines ? sender.lane : undefined);
   }
 
   /** Reports whether the position keeps out all that has been sent in a series, for as long as that may be ordered. */

@@ -156,7 +156,7 @@ export class Submission {
 
   /**
    * Keeps toBytes, challenge and typedData from giving it a position. Call this first if somebody else is to send it, at a time
-   * of their choosing. Otherwise the signer's later calls from this process may overtake it.
+   * of their choosing. Otherwise the signer's later calls may overtake it, if an earlier one has been given up.
    */
   forOthers(): this {
     this.copies++;
@@ -193,22 +193,41 @@ export class Submission {
         const most = `the expiry may be at most ${this.network.genesis.params.lifetime_seconds} s ahead`;
         throw turnedAway(new HarborlineError("expiry_too_far", most), this);
       }
-      if (!standing.settle(sender, movable)) {
-        this.#setLegsOf({ signer, ...standing.at, signature: blank, assertion: undefined });
-        const passed = `another call of ${signer} has been sent since this one got its position: have it signed again`;
-        throw turnedAway(new HarborlineError("out_of_order", passed), this);
-      }
+      if (!standing.settle(sender, movable)) throw this.#outOfOrder(signer, standing);
     }
     this.#followStandings();
     const others = this.#body.legs.filter(({ signer, lane }) => lane && !this.#standings.has(signer));
     this.#adopted = others.flatMap((leg) => Standing.adopt(sender, this.id, leg) ?? []);
   }
 
+  /** Follows a move to a position that has no signature yet. */
+  #outOfOrder(signer: string, { at }: Standing) {
+    const hasKey = this.#keys.some(({ account }) => account === signer);
+    if (!hasKey) this.#setLegsOf({ signer, ...at, signature: blank, assertion: undefined });
+    const advice = hasKey ? "send it again" : "have it signed again";
+    const message = `its position does not follow a call of ${signer} that was given up: ${advice}`;
+    return turnedAway(new HarborlineError("out_of_order", message), this);
+  }
+
+  /** @internal Takes the end of a sending, and returns those that it has to wait for. */
+  noteSending(end: Promise<void>): Promise<void>[] {
+    return [...this.#standings.values(), ...this.#adopted].flatMap((standing) => standing.noteSending(end));
+  }
+
+  /** @internal Follows that wait. */
+  checkMayLeave(): void {
+    for (const [signer, standing] of this.#standings) {
+      if (standing.mayLeave()) continue;
+      this.#isIssued = false;
+      throw this.#outOfOrder(signer, standing);
+    }
+  }
+
   /** @internal Follows each sending. A final one has shown that the submission cannot run late. */
-  endSending(isFinal: boolean): void {
+  endSending(end: "final" | "saved" | "givenUp"): void {
     for (const standing of [...this.#standings.values(), ...this.#adopted]) {
-      standing.endSending();
-      if (isFinal) standing.close();
+      if (end === "final") standing.close();
+      else standing.endSending(end);
     }
   }
 
@@ -380,7 +399,7 @@ export class Submission {
 
   /**
    * What a passkey signs, with userVerification: "required", or a key that is kept elsewhere. It covers the id, and a
-   * position after all that the account has sent, or been asked to sign, in this process. A submission whose id may be
+   * position after what this process has sent for the account. A submission whose id may be
    * known elsewhere gets no position, so that all who have it come to the same challenge.
    */
   challenge(account: string): Uint8Array<ArrayBuffer> {
@@ -398,7 +417,7 @@ export class Submission {
     const asked = this.#standings.get(account)?.at;
     if (asked || this.copies > 0 || this.#isDatedAhead) return asked ?? noPosition;
     const standing = this.#standingOf(account);
-    standing.reserve(true);
+    standing.reserve(this.unsigned.length > 1);
     const { at } = standing;
     this.#setLegsOf({ signer: account, ...at });
     return at;
@@ -489,7 +508,7 @@ const legFields = [...callFields, "chain", "memo", "signer", "account", "then"];
 const draftFields = ["legs", "messages", "amounts", "decider", "expiry", "notBefore", "salt", "passes", "micros"];
 
 /** Refuses what a draft says and its submission would not. Types allow further fields wherever a value is no literal. */
-function checkFields(draft: Draft): void {
+function checkFields(draft: Draft, firstKey?: Key): void {
   const check = (what: string, given: object, isKept: (field: string, value: unknown) => boolean) => {
     for (const [field, value] of Object.entries(given)) {
       if (value !== undefined && !isKept(field, value)) throw new Error(`${what} cannot have its own "${field}"`);
@@ -500,7 +519,9 @@ function checkFields(draft: Draft): void {
     check(`the leg on ${leg.chain}`, leg, (field) => legFields.includes(field));
     for (const call of leg.then ?? []) {
       check(`a further call of the leg on ${leg.chain}`, call, (field, value) => {
-        if (field === "chain" || field === "signer" || field === "account") return value === leg[field];
+        const { chain, signer = firstKey?.account, account = signer } = leg;
+        if (field === "chain" || field === "signer" || field === "account")
+          return value === { chain, signer, account }[field];
         return field === "then" ? Array.isArray(value) && value.length === 0 : callFields.includes(field);
       });
     }
@@ -508,8 +529,8 @@ function checkFields(draft: Draft): void {
 }
 
 /** Copies a draft, with its JSON as bytes, so that its caller may change it while it waits to be built. */
-export function ownDraft(draft: Draft): Draft {
-  checkFields(draft);
+export function ownDraft(draft: Draft, firstKey?: Key): Draft {
+  checkFields(draft, firstKey);
   const { legs, messages, amounts, decider, expiry, notBefore, salt, passes, micros } = draft;
   const ownCall = (call: Call): Call => ({ method: call.method, args: ownBytes(argsOf(call)) });
   const ownLeg = (leg: Leg): Leg => {
@@ -556,7 +577,7 @@ function legOf(given: Leg, firstKey?: Key): wire.Leg {
 }
 
 function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
-  checkFields(draft);
+  checkFields(draft, firstKey);
   if (draft.legs.length > wire.maxLegs) throw new Error(`a bundle has at most ${wire.maxLegs} legs`);
   const id = (chain: string) => network.chain(chain).id;
   const legs = draft.legs.map((given) => ({ leg: legOf(given, firstKey), chain: id(given.chain) }));

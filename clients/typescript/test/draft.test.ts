@@ -89,6 +89,7 @@ test("a further call is refused if it says what its leg cannot honour", async ()
     await assert.rejects(fake.dial({}).prepare(draftWith(more), key), { code: "malformed" });
   }
   Submission.build(network, draftWith({ then: [], memo: undefined }), key);
+  Submission.build(network, draftWith({ signer: key.account, account: key.account }), key);
 });
 
 test("a field that a draft does not have is refused", async () => {

@@ -121,9 +121,9 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
 
   const send = (chains: number[], key = alice) =>
     sendBuilt(client.build({ legs: chains.map((id) => ({ chain: `chain-${id}`, method: "pay" })) }, key));
-  const sendBuilt = (submission: Submission) => {
+  const sendBuilt = (submission: Submission, signal?: AbortSignal) => {
     const end = client
-      .save(submission, { verifySaved: false })
+      .save(submission, { verifySaved: false, signal })
       .catch((error: unknown) => errors.set(submission.id, error as HarborlineError));
     sent.push(submission);
     ends.push(end);
@@ -552,11 +552,9 @@ test("the order is that of sending, and not of building", async (t) => {
 test("bytes that the program has seen are those that are sent, and are not overtaken while it keeps them", async (t) => {
   const s = sender(t, {});
   await s.within(s.sendBuilt(stored()).end, 100);
-  const kept = stored();
+  const kept = plainly();
+  const bytes = kept.toBytes();
   for (const later of [stored, plainly, () => kept]) await s.within(s.sendBuilt(later()).end, 100);
-  const next = plainly();
-  const bytes = next.toBytes();
-  s.sendBuilt(next);
   await s.allInOrder();
   assert.deepEqual(Uint8Array.from(s.hoard.at(-1) ?? []), bytes);
 });
@@ -605,10 +603,11 @@ test("numbers last just while a long-lived call of their signer is open", () => 
   const elsewhere = Submission.build(fake.network, { legs: [legOf(key)] });
   assert.ok(!lasts(long));
   long.beginSending(new Sender(true));
+  long.endSending("givenUp");
   assert.ok(lasts(build(key, 60_000)));
   assert.ok(lasts(elsewhere.addSignature(key.account, key.sign(bytesToHex(elsewhere.challenge(key.account))))));
   assert.ok(!lasts(build(Key.generate(), 60_000)));
-  long.endSending(true);
+  long.endSending("final");
   assert.ok(!lasts(build(key, 60_000)));
 });
 
@@ -633,9 +632,9 @@ const signings: Record<string, (unsigned: Submission, key: Key) => unknown> = {
   prompt: (unsigned, key) => unsigned.addSignature(key.account, key.sign(bytesToHex(unsigned.challenge(key.account)))),
 };
 
-/** Sends a new signer's calls to a gateway that keeps them. */
-function hoarded(t: TestContext) {
-  const [s, key] = [sender(t, { ...swallows }), Key.generate()];
+/** Sends a new signer's calls to a gateway that keeps them, and gives each up. */
+function hoarded(t: TestContext, gateway: Gateway = swallows) {
+  const [s, key] = [sender(t, { ...gateway }), Key.generate()];
   t.mock.method(key, "signAsync", (digest: string) => Promise.resolve(key.sign(digest)));
   const sign = (way: string, times: { expiry?: Date; notBefore?: Date } = {}) => {
     const submission = Submission.build(fake.network, { legs: [legOf(key)], ...times });
@@ -643,15 +642,44 @@ function hoarded(t: TestContext) {
     return submission;
   };
   const send = async (submission: Submission) => {
-    s.sendBuilt(submission);
+    const stop = new AbortController();
+    const { end } = s.sendBuilt(submission, stop.signal);
     await s.pass(50);
+    stop.abort();
+    await end;
     return s.hoard.pop() ?? new Uint8Array();
   };
-  return { ...s, sign, send, prompt: (submission: Submission) => signings.prompt?.(submission, key) };
+  return { ...s, key, sign, send, prompt: (submission: Submission) => signings.prompt?.(submission, key) };
 }
 
 for (const first of Object.keys(signings)) {
   for (const second of Object.keys(signings)) {
+    test(`a ${second} call is sent only so that it keeps out a ${first} one that is on its way`, async (t) => {
+      const { sign, send, sendBuilt, prompt, place, pass, hoard, errors } = hoarded(t);
+      const stop = new AbortController();
+      sendBuilt(sign(first), stop.signal);
+      sign(second);
+      const later = sign(second);
+      sendBuilt(later);
+      await pass(50);
+      stop.abort();
+      await pass(50);
+      const [earlier = assert.fail(), sent] = hoard.splice(0);
+      if (!sent) assert.equal(errors.get(later.id)?.code, "out_of_order");
+      if (later.unsigned.length > 0) prompt(later);
+      assert.deepEqual([place(sent ?? (await send(later))), place(earlier)], [true, false]);
+    });
+
+    test(`a ${second} call's bytes can be sent at any time among ${first} calls that are not given up`, async (t) => {
+      const { sign, sendBuilt, place, allInOrder } = hoarded(t, { tripMs: 10 });
+      const early = [1, 2, 3].map(() => (sendBuilt(sign(first)), sign(second).toBytes()));
+      await allInOrder();
+      assert.deepEqual(
+        early.reverse().map((bytes) => place(bytes)),
+        [true, true, true],
+      );
+    });
+
     test(`a ${second} call follows a ${first} one, though one between them is never sent`, async (t) => {
       const { sign, send, place } = hoarded(t);
       const earlier = await send(sign(first));
@@ -663,14 +691,17 @@ for (const first of Object.keys(signings)) {
   test(`${first} calls that are all signed first have the order of sending`, async (t) => {
     const { sign, send, prompt, place, errors } = hoarded(t);
     const [passed, one, two, three] = [sign(first), sign(first), sign(first), sign(first)];
+    const follow = async (submission: Submission) => {
+      if (first === "prompt") {
+        assert.deepEqual([(await send(submission)).length, errors.get(submission.id)?.code], [0, "out_of_order"]);
+        prompt(submission);
+      }
+      return send(submission);
+    };
     const earlier = await send(one);
-    assert.deepEqual([place(await send(two)), place(earlier)], [true, false]);
-    const third = await send(three);
-    if (first === "prompt") {
-      assert.deepEqual([(await send(passed)).length, errors.get(passed.id)?.code], [0, "out_of_order"]);
-      prompt(passed);
-    }
-    assert.deepEqual([place(await send(passed)), place(third)], [true, false]);
+    assert.deepEqual([place(await follow(two)), place(earlier)], [true, false]);
+    const third = await follow(three);
+    assert.deepEqual([place(await follow(passed)), place(third)], [true, false]);
   });
 
   test(`a ${first} call that no number can outlast is not sent`, async (t) => {
@@ -693,6 +724,15 @@ test("bytes for others are not overtaken", async (t) => {
   await send(sign("plain"));
   const voucher = sign("plain").forOthers().toBytes();
   assert.deepEqual([place(await send(sign("plain"))), place(voucher)], [true, true]);
+});
+
+test("an offer is not overtaken", async (t) => {
+  const { key, sign, send, prompt, place } = hoarded(t);
+  await send(sign("prompt"));
+  const offer = Submission.build(fake.network, { legs: [legOf(key), { ...legOf(bob), chain: "chain-3" }] });
+  prompt(offer);
+  const taken = Submission.parse(fake.network, offer.toBytes()).sign(bob);
+  assert.deepEqual([place(await send(sign("prompt"))), place(taken.toBytes())], [true, true]);
 });
 
 // Go's order_test.go draws the same cases.
