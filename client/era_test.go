@@ -149,10 +149,12 @@ func TestAFollowerIsToldWhereToGoBackTo(t *testing.T) {
 				g.network.Store(era)
 			}
 		}
-		want := &client.Rollback{Kept: keptSlot, Cursor: era.CursorAt(keptSlot + 1)}
+		resume := wire.Cursor{Position: wire.Position{Slot: keptSlot + 1}, Era: wire.Shorten(era.Era()), Block: wire.ShortHash(keptSlot)}
+		want := &client.Rollback{Kept: keptSlot, Cursor: resume.String()}
 		require.Equal(t, want, client.RollbackOf(err), "%v", err)
 
-		for _, cursor := range []string{lost, "7", page.Next} {
+		bare := &client.Rollback{Kept: keptSlot, Cursor: era.CursorAt(keptSlot + 1)}
+		for cursor, want := range map[string]*client.Rollback{lost: want, "7": bare, page.Next: want} {
 			_, err = cursorAfter(g.dial(t, r.first, era).Follow(ctx, "chain-1", cursor), finalSlot)
 			require.Equal(t, want, client.RollbackOf(err), "%s: %v", cursor, err)
 			_, err = g.dial(t, r.first, era).History(ctx, "chain-1", client.HistoryOptions{OldestFirst: true, Cursor: cursor})

@@ -47,7 +47,8 @@ func TestACursorFromBeforeATakebackIsRolledBack(t *testing.T) {
 		cursor := func(slot, seen client.Slot) string {
 			return wire.Cursor{Position: wire.Position{Slot: slot}, Era: wire.Shorten(r.first.ID), Seen: seen, Block: 1}.String()
 		}
-		back := &client.Rollback{Kept: keptSlot, Cursor: r.first.CursorAt(keptSlot + 1)}
+		resume := wire.Cursor{Position: wire.Position{Slot: keptSlot + 1}, Era: wire.Shorten(r.first.ID), Block: wire.ShortHash(finalSlot - 1)}
+		back := &client.Rollback{Kept: keptSlot, Cursor: resume.String()}
 		for from, want := range map[string]*client.Rollback{
 			cursor(keptSlot+2, finalSlot-1): back, cursor(keptSlot+1, finalSlot-1): nil, cursor(keptSlot+2, finalSlot): nil, back.Cursor: nil,
 		} {
@@ -64,4 +65,23 @@ func TestACursorFromBeforeATakebackIsRolledBack(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheCursorOfARollbackIsRolledBackByADeeperTakeback(t *testing.T) {
+	r := newRecoveries()
+	start := wire.Cursor{Position: wire.Position{Slot: finalSlot}, Era: wire.Shorten(r.first.ID), Seen: finalSlot - 1, Block: 1}
+	for _, n := range []*wire.Network{r.takenBack(), r.next(wire.Era{})} {
+		cursor := start
+		for kept := client.Slot(keptSlot); kept > keptSlot-3; kept-- {
+			back := n.RollbackOn(1, cursor)
+			require.NotNil(t, back)
+			require.Equal(t, kept, back.Kept)
+			var err error
+			cursor, err = wire.ParseCursor(back.Cursor)
+			require.NoError(t, err)
+			require.Nil(t, n.RollbackOn(1, cursor))
+			deeper := wire.Change{Revision: n.LineupRevision() + 1, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: kept - 1, NewResults: true}}
+			n = n.Amended(wire.Amendment{Slot: 2*finalSlot - kept, Change: deeper})
+		}
+	}
 }

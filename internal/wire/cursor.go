@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,7 +17,8 @@ import (
 type Cursor struct {
 	Position
 	Era ShortHash
-	// Seen and Block name a final block of that log, from which all before the position follows. Seen may be zero.
+	// Seen and Block name a final block of that log, from which all before the position follows. If Seen is zero they name
+	// none, and Block holds what Seen was before a rollback, if any. Every release reads that form and checks no block for it.
 	Seen  Slot
 	Block ShortHash
 }
@@ -29,6 +31,9 @@ func Shorten(h sig.Hash) ShortHash { return ShortHash(binary.BigEndian.Uint64(h[
 
 // Bare reports whether the cursor names no era.
 func (c Cursor) Bare() bool { return c.Era == 0 }
+
+// asOf is the newest slot that was known when the outcomes before the position were got, or zero.
+func (c Cursor) asOf() Slot { return cmp.Or(c.Seen, Slot(c.Block)) }
 
 const cursorOrigin = "%016x-%d-%016x"
 
@@ -118,10 +123,11 @@ func (n *Network) RollbackOf(c Cursor) *Rollback {
 	return &Rollback{Kept: kept, Cursor: n.CursorAt(kept + 1)}
 }
 
-// RollbackOn is RollbackOf that also heeds what a chain has taken back since the cursor was made. One that names no block has
-// nothing before it to undo.
+// RollbackOn is RollbackOf that also heeds what a chain has taken back since the cursor was made. One that does not say when
+// that was has nothing before it to undo. The rollback's cursor says it too, since the chain may take back more before it is used.
 func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
-	back, seen := n.RollbackOf(c), c.Seen
+	n = n.Clone()
+	back, seen := n.RollbackOf(c), c.asOf()
 	era, known := n.EraOf(c)
 	if !known || seen == 0 {
 		return back
@@ -133,8 +139,11 @@ func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
 	for _, r := range n.Takebacks(chain) {
 		from := max(r.From, 1)
 		if seen < r.Through && c.Compare(Position{Slot: from}) > 0 && (back == nil || from <= back.Kept) {
-			back = &Rollback{Kept: from - 1, Cursor: n.CursorAt(from)}
+			back = &Rollback{Kept: from - 1}
 		}
+	}
+	if back != nil {
+		back.Cursor = Cursor{Position: Position{Slot: back.Kept + 1}, Era: Shorten(n.Era()), Block: ShortHash(seen)}.String()
 	}
 	return back
 }

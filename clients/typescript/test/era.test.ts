@@ -102,11 +102,12 @@ test("a follower is told where to go back to, but only with a proof", async (t) 
   const spans = client.watch("chain-1", { from: 1 });
   const cursor = (await spans.next()).value?.next;
   Object.assign(shown, { registry: steps.find((s) => s.proven_registry), span: steps.findLast((s) => s.signed_span) });
-  const want = { code: "rolled_back", rollback: steps.find((s) => s.rollback)?.rollback };
+  const bare = { code: "rolled_back", rollback: steps.find((s) => s.rollback)?.rollback };
+  const want = { ...bare, rollback: { kept: 5, cursor: bare.rollback?.cursor.replace(/0$/, "5") } }; // it has seen slot 5
   await assert.rejects(spans.next(), want);
   await assert.rejects(idle.history("chain-1", { cursor, oldestFirst: true }), want);
   for (const from of [8, cursor])
-    await assert.rejects((await connect(t, shown)).watch("chain-1", { from }).next(), want);
+    await assert.rejects((await connect(t, shown)).watch("chain-1", { from }).next(), from === 8 ? bare : want);
   assert.equal(
     (await client.watch("chain-1", { from: 1, signal: AbortSignal.timeout(1000) }).next()).value?.next,
     shown.span?.next,

@@ -54,9 +54,27 @@ test("an outcome that the chain has given again verifies", async () => {
   assert.equal((await dial(true).watch("chain-1", { from: 1 }).next()).value?.outcomes.length, 1);
 });
 
+/** The cursor that a rollback gives to a follower that had seen a slot. */
+const resuming = (slot: number, seen: number) =>
+  `${slot}${originOf({ era: fake.network.id, block: seen.toString(16).padStart(16, "0") })}`;
+
+test("the cursor of a rollback is rolled back by a deeper takeback", async () => {
+  const want = { code: "rolled_back", rollback: { kept: 5, cursor: resuming(6, 8) } };
+  await assert.rejects(
+    dial(false)
+      .watch("chain-1", { from: resuming(7, 8) })
+      .next(),
+    want,
+  );
+  await assert.rejects(dial(false).history("chain-1", { cursor: resuming(7, 8), oldestFirst: true }), want);
+  await dial(false)
+    .watch("chain-1", { from: resuming(7, 10) })
+    .next();
+});
+
 test("a cursor from before a takeback is rolled back", async () => {
   const cursor = (slot: number, seen: number) => `${slot}${originOf({ era: fake.network.id, slot: seen })}`;
-  const want = { code: "rolled_back", rollback: { kept: 5, cursor: cursor(6, 0) } };
+  const want = { code: "rolled_back", rollback: { kept: 5, cursor: resuming(6, 8) } };
   await assert.rejects(
     dial(false)
       .watch("chain-1", { from: cursor(7, 8) })
@@ -64,5 +82,6 @@ test("a cursor from before a takeback is rolled back", async () => {
     want,
   );
   await assert.rejects(dial(false).history("chain-1", { cursor: cursor(7, 8), oldestFirst: true }), want);
-  for (const from of [cursor(6, 8), cursor(7, 9), cursor(6, 0)]) await dial(false).watch("chain-1", { from }).next();
+  for (const from of [cursor(6, 8), cursor(7, 9), cursor(6, 0), resuming(6, 8)])
+    await dial(false).watch("chain-1", { from }).next();
 });

@@ -36,36 +36,40 @@ export function rollbackOf(network: Network, cursor: Cursor): HarborlineError | 
   const { kept = 0, lost = false } = sinceCursor(network, cursor) ?? {};
   if (!lost || cursor.slot + Math.sign(cursor.index) <= kept + 1) return undefined;
   const at = (slot: number) => showCursor({ slot, index: 0, origin: originOf({ era: network.era }) });
-  const message =
-    `the network was recovered, and the slots after ${kept} are not those that it had before: ` +
-    `undo all that came from them, and go on from the cursor ${at(kept + 1)}` +
-    (cursor.origin
-      ? ""
-      : `; if you mean slot ${cursor.slot} of the log as it is now, use the cursor ${at(cursor.slot)}`);
-  return new HarborlineError("rolled_back", message, { rollback: { kept, cursor: at(kept + 1) } });
+  const hint = `; if you mean slot ${cursor.slot} of the log as it is now, use the cursor ${at(cursor.slot)}`;
+  return rolledBack(lostAfter(kept), kept, at(kept + 1), cursor.origin ? "" : hint);
+}
+
+const lostAfter = (kept: number) =>
+  `the network was recovered, and the slots after ${kept} are not those that it had before`;
+
+function rolledBack(what: string, kept: number, cursor: string, hint = ""): HarborlineError {
+  const message = `${what}: undo all that came from them, and go on from the cursor ${cursor}${hint}`;
+  return new HarborlineError("rolled_back", message, { rollback: { kept, cursor } });
+}
+
+/** The newest slot that was known when the outcomes before a cursor were got, or zero. A rollback's cursor has it as BLOCK. */
+function asOf({ origin }: Cursor): number {
+  const [, , seen = "0", block = "0"] = origin.split("-");
+  return Number(seen) || parseInt(block, 16);
 }
 
 /**
- * Is rollbackOf that also heeds what a chain has taken back since the cursor was made. One that names no block has nothing before
- * it to undo.
+ * Is rollbackOf that also heeds what a chain has taken back since the cursor was made. One that does not say when that was has
+ * nothing before it to undo. The rollback's cursor says it too, since the chain may take back more before it is used.
  */
 export function rollbackOn(network: Network, chain: number, cursor: Cursor): HarborlineError | undefined {
-  let back = rollbackOf(network, cursor);
-  const [since, seen] = [sinceCursor(network, cursor), Number(cursor.origin.split("-")[2] ?? 0)];
-  if (!since || seen === 0) return back;
-  for (const { from, through } of network.takebacks(chain)) {
-    const isPast = Math.min(seen, since.kept) < through && cursor.slot + Math.sign(cursor.index) > from;
-    if (!isPast || from > (back?.rollback?.kept ?? Infinity)) continue;
-    const rollback = {
-      kept: from - 1,
-      cursor: showCursor({ slot: from, index: 0, origin: originOf({ era: network.era }) }),
-    };
-    const message =
-      `the chain has taken back the results of the slots after ${rollback.kept}: ` +
-      `undo all that came from them, and go on from the cursor ${rollback.cursor}`;
-    back = new HarborlineError("rolled_back", message, { rollback });
-  }
-  return back;
+  const [lost, since] = [rollbackOf(network, cursor), sinceCursor(network, cursor)];
+  if (!since || asOf(cursor) === 0) return lost;
+  const [seen, shared] = [Math.min(asOf(cursor), since.kept), lost?.rollback?.kept ?? Infinity];
+  const passed = network
+    .takebacks(chain)
+    .filter(({ from, through }) => seen < through && cursor.slot + Math.sign(cursor.index) > from);
+  const kept = Math.min(shared, ...passed.map(({ from }) => from - 1));
+  if (kept === Infinity) return undefined;
+  const origin = originOf({ era: network.era, block: seen.toString(16).padStart(16, "0") });
+  const what = kept < shared ? `the chain has taken back the results of the slots after ${kept}` : lostAfter(kept);
+  return rolledBack(what, kept, showCursor({ slot: kept + 1, index: 0, origin }));
 }
 
 /** Throws unless an answer of the network's present era can follow from a cursor. */
