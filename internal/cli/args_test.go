@@ -178,3 +178,14 @@ func TestAnErrorOfSendingSaysWhetherItMayStillCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysAreNotSaidToStayWhileTheirChangeCanCommit(t *testing.T) {
+	for _, c := range []struct{ a, b, want int }{
+		{exitRefused, exitAborted, exitFailed}, {exitRefused, exitDeclined, exitDeclined},
+		{exitDeclined, exitUnknown, exitUnknown}, {exitUnknown, exitDeclined, exitUnknown},
+	} {
+		f := failureOf(leftOut{"a": &failure{exit: c.a}, "b": &failure{exit: c.b}}.failure())
+		require.Equal(t, c.want, f.exit)
+		require.Equal(t, c.want == exitFailed, strings.Contains(f.Message, "stay as they are"))
+	}
+}
