@@ -61,5 +61,6 @@ func TestAWalletIsGivenNoTextThatItWouldShowInAnotherOrder(t *testing.T) {
 	}
 	require.Equal(t, client.CodeMalformed, client.CodeOf(typed("pay", "{\"note\":\"\u202e\",\"amount\":900}")))
 	require.Equal(t, client.CodeMalformed, client.CodeOf(typed("pay\u2067", "{}")))
+	require.NoError(t, typed("pay", "{\"note\":\"\u200f\u05d0\u200e \u061c\"}"))
 	require.NoError(t, typed("pay", "{\"note\":\"\u05d0 \\u202e\"}"))
 }

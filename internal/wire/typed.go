@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"unicode"
 	"unicode/utf8"
 
 	"harborline.example/harborline/internal/sig"
@@ -74,6 +73,9 @@ func (h *Header) legDigests() (digests []any) {
 	return digests
 }
 
+// directionControls are Unicode's embeddings, overrides and isolates. Its marks, such as U+200F, do no more than a letter does.
+const directionControls = "\u202a\u202b\u202c\u202d\u202e\u2066\u2067\u2068\u2069"
+
 // TypedData is the JSON that the Ethereum wallet of one leg takes for eth_signTypedData_v4. The submission's chains must
 // be the network's.
 func (s *Submission) TypedData(n *Network, leg int) ([]byte, error) {
@@ -85,7 +87,7 @@ func (s *Submission) TypedData(n *Network, leg int) ([]byte, error) {
 		legs = append(legs, s.Legs[i].typed(n, s.Header.Legs[i].Chain))
 	}
 	data, err := json.Marshal(s.Header.typedData(s.Header.ID(), &s.Legs[leg], legs))
-	if bytes.ContainsFunc(data, func(r rune) bool { return unicode.Is(unicode.Bidi_Control, r) }) {
+	if bytes.ContainsAny(data, directionControls) {
 		return nil, fmt.Errorf("%w: it has a character that changes the direction of text, so a wallet would show it wrongly", ErrShape)
 	}
 	return data, err

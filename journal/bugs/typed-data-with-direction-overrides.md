@@ -4,7 +4,8 @@
 
 **Cause.** Only ASCII's control characters counted as unfit to show.
 
-**Fix.** Both clients refuse to make typed data that has any of Unicode's direction controls, in any field.
+**Fix.** Both clients refuse to make typed data that has any of Unicode's embeddings, overrides or isolates, in any field. The marks U+200E, U+200F and U+061C pass:
+ordinary Hebrew and Arabic text has them, and they move their neighbours no more than a letter does.
 
 **Rejected.** Showing such text as bytes would change digests that chains verify. Escaping it in `build` would change the ids of stored drafts.
 

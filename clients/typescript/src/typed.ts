@@ -113,7 +113,8 @@ export function typedData(network: Network, { header, legs }: wire.Body, id: str
   const shown = legs.map((one, i) => typedLeg(network.chain(header.legs[i]?.chain ?? 0), one, nameOf));
   const types = Object.fromEntries(Object.keys(definitions).map((name) => [name, membersOf(name)]));
   const data = { types, primaryType: "Submission", ...domainAndMessage(header, id, leg, shown) };
-  if (/\p{Bidi_Control}/u.test(JSON.stringify(data))) {
+  // Embeddings, overrides and isolates. A mark, such as U+200F, does no more than a letter does.
+  if (/[\u202a-\u202e\u2066-\u2069]/u.test(JSON.stringify(data))) {
     throw new Error("it has a character that changes the direction of text, so a wallet would show it wrongly");
   }
   return data;

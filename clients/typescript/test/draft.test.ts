@@ -106,5 +106,6 @@ test("a wallet is given no text that it would show in another order", () => {
     Submission.build(network, { legs: [{ chain: "chain-1", method, args: toUtf8(args), signer }] }).typedData(signer);
   assert.throws(() => typed("pay", '{"note":"\u202e","amount":900}'), { code: "malformed" });
   assert.throws(() => typed("pay\u2067", "{}"), { code: "malformed" });
+  typed("pay", '{"note":"\u200f\u05d0\u200e \u061c"}');
   typed("pay", '{"note":"\u05d0 \\u202e"}');
 });
