@@ -400,8 +400,11 @@ export class Client {
     await this.#sign(submission);
     if (attempt.isOver) throw new Unsent("timeout", "the attempt is over");
     const next = attempt.gateway.carrier.follow(submission, onProvisional !== undefined, attempt);
+    let coming: ReturnType<typeof next> | undefined;
+    const peek = () => (coming ??= next());
     for (let saved: Place | undefined; ;) {
-      const report = await next();
+      const report = await peek();
+      coming = undefined;
       attempt.heard();
       submission.copies++; // whatever error ends this attempt
       let news: News;
@@ -412,7 +415,7 @@ export class Client {
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;
-        if (verifySaved && !(await this.#endings.provesSaved(attempt, submission, report.place))) continue;
+        if (verifySaved && !(await this.#endings.provesSaved(attempt, submission, report.place, peek))) continue;
         saved = report.place;
         news = { place: saved };
       } else {

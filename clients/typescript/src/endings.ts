@@ -9,6 +9,7 @@ import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
 import { borrowed, expired } from "./fate.js";
 import { fetchSections, LogReader, patiently } from "./log.js";
 import type { CallOptions } from "./options.js";
+import { backoffMs } from "./overload.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
 import type { Log, Reading } from "./proof/inquest.js";
 import { gather, gives } from "./proof/saved.js";
@@ -20,6 +21,8 @@ type Leg = Outcome["legs"][number];
 
 export class Endings {
   #kept?: { era: string; reader: LogReader; unfinished: Unfinished };
+  /** Receipts wait together to be checked again, so that they still share their reads. */
+  #pause: Promise<undefined> | undefined;
 
   constructor(
     private readonly caller: Caller,
@@ -70,10 +73,23 @@ export class Endings {
   }
 
   /**
-   * Holds a gateway's word that a submission is saved to the log, and throws if that refutes it. It returns false if the log
-   * cannot be read, which says nothing of the gateway. The submissions of one batch share the reads.
+   * Holds a gateway's word that a submission is saved to the log, and throws if that refutes it. A log that cannot be read says
+   * nothing of the gateway, so it tries again, and returns false once the gateway has further news.
    */
-  async provesSaved(attempt: Attempt, { id, header }: Subject, place: Place): Promise<boolean> {
+  async provesSaved(attempt: Attempt, subject: Subject, place: Place, news: () => unknown): Promise<boolean> {
+    for (let retries = 0; !attempt.isOver; retries++) {
+      const verdict = await this.#isSaved(attempt, subject, place);
+      if (typeof verdict === "boolean") return verdict;
+      this.#pause ??= new Promise((resolve) => setTimeout(resolve, backoffMs(retries, verdict.retryAfterMs))).then(
+        () => (this.#pause = undefined),
+      );
+      if (await Promise.race([Promise.allSettled([news()]), this.#pause])) break;
+    }
+    return false;
+  }
+
+  /** Returns an error if the log cannot be read. The submissions of one batch share the reads. */
+  async #isSaved(attempt: Attempt, { id, header }: Subject, place: Place): Promise<boolean | HarborlineError> {
     const { network } = this.caller;
     const { era, reader } = this.#read;
     try {
@@ -85,7 +101,7 @@ export class Endings {
     } catch (cause) {
       const { code, message } = fromAttempt(cause);
       if (code === "unverified" || code === "outdated") throw new HarborlineError(code, message, { cause });
-      return false;
+      return fromAttempt(cause);
     }
     throw unverified(attempt.gateway.url, `batch ${place.batch} of slot ${place.slot} does not hold that submission`);
   }

@@ -146,6 +146,26 @@ test("saved is no gateway's word", async (t) => {
   await rejectsWith(within(dial(90n).submit(s, { onSaved }), 5000), "unverified", "unknown");
 });
 
+test("a receipt is checked again once the log can be read, though no outcome comes", async (t) => {
+  const [within, s] = [simulateTime(t), payment()];
+  for (const refusal of ["overloaded 50", "not_found"]) {
+    const [log, until] = [logOf(s, { 100: { copy: "true" } }), performance.now() + 5000];
+    const methods: fake.Methods = {
+      ...log,
+      ...savingAt(100n, s),
+      async *follow() {
+        yield { progress: { stage: Stage.SAVED, place: { slot: 100n } } };
+        await new Promise(() => undefined);
+      },
+      fetch: (...args) =>
+        log.fetch && performance.now() > until ? log.fetch(...args) : Promise.reject(refusing(refusal)),
+    };
+    const follow = t.mock.method(methods as Required<fake.Methods>, "follow");
+    assert.equal((await within(fake.dialAll([methods]).save(s), 10_000)).slot, 100);
+    assert.equal(follow.mock.callCount(), 1);
+  }
+});
+
 test("a receipt that cannot be checked accuses nobody, and those of one batch share a read", async (t) => {
   const [within, s] = [simulateTime(t), payment()];
   for (const refusal of ["over_quota 50", "slot_not_reached 50", "not_found"]) {
