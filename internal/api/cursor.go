@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/proof"
@@ -14,6 +15,8 @@ var (
 		"the cursor is of another network, or of an era that this one has no record of; follow the chain again from slot 1")
 	errOtherBlock = refusal.New(refusal.OtherLog,
 		"the log has another block than the one that the cursor names, so the network has been started on old disks; tell its operators")
+	errTakenBack = refusal.New(refusal.Unavailable,
+		"the chain has taken some results back; watch again from your last cursor").After(time.Millisecond)
 )
 
 // checkCursor refuses one from which a follower would skip outcomes, or keep some that the log has lost.
@@ -38,6 +41,24 @@ func (s *service) checkCursor(ctx context.Context, chain wire.ChainID, c wire.Cu
 		})
 	})
 	return err
+}
+
+// takebacks is what a chain had taken back before a watch's cursor was checked.
+type takebacks struct {
+	chain   wire.ChainID
+	through wire.Slot
+}
+
+func takebacksIn(n *wire.Network, chain wire.ChainID) takebacks {
+	return takebacks{chain, n.Takebacks(chain).Through()}
+}
+
+// check ends the watch once there is more. Its next span would give a cursor from after the change, which is never rolled back.
+func (t takebacks) check(n *wire.Network) error {
+	if takebacksIn(n, t.chain) != t {
+		return connectError(errTakenBack)
+	}
+	return nil
 }
 
 // cursorAt names a position that follows from a final header.

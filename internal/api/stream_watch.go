@@ -31,6 +31,7 @@ type streamWatcher struct {
 	payer
 	stream *stream
 	tag    uint64
+	taken  takebacks
 
 	// The mutex of the stream's watches guards these.
 	giveUp   context.CancelFunc // until the watch has started
@@ -102,6 +103,7 @@ func (w *streamWatcher) start(ctx context.Context, asked frame.Watch) error {
 	if same := view.SameRegistry(s.network); !s.network.HasChain(asked.Chain) {
 		return s.confirm(ctx, refusal.New(refusal.UnknownChain, "there is no chain %d", asked.Chain), same)
 	}
+	w.taken = takebacksIn(s.network, asked.Chain)
 	err := s.resume(ctx, &wanted, asked.Cursor, 0)
 	if err == nil {
 		w.whileOpen(func() {
@@ -124,7 +126,9 @@ func (st *stream) pulse() {
 		if w.watch == nil || w.credit <= 0 {
 			continue
 		}
-		if piece, ok := w.watch.Progress(); ok {
+		if err := w.taken.check(w.service.network); err != nil {
+			go w.Fail(err) // which takes the mutex
+		} else if piece, ok := w.watch.Progress(); ok {
 			spans = append(spans, w.spend(&piece))
 		}
 	}
@@ -188,6 +192,10 @@ func (w *streamWatcher) Turn(ctx context.Context, chain wire.ChainID) (short boo
 // Deliver leaves one span at a time in the outbox, so that the stream's other replies wait behind no more.
 func (w *streamWatcher) Deliver(ctx context.Context, p *watch.Piece) error {
 	if err := w.awaitCredit(ctx); err != nil {
+		return err
+	}
+	if err := w.taken.check(w.service.network); err != nil {
+		w.Fail(err)
 		return err
 	}
 	written := make(chan struct{}, 1)

@@ -23,10 +23,12 @@ const watchHeartbeat = time.Second
 
 // Watch takes a span only once the last one is written, so a slow reader holds one span and falls behind alone.
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
+	before := s.network.Clone()
 	wanted, err := s.parseWatch(ctx, req)
 	if err != nil {
 		return err
 	}
+	taken := takebacksIn(before, wanted.Chain)
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	defer context.AfterFunc(s.draining, func() { end(errStopping) })()
@@ -41,7 +43,11 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		defer s.stopWatch(started)
 	}
 	show := func(piece *watch.Piece) error {
-		return out.Send(s.showPiece(piece, !wanted.Filter.KeepsAll(), w.shown))
+		shown := s.showPiece(piece, !wanted.Filter.KeepsAll(), w.shown)
+		if err := taken.check(s.network); err != nil {
+			return err
+		}
+		return out.Send(shown)
 	}
 	for progress := time.Tick(frame.ProgressEvery); err == nil; {
 		select {

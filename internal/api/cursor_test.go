@@ -1,0 +1,36 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
+)
+
+func TestATakebackEndsAnOpenWatch(t *testing.T) {
+	s, caller := serviceOf(t, longPast{})
+	s.network = network.Clone()
+	_, handler := harborlinev1connect.NewGatewayServiceHandler(s)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	spans, err := harborlinev1connect.NewGatewayServiceClient(server.Client(), server.URL).Watch(ctx, &pb.WatchRequest{Chain: "chain-1", FromSlot: 1})
+	require.NoError(t, err)
+	require.True(t, spans.Receive(), spans.Err())
+	change := wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: true}}
+	s.network.Adopt(network.Amended(wire.Amendment{Slot: present, Change: change}))
+	for open := true; open; {
+		open = spans.Receive()
+	}
+	require.ErrorContains(t, spans.Err(), "has taken some results back")
+}
