@@ -102,13 +102,6 @@ func (n *network) start(nodes ...*localnet.Node) {
 	require.NoError(n.t, n.WaitReady(ctx))
 }
 
-func (n *network) restart(nodes ...*localnet.Node) {
-	for _, node := range nodes {
-		require.NoError(n.t, node.Stop())
-	}
-	n.start(nodes...)
-}
-
 func (n *network) wipe(nodes ...*localnet.Node) {
 	for _, node := range nodes {
 		node.Kill()
