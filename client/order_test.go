@@ -319,3 +319,16 @@ func TestADeviceSignsFallingExpiriesAheadOnlyOnce(t *testing.T) {
 		require.Equal(t, signed.Signature, q.giveUp(short).Legs[0].Signature)
 	})
 }
+
+func TestCopiesOfBytesThatWereAllTakenFirstDoNotRunLate(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		first, second := q.sign("stored", client.Draft{}), q.sign("stored", client.Draft{})
+		earlier := []*wire.Submission{q.giveUp(parsed(t, first.Bytes())), q.giveUp(parsed(t, second.Bytes()))}
+		if require.True(t, q.places(q.giveUp(q.sign("plain", client.Draft{})))); slices.ContainsFunc(earlier, q.places) {
+			broken = errors.New("one ran after a later call")
+		}
+	})
+	knownbug.Shows(t, broken)
+}
