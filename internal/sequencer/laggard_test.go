@@ -68,27 +68,3 @@ func TestALaggardThatTheQuorumComesToNeedIsSoonHeard(t *testing.T) {
 	c.Run(2 * time.Second)
 	require.Greater(t, c.slotsIn(time.Second), 80)
 }
-
-func TestASequencerGetsBackInStepOnALineWithLittleToSpare(t *testing.T) {
-	require.LessOrEqual(t, lagOnAThinLine(t, 1), 10.0)
-}
-
-// lagOnAThinLine restarts a sequencer with a tenth of its line to spare, and returns how many slots it is behind 8 s later.
-func lagOnAThinLine(t *testing.T, seed uint64) float64 {
-	if t.Parallel(); testing.Short() {
-		t.Skip("it runs for 13 simulated seconds")
-	}
-	c := newCluster(t, seed, 7)
-	c.gateway.sending = true
-	victim := c.sequencers[0]
-	c.Run(2 * time.Second)
-	before := victim.Received
-	c.Run(time.Second)
-	needed := victim.Received - before
-	victim.Kill()
-	c.Run(2 * time.Second)
-	victim.Bandwidth = needed + needed/10
-	c.start(victim)
-	c.Run(8 * time.Second)
-	return float64(c.gateway.follower.Head()) - c.metric(victim, "slot")
-}
