@@ -108,6 +108,8 @@ func TestNothingPassesASubmissionWhoseRefusalTakesTime(t *testing.T) {
 	w.isolate(w.Network.Executors(1), true)
 	w.send(add(1))
 	w.Run(time.Second)
+	probe := w.openLiner()
+	require.Contains(t, probe.stages(probe.send(nil, []call{add(1)})), gateway.Refused, "the gateway has begun to refuse the chain")
 	w.sender = ann
 	l := w.openLiner()
 	bundle := l.send(nil, []call{add(1), add(2)})

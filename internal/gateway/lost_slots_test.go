@@ -35,7 +35,12 @@ func TestASlotIsCalledLostOnAQuorumsWord(t *testing.T) {
 			_, fetched := ask(w, 0, func(g *gateway.Gateway, done func(*gateway.FetchReply, *refusal.Error)) {
 				g.Fetch("", wire.Place{Slot: 2}, nil, done)
 			})
-			_, paged := ask(w, 0, func(g *gateway.Gateway, done func(*wire.FoundSlices, *refusal.Error)) { g.Slices("", 1, 2, done) })
+			var paged *refusal.Error
+			w.on(0, func(g *gateway.Gateway) {
+				g.Slices("", 1, 2, func(_ *wire.FoundSlices, no *refusal.Error) { paged = no })
+			})
+			const pageLife = 15 * time.Second
+			require.True(t, w.RunUntil(pageLife+time.Millisecond, func() bool { return paged != nil }))
 			require.Equal(t, []refusal.Code{want, want}, []refusal.Code{fetched.Code, paged.Code})
 		})
 	}

@@ -19,6 +19,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The answers of a chain's replicas could miss each other for ever](answers-of-replicas-miss-each-other.md)
 - [An executor on a full disk answered without its note](answers-without-a-note.md)
 - [An API key with its line end half worked in Go](api-key-line-end.md)
+- [Sequencers that are restored from their archives alone stall the new era](archive-of-stalls-a-recovery.md)
 - [A sequencer served a lost log's slots from its archive](archive-serves-a-lost-log.md)
 - [A node created its archive under a bare mount point](archive-under-a-bare-mount-point.md)
 - [A start checked only a sample of the archive](archive-was-only-sampled.md)
@@ -67,6 +68,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One bad byte stopped all of an observer's new feeds](damaged-change-stops-new-feeds.md)
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)
 - [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
+- [`account` said that keys stay as they are, after a change that could still commit](declined-key-change-called-undone.md)
+- [`account replace` said that keys stay as they are, and they then changed](declined-key-change-is-said-to-have-failed.md)
 - [Arguments within the limits ran executors out of memory](decoded-arguments.md)
 - [On a busy machine one caller's long requests made a gateway unavailable (partly open)](decoding-starves-the-gateway.md)
 - [The default EVM id let transactions replay between networks](default-evm-id-replays.md)
@@ -80,6 +83,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A dry run passed a call that fails](dry-run-misses-a-refusal.md)
 - [A dry run passed a call that a full state refuses](dry-run-passes-on-a-full-state.md)
 - [A dry run passed a call on a suspended chain](dry-run-passes-on-a-suspended-chain.md)
+- [Positions that were taken early failed payments on a healthy network](early-positions-fail-payments.md)
 - [One submission was stored 50 times, past all quotas](early-submission-is-stored-again.md)
 - [An edited plan looked unchanged](edited-plan-looks-unchanged.md)
 - [An archive that was emptied under a running node counted as held](emptied-archive-counts-as-held.md)
@@ -164,6 +168,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Backups without their node's past are called whole](hollow-backup-called-whole.md)
 - [No node started under `ulimit -v 2000000`](huge-pages-pass-a-limit-on-addresses.md)
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
+- [One idle chain makes a plan keep slots without batches](idle-chain-spoils-a-restore.md)
 - [One flipped bit in the index hung a storage node](index-rot-hangs-a-node.md)
 - [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
@@ -177,6 +182,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)
 - [Scheduled calls are late or out of order](late-alarms.md)
 - [A late resend had no ending while a chain was down](late-expiry-unproven.md)
+- [A restore between the plan and its submission stalls the new era](late-restore-stalls-a-recovery.md)
 - [A spare that had lost could panic the Go client](late-spare-panics-the-client.md)
 - [A gateway whose turn came late refused every chain's work](late-turn-refuses-all-chains.md)
 - [A late upload replaced a verified segment by an empty file](late-upload-empties-a-segment.md)
@@ -286,10 +292,12 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
+- [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
 - [TypeScript's `prepare` signed what its draft held later](prepare-signs-a-later-draft.md)
 - [Slots were dated back after all clocks had been set right](question-spans-a-clock-step.md)
 - [On starved cores a quiet chain's work was refused beside a slow chain's flood (partly open)](quiet-chain-is-shed-on-starved-cores.md)
 - [A quiet chain could not come back while the sequencers' archive was down](quiet-chain-waits-for-the-archive.md)
+- [A caller over its quota had its admitted calls delayed](quota-delays-admitted-calls.md)
 - [A quota was reported as an outage, or as a loss](quota-looks-like-an-outage.md)
 - [An emptied storage node was ready while a batch with few receipts was open](ready-before-a-half-signed-batch.md)
 - [An emptied storage node was ready while its old receipts could still be ordered](ready-before-old-receipts-are-decided.md)
@@ -330,8 +338,10 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A rewrite deleted batches that a storage node had just signed for](rewrite-races-with-a-roll.md)
 - [Rot in an archive can add up unnoticed](rot-adds-up-in-an-archive.md)
 - [A node with a rotten `owner.json` did not start](rotten-owner-file.md)
+- [The backup of running storage that has lost its archive is called whole](running-storage-stays-whole.md)
 - [One sender's runs past their forecasts stalled a chain](runs-past-their-forecasts-stall-a-chain.md)
 - [A caller that waited only for `saved` overfilled a hot key](saved-bundle-gives-up-its-turn.md)
+- [TypeScript's `save` gave up its proof after one failed read](saved-is-not-checked-again.md)
 - ["Saved" was one gateway's word, and checking it accused honest ones](saved-on-one-gateways-word.md)
 - [The resend of a saved bundle was refused for want of a turn at a hot key](saved-resend-is-paced.md)
 - [An archive that has replaced a lost one is never taken up](second-archive-is-not-taken-up.md)
@@ -340,6 +350,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The guard against a second log was skipped after a change of key](second-log-after-a-handover.md)
 - [Sequencers without their disks began a second log](second-log.md)
 - [A good gateway that was far, paused or down lost its say](second-opinion-cut-short.md)
+- [A follower missed the second of two takebacks](second-takeback-is-missed.md)
 - [A sequencer that was cut off, or whose disk hung, was ready](sequencer-ready-while-useless.md)
 - [A sequencer was ready while it lacked the slots of a lost archive](sequencer-ready-without-its-archive.md)
 - [An EVM server could take over a leg, and the wallet signed](server-takes-over-a-leg.md)
@@ -370,6 +381,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`status` blamed disks and links for a node that was unready because of its archive](status-hides-the-archive.md)
 - [`start` failed at Ctrl-C if a replaced node was just leaving](stop-fails-for-a-retiring-node.md)
 - [A clean stop often saved no state](stop-saves-no-state.md)
+- [A stopped chain's bundles held up others at an EVM server](stopped-chain-holds-up-a-servers-bundles.md)
 - [A storage group that was down allows a second log](stopped-group-allows-a-second-log.md)
 - [A stopped shared chain raised no alert](stopped-shared-chain-raises-no-alert.md)
 - [A storage node that was cut off from the log was ready, and overstated redundancy](storage-cut-off-counts-as-well.md)
@@ -387,6 +399,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An author's table shared keys with the bank's, and an imported one stopped a start](table-names-collide.md)
 - [A Take failed for good ahead of its sender's earlier credit](take-fails-ahead-of-an-unforeseen-credit.md)
 - [A later Take used up the funds of a leg whose forecast had ended early](take-passes-a-failed-forecast.md)
+- [A sequencer does not start on the log that it has taken back](taken-back-log-does-not-start.md)
 - [What `--new-results` had taken back still verified](taken-back-results-still-verify.md)
 - [The test kit refused what a network commits](test-kit-stays-busy.md)
 - [A test of the transport read its counter too early](test-reads-a-counter-too-early.md)
@@ -395,7 +408,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The command line signed a text argument as a number](text-argument-signed-as-a-number.md)
 - [A thief stops the replacement of his keys](thief-stops-a-revocation.md)
 - [On a thin line an abort beside a silent chain was never told](thin-line-never-carries-the-log.md)
-- [A restarted sequencer on a thin line stayed behind](thin-line-stays-full.md)
+- [A restarted sequencer on a thin line stays behind (still open)](thin-line-stays-full.md)
 - [A sender's third Take used up the funds of her second](third-take.md)
 - [A throttled archive had sound files reported as damaged](throttled-archive-counts-as-damaged.md)
 - [Executors in different time zones got different results](time-zone-splits-replicas.md)
@@ -427,6 +440,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After the upgrade from 0.1.0, healthy new positions were closed out](upgraded-market-closes-out.md)
 - [Both clients resent a request that was still leaving](upload-is-sent-again.md)
 - [`usage` said that honest gateways lie](usage-accuses-honest-gateways.md)
+- [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
 - [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
