@@ -10,5 +10,5 @@
 
 **Cost.** When a busy chain dies, up to 80 slots of its urgent bundles wait for their deadline and hold keys elsewhere. Its other callers are refused after 80 slots, and were after 26.
 
-**Tests.** `TestAShortStopGetsNothingRefusedAtAnyRate`. `TestACutOffChainIsRefusedSoonAndServedAgainSoon` had required refusals from the 30th slot, against the manual.
+**Tests.** `TestAShortStopGetsNothingRefusedAtAnyRate`. `TestACutOffChainIsRefusedSoonAndServedAgainSoon` had required refusals from the 30th slot. The manual promised both that and that a short stop costs only time, and the second promise won.
 It now requires that nothing more is ordered from then on, and that all is refused from the flag on.
