@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -114,12 +113,9 @@ func TestNothingPassesASubmissionWhoseRefusalTakesTime(t *testing.T) {
 	bundle := l.send(nil, []call{add(1), add(2)})
 	next := l.send(nil, []call{add(2)}, bundle)
 	last := l.send(nil, []call{add(2)}, next)
-	fate := func(tag uint64) []gateway.Stage { // a refusal that takes long is rightly preceded by the news that it waits
-		return slices.DeleteFunc(l.stages(tag), func(s gateway.Stage) bool { return s == gateway.Waiting })
-	}
-	require.Equal(t, []gateway.Stage{gateway.Refused}, fate(bundle))
-	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, fate(next))
-	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, fate(last))
+	require.Equal(t, []gateway.Stage{gateway.Refused}, l.stages(bundle))
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(next))
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(last))
 	w.requireTotal(0, 2, 0)
 }
 
