@@ -17,8 +17,8 @@ import (
 
 const (
 	keepStateEvery = time.Minute
-	// States are given up while less than one part in leastFreeShare of the disk is free.
-	leastFreeShare = 10
+	// A disk has room for states while one part in leastFreeShare is free, or else spareBytes beside two more checkpoints.
+	leastFreeShare, spareBytes = 10, 1 << 30
 )
 
 // states are past checkpoints, from which replays start. They lie further apart the older they are.
@@ -64,7 +64,7 @@ func (s *states) before(slot wire.Slot) string {
 
 // tend keeps the newest checkpoint if that is due, and leaves at most so many.
 func (s *states) tend(most int) (err error) {
-	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < usage.TotalBytes/leastFreeShare {
+	if s.shortOfRoom() {
 		slots, _ := s.list()
 		most = min(most, max(len(slots)-1, 0))
 	} else if most > 0 && time.Since(s.keptAt) >= keepStateEvery {
@@ -81,6 +81,28 @@ func (s *states) tend(most int) (err error) {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
+}
+
+// shortOfRoom reports whether the observer may soon need the room that its states take. A share alone cannot tell: a tenth of a large
+// disk can be far more than the chain needs.
+func (s *states) shortOfRoom() bool {
+	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+	return err == nil && usage.AvailBytes < usage.TotalBytes/leastFreeShare && usage.AvailBytes < spareBytes+2*s.newestBytes()
+}
+
+// newestBytes is the size of the newest state, as far as it can be read.
+func (s *states) newestBytes() (sum uint64) {
+	slots, _ := s.list()
+	if len(slots) == 0 {
+		return 0
+	}
+	_ = filepath.Walk(s.path(slots[len(slots)-1]), func(_ string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			sum += uint64(info.Size())
+		}
+		return nil
+	})
+	return sum
 }
 
 func (s *states) keep() error {

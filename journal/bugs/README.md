@@ -234,6 +234,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`sudo harborline member new-key` took a node down](next-key-made-by-root.md)
 - [A passing lack of descriptors failed a log for good](no-descriptors-fail-a-log.md)
 - [An executor could not start on a full disk after a power cut](no-room-for-the-mark.md)
+- [An observer kept no state for replays, with 24 GB free](no-states-on-a-large-disk.md)
 - [A call behind a timed-out bundle aborts if it reads the time](no-time-at-the-deadline.md)
 - [Storage nodes, gateways and running executors went on past a restored log](nodes-ahead-of-a-restored-log.md)
 - [TypeScript's `Observer` hung on a malformed API key, and printed it](observer-client-hangs-on-a-bad-key.md)
