@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math/big"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,14 +13,20 @@ type accountNonce struct {
 	nonce   uint64
 }
 
+// authorityOf returns who has signed an authorization, if that counts on a chain.
+func authorityOf(a types.SetCodeAuthorization, chainID *big.Int) (_ common.Address, valid bool) {
+	if !a.ChainID.IsZero() && a.ChainID.CmpBig(chainID) != 0 {
+		return common.Address{}, false
+	}
+	authority, err := a.Authority()
+	return authority, err == nil
+}
+
 // authorizedBy lists the nonces that a transaction's authorizations use, by the rules of EIP-7702: its sender's, and others'.
 func authorizedBy(tx *types.Transaction, from common.Address) (own []uint64, others []accountNonce) {
 	for _, a := range tx.SetCodeAuthorizations() {
-		if !a.ChainID.IsZero() && a.ChainID.CmpBig(tx.ChainId()) != 0 {
-			continue
-		}
-		switch authority, err := a.Authority(); {
-		case err != nil:
+		switch authority, valid := authorityOf(a, tx.ChainId()); {
+		case !valid:
 		case authority != from:
 			others = append(others, accountNonce{authority, a.Nonce})
 		case a.Nonce == tx.Nonce()+1+uint64(len(own)):

@@ -82,7 +82,7 @@ func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (*prepar
 	var estimates []*estimate
 	for i, leg := range args.Legs {
 		draft.Legs = append(draft.Legs, client.Leg{Chain: leg.Chain, Method: leg.Method, Args: []byte(leg.Args), Signer: signer})
-		if a.hasCalls(draft.Legs[i]) {
+		if a.hasCalls(leg.Chain, leg.Method) {
 			e, err := newEstimate(i, leg.Args)
 			if err != nil {
 				return nil, fmt.Errorf("the leg on %s: %w", leg.Chain, err)
@@ -121,10 +121,13 @@ func defaultDecider(args *bundleArgs) string {
 	return args.Legs[len(args.Legs)-1].Chain
 }
 
-func (a bundlesAPI) hasCalls(leg client.Leg) bool {
+func (a bundlesAPI) hasCalls(chain, method string) bool {
+	if method != record.MethodCalls {
+		return false
+	}
 	n := a.chain.client.Network()
-	id, listed := n.ChainNamed(leg.Chain)
-	return listed && n.Chain(id).App == machine.Name && leg.Method == record.MethodCalls
+	id, listed := n.ChainNamed(chain)
+	return listed && n.Chain(id).App == machine.Name
 }
 
 // estimate finds the gas of a leg's calls that state none. Without it the leg would count as a large one.
@@ -191,6 +194,7 @@ type bundleOutcome struct {
 
 type legOutcome struct {
 	Chain        string          `json:"chain"`
+	FromLog      bool            `json:"fromLog,omitempty"` // so its result, its transactions and the amounts that it has set are unknown
 	Result       json.RawMessage `json:"result,omitempty"`
 	Transactions []common.Hash   `json:"transactions,omitempty"` // as which an EVM leg's calls appear in its chain's blocks
 }
@@ -223,10 +227,10 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 	} else if err != nil {
 		return nil, err
 	}
-	return a.viewOutcome(s, o)
+	return a.viewOutcome(o)
 }
 
-func (a bundlesAPI) viewOutcome(s *client.Submission, o *client.Outcome) (_ *bundleOutcome, err error) {
+func (a bundlesAPI) viewOutcome(o *client.Outcome) (_ *bundleOutcome, err error) {
 	view := &bundleOutcome{
 		ID: common.Hash(o.ID), Committed: o.Committed(), Slot: hexutil.Uint64(o.Slot), Amounts: map[string]hexutil.Uint64{}, Legs: []legOutcome{},
 	}
@@ -234,16 +238,16 @@ func (a bundlesAPI) viewOutcome(s *client.Submission, o *client.Outcome) (_ *bun
 		view.Reason = &reasonView{o.Culprit, o.Reason.Cause.String(), cmp.Or(o.Reason.Name, o.Reason.Cause.String()), o.Reason.Detail}
 		return view, nil
 	}
-	for i, leg := range s.Draft().Legs {
-		out := legOutcome{Chain: leg.Chain}
-		if a.hasCalls(leg) {
-			if out.Transactions, err = hashesOf(o.Legs[i].Result, o.ID, a.chain.rulesAt(o.Legs[i].Slot)); err != nil {
+	for _, leg := range o.Legs {
+		out := legOutcome{Chain: leg.Chain, FromLog: leg.FromLog}
+		if a.hasCalls(leg.Chain, leg.Method) {
+			if out.Transactions, err = hashesOf(leg.Result, o.ID, a.chain.rulesAt(leg.Slot)); err != nil {
 				return nil, fmt.Errorf("bundle %s has committed, but its result on %s is malformed: %w", o.ID, leg.Chain, err)
 			}
-		} else if json.Valid(o.Legs[i].Result) {
-			out.Result = o.Legs[i].Result
+		} else if json.Valid(leg.Result) {
+			out.Result = leg.Result
 		}
-		for _, event := range o.Legs[i].Events {
+		for _, event := range leg.Events {
 			var amount app.AmountValue
 			if event.Name == app.AmountEvent && json.Unmarshal(event.Data, &amount) == nil {
 				view.Amounts[amount.Name] = hexutil.Uint64(amount.Value)

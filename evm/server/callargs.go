@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/holiman/uint256"
 
+	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
 )
@@ -175,6 +178,8 @@ func (o stateOverrides) apply(s *machine.Setting) error {
 		switch {
 		case account.MovePrecompileToAddress != nil:
 			return errors.New("this server moves no precompiles")
+		case account.Code != nil && (address == contracts.System || slices.Contains(vm.ActivePrecompiles(s.Version.Rules()), address)):
+			return fmt.Errorf("this server cannot override the code of the precompile %s", address)
 		case account.State != nil && account.StateDiff != nil:
 			return fmt.Errorf("account %s has both 'state' and 'stateDiff'", address)
 		case account.State != nil:

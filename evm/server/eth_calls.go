@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -103,6 +104,11 @@ func (a callsAPI) CreateAccessList(ctx context.Context, call callArgs, at *rpc.B
 	warm := map[common.Address]struct{}{call.From: {}, to: {}}
 	for _, address := range vm.ActivePrecompiles(s.Version.Rules()) {
 		warm[address] = struct{}{}
+	}
+	for _, authorization := range call.AuthorizationList {
+		if authority, valid := authorityOf(authorization, new(big.Int).SetUint64(a.chain.options.ChainID)); valid {
+			warm[authority] = struct{}{}
+		}
 	}
 	for last := logger.NewAccessListTracer(call.AccessList, warm); ; {
 		call.AccessList = last.AccessList()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/knownbug"
@@ -246,4 +247,28 @@ func TestASearchGivesAllLogsOfAFullBlock(t *testing.T) {
 		require.ErrorContains(t, broken, "too many for one answer")
 	}
 	knownbug.Shows(t, broken)
+}
+
+func TestNoOverrideOfCodeIsIgnored(t *testing.T) {
+	s, seven := newTestServer(t), hexutil.Bytes(program.New().Push(7).Push(0).Op(vm.MSTORE).Return(0, 32).Bytes())
+	for _, address := range append([]common.Address{notepads[0], common.HexToAddress("0x99"), contracts.System}, vm.PrecompiledAddressesOsaka...) {
+		var answer hexutil.Bytes
+		if err := s.Call(&answer, "eth_call", object{"to": address}, "latest", object{address.Hex(): object{"code": seven}}); err != nil {
+			require.ErrorContains(t, err, "cannot override the code of the precompile "+address.Hex())
+		} else {
+			require.Equal(t, word(7).Bytes(), []byte(answer), address)
+		}
+	}
+}
+
+func TestAnAccessListLeavesOutWhatAnAuthorizationWarms(t *testing.T) {
+	s := newTestServer(t)
+	authorization, err := types.SignSetCode(testKey, types.SetCodeAuthorization{Address: notepads[0]})
+	require.NoError(t, err)
+	listed := func(call object) types.AccessList {
+		reads := withCode(program.New().Push(testSender).Op(vm.BALANCE))
+		return answerTo[struct{ AccessList types.AccessList }](s, "eth_createAccessList", call, "latest", reads).AccessList
+	}
+	require.Len(t, listed(object{"to": notepads[0]}), 1)
+	require.Empty(t, listed(object{"to": notepads[0], "authorizationList": []any{authorization}}))
 }

@@ -71,8 +71,11 @@ export interface SignedBundle {
 export interface BundleOutcome {
   id: Hex;
   amounts: Record<string, bigint>;
-  /** An EVM leg's calls appear in its chain's next block, as these transactions. */
-  legs: { chain: string; result?: unknown; transactions?: Hex[] }[];
+  /**
+   * An EVM leg's calls appear in its chain's next block, as these transactions. A leg is `fromLog` if its chain is down.
+   * Its result, its transactions and the amounts that it has set are then missing: send the bundle again later for those.
+   */
+  legs: { chain: string; fromLog?: true; result?: unknown; transactions?: Hex[] }[];
 }
 
 interface Reason {
