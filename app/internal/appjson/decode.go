@@ -173,6 +173,7 @@ func readsItself(p *plan, v reflect.Value, token []byte) bool {
 	return (p.reads == asJSON || (p.reads == asText && !isNull(token))) && v.CanInterface()
 }
 
+// byMethod gives the method a copy. A call can run several times, and each run must read the same arguments.
 func (d *decoder) byMethod(p *plan, pointer reflect.Value, token []byte) (err error) {
 	switch {
 	case p.reads == asJSON:
@@ -182,13 +183,13 @@ func (d *decoder) byMethod(p *plan, pointer reflect.Value, token []byte) (err er
 				return err
 			}
 		}
-		err = pointer.Interface().(json.Unmarshaler).UnmarshalJSON(d.finish(token))
+		err = pointer.Interface().(json.Unmarshaler).UnmarshalJSON(bytes.Clone(d.finish(token)))
 		if t, ok := pointer.Interface().(*time.Time); ok && d.exact && t.Location() == time.Local { // which is the host's
 			_, offset := t.Zone()
 			*t = t.In(time.FixedZone("", offset))
 		}
 	case isString(token):
-		err = pointer.Interface().(encoding.TextUnmarshaler).UnmarshalText(unquote(token))
+		err = pointer.Interface().(encoding.TextUnmarshaler).UnmarshalText(bytes.Clone(unquote(token)))
 	default:
 		return d.mismatch(token)
 	}
