@@ -34,7 +34,14 @@ func (f *feed) followEntries(ctx context.Context) error {
 		return f.Observer.Changes(ctx, f.chain, from)
 	}
 	w := entryWriter{feed: f}
-	return inBatches(ctx, changes, func(parts []*client.StateChanges) error { return w.take(ctx, parts) })
+	return inBatches(ctx, changes, changedBytes, func(parts []*client.StateChanges) error { return w.take(ctx, parts) })
+}
+
+func changedBytes(part *client.StateChanges) (sum int) {
+	for _, e := range part.Entries {
+		sum += len(e.Key) + len(e.Value) + len(e.KeyJSON) + len(e.ValueJSON)
+	}
+	return sum
 }
 
 type entryWriter struct {

@@ -22,6 +22,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"harborline.example/harborline/client"
 )
@@ -33,8 +34,9 @@ const (
 	retryPause = time.Second
 	// maxSilence ends a feed, which the client would retry without a word. The next begins at the stored cursor, and so hears if that is lost.
 	maxSilence = 30 * time.Second
-	// partsAhead are fetched while the database is busy, and are then written together.
-	partsAhead = 64
+	// partsAhead are fetched while the database is busy, and are then written together. All that are not yet written have at most
+	// unwrittenBytes, unless one alone has more.
+	partsAhead, unwrittenBytes = 64, 16 << 20
 	// maxNameBytes is the longest name that PostgreSQL keeps whole.
 	maxNameBytes = 63
 )
@@ -157,15 +159,19 @@ func inClass(err *pgconn.PgError, classes ...string) bool {
 }
 
 // inBatches gives write all that a feed has brought since its last call. It ends with an error.
-func inBatches[T any](ctx context.Context, follow func(context.Context) iter.Seq2[T, error], write func([]T) error) error {
+func inBatches[T any](ctx context.Context, follow func(context.Context) iter.Seq2[T, error], bytesOf func(T) int, write func([]T) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	parts := make(chan T, partsAhead)
+	parts, room := make(chan T, partsAhead), semaphore.NewWeighted(unwrittenBytes)
+	roomFor := func(part T) int64 { return int64(min(bytesOf(part), unwrittenBytes)) }
 	var ended error
 	go func() {
 		defer close(parts)
 		for part, err := range follow(ctx) {
 			if ended = cmp.Or(err, ctx.Err()); ended != nil {
+				return
+			}
+			if ended = room.Acquire(ctx, roomFor(part)); ended != nil {
 				return
 			}
 			select {
@@ -188,6 +194,9 @@ func inBatches[T any](ctx context.Context, follow func(context.Context) iter.Seq
 			}
 			if err := write(batch); err != nil {
 				return err
+			}
+			for _, part := range batch {
+				room.Release(roomFor(part))
 			}
 		}
 	}

@@ -19,7 +19,7 @@ func (f *feed) followOutcomes(ctx context.Context) error {
 		return f.Observer.Follow(ctx, f.chain, from)
 	}
 	var checked time.Time
-	err := inBatches(ctx, spans, func(spans []*client.Span) error {
+	err := inBatches(ctx, spans, spanBytes, func(spans []*client.Span) error {
 		if time.Since(checked) > time.Second {
 			if err := f.checkRedos(ctx, spans[0].From); err != nil {
 				return err
@@ -37,6 +37,17 @@ func (f *feed) followOutcomes(ctx context.Context) error {
 	f.Log.Warn("the chain has given up slots, so their outcomes are deleted", "after_slot", refusal.Rollback.Kept)
 	return f.commit(ctx, refusal.Rollback.Cursor, refusal.Rollback.Kept,
 		statement{"DELETE FROM events WHERE slot > $1", kept}, statement{"DELETE FROM outcomes WHERE slot > $1", kept})
+}
+
+func spanBytes(span *client.Span) (sum int) {
+	for i := range span.Outcomes {
+		o := &span.Outcomes[i]
+		sum += len(o.Result) + len(o.Reason.Detail)
+		for _, event := range o.Events {
+			sum += len(event.Name) + len(event.Data)
+		}
+	}
+	return sum
 }
 
 // checkRedos returns a rollback if the chain has run slots again, whose outcomes may now be others.
