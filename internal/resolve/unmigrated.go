@@ -90,6 +90,15 @@ func answering(cfg Config, state State, query string) (app.Machine, State, *app.
 	return version, migratedState{state}, nil
 }
 
+// UnfinishedMigration returns app.ErrMigrating if a state's stored keys are between two versions, and otherwise nil.
+func UnfinishedMigration(store Store) (*app.Error, error) {
+	progress, err := store.Read(migrationKey)
+	if len(progress) == 0 {
+		return nil, err
+	}
+	return app.ErrMigrating.Withf("%s", progress), err
+}
+
 func (c *Chain) unmigrated() unmigrated { return unmigratedIn(c.keys.read(c.keys.get(unmigratedKey))) }
 
 func (c *Chain) setUnmigrated(u unmigrated) {

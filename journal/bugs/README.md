@@ -23,6 +23,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A sequencer served a lost log's slots from its archive](archive-serves-a-lost-log.md)
 - [A node created its archive under a bare mount point](archive-under-a-bare-mount-point.md)
 - [A start checked only a sample of the archive](archive-was-only-sampled.md)
+- [A type's own decoder could change a call's arguments](arguments-changed-by-their-decoder.md)
 - [A store that was set aside kept its successor from being saved](aside-store-takes-the-room.md)
 - [`supply` outlasts its slot](audit-outlasts-its-slot.md)
 - [An audit passed batches that were on no disk](audit-passes-from-memory.md)
@@ -65,6 +66,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [On a contended chain, a later Take used up the funds of a transaction that waited](contended-take-passes-a-waiting-transaction.md)
 - [Putting all sequencers' clocks right takes up to a minute to count (open)](corrected-clocks-are-doubted.md)
 - [A sequencer that crashed just after its change of key never came back](crash-after-a-new-key.md)
+- [One caller's slow queries kept all others from that query](cut-off-queries-were-free.md)
 - [One bad byte stopped all of an observer's new feeds](damaged-change-stops-new-feeds.md)
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)
 - [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
@@ -94,7 +96,10 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node with tiny segments rewrote one batch for ever](endless-rewrite.md)
 - [A recovery kept slots that its only survivor then forgot](era-forgets-fetched-slots.md)
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
+- [`eth_createAccessList` listed accounts that are warm already](evm-access-list-with-authorities.md)
+- [`sendBundle` showed a leg without its result, and did not say why](evm-leg-from-the-log.md)
 - [Two legs of one signer swapped their logs](evm-legs-swap-their-logs.md)
+- [`eth_call` ignored an override of a precompile's code](evm-override-of-a-precompile.md)
 - [An EVM server said ready, and answered from the past](evm-server-answers-from-the-past.md)
 - [An EVM server exited after a power cut](evm-server-exits-after-a-power-cut.md)
 - [After one failed sync an executor never saved again](executor-never-saves-again.md)
@@ -170,6 +175,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
 - [One idle chain makes a plan keep slots without batches](idle-chain-spoils-a-restore.md)
 - [One flipped bit in the index hung a storage node](index-rot-hangs-a-node.md)
+- [Large values took gigabytes of the indexer's memory](indexer-batches-without-a-size.md)
 - [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
 - [An interrupted watch looked complete](interrupted-watch-exits-0.md)
@@ -295,6 +301,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
 - [TypeScript's `prepare` signed what its draft held later](prepare-signs-a-later-draft.md)
+- [A key's proof showed a half-migrated state](proof-of-a-half-migrated-key.md)
 - [Slots were dated back after all clocks had been set right](question-spans-a-clock-step.md)
 - [On starved cores a quiet chain's work was refused beside a slow chain's flood (partly open)](quiet-chain-is-shed-on-starved-cores.md)
 - [A quiet chain could not come back while the sequencers' archive was down](quiet-chain-waits-for-the-archive.md)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,9 +42,12 @@ func (r *round) prove(q *query) error {
 	}
 	r.steps.Add(1) // as for a read, so that a slow disk does not count as a loop
 	defer r.steps.Add(1)
+	migrating, unknown := resolve.UnfinishedMigration(q.state)
 	value, err := q.state.Read(string(question.Key))
-	if err != nil {
+	if err = cmp.Or(unknown, err); err != nil {
 		return fmt.Errorf("%w: %w", resolve.ErrUnreadable, err)
+	} else if migrating != nil {
+		return refuse(migrating)
 	} else if len(value) > maxProvenBytes {
 		return refuse(app.ErrTooLarge.Withf("a proven value may have %d bytes", maxProvenBytes))
 	}

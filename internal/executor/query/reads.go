@@ -282,8 +282,10 @@ func (s *reads) watchRound(r *round, now time.Time) (deadline time.Time) {
 		r.checkAt = now.Add(r.stuckAfter)
 		return r.checkAt
 	}
-	s.Log.Warn("a query has not returned, so those of its name are refused until it does", "query", r.culprit)
-	s.overdue[r.culprit]++
+	name := r.culprit.asked.Question.Query
+	s.Log.Warn("a query has not returned, so those of its name are refused until it does", "query", name)
+	s.overdue[name]++
+	r.culprit.caller.running++ // so that it is still known when it has to pay
 	s.overdueGauge.Inc()
 	refused := make([]answer, len(r.queries))
 	for i := range r.queries {
@@ -309,7 +311,9 @@ func (s *reads) endRound(r *round) {
 		return
 	}
 	if r.cutOff.Load() {
-		s.overdue[r.culprit]--
+		r.culprit.caller.running--
+		r.culprit.caller.charge(s.Now(), s.Now().Sub(r.began))
+		s.overdue[r.culprit.asked.Question.Query]--
 		s.overdueGauge.Dec()
 		return
 	}

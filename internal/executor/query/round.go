@@ -60,7 +60,7 @@ type round struct {
 	began, checkAt time.Time
 	stuckAfter     time.Duration
 	brief          bool
-	culprit        string
+	culprit        *query // that has been cut off
 
 	// The Work sets these.
 	ran  int
@@ -112,7 +112,7 @@ func (r *round) stop() (cutOff bool) {
 	steps := r.steps.Load()
 	if r.running != nil && r.running == r.watched && (r.kind == holding || (steps == r.watchedSteps && steps%2 == 0)) {
 		r.cutOff.Store(true)
-		r.culprit = r.running.asked.Question.Query
+		r.culprit = r.running
 	}
 	r.stopped, r.watched, r.watchedSteps = true, r.running, steps
 	return r.cutOff.Load()

@@ -1,0 +1,88 @@
+package query
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// idleChain is all that reads need around them. Its Works are goroutines, so a query can outlast a turn.
+type idleChain struct {
+	node.Env
+	Replica
+	program *app.Application
+	done    chan func()
+	served  map[uint64]bool // by request
+}
+
+func (*idleChain) Now() time.Time                        { return time.Now() }
+func (c *idleChain) Work(work, done func())              { go func() { work(); c.done <- done }() }
+func (*idleChain) Ran() wire.Slot                        { return 1 }
+func (*idleChain) Final() wire.Slot                      { return 1 }
+func (*idleChain) MarkAt(wire.Slot) (history.Mark, bool) { return history.Mark{}, true }
+func (*idleChain) HeldAt(wire.Slot, wire.Time) bool      { return true }
+func (*idleChain) CatchingUp() bool                      { return false }
+func (*idleChain) Readable() bool                        { return true }
+func (*idleChain) Keeps(wire.Slot) bool                  { return true }
+func (*idleChain) Unresolved() bool                      { return false }
+func (*idleChain) Busy() bool                            { return false }
+
+func (c *idleChain) FinalState(wire.Slot) State {
+	return State{Rules: resolve.Config{App: c.program}, Store: resolve.Map(nil)}
+}
+
+type servedOutbox struct{ *idleChain }
+
+func (servedOutbox) Sign(sig.Hash, *wire.TreeSignature) {}
+
+func (o servedOutbox) Send(m wire.Message, _ ...wire.NodeID) {
+	for _, a := range m.(*wire.Answers).Answers {
+		o.served[a.Request] = a.Status == wire.ReadServed
+	}
+}
+
+func TestACallerWhoseQueriesAreCutOffLeavesThatQueryToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turns, turn, slowMillis = 1000, 10 * time.Millisecond, 200
+		c := &idleChain{program: app.New("naps", 1), done: make(chan func(), kinds), served: map[uint64]bool{}}
+		app.Query(c.program, "nap", "", func(_ *app.View, millis uint32) (app.None, error) {
+			time.Sleep(time.Duration(millis) * time.Millisecond)
+			return app.None{}, nil
+		})
+		cfg := node.Config{Env: c, Network: sim.NewNetwork(sim.SmallShape), Log: slog.New(slog.DiscardHandler)}
+		s := newReads(&base{Config: cfg, replica: c, outbox: servedOutbox{c}}, metric.Of(prometheus.NewRegistry(), "executor"))
+		for i := range uint64(turns) {
+			for caller, millis := range []int{slowMillis, 0} {
+				question := wire.Question{Query: "nap", Args: fmt.Append(nil, millis)}
+				s.ask(0, []wire.Read{{Request: 2*i + uint64(caller), Caller: uint64(caller), Slot: 1, Question: question}})
+			}
+			s.endTurn(time.Now())
+			time.Sleep(turn)
+			for synctest.Wait(); len(c.done) > 0; {
+				(<-c.done)()
+			}
+		}
+		time.Sleep(time.Second) // for the last query
+		quick := 0
+		for i := range uint64(turns) {
+			if c.served[2*i+1] {
+				quick++
+			}
+		}
+		require.Greater(t, quick, turns/2)
+	})
+}
