@@ -197,6 +197,22 @@ type legOutcome struct {
 	FromLog      bool            `json:"fromLog,omitempty"` // so its result, its transactions and the amounts that it has set are unknown
 	Result       json.RawMessage `json:"result,omitempty"`
 	Transactions []common.Hash   `json:"transactions,omitempty"` // as which an EVM leg's calls appear in its chain's blocks
+	FailedThen   []int           `json:"failedThen,omitempty"`   // the positions of those in Then that failed or were left out
+}
+
+// takeCalls takes the result of an EVM leg.
+func (l *legOutcome) takeCalls(result []byte, id client.ID, rules wire.Rules) (err error) {
+	var calls record.LegResult
+	if err := json.Unmarshal(result, &calls); err != nil {
+		return err
+	}
+	for i, call := range calls.Then {
+		if call.Failed {
+			l.FailedThen = append(l.FailedThen, i)
+		}
+	}
+	l.Transactions, err = hashesOf(result, id, rules)
+	return err
 }
 
 // codeDeclined is EIP-1474's code for a rejected transaction. Its data is the client's code.
@@ -230,7 +246,7 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 	return a.viewOutcome(o)
 }
 
-func (a bundlesAPI) viewOutcome(o *client.Outcome) (_ *bundleOutcome, err error) {
+func (a bundlesAPI) viewOutcome(o *client.Outcome) (*bundleOutcome, error) {
 	view := &bundleOutcome{
 		ID: common.Hash(o.ID), Committed: o.Committed(), Slot: hexutil.Uint64(o.Slot), Amounts: map[string]hexutil.Uint64{}, Legs: []legOutcome{},
 	}
@@ -240,8 +256,8 @@ func (a bundlesAPI) viewOutcome(o *client.Outcome) (_ *bundleOutcome, err error)
 	}
 	for _, leg := range o.Legs {
 		out := legOutcome{Chain: leg.Chain, FromLog: leg.FromLog}
-		if a.hasCalls(leg.Chain, leg.Method) {
-			if out.Transactions, err = hashesOf(leg.Result, o.ID, a.chain.rulesAt(leg.Slot)); err != nil {
+		if !leg.FromLog && a.hasCalls(leg.Chain, leg.Method) {
+			if err := out.takeCalls(leg.Result, o.ID, a.chain.rulesAt(leg.Slot)); err != nil {
 				return nil, fmt.Errorf("bundle %s has committed, but its result on %s is malformed: %w", o.ID, leg.Chain, err)
 			}
 		} else if json.Valid(leg.Result) {

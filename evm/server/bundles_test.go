@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestALegThatOnlyTheLogProvesSaysSo(t *testing.T) {
@@ -17,4 +20,14 @@ func TestALegThatOnlyTheLogProvesSaysSo(t *testing.T) {
 	legs, err := json.Marshal(view.Legs)
 	require.NoError(t, err)
 	require.JSONEq(t, `[{"chain": "bank", "result": 5}, {"chain": "exchange", "fromLog": true}]`, string(legs))
+}
+
+func TestALegTellsOfItsLaterCallsThatFailed(t *testing.T) {
+	result, err := json.Marshal(record.LegResult{
+		Then: []record.CallResult{{Failed: true}, {Gas: 1}, {Failed: true, Gas: 1}}, Records: codec.Encode(new(record.Records)),
+	})
+	require.NoError(t, err)
+	var leg legOutcome
+	require.NoError(t, leg.takeCalls(result, client.ID{}, wire.NewestRules))
+	require.Equal(t, []int{0, 2}, leg.FailedThen)
 }

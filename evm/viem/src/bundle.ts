@@ -74,8 +74,9 @@ export interface BundleOutcome {
   /**
    * An EVM leg's calls appear in its chain's next block, as these transactions. A leg is `fromLog` if its chain is down.
    * Its result, its transactions and the amounts that it has set are then missing: send the bundle again later for those.
+   * `failedThen` has the positions of the calls in `then` that failed or were left out.
    */
-  legs: { chain: string; fromLog?: true; result?: unknown; transactions?: Hex[] }[];
+  legs: { chain: string; fromLog?: true; result?: unknown; transactions?: Hex[]; failedThen?: number[] }[];
 }
 
 interface Reason {
