@@ -34,10 +34,10 @@ func (r *restore) chooseEra(cfg node.Config) (node.Archive, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", disklog.ErrUnreachable, err)
 	}
-	choices := []*wire.Network{own}
+	choices, continuesDrill := []*wire.Network{own}, own.Genesis.Drill && (r.from == "" || r.ofDrill())
 	for _, n := range archived {
 		ofDrill := slices.ContainsFunc(n.Eras(), func(e *wire.Era) bool { return e.Drill })
-		if n.EraRank().Compare(own.EraRank()) >= 0 && (own.Genesis.Drill || !ofDrill) {
+		if n.EraRank().Compare(own.EraRank()) >= 0 && (continuesDrill || !ofDrill) {
 			choices = append(choices, n)
 		}
 	}
@@ -70,9 +70,9 @@ func (r *restore) refuseOtherEra(n *wire.Network) error {
 
 // refuseOverrun is given the backup's own era first, and the latest one last.
 func refuseOverrun(cfg node.Config, eras []*wire.Network) error {
-	sources := []func(node.Config) (wire.Time, error){storage.ReachedOnDisk}
+	sources := []func(node.Config) (wire.Time, error){notedReach, storage.ReachedOnDisk}
 	if cfg.Self.Role == wire.RoleSequencer {
-		sources = []func(node.Config) (wire.Time, error){sequencer.ReachedOnDisk, sequencer.ReachedInArchive}
+		sources = []func(node.Config) (wire.Time, error){notedReach, sequencer.ReachedOnDisk, sequencer.ReachedInArchive}
 	}
 	latest := eras[len(eras)-1]
 	for _, cfg.Network = range eras {
@@ -87,4 +87,8 @@ func refuseOverrun(cfg node.Config, eras []*wire.Network) error {
 		}
 	}
 	return nil
+}
+
+func notedReach(cfg node.Config) (wire.Time, error) {
+	return layout.NotedReach(cfg.Archiving.Archive, cfg.Network.Era())
 }

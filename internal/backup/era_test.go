@@ -1,17 +1,17 @@
 package backup_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/backup"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
@@ -35,6 +35,17 @@ func (n *network) archiveEra(lostUntil time.Time, tip *wire.LogState) *wire.Netw
 	return next
 }
 
+// awaitNoteOfOverrun restarts a node, so as not to wait a minute for its next look at the archive.
+func (n *network) awaitNoteOfOverrun(seat wire.NodeID) {
+	node := n.Nodes[slices.IndexFunc(n.Nodes, func(node *localnet.Node) bool { return node.ID == seat })]
+	node.Kill()
+	require.NoError(n.t, node.Start())
+	require.Eventually(n.t, func() bool {
+		notes, _ := filepath.Glob(filepath.Join(node.Settings.Archive.Folder, "*/*/eras/reached-*"))
+		return slices.ContainsFunc(notes, func(path string) bool { return filepath.Ext(path) == "" })
+	}, 2*time.Minute, 50*time.Millisecond)
+}
+
 func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) {
 	n := startNetwork(t)
 	stop := n.load()
@@ -46,6 +57,7 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 	abandoned := n.archiveEra(tip.Tip.Last().Time.Std(), tip)
 	n.awaitArchiving(3)
 	n.run("backup", n.dir, after)
+	n.awaitNoteOfOverrun(n.Network.Storage().Nodes[0])
 	n.Kill()
 	stop()
 
@@ -69,20 +81,8 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 		require.ErrorContains(t, err, "has no later era mistyped")
 	}
 
-	t.Run("a storage node's backup from before the logs parted", func(t *testing.T) {
-		var broken error
-		err := backup.Restore(t.Context(), filepath.Join(before, "nodes", "storage-0"), t.TempDir(), backup.Options{
-			Done: func(r backup.Restored) {
-				if r.Era == abandoned.Era() {
-					broken = fmt.Errorf("it entered the abandoned era %.8s unasked", r.Era.String())
-				}
-			},
-		})
-		if err != nil {
-			require.ErrorIs(t, err, backup.ErrTwoLogs)
-		}
-		knownbug.Shows(t, broken)
-	})
+	err = backup.Restore(t.Context(), filepath.Join(before, "nodes", "storage-0"), t.TempDir(), backup.Options{Done: ignore})
+	require.ErrorIs(t, err, backup.ErrTwoLogs, "neither that backup nor a segment shows how far the log went")
 
 	agreed := n.archiveEra(time.Now().Add(time.Second), tip)
 	n.Network.Genesis.Drill = true
@@ -90,4 +90,7 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 	era, err := restore(after, "")
 	require.NoError(t, err)
 	require.Equal(t, agreed.Era().String(), era)
+	require.NoError(t, backup.Restore(t.Context(), filepath.Join(after, "nodes", "sequencer-0"), t.TempDir(), backup.Options{
+		Drill: true, Done: func(r backup.Restored) { require.Equal(t, agreed.Era(), r.Era, "a drill begins where a real restore would") },
+	}))
 }

@@ -213,8 +213,13 @@ func (r *restore) makesDrill(folder *wire.Network) bool {
 	if r.from == "" {
 		return folder.Genesis.Drill
 	}
+	return r.Drill || r.ofDrill()
+}
+
+// ofDrill reports whether the backup was taken in a drill.
+func (r *restore) ofDrill() bool {
 	n, err := layout.ReadNetwork(filepath.Join(r.from, layout.GenesisFile))
-	return r.Drill || (err == nil && n.Genesis.Drill)
+	return err == nil && n.Genesis.Drill
 }
 
 func (r *restore) fill() (fromArchive int, err error) {

@@ -58,6 +58,8 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	if err != nil {
 		return err
 	}
+	atStart := *folder
+	atStart.Network = folder.Network.Clone()
 	h, err := host.Start(transport.Config{
 		Network: folder.Network, Self: self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
 	}, layout.DataDir(dir), role.Start)
@@ -91,6 +93,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 			keepWholeMark(announcing, dir, h, watch.ready, log)
 		}
 	}()
+	go watchOverruns(announcing, &atStart, h, log)
 	drained, forgetDrain := servers.afterDrain(ctx)
 	err = h.Wait(drained)
 	forgetDrain()

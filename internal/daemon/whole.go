@@ -46,9 +46,7 @@ func keepWholeMark(ctx context.Context, dir string, h *host.Host, ready func() b
 	marked, warned := false, false
 	for tick := time.Tick(watchEvery); ctx.Err() == nil; <-tick {
 		isReady := ready()
-		var state *wire.LogState
-		h.Respond(new(wire.AskLogState), func(answer wire.Message) { state, _ = answer.(*wire.LogState) })
-		if whole := w.note(isReady, state); whole != marked && ctx.Err() == nil {
+		if whole := w.note(isReady, logStateOf(h)); whole != marked && ctx.Err() == nil {
 			if err := layout.MarkWhole(dir, whole); err == nil {
 				marked = whole
 			} else if !warned {
@@ -57,4 +55,10 @@ func keepWholeMark(ctx context.Context, dir string, h *host.Host, ready func() b
 			}
 		}
 	}
+}
+
+// logStateOf returns nil if the core has none to tell.
+func logStateOf(h *host.Host) (state *wire.LogState) {
+	h.Respond(new(wire.AskLogState), func(answer wire.Message) { state, _ = answer.(*wire.LogState) })
+	return state
 }

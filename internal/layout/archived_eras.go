@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
 // A node puts the registry of each new era in its archive. A backup may be older than the era, and a restore could then not
 // tell the archive's later files from those that the era has given up.
 
-const erasFolder, eraFiles = "eras/", "eras/registry-"
+const erasFolder, eraFiles, reachFiles = "eras/", "eras/registry-", "eras/reached-"
 
 // ArchiveEra puts n's registry in an archive, unless that has one of n's era.
 func ArchiveEra(archive node.Archive, n *wire.Network) error {
@@ -32,10 +34,7 @@ func ArchiveEra(archive node.Archive, n *wire.Network) error {
 func ArchivedEras(archive node.Archive, n *wire.Network) (all []*wire.Network, _ error) {
 	const maxBytes = 1 << 30
 	files, err := archive.List(eraFiles)
-	for _, file := range files {
-		if strings.Contains(file.Name, ".") { // an upload's drafts
-			continue
-		}
+	for _, file := range slices.DeleteFunc(files, isDraft) {
 		saved, err := archive.Get(erasFolder+file.Name, 0, int(min(file.Size, maxBytes)))
 		if err != nil {
 			return nil, err
@@ -46,6 +45,32 @@ func ArchivedEras(archive node.Archive, n *wire.Network) (all []*wire.Network, _
 	}
 	slices.SortStableFunc(all, func(a, b *wire.Network) int { return a.EraRank().Compare(b.EraRank()) })
 	return all, err
+}
+
+// CountArchivedEras counts the files that ArchivedEras would read.
+func CountArchivedEras(archive node.Archive) (int, error) {
+	files, err := archive.List(eraFiles)
+	return len(slices.DeleteFunc(files, isDraft)), err
+}
+
+// isDraft reports whether a file is that of an unfinished upload.
+func isDraft(file node.ArchivedFile) bool { return strings.Contains(file.Name, ".") }
+
+// NoteReach writes in an archive that an era's log has had a slot with this time. The file's name says it all.
+func NoteReach(archive node.Archive, era sig.Hash, t wire.Time) error {
+	const text = "This era's log went on after a later one had begun. Harborline's restores look for this file.\n"
+	return archive.Put(fmt.Sprintf("%s%s-%d", reachFiles, era, uint64(t)), io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))))
+}
+
+// NotedReach returns the latest time that NoteReach has written for an era, or zero.
+func NotedReach(archive node.Archive, era sig.Hash) (latest wire.Time, _ error) {
+	files, err := archive.List(reachFiles + era.String())
+	for _, file := range files {
+		if t, err := strconv.ParseUint(file.Name[strings.LastIndex(file.Name, "-")+1:], 10, 64); err == nil {
+			latest = max(latest, wire.Time(t))
+		}
+	}
+	return latest, err
 }
 
 // Learn teaches n a saved registry that anyone may have written. It passes over one that is older, or does not hold.

@@ -15,8 +15,8 @@ know are left out, and a registry in the archive that cannot be read is now an e
 archived change when an archive is copied.
 
 **What it cannot see.** With a backup from before the logs parted, only a sequencer's archive can show the overrun, and only once it has a later
-segment. `restore` prints the era for that case.
+segment. [Running nodes now leave a note](old-backup-enters-an-abandoned-era.md) for that case.
 
 **Cost.** One more segment is read for each era after the backup's.
 
-**Test.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` in `internal/backup`.
+**Test.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` in `internal/backup`, and `TestNoLockedRegistryInAnArchiveIsPassedOver` in `internal/layout`.

@@ -1,0 +1,43 @@
+package layout_test
+
+import (
+	"io/fs"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+)
+
+// coldArchive lists its files as locked, as a bucket does even once they have been thawed.
+type coldArchive struct {
+	node.Archive
+	thawed bool
+}
+
+func (a coldArchive) List(prefix string) ([]node.ArchivedFile, error) {
+	files, err := a.Archive.List(prefix)
+	for i := range files {
+		files[i].Locked = true
+	}
+	return files, err
+}
+
+func (a coldArchive) Get(name string, offset int64, length int) ([]byte, error) {
+	if !a.thawed {
+		return nil, fs.ErrPermission
+	}
+	return a.Archive.Get(name, offset, length)
+}
+
+func TestNoLockedRegistryInAnArchiveIsPassedOver(t *testing.T) {
+	archive, n := sim.NewArchive(), sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1})
+	require.NoError(t, layout.ArchiveEra(archive, n))
+	_, err := layout.ArchivedEras(coldArchive{archive, false}, n)
+	require.ErrorIs(t, err, fs.ErrPermission)
+	eras, err := layout.ArchivedEras(coldArchive{archive, true}, n)
+	require.NoError(t, err)
+	require.Len(t, eras, 1)
+}
