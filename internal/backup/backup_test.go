@@ -257,12 +257,26 @@ func TestOnlyTheFolderOfAnUnusedKeyCountsAsOlderThanAPlanFromBeforeItsRestore(t 
 		if hasRun {
 			require.NoError(t, os.Remove(mark))
 		}
+		file := f.copy("sequencer-1", "data", "file")
+		f.write(file, "rot")
 		_, err := f.restore(f.copy("sequencer-1"), dir)
+		require.ErrorIs(t, err, backup.ErrDamaged, "so it must be run again")
+		f.write(file, "sequencer-1")
+		_, err = f.restore(f.copy("sequencer-1"), dir)
 		require.NoError(t, err)
+		require.NoFileExists(t, mark)
 		return node.RestoredBefore([]byte(f.text(filepath.Join(layout.DataDir(dir), node.BackupMark))), wire.TimeOf(planned))
 	}
 	require.True(t, awaited(successor(), false))
 	require.False(t, awaited(successor(), true))
 	require.NoError(t, os.Remove(f.node("sequencer-1", "data", "file")))
 	require.False(t, awaited(f.node("sequencer-1"), false), "its key has a seat")
+}
+
+func TestABackupOfAnUnfinishedRestoreIsNotRestored(t *testing.T) {
+	f := newFolders(t)
+	f.write(f.node("sequencer-1", "data", layout.RestoringFile), "")
+	f.take()
+	_, err := f.restore(f.copy("sequencer-1"), t.TempDir())
+	require.ErrorContains(t, err, "a restore that had not ended")
 }

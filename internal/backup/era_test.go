@@ -91,6 +91,8 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 	require.NoError(t, err)
 	require.Equal(t, agreed.Era().String(), era)
 	require.NoError(t, backup.Restore(t.Context(), filepath.Join(after, "nodes", "sequencer-0"), t.TempDir(), backup.Options{
-		Drill: true, Done: func(r backup.Restored) { require.Equal(t, agreed.Era(), r.Era, "a drill begins where a real restore would") },
+		Drill: true, Done: func(r backup.Restored) {
+			require.Equal(t, agreed.Era(), r.Era, "a drill begins where a real restore would")
+		},
 	}))
 }

@@ -23,6 +23,7 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/archive"
+	"harborline.example/harborline/internal/backup"
 	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
@@ -242,4 +243,27 @@ func TestABackupIsWholeOnlyIfItsNodeHasShownThatItHasItsPast(t *testing.T) {
 		require.NoError(t, os.RemoveAll(layout.DataDir(node.Dir)))
 		require.False(t, whole(node.Dir), "%s has no data", role)
 	}
+}
+
+func TestOnlyADrillIsRestoredBesideTheRunningNodes(t *testing.T) {
+	n := startNetwork(t)
+	from, to := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "copy")
+	_, err := backup.Take(t.Context(), n.dir, from)
+	require.NoError(t, err)
+	restore := func(part, to string) error {
+		return backup.Restore(t.Context(), filepath.Join(from, part), to, backup.Options{Patience: time.Minute, Done: ignore})
+	}
+	require.ErrorIs(t, restore(".", to), backup.ErrRunning)
+	for _, node := range n.Nodes {
+		require.ErrorIs(t, restore(filepath.Join("nodes", filepath.Base(node.Dir)), to), backup.ErrRunning, node.Name)
+	}
+	require.NoDirExists(t, to)
+	n.run("restore", "--drill", from, to)
+
+	lost := n.Nodes[0]
+	lost.Kill()
+	require.NoError(t, os.RemoveAll(lost.Dir))
+	require.NoError(t, restore(".", n.dir), "the others run in those very folders")
+	n.Kill()
+	require.NoError(t, restore(".", t.TempDir()))
 }

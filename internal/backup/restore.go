@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -47,6 +48,8 @@ type Options struct {
 	Era string
 	// Drill makes a copy, whose recovery counts for no real node or client.
 	Drill bool
+	// Patience is how long to wait for a sign that one of the backup's nodes is still running.
+	Patience time.Duration
 	// Done hears of each node.
 	Done func(Restored)
 }
@@ -115,17 +118,24 @@ func Restore(ctx context.Context, from, dir string, o Options) error {
 	if _, _, err := absolute(dir, from); err != nil {
 		return err
 	}
-	var failures []error
-	err := eachPart(from, func(part string, m *manifest) error {
-		r := restore{Options: o, manifest: m, from: filepath.Join(from, part)}
-		r.writer = writer{ctx: ctx, dir: filepath.Join(dir, part), owner: m.Owner}
-		err := r.run()
-		if part != "." && ctx.Err() == nil && !errors.Is(err, ErrTwoLogs) { // which the next node may be unable to see
-			failures, err = append(failures, err), nil
-		}
-		return err
+	var restores []*restore
+	unread := eachPart(from, func(part string, m *manifest) error {
+		w := writer{ctx: ctx, dir: filepath.Join(dir, part), owner: m.Owner}
+		restores = append(restores, &restore{Options: o, manifest: m, writer: w, from: filepath.Join(from, part)})
+		return nil
 	})
-	return errors.Join(append(failures, err)...)
+	if err := refuseRunning(ctx, restores); err != nil {
+		return err
+	}
+	var failures []error
+	for i, r := range restores {
+		err := r.run()
+		failures = append(failures, err)
+		if err != nil && (i == 0 || ctx.Err() != nil || errors.Is(err, ErrTwoLogs)) { // which the next node may be unable to see
+			break
+		}
+	}
+	return errors.Join(append(failures, unread)...)
 }
 
 // RestoreFromArchive is Restore without a backup, for a node's folder whose settings name the archive of a seat.
@@ -223,6 +233,9 @@ func (r *restore) ofDrill() bool {
 }
 
 func (r *restore) fill() (fromArchive int, err error) {
+	if _, partial := r.Files[path.Join(layout.DataDir(""), layout.RestoringFile)]; partial {
+		return 0, fmt.Errorf("%s is the backup of a restore that had not ended: use an earlier one", r.from)
+	}
 	data := layout.DataDir(r.dir)
 	if err := r.makeFolder(data); err != nil {
 		return 0, err
@@ -245,7 +258,12 @@ func (r *restore) fill() (fromArchive int, err error) {
 	if fromArchive, err = r.extend(since); err != nil {
 		return 0, err
 	}
-	return fromArchive, errors.Join(os.Remove(filepath.Join(data, layout.RestoringFile)), durable.SyncDir(durable.OS, data))
+	for _, mark := range []string{node.NewDiskMark, layout.RestoringFile} { // the first has dated the disk for each try
+		if err := errors.Join(ignoreMissing(os.Remove(filepath.Join(data, mark))), durable.SyncDir(durable.OS, data)); err != nil {
+			return 0, err
+		}
+	}
+	return fromArchive, nil
 }
 
 // inPlaceSince dates the disk, for its mark. A folder that has never run, and whose key has yet to get a seat, has missed none
@@ -283,7 +301,7 @@ func (r *restore) begin() error {
 	entries, err := os.ReadDir(data)
 	for i := 0; err == nil && i < len(entries); i++ {
 		name := entries[i].Name()
-		if !slices.Contains(marks, name) && (name == node.NewDiskMark || !layout.Disposable(filepath.Join(layout.DataDir(""), name))) {
+		if !slices.Contains(marks, name) && !layout.Disposable(filepath.Join(layout.DataDir(""), name)) {
 			err = os.RemoveAll(filepath.Join(data, name))
 		}
 	}

@@ -65,7 +65,7 @@ func oneFewerWith(flag string, count int) cobra.PositionalArgs {
 }
 
 func restoreCommand() *cobra.Command {
-	var o backup.Options
+	o := backup.Options{Patience: 3 * time.Second} // a machine that is gone takes all of it
 	var seat string
 	cmd := plain(&cobra.Command{
 		Use:   "restore BACKUP FOLDER",
@@ -82,7 +82,9 @@ func restoreCommand() *cobra.Command {
 		} else {
 			err = backup.Restore(in.ctx, args[0], args[1], o)
 		}
-		if errors.Is(err, backup.ErrTwoLogs) {
+		if errors.Is(err, backup.ErrRunning) {
+			err = fmt.Errorf("%w\nNothing has been restored. To rehearse, add --drill. To put the backup in that node's place, stop it first", err)
+		} else if errors.Is(err, backup.ErrTwoLogs) {
 			err = fmt.Errorf("%w\nName the one to keep with --era, for every node. Restore anew any that is in the other by now", err)
 		} else if (errors.Is(err, disklog.ErrUnreachable) || errors.Is(err, disklog.ErrHollow)) && seat == "" {
 			err = fmt.Errorf("%w\nRun this again once the archive is there. If it is gone for good, add --no-archive", err)

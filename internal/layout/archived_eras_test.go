@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 // coldArchive lists its files as locked, as a bucket does even once they have been thawed.
@@ -33,8 +34,13 @@ func (a coldArchive) Get(name string, offset int64, length int) ([]byte, error) 
 }
 
 func TestNoLockedRegistryInAnArchiveIsPassedOver(t *testing.T) {
-	archive, n := sim.NewArchive(), sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1})
-	require.NoError(t, layout.ArchiveEra(archive, n))
+	archive, n := sim.NewArchive(), sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1}, sim.WithAdmin)
+	last := wire.FinalHeader{Header: wire.BlockHeader{Slot: 1, View: 1, Registry: n.Registry()}}
+	digest := wire.Ballot{Kind: wire.Finalize, View: 1, Block: last.Header.Hash()}.Digest(n)
+	for _, id := range n.Sequencers().Nodes[:3] {
+		last.Finality.Votes = append(last.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+	}
+	require.NoError(t, layout.ArchiveEra(archive, sim.Recovered(n, wire.Era{Kept: wire.LogEnd{Final: last}})))
 	_, err := layout.ArchivedEras(coldArchive{archive, false}, n)
 	require.ErrorIs(t, err, fs.ErrPermission)
 	eras, err := layout.ArchivedEras(coldArchive{archive, true}, n)

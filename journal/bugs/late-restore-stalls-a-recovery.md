@@ -7,6 +7,7 @@
 **Cause.** A backup's mark is [dropped only for a later era](moved-backup-runs-by-itself.md), and it was dated by the restore. But these keys had never voted.
 
 **Fix.** If the folder still has the mark `new-disk` of `keygen`, and its key has no known seat, the restore dates the backup's mark by that file. It is still never before an era that the restore knows.
+That file goes only as the restore ends. At first it went as it began, so a restore that had to be run again had lost the date.
 
 **Options that lost.** The key file's age proves nothing, since a key can outlive its data. Letting a restored node sign once its peers do would let emptied and restored sequencers begin a second log together.
 
