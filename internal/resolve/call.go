@@ -115,6 +115,7 @@ type call struct {
 	passed        *cell        // a counter that the call read, set or found short ahead of its holders
 	short, full   *cell        // a counter that it could not take from, or add to
 	unforeseen    *cell        // one of those, if the change went beyond the item's forecast
+	shortfall     uint64       // the least room that it has lacked in a counter, or zero
 	sawHeld       bool         // a rehearsal read or set a key whose holders exclude that
 
 	// Either of these ends the try, whatever the application does afterwards.
@@ -264,12 +265,14 @@ func (c *call) Change(key string, delta int64) *app.Error {
 			c.passed = t.cell // it lacks only what later holders add, so its failure must be final before their commit
 		}
 		c.short = t.cell
+		c.noteShortfall(-delta - (count + others.gains))
 		if delta-c.item.expects(key).dip < -t.delta {
 			c.unforeseen = t.cell
 		}
 		return app.ErrInsufficient
 	case delta > app.MaxCounter-(count+others.losses):
 		c.full = t.cell
+		c.noteShortfall(delta - (app.MaxCounter - (count + others.losses)))
 		if delta-c.item.expects(key).peak > -t.delta {
 			c.unforeseen = t.cell
 		}
@@ -280,6 +283,12 @@ func (c *call) Change(key string, delta int64) *app.Error {
 	t.delta += delta
 	t.dip, t.peak = min(t.dip, t.delta), max(t.peak, t.delta)
 	return nil
+}
+
+func (c *call) noteShortfall(amount int64) {
+	if c.shortfall == 0 || uint64(amount) < c.shortfall {
+		c.shortfall = uint64(amount)
+	}
 }
 
 func reasonOf(err *app.Error) wire.Reason {

@@ -204,12 +204,13 @@ func (it *item) isSqueezable() bool {
 //
 //   - has left its forecast for a key that a later call has used,
 //   - has gone past it in a counter where such a call lacked room, or
-//   - has failed for room that it did not forecast, in a counter that such a call changed; if it is squeezed, for any room.
+//   - has failed for room that it did not forecast, in a counter that such a call changed, or for no more than it has lent; if it is
+//     squeezed, for any room.
 //
 // A certain forecast has no list, and only an upgrade of the application makes a run leave it. Any key counts then.
 func (c *call) meetsLaterCall(failed bool) bool {
 	it := c.item
-	if failed && it.squeezed && (c.short != nil || c.full != nil) {
+	if failed && (c.short != nil || c.full != nil) && (it.squeezed || (it.lent > 0 && c.shortfall <= it.lent)) {
 		return true
 	}
 	upgraded := c.chain.cfg.Upgraded > it.place.Slot

@@ -102,7 +102,7 @@ func TestARunWithManyCountersIsComparedWithABoundedNumberOfForecasts(t *testing.
 	last := s.tx(1, ops...)
 	s.run(1)
 	s.expect(last, wire.Committed, 1)
-	require.EqualValues(t, 128*32, s.first().Stats().Compared)
+	require.EqualValues(t, 128*(32+1), s.first().Stats().Compared, "each is also marked as squeezed, once")
 }
 
 // Of 9, two legs hold 1 and 3, and a transaction takes the rest. When their report misses the log, the first comes to pay 4.

@@ -137,6 +137,12 @@ func (c *Chain) awaitRevoked(it *item) {
 	}
 }
 
+// outwaitsHolders marks a transaction that changes keys, which no open bundle may defeat. It holds nothing, and the legs behind it
+// give up by themselves, so its wait makes no lasting deadlock.
+func (c *Chain) outwaitsHolders(it *item) bool {
+	return !it.isLeg() && it.changesKeys() && !c.quirks().ImpatientChanges
+}
+
 // mustGetInLine marks a key's oldest revocation, which no flood of waiting calls may crowd out. Each waits for an open call of its
 // account, so the limits on those bound them.
 func (c *Chain) mustGetInLine(it *item) bool {

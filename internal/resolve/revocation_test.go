@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
@@ -134,17 +136,53 @@ func TestAFirstKeyIsReplacedThoughTheReserveIsUsedUp(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-func TestASessionCannotStopTheLoweringOfItsCap(t *testing.T) {
+// spending has every call count against its session's cap. No change can go ahead of one that holds its cap and has read the time.
+func spending(readsTime bool) func(*resolve.Config) {
 	a := app.New("scripted", 1)
 	app.Call(a, "run", "", func(ctx *app.Context, _ script) (app.None, error) {
-		ctx.CountSpending(5)
+		if ctx.CountSpending(5); readsTime {
+			ctx.Time()
+		}
 		return app.None{}, nil
 	})
-	capAt := func(spend uint64) app.KeyChange {
-		return app.KeyChange{Add: []app.Grant{
-			{Key: furtherKey, Role: app.SessionKey, Methods: []string{"run"}, Expires: timeOf(100_000).Std().Unix(), Spend: spend},
-		}}
+	return func(c *resolve.Config) { c.App = a }
+}
+
+func capAt(spend uint64) app.KeyChange {
+	return app.KeyChange{Add: []app.Grant{
+		{Key: furtherKey, Role: app.SessionKey, Methods: []string{"run"}, Expires: timeOf(100_000).Std().Unix(), Spend: spend},
+	}}
+}
+
+func TestARevocationThatAlsoSetsACapOutwaitsThatSessionsBundle(t *testing.T) {
+	replacement := app.KeyChange{RemoveAll: true, Add: append(newOwner(8).Add, capAt(100).Add...)}
+	for name, revoke := range map[string]func(*story) *submission{
+		"a lower cap": func(s *story) *submission { return s.tx(1).changing(capAt(1)) },
+		"a recovery":  func(s *story) *submission { return s.tx(rescuer).changingKeeper(replacement) },
+		"a removal with a renewal": func(s *story) *submission {
+			return s.tx(1).changing(app.KeyChange{Remove: []app.Account{{6}}, Add: capAt(200).Add})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, contended, spending(true))
+			s.under(wire.NewestRules)
+			s.nameRescuer()
+			s.tx(1).changing(app.KeyChange{Add: append(newOwner(6).Add, capAt(100).Add...)})
+			s.cutOff = 2
+			s.bundle(7, 2).forKeeper()
+			s.run(1)
+			revocation := revoke(s)
+			for range s.params.Deadline / 10 { // each change that ends has the revocation run again
+				s.bundle(6, 3).changingKeeper(app.KeyChange{})
+				s.run(10)
+			}
+			s.run(1)
+			require.True(t, s.committed(revocation), s.endings([]*submission{revocation}))
+		})
 	}
+}
+
+func TestASessionCannotStopTheLoweringOfItsCap(t *testing.T) {
 	mendedSinceFourth(t, func(s *story) bool {
 		s.tx(1).changing(capAt(100))
 		s.cutOff = 2
@@ -152,5 +190,5 @@ func TestASessionCannotStopTheLoweringOfItsCap(t *testing.T) {
 		lowering := s.tx(1).changing(capAt(1))
 		s.run(1 + int(s.params.Deadline))
 		return s.committed(lowering)
-	}, contended, func(c *resolve.Config) { c.App = a })
+	}, contended, spending(false))
 }

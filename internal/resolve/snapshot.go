@@ -218,7 +218,16 @@ func (it *item) codeProgress(c *codec.Coder) {
 	}
 }
 
+// lentMark comes before the room that an item has lent. No bool has this value.
+const lentMark = 126
+
 func (it *item) codeSenderOrder(c *codec.Coder) {
+	hasLent := it.lent != 0
+	if c.Mark(lentMark, &hasLent); hasLent {
+		if codec.Uint(c, &it.lent); it.lent == 0 {
+			c.Fail("an item has a needless mark")
+		}
+	}
 	c.Bool(&it.passedAsHolder)
 	c.Bool(&it.passedInLine)
 	c.Bool(&it.squeezed)

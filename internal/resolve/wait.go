@@ -47,7 +47,7 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 	longest := c.longestWait(it)
 	// Every other wait is for something older, so only one for a younger holder can be part of a deadlock.
 	// And a contended chain holds counters for any chain, which must not be able to keep a call waiting for long.
-	if s == blocked && (k.holders.hasYounger(it) || (c.cfg.Contended && k.mode == Count)) {
+	if s == blocked && !c.outwaitsHolders(it) && (k.holders.hasYounger(it) || (c.cfg.Contended && k.mode == Count)) {
 		longest = c.cfg.Params.Patience
 	}
 	rival := c.takesHolds(it) && (wanted == Exclusive || (len(k.holders) > 0 && k.mode == Exclusive))

@@ -29,6 +29,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An audit passed batches that were on no disk](audit-passes-from-memory.md)
 - [Filling a gap in history ran past the disk's reserve](backfill-overruns-the-reserve.md)
 - [A backlog of scheduled calls stops its chain](backlog-stalls-a-chain.md)
+- [The backup of an unfinished restore is restored as complete](backup-of-an-unfinished-restore.md)
 - [A backup leaves out a chain that is named `lock`](backup-skips-a-chain-named-lock.md)
 - [A bad sector stopped a node, and was put down to the wrong segment](bad-sector-stops-a-node.md)
 - [A timeout blamed the healthy deciding chain](blamed-decider.md)
@@ -194,6 +195,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway whose turn came late refused every chain's work](late-turn-refuses-all-chains.md)
 - [A late upload replaced a verified segment by an empty file](late-upload-empties-a-segment.md)
 - [A later disk's files hid the seat's earlier ones from a restore](later-disk-hides-archived-batches.md)
+- [A call failed for funds that its sender's later call had taken](later-take-and-a-stranger.md)
 - [A later Take used up the funds of a middle call, when the first took more than it had claimed](later-take-starves-the-middle-call.md)
 - [A sequencer that a recovery had left out destroyed its later slots](left-out-sequencer-drops-its-slots.md)
 - [A leg's call passed for the wallet's own transaction](leg-passes-for-a-transaction.md)
@@ -250,6 +252,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A new observer waited for lost slots](observer-waits-for-lost-slots.md)
 - [An observer's follower from now skipped payments](observer-watch-skips-its-start.md)
 - [Observers answered too soon, and feeds stood still](observers-answer-too-soon.md)
+- [An old backup is restored into an abandoned era](old-backup-enters-an-abandoned-era.md)
 - [The abort of an older bundle was never told](old-bundles-abort-is-never-told.md)
 - [A disk from before a hand-over could pass for current](old-disk-across-a-handover.md)
 - [A storage node on an old disk was ready while a lying gateway hid its receipt](old-disk-hides-a-receipt.md)
@@ -343,6 +346,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Retired sequencer keys could pass a dropped block for final](retired-keys-and-outcomes-signed-ahead.md)
 - [TypeScript said `refused` of a payment that a retrying transport had sent](retrying-transport-says-refused.md)
 - [A chain that returned to a shared executor did not start](returning-chain-blocks-itself.md)
+- [A revocation that also set a session's cap gave up after 20 slots](revocation-gives-up-at-a-cap.md)
 - [A revoked API key went on working](revoked-key-still-works.md)
 - [A rewrite deleted batches that a storage node had just signed for](rewrite-races-with-a-roll.md)
 - [Rot in an archive can add up unnoticed](rot-adds-up-in-an-archive.md)
