@@ -384,7 +384,9 @@ func (r *replicator) EndTurn() time.Time {
 	aheadAt := r.signer.afterSlots(now)
 	r.runner.Finalize(r.checkpointer.Holds())
 	answerAt := r.queries.EndTurn(now)
-	r.checkpointer.EndTurn()
+	if r.checkpointer.EndTurn(); r.stopIfOutvoted() {
+		more = now
+	}
 	signerAt := r.signer.endTurn(now)
 	r.steerFollower(now)
 	if !more.IsZero() && r.runner.LargeNext() { // all parts have had the replica, and the calls need not wait for the links too

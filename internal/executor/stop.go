@@ -9,18 +9,39 @@ var errUnsaved = errors.New("the disk does not take the chain's newest state, so
 type cleanStop struct {
 	begun   bool
 	settled func() // nil once it is called
+	reason  error  // if the executor stops by itself
 }
 
 // Settle implements node.Settler.
 func (r *replicator) Settle(settled func()) {
-	if r.stop = (cleanStop{true, settled}); r.running() {
+	if r.stop.begun, r.stop.settled = true, settled; r.running() {
 		r.checkpointer.ForgetRefusal()
 	}
 }
 
+// stopIfOutvoted reports whether it has begun a stop. That is a clean one, since the peers may differ from each other too, so
+// that all stop. Nobody goes on from an observer's state.
+func (r *replicator) stopIfOutvoted() bool {
+	err := r.checkpointer.Outvoted()
+	if err == nil || r.stop.reason != nil {
+		return false
+	}
+	if r.stop.begun, r.stop.reason = true, err; r.Observes() {
+		r.Stop(err)
+	}
+	return true
+}
+
 // settle comes first in each turn.
 func (r *replicator) settle() {
-	if settled := r.stop.settled; settled != nil && !r.awaitsSave() {
+	settled := r.stop.settled
+	if (settled == nil && r.stop.reason == nil) || r.awaitsSave() {
+		return
+	}
+	if r.stop.reason != nil {
+		r.Stop(r.stop.reason)
+	}
+	if settled != nil {
 		r.stop.settled = nil
 		settled()
 	}
@@ -36,7 +57,7 @@ func (r *replicator) awaitsSave() bool {
 	}
 	saved, refused := r.checkpointer.SaveAll()
 	if !saved && refused {
-		r.Stop(errUnsaved)
+		r.Stop(errors.Join(r.stop.reason, errUnsaved))
 		return false
 	}
 	return !saved

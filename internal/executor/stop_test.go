@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -62,4 +65,56 @@ func TestACleanStopTriesAFullDiskOnceMore(t *testing.T) {
 			require.ErrorContains(t, n.Err, "does not take the chain's newest state")
 		}
 	}
+}
+
+// tiedWorld has a chain whose call "tie" is not deterministic: each executor goes by another hexadecimal digit of the amount.
+func tiedWorld(t *testing.T) *world {
+	w := newWorld(t, 4, 1)
+	for i := range uint8(3) {
+		a, n := coins(0), w.executor(1, i)
+		app.Call(a, "tie", "", func(ctx *app.Context, p payment) (app.None, error) {
+			return app.None{}, balances.Add(ctx, p.To, 1+p.Amount>>(4*i)&0xf)
+		})
+		n.Kill()
+		w.apps[n.ID] = a
+		require.NoError(t, n.Start())
+	}
+	w.Run(time.Second)
+	w.submit(0, w.pay(1))
+	w.Run(3 * time.Second) // for a checkpoint, so that the next is far off
+	return w
+}
+
+func TestAnExecutorThatWasOutvotedOutvotesNobody(t *testing.T) {
+	t.Parallel()
+	w := tiedWorld(t)
+	for _, results := range []uint64{0x100, 0x010} {
+		w.submit(0, w.sign("tie", payment{0, 1, results}, 1))
+		w.Run(4 * time.Second)
+		require.Error(t, w.executor(1, 2).Err)
+		require.NoError(t, errors.Join(w.executor(1, 0).Err, w.executor(1, 1).Err))
+	}
+}
+
+func TestExecutorsThatAllDifferSaveWhatWasToldBeforeTheyStop(t *testing.T) {
+	t.Parallel()
+	w := tiedWorld(t)
+	w.submit(0, w.sign("tie", payment{0, 1, 0x111}, 1))
+	w.Run(time.Second)
+	var told wire.Slot
+	for _, o := range w.outcomes {
+		told = max(told, o.attestation.Slot)
+	}
+	require.Positive(t, told)
+	w.submit(0, w.sign("tie", payment{0, 1, 0x123}, 1))
+	w.Run(4 * time.Second)
+	stopped := 0
+	for i := range uint8(3) {
+		if err := w.executor(1, i).Err; err != nil {
+			stopped++
+			require.ErrorIs(t, err, executor.ErrOutvoted)
+			require.GreaterOrEqual(t, w.nominate(i, "").Slot, told)
+		}
+	}
+	require.Positive(t, stopped)
 }

@@ -16,10 +16,11 @@ var ErrOutvoted = errors.New("this replica's root is outvoted")
 
 // comparer compares final roots with those that the chain's executors have signed.
 type comparer struct {
-	cfg     node.Config
-	chain   Chain
-	metrics *metrics
-	peers   []peerRoots // by seat
+	cfg      node.Config
+	chain    Chain
+	metrics  *metrics
+	peers    []peerRoots // by seat
+	outvoted error
 }
 
 type peerRoots struct {
@@ -42,6 +43,20 @@ func (c *Checkpointer) Agreed() wire.Slot {
 	return slots[len(slots)-committee(c.cfg).Quorum]
 }
 
+// Outvoted returns an ErrOutvoted once a quorum differs from this replica, which must then stop.
+func (c *Checkpointer) Outvoted() error { return c.comparer.outvoted }
+
+// upheld reports whether a quorum has this replica's root for a slot. An executor counts itself.
+func (c *comparer) upheld(slot wire.Slot) bool {
+	count := 0
+	for i, p := range c.peers {
+		if p.agreed >= slot || (!c.cfg.Observes() && i == int(c.cfg.Self.Index)) {
+			count++
+		}
+	}
+	return count >= committee(c.cfg).Quorum
+}
+
 func (c *comparer) endTurn() {
 	for i := range c.peers {
 		c.compare(uint8(i))
@@ -56,8 +71,8 @@ func (c *comparer) hearRoot(index uint8, m *wire.SignedRoot) {
 	}
 }
 
-// compare stops the executor once a quorum differs from it: one of those is correct. A root commits to all
-// outcomes so far, so they need not have spoken of the same slot.
+// compare finds the executor outvoted once a quorum differs from it: one of those is correct. A root commits to all
+// outcomes so far, so they need not have spoken of the same slot. A root that was itself outvoted does not count.
 func (c *comparer) compare(index uint8) {
 	p := &c.peers[index]
 	theirs := p.pending
@@ -80,12 +95,12 @@ func (c *comparer) compare(index uint8) {
 	c.metrics.dissents.Inc()
 	var against []string
 	for i, p := range c.peers {
-		if p.dissent != nil {
+		if p.dissent != nil && !c.upheld(p.dissent.Slot) {
 			against = append(against,
 				fmt.Sprintf("executor %d signed %s for slot %d", i, p.dissent.Root, p.dissent.Slot))
 		}
 	}
 	if len(against) >= committee(c.cfg).Quorum {
-		c.cfg.Stop(fmt.Errorf("%w: %s; %s", ErrOutvoted, strings.Join(against, ", "), replica.DivergedAdvice))
+		c.outvoted = fmt.Errorf("%w: %s; %s", ErrOutvoted, strings.Join(against, ", "), replica.DivergedAdvice)
 	}
 }

@@ -6,16 +6,19 @@ export MENDED=$CONTROL
 make_net 4 4 "$SHOP"; boot; own=$(of executor-shop)
 call() { "$H" call shop "$1" --from ana --timeout 4s > /dev/null 2>&1; }
 # The runbook's step for RootsDiverged.
-rebuild() { local n; for n in $(ended $own); do empty $n; start $n; done; sleep 0.5; all_ready $own; }
-call count || die "the first call"
-awards=0
+rebuild() { local n; for n in $(ended $own); do empty $n; start $n; rebuilt=$n; done; sleep 0.5; all_ready $own; }
+within 30 call count || die "the first call"
+awards=0 rebuilt=
 if [ -n "${THREE:-}" ]; then call stamp; else
-	while [ $awards -lt 6 ] && call award; do awards=$((awards + 1)); sleep 2; within 20 rebuild || break; done
+	while [ $awards -lt 6 ] && call award; do awards=$((awards + 1)); sleep 2; within 20 rebuild || { stop KILL $rebuilt; break; }; done
 	while [ $awards -lt 8 ] && call award; do awards=$((awards + 1)); done
 fi
 say "$awards awards have committed. $(status)"
-# An executor that still runs, and is not being rebuilt, agrees with all that the log has admitted.
-for n in $own; do is_ready $n && chosen=$n; done
+# An executor that runs on past the last report agrees with all that the log has admitted. If all differ and stop, the last to stop does.
+reported=$(($(slot) + 100)); judged() { ! alive $1 || [ "$(metric $1 executor_slot)" -gt $reported ]; }
+for n in $own; do within 60 judged $n || die "$n neither runs nor stops"; done
+chosen=$(basename "$(ls -t executor-shop-*.log | head -1)" .log)
+for n in $own; do alive $n && chosen=$n; done
 stop TERM $own
 "$H" chain checkpoint "net/nodes/${chosen:?}" --key ana > said 2>&1 || wrong "the checkpoint was refused"
 say "$(brief 600 < said)"

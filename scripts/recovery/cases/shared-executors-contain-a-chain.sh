@@ -2,7 +2,7 @@
 # and status and health name only the two. After a kill, the shared notes hold each chain to its answers. CONTROL=1 makes no such calls.
 make_net 4 4 "$SHOPS"; boot; own=$(of shared)
 serves() { curl -sfm 2 -o /dev/null "http://$(setting shared-shops-0 admin)/readyz?chain=$1"; }
-for i in 1 2 3; do calls shop-$i || die "the first call of shop-$i"; done
+for i in 1 2 3; do within 30 calls shop-$i || die "the first call of shop-$i"; done
 if [ -z "$CONTROL" ]; then
 	calls shop-1 spin; calls shop-2 stamp
 	within 10 grep -q 'has not returned.*chain=shop-1' shared-shops-0.log || wrong "the log does not name the call that loops"
@@ -14,7 +14,8 @@ for i in 1 2 3 4 5; do calls shop-3 || wrong "a neighbour's call has failed"; do
 serves shop-3 || wrong "a neighbour is said not to be ready"
 [ -z "$(ended $own)" ] || wrong "a shared executor has ended: $(ended $own)"
 
-stop KILL $own; MENDED=1 start $own
+# One seat loses its checkpoint, which may be from after the call, so that it has to run that again.
+stop KILL $own; rm -rf "$(data shared-shops-0)/seats/shop-2/chain"; MENDED=1 start $own
 within 30 calls shop-1 || wrong "the mended program does not help"
 within 30 calls shop-3 || wrong "the neighbour has not come back"
 if [ -z "$CONTROL" ]; then
