@@ -96,3 +96,26 @@ func (w *world) whilePaused(chain wire.ChainID, run func()) {
 	}
 	run()
 }
+
+func TestABusyChainThatStopsRefusesEarlyOnlyWhatCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	for _, bundles := range []bool{false, true} {
+		t.Run(fmt.Sprint("with bundles ", bundles), func(t *testing.T) {
+			w := newWorld(t, shippedSlots)
+			var calls []*attempt
+			load := func(d time.Duration) {
+				for i := range d / time.Millisecond {
+					if calls = append(calls, w.send(add(1))); bundles && i%50 == 0 {
+						calls = append(calls, w.send(add(1), add(2)))
+					}
+					w.Run(time.Millisecond)
+				}
+			}
+			load(time.Second)
+			w.whilePaused(1, func() { load(800 * time.Millisecond) })
+			taken, refused := split(calls)
+			require.Equal(t, bundles, len(refused) == 0)
+			w.commits(2*time.Second, taken...)
+		})
+	}
+}
