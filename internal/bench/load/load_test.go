@@ -2,12 +2,16 @@ package load
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/result"
+	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -42,4 +46,21 @@ func TestRootsFormStretchesWithoutGaps(t *testing.T) {
 	require.False(t, r.add(&client.Roots{Since: 20, Head: 30, Roots: at(20)}))
 	require.Equal(t, []record.Roots{{Head: 9, Roots: at(2, 7)}, {Head: 3, Roots: at(2)}, {Head: 30, Roots: at(20)}},
 		r.stretches)
+}
+
+func TestAnOutcomeThatTheLogProvesCountsAsAnAnswer(t *testing.T) {
+	network := sim.NewNetwork(sim.SmallShape)
+	for want, outcome := range map[string]*client.Outcome{
+		"committed":       {Legs: []client.LegOutcome{{}, {FromLog: true}}},
+		"aborted:timeout": {Reason: client.Reason{Cause: client.TimedOut}},
+	} {
+		rec := &record.Record{Network: network, Submissions: []record.Submission{{Chains: record.Chains{1, 2}}}}
+		s := &rec.Submissions[0]
+		conclude(rec, rec.Begin(s, record.First, 0), time.Second, outcome, nil)
+		require.Nil(t, rec.Resolved(s), "the chains' own word is still to be asked")
+
+		tally := result.NewTally(&workload.Workload{Phases: []workload.Phase{{Seconds: 2, Rate: 1}}}, network)
+		tally.Add(rec, nil)
+		require.Equal(t, map[string]int{want: 1}, tally.Outcomes)
+	}
 }

@@ -142,12 +142,7 @@ func (l *Load) send(
 
 // conclude records how an attempt ended.
 func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *client.Outcome, err error) {
-	if a.Ended = now; err == nil && len(outcome.Legs) == 0 { // the checks need the chains' own word, which is asked later
-		err = &client.Error{Code: "aborted_by_log"}
-	} else if err == nil && lacksAWord(outcome) {
-		err = &client.Error{Code: "committed_by_log"}
-	}
-	if err != nil {
+	if a.Ended = now; err != nil {
 		a.Error = errorCode(rec, err)
 		switch code := client.CodeOf(err); {
 		case code == client.CodeExpired:
@@ -164,6 +159,14 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 	t := outcome.Timing
 	for i, d := range [...]time.Duration{t.Accepted, t.Sealed, t.Certified, t.Saved, t.Provisional, t.Final} {
 		a.Milestones[i] = uint32(d.Microseconds())
+	}
+	if len(outcome.Legs) == 0 || lacksAWord(outcome) {
+		culprit, _ := rec.Network.ChainNamed(outcome.Culprit)
+		a.ByLog = rec.Outcomes.Add(record.Outcome{
+			Slot: outcome.Slot, Place: outcome.Place,
+			Cause: outcome.Reason.Cause, Failure: rec.Code(outcome.Reason.Name), Culprit: uint16(culprit),
+		})
+		return
 	}
 	a.Fate, a.Outcomes = record.Final,
 		rec.Outcomes.Add(appendRows(make([]record.Outcome, 0, wire.MaxLegs), rec, outcome)...)

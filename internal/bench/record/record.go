@@ -145,6 +145,9 @@ type Attempt struct {
 	Outcomes                        Span       // if Final
 	Error                           Code       // otherwise
 	Fate                            Fate
+	// ByLog has an outcome for which the log has spoken in place of a chain. The sender has its answer, but the checks need
+	// the chain's own word, so the Fate stays Unknown.
+	ByLog Span
 	// Milestones are the gateway's word of how many microseconds after their arrival the bytes were accepted,
 	// sealed, certified, saved, provisional and final. One that was skipped is zero.
 	Milestones [6]uint32

@@ -35,17 +35,28 @@ func experienceOf(rec *record.Record, s *record.Submission) experience {
 		return e
 	}
 	again := rec.Attempt(s, record.Copy)
-	if again != nil && again.Fate == record.Final && e.attempt.Fate != record.Final {
+	if again != nil && toldBy(rec, again) != nil && toldBy(rec, e.attempt) == nil {
 		e.attempt = again
 	}
 	e.saved, e.ended = e.attempt.Saved, e.attempt.Ended
-	if e.attempt.Fate == record.Final {
-		e.outcome, e.saved = rec.Verdict(e.attempt), min(e.saved, e.ended)
+	if e.outcome = toldBy(rec, e.attempt); e.outcome != nil {
+		e.saved = min(e.saved, e.ended)
 		if s.Expects(e.outcome) {
 			e.final = e.ended
 		}
 	}
 	return e
+}
+
+// toldBy returns the outcome that an attempt gave its sender, or nil.
+func toldBy(rec *record.Record, a *record.Attempt) *record.Outcome {
+	switch {
+	case a.Fate == record.Final:
+		return rec.Verdict(a)
+	case a.ByLog.Count > 0:
+		return rec.Outcomes.At(a.ByLog.First)
+	}
+	return nil
 }
 
 // exposure tells which traffic the faults exposed.
