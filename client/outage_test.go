@@ -48,7 +48,8 @@ func TestAnAbortIsProvenWhileAChainAndAGatewayAreDead(t *testing.T) {
 		break
 	}
 
-	other, err := client.Open(l.GenesisPath, client.Options{Gateways: []int{1}, RetryFor: time.Second})
+	// A client that leaves a silent gateway cannot know what that has ordered, and would pursue the refused bundle until it expires.
+	other, err := client.Open(l.GenesisPath, client.Options{Gateways: []int{1}, RetryFor: time.Second, Slack: time.Minute})
 	require.NoError(t, err)
 	defer other.Close()
 	again, err := other.Submit(t.Context(), s)

@@ -103,6 +103,11 @@ past() { [ "$(slot)" -gt "$1" ]; }
 is_ready() { curl -sfm 2 -o /dev/null "http://$(setting "$1" admin)/readyz"; }
 # within SECONDS COMMAND...
 within() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep 0.3; done; }
+# set_apart: makes a second network namespace, which is that of the process ${PID[apart]}.
+set_apart() {
+	unshare -n sh -c 'ip link set lo up && touch apart && exec sleep 600' & PID[apart]=$!
+	within 60 test -e apart || die "a second namespace"
+}
 all_ready() { local n; for n in "$@"; do is_ready "$n" || return 1; done; }
 unready() { local n; for n in "$@"; do is_ready "$n" || echo -n "$n "; done; }
 ready() { local s=$1; shift; within "$s" all_ready "$@"; }

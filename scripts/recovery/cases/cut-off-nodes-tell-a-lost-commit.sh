@@ -9,7 +9,7 @@ tells || die "the commit cannot be looked up"
 moved="$SEQUENCERS $STORAGE gateway-1"; stop TERM $moved; restore $moved; began=$SECONDS
 [ -z "$CONTROL" ] || { stop TERM gateway-0 $EXECUTORS; restore gateway-0 $EXECUTORS; start gateway-0 $EXECUTORS; }
 # The restored nodes, and the admin who recovers them, get a network of their own.
-unshare -n sh -c 'ip link set lo up; exec sleep 300' & PID[apart]=$!; sleep 1
+set_apart
 apart="nsenter -n -t ${PID[apart]}"
 H=$T/harborline-apart; printf '#!/bin/sh\nexec %s "%s" "$@"\n' "$apart" "$BIN/harborline" > "$H"; chmod +x "$H"
 start $moved; recover

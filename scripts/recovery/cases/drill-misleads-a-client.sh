@@ -4,7 +4,7 @@ LIFETIME=60
 make_net 4 4; boot; pay 50 1 record
 back_up; "$H" restore --drill backup net > said 2>&1 && wrong "the real folders were made a drill's"
 "$H" restore --drill backup drill > /dev/null || die "the restore"
-unshare -n sh -c 'ip link set lo up; exec sleep 300' & PID[apart]=$!; sleep 1
+set_apart
 apart="nsenter -n -t ${PID[apart]} $H"
 for n in $NODES; do $apart node "drill/nodes/$n" >> "drill-$n.log" 2>&1 & PID[drill-$n]=$!; done
 rehearse() { $apart recover --genesis "$1" > plan 2>&1; $apart recover --genesis "$1" $(tail -1 plan | grep -o -- '--lose-after [0-9]*') --key ana > said 2>&1; }

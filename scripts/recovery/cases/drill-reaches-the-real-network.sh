@@ -4,7 +4,7 @@
 LIFETIME=60
 make_net 4 4; boot; pay 50 1 record
 back_up; "$H" restore backup drill > said 2>&1 && wrong "a real copy was made within reach of the running nodes"
-unshare -n sh -c 'ip link set lo up; exec sleep 300' & PID[apart]=$!; sleep 1
+set_apart
 apart="nsenter -n -t ${PID[apart]} $H"
 $apart restore backup drill > /dev/null || die "the restore"
 for n in $NODES; do $apart node "drill/nodes/$n" >> "drill-$n.log" 2>&1 & PID[drill-$n]=$!; done

@@ -4,10 +4,10 @@
 LIFETIME=60 make_net 4 4 "$(printf '[[chain]]\nname = "points"\napp = "payments"\naccounts = ["%s"]\nbalance = 1000\nexecutors = [%s]' "$ACCOUNT" "$(hosts 3)")"
 boot; own=$(of executor-payments) whole=$([ -n "$CONTROL" ] && echo 1 || echo 0)
 for name in ben cy dan; do "$H" keys new $name > /dev/null 2>&1 || die "a key"; done
-# both FROM TO: pays 5 on each chain.
+# both FROM TO [TIMEOUT]: pays 5 on each chain. By default it outwaits the expiry, so that a further try cannot pay twice.
 both() {
 	printf '[[legs]]\nchain = "%s"\ncall = "transfer"\nargs = { to = "%s", amount = 5 }\n' payments "$2" points "$2" |
-		"$H" bundle - --from "$1" --timeout 5s > said 2>&1
+		"$H" bundle - --from "$1" --timeout "${3:-90s}" > said 2>&1
 }
 stop KILL $STORAGE; cp -a net/nodes before; start $STORAGE; ready 30 $STORAGE || die "storage"
 within 10 both ana ben || die "the first bundle: $(brief < said)"
@@ -24,7 +24,7 @@ say "$(brief 600 < said)"
 has() { "$H" read "$1" balance account="$2" --json 2>&1 | grep -q "\"balance\":$3\\b" || wrong "$2 lacks $3 on $1"; }
 holds() {
 	start "${@:2}"
-	ready 60 $own && within 20 both ana ana || wrong "$1: not ready: $(unready $own): $(tail -qn1 executor-payments-*.log | brief 900)"
+	ready 60 $own && within 20 both ana ana 5s || wrong "$1: not ready: $(unready $own): $(tail -qn1 executor-payments-*.log | brief 900)"
 	has payments ben 0; has payments cy $((5 * whole)); has payments dan 5; has points ben 0; has points cy 5; has points dan 5
 }
 holds "after the forfeit" $own

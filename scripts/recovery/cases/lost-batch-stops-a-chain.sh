@@ -3,8 +3,9 @@
 # holds on emptied executors too, and when the batch turns up again. CONTROL=1 loses 5 disks, so nothing may be given up.
 make_net 4 12; boot; pay 50 1 record; sleep 12
 stop TERM $EXECUTORS; cp -a net/nodes before; start $EXECUTORS; ready 30 $EXECUTORS || die "executors"
-signal STOP $EXECUTORS; WAIT=2s payer send 1 1 > open 2> /dev/null
+signal STOP $EXECUTORS; UNTIL_SAVED=1 payer send 1 1 > open 2> /dev/null
 [ "$(cut -d' ' -f4 open)" != 0 ] || die "the payment was not saved"
+sleep 2 # for the storage nodes beyond the quorum
 lost=$(seq -f storage-%g 0 $([ -n "$CONTROL" ] && echo 4 || echo 8))
 stop KILL $NODES; cp -a net/nodes disks; empty $lost; start $NODES
 shows() { "$H" loss show 2> /dev/null | grep -q 'has not run'; }
