@@ -106,10 +106,15 @@ func (a *Assertion) Digest() Hash {
 	return sha256.Sum256(slices.Concat(a.AuthenticatorData, client[:]))
 }
 
+const clientDataStart = `{"type":"webauthn.get","challenge":"`
+
+// IsInOrder reports whether the client's data begins as WebAuthn says. Some managers of passkeys sort its fields.
+func (a *Assertion) IsInOrder() bool { return bytes.HasPrefix(a.ClientData, []byte(clientDataStart)) }
+
 // answers compares the start of the client's data, whose bytes WebAuthn fixes for this purpose. Parsers of JSON differ,
 // and all nodes and clients must agree.
 func (a *Assertion) answers(challenge Hash) bool {
-	start := `{"type":"webauthn.get","challenge":"` + base64.RawURLEncoding.EncodeToString(challenge[:]) + `"`
+	start := clientDataStart + base64.RawURLEncoding.EncodeToString(challenge[:]) + `"`
 	return bytes.HasPrefix(a.ClientData, []byte(start))
 }
 

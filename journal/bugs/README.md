@@ -10,6 +10,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
 - [A chain that stopped for half a second had bundles refused for good](a-short-stop-refuses-bundles.md)
 - [TypeScript said `refused` of a payment that committed, through a signal or a callback](a-signal-brings-anothers-refusal.md)
+- [A busy chain that had stopped took calls for 80 slots, not 26](a-stopped-busy-chain-refuses-late.md)
 - [A test of links waited for ever](a-test-of-links-hung.md)
 - [An abandoned era in the archive spoils a later restore](abandoned-era-spoils-a-restore.md)
 - [After a storage node was added, the warning on redundancy never ended](added-storage-never-whole.md)
@@ -32,6 +33,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The backup of an unfinished restore is restored as complete](backup-of-an-unfinished-restore.md)
 - [A backup leaves out a chain that is named `lock`](backup-skips-a-chain-named-lock.md)
 - [A bad sector stopped a node, and was put down to the wrong segment](bad-sector-stops-a-node.md)
+- [The benchmark called a commit unanswered that its sender had been told](benchmark-calls-a-proven-commit-unanswered.md)
 - [A timeout blamed the healthy deciding chain](blamed-decider.md)
 - [The first payment after a pause was born expired](born-expired.md)
 - [A bundle file committed with a leg missing](bundle-file-loses-a-leg.md)
@@ -280,6 +282,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway told an outcome with a key that it knew to be replaced](outcome-told-with-a-replaced-key.md)
 - [A client that was too old said `unverified`](outdated-client-says-unverified.md)
 - [A client with an outline crashed when storage grew, and blamed gateways for chains that it lacked](outline-and-what-it-lacks.md)
+- [Executors that differed from each other stopped without saving what was told](outvoted-executors-lose-the-told-state.md)
 - [Overdrafts filled the pool of an EVM server](overdrafts-fill-the-pool.md)
 - [A scheduled call could be taken back after its time](overdue-call-taken-back.md)
 - [TypeScript called an oversized query malformed](oversized-query-is-malformed.md)
@@ -293,6 +296,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A passing error deleted a storage node's index](passing-error-drops-the-index.md)
 - [A passing read error erased the archive's catalog](passing-read-error-erases-the-catalog.md)
 - [A read error during the sequencers' start stopped the log](passing-read-error-stops-the-log.md)
+- [A passkey that could never sign got no reason](passkey-with-sorted-client-data.md)
 - [A lost archive was noticed at one segment a minute](patrol-finds-one-loss-a-minute.md)
 - [Beside two slow clocks, each pause of a right sequencer set the log back (partly open)](pauses-sink-the-log.md)
 - [A payment after a delegation was accepted, and vanished](payment-after-a-delegation-vanishes.md)
@@ -368,6 +372,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A sequencer was ready while it lacked the slots of a lost archive](sequencer-ready-without-its-archive.md)
 - [An EVM server could take over a leg, and the wallet signed](server-takes-over-a-leg.md)
 - [A session with a cap of 0 gives cards away](session-gives-cards-away.md)
+- [Tests whose set-up rested on chance](set-ups-that-rested-on-chance.md)
 - [With a short patience, a leg said yes too late for the deciding leg](short-patience-times-out-a-bundle.md)
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
 - [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)

@@ -104,6 +104,8 @@ function hasVerifiedUser(authenticatorData: Uint8Array): boolean {
 /** The parts of a browser's AuthenticatorAssertionResponse that a signature needs. */
 export type PasskeyAssertion = Record<"authenticatorData" | "clientDataJSON" | "signature", Binary>;
 
+const clientDataStart = '{"type":"webauthn.get","challenge":"';
+
 /** Converts an assertion to the parts of a leg. */
 export function passkeySignature(publicKey: Binary, response: PasskeyAssertion) {
   const [key, authenticatorData] = [passkeyKey(publicKey), new Uint8Array(response.authenticatorData)];
@@ -113,9 +115,14 @@ export function passkeySignature(publicKey: Binary, response: PasskeyAssertion) 
       'the passkey has not verified its user: set userVerification: "required"',
     );
   }
+  const clientData = new Uint8Array(response.clientDataJSON);
+  if (!equalBytes(clientData.subarray(0, clientDataStart.length), toUtf8(clientDataStart))) {
+    const cause = "the client data does not start with its type and its challenge, as WebAuthn requires";
+    throw new HarborlineError("bad_signature", `${cause}: move the passkey to another manager`);
+  }
   return {
     signer: accountOfPasskeyKey(key),
-    assertion: { key, authenticatorData, clientData: new Uint8Array(response.clientDataJSON) },
+    assertion: { key, authenticatorData, clientData },
     signature: withLowS(p256, p256.Signature.fromBytes(new Uint8Array(response.signature), "der")),
   };
 }
@@ -130,7 +137,7 @@ export function verifyPasskey(
   const base64 = btoa(String.fromCharCode(...hexToBytes(challenge)));
   const forUrls = base64.replaceAll("+", "-").replaceAll("/", "_").replace("=", "");
   // WebAuthn fixes these bytes, so that no verifier needs a parser of JSON.
-  const start = toUtf8(`{"type":"webauthn.get","challenge":"${forUrls}"`);
+  const start = toUtf8(`${clientDataStart}${forUrls}"`);
   return (
     account === accountOfPasskeyKey(key) &&
     hasVerifiedUser(authenticatorData) &&

@@ -79,6 +79,8 @@ test("wrong addresses, keys and signatures are refused", async () => {
   assert.throws(() => s.addEthereumSignature(wallet.account, "0x00"), /malformed.*65 bytes/);
   assert.throws(() => s.typedData(passkey.account), /bad_signature/);
   assert.throws(() => s.addPasskeySignature(publicKey, { ...response, clientDataJSON: toUtf8("{}") }), /bad_signature/);
+  const sorted = { ...response, clientDataJSON: toUtf8('{"challenge":"AAAA","type":"webauthn.get"}') };
+  assert.throws(() => s.addPasskeySignature(publicKey, sorted), /move the passkey to another manager/);
   assert.throws(() => s.addSignature(passkey.account, new Uint8Array(64).fill(1)), /bad_signature/);
   assert.deepEqual(s.toBytes(), hexToBytes(bundle.partly_signed));
 });
