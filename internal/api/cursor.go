@@ -2,9 +2,9 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
@@ -15,8 +15,6 @@ var (
 		"the cursor is of another network, or of an era that this one has no record of; follow the chain again from slot 1")
 	errOtherBlock = refusal.New(refusal.OtherLog,
 		"the log has another block than the one that the cursor names, so the network has been started on old disks; tell its operators")
-	errTakenBack = refusal.New(refusal.Unavailable,
-		"the chain has taken some results back; watch again from your last cursor").After(time.Millisecond)
 )
 
 // checkCursor refuses one from which a follower would skip outcomes, or keep some that the log has lost.
@@ -56,7 +54,7 @@ func takebacksIn(n *wire.Network, chain wire.ChainID) takebacks {
 // check ends the watch once there is more. Its next span would give a cursor from after the change, which is never rolled back.
 func (t takebacks) check(n *wire.Network) error {
 	if takebacksIn(n, t.chain) != t {
-		return connectError(errTakenBack)
+		return connectError(view.ErrTakenBack)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -60,7 +61,10 @@ func (s *service) Pulse() *gateway.Pulse {
 }
 
 func (s *service) Recent(limit int, matches func(*gateway.Finished) bool) (found []gateway.Finished) {
-	s.do(func() { found = s.core.Recent(limit, matches) })
+	stands := func(f *gateway.Finished) bool {
+		return matches(f) && !slices.ContainsFunc(f.Chains(), func(c wire.ChainID) bool { return s.network.Takebacks(c).Cover(f.Slot) })
+	}
+	s.do(func() { found = s.core.Recent(limit, stands) })
 	return found
 }
 

@@ -141,8 +141,10 @@ func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 		g.follower.Found(from, &m.ProvenSlice)
 	}
 	g.batcher.Receive(from, m)
-	g.pending.Receive(from, m)
-	g.queries.Receive(from, m)
+	if !g.MayBeVoid(from, m) {
+		g.pending.Receive(from, m)
+		g.queries.Receive(from, m)
+	}
 	g.relay.Receive(from, m)
 }
 

@@ -27,6 +27,7 @@ const (
 type feed struct {
 	*Hub
 	chain   wire.ChainID
+	taken   wire.Slot // of the chain's last takeback, as the feed began
 	stop    context.CancelFunc
 	watches int           // under the hub's mutex
 	behind  chan struct{} // has a token for each watch whose outcomes are being read
@@ -42,11 +43,14 @@ func startFeed(h *Hub, chain wire.ChainID, from wire.Slot) *feed {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &feed{
 		Hub: h, chain: chain, stop: stop, behind: make(chan struct{}, mostBehind), next: position{slot: from},
-		signer: h.network.Executors(chain), byKey: map[key][]*Watch{},
+		signer: h.network.Executors(chain), taken: h.network.Takebacks(chain).Through(), byKey: map[key][]*Watch{},
 	}
 	go f.follow(ctx, f.next)
 	return f
 }
+
+// void reports whether the chain may have taken back some of the feed's spans. Its watches then end, and new ones get another feed.
+func (f *feed) void() bool { return f.network.Takebacks(f.chain).Through() != f.taken }
 
 // follow outlasts any refusal. Meanwhile its watchers get nothing, and so turn to another gateway.
 func (f *feed) follow(ctx context.Context, next position) {

@@ -85,7 +85,7 @@ func (h *Hub) open(chain wire.ChainID, newest wire.Slot) *feed {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	f := h.feeds[chain]
-	if f == nil {
+	if f == nil || f.void() {
 		f = startFeed(h, chain, newest)
 		h.feeds[chain] = f
 	}
@@ -97,7 +97,8 @@ func (h *Hub) close(f *feed) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if f.watches--; f.watches == 0 {
-		f.stop()
-		delete(h.feeds, f.chain)
+		if f.stop(); h.feeds[f.chain] == f {
+			delete(h.feeds, f.chain)
+		}
 	}
 }

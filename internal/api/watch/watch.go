@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -86,7 +87,9 @@ func (w *Watch) run(ctx context.Context) {
 		case behind:
 			piece, err = w.catchUp(ctx)
 		}
-		if piece != nil && err == nil {
+		if w.feed.void() {
+			err = view.ErrTakenBack
+		} else if piece != nil && err == nil {
 			err = w.to.Deliver(ctx, w.tell(piece))
 		}
 		if err != nil && ctx.Err() == nil {

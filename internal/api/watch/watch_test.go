@@ -2,7 +2,6 @@ package watch_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,7 +18,6 @@ import (
 	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -242,7 +240,6 @@ type stoppable struct {
 func (w *stoppable) Fail(error) { w.failed.Store(true) }
 
 func TestNoWatcherKeepsWhatItsChainHasTakenBack(t *testing.T) {
-	var running, later error
 	synctest.Test(t, func(t *testing.T) {
 		c, known := &chain{born: time.Now()}, network.Clone()
 		hub := watch.NewHub(known, c)
@@ -259,15 +256,14 @@ func TestNoWatcherKeepsWhatItsChainHasTakenBack(t *testing.T) {
 		known.Adopt(known.Amended(wire.Amendment{Slot: c.Newest(), Change: wire.Change{Revision: 1, Checkpoint: checkpoint}}))
 		require.NotEmpty(t, known.Takebacks(1))
 		time.Sleep(5 * slotTime)
-		if !first.failed.Load() {
-			running = errors.New("the watch goes on without a word")
-		}
+		require.True(t, first.failed.Load(), "the watch goes on without a word")
 		asked, second := c.spans.Load(), start()
 		synctest.Wait()
-		if len(second.got) > 0 && c.spans.Load() == asked {
-			later = errors.New("the watcher got the spans from before the checkpoint")
-		}
+		require.Empty(t, second.got, "the watcher got the spans from before the checkpoint")
+		require.Greater(t, c.spans.Load(), asked)
+		time.Sleep(slotTime)
+		synctest.Wait()
+		require.Len(t, second.got, len(kept(wire.Filter{}, firstSlot, c.Newest())))
+		require.False(t, second.failed.Load())
 	})
-	t.Run("a running watch", func(t *testing.T) { knownbug.Shows(t, running) })
-	t.Run("a new watch", func(t *testing.T) { knownbug.Shows(t, later) })
 }

@@ -20,6 +20,7 @@ const mostLiveSpans, mostLiveBytes = 64, 4 << 20
 type followed struct {
 	chain     wire.ChainID
 	committee *wire.Committee // that has signed what is kept here
+	taken     wire.Slot       // the last takeback, after which all of that was signed
 	askedAt   time.Time
 	since     wire.Slot    // the newest when it began to ask
 	waiting   []*span      // questions that a live span may answer; some may have been closed
@@ -54,10 +55,10 @@ func (f *followed) await(q *span, open *ask.Table[spanKey, *span]) {
 	f.waiting = append(f.waiting, q)
 }
 
-// keepTo forgets what other executors than these have signed.
-func (f *followed) keepTo(committee *wire.Committee) {
-	if f.committee != committee {
-		f.committee, f.offers, f.proven = committee, make([][]*offer, committee.Size()), nil
+// keepCurrent forgets what other executors than the present ones have signed, and what the chain may have taken back.
+func (s *spans) keepCurrent(f *followed) {
+	if committee, taken := s.net.Executors(f.chain), s.lastTakeback(f.chain); f.committee != committee || f.taken != taken {
+		f.committee, f.taken, f.offers, f.proven = committee, taken, make([][]*offer, committee.Size()), nil
 	}
 }
 
@@ -66,7 +67,7 @@ func (s *spans) findLive(f *followed, key spanKey) *SpanReply {
 	if f == nil {
 		return nil
 	}
-	f.keepTo(s.net.Executors(f.chain))
+	s.keepCurrent(f)
 	for _, reply := range slices.Backward(f.proven) {
 		if span := &reply.Span.Statement; span.Continues(key.from, key.page) && span.Until <= s.newest() {
 			return reply
@@ -80,7 +81,7 @@ func (s *spans) receiveLive(from wire.NodeID, m *wire.SpanShare) {
 	if f == nil || m.Span.Chain != f.chain {
 		return
 	}
-	if f.keepTo(s.net.Executors(f.chain)); int(from.Index) >= len(f.offers) {
+	if s.keepCurrent(f); int(from.Index) >= len(f.offers) {
 		return
 	}
 	o := f.offerOf(&m.Span)
@@ -113,12 +114,13 @@ func (s *spans) prove(f *followed, o *offer, signatures []wire.TreeSignature) {
 		f.offers[i] = slices.DeleteFunc(f.offers[i], func(other *offer) bool { return other == o })
 	}
 	var reply *SpanReply
+	taken := f.taken
 	s.cfg.Compute(time.Duration(len(o.data[0]))*shareCostPerByte, func() {
 		if at := slices.IndexFunc(o.data, func(data []byte) bool { return wire.SpanDigest(data) == o.statement.Outcomes }); at >= 0 {
 			reply = &SpanReply{wire.SignedSpan{Statement: o.statement, Signatures: signatures}, bytes.Clone(o.data[at])}
 		}
 	}, func() {
-		if reply == nil || o.signatures.Committee() != f.committee {
+		if reply == nil || o.signatures.Committee() != f.committee || taken != f.taken {
 			return
 		}
 		f.proven = append(newest(f.proven, func(r *SpanReply) int { return len(r.Data) }), reply)

@@ -69,6 +69,7 @@ type Service struct {
 	sections *sections
 	searches *ask.Budget[string]              // calls of FindSaved that have not ended
 	lost     map[wire.SlotLost]wire.MemberSet // the sequencers that have said so
+	knowing  map[wire.NodeID]wire.Slot        // the last takeback of which each executor has shown that it knows
 
 	parts  []part
 	levels []level
@@ -90,7 +91,7 @@ type level struct {
 func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(*refusal.Error)) *Service {
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &base{cfg: cfg, net: cfg.Network, view: v, refused: refused, lastWork: map[wire.ChainID]wire.Slot{}}
-	s := &Service{base: b, pace: &pace{view: v}, barrier: newBarrier(b), slices: newPastSlices(b)}
+	s := &Service{base: b, pace: &pace{view: v}, barrier: newBarrier(b), slices: newPastSlices(b), knowing: map[wire.NodeID]wire.Slot{}}
 	b.afterBarrier = s.barrier.holdPromptly
 	s.searches = ask.NewBudget[string](maxSearches)
 	executors := newPreference(b)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
@@ -38,6 +39,7 @@ type spanKey struct {
 	chain wire.ChainID
 	from  wire.Slot
 	page  uint32
+	taken wire.Slot // the chain's last takeback, so that later callers share no signature from before it
 }
 
 // span is a chain's span from one slot on, shared by all who want it meanwhile.
@@ -78,7 +80,7 @@ func (s *Service) Span(req SpanRequest, done func(*SpanReply, *refusal.Error)) a
 	if req.From == 0 {
 		req.From, req.Page = s.newest()+1, 0
 	}
-	return s.spans.start(spanKey{req.Chain, req.From, req.Page}, req.Short, done)
+	return s.spans.start(spanKey{req.Chain, req.From, req.Page, s.lastTakeback(req.Chain)}, req.Short, done)
 }
 
 func (s *spans) start(key spanKey, short bool, done func(*SpanReply, *refusal.Error)) ask.Cancel {
@@ -122,6 +124,10 @@ func (s *spans) reach(chain wire.ChainID) wire.Slot {
 }
 
 func (s *spans) send(key spanKey, q *span, _ int) {
+	if q.taken != s.lastTakeback(q.chain) {
+		s.finish(q, nil, view.ErrTakenBack)
+		return
+	}
 	if q.tries == 0 {
 		if q.until = s.reach(q.chain); q.until < q.from {
 			s.asked.Restart(key, s.cfg.Now().Add(liveWait))
@@ -132,7 +138,7 @@ func (s *spans) send(key spanKey, q *span, _ int) {
 }
 
 func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
-	q := s.asked.Get(spanKey{from.Chain, m.Span.From, m.Span.FromPage})
+	q := s.asked.Get(spanKey{from.Chain, m.Span.From, m.Span.FromPage, s.lastTakeback(from.Chain)})
 	if q == nil || m.Span.Chain != q.chain || m.Span.Until > s.newest() {
 		return
 	}
@@ -158,7 +164,7 @@ func (s *spans) count(q *span, executor uint8, m *wire.SpanShare) {
 
 // missing refuses a span once too few executors are left to sign it.
 func (s *spans) missing(from wire.NodeID, m *wire.SpanMissing) {
-	q := s.asked.Get(spanKey{from.Chain, m.From, m.FromPage})
+	q := s.asked.Get(spanKey{from.Chain, m.From, m.FromPage, s.lastTakeback(from.Chain)})
 	if q != nil && q.lacking.Add(from.Index) && q.lacking.Count() > s.net.Executors(q.chain).Faults() {
 		s.refused(errHistoryMissing)
 		s.finish(q, nil, s.on(q.chain, errHistoryMissing))

@@ -11,6 +11,10 @@ import (
 // ErrBehind names no chain, so a client takes it for this gateway's fault and turns to another.
 var ErrBehind = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(200 * time.Millisecond)
 
+// ErrTakenBack ends a watch that began before its chain's last takeback.
+var ErrTakenBack = refusal.New(refusal.Unavailable, "the chain has taken some results back; watch again from your last cursor").
+	After(time.Millisecond)
+
 // Currency says whether the gateway's registry and time are about the log's newest. It is safe for concurrent use.
 type Currency struct{ until atomic.Int64 }
 

@@ -1,0 +1,58 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestAGatewayPassesOnNothingThatWasSignedBeforeATakeback(t *testing.T) {
+	w := newChanging(t)
+	from, spans := w.status().Slot, 0
+	askForSpan := func() {
+		w.on(1, func(g *gateway.Gateway) {
+			g.Span(gateway.SpanRequest{Chain: 1, From: from}, func(_ *gateway.SpanReply, no *refusal.Error) {
+				require.Nil(t, no)
+				spans++
+			})
+		})
+	}
+	askForSpan() // so that the gateway keeps live spans
+	w.Run(200 * time.Millisecond)
+	told := w.await(time.Second, w.send(add(1)))
+	from, spans = told.Outcomes[0].Attestation.Statement.Slot, 0
+
+	usual := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role == wire.RoleSequencer && to.ID.Role == wire.RoleExecutor {
+			return nil
+		}
+		return usual(from, to, m)
+	}
+	_, no := w.propose(wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: true}},
+		admin, w.Node(w.Network.Executors(1).Nodes[0]).Key)
+	require.Nil(t, no)
+	w.Run(100 * time.Millisecond)
+	askForSpan()
+	_, no = w.lookUpOn(1, told.ID)
+	require.Zero(t, spans)
+	require.NotNil(t, no)
+	require.Equal(t, refusal.Unavailable, no.Code)
+
+	w.Filter = usual
+	for _, id := range w.Network.Executors(1).Nodes {
+		w.Node(id).Kill()
+		w.Node(id).Network = w.Network.Clone()
+		require.NoError(t, w.Node(id).Start())
+	}
+	require.True(t, w.RunUntil(20*time.Second, func() bool { return spans == 1 }))
+	found, no := w.lookUpOn(1, told.ID)
+	require.Nil(t, no)
+	require.NotNil(t, found.Outcome)
+}
