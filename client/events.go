@@ -74,33 +74,35 @@ type Filter struct {
 	Account PublicKey
 	// Events, unless it is empty, keeps the outcomes that have an event of one of these names. It has at most 16.
 	Events []string
+	// Unproven takes the gateway's word that none is left out, so that an idle follower costs next to nothing.
+	Unproven bool
 }
 
-// FollowMatching is Follow for the outcomes that a filter keeps. The gateway sends no others, so an idle follower costs next to
-// nothing. While there are none, an empty span comes every few seconds.
+// FollowMatching is Follow for the outcomes that a filter keeps. While there are none, an empty span comes at least every few seconds.
 //
-// Each outcome is proven, in order and given once. That none is left out is the gateway's word: History and Follow prove that too.
+// To prove that none is left out, it reads a page of the account's History for each span. Without an account, it gets the whole chain.
 func (c *Client) FollowMatching(ctx context.Context, chain, cursor string, filter Filter) iter.Seq2[*Span, error] {
-	wanted := wire.Filter{Account: filter.Account, Events: slices.Clone(filter.Events)}
+	filter.Events = slices.Clone(filter.Events)
+	wanted := filter.whole()
 	from, err := wire.ParseWatchCursor(cursor)
 	if err = cmp.Or(err, wanted.Check()); err != nil {
 		return func(yield func(*Span, error) bool) { yield(nil, newError(CodeMalformed, "%v", err)) }
 	}
-	return c.followFrom(ctx, chain, from, wanted)
+	return c.followFrom(ctx, chain, from, filter)
 }
 
 // Events is Follow from a slot, or from the next if that is zero. A number does not say which log it was reached in. So once
 // a recovery has lost slots, a number past those that it kept gives CodeRolledBack, and only Follow can start there.
 func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[*Span, error] {
-	return c.followFrom(ctx, chain, wire.Cursor{Position: wire.Position{Slot: from}}, wire.Filter{})
+	return c.followFrom(ctx, chain, wire.Cursor{Position: wire.Position{Slot: from}}, Filter{})
 }
 
-func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor, filter wire.Filter) iter.Seq2[*Span, error] {
+func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor, filter Filter) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
 		f := &follower{verifier: c.verifier, registry: c.registry, dispatcher: c.dispatcher, chain: id, told: from, yield: yield}
-		f.failover, f.filter, f.barred = following(), filter, map[*link]time.Time{}
-		way := c.dispatcher.routeForWatch(id, !filter.KeepsAll())
+		f.failover, f.wanted, f.filter, f.barred = following(), filter, filter.asked(), map[*link]time.Time{}
+		way := c.dispatcher.routeForWatch(id, !f.filter.KeepsAll())
 		if err == nil && from.Slot == 0 {
 			f.told, err = c.findStart(ctx, time.Now())
 		}
@@ -126,7 +128,8 @@ type follower struct {
 	cuts       int                 // spans that were given up while they were arriving
 	barred     map[*link]time.Time // since when each has taken calls but no stream
 	chain      ChainID
-	filter     wire.Filter
+	wanted     Filter
+	filter     wire.Filter // that the gateway is given
 	yield      func(*Span, error) bool
 
 	told wire.Cursor // after all that the caller has got
@@ -184,6 +187,7 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 	defer watch.close()
 	var goal Slot           // was the newest when the follower had last caught up
 	var spent time.Duration // on waiting for this gateway since then
+	var ahead readAhead
 	for ctx.Err() == nil {
 		began := time.Now()
 		piece, finalHeader, e := watch.next(ctx, &wait)
@@ -206,11 +210,10 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 			return unverified(l, err)
 		}
 		if span != nil {
-			if err := f.renewSpan(ctx, span); err != nil {
+			if err := f.finish(ctx, span, &ahead); err != nil {
 				f.dropGathered()
 				return unreachable(err)
 			}
-			f.told, span.Next = f.next, f.next.String()
 		}
 		f.failover.progress()
 		f.stalls = 0
@@ -225,6 +228,18 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 		wait.limit = min(limit, max(usual, 2*waited)) // what earlier stalls have added lasts only while spans need it
 	}
 	return unreachable(ctx.Err())
+}
+
+// finish makes a span what the caller is to get.
+func (f *follower) finish(ctx context.Context, span *Span, ahead *readAhead) error {
+	if err := f.complete(ctx, span, ahead); err != nil {
+		return err
+	}
+	if err := f.renewSpan(ctx, span); err != nil {
+		return err
+	}
+	f.told, span.Next, span.Outcomes = f.next, f.next.String(), f.wanted.keep(span.Outcomes)
+	return nil
 }
 
 func (f *follower) dropGathered() { f.next, f.page, f.gathered, f.gatheredBytes = f.told, 0, nil, 0 }

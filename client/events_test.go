@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 // spanAt is a true span of one slot, with one outcome.
@@ -32,6 +33,7 @@ func signSpan(span wire.Span) *pb.WatchResponse {
 // spanGateway sends one span for each call, and hangs up.
 func spanGateway(span func(wire.Slot, uint32) *pb.WatchResponse) http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle(harborlinev1connect.NewGatewayServiceHandler(new(alicesHistory)))
 	mux.Handle(frame.Path, watchServer(func(_ context.Context, from wire.Slot, page uint32, send func(*pb.WatchResponse) error) error {
 		return send(span(from, page))
 	}))
@@ -93,13 +95,66 @@ func TestEventsResumeAndRejectForgedSpans(t *testing.T) {
 	}
 }
 
-// matchesAt proves some of a slot's three outcomes, of which Alice signed the second.
-func matchesAt(slot wire.Slot, edit func(*wire.Matches), leaves ...uint32) *pb.WatchResponse {
+// threeAt is a slot's three outcomes. Alice signed the second, which has an event.
+func threeAt(slot wire.Slot) (wire.Span, []wire.SlotOutcomes) {
 	pages := []wire.SlotOutcomes{{
-		Slot: slot, Outcomes: make(wire.Outcomes, 3), Calls: wire.Calls{{Signer: bob.Public()}, {Signer: alice.Public()}, {}},
+		Slot: slot, Time: 1, Calls: wire.Calls{{Signer: bob.Public()}, {Signer: alice.Public()}, {}},
+		Outcomes: wire.Outcomes{{}, {Events: []wire.Event{{Name: "paid", Data: []byte("{}")}}}, {}},
 	}}
 	span := wire.Span{Chain: 1, From: slot, Until: slot}
-	span.Seal(nil, pages)
+	span.Seal(codec.Encode(&pages[0]), pages)
+	return span, pages
+}
+
+// alicesHistory has her outcomes of the slots up to 7, one on a page.
+type alicesHistory struct {
+	harborlinev1connect.UnimplementedGatewayServiceHandler
+}
+
+func (*alicesHistory) History(_ context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	cursor, err := wire.ParseCursor(req.GetCursor())
+	span, pages := threeAt(cursor.Slot)
+	data := codec.Encode(&span.List(pages)[1])
+	listing := wire.Listing{Chain: 1, Next: wire.Position{Slot: cursor.Slot + 1}, More: true, Outcomes: wire.ListingDigest(data)}
+	listing.Selection = wire.Selection{Account: alice.Public(), OldestFirst: true, Cursor: cursor.Position, Limit: req.GetLimit()}
+	listing.Newest = finalSlot
+	signed := wire.SignedListing{Statement: listing, Signatures: vouch(network, &listing)}
+	return &pb.HistoryResponse{SignedListing: codec.Encode(&signed), Data: data, FinalHeader: present()}, err
+}
+
+func TestAFollowerWithAFilterMissesNothingThatAGatewayLeavesOut(t *testing.T) {
+	liar := func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+		if slot == 6 {
+			return &pb.WatchResponse{UntilSlot: 6, FinalHeader: present()}
+		}
+		return matchesAt(slot, func(*wire.Matches) {}, 1)
+	}
+	whole := func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+		reply := matchesAt(slot, func(*wire.Matches) {}, 1)
+		_, pages := threeAt(slot)
+		reply.Data = codec.Encode(&pages[0])
+		return reply
+	}
+	for name, filter := range map[string]client.Filter{
+		"account": {Account: alice.Public()}, "event": {Events: []string{"paid"}}, "both": {Account: alice.Public(), Events: []string{"paid"}},
+	} {
+		run(t, name, func(t *testing.T) {
+			other := liar
+			if name == "event" {
+				_, err := matchThrough(t, filter, liar, liar)
+				require.Equal(t, client.CodeUnverified, client.CodeOf(err))
+				other = whole
+			}
+			slots, err := matchThrough(t, filter, liar, other)
+			require.NoError(t, err)
+			require.Equal(t, []wire.Slot{5, 6, 7}, slots)
+		})
+	}
+}
+
+// matchesAt proves some of the outcomes of threeAt.
+func matchesAt(slot wire.Slot, edit func(*wire.Matches), leaves ...uint32) *pb.WatchResponse {
+	span, pages := threeAt(slot)
 	list := span.List(pages)
 	matches := wire.ProveMatches(list, wire.SpanTree(list), leaves)
 	edit(matches)

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
-	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 // The failed gateway may have ordered the bundle, so only an outcome can end it. Meanwhile it gives way to the later call.
@@ -91,24 +89,6 @@ func TestCallsThatTheClientCannotSignKeepTheOrderOfSending(t *testing.T) {
 			knownbug.Shows(t, broken)
 		})
 	}
-}
-
-func TestAFollowerWithAFilterNoticesWhatAGatewayLeavesOut(t *testing.T) {
-	var broken error
-	synctest.Test(t, func(t *testing.T) {
-		liar := func(slot wire.Slot, _ uint32) *pb.WatchResponse {
-			if slot == 6 {
-				return &pb.WatchResponse{UntilSlot: 6, FinalHeader: present()}
-			}
-			return matchesAt(slot, func(*wire.Matches) {}, 1)
-		}
-		if slots, err := matchThrough(t, client.Filter{Account: alice.Public()}, liar, liar); err != nil {
-			require.Equal(t, client.CodeUnverified, client.CodeOf(err))
-		} else if !slices.Contains(slots, 6) {
-			broken = errors.New("the follower passed an outcome of its account without an error")
-		}
-	})
-	knownbug.Shows(t, broken)
 }
 
 // To the client, the jump is a log that falls behind between the greeting and the outcome.

@@ -100,10 +100,6 @@ func (f *follower) renewSpan(ctx context.Context, span *Span) error {
 		if err != nil {
 			return err
 		}
-		keeps := f.filter.Matcher()
-		listed = slices.DeleteFunc(listed, func(o ChainOutcome) bool {
-			return !keeps(&wire.Listed{Call: wire.Call{Signer: o.Signer}, Outcome: wire.Outcome{Events: o.Events}})
-		})
 		firstOf := func(slot Slot) int {
 			return sort.Search(len(span.Outcomes), func(i int) bool { return span.Outcomes[i].Slot >= slot })
 		}

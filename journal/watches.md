@@ -15,6 +15,7 @@ that it has something for. The 10 s are twice the age of a quiet watcher's curso
 | **the gateway, with a Merkle proof into the signed span** | one signature serves all watchers | a lying gateway can leave an outcome out |
 
 The first two were ruled out by estimate. A watcher that needs proof that nothing is missing reads the same slots from the account's history, or follows the whole chain.
+The clients [now do so by default](bugs/watch-leaves-outcomes-out.md).
 
 **Watches travel on the client's WebSocket.** As calls of their own, six of them used up a browser's connections to a host, and the seventh tab hung. Each has its own credit, so a slow
 reader holds up no payment. Mere progress goes out in one reply for all of a stream's watches.

@@ -56,7 +56,7 @@ func watchCommand() *cobra.Command {
 		if err := filter.Check(); err != nil {
 			return badInput("--event: %v", err)
 		}
-		asked, keeps := client.Filter(filter), filter.Matcher()
+		asked, keeps := client.Filter{Account: filter.Account, Events: filter.Events}, filter.Matcher()
 		if wholeChain {
 			asked = client.Filter{}
 		}
@@ -107,7 +107,7 @@ func watchCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&until, "until-slot", 0, "stop after this slot")
 	cmd.Flags().StringSliceVar(&filter.Events, "event", nil, "show only the outcomes that have an event of one of these names")
 	cmd.Flags().BoolVar(&wholeChain, "whole-chain", false,
-		"with an account or events, download all outcomes, which proves that the gateway leaves none out")
+		"with an account, download all outcomes in place of its history")
 	cmd.Flags().UintVar(&count, "count", 0, "stop after this many outcomes")
 	return cmd
 }

@@ -21,6 +21,7 @@ import { checkingInput, fromAttempt, HarborlineError, must, Unsent, unverified }
 import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
 import { type Grant, grantsOf } from "./keys.js";
 import { fetchSections } from "./log.js";
+import { Matching } from "./matching.js";
 import { Network } from "./network.js";
 import type {
   CallOptions,
@@ -241,8 +242,8 @@ export class Client {
    * By default it starts after the slot that refresh gives as the loop begins. If that takes over a second, it starts
    * earlier by as many slots as may have passed.
    *
-   * With an account or events, the gateway sends only the outcomes that meet both, and an empty span every few seconds. Each is
-   * proven, but that none is left out is then the gateway's word.
+   * With an account or events, it gives only the outcomes that meet both, and an empty span at least every few seconds. To prove
+   * that none is left out, it reads a page of the account's history for each span. Without an account, it gets the whole chain.
    */
   async *watch(chain: string, options: WatchOptions = {}): AsyncGenerator<Span, void> {
     const { from = 0, signal } = options;
@@ -253,10 +254,11 @@ export class Client {
       must(cursor.index === 0, "the cursor is of a page of history, and lies inside a slot");
       return cursor;
     });
-    if (!keepsAll(filter)) this.#caller.settleAnywhere();
+    const matching = new Matching(filter, options.verifyComplete !== false, (...asked) => this.history(...asked));
+    if (!keepsAll(matching.asked)) this.#caller.settleAnywhere();
     const start = given.slot === 0 ? await findStart(this.#caller, signal) : given;
     await this.#know([chain], { signal });
-    yield* new Follower(this.#caller, this.#takebacks, this.network.chain(chain), start, filter, signal).spans();
+    yield* new Follower(this.#caller, this.#takebacks, this.network.chain(chain), start, matching, signal).spans();
   }
 
   /** Gives a page of a chain's final outcomes, verified, also that none is left out. It is as fresh as a default read. */

@@ -36,14 +36,12 @@ export class Takebacks {
   /** Replaces the outcomes of the slots that the chain has run again. */
   async renew(span: Span, filter: Filter, signal: AbortSignal | undefined): Promise<void> {
     const account = filter.account === zeroHash ? undefined : filter.account;
-    const isKept = ({ events }: PastOutcome) =>
-      filter.events.length === 0 || events.some(({ name }) => filter.events.includes(name));
     for (const taken of this.#of(span.chain)) {
       const [from, until] = [Math.max(span.from, taken.from), Math.min(span.until, taken.through)];
       if (from > until) continue;
       span.outcomes = [
         ...span.outcomes.filter(({ slot }) => slot < from),
-        ...(await this.#outcomesNow(span.chain, from, until, { account, signal })).filter(isKept),
+        ...(await this.#outcomesNow(span.chain, from, until, { account, signal })),
         ...span.outcomes.filter(({ slot }) => slot > until),
       ];
     }
@@ -79,6 +77,6 @@ export function checkNotForfeited({ legs, slot }: Outcome): void {
 }
 
 /** A failure to read history says nothing of the answer that was to be checked. */
-function unread(cause: unknown): never {
+export function unread(cause: unknown): never {
   throw new HarborlineError("unavailable", `history cannot be read: ${messageOf(cause)}`, { retryAfterMs: 20, cause });
 }

@@ -3,6 +3,7 @@ import type { Caller } from "./caller.js";
 import { fromAttempt, HarborlineError } from "./errors.js";
 import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
+import type { Matching } from "./matching.js";
 import { backoffMs } from "./overload.js";
 import { ReplyWait } from "./patience.js";
 import { noUpgrade } from "./platform/platform.js";
@@ -11,7 +12,6 @@ import { maxAgeMs, Stale } from "./proof/judge.js";
 import { Joiner, keepsAll, verifyMatches, verifySpan } from "./proof/span.js";
 import { currentWithinMs } from "./registry.js";
 import type { Takebacks } from "./takeback.js";
-import type { Filter } from "./wire.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
 const spanPatienceMs = 3_000;
@@ -64,7 +64,7 @@ export class Follower {
     private readonly takebacks: Takebacks,
     private readonly chain: { id: number; name: string },
     from: Cursor,
-    private readonly filter: Filter,
+    private readonly matching: Matching,
     private readonly signal: AbortSignal | undefined,
   ) {
     this.#joiner = new Joiner(from);
@@ -112,12 +112,16 @@ export class Follower {
     return isLost;
   }
 
-  /** If that fails, the follower goes back to the start of the span. */
-  async #renew(span: Span, start: Cursor): Promise<void> {
-    await this.takebacks.renew(span, this.filter, this.signal).catch((error: unknown) => {
+  /** Makes a span what the caller is to get. If that fails, the follower goes back to its start. */
+  async #finish(span: Span, start: Cursor): Promise<void> {
+    try {
+      await this.matching.complete(span, this.signal);
+      await this.takebacks.renew(span, this.matching.asked, this.signal);
+      span.outcomes = this.matching.keep(span.outcomes);
+    } catch (error) {
       this.#joiner = new Joiner(start);
       throw error;
-    });
+    }
   }
 
   /**
@@ -135,7 +139,8 @@ export class Follower {
 
   /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
   async *#spansOf(gateway: Gateway): AsyncGenerator<Span, unknown> {
-    const [{ caller, chain, filter, signal }, joiner] = [this, this.#joiner];
+    const [{ caller, chain, signal }, joiner, filter] = [this, this.#joiner, this.matching.asked];
+    this.matching.forget();
     const usualMs = spanPatienceMs + (keepsAll(filter) ? 0 : progressEveryMs);
     const wait = new ReplyWait(usualMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
     signal?.addEventListener("abort", wait.hangUp);
@@ -155,7 +160,7 @@ export class Follower {
           checkFollows(caller.network, chain.id, joiner.next);
           return joiner.take(piece, arrival.hasNext);
         });
-        if (span) await this.#renew(span, told);
+        if (span) await this.#finish(span, told);
         this.#failover.progress();
         this.#stalls = 0;
         if (span) yield span;

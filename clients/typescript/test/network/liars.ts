@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { decode, encode, toUtf8 } from "../../src/codec.js";
 import { merkleRoot } from "../../src/crypto.js";
 import { type Progress, type Section, Stage } from "../../src/gen/harborline/v1/gateway_pb.js";
-import { Client, Key } from "../../src/index.js";
+import { Client, Key, type WatchOptions } from "../../src/index.js";
 import * as wire from "../../src/wire.js";
 import { signAlone } from "../fake.js";
 import { balances, type Honest, type LocalNetwork, payTwice, proxy, rejectsWith } from "../support.js";
@@ -204,6 +204,28 @@ export function testLiars(net: LocalNetwork): void {
       }
     },
   );
+
+  void test("a gateway that leaves outcomes out of a filtered watch hides none", async (t) => {
+    const { account } = Key.generate();
+    const legs = [{ chain: "payments", method: "transfer", args: { to: account, amount: 1 } }];
+    const paid = await net.client.submit(net.client.build({ legs }, alice));
+    const gateway = await proxy(t, net, (honest) => ({
+      history: (request) => honest.history(request),
+      watch: (request, { signal }) =>
+        honest.watch({ ...request, events: request.account || request.events.length ? ["none"] : [] }, { signal }),
+    }));
+    const sees = async (filter: WatchOptions) => {
+      const options = { from: paid.slot, signal: AbortSignal.timeout(120_000), ...filter };
+      const spans = new Client(network, { gateways: [gateway] }).watch("payments", options);
+      for await (const { outcomes } of spans) return outcomes.some(({ id }) => id === paid.id);
+      return assert.fail();
+    };
+    assert.ok(await sees({ account }));
+    assert.ok(await sees({ events: ["transfer"] }));
+    assert.ok(await sees({ account, events: ["transfer"] }));
+    assert.ok(!(await sees({ events: ["other"] })));
+    assert.ok(!(await sees({ account, verifyComplete: false })));
+  });
 
   foundOut(
     "skips slots of an event stream",

@@ -1,0 +1,53 @@
+// A gateway that filters a span cannot prove that it has left nothing out. So a follower of an account goes by that account's signed
+// history, and its watch only says when to look. Events have no such index, so a follower of those alone gets the whole chain.
+
+import type { Page, PastOutcome, Span } from "./answers.js";
+import type { HistoryOptions } from "./options.js";
+import { parseCursor, showCursor } from "./proof/cursor.js";
+import { unread } from "./takeback.js";
+import { type Filter, zeroHash } from "./wire.js";
+
+/** Gives one follower's spans just the outcomes that its filter keeps. */
+export class Matching {
+  /** The part of the filter that the gateway applies. */
+  readonly asked: Filter;
+  /** The account's outcomes from the follower's place up to a cursor. One page serves many spans while it catches up. */
+  #ahead: { outcomes: PastOutcome[]; cursor: string } | undefined;
+
+  constructor(
+    private readonly wanted: Filter,
+    private readonly verifies: boolean,
+    private readonly history: (chain: string, options: HistoryOptions) => Promise<Page>,
+  ) {
+    this.asked = verifies && wanted.account === zeroHash ? { ...wanted, events: [] } : wanted;
+  }
+
+  /** Is for a follower that may have gone back, or into another era. */
+  forget(): void {
+    this.#ahead = undefined;
+  }
+
+  async complete(span: Span, signal: AbortSignal | undefined): Promise<void> {
+    const { account } = this.wanted;
+    if (account === zeroHash || !this.verifies) return;
+    const ahead = (this.#ahead ??= {
+      outcomes: [],
+      cursor: showCursor({ ...parseCursor(span.next), slot: span.from }),
+    });
+    while (parseCursor(ahead.cursor).slot <= span.until) {
+      const options = { account, cursor: ahead.cursor, oldestFirst: true, limit: 100, signal };
+      const page = await this.history(span.chain, options).catch(unread);
+      ahead.outcomes.push(...this.keep(page.outcomes));
+      ahead.cursor = page.next;
+    }
+    span.outcomes = ahead.outcomes.filter(({ slot }) => slot <= span.until);
+    ahead.outcomes.splice(0, span.outcomes.length);
+  }
+
+  keep(outcomes: PastOutcome[]): PastOutcome[] {
+    const names = this.wanted.events;
+    return names.length === 0
+      ? outcomes
+      : outcomes.filter(({ events }) => events.some(({ name }) => names.includes(name)));
+  }
+}
