@@ -47,3 +47,21 @@ func TestFinalIDIsNeverNotFound(t *testing.T) {
 		})
 	}
 }
+
+// Its executors have not heard of the empty slots since, among which is the one at which the gateway joined.
+func TestARestartedGatewaySoonSaysThatAnIdleChainHasNoSuchID(t *testing.T) {
+	w := newWorld(t)
+	g := w.Node(w.Network.Gateways().Nodes[0])
+	for range 5 {
+		w.Run(700 * time.Millisecond)
+		g.Kill()
+		require.NoError(t, g.Start())
+		w.awaitReady()
+		var answer *refusal.Error
+		w.on(0, func(g *gateway.Gateway) {
+			g.Lookup("", wire.ID{1}, 2, func(_ *gateway.LookupReply, no *refusal.Error) { answer = no })
+		})
+		require.True(t, w.RunUntil(50*time.Millisecond, func() bool { return answer != nil }))
+		require.Equal(t, refusal.NotFound, answer.Code)
+	}
+}

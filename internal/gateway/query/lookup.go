@@ -14,6 +14,9 @@ import (
 // maxLookups bounds the callers that wait for one chain.
 const maxLookups = 8192
 
+// catchUpTime lets an idle executor get the newest slot from a near sequencer.
+const catchUpTime = 20 * time.Millisecond
+
 // LookupReply is what a chain knows of an id.
 type LookupReply struct {
 	Outcome *update.ChainOutcome // nil if there is none yet
@@ -34,6 +37,8 @@ type lookup struct {
 	callers   []*lookupCaller
 	standings map[uint8]LookupReply // by executor
 	lacking   wire.MemberSet        // executors whose history has a gap
+	// due says that it is about to be asked again, and hastened that this was once done for executors that were behind.
+	due, hastened bool
 }
 
 type lookupCaller struct {
@@ -102,6 +107,7 @@ func (s *lookups) start(w wire.Wanted, chain wire.ChainID, c *lookupCaller) ask.
 	s.barrier.hold(func(_ wire.View, ok bool) {
 		c.placedBy, c.endedBy, c.passed = max(s.joined, s.lastWork[chain]), s.newest(), ok
 		if s.settle(l); len(l.standings) > 0 && slices.Contains(l.callers, c) { // the answers so far are too old
+			l.due = true
 			s.asked.Restart(key, s.cfg.Now())
 		}
 	})
@@ -109,6 +115,7 @@ func (s *lookups) start(w wire.Wanted, chain wire.ChainID, c *lookupCaller) ask.
 }
 
 func (s *lookups) send(_ lookupKey, l *lookup, _ int) {
+	l.due = false
 	s.outbox[l.chain] = append(s.outbox[l.chain], wire.Wanted{ID: l.id, Expiry: l.expiry})
 }
 
@@ -160,8 +167,18 @@ func (s *lookups) count(l *lookup, executor uint8, slot wire.Slot, standing *wir
 		}
 		l.standings[executor] = word
 		s.settle(l)
+		s.hasten(l)
 	} else if l.lacking.Add(executor); l.lacking.Count() > s.net.Executors(l.chain).Faults() {
 		s.finish(l, nil, s.on(l.chain, errHistoryMissing))
+	}
+}
+
+// hasten follows answers that were too old. Idle executors are not told of empty slots, and get them only once they are asked.
+func (s *lookups) hasten(l *lookup) {
+	waits := slices.ContainsFunc(l.callers, func(c *lookupCaller) bool { return c.passed })
+	if waits && !l.due && !l.hastened && len(l.standings) >= s.net.Executors(l.chain).Quorum {
+		l.hastened = true
+		s.asked.Restart(l.lookupKey, s.cfg.Now().Add(catchUpTime+2*s.view.RoundTrip))
 	}
 }
 
