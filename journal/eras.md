@@ -52,7 +52,7 @@ and an era can replace storage that is gone.
 
 A proven header in storage's answer would let one node shut the fence. It was left out, since a storage node that has restarted keeps no proof.
 
-The fence sees only what storage has read and flushed. That leaves out slots without batches, and after a power cut the last five seconds. Followers keep one block's hash,
+The fence sees only what storage has noted, which can leave out the last second or two (`bugs/fence-misses-slots-without-batches.md`). Followers keep one block's hash,
 and stop if they meet a second log all the same.
 
 ## Wrong guesses

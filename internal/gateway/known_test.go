@@ -139,7 +139,7 @@ func TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout(t *testing.T) {
 		_, no := w.read(0, gateway.ReadRequest{}, 2) // the first chain's executors notice, and stop
 		return no == nil && w.await(time.Second, w.send(add(2))).Stage == gateway.Final
 	}
-	require.False(t, forgets(10*time.Second))
+	require.False(t, forgets(3*time.Second))
 	var broken error
 	if forgets(0) {
 		broken = errors.New("the log went on from before a call that had committed")

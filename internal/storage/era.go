@@ -111,7 +111,7 @@ func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
 		return
 	}
 	answer(&wire.LogState{
-		Era: n.cfg.Network.Era(), Clock: wire.TimeOf(n.cfg.Now()), Slot: n.newest(), Time: n.follower.Mark().Time,
+		Era: n.cfg.Network.Era(), Clock: wire.TimeOf(n.cfg.Now()), Slot: n.reached(), Time: n.follower.Mark().Time,
 		Complete: n.books.complete, Owed: n.books.checkpoint.owed(),
 		Lacks: n.archiveFault() || n.damaged() || n.doubtsLocations() || n.owesUnread(),
 	})

@@ -114,7 +114,7 @@ func gatewayID(index uint8) wire.NodeID { return wire.NodeID{Role: wire.RoleGate
 
 func (n *Node) admit(h *wire.BatchHeader) wire.StorageCause {
 	share, newest := n.intake.shares[h.Lane.Gateway], n.newest()
-	ahead := h.LastSlot > newest+windowLives*n.cfg.Network.Params.BatchLife
+	ahead := h.LastSlot > n.reached()+windowLives*n.cfg.Network.Params.BatchLife
 	if ahead { // an idle node is not told of empty slots
 		n.follower.Wake(n.follower.Head() + 1)
 	}

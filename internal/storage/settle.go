@@ -41,6 +41,7 @@ type books struct {
 	readers   int  // Works that use the index beside it
 	again     bool
 	awaited   bool // a gateway has asked about a slot that is not settled
+	reachAt   int  // the tick from which a round writes reachFile again
 	flushed   time.Time
 	unflushed bool // batches or debts
 
@@ -73,6 +74,7 @@ type round struct {
 	oldReceiptsExpired bool // no batch that was signed before the start can still be ordered
 	head               wire.Slot
 	headMark           follower.Mark
+	reach              wire.Slot // for reachFile, if not zero
 	from, scrubAt      disklog.Position
 	emptied            disklog.Segment // to be deleted, if not zero
 	flush              bool
@@ -175,7 +177,10 @@ func (n *Node) settle() {
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
 	r.flush = r.emptied != 0 || (due && !n.writer.Full())
-	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From {
+	if n.newest() > n.reach && n.ticks >= k.reachAt {
+		r.reach, k.reachAt = n.newest(), n.ticks+ticksPerSecond-(n.ticks+1)%ticksPerSecond
+	}
+	if !changes && !r.flush && r.reach == 0 && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From {
 		return
 	}
 	k.running, k.waited = r, 0
@@ -262,6 +267,7 @@ func (n *Node) plan() *round {
 
 // run is a round's Work.
 func (n *Node) run(r *round) (err error) {
+	n.writeReach(r)
 	x := n.index
 	if len(r.damages) > 0 {
 		u := x.begin()
@@ -363,7 +369,7 @@ func (n *Node) conclude(r *round) {
 	scanned := k.checkpoint.scanning() && !n.index.checkpoint.scanning()
 	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost
 	k.checkpoint, k.complete = n.index.checkpoint, r.complete
-	k.doubts -= r.doubts
+	k.doubts, n.reach = k.doubts-r.doubts, max(n.reach, r.reach)
 	for _, c := range r.changes {
 		if c.applied != nil {
 			c.applied()

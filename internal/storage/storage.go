@@ -87,6 +87,7 @@ type Node struct {
 	pages       pageLog
 
 	listingDebts bool
+	reach        wire.Slot // what reachFile has of the present era
 
 	ticks  int
 	tickAt time.Time
@@ -141,6 +142,7 @@ func (n *Node) begin() error {
 	n.peers.loaded = max(n.books.checkpoint.Head, n.seatAdded())
 	n.books.awaitsLeap = n.books.checkpoint.newOverArchive()
 	n.recallMarks()
+	n.recallReach()
 	n.follower = follower.New(cfg, follower.Options{
 		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Mark: n.books.checkpoint.mark(),
 		Deliver: n.deliver, Remedy: remedy,
@@ -209,7 +211,7 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.books.awaited = n.books.awaited || n.books.complete < m.Slot
 		n.cfg.Send(n.fitness(m), from)
 	case *wire.AskHead:
-		n.cfg.Send(&wire.Head{Slot: max(n.follower.Head(), n.standing.newest), Clock: wire.TimeOf(n.cfg.Clocks().Wall)}, from)
+		n.cfg.Send(&wire.Head{Slot: n.reached(), Clock: wire.TimeOf(n.cfg.Clocks().Wall)}, from)
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
 	case *wire.OpenBatches:
@@ -253,6 +255,7 @@ func (n *Node) tick() {
 	copy(n.heads[1:], n.heads[:])
 	n.heads[0] = n.follower.Head()
 	n.askNewest()
+	n.seekReach()
 	n.pace()
 	n.watchRound()
 	n.reviewStanding()

@@ -126,7 +126,7 @@ func TestBatchesThatWereNeverOrderedAreRemoved(t *testing.T) {
 	r.load(10 * time.Second)
 	require.Equal(t, wire.StorageNotFound, r.ask(0, orphan).Cause)
 	require.Equal(t, wire.StorageNotFound, r.ask(1, orphan).Cause)
-	require.Len(t, r.nodes[0].Disk.Files(), 1)
+	require.Equal(t, []string{r.segmentFiles(0)[0], sim.Dir + "/" + reachFile}, r.nodes[0].Disk.Files())
 	r.nodes[0].Crash()
 	require.NoError(t, r.nodes[0].Start())
 	r.readBack(0, 1, 2, 3)

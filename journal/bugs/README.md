@@ -135,7 +135,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A fast clock had a burst overtaken on a healthy network](fast-clock-overtakes-a-burst.md)
 - [Fast clocks on fewer than a quorum moved the log's time](fast-clocks-move-the-log.md)
 - [An error in node.toml kept revoked API keys working](faulty-settings-hold-back-revocation.md)
-- [The fence misses slots without batches (still open)](fence-misses-slots-without-batches.md)
+- [The fence missed slots without batches](fence-misses-slots-without-batches.md)
 - [`Fetch` counted entries that executors skip](fetch-counts-skipped-entries.md)
 - [Archived files that were put back raised no second alarm, and a file of zeros raised one at each start](files-put-back-raise-no-second-alarm.md)
 - [A filter's refused poll lost its logs](filter-loses-logs.md)

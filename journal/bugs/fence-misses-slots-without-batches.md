@@ -1,4 +1,4 @@
-# The fence misses slots without batches (still open)
+# The fence missed slots without batches
 
 **Found by** a review of what the journal had left open.
 
@@ -7,14 +7,17 @@ A quorum of sequencers on old disks from that time would pass the fence, and beg
 
 **Cause.** The answer came from the overview, which has no slice for a slot without batches, and from an index that is flushed every five seconds.
 
-**An attempt that was undone** (commit 5877c106). Once a second a storage node writes its newest slot to a file of its own. If no slice has just come, it first asks one sequencer, each in turn. The file names its era.
+**Fix.** Once a second a storage node writes its newest slot to a file of its own, in the round that it has anyway. If no slice has just come, it first asks for one. The file names its era.
 A node that has just started also stores batches by that slot, where it had refused those that came before the sequencers' answers.
+
+**A first version was undone** (5877c106), since two fault tests failed with it. It had a thread and a question of its own, which changed the simulator's random draws. Both tests fail without it too, at other seeds:
+
+- `TestNothingPassesASubmissionWhoseRefusalTakesTime` at 18 of 20. That was [a bug of its own](idle-chain-answers-a-lookup-late.md).
+- `TestASequencerThatReturnsLeadsOnlyOnceItsLinksCanBeBack` at seeds 3, 10 and 16 of 20, with 87, 81 and 82 ms for 80. In all three the sequencer led only after 590 ms, as it should.
+  In seed 3 the slow bundle was sent 45 ms before the return. A later stretch without any fault had a wait of 82 ms in one of 21 seeds, so the limit lies within the noise of the simulated syncs. The test is unchanged, and still passes partly by its seed.
 
 **Left.** Disks that lack only the log's last second or two can still pass. Closing that would take a sync on a quorum of storage before any outcome is told, for a case that is past the bound on faults.
 
 **Cost.** One small synced file a second on each storage node, and while idle one proof to check.
 
-**Why it was undone.** Two fault tests failed with it. `TestASequencerThatReturnsLeadsOnlyOnceItsLinksCanBeBack` waited 86 ms where 80 are allowed, and in `TestNothingPassesASubmissionWhoseRefusalTakesTime`
-a refusal took 152 ms in place of 2. Neither was traced. Its messages may only have changed the simulator's random draws, in which case those tests hold for few seeds.
-
-**Test.** `TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout` is expected to fail.
+**Test.** `TestANodeTellsSequencersOfRecentSlotsAfterABlackout`. `TestAQuorumOnOldDisksWaitsAndSaysWhy` has the sequencers' side.
