@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -61,8 +63,23 @@ func (fs waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
-	return waitingFile{file, fs}, nil
+	if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") { // Pebble makes these again after a failure
+		return waitingFile{file, fs}, nil
+	}
+	return &vitalFile{waitingFile: waitingFile{file, fs}}, nil
 }
+
+func (fs waitingFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return waitingDir{dir, fs}, nil
+}
+
+type waitingDir waitingFile
+
+func (d waitingDir) Sync() error { return d.fs.retry(d.File.Sync) }
 
 type waitingFile struct {
 	vfs.File
@@ -76,4 +93,37 @@ func (f waitingFile) Write(data []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+// vitalFile also waits at a sync, which is where NFS finds the disk full. The system may have dropped the bytes of a sync that
+// failed, so they are written again.
+type vitalFile struct {
+	waitingFile
+	synced   int64
+	unsynced []byte
+}
+
+func (f *vitalFile) Write(data []byte) (int, error) {
+	before := len(f.unsynced)
+	f.unsynced = append(f.unsynced, data...) // a write may change its argument
+	written, err := f.waitingFile.Write(data)
+	f.unsynced = f.unsynced[:before+written]
+	return written, err
+}
+
+func (f *vitalFile) Sync() error {
+	failed := false
+	err := f.fs.retry(func() error {
+		if failed {
+			if _, err := f.WriteAt(slices.Clone(f.unsynced), f.synced); err != nil {
+				return err
+			}
+		}
+		failed = true
+		return f.File.Sync()
+	})
+	if err == nil {
+		f.synced, f.unsynced = f.synced+int64(len(f.unsynced)), nil
+	}
+	return err
 }
