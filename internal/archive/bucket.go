@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -134,6 +135,11 @@ func (b *bucket) get(ctx context.Context, name string, offset int64, length int)
 	return append(data, rest...), err
 }
 
+// coldClasses may need a restore before a read. A list does not show the tier that Intelligent-Tiering has put an object in.
+var coldClasses = []types.ObjectStorageClass{
+	types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive, types.ObjectStorageClassIntelligentTiering,
+}
+
 func (b *bucket) list(ctx context.Context, prefix string) (files []node.ArchivedFile, err error) {
 	defer b.hangUpIfStuck(ctx)
 	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix})
@@ -148,8 +154,7 @@ func (b *bucket) list(ctx context.Context, prefix string) (files []node.Archived
 		for _, object := range page.Contents {
 			files = append(files, node.ArchivedFile{
 				Name: path.Base(aws.ToString(object.Key)), Size: aws.ToInt64(object.Size), Stored: aws.ToTime(object.LastModified),
-				Locked: object.StorageClass == types.ObjectStorageClassGlacier ||
-					object.StorageClass == types.ObjectStorageClassDeepArchive,
+				Locked: slices.Contains(coldClasses, object.StorageClass),
 			})
 		}
 	}

@@ -36,7 +36,7 @@ func TestAFolderListsWhatItMayNotReadAsLocked(t *testing.T) {
 }
 
 func TestABucketListsColdObjectsAsLocked(t *testing.T) {
-	want := map[string]bool{"STANDARD": false, "GLACIER_IR": false, "GLACIER": true, "DEEP_ARCHIVE": true}
+	want := map[string]bool{"STANDARD": false, "GLACIER_IR": false, "GLACIER": true, "DEEP_ARCHIVE": true, "INTELLIGENT_TIERING": true}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		list := "<ListBucketResult>"
 		for class := range want {

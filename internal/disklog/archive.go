@@ -86,11 +86,13 @@ type copied struct {
 	name    string
 	segment Segment
 	bad     bool // it keeps failing while the archive answers other reads
+	away    bool // it was reported so
 	failed  *failedReads
 }
 
 func (s *segments) copyOf(segment Segment, id identity) copied {
-	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id)), segment, s.isBad(segment), &s.failed}
+	_, away := s.awayFiles.Load(segment)
+	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id)), segment, s.isBad(segment), away, &s.failed}
 }
 
 func (s *segments) isBad(segment Segment) bool {
@@ -108,6 +110,9 @@ func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
 		c.failed.add(&doubt{segment: c.segment, failed: piece{offset, int64(len(buf))}})
 		// The cause is flattened, so that it is never taken for a fault of the node's disk.
 		return 0, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	if c.away && len(data) > 0 {
+		c.failed.add(&doubt{segment: c.segment, failed: piece{offset + int64(len(data)) - 1, 1}, wasRead: true})
 	}
 	if n := copy(buf, data); n < len(buf) {
 		return n, io.EOF

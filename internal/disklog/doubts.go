@@ -24,6 +24,7 @@ const (
 type doubt struct {
 	segment  Segment
 	failed   piece // of a reader; if it is empty, the file's last byte is asked for
+	wasRead  bool  // that reader did get its piece, though the file counts as away
 	ofReview bool
 	strikes  int
 	askAt    time.Time
@@ -72,7 +73,9 @@ func (s *scrub) ask() {
 	files, witness, lost := s.log.segments, s.witness, maps.Clone(s.known)
 	for _, d := range files.failed.take() {
 		if !slices.ContainsFunc(s.doubts, d.repeats) {
-			s.doubts = append(s.doubts, d)
+			if s.doubts = append(s.doubts, d); d.wasRead {
+				s.doubts = append(s.doubts, &doubt{segment: d.segment})
+			}
 		}
 	}
 	var due []*doubt
@@ -179,7 +182,9 @@ func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
 				s.clear(d.segment)
 			}
 		case errors.Is(f.own, ErrCorrupt) || s.log.segments.isBad(d.segment):
-			lose(d.segment)
+			if lose(d.segment); d.wasRead && s.known[d.segment] { // the owner may have come to rely on it again
+				s.owner.Suspect([]Stretch{d.segment.Whole()})
+			}
 		case !errors.Is(f.own, ErrGone):
 			d.askAt, s.doubts = s.cfg.Now().Add(retryEvery), append(s.doubts, d)
 		case f.silence != nil && f.asked != 0 && len(s.doubts) == 0:
@@ -247,6 +252,7 @@ func (s *scrub) mayReturn(segment Segment) bool {
 func (s *scrub) clear(segment Segment) {
 	delete(s.known, segment)
 	s.log.segments.badFiles.Delete(segment)
+	s.log.segments.awayFiles.Delete(segment)
 	s.reported.remove(segment)
 	s.reported.save()
 }
@@ -265,6 +271,7 @@ func (s *scrub) report(damage []Stretch, away bool) (news bool) {
 			h := someRecords
 			if away {
 				h = fileAway
+				s.log.segments.awayFiles.Store(segment, true)
 			} else if whole {
 				h = allRecords
 			}

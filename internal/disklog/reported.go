@@ -27,7 +27,7 @@ const (
 )
 
 // reported has the archived segments whose damage has raised the alarm. Those stay in the catalog, so every start finds
-// them again. Nothing else rests on it: without its file, the alarm is only raised once more.
+// them again, and tells the owner. Without its file, the alarm is raised once more when the scrub comes by.
 type reported struct {
 	cfg           node.Config
 	path          string

@@ -126,3 +126,50 @@ func TestAFileOfZerosThatWasReplacedRaisesTheAlarmWhenItIsLost(t *testing.T) {
 	k.Run(11 * time.Second)
 	require.EqualValues(t, 1, k.alarms())
 }
+
+// The owner may have crashed before it had noted what it was told.
+func TestAStartTellsOfKnownRotBeforeItVouches(t *testing.T) {
+	for _, rotten := range []int{100, 3 * 4096} {
+		k := restartedWithout(t, 2, -1)
+		data := k.archive.Files[slices.Sorted(maps.Keys(k.archive.Files))[1]]
+		clear(data[:min(rotten, len(data))])
+		k.Run(3 * time.Minute)
+		require.EqualValues(t, 1, k.alarms())
+		k.node.Kill()
+		k.suspects = nil
+		k.start()
+		require.True(t, k.RunUntil(time.Second, k.archiver.Vouches))
+		require.Equal(t, []disklog.Segment{2}, k.suspected())
+	}
+}
+
+// The owner may rely on what it has read, though no list had the file.
+func TestALostFileThatWasReadAndWentAgainIsReportedAgain(t *testing.T) {
+	k := restartedWithout(t, 20, -1)
+	name := slices.Sorted(maps.Keys(k.archive.Files))[10]
+	data := k.archive.Files[name]
+	delete(k.archive.Files, name)
+	k.Run(11 * time.Second)
+	k.archive.Files[name], k.suspects = data, nil
+	require.NotContains(t, k.all(), "!")
+	delete(k.archive.Files, name)
+	k.Run(20 * time.Second)
+	require.Equal(t, []disklog.Segment{11}, k.suspects)
+}
+
+func TestTheLossOfOneOfTwoFilesOfANumberIsReportedAfterALostCatalog(t *testing.T) {
+	k := newKeeper(t, 1)
+	k.write("abcd")
+	earlier := maps.Clone(k.archive.Files)
+	k.node.Wipe()
+	k.start()
+	k.write("wxyz")
+	k.node.Kill()
+	k.zero(catalogs...)
+	k.start()
+	k.Run(3 * time.Minute)
+	require.Equal(t, "wxyz", k.all())
+	k.archive.Files, k.suspects = earlier, nil
+	k.Run(3 * time.Minute)
+	require.Equal(t, []disklog.Segment{1}, k.suspected())
+}

@@ -58,6 +58,7 @@ type scrub struct {
 	owedLists  int  // of the review
 	askAll     bool // the review asks for every file, since a list need not show that one cannot be read
 	listFailed bool
+	rotten     []Segment // before the start, in part; the review reads them again
 
 	doubts      []*doubt
 	witness     Segment   // the first file from here on shows whether the archive answers
@@ -104,10 +105,53 @@ func (s *scrub) survey() {
 		case files.inheriting():
 			s.survey()
 		default:
-			s.passed = cmp.Or(s.passed, s.turn())
+			if s.passed == 0 {
+				s.passed = s.turn()
+				s.recallRot()
+			}
 			s.noteUnlisted(unlisted)
 			s.ask()
 		}
+	})
+}
+
+// recallRot follows a start, since the owner may have crashed before it had noted what it was told.
+func (s *scrub) recallRot() {
+	var ruined []Stretch
+	for _, segment := range slices.Sorted(maps.Keys(s.reported.segments)) {
+		if h := s.reported.segments[segment]; h == allRecords {
+			ruined = appendStretch(ruined, segment.Whole())
+		} else if h == someRecords {
+			s.rotten = append(s.rotten, segment)
+		}
+	}
+	if len(ruined) > 0 {
+		s.owner.Suspect(ruined)
+	}
+}
+
+// readRotten finds out where the damage of the next such file is.
+func (s *scrub) readRotten() {
+	s.readFile(s.rotten[0], func(err error) {
+		if err == nil {
+			s.rotten = s.rotten[1:]
+		}
+		s.step(err)
+	})
+}
+
+// readFile reads one whole, and reports its damage. A file that keeps failing comes to count as damaged.
+func (s *scrub) readFile(segment Segment, done func(error)) {
+	var damage []Stretch
+	var away bool
+	var err error
+	s.cfg.Work(func() {
+		if l, listErr := s.log.segments.fileOf(segment); listErr == nil {
+			damage, away, err = s.log.checkFile(segment, l)
+		}
+	}, func() {
+		s.report(damage, away)
+		done(err)
 	})
 }
 
@@ -133,7 +177,7 @@ func (s *scrub) step(err error) {
 		s.sampled = false
 	}
 	s.silentSince, s.warned = time.Time{}, false
-	s.reviewing = !s.sampled || s.owedLists > 0 || slices.ContainsFunc(s.doubts, func(d *doubt) bool { return d.ofReview })
+	s.reviewing = !s.sampled || s.owedLists+len(s.rotten) > 0 || slices.ContainsFunc(s.doubts, func(d *doubt) bool { return d.ofReview })
 	switch {
 	case !s.sampled:
 		s.sample()
@@ -141,6 +185,8 @@ func (s *scrub) step(err error) {
 		s.ask()
 	case s.owedLists > 0:
 		s.compare(func() { s.step(nil) })
+	case len(s.rotten) > 0:
+		s.readRotten()
 	default:
 		s.cfg.After(s.pause(), s.routine)
 	}
@@ -192,18 +238,10 @@ func (s *scrub) readInTurn() {
 		return
 	}
 	s.reading = true
-	var damage []Stretch
-	var away bool
-	var err error
-	s.cfg.Work(func() {
-		if l, listErr := s.log.segments.fileOf(segment); listErr == nil {
-			damage, away, err = s.log.checkFile(segment, l)
-		}
-	}, func() {
-		if s.reading = false; err == nil { // a file that keeps failing comes to count as damaged
+	s.readFile(segment, func(err error) {
+		if s.reading = false; err == nil {
 			s.passed = segment
 		}
-		s.report(damage, away)
 	})
 }
 
@@ -266,6 +304,9 @@ func (s *scrub) compare(done func()) {
 			missed := absent[segment] || (ofReview && (err != nil || s.askAll))
 			if lost := s.known[segment]; (missed && !lost) || (lost && err == nil && !absent[segment] && s.mayReturn(segment)) {
 				s.doubts = append(s.doubts, &doubt{segment: segment, ofReview: ofReview})
+				if !ofReview { // a whole archive may be listed as locked, and answer
+					s.budget.spend(s.cfg.Now(), getBytes)
+				}
 			}
 		}
 		s.askAll = s.askAll && s.owedLists > 0

@@ -145,12 +145,12 @@ func (s *segments) survey(from, to Segment, giveUp bool) (unlisted []Stretch, er
 	return unlisted, nil
 }
 
-// relist enters the unlisted segments around one in the catalog, where the archive has just one file that fits.
+// relist enters the unlisted segments around one in the catalog. Readers use the likeliest of several files, so the scrub must check that too.
 func (s *segments) relist(around Segment) error {
 	found, err := s.search(around)
 	entries := map[Segment]listing{}
 	for segment, m := range found {
-		if !m.ambiguous && s.lacks(segment, errUnlisted, errStoodIn) {
+		if s.unlisted(segment) || (!m.ambiguous && s.lacks(segment, errStoodIn)) {
 			entries[segment] = m.listing
 		}
 	}
