@@ -187,8 +187,9 @@ func (n *Node) pay(d debt, encode func(*label) []byte) {
 	b := &batch{label: label{Root: d.root, contents: contents{Slot: d.slot, Signed: d.lost}}}
 	n.keep(b, encode(&b.label), func() {
 		n.metrics.repaired.Inc()
+		isLast := n.intake.inLog[len(n.intake.inLog)-1] == b // a round may take it from there next
 		n.startRepairs()
-		if (n.standing.rebuildTo != 0 || n.owesMissed()) && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
+		if (n.standing.rebuildTo != 0 || n.owesMissed()) && len(r.byRoot) == 0 && isLast {
 			n.settle() // this may have been all that kept the node from being ready
 		}
 	})

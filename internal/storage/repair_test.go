@@ -251,3 +251,17 @@ func TestRepairOverANarrowLinkFetchesLittleTwice(t *testing.T) {
 	r.awaitReady(time.Second*batches*size/bandwidth*3/2, 0)
 	require.Less(t, n.Received, batches*size*5/4)
 }
+
+// The round that the rest of a pass over the debts starts takes the repaired batch out of the intake.
+func TestTheLastRepairOfAnIdleNodeMayStartARound(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(time.Second)
+	r.Run(5*time.Second + tickEvery/2)
+	n := r.core(0)
+	r.nodes[0].Do(func() {
+		n.repairs.cursor, n.standing.rebuildTo = []byte{missedKeys}, r.lastFull
+		n.pay(debt{slot: r.lastFull}, func(l *label) []byte { return encodeRecord(l, nil, nil) })
+	})
+	r.Run(time.Second)
+	require.True(t, n.Ready())
+}

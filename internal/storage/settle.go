@@ -78,6 +78,7 @@ type round struct {
 	from, scrubAt      disklog.Position
 	emptied            disklog.Segment // to be deleted, if not zero
 	flush              bool
+	roomToCompact      uint64
 	load               *debtLoad
 	writeOffFrom       []byte // nil unless the round takes a step of a writeOff
 
@@ -229,8 +230,8 @@ func (n *Node) plan() *round {
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
 		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), oldReceiptsExpired: n.oldReceiptsExpired(),
 		headMark:     n.follower.Mark(),
-		writeOffFrom: n.nextWriteOff(),
-		changes:      k.changes, life: n.cfg.Network.Params.BatchLife,
+		writeOffFrom: n.nextWriteOff(), roomToCompact: n.roomToCompact(),
+		changes: k.changes, life: n.cfg.Network.Params.BatchLife,
 	}
 	if k.checkpoint.scanning() || k.awaitsLeap {
 		r.head, r.headMark = 0, follower.Mark{}
@@ -291,7 +292,7 @@ func (n *Node) run(r *round) (err error) {
 		if err := x.flush(); err != nil {
 			return err
 		}
-		if r.wasteful, err = x.wasteful(n.log, r.oldReceiptsExpired); err != nil {
+		if r.wasteful, err = x.wasteful(n.log, r.oldReceiptsExpired, r.roomToCompact); err != nil {
 			return err
 		}
 		if r.wasteful != 0 && r.wasteful == n.log.End().Segment() {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -291,5 +292,24 @@ func TestThePaddingOfSmallSyncsIsFreed(t *testing.T) {
 	log := r.core(0).log
 	held := (len(log.Segments())-1)*(64<<10) + int(uint32(log.End()))
 	require.Less(t, held, int(uint32(r.core(1).log.End()))*3/4, "than a node whose segment is not full yet")
+	r.readBack(0, 1, 2, 3)
+}
+
+func TestCompactingLeavesTheIndexItsRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.nodes[0].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30})
+	r.load(500 * time.Millisecond)
+	r.send(r.seal(1<<20), 0)
+	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.metric(0, "dropped_batches_total") > 0 }))
+	r.nodes[0].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 3 * kv.MinRoomBytes})
+	stored := r.metric(0, "stored_bytes_total")
+	r.Run(20 * time.Second)
+	require.Equal(t, stored, r.metric(0, "stored_bytes_total"))
+
+	r.nodes[0].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40})
+	r.load(time.Second)
+	r.Run(15 * time.Second)
+	require.Positive(t, r.metric(0, "freed_segments_total"))
 	r.readBack(0, 1, 2, 3)
 }

@@ -39,7 +39,7 @@ type upkeep struct {
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
 // before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short. Compacting
 // does not know what pages hold, so it leaves alone a segment that has been copied back from the archive.
-func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool) (disklog.Segment, error) {
+func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool, room uint64) (disklog.Segment, error) {
 	if x.checkpoint.reindexing() || x.openGaps().Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
 		return 0, nil
 	}
@@ -65,7 +65,7 @@ func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool) (disklog.Seg
 			continue
 		}
 		u := usages[segment]
-		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
+		due := u.Live <= room && (segment < settled || (segment == last && u.Dead >= minWasteBytes))
 		if due && segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, oldReceiptsExpired) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
 			return segment, err
 		}
@@ -125,6 +125,9 @@ func (n *Node) scrub() {
 	})
 }
 
+// roomToCompact is the bytes that copies may take. They free room in the end, so they may use most of the reserve.
+func (n *Node) roomToCompact() uint64 { return n.room.Free() - min(n.room.Free(), reserveBytes/4) }
+
 // compact takes one tick's step. Only what it copies counts as upkeep, so a segment of waste goes at once, and a
 // gateway that has nothing ordered cannot fill the disk. No record is waste while a slot that could order it is unread.
 func (n *Node) compact() {
@@ -155,6 +158,10 @@ func (n *Node) compact() {
 		if at := slices.IndexFunc(unclaimed, n.books.checkpoint.Gaps.Overlaps); at >= 0 {
 			u.compactAt = 0
 			n.books.changes = append(n.books.changes, change{apply: func(u *update) { u.undecided[segment] = unclaimed[at] }})
+			return
+		}
+		if len(copies) > 0 && n.roomToCompact() == 0 {
+			u.compactAt = 0
 			return
 		}
 		for i, b := range copies {
