@@ -197,21 +197,27 @@ func (c *Client) Overview(ctx context.Context, slot Slot) (*Overview, error) {
 }
 
 // ProveBatch has every section of a batch in a verified overview rebuilt from storage, and codes it again to check
-// it. It returns how many are proven to be invalid, which executors take for empty.
+// it. It returns how many are proven to be invalid, which executors take for empty. Every storage node reads its shards, and mends them if need be.
 func (c *Client) ProveBatch(ctx context.Context, o *Overview, batch int) (invalid int, _ error) {
-	valid, err := c.provenSections(ctx, o, batch, nil)
+	b := &o.Slice.Batches[batch]
+	req := c.fetchRequest(Place{Slot: o.Header.Slot, Batch: b.Index}, nil)
+	req.EveryShard = true
+	valid, err := c.fetchSections(ctx, req, &b.Header, nil)
 	if err != nil {
 		return 0, err
 	}
-	return len(o.Slice.Batches[batch].Header.Sections) - len(valid), nil
+	return len(b.Header.Sections) - len(valid), nil
 }
 
 // provenSections returns the valid sections of these chains, or of all if there are none.
 func (c *Client) provenSections(ctx context.Context, o *Overview, batch int, chains []ChainID) (sections.Sections, error) {
 	b := &o.Slice.Batches[batch]
-	req := c.fetchRequest(Place{Slot: o.Header.Slot, Batch: b.Index}, chains)
+	return c.fetchSections(ctx, c.fetchRequest(Place{Slot: o.Header.Slot, Batch: b.Index}, chains), &b.Header, chains)
+}
+
+func (c *Client) fetchSections(ctx context.Context, req *pb.FetchRequest, h *wire.BatchHeader, chains []ChainID) (sections.Sections, error) {
 	return fetchVerified(ctx, c, req, &failover{patient: true}, func(reply *pb.FetchResponse) (sections.Sections, error) {
-		return proveSections(&b.Header, chains, reply.GetSections())
+		return proveSections(h, chains, reply.GetSections())
 	})
 }
 

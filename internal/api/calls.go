@@ -168,6 +168,8 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	reply, err := await(ctx, s, func(done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
 		if req.GetSlotOnly() {
 			return s.core.FetchSlot(nameOf(ctx), place.Slot, done)
+		} else if req.GetEveryShard() {
+			return s.core.FetchEveryShard(nameOf(ctx), place, chains, done)
 		}
 		return s.core.Fetch(nameOf(ctx), place, chains, done)
 	})

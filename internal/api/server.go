@@ -53,6 +53,7 @@ type core interface {
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel
 	FetchSlot(string, wire.Slot, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Fetch(string, wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
+	FetchEveryShard(string, wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	FetchMore(string, wire.ChainID, []wire.Place, func(*gateway.MoreReply, *refusal.Error)) gateway.Cancel
 	Roots(string, wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
 	Status(func(*gateway.Status)) gateway.Cancel

@@ -18,8 +18,8 @@ import (
 )
 
 // shardsAfterEmptying saves a batch that one storage node misses, and of which another never gives its shard. A third is emptied
-// after a pause. It returns how many nodes give a shard a minute later.
-func shardsAfterEmptying(t *testing.T, pause time.Duration) (shards int) {
+// after prepare. It returns how many nodes give a shard a minute later.
+func shardsAfterEmptying(t *testing.T, prepare func(w *world, emptied, late *sim.Node)) (shards int) {
 	const request = 1 << 62
 	w := startWorld(t)
 	group := w.Network.Storage().Nodes
@@ -46,7 +46,7 @@ func shardsAfterEmptying(t *testing.T, pause time.Duration) (shards int) {
 		return m
 	}
 	w.commits(time.Second, w.send(add(1)))
-	w.Run(pause)
+	prepare(w, emptied, w.Node(late))
 	emptied.Wipe()
 	require.NoError(t, emptied.Start())
 	w.Run(time.Minute)
@@ -57,11 +57,33 @@ func shardsAfterEmptying(t *testing.T, pause time.Duration) (shards int) {
 	return shards
 }
 
+func TestTheManualsStepsEmptyANodeBesideALiarOfFourWithoutALoss(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, 3, shardsAfterEmptying(t, func(w *world, emptied, late *sim.Node) {
+		canBeSpared := func() bool {
+			emptied.Kill()
+			w.Run(20 * time.Second)
+			families, err := late.Metrics.Gather()
+			require.NoError(t, err)
+			for _, f := range families {
+				if f.GetName() == "harborline_storage_lacking_nodes" {
+					return f.GetMetric()[0].GetGauge().GetValue() == 1
+				}
+			}
+			return false
+		}
+		require.False(t, canBeSpared())
+		require.NoError(t, emptied.Start())
+		w.Run(10 * time.Second)
+		require.True(t, canBeSpared())
+	}))
+}
+
 func TestEmptyingANodeBesideALiarOfFourLosesNoSavedBatch(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, 3, shardsAfterEmptying(t, 10*time.Second))
+	require.Equal(t, 3, shardsAfterEmptying(t, func(w *world, _, _ *sim.Node) { w.Run(10 * time.Second) }))
 	var broken error
-	if shards := shardsAfterEmptying(t, 0); shards < 2 {
+	if shards := shardsAfterEmptying(t, func(_ *world, _, _ *sim.Node) {}); shards < 2 {
 		broken = fmt.Errorf("a saved batch has %d of the 2 shards that rebuild it", shards)
 	}
 	knownbug.Shows(t, broken)

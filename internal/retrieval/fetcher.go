@@ -72,14 +72,15 @@ type Batch struct {
 
 // Want is a section being fetched.
 type Want struct {
-	fetcher *Fetcher
-	slot    wire.Slot
-	batch   sig.Hash
-	coding  wire.Coding
-	ref     wire.SectionRef
-	done    func(data []byte, hold []wire.IndexedShard) // nil once the want has ended
-	rests   int
-	attempt *attempt // nil unless in flight
+	fetcher    *Fetcher
+	slot       wire.Slot
+	batch      sig.Hash
+	coding     wire.Coding
+	ref        wire.SectionRef
+	done       func(data []byte, hold []wire.IndexedShard) // nil once the want has ended
+	rests      int
+	everyShard bool
+	attempt    *attempt // nil unless in flight
 }
 
 // attempt is one pass of a want over the storage nodes.
@@ -148,6 +149,10 @@ func (f *Fetcher) want(
 	f.enqueue(w)
 	return w
 }
+
+// AskAll has every node read its shard, which is how a node finds rot in it. The want then waits for each node that is not
+// suspect. It must be called in the event that made the want.
+func (w *Want) AskAll() { w.everyShard = true }
 
 // Cancel makes sure that the want's done does not run, if it has not yet.
 func (w *Want) Cancel() {
@@ -225,7 +230,7 @@ func (f *Fetcher) step() {
 			continue
 		}
 		switch a.touched = false; {
-		case a.rebuilding:
+		case a.rebuilding, w.everyShard && a.awaited > 0:
 		case len(a.shards) >= a.needed:
 			enough = append(enough, w)
 		case len(a.shards)+a.awaited < a.needed && !a.resting:

@@ -43,7 +43,7 @@ func (f *Fetcher) ask(wants []*Want) {
 		for _, s := range sources.ranked(f.turn) {
 			r := &request{source: s, relied: true}
 			for _, w := range wants {
-				if a := w.attempt; len(a.shards)+a.awaited < a.needed+a.spare {
+				if a := w.attempt; len(a.shards)+a.awaited < a.needed+a.spare || (w.everyShard && s.strikes == 0) {
 					r.add(w)
 				}
 			}
@@ -52,6 +52,13 @@ func (f *Fetcher) ask(wants []*Want) {
 				r.add(wants[0])
 			}
 			f.send(r)
+			unrelied := &request{source: s}
+			for _, w := range wants {
+				if w.everyShard {
+					unrelied.add(w)
+				}
+			}
+			f.send(unrelied)
 		}
 	}
 	for _, w := range wants {

@@ -1,11 +1,12 @@
 package storage
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"harborline.example/harborline/internal/knownbug"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/retrieval"
 )
 
 func TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive(t *testing.T) {
@@ -13,16 +14,19 @@ func TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive(t *testing.T) {
 	for i, a := range all {
 		clear(a.Files[namesIn(a, "shards")[5*i]])
 	}
-	r.readBack(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
-	r.Run(time.Second)
-	r.awaitWhole(20 * time.Second)
-	var broken error
-	for i := range r.nodes {
-		for _, b := range r.sent {
-			if broken == nil && b.slot != 0 && len(r.ask(i, b).Shards) == 0 {
-				broken = fmt.Errorf("node %d counts as whole, and cannot read its shard of slot %d", i, b.slot)
+	open := 0
+	for _, b := range r.sent {
+		for _, ref := range b.stores[0].Header.Sections {
+			if b.slot != 0 {
+				open++
+				r.fetcher.Fetch(retrieval.Batch{Slot: b.slot, Root: b.root, Coding: r.Network.CodingFor(0)}, ref, func([]byte) { open-- }).AskAll()
 			}
 		}
 	}
-	knownbug.Shows(t, broken)
+	require.True(t, r.RunUntil(3*time.Second, func() bool { return open == 0 }))
+	r.Run(time.Second)
+	r.awaitWhole(20 * time.Second)
+	for i := range r.nodes {
+		r.requireHoldsAll(i)
+	}
 }

@@ -36,10 +36,11 @@ type Section struct {
 
 // fetch is a batch being read back.
 type fetch struct {
-	place    wire.Place
-	chains   []wire.ChainID
-	slotOnly bool
-	done     func(*FetchReply, *refusal.Error)
+	place      wire.Place
+	chains     []wire.ChainID
+	slotOnly   bool
+	everyShard bool
+	done       func(*FetchReply, *refusal.Error)
 
 	reply   FetchReply // its Slice may be set from the start, to one of the only chain's
 	unask   ask.Cancel // the slice
@@ -79,6 +80,13 @@ func (s *Service) Fetch(
 	caller string, place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error),
 ) ask.Cancel {
 	return s.fetches.admit(s.fetches.batches, caller, &fetch{place: place, chains: chains, done: done})
+}
+
+// FetchEveryShard is Fetch for an audit. It has all storage nodes read their shards.
+func (s *Service) FetchEveryShard(
+	caller string, place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error),
+) ask.Cancel {
+	return s.fetches.admit(s.fetches.batches, caller, &fetch{place: place, chains: chains, everyShard: true, done: done})
 }
 
 // FetchSlot is Fetch for a slot's overview alone.
@@ -151,6 +159,9 @@ func (s *fetches) rebuild(f *fetch) {
 					s.finish(f, nil)
 				}
 			}))
+		if f.everyShard {
+			f.wants[i].AskAll()
+		}
 	}
 	if f.missing == 0 {
 		s.finish(f, refusal.New(refusal.NotFound, "the batch has no section for those chains"))

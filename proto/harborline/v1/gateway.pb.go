@@ -1955,7 +1955,9 @@ type FetchRequest struct {
 	// Return the overview of the place's slot and no sections. The slot need not have a batch.
 	SlotOnly bool `protobuf:"varint,4,opt,name=slot_only,json=slotOnly,proto3" json:"slot_only,omitempty"`
 	// Up to 127 further places, in the log's order, at which the one chain that is named has a section.
-	More          []*Place `protobuf:"bytes,5,rep,name=more,proto3" json:"more,omitempty"`
+	More []*Place `protobuf:"bytes,5,rep,name=more,proto3" json:"more,omitempty"`
+	// Have all storage nodes read their shards at the first place, so that each finds and mends rot in its own.
+	EveryShard    bool `protobuf:"varint,6,opt,name=every_shard,json=everyShard,proto3" json:"every_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,6 +2025,13 @@ func (x *FetchRequest) GetMore() []*Place {
 		return x.More
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetEveryShard() bool {
+	if x != nil {
+		return x.EveryShard
+	}
+	return false
 }
 
 type Section struct {
@@ -3932,13 +3941,15 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04slot\x18\x04 \x01(\x04R\x04slot\x12%\n" +
 	"\x0esigned_listing\x18\x05 \x01(\fR\rsignedListing\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12!\n" +
-	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xa9\x01\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xca\x01\n" +
 	"\fFetchRequest\x12*\n" +
 	"\x05place\x18\x01 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x16\n" +
 	"\x06chains\x18\x02 \x03(\tR\x06chains\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1b\n" +
 	"\tslot_only\x18\x04 \x01(\bR\bslotOnly\x12(\n" +
-	"\x04more\x18\x05 \x03(\v2\x14.harborline.v1.PlaceR\x04more\"X\n" +
+	"\x04more\x18\x05 \x03(\v2\x14.harborline.v1.PlaceR\x04more\x12\x1f\n" +
+	"\vevery_shard\x18\x06 \x01(\bR\n" +
+	"everyShard\"X\n" +
 	"\aSection\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
