@@ -72,7 +72,7 @@ func (s *scrub) isDue(d *doubt) bool {
 func (s *scrub) ask() {
 	files, witness, lost := s.log.segments, s.witness, maps.Clone(s.known)
 	for _, d := range files.failed.take() {
-		if !slices.ContainsFunc(s.doubts, d.repeats) {
+		if d.ofReview = slices.Contains(s.rotten, d.segment); !slices.ContainsFunc(s.doubts, d.repeats) {
 			if s.doubts = append(s.doubts, d); d.wasRead {
 				s.doubts = append(s.doubts, &doubt{segment: d.segment})
 			}

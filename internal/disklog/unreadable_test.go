@@ -176,3 +176,16 @@ func (a *downAfterAList) List(prefix string) ([]node.ArchivedFile, error) {
 	a.Down, a.listed = a.Down || !a.listed, true
 	return files, err
 }
+
+func TestAStartGetsPastARottenFileThatHasBecomeUnreadable(t *testing.T) {
+	k := restartedWithout(t, 3, -1)
+	name := slices.Sorted(maps.Keys(k.archive.Files))[1]
+	clear(k.archive.Files[name][:100])
+	k.Run(5 * time.Minute)
+	require.EqualValues(t, 1, k.alarms())
+	k.node.Kill()
+	k.node.Archiving.Archive, k.suspects = locking{k.archive, map[string]bool{path.Base(name): true}, false}, nil
+	k.start()
+	require.True(t, k.RunUntil(30*time.Second, k.archiver.Vouches))
+	require.Equal(t, []disklog.Segment{2}, k.suspected())
+}
