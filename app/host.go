@@ -166,11 +166,12 @@ func (d *Decoded) Run(host Host, in Invocation) Result { return d.run(newContext
 
 // RunGenesis builds a chain's first state.
 func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
-	if a.genesis == nil {
-		return nil
-	}
 	build := Decoded{body: &invocation[[]byte, None]{args: data, method: func(ctx *Context, data []byte) (None, error) {
 		ctx.genesis = true
+		data, err := inheritKeys(ctx, data)
+		if err != nil || a.genesis == nil {
+			return None{}, err
+		}
 		return None{}, a.genesis(ctx, data)
 	}}, rules: a.rules}
 	result := build.run(newContext(host, Invocation{Chain: chain}, math.MaxInt64))

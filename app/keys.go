@@ -82,6 +82,7 @@ func DescribeKeys() (d Description) {
 func (p *program) declareKeys(in *Description) {
 	declare(origin{}, p.calls, &in.Calls, SetKeysCall, "Changes the keys that may act for the account.", setKeys)
 	declare(origin{}, p.queries, &in.Queries, KeysQuery, "Lists the keys that may act for an account.", listKeys)
+	declare(origin{}, p.queries, &new(Description).Queries, authority.RetirementsQuery, "Counts the retired first keys.", countRetirements)
 }
 
 func (v *View) keysOf(account Account) authority.Entry {
@@ -144,7 +145,7 @@ func setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ error) {
 		return done, ErrNotAuthorized.Withf("only a recovery key may change the account's recovery keys")
 	}
 	grantsSession := slices.ContainsFunc(change.Add, func(g Grant) bool { return g.Role == SessionKey })
-	return done, e.store(&before, !grantsSession && !quirk.Of(ctx).NoRoomForKeys)
+	return done, e.store(ctx.signer, &before, !grantsSession && !quirk.Of(ctx).NoRoomForKeys)
 }
 
 var errManyKeys = ErrTooLarge.Withf("an account has at most %d keys, which take at most %d bytes with their methods",
@@ -246,8 +247,8 @@ func (e *keyEdit) keepRoomForOwner() {
 
 // store writes the entry. A change that grants no session is small: MaxKeys bounds what it can add. So neither the sessions
 // that a thief has left nor a full state keep it from replacing a key.
-func (e *keyEdit) store(before *authority.Entry, small bool) error {
-	ctx, account := e.ctx, e.ctx.signer
+func (e *keyEdit) store(account Account, before *authority.Entry, small bool) error {
+	ctx := e.ctx
 	if !slices.ContainsFunc(e.Grants, func(g authority.Grant) bool { return g.Role != authority.Session }) {
 		return ErrBadArguments.Withf("the account must keep an owner or a recovery key")
 	} else if len(e.Grants) > authority.MaxKeys {

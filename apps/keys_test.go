@@ -2,7 +2,6 @@ package apps_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ import (
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/payments"
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/authority"
 )
 
 var game, paper, phone = apptest.Account("game"), apptest.Account("paper"), apptest.Account("phone")
@@ -242,14 +241,25 @@ func TestUnderTheFourthRulesASessionSellsCardsWithoutACap(t *testing.T) {
 
 func TestAReplacedKeyOwnsNothingOnALaterChain(t *testing.T) {
 	w := newWorld(t)
+	w.change(alice, grant(paper, app.RecoveryKey)).MustCommit()
 	w.change(alice, app.KeyChange{RemoveAll: true, Add: grant(phone, app.OwnerKey).Add}).MustCommit()
+	w.change(phone, session(game, 5, bank.CallTransfer)).MustCommit()
+	w.ChangeKeys(bob, bob, grant(phone, app.OwnerKey), w.payments).MustCommit()
 	genesis, err := apps.Genesis(cards.Name, nil, []app.Account{bob}, funds)
 	require.NoError(t, err)
 	later := w.Add("later", cards.New(), genesis)
 	w.Submit(later.Call(bob, bank.CallTransfer, bank.Payment{To: alice, Amount: 5})).MustCommit()
-	var broken error
-	if w.Submit(later.Call(alice, bank.CallTransfer, bank.Payment{To: bob, Amount: 5})).Err == nil {
-		broken = errors.New("the replaced key spent a payment")
-	}
-	knownbug.Shows(t, broken)
+	pay := bank.Payment{To: bob, Amount: 5}
+	w.Submit(later.Call(alice, bank.CallTransfer, pay)).MustFail(app.ErrNotAuthorized)
+	w.Submit(later.Call(game, bank.CallTransfer, pay).For(alice)).MustFail(app.ErrNotAuthorized)
+	w.Submit(later.Call(phone, bank.CallTransfer, pay).For(bob)).MustFail(app.ErrNotAuthorized)
+	w.Submit(later.Call(phone, bank.CallTransfer, pay).For(alice)).MustCommit()
+	w.ChangeKeys(alice, paper, revoke(phone), later).MustCommit()
+}
+
+func TestUnderTheFourthRulesAllGenesisDataIsTheApplications(t *testing.T) {
+	genesis, err := apps.Genesis(cards.Name, nil, []app.Account{bob}, funds)
+	require.NoError(t, err)
+	_, err = apptest.NewSerial(cards.New().Under(4), 1, authority.WithHeirs(genesis, []authority.Heirs{{Account: alice, Owners: []app.Account{phone}}}))
+	require.ErrorContains(t, err, "reading the data's JSON")
 }

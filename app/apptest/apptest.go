@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -82,13 +83,16 @@ func EVM(chainID, gasPerSecond uint64) Option {
 // New starts a network without chains.
 func New(t T) *Network { return &Network{t: t, params: wire.DefaultParams(), now: wire.TimeOf(Start)} }
 
-// Add starts a chain from its genesis data.
+// Add starts a chain from its genesis data. As with "chain register", it inherits the replaced first keys of payments, or else of the first chain.
 func (n *Network) Add(name string, application *app.Application, genesis []byte, options ...Option) *Chain {
 	n.t.Helper()
 	c := &Chain{ID: app.ChainID(len(n.chains) + 1), Name: name, net: n}
 	c.config = resolve.Config{Chain: c.ID, App: application, Params: n.params, Limits: resolve.DefaultLimits(), KeyCap: resolve.CapAlways}
 	for _, option := range options {
 		option.apply(c)
+	}
+	if c.hasKeys() {
+		genesis = authority.WithHeirs(genesis, n.heirs())
 	}
 	for i := range c.replicas {
 		writes, err := resolve.Genesis(application, c.ID, genesis)

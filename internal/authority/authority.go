@@ -35,6 +35,12 @@ var prefix = strings.Repeat("\x02", 256)
 // EntryKey is where an account's Entry is stored.
 func EntryKey(account sig.PublicKey) string { return prefix + string(account[:]) + "e" }
 
+// AccountOfEntry undoes EntryKey.
+func AccountOfEntry(key string) (account sig.PublicKey, is bool) {
+	copy(account[:], strings.TrimPrefix(key, prefix))
+	return account, IsKey(key) && key == EntryKey(account)
+}
+
 // AllowanceKey is the counter of what a session key may still spend.
 func AllowanceKey(account, key sig.PublicKey) string {
 	return prefix + string(account[:]) + string(key[:]) + "a"

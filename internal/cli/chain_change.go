@@ -30,6 +30,8 @@ type settings struct {
 	owner      string
 	sponsors   []string
 	maxLeg     string
+	keysFrom   string
+	noKeys     bool
 	evm        wire.EVMOptions
 }
 
@@ -50,6 +52,9 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 // addFirstFlags adds those that only a new chain has, too.
 func (s *settings) addFirstFlags(cmd *cobra.Command) {
 	s.addFlags(cmd)
+	s.flags.StringVar(&s.keysFrom, "keys-from", "", "the chain whose replaced first keys it inherits (default payments, or else the first)")
+	s.flags.BoolVar(&s.noKeys, "inherit-no-keys", false, "let every first key own its account there, also a stolen one")
+	cmd.MarkFlagsMutuallyExclusive("keys-from", "inherit-no-keys")
 	s.flags.Uint64Var(&s.evm.ChainID, "evm-id", 0, "an EVM chain's id, as in EIP-155 (default one derived from the network's id)")
 	s.flags.Uint32Var(&s.evm.BlockMillis, "block-ms", wire.DefaultBlockMillis,
 		"the time between a busy EVM chain's blocks, or 0 for a block in each slot")
@@ -140,6 +145,9 @@ func (r *registration) register(in *Invocation, name, program string) error {
 		return err
 	}
 	data, err := r.genesisData(name)
+	if err == nil && first.Name != evmApp {
+		data, err = r.inheritKeys(in, name, data)
+	}
 	if err == nil {
 		err = checkGenesis(in, program, data)
 	}

@@ -12,12 +12,17 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/apps/payments"
+	"harborline.example/harborline/executor"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/roles"
 )
 
 func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && (os.Args[1] == "versions" || os.Args[1] == "check") { // as the program of a chain that a test registers
+		executor.Main(payments.New())
+	}
 	roles.RunIfChild()
 	os.Exit(m.Run())
 }

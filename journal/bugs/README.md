@@ -336,7 +336,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Removing all of `[clients]` revoked no key](removed-block-revokes-no-key.md)
 - [A renamed field left stale rows in the index](renamed-field-leaves-stale-rows.md)
 - [A stall of the disk during a repair ended a sequencer](repair-ends-a-sequencer.md)
-- [A replaced key owns its account on a later chain (open)](replaced-key-owns-a-later-chain.md)
+- [A replaced key owns its account on a later chain](replaced-key-owns-a-later-chain.md)
 - [With a slow archive a replay of history never moved](replay-never-moves.md)
 - [A replay that found no room left its gap for ten minutes](replay-rests-after-a-full-disk.md)
 - [A submission lost its place at the gateway when it was resent](resend-loses-its-place.md)

@@ -1,4 +1,4 @@
-# A replaced key owns its account on a later chain (open)
+# A replaced key owns its account on a later chain
 
 **Found by** a check of the manual's caveats, on real processes.
 
@@ -6,15 +6,25 @@
 
 **Cause.** A chain is a function of its own genesis and slices, so it knows of no change of keys from before it.
 
-**Not fixed.** These designs were weighed, and none was built:
+**Fix.** `chain register` reads the retired accounts of one older chain, verified, and puts their owners and recovery keys ahead of the application's genesis data. From version 5 on, a genesis stores them.
+The default is `payments`, which the module of `chain new` trusts anyway. An account whose first key still owns it inherits nothing: a further owner on one chain was never meant for all.
 
-| design | why not |
+A chain cannot list its accounts, so they come from its history. The query `_retirements` spares that where no first key was ever retired, and the data then stays as it was.
+
+| what lost | why |
 |---|---|
-| the registration copies other chains' lists into the genesis | a stranger's chain could then name the owner of any account. With a chosen home chain that is sound, but it is a new kind of trust, and the genesis grows with all accounts that have changed keys |
+| copy the lists of all chains | a stranger's chain could name the owner of any account, and any chain that is down would stop a registration |
 | the new chain takes any signed replacement from the log | the thief can sign one too, and the log does not say which committed |
 | an account's first call on a chain needs a leg on its home | installed clients send no such leg, and accounts have no home |
 | sequencers keep the retired keys | any chain could retire any key, and free accounts would grow their state without bound |
+| the older chain sends its list in reports once the registration is in the log | it would miss nothing. But the new chain would wait for a dead one for ever, unless the registration names its source, and installed clients decode registrations |
+| a list of retired accounts in the state | every revocation would hold one shared key, and those from version 4 would be missing |
+| a query that scans the state | a view of a slot cannot be walked, and anyone could ask for the scan |
 
-The first, with a home that the chain's owner names, is the one to try.
+**Cost.** A registration needs the older chain to be up, and trusts its executors for those accounts. With any retirement it reads that chain's whole history, which can take long on a busy one.
+Executors that made their own folders then need a further copy of the genesis data. That grows by about 230 bytes for an account with two keys.
 
-**Test.** `TestAReplacedKeyOwnsNothingOnALaterChain` in `apps` is expected to fail.
+**Still open.** A key that is replaced after the command has read the lists, and before the registration is in the log, is missed. That is a moment, or with `--out` up to a week.
+Refusing such a registration would let anyone stop all of them, by replacing a free account's key every second.
+
+**Tests.** `TestAReplacedKeyOwnsNothingOnALaterChain` in `apps`, and `TestANewChainInheritsReplacedKeys` in `internal/cli`, whose last part is expected to fail.

@@ -1,0 +1,30 @@
+// Package inherit chooses the keys that a new chain takes from an older one, so that a retired first key does not own its account there.
+package inherit
+
+import (
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/authority"
+)
+
+// DefaultSource is the name of the chain that they come from. In a network without it, the first chain that has keys takes its place.
+const DefaultSource = "payments"
+
+// Append adds an account's heirs to a list, by its grants on the older chain. It has none while its first key is an owner there.
+// Sessions are never passed on, since their methods and caps are for one chain.
+func Append(list []authority.Heirs, account app.Account, grants []app.Grant) []authority.Heirs {
+	heirs := authority.Heirs{Account: account}
+	for _, g := range grants {
+		switch g.Role {
+		case app.OwnerKey:
+			heirs.Owners = append(heirs.Owners, g.Key)
+		case app.RecoveryKey:
+			heirs.Recovery = append(heirs.Recovery, g.Key)
+		}
+	}
+	if slices.Contains(heirs.Owners, account) {
+		return list
+	}
+	return append(list, heirs)
+}
