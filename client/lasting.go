@@ -39,12 +39,9 @@ type expiring struct {
 	count int
 }
 
-// keptUntil is how long a chain is sure to remember the plain number of a call. It goes by signed times, so no clock matters.
-func keptUntil(h *wire.Header) wire.Time { return max(h.Expiry, h.NotBefore.Add(wire.ShortLife)) }
-
 // mayOutlast reports whether one of them may be ordered after that.
 func (o *openCalls) mayOutlast(h *wire.Header) bool {
-	kept := keptUntil(h)
+	kept := wire.KeptUntil(h)
 	return slices.ContainsFunc(*o, func(e expiring) bool { return e.last > kept })
 }
 

@@ -360,7 +360,7 @@ func (p *standing) follows(r *series) bool {
 		case sent.at == p.at && p.series == r: // it is sent again
 		case sent.at.Lane == p.at.Lane && sent.at.rank() >= p.at.rank():
 			return false
-		case p.at != p.at.Lasting() && sent.expiry > keptUntil(header) && r.open.mayOutlast(header):
+		case p.at != p.at.Lasting() && sent.expiry > wire.KeptUntil(header) && r.open.mayOutlast(header):
 			return false
 		}
 	}

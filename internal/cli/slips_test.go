@@ -85,7 +85,8 @@ func failingOutputSteps(u *user) {
 		payBob:             {0, "Committed(?s).*id [0-9a-f]{64}"},
 		payBob + " --json": {0, "Committed(?s).*id [0-9a-f]{64}"},
 		"call points transfer to=bob amount=2000000 --from alice": {exitAborted, "Aborted"},
-		payBob + " --json --expires 10m12s":                       {exitDeclined, "harborline send"},
+		payBob + " --json --expires 2h":                           {exitRefused, "expiry_too_far"},
+		payBob + " --json --expires 10m12s":                       {exitDeclined, "expiry_too_far(?s).*harborline send"},
 		"chain set cards --quota 5000000":                         {0, "admitted"},
 	} {
 		u.Setenv("TMPDIR", u.TempDir())

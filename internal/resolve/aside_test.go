@@ -47,6 +47,21 @@ func TestUnderTheFourthRulesNoBundleThatWaitsOnAContendedChainDelaysItsSendersTr
 	s.expect(second, wire.Conflict, 3+longestWait)
 }
 
+func TestOnAContendedChainABundleThatWaitsDelaysOnlyTransactionsThatDependOnIt(t *testing.T) {
+	s := newStory(t, contended)
+	s.cutOff = 2
+	s.send(1, 1, legs{1: {set(0, 1)}, 2: nil})
+	second := s.send(1, 1, legs{1: {set(0, 2)}, 3: nil})
+	s.run(3)
+	counting, dependent, stranger := s.tx(1, add(2, 1)), s.tx(1, set(0, 3)), s.tx(2, set(0, 4))
+	lastTurn := 1 + s.params.Deadline - s.params.ReportAge
+	s.run(int(lastTurn))
+	s.expect(counting, wire.Committed, 4)
+	s.expect(stranger, wire.Committed, 4)
+	s.expect(second, wire.Conflict, 3+longestWait)
+	s.expect(dependent, wire.Committed, lastTurn+1)
+}
+
 // The two bundles meet on the deciding chain alone. If the second took key 1 first, it would hold that until the first
 // had got key 0.
 func TestALegHoldsNoBookWhileItsDecidingLegWouldWaitForAnEarlierOne(t *testing.T) {

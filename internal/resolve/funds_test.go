@@ -139,6 +139,24 @@ func TestUnderTheFourthRulesATransactionAbortsNoLegThatItOvertakesOnAContendedCh
 	require.Equal(t, map[string]int{"committed": 2}, s.endings([]*submission{leg, waiting}))
 }
 
+// If the leg committed, it would undo its sender's later call. So it ends as on any other chain.
+func TestOnAContendedChainATransactionAbortsOnlyALegThatStraysOntoItsKey(t *testing.T) {
+	for added, want := range map[int]wire.Cause{2: wire.Conflict, 4: wire.Committed} {
+		for _, isContended := range []bool{true, false} {
+			s := newStory(t, func(c *resolve.Config) { c.Contended = isContended })
+			s.bundle(2, 2, set(3, 1))
+			leg := s.send(1, 1, legs{1: {{"hop", 0, 4}}, 3: nil})
+			waiting, later := s.tx(1, get(3)), s.tx(1, add(added, 1))
+			s.tx(3, set(0, 2))
+			s.late(2, 5)
+			s.run(4)
+			s.expect(later, wire.Committed, 1)
+			s.expect(leg, want, 3)
+			require.True(t, s.committed(waiting))
+		}
+	}
+}
+
 // sendChanges has one sender change key 0 in every kind of call, some of which wait for strangers' keys.
 func (s *story) sendChanges(r *rand.Rand, onlyLegs bool) (subs []*submission) {
 	for range 8 {

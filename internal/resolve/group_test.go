@@ -61,23 +61,31 @@ func TestALegJoinsNoGroupThatSomeOrderWouldBreak(t *testing.T) {
 }
 
 func TestFewLegsQueueForOneKey(t *testing.T) {
-	s := newStory(t)
-	var bundles []*submission
-	for sender := range byte(50) {
-		bundles = append(bundles, s.bundle(sender, 2, get(1), set(1, 0)))
-	}
-	plain := s.tx(99, set(1, 1))
-	s.run(10)
-	limits := resolve.DefaultLimits()
-	group := limits[resolve.LegsPerGroup]
-	for i, bundle := range bundles {
-		if i < 2*group+limits[resolve.LegsPerKey] { // the limit applies once the other chain has reported
-			s.expect(bundle, wire.Committed, wire.Slot(2+i/group))
-		} else {
-			s.expect(bundle, wire.Busy, 3)
+	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+		s := newStory(t)
+		s.under(rules)
+		var bundles []*submission
+		for sender := range byte(50) {
+			bundles = append(bundles, s.bundle(sender, 2, get(1), set(1, 0)))
 		}
-	}
-	s.expect(plain, wire.Committed, 2)
+		plain := s.tx(99, set(1, 1))
+		limits, rounds := resolve.DefaultLimits(), 1
+		if rules != fourthRules { // the limit applies once the other chain has reported
+			rounds = 2
+		}
+		s.run(rounds)
+		require.Equal(t, limits[resolve.LegsPerKey]+s.endings([]*submission{plain})["open"], s.first().Stats().Waiting)
+		s.run(10 - rounds)
+		group := limits[resolve.LegsPerGroup]
+		for i, bundle := range bundles {
+			if i < rounds*group+limits[resolve.LegsPerKey] {
+				s.expect(bundle, wire.Committed, wire.Slot(2+i/group))
+			} else {
+				s.expect(bundle, wire.Busy, wire.Slot(1+rounds))
+			}
+		}
+		s.expect(plain, wire.Committed, 2)
+	})
 }
 
 // The naive twin of a trial runs every order of the legs that said yes.

@@ -142,16 +142,24 @@ func TestAMarkOutlastsTheCallsThatItOvertakes(t *testing.T) {
 	}
 }
 
-// The earlier call expires over wire.ShortLife after the later one's NotBefore, so clients give that one a lasting number.
+// The later call's number is lasting only where clients make it so. The longest lives lie on both sides of that bound.
 func TestAMarkOutlastsTheCallsThatItOvertakesThoughTheLogIsBehind(t *testing.T) {
+	const start, kept = 1, wire.Slot(wire.ShortLife / time.Second * slotsPerSecond)
 	const behind = 20 * slotsPerSecond
 	const soon, usual = behind + 2*slotsPerSecond, behind + 60*slotsPerSecond
-	s := newStory(t)
-	s.tx(1).numbered(2 | wire.LastingBit).expiringIn(soon)
-	s.run(usual - 1)
-	earlier := s.tx(1).numbered(1).expiringIn(usual)
-	s.run(1)
-	require.Equal(t, 1, s.endings([]*submission{earlier})["overtaken"])
+	for _, expiry := range []wire.Slot{soon + 1, start + kept, start + kept + 1, start + kept + 2*slotsPerSecond, usual} {
+		s := newStory(t)
+		later := s.tx(1).numbered(2)
+		later.header.NotBefore = timeOf(start)
+		if later.expiringIn(soon); timeOf(expiry) > wire.KeptUntil(&later.header) {
+			later.number |= wire.LastingBit
+		}
+		s.run(int(expiry - 1))
+		earlier := s.tx(1).numbered(1).expiringIn(expiry)
+		s.run(1)
+		s.expect(later, wire.Committed, start)
+		s.expect(earlier, wire.Overtaken, expiry)
+	}
 }
 
 func TestMarksAreForgotten(t *testing.T) {

@@ -190,6 +190,21 @@ func TestUnderTheFourthRulesOnlyABlockedCallStallsItsSenderOnAContendedChain(t *
 	require.EqualValues(t, 6+rehearsals, s.first().Stats().Runs)
 }
 
+func TestOnAContendedChainOnlyABlockedCallStallsItsSender(t *testing.T) {
+	s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = true, []wire.ChainID{2} })
+	s.cutOff = 2
+	s.bundle(1, 2, set(0, 1))
+	s.send(1, 1, legs{1: {set(1, 1)}, 2: nil})
+	free, blocked, behind, stranger := s.tx(1, set(3, 2)), s.tx(1, get(0)), s.tx(1, get(2)), s.tx(2, get(2))
+	s.run(201)
+	s.expect(free, wire.Committed, 1)
+	s.expect(stranger, wire.Committed, 1)
+	s.expect(blocked, wire.Committed, 201)
+	s.expect(behind, wire.Committed, 201)
+	const rehearsals, forecasts = 2, 1
+	require.EqualValues(t, 6+rehearsals+forecasts, s.first().Stats().Runs)
+}
+
 func TestNewLegsYieldToAWaitingCall(t *testing.T) {
 	s := newStory(t)
 	s.bundle(1, 2, add(0, 1))

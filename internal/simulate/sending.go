@@ -3,6 +3,7 @@ package simulate
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -19,14 +20,20 @@ const lanesEvery = 4
 func (s *source) signLeg(leg *wire.Leg, key *sig.Key, of *submission) {
 	if s.result.Seed%lanesEvery == 1 && s.Network.Rules().Since4() {
 		leg.Lane, leg.Number = 1+of.client(), uint32(of.plan.Number)
-		outlives := func(earlier *submission) bool {
-			return earlier.client() == of.client() && earlier.Header.Expiry > of.Header.Expiry
+		inLane := func(other wire.Leg) bool { return other.Signer == leg.Signer && other.Lane == leg.Lane }
+		mayOutlast := func(earlier *submission) bool {
+			return earlier.Header.Expiry > wire.KeptUntil(&of.Header) && slices.ContainsFunc(earlier.Legs, inLane) && !earlier.hasEnded()
 		}
-		if slices.ContainsFunc(s.submissions, outlives) { // as clients do, since the log's time may be far behind theirs
+		if slices.ContainsFunc(s.submissions, mayOutlast) { // as in package client
 			leg.Number |= wire.LastingBit
 		}
 	}
 	leg.Signature = key.Sign(wire.InLane(of.id, leg.Lane, leg.Number))
+}
+
+// hasEnded reports whether its client has been told an outcome or its expiry.
+func (s *submission) hasEnded() bool {
+	return slices.ContainsFunc(s.calls, func(c *call) bool { return c.over && (c.Fate == record.Final || c.Fate == record.Expired) })
 }
 
 func (s *submission) client() uint64 { return min(s.plan.Number%5, 1) }

@@ -39,6 +39,9 @@ const ShortLife = 70 * time.Second
 // LastingBit in a leg's Number has the chain remember that number for a whole lifetime. It is no part of the order.
 const LastingBit = 1 << 31
 
+// KeptUntil is how long a chain is sure to remember the plain number of a call. It goes by signed times, so no clock matters.
+func KeptUntil(h *Header) Time { return max(h.Expiry, h.NotBefore.Add(ShortLife)) }
+
 // IDsFullFor outlasts two of those messages that are lost.
 const IDsFullFor = 10 * time.Second
 

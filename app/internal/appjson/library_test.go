@@ -15,6 +15,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,43 @@ func libraryDecode(data []byte, v any) error {
 func requireWrittenAlike(t *testing.T, value any) {
 	want, wantErr := json.Marshal(value)
 	got, err := Exact.Append(nil, value, true)
+	require.Equal(t, wantErr == nil, err == nil, "%v", wantErr)
+	require.Equal(t, string(want), string(got))
+	requireWrittenAsIfAddressed(t, value)
+}
+
+// The newest rules write a value as the library does if each part has an address. A map's letters get one only as pointers.
+func requireWrittenAsIfAddressed(t *testing.T, value any) {
+	switch all := value.(type) {
+	case nil:
+		requireEncodedAs(t, nil, nil)
+		return
+	case everything:
+		value = *withoutLetters(t, all)
+	case *everything:
+		value = withoutLetters(t, *all)
+	}
+	addressed := reflect.New(reflect.TypeOf(value))
+	addressed.Elem().Set(reflect.ValueOf(value))
+	requireEncodedAs(t, value, addressed.Interface())
+}
+
+// withoutLetters compares the map of letters by itself, and returns the rest.
+func withoutLetters(t *testing.T, all everything) *everything {
+	if len(all.Uints) > 0 {
+		pointers := map[uint16]*letter{}
+		for key, l := range all.Uints {
+			pointers[key] = &l
+		}
+		requireEncodedAs(t, all.Uints, pointers)
+		all.Uints = nil
+	}
+	return &all
+}
+
+func requireEncodedAs(t *testing.T, value, forLibrary any) {
+	want, wantErr := json.Marshal(forLibrary)
+	got, err := Encode(value)
 	require.Equal(t, wantErr == nil, err == nil, "%v", wantErr)
 	require.Equal(t, string(want), string(got))
 }

@@ -21,6 +21,8 @@ export class Users {
   readonly #keys: Map<string, Key>;
   readonly #sponsor: Sponsor;
   readonly #otherNetwork: Network;
+  /** The signers of each submission that the library is sending, or has given up. */
+  readonly #inLibrary = new Map<Submission, string[]>();
   readonly #streams = new Map<Gateway, TagStream>();
   #state: "running" | "finishing" | "ended" = "running";
   tasks = 0;
@@ -150,7 +152,10 @@ export class Users {
   #sign(draft: Draft, lifeMs: number, marks: Partial<Sent>, memo?: Uint8Array): { id: string; bytes: Buffer } {
     const expiry = now() + lifeMs;
     const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
-    const submission = this.#build(padded, lifeMs).forOthers(); // its bytes go to gateways in any order
+    const submission = this.#build(padded, lifeMs);
+    // Its bytes go to gateways in any order, so they must not share a lane with a call that the library has given up.
+    const signers = new Set([...this.#inLibrary.values()].flat());
+    if (draft.legs.some(({ signer }) => signers.has(signer))) submission.forOthers();
     return this.#record(draft, submission.id, Buffer.from(submission.toBytes()), { expiry, ...marks }, memo?.length);
   }
 
@@ -271,8 +276,10 @@ export class Users {
   async #verifyEnding(bytes: Buffer): Promise<void> {
     const submission = Submission.parse(this.session.network, bytes);
     const of = `an ending by the log: ${submission.id}`;
+    this.#inLibrary.set(submission, submission.signers);
     try {
       await this.session.library().submit(submission);
+      this.#inLibrary.delete(submission);
       this.session.recorder.add("proof", { of });
     } catch (error) {
       if (!(error instanceof HarborlineError)) throw error;

@@ -247,6 +247,9 @@ export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwor
     for (const [code, draft] of cases) {
       await rejectsWith((async () => client.submit(client.build(draft, alice)))(), code, "refused");
     }
+    // This one is sent, so a gateway could keep it until it is valid.
+    const barelyTooFar = client.build({ legs: [leg], expiry: new Date(Date.now() + 611_000) }, Key.generate());
+    await rejectsWith(client.submit(barelyTooFar), "expiry_too_far", "declined");
     await rejectsWith(client.read(balances(bob), { provisional: true, verify: true }), "malformed");
     await rejectsWith(client.read(balances(bob), { exactly: -1 }), "malformed");
     await rejectsWith(new Client(client.network, { maxPending: 0 }).status(), "buffer_full");
