@@ -264,7 +264,7 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 			rec.Resolved(&row) != rec.Attempt(&row, purpose) {
 			return
 		}
-		if o := outcomes[0].Outcome; in.mayFail(o) {
+		if o := outcomes[0].Outcome; in.mayFail(o) || theftMayFail(s, o) {
 			row.Culprit, row.Failure = uint16(o.Culprit), rec.Code(o.Reason.Name)
 		}
 	}

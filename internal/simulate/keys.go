@@ -77,10 +77,14 @@ func (s *source) offerKeyChange() {
 	if len(chains) > 1 && s.Chance(0.3) {
 		plan.Decider = pick(s.run, chains...)
 	}
-	s.offer(s.sign(plan, chains, make([][]step, len(chains)), time.Minute, func(leg *wire.Leg, _ []step) *sig.Key {
+	s.offer(s.sign(plan, chains, make([][]step, len(chains)), time.Minute, changing(ring, signer, change)))
+}
+
+func changing(ring keyring, signer *sig.Key, change app.KeyChange) legEdit {
+	return func(leg *wire.Leg, _ []step) *sig.Key {
 		leg.Method, leg.Args = app.SetKeysCall, asJSON(change)
 		return actFor(leg, ring, signer)
-	}))
+	}
 }
 
 // planned is a leg as the serial model runs it.
@@ -106,11 +110,11 @@ type keyChange struct {
 func (t *twin) checkAuthority(out *resolve.Output) {
 	for i, o := range out.Outcomes {
 		s := t.traffic.byID[o.ID]
-		if s == nil || !t.traffic.hasKeys() {
+		if s == nil || (!t.traffic.hasKeys() && !t.hasThief()) {
 			continue
 		}
 		leg := &s.Legs[s.Header.LegOn(t.chain)]
-		if o.Reason.Name == app.ErrNotAuthorized.Code && o.Culprit == t.chain {
+		if o.Reason.Name == app.ErrNotAuthorized.Code && o.Culprit == t.chain && !attacksRecovery(leg) {
 			t.holds(keysAuthority, t.everListed(leg, o.Place.Slot, out.Slot, false),
 				"chain %d refuses submission %d, whose key was listed all along", t.chain, s.plan.Number)
 		}
@@ -139,7 +143,7 @@ func (t *twin) everListed(leg *wire.Leg, from, through wire.Slot, want bool) boo
 			break
 		}
 		if c.account == leg.ActsFor() {
-			recovers := slices.ContainsFunc(keyrings, func(ring keyring) bool { return ring.recovery.Public() == leg.Signer })
+			recovers := slices.ContainsFunc(append([]keyring{robbed}, keyrings...), func(ring keyring) bool { return ring.recovery.Public() == leg.Signer })
 			removed := slices.Contains(c.Remove, leg.Signer) || (c.RemoveAll && !recovers)
 			listed = (listed && !removed) || slices.ContainsFunc(c.Add, func(g app.Grant) bool { return g.Key == leg.Signer })
 		}

@@ -37,6 +37,7 @@ const (
 	sendersOrder       = "senders_order"        // a sender's calls that depend on each other commit in the order of the log
 	orderOfSending     = "order_of_sending"     // a call is overtaken just if a later one of its sender was ordered first
 	keysAuthority      = "keys_authority"       // a key acts for an account just while the chain lists it
+	accountReturns     = "account_returns"      // to its recovery key, whatever a thief does
 	scheduledOnce      = "scheduled_once"       // a scheduled call commits at most once, not early, and not after it was replaced
 	onlyFinal          = "only_final"           // what an executor tells or stores, but for reports and provisional answers
 	dropsAbortNothing  = "drops_abort_nothing"  // dropped blocks alone make no report miss the log
@@ -55,6 +56,11 @@ const (
 
 // patience is how long each step of the calm may take.
 const patience = 20 * time.Second
+
+// A range of seeds has intrigues: a thief, scheduled calls that schedule and unschedule each other, or both.
+const firstIntrigue, lastIntrigue = 400_000_000, 499_999_999
+
+func hasIntrigues(seed uint64) bool { return seed >= firstIntrigue && seed <= lastIntrigue }
 
 // Violation is a broken check.
 type Violation struct{ Check, Detail string }
@@ -162,6 +168,7 @@ func (r *run) play() {
 	r.castLiars()
 	r.addNodes()
 	r.scheduleTraffic()
+	r.scheduleRobbery()
 	r.scheduleFaults()
 	r.supervise()
 	r.auditCheckpoints()
@@ -182,7 +189,7 @@ func (r *run) play() {
 }
 
 func (r *run) recovers() bool {
-	return r.await(r.unreadyNode) && r.callsEnd() && r.await(r.probe()) && r.await(r.silentAlarm)
+	return r.await(r.unreadyNode) && r.await(r.lostAccount) && r.callsEnd() && r.await(r.probe()) && r.await(r.silentAlarm)
 }
 
 // await runs until lacking, which says what has yet to happen, says nothing.

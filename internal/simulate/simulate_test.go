@@ -69,6 +69,16 @@ func TestSweep(t *testing.T) {
 	require.Empty(t, unseen)
 }
 
+func TestIntrigues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	summary := Sweep(t.Context(), firstIntrigue, 6, time.Hour, func(r *Result) { t.Error(r) })
+	for _, what := range []string{"lie/thief", "checked/" + accountReturns, "path/overdue call keeps its turn"} {
+		require.Positive(t, summary.Seen[what], what)
+	}
+}
+
 func TestASweepReportsASeedThatTakesTooLong(t *testing.T) {
 	var report string
 	summary := Sweep(t.Context(), 5, 1, 0, func(r *Result) { report = r.String() })

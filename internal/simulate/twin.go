@@ -171,6 +171,7 @@ type twin struct {
 	missed     uint64                   // reports
 	senders    senders
 	keyChanges []keyChange
+	robbery    robbery
 	alarms     []owedAlarm
 
 	migrating     map[wire.Slot]bool // after the slot, in a migration that keeps no values for queries
@@ -219,6 +220,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	t.checkStateSize(slot)
 	t.checkOrder(out)
 	t.checkAuthority(out)
+	t.checkRescue(out)
 	t.checkAlarms(out)
 	if record, _ := t.replica.Commitment.Add(out, changes); record != nil { // memory cannot fail
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
