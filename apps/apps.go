@@ -53,6 +53,14 @@ func GenesisAmong(name string, chain app.ChainID, cash, points []app.ChainID, ac
 	return Genesis(name, cash, accounts, balance)
 }
 
+// FirstValue is how much of the banks' unit a chain began with. Of an application that is not one of these, it knows only bank.ListedValue.
+func FirstValue(name string, genesis []byte) (value uint64, known bool) {
+	if value, known = bank.ListedValue(genesis); name == exchange.Name {
+		value += exchange.OperatorFunds
+	}
+	return value, known
+}
+
 // HoldsPoints reports whether an application's unit is no cash, unless a network says otherwise.
 func HoldsPoints(name string) bool { return name == points.Name }
 

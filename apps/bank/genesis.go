@@ -129,6 +129,21 @@ func decodeGenesis(ctx *app.Context, data []byte) (*Genesis, []byte, error) {
 	return g, accounts, nil
 }
 
+// ListedValue is the sum of the balances in genesis data that a chain has started from. It leaves out what Grant adds. It is not
+// known if there are keyless accounts, which an audit cannot tell from others.
+func ListedValue(data []byte) (_ uint64, known bool) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	header, decoder := genesisHeader{Genesis: new(Genesis)}, json.NewDecoder(bytes.NewReader(data))
+	if decoder.Decode(&header) != nil || header.Version != genesisVersion || header.Keyless > 0 {
+		return 0, false
+	}
+	rest := data[decoder.InputOffset():]
+	if len(bytes.TrimSpace(rest)) == 0 {
+		return 0, true
+	}
+	return header.Balance * uint64(len(rest)/accountBytes), true
+}
+
 func (e Extension) load(ctx *app.Context, data []byte) error {
 	g, accounts, err := decodeGenesis(ctx, data)
 	if err != nil {

@@ -44,6 +44,8 @@ type Report struct {
 	Chains []Line      `json:"chains"`
 	// Faults is empty if the books balance.
 	Faults []string `json:"faults"`
+	// Unchecked says which comparisons could not be made.
+	Unchecked []string `json:"unchecked,omitempty"`
 }
 
 // Line is one chain's part of a Report.
@@ -69,7 +71,7 @@ func Count(asset bank.Asset, chains ...Chain) (*Report, error) {
 }
 
 func count(asset bank.Asset, chains []Chain, parallel int) (*Report, error) {
-	r := &Report{Asset: asset, Found: new(big.Int), Chains: make([]Line, len(chains)), Faults: []string{}}
+	r := &Report{Asset: asset, Chains: make([]Line, len(chains))}
 	if asset != "" {
 		if err := r.expect(chains); err != nil {
 			return nil, err
@@ -207,13 +209,23 @@ func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
 	return nil
 }
 
+// SetFirst states the value at genesis of a chain whose Line has no First, and judges the books again. It is for a Report that Count or
+// Audit has returned.
+func (r *Report) SetFirst(chain string, first uint64) {
+	if at := slices.IndexFunc(r.Chains, func(l Line) bool { return l.Chain == chain }); at >= 0 {
+		r.Chains[at].First = &first
+		r.judge()
+	}
+}
+
 func (r *Report) judge() {
+	r.Found, r.Faults, r.Unchecked = new(big.Int), []string{}, nil
 	fault := func(format string, args ...any) { r.Faults = append(r.Faults, fmt.Sprintf(format, args...)) }
-	expected, locked, whole := new(big.Int), new(big.Int), true
+	expected, locked, whole, allBanks := new(big.Int), new(big.Int), true, true
 	for _, l := range r.Chains {
 		want := new(big.Int).SetUint64(l.Expected)
 		if expected.Add(expected, want); l.Found == nil {
-			if whole = false; l.bankless && l.Expected > 0 {
+			if whole, allBanks = false, allBanks && l.bankless; l.bankless && l.Expected > 0 {
 				fault("%s was sent %d, but has no bank that could count it", l.Chain, l.Expected)
 			}
 			continue
@@ -225,6 +237,8 @@ func (r *Report) judge() {
 		}
 		if all := new(big.Int).Add(l.Found, big.NewInt(l.Locked)); l.First != nil && all.Cmp(new(big.Int).SetUint64(*l.First)) != 0 {
 			fault("%s began with %d, but accounts for %d", l.Chain, *l.First, all)
+		} else if l.First == nil && r.Asset == "" {
+			r.Unchecked = append(r.Unchecked, "what "+l.Chain+" began with is not known")
 		}
 		if slices.ContainsFunc(l.net, func(sum int64) bool { return sum != 0 }) {
 			fault("the positions on %s do not cancel out", l.Chain)
@@ -233,7 +247,11 @@ func (r *Report) judge() {
 	if expected.Cmp(new(big.Int).SetUint64(r.Supply)) != 0 {
 		fault("the supply is %d, but its home accounts for %d", r.Supply, expected)
 	}
-	if locked.Sign() != 0 && whole { // any other chain may hold the difference
-		fault("what the chains have sent, less what they have received, is %d", locked)
+	// A chain that was not examined may hold the difference. One without a bank had nothing of its own to send.
+	difference := fmt.Sprintf("what the chains have sent, less what they have received, is %d", locked)
+	if (locked.Sign() > 0 && whole) || (locked.Sign() < 0 && allBanks) {
+		fault("%s", difference)
+	} else if locked.Sign() != 0 {
+		r.Unchecked = append(r.Unchecked, difference+", and other chains may account for that")
 	}
 }

@@ -3,6 +3,7 @@ package books_test
 import (
 	"encoding/binary"
 	"encoding/json"
+	"math/big"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,29 @@ func TestAccountsAreCountedOnceHoweverFewFitAQuery(t *testing.T) {
 	}
 	_, err := books.Count("", costlyChain(0))
 	require.ErrorIs(t, err, app.ErrOutOfFuel)
+}
+
+func TestAChainThatDoesNotKnowItsFirstValueIsNotCalledSound(t *testing.T) {
+	report, err := books.Count("", costlyChain(1000))
+	require.NoError(t, err)
+	require.Equal(t, []string{"what costly began with is not known"}, report.Unchecked)
+	report.SetFirst("costly", 2999)
+	require.Equal(t, []string{"costly began with 2999, but accounts for 3000"}, report.Faults)
+	report.SetFirst("costly", 3000)
+	require.Empty(t, append(report.Faults, report.Unchecked...))
+	require.EqualValues(t, 3000, report.Found.Int64())
+}
+
+func TestAChainWithoutABankHidesNoValueThatNobodySent(t *testing.T) {
+	count := func(locked int64) *books.Report {
+		banked := books.Chain{Ask: func(string, any) ([]byte, error) {
+			return json.Marshal(bank.Tally{Value: big.NewInt(100 - locked), Locked: locked, First: new(uint64(100))})
+		}}
+		report, err := books.Count("", banked, books.Chain{Ask: func(string, any) ([]byte, error) { return nil, app.ErrUnknownMethod }})
+		require.NoError(t, err)
+		return report
+	}
+	require.Len(t, count(-5).Faults, 1)
+	require.Empty(t, count(5).Faults)
+	require.Len(t, count(5).Unchecked, 1)
 }

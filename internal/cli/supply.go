@@ -20,6 +20,7 @@ import (
 func supplyCommand() *cobra.Command {
 	var chains []string
 	var censusPath string
+	var first map[string]int64
 	cmd := Online(&cobra.Command{
 		Use:   "supply [ASSET]",
 		Short: "Check that an asset's holdings on all chains add up to its supply, verified",
@@ -37,7 +38,17 @@ func supplyCommand() *cobra.Command {
 				return err
 			}
 		}
+		for chain, value := range first {
+			if _, err := in.chainID(chain); err != nil {
+				return err
+			} else if value < 0 {
+				return badInput("--first needs an amount of 0 or more")
+			}
+		}
 		report, err := in.auditBooks(censusPath, asset, chains)
+		if err == nil {
+			err = in.addFirstValues(report, first)
+		}
 		if errors.Is(err, app.ErrBadArguments) || errors.Is(err, bank.ErrNoSuchAsset) {
 			return badInput("%s", safe(err.Error()))
 		} else if err != nil {
@@ -50,6 +61,7 @@ func supplyCommand() *cobra.Command {
 	})
 	cmd.Flags().StringSliceVar(&chains, "chains", nil, "the chains to examine, with commas, besides the asset's home (default all)")
 	cmd.Flags().StringVar(&censusPath, "census", "", "keep the accounts in this `file`, so that the next run reads only newer history")
+	cmd.Flags().StringToInt64Var(&first, "first", nil, "`CHAIN=AMOUNT`: what an old chain began with, if its genesis data does not list it all")
 	return cmd
 }
 
@@ -94,6 +106,9 @@ func (in *Invocation) writeBooks(w io.Writer, r *books.Report) {
 	}
 	_ = table.Flush() // w is a buffer
 	fmt.Fprintf(w, "Found %d in all at slot %d, verified.\n", r.Found, r.Slot)
+	for _, gap := range r.Unchecked {
+		fmt.Fprintf(w, "Not checked: %s.\n", gap)
+	}
 	for _, fault := range r.Faults {
 		fmt.Fprintf(w, "The books do not balance: %s.\n", fault)
 	}
