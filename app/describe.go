@@ -1,15 +1,15 @@
 package app
 
 import (
-	"cmp"
 	"encoding"
 	"encoding/json"
 	"maps"
 	"math/big"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
+
+	"harborline.example/harborline/app/internal/appjson"
 )
 
 // DescribeQuery is the query, which every chain has, that returns its Description.
@@ -124,35 +124,20 @@ func writesOtherThanText(t reflect.Type) (other bool) {
 
 func (d direction) objectOf(t reflect.Type, within []reflect.Type) *Schema {
 	properties, optional := map[string]*Schema{}, map[string]bool{}
-	for field := range t.Fields() {
-		tag := field.Tag.Get("json")
-		if tag == "-" || (!field.IsExported() && !field.Anonymous) {
-			continue
+	for _, member := range appjson.MembersOf(t) {
+		field, canBeNil := t.FieldByIndex(member.Index), false
+		for depth := range member.Index {
+			kind := t.FieldByIndex(member.Index[:depth+1]).Type.Kind()
+			canBeNil = canBeNil || slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}, kind)
 		}
-		options := strings.Split(tag, ",")
 		schema := d.schemaOf(field.Type, within)
-		canBeNil := slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface},
-			field.Type.Kind())
-		if field.Anonymous && options[0] == "" && schema.Properties != nil {
-			for name, promoted := range schema.Properties {
-				if properties[name] == nil {
-					properties[name] = promoted
-					optional[name] = canBeNil || !slices.Contains(schema.Required, name)
-				}
-			}
-			continue
-		}
-		if slices.Contains(options[1:], "string") {
+		if schema.Description = field.Tag.Get("doc"); member.Quoted {
 			schema.Type = "string"
 		}
-		schema.Description = field.Tag.Get("doc")
-		name := cmp.Or(options[0], field.Name)
-		properties[name] = schema
-		omitted := slices.Contains(options[1:], "omitempty") || slices.Contains(options[1:], "omitzero")
-		if omitted && field.Type.Kind() == reflect.Pointer {
+		if member.Omitted && field.Type.Kind() == reflect.Pointer {
 			schema.Nullable = schema.Nullable && field.Type.Elem().Kind() == reflect.Pointer
 		}
-		optional[name] = canBeNil || omitted
+		properties[member.Name], optional[member.Name] = schema, canBeNil || member.Omitted
 	}
 	required := slices.DeleteFunc(slices.Sorted(maps.Keys(properties)), func(name string) bool { return optional[name] })
 	return &Schema{Type: "object", Properties: properties, Required: required}

@@ -12,6 +12,9 @@ const legacyEvents = 16
 //
 // The call's outcome appears in the history of its signer, and of each Account that stands anywhere in an event.
 func (c *Context) Emit(name string, value any) {
+	if c.genesis && !quirk.Of(c).UnheardEventsCount {
+		return
+	}
 	data, err := c.announce(value)
 	if err != nil {
 		c.stop(refusal(err))
@@ -33,7 +36,7 @@ func (c *Context) Emit(name string, value any) {
 // EmitUnlessZero is Emit for the event of a payment. A payment of nothing needs no funds, so with an event anyone could fill any
 // account's history.
 func (c *Context) EmitUnlessZero(amount Amount, name string, value any) {
-	if amount.Max() > 0 && (amount.open == nil || !amount.open.readable || amount.open.value > 0) {
+	if amount.Max() > 0 && (amount.open == nil || amount.open.value > 0) {
 		if amount.open != nil {
 			c.open.used(amount.open)
 		}

@@ -92,6 +92,13 @@ func (c *Context) reserveMost(key string) *Error {
 	return nil
 }
 
+// raiseCounters ends a dry run with each counter at the most that it could be, since a real leg needs room in the state for that.
+func (r *openRun) raiseCounters(host Host) {
+	for key, counter := range r.counters { // their order does not matter
+		_ = host.Change(key, counter.spread) // reserveMost has found room
+	}
+}
+
 // announce writes an event or a result, which may have unknown amounts in it.
 func (c *Context) announce(value any) ([]byte, error) {
 	if c.open != nil {

@@ -104,6 +104,9 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 		ctx.discovered = &tried.Sent
 	}
 	result := a.Under(view.rules).DecodeCall(leg.AsOneCall()).run(ctx)
+	if result.Partial {
+		ctx.open.raiseCounters(host)
+	}
 	tried.Result, tried.Holds, tried.Shared, tried.Fuel = result.Value, host.tables, host.shared, result.Fuel
 	if result.Err != nil {
 		tried.Code, tried.Detail = cmp.Or(result.Err.Code, ErrFailed.Code), result.Err.Detail // an empty code means success

@@ -42,6 +42,21 @@ func fieldsOf(t reflect.Type) []field {
 	return fields
 }
 
+// Member is a field of a struct as JSON has it.
+type Member struct {
+	Name            string
+	Index           []int // through embedded structs
+	Quoted, Omitted bool
+}
+
+// MembersOf lists those of a struct.
+func MembersOf(t reflect.Type) (members []Member) {
+	for _, f := range fieldsOf(t) {
+		members = append(members, Member{f.name, f.index, f.quoted, f.omitEmpty || f.omitZero})
+	}
+	return members
+}
+
 // sameField reports whether two fields of t count as one. Besides a field and itself, those do that lie in a struct
 // which one type embeds, even if that type is reached in two ways. The first way is then used.
 func sameField(t reflect.Type, a, b field) bool {
