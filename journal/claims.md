@@ -29,3 +29,15 @@ until the deadline. A yes cannot be taken back, and before the sender has run no
 
 **One-way trust.** A user could not withdraw 50 from the tutorial's chain to `payments`, since 10 had come from `points`.
 The value was not lost, but nothing showed the way out. The query `returnable` does, and the tutorial takes it.
+
+## An early no from the deciding leg
+
+A prototype ran each deciding leg once at its place, and had it say no at once if it lacked funds. Of nine funded bundles beside false claims on one key, so many committed:
+
+| false claims in a slot | 1 | 3 | 30 |
+|---|---|---|---|
+| the claimant has no funds | 9 | 9 | 9 |
+| he has funds for one claim, and moves them away before its turn | 8 | 2 | 0 |
+
+It also ended the expected failures about escrows, which use only the first kind of claimant. It was not kept. The second kind spends nothing. By the code he need not even have funds: a false payment
+to himself makes the early run wait, and an open amount keeps it from running. Meanwhile every honest deciding leg would run twice, and fail for funds that arrive before its turn.

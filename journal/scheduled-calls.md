@@ -33,7 +33,11 @@ At first due calls started in the order of their times. A slot may have room for
 | Accounts take turns | Not built. One account is harmless, but 100 keys would still delay a call by 100 slots |
 | **Turns, and one in three goes to the account that came due last** | Chosen. Beside 100 accounts' heavy backlogs a call is made within 3 slots, and beside one account's 4,000 light ones within 1 |
 
-Many keys can still delay a call by scheduling for both before and after it, again and again. A chain does not know callers, so only sponsors bound that.
+Many keys can still delay a call by scheduling for both before and after it. That ends, since the line of the oldest has every third turn and nobody can join it ahead of a call that is due
+(`TestOnlyAccountsThatWereDueEarlierDelayACall`). A chain does not know callers, so only sponsors bound how many are ahead.
+
+Letting light calls pass once a slot's fuel is spent was weighed, and not built. Only a run shows that a call is heavy. Without a note of that, each slot tries the same ones. With the backlog as that note,
+an honest heavy call loses its turn within 3 slots. And a crowd of light calls is no different from honest ones.
 
 A scheduled call that schedules another must not escape its account's turn. So its signer carries 8 bytes of that account, and no field was added to a call. They are not the first 8, by
 which history indexes accounts. The price of turns is that two accounts' calls which are due in one slot start in any order.

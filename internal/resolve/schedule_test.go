@@ -290,13 +290,14 @@ func TestScheduledCallsUnderFaults(t *testing.T) {
 	require.Positive(t, retried)
 }
 
-func TestManyAccountsThatScheduleAroundACallDoNotDelayIt(t *testing.T) {
-	const own, due, wait = 255, 43, 30
+// lateBetween is how many slots late a call is, if the heavy calls of some accounts are due before it, and those of others one a slot after it.
+func lateBetween(t *testing.T, before, after int) int {
+	const own, due = 255, 43
 	w := newPlanning(t, 100)
 	var plans []delivery
-	for account := range 100 + wait {
+	for account := range before + after {
 		at := wire.Slot(40)
-		if account < wait {
+		if account < after {
 			at = due + wire.Slot(account)
 		}
 		plans = append(plans, w.submit(byte(account), "plan", plan{Name: 1 + account, At: timeOf(at), Ring: ring{Key: -1, Burn: 4100}}))
@@ -312,9 +313,19 @@ func TestManyAccountsThatScheduleAroundACallDoNotDelayIt(t *testing.T) {
 		}
 	}
 	require.NotZero(t, made)
+	return int(made - due)
+}
+
+func TestOnlyAccountsThatWereDueEarlierDelayACall(t *testing.T) {
+	const before, lines = 20, 3
+	require.LessOrEqual(t, lateBetween(t, before, 120), lines*before)
+}
+
+func TestManyAccountsThatScheduleAroundACallDoNotDelayIt(t *testing.T) {
+	const wait = 30
 	var broken error
-	if made > due+wait {
-		broken = fmt.Errorf("it was made %d slots late", made-due)
+	if late := lateBetween(t, 100, wait); late > wait {
+		broken = fmt.Errorf("it was made %d slots late", late)
 	}
 	knownbug.Shows(t, broken)
 }
