@@ -155,7 +155,7 @@ func (t *twin) checkRescue(out *resolve.Output) {
 		}
 		switch leg := &s.Legs[s.Header.LegOn(t.chain)]; {
 		case leg.Signer == robbed.recovery.Public():
-			migrates := cause == wire.Busy && t.replica.Chain.Migrating()
+			migrates := cause.Retryable() && t.replica.Chain.Migrating()
 			t.holds(accountReturns, migrates || cause == wire.Committed || cause == wire.Lagging || cause == wire.Overtaken,
 				"chain %d ends the recovery key's submission %d as %+v", t.chain, s.plan.Number, o.Reason)
 			t.robbery.recovered = t.robbery.recovered || cause == wire.Committed
