@@ -21,8 +21,8 @@ export class Users {
   readonly #keys: Map<string, Key>;
   readonly #sponsor: Sponsor;
   readonly #otherNetwork: Network;
-  /** The signers of each submission that the library is sending, or has given up. */
-  readonly #inLibrary = new Map<Submission, string[]>();
+  /** The signers for which the library has sent anything. */
+  readonly #inLibrary = new Set<string>();
   readonly #streams = new Map<Gateway, TagStream>();
   #state: "running" | "finishing" | "ended" = "running";
   tasks = 0;
@@ -80,6 +80,7 @@ export class Users {
 
   /** Hands a submission to someone who may or may not pass it on, and then finds out its ending. */
   async sendElsewhere<T>(draft: Draft, lifeMs: number, send: (submission: Submission) => Promise<T>) {
+    for (const { signer } of draft.legs) this.#inLibrary.add(signer);
     const signed = this.#sign(draft, lifeMs, {});
     const [start, submission] = [now(), Submission.parse(this.session.network, signed.bytes)];
     const content = await this.#start(send(submission));
@@ -90,6 +91,7 @@ export class Users {
   /** Has a client library sign and send some calls of one user in turn, and give back their bytes. Then it finds their endings. */
   async sendSeries(sender: string, send: (unsigned: Submission[], key: Key) => Promise<Buffer[]>): Promise<void> {
     const [drafts, start] = [this.workload.series(), now()];
+    for (const { signer } of drafts.flatMap(({ legs }) => legs)) this.#inLibrary.add(signer);
     const unsigned = drafts.map((draft) =>
       Submission.build(this.session.network, {
         ...draft,
@@ -153,9 +155,8 @@ export class Users {
     const expiry = now() + lifeMs;
     const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
     const submission = this.#build(padded, lifeMs);
-    // Its bytes go to gateways in any order, so they must not share a lane with a call that the library has given up.
-    const signers = new Set([...this.#inLibrary.values()].flat());
-    if (draft.legs.some(({ signer }) => signers.has(signer))) submission.forOthers();
+    // Its bytes go to gateways in any order, so they must not share a lane with a call that the library may give up.
+    if (draft.legs.some(({ signer }) => this.#inLibrary.has(signer))) submission.forOthers();
     return this.#record(draft, submission.id, Buffer.from(submission.toBytes()), { expiry, ...marks }, memo?.length);
   }
 
@@ -276,10 +277,9 @@ export class Users {
   async #verifyEnding(bytes: Buffer): Promise<void> {
     const submission = Submission.parse(this.session.network, bytes);
     const of = `an ending by the log: ${submission.id}`;
-    this.#inLibrary.set(submission, submission.signers);
+    for (const signer of submission.signers) this.#inLibrary.add(signer);
     try {
       await this.session.library().submit(submission);
-      this.#inLibrary.delete(submission);
       this.session.recorder.add("proof", { of });
     } catch (error) {
       if (!(error instanceof HarborlineError)) throw error;
