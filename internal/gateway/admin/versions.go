@@ -79,7 +79,7 @@ func (v *versionCheck) check() (bool, error) {
 			}
 		}
 		if err := v.checkMigrations(has); err != nil {
-			return false, err
+			return false, fmt.Errorf("by the program of %s, %w", n.Name(id), err) // which its owner can stop, if it lies
 		}
 	}
 	late := v.cfg.Now().Sub(v.began) >= versionsPatience
