@@ -31,4 +31,4 @@ A change of address alone gives up no shards, so it keeps the lower count. Other
 Only the chosen options were built. A block without a replacement pays for one loop over its changes. A clearance counts for up to 8 s, so a node can still fail
 between the poll and the slot, as it can just after the slot.
 
-Sequencers check only replacements. A lying gateway can still skip its own checks of an added node, a new address or a choice of groups. Those give up no data, but can cost a quorum.
+At first sequencers checked only replacements. [The other changes](bugs/lying-gateway-skips-checks-of-members.md) came later.

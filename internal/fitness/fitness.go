@@ -1,8 +1,8 @@
-// Package fitness asks a committee whether it can do without one of its seats. The log's rules cannot know who is up, or
+// Package fitness asks a committee whether it can do without one of its seats, and storage groups whether they can take batches. The log's rules cannot know who is up, or
 // who has rebuilt its shards.
 //
-// A gateway asks, so that it can tell the admins why it refuses a change. Sequencers ask again before they order a seat's
-// replacement, since a gateway may lie. Up to f of the answers may be false too, also from a node that has yet to find its damage.
+// A gateway asks, so that it can tell the admins why it refuses a change. Sequencers ask again before they order the
+// change, since a gateway may lie. Up to f of the answers may be false too, also from a node that has yet to find its damage.
 package fitness
 
 import (
@@ -16,6 +16,16 @@ import (
 
 // Patience lets a storage node hear of the newest slot, and repair what it has just missed.
 const Patience = 4 * time.Second
+
+// Guard holds a change back until the nodes that it relies on have answered. The log's rules cannot know who is up, or
+// who has rebuilt its shards. It guards admins against their mistakes, and is no defence against them. Changes of members
+// are numbered, so the answers for one never serve another.
+type Guard interface {
+	Hear(from wire.NodeID, answer *wire.Fitness)
+	// Check asks those that have not answered. It reports whether the change may go ahead, or else why it
+	// never will.
+	Check() (bool, error)
+}
 
 // Need is how many others of a committee of some size must be fit.
 type Need func(size int) int

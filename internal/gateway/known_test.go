@@ -135,11 +135,7 @@ func TestALyingGatewayCannotMoveANodeThatIsNeeded(t *testing.T) {
 	for _, id := range w.Network.Sequencers().Nodes {
 		w.Node(id).Deliver(seatOf(wire.RoleGateway, 1), signed)
 	}
-	var broken error
-	if w.RunUntil(5*time.Second, func() bool { return w.Network.Admitted(&signed.Change) != 0 }) {
-		broken = errors.New("the sequencers admitted a change that costs storage its quorum")
-	}
-	knownbug.Shows(t, broken)
+	require.False(t, w.RunUntil(5*time.Second, func() bool { return w.Network.Admitted(&signed.Change) != 0 }))
 }
 
 func TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout(t *testing.T) {

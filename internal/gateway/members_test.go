@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,12 +98,36 @@ func TestANodeIsNotReplacedIfFalseAnswersCouldLoseData(t *testing.T) {
 }
 
 func TestALyingGatewayAndLeaderCannotReplaceANodeThatIsNeeded(t *testing.T) {
+	successor := wire.Member{Key: sig.NewKey(sig.Seed{7}).Public(), Address: "successor:1"}
+	// Each gives a change, and the nodes without which it is not safe.
+	cases := map[string]func(*changing) (wire.Change, []wire.NodeID){
+		"a choice of groups": func(w *changing) (wire.Change, []wire.NodeID) {
+			for _, n := range w.addGroup(4) {
+				require.NoError(w.t, n.Start())
+			}
+			return wire.Change{Groups: &wire.GroupChange{Use: []uint32{1}}}, w.Network.Group(1).Nodes[:2]
+		},
+	}
 	for _, role := range []wire.Role{wire.RoleStorage, wire.RoleSequencer} {
-		t.Run(role.String(), func(t *testing.T) {
+		for name, edit := range map[string]func(*wire.SeatChange){
+			"replaced": func(seat *wire.SeatChange) { seat.Member = successor },
+			"moved":    func(seat *wire.SeatChange) { seat.Address = successor.Address },
+			"added":    func(seat *wire.SeatChange) { seat.Index, seat.Member = 4, successor },
+		} {
+			cases[fmt.Sprint(role, " ", name)] = func(w *changing) (wire.Change, []wire.NodeID) {
+				seat := w.Network.Entry(seatOf(role, 0))
+				edit(&seat)
+				return wire.Change{Seat: &seat}, []wire.NodeID{seatOf(role, 1)}
+			}
+		}
+	}
+	delete(cases, "sequencer added") // the rules never allow that
+	for name, prepare := range cases {
+		t.Run(name, func(t *testing.T) {
 			w := newChanging(t)
-			seat := w.Network.Entry(seatOf(role, 0))
-			seat.Member = wire.Member{Key: sig.NewKey(sig.Seed{7}).Public(), Address: "successor:1"}
-			signed := &wire.SignedChange{Change: wire.Change{Revision: 1, Seat: &seat, Expiry: wire.TimeOf(w.Now().Add(time.Hour))}}
+			change, needed := prepare(w)
+			change.Revision, change.Expiry = w.Network.LineupRevision()+1, wire.TimeOf(w.Now().Add(time.Hour))
+			signed := &wire.SignedChange{Change: change}
 			signed.Approve(w.Network, admin)
 
 			// The lying leader is a real one that is told that everyone has cleared the change.
@@ -110,7 +135,7 @@ func TestALyingGatewayAndLeaderCannotReplaceANodeThatIsNeeded(t *testing.T) {
 			w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
 				switch m := m.(type) {
 				case *wire.Fitness:
-					if unfit && from.ID == seatOf(role, 1) {
+					if unfit && slices.Contains(needed, from.ID) {
 						return nil
 					}
 				case *wire.Proposal:

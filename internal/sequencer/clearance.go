@@ -19,7 +19,7 @@ const (
 	keptClearances = 16
 )
 
-// clearance keeps a lying gateway or leader from replacing a node whose data the rest of its committee cannot do without.
+// clearance keeps a lying gateway or leader from making a change of members that would now cost data or a quorum.
 // The admins' signatures do not show that: a gateway can keep a change that it has refused, and pass it on at the worst time.
 //
 // Each sequencer that is sent such a change polls the committee itself, and tells the others if enough are fit. A leader
@@ -33,10 +33,29 @@ type clearance struct {
 }
 
 type openPoll struct {
-	*fitness.Poll
+	fitness.Guard
 	change sig.Hash
 	ask    wire.AskFitness
-	need   fitness.Need
+}
+
+// needsClearance holds for a change of a sequencer's or a storage node's seat, and for a choice of storage groups.
+func needsClearance(c *wire.Change) bool {
+	return (c.Seat != nil && c.Seat.Role != wire.RoleGateway) || (c.Groups != nil && len(c.Groups.Use) > 0)
+}
+
+type seatGuard struct {
+	*fitness.Poll
+	storage, replaces bool
+}
+
+func (g seatGuard) Check() (bool, error) {
+	switch {
+	case g.storage && g.replaces:
+		return g.Poll.Check(fitness.SureRebuild)
+	case g.storage && g.HolderUnfit(): // it has moved already, and its new address can only help
+		return g.Poll.Check(fitness.Rebuild)
+	}
+	return g.Poll.Check(fitness.Quorum)
 }
 
 type cleared struct {
@@ -48,18 +67,20 @@ type cleared struct {
 // keeps the clearances fresh.
 func (c *clearance) examine(change *wire.Change, slot wire.Slot) {
 	n := c.cfg.Network
-	if !fitness.Replaces(n, change.Seat) || n.Admitted(change) != 0 {
+	if !needsClearance(change) || n.Admitted(change) != 0 {
 		return
 	}
-	p := openPoll{change: change.Digest(n), need: fitness.Quorum}
+	p := openPoll{change: change.Digest(n)}
 	if slices.ContainsFunc(c.polls, p.same) {
 		return
 	}
-	if change.Seat.Role == wire.RoleStorage {
-		p.need = fitness.SureRebuild
-	}
 	p.ask = wire.AskFitness{Request: c.cfg.Rand().Uint64(), Slot: slot}
-	p.Poll = fitness.NewPoll(c.cfg, change.Seat.ID(), p.ask)
+	if seat := change.Seat; seat != nil {
+		p.Guard = seatGuard{fitness.NewPoll(c.cfg, seat.ID(), p.ask), seat.Role == wire.RoleStorage, fitness.Replaces(n, seat)}
+	} else {
+		p.ask.Slot = 0 // the groups have only to sign new batches
+		p.Guard = fitness.NewGroupPoll(c.cfg, change.Groups.Use, p.ask)
+	}
 	c.polls = append(c.polls, p)
 	c.check(p)
 }
@@ -68,12 +89,12 @@ func (p openPoll) same(other openPoll) bool { return p.change == other.change }
 
 func (c *clearance) check(p openPoll) {
 	p.Hear(c.cfg.Self, c.own(&p.ask))
-	switch passed, err := p.Check(p.need); {
+	switch passed, err := p.Check(); {
 	case passed:
 		c.hear(c.cfg.Self.Index, p.change)
 		c.cfg.Send(&wire.Cleared{Change: p.change}, c.cfg.Network.Sequencers().Nodes...)
 	case err != nil:
-		c.cfg.Log.Warn("a gateway has sent a replacement that is not safe now", "error", err)
+		c.cfg.Log.Warn("a gateway has sent a change that is not safe now", "error", err)
 	default:
 		c.cfg.After(pollEvery, func() { c.check(p) })
 		return
@@ -107,7 +128,7 @@ func (c *clearance) mayVoteFor(block *wire.Block) bool {
 
 // has reports whether a change needs no clearance, or enough sequencers have lately given theirs.
 func (c *clearance) has(change *wire.Change, needed int, within time.Duration) bool {
-	if !fitness.Replaces(c.cfg.Network, change.Seat) {
+	if !needsClearance(change) {
 		return true
 	}
 	digest, now := change.Digest(c.cfg.Network), c.cfg.Now()

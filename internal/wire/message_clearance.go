@@ -5,7 +5,7 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// Cleared tells the sequencers that the sender has just found a committee fit to do without the node that a change replaces.
+// Cleared tells the sequencers that the sender has just found the nodes fit that a change of members relies on.
 type Cleared struct {
 	Change sig.Hash // its digest
 }

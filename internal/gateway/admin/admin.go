@@ -70,7 +70,7 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 		if m.Request == probeRequest {
 			s.probe.hearFitness(from, m)
 		} else if c := s.changes.Get(m.Request); c != nil && c.fitness != nil {
-			c.fitness.hear(from, m)
+			c.fitness.Hear(from, m)
 		}
 	case *wire.Versions:
 		if c := s.changes.Get(m.Request); c != nil && c.versions != nil {

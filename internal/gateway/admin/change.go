@@ -25,18 +25,8 @@ type change struct {
 	free     func()        // gives back its caller's room
 	sent     bool          // to the sequencers, so only the log's rules can still refuse it
 	barred   bool          // it waits for a barrier
-	fitness  fitnessCheck  // or nil
+	fitness  fitness.Guard // or nil
 	versions *versionCheck // if it is an upgrade
-}
-
-// fitnessCheck holds a change back until the nodes that it relies on have answered. The log's rules cannot know who is up, or
-// who has rebuilt its shards. It guards admins against their mistakes, and is no defence against them. Changes of members
-// are numbered, so the answers for one never serve another.
-type fitnessCheck interface {
-	hear(from wire.NodeID, answer *wire.Fitness)
-	// check asks those that have not answered. It reports whether the change may go to the sequencers, or else why it
-	// never will.
-	check() (bool, error)
 }
 
 // Change takes a change that has passed Verify to the log, and answers with the slot that admitted it. A refusal
@@ -83,7 +73,7 @@ func (s *Service) beginChecks(request uint64, c *change) {
 		poll := fitness.NewPoll(s.cfg, seat.ID(), question)
 		c.fitness = &seatFitness{cfg: s.cfg, seat: seat, poll: poll, asked: question.Slot, signed: s.signed}
 	} else if groups := c.Change.Groups; groups != nil {
-		c.fitness = &groupFitness{cfg: s.cfg, use: groups.Use, ask: question, began: s.cfg.Now()}
+		c.fitness = fitness.NewGroupPoll(s.cfg, groups.Use, question)
 	}
 	c.versions = newVersionCheck(s.cfg, request, &c.Change)
 	s.changes.Restart(request, s.cfg.Now())
@@ -111,7 +101,7 @@ func (s *Service) tryChange(request uint64, c *change, _ int) {
 	switch {
 	case c.sent:
 	case c.fitness != nil:
-		ready, err = c.fitness.check()
+		ready, err = c.fitness.Check()
 	case c.versions != nil:
 		ready, err = c.versions.check()
 	}

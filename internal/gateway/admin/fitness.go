@@ -17,9 +17,9 @@ type seatFitness struct {
 	signed map[uint8]wire.Slot // as in Service
 }
 
-func (m *seatFitness) hear(from wire.NodeID, answer *wire.Fitness) { m.poll.Hear(from, answer) }
+func (m *seatFitness) Hear(from wire.NodeID, answer *wire.Fitness) { m.poll.Hear(from, answer) }
 
-func (m *seatFitness) check() (bool, error) {
+func (m *seatFitness) Check() (bool, error) {
 	switch seat, n := m.seat, m.cfg.Network; {
 	case seat.Role == wire.RoleGateway:
 		if own := n.Entry(m.cfg.Self); seat.ID() == m.cfg.Self && (seat.Member != own.Member || seat.URL != own.URL) {
