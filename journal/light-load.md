@@ -36,7 +36,7 @@ bundles aborted. So the log allows a gap under the interval only while no chain 
 so lying leaders cannot hurry a deadline either. Its price is that a dead chain takes everyone back to the old pace, until 280 slots after its last work.
 
 One case is left. A deciding chain that has reported its slot owes nothing that the log can see. If it pauses just then and gets no other work, its bundles time out
-after a quarter of the usual time at the least.
+after a quarter of the usual time at the least. That was [fixed later](bugs/quick-slots-hurry-a-deciding-chain.md).
 
 With slots of 1 ms, a report took three or four slots to land in the gateway's tests. The pacing of hot keys took that for a queue, and a neighbour's bundles
 waited 360 ms. So the least gap is a quarter of the interval. A round of votes takes about 3 ms anyway.

@@ -155,6 +155,7 @@ func (e *Engine) commit(c *candidate, by *wire.Decision) {
 	e.pace.grace.slotted(c.block, e.cfg.Now())
 	e.timeFinal(c)
 	e.pace.load.ObserveBlock(c.block, e.cfg.Network.Params)
+	e.pace.decisions.Observe(c.block, e.cfg.Network.Params)
 	e.host.Commit(c.entry, c.state)
 	if len(c.block.Body.Changes) > 0 { // it may name a slot close ahead, as an upgrade does
 		e.Hurry()

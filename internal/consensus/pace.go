@@ -131,7 +131,9 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 	r.due, r.pause = latest(parent.seen.Add(p.span(pause)), p.entered, p.urgentSince), pause
 	// Voters do not count on a shorter beat either.
 	if beat := p.beat(); r.leader == p.cfg.Self.Index && beat < p.interval() {
-		beat = max(beat, parent.state.LeastGap())
+		if beat = max(beat, parent.state.LeastGap()); p.decisions.Late(p.cfg.Network.Params) {
+			beat = p.interval()
+		}
 		if sooner := p.dateAfter(parent, beat, now); p.pool.HasWork(parent.state, sooner) {
 			r.pause, at = beat, sooner
 			r.workSince = cmp.Or(r.workSince, now)

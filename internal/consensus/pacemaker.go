@@ -26,6 +26,7 @@ type pacemaker struct {
 	needed       time.Duration // the interval that the machines need, which may be under the least
 	busy         bool          // many chains were late in the last block
 	load         ledger.Load
+	decisions    ledger.Decisions
 	hurriedUntil wire.Slot
 	rushedUntil  wire.Slot
 	urgentSince  time.Time // zero while nothing calls for a block

@@ -80,3 +80,17 @@ func TestALoadThatBeginsAtOnceIsNotCutIntoTinyBatches(t *testing.T) {
 	w.commits(time.Second, w.stream(30*time.Millisecond, 200*time.Microsecond, add(1))...)
 	require.Equal(t, 1, most, "batches on their way to storage at once")
 }
+
+// The deciding chain has reported the bundle's slot before it pauses, so it owes no report.
+func TestADecidingChainMayPauseForMostOfTheDeadlineUnderALightLoad(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) { g.Params = wire.DefaultParams() })
+	w.stream(200*time.Millisecond, 3*time.Millisecond, add(2))
+	var bundle *attempt
+	w.whilePaused(2, func() {
+		w.sender = bob
+		bundle, w.sender = w.submit(0, w.decidedBy(1, add(1), add(2))), nil
+		w.Run(300 * time.Millisecond)
+	})
+	w.whilePaused(1, func() { w.stream(2200*time.Millisecond, 3*time.Millisecond, add(2)) })
+	w.commits(time.Second, bundle)
+}
