@@ -34,5 +34,9 @@ Executors tell gateways when under 500,000 are left, which is five seconds at 10
 ## What is left
 
 A lying gateway can keep a chain full, within its quota, until the admins remove it. Others' submissions are then refused or skipped. The room returns as the ids expire.
+`TestOneGatewaysFloodOfIDsShutsOutNoOtherGateway` is expected to fail.
+
+A share for each gateway was reasoned, and not built, since it would make things worse. A leg that is skipped closes its cohort for all gateways, or else another's copy could commit after a proven abort.
+So a liar would shut out all bundles once it had filled only its share. The share would have to be kept before ordering, and sequencers see no expiries.
 
 The tests are in `internal/resolve/ids_test.go`, `internal/executor/run/room_test.go` and `internal/gateway/ids_test.go`.
