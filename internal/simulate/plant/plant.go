@@ -17,6 +17,8 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/simulate"
 	"harborline.example/harborline/internal/tomlfile"
 )
@@ -142,6 +144,7 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 	}
 	var result struct {
 		Violations []struct{ Check, Detail string }
+		Failures   []string
 	}
 	if err := json.Unmarshal(out, &result); err != nil {
 		return "", fmt.Errorf("the benchmark gave no result: %w", err)
@@ -149,6 +152,12 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 	for _, v := range result.Violations {
 		if slices.Contains(b.Checks, v.Check) {
 			return fmt.Sprintf("broke %s: %s", v.Check, v.Detail), nil
+		}
+	}
+	// An executor that differs from its peers often stops before the benchmark has asked for its roots.
+	for _, divergence := range []error{resolve.ErrDiverged, executor.ErrOutvoted} {
+		if slices.Contains(b.Checks, "same_roots") && strings.Contains(strings.Join(result.Failures, "\n"), divergence.Error()) {
+			return "broke same_roots: an executor stopped, since " + divergence.Error(), nil
 		}
 	}
 	return "", fmt.Errorf("the run broke none of %v", b.Checks)
