@@ -10,7 +10,7 @@ rebuild() { local n; for n in $(ended $own); do empty $n; start $n; rebuilt=$n; 
 within 30 call count || die "the first call"
 awards=0 rebuilt=
 if [ -n "${THREE:-}" ]; then call stamp; else
-	while [ $awards -lt 6 ] && call award; do awards=$((awards + 1)); sleep 2; within 20 rebuild || { stop KILL $rebuilt; break; }; done
+	while [ $awards -lt 6 ] && call award; do awards=$((awards + 1)); sleep 2; within 20 rebuild || { signal KILL $rebuilt; break; }; done
 	while [ $awards -lt 8 ] && call award; do awards=$((awards + 1)); done
 fi
 say "$awards awards have committed. $(status)"
