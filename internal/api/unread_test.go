@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,9 +16,10 @@ import (
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
-// leaveUnread calls Status on an HTTP/2 connection that has no window for a reply's body. It returns once all replies have begun.
-func leaveUnread(t *testing.T, url string, calls uint32) {
-	const headersFrame, settingsFrame, initialWindow, wholeRequest = 1, 4, 4, 5
+// leaveUnread calls Status on an HTTP/2 connection that has no window for a reply's body. It returns once all replies have begun,
+// and goes on counting those that the server still keeps.
+func leaveUnread(t *testing.T, url string, calls uint32) (kept *atomic.Int64) {
+	const headersFrame, resetFrame, settingsFrame, initialWindow, wholeRequest = 1, 3, 4, 4, 5
 	out := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
 	put := func(kind, flags byte, stream uint32, payload []byte) {
 		out = append(binary.BigEndian.AppendUint32(append(out, 0, 0, byte(len(payload)), kind, flags), stream), payload...)
@@ -40,24 +42,50 @@ func leaveUnread(t *testing.T, url string, calls uint32) {
 	t.Cleanup(func() { conn.Close() })
 	_, err = conn.Write(out)
 	require.NoError(t, err)
-	for head := make([]byte, 9); calls > 0; {
-		_, err = io.ReadFull(conn, head)
+	nextFrame := func() (kind byte, err error) {
+		head := make([]byte, 9)
+		if _, err = io.ReadFull(conn, head); err == nil {
+			_, err = io.CopyN(io.Discard, conn, int64(binary.BigEndian.Uint32(head)>>8))
+		}
+		return head[3], err
+	}
+	kept = new(atomic.Int64)
+	for begun := uint32(0); begun < calls; {
+		kind, err := nextFrame()
 		require.NoError(t, err)
-		_, err = io.CopyN(io.Discard, conn, int64(binary.BigEndian.Uint32(head)>>8))
-		require.NoError(t, err)
-		if head[3] == headersFrame {
-			calls--
+		switch kind {
+		case headersFrame:
+			begun++
+			kept.Add(1)
+		case resetFrame:
+			kept.Add(-1)
 		}
 	}
+	go func() {
+		defer kept.Store(0)
+		for kind, err := nextFrame(); err == nil; kind, err = nextFrame() {
+			if kind == resetFrame {
+				kept.Add(-1)
+			}
+		}
+	}()
+	return kept
 }
 
 func TestUnreadRefusalsAreBounded(t *testing.T) {
 	const each = 1000
 	f := serveTo(t, access.Settings{RequireKey: true})
+	var conns []*atomic.Int64
 	for range access.MaxUnplaced/each + 3 {
-		leaveUnread(t, f.url, each)
+		conns = append(conns, leaveUnread(t, f.url, each))
 	}
-	require.Eventually(t, func() bool { return f.server.guard.Connections()*each <= access.MaxUnplaced }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool {
+		var sum int64
+		for _, kept := range conns {
+			sum += kept.Load()
+		}
+		return sum <= access.MaxUnplaced
+	}, 10*time.Second, time.Millisecond)
 	_, reply := f.post(t, "Status", "{}")
 	require.Contains(t, reply, "API key")
 }

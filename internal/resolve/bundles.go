@@ -152,7 +152,9 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	outcome := wire.Outcome{ID: it.id, Place: it.place, Reason: reason, Culprit: culprit}
 	if reason.Cause == wire.Committed {
 		outcome.Culprit, outcome.Result, outcome.Events = 0, e.result, e.events
-		c.passEarlierCalls(it, e)
+		if c.passEarlierCalls(it, e); it.stage != stacked { // or it has borrowed already
+			c.borrowRoom(it, e)
+		}
 		for i := range e.touches {
 			if t := &e.touches[i]; t.written {
 				c.keys.write(t.cell, t.value)

@@ -33,3 +33,19 @@ func TestACallNeverFailsForRoomThatItsSendersLaterCallTook(t *testing.T) {
 		}
 	}
 }
+
+// The later call takes effect twice: when it is stacked, and when it is final.
+func TestACallThatWouldHaveLackedRoomAnywayFails(t *testing.T) {
+	s := newStory(t)
+	s.tx(2, add(50, 12))
+	s.run(1)
+	s.cutOff = 2
+	s.bundle(2, 2, set(1, 1))
+	s.run(1)
+	first, later := s.tx(1, add(1, 1), take(50, 8)), s.send(1, 1, legs{1: {take(50, 4)}, 3: nil})
+	s.run(5)
+	strangers := s.tx(3, take(50, 5))
+	s.run(int(s.params.Deadline))
+	require.True(t, s.committed(later) && s.committed(strangers))
+	require.Equal(t, map[string]int{"failed": 1}, s.endings([]*submission{first}))
+}

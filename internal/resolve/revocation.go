@@ -59,18 +59,24 @@ func (c *Chain) noteRevoked(it *item) {
 		t := &c.call.touches[at]
 		before, after := authority.Decode(account, c.tentative(t.cell)), authority.Decode(account, t.value)
 		revoked := before.RevokedBy(&after)
-		for _, g := range before.Grants {
-			if !c.quirks().UnguardedCaps && !slices.Contains(revoked, g.Key) && c.lowersCap(account, g) {
-				revoked = append(revoked, g.Key)
+		addSessions := func(counts func(before, after uint64) bool) {
+			for _, g := range before.Grants {
+				if !c.quirks().UnguardedCaps && !slices.Contains(revoked, g.Key) && c.setsCap(account, g, counts) {
+					revoked = append(revoked, g.Key)
+				}
 			}
+		}
+		addSessions(func(before, after uint64) bool { return after < before })
+		if len(revoked) > 0 { // it must also wait for a session that it only renews, whose further calls would prolong that
+			addSessions(func(_, _ uint64) bool { return true })
 		}
 		c.setRevoked(it, revoked)
 	}
 }
 
-// lowersCap reports whether the run in c.call leaves a session less to spend.
-func (c *Chain) lowersCap(account app.Account, g authority.Grant) bool {
-	lowers := func(key string) bool {
+// setsCap reports whether the run in c.call sets what a session may spend, in a way that counts.
+func (c *Chain) setsCap(account app.Account, g authority.Grant, counts func(before, after uint64) bool) bool {
+	sets := func(key string) bool {
 		at := c.call.indexOf(key, c.keys.hash(key))
 		if at < 0 || !c.call.touches[at].written {
 			return false
@@ -78,10 +84,10 @@ func (c *Chain) lowersCap(account app.Account, g authority.Grant) bool {
 		t := &c.call.touches[at]
 		before, _ := app.DecodeCounter(c.tentative(t.cell))
 		after, _ := app.DecodeCounter(t.value)
-		return after < before
+		return counts(before, after)
 	}
-	return (g.Spends && lowers(authority.AllowanceKey(account, g.Key))) || slices.ContainsFunc(g.Assets, func(a authority.Asset) bool {
-		return lowers(authority.AssetAllowanceKey(account, g.Key, a))
+	return (g.Spends && sets(authority.AllowanceKey(account, g.Key))) || slices.ContainsFunc(g.Assets, func(a authority.Asset) bool {
+		return sets(authority.AssetAllowanceKey(account, g.Key, a))
 	})
 }
 

@@ -182,6 +182,23 @@ func TestARevocationThatAlsoSetsACapOutwaitsThatSessionsBundle(t *testing.T) {
 	}
 }
 
+func TestARemovalThatRenewsABusySessionIsNotOutlastedByIt(t *testing.T) {
+	for _, edits := range [][]func(*resolve.Config){{spending(true)}, {spending(true), contended}} {
+		s := newStory(t, edits...)
+		s.under(wire.NewestRules)
+		s.tx(1).changing(app.KeyChange{Add: append(newOwner(6).Add, capAt(1000).Add...)})
+		s.cutOff = 2
+		s.bundle(7, 2).forKeeper()
+		s.run(1)
+		removal := s.tx(1).changing(app.KeyChange{Remove: []app.Account{{6}}, Add: capAt(2000).Add})
+		for range s.params.Deadline/10 + 1 {
+			s.run(10)
+			s.bundle(7, 2).forKeeper()
+		}
+		require.True(t, s.committed(removal), s.endings([]*submission{removal}))
+	}
+}
+
 func TestASessionCannotStopTheLoweringOfItsCap(t *testing.T) {
 	mendedSinceFourth(t, func(s *story) bool {
 		s.tx(1).changing(capAt(100))

@@ -65,7 +65,6 @@ func countsOnly(touches []touch) bool {
 func (c *Chain) passEarlierCalls(it *item, e *effect) {
 	c.passHolders(it, e)
 	c.passForecasts(it, e)
-	c.borrowRoom(it, e)
 }
 
 // passHolders marks the sender's earlier holders that could stray as passed, after which they may never run on other keys. That

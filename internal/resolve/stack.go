@@ -80,6 +80,7 @@ func (c *Chain) push(it *item, e effect) {
 	c.stack = append(c.stack, it)
 	c.cover(it)
 	c.passEarlierCalls(it, &it.effect)
+	c.borrowRoom(it, &it.effect)
 	c.announce(it)
 }
 

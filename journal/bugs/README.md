@@ -6,6 +6,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
+- [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
 - [A chain that stopped for half a second had bundles refused for good](a-short-stop-refuses-bundles.md)
@@ -65,6 +66,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The command line signed other values than it was given](command-line-signs-other-values.md)
 - [A bundle that committed got no answer while one of its chains was down](commit-without-an-answer.md)
 - [A committed payment's resend got `no_pass` while its chain was down](committed-call-gets-no-pass.md)
+- [Compacting could take the room that the index needs](compacting-ignores-the-reserve.md)
 - [The Go client spent its whole timeout at a congested gateway](congested-gateway-takes-the-timeout.md)
 - [On a contended chain, a later Take used up the funds of a transaction that waited](contended-take-passes-a-waiting-transaction.md)
 - [Putting all sequencers' clocks right takes up to a minute to count (open)](corrected-clocks-are-doubted.md)
@@ -80,11 +82,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The default EVM id let transactions replay between networks](default-evm-id-replays.md)
 - [A slot that deleted much of the state copied it twice](deletes-copy-the-state.md)
 - [Deletes load all their old values from a state on disk](deletes-load-a-state-on-disk.md)
+- [A description picks other embedded fields than answers have](description-picks-other-fields.md)
 - [A submission's own draft built to another id, in TypeScript](draft-builds-to-another-id.md)
 - [Signatures of a drill counted on the real network](drill-signatures-were-real.md)
 - [A drill writes to the real archive](drill-writes-to-the-real-archive.md)
 - [A sound archive was reported as damaged](dropped-segments-called-damaged.md)
 - [A dry run in TypeScript took a leg that it could not decode for one that passed](dry-run-drops-a-leg.md)
+- [A dry run misjudges an open amount](dry-run-misjudges-an-open-amount.md)
 - [A dry run passed a call that fails](dry-run-misses-a-refusal.md)
 - [A dry run passed a call that a full state refuses](dry-run-passes-on-a-full-state.md)
 - [A dry run passed a call on a suspended chain](dry-run-passes-on-a-suspended-chain.md)
@@ -142,6 +146,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A shared executor's first chain kept all its memory](first-chain-keeps-all-memory.md)
 - [A storage node on a copy of its first folder was ready while a lying gateway hid its receipt](first-folder-hides-a-receipt.md)
 - [The first KZG call stopped a chain for seconds](first-kzg-call-stops-a-chain.md)
+- [Fixes left some tests weaker than they were](fixes-weakened-their-tests.md)
 - [A follower joined a second log to the first](follower-joins-a-second-log.md)
 - [A follower waited up to 24 s at a gateway that had gone deaf](follower-keeps-its-patience.md)
 - [A follower panicked when a recovery lost its chain](follower-of-a-lost-chain-panics.md)
@@ -154,6 +159,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An account with a full balance blocked a market](full-balance-blocks-a-market.md)
 - [A block with very many logs stopped a filter for ever](full-block-stops-a-filter.md)
 - [A full disk ended an executor on a file system that copies on write](full-btrfs-ends-an-executor.md)
+- [A store panicked if only a sync found the disk full](full-disk-at-a-sync.md)
 - [A disk that was full to the last byte could move nothing to its archive](full-disk-cannot-write-the-catalog.md)
 - [One full storage group hid the other gateways' refusal](full-group-hides-a-refusal.md)
 - [A full state kept a trader from cancelling](full-state-blocks-a-cancel.md)
@@ -163,6 +169,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Bytes that were no submission got other callers refused](garbage-takes-the-intake.md)
 - [A gateway that was behind gave final refusals](gateway-behind-refuses-for-good.md)
 - [An emptied storage node was ready while a lying gateway hid its receipt](gateway-hides-a-receipt.md)
+- [A gateway served outcomes that were taken back](gateway-serves-what-was-taken-back.md)
 - [The Go client stayed at a gateway that saved, and gave no outcomes](gateway-that-only-saves.md)
 - [TypeScript signed arguments without a class's getters](getters-left-out.md)
 - [Cancelled reads grew a gateway while no slot came](given-up-reads-grow-a-gateway.md)
@@ -177,6 +184,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Backups without their node's past are called whole](hollow-backup-called-whole.md)
 - [No node started under `ulimit -v 2000000`](huge-pages-pass-a-limit-on-addresses.md)
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
+- [An idle chain's "not found" took 150 ms, so a test held only for its seed](idle-chain-answers-a-lookup-late.md)
 - [One idle chain makes a plan keep slots without batches](idle-chain-spoils-a-restore.md)
 - [One flipped bit in the index hung a storage node](index-rot-hangs-a-node.md)
 - [Large values took gigabytes of the indexer's memory](indexer-batches-without-a-size.md)
@@ -189,6 +197,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A command that was killed left an empty key file](killed-while-creating-a-key.md)
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
 - [Small calls that emit much ran executors out of memory, and open amounts passed the state's limit](large-outcomes.md)
+- [The last repair of an idle storage node could crash it](last-repair-panics.md)
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)
 - [Scheduled calls are late or out of order](late-alarms.md)
 - [A late resend had no ending while a chain was down](late-expiry-unproven.md)
@@ -228,6 +237,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Taking back lost slots lost data](lost-slots-taken-back.md)
 - [Lowering a flooded chain's quota stopped all chains](lowered-quota-stops-all-chains.md)
 - [A lowered quota was ignored for many seconds when slots were slow](lowered-quota-with-slow-slots.md)
+- [A lying gateway could add or move a node, or choose a storage group, at the worst time](lying-gateway-skips-checks-of-members.md)
 - [With 200 callers on a hot key, valid bundles were saved and then aborted](many-callers-overfill-a-hot-key.md)
 - [Many lost batches and a silent node still stopped every chain](many-lost-batches-stop-every-chain.md)
 - [A loss in the archive was reported again at every start](mended-loss-is-reported-again.md)
@@ -306,11 +316,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One chain made `lookup` say pending of any id, and a gateway wrote to the terminal](pending-on-one-chains-word.md)
 - [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
+- [`plant` called a bug missed that the benchmark had caught](plant-misses-executors-that-stop.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
 - [TypeScript's `prepare` signed what its draft held later](prepare-signs-a-later-draft.md)
 - [A key's proof showed a half-migrated state](proof-of-a-half-migrated-key.md)
 - [Slots were dated back after all clocks had been set right](question-spans-a-clock-step.md)
+- [Under a light load, a deciding chain had a quarter of its time](quick-slots-hurry-a-deciding-chain.md)
 - [On starved cores a quiet chain's work was refused beside a slow chain's flood (partly open)](quiet-chain-is-shed-on-starved-cores.md)
 - [A quiet chain could not come back while the sequencers' archive was down](quiet-chain-waits-for-the-archive.md)
 - [A caller over its quota had its admitted calls delayed](quota-delays-admitted-calls.md)
@@ -361,6 +373,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [TypeScript's `save` gave up its proof after one failed read](saved-is-not-checked-again.md)
 - ["Saved" was one gateway's word, and checking it accused honest ones](saved-on-one-gateways-word.md)
 - [The resend of a saved bundle was refused for want of a turn at a hot key](saved-resend-is-paced.md)
+- [The archive's scrub vouched for files that it had reason to doubt](scrub-leaves-out-known-damage.md)
 - [An archive that has replaced a lost one is never taken up](second-archive-is-not-taken-up.md)
 - [A resend got another ending than its first copy](second-ending.md)
 - [A draft with a salt and an expiry got a second id](second-id.md)
@@ -393,6 +406,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`start` did not run a new executor](start-skips-a-new-executor.md)
 - [`start` stopped all its nodes for one of them](start-stops-all-nodes.md)
 - [A starting executor entered an era that it had refused](starting-executor-leaves-its-era.md)
+- [On starved cores, storage takes over a minute to get ready (still open)](starved-storage-is-ready-late.md)
 - [Under `LimitDATA` an executor ran out of memory at half of its limit](state-mapped-twice.md)
 - [`status` said that a well network was not serving, after one late answer](status-calls-well-nodes-silent.md)
 - [`status` counted a gateway that had never run](status-counts-a-missing-gateway.md)
@@ -408,9 +422,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node on a hung disk, or with no inodes, was ready](storage-on-a-hung-disk.md)
 - [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
+- [Strangers use up a full chain's room for first changes of keys (open)](strangers-use-up-the-room-for-keys.md)
 - [An earlier call strayed to a counter, and overwrote its sender's later Add](stray-call-overwrites-a-later-add.md)
 - [One sequencer that was newer than the backup stopped a restored network](successor-stops-a-restored-network.md)
 - [`harborline supply` found no fault while a part of the supply was missing](supply-passed-with-a-part-missing.md)
+- [`supply` passes a chain that it has not checked](supply-passes-an-old-chain.md)
 - [`supply` ran out of fuel on a sound exchange](supply-runs-out-of-fuel.md)
 - [A payment committed on a suspended chain, and was told `chain_suspended`](suspended-chain-commits.md)
 - [A sweep took a rewritten segment for a lost one](sweep-races-a-compaction.md)
@@ -441,9 +457,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [TypeScript could not hang up on a reply, bound it, or wait for it](typescript-replies.md)
 - [On starved cores a network answered `unavailable` for a minute (no fault found)](unavailable-on-starved-cores.md)
 - [An EVM chain's first balances could withdraw others' deposits](unbacked-evm-coins.md)
+- [Events that nobody hears stop a migration](unheard-events-stop-a-migration.md)
 - [Calls were run thousands of times, and nothing counted it](unmetered-runs.md)
 - [A node that may not read the others' marks looks healthy](unread-marks-go-unnamed.md)
 - [Unread refusals ran a gateway out of memory](unread-refusals-kill-a-gateway.md)
+- [A test of unread refusals failed on a busy machine](unread-refusals-test-on-a-slow-machine.md)
 - [One unreadable file of an archive stopped the patrol](unreadable-archived-file-stops-the-patrol.md)
 - [An archive that was listed but gave no byte counted as held](unreadable-bucket-counts-as-held.md)
 - [One unreadable segment made a storage node forget its archive](unreadable-file-forgets-the-archive.md)
@@ -461,6 +479,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
 - [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
+- [A lying gateway could leave outcomes out of a filtered watch](watch-leaves-outcomes-out.md)
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)

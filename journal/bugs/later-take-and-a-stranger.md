@@ -12,4 +12,4 @@
 
 **Cost.** Up to 128 waiting calls change with each that passes them, and an item has one more number. That is one sum for all its counters, so a call can get `conflict` though it would have failed anyway. Sent again, it gets the application's error.
 
-**Test.** `TestACallNeverFailsForRoomThatItsSendersLaterCallTook`.
+**Test.** `TestACallNeverFailsForRoomThatItsSendersLaterCallTook`. The first fix counted a stacked call twice, which `TestACallThatWouldHaveLackedRoomAnywayFails` shows.
