@@ -113,8 +113,6 @@ A drill's sequencers also refuse a record without the mark, since the admins' sh
 ## What remains
 
 - A copy that is recovered without `--drill` is a real recovery. A gateway that has just started, an empty node and a client have no slot by which to refuse it.
-- If a kept block had been dropped in the lost log, and its batches were never ordered there, storage has deleted them. The plan does not see that, and the admins must give
-  those batches up afterwards. Nobody was told that they were saved. Leaving the tail out would instead lose confirmed slots in most restores.
 - A sequencer that has renounced votes again only in a later era. A recovery that is given up halfway has to be finished.
 - New storage nodes sign only once they have rebuilt their seats' shards. If a quorum needs one of them, nothing is saved until then.
 - Retired admins can lead a node astray that has never heard of their retirement. That counts as one failed node.

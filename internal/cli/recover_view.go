@@ -148,19 +148,19 @@ func (v *surveyView) checkBatches(plan *recovery.Plan) {
 			v.warn("Too few nodes of storage group %d answer to tell whether the batches after slot %d have survived.", gap.Group, gap.After)
 		}
 	}
-	if s.Runnable == nil {
-		return
-	}
-	var stuck []string
-	for _, chain := range s.Stuck() {
-		stuck = append(stuck, s.End.Network.Chain(chain.Chain).Name)
-	}
-	if cut, end := s.Runnable.Last().Slot, s.End.Last().Slot; cut == last {
-		v.warn("The sequencers have slots up to %d, but those after %d have lost batches that are needed by %s. So the plan ends "+
-			"there. To keep them all the same, and give up only those batches later, use --lose-after %[1]d.", end, cut, someOf(stuck))
-	} else {
-		v.warn(`A lost batch after slot %d holds up %s. If "harborline loss give-up" cannot mend that, `+
-			"go back to before it with --lose-after %[1]d.", cut, someOf(stuck))
+	for _, cut := range s.Cuts {
+		var stuck []string
+		for _, chain := range cut.Chains {
+			stuck = append(stuck, s.End.Network.Chain(chain).Name)
+		}
+		if slot := cut.Last().Slot; slot == last {
+			v.warn("The sequencers have slots up to %d, but those after %d have lost batches that are needed by %s. So the plan ends "+
+				"there. To keep them all the same, and give up only those batches later, use --lose-after %[1]d.",
+				s.End.Last().Slot, slot, someOf(stuck))
+		} else if slot < last {
+			v.warn(`A lost batch after slot %d holds up %s. If "harborline loss give-up" cannot mend that, `+
+				"go back to before it with --lose-after %[1]d.", slot, someOf(stuck))
+		}
 	}
 }
 

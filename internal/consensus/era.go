@@ -95,6 +95,14 @@ func (e *Engine) Tail() (tail []wire.BlockHeader, notarization wire.Finality, af
 	return tail, notarization, end.state
 }
 
+// Body returns that of a block which may become final, or nil.
+func (e *Engine) Body(block sig.Hash) *wire.Body {
+	if c := e.blocks[block]; c != nil {
+		return &c.block.Body
+	}
+	return nil
+}
+
 // Notarized is the highest view past the last slot in which the node knows of a notarized block, or zero.
 func (e *Engine) Notarized() (highest wire.View) {
 	if e.floor > e.Final().View {

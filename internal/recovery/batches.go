@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -77,26 +76,6 @@ func (s *Survey) Stuck() (stuck []Stuck) {
 		}
 	}
 	return stuck
-}
-
-// runnableThrough is the last slot that every stuck chain has run, or zero if none is stuck.
-func (s *Survey) runnableThrough() wire.Slot {
-	stuck := s.Stuck()
-	if len(stuck) == 0 {
-		return 0
-	}
-	run := slices.MinFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) }).After
-	return max(run, slices.MinFunc(s.Gaps(), func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
-}
-
-// hasWorkPast reports whether any executor has had work past an end, beyond the slots in which the bundles from before it are decided.
-func (s *Survey) hasWorkPast(nodes Nodes, end *End) bool {
-	return slices.ContainsFunc(askLogStates(nodes, s.running(wire.RoleExecutor), end.Last().Slot), func(v Survivor) bool {
-		if v.Era == (sig.Hash{}) { // it has not answered this time, so any slot that it has run may have had work
-			v = s.Survivors[slices.IndexFunc(s.Survivors, func(was Survivor) bool { return was.Node == v.Node })]
-		}
-		return min(v.Slot, v.Complete) > end.Last().Slot+end.Network.Params.Deadline
-	})
 }
 
 // catchingUp reports whether there is a gap that may yet close.

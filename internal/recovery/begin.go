@@ -67,7 +67,7 @@ func (s *Survey) Fits(r *wire.Recovery) error {
 		return fmt.Errorf("%w: the log is running again", ErrStale)
 	case end == nil:
 		return ErrNoLog
-	case end.Last().Hash() != last.Hash() && (s.Runnable == nil || s.Runnable.Last().Hash() != last.Hash()):
+	case end.Last().Hash() != last.Hash() && !slices.ContainsFunc(s.Cuts, func(c Cut) bool { return c.Last().Hash() == last.Hash() }):
 		return fmt.Errorf("%w: it keeps the log up to slot %d, and the sequencers that answer now have it up to slot %d",
 			ErrStale, last.Slot, end.Last().Slot)
 	case r.Era.Lossless && !s.lossless(end):

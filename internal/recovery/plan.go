@@ -24,7 +24,7 @@ var (
 type Wishes struct {
 	// Seats get these keys, addresses and URLs.
 	Seats []wire.SeatChange
-	// LoseAfter, unless zero, is the last slot to keep. It counts only if it is that of the survey's End or Runnable.
+	// LoseAfter, unless zero, is the last slot to keep. It counts only if it is that of the survey's End, or of one of its Cuts.
 	LoseAfter wire.Slot
 	// StoppedAt, unless zero, is a time after which the lost log has had no slot.
 	StoppedAt wire.Time
@@ -51,7 +51,7 @@ type Shortage struct {
 }
 
 // Plan keeps all that any survivor proves. If slots are lost in any case, and a chain could not run the last ones, it ends
-// before those, unless that undoes the state of another chain or the wishes say otherwise.
+// before those, as far as that undoes no other chain's state, and unless the wishes say otherwise.
 func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	end := s.End
 	if s.inVain() {
@@ -66,9 +66,12 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 		return nil, err
 	}
 	lossless := s.Runs || s.lossless(end) // a running log is paused, and planned again, before anything is signed
-	if cut := s.Runnable; cut != nil &&
-		(w.LoseAfter == cut.Last().Slot || (w.LoseAfter != end.Last().Slot && !lossless && !s.workPastRunnable)) {
-		end, lossless = cut, false
+	at := slices.IndexFunc(s.Cuts, func(c Cut) bool { return c.Last().Slot == w.LoseAfter })
+	if at < 0 && w.LoseAfter != end.Last().Slot && !lossless {
+		at = slices.IndexFunc(s.Cuts, func(c Cut) bool { return !c.undoesWork })
+	}
+	if at >= 0 {
+		end, lossless = s.Cuts[at].End, false
 	}
 	era := wire.Era{Kept: *end.LogEnd, Time: s.Now(), Lossless: lossless, Nonce: w.Nonce}
 	var err error
@@ -139,7 +142,7 @@ func (s *Survey) beyondChanges(n *wire.Network) bool {
 			return true
 		}
 	}
-	return s.Runnable != nil || s.Renounced() || len(s.running(wire.RoleGateway)) == 0
+	return len(s.Cuts) > 0 || s.Renounced() || len(s.running(wire.RoleGateway)) == 0
 }
 
 // Renounced reports whether a sequencer has left the present era for one that the admins have signed, and not begun.

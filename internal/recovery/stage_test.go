@@ -26,6 +26,8 @@ type stage struct {
 	idle    wire.ChainID         // has never had work
 	refuses map[wire.NodeID]bool // to renounce
 	asked   int                  // to renounce
+	tail    *wire.Body           // of the block past the last final one
+	unheld  int                  // so many of the first storage nodes lack its batches
 }
 
 func newStage(t *testing.T) *stage { return newStageOf(t, 1) }
@@ -113,6 +115,14 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				state.Slot = 0
 			}
 			answers[i] = &state
+		case *wire.AskBody:
+			if s.tail != nil {
+				answers[i] = s.tail
+			}
+		case *wire.AskUnheld:
+			if int(node.ID.Index) < s.unheld {
+				answers[i] = &wire.Unheld{Roots: q.Roots}
+			}
 		case *wire.AskRenounce:
 			signature := sim.Key(node.ID).Sign(q.Era.RenunciationDigest(s.network))
 			answers[i] = &wire.Renounced{Endorsement: wire.Endorsement{Index: node.ID.Index, Signature: signature}}

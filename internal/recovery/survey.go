@@ -72,10 +72,8 @@ type Survey struct {
 	Runs      bool // new slots keep coming
 	// Unsettled says that storage nodes or executors were still catching up when the survey ended.
 	Unsettled bool
-	// Runnable, if set, is the end of the slots that every chain can run. A later batch that some chain needs is lost.
-	Runnable *End
-
-	workPastRunnable bool // some chain has run it, so ending there would undo it
+	// Cuts are the earlier ends that lost batches call for. Every chain can run all up to the first.
+	Cuts []Cut
 }
 
 // NewSurvey is that of a log which stands, from one look at it.
@@ -129,11 +127,8 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		}
 		s.Runs, s.Unsettled = grown >= growingLooks && quiet < standingLooks, s.catchingUp(before)
 	}
-	if slot := s.runnableThrough(); slot > 0 && !s.Unsettled {
-		s.Runnable = s.best(slices.DeleteFunc(askLogStates(nodes, s.running(wire.RoleSequencer), slot), func(v Survivor) bool {
-			return v.Tip == nil || v.Tip.Last().Slot > slot
-		}))
-		s.workPastRunnable = s.Runnable != nil && s.hasWorkPast(nodes, s.Runnable)
+	if !s.Unsettled {
+		s.Cuts = s.findCuts(nodes)
 	}
 	return s, nodes.Wait(0)
 }

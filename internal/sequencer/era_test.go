@@ -174,6 +174,7 @@ func TestAnEraKeepsASlotWhoseFinalizationDiedWithItsHolders(t *testing.T) {
 	c.restart(survivors...)
 	c.Run(time.Second)
 
+	require.Equal(t, final.Body, ask[*wire.Body](c, survivors[0], &wire.AskBody{Block: final.Hash()}).Digest())
 	kept := c.recoverWithout(survivors, gone...).Era.Kept
 	require.Less(t, kept.Final.Header.Slot, final.Slot)
 	require.GreaterOrEqual(t, kept.Last().Slot, final.Slot)

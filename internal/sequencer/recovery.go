@@ -57,6 +57,12 @@ func (s *sequencer) Respond(question wire.Message, answer func(wire.Message)) {
 	switch q := question.(type) {
 	case *wire.AskLogState:
 		s.tellLogState(q.Slot, answer)
+	case *wire.AskBody:
+		if body := s.engine.Body(q.Block); body != nil {
+			answer(body)
+		} else {
+			answer(nil)
+		}
 	case *wire.AskRenounce:
 		s.renounce(&q.Recovery, func(e wire.Endorsement, err error) {
 			answer(&wire.Renounced{Endorsement: e, Refusal: refusalText(err)})

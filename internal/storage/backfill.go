@@ -151,10 +151,10 @@ func (n *Node) backfillOn() {
 		n.readPages()
 	case len(p.Unscanned) > 0 && rested:
 		n.scanArchive()
-	case !caughtUp || (!rested && now.Sub(b.stalledAt) < archivePatience):
+	case (!caughtUp && !n.unplaceable()) || (!rested && now.Sub(b.stalledAt) < archivePatience):
 	case len(gaps) > 0 && (p.owed() < debtsAhead || now.Sub(n.repairs.paid) > repairPatience):
 		n.readGap(gaps[0])
-	case rested:
+	case rested && caughtUp:
 		n.foldIfDue()
 	}
 }

@@ -106,6 +106,10 @@ func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
 		n.listDebts(ask.From, answer)
 		return
 	}
+	if ask, ok := question.(*wire.AskUnheld); ok {
+		n.listUnheld(ask, answer)
+		return
+	}
 	if _, ok := question.(*wire.AskLogState); !ok {
 		answer(nil)
 		return

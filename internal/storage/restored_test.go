@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
@@ -251,11 +249,9 @@ func TestANodeAccountsForSoundSlotsBeforeLostOnesWithoutARecovery(t *testing.T) 
 	}
 	r.nodes[0].LostSlots = lost
 	r.empty(0)
-	var broken error
-	if !r.RunUntil(time.Minute, func() bool { return r.core(0).books.complete >= r.lastFull }) {
-		broken = fmt.Errorf("it has accounted for %d of %d slots, so no plan settles", r.core(0).books.complete, r.lastFull)
-	}
+	require.True(t, r.RunUntil(time.Minute, func() bool { return r.core(0).books.complete >= r.lastFull }), "or no plan settles")
+	r.Run(5 * time.Second)
+	require.False(t, r.core(0).standing.placed)
 	r.Filter, r.stalled = nil, false
 	r.awaitReady(time.Minute, 0)
-	knownbug.Shows(t, broken)
 }

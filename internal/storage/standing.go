@@ -106,7 +106,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 		pager.Receive(from, p)
 		return
 	}
-	isOld := n.follower.Found(from, p)
+	isOld := n.follower.Found(from, p) || (n.backfill.pager != nil && p.Header.Slot <= n.backfill.pager.Until())
 	// Teaching also lets it store the batches of new chains while it catches up.
 	if p.Teach(n.cfg.Network) != nil || p.Verify(n.cfg.Network) != nil {
 		return

@@ -15,6 +15,18 @@ type Debts struct {
 	Batches []LostBatch
 }
 
+// AskBody asks a sequencer for the Body of a block that is not final. Anyone may ask.
+type AskBody struct{ Block sig.Hash }
+
+// AskUnheld asks a storage node about the batches of a block that is not final, and so in none of its debts. Anyone may ask.
+type AskUnheld struct {
+	Slot  Slot
+	Roots []sig.Hash
+}
+
+// Unheld answers AskUnheld with those of which the node has no shard. One that cannot tell gives no answer.
+type Unheld struct{ Roots []sig.Hash }
+
 // CheckpointPieceBytes is the length of every piece of a checkpoint's file but the last.
 const CheckpointPieceBytes = 256 << 10
 
@@ -40,6 +52,18 @@ func (d *Debts) Code(c *codec.Coder) {
 	c.Bool(&d.More)
 	codec.List(c, &d.Batches, MaxList)
 }
+
+// Code implements codec.Value.
+func (a *AskBody) Code(c *codec.Coder) { a.Block.Code(c) }
+
+// Code implements codec.Value.
+func (a *AskUnheld) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Slot)
+	codec.List(c, &a.Roots, MaxBlockBatches)
+}
+
+// Code implements codec.Value.
+func (u *Unheld) Code(c *codec.Coder) { codec.List(c, &u.Roots, MaxBlockBatches) }
 
 // Code implements codec.Value.
 func (a *AskCheckpointPiece) Code(c *codec.Coder) {

@@ -17,6 +17,7 @@ node block a recovery, though such a plan only keeps more.
 
 **Cost.** Before such a recovery, each storage node reads its whole archive once.
 
-**Left open.** If sound slots lie before a range of lost ones, the node accounts for those only after the recovery, and the plan stays unsettled.
+**Sound slots before lost ones.** Those are a gap, which the node at first read only after the recovery, so the plan stayed unsettled. It now reads its gaps
+while it waits. A late slice of such a gap does not count as a sequencer's newest slot.
 
-**Test.** `TestANodeAccountsForItsArchiveThoughNoSequencerNamesTheNewestSlot` in `internal/storage`.
+**Tests.** `TestANodeAccountsForItsArchiveThoughNoSequencerNamesTheNewestSlot` and `TestANodeAccountsForSoundSlotsBeforeLostOnesWithoutARecovery` in `internal/storage`.

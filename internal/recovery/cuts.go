@@ -1,0 +1,71 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Cut is an end of the log before a lost batch.
+type Cut struct {
+	*End
+	// Chains can run all up to it, and not all of the log.
+	Chains []wire.ChainID
+
+	undoesWork bool // of a chain that has run further
+}
+
+// findCuts returns the end that every chain can reach. If that undoes work, it also returns the first at which a chain is stuck and
+// which undoes none.
+func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
+	stuck, gaps := s.Stuck(), s.Gaps()
+	for i := range stuck { // it will come as far as storage is complete
+		stuck[i].After = max(stuck[i].After, slices.MinFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
+	}
+	stuck = slices.DeleteFunc(append(stuck, s.stuckInTail(nodes)...), func(c Stuck) bool { return c.After == 0 })
+	if len(stuck) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
+	worked := s.lastWork(nodes, stuck[0].After)
+	// The bundles from before a cut are still decided in the slots after it.
+	undoes := func(slot wire.Slot) bool { return worked > slot+s.End.Network.Params.Deadline }
+	spared := max(slices.IndexFunc(stuck, func(c Stuck) bool { return !undoes(c.After) }), 0)
+	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
+		if len(some) == 0 {
+			continue
+		}
+		if end := s.endAt(nodes, some[0].After); end != nil {
+			cuts = append(cuts, Cut{end, chainsOf(some), undoes(end.Last().Slot)})
+		}
+	}
+	return cuts
+}
+
+func chainsOf(stuck []Stuck) (chains []wire.ChainID) {
+	for _, c := range stuck {
+		chains = append(chains, c.Chain)
+	}
+	slices.Sort(chains)
+	return slices.Compact(chains)
+}
+
+// endAt returns the last end up to a slot that a running sequencer proves, or nil.
+func (s *Survey) endAt(nodes Nodes, slot wire.Slot) *End {
+	return s.best(slices.DeleteFunc(askLogStates(nodes, s.running(wire.RoleSequencer), slot), func(v Survivor) bool {
+		return v.Tip == nil || v.Tip.Last().Slot > slot
+	}))
+}
+
+// lastWork is the last of the log's final slots in which an executor may have had work. It is given the first cut.
+func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
+	for _, v := range askLogStates(nodes, s.running(wire.RoleExecutor), cut) {
+		if v.Era == (sig.Hash{}) { // it has not answered this time, so any slot that it has run may have had work
+			v = s.Survivors[slices.IndexFunc(s.Survivors, func(was Survivor) bool { return was.Node == v.Node })]
+		}
+		last = max(last, min(v.Slot, v.Complete, s.FinalSlot()))
+	}
+	return last
+}

@@ -1,0 +1,50 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/recovery"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (s *stage) kept(w recovery.Wishes) int { return int(s.plan(w).Era.Kept.Last().Slot) }
+
+func TestAPlanKeepsNoUnfinishedBlockWhoseBatchStorageHasDeleted(t *testing.T) {
+	s := newStage(t)
+	s.restore(500)
+	body := wire.Body{Batches: []wire.CertifiedBatch{{Header: wire.BatchHeader{
+		Coding: s.network.CodingFor(0), Sections: []wire.SectionRef{{Chain: 1}},
+	}}}}
+	end, block := s.end(500), s.header(501)
+	block.Parent, block.Body = end.Final.Header.Hash(), body.Digest()
+	end.Tail, end.Notarization = []wire.BlockHeader{block}, s.votes(wire.Notarize, &block)
+	s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { l.Tip = end })
+
+	s.tail, s.unheld = &body, 8
+	require.Equal(t, 501, s.kept(recovery.Wishes{}), "four shards rebuild it")
+	s.tail, s.unheld = &wire.Body{Batches: body.Batches, Nonces: []wire.Nonce{{Value: 1}}}, 9
+	require.Equal(t, 501, s.kept(recovery.Wishes{}), "that is not the block's body")
+	s.tail = &body
+	require.Equal(t, 501, s.kept(recovery.Wishes{LoseAfter: 501}))
+	require.Equal(t, 500, s.kept(recovery.Wishes{}))
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{})))
+}
+
+// So it is if the archives of two storage groups end far apart.
+func TestAPlanKeepsNoSlotsThatNoChainCanRun(t *testing.T) {
+	s := newStageOf(t, 2)
+	s.restore(lastSlot)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 100, 40 })
+	for chain, slot := range map[wire.ChainID]wire.Slot{1: 100, 2: 600} {
+		for _, id := range s.network.Executors(chain).Nodes {
+			l := s.nodes[s.network.Member(id)]
+			l.Slot, l.Complete, l.Owed = slot, slot, 1
+		}
+	}
+	require.Equal(t, 600, s.kept(recovery.Wishes{}))
+	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}))
+	require.Equal(t, lastSlot, s.kept(recovery.Wishes{LoseAfter: lastSlot}))
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{})))
+}

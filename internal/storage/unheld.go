@@ -1,0 +1,37 @@
+package storage
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// listUnheld tells a recovery which batches of a block it could not keep. Like listDebts, it reads one list at a time.
+func (n *Node) listUnheld(ask *wire.AskUnheld, answer func(wire.Message)) {
+	p := &n.books.checkpoint
+	mayBePaged := p.Paged.Overlaps(slots{After: max(ask.Slot, 1) - 1, Until: ask.Slot + n.cfg.Network.Params.BatchLife})
+	if n.listingDebts || n.books.broken || n.damaged() || p.scanning() || len(p.Unscanned) > 0 || mayBePaged {
+		answer(nil)
+		return
+	}
+	n.listingDebts = true
+	settled := slices.DeleteFunc(slices.Clone(ask.Roots), func(root sig.Hash) bool { return n.intake.recent[root] != nil })
+	list := new(wire.Unheld)
+	n.readIndex(func(x *index) error {
+		for _, root := range settled {
+			if l, err := x.locate(root); err != nil {
+				return err
+			} else if l.At == 0 {
+				list.Roots = append(list.Roots, root)
+			}
+		}
+		return nil
+	}, func(err error) {
+		if n.listingDebts = false; err != nil {
+			answer(nil)
+		} else {
+			answer(list)
+		}
+	})
+}
