@@ -28,7 +28,8 @@ const (
 // wall clock that jumps ahead and returns would leave the log in the future. This clock therefore runs with the machine's
 // uptime, and follows a step of the wall clock only if
 //
-//   - the step brings it nearer to the last slot's time, which a quorum has accepted, or
+//   - the step brings it nearer to the last slot's time, which a quorum has accepted,
+//   - the step puts it where storage's clocks were before (bearings.go), or
 //   - the step has lasted for wire.StepDoubt.
 //
 // After the machine has booted there is only the wall clock to go by, so the log can get ahead all the same. The clock then
@@ -46,6 +47,7 @@ type steadyClock struct {
 
 	step      time.Duration // of the wall clock, while it is not followed
 	steppedAt time.Duration // the uptime then
+	bearings  bearings      // since the last jump that was followed
 
 	newest  wire.Time // of the accepted blocks
 	floor   time.Time
@@ -88,9 +90,10 @@ func (c *steadyClock) tick(now time.Time, slot wire.Slot, last wire.Time) (jumpe
 		}
 	}
 	nearer := m.Wall.Sub(last.Std()).Abs() < steady.Sub(last.Std()).Abs()
-	if step.Abs() <= smallStep || nearer || m.Uptime-c.steppedAt >= wire.StepDoubt(step) {
+	if step.Abs() <= smallStep || nearer || m.Uptime-c.steppedAt >= wire.StepDoubt(step) || c.corrects(step) {
 		if jumped = step.Abs() > smallStep; jumped {
 			c.cfg.Log.Warn("following the jump of this machine's clock", "by", step)
+			c.bearings = bearings{}
 		}
 		c.booted, c.step = c.booted.Add(step), 0
 	}

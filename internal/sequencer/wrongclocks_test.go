@@ -1,37 +1,59 @@
 package sequencer_test
 
 import (
+	"fmt"
 	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
 // A wrong clock counts as a faulty sequencer. These tests have more faults than the committee bears, so the log's time may be
-// wrong. They hold the bounds that remain.
+// wrong. They hold the bounds that remain, and those that show a known issue also have the full one.
 
-func TestTheLogTakesTheRightTimeAMinuteAfterAllClocksBootedBehind(t *testing.T) {
+func TestTheLogTakesTheRightTimeSoonAfterAllClocksBootedBehind(t *testing.T) {
 	t.Parallel()
 	c := layOutCluster(t, 1, 4)
 	c.jump(-8 * time.Hour)
 	c.start(c.Nodes()...)
 	c.awaitReady()
 	c.jump(0)
-	c.Run(61 * time.Second)
+	c.Run(20 * time.Second)
 	require.Less(t, c.Now().Sub(c.gateway.follower.Time().Std()), time.Second)
+}
+
+// On one machine, or with one source of time, storage's clocks jump too.
+func TestAJumpThatStorageSharesIsDoubtedAllTheSame(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	for _, n := range c.Nodes() {
+		n.Jump = 30 * time.Minute
+	}
+	c.Run(time.Second)
+	kill(c.sequencers...)
+	c.start(c.sequencers...) // so they ask storage again
+	c.Run(10 * time.Second)
+	require.Less(t, c.logAhead(), time.Second)
 }
 
 // The one that boots sees just what a slow clock sees after an outage, so the log can regain a lead that it had lost.
 func TestABootBesideFastClocksGivesTheLogNoGreaterLeadThanItHasHad(t *testing.T) {
 	c := idleLogThatLosesItsLead(t, func(_ *cluster, n *sim.Node) { n.Kill() })
-	c.Run(time.Second)
+	lead := c.greatestLead(time.Second)
 	c.sequencers[2].Crash()
 	c.start(c.sequencers[1], c.sequencers[2])
-	require.Less(t, c.greatestLead(10*time.Second), 20*time.Second+100*ms)
+	later := c.greatestLead(10 * time.Second)
+	require.Less(t, later, 20*time.Second+100*ms)
+	var broken error
+	if later > lead+100*ms {
+		broken = fmt.Errorf("the lead went from %v back to %v", lead, later)
+	}
+	knownbug.Shows(t, broken)
 }
 
 // The slow ones see just what two right clocks see when a fast one is back, so the log can stay behind.
@@ -40,7 +62,13 @@ func TestRestartingOneOfTwoSlowClocksDoesNotPutTheLogAhead(t *testing.T) {
 	c.sequencers[2].Pause()
 	c.sequencers[0].Kill()
 	c.start(c.sequencers[0])
-	require.Greater(t, c.lagAfterPauses(1), -100*ms)
+	lag := c.lagAfterPauses(1)
+	require.Greater(t, lag, -100*ms)
+	var broken error
+	if lag >= 100*ms {
+		broken = fmt.Errorf("the log stays %v behind", lag)
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestTheLogFallsNoFurtherBehindThanTheSlowClocksThatItNeeds(t *testing.T) {
@@ -52,6 +80,11 @@ func TestTheLogFallsNoFurtherBehindThanTheSlowClocksThatItNeeds(t *testing.T) {
 		ahead := c.logAhead()
 		require.Less(t, ahead, 100*ms)
 		require.Greater(t, ahead, -time.Hour-time.Second)
+		var broken error
+		if ahead < -500*ms {
+			broken = fmt.Errorf("slots are dated %v ago", -ahead)
+		}
+		knownbug.Shows(t, broken)
 	})
 }
 

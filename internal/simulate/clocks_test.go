@@ -1,13 +1,11 @@
 package simulate
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -32,16 +30,7 @@ func TestWorkResumesSoonAfterTheSequencersClocksAreSetRight(t *testing.T) {
 			for _, m := range wrong {
 				m.Jump = 0
 			}
-			if c.by > 0 {
-				require.True(t, r.recovers(), r.result)
-				return
-			}
-			var late error
-			if !r.recovers() {
-				require.Equal(t, progressReturns, r.result.Violations[0].Check, r.result)
-				late = errors.New(r.result.Violations[0].Detail)
-			}
-			knownbug.Shows(t, late)
+			require.True(t, r.recovers(), r.result)
 		})
 	}
 }

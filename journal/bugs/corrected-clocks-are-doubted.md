@@ -1,4 +1,4 @@
-# Putting all sequencers' clocks right takes up to a minute to count (open)
+# Putting all sequencers' clocks right takes up to a minute to count
 
 **Found by** the simulator, whose check then left that time out.
 
@@ -10,7 +10,7 @@ within 24 s only if a quorum booted. From ahead, it fell to about a third of its
 
 **Cause.** A step is doubted for up to a minute unless it brings the clock nearer to the last slot ([clock-jumps.md](../clock-jumps.md)).
 
-**Why it is not fixed.** To the sequencers, this is the very same as right clocks that all jump 8 h ahead: the same uptime, the same log, the same step.
+**Why it stayed open.** To the sequencers, this is the very same as right clocks that all jump 8 h ahead: the same uptime, the same log, the same step.
 Following that at once leaves the log in the future for 64 h, and expires all that was signed. Only a clock outside them could tell the two apart.
 
 | witness (reasoned, not built) | why not |
@@ -20,7 +20,12 @@ Following that at once leaves the log in the future for 64 h, and expires all th
 | storage nodes' wall clocks | on one host, or with one time source, they jump too. That was the first fault |
 | storage nodes' steady clocks | they booted behind as well, in the same cases |
 
-So the wait is the price of the guard. It lengthens an outage that the wrong clocks had begun. Booting a quorum ends it at once.
+**Fix.** That table overlooks storage's clocks from *before* the step. A sequencer hears those as it starts, for its fence, and now keeps each against its own uptime.
+It follows a step ahead at once if that ends within 2 s of what a quorum of a group had. A jump that storage shares is doubted as before, since no answer counts while a step is pending.
 
-**Test.** `TestTheLogTakesTheRightTimeSoonAfterAllClocksBootedBehind` is expected to fail. So is `TestWorkResumesSoonAfterTheSequencersClocksAreSetRight`, where two of
-four that boot behind are enough.
+**Cost.** No message. If storage jumps, then a quorum of sequencers restarts, and then they jump alike, they follow at once, as they would after a boot.
+
+**Left.** If storage booted behind too, nothing tells the correction from a jump, and the minute stays.
+
+**Tests.** `TestTheLogTakesTheRightTimeSoonAfterAllClocksBootedBehind` and `TestWorkResumesSoonAfterTheSequencersClocksAreSetRight`. Against the opposite
+mistake: `TestAJumpThatStorageSharesIsDoubtedAllTheSame`. Three tests beside the first had lost their full bounds, and have them again as expected failures.
