@@ -163,6 +163,9 @@ func (e *Engine) persist(durable func()) {
 	r := e.record
 	e.record = Record{}
 	r.Trusted, r.Floor, r.View = e.join.trusted, e.floor, e.view
+	if len(e.adopted) > 0 && e.finalized != nil { // a restart waits for the floor that they have raised, whose proof no peer may keep
+		r.Decisions = append(r.Decisions, *e.finalized)
+	}
 	for i := range r.Votes {
 		r.View = max(r.View, r.Votes[i].Ballot.View)
 	}

@@ -10,7 +10,9 @@ import (
 func (s *sequencer) SteppingIn() {
 	_, _, tip := s.engine.Coming()
 	for chain := range tip.Owing(tip.Slot) {
-		s.cfg.Send(&wire.Hurry{}, tip.Registry().Executors(chain).Nodes...)
+		if n := s.cfg.Network; n.HasChain(chain) { // links know only what is final
+			s.cfg.Send(&wire.Hurry{}, n.Executors(chain).Nodes...)
+		}
 	}
 }
 
