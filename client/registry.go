@@ -486,12 +486,13 @@ func (c *Client) ChangeRegistry(ctx context.Context, change *SignedChange) (Slot
 	if seat := change.Change.Seat; seat != nil && seat.Role == wire.RoleGateway && int(seat.Index) == way.home.index {
 		way.home = c.dispatcher.fleet().choice(way, 1) // a gateway does not give up its own seat
 	}
-	return call(ctx, c.caller, way, func(ctx context.Context, l *link) (Slot, error) {
+	var open openChange
+	try := func(ctx context.Context, l *link) (Slot, error) {
 		proven, err := c.withLapse(ctx, l, change)
 		if err != nil {
 			return 0, err
 		}
-		if _, err := l.registry.ChangeRegistry(ctx, &pb.ChangeRegistryRequest{SignedChange: codec.Encode(proven)}); err != nil {
+		if err := open.send(ctx, l, &pb.ChangeRegistryRequest{SignedChange: codec.Encode(proven)}); err != nil {
 			return 0, err
 		}
 		if _, err := c.registry.refresh(ctx, l); err != nil {
@@ -501,5 +502,10 @@ func (c *Client) ChangeRegistry(ctx context.Context, change *SignedChange) (Slot
 			return slot, nil
 		}
 		return 0, unverified(l, errors.New("its registry does not have the change"))
-	})
+	}
+	slot, err := call(ctx, c.caller, way, try)
+	if CodeOf(err) == CodeChangeRefused {
+		return open.confirm(ctx, err, try)
+	}
+	return slot, err
 }
