@@ -33,7 +33,8 @@ type Witnesses interface {
 	Overview(ctx context.Context, slot wire.Slot) (*client.Overview, error)
 	// LastReport returns the slot that the chain's newest report covers, among those admitted up to a slot.
 	LastReport(ctx context.Context, chain string, upTo wire.Slot) (wire.Slot, error)
-	AllRoots(ctx context.Context, chain string, from wire.Slot, limit int) ([]*client.Roots, error)
+	// Ran asks an executor itself for the last slot that it has run, also before a crash. It returns nil without an answer.
+	Ran(ctx context.Context, executor wire.NodeID) *wire.Slot
 	// Debts asks a storage node itself. It returns nil if the node gives no answer.
 	Debts(ctx context.Context, node wire.NodeID, from wire.Slot) *wire.Debts
 }
@@ -59,8 +60,8 @@ type ChainLoss struct {
 	Unrun uint64 `json:"unrun"`
 
 	reported wire.Slot
-	heads    []*client.Roots // nil until a lost section turns out to be past the last report
-	from     wire.Slot       // of the first that it has not run
+	heads    []*wire.Slot // nil until a lost section turns out to be past the last report
+	from     wire.Slot    // of the first that it has not run
 }
 
 type search struct {
@@ -284,20 +285,23 @@ func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot) (e
 }
 
 // quorumRan reports whether clients may have been told outcomes of a slot that no report covers, as on a suspended chain.
-func (s *search) quorumRan(ctx context.Context, id wire.ChainID, slot wire.Slot) (_ bool, err error) {
+func (s *search) quorumRan(ctx context.Context, id wire.ChainID, slot wire.Slot) (bool, error) {
 	c, executors := s.chains[id], s.n.Executors(id)
 	if c.heads == nil {
-		if c.heads, err = s.AllRoots(ctx, c.Chain, 0, 0); err != nil {
-			return false, err
+		c.heads = make([]*wire.Slot, executors.Size())
+		var asking sync.WaitGroup
+		for i, seat := range executors.Nodes {
+			asking.Go(func() { c.heads[i] = s.Ran(ctx, seat) })
 		}
+		asking.Wait()
 	}
 	var ran int
 	var silent []string
 	for i, seat := range executors.Nodes {
-		switch answers, gone := i < len(c.heads) && c.heads[i] != nil, slices.Contains(s.gone, seat); {
+		switch answers, gone := c.heads[i] != nil, slices.Contains(s.gone, seat); {
 		case answers && gone:
 			return false, s.notGone(seat)
-		case answers && c.heads[i].Head >= slot:
+		case answers && *c.heads[i] >= slot:
 			ran++
 		case !answers && !gone:
 			silent = append(silent, s.n.Name(seat))

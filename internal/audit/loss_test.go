@@ -24,7 +24,7 @@ type ruin struct {
 	silent    wire.NodeID
 	reported  wire.Slot
 	lostSlots map[wire.Slot]bool
-	heads     []*client.Roots
+	heads     []*wire.Slot
 }
 
 func newRuin() *ruin { return newRuinOf(1) }
@@ -32,7 +32,7 @@ func newRuin() *ruin { return newRuinOf(1) }
 func newRuinOf(chains int) *ruin {
 	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 8, Gateways: 2, Chains: chains, Executors: 3},
 		func(g *wire.Genesis) { g.Params.StorageGroups = 2 })
-	return &ruin{n: n, slots: make([]client.Overview, 1), lacking: map[wire.LostBatch]int{}, heads: []*client.Roots{{}, {}, {}}}
+	return &ruin{n: n, slots: make([]client.Overview, 1), lacking: map[wire.LostBatch]int{}, heads: heads(0, 0, 0)}
 }
 
 type ruined struct{ group, lacking int }
@@ -63,8 +63,10 @@ func (r *ruin) LastReport(context.Context, string, wire.Slot) (wire.Slot, error)
 	return r.reported, nil
 }
 
-func (r *ruin) AllRoots(context.Context, string, wire.Slot, int) ([]*client.Roots, error) {
-	return r.heads, nil
+func heads(a, b, c wire.Slot) []*wire.Slot { return []*wire.Slot{&a, &b, &c} }
+
+func (r *ruin) Ran(_ context.Context, executor wire.NodeID) *wire.Slot {
+	return r.heads[executor.Index]
 }
 
 // Debts has short lists, whose length differs from node to node.
@@ -168,7 +170,7 @@ func TestAChainEmptiesOnlyWhatNoClientCanHaveBeenToldOf(t *testing.T) {
 	}
 	r.reported = 3
 	emptiesFrom(4)
-	r.heads = []*client.Roots{{Head: 5}, {Head: 7}, {}}
+	r.heads = heads(5, 7, 0)
 	emptiesFrom(6)
 
 	r.heads[2] = nil

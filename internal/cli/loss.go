@@ -123,7 +123,7 @@ func (in *Invocation) checkStillLost(c *wire.Change) error {
 	return err
 }
 
-// witnesses asks storage nodes on their own ports, so that no gateway can make a batch seem lost.
+// witnesses asks storage nodes and executors on their own ports, so that no gateway can make a batch seem lost, or not run.
 type witnesses struct{ *client.Client }
 
 func (w witnesses) Debts(ctx context.Context, node wire.NodeID, from wire.Slot) *wire.Debts {
@@ -135,6 +135,20 @@ func (w witnesses) Debts(ctx context.Context, node wire.NodeID, from wire.Slot) 
 			return debts
 		}
 	}
+}
+
+func (w witnesses) Ran(ctx context.Context, executor wire.NodeID) *wire.Slot {
+	ctx, cancel := context.WithTimeout(ctx, debtsPatience)
+	defer cancel()
+	n := w.Network()
+	answer, _ := transport.Ask(ctx, n, n.Member(executor), &wire.AskLogState{Slot: 1})
+	if state, ok := answer.(*wire.LogState); ok {
+		state = state.OfSeat(executor.Chain)
+		if loaded := state.Slot+state.Complete > 0 || state.Owed > 0; loaded && state.Era == n.Era() {
+			return new(max(state.Slot, state.Complete))
+		}
+	}
+	return nil
 }
 
 func describeFinding(f *audit.Finding) string {

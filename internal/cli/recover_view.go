@@ -240,6 +240,7 @@ type planView struct {
 	Time      time.Time     `json:"last_kept_time"`
 	Lossless  bool          `json:"lossless"`
 	Witnessed bool          `json:"witnessed"`
+	NewURLs   bool          `json:"only_new_urls"`
 	Changes   []string      `json:"changes"`
 	Undone    []string      `json:"undone"`
 	Admins    []wire.Admins `json:"admins"`
@@ -276,7 +277,7 @@ func viewPlan(n, kept *wire.Network, era *wire.Era) *planView {
 	v := &planView{
 		Era: era.Name(n), Slot: last.Slot, Time: last.Time.Std().UTC(), Lossless: era.Lossless, Changes: []string{}, Undone: []string{},
 		Witnessed: !era.Unwitnessed, Admins: adminsOf(kept, n), waitView: viewWait(n, era), number: len(kept.Eras()) + 2,
-		Drill: era.Drill, Planned: era.Time.Std().UTC(),
+		Drill: era.Drill, Planned: era.Time.Std().UTC(), NewURLs: keepsNoURL(kept, era),
 	}
 	for i := range era.Changes {
 		v.Changes = append(v.Changes, describeLineupChange(kept, &era.Changes[i]))
@@ -292,6 +293,20 @@ func viewPlan(n, kept *wire.Network, era *wire.Era) *planView {
 		v.Undone = append(v.Undone, fmt.Sprintf("the appointment of %s to %s, whose owner may have objected", a.Owner, chainName(kept, a.Chain)))
 	}
 	return v
+}
+
+// keepsNoURL reports whether an era leaves no gateway at a URL that clients knew before it.
+func keepsNoURL(kept *wire.Network, era *wire.Era) bool {
+	var before, after []string
+	for _, id := range kept.Gateways().Held() {
+		if before = append(before, kept.Entry(id).URL); !recovery.Replaces(era, id) {
+			return false
+		}
+	}
+	for _, seat := range recovery.Seats(era) {
+		after = append(after, seat.URL)
+	}
+	return !slices.ContainsFunc(before, func(url string) bool { return slices.Contains(after, url) })
 }
 
 func (v *planView) write(w io.Writer) {
@@ -314,6 +329,8 @@ func (v *planView) write(w io.Writer) {
 	}
 	if !v.Witnessed {
 		fmt.Fprintln(w, "  TELL  Too few of the present sequencers run for clients to follow by themselves. Each will need a file from you.")
+	} else if v.NewURLs {
+		fmt.Fprintln(w, "  TELL  No gateway keeps its URL, so clients cannot follow by themselves. Each will need a file from you.")
 	}
 	for _, admins := range v.Admins {
 		fmt.Fprintf(w, "  SIGN  It needs %d of the admins %v.\n", admins.Threshold, admins.Keys)
@@ -345,8 +362,9 @@ type eraView struct {
 	Slot     wire.Slot `json:"last_kept_slot"`
 	Lossless bool      `json:"lossless"`
 	Start    []string  `json:"start"` // the new nodes that do not run yet
-	// Witnessed says that clients enter the era by themselves. Otherwise they need the file Registry.
+	// Witnessed says that clients enter the era by themselves. Otherwise, and with NewURLs, they need the file Registry.
 	Witnessed bool   `json:"witnessed"`
+	NewURLs   bool   `json:"only_new_urls"`
 	Registry  string `json:"registry"`
 	waitView
 
@@ -357,6 +375,7 @@ func viewEra(in *Invocation, s *recovery.Survey, n *wire.Network) *eraView {
 	era := n.Eras()[len(n.Eras())-1]
 	return &eraView{
 		Era: n.Era(), Slot: era.Kept.Last().Slot, Lossless: era.Lossless, Witnessed: !era.Unwitnessed,
+		NewURLs: keepsNoURL(n.After(era.Kept.Last().Slot-1), era),
 		Start: seatNames(n, slices.DeleteFunc(heldSeats(n), func(id wire.NodeID) bool {
 			return !recovery.Replaces(era, id) || s.Of(n, id) != nil
 		})),
@@ -373,6 +392,8 @@ func (v *eraView) write(w io.Writer) {
 	if !v.Witnessed {
 		step("Too few of the earlier sequencers were left for clients to follow by themselves. Give each client the file %s, "+
 			"to put beside its genesis.", v.Registry)
+	} else if v.NewURLs {
+		step("No gateway has kept its URL. Give each client the file %s, to put beside its genesis.", v.Registry)
 	}
 	if wait := v.words(); wait != "" {
 		step("%s", wait)

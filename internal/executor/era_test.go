@@ -301,3 +301,24 @@ func TestAnExecutorTellsItsLastSlotWithWorkFromEmptyOnes(t *testing.T) {
 		require.NoError(t, n.Start())
 	}
 }
+
+// The admins would otherwise empty a lost batch whose outcomes this executor has signed.
+func TestAnExecutorTellsOfWorkThatItAnsweredForThoughACrashTookItsState(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	n := w.executor(1, 0)
+	ask := func() (told *wire.LogState) {
+		n.Ask(&wire.AskLogState{Slot: 1}, func(m wire.Message) { told = m.(*wire.LogState) })
+		w.Run(100 * time.Millisecond)
+		return told
+	}
+	w.load(time.Second, 2)
+	w.Run(500 * time.Millisecond)
+	worked := ask().Slot
+	n.Crash()
+	w.Filter = func(*sim.Node, *sim.Node, wire.Message) wire.Message { return nil }
+	require.NoError(t, n.Start())
+	w.Run(time.Second)
+	require.Less(t, ask().Complete, worked)
+	require.GreaterOrEqual(t, ask().Slot, worked)
+}

@@ -47,7 +47,9 @@ type replicator struct {
 	loading bool      // a Work reads the disk
 	reached wire.Time // by the folder, while it waits for a checkpoint
 	worked  wire.Slot // the last one that has changed the state
-	stop    cleanStop
+
+	answeredEarlier wire.Slot // the last one that an earlier process has answered for
+	stop            cleanStop
 
 	held []func() // questions that wait until the state is checked
 
@@ -145,6 +147,7 @@ func (r *replicator) open(origin replica.Origin) {
 			r.Stop(err)
 			return
 		}
+		r.answeredEarlier = f.journal.Earlier()
 		r.runner = run.NewRunner(r.Config, r.program, r.inbox, r.clock, f.journal, r)
 		r.follower = r.signer.follow(follower.Options{Topic: r.Self.Chain, After: f.loaded.Last.Slot, Deliver: r.deliver})
 		r.queries = query.New(r.Config, answerable{r.runner, r}, r.signer)
@@ -272,7 +275,7 @@ func (r *replicator) Respond(question wire.Message, answer func(wire.Message)) {
 			state.Complete = next.Slot - 1
 		}
 		if ask.Slot != 0 {
-			state.Slot = r.worked
+			state.Slot = max(r.worked, r.answeredEarlier)
 		}
 	}
 	answer(state)
