@@ -147,6 +147,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node on a copy of its first folder was ready while a lying gateway hid its receipt](first-folder-hides-a-receipt.md)
 - [The first KZG call stopped a chain for seconds](first-kzg-call-stops-a-chain.md)
 - [Fixes left some tests weaker than they were](fixes-weakened-their-tests.md)
+- [A sequencer's journal has a floor that nothing proves](floor-without-its-finalization.md)
 - [A follower joined a second log to the first](follower-joins-a-second-log.md)
 - [A follower waited up to 24 s at a gateway that had gone deaf](follower-keeps-its-patience.md)
 - [A follower panicked when a recovery lost its chain](follower-of-a-lost-chain-panics.md)
@@ -172,6 +173,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway served outcomes that were taken back](gateway-serves-what-was-taken-back.md)
 - [The Go client stayed at a gateway that saved, and gave no outcomes](gateway-that-only-saves.md)
 - [TypeScript signed arguments without a class's getters](getters-left-out.md)
+- [Giving up a batch can void an outcome that was told](give-up-voids-a-told-outcome.md)
 - [Cancelled reads grew a gateway while no slot came](given-up-reads-grow-a-gateway.md)
 - [A Go draft of a submission with a zero salt built to another id](go-draft-with-a-zero-salt.md)
 - [Going back after lost slots deleted a chain's only state](going-back-wipes-the-only-state.md)
@@ -315,6 +317,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lookup said `pending` of a bundle that had committed](pending-after-a-commit.md)
 - [One chain made `lookup` say pending of any id, and a gateway wrote to the terminal](pending-on-one-chains-word.md)
 - [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
+- [A plan keeps slots that no chain can run](plan-keeps-a-dropped-block.md)
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
 - [`plant` called a bug missed that the benchmark had caught](plant-misses-executors-that-stop.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
@@ -338,6 +341,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node's rebuild, restore or new index never ended](rebuild-never-ends.md)
 - [An ordinary message passed for a payment](receipt-passes-for-payment.md)
 - [A recovery lost an owner's objection](recovery-loses-an-objection.md)
+- [A recovery does not say that clients have lost all gateways](recovery-strands-clients.md)
 - [Beside a frozen gateway, a true refusal became a minute of waiting](refusal-beside-a-frozen-gateway.md)
 - [Floods with a wrong key, or over a quota, were not slowed](refusals-were-not-slowed.md)
 - [A refused registration harmed the chains of a shared executor](refused-chain-harms-its-group.md)
@@ -376,6 +380,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The archive's scrub vouched for files that it had reason to doubt](scrub-leaves-out-known-damage.md)
 - [An archive that has replaced a lost one is never taken up](second-archive-is-not-taken-up.md)
 - [A resend got another ending than its first copy](second-ending.md)
+- [A change is called refused, though a gateway may have passed it on](second-gateway-refuses-a-sent-change.md)
 - [A draft with a salt and an expiry got a second id](second-id.md)
 - [The guard against a second log was skipped after a change of key](second-log-after-a-handover.md)
 - [Sequencers without their disks began a second log](second-log.md)
@@ -411,6 +416,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`status` said that a well network was not serving, after one late answer](status-calls-well-nodes-silent.md)
 - [`status` counted a gateway that had never run](status-counts-a-missing-gateway.md)
 - [`status` blamed disks and links for a node that was unready because of its archive](status-hides-the-archive.md)
+- [A sequencer that steps in can panic on a new chain](stepping-in-panics-on-a-new-chain.md)
 - [`start` failed at Ctrl-C if a replaced node was just leaving](stop-fails-for-a-retiring-node.md)
 - [A clean stop often saved no state](stop-saves-no-state.md)
 - [A stopped chain's bundles held up others at an EVM server](stopped-chain-holds-up-a-servers-bundles.md)
