@@ -31,6 +31,41 @@ func TestFalseClaimsOnAKeyKeepNoFundedBundleOut(t *testing.T) {
 	}
 }
 
+// endingsBesideFillers sends funded bundles, so many at a time, while false claims hold their key. The other legs of the fillers
+// between them say yes, and their own would fail if the key were free.
+func endingsBesideFillers(t *testing.T, together int) map[string]int {
+	s := newStory(t, limit(resolve.LegsPerGroup, 1))
+	var funded []*submission
+	for s.slot < 40 {
+		for range 3 {
+			s.send(byte(1+s.made%100), 2, legs{1: {set(0, 1)}, 2: {take(0, 100)}})
+		}
+		for range together {
+			for range 30 {
+				s.bundle(byte(101+s.made%100), 2, set(0, 1), take(1, 100))
+			}
+			if len(funded) < 6 && s.slot%6 == 0 {
+				funded = append(funded, s.bundle(201+byte(len(funded)), 2, set(0, 2)))
+			}
+		}
+		s.run(1)
+	}
+	return s.endings(funded)
+}
+
+func TestLegsThatAreGoingToFailFillNoQueueBehindAFalseClaim(t *testing.T) {
+	require.Equal(t, map[string]int{"committed": 6}, endingsBesideFillers(t, 1))
+}
+
+func TestLegsThatAreGoingToFailFillNoQueueBehindATrueClaim(t *testing.T) {
+	var broken error
+	if got := endingsBesideFillers(t, 2); got["committed"] < 6 {
+		require.GreaterOrEqual(t, got["committed"], 3, "the first of each two commits")
+		broken = fmt.Errorf("the funded bundles ended as %v", got)
+	}
+	knownbug.Shows(t, broken)
+}
+
 func TestFalseClaimsOnAKeyKeepOutNoBundleThatAnotherChainDecides(t *testing.T) {
 	endings := func(claims int) map[string]int {
 		s := newStory(t, limit(resolve.LegsPerGroup, 1))

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"math/bits"
+	"slices"
 
 	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/wire"
@@ -75,6 +76,7 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 
 // rivalsOf counts the waiting legs that a further one must find room beside. Anyone can fill a queue with legs of bundles that will
 // fail. So those count against no leg that is last to vote, nor for the patience against one that may yet become so.
+// One that is last to vote may itself fail once it gets the key, so those count only behind holders that are going to commit.
 // The legs that get in so count as no more than LegsPerKey against one whose bundle another chain decides.
 func (c *Chain) rivalsOf(it *item, k *cell) int {
 	switch {
@@ -82,9 +84,17 @@ func (c *Chain) rivalsOf(it *item, k *cell) int {
 	case it.decider != 0:
 		return k.decidedRivals + min(k.rivals-k.decidedRivals, c.cfg.Limits[LegsPerKey])
 	case it.isLastToVote() || c.slot < it.place.Slot+c.cfg.Params.Patience:
+		if slices.ContainsFunc(k.holders, func(e lineEntry) bool { return c.awaitsOthers(e.item) }) {
+			return 0
+		}
 		return k.provenRivals
 	}
 	return k.rivals
+}
+
+// awaitsOthers reports whether a leg's bundle lacks another chain's yes.
+func (c *Chain) awaitsOthers(it *item) bool {
+	return !it.isLastToVote() || it.chains[it.awaited().first()] != c.cfg.Chain
 }
 
 // countRival adds a waiting item to its key's counts, or takes it out.
