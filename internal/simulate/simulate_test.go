@@ -69,14 +69,18 @@ func TestSweep(t *testing.T) {
 	require.Empty(t, unseen)
 }
 
+// TestIntrigues goes on until each has happened, since any change to a core changes what a seed meets.
 func TestIntrigues(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes under the race detector")
 	}
-	summary := Sweep(t.Context(), firstIntrigue, 6, time.Hour, func(r *Result) { t.Error(r) })
-	for _, what := range []string{"lie/thief", "checked/" + accountReturns, "path/overdue call keeps its turn"} {
-		require.Positive(t, summary.Seen[what], what)
+	const seeds = 6
+	unseen := []string{"lie/thief", "checked/" + accountReturns, "path/overdue call keeps its turn"}
+	for first := uint64(firstIntrigue); len(unseen) > 0 && first < firstIntrigue+12*seeds; first += seeds {
+		summary := Sweep(t.Context(), first, seeds, time.Hour, func(r *Result) { t.Error(r) })
+		unseen = slices.DeleteFunc(unseen, func(what string) bool { return summary.Seen[what] > 0 })
 	}
+	require.Empty(t, unseen)
 }
 
 func TestASweepReportsASeedThatTakesTooLong(t *testing.T) {
