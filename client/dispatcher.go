@@ -40,6 +40,7 @@ type dispatcher struct {
 	pending      schedule
 	pendingBytes int
 	lines        map[lineKey]*line
+	strays       strays
 	lastTag      uint64
 	budget       retryBudget
 	spares       spares
@@ -57,6 +58,7 @@ type dispatcher struct {
 func newDispatcher(n *Network, options *Options) *dispatcher {
 	d := &dispatcher{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1)}
 	d.budget.spent, d.lines = map[cause]float64{}, map[lineKey]*line{}
+	d.strays.lines = map[lineKey]map[uint64]*strayLane{}
 	d.current.Store(new(fleet))
 	return d
 }
@@ -108,7 +110,7 @@ func (d *dispatcher) admit(r *request) *Error {
 		d.noteRefusal(r, e, now)
 		d.schedule(r, now+wait)
 	} else if ok && r.seekRoom() && !r.stalled() {
-		if e := r.checkOtherLanes(); e != nil {
+		if e := d.checkOrder(r); e != nil {
 			d.leaveLines(r, now)
 			return e
 		}
@@ -344,7 +346,9 @@ func (d *dispatcher) finish(r *request, err error, now time.Duration) {
 	if r.submission != nil && err != nil && !IsRefused(err) && (!r.blocks || !isPassed(err)) {
 		r.submission.noteGivenUp() // before those behind it may leave
 	}
-	r.abandon()
+	if r.abandon(); r.submission != nil {
+		d.strays.noteEnd(r, err)
+	}
 	d.leaveLines(r, now)
 	r.endEarlier(0, now)
 	if r.read != nil {

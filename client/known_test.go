@@ -46,51 +46,6 @@ func TestABundleIsNotOvertakenWhenAGatewayFailsBesideAStoppedChain(t *testing.T)
 	knownbug.Shows(t, broken)
 }
 
-func TestCallsThatTheClientCannotSignKeepTheOrderOfSending(t *testing.T) {
-	salted := func(q *quitter, salt byte) *client.Submission {
-		s, err := client.Build(network, client.Draft{
-			Salt: [8]byte{salt}, Expiry: time.Now().Add(time.Minute), Legs: []client.Leg{{Chain: "chain-1", Method: "call", Signer: q.key.Public()}},
-		})
-		require.NoError(q, err)
-		return s
-	}
-	for name, sign := range map[string]func(*testing.T, *quitter, byte) *client.Submission{
-		"bytes of other processes": func(t *testing.T, q *quitter, i byte) *client.Submission {
-			s := salted(q, i)
-			sign := func(digest client.Hash) (client.Signature, error) { return q.key.Sign(digest), nil }
-			require.NoError(t, s.SignAt(client.Position{Lane: uint64(i), Number: 1}, q.key.Public(), sign))
-			return parsed(t, s.Bytes())
-		},
-		"bytes that were all taken first": func(t *testing.T, q *quitter, _ byte) *client.Submission {
-			return parsed(t, q.sign("stored", client.Draft{}).Bytes())
-		},
-		"a wallet signs a salted draft": func(_ *testing.T, q *quitter, i byte) *client.Submission {
-			s := salted(q, i)
-			q.prompt(s)
-			return s
-		},
-		"a wallet signs parsed bytes": func(t *testing.T, q *quitter, i byte) *client.Submission {
-			s := parsed(t, salted(q, i).Bytes())
-			q.prompt(s)
-			return s
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var broken error
-			synctest.Test(t, func(t *testing.T) {
-				q := newQuitter(t)
-				first, second := sign(t, q, 1), sign(t, q, 2)
-				earlier := q.giveUp(first)
-				require.True(t, q.places(q.giveUp(second)))
-				if q.places(earlier) {
-					broken = errors.New("a call ran after its sender's later one")
-				}
-			})
-			knownbug.Shows(t, broken)
-		})
-	}
-}
-
 // To the client, the jump is a log that falls behind between the greeting and the outcome.
 func TestAnOutcomeVerifiesThoughTheClockJumpsWhileItIsAwaited(t *testing.T) {
 	var broken error
@@ -98,6 +53,20 @@ func TestAnOutcomeVerifiesThoughTheClockJumpsWhileItIsAwaited(t *testing.T) {
 		gateways := newFakes(t, commitsAt(func() time.Duration { return -2 * time.Minute }, func(*wire.FinalHeader) {}))
 		if _, broken = dial(t, gateways, client.Options{}).Submit(t.Context(), build(t, "chain-1")); broken != nil {
 			requireError(t, broken, client.CodeUnverified, false)
+		}
+	})
+	knownbug.Shows(t, broken)
+}
+
+func TestACallWithoutAPositionThatALiarHasDeclinedDoesNotRunLate(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		q.gateway.set(hoarding(q.hoard, refuses(client.CodeSenderOverload, time.Hour)))
+		requireDeclined(t, q.try(q.sign("salted and stored", client.Draft{})), client.CodeSenderOverload)
+		earlier := <-q.hoard
+		if q.gateway.set(q.saves); q.try(q.sign("plain", client.Draft{})) == nil && q.places(earlier) {
+			broken = errors.New("it ran after a later call")
 		}
 	})
 	knownbug.Shows(t, broken)

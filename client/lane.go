@@ -30,6 +30,11 @@ func (p Position) Next() Position { return p.plus(1) }
 
 func (p Position) rank() uint64 { return uint64(p.Number &^ wire.LastingBit) }
 
+// keepsOut reports whether a call at an earlier position aborts once one at p has reached the log.
+func (p Position) keepsOut(earlier Position) bool {
+	return p.Lane != 0 && p.Lane == earlier.Lane && p.rank() > earlier.rank()
+}
+
 func (p Position) plus(steps uint64) Position {
 	steps += p.rank()
 	return Position{p.Lane + steps/wire.LastingBit, uint32(steps % wire.LastingBit)}

@@ -1,13 +1,16 @@
 package client
 
-import "slices"
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
 
 // A position keeps out no call of another lane. So a request that changes lanes waits until those before it are saved.
 
 // signerOrder is what the lines need to know of one of a request's positions.
 type signerOrder struct {
 	standing *standing
-	series   *series
 	after    []*series
 }
 
@@ -15,6 +18,13 @@ type signerOrder struct {
 func (s *Submission) noteRequest(r *request, c *sender) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	r.positions = r.positionRoom[:0]
+	for i := range s.body.Legs {
+		r.positions = append(r.positions, s.positionOf(&s.body.Legs[i]))
+		if !s.forOthers.Load() && !s.isCosigner(s.body.Legs[i].Signer) {
+			r.inOrder |= 1 << i
+		}
+	}
 	for _, p := range s.standings {
 		p.shelf().Lock()
 		if own := p.series; own != nil {
@@ -24,7 +34,7 @@ func (s *Submission) noteRequest(r *request, c *sender) {
 					after = append(after, o)
 				}
 			}
-			r.orders = append(r.orders, signerOrder{p, own, after})
+			r.orders = append(r.orders, signerOrder{p, after})
 		}
 		p.shelf().Unlock()
 	}
@@ -32,16 +42,49 @@ func (s *Submission) noteRequest(r *request, c *sender) {
 
 // awaitsOtherLane reports whether a request has yet to leave, and is behind one that its position would not keep from running late.
 func (r *request) awaitsOtherLane() bool {
-	for _, own := range r.orders {
-		for i := 0; i < len(r.spots) && !r.counts && len(own.after) > 0; i++ {
-			for s := r.spots[i].prev; s != nil; s = s.prev {
-				if !s.request.blocks && slices.ContainsFunc(s.request.orders, func(o signerOrder) bool { return slices.Contains(own.after, o.series) }) {
+	for i := 0; i < len(r.spots) && !r.counts && !r.resend; i++ {
+		for s := r.spots[i].prev; s != nil && r.keepsOrder(i); s = s.prev {
+			before := s.request
+			leg := slices.Index(before.chains, r.chains[i])
+			if !before.keepsOrder(leg) || before.submission.id == r.submission.id || before.submission.ended.Load() {
+				continue
+			}
+			if !r.positions[i].keepsOut(before.positions[leg]) {
+				if !before.blocks {
 					return true
 				}
+			} else if !before.resend { // which leaves only as those before it allow
+				break
 			}
 		}
 	}
 	return false
+}
+
+func (r *request) keepsOrder(leg int) bool { return r.inOrder&(1<<leg) != 0 }
+
+// isCosigner reports whether a signer has only handed its part to this process. The caller holds s.mu.
+func (s *Submission) isCosigner(signer PublicKey) bool {
+	return slices.ContainsFunc(s.body.Legs, func(l wire.Leg) bool { return l.Signer != signer }) &&
+		!slices.ContainsFunc(s.standings, func(p *standing) bool { return p.signer == signer && p.at.Lane != 0 })
+}
+
+// positionOf is the one that a leg is sent with. The caller holds s.mu.
+func (s *Submission) positionOf(leg *wire.Leg) Position {
+	for _, p := range s.standings {
+		if p.signer == leg.Signer && (p.sign != nil || s.hasKeyOf(p.signer)) {
+			return p.at
+		}
+	}
+	return Position{leg.Lane, leg.Number}
+}
+
+// checkOrder comes just before a request leaves.
+func (d *dispatcher) checkOrder(r *request) *Error {
+	if e := r.checkOtherLanes(); e != nil {
+		return e
+	}
+	return d.strays.check(r)
 }
 
 // checkOtherLanes refuses a request that has yet to leave, if a call that it has waited for was given up. Its submission moves to

@@ -271,6 +271,7 @@ func (d *dispatcher) obstacle(r *request) (*spot, *Error) {
 func (d *dispatcher) giveWay(r *request, refusal *Error, now time.Duration) {
 	if r.exposed() {
 		number := r.number
+		d.strays.noteEnd(r, nil)
 		d.leaveLines(r, now)
 		r.formerNumber = number
 		return
@@ -406,7 +407,7 @@ func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	for before, refusal := d.obstacle(r); before != nil; before, refusal = d.obstacle(r) {
 		d.giveWay(before.request, refusal, now)
 	}
-	if e := r.checkOtherLanes(); e != nil {
+	if e := d.checkOrder(r); e != nil {
 		d.fail(r, e, now)
 		return nil
 	}

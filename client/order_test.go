@@ -13,21 +13,22 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
 // quitter gives up each call of a new signer, while a gateway keeps them.
 type quitter struct {
 	*sender
-	client *client.Client
-	key    *client.Key
-	hoard  chan *wire.Submission
+	client  *client.Client
+	key     *client.Key
+	hoard   chan *wire.Submission
+	gateway *fakeGateway
 }
 
 func newQuitter(t *testing.T) *quitter {
 	hoard := make(chan *wire.Submission, 1)
-	return &quitter{newSender(t), dial(t, newFakes(t, hoarding(hoard, swallows)), client.Options{}), client.GenerateKey(), hoard}
+	gateways := newFakes(t, hoarding(hoard, swallows))
+	return &quitter{newSender(t), dial(t, gateways, client.Options{}), client.GenerateKey(), hoard, gateways[0]}
 }
 
 var (
@@ -215,16 +216,31 @@ func TestABurstFromAFastClockIsNotOvertaken(t *testing.T) {
 	})
 }
 
+// requireRefusedUntilResent is for a later call whose position cannot keep the first out.
+func (q *quitter) requireRefusedUntilResent(first, later *client.Submission) {
+	q.giveUp(first)
+	require.Equal(q, client.CodeOutOfOrder, client.CodeOf(q.try(later)))
+	require.Empty(q, q.hoard)
+	q.gateway.set(q.saves)
+	require.NoError(q, errors.Join(q.try(first), q.try(later)))
+	require.Equal(q, []client.ID{first.ID(), later.ID()}, q.saved)
+}
+
 func TestStoredBytesOfASaltedDraftDoNotRunLate(t *testing.T) {
-	var broken error
 	synctest.Test(t, func(t *testing.T) {
 		q := newQuitter(t)
-		earlier := q.giveUp(q.sign("salted and stored", client.Draft{}))
-		if require.True(t, q.places(q.giveUp(q.sign("plain", client.Draft{})))); q.places(earlier) {
-			broken = errors.New("it ran after a later call")
-		}
+		q.requireRefusedUntilResent(q.sign("salted and stored", client.Draft{}), q.sign("plain", client.Draft{}))
 	})
-	knownbug.Shows(t, broken)
+}
+
+func TestACallThatIsRelayedOrHasExpiredGetsNoOtherRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		q.giveUp(parsed(t, q.sign("salted and stored", client.Draft{}).Bytes()).ForOthers())
+		q.giveUp(q.sign("salted and stored", client.Draft{}))
+		time.Sleep(2 * time.Minute)
+		q.giveUp(q.sign("plain", client.Draft{}))
+	})
 }
 
 func TestADeviceThatSignsAgainMayUseTheSubmission(t *testing.T) {
@@ -321,14 +337,70 @@ func TestADeviceSignsFallingExpiriesAheadOnlyOnce(t *testing.T) {
 }
 
 func TestCopiesOfBytesThatWereAllTakenFirstDoNotRunLate(t *testing.T) {
-	var broken error
 	synctest.Test(t, func(t *testing.T) {
 		q := newQuitter(t)
 		first, second := q.sign("stored", client.Draft{}), q.sign("stored", client.Draft{})
-		earlier := []*wire.Submission{q.giveUp(parsed(t, first.Bytes())), q.giveUp(parsed(t, second.Bytes()))}
-		if require.True(t, q.places(q.giveUp(q.sign("plain", client.Draft{})))); slices.ContainsFunc(earlier, q.places) {
-			broken = errors.New("one ran after a later call")
-		}
+		earlier := q.giveUp(parsed(t, first.Bytes()))
+		requireDeclined(t, q.try(parsed(t, second.Bytes())), client.CodeOutOfOrder)
+		require.Empty(t, q.hoard)
+		q.requireOrder(earlier, q.giveUp(q.sign("plain", client.Draft{})))
 	})
-	knownbug.Shows(t, broken)
+}
+
+func TestCallsThatTheClientCannotSignKeepTheOrderOfSending(t *testing.T) {
+	salted := func(q *quitter, salt byte) *client.Submission {
+		s, err := client.Build(network, client.Draft{
+			Salt: [8]byte{salt}, Expiry: time.Now().Add(time.Minute), Legs: []client.Leg{{Chain: "chain-1", Method: "call", Signer: q.key.Public()}},
+		})
+		require.NoError(q, err)
+		return s
+	}
+	for name, sign := range map[string]func(*testing.T, *quitter, byte) *client.Submission{
+		"bytes of other processes": func(t *testing.T, q *quitter, i byte) *client.Submission {
+			s := salted(q, i)
+			sign := func(digest client.Hash) (client.Signature, error) { return q.key.Sign(digest), nil }
+			require.NoError(t, s.SignAt(client.Position{Lane: uint64(i), Number: 1}, q.key.Public(), sign))
+			return parsed(t, s.Bytes())
+		},
+		"bytes that were all taken first": func(t *testing.T, q *quitter, _ byte) *client.Submission {
+			return parsed(t, q.sign("stored", client.Draft{}).Bytes())
+		},
+		"a wallet signs a salted draft": func(_ *testing.T, q *quitter, i byte) *client.Submission {
+			s := salted(q, i)
+			q.prompt(s)
+			return s
+		},
+		"a wallet signs parsed bytes": func(t *testing.T, q *quitter, i byte) *client.Submission {
+			s := parsed(t, salted(q, i).Bytes())
+			q.prompt(s)
+			return s
+		},
+	} {
+		run(t, name, func(t *testing.T) {
+			q := newQuitter(t)
+			q.requireRefusedUntilResent(sign(t, q, 1), sign(t, q, 2))
+		})
+		run(t, name+", and both are open at once", func(t *testing.T) {
+			q, ended := newQuitter(t), make(chan error, 2)
+			first, second := sign(t, q, 1), sign(t, q, 2)
+			require.NotNil(t, q.pursue(first, ended))
+			require.Nil(t, q.pursue(second, ended))
+			q.gateway.set(q.saves)
+			require.NoError(t, errors.Join(<-ended, <-ended))
+			require.Equal(t, []client.ID{first.ID(), second.ID()}, q.saved)
+		})
+	}
+}
+
+func TestPromptsThatAreAllSignedFirstKeepTheOrderOfSendingWithoutAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, ended := newQuitter(t), make(chan error, 3)
+		third, first, second := q.sign("prompt", client.Draft{}), q.sign("prompt", client.Draft{}), q.sign("prompt", client.Draft{})
+		require.NotNil(t, q.pursue(first, ended))
+		require.Nil(t, q.pursue(second, ended))
+		require.Nil(t, q.pursue(third, ended))
+		q.gateway.set(q.saves)
+		require.NoError(t, errors.Join(<-ended, <-ended, <-ended))
+		require.Equal(t, []client.ID{first.ID(), second.ID(), third.ID()}, q.saved)
+	})
 }

@@ -23,16 +23,19 @@ type request struct {
 	earlier []attempt // that may yet bring the ending or the answer
 	failover
 	placeInLine
-	orders      []signerOrder
-	blocks      bool // its caller waits for its end
-	placed      bool // its caller has chosen its gateway
-	resend      bool // the submission was sent in an earlier call
-	hasPosition bool // so a later call could overtake it
-	finished    bool
-	overdue     int // attempts that were given up as too slow
-	born        time.Time
-	deadline    time.Duration
-	wantedBy    atomic.Int64 // the deadline of its context, if any, on the same clock
+	positions    []Position // of its legs, if it is sent in order
+	positionRoom [2]Position
+	orders       []signerOrder
+	blocks       bool  // its caller waits for its end
+	placed       bool  // its caller has chosen its gateway
+	resend       bool  // the submission was sent in an earlier call
+	hasPosition  bool  // so a later call could overtake it
+	inOrder      uint8 // a bit for each leg whose sender's order is promised
+	finished     bool
+	overdue      int // attempts that were given up as too slow
+	born         time.Time
+	deadline     time.Duration
+	wantedBy     atomic.Int64 // the deadline of its context, if any, on the same clock
 	entry
 
 	// What it ended with.
@@ -78,6 +81,7 @@ func (r *request) tellProvisional(leg int, p Provisional) {
 
 func (r *request) tellEnd() {
 	if r.outcome != nil || (r.submission != nil && CodeOf(r.err) == CodeExpired) {
+		r.submission.ended.Store(true)
 		r.submission.leaveOrder()
 	}
 	// Outcomes prove it even if no gateway said so, but one chain alone can name any place.

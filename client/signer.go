@@ -162,7 +162,10 @@ func (p *standing) isStale() bool { return p.sign != nil && p.at != p.signedAt }
 
 // ForOthers keeps Bytes, Challenge and TypedData from giving the submission a position. Call it first if somebody else is to send
 // it, at a time of their choosing. Otherwise the signer's later calls may overtake it, if an earlier one has been given up.
+//
+// A relay calls it on what it has parsed, so that a call which is given up gets no later one refused.
 func (s *Submission) ForOthers() *Submission {
+	s.forOthers.Store(true)
 	s.abroad.Store(true)
 	return s
 }

@@ -24,6 +24,9 @@ type Submission struct {
 	calls atomic.Int32
 	// sent is set once a client has sent it.
 	sent atomic.Bool
+	// ended is set once a call has had its outcome or expiry.
+	ended     atomic.Bool
+	forOthers atomic.Bool
 	// lineNumber is that of its last request that joined a client's lines.
 	lineNumber atomic.Uint64
 }

@@ -110,6 +110,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 			if to.saved = append(to.saved, r); r != nil {
 				r.saved, r.taken = true, true
 				r.expose()
+				d.strays.remove(r.submission)
 				d.leaveLines(r, now)
 			}
 		}

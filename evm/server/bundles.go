@@ -236,7 +236,7 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 		if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
 			return nil, err
 		}
-		return a.chain.submitBundle(ctx, s, unsigned[0])
+		return a.chain.submitBundle(ctx, s.ForOthers(), unsigned[0])
 	})
 	if client.IsDeclined(err) || client.CodeOf(err) == client.CodeExpired {
 		return nil, &jsonrpc.Error{Code: codeDeclined, Message: err.Error(), Data: client.CodeOf(err)}

@@ -16,6 +16,6 @@ that it should follow are saved. If one of those is given up, all later calls mu
 | A wait at every change of lanes | A batch that was signed ahead would send one call for each slot |
 
 **Cost.** A change of lanes waits for a save. Outside signatures that are all made before the first is sent have no order while they are pursued, as in 0.4.0. Nor have
-parsed copies that overlap. Go again sends stored bytes that have no position as they are, so those can run late: `TestStoredBytesOfASaltedDraftDoNotRunLate` is expected to fail.
+parsed copies that overlap. Go again sends stored bytes that have no position as they are, so those can run late. [A later fix](calls-outside-the-order.md) covers all three.
 
 **Tests.** The end of `client/order_test.go`, `line.test.ts` and `draft.test.ts`.

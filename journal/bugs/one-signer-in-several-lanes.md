@@ -27,7 +27,7 @@ same submission takes a new signature. A parsed copy counts as its original, if 
 unless they are marked `ForOthers`. The bytes that are sent can have another position than those that were stored. A client keeps some hundred bytes for each signer
 with a call that has no outcome, until ten minutes past its expiry.
 
-**Not covered.** A client cannot order what it can neither sign nor ask for: another process's bytes, and outside signatures of a submission whose id was known elsewhere first.
+**Not covered,** until [a later fix](calls-outside-the-order.md). A client cannot order what it can neither sign nor ask for: another process's bytes, and outside signatures of a submission whose id was known elsewhere first.
 Parsed bytes are never refused, since they may be a resend. So copies of bytes that were all taken before the first was sent have no order, unless they are signed again.
 Commands that run at once have no order, and nor have calls that are open at once through a TypeScript program's own transport.
 

@@ -44,6 +44,7 @@ import { filterOf, keepsAll } from "./proof/span.js";
 import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { prepare } from "./prepare.js";
+import { Strays } from "./strays.js";
 import { type Draft, ownDraft, Submission } from "./submission.js";
 import { checkNotForfeited, Takebacks } from "./takeback.js";
 import { checkApiKey } from "./transport.js";
@@ -64,6 +65,7 @@ export class Client {
   readonly #endings: Endings;
   readonly #takebacks: Takebacks;
   readonly #sender: Sender;
+  readonly #strays: Strays;
   /** Settles once the last submission that waits for the registry, or behind one that does, has gone on. */
   #waiting: Promise<void> | undefined;
   /** Settles once the last submission has its signatures, so that none overtakes another. */
@@ -76,6 +78,7 @@ export class Client {
     if (options.gateways?.length === 0) throw new HarborlineError("malformed", "a client needs a gateway");
     checkApiKey(options.apiKey);
     this.#caller = new Caller(network, options);
+    this.#strays = new Strays(this.network);
     this.#sender = new Sender(this.#caller.keepsLines);
     this.#takebacks = new Takebacks(network, (chain, wanted) => this.history(chain, wanted));
     this.#endings = new Endings(this.#caller, this.#takebacks);
@@ -372,12 +375,16 @@ export class Client {
     send: () => Promise<T>,
   ): Promise<T> {
     submission.beginSending(this.#sender);
+    const { copies } = submission;
     let end: "final" | "saved" | "givenUp" = verifySaved ? "final" : "saved";
     let ended = (): void => undefined;
-    const before = submission.noteSending(new Promise<void>((resolve) => (ended = resolve)));
+    const settled = new Promise<void>((resolve) => (ended = resolve));
+    const before = submission.awaitsItsTurn ? this.#strays.begin(submission, settled) : [];
+    submission.onPlaced.push(ended);
     try {
       return await this.#sender.sendAfter(before, submission.signers, signal, () => {
         submission.checkMayLeave();
+        this.#checkPassesNone(submission);
         return send();
       });
     } catch (error) {
@@ -385,12 +392,25 @@ export class Client {
       if (error instanceof HarborlineError && (error.declined || error.refused)) {
         submission.sendings--;
         if (error.refused) end = "final";
-      }
+      } else if (submission.awaitsItsTurn && submission.copies > copies) this.#strays.add(submission);
       throw error;
     } finally {
       submission.endSending(end);
       ended();
     }
+  }
+
+  #checkPassesNone(submission: Submission): void {
+    const signer = submission.awaitsItsTurn && this.#strays.passedBy(submission);
+    if (!signer) return;
+    const message = `a call of ${signer} that was given up could run after it: send that call again until it has an outcome`;
+    throw turnedAway(new HarborlineError("out_of_order", message), submission);
+  }
+
+  #notePlaced(submission: Submission): void {
+    submission.isPlaced = true;
+    this.#strays.remove(submission);
+    for (const tell of submission.onPlaced.splice(0)) tell();
   }
 
   async #follow<T>(
@@ -413,12 +433,14 @@ export class Client {
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
         submission.endSending("final");
+        this.#notePlaced(submission);
         if (!outcome) return "expired";
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;
         if (verifySaved && !(await this.#endings.provesSaved(attempt, submission, report.place, peek))) continue;
         saved = report.place;
+        this.#notePlaced(submission);
         news = { place: saved };
       } else {
         news = { place: saved, legs: report.legs };

@@ -21,8 +21,6 @@ class Series {
   isExclusive = false;
   /** The series that its calls would have joined, had their lanes been free. */
   after: Series[] = [];
-  /** The ends of the calls that are on their way. */
-  readonly sendings = new Set<Promise<void>>();
   /** The highest position and the last expiry that each chain has been sent. */
   readonly sent = new Map<number, { at: Position; expiry: bigint }>();
   readonly open = new OpenCalls();
@@ -183,14 +181,7 @@ export class Standing {
     return true;
   }
 
-  /** Takes the end of a sending, and returns those in other lanes that it has to wait for. */
-  noteSending(end: Promise<void>): Promise<void>[] {
-    const sendings = this.#series?.sendings.add(end);
-    void end.then(() => sendings?.delete(end));
-    return this.#awaited.flatMap((other) => [...other.sendings]);
-  }
-
-  /** Ends that wait. If one of those calls has been given up, it moves to that one's lane and reports false. */
+  /** Ends the wait for other lanes. If one of those calls has been given up, it moves to that one's lane and reports false. */
   mayLeave(): boolean {
     const bound = this.#awaited.splice(0).find(({ binds }) => binds);
     if (!bound) return true;

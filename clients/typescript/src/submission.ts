@@ -101,6 +101,11 @@ export class Submission {
   calls = 0;
   /** @internal The calls that are sending it or have done so, but for those that were turned away. */
   sendings = 0;
+  #isForOthers = false;
+  /** @internal A gateway has said that it is saved, or it has ended. */
+  isPlaced = false;
+  /** @internal */
+  readonly onPlaced: (() => void)[] = [];
   #encoded: Uint8Array;
   /** Its byte strings are parts of #encoded, so a signature is written to both at once. */
   #body: wire.Body;
@@ -157,8 +162,11 @@ export class Submission {
   /**
    * Keeps toBytes, challenge and typedData from giving it a position. Call this first if somebody else is to send it, at a time
    * of their choosing. Otherwise the signer's later calls may overtake it, if an earlier one has been given up.
+   *
+   * A relay calls it on what it has parsed, so that a call which is given up gets no later one refused.
    */
   forOthers(): this {
+    this.#isForOthers = true;
     this.copies++;
     return this;
   }
@@ -209,12 +217,7 @@ export class Submission {
     return turnedAway(new HarborlineError("out_of_order", message), this);
   }
 
-  /** @internal Takes the end of a sending, and returns those that it has to wait for. */
-  noteSending(end: Promise<void>): Promise<void>[] {
-    return [...this.#standings.values(), ...this.#adopted].flatMap((standing) => standing.noteSending(end));
-  }
-
-  /** @internal Follows that wait. */
+  /** @internal Follows its wait for calls in other lanes. */
   checkMayLeave(): void {
     for (const [signer, standing] of this.#standings) {
       if (standing.mayLeave()) continue;
@@ -229,6 +232,19 @@ export class Submission {
       if (end === "final") standing.close();
       else standing.endSending(end);
     }
+  }
+
+  /** @internal Its sender's order is promised, and it may yet run late. */
+  get awaitsItsTurn(): boolean {
+    return !this.#isForOthers && !this.isPlaced && !this.#isDatedAhead;
+  }
+
+  /** @internal Its legs, but for those of co-signers who have only handed their parts to this process. */
+  get ownLegs(): (wire.Leg & { chain: number })[] {
+    const { header, legs } = this.#body;
+    return legs
+      .map((leg, i) => ({ ...leg, chain: header.legs[i]?.chain ?? 0 }))
+      .filter(({ signer }) => this.#standings.has(signer) || legs.every((leg) => leg.signer === signer));
   }
 
   /** @internal A later call could overtake it. */

@@ -593,23 +593,29 @@ test("with a transport of the program's, calls in turn share a lane, and calls a
   assert.notEqual(positions[2]?.[0], lane);
 });
 
-test("numbers last just while a long-lived call of their signer is open", () => {
-  const key = Key.generate();
-  const build = (signer: Key, lifeMs: number) =>
-    Submission.build(fake.network, { legs: [legOf(signer)], expiry: new Date(Date.now() + lifeMs) }, signer);
-  const lasts = (submission: Submission) =>
-    (decode(wire.submission, submission.toBytes()).legs[0]?.number ?? 0) >= 2 ** 31;
-  const long = build(key, 300_000);
-  const elsewhere = Submission.build(fake.network, { legs: [legOf(key)] });
-  assert.ok(!lasts(long));
-  long.beginSending(new Sender(true));
-  long.endSending("givenUp");
-  assert.ok(lasts(build(key, 60_000)));
-  assert.ok(lasts(elsewhere.addSignature(key.account, key.sign(bytesToHex(elsewhere.challenge(key.account))))));
-  assert.ok(!lasts(build(Key.generate(), 60_000)));
-  long.endSending("final");
-  assert.ok(!lasts(build(key, 60_000)));
-});
+for (const state of ["on its way", "given up"])
+  test(`numbers last just while a long-lived call of their signer is ${state}`, () => {
+    const key = Key.generate();
+    const build = (signer: Key, lifeMs: number) =>
+      Submission.build(fake.network, { legs: [legOf(signer)], expiry: new Date(Date.now() + lifeMs) }, signer);
+    const client = new Sender(true);
+    const lasts = (submission: Submission) => {
+      const bytes = submission.toBytes();
+      submission.beginSending(client);
+      assert.deepEqual(submission.toBytes(), bytes);
+      if (submission !== long) submission.endSending("final");
+      return (decode(wire.submission, bytes).legs[0]?.number ?? 0) >= 2 ** 31;
+    };
+    const long = build(key, 300_000);
+    const elsewhere = Submission.build(fake.network, { legs: [legOf(key)] });
+    assert.ok(!lasts(long));
+    if (state === "given up") long.endSending("givenUp");
+    assert.ok(lasts(build(key, 60_000)));
+    assert.ok(lasts(elsewhere.addSignature(key.account, key.sign(bytesToHex(elsewhere.challenge(key.account))))));
+    assert.ok(!lasts(build(Key.generate(), 60_000)));
+    long.endSending("final");
+    assert.ok(!lasts(build(key, 60_000)));
+  });
 
 test("a gateway that refuses one of a burst costs only time", async (t) => {
   let seen = 0;
@@ -650,6 +656,21 @@ function hoarded(t: TestContext, gateway: Gateway = swallows) {
     return s.hoard.pop() ?? new Uint8Array();
   };
   return { ...s, key, sign, send, prompt: (submission: Submission) => signings.prompt?.(submission, key) };
+}
+
+function assertEachKeepsOutTheEarlier(calls: Uint8Array[]): void {
+  const sent: { lane: bigint; number: number; expiry: bigint }[] = [];
+  for (const bytes of calls) {
+    const { header, legs } = decode(wire.submission, bytes);
+    const { lane = 0n, number = 0 } = legs[0] ?? assert.fail();
+    for (const earlier of sent) {
+      assert.ok(lane > 0n && lane === earlier.lane && earlier.number % 2 ** 31 < number % 2 ** 31);
+      assert.ok(
+        number >= 2 ** 31 || [header.expiry, header.notBefore + 70_000_000n].some((kept) => kept >= earlier.expiry),
+      );
+    }
+    sent.push({ lane, number, expiry: header.expiry });
+  }
 }
 
 for (const first of Object.keys(signings)) {
@@ -704,6 +725,18 @@ for (const first of Object.keys(signings)) {
     assert.deepEqual([place(await follow(passed)), place(third)], [true, false]);
   });
 
+  test(`${first} calls that are all signed first keep that order while they are on their way, unasked`, async (t) => {
+    let saves = false;
+    const { sign, sendBuilt, hoard, pass, allInOrder } = hoarded(t, { treat: () => (saves ? undefined : "swallow") });
+    const [four, one, two, three] = [sign(first), sign(first), sign(first), sign(first)];
+    for (const submission of [one, two, three, four]) sendBuilt(submission);
+    await pass(50);
+    assert.equal(hoard.length, first === "prompt" ? 1 : 4);
+    assertEachKeepsOutTheEarlier(hoard);
+    saves = true;
+    await allInOrder();
+  });
+
   test(`a ${first} call that no number can outlast is not sent`, async (t) => {
     const { sign, send, errors } = hoarded(t);
     const far = sign(first, { expiry: new Date(Date.now() + 3_600_000) });
@@ -736,35 +769,42 @@ test("an offer is not overtaken", async (t) => {
 });
 
 // Go's order_test.go draws the same cases.
+function* drawCalls(seed: number, sign: ReturnType<typeof hoarded>["sign"]): Generator<Submission> {
+  let state = seed;
+  const draw = (n: number) => (state = (state * 48271) % (2 ** 31 - 1)) % n;
+  const signed: Submission[] = [];
+  for (let step = 0; step < 30; step++) {
+    const [way = "", life = 0, lead] = [["plain", "stored", "prompt"][draw(3)], [10, 60, 300][draw(3)], draw(50)];
+    signed.push(
+      sign(way, { notBefore: new Date(Date.now() - lead * 1000), expiry: new Date(Date.now() + life * 1000) }),
+    );
+    if (draw(3) !== 0) yield signed.splice(draw(signed.length), 1)[0] ?? assert.fail();
+  }
+}
+
 for (let seed = 1; seed <= 20; seed++) {
   test(`each call keeps out all earlier ones until they expire, seed ${seed}`, async (t) => {
     const { sign, send, prompt, errors } = hoarded(t);
-    let state = seed;
-    const draw = (n: number) => (state = (state * 48271) % (2 ** 31 - 1)) % n;
-    const signed: Submission[] = [];
-    const sent: { lane: bigint; number: number; expiry: bigint }[] = [];
-    for (let step = 0; step < 30; step++) {
-      const [way = "", life = 0, lead] = [["plain", "stored", "prompt"][draw(3)], [10, 60, 300][draw(3)], draw(50)];
-      signed.push(
-        sign(way, { notBefore: new Date(Date.now() - lead * 1000), expiry: new Date(Date.now() + life * 1000) }),
-      );
-      if (draw(3) === 0) continue;
-      const next = signed.splice(draw(signed.length), 1)[0] ?? assert.fail();
+    const sent: Uint8Array[] = [];
+    for (const next of drawCalls(seed, sign)) {
       let bytes = await send(next);
       if (errors.get(next.id)?.code === "out_of_order") {
         prompt(next);
         bytes = await send(next);
       }
-      const { header, legs } = decode(wire.submission, bytes);
-      const { lane = 0n, number = 0 } = legs[0] ?? assert.fail();
-      for (const earlier of sent) {
-        assert.ok(lane > 0n && lane === earlier.lane && earlier.number % 2 ** 31 < number % 2 ** 31);
-        assert.ok(
-          number >= 2 ** 31 || [header.expiry, header.notBefore + 70_000_000n].some((kept) => kept >= earlier.expiry),
-        );
-      }
-      sent.push({ lane, number, expiry: header.expiry });
+      sent.push(bytes);
     }
+    assertEachKeepsOutTheEarlier(sent);
+  });
+
+  test(`each call that leaves keeps out all those on their way, seed ${seed}`, async (t) => {
+    let saves = false;
+    const { sign, sendBuilt, hoard, pass, allInOrder } = hoarded(t, { treat: () => (saves ? undefined : "swallow") });
+    for (const next of drawCalls(seed, sign)) sendBuilt(next);
+    await pass(50);
+    assertEachKeepsOutTheEarlier(hoard);
+    saves = true;
+    await allInOrder();
   });
 }
 
@@ -776,6 +816,33 @@ for (const first of ["stored", "prompt"]) {
     const later = await send(sign("plain"));
     assert.deepEqual(await send(Submission.parse(fake.network, stored)), earlier);
     assert.deepEqual([place(later), place(earlier)], [true, false]);
+  });
+}
+
+for (const [name, foreign] of Object.entries<(unsigned: Submission, key: Key) => Submission>({
+  "another process's bytes": (unsigned, key) =>
+    Submission.parse(fake.network, unsigned.sign(key).forOthers().toBytes()),
+  "a wallet's signature of parsed bytes": (unsigned, key) => {
+    const copy = Submission.parse(fake.network, unsigned.toBytes());
+    signings.prompt?.(copy, key);
+    return copy;
+  },
+})) {
+  test(`nothing is sent past ${name} once it is given up, until it is saved or has expired`, async (t) => {
+    let saves = false;
+    const { key, sign, send, errors, pass } = hoarded(t, { treat: () => (saves ? undefined : "swallow") });
+    await send(foreign(sign(""), key).forOthers());
+    const first = foreign(sign(""), key);
+    assert.ok((await send(first)).length > 0);
+    for (const later of [foreign(sign(""), key), sign("plain")]) {
+      assert.deepEqual([(await send(later)).length, errors.get(later.id)?.code], [0, "out_of_order"]);
+    }
+    saves = true;
+    await send(first);
+    saves = false;
+    assert.ok((await send(foreign(sign(""), key))).length > 0);
+    await pass(120_000);
+    assert.ok((await send(sign("plain"))).length > 0);
   });
 }
 
@@ -808,11 +875,14 @@ test("a call does not pass one for which the client has to learn a chain", async
 
 test("calls that are open at once through a program's own transport keep their order", async (t) => {
   const s = sender(t, {});
-  const kept = new Map<string, Uint8Array>();
+  const [got, saves] = [[] as string[], [] as (() => void)[]];
   const client = fake.dial({
     async *follow({ submission }) {
-      kept.set(wire.header.digest(decode(wire.submission, submission).header), submission);
-      yield await new Promise<never>(() => undefined);
+      const id = wire.header.digest(decode(wire.submission, submission).header);
+      if (!got.includes(id)) got.push(id);
+      await new Promise<void>((resolve) => saves.push(resolve));
+      yield { progress: { id, stage: Stage.SAVED, place: { slot: BigInt(fake.place.slot), batch: fake.place.batch } } };
+      await new Promise<never>(() => undefined);
     },
   });
   const stop = new AbortController();
@@ -821,10 +891,11 @@ test("calls that are open at once through a program's own transport keep their o
     const submission = client.build({ legs: [{ chain: "chain-2", method: "pay" }] }, alice);
     client.submit(submission, { signal: stop.signal }).catch(() => undefined);
     await s.pass(500);
-    return kept.get(submission.id) ?? assert.fail("it was not sent");
+    return submission.id;
   };
   const [earlier, later] = [await send(), await send()];
-  assert.ok(s.place(later));
-  assert.ok(s.place(earlier), "the known bug is gone: assert the promise here, and take it out of the known issues");
-  t.todo("expected failure: a call ran after its sender's later one");
+  assert.deepEqual(got, [earlier]);
+  for (const save of saves) save();
+  await s.pass(500);
+  assert.deepEqual(got, [earlier, later]);
 });

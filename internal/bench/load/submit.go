@@ -73,7 +73,7 @@ func (l *Load) parse(s *record.Submission, data []byte) *client.Submission {
 		panic(fmt.Sprintf("the generator made submission %d, which the client refuses: %v", s.Number, err))
 	}
 	s.ID, s.Size = submission.ID(), uint32(len(data))
-	return submission
+	return submission.ForOthers() // so that none waits for another
 }
 
 // shed records a submission as refused if the client says that it would be.

@@ -1,0 +1,94 @@
+// A call that is not saved yet may be with a gateway, also once its wait has ended. The client cannot choose every position, so it holds
+// the very bytes of each later call against that one's. If they would not keep it from running late, they wait, or are not sent.
+
+import { maxLeadMs, nowMs } from "./clock.js";
+import { lastingBit } from "./lane.js";
+import type { Network } from "./network.js";
+import type { Submission } from "./submission.js";
+
+/** Such calls of one lane, with their highest number and last expiry. */
+interface StrayLane {
+  ids: Set<string>;
+  rank: number;
+  expiryMs: number;
+}
+
+const legsOf = ({ ownLegs }: Submission) =>
+  ownLegs.map(({ signer, chain, lane = 0n, number = 0 }) => ({
+    line: `${signer} ${chain}`,
+    signer,
+    lane,
+    rank: number % lastingBit,
+  }));
+
+export class Strays {
+  /** By signer and chain. */
+  readonly #lines = new Map<string, Map<bigint, StrayLane>>();
+  #sweepAt = 0;
+  /** Each line's last calls that are on their way in one lane. Those before them are waited for already. */
+  readonly #onTheirWay = new Map<string, { lane: bigint; rank: number; waits: Map<Promise<void>, string> }>();
+
+  constructor(private readonly network: Network) {}
+
+  /** Takes the moment at which a call is saved or has ended, and returns those that it has to wait for. */
+  begin(submission: Submission, settled: Promise<void>): Promise<void>[] {
+    return legsOf(submission).flatMap(({ line, lane, rank }) => {
+      const last = this.#onTheirWay.get(line);
+      const joins = last && lane !== 0n && last.lane === lane && last.rank < rank;
+      const others = joins ? [] : [...(last?.waits ?? [])];
+      const isResend = others.some(([, id]) => id === submission.id);
+      const own = last && (joins || isResend) ? last : { lane, rank, waits: new Map<Promise<void>, string>() };
+      if (joins) own.rank = rank;
+      own.waits.set(settled, submission.id);
+      this.#onTheirWay.set(line, own);
+      void settled.then(() => {
+        own.waits.delete(settled);
+        if (this.#onTheirWay.get(line)?.waits.size === 0) this.#onTheirWay.delete(line);
+      });
+      return isResend ? [] : others.map(([wait]) => wait);
+    });
+  }
+
+  add(submission: Submission): void {
+    if (this.#lines.size >= this.#sweepAt) {
+      for (const line of this.#lines.keys()) if (this.#live(line).size === 0) this.#lines.delete(line);
+      this.#sweepAt = 2 * (this.#lines.size + 1);
+    }
+    const expiryMs = Number(submission.expiryMicros / 1000n);
+    for (const { line, lane, rank } of legsOf(submission)) {
+      const lanes = this.#live(line);
+      const own = lanes.get(lane) ?? { ids: new Set(), rank, expiryMs };
+      own.ids.add(submission.id);
+      [own.rank, own.expiryMs] = [Math.max(own.rank, rank), Math.max(own.expiryMs, expiryMs)];
+      this.#lines.set(line, lanes.set(lane, own));
+    }
+  }
+
+  remove(submission: Submission): void {
+    if (this.#lines.size === 0) return;
+    for (const { line } of legsOf(submission))
+      for (const { ids } of this.#live(line).values()) ids.delete(submission.id);
+  }
+
+  /** Returns a signer with such a call that could run after this one. One of them that is sent again is no later call. */
+  passedBy(submission: Submission): string | undefined {
+    if (this.#lines.size === 0) return undefined;
+    let passed: string | undefined;
+    for (const leg of legsOf(submission)) {
+      for (const [lane, { ids, rank }] of this.#live(leg.line)) {
+        if (ids.has(submission.id)) return undefined;
+        if (lane === 0n || leg.lane !== lane || leg.rank <= rank) passed = leg.signer;
+      }
+    }
+    return passed;
+  }
+
+  /** Drops a line's lanes whose calls have all ended or expired, however far this machine's clock is ahead. */
+  #live(line: string): Map<bigint, StrayLane> {
+    const lanes = this.#lines.get(line) ?? new Map<bigint, StrayLane>();
+    for (const [lane, { ids, expiryMs }] of lanes) {
+      if (ids.size === 0 || expiryMs + maxLeadMs < nowMs(this.network)) lanes.delete(lane);
+    }
+    return lanes;
+  }
+}
