@@ -492,6 +492,9 @@ export class Submission {
   }
 }
 
+/** Gives a default expiry its microseconds, so that two builds of one salt in one millisecond differ. */
+let saltedBuilds = 0;
+
 let salts = new Reader(new Uint8Array());
 
 /** Salts are drawn many at a time, since each draw has a fixed cost. */
@@ -616,7 +619,7 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   return {
     header: {
       network: network.id,
-      expiry: timeOf(expiryMs, draft.micros?.expiry),
+      expiry: timeOf(expiryMs, draft.micros?.expiry ?? (draft.salt && !draft.expiry ? saltedBuilds++ % 1000 : 0)),
       notBefore: timeOf(notBeforeMs, draft.micros?.notBefore),
       salt,
       legs: legs.map(({ leg, chain }) => ({ chain, digest: legDigest(network, wallets, chain, leg) })),

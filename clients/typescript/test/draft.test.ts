@@ -109,3 +109,9 @@ test("a wallet is given no text that it would show in another order", () => {
   typed("pay", '{"note":"\u200f\u05d0\u200e \u061c"}');
   typed("pay", '{"note":"\u05d0 \\u202e"}');
 });
+
+test("a draft with a salt and no expiry makes another id each time, also within a millisecond", (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: Date.now() });
+  const draft = { legs: [{ chain: "chain-1", method: "pay" }], salt: new Uint8Array(8) };
+  assert.equal(new Set(Array.from({ length: 100 }, () => Submission.build(network, draft, key).id)).size, 100);
+});
