@@ -237,3 +237,21 @@ func TestADraftWithASaltAndAnExpiryKeepsItsIDInANewEra(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, before.ID(), after.ID())
 }
+
+func TestAReadIsNotHeldToASlotThatARecoveryHasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, g := newRecoveries(), new(eraGateway)
+		era, c := r.next(wire.Era{}), g.dial(t, r.first, r.first)
+		lost := finalize(r.first, wire.BlockHeader{Slot: 2 * finalSlot, Time: wire.TimeOf(time.Now())})
+		require.NoError(t, c.See(codec.Encode(&lost)))
+		judge, err := c.BeginRead(client.Query{Chain: "chain-1", Name: "balance"})
+		require.NoError(t, err)
+		g.network.Store(era)
+		_, err = c.Refresh(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, era.Era(), c.Network().Era())
+		asked := wire.Question{Query: "balance", Args: []byte("{}")}
+		reading := wire.Reading{Chain: 1, Slot: finalSlot, Time: wire.TimeOf(time.Now()), Question: asked.Digest()}
+		require.NoError(t, judge(g.header(), codec.Encode(&wire.SignedReading{Statement: reading, Signatures: vouch(era, &reading)})))
+	})
+}

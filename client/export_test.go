@@ -78,3 +78,23 @@ func ForgetOpenCalls() {
 		shelves[i].Unlock()
 	}
 }
+
+// See takes a final header, as if it had come with an answer.
+func (c *Client) See(finalHeader []byte) error {
+	_, err := c.verifier.judge(finalHeader)
+	return err
+}
+
+// BeginRead starts a default read, and returns what judges an answer to it.
+func (c *Client) BeginRead(q Query) (func(finalHeader, reading []byte) error, error) {
+	r, err := c.startRead(ReadOptions{}, []Query{q}, func(*Snapshot, error) {})
+	return func(finalHeader, reading []byte) error {
+		judge, err := c.verifier.judge(finalHeader)
+		if err != nil {
+			return err
+		}
+		answers := []proof.Answer{{Read: &r.read.Read, Encoded: [][]byte{reading}}}
+		judge.Answers(answers)
+		return answers[0].Fault
+	}, err
+}

@@ -49,6 +49,7 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 	r.chains = r.chainRoom[:0]
 	r.read.Read = proof.Read{Provisional: options.Provisional, AtLeast: options.AtLeast, Exactly: options.Exactly}
 	if mode == frame.Final {
+		r.read.SeenIn = c.network.Era()
 		r.read.AtLeast, r.read.Recent = c.verifier.Newest(), true
 	}
 	for _, query := range queries {

@@ -16,6 +16,8 @@ type Read struct {
 	Provisional bool
 	// AtLeast and Exactly, if not zero, bound the slot.
 	AtLeast, Exactly wire.Slot
+	// SeenIn, if not zero, is the era of which AtLeast is a slot. A later era may have lost that slot, and is newer anyway.
+	SeenIn sig.Hash
 	// Recent refuses state that is older than MaxAge when the read begins.
 	Recent bool
 }
@@ -63,6 +65,10 @@ func (j *Judge) open(a *Answer) error {
 	if len(a.Encoded) != len(r.Questions) {
 		return errors.New("it has the wrong number of readings")
 	}
+	least := r.AtLeast
+	if r.SeenIn != (sig.Hash{}) && r.SeenIn != j.Era {
+		least = 0
+	}
 	a.Readings = make([]wire.SignedReading, len(a.Encoded))
 	for i, data := range a.Encoded {
 		if err := codec.Decode(data, &a.Readings[i]); err != nil {
@@ -74,7 +80,7 @@ func (j *Judge) open(a *Answer) error {
 		case r.Provisional:
 		case got.Provisional || got.Slot != a.Readings[0].Statement.Slot:
 			return errors.New("the readings are not all final and of one slot")
-		case got.Slot < r.AtLeast || (r.Exactly != 0 && got.Slot != r.Exactly):
+		case got.Slot < least || (r.Exactly != 0 && got.Slot != r.Exactly):
 			return errors.New("the readings are stale, or of another slot than was asked for")
 		case r.Recent:
 			if err := j.recent(got.Time, a.Waited); err != nil {

@@ -61,5 +61,9 @@ export function planRead(network: Network, queries: Query[], options: ReadOption
     slotOf(chosen);
     request.mode = exactly === undefined ? modes.atLeast : modes.exactly;
   }
-  return [request, { questions, least: chosen ?? seen, most: exactly ?? Infinity, recent: chosen === undefined }];
+  const recent = chosen === undefined;
+  return [
+    request,
+    { questions, least: chosen ?? seen, most: exactly ?? Infinity, recent, ...(recent && { seenIn: network.era }) },
+  ];
 }

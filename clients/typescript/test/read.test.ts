@@ -8,6 +8,9 @@ import { decode } from "../src/codec.js";
 import { ReadResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
 import { RegistryResponseSchema } from "../src/gen/harborline/v1/registry_pb.js";
 import { Client, Network, Submission, Key } from "../src/index.js";
+import { Verifier } from "../src/proof/judge.js";
+import { verifyReadings } from "../src/proof/read.js";
+import { planRead } from "../src/read.js";
 import { Stream } from "../src/stream/stream.js";
 import * as frames from "../src/stream/frames.js";
 import { replyWith } from "./bridge.js";
@@ -211,4 +214,12 @@ test("a query or a dry run past the limit is too_large", async () => {
   await assert.rejects(client.read([{ chain: "chain-1", name: "balance", args }]), { code: "too_large" });
   const large = Submission.build(fake.network, { legs: [{ chain: "chain-1", method: "pay", args }] }, Key.generate());
   await assert.rejects(client.try(large), { code: "too_large" });
+});
+
+test("a read is held to the newest slot that was seen only in that slot's era", async () => {
+  const network = Network.parse(fake.genesis);
+  const judge = await new Verifier(network).judge(fake.finalHeader(9), Date.now());
+  const [[, expected], answer] = [planRead(network, fake.query, {}, 20), [fake.readingAt(9).signedReading]];
+  await assert.rejects(verifyReadings(judge, expected, answer), /stale/);
+  assert.equal((await verifyReadings(judge, { ...expected, seenIn: "a lost era" }, answer)).slot, 9);
 });

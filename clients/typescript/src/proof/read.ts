@@ -14,6 +14,8 @@ export interface Expectation {
   /** A final answer's slot lies within these. */
   least: number;
   most: number;
+  /** If set, the era of which least is a slot. A later era may have lost that slot, and is newer anyway. */
+  seenIn?: string;
   /** Refuses state that is older than maxAgeMs. */
   recent: boolean;
 }
@@ -25,9 +27,10 @@ export async function verifyReadings(judge: Judge, expected: Expectation, encode
   const all = open(expected, encoded);
   const snapshot = showReadings(judge.network, "final", all);
   const { slot } = snapshot;
+  const least = (expected.seenIn ?? judge.tip.era) === judge.tip.era ? expected.least : 0;
   for (const { statement: got } of all) {
     must(!got.provisional && got.slot === slot, "the readings are not all final and of one slot");
-    must(expected.least <= slot && slot <= expected.most, "the readings are stale, or of another slot than was asked");
+    must(least <= slot && slot <= expected.most, "the readings are stale, or of another slot than was asked");
     if (expected.recent) judge.checkRecent(got.time);
     else
       must(
