@@ -322,3 +322,23 @@ func TestAnExecutorTellsOfWorkThatItAnsweredForThoughACrashTookItsState(t *testi
 	require.Less(t, ask().Complete, worked)
 	require.GreaterOrEqual(t, ask().Slot, worked)
 }
+
+// Deadlines and scheduled calls need no batch, so a restored executor runs them however far the sequencers' slots go.
+func TestAnExecutorDoesNotTellOfATimerAsWork(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 2)
+	for index := range uint8(3) {
+		w.executor(2, index).Kill()
+	}
+	bundle := w.pay(1, 2)
+	w.submit(0, bundle)
+	w.Run(100 * time.Millisecond)
+	ordered := w.log.head()
+	w.Run(5 * time.Second)
+	var told *wire.LogState
+	w.executor(1, 0).Ask(&wire.AskLogState{Slot: 1}, func(m wire.Message) { told = m.(*wire.LogState) })
+	w.Run(100 * time.Millisecond)
+	require.Greater(t, told.Complete, w.Network.Params.Deadline)
+	require.NotZero(t, told.Slot)
+	require.LessOrEqual(t, told.Slot, ordered)
+}

@@ -44,9 +44,10 @@ type replicator struct {
 	queries      *query.Service
 	guests       *recovery.Guests
 
-	loading bool      // a Work reads the disk
-	reached wire.Time // by the folder, while it waits for a checkpoint
-	worked  wire.Slot // the last one that has changed the state
+	loading bool        // a Work reads the disk
+	reached wire.Time   // by the folder, while it waits for a checkpoint
+	worked  wire.Slot   // the last one that has had a batch for the chain, or that of the state that was loaded
+	fed     []wire.Slot // the later ones with a batch
 
 	answeredEarlier wire.Slot // the last one that an earlier process has answered for
 	stop            cleanStop
@@ -312,6 +313,9 @@ func (r *replicator) hold(event func()) {
 func (r *replicator) deliver(p *wire.ProvenSlice) {
 	r.noteRegistry(&p.Header)
 	r.inRow = len(p.Slice.Batches) > 0 && p.Slice.Prev+2 >= p.Header.Slot
+	if len(p.Slice.Batches) > 0 {
+		r.fed = append(r.fed, p.Header.Slot)
+	}
 	r.clock.Delivered(p.Header.Time)
 	r.missesNews = r.clock.Late(p.Header.Time)
 	r.inbox.Add(p, r.clock.Local(p.Header.Time))
@@ -349,8 +353,8 @@ func (r *replicator) SlotRan(s *run.Slot) {
 
 // SlotFinal implements run.Observer.
 func (r *replicator) SlotFinal(s *run.Slot) {
-	if s.Record != nil {
-		r.worked = s.Record.Slot
+	for len(r.fed) > 0 && r.fed[0] <= s.Slot {
+		r.worked, r.fed = max(r.worked, r.fed[0]), r.fed[1:]
 	}
 	r.checkpointer.Keep(s.Changes, s.NewIDs, s.Record)
 	r.signer.SlotFinal(s)

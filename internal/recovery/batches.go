@@ -63,19 +63,26 @@ func (s *Survey) Gaps() (gaps []Gap) {
 	return gaps
 }
 
-// Stuck lists the chains that wait for a batch that storage lacks.
+// Stuck lists the chains that wait for a batch that storage lacks, or that has been given up.
 func (s *Survey) Stuck() (stuck []Stuck) {
-	if !slices.ContainsFunc(s.Gaps(), func(g Gap) bool { return g.Lacking }) {
-		return nil
-	}
-	end := s.End
-	for chain := wire.ChainID(1); end.Network.HasChain(chain); chain++ {
+	end, lacking := s.End, slices.ContainsFunc(s.Gaps(), func(g Gap) bool { return g.Lacking })
+	for chain := wire.ChainID(1); end != nil && end.Network.HasChain(chain); chain++ {
 		c := end.Network.Executors(chain)
-		if last := s.nthBest(end, c, c.Quorum); last.Owed > 0 {
+		if last := s.nthBest(end, c, c.Quorum); last.Owed > 0 && (lacking || s.hasGivenUp(last.Complete+1)) {
 			stuck = append(stuck, Stuck{chain, last.Complete})
 		}
 	}
 	return stuck
+}
+
+// hasGivenUp reports whether the admins have given up a batch of a slot. Storage no longer owes it, but a chain that had run it needs it
+// for a replay.
+func (s *Survey) hasGivenUp(slot wire.Slot) bool {
+	return slices.ContainsFunc(s.Network.Amendments(), func(a wire.Amendment) bool {
+		l := a.Change.Loss
+		return l != nil && (slices.ContainsFunc(l.Spans, func(span wire.LostSpan) bool { return span.First <= slot && slot <= span.Last }) ||
+			slices.ContainsFunc(l.Batches, func(b wire.LostBatch) bool { return b.Slot == slot }))
+	})
 }
 
 // catchingUp reports whether there is a gap that may yet close.

@@ -21,8 +21,10 @@ type Cut struct {
 // which undoes none.
 func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
 	stuck, gaps := s.Stuck(), s.Gaps()
-	for i := range stuck { // it will come as far as storage is complete
-		stuck[i].After = max(stuck[i].After, slices.MinFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
+	for i, c := range stuck {
+		if !s.hasGivenUp(c.After + 1) { // it will come as far as storage is complete
+			stuck[i].After = max(c.After, slices.MinFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
+		}
 	}
 	stuck = slices.DeleteFunc(append(stuck, s.stuckInTail(nodes)...), func(c Stuck) bool { return c.After == 0 })
 	if len(stuck) == 0 {

@@ -48,3 +48,25 @@ func TestAPlanKeepsNoSlotsThatNoChainCanRun(t *testing.T) {
 	require.Equal(t, lastSlot, s.kept(recovery.Wishes{LoseAfter: lastSlot}))
 	require.NoError(t, s.begin(s.plan(recovery.Wishes{})))
 }
+
+func TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds(t *testing.T) {
+	for _, loss := range []wire.Loss{{Spans: []wire.LostSpan{{First: 301, Last: 400}}}, {Batches: []wire.LostBatch{{Slot: 301}}}} {
+		s := newStage(t)
+		amended := s.network.Amended(wire.Amendment{Slot: 2 * lastSlot, Change: wire.Change{Revision: 1, Loss: &loss}})
+		header := s.header(2 * lastSlot)
+		header.Registry = amended.Registry()
+		require.NoError(t, s.network.Learn(&wire.ProvenRegistry{
+			Header: header, Finality: s.votes(wire.Finalize, &header), Amendments: amended.Amendments(),
+		}))
+		s.onWait = func() { s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, l.Slot+1) }) }
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 290, 299, 1 })
+		_, err := s.survey().Plan(recovery.Wishes{LoseAfter: 299})
+		require.ErrorIs(t, err, recovery.ErrNeedless, "the chain is only slow")
+
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete = 300 })
+		require.True(t, s.plan(recovery.Wishes{}).Era.Lossless)
+		require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}))
+		s.onWait = func() {} // the pause
+		require.NoError(t, s.begin(s.plan(recovery.Wishes{LoseAfter: 300})))
+	}
+}

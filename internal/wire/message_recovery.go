@@ -22,7 +22,7 @@ type KnownRegistry struct {
 // AskLogState asks a node how much of the log it has.
 type AskLogState struct {
 	// Slot, unless zero, is a final slot at which the log may be cut. A sequencer's Tip then ends there, and an executor
-	// gives as its Slot the last one that has changed its state, or that it had answered for before its start.
+	// gives as its Slot the last one in which it has run a batch, or which it had saved or answered for before its start.
 	Slot Slot
 }
 
