@@ -277,3 +277,13 @@ func TestABundleInALostBatchStaysWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestASavedGenesisIsNoStateToNominate(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	w.Run(20 * time.Second)
+	n := w.executor(1, 0)
+	_, _, err := recovery.Nominate(node.Config{Network: w.Network, Self: n.ID, FS: n.Disk.FS, Dir: sim.Dir}, "", false)
+	require.ErrorIs(t, err, recovery.ErrNoState)
+	require.Empty(t, w.shelved(n, "0-"))
+}

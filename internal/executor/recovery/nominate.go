@@ -38,7 +38,9 @@ func Nominate(cfg node.Config, path string, forfeit bool) (*wire.Checkpoint, str
 		return nil, "", err
 	}
 	c, err := s.describe(draft)
-	if err == nil && !forfeit {
+	if err == nil && c.Slot == 0 { // the genesis is named without a file
+		return nil, "", errors.Join(ErrNoState, s.fs.Remove(draft))
+	} else if err == nil && !forfeit {
 		err = s.checkEra(draft, cfg.Network.ID)
 	}
 	if err != nil {
