@@ -281,8 +281,10 @@ func TestABundleInALostBatchStaysWhole(t *testing.T) {
 func TestASavedGenesisIsNoStateToNominate(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 1)
-	w.Run(20 * time.Second)
 	n := w.executor(1, 0)
+	w.Run(time.Minute)
+	n.Deliver(w.executor(1, 1).ID, new(wire.AskSnapshot)) // for which it saves what it has
+	w.Run(20 * time.Second)
 	_, _, err := recovery.Nominate(node.Config{Network: w.Network, Self: n.ID, FS: n.Disk.FS, Dir: sim.Dir}, "", false)
 	require.ErrorIs(t, err, recovery.ErrNoState)
 	require.Empty(t, w.shelved(n, "0-"))
