@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -39,6 +40,18 @@ func followsCursor(n *Network, chain ChainID, c wire.Cursor) error {
 	return nil
 }
 
+// cursorAt names a position that follows from an answer which a judge has passed.
+func cursorAt(judge *proof.Judge, chain ChainID, at wire.Position) (wire.Cursor, error) {
+	n := judge.Network.Clone()
+	if n.Era() != judge.Era { // the registry may have lost a takeback since
+		return wire.Cursor{}, wire.ErrOtherEra
+	}
+	return judge.CursorAt(at).Under(n.Takebacks(chain)), nil
+}
+
+// forGateway leaves out the takebacks, which the client checks by itself and gateways of release 0.4.0 cannot read.
+func forGateway(c wire.Cursor) string { return c.Under(nil).String() }
+
 // cursorText is what a gateway is sent. One that has yet to be upgraded reads only a position.
 func cursorText(n *Network, c wire.Cursor) string {
 	if c.Slot == 0 {
@@ -46,5 +59,5 @@ func cursorText(n *Network, c wire.Cursor) string {
 	} else if !n.Rules().Since4() {
 		return c.Position.String()
 	}
-	return c.String()
+	return forGateway(c)
 }

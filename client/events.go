@@ -183,7 +183,7 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 	}
 	limit := usual << min(f.stalls, maxDoublings/2)
 	wait := spanWait{limit: limit, longest: downloadPatience << min(f.cuts, 2*maxDoublings)}
-	watch := f.dispatcher.subscribe(l, frame.Watch{Chain: f.chain, Cursor: f.next.String(), Page: f.page, Filter: f.filter})
+	watch := f.dispatcher.subscribe(l, frame.Watch{Chain: f.chain, Cursor: forGateway(f.next), Page: f.page, Filter: f.filter})
 	defer watch.close()
 	var goal Slot           // was the newest when the follower had last caught up
 	var spent time.Duration // on waiting for this gateway since then
@@ -238,6 +238,9 @@ func (f *follower) finish(ctx context.Context, span *Span, ahead *readAhead) err
 	if err := f.renewSpan(ctx, span); err != nil {
 		return err
 	}
+	if err := followsCursor(f.verifier.network, f.chain, f.next); err != nil { // it must name each takeback that has renewed the span
+		return err
+	}
 	f.told, span.Next, span.Outcomes = f.next, f.next.String(), f.wanted.keep(span.Outcomes)
 	return nil
 }
@@ -271,11 +274,15 @@ func (f *follower) take(ctx context.Context, l *link, piece *frame.Span, finalHe
 	if err = errors.Join(err, followsCursor(n, f.chain, f.reached())); err != nil {
 		return nil, err
 	}
+	next, err := cursorAt(judge, f.chain, wire.Position{Slot: piece.Until + 1})
+	if err != nil {
+		return nil, err
+	}
 	span.Until, span.Outcomes = piece.Until, slices.Grow(span.Outcomes, len(list))
 	for i := range list {
 		span.Outcomes = append(span.Outcomes, chainOutcomeOf(n, &list[i]))
 	}
-	f.next, f.page = judge.CursorAt(wire.Position{Slot: piece.Until + 1}), piece.NextPage
+	f.next, f.page = next, piece.NextPage
 	if f.page > 0 || (more && f.gatheredBytes+piece.Weight() < wire.SpanBytes) {
 		f.gathered, f.gatheredBytes = span, f.gatheredBytes+piece.Weight()
 		return nil, nil

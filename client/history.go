@@ -99,7 +99,11 @@ func (v *verifier) verifyPage(ctx context.Context, l *link, want proof.WantedLis
 	if err != nil {
 		return nil, err
 	}
-	page := &Page{Next: judge.CursorAt(listing.Next).String(), More: listing.More, Slot: listing.Newest}
+	next, err := cursorAt(judge, want.Chain, listing.Next)
+	if err != nil {
+		return nil, err
+	}
+	page := &Page{Next: next.String(), More: listing.More, Slot: listing.Newest}
 	for i := range outcomes {
 		page.Outcomes = append(page.Outcomes, chainOutcomeOf(v.network, &outcomes[i]))
 	}

@@ -85,3 +85,34 @@ func TestTheCursorOfARollbackIsRolledBackByADeeperTakeback(t *testing.T) {
 		}
 	}
 }
+
+// The slots that a recovery keeps have their first results again if it loses the change that took those back.
+func TestARecoveryThatLosesATakebackRollsItsSlotsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sound = keptSlot - 3
+		r := newRecoveries()
+		checkpoint := &wire.Checkpoint{Chain: 1, Slot: sound, NewResults: true}
+		lost := new(eraGateway).dial(t, r.first, r.first.Amended(wire.Amendment{Slot: finalSlot, Change: wire.Change{Revision: 1, Checkpoint: checkpoint}}))
+		page, err := lost.History(t.Context(), "chain-1", client.HistoryOptions{OldestFirst: true})
+		require.NoError(t, err)
+		void := map[string]bool{page.Next: true}
+		for _, slot := range []client.Slot{sound, sound + 1, keptSlot + 1} {
+			cursor, err := cursorAfter(lost.Events(t.Context(), "chain-1", slot), slot)
+			require.NoError(t, err)
+			void[cursor] = slot > sound
+		}
+		for cursor, isVoid := range void {
+			c := new(eraGateway).dial(t, r.first, r.next(wire.Era{}))
+			_, followed := cursorAfter(c.Follow(t.Context(), "chain-1", cursor), finalSlot)
+			_, listed := c.History(t.Context(), "chain-1", client.HistoryOptions{Cursor: cursor, OldestFirst: true})
+			for _, err := range []error{followed, listed} {
+				if back := client.RollbackOf(err); isVoid {
+					require.NotNil(t, back, "%s: %v", cursor, err)
+					require.EqualValues(t, sound, back.Kept, cursor)
+					_, err = cursorAfter(c.Follow(t.Context(), "chain-1", back.Cursor), finalSlot)
+				}
+				require.NoError(t, err, cursor)
+			}
+		}
+	})
+}

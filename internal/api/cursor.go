@@ -60,6 +60,6 @@ func (t takebacks) check(n *wire.Network) error {
 }
 
 // cursorAt names a position that follows from a final header.
-func (s *service) cursorAt(at wire.Position, final *wire.BlockHeader) string {
-	return proof.TipOf(s.network, final).CursorAt(at).String()
+func (s *service) cursorAt(chain wire.ChainID, at wire.Position, final *wire.BlockHeader) string {
+	return proof.TipOf(s.network, final).CursorAt(at).Under(s.network.Takebacks(chain)).String()
 }

@@ -34,3 +34,10 @@ func TestATakebackEndsAnOpenWatch(t *testing.T) {
 	}
 	require.ErrorContains(t, spans.Err(), "has taken some results back")
 }
+
+func TestAGatewaysCursorNamesItsChainsTakebacks(t *testing.T) {
+	s, _ := serviceOf(t, longPast{})
+	change := wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: 2, NewResults: true}}
+	s.network = network.Amended(wire.Amendment{Slot: 8, Change: change})
+	require.Regexp(t, "-3-8$", s.cursorAt(1, wire.Position{Slot: 5}, &wire.BlockHeader{Slot: present}))
+}

@@ -51,7 +51,7 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 		shown.FinalHeader = codec.Encode(reply.FinalHeader)
 	}
 	if !req.GetCanonicalOnly() || s.observes() {
-		shown.Next = s.cursorAt(listing.Next, &reply.FinalHeader.Header)
+		shown.Next = s.cursorAt(chain, listing.Next, &reply.FinalHeader.Header)
 	}
 	if req.GetCanonicalOnly() {
 		return shown, nil

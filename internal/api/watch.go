@@ -43,7 +43,7 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		defer s.stopWatch(started)
 	}
 	show := func(piece *watch.Piece) error {
-		shown := s.showPiece(piece, !wanted.Filter.KeepsAll(), w.shown)
+		shown := s.showPiece(wanted.Chain, piece, !wanted.Filter.KeepsAll(), w.shown)
 		if err := taken.check(s.network); err != nil {
 			return err
 		}
@@ -199,13 +199,13 @@ func (s watchSource) Listing(ctx context.Context, caller string, chain wire.Chai
 	return s.listing(ctx, caller, chain, wanted)
 }
 
-func (s *service) showPiece(p *watch.Piece, filtered, readable bool) *pb.WatchResponse {
+func (s *service) showPiece(chain wire.ChainID, p *watch.Piece, filtered, readable bool) *pb.WatchResponse {
 	shown := &pb.WatchResponse{
 		FromSlot: uint64(p.From), UntilSlot: uint64(p.Until), NextPage: p.NextPage, SignedSpan: p.Signed, Data: p.Data,
 		FinalHeader: s.core.FinalHeader(),
 	}
 	if final := new(wire.FinalHeader); (readable || s.observes()) && codec.Decode(shown.FinalHeader, final) == nil {
-		shown.Next = s.cursorAt(wire.Position{Slot: p.Until + 1}, &final.Header)
+		shown.Next = s.cursorAt(chain, wire.Position{Slot: p.Until + 1}, &final.Header)
 	}
 	if !readable {
 		return shown

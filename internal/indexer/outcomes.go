@@ -51,6 +51,7 @@ func spanBytes(span *client.Span) (sum int) {
 }
 
 // checkRedos returns a rollback if the chain has run slots again, whose outcomes may now be others.
+// An observer of release 0.4.0 rolls no cursor back for that.
 func (f *feed) checkRedos(ctx context.Context, next client.Slot) error {
 	at, err := f.Observer.Position(ctx)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"harborline.example/harborline/internal/sig"
@@ -21,6 +22,18 @@ type Cursor struct {
 	// none, and Block holds what Seen was before a rollback, if any. Every release reads that form and checks no block for it.
 	Seen  Slot
 	Block ShortHash
+	// Taken spans the chain's takebacks under which the outcomes before the position were got. No registry tells of one that
+	// a recovery has lost, and the kept slots then have their former results again.
+	Taken struct{ From, Through Slot }
+}
+
+// Under returns the cursor of outcomes that were got after these takebacks, and no others.
+func (c Cursor) Under(taken Redos) Cursor {
+	c.Taken.From, c.Taken.Through = taken.Through(), taken.Through()
+	for _, r := range taken {
+		c.Taken.From = min(c.Taken.From, max(r.From, 1))
+	}
+	return c
 }
 
 // ShortHash is the first eight bytes of a hash. That tells apart the logs of a network, which nobody chooses.
@@ -35,15 +48,22 @@ func (c Cursor) Bare() bool { return c.Era == 0 }
 // asOf is the newest slot that was known when the outcomes before the position were got, or zero.
 func (c Cursor) asOf() Slot { return cmp.Or(c.Seen, Slot(c.Block)) }
 
-const cursorOrigin = "%016x-%d-%016x"
+func (c Cursor) origin() string {
+	text := fmt.Sprintf("%016x-%d-%016x", c.Era, c.Seen, c.Block)
+	if c.Taken.From != 0 {
+		text += fmt.Sprintf("-%d-%d", c.Taken.From, c.Taken.Through)
+	}
+	return text
+}
 
 // String writes "SLOT.INDEX-ERA-SEEN-BLOCK" without an index of zero, or only the position of a bare cursor.
+// After a takeback it adds "-FROM-THROUGH".
 func (c Cursor) String() string {
 	position := strings.TrimSuffix(c.Position.String(), ".0")
 	if c.Bare() {
 		return position
 	}
-	return position + "-" + fmt.Sprintf(cursorOrigin, c.Era, c.Seen, c.Block)
+	return position + "-" + c.origin()
 }
 
 // ParseCursor reads what String writes. The empty text is the zero Cursor.
@@ -52,8 +72,8 @@ func ParseCursor(text string) (c Cursor, err error) {
 	if c.Position, err = ParsePosition(position); err != nil || !named {
 		return c, err
 	}
-	_, err = fmt.Sscanf(origin, "%x-%d-%x", &c.Era, &c.Seen, &c.Block)
-	if err != nil || c.Slot == 0 || c.Bare() || origin != fmt.Sprintf(cursorOrigin, c.Era, c.Seen, c.Block) {
+	_, _ = fmt.Sscanf(origin, "%x-%d-%x-%d-%d", &c.Era, &c.Seen, &c.Block, &c.Taken.From, &c.Taken.Through) // it must read back alike
+	if c.Slot == 0 || c.Bare() || origin != c.origin() {
 		return Cursor{}, fmt.Errorf("%.80q is neither a slot nor a whole cursor", text)
 	}
 	return c, nil
@@ -123,8 +143,8 @@ func (n *Network) RollbackOf(c Cursor) *Rollback {
 	return &Rollback{Kept: kept, Cursor: n.CursorAt(kept + 1)}
 }
 
-// RollbackOn is RollbackOf that also heeds what a chain has taken back since the cursor was made. One that does not say when
-// that was has nothing before it to undo. The rollback's cursor says it too, since the chain may take back more before it is used.
+// RollbackOn is RollbackOf that also heeds the takebacks that a chain has gained or lost since the cursor was made. One that does not
+// say when that was has nothing before it to undo. The rollback's cursor says it too, since more may change before it is used.
 func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
 	n = n.Clone()
 	back, seen := n.RollbackOf(c), c.asOf()
@@ -132,18 +152,20 @@ func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
 	if !known || seen == 0 {
 		return back
 	}
-	if era != n.Era() {
-		kept, _ := n.KeptOf(era)
-		seen = min(seen, kept)
+	kept, _ := n.KeptOf(era)
+	taken := n.Takebacks(chain)
+	if seen = min(seen, kept); c.Taken.Through > kept {
+		taken = append(taken, Redo{From: c.Taken.From, Through: c.Taken.Through})
 	}
-	for _, r := range n.Takebacks(chain) {
+	for _, r := range taken {
 		from := max(r.From, 1)
 		if seen < r.Through && c.Compare(Position{Slot: from}) > 0 && (back == nil || from <= back.Kept) {
 			back = &Rollback{Kept: from - 1}
 		}
 	}
 	if back != nil {
-		back.Cursor = Cursor{Position: Position{Slot: back.Kept + 1}, Era: Shorten(n.Era()), Block: ShortHash(seen)}.String()
+		taken = slices.DeleteFunc(n.Takebacks(chain), func(r Redo) bool { return max(r.From, 1) > back.Kept })
+		back.Cursor = Cursor{Position: Position{Slot: back.Kept + 1}, Era: Shorten(n.Era()), Block: ShortHash(seen)}.Under(taken).String()
 	}
 	return back
 }

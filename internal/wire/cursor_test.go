@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzCursor(f *testing.F) {
-	for _, text := range []string{"", "7", "7.2", "7-00000000000000ab-9-00000000000000cd", "-", "7-ab-9-cd"} {
+	for _, text := range []string{"", "7", "7.2", "7-00000000000000ab-9-00000000000000cd", "7-00000000000000ab-9-00000000000000cd-3-8", "-", "7-ab-9-cd"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -237,6 +237,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lost slot looked like an outage](lost-slot-looks-like-an-outage.md)
 - [An emptied storage node waited for a lost slot](lost-slots-hang-an-emptied-node.md)
 - [Taking back lost slots lost data](lost-slots-taken-back.md)
+- [Followers kept the results of a takeback that a recovery had lost](lost-takeback-is-missed.md)
 - [Lowering a flooded chain's quota stopped all chains](lowered-quota-stops-all-chains.md)
 - [A lowered quota was ignored for many seconds when slots were slow](lowered-quota-with-slow-slots.md)
 - [A lying gateway could add or move a node, or choose a storage group, at the worst time](lying-gateway-skips-checks-of-members.md)

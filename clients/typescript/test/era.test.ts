@@ -120,3 +120,19 @@ test("an era that only admins have signed must be given beside the genesis", asy
   const client = await connect(t, { registry, span }, { registry: bytes(file?.registry_file) });
   assert.equal(await client.refresh(), 9);
 });
+
+test("a recovery that loses a takeback rolls its slots back", async (t) => {
+  const steps = stepsOf("loses slots"); // it keeps slot 5
+  const shown = { registry: steps.find((s) => s.proven_registry), span: steps.findLast((s) => s.signed_span) };
+  const { origin } = parseCursor(steps[0]?.next ?? "");
+  for (const [cursor, kept] of Object.entries({
+    [`8${origin}-3-6`]: 2,
+    [`4${origin}-3-6`]: 2,
+    [`8${origin}-3-5`]: 5,
+  })) {
+    const client = await connect(t, shown);
+    const want = (error: { rollback?: Rollback }) => error.rollback?.kept === kept;
+    await assert.rejects(client.watch("chain-1", { from: cursor }).next(), want);
+    await assert.rejects(client.history("chain-1", { cursor, oldestFirst: true }), want);
+  }
+});

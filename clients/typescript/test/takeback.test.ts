@@ -85,3 +85,9 @@ test("a cursor from before a takeback is rolled back", async () => {
   for (const from of [cursor(6, 8), cursor(7, 9), cursor(6, 0), resuming(6, 8)])
     await dial(false).watch("chain-1", { from }).next();
 });
+
+test("a cursor names the takebacks under which it was reached", async () => {
+  const page = await dial(true).history("chain-1", { cursor: "1", oldestFirst: true, limit: 1 });
+  assert.match(page.next, /-6-9$/);
+  assert.match((await dial(true).watch("chain-1", { from: 1 }).next()).value?.next ?? "", /-6-9$/);
+});

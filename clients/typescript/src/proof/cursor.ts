@@ -2,14 +2,18 @@
 // that, since a recovery that loses slots uses their numbers again.
 
 import { HarborlineError, must } from "../errors.js";
+import type { Takeback } from "../losses.js";
 import type { Network } from "../network.js";
-import type { Tip } from "./judge.js";
+import type { Judge, Tip } from "./judge.js";
 
 export interface Cursor {
   slot: number;
   /** How many of that slot's outcomes come before it. */
   index: number;
-  /** "-ERA-SEEN-BLOCK", which names an era and one of its log's blocks. A bare cursor has none, and is of the first era. */
+  /**
+   * "-ERA-SEEN-BLOCK", which names an era and one of its log's blocks. A bare cursor has none, and is of the first era.
+   * Then "-FROM-THROUGH" spans the chain's takebacks, if it had any. No registry tells of one that a recovery has lost.
+   */
   origin: string;
 }
 
@@ -18,7 +22,9 @@ const short = (hash: string) => hash.slice(0, 16);
 /** The empty text gives slot zero. */
 export function parseCursor(text: string): Cursor {
   const [whole, slot = "0", index = "0", origin = ""] =
-    /^([1-9]\d{0,14})(?:\.(\d{1,9}))?(-(?!0{16})[\da-f]{16}-(?:0|[1-9]\d{0,14})-[\da-f]{16})?$/.exec(text) ?? [""];
+    /^([1-9]\d{0,14})(?:\.(\d{1,9}))?(-(?!0{16})[\da-f]{16}-(?:0|[1-9]\d{0,14})-[\da-f]{16}(?:(?:-[1-9]\d{0,14}){2})?)?$/.exec(
+      text,
+    ) ?? [""];
   must(whole === text, "a cursor is one that the client has given, or a slot from 1 on");
   return { slot: Number(slot), index: Number(index), origin };
 }
@@ -28,6 +34,18 @@ export const showCursor = ({ slot, index, origin }: Cursor): string => `${slot}$
 /** The origin of all that follows from a final block, or of an era alone. */
 export const originOf = ({ era, slot = 0, block = "0".repeat(16) }: Partial<Tip> & { era: string }): string =>
   `-${short(era)}-${slot}-${short(block)}`;
+
+const spanning = (taken: readonly Takeback[]): string =>
+  taken.length > 0 ? `-${Math.min(...taken.map((t) => t.from))}-${Math.max(...taken.map((t) => t.through))}` : "";
+
+/** The origin of what follows from a chain's answer that a judge has passed. */
+export function originOn({ network, tip }: Judge, chain: number): string {
+  must(network.era === tip.era, "the proof is of another era"); // the registry may have lost a takeback since
+  return originOf(tip) + spanning(network.takebacks(chain));
+}
+
+/** Leaves out the takebacks, which the client checks by itself and gateways of release 0.4.0 cannot read. */
+export const forGateway = (cursor: Cursor): string => showCursor(cursor).split("-", 4).join("-");
 
 const sinceCursor = (network: Network, { origin }: Cursor) => network.since(origin.slice(1, 17) || network.id);
 
@@ -55,19 +73,23 @@ function asOf({ origin }: Cursor): number {
 }
 
 /**
- * Is rollbackOf that also heeds what a chain has taken back since the cursor was made. One that does not say when that was has
- * nothing before it to undo. The rollback's cursor says it too, since the chain may take back more before it is used.
+ * Is rollbackOf that also heeds the takebacks that a chain has gained or lost since the cursor was made. One that does not say
+ * when that was has nothing before it to undo. The rollback's cursor says it too, since more may change before it is used.
  */
 export function rollbackOn(network: Network, chain: number, cursor: Cursor): HarborlineError | undefined {
   const [lost, since] = [rollbackOf(network, cursor), sinceCursor(network, cursor)];
   if (!since || asOf(cursor) === 0) return lost;
   const [seen, shared] = [Math.min(asOf(cursor), since.kept), lost?.rollback?.kept ?? Infinity];
-  const passed = network
-    .takebacks(chain)
+  const taken = network.takebacks(chain);
+  const [first = 0, last = 0] = cursor.origin.split("-").slice(4).map(Number);
+  const passed = taken
+    .concat(last > since.kept ? [{ from: first, through: last }] : [])
     .filter(({ from, through }) => seen < through && cursor.slot + Math.sign(cursor.index) > from);
   const kept = Math.min(shared, ...passed.map(({ from }) => from - 1));
   if (kept === Infinity) return undefined;
-  const origin = originOf({ era: network.era, block: seen.toString(16).padStart(16, "0") });
+  const origin =
+    originOf({ era: network.era, block: seen.toString(16).padStart(16, "0") }) +
+    spanning(taken.filter(({ from }) => from <= kept));
   const what = kept < shared ? `the chain has taken back the results of the slots after ${kept}` : lostAfter(kept);
   return rolledBack(what, kept, showCursor({ slot: kept + 1, index: 0, origin }));
 }

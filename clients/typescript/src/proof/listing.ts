@@ -3,7 +3,7 @@ import { decode, Reader } from "../codec.js";
 import { must } from "../errors.js";
 import type { HistoryOptions } from "../options.js";
 import * as wire from "../wire.js";
-import { checkFollows, type Cursor, originOf, parseCursor, showCursor } from "./cursor.js";
+import { checkFollows, type Cursor, originOn, parseCursor, showCursor } from "./cursor.js";
 import type { Judge } from "./judge.js";
 import { type Names, showPastOutcome } from "./show.js";
 
@@ -68,7 +68,12 @@ export async function verifyListing(
   await judge.check(wire.listing, signed, got.newest);
   if (resumes(want)) checkFollows(judge.network, want.chain, want.cursor);
   const outcomes = listedOutcomes(judge.network, got.chain, data);
-  return { outcomes, next: showCursor({ ...got.next, origin: originOf(judge.tip) }), more: got.more, slot: got.newest };
+  return {
+    outcomes,
+    next: showCursor({ ...got.next, origin: originOn(judge, got.chain) }),
+    more: got.more,
+    slot: got.newest,
+  };
 }
 
 export function listedOutcomes(names: Names, chain: number, data: Uint8Array): PastOutcome[] {

@@ -5,7 +5,7 @@ import { merkleClimbAll } from "../crypto.js";
 import { must } from "../errors.js";
 import type { WatchOptions } from "../options.js";
 import * as wire from "../wire.js";
-import { type Cursor, originOf, showCursor } from "./cursor.js";
+import { type Cursor, originOn, showCursor } from "./cursor.js";
 import type { Judge } from "./judge.js";
 import { accountOrZeros } from "./listing.js";
 import { type Names, showPastOutcome } from "./show.js";
@@ -43,7 +43,13 @@ export async function verifySpan(judge: Judge, chain: number, encoded: Uint8Arra
   const got = await verifyStatement(judge, chain, encoded);
   must(got.outcomes === wire.spanDigest(data), "the outcomes are not those of the span");
   const outcomes = spanOutcomes(judge.network, got, data);
-  return { ...got, chain: judge.network.chain(chain).name, bytes: data.length, origin: originOf(judge.tip), outcomes };
+  return {
+    ...got,
+    chain: judge.network.chain(chain).name,
+    bytes: data.length,
+    origin: originOn(judge, chain),
+    outcomes,
+  };
 }
 
 export function spanOutcomes(
@@ -97,7 +103,7 @@ export async function verifyMatches(judge: Judge, { chain, from, filter }: Watch
     until,
     nextPage,
     bytes: data.length,
-    origin: originOf(judge.tip),
+    origin: originOn(judge, chain),
   };
   if (signedSpan.length + data.length === 0) return { ...piece, outcomes: [] };
   const got = await verifyStatement(judge, chain, signedSpan);
