@@ -34,6 +34,8 @@ func (s *service) checkCursor(ctx context.Context, chain wire.ChainID, c wire.Cu
 		return s.core.FetchSlot(nameOf(ctx), c.Seen, func(reply *gateway.FetchReply, no *refusal.Error) {
 			if no == nil && wire.Shorten(reply.Slice.Header.Hash()) != c.Block {
 				no = errOtherBlock
+			} else if no != nil && no.Code == refusal.SlotTooOld { // the block is given up, but executors still have the outcomes
+				no = nil
 			}
 			refuse(no)
 		})

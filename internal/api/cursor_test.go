@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
@@ -40,4 +42,24 @@ func TestAGatewaysCursorNamesItsChainsTakebacks(t *testing.T) {
 	change := wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: 2, NewResults: true}}
 	s.network = network.Amended(wire.Amendment{Slot: 8, Change: change})
 	require.Regexp(t, "-3-8$", s.cursorAt(1, wire.Position{Slot: 5}, &wire.BlockHeader{Slot: present}))
+}
+
+// noHeaders is a core that refuses every slot with a code.
+type noHeaders struct {
+	core
+	code refusal.Code
+}
+
+func (n noHeaders) FetchSlot(_ string, _ wire.Slot, done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
+	done(nil, refusal.New(n.code, "no header"))
+	return func() {}
+}
+
+func TestOnlyABlockThatIsGivenUpGoesUnchecked(t *testing.T) {
+	cursor := wire.Cursor{Position: wire.Position{Slot: 5}, Era: wire.Shorten(network.ID), Seen: 7, Block: 1}
+	for code, passes := range map[refusal.Code]bool{refusal.SlotTooOld: true, refusal.Unavailable: false, refusal.SlotNotReached: false} {
+		s, caller := serviceOf(t, noHeaders{code: code})
+		err := s.checkCursor(context.WithValue(t.Context(), meterKey{}, &meter{lease: caller.Lease()}), 1, cursor)
+		require.Equal(t, passes, err == nil, "%s: %v", code, err)
+	}
 }

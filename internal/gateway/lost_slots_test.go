@@ -42,6 +42,12 @@ func TestASlotIsCalledLostOnAQuorumsWord(t *testing.T) {
 			const pageLife = 15 * time.Second
 			require.True(t, w.RunUntil(pageLife+time.Millisecond, func() bool { return paged != nil }))
 			require.Equal(t, []refusal.Code{want, want}, []refusal.Code{fetched.Code, paged.Code})
+			var relayed *refusal.Error
+			w.on(0, func(g *gateway.Gateway) {
+				g.Relay().RelayLog("", 1, 1, 2, func(_ *wire.FoundSlices, no *refusal.Error) { relayed = no })
+			})
+			require.True(t, w.RunUntil(pageLife, func() bool { return relayed != nil }))
+			require.Equal(t, want, relayed.Code)
 		})
 	}
 }

@@ -16,11 +16,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
@@ -79,6 +81,44 @@ func TestAFeedRestartsOnlyIfTheProgramShowsItsTablesOtherwise(t *testing.T) {
 func TestANewObserverGetsPastLostSlots(t *testing.T) {
 	w := newWorld(t)
 	require.Equal(t, "one", w.read(w.observePastLostSlots(), client.ReadOptions{}, "a"))
+}
+
+func TestAnObserverTakesACursorFromSlotsThatAreGivenUp(t *testing.T) {
+	w := newWorld(t)
+	const seen = 1
+	_, err := w.client.Refresh(t.Context())
+	require.NoError(t, err)
+	w.call("put", note{"a", "one"}) // it is in a later slot, so the observer has no need of that header
+	givenUp := connect.NewError(connect.CodeFailedPrecondition, nil)
+	detail, err := connect.NewErrorDetail(&pb.Refusal{Code: string(client.CodeSlotTooOld)})
+	require.NoError(t, err)
+	givenUp.AddDetail(detail)
+	var lost atomic.Bool
+	proxy := w.proxy(w.net.Network.Gateway(0).URL)
+	o := w.observe("--gateway " + w.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if asked := new(pb.RelayLogRequest); lost.Load() && path.Base(r.URL.Path) == "RelayLog" &&
+			proto.Unmarshal(body, asked) == nil && asked.GetUntilSlot() == seen {
+			_ = connect.NewErrorWriter().Write(out, r, givenUp)
+		} else {
+			proxy.ServeHTTP(out, r)
+		}
+	})))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	relay, found := harborlinev1connect.NewRelayServiceClient(http.DefaultClient, w.serve(proxy)), new(wire.FoundSlices)
+	require.Eventually(t, func() bool {
+		reply, err := relay.RelayLog(ctx, &pb.RelayLogRequest{Chain: "notes", UntilSlot: seen})
+		return err == nil && wire.DecodeUntrusted(reply.GetProvenSlices(), found) == nil
+	}, patience, tick)
+	lost.Store(true)
+	cursor := proof.TipOf(w.net.Network, &found.Slices[0].Header).CursorAt(wire.Position{Slot: 1})
+	for span, err := range o.Follow(ctx, "notes", cursor.String()) {
+		if require.NoError(t, err); len(span.Outcomes) > 0 {
+			break
+		}
+	}
 }
 
 // observePastLostSlots puts one note, and starts an observer that cannot get the log up to it.

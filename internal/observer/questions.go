@@ -2,11 +2,13 @@ package observer
 
 import (
 	"cmp"
+	"errors"
 	"hash/maphash"
 	"time"
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/observer/uplink"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
@@ -215,7 +217,9 @@ func (d *desk) FetchSlot(caller string, slot wire.Slot, done func(*gateway.Fetch
 			go func() {
 				found, err := d.Slice(d.ctx, slot)
 				d.host.Post(func() {
-					if d.oldSlots.Free(0, caller); err != nil {
+					if d.oldSlots.Free(0, caller); errors.Is(err, uplink.ErrGivenUp) {
+						c.refuse(refusal.New(refusal.SlotTooOld, "slot %d is lost, and the network's operators have given it up", slot))
+					} else if err != nil {
 						c.refuse(errNoGateway)
 					}
 					c.end(&gateway.FetchReply{Slice: found}, nil)

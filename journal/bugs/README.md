@@ -71,6 +71,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [On a contended chain, a later Take used up the funds of a transaction that waited](contended-take-passes-a-waiting-transaction.md)
 - [Putting all sequencers' clocks right takes up to a minute to count (open)](corrected-clocks-are-doubted.md)
 - [A sequencer that crashed just after its change of key never came back](crash-after-a-new-key.md)
+- [A cursor from slots that were given up never worked again](cursor-in-lost-slots.md)
 - [One caller's slow queries kept all others from that query](cut-off-queries-were-free.md)
 - [One bad byte stopped all of an observer's new feeds](damaged-change-stops-new-feeds.md)
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)

@@ -8,23 +8,33 @@ import (
 // maxLostWords bounds the questions for which sequencers' words are being counted. They repeat them when asked again.
 const maxLostWords = 4096
 
-// slotLost ends the questions about a slot once a quorum of sequencers say that it is given up. Nothing is kept after that,
-// since lost slots can turn up again.
+// LostWords has the sequencers that have said that a slot is given up.
+type LostWords map[wire.SlotLost]wire.MemberSet
+
+// Add returns a refusal once a quorum has said so. Nothing is kept after that, since lost slots can turn up again.
+func (w *LostWords) Add(n *wire.Network, sequencer uint8, m wire.SlotLost) *refusal.Error {
+	if *w == nil || len(*w) >= maxLostWords {
+		*w = LostWords{}
+	}
+	said := (*w)[m]
+	if said.Add(sequencer); said.Count() < n.Sequencers().Quorum {
+		(*w)[m] = said
+		return nil
+	}
+	delete(*w, m)
+	return refusal.New(refusal.SlotTooOld, "slot %d is lost, and the network's operators have given it up", m.Slot)
+}
+
+// slotLost ends the questions about a slot that is given up.
 func (s *Service) slotLost(sequencer uint8, m wire.SlotLost) {
 	single, page := wire.AskSlice{Topic: m.Topic, Slot: m.Slot}, wire.AskSlices(m)
 	if s.slices.asked.Get(single) == nil && s.pages.asked.Get(page) == nil {
 		return
 	}
-	if s.lost == nil || len(s.lost) >= maxLostWords {
-		s.lost = map[wire.SlotLost]wire.MemberSet{}
-	}
-	said := s.lost[m]
-	if said.Add(sequencer); said.Count() < s.net.Sequencers().Quorum {
-		s.lost[m] = said
+	no := s.lost.Add(s.net, sequencer, m)
+	if no == nil {
 		return
 	}
-	delete(s.lost, m)
-	no := refusal.New(refusal.SlotTooOld, "slot %d is lost, and the network's operators have given it up", m.Slot)
 	if callers := s.slices.asked.Get(single); callers != nil {
 		s.slices.asked.Close(single)
 		callers.Answer(nil, no)

@@ -67,9 +67,9 @@ type Service struct {
 	pages    *pages
 	fetches  *fetches
 	sections *sections
-	searches *ask.Budget[string]              // calls of FindSaved that have not ended
-	lost     map[wire.SlotLost]wire.MemberSet // the sequencers that have said so
-	knowing  map[wire.NodeID]wire.Slot        // the last takeback of which each executor has shown that it knows
+	searches *ask.Budget[string] // calls of FindSaved that have not ended
+	lost     LostWords
+	knowing  map[wire.NodeID]wire.Slot // the last takeback of which each executor has shown that it knows
 
 	parts  []part
 	levels []level

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -23,14 +24,18 @@ var slicePause = timing.Backoff{Least: 20 * time.Millisecond, Most: time.Second}
 
 type slice struct {
 	*wire.ProvenSlice
-	bytes int
+	bytes   int
+	refused *refusal.Error // in place of the slice
 }
+
+type sliceCaller func(*wire.ProvenSlice, *refusal.Error)
 
 type log struct {
 	slices  [ages]*memo[wire.AskSlice, slice]
-	asked   *ask.Table[wire.AskSlice, func(*wire.ProvenSlice)]
+	asked   *ask.Table[wire.AskSlice, sliceCaller]
 	headers [liveSlots]*wire.FinalHeader // by slot, in a ring
 	early   []*earlyCall
+	lost    query.LostWords
 }
 
 // earlyCall waits for a slot.
@@ -44,13 +49,13 @@ func (s *Service) startLog() {
 	for a := range ages {
 		s.slices[a] = newMemo[wire.AskSlice, slice](slicesAtOnce, keptSliceBytes)
 	}
-	s.asked = ask.NewTable(ask.Policy[wire.AskSlice, func(*wire.ProvenSlice)]{
-		Send: func(m wire.AskSlice, _ func(*wire.ProvenSlice), try int) {
+	s.asked = ask.NewTable(ask.Policy[wire.AskSlice, sliceCaller]{
+		Send: func(m wire.AskSlice, _ sliceCaller, try int) {
 			all := s.cfg.Network.Sequencers().Nodes
 			s.cfg.Send(&m, all[(int(s.view.Nearest)+try)%len(all)])
 		},
 		Pause:  func(try int) time.Duration { return slicePause.Above(2 * s.view.RoundTrip).Pause(try) },
-		GiveUp: func(_ wire.AskSlice, done func(*wire.ProvenSlice)) { done(nil) }, Life: sliceLife,
+		GiveUp: func(_ wire.AskSlice, done sliceCaller) { done(nil, errNoData) }, Life: sliceLife,
 	})
 }
 
@@ -150,8 +155,8 @@ func (w *walk) from(slot wire.Slot) {
 }
 
 func (w *walk) take(next *slice) {
-	if next == nil {
-		w.end(nil, errNoData)
+	if next.refused != nil {
+		w.end(nil, next.refused)
 		return
 	}
 	w.found.Slices, w.bytes = append(w.found.Slices, *next.ProvenSlice), w.bytes+next.bytes
@@ -162,7 +167,7 @@ func (w *walk) take(next *slice) {
 	}
 }
 
-func sized(p *wire.ProvenSlice) *slice { return &slice{p, len(codec.Encode(p))} }
+func sized(p *wire.ProvenSlice) *slice { return &slice{ProvenSlice: p, bytes: len(codec.Encode(p))} }
 
 func (s *Service) keptSlice(chain wire.ChainID, slot wire.Slot) *slice {
 	return findIn(s.slices, wire.AskSlice{Topic: chain, Slot: slot})
@@ -176,7 +181,7 @@ func findIn[K comparable, V any](memos [ages]*memo[K, V], key K) *V {
 	return memos[old].find(key)
 }
 
-// getSlice calls done with a chain's slice of a final slot, or with nil if no sequencer gives it.
+// getSlice calls done with a chain's slice of a final slot, or with a refusal if no sequencer gives it.
 func (s *Service) getSlice(chain wire.ChainID, slot wire.Slot, done func(*slice)) {
 	if found := s.keptSlice(chain, slot); found != nil {
 		done(found)
@@ -189,9 +194,9 @@ func (s *Service) getSlice(chain wire.ChainID, slot wire.Slot, done func(*slice)
 	}
 	memo.get(key, 1, func(loaded func(*slice, int)) {
 		s.count("slice")
-		s.asked.Open(key, func(p *wire.ProvenSlice) {
-			if p == nil {
-				loaded(nil, 0)
+		s.asked.Open(key, func(p *wire.ProvenSlice, no *refusal.Error) {
+			if no != nil {
+				loaded(&slice{refused: no}, -1)
 				return
 			}
 			found := sized(p)
@@ -211,7 +216,7 @@ func (s *Service) hearSlice(heard *wire.ProvenSlice) {
 	accept := func() {
 		if done := s.asked.Get(key); done != nil && proven {
 			s.asked.Close(key)
-			done(&p)
+			done(&p, nil)
 		}
 	}
 	if own := s.headers[key.Slot%liveSlots]; own != nil && own.Header.Slot == key.Slot {
@@ -219,5 +224,17 @@ func (s *Service) hearSlice(heard *wire.ProvenSlice) {
 		accept()
 	} else {
 		s.cfg.Compute(sliceCost, func() { proven = p.Verify(s.cfg.Network) == nil }, accept)
+	}
+}
+
+func (s *Service) hearLost(sequencer uint8, m wire.SlotLost) {
+	key := wire.AskSlice{Topic: m.Topic, Slot: m.Slot}
+	done := s.asked.Get(key)
+	if done == nil {
+		return
+	}
+	if no := s.lost.Add(s.cfg.Network, sequencer, m); no != nil {
+		s.asked.Close(key)
+		done(nil, no)
 	}
 }

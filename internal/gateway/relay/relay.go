@@ -71,6 +71,8 @@ func New(cfg node.Config, v *view.View, queries *query.Service) *Service {
 func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	if found, ok := m.(*wire.FoundSlice); ok && from.Role == wire.RoleSequencer {
 		s.hearSlice(&found.ProvenSlice)
+	} else if lost, ok := m.(*wire.SlotLost); ok && from.Role == wire.RoleSequencer {
+		s.hearLost(from.Index, *lost)
 	} else if from.Role == wire.RoleExecutor && s.relayed.Len() > 0 {
 		s.hearExecutor(from, m)
 	}

@@ -72,8 +72,8 @@ func (g *gathering) next() {
 }
 
 func (g *gathering) rebuild(in *slice) {
-	if in == nil {
-		g.arrived(errNoData)
+	if in.refused != nil {
+		g.arrived(in.refused)
 		return
 	}
 	index := len(g.found)

@@ -12,6 +12,7 @@ import (
 	"harborline.example/harborline/internal/api/sections"
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -125,14 +126,29 @@ func (c *Chain) Next(ctx context.Context, r *Reading, until wire.Slot) ([]*wire.
 	return next.page, err
 }
 
+// ErrGivenUp is a gateway's word that the network's operators have given a slot up.
+var ErrGivenUp = errors.New("the slot is given up")
+
 // Slice returns that of a final slot. It asks each gateway at most once.
 func (c *Chain) Slice(ctx context.Context, slot wire.Slot) (*wire.ProvenSlice, error) {
 	return once(ctx, c.Gateways, &c.forLog, func(ctx context.Context, from *gateway) (*wire.ProvenSlice, error) {
 		page, err := c.page(ctx, from, slot-1, slot)
+		if saysTooOld(err) {
+			err = ErrGivenUp
+		}
 		if err != nil {
 			return nil, errors.Join(err, errBlameless) // a caller may have named the slot
 		}
 		return page[0], nil
+	})
+}
+
+func saysTooOld(err error) bool {
+	failure, ok := errors.AsType[*connect.Error](err)
+	return ok && slices.ContainsFunc(failure.Details(), func(detail *connect.ErrorDetail) bool {
+		value, _ := detail.Value()
+		said, _ := value.(*pb.Refusal)
+		return refusal.Code(said.GetCode()) == refusal.SlotTooOld
 	})
 }
 
