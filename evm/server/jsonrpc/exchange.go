@@ -154,6 +154,9 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 			}
 			return err
 		})
+		if failed != nil && x.ctx.Err() != nil { // Close may be the only cause
+			failed = errCutShort
+		}
 		answer = c.answer(text, failed)
 		return x.holdAnswer(len(answer))
 	})

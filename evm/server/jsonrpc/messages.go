@@ -39,6 +39,7 @@ var (
 	ErrBusy     = Errorf(CodeLimit, "the server is busy: try again")
 	ErrTooLarge = Errorf(CodeLimit, "the answer would be too large: ask for less")
 	errTimeout  = Errorf(CodeLimit, "the request timed out: ask for less")
+	errCutShort = Errorf(CodeLimit, "the server is restarting: send the same request again")
 )
 
 type call struct {

@@ -214,3 +214,22 @@ func TestDeferredCallsWaitTogetherAndAreAllAnswered(t *testing.T) {
 	s.Close()
 	require.NoError(t, s.calls.Acquire(t.Context(), callsBudget), "a budget has leaked")
 }
+
+// A server closes its methods at each rollback, and then serves again.
+func TestACallThatCloseCutsShortIsToBeSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewServer()
+		s.Register("deferred", Deferred, laterAPI{make(chan func(), 9)})
+		s.Register("waiting", Waiting, sleepAPI{})
+		s.Register("costly", Costly, sleepAPI{})
+		methods, answers := []string{"deferred_echo", "waiting_sleep", "costly_sleep"}, make(chan string, 3)
+		for _, method := range methods {
+			go func() { answers <- post(s, "a", callOf(method, "1")) }()
+		}
+		synctest.Wait()
+		s.Close()
+		for range methods {
+			require.Regexp(t, `"code":-32005,.*send the same request again`, <-answers)
+		}
+	})
+}
