@@ -197,7 +197,11 @@ func TestObserversAndTheIndexerGoOnFromANamedCheckpoint(t *testing.T) {
 	w := newWorld(t)
 	d, o := newDatabase(t), w.observe("")
 	w.start("index --observer " + o.url + " --database " + d.url)
-	w.call("put", note{"1", "before"})
+	before := w.call("put", note{"1", "before"}).Slot
+	require.Eventually(t, func() bool { // the other two may have signed it
+		roots, err := w.client.Roots(t.Context(), "notes", 0, before, 1)
+		return err == nil && roots.Head >= before
+	}, patience, tick)
 	saver := w.net.Node("executor:notes:0")
 	require.NoError(t, saver.Stop())
 	w.call("put", note{"2", "between"})
