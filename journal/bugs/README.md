@@ -47,6 +47,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [In TypeScript, a call passed one that waited for the registry](call-passes-one-that-waits-for-the-registry.md)
 - [Go spent a call's whole timeout at one deaf gateway](call-spends-its-timeout-at-a-deaf-gateway.md)
 - [Go's unary calls outlasted their timeout](calls-outlast-their-timeout.md)
+- [Calls that the client could not sign ran after later ones](calls-outside-the-order.md)
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
 - [Cancelled reads took all of a gateway's places at the executors](cancelled-reads-fill-an-executor.md)
 - [A block that was bad in both copies of the catalog stopped the archiving for good](catalog-bad-in-both-copies.md)
@@ -57,6 +58,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The checker failed sound runs](checker-behind-the-manual.md)
 - [The checker blamed a bundle that had committed before its chain was killed](checker-takes-a-stale-slot.md)
 - [A checkpoint of a lost era split bundles](checkpoint-of-a-lost-era.md)
+- [A checkpoint of a state at slot 0 fails without a way on](checkpoint-of-slot-zero.md)
 - [Checks failed by chance](checks-failed-by-chance.md)
 - [The clients reordered one sender's calls](clients-reorder-a-sender.md)
 - [The client libraries signed other values than they were given](clients-sign-other-values.md)
@@ -132,6 +134,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The explorer left out payments of assets](explorer-skips-asset-payments.md)
 - [A holder strayed to a key for which its sender's later call had failed](failed-call-passes-a-holder.md)
 - [One failed login ended the indexer](failed-login-ends-the-indexer.md)
+- [Legs that are going to fail fill the queue at a key](failing-legs-fill-a-queue.md)
 - [Strangers' false claims fill the queue at a key](false-claims-fill-a-queue.md)
 - [A key without funds made an untrusted chain's payments abort](false-claims.md)
 - [One lying chain kept an abort or an expiry from its sender for ever](false-places-put-an-ending-off.md)
@@ -333,6 +336,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A quiet chain could not come back while the sequencers' archive was down](quiet-chain-waits-for-the-archive.md)
 - [A caller over its quota had its admitted calls delayed](quota-delays-admitted-calls.md)
 - [A quota was reported as an outage, or as a loss](quota-looks-like-an-outage.md)
+- [A read was held to a slot that a recovery had lost](read-held-to-a-lost-slot.md)
 - [An emptied storage node was ready while a batch with few receipts was open](ready-before-a-half-signed-batch.md)
 - [An emptied storage node was ready while its old receipts could still be ordered](ready-before-old-receipts-are-decided.md)
 - [A storage node was ready while a gateway held a receipt that it had lost](ready-while-a-gateway-holds-an-old-receipt.md)
@@ -376,6 +380,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A node with a rotten `owner.json` did not start](rotten-owner-file.md)
 - [The backup of running storage that has lost its archive is called whole](running-storage-stays-whole.md)
 - [One sender's runs past their forecasts stalled a chain](runs-past-their-forecasts-stall-a-chain.md)
+- [TypeScript built one id twice from a draft with only a salt](salted-draft-builds-one-id-twice.md)
 - [A caller that waited only for `saved` overfilled a hot key](saved-bundle-gives-up-its-turn.md)
 - [TypeScript's `save` gave up its proof after one failed read](saved-is-not-checked-again.md)
 - ["Saved" was one gateway's word, and checking it accused honest ones](saved-on-one-gateways-word.md)
@@ -456,6 +461,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A throttled archive had sound files reported as damaged](throttled-archive-counts-as-damaged.md)
 - [Executors in different time zones got different results](time-zone-splits-replicas.md)
 - [A Submit that timed out got a refusal, and committed](timeout-looks-like-a-refusal.md)
+- [A scheduled call makes a plan keep slots without batches](timer-spoils-a-restore.md)
 - [A torn sector of the catalog made archived data unreadable](torn-catalog.md)
 - [A torn sector of the index of slots lost slots that were intact](torn-index-of-slots.md)
 - [Two checks asked for what the fixes had ended](two-checks-asked-for-old-behaviour.md)
