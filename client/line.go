@@ -45,9 +45,14 @@ type line struct {
 // ones, and those that it has refused have then lost their place.
 const maxSent = 1024
 
-// firstBurst is how many requests of a line go at once after a refusal. It doubles at each step, so that a gateway that is
-// still full gets few.
+// firstBurst is how many requests of a line go at once after a refusal, so that a gateway that is still full gets few.
 const firstBurst = 4
+
+// endsBurst reports whether a line rests after so many attempts since a refusal. Its bursts grow by powers of two, up to a quarter of all
+// that went before. The burst that fills the gateway is mostly sent in vain.
+func endsBurst(begun uint) bool {
+	return begun > 0 && begun%max(firstBurst, uint(1)<<bits.Len(begun)/8) == 0
+}
 
 // spot is a request's place in one line.
 type spot struct {
@@ -170,7 +175,7 @@ func (d *dispatcher) wakeNext(r *request, now time.Duration) {
 		if s == nil || !s.request.behind && !s.request.awaitsOther(r.link) {
 			continue
 		}
-		if l := s.line; r.link != nil && l.refusal != nil && l.begun >= firstBurst && bits.OnesCount(l.begun) == 1 {
+		if l := s.line; r.link != nil && l.refusal != nil && endsBurst(l.begun) {
 			due += leastSleep
 		}
 		d.schedule(s.request, due)

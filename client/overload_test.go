@@ -105,12 +105,14 @@ func TestAFloodKeepsAGatewayBusyAndOffersItLittleMore(t *testing.T) {
 			refuses(client.CodeMalformed, 0)(m, tag, s) // an end that takes no signing
 		})
 		c, s := dial(t, gateways, client.Options{}), build(t, "chain-1")
-		for range seconds * 4000 {
-			_ = c.Send(s, client.Watch{}) // most are refused
-			time.Sleep(time.Second / 4000)
+		for range seconds {
+			for range 4000 {
+				_ = c.Send(s, client.Watch{}) // most are refused
+				time.Sleep(time.Second / 4000)
+			}
+			require.Less(t, gateways[0].received.Load(), served.Load()*5/4)
 		}
 		require.GreaterOrEqual(t, served.Load(), int64(seconds*1000))
-		require.Less(t, gateways[0].received.Load(), served.Load()*5/4)
 	})
 }
 

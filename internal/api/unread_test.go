@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,10 +76,16 @@ func leaveUnread(t *testing.T, url string, calls uint32) (kept *atomic.Int64) {
 func TestUnreadRefusalsAreBounded(t *testing.T) {
 	const each = 1000
 	f := serveTo(t, access.Settings{RequireKey: true})
-	var conns []*atomic.Int64
-	for range access.MaxUnplaced/each + 3 {
-		conns = append(conns, leaveUnread(t, f.url, each))
+	const fitting = access.MaxUnplaced / each
+	conns := make([]*atomic.Int64, fitting+3)
+	for _, wave := range [][]*atomic.Int64{conns[:fitting], conns[fitting:]} { // one by one, the first would run out of time
+		var begun sync.WaitGroup
+		for i := range wave {
+			begun.Go(func() { wave[i] = leaveUnread(t, f.url, each) })
+		}
+		begun.Wait()
 	}
+	require.False(t, t.Failed())
 	require.Eventually(t, func() bool {
 		var sum int64
 		for _, kept := range conns {

@@ -371,6 +371,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A restore stops at a running gateway](restore-stops-at-a-running-gateway.md)
 - [A restored log ordered a batch whose shards were gone](restored-log-orders-lost-shards.md)
 - [Retired sequencer keys could pass a dropped block for final](retired-keys-and-outcomes-signed-ahead.md)
+- [A sender's retries overshot a full gateway](retries-overshoot-a-full-gateway.md)
 - [TypeScript said `refused` of a payment that a retrying transport had sent](retrying-transport-says-refused.md)
 - [A chain that returned to a shared executor did not start](returning-chain-blocks-itself.md)
 - [A revocation that also set a session's cap gave up after 20 slots](revocation-gives-up-at-a-cap.md)

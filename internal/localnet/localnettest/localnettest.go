@@ -3,6 +3,7 @@ package localnettest
 
 import (
 	"context"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +19,12 @@ func Start(t testing.TB, net *localnet.Net) {
 	require.NoError(t, net.Start())
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, net.WaitReady(ctx))
+	err := net.WaitReady(ctx)
+	for i := 0; err != nil && i < len(net.Nodes); i++ { // the logs go with the test's folder
+		text, _ := os.ReadFile(net.Nodes[i].LogPath())
+		t.Logf("the log of %s ends:\n%s", net.Nodes[i].Name, text[max(len(text)-2000, 0):])
+	}
+	require.NoError(t, err)
 }
 
 // Freeze stops a child of this process, and returns only once all its threads have stopped: they run on for a
