@@ -3,6 +3,7 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"iter"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -234,11 +235,13 @@ func TestAFollowerEndsAtARefusedUpgradeOnlyIfCallsHaveLongPassedMeanwhile(t *tes
 					mux.ServeHTTP(w, r)
 				}
 			}))
-			_, err := cursorAfter(dial(t, []*fakeGateway{{server: proxy}}, client.Options{}).Events(t.Context(), "chain-1", 1000), 1000)
-			if test.ends {
+			next, stop := iter.Pull2(dial(t, []*fakeGateway{{server: proxy}}, client.Options{}).Events(t.Context(), "chain-1", 1000))
+			defer stop()
+			if span, err, _ := next(); test.ends {
 				require.ErrorContains(t, err, frame.ErrNoUpgrade.Error())
 			} else {
 				require.NoError(t, err)
+				require.EqualValues(t, 1000, span.From)
 			}
 		})
 	}

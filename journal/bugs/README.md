@@ -452,6 +452,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [What `--new-results` had taken back still verified](taken-back-results-still-verify.md)
 - [The test kit refused what a network commits](test-kit-stays-busy.md)
 - [A test of the transport read its counter too early](test-reads-a-counter-too-early.md)
+- [A test of followers sometimes ran for ever](test-waited-for-a-merged-span.md)
 - [Tests of clients and observers assumed that nobody is late](tests-assume-that-nobody-is-late.md)
 - [Tests that run side by side could draw the same ports](tests-draw-the-same-ports.md)
 - [The command line signed a text argument as a number](text-argument-signed-as-a-number.md)
