@@ -74,13 +74,14 @@ type Filter struct {
 	Account PublicKey
 	// Events, unless it is empty, keeps the outcomes that have an event of one of these names. It has at most 16.
 	Events []string
-	// Unproven takes the gateway's word that none is left out, so that an idle follower costs next to nothing.
+	// Unproven takes the gateway's word that none is left out, which saves the reads of history.
 	Unproven bool
 }
 
-// FollowMatching is Follow for the outcomes that a filter keeps. While there are none, an empty span comes at least every few seconds.
+// FollowMatching is Follow for the outcomes that a filter keeps. While there are none, an empty span comes now and then.
 //
 // To prove that none is left out, it reads a page of the account's History for each span. Without an account, it gets the whole chain.
+// An account's empty spans thin out from one in 5 s to one a minute, and a Client gives about five a second in all.
 func (c *Client) FollowMatching(ctx context.Context, chain, cursor string, filter Filter) iter.Seq2[*Span, error] {
 	filter.Events = slices.Clone(filter.Events)
 	wanted := filter.whole()
@@ -102,6 +103,8 @@ func (c *Client) followFrom(ctx context.Context, chain string, from wire.Cursor,
 		id, err := chainNamed(c.Network(), chain)
 		f := &follower{verifier: c.verifier, registry: c.registry, dispatcher: c.dispatcher, chain: id, told: from, yield: yield}
 		f.failover, f.wanted, f.filter, f.barred = following(), filter, filter.asked(), map[*link]time.Time{}
+		f.idler = idler{turns: &c.verifier.idleTurns, began: time.Now()}
+		defer f.idler.rest()
 		way := c.dispatcher.routeForWatch(id, !f.filter.KeepsAll())
 		if err == nil && from.Slot == 0 {
 			f.told, err = c.findStart(ctx, time.Now())
@@ -130,6 +133,7 @@ type follower struct {
 	chain      ChainID
 	wanted     Filter
 	filter     wire.Filter // that the gateway is given
+	idler      idler
 	yield      func(*Span, error) bool
 
 	told wire.Cursor // after all that the caller has got
@@ -196,7 +200,9 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 		} else if wait.missed {
 			f.stalls++
 		}
-		if e != nil {
+		if e != nil && n.RollbackOn(f.chain, f.reached()) != nil {
+			return unreachable(errors.New(e.Error())) // the lost slots may be ones that the caller never got
+		} else if e != nil {
 			return e
 		}
 		waited := time.Since(began)
@@ -209,7 +215,9 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 		} else if err != nil {
 			return unverified(l, err)
 		}
-		if span != nil {
+		if span != nil && f.holdsBack(span, &ahead) {
+			f.gathered, span = span, nil
+		} else if span != nil {
 			if err := f.finish(ctx, span, &ahead); err != nil {
 				f.dropGathered()
 				return unreachable(err)

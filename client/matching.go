@@ -38,11 +38,19 @@ type readAhead struct {
 	next     wire.Cursor
 }
 
+func (f Filter) goesByHistory() bool { return f.Account != (PublicKey{}) && !f.Unproven }
+
+// holdsBack reports whether a span is not worth its proof yet. It then becomes the start of the next.
+func (f *follower) holdsBack(span *Span, ahead *readAhead) bool {
+	return f.wanted.goesByHistory() && len(span.Outcomes)+len(ahead.outcomes) == 0 && ahead.next.Slot <= span.Until && !f.idler.mayProve()
+}
+
 // complete gives a span all that the account's history has of its slots.
 func (f *follower) complete(ctx context.Context, span *Span, ahead *readAhead) error {
-	if f.wanted.Account == (PublicKey{}) || f.wanted.Unproven {
+	if !f.wanted.goesByHistory() {
 		return nil
 	}
+	f.idler.rest()
 	if ahead.next.Slot == 0 {
 		ahead.next = f.next
 		ahead.next.Slot = span.From

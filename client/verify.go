@@ -20,6 +20,8 @@ type verifier struct {
 	registry *registry
 	history  func(ctx context.Context, chain string, options HistoryOptions) (*Page, error)
 	cache    atomic.Pointer[logCache]
+
+	idleTurns idleTurns
 }
 
 func newVerifier(n *Network, c *caller) *verifier {

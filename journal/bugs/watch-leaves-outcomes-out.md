@@ -4,8 +4,8 @@
 
 **Cause.** A Merkle proof shows that an outcome is in a span, and not that the others do not match. Mere progress had no proof at all.
 
-**Fix.** In both clients, a span of an account gets its outcomes from the account's signed history before the caller sees it. The watch only says when to look, so a liar can delay an outcome by
-some seconds. A follower of events alone gets the whole chain, and filters it itself.
+**Fix.** In both clients, a span of an account gets its outcomes from the account's signed history before the caller sees it. The watch only says when to look, so a liar can delay an outcome until
+the next empty span. A follower of events alone gets the whole chain, and filters it itself.
 
 | option | why it lost |
 |---|---|
@@ -14,7 +14,7 @@ some seconds. A follower of events alone gets the whole chain, and filters it it
 | End as `unverified` at a difference | History has the right answer, and a slot's pages can come from several gateways |
 | A tree of each span by account and event | It changes bytes that installed clients verify, and an idle watcher would need a proof of absence for each slot |
 
-**Cost.** A page of history for each span: a round trip and a barrier more for an outcome, and a page every 5 s from an idle follower. [A crowd](../watches.md) of 60,000 would ask executors for
-12,000 pages a second, which was not measured. `Filter.Unproven` and `verifyComplete: false` give the former behaviour, and the benchmark uses that.
+**Cost.** A page of history for each span: a round trip and a barrier more for an outcome, and [a page now and then from an idle follower](idle-followers-overload-history.md).
+`Filter.Unproven` and `verifyComplete: false` give the former behaviour, and the benchmark uses that.
 
 **Tests.** `TestAFollowerWithAFilterMissesNothingThatAGatewayLeavesOut`, and "a gateway that leaves outcomes out" in TypeScript's `liars.ts`.

@@ -19,6 +19,7 @@ import type { Key } from "./crypto.js";
 import { Endings } from "./endings.js";
 import { checkingInput, fromAttempt, HarborlineError, must, Unsent, unverified } from "./errors.js";
 import { aborted, borrowed, expired, turnedAway, unbuilt } from "./fate.js";
+import { Idler, IdleTurns } from "./idle.js";
 import { type Grant, grantsOf } from "./keys.js";
 import { fetchSections } from "./log.js";
 import { Matching } from "./matching.js";
@@ -63,6 +64,7 @@ type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outco
 export class Client {
   readonly #caller: Caller;
   readonly #endings: Endings;
+  readonly #idleTurns = new IdleTurns();
   readonly #takebacks: Takebacks;
   readonly #sender: Sender;
   readonly #strays: Strays;
@@ -245,8 +247,9 @@ export class Client {
    * By default it starts after the slot that refresh gives as the loop begins. If that takes over a second, it starts
    * earlier by as many slots as may have passed.
    *
-   * With an account or events, it gives only the outcomes that meet both, and an empty span at least every few seconds. To prove
+   * With an account or events, it gives only the outcomes that meet both, and an empty span now and then. To prove
    * that none is left out, it reads a page of the account's history for each span. Without an account, it gets the whole chain.
+   * An account's empty spans thin out from one in 5 s to one a minute, and a client gives about five a second in all.
    */
   async *watch(chain: string, options: WatchOptions = {}): AsyncGenerator<Span, void> {
     const { from = 0, signal } = options;
@@ -257,11 +260,21 @@ export class Client {
       must(cursor.index === 0, "the cursor is of a page of history, and lies inside a slot");
       return cursor;
     });
-    const matching = new Matching(filter, options.verifyComplete !== false, (...asked) => this.history(...asked));
+    const idler = new Idler(this.#idleTurns);
+    const matching = new Matching(
+      filter,
+      options.verifyComplete !== false,
+      (...asked) => this.history(...asked),
+      idler,
+    );
     if (!keepsAll(matching.asked)) this.#caller.settleAnywhere();
     const start = given.slot === 0 ? await findStart(this.#caller, signal) : given;
     await this.#know([chain], { signal });
-    yield* new Follower(this.#caller, this.#takebacks, this.network.chain(chain), start, matching, signal).spans();
+    try {
+      yield* new Follower(this.#caller, this.#takebacks, this.network.chain(chain), start, matching, signal).spans();
+    } finally {
+      idler.rest();
+    }
   }
 
   /** Gives a page of a chain's final outcomes, verified, also that none is left out. It is as fresh as a default read. */

@@ -2,6 +2,7 @@
 // history, and its watch only says when to look. Events have no such index, so a follower of those alone gets the whole chain.
 
 import type { Page, PastOutcome, Span } from "./answers.js";
+import type { Idler } from "./idle.js";
 import type { HistoryOptions } from "./options.js";
 import { parseCursor, showCursor } from "./proof/cursor.js";
 import { unread } from "./takeback.js";
@@ -18,6 +19,7 @@ export class Matching {
     private readonly wanted: Filter,
     private readonly verifies: boolean,
     private readonly history: (chain: string, options: HistoryOptions) => Promise<Page>,
+    private readonly idler: Idler,
   ) {
     this.asked = verifies && wanted.account === zeroHash ? { ...wanted, events: [] } : wanted;
   }
@@ -27,9 +29,22 @@ export class Matching {
     this.#ahead = undefined;
   }
 
+  get #goesByHistory(): boolean {
+    return this.wanted.account !== zeroHash && this.verifies;
+  }
+
+  /** Reports whether a span is not worth its proof yet. It then becomes the start of the next. */
+  holdsBack(span: Span): boolean {
+    if (!this.#goesByHistory || span.outcomes.length > 0) return false;
+    const ahead = this.#ahead;
+    if (ahead && (ahead.outcomes.length > 0 || parseCursor(ahead.cursor).slot > span.until)) return false;
+    return !this.idler.mayProve();
+  }
+
   async complete(span: Span, signal: AbortSignal | undefined): Promise<void> {
     const { account } = this.wanted;
-    if (account === zeroHash || !this.verifies) return;
+    if (!this.#goesByHistory) return;
+    this.idler.rest();
     const ahead = (this.#ahead ??= {
       outcomes: [],
       cursor: showCursor({ ...parseCursor(span.next), slot: span.from }),

@@ -83,6 +83,6 @@ export interface WatchOptions extends CallOptions {
   account?: string;
   /** Keeps the outcomes that have an event of one of these names. At most 16. */
   events?: string[];
-  /** If false, that no such outcome is left out is the gateway's word, and an idle follower costs next to nothing. */
+  /** If false, that no such outcome is left out is the gateway's word, which saves the reads of history. */
   verifyComplete?: boolean;
 }

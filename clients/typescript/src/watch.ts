@@ -3,6 +3,7 @@ import type { Caller } from "./caller.js";
 import { fromAttempt, HarborlineError } from "./errors.js";
 import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
+import { progressEveryMs } from "./idle.js";
 import type { Matching } from "./matching.js";
 import { backoffMs } from "./overload.js";
 import { ReplyWait } from "./patience.js";
@@ -15,8 +16,6 @@ import type { Takebacks } from "./takeback.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
 const spanPatienceMs = 3_000;
-/** How much longer it may if there is a filter. */
-const progressEveryMs = 5_000;
 /** How long one span may take to arrive. It doubles each time that it was too short. */
 const downloadPatienceMs = 24_000;
 /** How long a follower waits on one gateway in all, to reach a slot that it knows to be final. */
@@ -153,13 +152,17 @@ export class Follower {
         const waitedMs = wait.stop();
         spentMs += waitedMs;
         const { told } = joiner;
-        const span = await caller.judged(source, arrival.finalHeader, async (judge) => {
+        let span = await caller.judged(source, arrival.finalHeader, async (judge) => {
           const piece = await (keepsAll(filter)
             ? verifySpan(judge, chain.id, arrival.signedSpan, arrival.data)
             : verifyMatches(judge, wanted(), arrival));
           checkFollows(caller.network, chain.id, joiner.next);
           return joiner.take(piece, arrival.hasNext);
         });
+        if (span && this.matching.holdsBack(span)) {
+          joiner.putBack(span, told);
+          span = undefined;
+        }
         if (span) await this.#finish(span, told);
         this.#failover.progress();
         this.#stalls = 0;

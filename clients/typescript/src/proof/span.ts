@@ -162,4 +162,9 @@ export class Joiner {
     [this.#gathered, this.#bytes, this.told] = [undefined, 0, this.next];
     return span;
   }
+
+  /** Makes the span that take has just given the start of the next. */
+  putBack(span: Span, start: Cursor): void {
+    [this.#gathered, this.told] = [span, start];
+  }
 }
