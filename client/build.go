@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -189,8 +188,6 @@ func (c Call) encode() (wire.LegCall, error) {
 
 func validName(name string) bool { return len(name) <= wire.MaxNameBytes && utf8.ValidString(name) }
 
-var replacement = []byte(`\ufffd`)
-
 func marshalArgs(args any) ([]byte, error) {
 	switch args := args.(type) {
 	case nil:
@@ -204,8 +201,7 @@ func marshalArgs(args any) ([]byte, error) {
 	if err != nil {
 		return nil, newError(CodeMalformed, "arguments: %v", err)
 	}
-	// The encoder writes this escape only in place of bytes that are not UTF-8.
-	if bytes.Contains(data, replacement) && bytes.Contains(bytes.ReplaceAll(data, []byte(`\\`), nil), replacement) {
+	if replacesBytes(args, data) {
 		return nil, newError(CodeMalformed, "arguments: a string is not UTF-8")
 	}
 	return data, nil

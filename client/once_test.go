@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -104,6 +105,19 @@ func TestWhatExecutorsSkipIsNotSaved(t *testing.T) {
 func TestArgumentsAreNotChangedToMakeThemText(t *testing.T) {
 	for text, valid := range map[string]bool{"caf\xe9": false, "\\\xe9": false, "caf\ufffd": true, `\ufffd`: true} {
 		_, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-1", Args: []string{text}}}}, alice)
+		require.Equal(t, valid, err == nil, "%q: %v", text, err)
+	}
+}
+
+func TestRawArgumentsMayEscapeTheReplacementCharacter(t *testing.T) {
+	raw := json.RawMessage(`"\ufffd"`)
+	for text, valid := range map[string]bool{"cafe": true, "caf\xe9": false} {
+		args := struct {
+			Text    string
+			Raw     map[string]any
+			Skipped json.RawMessage `json:"-"`
+		}{text, map[string]any{"a": raw, "b": []any{&raw, nil}}, raw}
+		_, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-1", Args: args}}}, alice)
 		require.Equal(t, valid, err == nil, "%q: %v", text, err)
 	}
 }

@@ -29,7 +29,8 @@ export function checkReadOptions(options: ReadOptions): ReadOptions & { provisio
     !provisional || (!verify && (atLeast ?? exactly) === undefined),
     "a provisional read has no chosen slot or proof",
   );
-  return { provisional, atLeast, exactly };
+  // Any state is at least that of slot 0, so such a read would take the stalest.
+  return { provisional, atLeast: atLeast === 0 ? undefined : atLeast, exactly };
 }
 
 /** Returns a read's request, and what its answer is held to. By default that is no older than the slot seen. */

@@ -15,9 +15,12 @@ export function checkApiKey(apiKey = ""): void {
   }
 }
 
+/** In a page, a URL may be relative. */
+export const absolute = (url: string): URL => new URL(url, (globalThis as { location?: Location }).location?.href);
+
 /** Reports whether what is sent to a URL is safe from others on the way. */
 export function isPrivate(url: string): boolean {
-  const { protocol, hostname } = new URL(url);
+  const { protocol, hostname } = absolute(url);
   return protocol === "https:" || /^(localhost|\[::1\]|127(\.\d+){3})$/.test(hostname);
 }
 
@@ -41,7 +44,7 @@ export function defaultTransport(baseUrl: string, apiKey?: string): Transport {
       throw new ConnectError(value.message, Code.Unauthenticated, {}, [{ desc: RefusalSchema, value }]);
     }
     request.header.set("Authorization", `Bearer ${apiKey?.trim() ?? ""}`);
-    return next(request);
+    return next({ ...request, url: absolute(request.url).href }); // fetch would go by the page's <base>
   };
   const through = (reply: Reply) =>
     createConnectTransport({

@@ -223,3 +223,8 @@ test("a read is held to the newest slot that was seen only in that slot's era", 
   await assert.rejects(verifyReadings(judge, expected, answer), /stale/);
   assert.equal((await verifyReadings(judge, { ...expected, seenIn: "a lost era" }, answer)).slot, 9);
 });
+
+test("a read of at least slot 0 is as fresh as a default read", () => {
+  const plan = (options = {}) => planRead(fake.network, fake.query, options, 7);
+  assert.deepEqual(plan({ atLeast: 0 }), plan());
+});

@@ -10,6 +10,7 @@ import type { Socket } from "../platform/platform.js";
 import type { Claim } from "../proof/ending.js";
 import { showPlace } from "../proof/show.js";
 import * as wire from "../wire.js";
+import { absolute } from "../transport.js";
 import * as frames from "./frames.js";
 
 /** A frame leaves once it has this much, so that the gateway works on a burst while the rest is being signed. */
@@ -393,8 +394,7 @@ export function claimOf({ groups }: frames.Reply, ending: frames.Reply["endings"
 
 /** A page may give a URL that is relative to its own. */
 function streamUrl(url: string): string {
-  const page = (globalThis as { location?: Location }).location?.href;
-  return new URL(`${url.replace(/\/$/, "")}/stream`, page).href.replace(/^http/, "ws");
+  return absolute(`${url.replace(/\/$/, "")}/stream`).href.replace(/^http/, "ws");
 }
 
 /** A question counts with the longest name, which also keeps a frame under its limit on questions. */
