@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
@@ -161,6 +163,54 @@ func TestALyingGatewayAndLeaderCannotReplaceANodeThatIsNeeded(t *testing.T) {
 			require.True(t, w.RunUntil(3*time.Second, func() bool { return w.Network.Admitted(&signed.Change) != 0 }))
 		})
 	}
+}
+
+// movesNeededStorage reports whether the log admits the move of a storage node that sequencers hear, while another is dead.
+// Gateway 0 sends it, and does not hear the node. other is the state of gateway 1.
+func movesNeededStorage(t *testing.T, other string) bool {
+	t.Helper()
+	w := newChanging(t)
+	w.commits(time.Second, w.send(add(1)))
+	holder, teach := seatOf(wire.RoleStorage, 2), w.Filter
+	cut := func(a, b *sim.Node) bool {
+		return a.ID == holder && b.ID.Role == wire.RoleGateway && (b.ID.Index == 0 || other == "is cut off too")
+	}
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if cut(from, to) || cut(to, from) {
+			return nil
+		}
+		return teach(from, to, m)
+	}
+	w.Node(seatOf(wire.RoleStorage, 1)).Kill()
+	if other == "is silent" {
+		w.Node(seatOf(wire.RoleGateway, 1)).Kill()
+	}
+	w.Run(10 * time.Second)
+
+	moved := w.Network.Entry(holder)
+	moved.Address = "elsewhere:1"
+	signed := &wire.SignedChange{Change: wire.Change{Revision: 1, Seat: &moved, Expiry: wire.TimeOf(w.Now().Add(time.Hour))}}
+	signed.Approve(w.Network, admin)
+	for range 100 {
+		for _, n := range w.nodesOf(w.Network.Sequencers()) {
+			n.Deliver(seatOf(wire.RoleGateway, 0), signed)
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	return w.Network.Admitted(&signed.Change) != 0
+}
+
+func TestANeededStorageNodeMovesOnlyIfNoGatewayHearsIt(t *testing.T) {
+	t.Run("none does", func(t *testing.T) { require.True(t, movesNeededStorage(t, "is cut off too")) })
+	t.Run("one does", func(t *testing.T) { require.False(t, movesNeededStorage(t, "hears it")) })
+}
+
+func TestAStorageAddressIsUndoneWhileAGatewayIsDown(t *testing.T) {
+	var broken error
+	if !movesNeededStorage(t, "is silent") {
+		broken = errors.New("the move waits for the gateway that is down")
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestAddedStorageDoesNotStandInForThatOfOlderBatches(t *testing.T) {

@@ -45,7 +45,24 @@ func needsClearance(c *wire.Change) bool {
 
 type seatGuard struct {
 	*fitness.Poll
+	contact           *fitness.ContactPoll // asks only if a storage node moves
 	storage, replaces bool
+	moves             bool
+}
+
+func newSeatGuard(cfg node.Config, seat *wire.SeatChange, ask wire.AskFitness) seatGuard {
+	return seatGuard{
+		Poll:     fitness.NewPoll(cfg, seat.ID(), ask),
+		contact:  fitness.NewContactPoll(cfg, wire.AskContact{Request: ask.Request, Storage: seat.Index}),
+		storage:  seat.Role == wire.RoleStorage,
+		replaces: fitness.Replaces(cfg.Network, seat),
+		moves:    cfg.Network.Entry(seat.ID()).Key == seat.Key,
+	}
+}
+
+func (g seatGuard) Hear(from wire.NodeID, answer *wire.Fitness) {
+	g.Poll.Hear(from, answer)
+	g.contact.Hear(from, answer)
 }
 
 func (g seatGuard) Check() (bool, error) {
@@ -53,6 +70,8 @@ func (g seatGuard) Check() (bool, error) {
 	case g.storage && g.replaces:
 		return g.Poll.Check(fitness.SureRebuild)
 	case g.storage && g.HolderUnfit(): // it has moved already, and its new address can only help
+		return g.Poll.Check(fitness.Rebuild)
+	case g.storage && g.moves && g.contact.CutOff():
 		return g.Poll.Check(fitness.Rebuild)
 	}
 	return g.Poll.Check(fitness.Quorum)
@@ -76,7 +95,7 @@ func (c *clearance) examine(change *wire.Change, slot wire.Slot) {
 	}
 	p.ask = wire.AskFitness{Request: c.cfg.Rand().Uint64(), Slot: slot}
 	if seat := change.Seat; seat != nil {
-		p.Guard = seatGuard{fitness.NewPoll(c.cfg, seat.ID(), p.ask), seat.Role == wire.RoleStorage, fitness.Replaces(n, seat)}
+		p.Guard = newSeatGuard(c.cfg, seat, p.ask)
 	} else {
 		p.ask.Slot = 0 // the groups have only to sign new batches
 		p.Guard = fitness.NewGroupPoll(c.cfg, change.Groups.Use, p.ask)

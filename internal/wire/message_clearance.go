@@ -12,3 +12,15 @@ type Cleared struct {
 
 // Code implements codec.Value.
 func (m *Cleared) Code(c *codec.Coder) { m.Change.Code(c) }
+
+// AskContact has a gateway call a storage node. It answers with a Fitness that says whether it has lately heard that node.
+type AskContact struct {
+	Request uint64
+	Storage uint8
+}
+
+// Code implements codec.Value.
+func (m *AskContact) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Request)
+	codec.Uint(c, &m.Storage)
+}

@@ -52,8 +52,8 @@ var constructors, kindOf = index(
 		150: of[AskDebts], 151: of[Debts], 152: of[AskCheckpointPiece], 153: of[CheckpointPiece], 154: of[SlotLost],
 		160: of[AskBody], 161: of[Body], 162: of[AskUnheld], 163: of[Unheld],
 	}},
-	// Sequencers, before they order the replacement of a node.
-	conversation{165, 174, kinds{165: of[Cleared]}},
+	// Sequencers, before they order a change of members.
+	conversation{165, 174, kinds{165: of[Cleared], 166: of[AskContact]}},
 	// Shared executors and sequencers.
 	conversation{175, 189, kinds{175: of[ReportShares], 176: of[ProvenSlices]}},
 	// Gateways, for observers, and executors.

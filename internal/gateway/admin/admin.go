@@ -72,6 +72,8 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 		} else if c := s.changes.Get(m.Request); c != nil && c.fitness != nil {
 			c.fitness.Hear(from, m)
 		}
+	case *wire.AskContact:
+		s.probe.tellContact(from, m)
 	case *wire.Versions:
 		if c := s.changes.Get(m.Request); c != nil && c.versions != nil {
 			c.versions.hear(from, m)

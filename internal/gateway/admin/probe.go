@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/fitness"
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/node"
@@ -155,6 +156,16 @@ func (p *probe) askAgain() (asked bool) {
 func (p *probe) answering(id wire.NodeID) bool { return p.began.Sub(p.heard[id].at) < probeEvery }
 
 func (p *probe) hear(from wire.NodeID) { p.heard[from] = contact{at: p.cfg.Now()} }
+
+// tellContact calls the storage node too, which says nothing unasked while the network is idle.
+func (p *probe) tellContact(from wire.NodeID, m *wire.AskContact) {
+	if from.Role != wire.RoleSequencer || int(m.Storage) >= p.cfg.Network.Storage().Size() {
+		return
+	}
+	id := wire.NodeID{Role: wire.RoleStorage, Index: m.Storage}
+	p.cfg.Send(&wire.AskFitness{Request: probeRequest}, id)
+	p.cfg.Send(&wire.Fitness{Request: m.Request, Fit: p.cfg.Now().Sub(p.heard[id].at) < fitness.Patience}, from)
+}
 
 func (p *probe) hearFitness(from wire.NodeID, m *wire.Fitness) {
 	p.fitness[from] = *m
