@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,12 +11,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/inherit"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/observer/uplink"
 	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
@@ -23,8 +28,14 @@ import (
 func (s *settings) sourceOfKeys(in *Invocation) (name string, err error) {
 	if s.noKeys {
 		return "", nil
+	} else if err := cmp.Or(in.stale, in.old); err != nil { // the rules and the chains may have changed
+		in.note("A new chain takes the replaced first keys of an older one, so the network must answer, also with --out.")
+		return "", err
 	} else if s.keysFrom != "" {
-		_, err = in.chainID(s.keysFrom)
+		id, err := in.chainID(s.keysFrom)
+		if err == nil && in.client.Network().Chain(id).Options.EVM.ChainID != 0 {
+			err = badInput("--keys-from: %s is an EVM chain, which has no keys to pass on", s.keysFrom)
+		}
 		return s.keysFrom, err
 	}
 	for id, n := client.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
@@ -35,25 +46,47 @@ func (s *settings) sourceOfKeys(in *Invocation) (name string, err error) {
 	return name, nil
 }
 
-// inheritKeys returns a new chain's genesis data with the keys that it inherits. Data that has some already stays as it is.
-func (r *registration) inheritKeys(in *Invocation, name string, data []byte) ([]byte, error) {
-	source, err := r.sourceOfKeys(in)
-	if given, _, _ := authority.CutHeirs(data); err != nil || source == "" || len(given) > 0 {
-		return data, err
+// heirsFor returns the keys that a new chain inherits, and the chain that they come from.
+func (s *settings) heirsFor(in *Invocation, name string) (heirs []authority.Heirs, source string, err error) {
+	if source, err = s.sourceOfKeys(in); err != nil || source == "" {
+		return nil, "", err
 	}
 	if quirk.Of(quirk.Under(in.client.Network().Rules())).NoHeirs {
 		in.note("Under the network's present rules %s cannot inherit keys, so each first key owns its account there.", name)
+		return nil, "", nil
+	}
+	if heirs, err = in.heirsOn(source); err != nil {
+		in.note("A new chain takes the replaced first keys of %s, which could not be read. --keys-from names another chain.", source)
+		return nil, "", err
+	}
+	// Anyone can add to these keys. The default limit grows with them.
+	if size, limit := inherit.StateBytes(heirs), parseSize(s.stateLimit); limit != 0 && size > limit/2 {
+		return nil, "", badInput("the keys that %s inherits from %s take up to %s, over half of its state: "+
+			"leave --state-limit out, or give at least %dMiB", name, source, humanize.IBytes(size), 2*size>>20+1)
+	}
+	return heirs, source, nil
+}
+
+// inheritKeys returns a new chain's genesis data with the keys that it inherits.
+func (r *registration) inheritKeys(in *Invocation, name string, given []byte) ([]byte, error) {
+	_, own, err := authority.CutHeirs(given)
+	if err != nil {
+		return nil, badInput("the genesis data: %w", err)
+	}
+	heirs, source, err := r.heirsFor(in, name)
+	if err != nil {
+		return nil, err
+	}
+	data := authority.WithHeirs(own, heirs)
+	if len(own) < len(given) && !bytes.Equal(data, given) {
+		return nil, badInput("the genesis data begins with inherited keys that are not those which %s would inherit now: remove its first line", name)
+	} else if len(heirs) == 0 {
 		return data, nil
 	}
-	heirs, err := in.heirsOn(source)
-	if err != nil {
-		in.note("A new chain takes the replaced first keys of %s, which could not be read. --keys-from names another chain.", source)
+	in.note("Accounts that take their keys from %s: %d, in up to %s of state.", source, len(heirs), humanize.IBytes(inherit.StateBytes(heirs)))
+	if len(data) >= uplink.MaxGenesisBytes {
+		in.note("With them the genesis data is too large to be fetched: each observer needs a copy, as --data.")
 	}
-	if err != nil || len(heirs) == 0 {
-		return data, err
-	}
-	data = authority.WithHeirs(data, heirs)
-	in.note("Accounts that take their keys from %s: %d.", source, len(heirs))
 	if !slices.ContainsFunc(r.executors, func(e string) bool { return !makesFolder(e) }) {
 		return data, nil
 	}
@@ -107,13 +140,36 @@ func (in *Invocation) heirsOn(chain string) (heirs []authority.Heirs, _ error) {
 	return heirs, nil
 }
 
-// accountsWithChangedKeys searches history up to a slot, since a chain cannot list its accounts. The timeout counts for each span.
+// accountsInGenesis returns those whose keys a chain has itself inherited.
+func (in *Invocation) accountsInGenesis(chain string) (map[app.Account]bool, error) {
+	n := in.client.Network().Clone()
+	id, _ := n.ChainNamed(chain)
+	data, local := layout.FindChainGenesis(home(in), n, id)
+	if !local || wire.ChainGenesisDigest(data) != n.Chain(id).Genesis {
+		var err error
+		if data, err = in.fetchGenesisData(n, id); err != nil {
+			return nil, err
+		}
+	}
+	list, _, err := authority.CutHeirs(data)
+	found := map[app.Account]bool{}
+	for _, heirs := range list {
+		found[heirs.Account] = true
+	}
+	return found, err
+}
+
+// accountsWithChangedKeys searches a chain's genesis data, and its history up to a slot, since it cannot list its accounts.
+// The timeout counts for each span.
 func (in *Invocation) accountsWithChangedKeys(chain string, until client.Slot) ([]app.Account, error) {
+	found, err := in.accountsInGenesis(chain)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(in.ctx)
 	defer cancel()
 	stalled := time.AfterFunc(in.timeout, cancel)
 	defer stalled.Stop()
-	found := map[app.Account]bool{}
 	for span, err := range in.client.Follow(ctx, chain, "1") {
 		if ctx.Err() != nil {
 			break

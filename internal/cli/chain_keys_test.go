@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/wire"
 )
@@ -57,6 +59,34 @@ func TestANewChainInheritsReplacedKeys(t *testing.T) {
 	u.run(0, fmt.Sprintf("chain register far --keys-from cards --executor %s@127.0.0.1:%d", wire.GenerateNodeKey(false).Public(), localnettest.Ports(t))+source)
 	require.Equal(t, heirs, u.firstKeys("far", layout.ChainGenesisFile+"-*"))
 
+	t.Run("but not from another chain's data", func(t *testing.T) {
+		u := &user{T: t}
+		paths, err := filepath.Glob(filepath.Join(layout.ChainDir(LocalDir, "later"), own))
+		require.NoError(t, err)
+		u.run(0, "account add operator --role owner --account alice --from bob --chains payments")
+		for _, flag := range []string{"--keys-from payments", "--inherit-no-keys"} {
+			code, _, said := u.try(fmt.Sprintf("chain register copy %s --data %s --program %s", flag, paths[0], program))
+			require.NotZero(t, code)
+			require.Contains(t, said, "remove its first line")
+		}
+	})
+
+	t.Run("and is not born full", func(t *testing.T) {
+		u := &user{T: t}
+		code, _, said := u.try("chain register full --state-limit 1KiB" + source)
+		require.NotZero(t, code)
+		require.Contains(t, said, "give at least 1MiB")
+		u.run(0, "chain register full --state-limit 1MiB"+source)
+	})
+
+	t.Run("at no cost to its own state", func(t *testing.T) {
+		var broken error
+		if code, _, said := u.try("chain register small --state-limit 1KiB" + source); code != 0 {
+			broken = fmt.Errorf("the keys of others keep it from being registered: %s", said)
+		}
+		knownbug.Shows(t, broken)
+	})
+
 	t.Run("also those that are replaced while its registration is being signed", func(t *testing.T) {
 		var broken error
 		if has := (&user{T: t}).firstKeys("early", own); !slices.Equal(has, heirs) {
@@ -64,4 +94,42 @@ func TestANewChainInheritsReplacedKeys(t *testing.T) {
 		}
 		knownbug.Shows(t, broken)
 	})
+}
+
+func TestAChainPassesOnTheKeysThatItHasInherited(t *testing.T) {
+	u := newUser(t)
+	u.startNetwork()
+	program, err := os.Executable()
+	require.NoError(t, err)
+	u.write("data.json", `{"version": 1}`)
+	source := " --data data.json --program " + program
+	u.run(0, "account replace bob --from alice")
+	u.run(0, fmt.Sprintf("chain register second --executor 127.0.0.1:%d", localnettest.Ports(t))+source)
+	folders, err := filepath.Glob(filepath.Join(layout.ChainDir(LocalDir, "second"), "executor-*"))
+	require.NoError(t, err)
+	executor := &localnet.Node{Name: "second"}
+	executor.Dir, err = filepath.Abs(folders[0])
+	require.NoError(t, err)
+	executor.Settings, err = layout.ReadSettings(executor.Dir)
+	require.NoError(t, err)
+	localnettest.Start(t, &localnet.Net{Nodes: []*localnet.Node{executor}})
+	u.run(0, "chain register third --keys-from second --timeout 2m"+source)
+	require.Equal(t, []string{"owner bob"}, u.firstKeys("third", "executor-*/"+layout.ChainGenesisFile))
+}
+
+func TestOldRulesInTheGenesisDoNotKeepAChainFromInheriting(t *testing.T) {
+	u := newUser(t)
+	require.NoError(t, createLocal(LocalDir, localnettest.Ports(t), ""))
+	genesis, err := os.ReadFile(filepath.Join(LocalDir, layout.GenesisFile))
+	require.NoError(t, err)
+	rules := regexp.MustCompile(`"version": \d+`)
+	require.Regexp(t, rules, string(genesis))
+	u.write(filepath.Join(LocalDir, layout.GenesisFile), rules.ReplaceAllString(string(genesis), `"version": 4`))
+	u.write("data.json", `{"version": 1}`)
+	program, err := os.Executable()
+	require.NoError(t, err)
+	code, _, said := u.try("chain register later --timeout 100ms --out later.change --data data.json --program " + program)
+	require.NotZero(t, code, said)
+	require.Contains(t, said, "the network must answer")
+	require.NoFileExists(t, "later.change")
 }

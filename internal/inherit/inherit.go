@@ -28,3 +28,15 @@ func Append(list []authority.Heirs, account app.Account, grants []app.Grant) []a
 	}
 	return append(list, heirs)
 }
+
+// StateBytes is the most that a list takes of a new chain's limit on state.
+func StateBytes(list []authority.Heirs) uint64 {
+	const entryHeader, grant = 8, len(app.Account{}) + 1
+	counter := len(authority.RetiredKey(nil)) + authority.BucketBytes + app.CounterBytes + app.StateBytesPerKey
+	size := min(len(list), 1) * counter
+	for _, heirs := range list {
+		grants := max(len(heirs.Owners), 1) + len(heirs.Recovery) // an entry keeps room for an owner
+		size += len(authority.EntryKey(heirs.Account)) + entryHeader + grants*grant + app.StateBytesPerKey + counter
+	}
+	return uint64(size)
+}

@@ -24,6 +24,18 @@ A chain cannot list its accounts, so they come from its history. The query `_ret
 **Cost.** A registration needs the older chain to be up, and trusts its executors for those accounts. With any retirement it reads that chain's whole history, which can take long on a busy one.
 Executors that made their own folders then need a further copy of the genesis data. That grows by about 230 bytes for an account with two keys.
 
+**What a test of the fix found.**
+
+| how it showed | cause | fix |
+|---|---|---|
+| a chain passed on none of the keys that it had inherited | they are in no call of its history | its genesis data is searched too |
+| with no gateway in reach, `--out` inherited nothing on an upgraded network | the rules came from the genesis file | it is refused, unless `--inherit-no-keys` is given |
+| another chain's data overrode both flags | data with keys was kept as it was | it is refused if they differ. Replacing them would drop some without a word |
+| `--keys-from` an EVM chain inherited nothing | that has no keys | it is refused |
+| 15,000 free accounts had a chain of 16 MiB born full | inherited keys count as state | a limit of which they take over half is refused. Strangers still decide that size: leaving out accounts without funds would give those back to their stolen keys |
+
+The tests are in `internal/cli/chain_keys_test.go`.
+
 **Still open.** A key that is replaced after the command has read the lists, and before the registration is in the log, is missed. That is a moment, or with `--out` up to a week.
 Refusing such a registration would let anyone stop all of them, by replacing a free account's key every second.
 

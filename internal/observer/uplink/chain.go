@@ -225,6 +225,9 @@ func (c *Chain) ask(ctx context.Context, via *gateway, executor uint8, question 
 	return answer, err
 }
 
+// MaxGenesisBytes is the size from which genesis data is not fetched.
+const MaxGenesisBytes = maxGenesisPieces * wire.GenesisPieceBytes
+
 // Genesis returns the chain's genesis data, from any of its executors.
 func (c *Chain) Genesis(ctx context.Context) ([]byte, error) {
 	digest := c.Network.Chain(c.ID).Genesis
@@ -254,5 +257,5 @@ func (c *Chain) genesisOf(ctx context.Context, via *gateway, executor uint8) (da
 			return data, nil
 		}
 	}
-	return nil, fmt.Errorf("genesis data of %d MiB or more is not fetched: name a copy with --data", maxGenesisPieces*wire.GenesisPieceBytes>>20)
+	return nil, fmt.Errorf("genesis data of %d MiB or more is not fetched: name a copy with --data", MaxGenesisBytes>>20)
 }
