@@ -97,6 +97,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A dry run passed a call on a suspended chain](dry-run-passes-on-a-suspended-chain.md)
 - [Positions that were taken early failed payments on a healthy network](early-positions-fail-payments.md)
 - [One submission was stored 50 times, past all quotas](early-submission-is-stored-again.md)
+- [Three edges of the clients' input](edges-of-client-options.md)
 - [An edited plan looked unchanged](edited-plan-looks-unchanged.md)
 - [An archive that was emptied under a running node counted as held](emptied-archive-counts-as-held.md)
 - [Storage nodes that were emptied together waited for each other](emptied-nodes-wait-for-each-other.md)
@@ -193,6 +194,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
 - [An idle chain's "not found" took 150 ms, so a test held only for its seed](idle-chain-answers-a-lookup-late.md)
 - [One idle chain makes a plan keep slots without batches](idle-chain-spoils-a-restore.md)
+- [Idle followers of accounts overloaded history](idle-followers-overload-history.md)
 - [One flipped bit in the index hung a storage node](index-rot-hangs-a-node.md)
 - [Large values took gigabytes of the indexer's memory](indexer-batches-without-a-size.md)
 - [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
@@ -431,6 +433,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A stopped chain's bundles held up others at an EVM server](stopped-chain-holds-up-a-servers-bundles.md)
 - [A storage group that was down allows a second log](stopped-group-allows-a-second-log.md)
 - [A stopped shared chain raised no alert](stopped-shared-chain-raises-no-alert.md)
+- [A storage address that only gateways could not reach could not be undone](storage-address-cannot-be-undone.md)
 - [A storage node that was cut off from the log was ready, and overstated redundancy](storage-cut-off-counts-as-well.md)
 - [A storage node set up again from its first folder was ready with an empty disk](storage-from-its-first-folder.md)
 - [A storage group in use had no gateway](storage-group-without-a-gateway.md)

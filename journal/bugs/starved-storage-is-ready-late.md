@@ -13,6 +13,9 @@ In the second, no view was nullified after the first seconds. Each took over 100
 
 Only fewer slots would. A mark of a clean stop cannot spare them, since a copy of the disk has it too. Peers could promise to sign no more of the old batches, but would have to keep that promise across their own old disks. Neither was built.
 
+The test failed twice more beside other load, once with all four storage nodes unready and all else ready. 168 starts on eight crowded cores showed no stall, and took 9 s at most. The test is about stored data, and a minute for 562 slots
+asserted the machine's speed. So its minute now begins after a batch's life in slots, each of which must come within a minute. That does not make the node ready any sooner.
+
 **`TestANetworkOnAFolder`** failed where it required nodes to be ready on a spoilt archive, which it no longer does. It passed 6 of 6 runs, three at a time on one core.
 
 **`TestANetworkOnABucket`** saw a restarted sequencer ready beside a frozen bucket. That did not recur in 6 such runs. By reading, the scrub cannot vouch after a start before a read has been answered. The cause is unknown.
