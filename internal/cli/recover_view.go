@@ -161,6 +161,10 @@ func (v *surveyView) checkBatches(plan *recovery.Plan) {
 			v.warn(`A lost batch after slot %d holds up %s. If "harborline loss give-up" cannot mend that, `+
 				"go back to before it with --lose-after %[1]d.", slot, someOf(stuck))
 		}
+		if cut.Reopens && cut.Last().Slot <= last {
+			v.warn("An end at slot %d keeps lost batches, and undoes their give-up. A chain that has run them stops, unless it has a saved "+
+				"state from between them and that slot. You must then go back further.", cut.Last().Slot)
+		}
 	}
 }
 

@@ -13,12 +13,14 @@ type Cut struct {
 	*End
 	// Chains can run all up to it, and not all of the log.
 	Chains []wire.ChainID
+	// Reopens says that it keeps given-up batches, and loses the change that gave them up. A chain may need those to come back to it.
+	Reopens bool
 
 	undoesWork bool // of a chain that has run further
 }
 
 // findCuts returns the end that every chain can reach. If that undoes work, it also returns the first at which a chain is stuck and
-// which undoes none.
+// which undoes none. If the earliest of those reopens a loss, an end before that loss comes first.
 func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
 	stuck, gaps := s.Stuck(), s.Gaps()
 	for i, c := range stuck {
@@ -35,15 +37,40 @@ func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
 	// The bundles from before a cut are still decided in the slots after it.
 	undoes := func(slot wire.Slot) bool { return worked > slot+s.End.Network.Params.Deadline }
 	spared := max(slices.IndexFunc(stuck, func(c Stuck) bool { return !undoes(c.After) }), 0)
-	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
-		if len(some) == 0 {
-			continue
+	cutAt := func(slot wire.Slot, chains []wire.ChainID) []Cut {
+		end := s.endAt(nodes, slot)
+		if end == nil {
+			return nil
 		}
-		if end := s.endAt(nodes, some[0].After); end != nil {
-			cuts = append(cuts, Cut{end, chainsOf(some), undoes(end.Last().Slot)})
+		last := end.Last().Slot
+		return []Cut{{end, chains, s.beforeReopened(last) < last, undoes(last)}}
+	}
+	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
+		if len(some) > 0 {
+			cuts = append(cuts, cutAt(some[0].After, chainsOf(some))...)
+		}
+	}
+	if len(cuts) > 0 && cuts[0].Reopens {
+		if slot := s.beforeReopened(cuts[0].Last().Slot); slot > 0 {
+			cuts = append(cutAt(slot, cuts[0].Chains), cuts...)
 		}
 	}
 	return cuts
+}
+
+// beforeReopened returns the last slot up to a cut at which the log keeps no given-up batch without the change that gave it up.
+func (s *Survey) beforeReopened(cut wire.Slot) wire.Slot {
+	for _, a := range slices.Backward(s.Network.Amendments()) {
+		if l := a.Change.Loss; l != nil && a.Slot > cut {
+			for _, span := range l.Spans {
+				cut = min(cut, span.First-1)
+			}
+			for _, b := range l.Batches {
+				cut = min(cut, b.Slot-1)
+			}
+		}
+	}
+	return cut
 }
 
 func chainsOf(stuck []Stuck) (chains []wire.ChainID) {

@@ -70,3 +70,30 @@ func TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds(t *testin
 		require.NoError(t, s.begin(s.plan(recovery.Wishes{LoseAfter: 300})))
 	}
 }
+
+func TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches(t *testing.T) {
+	s := newStage(t)
+	amended := s.network
+	for _, a := range []wire.Amendment{
+		{Slot: 50, Change: wire.Change{Revision: 1, Loss: &wire.Loss{Batches: []wire.LostBatch{{Slot: 20}}}}}, // it is kept
+		{Slot: 250, Change: wire.Change{Revision: 2, Loss: &wire.Loss{Batches: []wire.LostBatch{{Slot: 101}}}}},
+		{Slot: 2 * lastSlot, Change: wire.Change{Revision: 3, Loss: &wire.Loss{Spans: []wire.LostSpan{{First: 201, Last: 400}}}}},
+	} {
+		amended = amended.Amended(a)
+	}
+	header := s.header(2 * lastSlot)
+	header.Registry = amended.Registry()
+	require.NoError(t, s.network.Learn(&wire.ProvenRegistry{
+		Header: header, Finality: s.votes(wire.Finalize, &header), Amendments: amended.Amendments(),
+	}))
+	s.onWait = func() { s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, l.Slot+1) }) }
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 290, 300, 1 })
+	cuts := s.survey().Cuts
+	require.Len(t, cuts, 2)
+	require.EqualValues(t, 100, cuts[0].Last().Slot)
+	require.False(t, cuts[0].Reopens)
+	require.True(t, cuts[1].Reopens)
+	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}))
+	require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}))
+	require.True(t, s.plan(recovery.Wishes{}).Era.Lossless)
+}

@@ -30,6 +30,9 @@ func (x *index) enterEra(n *wire.Network, end disklog.Position) error {
 			return err
 		}
 	}
+	if err := x.reviewWaived(kept); err != nil {
+		return err
+	}
 	u := x.begin()
 	p := &u.checkpoint
 	if p.Head > kept {

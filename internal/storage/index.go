@@ -25,6 +25,7 @@ const (
 	missedKeys    = 'm' // the same
 	pageKeys      = 'p' // last slot: pageRef
 	segmentKeys   = 's' // segment: usage
+	waivedKeys    = 'w' // the key of a debt that is given up: no header
 )
 
 // index says where each ordered batch is, or that it is owed. Any Work may call locate. The rest belongs to

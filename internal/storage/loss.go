@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/spans"
@@ -22,7 +23,7 @@ const (
 	reviewedDebts = 1 << 16
 )
 
-// writeOff is a pass over the debts that deletes those which were given up. Each start makes one, if the log has a loss.
+// writeOff is a pass over the debts that waives those which were given up. Each start makes one, if the log has a loss.
 type writeOff struct {
 	loss   wire.Slot // the newest when the pass began
 	cursor []byte    // nil once it has ended
@@ -88,9 +89,29 @@ func (u *update) writeOff(from []byte) (next []byte) {
 		u.err = cmp.Or(u.err, err)
 	}
 	for _, d := range givenUp {
-		u.pay(d)
+		u.waive(d)
 	}
 	return next
+}
+
+// waive sets a given-up debt aside, since a later era may keep its slot and lose the give-up.
+func (u *update) waive(d debt) {
+	u.pay(d)
+	u.writes.Set(append([]byte{waivedKeys}, d.key()...), codec.Encode(new(debt)))
+}
+
+// reviewWaived owes again what a new era keeps and has not given up.
+func (x *index) reviewWaived(kept wire.Slot) error {
+	return changeAll(x, waivedKeys, waivedKeys, func(u *update, key []byte, d debt) bool {
+		if d.readKey(key[1:]); d.slot <= kept {
+			if u.givenUp(d) {
+				return false
+			}
+			u.owe(d)
+		}
+		u.writes.Delete(slices.Clone(key))
+		return true
+	})
 }
 
 // dropGivenUpRepairs follows each step of the pass.

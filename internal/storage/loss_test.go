@@ -72,3 +72,33 @@ func TestBatchesThatNobodyHasAreAskedForSeldom(t *testing.T) {
 	require.Positive(t, asked)
 	require.Less(t, asked/3, 15_000, "sections a second, of all its peers")
 }
+
+func TestAnEraThatLosesAGiveUpBringsItsDebtsBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.awaitReady(5*time.Second, span(0, 12)...)
+	r.load(time.Second)
+	r.Run(time.Second)
+	for i := range 9 {
+		r.empty(i)
+	}
+	r.Run(20 * time.Second)
+	owed := r.debts(0, 1).Batches
+	require.Len(t, owed, len(r.sent))
+	r.empty(1) // it knows of the give-up before it reads those slots
+	loss := wire.Loss{Batches: owed}
+	for i := range r.nodes {
+		n := r.core(i).cfg.Network
+		n.Adopt(n.Amended(wire.Amendment{Slot: wire.Slot(len(r.slots)) + 10_000, Change: wire.Change{Loss: &loss}}))
+	}
+	r.awaitReady(30*time.Second, span(0, 12)...)
+	r.Run(3 * flushEvery)
+	require.Empty(t, r.debts(0, 1).Batches)
+
+	r.recover()
+	r.Run(5 * time.Second)
+	for i := range 9 {
+		require.ElementsMatch(t, owed, r.debts(i, owed[0].Slot).Batches, "node %d", i)
+	}
+	require.Empty(t, r.debts(9, 1).Batches)
+}

@@ -88,7 +88,10 @@ func (u *update) has(d debt) bool {
 // owe reports whether the debt is new. A lost debt takes the place of a missed one.
 func (u *update) owe(d debt) bool {
 	lost, missed := debt{slot: d.slot, root: d.root, lost: true}, debt{slot: d.slot, root: d.root}
-	if u.has(lost) || u.has(d) || u.givenUp(d) {
+	if u.has(lost) || u.has(d) {
+		return false
+	} else if u.givenUp(d) {
+		u.waive(d)
 		return false
 	}
 	u.pay(missed)

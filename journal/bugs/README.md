@@ -467,6 +467,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Executors in different time zones got different results](time-zone-splits-replicas.md)
 - [A Submit that timed out got a refusal, and committed](timeout-looks-like-a-refusal.md)
 - [A scheduled call makes a plan keep slots without batches](timer-spoils-a-restore.md)
+- [Going back past a give-up stopped a healthy chain](undone-give-up-stops-a-chain.md)
 - [A torn sector of the catalog made archived data unreadable](torn-catalog.md)
 - [A torn sector of the index of slots lost slots that were intact](torn-index-of-slots.md)
 - [Two checks asked for what the fixes had ended](two-checks-asked-for-old-behaviour.md)
