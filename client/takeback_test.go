@@ -116,3 +116,15 @@ func TestARecoveryThatLosesATakebackRollsItsSlotsBack(t *testing.T) {
 		}
 	})
 }
+
+// A follower of release 0.4.0 learns from a newer program where to go on, and reads no cursor that names takebacks.
+func TestTheCursorOfARollbackHasTheFormOfTheOneRolledBack(t *testing.T) {
+	second := wire.Change{Revision: 2, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: finalSlot + 1, NewResults: true}}
+	once := newRecoveries().takenBack()
+	twice := once.Amended(wire.Amendment{Slot: finalSlot + 5, Change: second})
+	from := wire.Cursor{Position: wire.Position{Slot: finalSlot + 4}, Era: wire.Shorten(once.ID), Seen: finalSlot + 3, Block: 1}
+	want := wire.Cursor{Position: wire.Position{Slot: finalSlot + 2}, Era: from.Era, Block: wire.ShortHash(from.Seen)}
+	for _, taken := range []wire.Redos{once.Takebacks(1), nil} {
+		require.Equal(t, &wire.Rollback{Kept: finalSlot + 1, Cursor: want.Under(taken).String()}, twice.RollbackOn(1, from.Under(taken)))
+	}
+}

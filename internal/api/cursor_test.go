@@ -2,14 +2,17 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -62,4 +65,15 @@ func TestOnlyABlockThatIsGivenUpGoesUnchecked(t *testing.T) {
 		err := s.checkCursor(context.WithValue(t.Context(), meterKey{}, &meter{lease: caller.Lease()}), 1, cursor)
 		require.Equal(t, passes, err == nil, "%s: %v", code, err)
 	}
+}
+
+func TestRelease4ReadsAGatewaysCursorAfterATakeback(t *testing.T) {
+	s, _ := serviceOf(t, longPast{})
+	change := wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: 2, NewResults: true}}
+	s.network = network.Amended(wire.Amendment{Slot: 8, Change: change})
+	var broken error
+	if cursor := s.cursorAt(1, wire.Position{Slot: 5}, &wire.BlockHeader{Slot: present}); strings.Count(cursor, "-") != 3 {
+		broken = fmt.Errorf("release 0.4.0 reads only SLOT-ERA-SEEN-BLOCK, not %s", cursor)
+	}
+	knownbug.Shows(t, broken)
 }

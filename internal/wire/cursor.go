@@ -164,7 +164,10 @@ func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
 		}
 	}
 	if back != nil {
-		taken = slices.DeleteFunc(n.Takebacks(chain), func(r Redo) bool { return max(r.From, 1) > back.Kept })
+		taken = nil
+		if c.Taken.From != 0 { // otherwise its holder may be of release 0.4.0, which cannot read them
+			taken = slices.DeleteFunc(n.Takebacks(chain), func(r Redo) bool { return max(r.From, 1) > back.Kept })
+		}
 		back.Cursor = Cursor{Position: Position{Slot: back.Kept + 1}, Era: Shorten(n.Era()), Block: ShortHash(seen)}.Under(taken).String()
 	}
 	return back

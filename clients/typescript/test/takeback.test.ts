@@ -5,7 +5,8 @@ import { test } from "node:test";
 
 import { decode, encode } from "../src/codec.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
-import { originOf, parseCursor } from "../src/proof/cursor.js";
+import type { Network } from "../src/network.js";
+import { originOf, parseCursor, rollbackOn } from "../src/proof/cursor.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
 
@@ -90,4 +91,19 @@ test("a cursor names the takebacks under which it was reached", async () => {
   const page = await dial(true).history("chain-1", { cursor: "1", oldestFirst: true, limit: 1 });
   assert.match(page.next, /-6-9$/);
   assert.match((await dial(true).watch("chain-1", { from: 1 }).next()).value?.next ?? "", /-6-9$/);
+});
+
+test("the cursor of a rollback names takebacks only if the one rolled back does, as none of release 0.4.0 does", () => {
+  const twice = {
+    era: fake.network.id,
+    since: () => ({ kept: Infinity, lost: false }),
+    takebacks: () => [
+      { from: 6, through: 9 },
+      { from: 11, through: 14 },
+    ],
+  } as unknown as Network;
+  for (const ending of ["-6-9", ""]) {
+    const back = rollbackOn(twice, 1, parseCursor(resuming(13, 12) + ending));
+    assert.deepEqual(back?.rollback, { kept: 10, cursor: resuming(11, 12) + ending });
+  }
 });

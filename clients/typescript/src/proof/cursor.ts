@@ -87,9 +87,9 @@ export function rollbackOn(network: Network, chain: number, cursor: Cursor): Har
     .filter(({ from, through }) => seen < through && cursor.slot + Math.sign(cursor.index) > from);
   const kept = Math.min(shared, ...passed.map(({ from }) => from - 1));
   if (kept === Infinity) return undefined;
-  const origin =
-    originOf({ era: network.era, block: seen.toString(16).padStart(16, "0") }) +
-    spanning(taken.filter(({ from }) => from <= kept));
+  // The holder of a cursor that names no takebacks may be of release 0.4.0, which cannot read them.
+  const ending = first > 0 ? spanning(taken.filter(({ from }) => from <= kept)) : "";
+  const origin = originOf({ era: network.era, block: seen.toString(16).padStart(16, "0") }) + ending;
   const what = kept < shared ? `the chain has taken back the results of the slots after ${kept}` : lostAfter(kept);
   return rolledBack(what, kept, showCursor({ slot: kept + 1, index: 0, origin }));
 }
