@@ -468,7 +468,6 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Executors in different time zones got different results](time-zone-splits-replicas.md)
 - [A Submit that timed out got a refusal, and committed](timeout-looks-like-a-refusal.md)
 - [A scheduled call makes a plan keep slots without batches](timer-spoils-a-restore.md)
-- [Going back past a give-up stopped a healthy chain](undone-give-up-stops-a-chain.md)
 - [A torn sector of the catalog made archived data unreadable](torn-catalog.md)
 - [A torn sector of the index of slots lost slots that were intact](torn-index-of-slots.md)
 - [Two checks asked for what the fixes had ended](two-checks-asked-for-old-behaviour.md)
@@ -479,6 +478,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [TypeScript could not hang up on a reply, bound it, or wait for it](typescript-replies.md)
 - [On starved cores a network answered `unavailable` for a minute (no fault found)](unavailable-on-starved-cores.md)
 - [An EVM chain's first balances could withdraw others' deposits](unbacked-evm-coins.md)
+- [Going back past a give-up stopped a healthy chain](undone-give-up-stops-a-chain.md)
 - [Events that nobody hears stop a migration](unheard-events-stop-a-migration.md)
 - [Calls were run thousands of times, and nothing counted it](unmetered-runs.md)
 - [A node that may not read the others' marks looks healthy](unread-marks-go-unnamed.md)
