@@ -55,10 +55,15 @@ func (g *idleGateway) History(_ context.Context, req *pb.HistoryRequest) (*pb.Hi
 
 func (g *idleGateway) watch(ctx context.Context, slot wire.Slot, _ uint32, send func(*pb.WatchResponse) error) error {
 	for ; ; slot++ {
-		select {
-		case <-ctx.Done():
+		// Timers that are due at once can crash the race detector in a bubble: see go.dev/issue/78156.
+		if wait := time.Until(g.timeOf(slot)); wait > 0 {
+			select {
+			case <-ctx.Done():
+			case <-time.After(wait):
+			}
+		}
+		if ctx.Err() != nil {
 			return ctx.Err()
-		case <-time.After(time.Until(g.timeOf(slot))):
 		}
 		reply := &pb.WatchResponse{UntilSlot: uint64(slot)}
 		if slot == g.shown {

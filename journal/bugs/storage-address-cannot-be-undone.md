@@ -18,3 +18,5 @@
 **Cost.** One new message, `AskContact`, which a gateway of release 0.4.0 takes for malformed. So during an upgrade, a move that waits can break such a gateway's links to the sequencers. A gateway that is down or lies still holds up such a move, until it is removed or the storage node is stopped.
 
 **Test.** `TestANeededStorageNodeMovesOnlyIfNoGatewayHearsIt`.
+
+The worry about gateways of release 0.4.0 was a wrong guess: they make no link to nodes of this release at all.

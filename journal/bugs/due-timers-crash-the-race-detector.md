@@ -1,0 +1,13 @@
+# A test's timers crashed the race detector
+
+**Found by** a run of CI.
+
+**How it showed.** The client's tests ended with "ThreadSanitizer: CHECK failed" in about half of their runs, in `TestIdleFollowersReadLittleHistoryAndMissNothing`.
+
+**Cause.** Its fake gateway made many timers that were due already. Go 1.26 runs such a timer on the goroutine that receives from it, but with one context of the race detector for the whole bubble (`maybeRunChan` and `unlockAndRun` in the runtime's time.go; Go's issue 78156 has the same symptom).
+
+**Fix.** The fake makes no timer for a time that has come.
+
+**Cost.** None.
+
+**Test.** The same test, under the race detector.
