@@ -3,13 +3,7 @@ package machine
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/crypto/kzg4844"
 )
-
-// Warm loads the trusted setup of KZG. That takes seconds, for which its first use would otherwise stop the chain.
-func Warm() {
-	_ = kzg4844.UseCKZG(false) // which is the default, and cannot fail
-}
 
 // slownessOf is about how many times as long a precompile's gas takes as an ordinary call's. It enters the chain's digest.
 func slownessOf(precompile common.Address) uint64 {

@@ -16,7 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/knownbug"
 )
@@ -59,25 +58,16 @@ func checkKZG(t *testing.T) uint64 {
 	return after.TotalAlloc - before.TotalAlloc
 }
 
-func TestAWarmMachineLoadsNothingInACheckOfKZG(t *testing.T) {
-	machine.Warm()
-	require.Less(t, checkKZG(t), uint64(2<<20))
-}
-
-// An executor runs calls before Warm has returned. The setup loads once in a process, so the test starts another.
-func TestAMachineThatIsNotWarmYetLoadsNothingInACheckOfKZG(t *testing.T) {
+// go-ethereum loads the setup once in a process, so the test starts another.
+func TestANewMachineLoadsNothingInACheckOfKZG(t *testing.T) {
 	const cold, loaded = "HARBORLINE_TEST_COLD", "the setup was loaded within a call"
 	if os.Getenv(cold) != "" {
 		require.Less(t, checkKZG(t), uint64(2<<20), loaded)
 		return
 	}
 	t.Setenv(cold, "1")
-	out, broken := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name()).CombinedOutput()
-	if broken != nil {
-		require.Contains(t, string(out), loaded)
-		broken = errors.New(loaded)
-	}
-	knownbug.Shows(t, broken)
+	out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name()).CombinedOutput()
+	require.NoError(t, err, "%s", out)
 }
 
 func TestSmallLoopsAreBoundedAsLargeOnesAre(t *testing.T) {

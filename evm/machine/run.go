@@ -172,6 +172,9 @@ func (s *Setting) engine(o *Options) (e *engine) {
 		e.evm = vm.NewEVM(block, e.db, s.Version.ChainConfig(0), vm.Config{NoBaseFee: o.Free, Tracer: o.Tracer})
 		precompiles := vm.ActivePrecompiledContracts(s.Version.Rules())
 		for address, precompile := range precompiles {
+			if address == kzgAddress {
+				precompile = pointEvaluation{precompile}
+			}
 			precompiles[address] = &metered{precompile, slownessOf(address), e}
 		}
 		precompiles[contracts.System] = &e.db.system

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -14,7 +15,8 @@ const catchUpWait = 5 * time.Second
 
 // door passes requests on while the server has caught up.
 type door struct {
-	tell func(open bool)
+	tell    func(open bool)
+	proxies []netip.Prefix // that are in front of it
 
 	mu      sync.Mutex
 	handler http.Handler  // nil while it is shut

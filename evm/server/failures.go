@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,7 +32,8 @@ var errFailures = jsonrpc.Errorf(jsonrpc.CodeLimit, "too many of your bundles ha
 type failures struct {
 	mu       sync.Mutex
 	all      allowance
-	byCaller [jsonrpc.Callers]allowance
+	byCaller map[jsonrpc.Caller]*allowance
+	swept    time.Time
 	credited lru.BasicLRU[client.ID, struct{}]
 	turn     *semaphore.Weighted // is held by the first bundle that waits for any room at all
 	ended    chan struct{}       // is closed when the next bundle ends
@@ -61,15 +63,24 @@ type lane struct {
 func newFailures() *failures {
 	f := &failures{credited: lru.NewBasicLRU[client.ID, struct{}](keptCommits), ended: make(chan struct{}), turn: semaphore.NewWeighted(1)}
 	f.all = allowance{perSecond: allFailuresPerSecond, lanes: map[string]*lane{}}
-	for i := range f.byCaller {
-		f.byCaller[i] = allowance{perSecond: failuresPerSecond, lanes: map[string]*lane{}}
-	}
+	f.byCaller = map[jsonrpc.Caller]*allowance{}
 	return f
 }
 
+// of needs the lock. It forgets callers with neither bundles nor debts, who are like new ones.
+func (f *failures) of(caller jsonrpc.Caller) *allowance {
+	if now := time.Now(); now.Sub(f.swept) > time.Second {
+		f.swept = now
+		maps.DeleteFunc(f.byCaller, func(_ jsonrpc.Caller, a *allowance) bool { return len(a.lanes) == 0 && a.Debt(now) == 0 })
+	}
+	if f.byCaller[caller] == nil {
+		f.byCaller[caller] = &allowance{perSecond: failuresPerSecond, lanes: map[string]*lane{}}
+	}
+	return f.byCaller[caller]
+}
+
+// join needs the lock, and leave takes it.
 func (f *failures) join(a *allowance, route string) (_ *lane, leave func()) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	l := a.lanes[route]
 	if l == nil {
 		l = &lane{turn: semaphore.NewWeighted(1)}
@@ -94,10 +105,12 @@ func (f *failures) room() time.Duration {
 func (f *failures) limit(
 	ctx context.Context, caller jsonrpc.Caller, s stake, submit func() (*client.Outcome, error),
 ) (*client.Outcome, error) {
-	own := &f.byCaller[caller]
+	f.mu.Lock()
+	own := f.of(caller)
 	ownLane, leaveOwn := f.join(own, s.route)
-	defer leaveOwn()
 	sharedLane, leaveShared := f.join(&f.all, s.route)
+	f.mu.Unlock()
+	defer leaveOwn()
 	defer leaveShared()
 	if err := f.admit(ctx, own, ownLane, sharedLane, s); err != nil {
 		return nil, err

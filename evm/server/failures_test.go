@@ -134,7 +134,7 @@ func TestAStoppedChainsBundlesHoldUpNoOthers(t *testing.T) {
 			var stuck sync.WaitGroup
 			for i := range 500 {
 				stuck.Go(func() {
-					_, _ = f.limit(t.Context(), jsonrpc.Caller(i%callers%jsonrpc.Callers), stake{"ab", 1}, endsAfter(time.Minute, client.Conflict))
+					_, _ = f.limit(t.Context(), jsonrpc.Caller(i%callers), stake{"ab", 1}, endsAfter(time.Minute, client.Conflict))
 				})
 			}
 			time.Sleep(time.Second)

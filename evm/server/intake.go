@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/evm/server/jsonrpc"
@@ -46,30 +45,31 @@ const (
 // backlog counts the transactions that wait to be checked, or are on their way to a block. It refuses those that would wait for long,
 // before anything is spent on them. Those that wait for an earlier nonce, or that the chain has refused, do not count, since they delay nobody.
 type backlog struct {
-	window   time.Duration
-	total    atomic.Int64
-	byCaller [jsonrpc.Callers]atomic.Int64
+	window time.Duration
 
 	mu                  sync.Mutex
+	total               int
+	byCaller            map[jsonrpc.Caller]int
 	served              []serving // within the window, oldest first
-	servedCount         int64
+	servedCount         int
 	lastRoomy, lastFull time.Time
 }
 
 type serving struct {
 	at    time.Time
-	count int64
+	count int
 }
 
 func newBacklog(blockTime time.Duration) *backlog { return &backlog{window: longestWait + blockTime} }
 
-func (b *backlog) add(caller jsonrpc.Caller, count int64) {
-	b.total.Add(count)
-	b.byCaller[caller].Add(count)
+func (b *backlog) add(caller jsonrpc.Caller, count int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.total, b.byCaller = b.total+count, counted(b.byCaller, caller, count)
 }
 
 // serve is told how many of the pool's transactions a block has.
-func (b *backlog) serve(count int64) {
+func (b *backlog) serve(count int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.served, b.servedCount = append(b.served, serving{time.Now(), count}), b.servedCount+count
@@ -87,11 +87,11 @@ func (b *backlog) hasRoomFor(caller jsonrpc.Caller) bool {
 	defer b.mu.Unlock()
 	now := time.Now()
 	switch b.forget(now); {
-	case b.total.Load() < max(b.servedCount, leastRoom):
+	case b.total < max(b.servedCount, leastRoom):
 		b.lastRoomy = now
 	case now.Sub(b.lastRoomy) > burstTime || now.Sub(b.lastFull) < calmTime:
 		b.lastFull = now
-		return b.byCaller[caller].Load() < callersRoom
+		return b.byCaller[caller] < callersRoom
 	}
 	return true
 }

@@ -23,7 +23,7 @@ func TestTheBacklogTakesABurstAndThenKeepsItsWaitShort(t *testing.T) {
 				}
 				require.True(t, b.hasRoomFor(1), "a flood has shut another caller out")
 				time.Sleep(blockTime)
-				served := min(b.total.Load(), capacity)
+				served := min(b.total, capacity)
 				b.add(0, -served)
 				b.serve(served)
 			}
@@ -33,7 +33,7 @@ func TestTheBacklogTakesABurstAndThenKeepsItsWaitShort(t *testing.T) {
 		require.Zero(t, offer(1, 7*capacity)+offer(8, 0))
 		offer(40, 3*capacity)
 		require.InDelta(t, 2*20*capacity, offer(20, 3*capacity), capacity)
-		require.LessOrEqual(t, b.total.Load(), int64(3*capacity))
+		require.LessOrEqual(t, b.total, 3*capacity)
 		offer(24, 0)
 		require.Zero(t, offer(1, 7*capacity))
 	})

@@ -360,7 +360,7 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 // onBlock comes once the store has the block. It goes by the nonces that were written, since another server's transaction, an
 // authorization or a creation may have used one.
 func (p *pool) onBlock(b *block) {
-	var served int64
+	var served int
 	defer func() { p.backlog.serve(served) }()
 	for _, m := range b.txs {
 		for _, w := range m.record.Writes {
@@ -372,7 +372,7 @@ func (p *pool) onBlock(b *block) {
 }
 
 // dropUsed returns 1 if the pool had the mined transaction.
-func (p *pool) dropUsed(address common.Address, nonce uint64, mined common.Hash) (served int64) {
+func (p *pool) dropUsed(address common.Address, nonce uint64, mined common.Hash) (served int) {
 	s := p.lock(address, false)
 	if s == nil {
 		return 0

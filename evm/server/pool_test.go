@@ -122,7 +122,7 @@ func TestALongQueueGetsThroughShedLoadWithFewAttempts(t *testing.T) {
 		require.Less(t, d.attempts, 4*count)
 		require.Empty(t, d.addresses())
 		require.Zero(t, d.bytes.Load())
-		require.Zero(t, d.backlog.total.Load())
+		require.Zero(t, d.backlog.total)
 	})
 }
 

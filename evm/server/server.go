@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +34,8 @@ type Config struct {
 	Dir     string // for the server alone; all in it can be made again
 	// Sponsor, if not nil, gives passes to what the server sends. It is for a chain that lists this key among its sponsors.
 	Sponsor *client.Key
+	// Proxies are the networks whose X-Forwarded-For is believed, besides loopback.
+	Proxies []netip.Prefix
 	Metrics prometheus.Registerer
 	// Ready is told whether the server has caught up with the chain, and answers.
 	Ready func(bool)
@@ -62,6 +65,7 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 		return err
 	}
 	entry, meters := newDoor(cfg.Ready), newMetrics(cfg.Metrics)
+	entry.proxies = cfg.Proxies
 	web := &http.Server{Handler: entry, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
 	defer web.Close()
 	go func() { fail(web.Serve(netutil.LimitListener(listener, maxConnections))) }()
@@ -110,6 +114,7 @@ func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, mete
 	go p.expire(pooling)
 	methods := newMethods(&c, p, in)
 	methods.Observe, methods.Refusal = meters.onCall, entry.refusal
+	methods.Proxies = append(methods.Proxies, entry.proxies...)
 	entry.serve(ctx, f.presence, methods)
 	methods.Close()
 	return group.Wait()

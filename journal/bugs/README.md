@@ -110,6 +110,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
 - [`eth_createAccessList` listed accounts that are warm already](evm-access-list-with-authorities.md)
 - [A call that an EVM server's rollback cut short looked like a refusal](evm-call-cut-by-a-rollback.md)
+- [An EVM server's callers shared their limits](evm-callers-share-their-limits.md)
 - [`sendBundle` did not tell that a call in `then` had failed](evm-failed-then-untold.md)
 - [`sendBundle` showed a leg without its result, and did not say why](evm-leg-from-the-log.md)
 - [Two legs of one signer swapped their logs](evm-legs-swap-their-logs.md)

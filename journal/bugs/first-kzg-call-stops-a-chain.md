@@ -6,10 +6,10 @@
 
 **Cause.** go-ethereum loads the trusted setup inside its first use.
 
-**Fix.** An executor loads it beside its start.
+**Fix.** A check of one point needs one element of the setup. The machine has that as a constant, and calls gnark-crypto's check with it. Nothing is loaded, in executors, observers or servers.
 
-**Rejected.** Loading it before the start makes every restart seconds longer, also on chains that never use KZG.
+**Rejected.** Loading it before the start makes every restart seconds longer, also on chains that never use KZG. The first fix loaded it beside the start, and a call in those seconds still waited.
 
-**Cost.** Some seconds of CPU time at each start. A KZG call within those seconds still waits for the rest.
+**Cost.** None. No result changes.
 
-**Tests.** `TestAWarmMachineLoadsNothingInACheckOfKZG`.
+**Tests.** `TestANewMachineLoadsNothingInACheckOfKZG`, and `TestACheckOfKZGEndsAsGoEthereums`, which compares answers and errors for about 1,000 inputs.

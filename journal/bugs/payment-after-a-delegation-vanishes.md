@@ -16,3 +16,7 @@ while that is not behind a gap.
 transactions with one nonce do.
 
 **Tests.** `TestAPooledAuthorizationUsesItsSendersNonce`, `TestAnothersTransactionUsesAnAuthorizedNonceOnlyWhileItIsOnItsWay`.
+
+**Why another server cannot refuse it.** Servers share only the chain. Take two runs in which server B gets a payment with nonce 1 while the chain has 0. In the first, server A holds an authorization
+for nonce 1 that it has not yet sent. In the second, the wallet sends nonce 0 a minute later. B sees the same in both, and must accept in the second, since Ethereum's tools rely on waiting behind a gap.
+To hold the answer back fails too: a wallet that awaits each hash never sends nonce 0. The hash confirms nothing, and `eth_sendRawTransactionSync` tells the truth in both runs.

@@ -171,7 +171,9 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 
 func (x *exchange) inTurn(ctx context.Context, class Class, work func() error) error {
 	if class == Costly {
-		for _, turn := range []*semaphore.Weighted{x.places[x.caller], x.workers} {
+		own, leave := x.places.of(x.caller)
+		defer leave()
+		for _, turn := range []*semaphore.Weighted{own, x.workers} {
 			if turn.Acquire(ctx, 1) != nil {
 				return ErrBusy
 			}

@@ -9,14 +9,16 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"net"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"harborline.example/harborline/internal/api/access"
 )
 
 // Limits of one request.
@@ -42,29 +44,20 @@ const (
 	MaxCalls = callsBudget / smallBytes
 )
 
-// Caller stands for an address, and for the others with the same hash.
-type Caller uint8
-
-type callerKey struct{}
-
-// CallerOf takes the context of a Waiting method.
-func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
-
-// Callers is how many there are.
-const Callers = 256
-
 // Server answers calls until it is closed.
 type Server struct {
 	// Observe, if not nil, is told of each call of a method that exists.
 	Observe func(method string, took time.Duration, err error)
 	// Refusal, if not nil, may give an error in place of any call that does not wait for the network.
 	Refusal func() error
+	// Proxies are believed about who calls. A new server believes those on its own machine.
+	Proxies access.Proxies
 
 	methods               map[string]*method
 	calls, large, streams *semaphore.Weighted
 	// A costly call takes a place of its caller's, and then a worker. So no caller has more than one round of calls in the queue.
 	workers *semaphore.Weighted
-	places  [Callers]*semaphore.Weighted
+	places  places
 	seed    maphash.Seed
 
 	ctx    context.Context
@@ -78,9 +71,8 @@ func NewServer() *Server {
 	s := &Server{
 		methods: map[string]*method{}, calls: semaphore.NewWeighted(callsBudget), large: semaphore.NewWeighted(largeBudget),
 		streams: semaphore.NewWeighted(maxStreams), workers: semaphore.NewWeighted(workers), seed: maphash.MakeSeed(),
-	}
-	for i := range s.places {
-		s.places[i] = semaphore.NewWeighted(workers)
+		places:  places{each: workers, byCaller: map[Caller]*callersPlaces{}},
+		Proxies: access.Proxies{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("::1/128")},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
@@ -101,8 +93,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	caller := s.callerAt(host)
+	caller := s.callerOf(r)
 	switch {
 	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		s.serveSocket(ctx, w, r, caller)
@@ -112,8 +103,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, "This is a JSON-RPC server. POST a request, or open a WebSocket.")
 	}
 }
-
-func (s *Server) callerAt(host string) Caller { return Caller(maphash.String(s.seed, host)) }
 
 func (s *Server) servePost(ctx context.Context, w http.ResponseWriter, r *http.Request, caller Caller) {
 	x, control := &exchange{Server: s, caller: caller}, http.NewResponseController(w)

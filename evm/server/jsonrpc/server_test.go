@@ -110,10 +110,7 @@ func TestOneCallersCostlyCallsDelayAnothersByTwoRounds(t *testing.T) {
 		defer s.Close()
 		s.Register("costly", Costly, sleepAPI{})
 		s.Register("waiting", Waiting, sleepAPI{})
-		other := "b"
-		for s.callerAt(other) == s.callerAt("a") {
-			other += "b"
-		}
+		const other = "192.0.2.2"
 		for range 1000 {
 			go post(s, "a", callOf("costly_sleep", "1"))
 		}

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -130,7 +129,7 @@ func (g *Guard) Identify(r *http.Request, public bool) (_ *Caller, done func(), 
 	} else if g.settings.RequireKey && !public {
 		return nil, nil, g.unauthorized("this gateway takes only calls with an API key")
 	}
-	ip := g.origin(r)
+	ip := g.settings.TrustedProxies.Origin(r)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a := g.entry(ip)
@@ -147,39 +146,11 @@ func (g *Guard) Identify(r *http.Request, public bool) (_ *Caller, done func(), 
 	}, nil
 }
 
-// origin is the address that a request comes from. Each trusted proxy is believed about the hop before it, which it
-// has appended to X-Forwarded-For.
-func (g *Guard) origin(r *http.Request) netip.Addr {
-	ip := ipOf(r.RemoteAddr)
-	if !g.trusts(ip) {
-		return ip
-	}
-	for _, hop := range slices.Backward(strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")) {
-		before := ipOf(strings.TrimSpace(hop))
-		if !g.trusts(ip) || !before.IsValid() {
-			break
-		}
-		ip = before
-	}
-	return ip
-}
-
-func (g *Guard) trusts(ip netip.Addr) bool {
-	return slices.ContainsFunc(g.settings.TrustedProxies, func(p netip.Prefix) bool { return p.Contains(ip) })
-}
+func (g *Guard) trusts(ip netip.Addr) bool { return g.settings.TrustedProxies.has(ip) }
 
 func (g *Guard) unauthorized(message string) *refusal.Error {
 	g.limited.WithLabelValues("api key").Inc()
 	return refusal.New(refusal.Unauthorized, "%s", message)
-}
-
-// ipOf takes an address with or without a port. All that is not IP counts as one address.
-func ipOf(text string) netip.Addr {
-	if withPort, err := netip.ParseAddrPort(text); err == nil {
-		return withPort.Addr().Unmap()
-	}
-	ip, _ := netip.ParseAddr(text)
-	return ip.Unmap()
 }
 
 // entry returns that of an address, or nil if it has none and there is no room. It is called with mu held.
@@ -190,9 +161,7 @@ func (g *Guard) entry(ip netip.Addr) *address {
 			return a.connections+a.calls == 0 && now.Sub(a.idleSince) > forgetAfter
 		})
 	}
-	if network, err := ip.Prefix(64); err == nil {
-		ip = network.Addr()
-	}
+	ip = machineOf(ip)
 	if g.addresses[ip] == nil && len(g.addresses) < g.connections+maxIdleAddresses {
 		g.addresses[ip] = &address{Caller: g.newCaller("this address", g.settings.Quota, g.keyless)}
 		if g.settings.RequireKey {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/netip"
 	"regexp"
 
 	"harborline.example/harborline/internal/sig"
@@ -24,7 +23,7 @@ type Settings struct {
 	Connections           int `toml:"connections,omitempty"`
 	ConnectionsPerAddress int `toml:"connections_per_address,omitempty"`
 	// TrustedProxies are the networks whose X-Forwarded-For header is believed. ConnectionsPerAddress spares them.
-	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
+	TrustedProxies Proxies `toml:"trusted_proxies,omitempty"`
 	// Quota is that of each address whose calls have no key, and the default for keys.
 	Quota
 	Keys []Key `toml:"key,omitempty"`
