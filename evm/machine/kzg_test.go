@@ -17,7 +17,7 @@ func TestACheckOfKZGEndsAsGoEthereums(t *testing.T) {
 	alike := func(input []byte) error {
 		want, wantErr := geth.Run(input)
 		got, err := pointEvaluation{geth}.Run(input)
-		require.Equal(t, fmt.Sprint(want, wantErr), fmt.Sprint(got, err), "%x", input)
+		require.Equal(t, fmt.Sprintf("%x %v", want, wantErr), fmt.Sprintf("%x %v", got, err), "%x", input)
 		return err
 	}
 	var zero, constant, mixed kzg4844.Blob
