@@ -29,7 +29,7 @@ func TestARestoreRefusesAnArchiveThatIsNotAllThere(t *testing.T) {
 		if role := lost.ID.Role; lost.ID.Index != 0 || (role != wire.RoleSequencer && role != wire.RoleStorage) {
 			continue
 		}
-		archive, o := lost.Settings.Archive.Folder, backup.Options{Done: ignore}
+		archive, o := lost.Settings.Archive.Folder, backup.Options{Real: true, Done: ignore}
 		restore := func() error {
 			return backup.Restore(t.Context(), filepath.Join(from, "nodes", filepath.Base(lost.Dir)), lost.Dir, o)
 		}

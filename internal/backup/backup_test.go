@@ -63,7 +63,7 @@ func (f *folders) take() {
 }
 
 func (f *folders) restore(from, to string) (survived []string, _ error) {
-	err := backup.Restore(f.Context(), from, to, backup.Options{Done: func(r backup.Restored) {
+	err := backup.Restore(f.Context(), from, to, backup.Options{Real: true, Done: func(r backup.Restored) {
 		if r.Survived {
 			survived = append(survived, r.Node)
 		}

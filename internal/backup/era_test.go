@@ -65,7 +65,7 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 		to := t.TempDir()
 		defer os.RemoveAll(to)
 		err := backup.Restore(t.Context(), filepath.Join(from, "nodes", "sequencer-0"), to, backup.Options{
-			Era: name, Done: func(r backup.Restored) { era = r.Era.String() },
+			Real: true, Era: name, Done: func(r backup.Restored) { era = r.Era.String() },
 		})
 		return era, err
 	}
@@ -81,7 +81,7 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 		require.ErrorContains(t, err, "has no later era mistyped")
 	}
 
-	err = backup.Restore(t.Context(), filepath.Join(before, "nodes", "storage-0"), t.TempDir(), backup.Options{Done: ignore})
+	err = backup.Restore(t.Context(), filepath.Join(before, "nodes", "storage-0"), t.TempDir(), backup.Options{Real: true, Done: ignore})
 	require.ErrorIs(t, err, backup.ErrTwoLogs, "neither that backup nor a segment shows how far the log went")
 
 	agreed := n.archiveEra(time.Now().Add(time.Second), tip)

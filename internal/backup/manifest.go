@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	manifestFile    = "backup.json"
+	manifestFile    = layout.BackupFile
 	manifestVersion = 1
 )
 
@@ -30,6 +30,8 @@ type manifest struct {
 	Node    string    `json:"node,omitempty"` // empty for a network's folder
 	Taken   time.Time `json:"taken"`
 	Owner   string    `json:"owner"` // the user whose folder it was
+	// Place is where the node ran. It is zero for a folder that did not run, which may have been a copy itself.
+	Place sig.Hash `json:"place,omitzero"`
 	// Unproven says that the node had not marked its data as whole.
 	Unproven bool `json:"unproven,omitempty"`
 	// Parts are the nodes' folders in a network's, each of which has a manifest of its own.

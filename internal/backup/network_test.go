@@ -251,7 +251,7 @@ func TestOnlyADrillIsRestoredBesideTheRunningNodes(t *testing.T) {
 	_, err := backup.Take(t.Context(), n.dir, from)
 	require.NoError(t, err)
 	restore := func(part, to string) error {
-		return backup.Restore(t.Context(), filepath.Join(from, part), to, backup.Options{Patience: time.Minute, Done: ignore})
+		return backup.Restore(t.Context(), filepath.Join(from, part), to, backup.Options{Real: true, Patience: time.Minute, Done: ignore})
 	}
 	require.ErrorIs(t, restore(".", to), backup.ErrRunning)
 	for _, node := range n.Nodes {

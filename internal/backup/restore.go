@@ -48,6 +48,8 @@ type Options struct {
 	Era string
 	// Drill makes a copy, whose recovery counts for no real node or client.
 	Drill bool
+	// Real says that the restored nodes take the place of the real ones.
+	Real bool
 	// Patience is how long to wait for a sign that one of the backup's nodes is still running.
 	Patience time.Duration
 	// Done hears of each node.
@@ -127,6 +129,11 @@ func Restore(ctx context.Context, from, dir string, o Options) error {
 	if err := refuseRunning(ctx, restores); err != nil {
 		return err
 	}
+	for _, r := range restores {
+		if err := r.refuseNoPurpose(); err != nil {
+			return err
+		}
+	}
 	var failures []error
 	for i, r := range restores {
 		err := r.run()
@@ -149,6 +156,9 @@ func RestoreFromArchive(ctx context.Context, seat, dir string, o Options) error 
 	}
 	r := restore{Options: o, manifest: &manifest{Network: f.Network.ID, Node: f.Network.Name(f.Self)}}
 	r.writer = writer{ctx: ctx, dir: dir}
+	if err := r.refuseNoPurpose(); err != nil {
+		return err
+	}
 	return r.run()
 }
 
@@ -295,7 +305,8 @@ func (r *restore) begin() error {
 	if err := os.WriteFile(filepath.Join(data, layout.RestoringFile), nil, 0o644); err != nil { // with no draft, which would look like data
 		return err
 	}
-	if err := errors.Join(layout.MarkWhole(r.dir, false), r.sync()); err != nil {
+	copied := ignoreMissing(os.Remove(filepath.Join(r.dir, manifestFile))) // the folder may have begun as a plain copy of a backup
+	if err := errors.Join(copied, layout.MarkWhole(r.dir, false), r.sync()); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(data)

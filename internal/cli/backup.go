@@ -72,8 +72,9 @@ func restoreCommand() *cobra.Command {
 		Short: "Put back the nodes that have lost their data, from a backup and their archives",
 		Long: "Put back the nodes that have lost their data, from a backup and from what they archived after it. A node that still\n" +
 			`has data is left as it is. Then start the nodes. If nothing is ordered, go on with "harborline recover".`,
-		Example: "  harborline restore /mnt/backups/monday net\n  harborline restore --archive-of sequencer:2 net/nodes/sequencer-2",
-		Args:    oneFewerWith("archive-of", 2),
+		Example: "  harborline restore --drill /mnt/backups/monday drill\n  harborline restore --real /mnt/backups/monday net\n" +
+			"  harborline restore --real --archive-of sequencer:2 net/nodes/sequencer-2",
+		Args: oneFewerWith("archive-of", 2),
 	}, func(in *Invocation, args []string) error {
 		o.Done = func(r backup.Restored) { in.printDone(r, func(w io.Writer) { describeRestored(w, r) }) }
 		var err error
@@ -84,6 +85,9 @@ func restoreCommand() *cobra.Command {
 		}
 		if errors.Is(err, backup.ErrRunning) {
 			err = fmt.Errorf("%w\nNothing has been restored. To rehearse, add --drill. To put the backup in that node's place, stop it first", err)
+		} else if errors.Is(err, backup.ErrNoPurpose) {
+			err = badInput("%v\nNothing has been restored. To rehearse, add --drill. If the real nodes are lost, add --real: "+
+				"clients then follow a recovery of these", err)
 		} else if errors.Is(err, backup.ErrTwoLogs) {
 			err = fmt.Errorf("%w\nName the one to keep with --era, for every node. Restore anew any that is in the other by now", err)
 		} else if (errors.Is(err, disklog.ErrUnreachable) || errors.Is(err, disklog.ErrHollow)) && seat == "" {
@@ -96,9 +100,11 @@ func restoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&o.NoArchive, "no-archive", false, "leave out what was archived after the backup")
 	cmd.Flags().StringVar(&seat, "archive-of", "", "with no BACKUP, use only the files of this `seat` in the archive that FOLDER names")
 	cmd.Flags().BoolVar(&o.Drill, "drill", false, "make a copy to rehearse on; no real node or client takes its recovery")
+	cmd.Flags().BoolVar(&o.Real, "real", false, "put the backup in the place of real nodes that are lost; clients follow its recovery")
 	cmd.Flags().StringVar(&o.Era, "era", "", "if there are two logs, the `name` of the era to keep, or its start (default the archive's latest)")
 	cmd.MarkFlagsMutuallyExclusive("no-archive", "era")
 	cmd.MarkFlagsMutuallyExclusive("no-archive", "archive-of")
+	cmd.MarkFlagsMutuallyExclusive("drill", "real")
 	cmd.MarkFlagsMutuallyExclusive("drill", "archive-of")
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -75,6 +76,9 @@ func Open(dir string) (*Folder, error) {
 		return nil, errors.Join(err, EraseKey(dir))
 	} else if err != nil {
 		return nil, err
+	}
+	if f.Self.Role == wire.RoleSequencer && has(dir, BackupFile) && has(DataDir(dir), node.BackupMark) { // its recovery would be real, unasked
+		return nil, fmt.Errorf(`%s is a backup, or a plain copy of one: put it into another folder with "harborline restore"`, dir)
 	}
 	if f.Self.Role == wire.RoleGateway && f.Settings.API == "" {
 		return nil, fmt.Errorf("%s: api: a gateway needs an address for clients, such as \"0.0.0.0:7400\"",

@@ -22,6 +22,8 @@ const (
 	LogFile = "node.log"
 	// RestoringFile is in a node's data from the first write of a restore until its last.
 	RestoringFile = "restoring"
+	// BackupFile lists the content of a backup's folder. A restore does not copy it.
+	BackupFile = "backup.json"
 	// lostAndFound is at the top of a file system, and only root may read it.
 	lostAndFound = "lost+found"
 )

@@ -72,7 +72,7 @@ restore() {
 	local n
 	for n in "$@"; do
 		rm -r "net/nodes/$n"
-		"$H" restore ${NO_ARCHIVE:+--no-archive} "backup/nodes/$n" "net/nodes/$n" >> restored || die "restoring $n"
+		"$H" restore --real ${NO_ARCHIVE:+--no-archive} "backup/nodes/$n" "net/nodes/$n" >> restored || die "restoring $n"
 	done
 }
 # recover [FLAG...]: reads the plan into the file "plan", and signs it, with any loss that it names.

@@ -3,10 +3,11 @@
 # says what it has met. CONTROL=1 leaves that registry out.
 LIFETIME=60
 make_net 4 4; boot; pay 50 1 record
-back_up; "$H" restore backup drill > said 2>&1 && wrong "a real copy was made within reach of the running nodes"
+back_up; "$H" restore --real backup drill > said 2>&1 && wrong "a real copy was made within reach of the running nodes"
 set_apart
 apart="nsenter -n -t ${PID[apart]} $H"
-$apart restore backup drill > /dev/null || die "the restore"
+$apart restore backup drill > said 2>&1 && wrong "a copy is real, though nobody has said so"
+$apart restore --real backup drill > /dev/null || die "the restore"
 for n in $NODES; do $apart node "drill/nodes/$n" >> "drill-$n.log" 2>&1 & PID[drill-$n]=$!; done
 $apart recover --genesis drill/genesis.json > plan 2>&1
 $apart recover --genesis drill/genesis.json $(tail -1 plan | grep -o -- '--lose-after [0-9]*') --key ana > said 2>&1 || die "the drill: $(cat said)"

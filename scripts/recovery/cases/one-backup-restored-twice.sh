@@ -11,7 +11,7 @@ later() { [ "$(find archive/$1 -name '*.log' -newer paid | wc -l)" -ge 3 ]; }
 archived() { local n; MEMO=1000 pay 50 2 filler; for n in $SEQUENCERS $STORAGE; do later $n || return; done; }
 within 90 archived || die "the payments were not archived"
 stop KILL $NODES
-if [ -n "$CONTROL" ]; then start $NODES; else rm -r net; "$H" restore backup net > restored || die "the restore"; start $NODES; recover; fi
+if [ -n "$CONTROL" ]; then start $NODES; else rm -r net; "$H" restore --real backup net > restored || die "the restore"; start $NODES; recover; fi
 within 100 pays || wrong "nothing commits: $(status)"
 awk '{ print $1, $2, "lost", 0, 0 }' lost >> record
 [ $FAILS != 0 ] || { payer check record && "$H" audit; } || wrong "the record does not hold"

@@ -9,7 +9,7 @@ stop KILL $SEQUENCERS
 if [ -n "$CONTROL" ]; then start $SEQUENCERS; else
 	rm -r net/nodes/sequencer-*
 	seats=(); for i in 0 1 2 3; do seats+=(--replace "sequencer:$i=$(successor new-$i $((12500 + 2 * i)))"); done
-	give_archive archive new-2; "$H" restore --archive-of sequencer:2 net/nodes/new-2 || die "the restore"
+	give_archive archive new-2; "$H" restore --real --archive-of sequencer:2 net/nodes/new-2 || die "the restore"
 	recover "${seats[@]}" --folder net/nodes/new-2 && { grep -q "Give each client the file" recovered || wrong "clients are not mentioned"; }
 	start $(of new)
 fi

@@ -7,7 +7,7 @@ sleep 2; back_up
 "$H" member replace storage:3 "$(successor new 12500)" --key ana > /dev/null || die "the replacement"
 stop KILL $NODES; wait "${PID[load]}"
 if [ -n "$CONTROL" ]; then start $(but storage-3) new; else
-	rm -r net; "$H" restore backup net > restored || die "the restore"
+	rm -r net; "$H" restore --real backup net > restored || die "the restore"
 	seats=()
 	for n in $GATEWAYS $SEQUENCERS $STORAGE; do
 		sed -i s/127.0.0.1/127.0.0.2/ "net/nodes/$n/node.toml"

@@ -8,7 +8,7 @@ wanted=$(($(files) + 3)); archived() { pay 50 2 filler; [ "$(files)" -ge $wanted
 within 90 archived || die "the slots were not archived"
 stop KILL $NODES
 if [ -n "$CONTROL" ]; then empty sequencer-{0,1,2}; start $NODES; else
-	empty $SEQUENCERS; "$H" restore backup net > restored || die "the restore"; start $NODES; recover
+	empty $SEQUENCERS; "$H" restore --real backup net > restored || die "the restore"; start $NODES; recover
 fi
 ready 120 $NODES || wrong "not ready: $(unready $NODES)"
 payer check record > said || wrong "$(head -1 said | brief)"
