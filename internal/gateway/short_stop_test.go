@@ -97,15 +97,16 @@ func (w *world) whilePaused(chain wire.ChainID, run func()) {
 	run()
 }
 
-func TestABusyChainThatStopsRefusesEarlyOnlyWhatCanBeSentAgain(t *testing.T) {
+func TestAShortStopOfABusyChainGetsNoCallerRefused(t *testing.T) {
 	t.Parallel()
-	for _, bundles := range []bool{false, true} {
-		t.Run(fmt.Sprint("with bundles ", bundles), func(t *testing.T) {
+	for name, firstBundle := range map[string]time.Duration{"throughout": 0, "from late in the stop": 1700 * time.Millisecond, "never": time.Hour} {
+		t.Run("bundles "+name, func(t *testing.T) {
 			w := newWorld(t, shippedSlots)
+			began := w.Elapsed()
 			var calls []*attempt
 			load := func(d time.Duration) {
 				for i := range d / time.Millisecond {
-					if calls = append(calls, w.send(add(1))); bundles && i%50 == 0 {
+					if calls = append(calls, w.send(add(1))); w.Elapsed()-began >= firstBundle && i%50 == 0 {
 						calls = append(calls, w.send(add(1), add(2)))
 					}
 					w.Run(time.Millisecond)
@@ -113,9 +114,7 @@ func TestABusyChainThatStopsRefusesEarlyOnlyWhatCanBeSentAgain(t *testing.T) {
 			}
 			load(time.Second)
 			w.whilePaused(1, func() { load(800 * time.Millisecond) })
-			taken, refused := split(calls)
-			require.Equal(t, bundles, len(refused) == 0)
-			w.commits(2*time.Second, taken...)
+			w.commits(2*time.Second, calls...)
 		})
 	}
 }

@@ -315,6 +315,10 @@ func TestACutOffChainIsRefusedSoonAndServedAgainSoon(t *testing.T) {
 	m.run(time.Second, s)
 	m.runs = 0
 	m.run(30*slot, s)
+	ordered := len(m.saved)
+	m.run(time.Duration(m.params.ReportAge+1-30)*slot, s)
+	require.Zero(t, m.gateways[0].backlog.cost, "all that waited is refused once the log flags the chain")
+	require.Len(t, m.saved, ordered, "the rest has waited in the gateway")
 	m.run(time.Minute, s)
 	require.Equal(t, map[refusal.Code]int{refusal.ChainLagging: 100 * 3750}, s.refused)
 	require.Equal(t, 1.0, m.gateways[0].Health(1).Shed)

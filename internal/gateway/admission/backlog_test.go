@@ -128,7 +128,6 @@ func TestAShortStopGetsNothingRefusedAtAnyRate(t *testing.T) {
 	for _, perSlot := range []int{1, 5, 20, 100, 400} {
 		m, s := newModel(1), &source{count: perSlot}
 		m.runs = 4 * perSlot
-		m.gateways[0].chains[1].bundlers.add(s.caller, m.now) // the model has one chain
 		m.run(5*time.Second, s)
 		for _, stop := range []wire.Slot{30, 50, m.params.ReportAge - 2*m.params.Heartbeat} {
 			m.runs = 0

@@ -24,21 +24,6 @@ func CallerOf(name any) Caller { return Caller(maphash.Comparable(seed, name)) }
 // String is a name that no other caller has.
 func (c Caller) String() string { return "#" + strconv.FormatUint(uint64(c), 36) }
 
-// recentCallers has those that were added in the last bundlerKept, and maybe earlier ones.
-type recentCallers struct {
-	newer, older map[Caller]bool
-	since        time.Time // of the newer
-}
-
-func (r *recentCallers) add(caller Caller, now time.Time) {
-	if r.newer == nil || now.Sub(r.since).Abs() >= bundlerKept {
-		*r = recentCallers{map[Caller]bool{}, r.newer, now}
-	}
-	r.newer[caller] = true
-}
-
-func (r *recentCallers) has(caller Caller) bool { return r.newer[caller] || r.older[caller] }
-
 // Claim is what one leg takes of the gateway's window and of its chain's.
 type Claim struct {
 	caller Caller

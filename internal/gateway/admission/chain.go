@@ -18,8 +18,7 @@ type chain struct {
 	flows    map[Caller]*flow
 	lastFlow *flow // the one that was last asked for
 	backlog  backlog
-	bundles  []*Waiter     // in its queue, oldest first
-	bundlers recentCallers // that have sent it a bundle
+	bundles  []*Waiter // in its queue, oldest first
 
 	unrun      []unrun   // oldest first
 	began      time.Time // when the chain could begin with the oldest
@@ -147,12 +146,6 @@ func (c *chain) hastens() bool {
 
 // shortStopWork is what the chain has lately done in the time after which the log flags it, or what an unknown chain gets.
 func (c *chain) shortStopWork() int { return max(c.untilFlagged, c.window.first) }
-
-// turnsAway reports whether a chain that stands still refuses a caller before the log flags it. A refused transaction is simply
-// sent again. But it takes its sender's later bundles with it, and those give way to calls on other chains.
-func (c *chain) turnsAway(caller Caller) bool {
-	return c.stuck && c.staked >= c.window.first && !c.bundlers.has(caller)
-}
 
 // refusal is that of a caller whose wait would be too long.
 func (c *chain) refusal() *refusal.Error {

@@ -73,8 +73,6 @@ const (
 	// A chain may stand still for harmlessPause and not be stopped. Its report then takes reportSlots.
 	harmlessPause = 200 * time.Millisecond
 	reportSlots   = 4
-	// bundlerKept is how long a caller that has sent a chain a bundle is expected to send more.
-	bundlerKept = time.Minute
 	// retryAfter is the advice in refusals.
 	retryAfter = 200 * time.Millisecond
 )

@@ -178,12 +178,6 @@ func (c *Control) Drop(w *Waiter) {
 func (c *Control) judgeArrival(claims []Claim, now time.Time) (waits bool, _ *refusal.Error) {
 	for _, claim := range claims {
 		f := c.flowOf(claim)
-		if len(claims) > 1 {
-			f.chain.bundlers.add(claim.caller, now)
-		} else if f.chain.turnsAway(claim.caller) {
-			f.chain.refused++
-			return false, f.chain.errStuck
-		}
 		fits, no := c.judge(f, claim, now)
 		fits = fits && f.chain.admits(f, claim)
 		if f.parked > 0 && f.parked >= MaxUnsaved-c.parked {
