@@ -47,6 +47,7 @@ type Core struct {
 	commons commons
 	trips   trips
 	absent  absent
+	queries map[wire.ChainID][]node.Queries // that are running. They may outlast their seat
 	// stopping is set by Settle. settled is nil once it is called.
 	stopping bool
 	settled  func()
@@ -59,6 +60,7 @@ func New(cfg node.Config) (*Core, error) {
 	family := metric.Of(cfg.Metrics, "shared")
 	c := &Core{
 		cfg: cfg, env: cfg.Env.(node.SharedEnv), byChain: map[wire.ChainID]*seat{}, began: cfg.Now(),
+		queries: map[wire.ChainID][]node.Queries{},
 		dropped: family.Counter("dropped_messages", "Messages for a chain that had too many waiting."),
 	}
 	c.rounds.init(cfg.Env, family)
@@ -76,6 +78,7 @@ func (c *Core) Add(g Guest) bool {
 	s := &seat{
 		of: c, self: self, ended: g.Ended, network: network, earlierNote: c.commons.notes.Of(g.Chain),
 		known: condition{loading: true}, rand: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+		strays: slices.Clone(c.queries[g.Chain]),
 	}
 	cfg := c.cfg
 	cfg.Env, cfg.Commons, cfg.Self, cfg.Network = s, s, self, network
@@ -212,7 +215,7 @@ func (c *Core) dismissReplaced() {
 	}
 }
 
-// end closes a seat that has stopped, once none of its Works is running.
+// end closes a seat that has stopped, once none of its Works is running but queries.
 func (c *Core) end(s *seat, reason error) {
 	if errors.Is(reason, wire.ErrNewerRules) || errors.Is(reason, wire.ErrNewEra) {
 		c.cfg.Stop(reason)
@@ -223,7 +226,11 @@ func (c *Core) end(s *seat, reason error) {
 		return
 	}
 	s.works++
+	queries := slices.Clone(c.queries[s.self.Chain])
 	c.cfg.Work(func() {
+		for _, q := range queries {
+			q.Detach()
+		}
 		if err := s.close(); err != nil {
 			reason = errors.Join(reason, err)
 		}

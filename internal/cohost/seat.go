@@ -34,6 +34,7 @@ type seat struct {
 	self        wire.NodeID
 	ended       func(error)
 	earlierNote []byte
+	strays      []node.Queries // that its earlier lives had left running when it started
 
 	// These are the loop's.
 	waiting      []event
@@ -43,7 +44,7 @@ type seat struct {
 	lazyBy       time.Time // when the rest is due, or zero
 	away         bool      // with a worker, or waiting for its signature
 	leftAt       time.Time
-	works        int
+	works        int // but for queries
 	closing      bool
 	known        condition
 
@@ -225,7 +226,6 @@ func (s *seat) carryOut() {
 		s.encoded = nil
 	}
 	for _, start := range s.starts {
-		s.works++
 		start()
 	}
 	clear(s.starts)
@@ -269,16 +269,21 @@ func (s *seat) LongWork(work, done func()) { s.startWork(node.Env.LongWork, work
 
 func (s *seat) startWork(start func(env node.Env, work, done func()), work, done func()) {
 	s.starts = append(s.starts, func() {
-		start(s.of.env, func() {
-			defer func() {
-				if cause := recover(); cause != nil {
-					err := panicked(cause)
-					done = func() { s.Stop(err) }
-				}
-			}()
-			work()
-		}, func() { s.finished(done) })
+		s.works++
+		start(s.of.env, func() { done = s.contain(work, done) }, func() { s.finished(done) })
 	})
+}
+
+// contain runs a Work, and returns the event that follows it. After a panic that stops the seat.
+func (s *seat) contain(work, done func()) (then func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err := panicked(cause)
+			then = func() { s.Stop(err) }
+		}
+	}()
+	work()
+	return done
 }
 
 // Compute never uses the node's, which might run the chain's code on the loop.
@@ -293,6 +298,7 @@ func (s *seat) Compute(cost time.Duration, work, done func()) {
 
 func (s *seat) WriteDirect(file vfs.File, data []byte, offset int64, done func(error)) {
 	s.starts = append(s.starts, func() {
+		s.works++
 		s.of.env.WriteDirect(file, data, offset, func(err error) { s.finished(func() { done(err) }) })
 	})
 }

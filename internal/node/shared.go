@@ -48,6 +48,19 @@ type Commons interface {
 	Note(note []byte, done func(error))
 	// EarlierNote returns what the seat had last noted when it started, or nil. It may be called in a Work.
 	EarlierNote() []byte
+	// RunQueries is Env.Work for queries, which may never return. So a seat that stops does not wait for them.
+	RunQueries(q Queries, done func())
+	// Loops reports whether a query of this name has not returned since an earlier life of the seat.
+	Loops(name string) bool
+}
+
+// Queries is a Work that runs an application's queries. Its other methods may be called on any goroutine.
+type Queries interface {
+	Run()
+	// Detach returns once Run uses nothing more that its core closes.
+	Detach()
+	// Runs reports whether a query of this name is running.
+	Runs(name string) bool
 }
 
 // MaxNoteBytes bounds a note of Commons.

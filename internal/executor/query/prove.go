@@ -40,6 +40,11 @@ func (r *round) prove(q *query) error {
 	} else if json.Unmarshal(q.asked.Question.Args, &question) != nil || len(question.Key) == 0 {
 		return refuse(app.ErrBadArguments.Withf(`the arguments must be {"key": HEX}`))
 	}
+	r.using.Lock()
+	defer r.using.Unlock()
+	if r.cutOff.Load() {
+		return nil
+	}
 	r.steps.Add(1) // as for a read, so that a slow disk does not count as a loop
 	defer r.steps.Add(1)
 	migrating, unknown := resolve.UnfinishedMigration(q.state)

@@ -247,8 +247,16 @@ func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadl
 		r.stuckAfter = max(r.stuckAfter, stuckAfter+stuckPerSlot*time.Duration(min(s.age(queries[i].asked), state.ViewSlots)))
 	}
 	s.rounds[k] = r
-	s.Work(r.run, func() { s.endRound(r) })
+	if done := func() { s.endRound(r) }; s.Commons == nil {
+		s.Work(r.Run, done)
+	} else {
+		s.Commons.RunQueries(r, done)
+	}
 	return r.checkAt
+}
+
+func (s *reads) isOverdue(name string) bool {
+	return s.overdue[name] > 0 || (s.Commons != nil && s.Commons.Loops(name))
 }
 
 func (s *reads) prepare(c *caller, r *read) query {
@@ -264,7 +272,7 @@ func (s *reads) prepare(c *caller, r *read) query {
 	switch {
 	case !s.replica.Keeps(slot):
 		q.Status = wire.ReadTooOld
-	case q.state.Rules.App == nil || s.overdue[r.Question.Query] > 0:
+	case q.state.Rules.App == nil || s.isOverdue(r.Question.Query):
 		q.Status = wire.ReadBusy
 	default:
 		q.Reading = wire.Reading{Chain: s.Self.Chain, Slot: slot, Time: time, Provisional: r.Provisional}

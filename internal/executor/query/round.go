@@ -72,6 +72,7 @@ type round struct {
 	watched *query // running, at the last call of stop
 	stopped bool
 	cutOff  atomic.Bool
+	using   sync.Mutex // held while the Work uses the state
 
 	// steps counts the beginnings and ends of reads, and watchedSteps is that count at the last call of stop.
 	steps        atomic.Uint64
@@ -84,6 +85,8 @@ func (r *round) Read(key string) ([]byte, error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 	}
+	r.using.Lock()
+	defer r.using.Unlock()
 	if r.cutOff.Load() {
 		return nil, nil
 	}
@@ -96,8 +99,10 @@ func (r *round) Read(key string) ([]byte, error) {
 
 // Usage implements resolve.Bounded for the running query.
 func (r *round) Usage() wire.StateUsage {
+	r.using.Lock()
+	defer r.using.Unlock()
 	s := &r.running.state
-	if s.Size == nil {
+	if s.Size == nil || r.cutOff.Load() {
 		return wire.StateUsage{}
 	}
 	size := s.Size.Size()
@@ -118,19 +123,33 @@ func (r *round) stop() (cutOff bool) {
 	return r.cutOff.Load()
 }
 
+// Detach implements node.Queries.
+func (r *round) Detach() {
+	r.using.Lock()
+	defer r.using.Unlock()
+	r.cutOff.Store(true)
+}
+
+// Runs implements node.Queries.
+func (r *round) Runs(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.running != nil && r.running.asked.Question.Query == name
+}
+
 // next returns the query to run, or nil. The first always runs.
 func (r *round) next() *query {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.running = nil
-	if r.ran < len(r.queries) && r.cost < roundCost && (!r.stopped || r.ran == 0) {
+	if r.ran < len(r.queries) && r.cost < roundCost && (!r.stopped || r.ran == 0) && !r.cutOff.Load() {
 		r.running = &r.queries[r.ran]
 	}
 	return r.running
 }
 
-// run is the Work. Reads of one slot often repeat a question, and then share its answer.
-func (r *round) run() {
+// Run is the Work. Reads of one slot often repeat a question, and then share its answer.
+func (r *round) Run() {
 	for q := r.next(); q != nil && r.err == nil; q = r.next() {
 		if reading := &q.Reading; q.Status == wire.ReadServed {
 			reading.Question = q.asked.Question.Digest()
