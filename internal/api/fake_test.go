@@ -46,6 +46,14 @@ func serve(t testing.TB) *fakeCore {
 }
 
 func serveTo(t testing.TB, clients access.Settings) *fakeCore {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	f := serveOn(t, clients, listener)
+	f.url = "http://" + listener.Addr().String()
+	return f
+}
+
+func serveOn(t testing.TB, clients access.Settings, listener net.Listener) *fakeCore {
 	f := &fakeCore{open: map[fakeTag]fakeSubmission{}, header: finalHeader()}
 	require.NoError(t, clients.Check())
 	var err error
@@ -55,9 +63,6 @@ func serveTo(t testing.TB, clients access.Settings) *fakeCore {
 			Outdated: func(wire.NodeID) bool { return false }, Memory: 4 << 30,
 		})
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	f.url = "http://" + listener.Addr().String()
 	served := make(chan error)
 	go func() { served <- f.server.Serve(listener) }()
 	t.Cleanup(func() {

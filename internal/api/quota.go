@@ -57,9 +57,11 @@ func sendRest(w http.ResponseWriter, r *http.Request) {
 
 // admit returns a context with the request's caller, and a function to call when the call has ended.
 func (s *service) admit(ctx context.Context, w http.ResponseWriter, r *http.Request) (_ context.Context, ended func(), no *refusal.Error) {
+	var caller *access.Caller
 	defer func() {
-		// Over HTTP/2, a delay for a quota would hold up the calls within it too.
-		if no != nil && (r.ProtoMajor == 1 || no.Code != refusal.OverQuota) {
+		if no == nil {
+			caller.Excess(1, 0)
+		} else if r.ProtoMajor == 1 || no.Code != refusal.OverQuota || caller == nil || caller.Excess(0, 1) > 0 {
 			access.SlowDown(r.Context())
 		}
 	}()

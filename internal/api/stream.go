@@ -33,6 +33,10 @@ const (
 	pulseStep = 4 * time.Millisecond
 	// mostToldChanges is how many amendments a reply carries. A client asks for more than that.
 	mostToldChanges = 16
+	// To refuse itemsPerCall requests of a message, or bytesPerCall of them, costs about as much as to refuse a call.
+	itemsPerCall, bytesPerCall = 64, 32 << 10
+	// A flood's next message waits floodPause for each of those, and mostFloodPause in all.
+	floodPause, mostFloodPause = time.Millisecond, 100 * time.Millisecond
 )
 
 // carrier is a protocol that a stream runs over.
@@ -151,18 +155,26 @@ func (st *stream) read() {
 		}
 		items := len(req.submits) + len(req.reads)
 		st.outbox.expect(items, req.ping)
-		if items+len(req.watches) == 0 && !st.caller.Spend(1, 0) {
-			time.Sleep(frame.LeastPace) // pings, credits and cancels cannot be refused, so they are slowed
+		if items+len(req.watches) == 0 {
+			spendOrWait(st.caller)
 		}
 		st.handleWatches(req)
+		pause := st.afford(req)
 		st.enter(req)
+		time.Sleep(pause)
+	}
+}
+
+// spendOrWait charges for what cannot be refused, such as a ping, a credit or a cancel.
+func spendOrWait(caller *access.Caller) {
+	if !caller.Spend(1, 0) {
+		time.Sleep(frame.LeastPace)
 	}
 }
 
 // enter hands a message to the core, as one event. It refuses what a slow core has no room for, and does not wait:
 // requests would then queue unread, where no window of the gateway sees them.
 func (st *stream) enter(req *request) {
-	st.afford(req)
 	submit, refused := st.session.Check(time.Now(), req.submits)
 	st.outbox.putUpdates(refused)
 	reads, cancels, post := req.reads, req.cancels, st.post
@@ -225,17 +237,25 @@ func (st *stream) release(bytes int) {
 	}
 }
 
-// afford refuses the requests for which the caller has no quota left, or all if the gateway is stopping.
-func (st *stream) afford(req *request) {
-	bytes := 0
+// afford refuses the requests for which the caller has no quota left, or all if the gateway is stopping. It returns how long a
+// flood's next message must wait.
+func (st *stream) afford(req *request) time.Duration {
+	items, bytes := len(req.submits)+len(req.reads), 0
 	for _, s := range req.submits {
 		bytes += len(s.Bytes)
 	}
-	charge := func(submission []byte) *refusal.Error { return spend(st.caller, 1, submission) }
+	var refused, refusedBytes int
+	charge := func(submission []byte) *refusal.Error {
+		no := spend(st.caller, 1, submission)
+		if no != nil {
+			refused, refusedBytes = refused+1, refusedBytes+len(submission)
+		}
+		return no
+	}
 	if st.draining.Err() != nil {
 		charge = func([]byte) *refusal.Error { return errStopping }
-	} else if st.caller.Spend(len(req.submits)+len(req.reads), bytes) {
-		return
+	} else if st.caller.Spend(items, bytes) {
+		return 0
 	}
 	reads := req.reads[:0]
 	for _, r := range req.reads {
@@ -249,6 +269,8 @@ func (st *stream) afford(req *request) {
 		req.submits[i].Refusal = charge(req.submits[i].Bytes)
 	}
 	req.reads = reads
+	calls := (refused+itemsPerCall-1)/itemsPerCall + refusedBytes/bytesPerCall
+	return min(time.Duration(st.caller.Excess(items-refused, calls))*floodPause, mostFloodPause)
 }
 
 // startRead, cancel and cancelAll run in events.

@@ -49,7 +49,9 @@ func (s *service) serveSocket(w http.ResponseWriter, r *http.Request) {
 		ended()
 		return // which has answered
 	}
-	m := &meter{lease: callerOf(ctx).Lease()}
+	caller := callerOf(ctx)
+	socket.Chatter = func() { spendOrWait(caller) }
+	m := &meter{lease: caller.Lease()}
 	s.startStream(context.WithValue(ctx, meterKey{}, m), &socketCarrier{socket: socket, meter: m}, func(err error) {
 		if no, refused := errors.AsType[*refusal.Error](err); refused {
 			endSocket(socket, no)

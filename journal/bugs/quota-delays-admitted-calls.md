@@ -10,6 +10,6 @@
 
 **Rejected.** A shorter delay moves the same backlog to a higher rate. Delaying only the refusal's reply fills the connection's streams.
 
-**Cost.** Such a flood takes a gateway's CPU time, as it did in 0.4.0.
+**Cost.** Such a flood took a gateway's CPU time, as it did in 0.4.0, until [a later fix](flood-past-a-quota.md).
 
 **Tests.** `TestCallsOverAQuotaDelayNoOthersOfTheirConnection`.

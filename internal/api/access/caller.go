@@ -47,6 +47,8 @@ type Caller struct {
 
 	mu              sync.Mutex // so that a request takes from both or from neither
 	requests, bytes *rate.Limiter
+	refused         float64 // of its freeBurst
+	refusedAt       time.Time
 	behind          map[wire.ChainID]*turns // nil unless a watch has a turn or waits for one
 }
 

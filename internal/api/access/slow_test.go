@@ -40,3 +40,16 @@ func TestRefusalsDelayTheNextReadOfAConnectionThatIsNoProxys(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAFloodPastAQuotaIsSlowed(t *testing.T) {
+	for _, c := range []struct{ served, refused, free int }{{0, 1, 1}, {1, 2, 2}, {20, 60, 60}, {0, 40, 1}, {1, 40, 5}} { // in a millisecond
+		synctest.Test(t, func(t *testing.T) {
+			caller, excess := newGuard(Settings{}).Internal("caller"), 0
+			for range 10_000 {
+				excess = caller.Excess(c.served, c.refused)
+				time.Sleep(time.Millisecond)
+			}
+			require.Equal(t, c.refused-c.free, excess, "%+v", c)
+		})
+	}
+}

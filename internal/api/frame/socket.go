@@ -35,6 +35,9 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Socket carries frames over a WebSocket. One goroutine may send while another receives.
 type Socket struct {
+	// Chatter, if it is set, is called for each of the WebSocket's own pings and pongs, and each short fragment in the middle of a message.
+	Chatter func()
+
 	side    ws.State
 	stall   time.Duration // how long a message has before any more of it has come; zero for no deadlines
 	counted *countedConn  // a client's
@@ -93,7 +96,7 @@ func (s *Socket) ReceiveFrame(limit int, grow func(bytes int) error, use func(me
 	} else if s.stall > 0 {
 		s.in.due = time.Now().Add(s.stall)
 	}
-	r := wsutil.Reader{Source: &s.in, State: s.side, OnIntermediate: s.control}
+	r := wsutil.Reader{Source: &s.in, State: s.side, OnIntermediate: s.control, OnContinuation: s.fragment}
 	header, err := r.NextFrame()
 	if err != nil {
 		return false, err
@@ -137,6 +140,13 @@ func (s *Socket) awaitBytes(until time.Time) error {
 	return s.in.fill()
 }
 
+func (s *Socket) fragment(header ws.Header, _ io.Reader) error {
+	if s.Chatter != nil && !header.Fin && header.Length < smallRead {
+		s.Chatter()
+	}
+	return nil
+}
+
 // control answers a ping or a goodbye. It does not wait for a slow message to be sent.
 func (s *Socket) control(header ws.Header, r io.Reader) error {
 	answer := make([]byte, ws.MaxHeaderSize+header.Length)
@@ -156,6 +166,9 @@ func (s *Socket) control(header ws.Header, r io.Reader) error {
 			defer s.writing.Unlock()
 			_ = s.write(ws.OpPong, *s.ping.Swap(nil)) // the next message fails too
 		}()
+	}
+	if s.Chatter != nil {
+		s.Chatter()
 	}
 	return nil
 }
