@@ -28,6 +28,7 @@ const (
 	searchedByteCost = 8 * time.Nanosecond
 	// What it costs to go through a byte of a request or of an application's JSON, and to decode an item of a request.
 	jsonByteCost, itemCost = 20 * time.Nanosecond, time.Microsecond
+	signatureCost          = 60 * time.Microsecond
 )
 
 // budget is the processor time for one kind of work that callers can cause in any amount, and that would otherwise delay

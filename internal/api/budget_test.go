@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,7 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/query"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 func TestWatchersShareTheirBudgetByCaller(t *testing.T) {
@@ -73,4 +80,42 @@ func TestOneCallersManyWatchesKeepAnotherWaitingLittle(t *testing.T) {
 		require.NoError(t, b.wait(t.Context(), guard.Internal("neighbour"), cost, noHeartbeat))
 		require.Less(t, time.Since(began), 2*time.Millisecond)
 	})
+}
+
+// largeBatches is a core whose batches are all of one large section.
+type largeBatches struct{ longPast }
+
+func (largeBatches) Fetch(_ string, _ wire.Place, _ []wire.ChainID, done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
+	done(&gateway.FetchReply{Slice: new(wire.ProvenSlice), Sections: []query.Section{{Chain: 1, Data: make([]byte, 1<<20)}}}, nil)
+	return func() {}
+}
+
+func TestCallersTakeTurnsAtChangesAndAtSearchesOfBatches(t *testing.T) {
+	forged := slices.Repeat([]wire.Approval{{Signature: sig.Signature{63: 0xff}}}, wire.MaxAdmins)
+	change := codec.Encode(&wire.SignedChange{Change: wire.Change{Chain: *network.Chain(1)}, Approvals: forged})
+	for want, call := range map[refusal.Code]func(context.Context, *service, *access.Caller) (any, error){
+		refusal.BadSignature: func(ctx context.Context, s *service, caller *access.Caller) (any, error) {
+			return callWithin(ctx, caller, s.ChangeRegistry, &pb.ChangeRegistryRequest{SignedChange: change})
+		},
+		refusal.NotFound: func(ctx context.Context, s *service, caller *access.Caller) (any, error) {
+			return callWithin(ctx, caller, s.Fetch, &pb.FetchRequest{Place: &pb.Place{Slot: 1}, Id: wire.ID{1}.String()})
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, greedy := serviceOf(t, largeBatches{})
+			_, modest := serviceOf(t, largeBatches{})
+			s.heavyCalls = &budget{cores: 1}
+			began := time.Now()
+			var flood sync.WaitGroup
+			for range 1000 {
+				flood.Go(func() { _, _ = call(t.Context(), s, greedy) })
+			}
+			synctest.Wait()
+			_, err := call(t.Context(), s, modest)
+			require.ErrorContains(t, err, string(want))
+			waited := time.Since(began)
+			flood.Wait()
+			require.Greater(t, time.Since(began), 10*waited, want)
+		})
+	}
 }

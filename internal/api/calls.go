@@ -177,8 +177,9 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 		return nil, err
 	}
 	shown, byChain := &pb.FetchResponse{FinalHeader: s.core.FinalHeader(), ProvenSlice: codec.Encode(reply.Slice)}, sections.Sections{}
+	bytes := 0
 	for _, section := range reply.Sections {
-		byChain[section.Chain] = section.Data
+		byChain[section.Chain], bytes = section.Data, bytes+len(section.Data)
 		shown.Sections = append(shown.Sections, s.showSection(section))
 	}
 	if len(more) > 0 {
@@ -187,6 +188,9 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 		}
 	}
 	if req.GetId() != "" {
+		if err := s.heavyCalls.waitIfHeavy(ctx, time.Duration(bytes)*searchedByteCost); err != nil {
+			return nil, err
+		}
 		found := byChain.In(s.network, &reply.Slice.Header).Find(s.network, id)
 		if found == nil || len(found.Missing) > 0 {
 			return nil, connectError(refusal.New(refusal.NotFound, "these sections do not hold all legs of that id"))

@@ -74,14 +74,23 @@ func (s *service) ChangeRegistry(
 	if err := codec.Decode(req.GetSignedChange(), change); err != nil {
 		return nil, connectError(refusal.New(refusal.Malformed, "%v", err))
 	}
-	s.approving.Lock()
-	err := change.Verify(s.network)
-	s.approving.Unlock()
-	if err != nil {
+	if err := s.heavyCalls.wait(ctx, callerOf(ctx), s.costOfChange(change), noHeartbeat); err != nil {
+		return nil, err
+	}
+	if err := change.Verify(s.network); err != nil {
 		return nil, connectError(refusal.New(refusal.BadSignature, "%v", err))
 	}
 	slot, err := await(ctx, s, func(done func(wire.Slot, *refusal.Error)) gateway.Cancel {
 		return s.core.Change(nameOf(ctx), change, done)
 	})
 	return &pb.ChangeRegistryResponse{Slot: uint64(slot)}, err
+}
+
+// costOfChange is that of checking one, which anyone may send.
+func (s *service) costOfChange(change *wire.SignedChange) time.Duration {
+	signatures := len(change.Approvals)
+	if change.Lapse != nil {
+		signatures += 2 * s.network.Sequencers().Size()
+	}
+	return time.Duration(signatures) * signatureCost
 }

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -84,10 +83,8 @@ type service struct {
 	hub     *watch.Hub
 	// room is what the process has for clients, with the present registry.
 	room func() access.Room
-	// heavyCalls is for decoding large requests, and showing large answers.
+	// heavyCalls is for decoding large requests, checking changes, and showing large answers.
 	watchers, heavyCalls, newcomers *budget
-	// approving keeps the signatures of changes, which anyone may send, to one processor.
-	approving sync.Mutex
 }
 
 // Config is what a Server needs beside its core.
@@ -166,7 +163,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.HandleFunc("GET "+frame.Path, demandUpgrade)
-	explorer.Mount(mux, n, cfg.Seat, explorerSource{s, guard.Internal("the explorer")},
+	explorer.Mount(mux, n, cfg.Seat, explorerSource{s, guard.Internal("the explorer")}, nameOf,
 		s.metrics.limited.WithLabelValues("searches").Inc)
 
 	ctx, stop := context.WithCancel(context.Background())

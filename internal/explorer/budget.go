@@ -3,6 +3,7 @@ package explorer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +51,37 @@ func (p *pacer) book(least, length, most time.Duration) (time.Duration, bool) {
 	}
 	p.free = now.Add(wait + length)
 	return wait, true
+}
+
+// searchBudget takes searches up to searchBurst ahead. A caller within an equal share of that may go twice as far.
+type searchBudget struct {
+	mu     sync.Mutex
+	pacer  pacer
+	booked []bookedSearch
+}
+
+type bookedSearch struct {
+	caller string
+	cost   time.Duration
+	end    time.Time
+}
+
+func (b *searchBudget) take(caller string, cost time.Duration) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, held, most := time.Now(), map[string]time.Duration{caller: cost}, searchBurst
+	b.booked = slices.DeleteFunc(b.booked, func(s bookedSearch) bool { return !s.end.After(now) })
+	for _, s := range b.booked {
+		held[s.caller] += s.cost
+	}
+	if held[caller] <= max(searchBurst/time.Duration(len(held)), cost) {
+		most *= 2
+	}
+	wait, ok := b.pacer.book(0, cost, most)
+	if ok {
+		b.booked = append(b.booked, bookedSearch{caller, cost, now.Add(wait + cost)})
+	}
+	return ok
 }
 
 // answers computes each answer once for all who want it meanwhile, and for answerLife from its start.

@@ -42,14 +42,15 @@ type Source interface {
 }
 
 type explorer struct {
-	network *wire.Network
-	gateway uint8 // the seat of the one that serves it
-	source  Source
-	limited func()
+	network  *wire.Network
+	gateway  uint8 // the seat of the one that serves it
+	source   Source
+	limited  func()
+	callerOf func(context.Context) string
 
 	answers      answers
 	visits       pacer
-	searches     pacer
+	searches     searchBudget
 	refreshes    pacer
 	survey       survey
 	aborts       aborts
@@ -59,8 +60,8 @@ type explorer struct {
 
 // Mount adds the explorer of a gateway's seat to a mux, at / and under /explorer/. It calls limited for each search that
 // it turns away.
-func Mount(mux *http.ServeMux, network *wire.Network, seat uint8, source Source, limited func()) {
-	e := &explorer{network: network, gateway: seat, source: source, limited: limited}
+func Mount(mux *http.ServeMux, network *wire.Network, seat uint8, source Source, callerOf func(context.Context) string, limited func()) {
+	e := &explorer{network: network, gateway: seat, source: source, callerOf: callerOf, limited: limited}
 	static, _ := fs.Sub(embedded, "static") // it fails only for a malformed name
 	handle := func(pattern string, handler http.HandlerFunc) {
 		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {

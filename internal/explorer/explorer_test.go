@@ -30,6 +30,7 @@ var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, C
 
 // fake is a network whose chains each reach 100 outcomes a second and know no id. One executor of each exaggerates.
 type fake struct {
+	caller string
 	Source
 	mux                *http.ServeMux
 	born               time.Time
@@ -39,7 +40,7 @@ type fake struct {
 
 func newFake() *fake {
 	f := &fake{mux: http.NewServeMux(), born: time.Now()}
-	Mount(f.mux, network, 0, f, func() { f.limited.Add(1) })
+	Mount(f.mux, network, 0, f, func(context.Context) string { return f.caller }, func() { f.limited.Add(1) })
 	return f
 }
 
@@ -123,6 +124,25 @@ func TestSearchesShareABudget(t *testing.T) {
 		require.EqualValues(t, served*network.ChainCount(), f.questions.Load())
 		time.Sleep(time.Second)
 		require.Equal(t, http.StatusOK, search(999))
+		time.Sleep(answerLife)
+	})
+}
+
+func TestAFloodOfSearchesLeavesOthersTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, served := newFake(), 0
+		for id := range 3000 {
+			if f.caller = "flood"; id%33 == 0 {
+				f.caller = "another"
+			}
+			if f.get(fmt.Sprintf("/explorer/submissions/%064x", id)).Code == http.StatusOK {
+				served++
+			} else {
+				require.Equal(t, "flood", f.caller)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.LessOrEqual(t, served, int((time.Since(f.born)+2*searchBurst)/searchCost))
 		time.Sleep(answerLife)
 	})
 }

@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -54,7 +55,7 @@ func TestPagesThatRefreshLeaveRoomForSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBesideALiar()
 		b.mux = http.NewServeMux()
-		Mount(b.mux, network, 0, b, func() { b.limited.Add(1) })
+		Mount(b.mux, network, 0, b, func(context.Context) string { return "" }, func() { b.limited.Add(1) })
 		var open sync.WaitGroup
 		for page := range 40 {
 			open.Go(func() {

@@ -29,13 +29,14 @@ func (e *explorer) searching(parse func(*http.Request) (search, error)) http.Han
 			write(w, newAnswer(nil, connect.NewError(connect.CodeInvalidArgument, err)))
 			return
 		}
+		caller := e.callerOf(r.Context())
 		cost := searchCost + time.Duration(s.chains)*searchCostPerChain
 		var refreshCost time.Duration
 		if s.repeated {
 			refreshCost = cost
 		}
 		e.serve(w, r, s.key, refreshCost, func(ctx context.Context) (any, error) {
-			if _, ok := e.searches.book(0, cost, searchBurst); !ok {
+			if !e.searches.take(caller, cost) {
 				e.limited()
 				return nil, errBusy
 			}
