@@ -56,6 +56,9 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	if req.GetCanonicalOnly() {
 		return shown, nil
 	}
+	if _, err := s.awaitShowing(ctx, len(reply.Data), noHeartbeat); err != nil {
+		return nil, err
+	}
 	shown.More, shown.Slot = listing.More, uint64(listing.Newest)
 	outcomes, _ := wire.SplitListing(reply.Data) // a quorum signed it; if all of them lie, the client finds out
 	for i := range outcomes {

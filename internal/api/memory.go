@@ -37,6 +37,7 @@ type meter struct {
 	io.ReadCloser
 	lease  *access.Lease
 	budget *budget
+	shown  func() // of the last awaitShowing
 	// Of the present message. A call that is not a stream has only one.
 	received, charged int
 }
@@ -57,7 +58,8 @@ func (s *service) limitMemory(next http.Handler) http.Handler {
 		defer m.lease.Close()
 		r = r.WithContext(context.WithValue(r.Context(), meterKey{}, m))
 		r.Body = m
-		next.ServeHTTP(w, r)
+		defer m.encoded()
+		next.ServeHTTP(meteredWriter{w, m}, r)
 	})
 }
 

@@ -85,6 +85,7 @@ type service struct {
 	room func() access.Room
 	// heavyCalls is for decoding large requests, checking changes, and showing large answers.
 	watchers, heavyCalls, newcomers *budget
+	showing                         chan struct{} // has a token for each further long span that may be made readable
 }
 
 // Config is what a Server needs beside its core.
@@ -144,6 +145,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 		network: n, seat: cfg.Seat, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 	}
 	s.watchers, s.heavyCalls, s.newcomers = newBudget(watchCores), newBudget(callCores), newBudget(newcomerCores)
+	s.showing = newShowing()
 	descriptors := socket.OpenFiles()
 	s.room = func() access.Room { return roomFor(n, cfg.Memory, descriptors) }
 	guard := access.New(cfg.Clients, s.room(), cfg.Metrics, s.metrics.limited)

@@ -3,10 +3,10 @@ package api
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +20,6 @@ import (
 	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -50,7 +49,7 @@ func serviceOf(t *testing.T, c core) (*service, *access.Caller) {
 	registry := prometheus.NewRegistry()
 	s := &service{
 		network: network, core: c, do: func(event func()) { event() }, metrics: newMetrics(registry),
-		watchers: &budget{cores: 2 * budgetShare},
+		watchers: &budget{cores: 2 * budgetShare}, showing: newShowing(),
 	}
 	s.hub, s.draining = watch.NewHub(network, watchSource{s}), t.Context()
 	return s, access.New(access.Settings{}, access.Room{}, registry, s.metrics.limited).Internal("neighbour")
@@ -98,7 +97,7 @@ func TestOneCallersWatchersLeaveAStarvedGatewayItsTurns(t *testing.T) {
 			for range watchers {
 				r := httptest.NewRequestWithContext(ctx, http.MethodPost, harborlinev1connect.GatewayServiceWatchProcedure, bytes.NewReader(body))
 				r.Header.Set("Content-Type", "application/connect+proto")
-				all.Go(func() { handler.ServeHTTP(httptest.NewRecorder(), r) })
+				all.Go(func() { s.limitMemory(handler).ServeHTTP(httptest.NewRecorder(), r) })
 			}
 			all.Wait()
 		})
@@ -107,11 +106,40 @@ func TestOneCallersWatchersLeaveAStarvedGatewayItsTurns(t *testing.T) {
 	}
 	require.Less(t, longestWait(100, 1), 50*time.Millisecond, "with a whole core")
 	require.Less(t, longestWait(1, 8), 50*time.Millisecond, "with one span at a time")
-	var broken error
-	if wait := longestWait(100, 8); wait > time.Second {
-		broken = fmt.Errorf("with an eighth of a core, the gateway's turn waited behind %v of spans", wait)
-	}
-	knownbug.Shows(t, broken)
+	require.Less(t, longestWait(100, 8), 50*time.Millisecond, "with an eighth of a core")
+}
+
+// stalledWriter is a client that takes no reply.
+type stalledWriter struct {
+	*httptest.ResponseRecorder
+	begun func()
+	gone  <-chan struct{}
+}
+
+func (w stalledWriter) Write([]byte) (int, error) {
+	w.begun()
+	<-w.gone
+	return 0, context.Canceled
+}
+
+func TestWatchersThatDoNotReadKeepNoOthersSpanFromBeingShown(t *testing.T) {
+	request, err := proto.Marshal(&pb.WatchRequest{Chain: "chain-1", FromSlot: 1})
+	require.NoError(t, err)
+	body := append([]byte{0, 0, 0, 0, byte(len(request))}, request...)
+	synctest.Test(t, func(t *testing.T) {
+		const watchers = 10
+		s, caller := serviceOf(t, longPast{})
+		_, handler := harborlinev1connect.NewGatewayServiceHandler(s)
+		ctx := context.WithValue(t.Context(), callerKey{}, caller)
+		var shown atomic.Int64
+		for range watchers {
+			r := httptest.NewRequestWithContext(ctx, http.MethodPost, harborlinev1connect.GatewayServiceWatchProcedure, bytes.NewReader(body))
+			r.Header.Set("Content-Type", "application/connect+proto")
+			go s.limitMemory(handler).ServeHTTP(stalledWriter{httptest.NewRecorder(), func() { shown.Add(1) }, ctx.Done()}, r)
+		}
+		time.Sleep(watchHeartbeat / 2)
+		require.EqualValues(t, watchers, shown.Load())
+	})
 }
 
 // firstChainDown has the past of all other chains.

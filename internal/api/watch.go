@@ -42,7 +42,15 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 	} else {
 		defer s.stopWatch(started)
 	}
+	heartbeat := func() error { return out.Send(new(pb.WatchResponse)) }
 	show := func(piece *watch.Piece) error {
+		if w.shown {
+			done, err := s.awaitShowing(ctx, len(piece.Data), heartbeat)
+			if err != nil {
+				return err
+			}
+			defer done()
+		}
 		shown := s.showPiece(wanted.Chain, piece, !wanted.Filter.KeepsAll(), w.shown)
 		if err := taken.check(s.network); err != nil {
 			return err
@@ -59,7 +67,7 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 				err = show(&piece)
 			}
 		case <-time.After(watchHeartbeat):
-			err = out.Send(new(pb.WatchResponse))
+			err = heartbeat()
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -155,7 +163,7 @@ func (p *payer) Caller() string { return p.caller.ID() }
 func (p *payer) Turn(ctx context.Context, chain wire.ChainID) (short bool, done func(), err error) {
 	done, err = p.caller.Behind(ctx, chain)
 	// No span is to keep a scarce processor for long.
-	return p.shown && (!p.paid || p.service.watchers.busy()), done, err
+	return p.shown && (!p.paid || p.service.watchers.busy() || len(p.service.showing) < watchCores), done, err
 }
 
 func (p *payer) Pay(ctx context.Context, searched, sent int) error {

@@ -31,6 +31,8 @@ type Caller struct {
 	Turn chan struct{}
 	// Decoding holds a token while none of its long requests is being decoded.
 	Decoding chan struct{}
+	// Showing holds a token while none of its long spans or pages is being made readable.
+	Showing chan struct{}
 	// Light has a token for each piece of its light work that waits for processor time.
 	Light chan struct{}
 
@@ -59,9 +61,10 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 		bytes:    rate.NewLimiter(rate.Limit(q.BytesPerSecond), max(q.BytesPerSecond, wire.MaxSubmissionBytes)),
 	}
 	c.id = strconv.FormatUint(g.callers.Add(1), 10)
-	c.Turn, c.Decoding = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.Turn, c.Decoding, c.Showing = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	c.Light = make(chan struct{}, mostLight)
 	c.Decoding <- struct{}{}
+	c.Showing <- struct{}{}
 	c.Turn <- struct{}{}
 	c.Calls = Places{caller: c, things: "calls", most: int64(q.Calls)}
 	c.Streams = Places{caller: c, things: "streams", most: int64(q.Streams)}
