@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -127,4 +129,16 @@ func TestTheCursorOfARollbackHasTheFormOfTheOneRolledBack(t *testing.T) {
 	for _, taken := range []wire.Redos{once.Takebacks(1), nil} {
 		require.Equal(t, &wire.Rollback{Kept: finalSlot + 1, Cursor: want.Under(taken).String()}, twice.RollbackOn(1, from.Under(taken)))
 	}
+}
+
+func TestACursorOfRelease4IsRolledBackByALostTakeback(t *testing.T) {
+	r := newRecoveries()
+	recovered := r.next(wire.Era{})
+	old := wire.Cursor{Position: wire.Position{Slot: keptSlot}, Era: wire.Shorten(r.first.ID), Seen: finalSlot, Block: 1}
+	require.NotNil(t, recovered.RollbackOn(1, old.Under(wire.Redos{{From: keptSlot - 2, Through: finalSlot}})))
+	var broken error
+	if recovered.RollbackOn(1, old) == nil {
+		broken = errors.New("its follower keeps the void results")
+	}
+	knownbug.Shows(t, broken)
 }

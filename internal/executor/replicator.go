@@ -248,7 +248,27 @@ func (r *replicator) fromGateway(from wire.NodeID, m wire.Message) {
 	}
 }
 
+// missesTakeback reports whether a gateway asks for outcomes before it has the chain's last takeback. It gets none, since its cursors
+// would not name that. An observer asks only itself.
+func (r *replicator) missesTakeback(question wire.Message) bool {
+	var newest wire.Slot
+	switch q := question.(type) {
+	case *wire.AskSpan:
+		newest = max(q.Newest, q.Until)
+	case *wire.AskListing:
+		newest = q.Newest
+	case *wire.FollowSpans:
+		newest = q.Newest
+	default:
+		return false
+	}
+	return !r.Observes() && newest < r.Network.Takebacks(r.Self.Chain).Through()
+}
+
 func (r *replicator) answer(gateway wire.NodeID, question wire.Message) {
+	if r.missesTakeback(question) {
+		return
+	}
 	if r.checked() && wire.Relayed(question) {
 		r.guests.Receive(gateway, question)
 	} else if r.checked() {

@@ -84,7 +84,7 @@ func (s *seat) receive(from wire.NodeID, m wire.Message) {
 			s.reporter.Redirect(from)
 		}
 	case *wire.FollowSpans:
-		if isGateway {
+		if isGateway && !s.of.missesTakeback(m) {
 			s.results.Follow(from.Index)
 		}
 	case *wire.TakeOver:

@@ -56,3 +56,41 @@ func TestAGatewayPassesOnNothingThatWasSignedBeforeATakeback(t *testing.T) {
 	require.Nil(t, no)
 	require.NotNil(t, found.Outcome)
 }
+
+// Its cursors would not name the takeback, so they would outlast a recovery that loses it.
+func TestAGatewayThatHasMissedATakebackGetsNoResultsFromAfterIt(t *testing.T) {
+	w := newChanging(t)
+	from, answers := w.await(time.Second, w.send(add(1))).Outcomes[0].Attestation.Statement.Slot, 0
+	w.Run(200 * time.Millisecond)
+	usual := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role != wire.RoleExecutor && to.ID.Role == wire.RoleGateway && to.ID.Index == 1 {
+			return nil
+		}
+		return usual(from, to, m)
+	}
+	_, no := w.propose(wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, NewResults: true}},
+		admin, w.Node(w.Network.Executors(1).Nodes[0]).Key)
+	require.Nil(t, no)
+	w.Run(time.Second)
+	askForOutcomes := func() {
+		w.on(1, func(g *gateway.Gateway) {
+			count := func(no *refusal.Error) {
+				if no == nil {
+					answers++
+				}
+			}
+			g.Span(gateway.SpanRequest{Chain: 1, From: from}, func(_ *gateway.SpanReply, no *refusal.Error) { count(no) })
+			g.Listing("", 1, wire.Selection{Limit: 10}, func(_ *gateway.ListingReply, no *refusal.Error) { count(no) })
+		})
+		w.Run(5 * time.Second)
+	}
+	askForOutcomes()
+	require.Zero(t, answers)
+
+	w.Filter = usual
+	w.Run(10 * time.Second)
+	answers = 0
+	askForOutcomes()
+	require.Equal(t, 2, answers)
+}

@@ -12,6 +12,7 @@ type AskSpan struct {
 	From, Until Slot
 	FromPage    uint32
 	Short       bool // ShortSpanBytes stands in for SpanBytes
+	Newest      Slot // that the asker has
 }
 
 // SpanShare answers AskSpan.
@@ -22,7 +23,9 @@ type SpanShare struct {
 }
 
 // FollowSpans asks an executor for a LiveSpan after each slot that has outcomes, for the next FollowSpansFor.
-type FollowSpans struct{}
+type FollowSpans struct {
+	Newest Slot // that the asker has
+}
 
 // FollowSpansFor is how long one FollowSpans lasts.
 const FollowSpansFor = 3 * time.Second
@@ -31,7 +34,7 @@ const FollowSpansFor = 3 * time.Second
 type LiveSpan struct{ SpanShare }
 
 // Code implements codec.Value.
-func (*FollowSpans) Code(*codec.Coder) {}
+func (f *FollowSpans) Code(c *codec.Coder) { codec.Uint(c, &f.Newest) }
 
 // SpanMissing answers AskSpan while the executor has yet to get those old outcomes back.
 type SpanMissing struct {
@@ -45,6 +48,7 @@ func (a *AskSpan) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Until)
 	codec.Uint(c, &a.FromPage)
 	c.Bool(&a.Short)
+	codec.Uint(c, &a.Newest)
 }
 
 // Code implements codec.Value.

@@ -74,6 +74,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Putting all sequencers' clocks right takes up to a minute to count (open)](corrected-clocks-are-doubted.md)
 - [A sequencer that crashed just after its change of key never came back](crash-after-a-new-key.md)
 - [A cursor from slots that were given up never worked again](cursor-in-lost-slots.md)
+- [A gateway that had missed a takeback served the new results](cursor-misses-a-takeback.md)
 - [One caller's slow queries kept all others from that query](cut-off-queries-were-free.md)
 - [One bad byte stopped all of an observer's new feeds](damaged-change-stops-new-feeds.md)
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)
@@ -155,6 +156,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node on a copy of its first folder was ready while a lying gateway hid its receipt](first-folder-hides-a-receipt.md)
 - [The first KZG call stopped a chain for seconds](first-kzg-call-stops-a-chain.md)
 - [Fixes left some tests weaker than they were](fixes-weakened-their-tests.md)
+- [A flood past a quota was not slowed over HTTP/2, or on a stream](flood-past-a-quota.md)
 - [A sequencer's journal has a floor that nothing proves](floor-without-its-finalization.md)
 - [A follower joined a second log to the first](follower-joins-a-second-log.md)
 - [A follower waited up to 24 s at a gateway that had gone deaf](follower-keeps-its-patience.md)
@@ -236,6 +238,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`harborline lookup` called a scheduled call malformed](lookup-fails-on-a-scheduled-call.md)
 - [The API's `Lookup` gave an abort no reason](lookup-gives-an-abort-no-reason.md)
 - [A lookup could return neither an outcome nor an error](lookup-with-no-outcome-and-no-error.md)
+- [A query that looped kept a shared executor's seat from starting again](looping-query-keeps-a-seat-down.md)
 - [Lost batches next to lost slots cannot be given up](loss-stalls-at-lost-slots.md)
 - [A storage node counted as holding an archive that it had lost](lost-archive-counts-as-held.md)
 - [One lost batch stopped every chain for good](lost-batch-stops-every-chain.md)
@@ -505,5 +508,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
 - [A lying gateway could leave outcomes out of a filtered watch](watch-leaves-outcomes-out.md)
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
+- [On starved cores, watchers made their gateway unavailable](watchers-starve-the-gateway.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)
+- [One caller could take all of a gateway's time for changes and searches](work-without-shares-by-caller.md)

@@ -15,6 +15,6 @@ The SQL indexer keeps its own check of redos, since it may read from an observer
 **Cost.** A chain with several takebacks goes back to the earliest, even if only the last is lost. Release 0.4.0 refuses the longer cursors as `malformed`. The clients send gateways the short form,
 so only a program that carries a new cursor of such a chain to an old client, gateway or observer sees that.
 
-**Not covered.** A cursor that release 0.4.0 made names no takeback, until it has moved once under this release. Nor does one from a gateway that had yet to learn of a change that its executors had already run.
+**Not covered.** A cursor that release 0.4.0 made names no takeback, until it has moved once under this release. Nor did one from [a gateway that was behind](cursor-misses-a-takeback.md).
 
 **Tests.** `TestARecoveryThatLosesATakebackRollsItsSlotsBack`, its twins in `era.test.ts` and `takeback.test.ts`, and `TestAGatewaysCursorNamesItsChainsTakebacks`.

@@ -124,7 +124,9 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskRoots:
 		s.lookups.whenFree(0, func() { s.lookups.askRoots(from, m) })
 	case *wire.AskSpan:
-		s.spans.ask(askedSpan(*m), from)
+		q := askedSpan(*m)
+		q.Newest = 0 // so that a repeated question is the same one
+		s.spans.ask(q, from)
 	case *wire.AskListing:
 		s.spans.ask(askedListing(*m), from)
 	}

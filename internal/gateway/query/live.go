@@ -44,7 +44,7 @@ func (s *spans) follow(chain wire.ChainID) {
 	}
 	if now.Sub(f.askedAt).Abs() > wire.FollowSpansFor/3 {
 		f.askedAt = now
-		s.cfg.Send(new(wire.FollowSpans), s.net.Executors(chain).Nodes...)
+		s.cfg.Send(&wire.FollowSpans{Newest: s.newest()}, s.net.Executors(chain).Nodes...)
 	}
 }
 

@@ -134,7 +134,7 @@ func (s *spans) send(key spanKey, q *span, _ int) {
 			return
 		}
 	}
-	s.asked.Restart(key, q.ask(s.executors, q.chain, &wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page, Short: q.short}))
+	s.asked.Restart(key, q.ask(s.executors, q.chain, &wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page, Short: q.short, Newest: s.newest()}))
 }
 
 func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
