@@ -68,8 +68,13 @@ func (s *State) withRegistry(n *wire.Network) (*State, error) {
 	return &complete, nil
 }
 
-// LastSlice is the last slot in which a topic's slice was not empty.
-func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics.at(id).lastSlice }
+// LastSlice is the last slot in which a topic's slice was not empty, or zero.
+func (s *State) LastSlice(id wire.ChainID) wire.Slot {
+	if !s.topics.has(id) {
+		return 0
+	}
+	return s.topics.at(id).lastSlice
+}
 
 // LastReport is the slot of a chain's newest admitted report.
 func (s *State) LastReport(id wire.ChainID) wire.Slot { return s.topics.at(id).lastReport }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"harborline.example/harborline/internal/sig"
@@ -11,7 +12,7 @@ import (
 // Cut is an end of the log before a lost batch.
 type Cut struct {
 	*End
-	// Chains can run all up to it, and not all of the log.
+	// Chains can run all up to it, and not all of the log. There are none if it only lies before the batches that a later cut reopens.
 	Chains []wire.ChainID
 	// Reopens says that it keeps given-up batches, and loses the change that gave them up. A chain may need those to come back to it.
 	Reopens bool
@@ -52,7 +53,7 @@ func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
 	}
 	if len(cuts) > 0 && cuts[0].Reopens {
 		if slot := s.beforeReopened(cuts[0].Last().Slot); slot > 0 {
-			cuts = append(cutAt(slot, cuts[0].Chains), cuts...)
+			cuts = append(cutAt(slot, nil), cuts...)
 		}
 	}
 	return cuts
@@ -90,11 +91,38 @@ func (s *Survey) endAt(nodes Nodes, slot wire.Slot) *End {
 
 // lastWork is the last of the log's final slots in which an executor may have had work. It is given the first cut.
 func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
+	told := map[wire.ChainID]wire.Slot{}
 	for _, v := range askLogStates(nodes, s.running(wire.RoleExecutor), cut) {
 		if v.Era == (sig.Hash{}) { // it has not answered this time, so any slot that it has run may have had work
 			v = s.Survivors[slices.IndexFunc(s.Survivors, func(was Survivor) bool { return was.Node == v.Node })]
 		}
-		last = max(last, min(v.Slot, v.Complete, s.FinalSlot()))
+		told[v.ID.Chain] = max(told[v.ID.Chain], min(v.Slot, v.Complete, s.FinalSlot()))
+	}
+	for _, chain := range slices.Sorted(maps.Keys(told)) {
+		last = max(last, s.lastBatch(nodes, chain, max(last, cut), told[chain]))
 	}
 	return last
+}
+
+// lastBatch returns a slot after which the log has no batch for a chain, up to another. It looks no further back than floor.
+// A restarted executor cannot tell that, since its saved state may be that of a timer.
+func (s *Survey) lastBatch(nodes Nodes, chain wire.ChainID, floor, upTo wire.Slot) wire.Slot {
+	for asked := s.running(wire.RoleSequencer); upTo > floor; {
+		var latest wire.LastBatch
+		var answering []Node
+		for i, answer := range nodes.Ask(asked, &wire.AskLastBatch{Chain: chain, UpTo: upTo}) {
+			if told, ok := answer.(*wire.LastBatch); ok {
+				if answering = append(answering, asked[i]); told.Slot > latest.Slot || (told.Slot == latest.Slot && told.Found) {
+					latest = *told
+				}
+			}
+		}
+		if len(answering) == 0 || latest.Slot >= upTo {
+			return upTo
+		} else if latest.Found {
+			return latest.Slot
+		}
+		asked, upTo = answering, latest.Slot
+	}
+	return upTo
 }

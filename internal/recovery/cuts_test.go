@@ -92,8 +92,22 @@ func TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches(t *testing.T
 	require.Len(t, cuts, 2)
 	require.EqualValues(t, 100, cuts[0].Last().Slot)
 	require.False(t, cuts[0].Reopens)
+	require.Empty(t, cuts[0].Chains, "that batch may be another chain's")
+	require.Equal(t, []wire.ChainID{1}, cuts[1].Chains)
 	require.True(t, cuts[1].Reopens)
 	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}))
 	require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}))
 	require.True(t, s.plan(recovery.Wishes{}).Era.Lossless)
+}
+
+// A restarted executor tells of all that its saved state covers as work, also of a scheduled call.
+func TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork(t *testing.T) {
+	s := newStageOf(t, 2)
+	s.restore(lastSlot)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 100, 40 })
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 100, 100, 1 })
+	for fed, kept := range map[wire.Slot]int{50: 100, 300: 100, 301: lastSlot, 900: lastSlot} {
+		s.fed = fed
+		require.Equal(t, kept, s.kept(recovery.Wishes{}), fed)
+	}
 }

@@ -24,6 +24,7 @@ type stage struct {
 	now     wire.Time
 	onWait  func()
 	idle    wire.ChainID         // has never had work
+	fed     wire.Slot            // unless zero, the last with a batch for the second chain
 	refuses map[wire.NodeID]bool // to renounce
 	asked   int                  // to renounce
 	tail    *wire.Body           // of the block past the last final one
@@ -115,6 +116,14 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				state.Slot = 0
 			}
 			answers[i] = &state
+		case *wire.AskLastBatch:
+			if s.fed != 0 && q.Chain == 2 {
+				before := (q.UpTo - 1) / 64 * 64
+				answers[i] = &wire.LastBatch{Slot: max(before, s.fed), Found: s.fed > before}
+			}
+			if node.ID.Index == 0 && s.fed != 0 {
+				answers[i] = new(wire.LastBatch) // a lie
+			}
 		case *wire.AskBody:
 			if s.tail != nil {
 				answers[i] = s.tail

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,6 +50,18 @@ func (p *page) full() bool { return len(p.entries) == pageSlots }
 
 // from returns the entries from a slot of this page on.
 func (p *page) from(slot wire.Slot) []*ledger.Entry { return p.entries[slot-p.base.Slot-1:] }
+
+// lastBatch looks back from a slot of this page.
+func (p *page) lastBatch(chain wire.ChainID, upTo wire.Slot) *wire.LastBatch {
+	for slot := upTo; slot > p.base.Slot; slot-- {
+		for _, b := range p.from(slot)[0].Block.Body.Batches {
+			if slices.ContainsFunc(b.Header.Sections, func(s wire.SectionRef) bool { return s.Chain == chain }) {
+				return &wire.LastBatch{Slot: slot, Found: true}
+			}
+		}
+	}
+	return &wire.LastBatch{Slot: p.base.LastSlice(chain)}
+}
 
 // replay adds the next slot.
 func (p *page) replay(n *wire.Network, f *wire.FinalBlock) error {

@@ -57,6 +57,8 @@ func (s *sequencer) Respond(question wire.Message, answer func(wire.Message)) {
 	switch q := question.(type) {
 	case *wire.AskLogState:
 		s.tellLogState(q.Slot, answer)
+	case *wire.AskLastBatch:
+		s.tellLastBatch(q, answer)
 	case *wire.AskBody:
 		if body := s.engine.Body(q.Block); body != nil {
 			answer(body)
@@ -126,6 +128,20 @@ func (s *sequencer) tellLogState(slot wire.Slot, answer func(wire.Message)) {
 			s.setTip(state, s.cfg.Network.EndAt(finalHeader(p.from(slot)[0])), p.state)
 		}
 		answer(state)
+	})
+}
+
+func (s *sequencer) tellLastBatch(q *wire.AskLastBatch, answer func(wire.Message)) {
+	if q.UpTo == 0 || q.UpTo > s.store.state.Slot {
+		answer(nil)
+		return
+	}
+	s.store.with(wire.NodeID{}, q.UpTo, func(p *page) {
+		if p == nil {
+			answer(nil)
+		} else {
+			answer(p.lastBatch(q.Chain, q.UpTo))
+		}
 	})
 }
 

@@ -415,3 +415,29 @@ func TestSlotsSurviveWipingEachInTurnAndThenAPowerCut(t *testing.T) {
 	c.gateway.sending = true
 	c.awaitProgress(2 * time.Second)
 }
+
+func TestASequencerTellsWhenAChainLastHadABatch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.order(time.Second)
+	before := c.gateway.follower.Head()
+	c.order(2 * time.Second)
+	after := c.gateway.follower.Head()
+	c.Run(time.Minute)
+	last := func(chain wire.ChainID, upTo wire.Slot) *wire.LastBatch {
+		told := &wire.LastBatch{Slot: upTo}
+		for !told.Found && told.Slot > 0 {
+			told = ask[*wire.LastBatch](c, c.sequencers[0], &wire.AskLastBatch{Chain: chain, UpTo: told.Slot})
+		}
+		return told
+	}
+	head := c.gateway.follower.Head() - 1
+	require.Greater(t, head, after+64)
+	found := last(1, head)
+	require.True(t, found.Found)
+	require.Greater(t, found.Slot, before)
+	require.Less(t, found.Slot, after)
+	require.Equal(t, found, last(1, found.Slot))
+	require.Less(t, last(1, found.Slot-1).Slot, found.Slot)
+	require.Zero(t, *last(60_000, head))
+}

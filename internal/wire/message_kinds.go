@@ -45,7 +45,7 @@ var constructors, kindOf = index(
 	// Whoever recovers a network, and its nodes.
 	conversation{110, 119, kinds{
 		110: of[AskRegistry], 111: of[KnownRegistry], 112: of[AskLogState], 113: of[LogState], 114: of[AskRenounce],
-		115: of[Renounced], 116: of[AskPause], 117: of[Paused],
+		115: of[Renounced], 116: of[AskPause], 117: of[Paused], 118: of[AskLastBatch], 119: of[LastBatch],
 	}},
 	// What is lost, and the checkpoints that a chain goes on from.
 	conversation{150, 164, kinds{

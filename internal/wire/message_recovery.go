@@ -78,6 +78,18 @@ type LogState struct {
 	Amendments []Amendment
 }
 
+// AskLastBatch asks a sequencer when the log last had a batch for a chain, up to a final slot.
+type AskLastBatch struct {
+	Chain ChainID
+	UpTo  Slot
+}
+
+// LastBatch answers AskLastBatch from one page of slots. A sequencer that lacks it gives no answer.
+type LastBatch struct {
+	Slot  Slot // no later one has such a batch
+	Found bool // this one has. Otherwise it is before the page, and is the next to ask about
+}
+
 // AskRenounce asks a sequencer to leave its era for one that the admins have signed.
 type AskRenounce struct{ Recovery }
 
@@ -107,6 +119,18 @@ func (k *KnownRegistry) Code(c *codec.Coder) { codec.Optional(c, &k.Registry) }
 
 // Code implements codec.Value.
 func (a *AskLogState) Code(c *codec.Coder) { codec.Uint(c, &a.Slot) }
+
+// Code implements codec.Value.
+func (a *AskLastBatch) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Chain)
+	codec.Uint(c, &a.UpTo)
+}
+
+// Code implements codec.Value.
+func (l *LastBatch) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Slot)
+	c.Bool(&l.Found)
+}
 
 // Code implements codec.Value.
 func (s *LogState) Code(c *codec.Coder) {

@@ -12,8 +12,10 @@ while storage owed a batch, which ends once that is given up.
 
 **An option that lost.** Letting `--lose-after` cut any running log would make a mistyped command cost confirmed work.
 
-**Cost.** None.
+**After a restart.** A saved state does not say when its chain last had a batch, so the first fix still took all that it covers for work. The survey now asks the sequencers for the
+chain's last batch up to there, a page at a time, and skips the pages without a slice of the chain. The latest answer counts, so a liar can only make the plan keep more.
+A field in the saved state lost, since older backups lack it. So did a file beside it, which costs a write for each timer.
 
-**Left.** A saved state does not say when its chain last had a batch, and adding that changes its format. So after a restart, all that it covers counts as work.
+**Cost.** Two new messages. A plan beside a lost batch asks once for each page in which a chain had reports and no batch.
 
-**Tests.** `TestAnExecutorDoesNotTellOfATimerAsWork` in `internal/executor`, and `TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds` in `internal/recovery`.
+**Tests.** `TestAnExecutorDoesNotTellOfATimerAsWork` in `internal/executor`, and `TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds` in `internal/recovery`. After a restart: `TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork` there, and `TestASequencerTellsWhenAChainLastHadABatch`.
