@@ -116,7 +116,7 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 		return newError(CodeMalformed, "a bundle has at most %d legs and %d messages", wire.MaxLegs, wire.MaxMessages)
 	}
 	h := &s.body.Header
-	*h = wire.Header{Network: s.network.ID, Salt: d.Salt, Legs: make([]wire.LegRef, len(d.Legs))}
+	*h = wire.Header{Network: s.network.SigningID(), Salt: d.Salt, Legs: make([]wire.LegRef, len(d.Legs))}
 	if !d.hasSalt() {
 		rand.Read(h.Salt[:])
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
@@ -85,27 +84,6 @@ func TestEmptyingANodeBesideALiarOfFourLosesNoSavedBatch(t *testing.T) {
 	var broken error
 	if shards := shardsAfterEmptying(t, func(_ *world, _, _ *sim.Node) {}); shards < 2 {
 		broken = fmt.Errorf("a saved batch has %d of the 2 shards that rebuild it", shards)
-	}
-	knownbug.Shows(t, broken)
-}
-
-func TestASubmissionThatIsSignedInADrillCountsOnlyThere(t *testing.T) {
-	w := newWorld(t)
-	genesis := *w.Network.Genesis
-	genesis.Drill = true
-	drill, err := wire.NewNetwork(&genesis)
-	require.NoError(t, err)
-	key := client.NewKey(client.Seed{1})
-	s, err := client.Build(drill, client.Draft{
-		Salt: [8]byte{1}, Expiry: w.Now().Add(time.Minute), Legs: []client.Leg{{Chain: "chain-1", Method: "add", Signer: key.Public()}},
-	})
-	require.NoError(t, err)
-	require.NoError(t, s.Sign(key))
-	a := w.submitBytes(0, s.ForOthers().Bytes())
-	var broken error
-	if w.await(time.Second, a).Refusal == nil {
-		w.requireTotal(0, 1, 1)
-		broken = errors.New("the real network ran a drill's call")
 	}
 	knownbug.Shows(t, broken)
 }

@@ -17,7 +17,7 @@ type Pass struct {
 
 // Digest is what the sponsor signs. The chain and the signer are those of the leg that has the pass.
 func (p *Pass) Digest(n *Network, chain ChainID, signer sig.PublicKey) sig.Hash {
-	return sig.Digest("harborline/pass/1", &n.ID, &signer, codec.Func(func(c *codec.Coder) {
+	return sig.Digest("harborline/pass/1", new(n.SigningID()), &signer, codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &chain)
 		p.codeTerms(c)
 	}))

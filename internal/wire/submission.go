@@ -101,7 +101,7 @@ func (h *Header) ValidFrom(p Params) Time {
 
 // Check holds the header to the rules that need no leg.
 func (h *Header) Check(n *Network) error {
-	if last := h.LastChain(); h.Network == n.ID && int(last) > n.ChainCount() {
+	if last := h.LastChain(); h.isFor(n) && int(last) > n.ChainCount() {
 		return fmt.Errorf("%w: %d", ErrUnknownChain, last)
 	}
 	return h.checkForm(n)
@@ -117,7 +117,7 @@ func (h *Header) LastChain() (last ChainID) {
 
 // checkForm is the part of Check that is the same in every slot.
 func (h *Header) checkForm(n *Network) error {
-	if h.Network != n.ID {
+	if !h.isFor(n) {
 		return ErrWrongNetwork
 	}
 	if len(h.Legs) == 0 {
@@ -208,6 +208,9 @@ func (h *Header) checkLeg(n *Network, i int, l *Leg) error {
 func (e *Entry) Check(n *Network, chain ChainID) error {
 	if err := e.Header.checkForm(n); err != nil {
 		return err
+	}
+	if e.Header.Network != n.ID && e.Header.precedesDrill(n) {
+		return ErrWrongNetwork
 	}
 	i := e.Header.LegOn(chain)
 	if i < 0 || !n.HasChain(chain) {

@@ -1,4 +1,7 @@
+import { hexToBytes } from "@noble/hashes/utils.js";
+
 import { decode, type Decoded, encode } from "./codec.js";
+import { digest } from "./crypto.js";
 import { checkingInput, HarborlineError, messageOf, must } from "./errors.js";
 import { type OrderedBatch, type Takeback, takebacksIn, takesAsEmpty } from "./losses.js";
 import { parseJson } from "./json.js";
@@ -20,6 +23,8 @@ export class Outlined extends Error {
 /** A genesis, with the changes to its registry as far as they have been learnt. The genesis is all that is trusted. */
 export class Network {
   readonly id: string;
+  /** What submissions and passes name as their network. It is the id, except in a drill. */
+  readonly signingId: string;
   #roster: Roster;
   #revision = 0;
   #takebacks?: { of: Roster; byChain: Map<number, Takeback[]> };
@@ -30,6 +35,7 @@ export class Network {
     readonly limits: readonly string[] = [],
   ) {
     this.id = wire.genesis.digest(genesis);
+    this.signingId = genesis.drill ? digest("harborline/drill/1", hexToBytes(this.id)) : this.id;
     this.#roster = new Roster(this.id, genesis);
   }
 

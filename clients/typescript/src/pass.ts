@@ -41,7 +41,7 @@ export function issuePass(network: Network, sponsor: Key, terms: PassTerms): str
       bytes: BigInt(bytes),
       periodSeconds,
     };
-    const signature = sponsor.sign(wire.pass.digest(signed, network.id));
+    const signature = sponsor.sign(wire.pass.digest(signed, network.signingId));
     return prefix + base64Encode(encode(wire.issuedPass, { ...signed, signature }), "url");
   });
 }
@@ -60,7 +60,7 @@ function decodePass(pass: string) {
 export function passTerms(network: Network, pass: string): PassTerms & { sponsor: string } {
   const issued = decodePass(pass);
   const { chain, signer, sponsor, expiry, calls, bytes, periodSeconds, signature } = issued;
-  if (!verify(sponsor, wire.pass.digest(issued, network.id), signature)) {
+  if (!verify(sponsor, wire.pass.digest(issued, network.signingId), signature)) {
     throw new HarborlineError("bad_signature", "the pass has been changed, or is for another network");
   }
   const rate = { calls: Number(calls), bytes: Number(bytes), periodSeconds };

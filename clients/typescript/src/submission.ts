@@ -618,7 +618,7 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   const notBeforeMs = draft.notBefore?.getTime() ?? (repeatable ? 0 : Math.min(defaultNotBeforeMs(network), expiryMs));
   return {
     header: {
-      network: network.id,
+      network: network.signingId,
       expiry: timeOf(expiryMs, draft.micros?.expiry ?? (draft.salt && !draft.expiry ? saltedBuilds++ % 1000 : 0)),
       notBefore: timeOf(notBeforeMs, draft.micros?.notBefore),
       salt,
@@ -663,7 +663,8 @@ export function grantsHolds(entry: Entries, chain: string, chains: string[]): bo
 
 /** Holds a header to the rules that need no leg. */
 export function checkHeader(network: Network, header: wire.Header): void {
-  if (header.network !== network.id)
+  // A drill's log begins with the real one.
+  if (header.network !== network.id && header.network !== network.signingId)
     throw new HarborlineError("wrong_network", "the submission was signed for another network");
   const chains = header.legs.map((leg) => network.chain(leg.chain).id);
   if (chains.length === 0) throw new HarborlineError("malformed", "the submission has no leg");

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
 
 import { encode, toUtf8 } from "../src/codec.js";
@@ -114,4 +115,14 @@ test("a draft with a salt and no expiry makes another id each time, also within 
   t.mock.timers.enable({ apis: ["Date"], now: Date.now() });
   const draft = { legs: [{ chain: "chain-1", method: "pay" }], salt: new Uint8Array(8) };
   assert.equal(new Set(Array.from({ length: 100 }, () => Submission.build(network, draft, key).id)).size, 100);
+});
+
+test("a submission that is built for a drill counts only there", () => {
+  const drill = Network.parse(fake.genesis.replace("{", '{"drill": true,'));
+  const rehearsed = Submission.build(drill, { legs: [{ chain: "chain-1", method: "pay" }] }, key);
+  assert.throws(() => Submission.parse(network, encode(wire.submission, rehearsed.body)), { code: "wrong_network" });
+  const named = createHash("sha256").update("harborline/drill/1\0").update(network.id, "hex").digest("hex");
+  assert.equal(rehearsed.header.network, named);
+  const real = withArgs("{}");
+  assert.equal(Submission.parse(drill, encode(wire.submission, real.body)).id, real.id);
 });

@@ -46,7 +46,7 @@ func (l *Load) sign(row int, plan *traffic.Plan, earliest, latest time.Time) []b
 // bytesOf signs the plan of a row that has its times and its lane.
 func bytesOf(source *traffic.Generator, rec *record.Record, s *record.Submission, plan *traffic.Plan) []byte {
 	plan.Lane = s.Lane
-	return source.Sign(plan, rec.Network.ID, s.NotBefore, s.Expiry)
+	return source.Sign(plan, rec.Network.SigningID(), s.NotBefore, s.Expiry)
 }
 
 func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {

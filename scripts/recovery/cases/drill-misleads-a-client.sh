@@ -12,6 +12,8 @@ mkdir mixed; cp net/genesis.json mixed
 rehearse mixed/genesis.json && wrong "the drill's nodes took a real recovery"
 grep -q "do not mix" said || wrong "the command does not say why it fails: $(brief 600 < said)"
 rehearse drill/genesis.json && [ -f drill/registry ] || wrong "the drill fails: $(brief 600 < said)"
+pays_there() { $apart call payments transfer to=ana amount=1 --from ana --genesis drill/genesis.json --timeout 5s > said 2>&1; }
+within 100 pays_there && $apart audit --genesis drill/genesis.json > said 2>&1 || wrong "the drill does not work: $(brief 600 < said)"
 stop KILL $(printf 'drill-%s ' $NODES)
 [ -n "$CONTROL" ] || cp drill/registry net/registry
 within 20 pays || wrong "nothing commits: $(status)"

@@ -1,0 +1,26 @@
+package wire
+
+import "harborline.example/harborline/internal/sig"
+
+// SigningID is what submissions and passes name as their network. It is the ID, except in a drill, so that nothing which is
+// signed for one counts on the real network.
+func (n *Network) SigningID() sig.Hash {
+	if n.Genesis != nil && n.Genesis.Drill {
+		return sig.DigestBytes("harborline/drill/1", n.ID[:])
+	}
+	return n.ID
+}
+
+// isFor also holds for a real submission in a drill, whose log begins with the real one.
+func (h *Header) isFor(n *Network) bool { return h.Network == n.ID || h.Network == n.SigningID() }
+
+// precedesDrill reports whether a drill's submission may be valid in a real slot. The real chains have passed over it there, so a
+// drill's replay must too.
+func (h *Header) precedesDrill(n *Network) bool {
+	for _, e := range n.lineup().eras {
+		if e.Drill {
+			return h.ValidFrom(n.Params) <= e.Kept.Last().Time
+		}
+	}
+	return true
+}
