@@ -107,7 +107,9 @@ func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
 // lastBatch returns a slot after which the log has no batch for a chain, up to another. It looks no further back than floor.
 // A restarted executor cannot tell that, since its saved state may be that of a timer.
 func (s *Survey) lastBatch(nodes Nodes, chain wire.ChainID, floor, upTo wire.Slot) wire.Slot {
-	for asked := s.running(wire.RoleSequencer); upTo > floor; {
+	const maxPages = 3000 // about a minute's questions, so that a liar cannot hold up the survey
+	asked := s.running(wire.RoleSequencer)
+	for page := 0; page < maxPages && upTo > floor; page++ {
 		var latest wire.LastBatch
 		var answering []Node
 		for i, answer := range nodes.Ask(asked, &wire.AskLastBatch{Chain: chain, UpTo: upTo}) {

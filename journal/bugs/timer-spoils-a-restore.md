@@ -16,6 +16,6 @@ while storage owed a batch, which ends once that is given up.
 chain's last batch up to there, a page at a time, and skips the pages without a slice of the chain. The latest answer counts, so a liar can only make the plan keep more.
 A field in the saved state lost, since older backups lack it. So did a file beside it, which costs a write for each timer.
 
-**Cost.** Two new messages. A plan beside a lost batch asks once for each page in which a chain had reports and no batch.
+**Cost.** Two new messages. A plan beside a lost batch asks once for each page in which a chain had reports and no batch. After 3,000 such pages it takes the rest for work, and only names the earlier end.
 
 **Tests.** `TestAnExecutorDoesNotTellOfATimerAsWork` in `internal/executor`, and `TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds` in `internal/recovery`. After a restart: `TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork` there, and `TestASequencerTellsWhenAChainLastHadABatch`.
