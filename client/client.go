@@ -59,6 +59,7 @@ type Client struct {
 	options    Options
 	sender     *sender
 	dispatcher *dispatcher
+	inquiries  chan struct{} // holds one for each that is being made
 	caller     *caller
 	registry   *registry
 	verifier   *verifier
@@ -108,6 +109,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
 	c.dispatcher.spares.forRead = c.readAsSpare
+	c.dispatcher.inquire, c.inquiries = c.inquire, make(chan struct{}, maxInquiries)
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
 	c.verifier = newVerifier(n, c.caller)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -32,6 +33,7 @@ type dispatcher struct {
 	born    time.Time
 	current atomic.Pointer[fleet]
 	woken   chan struct{} // says that step is due sooner than it last said
+	inquire func(r *request, first ChainID, keptOut bool) context.CancelFunc
 
 	// mu guards what follows, and the changing fields of links and requests. No callback runs under it. The methods
 	// that take the time as an argument are called with it held.
@@ -40,6 +42,7 @@ type dispatcher struct {
 	pending      schedule
 	pendingBytes int
 	lines        map[lineKey]*line
+	aside        map[lineKey][]*request // have left a line unsaved, and are not kept out there yet
 	strays       strays
 	lastTag      uint64
 	budget       retryBudget
@@ -58,7 +61,7 @@ type dispatcher struct {
 func newDispatcher(n *Network, options *Options) *dispatcher {
 	d := &dispatcher{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1)}
 	d.budget.spent, d.lines = map[cause]float64{}, map[lineKey]*line{}
-	d.strays.lines = map[lineKey]map[uint64]*strayLane{}
+	d.strays.lines, d.aside = map[lineKey]map[uint64]*strayLane{}, map[lineKey][]*request{}
 	d.current.Store(new(fleet))
 	return d
 }
@@ -192,6 +195,7 @@ func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
 	d.use(l, now)
 	l.add(r)
 	r.noteAttempt()
+	r.mayGo = false
 	d.wakeNext(r, now)
 	if d.schedule(r, now+d.patienceFor(r)); r.read != nil {
 		d.schedule(r, min(r.due, now+d.spareWait()))
@@ -229,6 +233,9 @@ func (d *dispatcher) shareOfTimeout(r *request, wait time.Duration) time.Duratio
 // dispatch begins a new attempt where the failover has turned, or else at the best gateway from r.rank on, as far as
 // the request's lines allow.
 func (d *dispatcher) dispatch(r *request, now time.Duration) {
+	if d.inquires(r, now) {
+		return
+	}
 	l, rank := r.hop, r.rank
 	if l == nil {
 		l, rank = d.fleet().choose(r.route, r.rank, now)
@@ -348,6 +355,12 @@ func (d *dispatcher) finish(r *request, err error, now time.Duration) {
 	}
 	if r.abandon(); r.submission != nil {
 		d.strays.noteEnd(r, err)
+	}
+	if r.formerNumber != 0 {
+		d.forgetAside(r)
+	}
+	if r.stopInquiry != nil {
+		r.stopInquiry()
 	}
 	d.leaveLines(r, now)
 	r.endEarlier(0, now)

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -55,11 +54,7 @@ func (s *script) call() error {
 	if no == nil {
 		return nil
 	}
-	err := connect.NewError(connect.CodeUnavailable, errors.New(string(no.Code)))
-	detail, _ := connect.NewErrorDetail(
-		&pb.Refusal{Code: string(no.Code), Chain: no.Chain, RetryAfterMs: uint32(no.RetryAfter.Milliseconds())})
-	err.AddDetail(detail)
-	return err
+	return refusalOfCall(&pb.Refusal{Code: string(no.Code), Chain: no.Chain, RetryAfterMs: uint32(no.RetryAfter.Milliseconds())})
 }
 
 // The TypeScript client runs the same table.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -158,7 +160,8 @@ type fakeGateway struct {
 	refusedTags map[uint64]bool
 	editReading func(i int, r *wire.SignedReading)
 	lookup      *signedOutcome
-	openAt      *pb.Place // is what Lookup says instead
+	outcomeOf   func(id string, chain wire.ChainID) *signedOutcome // takes its place
+	openAt      *pb.Place                                          // is what Lookup says instead
 	fetched     *pb.FetchResponse
 	log         *fakeLog // if set, it answers Lookup, Slices and Fetch
 	logDelay    time.Duration
@@ -266,8 +269,8 @@ func (g *fakeGateway) takeInTurn(m *frame.Reply, submit *frame.Submit, s *wire.S
 	} else {
 		(*g.behaviour.Load())(m, submit.Tag, s)
 	}
-	if g.refusedTags != nil {
-		g.refusedTags[submit.Tag] = len(m.Refused)+len(m.OutOfTurn) > before
+	if g.refusedTags != nil && len(m.Refused)+len(m.OutOfTurn) > before {
+		g.refusedTags[submit.Tag] = true
 	}
 }
 
@@ -295,9 +298,23 @@ func (g *fakeGateway) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lo
 	} else if g.openAt != nil {
 		return &pb.LookupResponse{Progress: &pb.Progress{Place: g.openAt}}, nil
 	}
+	found := g.lookup
+	if chain, _ := network.ChainNamed(req.GetChain()); g.outcomeOf != nil {
+		found = g.outcomeOf(req.GetId(), chain)
+	}
+	if found == nil {
+		return nil, cmp.Or(g.thawed(ctx), refusalOfCall(&pb.Refusal{Code: string(client.CodeNotFound), Chain: req.GetChain()}))
+	}
 	return &pb.LookupResponse{Progress: &pb.Progress{FinalHeader: g.header(), Outcomes: []*pb.Outcome{{
-		ProvenOutcome: codec.Encode(&g.lookup.ProvenOutcome), SignedAttestation: codec.Encode(&g.lookup.attestation),
+		ProvenOutcome: codec.Encode(&found.ProvenOutcome), SignedAttestation: codec.Encode(&found.attestation),
 	}}}}, g.thawed(ctx)
+}
+
+func refusalOfCall(no *pb.Refusal) error {
+	err := connect.NewError(connect.CodeUnavailable, errors.New(no.GetCode()))
+	detail, _ := connect.NewErrorDetail(no)
+	err.AddDetail(detail)
+	return err
 }
 
 func (g *fakeGateway) Fetch(_ context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {

@@ -9,38 +9,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
-// The failed gateway may have ordered the bundle, so only an outcome can end it. Meanwhile it gives way to the later call.
-func TestABundleIsNotOvertakenWhenAGatewayFailsBesideAStoppedChain(t *testing.T) {
+// The later call must not wait for the stopped chain, and nothing takes signed bytes back from a gateway that does not listen.
+func TestABundleIsNotOvertakenThoughAFrozenGatewayOrdersItLate(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {
-		s, gateways := newSender(t), newFakes(t, swallows, swallows)
-		gateways[0].refusedTags, gateways[1].refusedTags = map[uint64]bool{}, map[uint64]bool{}
-		c := dial(t, gateways, client.Options{})
-		bundle := s.send(c, "chain-1", "chain-3")
-		usual := c.UsualGateway(bundle)
-		time.Sleep(50 * time.Millisecond)
-		gateways[1-usual].set(func(m *frame.Reply, tag uint64, submission *wire.Submission) {
-			if submission.Header.LegOn(3) < 0 {
-				s.saves(m, tag, submission)
-				return
-			}
-			refuses(client.CodeChainLagging, 500*time.Millisecond)(m, tag, submission)
-			m.Refused[len(m.Refused)-1].Refusal.Chain = "chain-3"
-		})
-		gateways[usual].server.kill()
-		time.Sleep(time.Second)
-		later := s.send(c, "chain-1")
-		time.Sleep(time.Second)
-		gateways[1-usual].set(s.saves)
-		require.NoError(t, s.disorder())
-		require.NoError(t, s.errs[later.ID()])
-		if broken = s.errs[bundle.ID()]; broken != nil {
-			require.ErrorIs(t, broken, errOvertaken)
+		s, hoard := newStranded(t), make(chan *wire.Submission, 1)
+		s.failed.set(hoarding(hoard, swallows))
+		s.sendBuilt(s.c, s.bundle)
+		s.pass(s.failed.server.kill)
+		s.requireOnlyPassed(s.bundle, client.CodeChainLagging)
+		s.places(<-hoard)
+		outcome, err := s.c.Submit(t.Context(), s.bundle)
+		if require.NoError(t, err); !outcome.Committed() {
+			broken = errOvertaken
 		}
 	})
 	knownbug.Shows(t, broken)

@@ -165,6 +165,7 @@ func (d *dispatcher) vacate(s *spot, now time.Duration) {
 	}
 	if r.taken || r.outcome != nil {
 		l.refusal, l.lastExposed = nil, max(l.lastExposed, r.number)
+		d.notePassed(s, now)
 	}
 }
 
@@ -272,19 +273,18 @@ func (d *dispatcher) obstacle(r *request) (*spot, *Error) {
 }
 
 // giveWay ends a refused request that could now be saved only after a later one. One that may be ordered already only leaves
-// its lines, since it is owed its outcome.
-func (d *dispatcher) giveWay(r *request, refusal *Error, now time.Duration) {
-	if r.exposed() {
-		number := r.number
-		d.strays.noteEnd(r, nil)
-		d.leaveLines(r, now)
-		r.formerNumber = number
+// its lines, since it is owed its outcome if it is.
+func (d *dispatcher) giveWay(before *spot, later *request, refusal *Error, now time.Duration) {
+	r, chain := before.request, before.line.key.chain
+	if !r.exposed() {
+		d.failAsPassed(r, refusal, now)
 		return
 	}
-	last := *refusal
-	last.Message += "; it was not sent again, since a later submission of its signer has gone ahead"
-	last.passed = true
-	d.fail(r, &last, now)
+	if r.gaveWay = refusal; later.keepsOut(r, chain) {
+		r.passedOn = chain
+		r.endEarlier(0, now) // a gateway that wakes is not to order it
+	}
+	d.setAside(r, now)
 }
 
 func (t *placeInLine) stall() {
@@ -410,7 +410,7 @@ func (r *request) shuns(l *link) bool {
 // keepOrder decides where a request goes that would otherwise go to l. It returns nil if it has ended it, or has it wait.
 func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	for before, refusal := d.obstacle(r); before != nil; before, refusal = d.obstacle(r) {
-		d.giveWay(before.request, refusal, now)
+		d.giveWay(before, r, refusal, now)
 	}
 	if e := d.checkOrder(r); e != nil {
 		d.fail(r, e, now)
@@ -420,7 +420,7 @@ func (d *dispatcher) keepOrder(r *request, l *link, now time.Duration) *link {
 	ok = ok && r.seekRoom()
 	switch {
 	case r.setback != nil && r.passed():
-		d.giveWay(r, r.setback, now)
+		d.failAsPassed(r, r.setback, now)
 	case !ok && !r.exposed() && r.refusalAhead() != nil && now >= d.retriesEnd(r, now):
 		d.fail(r, r.refusalAhead(), now)
 	case !ok || (lead != nil && r.shuns(lead)):

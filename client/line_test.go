@@ -59,6 +59,33 @@ func (s *sender) saves(m *frame.Reply, tag uint64, submission *wire.Submission) 
 	addFinal(m, tag, proofs)
 }
 
+// fakes returns gateways that look ids up in its log.
+func (s *sender) fakes(behaviours ...behaviour) []*fakeGateway {
+	gateways := newFakes(s.T, behaviours...)
+	for _, g := range gateways {
+		g.outcomeOf = s.outcomeOf
+	}
+	return gateways
+}
+
+func (s *sender) outcomeOf(id string, chain wire.ChainID) *signedOutcome {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if at := slices.IndexFunc(s.saved, func(saved client.ID) bool { return saved.String() == id }); at >= 0 {
+		return prove(chain, finalSlot, wire.Outcome{ID: s.saved[at], Place: place})
+	}
+	return nil
+}
+
+// requireOnlyPassed requires that all but one have committed in order, and that the log does not have that one.
+func (s *sender) requireOnlyPassed(passed *client.Submission, code client.Code) {
+	s.Helper()
+	require.NoError(s, s.disorder())
+	requireError(s, s.errs[passed.ID()], code, false)
+	require.Len(s, s.errs, 1)
+	require.NotContains(s, s.late, passed.ID())
+}
+
 // places puts a submission in the log, unless its id is there, and reports whether it has committed.
 func (s *sender) places(submission *wire.Submission) bool {
 	s.mu.Lock()
@@ -421,7 +448,7 @@ func TestRandomRefusalsOrPausesKeepASignersOrder(t *testing.T) {
 func TestASubmissionThatMayBeOrderedIsPursuedThoughALaterOneIsSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, unheard := newSender(t), first(1)
-		gateways := newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
+		gateways := s.fakes(func(m *frame.Reply, tag uint64, submission *wire.Submission) {
 			if unheard() {
 				m = new(frame.Reply)
 			}
@@ -448,20 +475,6 @@ func TestARefusedSubmissionDoesNotGoStraightBackToFollowAnEarlierOne(t *testing.
 		s.send(c, "chain-1")
 		s.requireAllInOrder()
 		require.EqualValues(t, 2, gateways[0].received.Load())
-	})
-}
-
-// The first has no answer from one gateway, so the client must pursue it, and the other gateway refuses it alone.
-func TestASubmissionThatIsRefusedAfterAFailoverDoesNotRunLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSender(t)
-		gateways := newFakes(t, swallows, s.refusing(client.CodeSenderOverload, first(1)))
-		gateways[1].roundTrip = 10 * time.Millisecond
-		c := dial(t, gateways, client.Options{})
-		passed := s.send(c, "chain-1")
-		s.send(c, "chain-1")
-		require.NoError(t, s.disorder())
-		require.Equal(t, map[client.ID]error{passed.ID(): errOvertaken}, s.errs)
 	})
 }
 
@@ -502,16 +515,11 @@ func TestBundlesWithALaggingChainHoldUpNoCallOnTheirOtherChain(t *testing.T) {
 			gateways[0].set(s.saves)
 			require.NoError(t, s.disorder())
 			require.Len(t, s.errs, 40)
-			if before > 0 { // it may have been ordered, so it is owed its outcome
-				require.Equal(t, errOvertaken, s.errs[s.sent[0].ID()])
-			}
 			for i, sent := range s.sent {
-				err := s.errs[sent.ID()]
-				if err == nil || (before > 0 && i < 20 && errors.Is(err, errOvertaken)) {
-					continue
+				if err := s.errs[sent.ID()]; err != nil {
+					require.Equal(t, client.CodeChainLagging, client.CodeOf(err))
+					require.True(t, client.IsDeclined(err) || client.IsRefused(err) || (before > 0 && i < 20))
 				}
-				require.Equal(t, client.CodeChainLagging, client.CodeOf(err))
-				require.True(t, client.IsDeclined(err) || client.IsRefused(err))
 			}
 		})
 	}
@@ -541,8 +549,7 @@ func TestABundleThatGivesWayOnOneChainStaysInLineOnTheOther(t *testing.T) {
 		mended.Store(true)
 		time.Sleep(5 * time.Second)
 		gateways[1-usual].set(s.saves)
-		require.NoError(t, s.disorder())
-		require.Equal(t, map[client.ID]error{bundle.ID(): errOvertaken}, s.errs)
+		s.requireOnlyPassed(bundle, client.CodeChainLagging)
 	})
 }
 
@@ -574,9 +581,7 @@ func TestABundleThatGivesWayPassesNoEarlierCallOnThatChain(t *testing.T) {
 		lags[3].Store(false)
 		time.Sleep(5 * time.Second)
 		lags[1].Store(false)
-		require.NoError(t, s.disorder())
-		delete(s.errs, bundle.ID())
-		require.Empty(t, s.errs)
+		s.requireOnlyPassed(bundle, client.CodeChainLagging)
 	})
 }
 
@@ -644,21 +649,5 @@ func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *test
 		}
 		time.Sleep(300 * time.Millisecond)
 		require.EqualValues(t, len(all), saved.Load())
-	})
-}
-
-// The gateway refuses the first, which the client never hears, and saves the second.
-func TestASubmissionWhoseRefusalIsLostDoesNotRunLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, unheard := newSender(t), first(1)
-		c := dial(t, newFakes(t, func(m *frame.Reply, tag uint64, submission *wire.Submission) {
-			if !unheard() {
-				s.saves(m, tag, submission)
-			}
-		}), client.Options{})
-		passed := s.send(c, "chain-1")
-		s.send(c, "chain-1")
-		require.NoError(t, s.disorder())
-		require.Equal(t, map[client.ID]error{passed.ID(): errOvertaken}, s.errs)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,7 +52,7 @@ func servePipes(t *testing.T, handler http.Handler) *pipeServer {
 	s := &pipeServer{url: "http://" + address, accepted: make(chan net.Conn)}
 	s.ctx, s.kill = context.WithCancel(context.Background())
 	pipeServers.Store(address, s)
-	server := &http.Server{Handler: handler, BaseContext: func(net.Listener) context.Context { return s.ctx }}
+	server := &http.Server{Handler: failingOnPanic(t, handler), BaseContext: func(net.Listener) context.Context { return s.ctx }}
 	go func() { _ = server.Serve(s) }() // until it is killed
 	t.Cleanup(func() {
 		s.kill()
@@ -59,6 +60,18 @@ func servePipes(t *testing.T, handler http.Handler) *pipeServer {
 		time.Sleep(time.Minute) // for all that sleeps to end
 	})
 	return s
+}
+
+// failingOnPanic keeps a broken fake from passing for a gateway that hangs up.
+func failingOnPanic(t *testing.T, handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				t.Errorf("the fake has panicked: %v\n%s", cause, debug.Stack())
+			}
+		}()
+		handler.ServeHTTP(w, r)
+	}
 }
 
 func dialPipe(_ context.Context, _, address string) (net.Conn, error) {

@@ -23,6 +23,7 @@ type request struct {
 	earlier []attempt // that may yet bring the ending or the answer
 	failover
 	placeInLine
+	passing
 	positions    []Position // of its legs, if it is sent in order
 	positionRoom [2]Position
 	orders       []signerOrder

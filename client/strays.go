@@ -24,7 +24,7 @@ type strayLane struct {
 // noteEnd takes every request for a submission that later ones no longer wait for.
 func (t *strays) noteEnd(r *request, err error) {
 	s := r.submission
-	if r.outcome != nil || r.taken || CodeOf(err) == CodeExpired {
+	if r.outcome != nil || r.taken || CodeOf(err) == CodeExpired || (r.keptOut && isPassed(err)) {
 		t.remove(s)
 	} else if r.exposed() && !s.ended.Load() {
 		t.add(r)

@@ -55,7 +55,9 @@ func (serve watchServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			})
 		}
 		for _, tag := range req.Cancels {
-			cancels[tag]()
+			if cancel, isWatch := cancels[tag]; isWatch {
+				cancel()
+			}
 		}
 	}
 }

@@ -102,6 +102,25 @@ func TestASubmissionThatWaitsForALaggingChainSaysSoAndHoldsItsFollowersBack(t *t
 	w.requireTotal(0, 2, 0)
 }
 
+// Its client may have let later calls go through another gateway.
+func TestASubmissionInLineThatIsCancelledWhileItWaitsIsNotOrdered(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	for range 300 { // they fill its window
+		w.send(add(1))
+	}
+	w.Run(50 * time.Millisecond)
+	w.sender = ann
+	l := w.openLiner()
+	bundle := l.send(nil, []call{add(1), add(2)})
+	w.Run(10 * time.Millisecond)
+	w.on(0, func(*gateway.Gateway) { l.session.Cancel([]uint64{bundle}) })
+	w.isolate(w.Network.Executors(1), false)
+	w.Run(3 * time.Second)
+	w.requireTotal(0, 2, 0)
+	w.commits(time.Second, l.attempts[l.resend(bundle)])
+}
+
 // The gateway looks whether the bundle was saved before, so its refusal comes after the transaction's turn.
 func TestNothingPassesASubmissionWhoseRefusalTakesTime(t *testing.T) {
 	w := newWorld(t)

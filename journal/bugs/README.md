@@ -38,7 +38,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A timeout blamed the healthy deciding chain](blamed-decider.md)
 - [The first payment after a pause was born expired](born-expired.md)
 - [A bundle file committed with a leg missing](bundle-file-loses-a-leg.md)
-- [A bundle is overtaken when a gateway fails beside a stopped chain](bundle-overtaken-beside-a-stopped-chain.md) (still open)
+- [A bundle was overtaken when a gateway failed beside a stopped chain](bundle-overtaken-beside-a-stopped-chain.md)
 - [`bundle --account` paid from another account](bundle-pays-from-another-account.md)
 - [A burst from many keys filled a slow chain's window, and shut its callers out](burst-from-many-keys-fills-a-window.md)
 - [A burst of calls of `Roots` made sound executors look silent](burst-of-roots.md)

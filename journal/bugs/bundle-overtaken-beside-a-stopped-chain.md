@@ -1,20 +1,33 @@
-# A bundle is overtaken when a gateway fails beside a stopped chain
-
-This one is still open. It costs an abort, and gives no wrong answer.
+# A bundle was overtaken when a gateway failed beside a stopped chain
 
 **Found by** the fault workloads. A gateway fails with a bundle, and the others refuse it since one of its chains lags. Its signer's next call leaves that chain out
-and goes ahead. The bundle then aborts as `overtaken`.
+and goes ahead. The bundle then aborted as `overtaken`: 444 of 14,411 bundles in a run of `scripts/recovery/run faults-overtake`.
 
-**Cause.** The failed gateway may have ordered the bundle, so only an outcome can end it. The later call must not wait for a chain that it does not name, and the
-bundle must not run after the later call. So it cannot commit.
+**Cause.** The failed gateway may have ordered the bundle, so the client went on sending it to learn its outcome. It was that copy which reached the log late, and used up the id.
+A gateway that woke also ordered what had waited in its queues, though the client had long left.
 
-| option | result |
+**Fix.** Both clients look such an id up, and send no copy (`passed.go`, `passed.ts`). If it is in the log, they follow it. If not, and a call whose position keeps it out was saved
+before they asked, it ends with the chain's refusal, like any bundle that gives way. The same id can then be signed at a new position, which Go's `Submit` does by itself.
+The Go client cancels the attempts that it has left behind, and a gateway drops a submission in line that is cancelled before its turn.
+
+| option that lost | why |
 |---|---|
-| Later calls wait behind such a bundle | Built. The bundle commits, but a stopped chain then holds up its signer on the others, and `TestBundlesWithALaggingChainHoldUpNoCallOnTheirOtherChain` fails |
-| Sign the bundle again at a later position | Not built: it would run after a later call |
-| Send no further copy, and only look it up | Not built: it ends as `expired`, which must be signed anew too, and takes up to a minute longer |
+| Later calls wait behind such a bundle | Built. A stopped chain then holds up its signer on the others |
+| Sign the bundle again at a later position, unasked | It would run after a later call |
+| Send no copy until the expiry | It takes a minute, and the id is lost too |
+| Gateways take any bundle that is marked as resent | Not built: anyone could use the mark to get past the shedding |
+| Take the gateway's next refusal for the answer | That needs a copy, which is ordered if the chain is back |
 
-Overload alone had once done the same to 56 of 27,000 bundles. That did not repeat. Six runs of 20 s on a network of three chains shed 3% to 27% of up to 50,000 submissions a second,
-through load, large legs, a paused chain, paused sequencers and a restart of all nodes. None was overtaken. No cause was found, so the known issue stays.
+**Cost.** A lookup at each sound gateway for each such bundle. "Not in the log" is the word of those gateways and of one chain, and the failed gateway has not spoken. So the error is neither `Refused` nor `Declined`.
+A submission that waits in a gateway's queue is dropped if its client hangs up.
 
-**Test.** `TestABundleIsNotOvertakenWhenAGatewayFailsBesideAStoppedChain`, which is expected to fail.
+**Afterwards** the same case had none overtaken of 14,430.
+
+**Blackouts and overload.** We also looked for the overtaken transactions of earlier runs, with the code before this fix. Three clients sent 486,000 submissions while we killed all nodes,
+each layer by itself and a chain's executors, froze all nodes, and ran 9,000 a second on three cores until gateways shed. None was overtaken.
+[Their causes in the gateway](a-resent-bundle-passes-its-own-line.md) had been fixed. The benchmark still counts some: it resends refused bytes after later calls, and those must abort.
+
+**Left.** A frozen gateway that has already batched the bundle, or reads it before the cancel, orders it as it wakes. That cannot be prevented unless the later call waits.
+
+**Tests.** `client/passed_test.go`, the same cases in `line.test.ts`, and `TestASubmissionInLineThatIsCancelledWhileItWaitsIsNotOrdered`. The tests that took `overtaken` for right now forbid it.
+`TestABundleIsNotOvertakenThoughAFrozenGatewayOrdersItLate` is expected to fail.

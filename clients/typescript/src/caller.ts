@@ -12,7 +12,7 @@ import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
 import { RetryBudget, type Traffic } from "./overload.js";
 import { type Judge, maxAgeMs, RegistryBehind, Stale, Verifier } from "./proof/judge.js";
-import { type Attempt, pursue } from "./pursuit.js";
+import { type Attempt, type Inquire, pursue } from "./pursuit.js";
 import { currentWithinMs, type Head, othersPatienceMs, Registry } from "./registry.js";
 import { Spares } from "./spare.js";
 import { Stutters } from "./stutter.js";
@@ -36,6 +36,9 @@ interface Particulars {
   traffic?: Traffic;
   bytes?: number;
   following?: boolean;
+  inquire?: Inquire;
+  /** It serves a call that is pending, so the limits on those do not refuse it. */
+  isExtra?: boolean;
 }
 
 export class Caller {
@@ -143,14 +146,14 @@ export class Caller {
     chain: string | number | undefined,
     { signal }: CallOptions,
     ask: (attempt: Attempt) => Promise<T>,
-    { submission, traffic, bytes = 0, following }: Particulars = {},
+    { submission, traffic, bytes = 0, following, inquire, isExtra }: Particulars = {},
   ): Promise<T> {
     if (this.registry.isOutdated) throw turnedAway(outdated(), submission);
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384, maxPendingBytes = 1 << 30 } = this.options;
     if (this.network.limits.length > 0) for (const leg of submission?.chains ?? []) this.network.chain(leg);
     const { id = 0, name = "" } = chain === undefined ? {} : this.network.chain(chain);
     const gateways = this.gatewaysFor({ chain: id, sender: submission?.signers[submission.chains.indexOf(name)] });
-    if (this.#pending >= maxPending || this.#pendingBytes + bytes > maxPendingBytes) {
+    if (!isExtra && (this.#pending >= maxPending || this.#pendingBytes + bytes > maxPendingBytes)) {
       throw turnedAway(
         new HarborlineError("buffer_full", "too many calls are pending", { retryAfterMs: 20 }),
         submission,
@@ -168,6 +171,7 @@ export class Caller {
         attempt: ask,
         submission,
         join: submission && this.keepsLines ? (member: Member) => this.#lines.join(submission, member) : undefined,
+        inquire,
         traffic,
         following,
         bytes,

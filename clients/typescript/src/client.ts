@@ -14,7 +14,7 @@ import type {
   Status,
 } from "./answers.js";
 import { type Attempt, Caller } from "./caller.js";
-import { forgetFinalTime, noteLogTime } from "./clock.js";
+import { forgetFinalTime, noteLogTime, nowMs } from "./clock.js";
 import type { Key } from "./crypto.js";
 import { Endings } from "./endings.js";
 import { checkingInput, fromAttempt, HarborlineError, must, Unsent, unverified } from "./errors.js";
@@ -44,6 +44,7 @@ import { assemble, gather } from "./proof/saved.js";
 import { filterOf, keepsAll } from "./proof/span.js";
 import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
+import { Inquiries } from "./passed.js";
 import { prepare } from "./prepare.js";
 import { Strays } from "./strays.js";
 import { type Draft, ownDraft, Submission } from "./submission.js";
@@ -64,6 +65,7 @@ type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outco
 export class Client {
   readonly #caller: Caller;
   readonly #endings: Endings;
+  readonly #inquiries: Inquiries;
   readonly #idleTurns = new IdleTurns();
   readonly #takebacks: Takebacks;
   readonly #sender: Sender;
@@ -84,6 +86,7 @@ export class Client {
     this.#sender = new Sender(this.#caller.keepsLines);
     this.#takebacks = new Takebacks(network, (chain, wanted) => this.history(chain, wanted));
     this.#endings = new Endings(this.#caller, this.#takebacks);
+    this.#inquiries = new Inquiries(this.#caller, this.#endings);
   }
 
   /** Makes a client from the text of a genesis file, and learns the chains that were registered since. */
@@ -355,9 +358,12 @@ export class Client {
     };
     const lastRegistered = Math.max(...header.legs.map(({ chain }) => chain));
     const traffic = { kind: "submissions", chains } as const;
+    // An expired one is never ordered, and its copy brings the proof.
+    const inquire = (chain: string, stop: AbortSignal) =>
+      header.expiry < BigInt(nowMs(this.network)) * 1000n ? undefined : this.#inquiries.make(submission, chain, stop);
     submission.calls++;
     try {
-      const send = () => this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
+      const send = () => this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes, inquire });
       const answer = await this.#onceKnown(lastRegistered, options, () => this.#inOrder(submission, options, send));
       if (answer === "expired") throw expired();
       return answer;
@@ -403,7 +409,7 @@ export class Client {
       });
     } catch (error) {
       end = "givenUp";
-      if (error instanceof HarborlineError && (error.declined || error.refused)) {
+      if (error instanceof HarborlineError && (error.declined || error.refused || error.isKeptOut)) {
         submission.sendings--;
         if (error.refused) end = "final";
       } else if (submission.awaitsItsTurn && submission.copies > copies) this.#strays.add(submission);
@@ -441,7 +447,7 @@ export class Client {
     for (let saved: Place | undefined; ;) {
       const report = await peek();
       coming = undefined;
-      attempt.heard();
+      attempt.heard(report.kind !== "ending" || report.claim.outcomes.length > 0);
       submission.copies++; // whatever error ends this attempt
       let news: News;
       if (report.kind === "ending") {

@@ -111,7 +111,7 @@ export class Endings {
    * the submission's chains.
    */
   async lookup(id: string, chains: string[], options: CallOptions): Promise<Outcome> {
-    const said = await this.caller.call(chains[0], options, (attempt) => this.#ask(attempt, id, chains));
+    const said = await this.caller.call(chains[0], options, (attempt) => this.ask(attempt, id, chains));
     if ("legs" in said) return said;
 
     const { network } = this.caller;
@@ -140,7 +140,7 @@ export class Endings {
   }
 
   /** Asks each chain in turn. It returns their commit, or else one chain's word: an abort, or any if others are down. */
-  async #ask(attempt: Attempt, id: string, chains: string[]): Promise<Outcome | Leg> {
+  async ask(attempt: Attempt, id: string, chains: string[]): Promise<Outcome | Leg> {
     const legs: Leg[] = [];
     let down: HarborlineError | undefined;
     for (const chain of chains) {

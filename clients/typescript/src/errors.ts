@@ -41,6 +41,8 @@ export class HarborlineError extends Error {
   declined = false;
   /** @internal It ended a whole stream, so it says nothing of the other gateways. */
   ofStream = false;
+  /** @internal A later call of its signer is saved, and keeps it from committing at its position. */
+  isKeptOut = false;
 
   constructor(
     /** A gateway's stable code, or expired, aborted, forfeited, would_abort, pending, unverified, outdated, rolled_back, out_of_order, timeout or buffer_full. */

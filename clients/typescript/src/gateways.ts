@@ -73,6 +73,11 @@ export class Gateway {
     return now - this.#heardAt > leastSilenceMs;
   }
 
+  /** It has fallen silent with requests open. */
+  isOut(now: number): boolean {
+    return now < this.#silentUntil;
+  }
+
   /** How much longer it is avoided. */
   penalty(now: number): number {
     return Math.max(this.#avoidUntil - now, this.#silentUntil - now, this.#leftUntil - now, 0);

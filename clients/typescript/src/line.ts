@@ -8,6 +8,9 @@
 
 import type { HarborlineError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
+import { lastingBit } from "./lane.js";
+import { keptUntil, type Times } from "./lasting.js";
+import type { Body, Leg } from "./wire.js";
 
 /**
  * The most of a line that is sent and not yet saved. A gateway refuses some of a longer burst and takes later ones, and
@@ -25,6 +28,8 @@ export interface Member {
   nudge(): void;
   /** Takes it out of its lines, since it could now be saved only after a later one. */
   giveWay(refusal: HarborlineError): void;
+  /** Says that a later one whose position keeps it out has gone ahead on a chain, or is saved there. */
+  notePassed(chain: string, isSaved: boolean): void;
 }
 
 interface Line {
@@ -51,19 +56,37 @@ interface Spot {
   /** The lines of all its legs. */
   lines: Line[];
   number: number;
+  signed: (Pick<Leg, "lane" | "number"> & Times) | undefined;
   isSent?: boolean;
+  isKeptOut?: boolean;
   /** Its own last one, until its next attempt. */
   refusal?: HarborlineError | undefined;
   prev?: Spot | undefined;
   next?: Spot | undefined;
 }
 
+/** Reports whether an earlier request can never commit once a later one is saved. */
+function keepsOut({ signed: later }: Spot, { signed: earlier }: Spot): boolean {
+  if (!later?.lane || later.lane !== earlier?.lane) return false;
+  const { number = 0 } = later;
+  const lasts = number >= lastingBit || keptUntil(later) >= earlier.expiry;
+  return lasts && number % lastingBit > (earlier.number ?? 0) % lastingBit;
+}
+
+interface Joining {
+  chains: readonly string[];
+  signers: readonly string[];
+  body?: Body;
+}
+
 export class Lines {
   readonly #lines = new Map<string, Line>();
+  /** The spots that have left each line unsaved, and are not kept out there yet. */
+  readonly #aside = new Map<string, Set<Spot>>();
   #lastNumber = 0;
 
   /** Puts a submission at the end of a line for each leg. */
-  join({ chains, signers }: { chains: readonly string[]; signers: readonly string[] }, member: Member): Turn {
+  join({ chains, signers, body }: Joining, member: Member): Turn {
     const number = ++this.#lastNumber;
     const lines: Line[] = [];
     const spots = chains.map((chain, i) => {
@@ -76,14 +99,21 @@ export class Lines {
         lastExposed: 0,
         lastSaved: 0,
       };
-      const spot: Spot = { line, member, lines, number, prev: line.last };
+      const leg = body?.legs[i];
+      const signed = leg && {
+        lane: leg.lane ?? 0n,
+        number: leg.number ?? 0,
+        expiry: body.header.expiry,
+        notBefore: body.header.notBefore,
+      };
+      const spot: Spot = { line, member, lines, number, signed, prev: line.last };
       lines.push(line);
       if (line.last) line.last.next = spot;
       else this.#lines.set(key, line);
       line.first ??= spot;
       return (line.last = spot);
     });
-    return new Turn(spots, this.#lines);
+    return new Turn(spots, this.#lines, this.#aside);
   }
 }
 
@@ -95,6 +125,7 @@ export class Turn {
   constructor(
     private readonly spots: Spot[],
     private readonly lines: Map<string, Line>,
+    private readonly aside: Map<string, Set<Spot>>,
   ) {}
 
   get isFirst(): boolean {
@@ -104,6 +135,11 @@ export class Turn {
   /** It has given way, and some that joined before it are not saved yet. */
   get wouldPass(): boolean {
     return this.#former.some(({ line, number }) => (this.lines.get(line.key)?.first?.number ?? number) < number);
+  }
+
+  /** It has given way, and none is left in those lines. */
+  get isAlone(): boolean {
+    return !this.#former.some(({ line }) => this.lines.has(line.key));
   }
 
   /** The refusal that holds up the requests before this one. */
@@ -159,6 +195,7 @@ export class Turn {
           refusal?.chain === chain && !spot.lines.some((line) => line.chain === chain) ? refusal : [],
         );
         if (!refusal || member.openAt().length > 0) break;
+        if (keepsOut(spot, spot.prev)) member.notePassed(spot.line.chain, false);
         member.giveWay(refusal);
       }
     }
@@ -190,14 +227,36 @@ export class Turn {
     for (const { line, number } of this.spots) line.lastExposed = Math.max(line.lastExposed, number);
   }
 
+  /** Tells the earlier requests of its lines that it is in the log. */
+  notePlace(): void {
+    for (const spot of this.spots) {
+      const tell = (earlier: Spot) => {
+        if ((earlier.isKeptOut = keepsOut(spot, earlier))) earlier.member.notePassed(spot.line.chain, true);
+        return earlier.isKeptOut;
+      };
+      for (let earlier = spot.prev; earlier && !earlier.isKeptOut; earlier = earlier.prev) tell(earlier);
+      for (const earlier of this.aside.get(spot.line.key) ?? []) if (tell(earlier)) this.#dropAside(earlier);
+    }
+  }
+
   /** Lets later ones pass. */
   stepAside(): void {
-    this.#former = [...this.spots];
+    const spots = [...this.spots];
+    if (spots.length === 0) return;
     this.leave();
+    this.#former = spots;
+    for (const spot of spots)
+      this.aside.set(spot.line.key, (this.aside.get(spot.line.key) ?? new Set<Spot>()).add(spot));
+  }
+
+  #dropAside(spot: Spot): void {
+    const spots = this.aside.get(spot.line.key);
+    if (spots?.delete(spot) && spots.size === 0) this.aside.delete(spot.line.key);
   }
 
   /** Is for a request that later ones need no longer wait for. */
   leave(saved = false): void {
+    for (const spot of this.#former) this.#dropAside(spot);
     for (const spot of this.spots.splice(0)) {
       const { line, prev, next } = spot;
       if (prev) prev.next = next;

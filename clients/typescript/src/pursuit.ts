@@ -8,7 +8,7 @@ import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { borrowed, turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
 import type { Member, Turn } from "./line.js";
-import { accountOf, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
+import { accountOf, backoffMs, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
 import { leastSilenceMs } from "./stream/connection.js";
 import { onBytes } from "./transport.js";
 
@@ -52,7 +52,7 @@ export class Attempt implements Life {
     /** How many changes the registry had when it began. */
     readonly known: number,
     /** Notes news of a submission: it may be ordered, and this gateway has earned some more time. */
-    readonly heard: () => void,
+    readonly heard: (isPlaced?: boolean) => void,
     private readonly giveUp: (error: unknown) => void,
     private readonly silent: () => void,
   ) {
@@ -108,6 +108,9 @@ export class Attempt implements Life {
   }
 }
 
+/** Looks a submission up that was passed on a chain, as passed.ts has it, unless a copy can do no harm. */
+export type Inquire = (chain: string, signal: AbortSignal) => Promise<HarborlineError | undefined> | undefined;
+
 export interface Plan<T> {
   /** By preference. */
   gateways: Gateway[];
@@ -116,6 +119,7 @@ export interface Plan<T> {
   submission?: { copies: number; hasPosition?: boolean } | undefined;
   /** Puts a submission in line behind its signer's earlier ones. */
   join?: ((member: Member) => Turn) | undefined;
+  inquire?: Inquire | undefined;
   /** Set for a submission or a read. */
   traffic?: Traffic | undefined;
   /** Set for a follower's call, which only a refusal by every gateway ends before the timeout. */
@@ -171,6 +175,10 @@ class Pursuit<T> implements Member {
   #heldUp: { at: number; refusal: HarborlineError; progress: number } | undefined;
   /** The refusal that has cost it its place at a gateway. */
   #setback: HarborlineError | undefined;
+  /** A later call whose position keeps it out has gone ahead. Its last inquiry may allow one attempt. */
+  #passed: { chain: string; isKeptOut: boolean; mayGo?: boolean } | undefined;
+  #inquiry: AbortController | undefined;
+  #inquiries = 0;
 
   constructor(
     private readonly plan: Plan<T>,
@@ -212,12 +220,59 @@ class Pursuit<T> implements Member {
 
   /** One that may be ordered already is owed its outcome. Any other ends with its refusal. */
   giveWay(refusal: HarborlineError): void {
+    this.#setback = refusal;
     if (this.#exposed) this.#turn?.stepAside();
     else this.#failAsPassed(refusal);
   }
 
+  notePassed(chain: string, isKeptOut: boolean): void {
+    if (this.#passed?.isKeptOut) return;
+    this.#passed = { chain, isKeptOut };
+    if (isKeptOut && this.#exposed && this.#open.length === 0) this.#schedule(0);
+  }
+
+  /** Reports whether its id is looked up in place of the attempt that is due. */
+  #inquires(): boolean {
+    if (!this.#inquiry) {
+      const passed = this.#passed;
+      if (!passed || passed.mayGo || this.#taken || !(this.#exposed || this.openAt().length > 0)) return false;
+      const control = new AbortController();
+      const answer = this.plan.inquire?.(passed.chain, control.signal);
+      if (!answer) return false;
+      this.#inquiry = control;
+      this.#turn?.stepAside();
+      void answer.then((error) => {
+        if (!control.signal.aborted) this.#endInquiry(passed.isKeptOut, error);
+      });
+    }
+    this.#schedule(Infinity);
+    return true;
+  }
+
+  #endInquiry(wasKeptOut: boolean, error: HarborlineError | undefined): void {
+    this.#inquiry = undefined;
+    this.#schedule(0);
+    const isAbsent = error?.code === "not_found";
+    if (this.#taken || !this.#passed || (isAbsent && !wasKeptOut && this.#passed.isKeptOut)) return;
+    if (isAbsent && wasKeptOut) {
+      this.#failAsPassed(
+        this.#setback ?? new HarborlineError("unavailable", "a gateway has lost the submission", { retryAfterMs: 20 }),
+      );
+    } else if (isAbsent && this.#turn?.isAlone) {
+      // Those that went ahead have ended unsaved.
+      this.#turn.leave();
+      [this.#passed, this.#turn] = [undefined, this.plan.join?.(this)];
+    } else if (isAbsent || (error && !isFinal(error) && (!error.chain || error.code !== "unavailable"))) {
+      this.#schedule(backoffMs(this.#inquiries++, Math.min(error.retryAfterMs, maxBackoffMs)));
+    } else {
+      this.#passed.mayGo = true; // it has its place, or none of its chains can tell. A gateway then searches the log
+    }
+  }
+
   #failAsPassed(refusal: HarborlineError): void {
-    this.#fail(copyOf(refusal, "; it was not sent again, since a later submission of its signer has gone ahead"));
+    const error = copyOf(refusal, "; it was not sent again, since a later submission of its signer has gone ahead");
+    error.isKeptOut = this.#passed?.isKeptOut ?? false;
+    this.#fail(error);
   }
 
   /** Puts first the gateway that keeps the signer's order. If there is none, it has the request wait, or ends it. */
@@ -302,6 +357,8 @@ class Pursuit<T> implements Member {
       this.#retry(hung, fromAttempt(new Error(`${hung.gateway.url} took too long`)));
     } else if (now < this.#launchAt) {
       this.#arm(now);
+    } else if (this.#inquires()) {
+      return;
     } else if (this.#hasNext(now) && this.#isAtWork(now)) {
       this.#schedule(this.#beginSpare(now) ? leastSilenceMs : this.plan.patienceMs, true);
     } else if (!this.#hasNext(now)) {
@@ -367,7 +424,9 @@ class Pursuit<T> implements Member {
       return;
     }
     let told = false;
-    const heard = () => {
+    if (this.#passed) this.#passed.mayGo = false;
+    const heard = (isPlaced = false) => {
+      if (isPlaced) this.#turn?.notePlace();
       if (this.#open.includes(attempt) && !told) this.#schedule(2 * patienceMs, true);
       this.#exposed = this.#taken = told = true;
       this.#turn?.noteExposure();
@@ -505,6 +564,7 @@ class Pursuit<T> implements Member {
 
   #end(): void {
     clearTimeout(this.#timer);
+    this.#inquiry?.abort();
     this.#behind = false;
     if (this.openAt().length > 0) this.#turn?.noteExposure();
     this.#turn?.leave();

@@ -9,12 +9,14 @@ import { platform } from "#platform";
 
 import { decode, encode } from "../src/codec.js";
 import type { Life } from "../src/carrier.js";
+import { Endings } from "../src/endings.js";
 import { OutOfTurn } from "../src/errors.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, HarborlineError, Key, Network, Submission } from "../src/index.js";
 import { signedBy } from "../src/legs.js";
 import { Lines, type Member } from "../src/line.js";
 import { Sender } from "../src/order.js";
+import type { Attempt } from "../src/pursuit.js";
 import * as frames from "../src/stream/frames.js";
 import { Stream } from "../src/stream/stream.js";
 import * as wire from "../src/wire.js";
@@ -30,6 +32,8 @@ interface Gateway {
   tripMs?: number;
   retryAfterMs?: number;
   frozen?: boolean;
+  /** It finds no id that is looked up. */
+  denies?: boolean;
   /** It sends back what follows a refused submission, and says so of what it swallows. */
   keepsLines?: boolean;
   /** Breaks its stream. */
@@ -57,9 +61,10 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     if (!overtaken.has(id)) saved.add(id);
     return saved.has(id);
   };
+  const gatewayAt = (url: string) => gateways[Number(/gateway-(\d)/.exec(url)?.[1])] ?? assert.fail();
   const connect: typeof platform.connect = (url, _protocols, events) => {
     const index = Number(/gateway-(\d)/.exec(url)?.[1]);
-    const gateway = gateways[index] ?? assert.fail();
+    const gateway = gatewayAt(url);
     const inbox: [dueAt: number, frames.Request][] = [];
     const refusedTags = new Set<number>();
     const answer = ({ ping, submits, follows }: frames.Request) => {
@@ -111,6 +116,12 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
   };
   t.mock.method(platform, "connect", connect);
   t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("it takes no calls")));
+  t.mock.method(Endings.prototype, "ask", async (attempt: Attempt, id: string) => {
+    const gateway = gatewayAt(attempt.gateway.url);
+    while (gateway.frozen && !attempt.isOver) await sleep(10);
+    const isPlaced = !gateway.denies && (saved.has(id) || overtaken.has(id));
+    throw new HarborlineError(isPlaced ? "pending" : "not_found", "so the chain says");
+  });
   const client = new Client(Network.parse(fake.genesis), {
     gateways: gateways.map((_, i) => `http://gateway-${i}.test`),
   });
@@ -146,8 +157,15 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     assert.equal(await disorder(withinMs), undefined);
     assert.deepEqual([...errors.values(), ...overtaken], []);
   };
+  /** Asserts that all but one were saved in order, and that the log does not have that one. */
+  const onlyPassed = async (id: string, code: string) => {
+    assert.equal(await disorder(), undefined);
+    assert.deepEqual([...errors.keys(), ...overtaken], [id]);
+    assert.deepEqual([errors.get(id)?.code, errors.get(id)?.declined, saved.has(id)], [code, false, false]);
+  };
   return {
     send,
+    onlyPassed,
     sendBuilt,
     place,
     hoard,
@@ -303,19 +321,29 @@ for (let seed = 1; seed <= 16; seed++) {
 }
 
 // The first has no answer from one gateway, which may well have saved it, and the other gateway refuses it alone.
-for (const broken of [false, true]) {
-  test(`one that is refused after leaving a ${broken ? "broken" : "deaf"} stream is pursued, and does not run late`, async (t) => {
+// Only a gateway that breaks the rule of lines takes a call that follows a refused one.
+for (const [broken, keepsLines] of [false, true].flatMap(
+  (first) =>
+    [
+      [first, false],
+      [first, true],
+    ] as const,
+)) {
+  test(`one that is refused after leaving a ${broken ? "broken" : "deaf"} stream is not overtaken, lines: ${keepsLines}`, async (t) => {
     const first: Gateway = { ...swallows };
     let count = 0;
     const at = broken ? 2 : 1;
-    const s = sender(t, first, { treat: () => (++count === at ? "sender_overload" : undefined), tripMs: 100 });
+    const s = sender(t, first, {
+      treat: () => (++count === at ? "sender_overload" : undefined),
+      tripMs: 100,
+      keepsLines,
+    });
     if (broken) s.send([2]); // after a break the first goes alone
     const { id } = s.send([2]);
     s.send([2]);
     await s.pass(50);
     if (broken) first.cut?.();
-    assert.equal(await s.disorder(), undefined);
-    assert.deepEqual([s.errors.size, ...s.overtaken], [0, id]);
+    await (keepsLines ? s.allInOrder() : s.onlyPassed(id, "sender_overload"));
   });
 }
 
@@ -344,11 +372,10 @@ for (const resent of [false, true]) {
     }
     gateway.treat = undefined;
     assert.equal(await s.disorder(), undefined);
-    // Those that may have been ordered are owed their outcomes.
-    assert.deepEqual([s.saved.size, s.errors.size, s.overtaken.size], resent ? [20, 20, 20] : [20, 40, 0]);
+    assert.deepEqual([s.saved.size, s.errors.size, s.overtaken.size], [20, 40, 0]);
     for (const { code, chain } of s.errors.values()) assert.deepEqual([code, chain], ["chain_lagging", "chain-3"]);
     const open = [...s.errors.values()].filter(({ refused, declined }) => !refused && !declined);
-    assert.equal(open.length, 0);
+    assert.equal(open.length, resent ? 20 : 0);
   });
 }
 
@@ -365,8 +392,54 @@ test("a bundle that gives way on one chain stays in line on the other", async (t
   gateway.treat = (chains) => (chains.length > 1 ? undefined : lagging(chains)); // as if the bundle's retry came first
   await s.pass(5_000);
   gateway.treat = undefined;
-  assert.equal(await s.disorder(), undefined);
-  assert.deepEqual([s.errors.size, ...s.overtaken], [0, id]);
+  await s.onlyPassed(id, "chain_lagging");
+});
+
+/** Has a bundle's stream break while its second chain lags. */
+async function stranded(t: TestContext, ...others: Gateway[]) {
+  const gateway: Gateway = { treat: swallows.treat, blames: "chain-3", retryAfterMs: 500, keepsLines: true };
+  const s = sender(t, gateway, ...others);
+  const bundle = Submission.build(
+    Network.parse(fake.genesis),
+    { legs: [2, 3].map((id) => ({ chain: `chain-${id}`, method: "pay" })) },
+    alice,
+  );
+  s.sendBuilt(bundle);
+  await s.pass(50);
+  for (const each of [gateway, ...others]) Object.assign(each, { treat: lagging, blames: "chain-3" }).cut?.();
+  await s.pass(300);
+  return { s, gateway, bundle };
+}
+
+test("a bundle is not overtaken when a gateway fails beside a stopped chain", async (t) => {
+  const { s, gateway, bundle } = await stranded(t);
+  await s.within(s.send([2]).end, 50);
+  gateway.treat = undefined;
+  await s.onlyPassed(bundle.id, "chain_lagging");
+  await s.within(s.sendBuilt(bundle).end, 100);
+  assert.ok(s.saved.has(bundle.id));
+});
+
+for (const denies of [false, true]) {
+  test(`one that it has ordered is not called declined${denies ? ", though a gateway denies it" : ""}`, async (t) => {
+    const other: Gateway = { treat: swallows.treat };
+    const { s, gateway } = await stranded(t, other);
+    s.place(s.hoard[0] ?? assert.fail());
+    gateway.denies = denies;
+    await s.within(s.send([2]).end, 500);
+    await s.pass(500);
+    gateway.treat = other.treat = undefined;
+    await s.allInOrder();
+  });
+}
+
+test("a bundle that gave way is saved if the later call is refused", async (t) => {
+  const { s, gateway, bundle } = await stranded(t);
+  Object.assign(gateway, { treat: () => "sender_overload", blames: "", retryAfterMs: 3_600_000 });
+  await s.within(s.send([2]).end, 50);
+  gateway.treat = undefined;
+  assert.equal(await s.disorder(2_000), undefined);
+  assert.deepEqual([...s.saved], [bundle.id]);
 });
 
 test("a bundle that gives way passes no earlier call on that chain", async (t) => {
@@ -414,7 +487,13 @@ test("a refused bundle gives way, though its chain has since saved an earlier ca
   const lines = new Lines();
   const join = (...chains: string[]) => {
     const none = () => undefined;
-    const member: Member = { openAt: () => [], attemptAt: none, nudge: none, giveWay: () => turn.leave() };
+    const member: Member = {
+      openAt: () => [],
+      attemptAt: none,
+      nudge: none,
+      notePassed: none,
+      giveWay: () => turn.leave(),
+    };
     const turn = lines.join({ chains, signers: chains.map(() => "alice") }, member);
     return turn;
   };
@@ -446,16 +525,15 @@ test("a refused submission follows the one before it, though its own failover ch
   assert.deepEqual(s.received, [40, 0]);
 });
 
-// The client cannot tell the first from one that was saved, so it must pursue it.
-test("a submission whose refusal is lost does not run late", async (t) => {
+// Its gateway breaks the rule of lines. Only the chain can tell the first from one that was saved.
+test("a submission whose refusal is lost is not overtaken", async (t) => {
   const gateway: Gateway = { treat: refusingFirst(1, "swallow") };
   const s = sender(t, gateway);
   const { id } = s.send([2]);
   s.send([2]);
   await s.pass(50);
   gateway.cut?.();
-  assert.equal(await s.disorder(), undefined);
-  assert.deepEqual([s.errors.size, ...s.overtaken], [0, id]);
+  await s.onlyPassed(id, "unavailable");
 });
 
 for (const [name, tripMs, withinMs] of [

@@ -21,7 +21,7 @@ type Request struct {
 	Ping    uint64 // if not zero, comes back as Reply.Pong
 	Submits []Submit
 	Reads   []Read
-	Cancels []uint64 // tags of no more interest. This withdraws no submission
+	Cancels []uint64 // tags of no more interest. A submission may be ordered all the same
 	Watches []Watch
 	Credits []Credit
 	// WantsRegistry asks for Reply.Registry from now on.

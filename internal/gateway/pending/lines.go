@@ -22,6 +22,7 @@ type Line struct {
 type inLine struct {
 	follows []*flight // until it enters a batch, or has had its turn and is expired
 	joined  *flight   // the copy that has taken it over
+	left    bool      // its last watcher was such a client, and has gone
 	heldUp  []*flight // are sent back once it is saved or has ended. If that were sooner, they would only come again
 }
 
@@ -65,9 +66,10 @@ func (t *Table) obstacle(f *flight) (found *flight) {
 }
 
 // lostTurn sends a flight back if one that it follows has ended unsaved, and reports that. It must be in no batch.
+// So it does with one that its client has left while it waited: later calls may have gone through another gateway.
 func (t *Table) lostTurn(f *flight) bool {
 	ahead := t.obstacle(f)
-	if ahead == nil || !ahead.over {
+	if (ahead == nil || !ahead.over) && (!f.left || len(f.watchers) > 0) {
 		return false
 	}
 	t.sendBack(f)

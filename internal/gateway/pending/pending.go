@@ -520,6 +520,7 @@ func (t *Table) unwatch(w watch) {
 	f.watchers[w.index], last.session.open[last.tag] = last, w
 	f.watchers = f.watchers[:len(f.watchers)-1]
 	gone.end(f)
+	f.left = gone.inLine
 	t.dropIfUnwatched(f)
 }
 
