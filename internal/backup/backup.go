@@ -95,7 +95,7 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 		m, err := copyPart(f.Dir, f.Name())
 		if err == nil {
 			if layout.InUse(f.Dir) {
-				m.Place = placeOf(f.Dir)
+				m.Place = layout.PlaceOf(f.Dir)
 			}
 			m.Unproven = stores && (!wasWhole || !layout.IsWhole(f.Dir))
 			err = m.write(filepath.Join(draft, below(dir, f.Dir)))

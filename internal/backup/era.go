@@ -16,7 +16,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// ErrTwoLogs says that an archive has an era which may have been abandoned, since an earlier one went on after it.
+// ErrTwoLogs says that an archive has an era which may have been abandoned, since an earlier one went on after it, or may have.
 var ErrTwoLogs = errors.New("there are two logs")
 
 // chooseEra teaches cfg's network the era that the node is restored into, and returns its archive without the abandoned eras.
@@ -45,6 +45,8 @@ func (r *restore) chooseEra(cfg node.Config) (node.Archive, error) {
 		choices = slices.DeleteFunc(choices, func(n *wire.Network) bool { return !r.wants(n) })
 	} else if err := refuseOverrun(cfg, choices); err != nil {
 		return nil, err
+	} else if err := r.refuseForeign(cfg, choices[len(choices)-1]); err != nil {
+		return nil, err
 	}
 	for _, n := range choices {
 		layout.Learn(own, n.Saved())
@@ -65,7 +67,8 @@ func (r *restore) refuseOtherEra(n *wire.Network) error {
 		return nil
 	}
 	return fmt.Errorf("%s is in era %.8s, and its archive has no later era %s. If the former was abandoned, delete that folder's data "+
-		"and its file %s, and run this again", r.dir, n.Era().String(), r.Era, wire.RegistryFile)
+		"and its file %s, and run this again. If the seat's node never entered the latter, restore it without naming an era",
+		r.dir, n.Era().String(), r.Era, wire.RegistryFile)
 }
 
 // refuseOverrun is given the backup's own era first, and the latest one last.
@@ -87,6 +90,25 @@ func refuseOverrun(cfg node.Config, eras []*wire.Network) error {
 		}
 	}
 	return nil
+}
+
+// refuseForeign lets a restore give up slots unasked only for an era that the backup's own node has entered. Any other may be
+// that of a second site, while the first went on and was lost before it could leave a sign of that.
+func (r *restore) refuseForeign(cfg node.Config, latest *wire.Network) error {
+	own, place := cfg.Network.Era(), r.Place
+	if !latest.LostSince(own) {
+		return nil
+	} else if r.from == "" {
+		place = layout.PlaceOf(r.dir)
+	}
+	if entered, err := layout.NotedEntry(cfg.Archiving.Archive, latest.Era(), place); err != nil {
+		return fmt.Errorf("%w: %w", disklog.ErrUnreachable, err)
+	} else if entered {
+		return nil
+	}
+	return fmt.Errorf("perhaps %w: era %.8s of %s has given up slots of era %.8s, and nothing shows that this one has not gone on. "+
+		"If your network last ran in the later era, that is the one to keep", ErrTwoLogs,
+		latest.Era().String(), latest.EraRank().Time.Std().UTC().Format(time.RFC3339), own.String())
 }
 
 func notedReach(cfg node.Config) (wire.Time, error) {

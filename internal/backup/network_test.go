@@ -157,20 +157,30 @@ func (n *network) run(args ...string) io.Reader {
 
 // recover starts the restored nodes, and signs the plan for them.
 func (n *network) recover() {
-	n.t.Setenv("HARBORLINE_KEYS", n.t.TempDir())
-	n.t.Setenv("HARBORLINE_PASSPHRASE", "test")
-	n.run("keys", "import", "alice")
 	require.NoError(n.t, n.Start())
-	var shown struct {
-		Plan struct {
-			Slot json.Number `json:"last_kept_slot"`
-		}
-	}
-	require.NoError(n.t, json.NewDecoder(n.run("recover", "--genesis", n.GenesisPath, "--json")).Decode(&shown))
-	n.run("recover", "--genesis", n.GenesisPath, "--key", "alice", "--lose-after", shown.Plan.Slot.String())
+	require.False(n.t, n.signPlan())
 	ctx, cancel := context.WithTimeout(n.t.Context(), 3*time.Minute)
 	defer cancel()
 	require.NoError(n.t, n.WaitReady(ctx))
+}
+
+func (n *network) signPlan(flags ...string) (lossless bool) {
+	n.t.Setenv("HARBORLINE_KEYS", n.t.TempDir())
+	n.t.Setenv("HARBORLINE_PASSPHRASE", "test")
+	n.run("keys", "import", "alice")
+	var shown struct {
+		Plan struct {
+			Slot     json.Number `json:"last_kept_slot"`
+			Lossless bool        `json:"lossless"`
+		}
+	}
+	command := append([]string{"recover", "--genesis", n.GenesisPath, "--json"}, flags...)
+	require.NoError(n.t, json.NewDecoder(n.run(command...)).Decode(&shown))
+	if !shown.Plan.Lossless {
+		command = append(command, "--lose-after", shown.Plan.Slot.String())
+	}
+	n.run(append(command, "--key", "alice")...)
+	return shown.Plan.Lossless
 }
 
 // requirePaid also has the audit pass.

@@ -3,8 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/sig"
@@ -23,21 +21,8 @@ func (r *restore) refuseNoPurpose() error {
 		if f, err := layout.ReadAs(r.dir, r.Node); err != nil || f.Network.Genesis.Drill || f.Network.Member(f.Self).Key == f.Key.Public() {
 			return err
 		}
-	} else if r.ofDrill() || (r.Place != sig.Hash{} && r.Place == placeOf(r.dir)) {
+	} else if r.ofDrill() || (r.Place != sig.Hash{} && r.Place == layout.PlaceOf(r.dir)) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s is not known to be where %s ran", ErrNoPurpose, r.dir, r.Node)
-}
-
-// placeOf names a folder of this system until it boots again, so that no clone of the machine has the same. It is zero if the
-// system does not tell.
-func placeOf(dir string) sig.Hash {
-	boot, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	network, networkErr := os.Readlink("/proc/self/ns/net") // containers share a boot
-	host, hostErr := os.Hostname()
-	dir, dirErr := filepath.Abs(dir)
-	if errors.Join(bootErr, networkErr, hostErr, dirErr) != nil {
-		return sig.Hash{}
-	}
-	return sig.DigestBytes("harborline/place/1", fmt.Appendf(nil, "%q %q %q %q", boot, network, host, dir))
 }

@@ -268,7 +268,11 @@ func (r *restore) fill() (fromArchive int, err error) {
 	if fromArchive, err = r.extend(since); err != nil {
 		return 0, err
 	}
-	for _, mark := range []string{node.NewDiskMark, layout.RestoringFile} { // the first has dated the disk for each try
+	untrue := node.NewDiskMark // it has dated the disk for each try
+	if r.awaited() {
+		untrue = node.BackupMark
+	}
+	for _, mark := range []string{untrue, layout.RestoringFile} {
 		if err := errors.Join(ignoreMissing(os.Remove(filepath.Join(data, mark))), durable.SyncDir(durable.OS, data)); err != nil {
 			return 0, err
 		}

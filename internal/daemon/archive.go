@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -17,7 +18,7 @@ func withArchive(ctx context.Context, folder *layout.Folder, log *slog.Logger, s
 		return nil, err
 	}
 	if network := folder.Network.Clone(); archiving.Archive != nil && network.Era() != network.ID {
-		go archiveEra(ctx, archiving.Archive, network, log)
+		go archiveEra(ctx, archiving.Archive, network, folder.Home, log)
 	}
 	return func(cfg node.Config) (node.Core, error) {
 		cfg.Archiving = archiving
@@ -26,9 +27,9 @@ func withArchive(ctx context.Context, folder *layout.Folder, log *slog.Logger, s
 }
 
 // archiveEra keeps trying, since a node starts while its archive is down.
-func archiveEra(ctx context.Context, archive node.Archive, network *wire.Network, log *slog.Logger) {
+func archiveEra(ctx context.Context, archive node.Archive, network *wire.Network, dir string, log *slog.Logger) {
 	for try := 0; ctx.Err() == nil; try++ {
-		err := layout.ArchiveEra(archive, network)
+		err := errors.Join(layout.ArchiveEra(archive, network), layout.NoteEntry(archive, network.Era(), layout.PlaceOf(dir)))
 		if err == nil {
 			return
 		}

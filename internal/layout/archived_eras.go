@@ -17,7 +17,7 @@ import (
 // A node puts the registry of each new era in its archive. A backup may be older than the era, and a restore could then not
 // tell the archive's later files from those that the era has given up.
 
-const erasFolder, eraFiles, reachFiles = "eras/", "eras/registry-", "eras/reached-"
+const erasFolder, eraFiles, reachFiles, entryFiles = "eras/", "eras/registry-", "eras/reached-", "eras/entered-"
 
 // ArchiveEra puts n's registry in an archive, unless that has one of n's era.
 func ArchiveEra(archive node.Archive, n *wire.Network) error {
@@ -55,6 +55,25 @@ func CountArchivedEras(archive node.Archive) (int, error) {
 
 // isDraft reports whether a file is that of an unfinished upload.
 func isDraft(file node.ArchivedFile) bool { return strings.Contains(file.Name, ".") }
+
+// NoteEntry writes in an archive that the node in a place has entered an era, and so has not gone on in an earlier one.
+func NoteEntry(archive node.Archive, era, place sig.Hash) error {
+	const text = "The node in one folder of one machine has entered this era. Harborline's restores look for this file.\n"
+	if noted, err := NotedEntry(archive, era, place); noted || err != nil || place == (sig.Hash{}) {
+		return err
+	}
+	return archive.Put(entryFile(era, place), io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))))
+}
+
+// NotedEntry reports whether NoteEntry has written this.
+func NotedEntry(archive node.Archive, era, place sig.Hash) (bool, error) {
+	files, err := archive.List(entryFile(era, place))
+	return len(slices.DeleteFunc(files, isDraft)) > 0, err
+}
+
+func entryFile(era, place sig.Hash) string {
+	return fmt.Sprintf("%s%s-%x", entryFiles, era, place[:16])
+}
 
 // NoteReach writes in an archive that an era's log has had a slot with this time. The file's name says it all.
 func NoteReach(archive node.Archive, era sig.Hash, t wire.Time) error {

@@ -15,6 +15,8 @@ has a later era would hinder each restore after an ordinary recovery, and an ope
 
 **Cost.** One list a minute for each of those nodes, and a new kind of file, which earlier releases pass over.
 
-**Left.** A site that never reaches the archive again leaves no trace, so no restore can know of it.
+**A site that leaves no trace.** One that is lost within the minute, or never reaches the archive again, writes no note. So the absence of a note proves nothing, and `restore` now wants a sign of the opposite.
+A node that runs in a later era writes `eras/entered-ERA-PLACE`, where the place is [that of its folder](forgotten-flag-makes-a-drill-real.md). A backup enters an era that has lost slots unasked only if
+its own place is among those. Otherwise the operator names the era. That costs one small file for each boot, and `--era` for an older backup after a recovery on other machines. Refusing beats a guess here.
 
-**Test.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` in `internal/backup`.
+**Tests.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` and `TestAnOlderBackupEntersUnaskedOnlyAnEraThatItsOwnNodeHasEntered` in `internal/backup`.
