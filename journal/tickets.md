@@ -32,7 +32,7 @@ Her p99 was about 1 s, against 152 ms when a third name was forged. It is now 18
 | **in a queue for each caller, after the limits** | chosen. The batcher keeps the verdict, so nothing is checked twice |
 
 Legs with unknown keys had no room for each signer. In simulated time one signer's flood of large legs made another caller's wait 559 ms, and now under 100. That failed on 3 seeds of 12, at up to 108 ms, while a signer's first room was as large as the key's. With half of it, 24 of 24 pass. Beside 200 signers
-they still wait 368 ms. Dry runs of any size would end that, but would send a flood's bytes to an executor outside all quotas, so we did not build them.
+they still waited 368 ms, until [callers had shares](bugs/large-legs-share-one-room.md). Dry runs of any size would end that, but would send a flood's bytes to an executor outside all quotas, so we did not build them.
 
 Fourteen callers could also fill a gateway's 8,192 places between them. A caller's first ticket now has a place beyond those.
 

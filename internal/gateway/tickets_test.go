@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -140,11 +139,7 @@ func TestOneSignersLargeLegsDelayNoOtherCallers(t *testing.T) {
 }
 
 func TestManySignersLargeLegsDelayNoOtherCallers(t *testing.T) {
-	var broken error
-	if longest := besideLargeLegs(t, 200, fullPace); longest >= 100*time.Millisecond {
-		broken = fmt.Errorf("a leg that uses only counters waited %v", longest)
-	}
-	knownbug.Shows(t, broken)
+	require.Less(t, besideLargeLegs(t, 200, fullPace), 100*time.Millisecond)
 }
 
 func TestABundleForAContendedChainThatIsDownIsNotToldOfAHotKey(t *testing.T) {

@@ -39,6 +39,22 @@ type ticketKey struct {
 type keyRoom struct {
 	ticketKey
 	users, writers, granted, limit, most int
+	byCaller                             map[readKey]int // its granted tickets; only for unknownKey
+}
+
+// full keeps a caller from holding more of unknownKey's room than stays free, since others' legs may need none of its keys.
+func (k *keyRoom) full(caller readKey) bool {
+	return k.granted >= k.limit || k.byCaller[caller] >= max(k.limit-k.granted, leastTickets)
+}
+
+// count adds to the granted tickets.
+func (k *keyRoom) count(caller readKey, more int) {
+	if k.granted += more; k.byCaller == nil {
+		return
+	}
+	if k.byCaller[caller] += more; k.byCaller[caller] == 0 {
+		delete(k.byCaller, caller)
+	}
 }
 
 // learn takes the slots from a leg's place to its outcome, and how many tickets were out when it got its own.
@@ -87,7 +103,7 @@ type keyUse struct {
 
 func (t *ticket) fits() bool {
 	return (t.before == nil || t.before.state != ticketWaiting) &&
-		!slices.ContainsFunc(t.uses, func(u keyUse) bool { return u.granted >= u.limit })
+		!slices.ContainsFunc(t.uses, func(u keyUse) bool { return u.full(t.sender.caller) })
 }
 
 // ticketLine is one caller's waiting tickets, oldest first.
@@ -216,6 +232,8 @@ func (s *tickets) use(t *ticket, key ticketKey, writes bool) {
 		}
 		if key.signer != (sig.PublicKey{}) { // whoever comes first must not take all
 			room.limit = leastTickets
+		} else if key.key == unknownKey {
+			room.byCaller = map[readKey]int{}
 		}
 		s.rooms[key] = room
 	}
@@ -258,7 +276,7 @@ func (s *tickets) stopWaiting(t *ticket) {
 func (s *tickets) grant(t *ticket) {
 	s.stopWaiting(t)
 	for i := range t.uses {
-		t.uses[i].granted++
+		t.uses[i].count(t.sender.caller, 1)
 		t.uses[i].out = t.uses[i].granted
 	}
 	t.state = ticketGranted
@@ -272,7 +290,7 @@ func (s *tickets) end(t *ticket) {
 	}
 	for _, u := range t.uses {
 		if t.state == ticketGranted {
-			u.granted--
+			u.count(t.sender.caller, -1)
 		}
 		if u.writes {
 			u.writers--
