@@ -13,7 +13,7 @@ failed call has no effect, and the bytes are stored before it runs.
 
 ## Who counts
 
-Each gateway counts for itself, so a rate holds only per gateway. These were considered, and not built.
+At first each gateway counted only for itself. These were considered, and the last [was built later](bugs/a-pass-counts-for-each-gateway.md).
 
 - A share of the rate for each gateway fails a user whose client keeps to one, and cannot divide one call an hour.
 - Gateways could tell each other what they have charged. A lying one could then use up anybody's pass.

@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/executor/standby"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -28,6 +29,7 @@ type seat struct {
 	stretch run.Stretch
 	results *run.Results
 	room    *run.Room
+	passes  pass.Tally
 
 	// These are nil until the disk has been read.
 	journal  *run.AnswerJournal
@@ -138,7 +140,7 @@ func (s *seat) SlotRan(slot *run.Slot) {
 		s.of.Stop(err)
 		return
 	}
-	if s.withholding {
+	if run.TellSpentPasses(&s.of.Config, &s.passes, slot); s.withholding {
 		return
 	}
 	if slot.Report != nil {

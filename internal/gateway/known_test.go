@@ -11,7 +11,6 @@ import (
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/knownbug"
-	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -84,19 +83,6 @@ func TestEmptyingANodeBesideALiarOfFourLosesNoSavedBatch(t *testing.T) {
 	var broken error
 	if shards := shardsAfterEmptying(t, func(_ *world, _, _ *sim.Node) {}); shards < 2 {
 		broken = fmt.Errorf("a saved batch has %d of the 2 shards that rebuild it", shards)
-	}
-	knownbug.Shows(t, broken)
-}
-
-func TestAPassHasOneRateAtAllGateways(t *testing.T) {
-	w := newSponsored(t)
-	for range 3 {
-		w.commits(time.Second, w.submit(0, w.withPass(time.Hour, add(1))))
-	}
-	w.refuses(refusal.PassUsedUp, w.withPass(time.Hour, add(1)))
-	var broken error
-	if w.await(time.Second, w.submit(1, w.withPass(time.Hour, add(1)))).Refusal == nil {
-		broken = errors.New("another gateway took a pass that was used up")
 	}
 	knownbug.Shows(t, broken)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -164,4 +165,64 @@ func TestWhatWaitsAsAChainGetsSponsorsIsHeldToThem(t *testing.T) {
 	require.Equal(t, refusal.NoPass, burst[len(burst)-1].last().Refusal.Code)
 	require.True(t, w.await(10*time.Second, held).Refusal.Retryable())
 	w.commits(3*time.Second, w.submit(0, holder))
+}
+
+func TestAPassHasOneRateAtAllGateways(t *testing.T) {
+	w := newSponsored(t)
+	for range 3 {
+		w.commits(time.Second, w.submit(0, w.withPass(time.Hour, add(1))))
+	}
+	w.refuses(refusal.PassUsedUp, w.withPass(time.Hour, add(1)))
+	require.NotNil(t, w.await(time.Second, w.submit(1, w.withPass(time.Hour, add(1)))).Refusal)
+}
+
+func TestGatewaysAndTheirRestartsAddNothingToAPassesRate(t *testing.T) {
+	w := newSponsored(t)
+	p := wire.Pass{Expiry: wire.TimeOf(w.Now().Add(time.Hour)), Calls: 10, Bytes: 1 << 20, PeriodSeconds: 5}
+	began, committed := w.Elapsed(), 0
+	for round := range 100 {
+		if round%25 == 24 {
+			restarted := w.Node(w.Network.Gateways().Nodes[0])
+			restarted.Kill()
+			require.NoError(t, restarted.Start())
+			w.Run(time.Second)
+		}
+		var both []*attempt
+		for at := range 2 {
+			both = append(both, w.submit(at, wiretest.GivePass(w.Network, w.sign(time.Minute, add(1)), 0, p)))
+		}
+		for _, a := range both {
+			if w.await(3*time.Second, a).Stage == gateway.Final {
+				committed++
+			}
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	require.InDelta(t, 10+2*(w.Elapsed()-began).Seconds(), committed, 2)
+}
+
+func TestNeitherCopiesNorALyingExecutorUseUpAPass(t *testing.T) {
+	w := newSponsored(t)
+	s := w.withPass(time.Hour, add(1))
+	for at := range 2 {
+		w.submit(at, s)
+	}
+	for range 3 {
+		w.Run(time.Second)
+		forgetful := w.Node(w.Network.Gateways().Nodes[1])
+		forgetful.Kill()
+		require.NoError(t, forgetful.Start())
+		w.Run(time.Second)
+		w.commits(time.Second, w.submit(1, s))
+	}
+	charge := pass.ChargeOf(w.Network, 1, "", 0, &s.Legs[0], 4000)
+	lie, _ := new(pass.Tally).Add(&charge, wire.TimeOf(w.Now().Add(time.Hour)), 1)
+	tell := func(executor int) {
+		w.Node(w.Network.Executors(1).Nodes[executor]).Send(&wire.SpentPasses{Passes: []wire.SpentPass{lie, lie}}, w.Network.Gateways().Nodes...)
+		w.Run(100 * time.Millisecond)
+	}
+	tell(2)
+	w.commits(time.Second, w.submit(0, w.withPass(time.Hour, add(1))))
+	tell(0)
+	w.refuses(refusal.PassUsedUp, w.withPass(time.Hour, add(1)))
 }

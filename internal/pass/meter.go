@@ -71,7 +71,8 @@ type Meter struct{ chains map[wire.ChainID]*chainMeter }
 
 type chainMeter struct {
 	counts newest[count]
-	saved  newest[wire.Place] // by id
+	saved  newest[wire.Place]       // by id
+	heard  []newest[wire.SpentPass] // by executor
 }
 
 func (m *Meter) of(chain wire.ChainID) *chainMeter {

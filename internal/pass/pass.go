@@ -1,7 +1,7 @@
 // Package pass decides which legs a chain with sponsors takes. It needs the registry and no chain's state, so a gateway can
 // refuse a leg before anything is stored.
 //
-// Executors ignore passes. A leg's signer does not sign its pass, so a gateway could otherwise spoil one to use up an id.
+// Executors run a leg whatever its pass. A leg's signer does not sign its pass, so a gateway could otherwise spoil one to use up an id.
 package pass
 
 import (

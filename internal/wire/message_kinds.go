@@ -60,6 +60,8 @@ var constructors, kindOf = index(
 	conversation{210, 219, kinds{210: of[AskGenesisPiece], 211: of[GenesisPiece]}},
 	// Gateways and executors, about room at hot keys.
 	conversation{220, 229, kinds{220: of[AskTickets], 221: of[Tickets]}},
+	// Executors and gateways, about passes.
+	conversation{230, 234, kinds{230: of[SpentPasses]}},
 	// Sequencers, when one passes over the past.
 	conversation{235, 244, kinds{235: of[AskBase], 236: of[Base]}},
 )

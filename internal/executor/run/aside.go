@@ -161,7 +161,7 @@ func (s *series) run(on *replica.Replica, cfg *node.Config, program replica.Prog
 			ran.earliest, in, bytes = next.Time, next.Input, next.bytes
 		}
 		if steps {
-			if s.err = ran.run(on, in, bytes); s.err != nil {
+			if s.err = ran.run(cfg, on, in, bytes); s.err != nil {
 				return
 			}
 			s.ran = append(s.ran, ran)

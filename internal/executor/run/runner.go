@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -50,8 +51,9 @@ type Slot struct {
 	Record *history.Record
 
 	bounds
-	effort int
-	then   []func() // run once it is final
+	effort  int
+	charges []pass.Charge
+	then    []func() // run once it is final
 	// spanFrom is set once it is final, if it has outcomes. The slots from there up to it have none.
 	spanFrom wire.Slot
 }
@@ -267,14 +269,16 @@ func (r *Runner) moveTo(slot wire.Slot) error {
 // step runs a slot.
 func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 	s := &Slot{bounds: when}
-	if err := s.run(r.replica, in, bytes); err != nil {
+	if err := s.run(&r.cfg, r.replica, in, bytes); err != nil {
 		return explained(err)
 	}
 	return r.stepped(s)
 }
 
-func (s *Slot) run(on *replica.Replica, in resolve.Input, bytes int) (err error) {
-	s.Output, s.Changes, s.effort, err = on.Step(in, bytes)
+func (s *Slot) run(cfg *node.Config, on *replica.Replica, in resolve.Input, bytes int) (err error) {
+	if s.Output, s.Changes, s.effort, err = on.Step(in, bytes); err == nil {
+		s.charges = chargesOf(cfg, on.Chain, &in, s.Output)
+	}
 	return err
 }
 
