@@ -39,4 +39,7 @@ A lying gateway can keep a chain full, within its quota, until the admins remove
 A share for each gateway was reasoned, and not built, since it would make things worse. A leg that is skipped closes its cohort for all gateways, or else another's copy could commit after a proven abort.
 So a liar would shut out all bundles once it had filled only its share. The share would have to be kept before ordering, and sequencers see no expiries.
 
+A reserve was tried in the rules' tests, and not kept: past the limit, each gateway could add one short-lived id in a slot, up to an eighth more. Another gateway's transaction then ran beside a flood of transactions.
+But beside a flood of legs its bundle was still skipped, since those had closed its cohort. Gateways would also have to stop refusing for a full chain, and so would save calls that are then skipped, whenever honest load fills it.
+
 The tests are in `internal/resolve/ids_test.go`, `internal/executor/run/room_test.go` and `internal/gateway/ids_test.go`.

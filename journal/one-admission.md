@@ -116,3 +116,11 @@ is partly idle while saving takes a second or more (reasoned).
 These changes were not timed on a quiet machine. One run of `bursts.toml`, cut to 12 s and before the last step, committed all, with a bundle p99 of 118 ms against 95.
 A run after it got only 5 of the 14 cores that it needs, and committed 38%, so it compares with nothing. One with free cores committed all, with 208 ms. A second run without these changes had 253.
 The 7 s of a flood's first calls remain, since they are taken as a lump before the chain has shown its speed.
+
+Three ways to shorten them, or to keep a chain that slows to a quarter from being flagged, were tried in the model. None was kept.
+
+| change | gain | harm |
+|---|---|---|
+| refuse a flooding caller's transaction that has waited 3 s | the first waits are under 5 s | a caller that goes on after its lump loses some of it, and a slowed chain refuses more than is offered. Two tests failed |
+| end the lump with the chain's first outcome | the same | the model's tests pass, but a chain that has been prompt no longer takes the 12,000 legs that the manual promises. Behind a slow log a quiet chain would be refused (reasoned) |
+| only 200 or 100 ms of the network's delay earn room | the slowed chain takes new calls | 633 or 974 calls of a failed gateway are refused, and the first waits grow to 8.9 or 9.8 s |
