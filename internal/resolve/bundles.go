@@ -73,13 +73,14 @@ func (c *Chain) count(r *wire.Report) error {
 	}
 	for i := range r.Verdicts {
 		if it := c.openLeg(&r.Verdicts[i]); it != nil {
-			c.vote(it, r.Chain, &r.Verdicts[i])
+			c.vote(it, r, &r.Verdicts[i])
 		}
 	}
 	return nil
 }
 
-func (c *Chain) vote(it *item, chain wire.ChainID, v *wire.Verdict) {
+func (c *Chain) vote(it *item, r *wire.Report, v *wire.Verdict) {
+	chain := r.Chain
 	leg := slices.Index(it.chains, chain)
 	if leg < 0 || it.votes&(1<<leg) != 0 {
 		return
@@ -102,8 +103,23 @@ func (c *Chain) vote(it *item, chain wire.ChainID, v *wire.Verdict) {
 		c.markDirty(it)
 		if it.stage == parked && c.mayDecide(it) {
 			c.wake(it)
+		} else if it.stage == parked && it.late == 1<<leg && it.isLastToVote() && c.showsWait(r, it) {
+			c.counts.Conflicts++
+			it.effect.reason = turnTakenBy(chain)
+			c.wake(it) // to say no
 		}
 	}
+}
+
+// showsWait reports whether a report's verdict on a bundle is late because its leg has waited, and not because its chain was down.
+// That chain has then reported on the bundle's place before, and has run the leg while the deciding one still had a turn.
+func (c *Chain) showsWait(r *wire.Report, it *item) bool {
+	return r.Prev >= it.place.Slot && r.Slot < c.endOfWait(it) && !c.quirks().SilentDeciders
+}
+
+func turnTakenBy(chain wire.ChainID) wire.Reason {
+	return wire.Reason{Cause: wire.Conflict, Detail: fmt.Sprintf(
+		"the leg on chain %d waited so long for other calls that its yes left this one no turn", chain)}
 }
 
 // resolve ends a bundle on this chain.

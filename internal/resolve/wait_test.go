@@ -231,13 +231,28 @@ func TestALongWaitLeavesItsReportTimeThoughThePatienceIsShort(t *testing.T) {
 	require.Equal(t, map[wire.Cause]int{wire.Committed: 6, wire.Conflict: 20}, endsOfLongWaits(t, 2, 5))
 }
 
-func TestALongWaitLeavesASlowReportTimeToo(t *testing.T) {
+func TestALongWaitAndASlowReportEndAsAConflict(t *testing.T) {
 	usual := wire.DefaultParams()
-	var broken error
-	if causes := endsOfLongWaits(t, usual.Patience, int(usual.ReportAge/3)); causes[wire.TimedOut] > 0 {
-		broken = errors.New("a bundle timed out, though all its chains were up and reported in time")
+	for _, reportSlots := range []wire.Slot{usual.ReportAge / 3, usual.ReportAge} {
+		causes := endsOfLongWaits(t, usual.Patience, int(reportSlots))
+		require.Equal(t, 26, causes[wire.Committed]+causes[wire.Conflict], causes)
 	}
-	knownbug.Shows(t, broken)
+}
+
+func TestADecidingLegSaysNoIfAnothersWaitHasTakenItsTurn(t *testing.T) {
+	mendedSinceFourth(t, func(s *story) bool {
+		s.cutOff = 2
+		s.bundle(1, 2, set(0, 1))
+		s.run(105)
+		late := s.send(2, 3, legs{1: {set(0, 2)}, 3: nil})
+		s.run(96)
+		slow := s.mail
+		s.mail = nil
+		s.run(30)
+		s.mail = append(s.mail, slow...)
+		s.run(100)
+		return s.endings([]*submission{late})["conflict"] == 1
+	}, limit(resolve.LegsPerGroup, 1))
 }
 
 // The bundle's other leg waits until slot 201, which leaves the deciding leg less than its longest wait.
