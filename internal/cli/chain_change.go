@@ -164,6 +164,7 @@ func (r *registration) register(in *Invocation, name, program string) error {
 	if err := r.apply(in, &chain); err != nil {
 		return err
 	}
+	makeRoomForHeirs(in, &chain, data)
 	use := func(members []wire.Member) error {
 		chain.Executors = members
 		return r.carryOut(in, wire.Change{Chain: chain})

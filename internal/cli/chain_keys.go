@@ -19,7 +19,6 @@ import (
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/inherit"
 	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/observer/uplink"
 	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
@@ -59,11 +58,6 @@ func (s *settings) heirsFor(in *Invocation, name string) (heirs []authority.Heir
 		in.note("A new chain takes the replaced first keys of %s, which could not be read. --keys-from names another chain.", source)
 		return nil, "", err
 	}
-	// Anyone can add to these keys. The default limit grows with them.
-	if size, limit := inherit.StateBytes(heirs), parseSize(s.stateLimit); limit != 0 && size > limit/2 {
-		return nil, "", badInput("the keys that %s inherits from %s take up to %s, over half of its state: "+
-			"leave --state-limit out, or give at least %dMiB", name, source, humanize.IBytes(size), 2*size>>20+1)
-	}
 	return heirs, source, nil
 }
 
@@ -84,9 +78,6 @@ func (r *registration) inheritKeys(in *Invocation, name string, given []byte) ([
 		return data, nil
 	}
 	in.note("Accounts that take their keys from %s: %d, in up to %s of state.", source, len(heirs), humanize.IBytes(inherit.StateBytes(heirs)))
-	if len(data) >= uplink.MaxGenesisBytes {
-		in.note("With them the genesis data is too large to be fetched: each observer needs a copy, as --data.")
-	}
 	if !slices.ContainsFunc(r.executors, func(e string) bool { return !makesFolder(e) }) {
 		return data, nil
 	}
@@ -98,6 +89,15 @@ func (r *registration) inheritKeys(in *Invocation, name string, given []byte) ([
 	}
 	in.note("They are part of the genesis data. Copy %s over each executor's %s before it starts.", path, layout.ChainGenesisFile)
 	return data, durable.WriteFile(path, data, 0o644)
+}
+
+// makeRoomForHeirs raises a stated limit by the keys that genesis data inherits, since anyone can add to those. The default limit
+// grows with them by itself.
+func makeRoomForHeirs(in *Invocation, chain *wire.Chain, data []byte) {
+	if heirs, _, _ := authority.CutHeirs(data); len(heirs) > 0 && chain.StateLimit != 0 { // inheritKeys has checked the data
+		chain.StateLimit = min(chain.StateLimit+inherit.StateBytes(heirs), wire.MaxStateLimit)
+		in.note("With the inherited keys, its limit on state is %s.", humanize.IBytes(chain.StateLimit))
+	}
 }
 
 // heirsOn reads the keys of the accounts whose first key a chain has retired. All that it reads is verified.

@@ -71,20 +71,11 @@ func TestANewChainInheritsReplacedKeys(t *testing.T) {
 		}
 	})
 
-	t.Run("and is not born full", func(t *testing.T) {
-		u := &user{T: t}
-		code, _, said := u.try("chain register full --state-limit 1KiB" + source)
-		require.NotZero(t, code)
-		require.Contains(t, said, "give at least 1MiB")
-		u.run(0, "chain register full --state-limit 1MiB"+source)
-	})
-
 	t.Run("at no cost to its own state", func(t *testing.T) {
-		var broken error
-		if code, _, said := u.try("chain register small --state-limit 1KiB" + source); code != 0 {
-			broken = fmt.Errorf("the keys of others keep it from being registered: %s", said)
-		}
-		knownbug.Shows(t, broken)
+		u := &user{T: t}
+		u.run(0, "chain register small --state-limit 1KiB"+source)
+		const inherited = 1122 // Alice's entry with three keys, and two counters
+		u.run(0, "chain list --json", fmt.Sprint(1<<10+inherited))
 	})
 
 	t.Run("also those that are replaced while its registration is being signed", func(t *testing.T) {

@@ -53,6 +53,13 @@ func DigestBytes(tag string, data []byte) (sum Hash) {
 	return sum
 }
 
+// NewDigest is DigestBytes for data that comes in pieces.
+func NewDigest(tag string) hash.Hash {
+	h := sha256.New()
+	h.Write(append([]byte(tag), 0))
+	return h
+}
+
 // DigestHashes is Digest for two hashes, which it keeps off the heap.
 func DigestHashes(tag string, first, second Hash) Hash {
 	data := append(append(make([]byte, 0, 4*sha256.Size), tag...), 0)

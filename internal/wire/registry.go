@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"hash"
 	"slices"
 	"time"
 
@@ -214,8 +215,13 @@ const (
 
 // ChainGenesisDigest commits to the data from which an application builds its first state.
 func ChainGenesisDigest(data []byte) sig.Hash {
-	return sig.DigestBytes("harborline/chain-genesis/1", data)
+	return sig.DigestBytes(chainGenesisTag, data)
 }
+
+// NewChainGenesisDigest is ChainGenesisDigest for data that comes in pieces.
+func NewChainGenesisDigest() hash.Hash { return sig.NewDigest(chainGenesisTag) }
+
+const chainGenesisTag = "harborline/chain-genesis/1"
 
 const maxAddressBytes = 512
 

@@ -32,7 +32,7 @@ Executors that made their own folders then need a further copy of the genesis da
 | with no gateway in reach, `--out` inherited nothing on an upgraded network | the rules came from the genesis file | it is refused, unless `--inherit-no-keys` is given |
 | another chain's data overrode both flags | data with keys was kept as it was | it is refused if they differ. Replacing them would drop some without a word |
 | `--keys-from` an EVM chain inherited nothing | that has no keys | it is refused |
-| 15,000 free accounts had a chain of 16 MiB born full | inherited keys count as state | a limit of which they take over half is refused. Strangers still decide that size: leaving out accounts without funds would give those back to their stolen keys |
+| 15,000 free accounts had a chain of 16 MiB born full | inherited keys count as state | [they come on top of the limit](strangers-break-a-registration.md) |
 
 The tests are in `internal/cli/chain_keys_test.go`.
 

@@ -21,8 +21,6 @@ import (
 const (
 	// A stride, the slots that one call reaches over, grows up to maxStride. That of wholeLog reaches the newest slot.
 	maxStride, wholeLog = 1 << 24, 1 << 62
-	// maxGenesisPieces bounds what a liar can make an observer hold.
-	maxGenesisPieces = 256
 	// sectionsAtOnce is what a gateway takes in one call.
 	sectionsAtOnce = 1024
 )
@@ -223,39 +221,4 @@ func (c *Chain) ask(ctx context.Context, via *gateway, executor uint8, question 
 		err = errors.New("it has answered another question")
 	}
 	return answer, err
-}
-
-// MaxGenesisBytes is the size from which genesis data is not fetched.
-const MaxGenesisBytes = maxGenesisPieces * wire.GenesisPieceBytes
-
-// Genesis returns the chain's genesis data, from any of its executors.
-func (c *Chain) Genesis(ctx context.Context) ([]byte, error) {
-	digest := c.Network.Chain(c.ID).Genesis
-	if digest == wire.ChainGenesisDigest(nil) {
-		return []byte{}, nil
-	}
-	return persist(ctx, c.Gateways, new(habit), func(ctx context.Context, via *gateway) (data []byte, err error) {
-		for _, executor := range c.Network.Executors(c.ID).Nodes {
-			if data, err = c.genesisOf(ctx, via, executor.Index); err == nil && wire.ChainGenesisDigest(data) != digest {
-				err = errors.New("its genesis data is not the chain's")
-			} else if err == nil {
-				break
-			}
-		}
-		return data, err
-	})
-}
-
-func (c *Chain) genesisOf(ctx context.Context, via *gateway, executor uint8) (data []byte, _ error) {
-	for index := range uint32(maxGenesisPieces) {
-		answer, err := c.ask(ctx, via, executor, &wire.AskGenesisPiece{Index: index})
-		if err != nil {
-			return nil, err
-		}
-		piece := answer.(*wire.GenesisPiece).Data
-		if data = append(data, piece...); len(piece) < wire.GenesisPieceBytes {
-			return data, nil
-		}
-	}
-	return nil, fmt.Errorf("genesis data of %d MiB or more is not fetched: name a copy with --data", MaxGenesisBytes>>20)
 }

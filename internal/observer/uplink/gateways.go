@@ -81,6 +81,9 @@ type habit struct {
 	raced time.Time
 	// loyal is for answers that are judged only later, where a quick liar would win every race.
 	loyal bool
+	// stretches is for a download of unknown length. Each time that it runs out of time, it gets twice as much.
+	stretches bool
+	doublings int
 }
 
 // NewGateways makes no call yet.
@@ -164,7 +167,7 @@ func once[T any](ctx context.Context, g *Gateways, h *habit, try call[T]) (none 
 		err   error
 		took  time.Duration
 	}
-	ctx, cancel := context.WithTimeout(ctx, callLife)
+	ctx, cancel := context.WithTimeout(ctx, callLife<<h.doublings)
 	defer cancel()
 	all, took := g.inTurn(h)
 	results := make(chan result, len(all))
@@ -195,6 +198,9 @@ func once[T any](ctx context.Context, g *Gateways, h *habit, try call[T]) (none 
 				g.shun(r.from, r.err)
 			}
 		}
+	}
+	if h.stretches && ctx.Err() != nil {
+		h.doublings++
 	}
 	return none, errors.Join(errors.New("no gateway has answered"), failure)
 }

@@ -12,9 +12,13 @@ const (
 	// A download is broken off if it has taken rateAfter and is slower than the least rate, in bytes a second. That is halved
 	// each time, in case the line is what is slow.
 	rateAfter, firstLeastRate = 30 * time.Second, 1 << 20
-	// A snapshot is at most snapshotFactor times the limit on its state.
-	snapshotFactor = 8
 )
+
+// mostBytesOfState bounds a chain's snapshots, and its genesis data.
+func mostBytesOfState(chain *wire.Chain) uint64 {
+	const timesItsLimit = 8
+	return timesItsLimit * max(chain.StateLimit, wire.DefaultStateLimit)
+}
 
 // snapshots keeps a download to the gateway that has made its offer. Each search goes through one random gateway, so that the
 // quickest liar does not win them all.
@@ -39,8 +43,7 @@ func (l *Links) seekSnapshots(executors []wire.NodeID) {
 	for _, executor := range executors {
 		l.askVia(all[0], executor, new(wire.AskSnapshot), func(answer wire.Message) {
 			offer, ok := answer.(*wire.Snapshot)
-			limit := max(l.network.Chain(executor.Chain).StateLimit, wire.DefaultStateLimit)
-			if ok && offer.Bytes <= snapshotFactor*limit && l.snapshots.offers[executor] == nil {
+			if ok && offer.Bytes <= mostBytesOfState(l.network.Chain(executor.Chain)) && l.snapshots.offers[executor] == nil {
 				l.snapshots.offers[executor] = &download{Snapshot: *offer, via: all[0]}
 				l.Core.Receive(executor, offer)
 			}
