@@ -2,6 +2,7 @@ package resolve_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -266,4 +267,27 @@ func TestADecidingLegThatWaitsPastItsLastTurnSaysNo(t *testing.T) {
 		s.run(201)
 		return s.endings([]*submission{late})["conflict"] == 1
 	})
+}
+
+// Chain 1 has a pool, 3 decides, and 2 is dead. Bundles that do not touch it come every ten slots.
+func TestADeadChainsBundlesAbortNoOthersAtAPool(t *testing.T) {
+	endings := func(dead wire.ChainID) map[string]int {
+		s := newStory(t)
+		s.cutOff = dead
+		for sender := range resolve.DefaultLimits()[resolve.LegsPerGroup] {
+			s.send(byte(1+sender), 3, legs{1: {set(0, 1)}, 2: nil, 3: nil})
+		}
+		var others []*submission
+		for ; s.slot < s.params.Deadline; s.run(10) {
+			others = append(others, s.send(byte(100+len(others)), 3, legs{1: {set(0, 2)}, 3: nil, 4: nil}))
+		}
+		s.run(20)
+		return s.endings(others)
+	}
+	require.Equal(t, map[string]int{"committed": 20}, endings(0))
+	var broken error
+	if got := endings(2); got["committed"] < 20 {
+		broken = fmt.Errorf("the bundles of healthy chains ended as %v", got)
+	}
+	knownbug.Shows(t, broken)
 }

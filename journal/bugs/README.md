@@ -78,6 +78,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One caller's slow queries kept all others from that query](cut-off-queries-were-free.md)
 - [One bad byte stopped all of an observer's new feeds](damaged-change-stops-new-feeds.md)
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)
+- [A dead chain's bundles hold a pool on another chain (open)](dead-chain-holds-a-pool.md)
 - [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
 - [`account` said that keys stay as they are, after a change that could still commit](declined-key-change-called-undone.md)
 - [`account replace` said that keys stay as they are, and they then changed](declined-key-change-is-said-to-have-failed.md)
@@ -266,6 +267,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A new index deleted the shards of lost slots](new-index-deletes-shards-of-lost-slots.md)
 - [A new index forgot batches, and the node was ready](new-index-forgets-batches.md)
 - [A new index undid the repair of archived rot](new-index-undoes-a-repair.md)
+- [A sequencer with a new key waits in the era that seats it](new-key-waits-in-its-own-era.md)
 - [A release with a newer client format would have refused its own log](newer-format-refuses-earlier-switches.md)
 - [A sequencer with the lost log stopped a restored one for good (partly open)](newer-sequencer-stops-a-restored-log.md)
 - [`sudo harborline member new-key` took a node down](next-key-made-by-root.md)
@@ -333,6 +335,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
 - [A plan keeps slots that no chain can run](plan-keeps-a-dropped-block.md)
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
+- [A plan names the wrong chain](plan-names-the-wrong-chain.md)
 - [`plant` called a bug missed that the benchmark had caught](plant-misses-executors-that-stop.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
@@ -415,6 +418,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A slow archive never got a segment, and a dead connection was kept](slow-archive-takes-nothing.md)
 - [One slow clock could bring the log to a near stop](slow-clock-stops-the-log.md)
 - [New callers at a hot key abort where its executors are slow (open)](slow-executors-overfill-a-hot-key.md)
+- [A long wait and a slow report ended as `timeout`](slow-report-after-a-wait.md)
 - [Slow reports are taken for a hot key, and bundles on free keys go one at a time (open)](slow-reports-look-like-a-hot-key.md)
 - [With slow slots a restarted sequencer signed without its nonce](slow-slots-skip-the-nonce.md)
 - [A steady slow subscriber was dropped](slow-subscriber-is-dropped.md)
@@ -446,6 +450,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node on a hung disk, or with no inodes, was ready](storage-on-a-hung-disk.md)
 - [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
+- [Strangers' keys broke the registration of a chain](strangers-break-a-registration.md)
 - [Strangers use up a full chain's room for first changes of keys (open)](strangers-use-up-the-room-for-keys.md)
 - [An earlier call strayed to a counter, and overwrote its sender's later Add](stray-call-overwrites-a-later-add.md)
 - [One sequencer that was newer than the backup stopped a restored network](successor-stops-a-restored-network.md)
