@@ -25,6 +25,8 @@ import (
 type bundlesAPI struct {
 	chain    *chain
 	failures *failures
+	// Gateways take all callers' dry runs for the server's, so only the server can share them out.
+	dryRuns *jsonrpc.Turns
 }
 
 type chainView struct {
@@ -72,7 +74,15 @@ type preparedBundle struct {
 }
 
 // PrepareBundle completes a bundle by a dry run, which finds its messages and the gas of the calls that state none.
-func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (*preparedBundle, error) {
+func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (prepared *preparedBundle, err error) {
+	err = a.dryRuns.Run(ctx, func() error {
+		prepared, err = a.prepare(ctx, args)
+		return err
+	})
+	return prepared, err
+}
+
+func (a bundlesAPI) prepare(ctx context.Context, args bundleArgs) (*preparedBundle, error) {
 	c, signer := a.chain.client, client.EthereumSigner(args.From)
 	draft := client.Draft{Decider: cmp.Or(args.Decider, defaultDecider(&args))}
 	for _, amount := range args.Amounts {

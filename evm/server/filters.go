@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -22,8 +21,9 @@ var errNoFilter = errors.New("filter not found")
 
 // filter keeps only its place in the chain, so it costs nothing until it is polled.
 type filter struct {
-	query *logQuery // nil unless it is of logs
-	used  time.Time
+	query  *logQuery // nil unless it is of logs
+	used   time.Time
+	caller jsonrpc.Caller
 
 	// changes gives those from a place on, and the place after them.
 	changes func(context.Context, filterPlace) (any, filterPlace, error)
@@ -60,20 +60,38 @@ func (f *filter) poll(ctx context.Context) (any, error) {
 type filterSet struct {
 	mu   sync.Mutex
 	byID map[string]*filter
+	room *jsonrpc.Budget
 }
 
-func (s *filterSet) add(first uint64, f *filter) (string, error) {
+func newFilterSet() *filterSet {
+	return &filterSet{byID: map[string]*filter{}, room: jsonrpc.NewBudget(maxFilters)}
+}
+
+func (s *filterSet) add(ctx context.Context, first uint64, f *filter) (string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.byID) == maxFilters {
-		maps.DeleteFunc(s.byID, func(_ string, f *filter) bool { return time.Since(f.used) > filterLife })
-	}
-	if len(s.byID) == maxFilters {
-		return "", jsonrpc.Errorf(jsonrpc.CodeLimit, "the server has %d filters already: use eth_getLogs, or a subscription", maxFilters)
+	if f.caller = jsonrpc.CallerOf(ctx); !s.room.Take(f.caller, 1) {
+		for id, old := range s.byID {
+			if time.Since(old.used) > filterLife {
+				s.remove(id)
+			}
+		}
+		if !s.room.Take(f.caller, 1) {
+			return "", jsonrpc.Errorf(jsonrpc.CodeLimit, "your share of the server's %d filters is in use: use eth_getLogs, or a subscription", maxFilters)
+		}
 	}
 	id := jsonrpc.NewID()
 	s.byID[id], f.used, f.next, f.polling = f, time.Now(), filterPlace{number: first}, semaphore.NewWeighted(1)
 	return id, nil
+}
+
+// remove needs the lock.
+func (s *filterSet) remove(id string) bool {
+	f, found := s.byID[id]
+	if delete(s.byID, id); found {
+		s.room.Free(f.caller, 1)
+	}
+	return found
 }
 
 func (s *filterSet) use(id string) *filter {
@@ -94,12 +112,12 @@ type filtersAPI struct {
 }
 
 // NewFilter gives changes from the next block on. Earlier logs of its range are for GetFilterLogs.
-func (a filtersAPI) NewFilter(q logQuery) (string, error) {
+func (a filtersAPI) NewFilter(ctx context.Context, q logQuery) (string, error) {
 	first, end := max(a.store.head().number()+1, boundOf(q.FromBlock, 0)), boundOf(q.ToBlock, noBlock)
 	if boundOf(q.FromBlock, 0) > end {
 		return "", errRange
 	}
-	return a.filters.add(first, &filter{query: &q, changes: func(ctx context.Context, next filterPlace) (any, filterPlace, error) {
+	return a.filters.add(ctx, first, &filter{query: &q, changes: func(ctx context.Context, next filterPlace) (any, filterPlace, error) {
 		to := min(a.store.head().number(), end)
 		if next.number > to || q.BlockHash != nil {
 			return []logView{}, next, nil
@@ -108,9 +126,9 @@ func (a filtersAPI) NewFilter(q logQuery) (string, error) {
 	}})
 }
 
-func (a filtersAPI) NewBlockFilter() (string, error) {
+func (a filtersAPI) NewBlockFilter(ctx context.Context) (string, error) {
 	const maxHashes = 1 << 14
-	return a.filters.add(a.store.head().number()+1, &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
+	return a.filters.add(ctx, a.store.head().number()+1, &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
 		hashes := []common.Hash{}
 		for last := a.store.head().number(); next.number <= last && len(hashes) < maxHashes; next.number++ {
 			hashes = append(hashes, a.store.numbered(next.number).hash)
@@ -119,9 +137,9 @@ func (a filtersAPI) NewBlockFilter() (string, error) {
 	}})
 }
 
-func (a filtersAPI) NewPendingTransactionFilter() (string, error) {
-	return a.filters.add(a.arrivals.next(), &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
-		hashes, after := a.arrivals.from(next.number)
+func (a filtersAPI) NewPendingTransactionFilter(ctx context.Context) (string, error) {
+	return a.filters.add(ctx, a.arrivals.next(), &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
+		hashes, after := a.arrivals.from(next.number, keptArrivals)
 		return hashes, filterPlace{number: after}, nil
 	}})
 }
@@ -129,9 +147,7 @@ func (a filtersAPI) NewPendingTransactionFilter() (string, error) {
 func (a filtersAPI) UninstallFilter(id string) bool {
 	a.filters.mu.Lock()
 	defer a.filters.mu.Unlock()
-	_, found := a.filters.byID[id]
-	delete(a.filters.byID, id)
-	return found
+	return a.filters.remove(id)
 }
 
 func (a logsAPI) GetFilterChanges(ctx context.Context, id string) (any, error) {
@@ -174,11 +190,11 @@ func (a *arrivals) next() uint64 {
 }
 
 // from gives those from a number on, as far as they are remembered, and the number after them.
-func (a *arrivals) from(first uint64) (hashes []common.Hash, next uint64) {
+func (a *arrivals) from(first uint64, most int) (hashes []common.Hash, next uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	hashes = []common.Hash{}
-	for next = a.count - min(a.count-first, keptArrivals); next < a.count; next++ {
+	for next = a.count - min(a.count-first, keptArrivals); next < a.count && len(hashes) < most; next++ {
 		hashes = append(hashes, a.ring[next%keptArrivals])
 	}
 	return hashes, next

@@ -15,6 +15,8 @@ import (
 type subscriptionsAPI struct {
 	chain        *chain
 	transactions transactionsAPI
+	// Blocks in memory are shared, but a stream that reads the disk holds a copy of its own.
+	diskReaders *jsonrpc.Turns
 }
 
 type notifier = func(any) error
@@ -50,7 +52,9 @@ func (a subscriptionsAPI) eachBlock(tell func(context.Context, *block, notifier)
 	return func(ctx context.Context, notify notifier) error {
 		for ; ; next++ {
 			b, err := a.chain.store.await(ctx, next)
-			if err == nil {
+			if err == nil && b.stored {
+				err = a.diskReaders.Run(ctx, func() error { return tell(ctx, b, notify) })
+			} else if err == nil {
 				err = tell(ctx, b, notify)
 			}
 			if err != nil {
@@ -75,30 +79,47 @@ func (a subscriptionsAPI) receipts(only struct{ TransactionHashes []common.Hash 
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "a subscription names at most %d transactions", maxHashes)
 	}
 	return a.eachBlock(func(_ context.Context, b *block, notify notifier) error {
-		const perNotice = 64 // which bounds the memory of each subscriber
-		var receipts []*receiptView
+		const perNotice, noticeBytes = 64, 1 << 20
+		var mined []*minedTx
+		size := 0
 		for m := range a.chain.store.transactions(b) {
 			if len(only.TransactionHashes) == 0 || slices.Contains(only.TransactionHashes, m.tx.Hash()) {
-				receipts = append(receipts, a.chain.viewReceipt(m))
+				mined = append(mined, m)
+				size += int(m.tx.Size())
+				for _, l := range m.record.Logs {
+					size += bytesPerLog + 2*len(l.Data)
+				}
 			}
-			if len(receipts) == perNotice || (len(receipts) > 0 && m.index+1 == b.count) {
-				if err := notify(receipts); err != nil {
+			if len(mined) == perNotice || size > noticeBytes || (len(mined) > 0 && m.index+1 == b.count) {
+				if err := notify(a.receiptsOf(mined)); err != nil {
 					return err
 				}
-				receipts = nil
+				mined, size = nil, 0
 			}
 		}
 		return nil
 	}), nil
 }
 
+func (a subscriptionsAPI) receiptsOf(mined []*minedTx) jsonrpc.Result {
+	return func() (any, error) {
+		receipts := make([]*receiptView, len(mined))
+		for i, m := range mined {
+			receipts[i] = a.chain.viewReceipt(m)
+		}
+		return receipts, nil
+	}
+}
+
 func (a subscriptionsAPI) pending(full bool) (jsonrpc.Stream, error) {
-	const pace = 50 * time.Millisecond
+	const pace, atOnce = 50 * time.Millisecond, 64
 	next := a.transactions.arrivals.next()
 	return func(ctx context.Context, notify notifier) (err error) {
-		for ; err == nil && ctx.Err() == nil; time.Sleep(pace) {
+		for err == nil && ctx.Err() == nil {
 			var news []common.Hash
-			news, next = a.transactions.arrivals.from(next)
+			if news, next = a.transactions.arrivals.from(next, atOnce); len(news) == 0 {
+				time.Sleep(pace)
+			}
 			for _, hash := range news {
 				if err != nil {
 					break

@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
 - [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
+- [A pass's rate counted for each gateway and each restart](a-pass-counts-for-each-gateway.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
 - [A chain that stopped for half a second had bundles refused for good](a-short-stop-refuses-bundles.md)
 - [TypeScript said `refused` of a payment that committed, through a signal or a callback](a-signal-brings-anothers-refusal.md)
@@ -111,7 +112,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A recovery kept slots that its only survivor then forgot](era-forgets-fetched-slots.md)
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
 - [`eth_createAccessList` listed accounts that are warm already](evm-access-list-with-authorities.md)
+- [Receipts took an EVM server's memory before it was counted](evm-answers-outgrow-memory.md)
 - [A call that an EVM server's rollback cut short looked like a refusal](evm-call-cut-by-a-rollback.md)
+- [One caller took all of an EVM server's room](evm-caller-takes-all-room.md)
 - [An EVM server's callers shared their limits](evm-callers-share-their-limits.md)
 - [`sendBundle` did not tell that a call in `then` had failed](evm-failed-then-untold.md)
 - [`sendBundle` showed a leg without its result, and did not say why](evm-leg-from-the-log.md)
@@ -210,6 +213,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
 - [A command that was killed left an empty key file](killed-while-creating-a-key.md)
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
+- [One caller's large legs delayed all others'](large-legs-share-one-room.md)
 - [Small calls that emit much ran executors out of memory, and open amounts passed the state's limit](large-outcomes.md)
 - [The last repair of an idle storage node could crash it](last-repair-panics.md)
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)

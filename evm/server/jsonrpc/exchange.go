@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // exchange is one request, which may be a batch, until its answer has been written.
@@ -20,15 +18,15 @@ type exchange struct {
 	caller Caller
 	socket *socket // nil over HTTP
 
-	heldCalls              int64
+	heldCalls              int
 	heldLarge, answerBytes atomic.Int64
 	begun                  []func() // streams, which must follow the answer
 }
 
 func (x *exchange) release() {
-	x.calls.Release(x.heldCalls)
+	x.calls.Free(x.caller, x.heldCalls)
 	if held := x.heldLarge.Load(); held > 0 {
-		x.large.Release(held)
+		x.large.Free(x.caller, int(held))
 	}
 }
 
@@ -52,10 +50,10 @@ func (x *exchange) read(r io.Reader) ([]byte, error) {
 
 // admit takes room for so many calls.
 func (x *exchange) admit(calls int) bool {
-	if !x.calls.TryAcquire(int64(calls) * smallBytes) {
+	if !x.calls.Take(x.caller, calls*smallBytes) {
 		return false
 	}
-	x.heldCalls = int64(calls) * smallBytes
+	x.heldCalls = calls * smallBytes
 	return true
 }
 
@@ -103,34 +101,47 @@ func (x *exchange) holdValues(count int) error {
 }
 
 func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) []byte {
-	began := time.Now()
-	if c.method.class.waits() {
-		ctx, deadline = context.WithValue(ctx, callerKey{}, x.caller), began.Add(waitingTime)
+	began, waits := time.Now(), c.method.class.waits()
+	if waits {
+		deadline = began.Add(waitingTime)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	if waits {
+		return x.conclude(ctx, c, began, x.await(ctx, c))
+	}
 	return x.conclude(ctx, c, began, func() (any, error) {
-		if x.Refusal != nil && !c.method.class.waits() {
+		if x.Refusal != nil {
 			if err := x.Refusal(); err != nil {
 				return nil, err
 			}
 		}
-		result, err := c.method.call(ctx, c.Params)
-		if later, deferred := result.(Later); deferred {
-			return x.await(ctx, later)
-		}
-		return result, err
+		return c.method.call(ctx, c.Params)
 	})
 }
 
-func (x *exchange) await(ctx context.Context, later Later) (any, error) {
+// await makes a call that waits for the network, for which it needs no turn.
+func (x *exchange) await(ctx context.Context, c *call) Result {
+	var value any
+	if err := Guarded(func() (err error) {
+		value, err = c.method.call(ctx, c.Params)
+		return err
+	}); err != nil {
+		return Failure(err)
+	}
+	later, deferred := value.(Later)
+	if !deferred {
+		return func() (any, error) { return value, nil }
+	}
 	replied := make(chan Result, 1)
-	later(x.caller, func(r Result) { replied <- r })
+	if err := Guarded(func() error { later(x.caller, func(r Result) { replied <- r }); return nil }); err != nil {
+		return Failure(err)
+	}
 	select {
 	case result := <-replied:
-		return result()
+		return result
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return Failure(ctx.Err())
 	}
 }
 
@@ -171,16 +182,11 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 
 func (x *exchange) inTurn(ctx context.Context, class Class, work func() error) error {
 	if class == Costly {
-		own, leave := x.places.of(x.caller)
-		defer leave()
-		for _, turn := range []*semaphore.Weighted{own, x.workers} {
-			if turn.Acquire(ctx, 1) != nil {
-				return ErrBusy
-			}
-			defer turn.Release(1)
-		}
+		return x.costly.Run(ctx, work)
+	} else if class.waits() { // it has been carried out, so it must not be told that the server was busy
+		ctx = context.WithoutCancel(ctx)
 	}
-	return work()
+	return x.quick.Run(ctx, work)
 }
 
 func (x *exchange) encode(c *call, result any) ([]byte, error) {
@@ -202,7 +208,7 @@ func (x *exchange) holdAnswer(size int) error {
 func (x *exchange) holdLarge(size int) error {
 	if size <= smallBytes {
 		return nil
-	} else if !x.large.TryAcquire(int64(size)) {
+	} else if !x.large.Take(x.caller, size) {
 		return ErrBusy
 	}
 	x.heldLarge.Add(int64(size))

@@ -16,8 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"harborline.example/harborline/internal/api/access"
 )
 
@@ -54,11 +52,10 @@ type Server struct {
 	Proxies access.Proxies
 
 	methods               map[string]*method
-	calls, large, streams *semaphore.Weighted
-	// A costly call takes a place of its caller's, and then a worker. So no caller has more than one round of calls in the queue.
-	workers *semaphore.Weighted
-	places  places
-	seed    maphash.Seed
+	calls, large, streams *Budget
+	// An answer's size is known only once it is made, so every answer is made in a turn.
+	quick, costly *Turns
+	seed          maphash.Seed
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -67,11 +64,10 @@ type Server struct {
 
 // NewServer returns one without methods.
 func NewServer() *Server {
-	workers := int64(max(runtime.GOMAXPROCS(0)/2, 2))
+	workers := max(runtime.GOMAXPROCS(0)/2, 2)
 	s := &Server{
-		methods: map[string]*method{}, calls: semaphore.NewWeighted(callsBudget), large: semaphore.NewWeighted(largeBudget),
-		streams: semaphore.NewWeighted(maxStreams), workers: semaphore.NewWeighted(workers), seed: maphash.MakeSeed(),
-		places:  places{each: workers, byCaller: map[Caller]*callersPlaces{}},
+		methods: map[string]*method{}, calls: NewBudget(callsBudget), large: NewBudget(largeBudget),
+		streams: NewBudget(maxStreams), quick: NewTurns(4*workers, 2*workers), costly: NewTurns(workers, workers), seed: maphash.MakeSeed(),
 		Proxies: access.Proxies{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("::1/128")},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -94,6 +90,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
 	caller := s.callerOf(r)
+	ctx = context.WithValue(ctx, callerKey{}, caller)
 	switch {
 	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		s.serveSocket(ctx, w, r, caller)

@@ -69,6 +69,17 @@ func post(s *Server, caller, request string) string {
 	return w.Body.String()
 }
 
+// fill uses up a budget, if that is unused.
+func (b *Budget) fill() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.used != 0 || len(b.held) != 0 {
+		return false
+	}
+	b.used = b.limit
+	return true
+}
+
 func TestAnswers(t *testing.T) {
 	s, add := newTestServer(), callOf("t_add", "1,2")
 	for _, c := range [][2]string{
@@ -97,9 +108,9 @@ func TestAnswers(t *testing.T) {
 	for _, method := range []string{"t_megabyte", "t_revert"} {
 		require.Equal(t, 100-63, strings.Count(post(s, "a", batchOf(callOf(method, ""), 100)), ErrTooLarge.Message))
 	}
-	require.True(t, s.calls.TryAcquire(callsBudget) && s.large.TryAcquire(largeBudget), "a budget has leaked")
+	require.True(t, s.calls.fill() && s.large.fill(), "a budget has leaked")
 	require.Contains(t, post(s, "a", add), ErrBusy.Message)
-	s.calls.Release(callsBudget)
+	s.calls.used = 0
 	require.Contains(t, post(s, "a", add), `"result":3`)
 	require.Contains(t, post(s, "a", callOf("t_megabyte", "")), ErrBusy.Message)
 }
@@ -159,7 +170,7 @@ func TestStreamsAreLimitedAndAFailedOneClosesItsSocket(t *testing.T) {
 	_, _, err = conn.Read(t.Context())
 	require.Equal(t, websocket.StatusTryAgainLater, websocket.CloseStatus(err))
 	s.Close()
-	require.True(t, s.calls.TryAcquire(callsBudget) && s.streams.TryAcquire(maxStreams), "a budget has leaked")
+	require.True(t, s.calls.fill() && s.streams.fill(), "a budget has leaked")
 }
 
 func FuzzRequests(f *testing.F) {
@@ -209,7 +220,7 @@ func TestDeferredCallsWaitTogetherAndAreAllAnswered(t *testing.T) {
 		exchange(fmt.Sprintf(`"result":%d}`, n))
 	}
 	s.Close()
-	require.NoError(t, s.calls.Acquire(t.Context(), callsBudget), "a budget has leaked")
+	require.Eventually(t, s.calls.fill, 5*time.Minute, time.Millisecond, "a budget has leaked")
 }
 
 // A server closes its methods at each rollback, and then serves again.

@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -25,7 +24,8 @@ const (
 )
 
 // Stream is a method's result that begins a subscription, whose id the caller gets. It runs until its context ends. If it ends before,
-// the socket is closed, so that no subscriber misses anything unawares.
+// the socket is closed, so that no subscriber misses anything unawares. Pass notify a Result in place of a large value, which is then
+// made only in its turn, and perhaps twice.
 type Stream func(ctx context.Context, notify func(any) error) error
 
 // EndOfStream is a method's result that ends the socket's subscription with this id. The caller is told whether there was one.
@@ -73,7 +73,7 @@ func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http
 		x := &exchange{Server: s, caller: caller, socket: k}
 		request, err := k.read(x, tooSlow)
 		if err == nil {
-			err = s.calls.Acquire(ctx, smallBytes) // so that even refusals cannot pile up
+			err = s.calls.await(ctx, caller, smallBytes) // so that even refusals cannot pile up
 		}
 		if err != nil {
 			x.release()
@@ -85,7 +85,7 @@ func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http
 				_ = k.write(answer) // a failure closes the socket
 			}
 			x.release()
-			s.calls.Release(smallBytes)
+			s.calls.Free(caller, smallBytes)
 			requests.Release(1)
 		})
 	}
@@ -184,30 +184,58 @@ func (x *exchange) begin(namespace string, stream Stream) (string, error) {
 	k, id := x.socket, NewID()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.streams) == maxSocketStreams || !x.streams.TryAcquire(1) {
-		return "", Errorf(CodeLimit, "a socket has at most %d subscriptions, and the server %d", maxSocketStreams, maxStreams)
+	if len(k.streams) == maxSocketStreams || !x.streams.Take(x.caller, 1) {
+		return "", Errorf(CodeLimit, "a socket has at most %d subscriptions, and all callers share %d", maxSocketStreams, maxStreams)
 	}
 	ctx, cancel := context.WithCancel(k.ctx)
 	k.streams[id] = cancel
 	notify := func(result any) error {
 		k.notice.Lock()
 		defer k.notice.Unlock()
-		room := &exchange{Server: x.Server}
-		defer room.release()
-		text, err := json.Marshal(result)
-		if err := cmp.Or(err, ctx.Err(), room.holdLarge(len(text))); err != nil {
-			return err
-		}
-		const format = `{"jsonrpc":"2.0","method":"%s_subscription","params":{"subscription":%q,"result":%s}}`
-		return k.write(fmt.Appendf(nil, format, namespace, id, text))
+		return x.notify(ctx, namespace, id, result)
 	}
 	x.begun = append(x.begun, func() {
-		defer x.streams.Release(1)
+		defer x.streams.Free(x.caller, 1)
 		if err := Guarded(func() error { return stream(ctx, notify) }); ctx.Err() == nil {
 			k.close(websocket.StatusTryAgainLater, err)
 		}
 	})
 	return id, nil
+}
+
+// notify waits for room without the text, so nothing is held that the budget does not count.
+func (x *exchange) notify(ctx context.Context, namespace, id string, value any) error {
+	result, lazy := value.(Result)
+	if !lazy {
+		result = func() (any, error) { return value, nil }
+	}
+	var text []byte
+	encode := func() error {
+		value, err := result()
+		if err == nil {
+			text, err = json.Marshal(value)
+		}
+		text = fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"%s_subscription","params":{"subscription":%q,"result":%s}}`, namespace, id, text)
+		return err
+	}
+	if err := x.quick.Run(ctx, encode); err != nil {
+		return err
+	}
+	if size := len(text); size > smallBytes {
+		if !x.large.Take(x.caller, size) {
+			text = nil
+			if err := x.large.await(ctx, x.caller, size); err != nil {
+				return err
+			}
+		}
+		defer x.large.Free(x.caller, size)
+	}
+	if text == nil {
+		if err := x.quick.Run(ctx, encode); err != nil {
+			return err
+		}
+	}
+	return x.socket.write(text)
 }
 
 func (k *socket) end(id string) bool {

@@ -189,6 +189,24 @@ test("a server cannot change the network of a bundle that names none", async (t)
   t.todo("expected failure: the wallet signed for another network");
 });
 
+test("a flood of dry runs waits in the server, so that gateways refuse none", async () => {
+  let gas = 1_000_000;
+  const data = `0x${(50_000).toString(16).padStart(8, "0").padEnd(426, "0")}`; // rounds of BLAKE2
+  const call = () => {
+    const args = JSON.stringify({ calls: [{ to: `0x${"9".padStart(40, "0")}`, data, gas: gas++ }] });
+    const bundle = { from: me, legs: [{ chain: home.chain.name, method: "calls", args }] };
+    return { jsonrpc: "2.0", id: 1, method: "harborline_prepareBundle", params: [bundle] };
+  };
+  const batch = () => JSON.stringify(Array.from({ length: 1000 }, call));
+  const send = async () => (await fetch(home.chain.rpcUrls.default.http[0]!, { method: "POST", body: batch() })).json();
+  const answers = (await Promise.all(Array.from({ length: 5 }, send))).flat() as { error?: unknown }[];
+  assert.equal(answers.length, 5000);
+  assert.deepEqual(
+    answers.find((answer) => answer.error),
+    undefined,
+  );
+});
+
 test("transactions wait behind a gap in nonces, and Multicall3 is there", async () => {
   const nonce = await home.getTransactionCount(home.account);
   const hash = await home.sendTransaction({ to: me, nonce: nonce + 1 });
