@@ -50,7 +50,8 @@ type Options struct {
 	// with CodeBufferFull. The defaults are 1<<19 and 1 GiB.
 	MaxPending, MaxPendingBytes int
 
-	dial frame.Dialer // replaces TCP, in tests
+	dial   frame.Dialer // replaces TCP, in tests
+	clocks func() clocks
 }
 
 // Client is safe for concurrent use.
@@ -122,6 +123,9 @@ func New(n *Network, options Options) (*Client, error) {
 
 // complete fills in the defaults.
 func (o *Options) complete() error {
+	if o.clocks == nil {
+		o.clocks = readClocks
+	}
 	o.RetryFor = cmp.Or(o.RetryFor, 3*time.Second)
 	o.Timeout = cmp.Or(o.Timeout, 90*time.Second)
 	o.MaxPending = cmp.Or(o.MaxPending, 1<<19)

@@ -60,8 +60,8 @@ func defaultNotBefore(n *Network) wire.Time {
 const maxLead = proof.MaxAge - NotBeforeMargin
 
 // checkLead holds this machine's clock against a gateway's greeting, carried on by a clock that nobody sets.
-func (s sighting) checkLead(now time.Time) error {
-	if lead := now.Sub(s.slot.Add(now.Sub(s.seen))); !s.slot.IsZero() && lead > maxLead {
+func (s sighting) checkLead(now clocks, ignored time.Duration) *Error {
+	if lead := now.wall.Sub(s.slot.Add(now.awake.Sub(s.seen))); !s.slot.IsZero() && lead-ignored > maxLead {
 		return newError(CodeUnverified, "this computer's clock is %v ahead of the network's, so no answer could be verified: "+
 			"set the clock", lead.Round(time.Second))
 	}

@@ -88,7 +88,7 @@ func (c *connection) serve(patience time.Duration, greeted func()) error {
 		}
 		if err == nil && first {
 			logTime := sightingOf(reply.FinalHeader)
-			if err = logTime.checkLead(time.Now()); err != nil {
+			if _, err = c.checkClock(logTime); err != nil {
 				break
 			}
 			l.socket.Store(socket)
@@ -113,16 +113,31 @@ func (c *connection) handle(ctx context.Context, reply *frame.Reply) error {
 	return err
 }
 
-// send writes until the stream fails, or this machine's clock jumps too far ahead.
+// checkClock fails if no answer on the stream could be verified.
+func (c *connection) checkClock(logTime sighting) (clocks, error) {
+	now := c.dispatcher.jumps.read()
+	if e := logTime.checkLead(now, c.dispatcher.jumps.since(now)); e != nil {
+		return now, e
+	}
+	return now, nil
+}
+
+// send writes until the stream fails, or this machine's clock is too far ahead.
 func (c *connection) send(ctx context.Context, socket *frame.Socket, logTime sighting) error {
 	var f frame.Request
 	look := time.NewTicker(unusedFor)
 	defer look.Stop()
 	for {
-		if err := logTime.checkLead(c.link.pacer.Begin()); err != nil {
+		c.link.pacer.Begin()
+		now, err := c.checkClock(logTime)
+		if err != nil {
 			return err
 		}
-		busy, more := c.dispatcher.fill(c.link, &f)
+		jumped := logTime.checkLead(now, 0)
+		busy, more := c.dispatcher.fill(c.link, &f, jumped)
+		if len(f.Submits) > 0 && jumped == nil {
+			c.dispatcher.jumps.noteSent(now)
+		}
 		requests := len(f.Submits) + len(f.Reads) + len(f.Cancels)
 		if requests+len(f.Watches)+len(f.Credits) > 0 || f.Ping != 0 {
 			if err := socket.Send(&f); err != nil {

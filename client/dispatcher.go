@@ -31,6 +31,7 @@ type dispatcher struct {
 	network *Network
 	options *Options
 	born    time.Time
+	jumps   jumps
 	current atomic.Pointer[fleet]
 	woken   chan struct{} // says that step is due sooner than it last said
 	inquire func(r *request, first ChainID, keptOut bool) context.CancelFunc
@@ -62,6 +63,7 @@ func newDispatcher(n *Network, options *Options) *dispatcher {
 	d := &dispatcher{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1)}
 	d.budget.spent, d.lines = map[cause]float64{}, map[lineKey]*line{}
 	d.strays.lines, d.aside = map[lineKey]map[uint64]*strayLane{}, map[lineKey][]*request{}
+	d.jumps.read = options.clocks
 	d.current.Store(new(fleet))
 	return d
 }

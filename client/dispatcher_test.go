@@ -43,7 +43,7 @@ func BenchmarkDispatcher(b *testing.B) {
 			}
 			tags[i] = append(tags[i], r.tag)
 		}
-		d.fill(l, &out)
+		d.fill(l, &out, nil)
 	}
 	require.Len(b, out.Submits, group)
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*group), "ns/submission")

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/api/frame"
@@ -15,6 +16,19 @@ import (
 // Dialling returns the options with another way to make connections.
 func (o Options) Dialling(dial frame.Dialer) Options {
 	o.dial = dial
+	return o
+}
+
+// WithClockAhead returns the options with a clock that has been set ahead, or whose machine has slept for so long.
+func (o Options) WithClockAhead(by *atomic.Int64, asleep bool) Options {
+	boot := time.Now().Add(-time.Hour)
+	o.clocks = func() clocks {
+		now, ahead := time.Now(), time.Duration(by.Load())
+		if asleep {
+			return clocks{now.Add(ahead), now, now.Sub(boot) + ahead}
+		}
+		return clocks{now.Add(ahead), now, now.Sub(boot)}
+	}
 	return o
 }
 

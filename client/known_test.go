@@ -31,18 +31,6 @@ func TestABundleIsNotOvertakenThoughAFrozenGatewayOrdersItLate(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-// To the client, the jump is a log that falls behind between the greeting and the outcome.
-func TestAnOutcomeVerifiesThoughTheClockJumpsWhileItIsAwaited(t *testing.T) {
-	var broken error
-	synctest.Test(t, func(t *testing.T) {
-		gateways := newFakes(t, commitsAt(func() time.Duration { return -2 * time.Minute }, func(*wire.FinalHeader) {}))
-		if _, broken = dial(t, gateways, client.Options{}).Submit(t.Context(), build(t, "chain-1")); broken != nil {
-			requireError(t, broken, client.CodeUnverified, false)
-		}
-	})
-	knownbug.Shows(t, broken)
-}
-
 func TestACallWithoutAPositionThatALiarHasDeclinedDoesNotRunLate(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {

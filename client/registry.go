@@ -373,7 +373,7 @@ func (r *registry) head(ctx context.Context, l *link) (none proof.Tip, _ error) 
 // confirmEra fails unless a recent final header shows that the era lasts. A gateway that has yet to be upgraded gives none with
 // a slot, and is asked for one.
 func (r *registry) confirmEra(ctx context.Context, l *link, finalHeader []byte) error {
-	if r.verifier.Current(time.Now()) {
+	if r.verifier.Current(r.verifier.now()) {
 		return nil
 	}
 	if len(finalHeader) == 0 {

@@ -22,8 +22,8 @@ const (
 )
 
 // fill moves what waits for a gateway into a frame, whose lists it reuses. It reports whether several requests are
-// open, and whether more is waiting.
-func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
+// open, and whether more is waiting. After a jump of the clock, no new submission goes.
+func (d *dispatcher) fill(l *link, f *frame.Request, jumped *Error) (busy, more bool) {
 	now := d.lock()
 	defer d.unlock()
 	clear(f.Submits)
@@ -43,6 +43,11 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 		}
 		if e := l.pauses.stopping(r, now); e != nil {
 			d.refuse(r, e, now)
+			continue
+		}
+		if jumped != nil && r.submission != nil && !r.exposed() {
+			r.release()
+			d.retry(r, l, jumped, now)
 			continue
 		}
 		if !r.inTurn() {

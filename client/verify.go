@@ -18,6 +18,7 @@ type verifier struct {
 	*proof.Verifier
 	network  *Network
 	registry *registry
+	now      func() time.Time
 	history  func(ctx context.Context, chain string, options HistoryOptions) (*Page, error)
 	cache    atomic.Pointer[logCache]
 
@@ -25,7 +26,7 @@ type verifier struct {
 }
 
 func newVerifier(n *Network, c *caller) *verifier {
-	v := &verifier{Verifier: proof.NewVerifier(n), network: n, registry: c.registry}
+	v := &verifier{Verifier: proof.NewVerifier(n), network: n, registry: c.registry, now: c.dispatcher.jumps.steadyNow}
 	v.cache.Store(newLogCache(n, c))
 	return v
 }
@@ -43,7 +44,7 @@ func (v *verifier) log() *logCache {
 
 // judge returns the judge of the answers that came with a gateway's final header.
 func (v *verifier) judge(finalHeader []byte) (*proof.Judge, error) {
-	judge, err := v.Judge(finalHeader, time.Now())
+	judge, err := v.Judge(finalHeader, v.now())
 	if err == nil {
 		noteFinalTime(v.network, judge.Time)
 	}

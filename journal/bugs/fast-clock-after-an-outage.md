@@ -14,5 +14,4 @@ there is unsafe: a jump looks just like a machine's sleep, after which old keys 
 
 **Test.** `TestAStreamThatBeganInAnOutageTakesNoSubmissionAfterIt`.
 
-**A way that is left to try.** A clock that counts sleep, such as Linux's `CLOCK_BOOTTIME`, tells the two apart. An answer could be judged by the time at which its submission was sent,
-carried on by that clock. Browsers have none. Both clients also hang up at a jump, so they would have to keep a stream that takes only resends. None of this was built.
+[A later fix](clock-jumps-in-flight.md) covers the jump.

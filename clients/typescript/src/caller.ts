@@ -7,6 +7,7 @@ import { fromAttempt, HarborlineError, outdated, unverified } from "./errors.js"
 import { turnedAway } from "./fate.js";
 import { byPreference, Gateway, type Route } from "./gateways.js";
 import { Home } from "./home.js";
+import { steadyNowMs } from "./jump.js";
 import { Lines, type Member } from "./line.js";
 import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
@@ -199,7 +200,7 @@ export class Caller {
   judged<T>(source: Source, finalHeader: Uint8Array, check: (judge: Judge) => Promise<T>): Promise<T> {
     return this.verified(source, async () => {
       const judgeBy = (header: Uint8Array) =>
-        this.#verifier.judge(header, Date.now(), performance.now() - source.began);
+        this.#verifier.judge(header, steadyNowMs(), performance.now() - source.began);
       const judge = await judgeBy(finalHeader).catch(async (error: unknown) => {
         if (!(error instanceof Stale) || error.ageMs - (performance.now() - source.began) > maxAgeMs) throw error;
         const newer = await this.registry.learnInTime(source.gateway, busyLinePatienceMs).catch(() => undefined);
@@ -215,7 +216,7 @@ export class Caller {
    * and is asked for one.
    */
   async confirmEra(attempt: Attempt, given: Uint8Array): Promise<void> {
-    if (this.#verifier.isCurrent(Date.now())) return;
+    if (this.#verifier.isCurrent(steadyNowMs())) return;
     const finalHeader = given.length > 0 ? given : await this.registry.learn(attempt.gateway, attempt.signal);
     await this.judged(attempt, finalHeader, () => Promise.resolve());
   }

@@ -7,6 +7,7 @@ import type { Place, ProvisionalLeg } from "./answers.js";
 import { Greeting } from "./clock.js";
 import { messageOf, neverConnected, Unsent } from "./errors.js";
 import { type GatewayService, type Progress, type ReadRequest, Stage } from "./gen/harborline/v1/gateway_pb.js";
+import { jumpMs, noteSent } from "./jump.js";
 import type { Network } from "./network.js";
 import type { ReplyWait } from "./patience.js";
 import { type Cursor, forGateway } from "./proof/cursor.js";
@@ -102,14 +103,15 @@ export class Calls implements Carrier {
   ) {}
 
   follow(submission: Submission, _: boolean, { signal }: Life): () => Promise<Report> {
-    const reports = this.#reports(submission.encoded, signal);
+    const reports = this.#reports(submission.encoded, submission.copies > 1, signal);
     return async () => (await reports.next()).value;
   }
 
-  async *#reports(submission: Uint8Array, signal: AbortSignal): AsyncGenerator<Report, never> {
-    if (!this.#greeting || this.#greeting.clockFault) this.#greeting = await this.#greet(signal);
-    const fault = this.#greeting?.clockFault;
+  async *#reports(submission: Uint8Array, resent: boolean, signal: AbortSignal): AsyncGenerator<Report, never> {
+    if (!this.#greeting || this.#greeting.clockFault()) this.#greeting = await this.#greet(signal);
+    const fault = this.#greeting?.clockFault(resent ? jumpMs() : 0);
     if (fault) throw new Unsent("unverified", fault, { retryAfterMs: 20 });
+    if (!this.#greeting?.clockFault()) noteSent();
     try {
       yield* reportsOf(this.rpc.follow({ submission }, { signal }));
     } catch (error) {

@@ -61,9 +61,9 @@ export class Greeting {
   constructor(private readonly logMs: number) {}
 
   /** Says why nothing may be sent, if this machine's clock is too far ahead now. */
-  get clockFault(): string | undefined {
+  clockFault(ignoredMs = 0): string | undefined {
     const leadMs = Date.now() - (this.logMs + performance.now() - this.#seenMs);
-    if (leadMs <= maxLeadMs) return undefined;
+    if (leadMs - ignoredMs <= maxLeadMs) return undefined;
     const lead = `${Math.round(leadMs / 1000)} s`;
     return `this computer's clock is ${lead} ahead of the network's, so no answer could be verified: set the clock`;
   }

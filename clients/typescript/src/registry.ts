@@ -6,6 +6,7 @@ import { inFuture, noteFinalTime, noteLogTime } from "./clock.js";
 import { decode } from "./codec.js";
 import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
+import { steadyNowMs } from "./jump.js";
 import { EarlierEra, type Network, Outlined } from "./network.js";
 import { ReplyWait } from "./patience.js";
 import type { Verifier } from "./proof/judge.js";
@@ -89,7 +90,7 @@ export class Registry {
     const learnt = network.changes > changes || network.era !== era;
     if (learnt && provenRegistry.length > leastPageBytes) return this.learn(gateway, signal, network);
     if (inFuture(timeUs)) {
-      const judge = await this.verifier.judge(finalHeader, Date.now()).catch(() => undefined);
+      const judge = await this.verifier.judge(finalHeader, steadyNowMs()).catch(() => undefined);
       if (judge) noteFinalTime(this.network, judge.time);
     }
     return finalHeader;

@@ -1,6 +1,7 @@
 // Node's own WebSocket is missing before version 22, and cannot let the process end while it is open. So this uses ws.
 
 import { createPrivateKey, createPublicKey, hash, sign } from "node:crypto";
+import { uptime } from "node:os";
 import { promisify } from "node:util";
 
 import { WebSocket } from "ws";
@@ -27,6 +28,8 @@ export const platform: Platform = {
     const timer = setInterval(task, ms).unref();
     return () => clearInterval(timer);
   },
+
+  sinceBootMs: () => uptime() * 1000,
 
   connect(url, protocols, events) {
     const socket = new WebSocket(url, protocols, { perMessageDeflate: false, maxPayload: maxReplyBytes });

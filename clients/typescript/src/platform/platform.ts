@@ -8,6 +8,8 @@ export interface Platform {
   soon(task: () => void): void;
   /** Runs a task until the result is called. That alone keeps no process alive. */
   every(ms: number, task: () => void): () => void;
+  /** Reads a clock that nobody sets, and that counts sleep. A browser has none. */
+  sinceBootMs?(): number;
   /** Opens a WebSocket, and follows no redirect. Once it is open, it keeps no process alive. */
   connect(url: string, protocols: string[], events: SocketEvents): Socket;
 }

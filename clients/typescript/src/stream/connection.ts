@@ -6,6 +6,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { Greeting } from "../clock.js";
 import { decode, encode, toUtf8 } from "../codec.js";
 import { messageOf, must } from "../errors.js";
+import { jumpMs, noteSent } from "../jump.js";
 import type { Socket } from "../platform/platform.js";
 import type { Claim } from "../proof/ending.js";
 import { showPlace } from "../proof/show.js";
@@ -225,18 +226,34 @@ export class Connection {
 
   #flush(): void {
     if (this.#state !== "open") return;
-    const message = this.#greeting?.clockFault;
+    const message = this.#greeting?.clockFault();
     if (message) {
-      this.#close({ code: "unverified", message, chain: "", retryAfterMs: 20 });
-      return;
+      const refusal = { code: "unverified", message, chain: "", retryAfterMs: 20 };
+      if (this.#greeting?.clockFault(jumpMs())) {
+        this.#close(refusal);
+        return;
+      }
+      this.#refuseNew(refusal);
     }
     while (this.#unsent.size + this.#cancels.length > 0 && this.#socket.backlog() < maxBacklogBytes) {
-      this.#socket.send(encode(frames.request, this.#takeFrame()));
+      const frame = this.#takeFrame();
+      if (frame.submits.length > 0 && !message) noteSent();
+      this.#socket.send(encode(frames.request, frame));
     }
     for (const { watches, credits } = this.#watching; watches.length + credits.length > 0;) {
       const ping = watches.length > 0 ? this.#pong : 0;
       const watching = { watches: watches.splice(0, frameItems), credits: credits.splice(0, frames.maxItems) };
       this.#socket.send(encode(frames.request, { ping, submits: [], reads: [], cancels: [], watching }));
+    }
+  }
+
+  /** After a jump of the clock, only those submissions go that may be ordered already. */
+  #refuseNew(refusal: frames.Refusal): void {
+    for (const [tag, ask] of this.#unsent) {
+      if (!("submission" in ask) || ask.resent) continue;
+      const listener = this.#listeners.get(tag);
+      this.cancel(tag);
+      listener?.({ kind: "lost", refusal, sent: false });
     }
   }
 

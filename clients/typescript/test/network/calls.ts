@@ -57,6 +57,22 @@ export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwor
     assert.deepEqual(await amounts(shop), [0, 0]);
   });
 
+  test("an outcome verifies though the clock jumps while it is awaited", async (t) => {
+    for (const options of [{}, { transport: (baseUrl: string) => createConnectTransport({ baseUrl }) }]) {
+      const own = await Client.connect(genesis, options);
+      const trueNow = Date.now.bind(Date);
+      let leadMs = 0;
+      const clock = t.mock.method(Date, "now", () => trueNow() + leadMs);
+      const onSaved = () => void (leadMs = 90_000);
+      const outcome = await own.submit(own.build(payTwice(Key.generate(), 1, 1), alice), {
+        verifySaved: false,
+        onSaved,
+      });
+      assert.ok(outcome.committed);
+      clock.mock.restore();
+    }
+  });
+
   test("a key's value, or its absence, is proven under the chain's root", async () => {
     const shop = Key.generate();
     const key = Buffer.concat([Buffer.from("balance/"), Buffer.from(shop.account, "hex")]);

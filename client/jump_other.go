@@ -1,0 +1,7 @@
+//go:build !linux && !darwin
+
+package client
+
+import "time"
+
+func sinceBoot() time.Duration { return 0 }
