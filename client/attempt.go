@@ -37,8 +37,15 @@ func (r *request) isAt(such func(*link) bool) bool {
 
 // expose notes that an attempt may be ordered. The submission is then pursued until its timeout.
 func (r *request) expose() {
-	r.persistent = r.submission != nil
+	r.persistent, r.unanswered = r.submission != nil, r.unanswered+1
 	r.noteExposure()
+}
+
+// refuseEarlier ends an earlier attempt with its gateway's refusal.
+func (l *link) refuseEarlier(tag uint64, e *Error) {
+	if r, _ := l.takeEarlier(tag); r != nil && e.Code != CodeOutcomeUnknown {
+		r.unanswered--
+	}
 }
 
 func (r *request) exposed() bool { return r.persistent }

@@ -295,6 +295,9 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 	if e.Code == CodeOutcomeUnknown {
 		r.expose()
 	}
+	if e.shed() && r.unanswered == 0 && now >= d.retriesEnd(r, now) { // a gateway that seemed to have lost it was only late
+		r.persistent = false
+	}
 	d.noteRefusal(r, e, now)
 	l.blame(e, now)
 	d.retry(r, l, e, now)

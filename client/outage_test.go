@@ -48,8 +48,7 @@ func TestAnAbortIsProvenWhileAChainAndAGatewayAreDead(t *testing.T) {
 		break
 	}
 
-	// A client that leaves a silent gateway cannot know what that has ordered, and would pursue the refused bundle until it expires.
-	other, err := client.Open(l.GenesisPath, client.Options{Gateways: []int{1}, RetryFor: time.Second, Slack: time.Minute})
+	other, err := client.Open(l.GenesisPath, client.Options{Gateways: []int{1}, RetryFor: time.Second})
 	require.NoError(t, err)
 	defer other.Close()
 	again, err := other.Submit(t.Context(), s)

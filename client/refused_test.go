@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -80,5 +81,20 @@ func TestNoGatewayIsBelievedThatMerelySaysExpired(t *testing.T) {
 	run(t, "beside an honest one", func(t *testing.T) {
 		mustCommit(t, dial(t, newFakes(t, refuses(client.CodeExpired, 0), commits), client.Options{}), build(t, "chain-1"),
 			client.Via(0))
+	})
+}
+
+func TestASubmissionIsDeclinedThoughItsFirstRefusalIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits)
+		c := dial(t, gateways, client.Options{})
+		mustCommit(t, c, build(t, "chain-1"))
+		gateways[0].set(refuses(client.CodeChainLagging, 100*time.Millisecond))
+		gateways[0].frozen.Store(true)
+		time.AfterFunc(time.Second, func() { gateways[0].frozen.Store(false) })
+		began := time.Now()
+		_, err := c.Submit(t.Context(), build(t, "chain-1"))
+		requireDeclined(t, err, client.CodeChainLagging)
+		require.Less(t, time.Since(began), 6*time.Second, "the pause, RetryFor and a backoff")
 	})
 }

@@ -33,6 +33,7 @@ type request struct {
 	hasPosition  bool  // so a later call could overtake it
 	inOrder      uint8 // a bit for each leg whose sender's order is promised
 	finished     bool
+	unanswered   int // attempts that may be ordered, less those that were refused after all
 	overdue      int // attempts that were given up as too slow
 	born         time.Time
 	deadline     time.Duration

@@ -138,7 +138,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 			} else if s := l.subscriptions[tag]; s != nil {
 				s.fail(new(*e))
 			} else {
-				l.takeEarlier(tag)
+				l.refuseEarlier(tag, e)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -126,7 +127,7 @@ func (k *keyChanging) sendWhereItWorks(in *Invocation) error {
 			return err
 		}
 	}
-	return missed.failure()
+	return k.finish(in, missed)
 }
 
 // sendToNamed makes the change on the chains of --chains.
@@ -135,8 +136,35 @@ func (k *keyChanging) sendToNamed(in *Invocation) error {
 	if err := k.send(in, k.chains, missed); err != nil {
 		return err
 	}
+	return k.finish(in, missed)
+}
+
+// finish waits, within the timeout, for the lagging chains that a revocation has gone on without. It fails if any chain is left out.
+func (k *keyChanging) finish(in *Invocation, missed leftOut) error {
+	lags := func(chain string) bool {
+		return missed[chain] != nil && failureOf(missed[chain]).Code == string(client.CodeChainLagging)
+	}
+	if !k.revokes || len(k.done) == 0 || k.out != "" || k.dryRun || !slices.ContainsFunc(k.chains, lags) {
+		return missed.failure()
+	}
+	in.note("Waiting up to %v for the chains that lag.", in.timeout)
+	ctx, cancel := context.WithTimeout(in.ctx, in.timeout)
+	defer cancel()
+	for ctx.Err() == nil && slices.ContainsFunc(k.chains, lags) {
+		time.Sleep(lagPoll)
+		status, err := in.client.Status(ctx)
+		for i := 0; err == nil && i < len(status.Chains); i++ {
+			if chain := status.Chains[i]; lags(chain.Name) && chain.Shed < 1 {
+				if missed[chain.Name] = k.sendTogether(in, chain.Name); missed[chain.Name] == nil {
+					delete(missed, chain.Name)
+				}
+			}
+		}
+	}
 	return missed.failure()
 }
+
+const lagPoll = 200 * time.Millisecond
 
 // buildFor makes the change for one chain, unsigned. It asks that chain nothing.
 func (k *keyChanging) buildFor(in *Invocation, chain string) (_ *client.Submission, err error) {

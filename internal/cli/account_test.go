@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -114,27 +112,13 @@ func timedOutRevocationSteps(u *user, net *localnet.Net) {
 		assert.Eventually(u, func() bool { return lastSent() != earlier }, time.Minute, 10*time.Millisecond)
 		signal(syscall.SIGSTOP, "executor:points:", 3)
 		signal(syscall.SIGCONT, "storage:", 4)
-	})
-	// The command retries a refusal for only a second, so it is held up until points is served again.
-	resume := sync.OnceFunc(func() {
 		assert.Eventually(u, func() bool {
 			keys, err := c.Keys(u.Context(), account, "payments")
 			return err == nil && len(keys[0]) == 1
 		}, 20*time.Second, 50*time.Millisecond, "the key must be revoked on payments while points is still paused")
 		signal(syscall.SIGCONT, "executor:points:", 3)
-		for gateway := range c.Network().Gateways().Size() {
-			assert.Eventually(u, func() bool {
-				status, err := c.Status(u.Context(), client.Via(gateway))
-				return err == nil && !slices.ContainsFunc(status.Chains, func(chain client.ChainStatus) bool { return chain.Shed == 1 })
-			}, time.Minute, 50*time.Millisecond)
-		}
 	})
-	defer resume()
-	code, stdout, stderr := u.tryWatched("account remove bob --chains payments,points --from hal --timeout 1m", func(stdout string) {
-		if strings.Contains(stdout, "Committed") {
-			resume()
-		}
-	})
+	code, stdout, stderr := u.try("account remove bob --chains payments,points --from hal --timeout 1m")
 	faults.Wait()
 	require.Regexp(u, `(?s)^Aborted.*points +timeout.*Committed.*payments.*Committed.*points`, stdout, stderr)
 	require.Zero(u, code, stdout+stderr)

@@ -54,30 +54,13 @@ func (u *user) startNetwork() *localnet.Net {
 }
 
 func (u *user) try(line string) (code int, stdout, stderr string) {
-	return u.tryWatched(line, func(string) {})
-}
-
-// watchedOutput holds up its command while watch looks at all output so far.
-type watchedOutput struct {
-	text  strings.Builder
-	watch func(string)
-}
-
-func (w *watchedOutput) Write(p []byte) (int, error) {
-	w.text.Write(p)
-	w.watch(w.text.String())
-	return len(p), nil
-}
-
-func (u *user) tryWatched(line string, watch func(stdout string)) (code int, stdout, stderr string) {
-	var problems bytes.Buffer
-	out := watchedOutput{watch: watch}
+	var out, problems bytes.Buffer
 	root := &cobra.Command{Use: "harborline"}
 	root.AddCommand(Commands()...)
 	root.SetIn(strings.NewReader(u.stdin))
 	root.SetOut(&out)
 	root.SetErr(&problems)
-	return Execute(u.Context(), root, strings.Fields(line)), out.text.String(), problems.String()
+	return Execute(u.Context(), root, strings.Fields(line)), out.String(), problems.String()
 }
 
 // run requires an exit code, and that the output has each of some texts.

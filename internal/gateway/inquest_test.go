@@ -159,6 +159,25 @@ func TestAnyGatewayProvesAnAbortWithinASecondOfTheDeadline(t *testing.T) {
 	}
 }
 
+func TestAnAbortHasTheWordOfALiveChainThatIsAMomentLate(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(2), true)
+	s := w.fresh(time.Minute, add(1), add(2))
+	a := w.submit(0, s)
+	place := w.savedAt(a)
+	w.Distance = func(from, to *sim.Node) time.Duration {
+		if from.ID.Role == wire.RoleExecutor && to.ID.Role == wire.RoleGateway {
+			return 250 * time.Millisecond
+		}
+		return 0
+	}
+	w.runToSlot(place.Slot + w.Network.Params.Deadline)
+	u := w.await(time.Second, a)
+	w.Distance = nil
+	require.Len(t, u.Outcomes, 1)
+	w.requireAbort(s, u, wire.TimedOut, 2)
+}
+
 func TestAnEarlyNoIsProvenAtTheUsualPaceOfSlots(t *testing.T) {
 	w := newWorld(t)
 	w.isolate(w.Network.Executors(2), true)

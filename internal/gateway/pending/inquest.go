@@ -92,6 +92,7 @@ func (t *Table) review(now time.Time, asked *questions) {
 					asked.add(f.flight, l.chain)
 				}
 			}
+		case !c.Commit && f.legOn(c.Proof.Chain).silent() && !t.cfg.View.Chains[c.Proof.Chain].Stuck && now.Before(f.dueAt.Add(liveWait)):
 		case !now.Before(f.dueAt):
 			f.reading = true
 			c.Subject, c.Wanted = f.subject(), func() bool { return !f.over }

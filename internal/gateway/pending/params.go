@@ -60,6 +60,8 @@ const (
 	pollStretchFactor = 24
 	// reviewEvery is how often late bundles are looked at, and logRetry the pause after the log could not be read.
 	reviewEvery, logRetry = 50 * time.Millisecond, 400 * time.Millisecond
+	// liveWait is how much longer an abort waits for the word of a chain that still reports, before the log speaks for it.
+	liveWait = 300 * time.Millisecond
 	// resultWait is how long a commit that the log has proven waits for the chains' own words, which have their results.
 	resultWait = time.Second
 	// endingLife is how long Ending waits for the chains.

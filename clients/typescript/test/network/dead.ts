@@ -16,29 +16,26 @@ export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
 
     const bundle = client.build(draft, alice);
     const outcome = await client.submit(bundle);
-    const { committed, reason, culprit } = outcome;
+    const { committed, reason, culprit, legs } = outcome;
     assert.deepEqual([committed, reason.cause, culprit], [false, "timeout", "cards"]);
-    const other = await Client.connect(genesis);
-    // The log speaks for any chain that is a moment late. One that catches up may have the place but not the deadline.
-    const ownWord = async (chain: string): Promise<Outcome> => {
-      const found = await other.lookup(bundle.id, [chain]).catch((error: unknown) => {
-        if (error instanceof HarborlineError && error.code === "pending") return undefined;
-        throw error;
-      });
-      return found?.legs.length ? found : setTimeout(20).then(() => ownWord(chain));
-    };
-    const live = asSent(await ownWord("payments"), alice, "transfer");
     assert.deepEqual(
-      live.legs.map(({ chain }) => chain),
+      legs.map(({ chain }) => chain),
       ["payments"],
     );
-    for (const told of [outcome, await other.submit(bundle)]) {
-      assert.deepEqual(told, { ...live, legs: told.legs.length ? live.legs : [] });
-    }
+    const other = await Client.connect(genesis);
+    assert.deepEqual(await other.submit(bundle), outcome);
+    assert.deepEqual(asSent(await other.lookup(bundle.id, ["payments"]), alice, "transfer"), outcome);
     const late = client.build({ ...draft, expiry: new Date(Date.now() - 1_000) }, alice);
     await rejectsWith(client.submit(late), "expired", "refused");
 
     signal("SIGCONT");
-    assert.deepEqual({ ...(await ownWord("cards")), legs: live.legs }, live);
+    // While the chain catches up, it may have the bundle's place but not its deadline.
+    const caughtUp = (): Promise<Outcome> =>
+      client.lookup(bundle.id, ["cards"]).catch((error: unknown) => {
+        if (error instanceof HarborlineError && error.code === "pending") return setTimeout(20).then(caughtUp);
+        throw error;
+      });
+    const own = await caughtUp();
+    assert.deepEqual({ ...own, legs }, outcome);
   });
 }
