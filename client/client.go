@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"harborline.example/harborline/internal/api/frame"
 )
 
@@ -56,14 +58,15 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	network    *Network
-	options    Options
-	sender     *sender
-	dispatcher *dispatcher
-	inquiries  chan struct{} // holds one for each that is being made
-	caller     *caller
-	registry   *registry
-	verifier   *verifier
+	network     *Network
+	options     Options
+	sender      *sender
+	dispatcher  *dispatcher
+	statusReads singleflight.Group
+	inquiries   chan struct{} // holds one for each that is being made
+	caller      *caller
+	registry    *registry
+	verifier    *verifier
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -109,7 +112,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c := &Client{network: n, options: options, sender: &sender{lane: lane{first: NewLane()}}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
-	c.dispatcher.spares.forRead = c.readAsSpare
+	c.dispatcher.spares.forRead, c.dispatcher.readAhead = c.readAsSpare, c.readAhead
 	c.dispatcher.inquire, c.inquiries = c.inquire, make(chan struct{}, maxInquiries)
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}

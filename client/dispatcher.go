@@ -28,13 +28,14 @@ const (
 // dispatcher takes each pending request to its end: it chooses the gateways, and decides when to try another. It does
 // no input or output and verifies nothing. A request is in the schedule from admit to finish, and at one link or none.
 type dispatcher struct {
-	network *Network
-	options *Options
-	born    time.Time
-	jumps   jumps
-	current atomic.Pointer[fleet]
-	woken   chan struct{} // says that step is due sooner than it last said
-	inquire func(r *request, first ChainID, keptOut bool) context.CancelFunc
+	network   *Network
+	options   *Options
+	born      time.Time
+	jumps     jumps
+	current   atomic.Pointer[fleet]
+	woken     chan struct{} // says that step is due sooner than it last said
+	readAhead func(*Submission, Place)
+	inquire   func(r *request, first ChainID, keptOut bool) context.CancelFunc
 
 	// mu guards what follows, and the changing fields of links and requests. No callback runs under it. The methods
 	// that take the time as an argument are called with it held.
@@ -399,6 +400,10 @@ func (d *dispatcher) step() (sleep time.Duration, busy bool) {
 
 // revisit handles a request whose time has come. It leaves the request ended, or due later.
 func (d *dispatcher) revisit(r *request, now time.Duration) {
+	if now >= d.readAheadDue(r) && now < r.deadline {
+		r.readsAhead = true
+		d.readAhead(r.submission, r.place)
+	}
 	switch {
 	case now >= r.deadline:
 		if r.read != nil && r.link != nil {
@@ -408,7 +413,7 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	case r.link == nil:
 		d.dispatch(r, now)
 	case r.saved && now < d.outcomeDue(r) && !d.probes(r, now):
-		d.schedule(r, d.outcomeDue(r))
+		d.schedule(r, min(d.outcomeDue(r), d.readAheadDue(r)))
 	case d.awaitsDownload(r, now):
 		d.spareRead(r, now)
 		d.schedule(r, now+leastSilence)

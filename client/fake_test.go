@@ -335,7 +335,11 @@ func (g *fakeGateway) Registry(ctx context.Context, req *pb.RegistryRequest) (*p
 }
 
 func (g *fakeGateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
-	return &pb.StatusResponse{NetworkId: network.ID.String(), Ready: true, LinkVersion: wire.LinkVersion}, nil
+	status := &pb.StatusResponse{NetworkId: network.ID.String(), Ready: true, LinkVersion: wire.LinkVersion}
+	if g.log != nil {
+		status.Chains = []*pb.ChainStatus{{Name: "chain-1", Lagging: true, Shed: 1}}
+	}
+	return status, nil
 }
 
 // newFakes must be called within synctest.Test.

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/merkle"
@@ -142,6 +144,22 @@ func TestALookupBlamesNoGatewayForAChainOutsideTheOptions(t *testing.T) {
 		requireError(t, err, client.CodeUnknownChain, false)
 		require.ErrorContains(t, err, "chain-1")
 		require.False(t, c.Distrusts(0))
+	})
+}
+
+func TestASilentChainsPastIsReadBeforeTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, gateways := newFakeLog(t, shownSlot, shownSlot), newFakes(t, func(m *frame.Reply, tag uint64, _ *wire.Submission) {
+			m.Saved = append(m.Saved, frame.Saved{Place: client.Place{Slot: shownSlot}, Tags: []uint64{tag}})
+		})
+		gateways[0].log, l.trip = l, 10*time.Millisecond
+		c := dial(t, gateways, client.Options{})
+		require.NoError(t, c.Send(l.s, client.Watch{}))
+		time.Sleep(time.Duration(network.Params.Deadline) * network.Params.SlotInterval())
+		require.EqualValues(t, shownSlot, l.sections.Load())
+		_, err := c.Lookup(t.Context(), l.s.ID(), "chain-3")
+		require.NoError(t, err)
+		require.EqualValues(t, shownSlot, l.sections.Load(), "the proof needs no more")
 	})
 }
 

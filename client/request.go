@@ -32,6 +32,9 @@ type request struct {
 	resend       bool  // the submission was sent in an earlier call
 	hasPosition  bool  // so a later call could overtake it
 	inOrder      uint8 // a bit for each leg whose sender's order is promised
+	readsAhead   bool
+	place        Place // where a gateway has first said that it is saved
+	savedAt      time.Duration
 	finished     bool
 	unanswered   int // attempts that may be ordered, less those that were refused after all
 	overdue      int // attempts that were given up as too slow

@@ -1,7 +1,7 @@
 package gateway_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
@@ -70,6 +69,7 @@ func TestAStarvedGatewayShedsALateFloodAndNotTheChainBesideIt(t *testing.T) {
 type countedLog struct {
 	*world
 	pages proof.Pages
+	kept  map[wire.Place]bool // of sections
 	calls int
 }
 
@@ -86,11 +86,16 @@ func (l *countedLog) Page(chain wire.ChainID, slot wire.Slot) (*proof.Page, erro
 }
 
 func (l *countedLog) Sections(chain wire.ChainID, batches []proof.Batch) ([][]byte, error) {
-	l.calls++
+	if slices.ContainsFunc(batches, func(b proof.Batch) bool { return !l.kept[b.Place()] }) {
+		l.calls++
+	}
+	for _, b := range batches {
+		l.kept[b.Place()] = true
+	}
 	return l.world.Sections(chain, batches)
 }
 
-// The gateway has read ahead, and is in time. A client begins to read only when it has the ending.
+// The gateway and the client both read ahead, in the second half of the wait.
 func TestAClientVerifiesAnAbortWithinASecondOfTheDeadlineThoughAnswersAreSlow(t *testing.T) {
 	const trip = 250 * time.Millisecond
 	w := newWorld(t, func(g *wire.Genesis) { g.Params = wire.DefaultParams() })
@@ -99,6 +104,10 @@ func TestAClientVerifiesAnAbortWithinASecondOfTheDeadlineThoughAnswersAreSlow(t 
 	s := w.fresh(time.Minute, add(1), add(2))
 	a := w.submit(1, s)
 	place := w.savedAt(a)
+	log, p := &countedLog{world: w, kept: map[wire.Place]bool{}}, w.Network.Params
+	proof.ReadAhead(w.Network, proof.SubjectOf(w.Network, s.Header.ID(), &s.Header), 2, place, log)
+	require.Less(t, time.Duration(log.calls)*trip, time.Duration(p.Deadline)*p.SlotInterval()/2)
+	log.calls = 0
 	w.Distance = func(from, _ *sim.Node) time.Duration {
 		if from == w.secondGateway() {
 			return trip
@@ -113,14 +122,8 @@ func TestAClientVerifiesAnAbortWithinASecondOfTheDeadlineThoughAnswersAreSlow(t 
 
 	ending, err := w.ending(s, u)
 	require.NoError(t, err)
-	log := &countedLog{world: w}
 	abort, err := ending.Settle(log)
 	require.NoError(t, err)
 	require.Equal(t, wire.TimedOut, abort.Reason.Cause)
-
-	var broken error
-	if took := told + time.Duration(log.calls)*trip; took > time.Second {
-		broken = fmt.Errorf("the abort was told %v after the deadline, and verified after %v, by %d calls in a row", told, took, log.calls)
-	}
-	knownbug.Shows(t, broken)
+	require.Less(t, told+time.Duration(log.calls)*trip, time.Second, "told after %v, and verified by %d calls in a row", told, log.calls)
 }

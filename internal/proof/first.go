@@ -1,6 +1,10 @@
 package proof
 
-import "slices"
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
 
 const sectionsAtOnce = 512
 
@@ -40,6 +44,16 @@ func (q *Inquest) run(log Log) (Word, error) {
 		word.Abort = q.AbortAt(*q.first)
 	}
 	return word, err
+}
+
+// ReadAhead asks a log for what the proof of a copy's abort will need of the slots up to that copy, but for no more sections than one
+// step of the search takes. It concludes nothing.
+func ReadAhead(n *wire.Network, s Subject, chain wire.ChainID, at wire.Place, log Log) {
+	q := &Inquest{n: n, subject: s, proof: wire.LogProof{Chain: chain, Copy: at}, next: at.Slot, searches: true}
+	if q.readAll(log) == nil && q.atCopy != nil {
+		all := append([]Batch{*q.atCopy}, q.earlier...)
+		_, _ = log.Sections(chain, all[:FitAtOnce(all)]) // the proof asks again
+	}
 }
 
 // searchOldest takes some of the oldest batches out of earlier, or all if one of them has a copy.

@@ -21,9 +21,12 @@ slices, and the shards of the earlier sections. On busy cores each waits for its
 
 **Cost.** A chain that stands still for over half a deadline, and then returns in time, has had some 2 s of its sections read for nothing.
 
-**Left.** A client still reads its own proof only after the ending has come, which took the rest of the time above. A gateway that first hears of the bundle at
+**The clients** read their own proofs only after the ending had come, which took the rest of the time above. They now read ahead too, for the chains that a gateway's status calls
+stopped. At 250 ms an answer, six reads in a row after the ending have become two. That costs a call of `Status` for bundles that are open at half their deadline. It was not timed on busy cores again.
+
+**Left.** A gateway or client that first hears of the bundle at
 the deadline reads it all then, and so does one whose mute chain goes on reporting.
 
 **Tests.** `TestAnAbortIsProvenWithinASecondOfTheDeadlineThoughAnswersAreSlow` holds the gateway's part.
-`TestAClientVerifiesAnAbortWithinASecondOfTheDeadlineThoughAnswersAreSlow` is expected to fail: at 250 ms an answer, the ending comes after 0.5 s, and six
-reads in a row take 1.5 s more. It counts the reads of package `proof`, and runs no client library. A fix that has clients read ahead must also change its reader.
+`TestAClientVerifiesAnAbortWithinASecondOfTheDeadlineThoughAnswersAreSlow` counts the reads of package `proof`. `TestASilentChainsPastIsReadBeforeTheDeadline` and its like in
+`endings.test.ts` hold the clients to making them early.

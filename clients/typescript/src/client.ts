@@ -346,14 +346,21 @@ export class Client {
     const { header, chains, size: bytes } = submission;
     const follow = async (attempt: Attempt) => {
       submission.copies++;
+      let stopReading: (() => void) | undefined;
       try {
-        return await this.#follow(attempt, submission, options, hear);
+        return await this.#follow(attempt, submission, options, (news) => {
+          if (chains.length > 1 && news.place && !news.outcome)
+            stopReading ??= this.#endings.readAhead(attempt, submission, news.place);
+          return hear(news);
+        });
       } catch (cause) {
         if (cause instanceof Unsent) submission.copies--;
         const { code, retryAfterMs } = fromAttempt(cause);
         if (code === "expiry_too_far") forgetFinalTime(this.network);
         if (code === "not_yet_valid") noteLogTime(this.network, header.notBefore - BigInt(retryAfterMs) * 1000n);
         throw cause;
+      } finally {
+        stopReading?.();
       }
     };
     const lastRegistered = Math.max(...header.legs.map(({ chain }) => chain));

@@ -11,7 +11,7 @@ import { fetchSections, LogReader, patiently } from "./log.js";
 import type { CallOptions } from "./options.js";
 import { backoffMs } from "./overload.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
-import type { Log, Reading } from "./proof/inquest.js";
+import { type Log, type Reading, readPast } from "./proof/inquest.js";
 import { gather, gives } from "./proof/saved.js";
 import { checkNotForfeited, type Takebacks } from "./takeback.js";
 import { Unfinished } from "./unfinished.js";
@@ -23,6 +23,8 @@ export class Endings {
   #kept?: { era: string; reader: LogReader; unfinished: Unfinished };
   /** Receipts wait together to be checked again, so that they still share their reads. */
   #pause: Promise<undefined> | undefined;
+  /** The names of the chains that a gateway calls stopped, while it is asked. */
+  #stopped: Promise<string[]> | undefined;
 
   constructor(
     private readonly caller: Caller,
@@ -70,6 +72,28 @@ export class Endings {
       throw new HarborlineError("unavailable", "a new era began during the call", { retryAfterMs: 1 });
     }
     return outcome;
+  }
+
+  /**
+   * An abort with a silent chain takes many reads of the log in a row. Once a saved bundle has waited for half its deadline, this makes
+   * all but the newest. Nothing rests on the gateway's word of the place, or of which chains have stopped.
+   */
+  readAhead(attempt: Attempt, { header }: Subject, place: Place): () => void {
+    const { network } = this.caller;
+    const read = async () => {
+      this.#stopped ??= this.caller
+        .call(undefined, {}, ({ gateway, signal }) => gateway.rpc.status({}, { signal }))
+        .then(({ chains }) => chains.filter(({ shed }) => shed === 1).map(({ name }) => name))
+        .finally(() => (this.#stopped = undefined));
+      const stopped = await this.#stopped;
+      for (const { chain } of header.legs) {
+        if (attempt.isOver || !stopped.includes(network.chain(chain).name)) continue;
+        await readPast(network, header, chain, place, this.#read.reader);
+      }
+    };
+    const { deadline_slots, slot_micros } = network.genesis.params;
+    const timer = setTimeout(() => void read().catch(() => undefined), (deadline_slots * slot_micros) / 2000);
+    return () => clearTimeout(timer);
   }
 
   /**

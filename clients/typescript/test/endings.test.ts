@@ -166,6 +166,30 @@ test("a receipt is checked again once the log can be read, though no outcome com
   }
 });
 
+test("a stopped chain's past is read before the deadline, and no other's", async (t) => {
+  const [within, s] = [simulateTime(t), bundle()];
+  for (const shed of [0, 1]) {
+    const log = logOf(s, { 70: { copy: "badly signed" }, 90: { copy: "badly signed" }, 100: { copy: "true" } });
+    const fetch = t.mock.method(log as Required<typeof log>, "fetch");
+    const calls = () => log.asked.length + fetch.mock.callCount();
+    let early = 0;
+    const methods: fake.Methods & fake.RegistryMethods = {
+      ...log,
+      ...savingAt(100n, s),
+      status: () => ({ chains: [{ name: "chain-1", shed }] }),
+      async *follow() {
+        yield { progress: { stage: Stage.SAVED, place: { slot: 100n } } };
+        await sleep(300);
+        early = calls();
+        const ending = { outcomes: [abortOn(3, s, 2, 1)], logProofs: [byCopy(100)] };
+        yield { progress: { stage: Stage.FINAL, finalHeader: fake.finalHeader(present), ...ending } };
+      },
+    };
+    assert.equal((await within(fake.dialAll([methods]).submit(s), 1_000)).reason.cause, "timeout");
+    assert.ok(shed ? calls() - early === 1 : early === 0, `${early} of ${calls()} calls came early`);
+  }
+});
+
 test("a receipt that cannot be checked accuses nobody, and those of one batch share a read", async (t) => {
   const [within, s] = [simulateTime(t), payment()];
   for (const refusal of ["over_quota 50", "slot_not_reached 50", "not_found"]) {

@@ -174,6 +174,22 @@ export async function inquest(
   return first && abortAt(network, header, first, votes);
 }
 
+/**
+ * Asks a log for what the proof of a copy's abort will need of the slots up to that copy, but for no more sections than one step of
+ * the search takes. It concludes nothing.
+ */
+export async function readPast(
+  network: Network,
+  header: wire.Header,
+  chain: number,
+  copy: Place,
+  log: Log,
+): Promise<void> {
+  const { atCopy, earlier } = (await readBack(network, header, { chain, copy, until: copy.slot }, log)).reading;
+  const [first] = runsOf(atCopy ? [atCopy, ...earlier] : [], sectionsAtOnce, sectionBytesAtOnce);
+  if (first) await log.sections(chain, first);
+}
+
 /** Returns the first of the batches that has a copy. */
 async function firstCopy(network: Network, log: Log, chain: number, id: string, batches: Batch[]) {
   for (const [i, sections] of (await log.sections(chain, batches)).entries()) {
