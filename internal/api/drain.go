@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
@@ -30,7 +31,11 @@ func (s *Server) Drain() {
 	for time.Since(time.Unix(0, s.service.lastCall.Load())) < quietFor && time.Since(began) < lingerFor && s.guard.Connections() > 0 {
 		time.Sleep(drainCheck)
 	}
-	_ = s.http.Shutdown(ctx) // Close ends what is left
+	var both sync.WaitGroup
+	for _, server := range []*http.Server{s.narrow, s.wide} {
+		both.Go(func() { _ = server.Shutdown(ctx) }) // Close ends what is left
+	}
+	both.Wait()
 	for ctx.Err() == nil && s.guard.Connections() > 0 {
 		time.Sleep(drainCheck)
 	}

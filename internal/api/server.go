@@ -8,6 +8,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -35,9 +36,6 @@ const (
 	maxRequestBytes = frame.MaxRequestBytes
 	// transferTimeout is how long a client may take over a handshake, and over a request before frame.Extend adds to that.
 	transferTimeout = 10 * time.Second
-	// windowBytes is the most that http.HTTP2Config allows. One connection can send 50 MB/s over a round trip of 80 ms.
-	windowBytes = 4<<20 - 1
-	frameBytes  = 1 << 20
 )
 
 // core is the part of a gateway.Gateway that is served.
@@ -109,7 +107,7 @@ type Config struct {
 
 // Server is a gateway's API.
 type Server struct {
-	http             *http.Server
+	wide, narrow     *http.Server
 	guard            *access.Guard
 	service          *service
 	stop, beginDrain context.CancelFunc
@@ -119,13 +117,18 @@ type Server struct {
 func NewServer(core *gateway.Gateway, cfg Config) (*Server, error) { return newServer(core, cfg) }
 
 // Serve serves the connections for which there is room, over TLS if there is a certificate.
-func (s *Server) Serve(listener net.Listener) (err error) {
-	defer context.AfterFunc(s.service.draining, func() { listener.Close() })()
-	if s.http.TLSConfig != nil {
-		err = s.http.ServeTLS(s.guard.Listen(listener), "", "")
-	} else {
-		err = s.http.Serve(s.guard.Listen(listener))
+func (s *Server) Serve(listener net.Listener) error {
+	wide, narrow := byWindow(s.guard.Listen(listener))
+	defer context.AfterFunc(s.service.draining, func() { narrow.Close() })()
+	serve := func(server *http.Server, on net.Listener) error {
+		defer on.Close()
+		if server.Protocols.HTTP2() {
+			return server.ServeTLS(on, "", "")
+		}
+		return server.Serve(on)
 	}
+	go func() { _ = serve(s.wide, wide) }() // it ends with the other
+	err := serve(s.narrow, narrow)
 	if s.service.draining.Err() != nil {
 		return http.ErrServerClosed
 	}
@@ -136,7 +139,7 @@ func (s *Server) Serve(listener net.Listener) (err error) {
 func (s *Server) Close() error {
 	// The HTTP server has let go of the WebSockets. They end last, or other calls would have time to answer "canceled".
 	defer s.stop()
-	return s.http.Close()
+	return errors.Join(s.narrow.Close(), s.wide.Close())
 }
 
 func newServer(c core, cfg Config) (*Server, error) {
@@ -178,26 +181,26 @@ func newServer(c core, cfg Config) (*Server, error) {
 	if cfg.ReadKeys != nil {
 		go guard.FollowKeys(ctx, cfg.ReadKeys, log)
 	}
-	server := &http.Server{
-		Handler:           limitTransfers(s.allowBrowsers(s.noteCalls(s.limitCallers(s.limitMemory(s.routes(mux, options)))))),
-		TLSConfig:         secure,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       access.ConnContext,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: transferTimeout,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		Protocols:         new(http.Protocols),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 1024, MaxReadFrameSize: frameBytes,
-			MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes,
-			SendPingTimeout: 15 * time.Second, PingTimeout: frame.MaxStall, WriteByteTimeout: frame.MaxStall,
-		},
+	handler := limitTransfers(s.allowBrowsers(s.noteCalls(s.limitCallers(s.limitMemory(s.routes(mux, options))))))
+	serverWith := func(http2 *http.HTTP2Config) *http.Server {
+		server := &http.Server{
+			Handler:           handler,
+			TLSConfig:         secure.Clone(),
+			BaseContext:       func(net.Listener) context.Context { return ctx },
+			ConnContext:       access.ConnContext,
+			ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+			ReadHeaderTimeout: transferTimeout,
+			IdleTimeout:       2 * time.Minute,
+			MaxHeaderBytes:    16 << 10,
+			Protocols:         new(http.Protocols),
+			HTTP2:             http2,
+		}
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetHTTP2(secure != nil)
+		server.Protocols.SetUnencryptedHTTP2(secure == nil)
+		return server
 	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(secure != nil)
-	server.Protocols.SetUnencryptedHTTP2(secure == nil)
-	return &Server{server, guard, s, stop, beginDrain}, nil
+	return &Server{serverWith(http2With(wideWindow, wideFrame)), serverWith(http2With(narrowWindow, narrowFrame)), guard, s, stop, beginDrain}, nil
 }
 
 // start runs an event that starts something in the core. It returns the function that ends the caller's interest.

@@ -51,7 +51,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	socket.LimitUnsent(conn, unsentBytes)
 	return &countedConn{
 		Conn: socket.Quiet(conn), closed: sync.OnceFunc(func() { l.guard.disconnect(a) }),
-		ofProxy: l.guard.trusts(ipOf(conn.RemoteAddr().String())),
+		ofProxy: l.guard.trusts(ipOf(conn.RemoteAddr().String())), narrow: l.guard.widen(a),
 	}, nil
 }
 
@@ -82,6 +82,7 @@ type countedConn struct {
 	refusal *refusal.Error // if it has no place
 	served  atomic.Bool    // all the same
 	ofProxy bool
+	narrow  func() // nil unless it is Wide
 	delay   readDelay
 }
 
@@ -94,6 +95,9 @@ func (c *countedConn) Read(p []byte) (int, error) {
 func (c *countedConn) NetConn() net.Conn { return c.Conn }
 
 func (c *countedConn) Close() error {
+	if c.narrow != nil {
+		defer c.narrow()
+	}
 	defer c.closed() // its descriptor is free by then
 	return c.Conn.Close()
 }
