@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -39,8 +40,9 @@ type feed struct {
 	tables []string
 	send   func(*pb.ChangesResponse) error
 
-	next  *pb.ChangesResponse
-	bytes int
+	next     *pb.ChangesResponse
+	bytes    int
+	prepares bool
 }
 
 // Changes implements api.Observer.
@@ -130,12 +132,22 @@ func lacks(reader *changelog.Reader, h *head) bool {
 	return reader.At.Slot < h.root.Slot && reader.At.Root != h.root.Root
 }
 
+// preparing has a token for each feed that is making a message of changes, which counts for its caller only once it is sent.
+var preparing = make(chan struct{}, runtime.NumCPU())
+
+// addNext adds a whole record.
 func (f *feed) addNext(reader *changelog.Reader) error {
-	record, err := reader.Next()
-	if record == nil {
-		return cmp.Or(err, changelog.ErrGone)
+	preparing <- struct{}{}
+	f.prepares = true
+	defer func() { <-preparing; f.prepares = false }()
+	for {
+		record, err := reader.Next()
+		if record == nil {
+			return cmp.Or(err, changelog.ErrGone)
+		} else if err = f.add(record.Changes); err != nil || !reader.Midway() {
+			return err
+		}
 	}
-	return f.add(record.Changes)
 }
 
 // follow sends a step for each slot, and an empty one after each silence. It ends with an error.
@@ -196,6 +208,10 @@ func (f *feed) endStep(change wire.SlotRoot, until wire.Slot) error {
 func (f *feed) flush() error {
 	full := f.next
 	f.next, f.bytes = new(pb.ChangesResponse), 0
+	if f.prepares { // a slow follower must hold up no other
+		<-preparing
+		defer func() { preparing <- struct{}{} }()
+	}
 	return f.send(full)
 }
 

@@ -26,6 +26,8 @@ import (
 const (
 	// A log has about so many files, each of at most about maxFileBytes.
 	leastFiles, maxFileBytes = 8, 8 << 20
+	// A reader holds about partBytes of a record at a time, since each follower has one. It checks them checkedBytes at a time.
+	partBytes, checkedBytes = 128 << 10, 32 << 10
 	// A record has its checksum, the length of its changes, its slot, its root, and then the changes.
 	lengthAt, slotAt, rootAt, headerBytes = 4, 8, 16, 16 + len(sig.Hash{})
 )
@@ -125,7 +127,7 @@ func (l *Log) offsetAfter(f *file, bytes int64, at wire.SlotRoot) (offset int64,
 	}
 	defer opened.Close()
 	for offset < bytes {
-		r, err := readRecord(opened, &offset, bytes)
+		r, err := checkRecord(opened, &offset, bytes)
 		if err != nil || r.Slot > at.Slot {
 			return 0, 0, err
 		} else if r.Root == at.Root {
@@ -135,23 +137,48 @@ func (l *Log) offsetAfter(f *file, bytes int64, at wire.SlotRoot) (offset int64,
 	return 0, 0, nil
 }
 
-func readRecord(from *os.File, offset *int64, end int64) (r Record, _ error) {
+// checkRecord passes over a record whose checksum holds, without keeping it in memory.
+func checkRecord(from *os.File, offset *int64, end int64) (at wire.SlotRoot, _ error) {
 	var header [headerBytes]byte
 	if _, err := from.ReadAt(header[:], *offset); err != nil {
-		return r, err
+		return at, err
 	}
 	start, length := *offset+int64(headerBytes), int64(binary.BigEndian.Uint32(header[lengthAt:]))
 	if start+length > end {
-		return r, ErrGone
+		return at, ErrGone
 	}
-	r.Changes = make(state.Changes, length)
-	if _, err := from.ReadAt(r.Changes, start); err != nil {
-		return r, err
-	} else if checksum(&header, r.Changes) != binary.BigEndian.Uint32(header[:]) {
-		return r, ErrGone
+	sum, piece := checksum(&header, nil), make([]byte, min(length, checkedBytes))
+	for done := int64(0); done < length; done += checkedBytes {
+		piece = piece[:min(length-done, checkedBytes)]
+		if _, err := from.ReadAt(piece, start+done); err != nil {
+			return at, err
+		}
+		sum = crc32.Update(sum, castagnoli, piece)
 	}
-	r.Slot, r.Root, *offset = wire.Slot(binary.BigEndian.Uint64(header[slotAt:])), sig.Hash(header[rootAt:]), start+length
-	return r, nil
+	if sum != binary.BigEndian.Uint32(header[:]) {
+		return at, ErrGone
+	}
+	*offset = start + length
+	return wire.SlotRoot{Slot: wire.Slot(binary.BigEndian.Uint64(header[slotAt:])), Root: sig.Hash(header[rootAt:])}, nil
+}
+
+// readPart returns the whole changes that fit in partBytes from an offset, or else the first.
+func readPart(from *os.File, offset, end int64) (part state.Changes, _ error) {
+	for _, most := range []int64{partBytes, state.MaxKeyBytes + state.MaxValueBytes + 2*binary.MaxVarintLen32} {
+		read := make(state.Changes, min(end-offset, most))
+		if _, err := from.ReadAt(read, offset); err != nil || end-offset <= partBytes {
+			return read, err
+		}
+		for key, value := range read.All() {
+			if part = part.Add(key, value); len(part) >= partBytes {
+				break
+			}
+		}
+		if part != nil {
+			return part, nil
+		}
+	}
+	return nil, ErrGone
 }
 
 func checksum(header *[headerBytes]byte, changes []byte) uint32 {
@@ -234,7 +261,12 @@ type Reader struct {
 	log    *Log
 	file   *file
 	offset int64
+	left   int64         // bytes before the offset that have yet to be given
+	whole  wire.SlotRoot // the position after those
 }
+
+// Midway reports whether Next has given only a part of a record so far.
+func (r *Reader) Midway() bool { return r.left > 0 }
 
 // After returns a reader of the records after a position, or ErrGone.
 func (l *Log) After(at wire.SlotRoot) (*Reader, error) {
@@ -273,7 +305,7 @@ func (l *Log) leave(damaged *file) error {
 	return err
 }
 
-// Next returns nil at the end. Its only error is ErrGone.
+// Next returns nil at the end, and a large record in parts. Its only error is ErrGone.
 func (r *Reader) Next() (*Record, error) {
 	r.log.mu.Lock()
 	f := *r.file
@@ -281,6 +313,7 @@ func (r *Reader) Next() (*Record, error) {
 	switch {
 	case f.gone:
 		return nil, ErrGone
+	case r.Midway():
 	case r.offset == f.bytes && f.next == nil:
 		return nil, nil //nolint:nilnil // the end is no error
 	case r.offset == f.bytes:
@@ -293,7 +326,7 @@ func (r *Reader) Next() (*Record, error) {
 	}
 	defer opened.Close()
 	leadsOn := r.offset == 0
-	record, err := readRecord(opened, &r.offset, f.bytes)
+	record, err := r.read(opened, f.bytes)
 	r.log.mu.Lock()
 	gone := r.file.gone // so another file may have had its name
 	r.log.mu.Unlock()
@@ -302,6 +335,20 @@ func (r *Reader) Next() (*Record, error) {
 	} else if leadsOn {
 		return r.Next()
 	}
-	r.At = record.SlotRoot
+	if !r.Midway() {
+		r.At = record.SlotRoot
+	}
 	return &record, nil
+}
+
+func (r *Reader) read(from *os.File, end int64) (_ Record, err error) {
+	if start := r.offset + int64(headerBytes); !r.Midway() {
+		if r.whole, err = checkRecord(from, &r.offset, end); err != nil {
+			return Record{}, err
+		}
+		r.left = r.offset - start
+	}
+	part, err := readPart(from, r.offset-r.left, r.offset)
+	r.left -= int64(len(part))
+	return Record{r.whole, part}, err
 }

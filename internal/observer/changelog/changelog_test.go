@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -76,4 +77,43 @@ func TestALogGivesAllThatFollowsAPositionOrSaysThatItIsGone(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestAReaderHoldsLittleOfALargeRecord(t *testing.T) {
+	dir := t.TempDir()
+	l := Open(dir, 1<<30)
+	defer l.Close()
+	require.NoError(t, l.Resume(wire.SlotRoot{}))
+	large, small := Record{SlotRoot: wire.SlotRoot{Slot: 1, Root: [32]byte{1}}}, Record{wire.SlotRoot{Slot: 2, Root: [32]byte{2}}, []byte{0, 0}}
+	for i := range 40 {
+		size := []int{0, 10, 100_000, partBytes, state.MaxValueBytes}[i%5]
+		large.Changes = large.Changes.Add(bytes.Repeat([]byte{byte(i)}, state.MaxKeyBytes), bytes.Repeat([]byte{byte(i)}, size))
+	}
+	require.NoError(t, l.Append(large))
+	require.NoError(t, l.Append(small))
+	r, err := l.After(wire.SlotRoot{})
+	require.NoError(t, err)
+	var got state.Changes
+	for more := true; more; more = r.Midway() {
+		require.Zero(t, r.At)
+		part, err := r.Next()
+		require.NoError(t, err)
+		require.Less(t, len(part.Changes), partBytes+state.MaxValueBytes)
+		for key, value := range part.Changes.All() {
+			got = got.Add(key, value)
+		}
+	}
+	require.True(t, bytes.Equal(large.Changes, got))
+	require.Equal(t, large.SlotRoot, r.At)
+	next, err := r.Next()
+	require.NoError(t, err)
+	require.Equal(t, &small, next)
+
+	data, err := os.ReadFile(l.path(l.files[0]))
+	require.NoError(t, err)
+	data[len(large.Changes)]++
+	require.NoError(t, os.WriteFile(l.path(l.files[0]), data, 0o600))
+	parts, err := readAll(l, wire.SlotRoot{})
+	require.ErrorIs(t, err, ErrGone)
+	require.Empty(t, parts, "no part of a damaged record is given")
 }
