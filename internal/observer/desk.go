@@ -40,6 +40,7 @@ type desk struct {
 	redos   wire.Redos      // under which it runs
 	host    *host.Host
 	core    executor.Observer
+	askCore func(question wire.Message)
 	changes *changelog.Log
 	entries app.Entries
 	form    form

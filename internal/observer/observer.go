@@ -116,7 +116,7 @@ func (d *desk) start(metrics prometheus.Registerer) (*host.Host, error) {
 		links := uplink.NewLinks(d.ctx, cfg, d.Chain, d.host.Post, d.hear)
 		cfg.Env, cfg.Memory, cfg.CheckpointDir, cfg.Speculator = links, host.UsableMemory(), layout.CheckpointDir(d.dir), speculate.New()
 		d.core, err = executor.StartObserver(cfg, d.program(), d.genesis, links.Sections, d)
-		links.Core = d.core
+		links.Core, d.askCore = d.core, func(question wire.Message) { d.core.Receive(deskSeat, question) }
 		return d.core, err
 	})
 }

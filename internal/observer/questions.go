@@ -127,7 +127,7 @@ func share[K comparable, T any](
 		var send func()
 		send = func() {
 			if open[key] == callers {
-				d.core.Receive(deskSeat, question)
+				d.askCore(question)
 				d.host.After(askAgainAfter, send)
 			}
 		}
@@ -166,6 +166,13 @@ func (c *call[T]) cancel() {
 		cleanup()
 	}
 	c.done, c.cleanups = nil, nil
+}
+
+// mute is cancel for a call that keeps its room until the core has done its work.
+func (c *call[T]) mute() {
+	if c.done != nil {
+		c.done = func(T, *refusal.Error) {}
+	}
 }
 
 func (c *call[T]) end(reply T, no *refusal.Error) {
@@ -233,8 +240,10 @@ func (d *desk) FetchSlot(caller string, slot wire.Slot, done func(*gateway.Fetch
 // Read implements api.Observer.
 func (d *desk) Read(req gateway.ReadRequest, done func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel {
 	r := &read{call: newCall(d, done), desk: d, ReadRequest: req}
-	for range req.Questions {
-		if r.refuse(r.take(d.reads, req.Memory.Caller())) {
+	r.atEnd(r.abandon)
+	for ; r.places < len(req.Questions); r.places++ {
+		if !d.reads.Take(0, req.Memory.Caller()) {
+			r.refuse(errBusy)
 			return r.cancel
 		}
 	}
@@ -270,6 +279,20 @@ type read struct {
 	about                  *wire.BlockHeader
 	reply                  gateway.ReadReply
 	asked, answered, bytes int
+	places, owed           int // in the budget, and by the core
+}
+
+// abandon keeps the places of the questions that the core still has, since it does their work all the same.
+func (r *read) abandon() {
+	if r.keep(r.owed); r.owed > 0 {
+		r.desk.host.After(questionLife, func() { r.keep(0) })
+	}
+}
+
+func (r *read) keep(places int) {
+	for ; r.places > places; r.places-- {
+		r.desk.reads.Free(0, r.Memory.Caller())
+	}
 }
 
 func (r *read) start(about *wire.BlockHeader) {
@@ -283,19 +306,21 @@ func (r *read) ask(count int) {
 	d, next := r.desk, new(wire.AskReads)
 	for ; count > 0 && r.asked < len(r.Questions); count, r.asked = count-1, r.asked+1 {
 		index := r.asked
-		d.request++
+		d.request, r.owed = d.request+1, r.owed+1
 		d.readings[d.request] = func(a *wire.Answer) { r.hear(index, a) }
 		next.Reads = append(next.Reads, wire.Read{
 			Request: d.request, Caller: maphash.String(d.seed, r.Memory.Caller()), Slot: r.about.Slot, Time: r.about.Time,
 			Provisional: r.reply.Provisional, Question: r.Questions[index].Question,
 		})
 	}
-	d.core.Receive(deskSeat, next)
+	d.askCore(next)
 }
 
 func (r *read) hear(index int, a *wire.Answer) {
+	r.owed--
 	switch bytes := len(a.Reading.Result); {
 	case r.done == nil:
+		r.keep(r.owed)
 	case a.Status == wire.ReadTooOld && r.Mode == gateway.ReadExactly:
 		r.refuse(tooOld(r.Slot))
 	case a.Status != wire.ReadServed:
@@ -329,7 +354,7 @@ func (d *desk) Listing(
 			}
 		}))
 	}
-	return c.cancel
+	return c.mute
 }
 
 // Span implements api.Observer. It waits however long it takes.
