@@ -119,3 +119,29 @@ func TestCallersTakeTurnsAtChangesAndAtSearchesOfBatches(t *testing.T) {
 		})
 	}
 }
+
+// loudOutcomes is a core whose outcomes have all the events that they may.
+type loudOutcomes struct{ longPast }
+
+const loudBytes = 32 << 10
+
+func (loudOutcomes) Lookup(_ string, _ wire.ID, _ wire.ChainID, done func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel {
+	o := &gateway.ChainOutcome{Attestation: new(wire.SignedAttestation)}
+	o.Outcome.Events = slices.Repeat([]wire.Event{{Name: "e", Data: make([]byte, 1<<10)}}, loudBytes>>10)
+	done(&gateway.LookupReply{Outcome: o}, nil)
+	return func() {}
+}
+
+func TestLookupsOfLargeOutcomesKeepToTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 100
+		s, caller := serviceOf(t, loudOutcomes{})
+		s.heavyCalls = &budget{cores: 1}
+		began := time.Now()
+		for range count {
+			_, err := callWithin(t.Context(), caller, s.Lookup, &pb.LookupRequest{Chain: "chain-1", Id: wire.ID{1}.String()})
+			require.NoError(t, err)
+		}
+		require.InEpsilon(t, count*loudBytes*shownByteCost, time.Since(began), 0.1)
+	})
+}

@@ -41,8 +41,8 @@ func (s *service) follow(ctx context.Context, raw []byte, provisional bool, tell
 			if u.Stage == gateway.Refused {
 				return connectError(u.Refusal)
 			}
-			if !tell(s.showProgress(&u)) || u.Stage.Last() {
-				return nil
+			if p, err := s.showInTurn(ctx, &u); err != nil || !tell(p) || u.Stage.Last() {
+				return err
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -100,7 +100,16 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 	} else if !reply.Open {
 		return nil, connectError(refusal.New(refusal.NotFound, "the id has no place up to slot %d", reply.Slot))
 	}
-	return &pb.LookupResponse{Progress: s.showProgress(&u)}, nil
+	p, err := s.showInTurn(ctx, &u)
+	return &pb.LookupResponse{Progress: p}, err
+}
+
+// showInTurn waits for the processor time that large outcomes take, since anyone can ask for them again and again.
+func (s *service) showInTurn(ctx context.Context, u *gateway.Update) (*pb.Progress, error) {
+	if err := s.heavyCalls.waitIfHeavy(ctx, time.Duration(updateBytes(u))*shownByteCost); err != nil {
+		return nil, err
+	}
+	return s.showProgress(u), nil
 }
 
 func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {

@@ -21,7 +21,8 @@ func (s *service) lookUpEnding(ctx context.Context, encoded []byte) (*pb.LookupR
 	if err != nil {
 		return nil, err
 	}
-	return &pb.LookupResponse{Progress: s.showProgress(u)}, nil
+	p, err := s.showInTurn(ctx, u)
+	return &pb.LookupResponse{Progress: p}, err
 }
 
 func (s *service) Slices(ctx context.Context, req *pb.SlicesRequest) (*pb.SlicesResponse, error) {
