@@ -72,9 +72,6 @@ func (s *Submission) AddPasskeySignature(a PasskeyAssertion) error {
 	assertion := &sig.Assertion{Key: key, AuthenticatorData: a.AuthenticatorData, ClientData: a.ClientDataJSON}
 	if !assertion.HasVerifiedUser() {
 		return newError(CodeBadSignature, `the passkey has not verified its user: set userVerification: "required"`)
-	} else if !assertion.IsInOrder() {
-		return newError(CodeBadSignature, "the client data does not start with its type and its challenge, as WebAuthn requires: "+
-			"move the passkey to another manager")
 	}
 	return s.addSignature(&wire.Leg{Signer: key.Signer(), Assertion: assertion, Signature: signature})
 }

@@ -40,9 +40,7 @@ func TestSignersOfEveryKindSignTheirOwnCopies(t *testing.T) {
 	} {
 		require.Equal(t, client.CodeBadSignature, client.CodeOf(err), name)
 	}
-	reordered := passkey.Assert(s.ID())
-	reordered.ClientData = append([]byte(`{"a":1,`), reordered.ClientData[1:]...)
-	require.ErrorContains(t, s.AddPasskeySignature(responseOf(reordered)), "move the passkey to another manager")
+	require.NoError(t, parsed(t, s.Bytes()).AddPasskeySignature(responseOf(sigtest.Sorted(passkey.Assert(s.ID())))))
 
 	require.NoError(t, s.AddEthereumSignature(ofWallet, wallet.SignRaw(digest)))
 	require.NoError(t, other.AddPasskeySignature(responseOf(passkey.Assert(s.ID()))))

@@ -57,6 +57,17 @@ func TestWalletsAndPasskeysSignOnlyFromVersion4On(t *testing.T) {
 	w.requireReplay(1)
 }
 
+func TestAPasskeyMaySortItsClientDataOnlyFromVersion5On(t *testing.T) {
+	w := newWorld(t, 1, 1, func(g *wire.Genesis) { g.Version = 3 })
+	w.log.switchRules(4)
+	s := wiretest.SignSorted(w.Network, w.pay(1))
+	w.requireNoPlace(s)
+	w.log.switchRules(5)
+	w.submit(0, s)
+	require.Equal(t, wire.Committed, w.outcome(0, s).Reason.Cause)
+	w.requireReplay(1)
+}
+
 // requireNoPlace orders a transaction, and then another, which must be the only one to end.
 func (w *world) requireNoPlace(s *wire.Submission) {
 	ended, next := len(w.outcomes), w.pay(1)

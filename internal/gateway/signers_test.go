@@ -30,6 +30,11 @@ func TestEachKindOfSignatureIsCheckedBesideTheOthers(t *testing.T) {
 	}
 }
 
+func TestAPasskeyThatSortsItsClientDataCanSign(t *testing.T) {
+	w := newWorld(t)
+	w.commits(time.Second, w.submit(0, wiretest.SignSorted(w.Network, w.sign(time.Minute, add(1)))))
+}
+
 func TestACallerPaysForItsBadSignaturesOfTheCostlyKinds(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []sig.Kind{sig.Ethereum, sig.Passkey} {

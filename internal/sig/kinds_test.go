@@ -85,13 +85,14 @@ func TestAPasskeyMustHaveSignedTheChallengeForAVerifiedUser(t *testing.T) {
 	}
 	other := passkey.Assert(sig.Hash{8}).ClientData
 	for name, spoil := range map[string]func(*sig.Assertion){
-		"another challenge":       func(a *sig.Assertion) { a.ClientData = other },
-		"the challenge elsewhere": func(a *sig.Assertion) { a.ClientData = slices.Concat(other, a.ClientData) },
-		"a longer challenge":      replace(`","origin`, `AAAA","origin`),
-		"a registration":          replace("webauthn.get", "webauthn.create"),
-		"no user":                 func(a *sig.Assertion) { a.AuthenticatorData[32] = 0x04 },
-		"an unverified user":      func(a *sig.Assertion) { a.AuthenticatorData[32] = 0x01 },
-		"short data":              func(a *sig.Assertion) { a.AuthenticatorData = a.AuthenticatorData[:36] },
+		"another challenge":         func(a *sig.Assertion) { a.ClientData = other },
+		"the challenge elsewhere":   func(a *sig.Assertion) { a.ClientData = slices.Concat(other, a.ClientData) },
+		"a longer challenge":        replace(`","origin`, `AAAA","origin`),
+		"the challenge in a string": replace(`"challenge":`, `"a":",\"challenge":`),
+		"a registration":            replace("webauthn.get", "webauthn.create"),
+		"no user":                   func(a *sig.Assertion) { a.AuthenticatorData[32] = 0x04 },
+		"an unverified user":        func(a *sig.Assertion) { a.AuthenticatorData[32] = 0x01 },
+		"short data":                func(a *sig.Assertion) { a.AuthenticatorData = a.AuthenticatorData[:36] },
 	} {
 		a := passkey.Assert(asked)
 		spoil(a)

@@ -111,11 +111,15 @@ const clientDataStart = `{"type":"webauthn.get","challenge":"`
 // IsInOrder reports whether the client's data begins as WebAuthn says. Some managers of passkeys sort its fields.
 func (a *Assertion) IsInOrder() bool { return bytes.HasPrefix(a.ClientData, []byte(clientDataStart)) }
 
-// answers compares the start of the client's data, whose bytes WebAuthn fixes for this purpose. Parsers of JSON differ,
-// and all nodes and clients must agree.
+// answers compares bytes, since parsers of JSON differ, and all nodes and clients must agree.
 func (a *Assertion) answers(challenge Hash) bool {
-	start := clientDataStart + base64.RawURLEncoding.EncodeToString(challenge[:]) + `"`
-	return bytes.HasPrefix(a.ClientData, []byte(start))
+	return a.has("type", "webauthn.get") && a.has("challenge", base64.RawURLEncoding.EncodeToString(challenge[:]))
+}
+
+// has looks at the first field of a name. No string can pass for one, since its quotes are escaped.
+func (a *Assertion) has(name, value string) bool {
+	before, after, _ := bytes.Cut(a.ClientData, []byte(`"`+name+`":`))
+	return (bytes.HasSuffix(before, []byte("{")) || bytes.HasSuffix(before, []byte(","))) && bytes.HasPrefix(after, []byte(`"`+value+`"`))
 }
 
 // HasVerifiedUser reports whether the user has touched the device, and has given a PIN or a fingerprint.

@@ -1,15 +1,16 @@
-# A passkey that could never sign got no reason
+# A passkey whose manager sorts its client data could be paid, and could not spend
 
 **Found by** a test of passkeys.
 
-**How it showed.** With a manager that sorts the fields of the client data, every signature was only called bad.
+**How it showed.** With a manager that sorts the fields of the client data, every signature was called bad.
 
-**Cause.** Verifiers compare the start of that data, whose order WebAuthn fixes.
+**Cause.** Verifiers compared the start of that data, whose order WebAuthn fixes.
 
-**Fix.** Both clients name the cause and the way out. The manual says to try a passkey before it is paid.
+**Fix.** From version 5 of the rules on, the type and the challenge may stand anywhere. The check still compares bytes, so no parser of JSON has to agree.
+Earlier slots drop such an entry as before, and gateways refuse it until the switch. An executor does not vouch for a section that has one, since a peer of release 0.4.0 would run it unchecked.
 
-**What lost.** Accepting any order: nodes and installed clients would have to agree on a parser of JSON, for managers that break the standard.
+**What lost.** A clear error and a warning in the manual, which was the first fix: the money was still lost.
 
-**Cost.** None.
+**Cost.** Clients of release 0.4.0 skip such an entry, as they do one of a later format: they cannot fetch it, or prove its abort from the log. Client data with white space between its fields still does not verify.
 
-**Test.** `TestSignersOfEveryKindSignTheirOwnCopies`, and the refusals in TypeScript's `version4.test.ts`.
+**Test.** `TestAPasskeyMaySortItsClientDataOnlyFromVersion5On`, `TestAPasskeyThatSortsItsClientDataCanSign`, `TestNoSectionIsVouchedForThatAnEarlierReleaseJudgesOtherwise`, and the end of `version4.test.ts`.

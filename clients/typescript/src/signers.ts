@@ -104,7 +104,18 @@ function hasVerifiedUser(authenticatorData: Uint8Array): boolean {
 /** The parts of a browser's AuthenticatorAssertionResponse that a signature needs. */
 export type PasskeyAssertion = Record<"authenticatorData" | "clientDataJSON" | "signature", Binary>;
 
-const clientDataStart = '{"type":"webauthn.get","challenge":"';
+const clientDataStart = toUtf8('{"type":"webauthn.get","challenge":"');
+
+/** Before version 5 of the rules, the client's data must begin as WebAuthn says. Some managers of passkeys sort its fields. */
+export const isInOrder = ({ clientData }: Assertion): boolean =>
+  equalBytes(clientData.subarray(0, clientDataStart.length), clientDataStart);
+
+/** Looks at the bytes of the first field of a name, since parsers of JSON differ. No string can pass for one: its quotes are escaped. */
+function hasField(clientData: Uint8Array, name: string, value: string): boolean {
+  const text = String.fromCharCode(...clientData);
+  const at = text.indexOf(`"${name}":`);
+  return (text[at - 1] === "{" || text[at - 1] === ",") && text.startsWith(`"${name}":"${value}"`, at);
+}
 
 /** Converts an assertion to the parts of a leg. */
 export function passkeySignature(publicKey: Binary, response: PasskeyAssertion) {
@@ -116,10 +127,6 @@ export function passkeySignature(publicKey: Binary, response: PasskeyAssertion) 
     );
   }
   const clientData = new Uint8Array(response.clientDataJSON);
-  if (!equalBytes(clientData.subarray(0, clientDataStart.length), toUtf8(clientDataStart))) {
-    const cause = "the client data does not start with its type and its challenge, as WebAuthn requires";
-    throw new HarborlineError("bad_signature", `${cause}: move the passkey to another manager`);
-  }
   return {
     signer: accountOfPasskeyKey(key),
     assertion: { key, authenticatorData, clientData },
@@ -136,12 +143,11 @@ export function verifyPasskey(
   const { key, authenticatorData, clientData } = assertion;
   const base64 = btoa(String.fromCharCode(...hexToBytes(challenge)));
   const forUrls = base64.replaceAll("+", "-").replaceAll("/", "_").replace("=", "");
-  // WebAuthn fixes these bytes, so that no verifier needs a parser of JSON.
-  const start = toUtf8(`${clientDataStart}${forUrls}"`);
   return (
     account === accountOfPasskeyKey(key) &&
     hasVerifiedUser(authenticatorData) &&
-    equalBytes(clientData.subarray(0, start.length), start) &&
+    hasField(clientData, "type", "webauthn.get") &&
+    hasField(clientData, "challenge", forUrls) &&
     p256.verify(signature, concatBytes(authenticatorData, sha256(clientData)), key, { prehash: true, lowS: true })
   );
 }

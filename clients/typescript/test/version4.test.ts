@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { p256 } from "@noble/curves/nist.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { privateKeyToAccount } from "viem/accounts";
 
@@ -80,7 +81,7 @@ test("wrong addresses, keys and signatures are refused", async () => {
   assert.throws(() => s.typedData(passkey.account), /bad_signature/);
   assert.throws(() => s.addPasskeySignature(publicKey, { ...response, clientDataJSON: toUtf8("{}") }), /bad_signature/);
   const sorted = { ...response, clientDataJSON: toUtf8('{"challenge":"AAAA","type":"webauthn.get"}') };
-  assert.throws(() => s.addPasskeySignature(publicKey, sorted), /move the passkey to another manager/);
+  assert.throws(() => s.addPasskeySignature(publicKey, sorted), /bad_signature/);
   assert.throws(() => s.addSignature(passkey.account, new Uint8Array(64).fill(1)), /bad_signature/);
   assert.deepEqual(s.toBytes(), hexToBytes(bundle.partly_signed));
 });
@@ -126,4 +127,28 @@ test("later rules stop a client only if they need a newer format", async () => {
 
   const behindALaterEntry = concatBytes(Uint8Array.of(5, 2, 0xff, 0xff), section("ed25519_in_lane"));
   assert.deepEqual([await countIn(behindALaterEntry, known, 10), await countIn(behindALaterEntry, known, 11)], [0, 1]);
+});
+
+test("a passkey may sort its client data from version 5 on", async () => {
+  const known = newNetwork();
+  await known.learn(hexToBytes(vectors.later_rules.same_format));
+  const secret = p256.utils.randomSecretKey();
+  const key = concatBytes(publicKey.subarray(0, -65), p256.getPublicKey(secret, false));
+  const [signer, time] = [passkeyAccount(key), new Date(file.final_time_ms)];
+  const s = Submission.build(known, {
+    legs: [{ chain: "chain-1", method: "ping", signer }],
+    notBefore: time,
+    expiry: time,
+  });
+  const challenge = Buffer.from(s.challenge(signer)).toString("base64url");
+  const clientDataJSON = toUtf8(JSON.stringify({ challenge, origin: "https://shop.example", type: "webauthn.get" }));
+  const signature = p256.sign(concatBytes(response.authenticatorData, sha256(clientDataJSON)), secret, {
+    format: "der",
+  });
+  const { header, legs } = decode(
+    wire.submission,
+    s.addPasskeySignature(key, { ...response, clientDataJSON, signature }).toBytes(),
+  );
+  const sorted = encode(wire.entry, { header, leg: legs[0] ?? assert.fail() });
+  assert.deepEqual([await countIn(sorted, known, 10), await countIn(sorted, known, 11)], [0, 1]);
 });

@@ -22,6 +22,7 @@ var (
 	errUnordered = refusal.New(refusal.NotFound, "none of its chains has ordered it")
 	errUnended   = refusal.New(refusal.Unavailable, "its chains have not all ended it yet").After(time.Second)
 	errUnread    = refusal.New(refusal.Unavailable, "it cannot be told just now whether it was saved before").After(time.Second)
+	errReordered = refusal.New(refusal.BadSignature, "before version 5 of the rules, a passkey's client data must start with its type and challenge")
 	// To executors an expiry of zero is one that the asker does not know, so they would never say that it has passed.
 	errNoExpiry = refusal.New(refusal.Malformed, "it has no expiry")
 )
@@ -149,6 +150,9 @@ func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submiss
 	f.ticket = tickets.Needed(n, f.ID, &splitter.Header, splitter.Legs)
 	f.passes = passesOf(n, &f.RawSubmission, splitter.Legs, s.table.timeAt(arrived))
 	for i, leg := range f.Legs {
+		if splitter.Legs[i].ReordersClientData() && !n.Rules().Since5() {
+			return nil, f.ID, errReordered
+		}
 		f.Size += f.EntryBytes(i)
 		unpaid := n.UnpaidGas(leg.Chain, &splitter.Legs[i], f.bundle())
 		f.claims = append(f.claims, admission.NewClaim(s.caller, leg.Signer(), leg.Chain, f.EntryBytes(i)).Unpaid(unpaid))

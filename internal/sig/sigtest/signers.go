@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
@@ -69,6 +70,13 @@ func (p Passkey) Assert(challenge sig.Hash) *sig.Assertion {
 		ClientData: fmt.Appendf(nil, `{"type":"webauthn.get","challenge":%q,"origin":"https://shop.example","crossOrigin":false}`,
 			base64.RawURLEncoding.EncodeToString(challenge[:])),
 	}
+}
+
+// Sorted returns the assertion of a manager that sorts the fields of the client's data.
+func Sorted(a *sig.Assertion) *sig.Assertion {
+	var fields map[string]any
+	must(0, json.Unmarshal(a.ClientData, &fields))
+	return &sig.Assertion{Key: a.Key, AuthenticatorData: a.AuthenticatorData, ClientData: must(json.Marshal(fields))}
 }
 
 // SignRaw returns the signature in ASN.1.

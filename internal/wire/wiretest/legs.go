@@ -54,3 +54,11 @@ func Sign(n *wire.Network, s *wire.Submission, kinds ...sig.Kind) *wire.Submissi
 	}
 	return s
 }
+
+// SignSorted has Passkey sign a transaction through a manager that sorts its client data.
+func SignSorted(n *wire.Network, s *wire.Submission) *wire.Submission {
+	leg := &Sign(n, s, sig.Passkey).Legs[0]
+	leg.Assertion = sigtest.Sorted(leg.Assertion)
+	leg.Signature = Passkey.Sign(leg.Assertion)
+	return s
+}

@@ -6,6 +6,7 @@ import { provesInvalid, sectionRoot } from "./erasure.js";
 import { must } from "../errors.js";
 import { checkLeg, signedByFast } from "../legs.js";
 import type { Network } from "../network.js";
+import { isInOrder } from "../signers.js";
 import { checkHeader, Submission } from "../submission.js";
 import { type Batch, verifySlice } from "./page.js";
 import * as wire from "../wire.js";
@@ -84,6 +85,7 @@ function entriesOf(network: Network, sections: Sections): Candidate[] {
     .flatMap(([chain, data]) =>
       wire
         .entriesUnder(network.rulesAt(sections.slot), data)
+        .filter(({ leg }) => !leg.assertion || isInOrder(leg.assertion) || network.rulesAt(sections.slot) >= 5)
         .map((entry) => ({ ...entry, chain, id: wire.header.digest(entry.header) })),
     );
   decoded.set(sections, new WeakRef(entries));
