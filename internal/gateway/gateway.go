@@ -264,7 +264,7 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 	for id := range g.admission.Awake {
 		if health := g.admission.Health(id); health != v.Chains[id] {
 			v.Chains[id] = health
-			g.metrics.observeChain(id, health)
+			g.metrics.observeChain(id, health, g.net.Suspended(id))
 		}
 	}
 	g.batcher.Observe(p)

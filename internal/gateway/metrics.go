@@ -65,7 +65,10 @@ func (m *metrics) observe(v *view.View, control *admission.Control, counts pendi
 	m.unsavedBytes.Set(float64(load.UnsavedBytes))
 }
 
-func (m *metrics) observeChain(id wire.ChainID, health view.Chain) {
+func (m *metrics) observeChain(id wire.ChainID, health view.Chain, suspended bool) {
+	if suspended { // it only seems to lag, since its reports are kept out
+		health = view.Chain{}
+	}
 	m.chains[id-1].lag.Set(float64(health.Lag))
 	m.chains[id-1].shed.Set(health.Shed)
 }

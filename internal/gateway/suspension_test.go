@@ -96,3 +96,23 @@ func TestTheAdminsAloneSuspendAndResumeAChain(t *testing.T) {
 	w.commits(5*time.Second, w.send(add(1), add(late)))
 	w.requireTotal(0, late, 2)
 }
+
+func TestASuspendedChainDoesNotCountAsLagging(t *testing.T) {
+	w := newChanging(t)
+	w.register(stepping(1))
+	w.commits(5*time.Second, w.send(add(late)))
+	usual := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, report := m.(*wire.ReportShare); report && from.ID.Chain == late {
+			return nil
+		}
+		return usual(from, to, m)
+	}
+	w.commits(time.Second, w.send(add(late)))
+	for _, suspended := range []bool{true, false} {
+		_, no := w.propose(w.suspension(suspended), admin)
+		require.Nil(t, no)
+		w.Run(3 * time.Second)
+		require.Equal(t, suspended, w.metric("chain_lag_slots")+w.metric("chain_shed_share") == 0)
+	}
+}

@@ -41,6 +41,7 @@ type conn struct {
 	interrupted      bool // what was last read from the socket has not all been delivered
 
 	unread  []byte // from the socket, and not yet taken by TLS
+	arrival arrival
 	frames  frameReader
 	backlog []byte // records for which the socket has had no room
 	sent    uint64
@@ -54,6 +55,12 @@ type scratch struct {
 
 // Read gives TLS what has come. Running dry looks like a passed deadline, after which crypto/tls can read on.
 func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.read(p)
+	c.arrival.take(p[:n])
+	return n, err
+}
+
+func (c *conn) read(p []byte) (int, error) {
 	if c.stranger != nil {
 		return c.stranger.Read(p)
 	}

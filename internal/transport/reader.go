@@ -44,6 +44,7 @@ type reader struct {
 	// postponed connections may have more, which has to wait for their link's next share or their peer's account.
 	postponed []*conn
 	polled    time.Time
+	recordDue time.Time // no arriving record is due earlier
 
 	lazyDelay time.Duration
 	lookBy    time.Time // zero while lazy connections can wake the loop
@@ -124,6 +125,7 @@ func (t *Transport) Poll(now time.Time) {
 			t.read(c)
 		}
 	}
+	t.dropStalled(now)
 }
 
 // PollBy is when Poll and Flush must be called even without a Wake, or zero.
@@ -131,7 +133,7 @@ func (t *Transport) PollBy(now time.Time) time.Time {
 	if len(t.reader.unread) > 0 {
 		return now
 	}
-	by := timing.Earliest(t.reader.lookBy, t.dealAt, t.opening.nextWave)
+	by := timing.Earliest(t.reader.lookBy, t.reader.recordDue, t.dealAt, t.opening.nextWave)
 	for _, c := range t.reader.postponed {
 		by = timing.Earliest(by, now.Add(c.link.account.wait(now)))
 	}
@@ -167,6 +169,7 @@ func (t *Transport) read(c *conn) {
 	}
 	// TLS may have written an answer of its own.
 	err = errors.Join(err, t.deliver(c), c.sendRecords())
+	r.awaitRecord(c)
 	if c.interrupted && !wasInterrupted {
 		c.unread = bytes.Clone(c.unread) // the buffer serves the next connection
 	}

@@ -51,6 +51,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Calls that the client could not sign ran after later ones](calls-outside-the-order.md)
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
 - [Cancelled reads took all of a gateway's places at the executors](cancelled-reads-fill-an-executor.md)
+- [Cancelled reads took all of an observer's places](cancelled-reads-fill-an-observer.md)
 - [A block that was bad in both copies of the catalog stopped the archiving for good](catalog-bad-in-both-copies.md)
 - [A sequencer behind a slow line never caught up](catch-up-on-a-slow-line.md)
 - [Catching up needed about twice the line that keeping up takes](catch-up-takes-slots-twice.md)
@@ -63,6 +64,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Checks failed by chance](checks-failed-by-chance.md)
 - [The clients reordered one sender's calls](clients-reorder-a-sender.md)
 - [The client libraries signed other values than they were given](clients-sign-other-values.md)
+- [A commit was called `unverified` after the clock had jumped](clock-jumps-in-flight.md)
 - [An executor whose clock was set back at its start served no final reads](clock-set-back-at-start.md)
 - [A clock that was set back while its sequencer was down kept the log behind](clock-set-back-while-down.md)
 - [A command failed without an id, and its payment committed](command-hides-a-payment.md)
@@ -79,6 +81,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One caller's slow queries kept all others from that query](cut-off-queries-were-free.md)
 - [One bad byte stopped all of an observer's new feeds](damaged-change-stops-new-feeds.md)
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)
+- [One damaged bit stalled a link for minutes](damaged-length-stalls-a-link.md)
 - [A dead chain's bundles hold a pool on another chain (open)](dead-chain-holds-a-pool.md)
 - [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
 - [`account` said that keys stay as they are, after a change that could still commit](declined-key-change-called-undone.md)
@@ -166,6 +169,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A follower waited up to 24 s at a gateway that had gone deaf](follower-keeps-its-patience.md)
 - [A follower panicked when a recovery lost its chain](follower-of-a-lost-chain-panics.md)
 - [Followers ended, or fell behind for good](followers-end-or-fall-behind.md)
+- [Followers of one large slot ended an observer](followers-kill-an-observer.md)
 - [Followers misjudged a refused upgrade](followers-misjudge-a-refused-upgrade.md)
 - [Followers of a suspended chain never got its last outcomes](followers-of-a-suspended-chain.md)
 - [A forfeited leg was shown as committed](forfeited-leg-shown-as-committed.md)
@@ -243,6 +247,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`harborline lookup` called a scheduled call malformed](lookup-fails-on-a-scheduled-call.md)
 - [The API's `Lookup` gave an abort no reason](lookup-gives-an-abort-no-reason.md)
 - [A lookup could return neither an outcome nor an error](lookup-with-no-outcome-and-no-error.md)
+- [Lookups of a large outcome took all of a gateway's cores](lookups-take-all-cores.md)
 - [A query that looped kept a shared executor's seat from starting again](looping-query-keeps-a-seat-down.md)
 - [Lost batches next to lost slots cannot be given up](loss-stalls-at-lost-slots.md)
 - [A storage node counted as holding an archive that it had lost](lost-archive-counts-as-held.md)
@@ -462,6 +467,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`supply` passes a chain that it has not checked](supply-passes-an-old-chain.md)
 - [`supply` ran out of fuel on a sound exchange](supply-runs-out-of-fuel.md)
 - [A payment committed on a suspended chain, and was told `chain_suspended`](suspended-chain-commits.md)
+- [A suspended chain raised `ChainLagging`](suspended-chain-raises-an-alert.md)
 - [A sweep took a rewritten segment for a lost one](sweep-races-a-compaction.md)
 - [An author's table shared keys with the bank's, and an imported one stopped a start](table-names-collide.md)
 - [A Take failed for good ahead of its sender's earlier credit](take-fails-ahead-of-an-unforeseen-credit.md)
@@ -478,6 +484,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [On a thin line an abort beside a silent chain was never told](thin-line-never-carries-the-log.md)
 - [A restarted sequencer on a thin line stays behind (still open)](thin-line-stays-full.md)
 - [A sender's third Take used up the funds of her second](third-take.md)
+- [Three tests were eased where the product was at fault](three-tests-were-eased.md)
 - [A throttled archive had sound files reported as damaged](throttled-archive-counts-as-damaged.md)
 - [Executors in different time zones got different results](time-zone-splits-replicas.md)
 - [A Submit that timed out got a refusal, and committed](timeout-looks-like-a-refusal.md)
@@ -498,6 +505,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A node that may not read the others' marks looks healthy](unread-marks-go-unnamed.md)
 - [Unread refusals ran a gateway out of memory](unread-refusals-kill-a-gateway.md)
 - [A test of unread refusals failed on a busy machine](unread-refusals-test-on-a-slow-machine.md)
+- [One address ended a gateway by sending on many gRPC connections](unread-requests-kill-a-gateway.md)
 - [One unreadable file of an archive stopped the patrol](unreadable-archived-file-stops-the-patrol.md)
 - [An archive that was listed but gave no byte counted as held](unreadable-bucket-counts-as-held.md)
 - [One unreadable segment made a storage node forget its archive](unreadable-file-forgets-the-archive.md)
