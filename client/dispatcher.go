@@ -28,14 +28,17 @@ const (
 // dispatcher takes each pending request to its end: it chooses the gateways, and decides when to try another. It does
 // no input or output and verifies nothing. A request is in the schedule from admit to finish, and at one link or none.
 type dispatcher struct {
-	network   *Network
-	options   *Options
-	born      time.Time
-	jumps     jumps
-	current   atomic.Pointer[fleet]
-	woken     chan struct{} // says that step is due sooner than it last said
-	readAhead func(*Submission, Place)
-	inquire   func(r *request, first ChainID, keptOut bool) context.CancelFunc
+	network *Network
+	options *Options
+	born    time.Time
+	jumps   jumps
+	current atomic.Pointer[fleet]
+	woken   chan struct{} // says that step is due sooner than it last said
+
+	// These begin work that needs input and output.
+	checkReceipt func(*request, *link, Place)
+	readAhead    func(*Submission, Place)
+	inquire      func(r *request, first ChainID, keptOut bool) context.CancelFunc
 
 	// mu guards what follows, and the changing fields of links and requests. No callback runs under it. The methods
 	// that take the time as an argument are called with it held.
@@ -45,6 +48,7 @@ type dispatcher struct {
 	pendingBytes int
 	lines        map[lineKey]*line
 	aside        map[lineKey][]*request // have left a line unsaved, and are not kept out there yet
+	unproven     map[lineKey][]*request // have left a line on a gateway's word, in that order
 	strays       strays
 	lastTag      uint64
 	budget       retryBudget
@@ -64,7 +68,7 @@ func newDispatcher(n *Network, options *Options) *dispatcher {
 	d := &dispatcher{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1)}
 	d.budget.spent, d.lines = map[cause]float64{}, map[lineKey]*line{}
 	d.strays.lines, d.aside = map[lineKey]map[uint64]*strayLane{}, map[lineKey][]*request{}
-	d.jumps.read = options.clocks
+	d.jumps.read, d.unproven = options.clocks, map[lineKey][]*request{}
 	d.current.Store(new(fleet))
 	return d
 }
@@ -375,7 +379,9 @@ func (d *dispatcher) finish(r *request, err error, now time.Duration) {
 			end()
 		}
 	}
-	r.finished, r.err = true, err
+	if r.finished, r.err = true, err; r.savedAt != 0 && r.inOrder != 0 {
+		d.settleReceipt(r, now)
+	}
 	d.pendingBytes -= r.size
 	d.pending.remove(r)
 	d.ended = append(d.ended, r)

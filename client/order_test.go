@@ -404,3 +404,44 @@ func TestPromptsThatAreAllSignedFirstKeepTheOrderOfSendingWithoutAnother(t *test
 		require.Equal(t, []client.ID{first.ID(), second.ID(), third.ID()}, q.saved)
 	})
 }
+
+func TestACallThatALiarCallsSavedDoesNotRunAfterOneInAnotherLane(t *testing.T) {
+	for _, second := range []string{"plain", "salted and stored"} {
+		run(t, second, func(t *testing.T) {
+			q, lies := newQuitter(t), first(1)
+			q.gateway.set(func(m *frame.Reply, tag uint64, s *wire.Submission) {
+				if lies() {
+					m.Saved = append(m.Saved, frame.Saved{Place: place, Tags: []uint64{tag}})
+				} else {
+					q.saves(m, tag, s)
+				}
+			})
+			q.sendBuilt(q.client, q.sign("salted and stored", client.Draft{}))
+			settle()
+			mustCommit(t, q.client, q.note(parsed(t, q.sign(second, client.Draft{}).Bytes())))
+			q.requireAllInOrder()
+		})
+	}
+}
+
+func TestACallInAnotherLaneWaitsForNoOutcomeOnceTheLogBearsAReceiptOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, gateways := newFakeLog(t, shownSlot, shownSlot), newFakes(t, func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			if len(s.Legs) == 1 {
+				commits(m, tag, s)
+			} else {
+				m.Saved = append(m.Saved, frame.Saved{Place: client.Place{Slot: shownSlot}, Tags: []uint64{tag}})
+			}
+		})
+		gateways[0].log, l.trip = l, 10*time.Millisecond
+		c := dial(t, gateways, client.Options{})
+		require.NoError(t, c.See(present()))
+		unplaced := build(t, "chain-1")
+		unplaced.Draft()
+		require.NoError(t, c.Send(l.s, client.Watch{}))
+		began := time.Now()
+		mustCommit(t, c, parsed(t, unplaced.Bytes()))
+		require.Less(t, time.Since(began), 50*time.Millisecond)
+		require.EqualValues(t, 1, l.fetches.Load())
+	})
+}

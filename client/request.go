@@ -24,6 +24,7 @@ type request struct {
 	failover
 	placeInLine
 	passing
+	receipt
 	positions    []Position // of its legs, if it is sent in order
 	positionRoom [2]Position
 	orders       []signerOrder
@@ -33,8 +34,6 @@ type request struct {
 	hasPosition  bool  // so a later call could overtake it
 	inOrder      uint8 // a bit for each leg whose sender's order is promised
 	readsAhead   bool
-	place        Place // where a gateway has first said that it is saved
-	savedAt      time.Duration
 	finished     bool
 	unanswered   int // attempts that may be ordered, less those that were refused after all
 	overdue      int // attempts that were given up as too slow

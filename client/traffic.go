@@ -113,9 +113,8 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		for _, tag := range saved.Tags {
 			r := l.find(tag, false)
 			if to.saved = append(to.saved, r); r != nil {
-				if r.saved, r.taken = true, true; r.savedAt == 0 {
-					r.place, r.savedAt = saved.Place, now
-				}
+				r.saved, r.taken = true, true
+				d.noteReceipt(r, l, saved.Place, now)
 				r.expose()
 				d.strays.remove(r.submission)
 				d.leaveLines(r, now)

@@ -434,10 +434,16 @@ export class Client {
     throw turnedAway(new HarborlineError("out_of_order", message), submission);
   }
 
-  #notePlaced(submission: Submission): void {
+  /** A liar could keep what it calls saved, and order it after a later call whose position does not keep it out. */
+  #notePlaced(submission: Submission, prove?: () => Promise<boolean>): void {
     submission.isPlaced = true;
     this.#strays.remove(submission);
-    for (const tell of submission.onPlaced.splice(0)) tell();
+    const release = (isProven: boolean) => {
+      if (isProven) for (const tell of submission.onPlaced.splice(0)) tell();
+    };
+    submission.checkReceipt = prove && (() => void prove().then(release, () => undefined));
+    if (submission.isAwaited) submission.checkReceipt?.();
+    release(!prove);
   }
 
   async #follow<T>(
@@ -465,9 +471,10 @@ export class Client {
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;
-        if (verifySaved && !(await this.#endings.provesSaved(attempt, submission, report.place, peek))) continue;
+        const prove = (more: () => unknown) => this.#endings.provesSaved(attempt, submission, report.place, more);
+        if (verifySaved && !(await prove(peek))) continue;
         saved = report.place;
-        this.#notePlaced(submission);
+        this.#notePlaced(submission, verifySaved ? undefined : () => prove(() => new Promise(() => undefined)));
         news = { place: saved };
       } else {
         news = { place: saved, legs: report.legs };

@@ -26,26 +26,30 @@ export class Strays {
   readonly #lines = new Map<string, Map<bigint, StrayLane>>();
   #sweepAt = 0;
   /** Each line's last calls that are on their way in one lane. Those before them are waited for already. */
-  readonly #onTheirWay = new Map<string, { lane: bigint; rank: number; waits: Map<Promise<void>, string> }>();
+  readonly #onTheirWay = new Map<string, { lane: bigint; rank: number; waits: Map<Promise<void>, Submission> }>();
 
   constructor(private readonly network: Network) {}
 
-  /** Takes the moment at which a call is saved or has ended, and returns those that it has to wait for. */
+  /** Takes the moment at which a call is proven saved or has ended, and returns those that it has to wait for. */
   begin(submission: Submission, settled: Promise<void>): Promise<void>[] {
     return legsOf(submission).flatMap(({ line, lane, rank }) => {
       const last = this.#onTheirWay.get(line);
       const joins = last && lane !== 0n && last.lane === lane && last.rank < rank;
       const others = joins ? [] : [...(last?.waits ?? [])];
-      const isResend = others.some(([, id]) => id === submission.id);
-      const own = last && (joins || isResend) ? last : { lane, rank, waits: new Map<Promise<void>, string>() };
+      const isResend = others.some(([, { id }]) => id === submission.id);
+      const own = last && (joins || isResend) ? last : { lane, rank, waits: new Map<Promise<void>, Submission>() };
       if (joins) own.rank = rank;
-      own.waits.set(settled, submission.id);
+      own.waits.set(settled, submission);
       this.#onTheirWay.set(line, own);
       void settled.then(() => {
         own.waits.delete(settled);
         if (this.#onTheirWay.get(line)?.waits.size === 0) this.#onTheirWay.delete(line);
       });
-      return isResend ? [] : others.map(([wait]) => wait);
+      return (isResend ? [] : others).map(([wait, earlier]) => {
+        if (!earlier.isAwaited) earlier.checkReceipt?.();
+        earlier.isAwaited = true;
+        return wait;
+      });
     });
   }
 

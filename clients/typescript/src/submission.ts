@@ -106,6 +106,10 @@ export class Submission {
   isPlaced = false;
   /** @internal */
   readonly onPlaced: (() => void)[] = [];
+  /** @internal A later call waits for the proof that it is saved. */
+  isAwaited = false;
+  /** @internal Holds a gateway's word of that to the log. */
+  checkReceipt: (() => void) | undefined;
   #encoded: Uint8Array;
   /** Its byte strings are parts of #encoded, so a signature is written to both at once. */
   #body: wire.Body;

@@ -166,6 +166,31 @@ test("a receipt is checked again once the log can be read, though no outcome com
   }
 });
 
+test("a call in another lane leaves only once the log bears out that the one before it is saved", async (t) => {
+  const within = simulateTime(t);
+  for (const slot of [90n, 100n]) {
+    const key = Key.generate();
+    const build = () =>
+      Submission.build(fake.network, { legs: [{ chain: "chain-1", method: "pay" }], notBefore: timeOf(50) }, key);
+    const [first, second] = [build(), build()];
+    const arrivals: number[] = [];
+    const client = fake.dialAll([
+      {
+        ...logOf(first, { 90: { copy: "badly signed" }, 100: { copy: "true" } }),
+        ...savingAt(slot, first),
+        follow(...args) {
+          const isFirst = Submission.parse(fake.network, args[0].submission).id === first.id;
+          arrivals[Number(!isFirst)] ??= performance.now();
+          return savingAt(slot, isFirst ? first : second).follow?.(...args) ?? assert.fail();
+        },
+      },
+    ]);
+    await within(Promise.all([client.submit(first), client.submit(second)]), 3_000);
+    const [began = 0, next = 0] = arrivals;
+    assert.equal(next - began >= 500, slot === 90n, "whether it has waited for the outcome");
+  }
+});
+
 test("a stopped chain's past is read before the deadline, and no other's", async (t) => {
   const [within, s] = [simulateTime(t), bundle()];
   for (const shed of [0, 1]) {

@@ -973,7 +973,12 @@ test("calls that are open at once through a program's own transport keep their o
   };
   const [earlier, later] = [await send(), await send()];
   assert.deepEqual(got, [earlier]);
+  const proofs: ((holds: boolean) => void)[] = [];
+  t.mock.method(Endings.prototype, "provesSaved", () => new Promise((resolve) => proofs.push(resolve)));
   for (const save of saves) save();
+  await s.pass(500);
+  assert.deepEqual(got, [earlier]);
+  for (const prove of proofs) prove(true);
   await s.pass(500);
   assert.deepEqual(got, [earlier, later]);
 });
