@@ -366,6 +366,9 @@ func (d *dispatcher) finish(r *request, err error, now time.Duration) {
 	if r.abandon(); r.submission != nil {
 		d.strays.noteEnd(r, err)
 	}
+	if r.inOrder != 0 && r.outcome != nil && r.outcome.Committed() {
+		r.submission.noteCommit(&d.strays)
+	}
 	if r.formerNumber != 0 {
 		d.forgetAside(r)
 	}

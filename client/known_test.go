@@ -44,3 +44,17 @@ func TestACallWithoutAPositionThatALiarHasDeclinedDoesNotRunLate(t *testing.T) {
 	})
 	knownbug.Shows(t, broken)
 }
+
+// They must keep out the call that was given up, and so must the next. A position is in only one lane.
+func TestBytesThatAreTakenJustAfterACallWasGivenUpCanBeKept(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		q.giveUp(q.sign("plain", client.Draft{}))
+		kept := bodyOf(t, q.sign("stored", client.Draft{}))
+		if q.places(q.giveUp(q.sign("plain", client.Draft{}))); !q.places(kept) {
+			broken = errOvertaken
+		}
+	})
+	knownbug.Shows(t, broken)
+}

@@ -15,6 +15,11 @@ import (
 // this one.
 func (p Position) Lasting() Position { return Position{p.Lane, p.Number | wire.LastingBit} }
 
+// keepsOutUntil is keepsOut for as long as the earlier call lives. The header is that of the call at p.
+func (p Position) keepsOutUntil(earlier Position, expiry wire.Time, h *wire.Header) bool {
+	return p.keepsOut(earlier) && (p == p.Lasting() || wire.KeptUntil(h) >= expiry)
+}
+
 // checkLife refuses a submission that even a lasting number might not outlast. A gateway could keep it until it is valid.
 func (s *Submission) checkLife() *Error {
 	lifetime := s.network.Params.Lifetime()

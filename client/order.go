@@ -12,7 +12,7 @@ import (
 //
 // A submission that is signed before it is sent may be sent at any time, by anyone, or never. So it borrows the lane, and later
 // calls go to another, where they cannot overtake it. They leave once the calls that were sent in the first are saved. But if one of
-// those is given up, only positions keep it from running late. All later calls then stay in its lane.
+// those is given up, only positions keep it from running late. All later calls then stay in its lane, until one of them has committed on each of its chains.
 
 // series is a signer's open calls in one lane. Once none is open, the next call may be in any lane. Its signer's shelf guards it.
 type series struct {
@@ -22,6 +22,7 @@ type series struct {
 	open   openCalls
 
 	givenUp openCalls // those of them that no client pursues any more
+	loose   []sentTo  // what those have sent to each chain, until a commit there keeps it out
 	lent    int       // how many of them have not been sent
 	awaited int       // how many have a caller who waits. Calls that are signed meanwhile are not later ones
 	// after has the series that its calls would have joined, had their lanes been free.
@@ -31,7 +32,7 @@ type series struct {
 }
 
 // binds reports whether all later calls must be in this lane.
-func (r *series) binds() bool { return r.givenUp.remain() }
+func (r *series) binds() bool { return len(r.loose) > 0 && r.givenUp.remain() }
 
 // hasSent reports whether any of its open calls has been sent.
 func (r *series) hasSent() bool {
@@ -65,12 +66,22 @@ type sentTo struct {
 	expiry wire.Time
 }
 
-func (r *series) on(chain ChainID) *sentTo {
-	at := slices.IndexFunc(r.sent, func(s sentTo) bool { return s.chain == chain })
+func sentOn(list *[]sentTo, chain ChainID) *sentTo {
+	at := slices.IndexFunc(*list, func(s sentTo) bool { return s.chain == chain })
 	if at < 0 {
-		at, r.sent = len(r.sent), append(r.sent, sentTo{chain: chain})
+		at, *list = len(*list), append(*list, sentTo{chain: chain})
 	}
-	return &r.sent[at]
+	return &(*list)[at]
+}
+
+func (p *standing) addTo(list *[]sentTo) {
+	for chain := range p.chains {
+		sent := sentOn(list, chain)
+		if sent.at.Lane != p.at.Lane || sent.at.rank() < p.at.rank() {
+			sent.at = p.at
+		}
+		sent.expiry = max(sent.expiry, p.of.body.Header.Expiry)
+	}
 }
 
 // isFreeFor keeps two clients out of one lane, where their calls would overtake each other.
@@ -123,6 +134,7 @@ type standing struct {
 	signer PublicKey
 	at     Position
 	*stake
+	sole       bool    // the id has had no other position, so its outcome is of this one
 	signedBare bool    // its key's last signature has no position
 	chosen     *series // counts it too, if the program has chosen its position
 
@@ -189,6 +201,7 @@ func (p *standing) count(n int) {
 
 // moveTo takes the next position of a series.
 func (p *standing) moveTo(r *series) {
+	p.sole = p.at.Lane == 0 && !p.of.abroad.Load() && !p.of.issued
 	if p.at = r.lane.next(); r.open.mayOutlast(&p.of.body.Header) {
 		p.at = p.at.Lasting()
 	}
@@ -211,7 +224,9 @@ func (p *standing) reserve(offer bool) {
 		r = &series{lane: &lane{first: NewLane()}}
 		r.comeAfter(last)
 	}
+	first := p.at.Lane == 0 && !p.of.issued
 	p.moveTo(r)
+	p.sole = first // though Bytes is about to give it out
 	p.noteEarly()
 }
 
@@ -225,7 +240,7 @@ func (p *standing) setPosition(at Position) {
 	p.shelf().Lock()
 	defer p.shelf().Unlock()
 	if at != p.at {
-		p.at = at
+		p.at, p.sole = at, false
 		p.countIn(nil, phaseUnsent)
 	}
 }
@@ -311,13 +326,7 @@ func (p *standing) adopt(c *sender) {
 func (p *standing) noteSent(c *sender, r *series) {
 	p.countIn(r, p.of.sentAs)
 	r.sender = c
-	for chain := range p.chains {
-		sent := r.on(chain)
-		if sent.at.Lane != p.at.Lane || sent.at.rank() < p.at.rank() {
-			sent.at = p.at
-		}
-		sent.expiry = max(sent.expiry, p.of.body.Header.Expiry)
-	}
+	p.addTo(&r.sent)
 	p.lead(r)
 }
 
@@ -356,7 +365,7 @@ func (p *standing) follows(r *series) bool {
 	}
 	header := &p.of.body.Header
 	for chain := range p.chains {
-		switch sent := r.on(chain); {
+		switch sent := sentOn(&r.sent, chain); {
 		case sent.at == p.at && p.series == r: // it is sent again
 		case sent.at.Lane == p.at.Lane && sent.at.rank() >= p.at.rank():
 			return false
@@ -395,7 +404,28 @@ func (s *Submission) noteGivenUp() {
 		p.shelf().Lock()
 		if r := p.series; r != nil && p.phase != phaseUnsent {
 			p.countIn(r, phaseGivenUp)
+			p.addTo(&r.loose)
 			p.lead(r)
+		}
+		p.shelf().Unlock()
+	}
+}
+
+// noteCommit frees its signers of the given-up calls that it keeps out, in their series and among a client's strays.
+func (s *Submission) noteCommit(t *strays) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.standings {
+		if !p.sole {
+			continue
+		}
+		keptOut := func(at Position, expiry wire.Time) bool { return p.at.keepsOutUntil(at, expiry, &s.body.Header) }
+		p.shelf().Lock()
+		for chain := range p.chains {
+			t.drop(lineKey{p.signer, chain}, keptOut)
+			if r := p.series; r != nil {
+				r.loose = slices.DeleteFunc(r.loose, func(l sentTo) bool { return l.chain == chain && keptOut(l.at, l.expiry) })
+			}
 		}
 		p.shelf().Unlock()
 	}

@@ -445,3 +445,37 @@ func TestACallInAnotherLaneWaitsForNoOutcomeOnceTheLogBearsAReceiptOut(t *testin
 		require.EqualValues(t, 1, l.fetches.Load())
 	})
 }
+
+func TestACallThatWasGivenUpBindsNothingOnceALaterOneHasCommitted(t *testing.T) {
+	for name, first := range map[string]behaviour{"lost": swallows, "declined": refuses(client.CodeSenderOverload, time.Hour)} {
+		for _, way := range []string{"plain", "stored", "agent", "prompt"} {
+			run(t, name+", then "+way, func(t *testing.T) {
+				q := newQuitter(t)
+				q.gateway.set(hoarding(q.hoard, first))
+				require.Error(t, q.try(q.sign(way, client.Draft{})))
+				q.gateway.set(q.saves)
+				mustCommit(t, q.client, q.sign(way, client.Draft{}))
+
+				kept, prompts := q.sign("stored", client.Draft{}).Bytes(), []*client.Submission{q.sign("prompt", client.Draft{}), q.sign("prompt", client.Draft{})}
+				for _, s := range []*client.Submission{prompts[1], prompts[0], q.sign("plain", client.Draft{}), parsed(t, kept)} {
+					mustCommit(t, q.client, s)
+				}
+				require.False(t, q.places(<-q.hoard))
+			})
+		}
+	}
+}
+
+// The outcome may be that of the bytes which were taken first, in another lane.
+func TestTheCommitOfACallThatWasSignedTwiceUnbindsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		twice := q.sign("stored", client.Draft{})
+		require.True(t, q.places(bodyOf(t, twice)))
+		earlier := q.giveUp(q.sign("plain", client.Draft{}))
+		q.gateway.set(q.saves)
+		mustCommit(t, q.client, twice)
+		mustCommit(t, q.client, q.sign("prompt", client.Draft{}))
+		require.False(t, q.places(earlier))
+	})
+}

@@ -34,8 +34,7 @@ func (r *request) keepsOut(earlier *request, chain ChainID) bool {
 		return false
 	}
 	at := r.positions[slices.Index(r.chains, chain)]
-	return at.keepsOut(earlier.positions[slices.Index(earlier.chains, chain)]) &&
-		(at == at.Lasting() || wire.KeptUntil(&r.submission.body.Header) >= earlier.submission.body.Header.Expiry)
+	return at.keepsOutUntil(earlier.positions[slices.Index(earlier.chains, chain)], earlier.submission.body.Header.Expiry, &r.submission.body.Header)
 }
 
 // setAside takes a request that may be ordered out of its lines.

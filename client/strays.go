@@ -40,6 +40,10 @@ func (t *strays) remove(s *Submission) {
 	}
 }
 
+func (t *strays) drop(key lineKey, such func(highest Position, last wire.Time) bool) {
+	maps.DeleteFunc(t.lines[key], func(lane uint64, l *strayLane) bool { return such(Position{lane, uint32(l.rank)}, l.expiry) })
+}
+
 func (t *strays) add(r *request) {
 	s, at := r.submission, r.positions
 	if len(t.lines) >= t.sweepAt {

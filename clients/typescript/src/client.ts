@@ -465,6 +465,7 @@ export class Client {
       let news: News;
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
+        if (outcome?.committed) this.#strays.noteCommit(submission, submission.noteCommit());
         submission.endSending("final");
         this.#notePlaced(submission);
         if (!outcome) return "expired";

@@ -2,6 +2,7 @@
 // run late. So until such a call has an outcome, its signer's later numbers are lasting ones.
 
 import { maxLeadMs, nowMs } from "./clock.js";
+import { lastingBit, type Position } from "./lane.js";
 import type { Network } from "./network.js";
 import type { Header } from "./wire.js";
 
@@ -24,6 +25,14 @@ export const livesTooLong = (network: Network, { expiry }: Times): boolean =>
 export function keptUntil({ expiry, notBefore }: Times): bigint {
   const least = notBefore + micros(shortLifeMs);
   return expiry > least ? expiry : least;
+}
+
+/** Reports whether a call that has reached the log keeps an earlier one out for as long as that lives. */
+export function keepsOut(later: Position & Times, earlier: Position & Pick<Times, "expiry">): boolean {
+  const lasts = later.number >= lastingBit || keptUntil(later) >= earlier.expiry;
+  return (
+    later.lane !== 0n && later.lane === earlier.lane && later.number % lastingBit > earlier.number % lastingBit && lasts
+  );
 }
 
 /** Counts the calls that have a position and no outcome, by their expiries in steps. */

@@ -8,9 +8,9 @@
 
 import type { HarborlineError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
-import { lastingBit } from "./lane.js";
-import { keptUntil, type Times } from "./lasting.js";
-import type { Body, Leg } from "./wire.js";
+import type { Position } from "./lane.js";
+import { keepsOut, type Times } from "./lasting.js";
+import type { Body } from "./wire.js";
 
 /**
  * The most of a line that is sent and not yet saved. A gateway refuses some of a longer burst and takes later ones, and
@@ -56,7 +56,7 @@ interface Spot {
   /** The lines of all its legs. */
   lines: Line[];
   number: number;
-  signed: (Pick<Leg, "lane" | "number"> & Times) | undefined;
+  signed: (Position & Times) | undefined;
   isSent?: boolean;
   isKeptOut?: boolean;
   /** Its own last one, until its next attempt. */
@@ -66,12 +66,7 @@ interface Spot {
 }
 
 /** Reports whether an earlier request can never commit once a later one is saved. */
-function keepsOut({ signed: later }: Spot, { signed: earlier }: Spot): boolean {
-  if (!later?.lane || later.lane !== earlier?.lane) return false;
-  const { number = 0 } = later;
-  const lasts = number >= lastingBit || keptUntil(later) >= earlier.expiry;
-  return lasts && number % lastingBit > (earlier.number ?? 0) % lastingBit;
-}
+const passes = ({ signed: later }: Spot, { signed: earlier }: Spot) => !!later && !!earlier && keepsOut(later, earlier);
 
 interface Joining {
   chains: readonly string[];
@@ -195,7 +190,7 @@ export class Turn {
           refusal?.chain === chain && !spot.lines.some((line) => line.chain === chain) ? refusal : [],
         );
         if (!refusal || member.openAt().length > 0) break;
-        if (keepsOut(spot, spot.prev)) member.notePassed(spot.line.chain, false);
+        if (passes(spot, spot.prev)) member.notePassed(spot.line.chain, false);
         member.giveWay(refusal);
       }
     }
@@ -231,7 +226,7 @@ export class Turn {
   notePlace(): void {
     for (const spot of this.spots) {
       const tell = (earlier: Spot) => {
-        if ((earlier.isKeptOut = keepsOut(spot, earlier))) earlier.member.notePassed(spot.line.chain, true);
+        if ((earlier.isKeptOut = passes(spot, earlier))) earlier.member.notePassed(spot.line.chain, true);
         return earlier.isKeptOut;
       };
       for (let earlier = spot.prev; earlier && !earlier.isKeptOut; earlier = earlier.prev) tell(earlier);

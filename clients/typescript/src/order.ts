@@ -2,14 +2,16 @@
 //
 // A submission that is signed before it is sent may be sent at any time, by anyone, or never. So it borrows the lane, and later
 // calls go to another, where they cannot overtake it. They leave once the calls that were sent in the first are saved. But if one of
-// those is given up, only positions keep it from running late. All later calls then stay in its lane.
+// those is given up, only positions keep it from running late. All later calls then stay in its lane, until one of them has committed on each of its chains.
 
 import { Lane, lastingBit, noPosition, type Position } from "./lane.js";
-import { keptUntil, livesTooLong, longPast, OpenCalls, type Times } from "./lasting.js";
+import { keepsOut, keptUntil, livesTooLong, longPast, OpenCalls, type Times } from "./lasting.js";
 import type { Network } from "./network.js";
 import type { Body, Leg } from "./wire.js";
 
 type Phase = "unsent" | "sending" | "saved" | "givenUp";
+
+type SentTo = Map<number, { at: Position; expiry: bigint }>;
 
 /** A signer's open calls in one lane. Once none is open, the next call may be in any lane. */
 class Series {
@@ -22,7 +24,9 @@ class Series {
   /** The series that its calls would have joined, had their lanes been free. */
   after: Series[] = [];
   /** The highest position and the last expiry that each chain has been sent. */
-  readonly sent = new Map<number, { at: Position; expiry: bigint }>();
+  readonly sent: SentTo = new Map();
+  /** The same of the calls that were given up, until a commit there keeps them out. */
+  readonly loose: SentTo = new Map();
   readonly open = new OpenCalls();
   readonly givenUp = new OpenCalls();
 
@@ -42,7 +46,7 @@ class Series {
 
   /** All later calls must be in this lane. */
   get binds(): boolean {
-    return this.givenUp.remain();
+    return this.loose.size > 0 && this.givenUp.remain();
   }
 
   /** A call that is signed as it is sent belongs in this lane. */
@@ -117,6 +121,7 @@ export class Standing {
   #series: Series | undefined;
   #phase: Phase = "unsent";
   #awaited: Series[] = [];
+  #positions = 0;
   readonly #name: string;
   readonly #times: Times;
   readonly #chains: number[];
@@ -126,6 +131,8 @@ export class Standing {
     { header, legs }: Body,
     private readonly id: string,
     private readonly signer: string,
+    /** Nobody else can have its id yet. */
+    private readonly isUnique: boolean,
   ) {
     this.#name = network.id + signer;
     this.#times = { expiry: header.expiry, notBefore: header.notBefore };
@@ -190,15 +197,19 @@ export class Standing {
     return false;
   }
 
-  #noteSent(sender: Sender, series: Series): void {
+  #addTo(sent: SentTo): void {
     const { expiry } = this.#times;
     for (const chain of this.#chains) {
-      const last = series.sent.get(chain) ?? { at: this.at, expiry };
-      series.sent.set(chain, {
+      const last = sent.get(chain) ?? { at: this.at, expiry };
+      sent.set(chain, {
         at: last.at.number % lastingBit > this.at.number % lastingBit ? last.at : this.at,
         expiry: expiry > last.expiry ? expiry : last.expiry,
       });
     }
+  }
+
+  #noteSent(sender: Sender, series: Series): void {
+    this.#addTo(series.sent);
     series.sender = sender;
     this.#countIn(series, "sending");
     this.#lead(series);
@@ -216,7 +227,20 @@ export class Standing {
     const series = this.#series;
     if (!series || this.#phase === "unsent") return;
     this.#countIn(series, phase);
-    if (phase === "givenUp") this.#lead(series);
+    if (phase !== "givenUp") return;
+    this.#addTo(series.loose);
+    this.#lead(series);
+  }
+
+  /** Frees its signer of the given-up calls that it keeps out. It reports false if the commit may be that of another position. */
+  noteCommit(): boolean {
+    if (!this.isUnique || this.#positions !== 1) return false;
+    for (const chain of this.#chains) {
+      const last = this.#series?.loose.get(chain);
+      if (last && keepsOut({ ...this.at, ...this.#times }, { ...last.at, expiry: last.expiry }))
+        this.#series?.loose.delete(chain);
+    }
+    return true;
   }
 
   /** Is for a submission that can no longer run late at this position. */
@@ -239,6 +263,7 @@ export class Standing {
 
   #moveTo(series: Series): void {
     this.close();
+    this.#positions++;
     const { lane, number } = series.lane.next();
     this.at = { lane, number: series.open.mayOutlast(this.#times) ? number + lastingBit : number };
     this.#countIn(series, "unsent");
@@ -258,12 +283,12 @@ export class Standing {
   /** Reports whether the position keeps out all that has been sent in a series, for as long as that may be ordered. */
   #follows(series: Series): boolean {
     const { at } = this;
-    const keepsOut = (chain: number) => {
+    const isAfter = (chain: number) => {
       const sent = series.sent.get(chain);
       if (!sent || sent.at === at) return true;
       if (sent.at.number % lastingBit >= at.number % lastingBit) return false;
       return at.number >= lastingBit || sent.expiry <= keptUntil(this.#times) || !series.open.mayOutlast(this.#times);
     };
-    return series === this.#series && this.#chains.every(keepsOut);
+    return series === this.#series && this.#chains.every(isAfter);
   }
 }

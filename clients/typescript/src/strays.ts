@@ -3,6 +3,7 @@
 
 import { maxLeadMs, nowMs } from "./clock.js";
 import { lastingBit } from "./lane.js";
+import { keepsOut } from "./lasting.js";
 import type { Network } from "./network.js";
 import type { Submission } from "./submission.js";
 
@@ -72,6 +73,18 @@ export class Strays {
     if (this.#lines.size === 0) return;
     for (const { line } of legsOf(submission))
       for (const { ids } of this.#live(line).values()) ids.delete(submission.id);
+  }
+
+  /** Drops the calls that a commit keeps out. */
+  noteCommit(submission: Submission, signers: string[]): void {
+    if (this.#lines.size === 0) return;
+    for (const { signer, chain, lane = 0n, number = 0 } of submission.ownLegs) {
+      const lanes = this.#live(`${signer} ${chain}`);
+      const own = lanes.get(lane);
+      const last = own && { lane, number: own.rank, expiry: BigInt(own.expiryMs) * 1000n };
+      if (last && signers.includes(signer) && keepsOut({ ...submission.header, lane, number }, last))
+        lanes.delete(lane);
+    }
   }
 
   /** Returns a signer with such a call that could run after this one. One of them that is sent again is no later call. */

@@ -238,6 +238,11 @@ export class Submission {
     }
   }
 
+  /** @internal Comes before the end of the sending. It returns the signers whose positions are sure to be in the log. */
+  noteCommit(): string[] {
+    return [...this.#standings].flatMap(([signer, standing]) => (standing.noteCommit() ? signer : []));
+  }
+
   /** @internal Its sender's order is promised, and it may yet run late. */
   get awaitsItsTurn(): boolean {
     return !this.#isForOthers && !this.isPlaced && !this.#isDatedAhead;
@@ -262,7 +267,8 @@ export class Submission {
   }
 
   #standingOf(account: string): Standing {
-    const standing = this.#standings.get(account) ?? new Standing(this.network, this.#body, this.id, account);
+    const standing =
+      this.#standings.get(account) ?? new Standing(this.network, this.#body, this.id, account, this.copies === 0);
     this.#standings.set(account, standing);
     return standing;
   }

@@ -191,6 +191,24 @@ test("a call in another lane leaves only once the log bears out that the one bef
   }
 });
 
+test("a call that was given up binds nothing once a later one has committed", async (t) => {
+  const [within, key] = [simulateTime(t), Key.generate()];
+  const prompted = () => {
+    const s = Submission.build(fake.network, { legs: [{ chain: "chain-1", method: "pay", signer: key.account }] });
+    return s.addSignature(key.account, key.sign(Buffer.from(s.challenge(key.account)).toString("hex")));
+  };
+  const [lost, stop] = [prompted(), new AbortController()];
+  const client = fake.dial(
+    fake.answering((id) => {
+      if (id === lost.id) stop.abort();
+      return { stage: Stage.FINAL, finalHeader: fake.finalHeader(present), outcomes: [fake.prove(1, 101, id)] };
+    }),
+  );
+  await assert.rejects(within(client.submit(lost, stop), 1_000), { name: "AbortError" });
+  await within(client.submit(prompted()), 1_000);
+  for (const s of [prompted(), prompted()].reverse()) assert.ok((await within(client.submit(s), 1_000)).committed);
+});
+
 test("a stopped chain's past is read before the deadline, and no other's", async (t) => {
   const [within, s] = [simulateTime(t), bundle()];
   for (const shed of [0, 1]) {
