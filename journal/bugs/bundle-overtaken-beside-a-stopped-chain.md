@@ -27,7 +27,11 @@ A submission that waits in a gateway's queue is dropped if its client hangs up.
 each layer by itself and a chain's executors, froze all nodes, and ran 9,000 a second on three cores until gateways shed. None was overtaken.
 [Their causes in the gateway](a-resent-bundle-passes-its-own-line.md) had been fixed. The benchmark still counts some: it resends refused bytes after later calls, and those must abort.
 
-**Left.** A frozen gateway that has already batched the bundle, or reads it before the cancel, orders it as it wakes. That cannot be prevented unless the later call waits.
+A record of clients found further triggers: a pause of the gateways or the sequencers beside a paused chain, and a heavy overload. The pauses had overtaken about 100 bundles in a run, and now none.
+The overload had 223 in one run. Afterwards two runs of about 180,000 submissions had 33 and 3. We traced the second: a slow gateway had ordered each late. The first also had 33 transactions, which
+were not traced. The two that we looked at were told their outcome only after 40 s, which was their timeout.
+
+**Left.** A frozen or slow gateway that has already batched the bundle, or reads it before the cancel, orders it late. That cannot be prevented unless the later call waits.
 
 **Tests.** `client/passed_test.go`, the same cases in `line.test.ts`, and `TestASubmissionInLineThatIsCancelledWhileItWaitsIsNotOrdered`. The tests that took `overtaken` for right now forbid it.
 `TestABundleIsNotOvertakenThoughAFrozenGatewayOrdersItLate` is expected to fail.
