@@ -212,6 +212,7 @@ func (r *replicator) Receive(from wire.NodeID, m wire.Message) {
 		r.follower.Receive(from, m)
 	case *wire.Unfollow:
 		r.follower.Restarted(from)
+		r.follower.DoubtRestarts(from)
 	case *wire.ProposedSlice:
 		r.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:

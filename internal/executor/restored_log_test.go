@@ -261,7 +261,13 @@ func TestARunningExecutorStopsWhenTheSequencersStartOnOldDisks(t *testing.T) {
 			restore()
 			goOn(w, last, lost)
 			w.announceStarts(w.Network.Sequencers().Size())
-			w.Run(10 * time.Second)
+			w.Run(10 * time.Millisecond)
+			w.heard = nil
+			for range 100 {
+				w.gateway(1).Send(&wire.AskRoots{Limit: 1}, w.Network.Executors(1).Nodes...)
+				w.Run(100 * time.Millisecond)
+			}
+			require.Zero(t, len(w.heard), "they tell of slots that the log lacks")
 			w.log.halted = false
 			w.Run(5 * time.Second)
 			for _, n := range w.executors() {

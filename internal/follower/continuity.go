@@ -79,6 +79,8 @@ type continuity struct {
 	shownAt  time.Time // when a sequencer last showed a marked block
 	asked    wire.Slot
 	askTimer node.Timer
+
+	restarted wire.MemberSet // sequencers, since that last made the log doubtful
 }
 
 // Mark is that of Head. It is zero until a slot has been proven, unless Options has given one.

@@ -14,3 +14,17 @@ func (f *Follower) Restarted(node wire.NodeID) {
 	}
 	f.renew(true)
 }
+
+// DoubtRestarts takes an Unfollow from any node. Once more sequencers have started than may lie, it doubts the log, which may
+// now be that of old disks. It then counts anew.
+func (f *Follower) DoubtRestarts(node wire.NodeID) {
+	if node.Role != wire.RoleSequencer {
+		return
+	}
+	if f.restarted.Add(node.Index); f.restarted.Count() > f.cfg.Network.Sequencers().Faults() {
+		f.restarted = wire.MemberSet{}
+		if f.Require(f.mark); f.doubted {
+			f.Wake(f.head + 1) // the marked block may be in archives that are down
+		}
+	}
+}
