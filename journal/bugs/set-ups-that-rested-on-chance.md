@@ -9,9 +9,8 @@
 | TypeScript's "the log proves an abort and an expiry" | It required the live chain's leg, for which the log speaks if it is late | It looks that leg up, and holds any that comes to it | by reading | |
 | three cases with a second namespace | It had to exist after a second, or else the drill ran in the real one | they wait for it | by reading | |
 | two cases of lost batches | A payment had to be saved in 2 s. One counted the expiry from its client's exit | The client ends at "saved". The expiry counts from before the sending, with no margin | by reading | |
-| `forfeit-after-a-lost-vote` | A bundle that took over 5 s was signed again, and could pay twice | it waits for the ending | by reading | |
-| `shared-executors-contain-a-chain` | It needs a replay, which a checkpoint could forestall | one seat loses its checkpoint | by reading | |
-| three cases' first calls | They had one try of 4 s | they try again | by reading | |
+| `forfeit-after-a-lost-vote` | A bundle that took over 5 s was signed again, and could pay twice | a try gets all the time that is left of the same limit | by reading | |
+| `shared-executors-contain-a-chain` | It needs a replay, which a checkpoint could forestall | it restarts the seats as they are, and then without their checkpoints | always, once outvoted executors saved their states | |
 
 **A wrong guess** was plain starvation. Six copies of the first test on one core got their aborts in 13 s of the 30 allowed. They failed only where 26 nodes did not start within a minute.
 

@@ -4,15 +4,17 @@
 LIFETIME=60 make_net 4 4 "$(printf '[[chain]]\nname = "points"\napp = "payments"\naccounts = ["%s"]\nbalance = 1000\nexecutors = [%s]' "$ACCOUNT" "$(hosts 3)")"
 boot; own=$(of executor-payments) whole=$([ -n "$CONTROL" ] && echo 1 || echo 0)
 for name in ben cy dan; do "$H" keys new $name > /dev/null 2>&1 || die "a key"; done
-# both FROM TO [TIMEOUT]: pays 5 on each chain. By default it outwaits the expiry, so that a further try cannot pay twice.
+# both FROM TO [SECONDS]: pays 5 on each chain.
 both() {
 	printf '[[legs]]\nchain = "%s"\ncall = "transfer"\nargs = { to = "%s", amount = 5 }\n' payments "$2" points "$2" |
-		"$H" bundle - --from "$1" --timeout "${3:-90s}" > said 2>&1
+		"$H" bundle - --from "$1" --timeout "${3:-5}s" > said 2>&1
 }
+# once SECONDS FROM TO: a try that times out has used up all the time, so no further one can pay twice.
+once() { local by=$((SECONDS + $1)); until both "$2" "$3" $((by - SECONDS)); do sleep 0.3; [ $((SECONDS + 1)) -lt $by ] || return 1; done; }
 stop KILL $STORAGE; cp -a net/nodes before; start $STORAGE; ready 30 $STORAGE || die "storage"
-within 10 both ana ben || die "the first bundle: $(brief < said)"
+once 15 ana ben || die "the first bundle: $(brief < said)"
 stop KILL $STORAGE; [ -n "$CONTROL" ] || put_back before $STORAGE; start $STORAGE
-within 30 both ben cy && both ana dan || die "the later bundles: $(brief < said)"
+once 35 ben cy && both ana dan || die "the later bundles: $(brief < said)"
 stop KILL $own; empty $own; rm -rf net/nodes/executor-payments-*/checkpoints; start $own
 gives_up() { "$H" loss give-up --key ana > said 2>&1; }
 [ -n "$CONTROL" ] || { within 120 gives_up; say "$(brief 900 < said)"; }
@@ -24,7 +26,7 @@ say "$(brief 600 < said)"
 has() { "$H" read "$1" balance account="$2" --json 2>&1 | grep -q "\"balance\":$3\\b" || wrong "$2 lacks $3 on $1"; }
 holds() {
 	start "${@:2}"
-	ready 60 $own && within 20 both ana ana 5s || wrong "$1: not ready: $(unready $own): $(tail -qn1 executor-payments-*.log | brief 900)"
+	ready 60 $own && within 20 both ana ana || wrong "$1: not ready: $(unready $own): $(tail -qn1 executor-payments-*.log | brief 900)"
 	has payments ben 0; has payments cy $((5 * whole)); has payments dan 5; has points ben 0; has points cy 5; has points dan 5
 }
 holds "after the forfeit" $own

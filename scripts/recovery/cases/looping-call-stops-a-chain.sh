@@ -2,7 +2,7 @@
 # version, brings the chain back, and the other chain goes on meanwhile. CONTROL=1 makes no such call.
 make_net 4 4 "$SHOP"; boot; own=$(of executor-shop)
 counts() { "$H" call shop count --from ana --timeout 4s > /dev/null 2>&1; }
-within 30 counts || die "the first call"
+counts || die "the first call"
 if [ -z "$CONTROL" ]; then
 	id=$("$H" call shop spin --from ana --timeout 15s --json 2> /dev/null | grep -o '"id":"[0-9a-f]*"' | tail -1 | cut -d'"' -f4)
 	grep "${id:?}" executor-shop-0.log | grep -q 'shop/main.go' || wrong "the log lacks the call's id or its stack"

@@ -7,7 +7,7 @@ make_net 4 4 "$SHOP"; boot; own=$(of executor-shop)
 call() { "$H" call shop "$1" --from ana --timeout 4s > /dev/null 2>&1; }
 # The runbook's step for RootsDiverged.
 rebuild() { local n; for n in $(ended $own); do empty $n; start $n; rebuilt=$n; done; sleep 0.5; all_ready $own; }
-within 30 call count || die "the first call"
+call count || die "the first call"
 awards=0 rebuilt=
 if [ -n "${THREE:-}" ]; then call stamp; else
 	while [ $awards -lt 6 ] && call award; do awards=$((awards + 1)); sleep 2; within 20 rebuild || { signal KILL $rebuilt; break; }; done
@@ -15,10 +15,11 @@ if [ -n "${THREE:-}" ]; then call stamp; else
 fi
 say "$awards awards have committed. $(status)"
 # An executor that runs on past the last report agrees with all that the log has admitted. If all differ and stop, the last to stop does.
-reported=$(($(slot) + 100)); judged() { ! alive $1 || [ "$(metric $1 executor_slot)" -gt $reported ]; }
-for n in $own; do within 60 judged $n || die "$n neither runs nor stops"; done
+reported=$(($(slot) + 100)); judged() { ! alive $1 || { is_ready $1 && [ "$(metric $1 executor_slot)" -gt $reported ]; }; }
+for n in $own; do within 20 judged $n || wrong "$n is neither ready nor stopped"; done
 chosen=$(basename "$(ls -t executor-shop-*.log | head -1)" .log)
 for n in $own; do alive $n && chosen=$n; done
+alive $chosen || tail -3 $chosen.log | grep -q outvoted || wrong "no executor runs, and the last has not stopped as outvoted"
 stop TERM $own
 "$H" chain checkpoint "net/nodes/${chosen:?}" --key ana > said 2>&1 || wrong "the checkpoint was refused"
 say "$(brief 600 < said)"
