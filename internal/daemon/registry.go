@@ -106,7 +106,12 @@ func (w *seatWatch) run(ctx context.Context) error {
 		w.lodgers.tend(ctx, w.known.Clone())
 	}
 	defer w.save()
-	copied := make(chan error, 1)
+	copied := make(chan error, 2)
+	go func() {
+		if err := watchThroughPeers(ctx, w.folder, w.known); err != nil {
+			copied <- err
+		}
+	}()
 	go func() {
 		if err := watchAddress(ctx, w.folder, w.log); err != nil {
 			copied <- err

@@ -58,7 +58,11 @@ func visit(ctx context.Context, node wire.Member, protocol string, talk func(*tl
 	if err != nil {
 		return err
 	}
-	identity, err := newIdentity((*sig.Key)(key))
+	return visitAs(ctx, (*sig.Key)(key), node, protocol, talk)
+}
+
+func visitAs(ctx context.Context, key *sig.Key, node wire.Member, protocol string, talk func(*tls.Conn) error) error {
+	identity, err := newIdentity(key)
 	if err != nil {
 		return err
 	}
@@ -78,4 +82,9 @@ func visit(ctx context.Context, node wire.Member, protocol string, talk func(*tl
 		return fmt.Errorf("%s does not answer: %w", node.Address, ctx.Err())
 	}
 	return err
+}
+
+// openProtocols are those that any key may speak.
+func openProtocols(n *wire.Network) []string {
+	return []string{introduction(n), questioning(n), looking(n)}
 }

@@ -108,6 +108,7 @@ type Transport struct {
 
 	introductions strangers
 	questions     strangers
+	looks         strangers
 	outdated      outdatedPeers
 	warned        time.Time // of a mistake
 
