@@ -39,6 +39,20 @@ func LoadNetwork(dir string) (*wire.Network, error) {
 	return network, nil
 }
 
+// LoadNewest is LoadNetwork for a network's folder, with what its nodes have learnt since, such as their new keys. It stays in that
+// folder's era, since only the operator may take the other nodes into a later one.
+func LoadNewest(dir string) (*wire.Network, error) {
+	network, err := LoadNetwork(dir)
+	entries, _ := os.ReadDir(filepath.Join(dir, nodesDir))
+	for i := 0; err == nil && i < len(entries); i++ {
+		saved, _ := os.ReadFile(filepath.Join(dir, nodesDir, entries[i].Name(), wire.RegistryFile))
+		if told := network.After(0); told.Restore(saved) == nil && told.Era() == network.Era() && told.Newer(network) {
+			_ = network.Learn(told.Prove(0)) // it may be of another log
+		}
+	}
+	return network, err
+}
+
 // ChainDir is where a network's folder keeps what belongs to a chain and is not in the genesis.
 func ChainDir(dir, chain string) string { return filepath.Join(dir, chainsDir, chain) }
 

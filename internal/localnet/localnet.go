@@ -30,9 +30,16 @@ type Net struct {
 // Open prepares the nodes in a network's folder that its topology put on host, or all if host is empty. It starts
 // none, and leaves out the chains that were registered later, which have programs of their own.
 func Open(dir, host string) (*Net, error) {
+	if n, err := open(dir, host, layout.LoadNetwork); err == nil && len(n.Elsewhere) == 0 {
+		return n, nil
+	}
+	return open(dir, host, layout.LoadNewest) // a node may have changed its key
+}
+
+func open(dir, host string, load func(dir string) (*wire.Network, error)) (*Net, error) {
 	n := &Net{GenesisPath: filepath.Join(dir, layout.GenesisFile)}
 	var err error
-	if n.Network, err = layout.LoadNetwork(dir); err != nil {
+	if n.Network, err = load(dir); err != nil {
 		return nil, err
 	}
 	for _, id := range n.Network.Processes() {

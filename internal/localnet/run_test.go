@@ -13,6 +13,8 @@ import (
 
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 // scripted returns nodes that note each start in their logs, and then run a line of shell.
@@ -74,4 +76,31 @@ func TestOneNodesBadSettingsKeepNoOtherDown(t *testing.T) {
 	net, err := localnet.Open(dir, "")
 	require.NoError(t, err)
 	require.Len(t, net.Nodes, len(sound.Nodes), "that node is started too, and runs once its file is mended")
+}
+
+func TestANodeIsFoundByAKeyThatOnlyItsOwnRegistryLists(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "net")
+	topology, err := localnet.Shape{Sequencers: 1, Storage: 1, Gateways: 1}.Scratch("rekeyed", nil)
+	require.NoError(t, err)
+	before, err := localnet.Create(dir, topology)
+	require.NoError(t, err)
+	n, gateway := before.Network, before.Node("gateway:0")
+	sequencer, err := layout.NodeKey(before.Node("sequencer:0").Dir)
+	require.NoError(t, err)
+	for i, knownIn := range []string{dir, gateway.Dir} {
+		key, seat, slot := sig.GenerateKey(), n.Entry(gateway.ID), wire.Slot(i+1)
+		seat.Key = key.Public()
+		amended := n.Amended(wire.Amendment{Slot: slot, Change: wire.Change{Revision: uint32(i + 1), Seat: &seat}})
+		proof := wire.ProvenRegistry{Amendments: amended.Amendments()}
+		proof.Header = wire.BlockHeader{Slot: slot, View: wire.View(slot), Registry: amended.Registry()}
+		ballot := wire.Ballot{Kind: wire.Finalize, View: proof.Header.View, Block: proof.Header.Hash()}
+		proof.Finality.Votes = []wire.Endorsement{{Signature: sequencer.Sign(ballot.Digest(n))}}
+		require.NoError(t, n.Learn(&proof))
+		require.NoError(t, layout.SaveRegistry(knownIn, n))
+		require.NoError(t, layout.WriteKey(filepath.Join(gateway.Dir, "node.key"), key))
+	}
+	after, err := localnet.Open(dir, "")
+	require.NoError(t, err)
+	require.Empty(t, after.Elsewhere)
+	require.Equal(t, gateway.Dir, after.Node("gateway:0").Dir)
 }
