@@ -122,7 +122,7 @@ func Restore(ctx context.Context, from, dir string, o Options) error {
 	}
 	var restores []*restore
 	unread := eachPart(from, func(part string, m *manifest) error {
-		w := writer{ctx: ctx, dir: filepath.Join(dir, part), owner: m.Owner}
+		w := writer{ctx: ctx, dir: filepath.Join(dir, part), owner: m.Owner, forNode: true}
 		restores = append(restores, &restore{Options: o, manifest: m, writer: w, from: filepath.Join(from, part)})
 		return nil
 	})

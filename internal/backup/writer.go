@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/layout"
 )
 
 // syncBytes are written between two syncs, so that a copy never holds up a log on the same disk for long.
@@ -24,6 +26,7 @@ type writer struct {
 	ctx     context.Context
 	dir     string
 	owner   string
+	forNode bool     // and not for a backup, whose files must match their sums
 	folders []string // that have new entries
 }
 
@@ -87,7 +90,13 @@ func (w *writer) writeIf(name string, mode fs.FileMode, content io.Reader, check
 		return f, err
 	}
 	defer os.Remove(draft.Name())
-	f, err = digest(w.ctx, content, draft, draft.Sync)
+	if w.forNode && layout.IsKeyFile(name) {
+		var key bytes.Buffer
+		f, err = digest(w.ctx, content, &key, func() error { return nil })
+		err = errors.Join(err, layout.FillKeyFile(draft, key.Bytes()), draft.Sync())
+	} else {
+		f, err = digest(w.ctx, content, draft, draft.Sync)
+	}
 	f.Mode = mode
 	if err = errors.Join(err, draft.Chmod(mode.Perm()), w.own(draft.Name()), draft.Close()); err != nil {
 		return f, err

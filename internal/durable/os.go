@@ -36,8 +36,20 @@ func draftOf(path string) string { return path + "." + rand.Text() + ".draft" }
 // WriteFile creates or replaces a file durably. A crash leaves the old content or the new, and so do several
 // processes that write it at once.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
+	return WriteFileWith(path, mode, func(file *os.File) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// WriteFileWith is WriteFile for content that fill writes.
+func WriteFileWith(path string, mode os.FileMode, fill func(*os.File) error) error {
 	draft := draftOf(path)
-	if err := writeNew(draft, data, mode); err != nil {
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err := finish(OS, draft, file, fill(file)); err != nil {
 		return err
 	}
 	return Rename(OS, draft, path)

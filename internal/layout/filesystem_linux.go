@@ -1,6 +1,10 @@
 package layout
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // outOfPlace names the file systems that never write over a file's blocks. That of ZFS is from its own source.
 var outOfPlace = map[uint32]string{
@@ -15,4 +19,17 @@ func copiesOnWrite(path string) string {
 		return ""
 	}
 	return outOfPlace[uint32(info.Type)]
+}
+
+// keepInPlace has btrfs write over an empty file's blocks. It returns the least size for that, since a shorter file lies among the
+// metadata, which is always copied. Elsewhere it returns zero.
+func keepInPlace(file *os.File) int {
+	const noCopyOnWrite = 0x00800000 // FS_NOCOW_FL in ioctl_iflags(2)
+	fd := int(file.Fd())
+	var info unix.Statfs_t
+	if unix.Fstatfs(fd, &info) != nil || uint32(info.Type) != unix.BTRFS_SUPER_MAGIC ||
+		unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, noCopyOnWrite) != nil {
+		return 0
+	}
+	return int(info.Bsize)
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
@@ -27,7 +28,17 @@ func WriteKey(path string, key *sig.Key) error {
 		return err
 	}
 	text, _ := key.Seed().MarshalText()
-	return durable.WriteFile(path, append(text, '\n'), 0o600)
+	return durable.WriteFileWith(path, 0o600, func(file *os.File) error { return FillKeyFile(file, append(text, '\n')) })
+}
+
+// IsKeyFile reports whether a path from a node's folder is that of a key.
+func IsKeyFile(name string) bool { return name == keyFile || name == nextKeyFile }
+
+// FillKeyFile gives an empty file its text, so that EraseKey can write over those very blocks if the file system allows.
+func FillKeyFile(file *os.File, text []byte) error {
+	padding := bytes.Repeat([]byte{'\n'}, max(keepInPlace(file)-len(text), 0))
+	_, err := file.Write(slices.Concat(text, padding))
+	return err
 }
 
 // ReadKey reads what WriteKey stored. It refuses a file that others can get at.
@@ -39,7 +50,7 @@ func ReadKey(path string) (*sig.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if string(text) == erasedKey {
+	if bytes.HasPrefix(text, []byte(erasedKey)) {
 		return nil, fmt.Errorf("%s: %w", filepath.Dir(path), wire.ErrRetired)
 	}
 	var seed sig.Seed

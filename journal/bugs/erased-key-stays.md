@@ -6,12 +6,14 @@
 
 **Cause.** Writing over a file replaces its blocks only on some file systems.
 
-**Fix.** None removes the bytes: a program cannot reach freed blocks or snapshots. The node no longer claims that it has. On btrfs,
+**Fix.** A program cannot reach freed blocks or snapshots. The node no longer claims that it has. On btrfs,
 ZFS, bcachefs, F2FS and NILFS, and on systems other than Linux, it says that the operator must destroy the key. A node that goes on
 with its next key logs that, and runs.
 
-**Rejected.** Btrfs's flag against copying must be set while a file is empty, is lost when a folder is copied to its host, and
-yields to a snapshot. A key that wraps the key has the same problem.
+**On btrfs** a key's file now gets the flag against copying, when it is made or restored. That alone left the key in the image six times, since btrfs keeps a small file among its
+metadata. So did allocating a block first. Padding the file to a block, with line ends, leaves none. The flag is lost when another program copies the folder, and yields to a snapshot, so the warning stays.
 
-**Test.** `TestErasingAKeySaysWhereItsBlocksMayRemain`. `TestAKeyIsErasedOnAFileSystemThatCopiesOnWrite` is expected to fail. It goes by
+**Rejected.** A key that wraps the key has to be erased in turn. ZFS has no such flag.
+
+**Test.** `TestAnErasedKeyIsInNoBlockOfBtrfs` searches a real image, if it may mount one. `TestErasingAKeySaysWhereItsBlocksMayRemain`. `TestAKeyIsErasedOnAFileSystemThatCopiesOnWrite` is expected to fail. It goes by
 the node's own word, since reading freed blocks takes root.
