@@ -169,10 +169,17 @@ func (v *surveyView) checkBatches(plan *recovery.Plan) {
 				"go back to before it with --lose-after %[1]d.", slot, someOf(stuck))
 		}
 		if cut.Reopens && cut.Last().Slot <= last {
-			v.warn("An end at slot %d keeps lost batches, and undoes their give-up. A chain that has run them stops, unless it has a saved "+
-				"state from between them and that slot. You must then go back further.", cut.Last().Slot)
+			v.warnOfReopening(cut.Last().Slot)
 		}
 	}
+	if last == s.End.Last().Slot && !s.Runs && s.Reopens(last) {
+		v.warnOfReopening(last)
+	}
+}
+
+func (v *surveyView) warnOfReopening(end wire.Slot) {
+	v.warn("An end at slot %d keeps lost batches, and undoes their give-up. A chain that has run them stops, unless it has a saved "+
+		"state from between them and that slot. You must then go back further.", end)
 }
 
 func (v *surveyView) write(w io.Writer) {

@@ -20,9 +20,15 @@ type Cut struct {
 	undoesWork bool // of a chain that has run further
 }
 
-// findCuts returns the end that every chain can reach. If that undoes work, it also returns the first at which a chain is stuck and
+func (s *Survey) findCuts(nodes Nodes) []Cut {
+	cuts := append(s.cutsForGoingBack(nodes), s.cutsForStuck(nodes)...)
+	slices.SortStableFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Last().Slot, b.Last().Slot) })
+	return slices.CompactFunc(cuts, func(a, b Cut) bool { return a.Last().Slot == b.Last().Slot })
+}
+
+// cutsForStuck returns the end that every chain can reach. If that undoes work, it also returns the first at which a chain is stuck and
 // which undoes none. If the earliest of those reopens a loss, an end before that loss comes first.
-func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
+func (s *Survey) cutsForStuck(nodes Nodes) (cuts []Cut) {
 	stuck, gaps := s.Stuck(), s.Gaps()
 	for i, c := range stuck {
 		if !s.hasGivenUp(c.After + 1) { // it will come as far as storage is complete
@@ -44,7 +50,7 @@ func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
 			return nil
 		}
 		last := end.Last().Slot
-		return []Cut{{end, chains, s.beforeReopened(last) < last, undoes(last)}}
+		return []Cut{{end, chains, s.Reopens(last), undoes(last)}}
 	}
 	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
 		if len(some) > 0 {
@@ -57,21 +63,6 @@ func (s *Survey) findCuts(nodes Nodes) (cuts []Cut) {
 		}
 	}
 	return cuts
-}
-
-// beforeReopened returns the last slot up to a cut at which the log keeps no given-up batch without the change that gave it up.
-func (s *Survey) beforeReopened(cut wire.Slot) wire.Slot {
-	for _, a := range slices.Backward(s.Network.Amendments()) {
-		if l := a.Change.Loss; l != nil && a.Slot > cut {
-			for _, span := range l.Spans {
-				cut = min(cut, span.First-1)
-			}
-			for _, b := range l.Batches {
-				cut = min(cut, b.Slot-1)
-			}
-		}
-	}
-	return cut
 }
 
 func chainsOf(stuck []Stuck) (chains []wire.ChainID) {

@@ -111,3 +111,35 @@ func TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork(t *testing.T) {
 		require.Equal(t, kept, s.kept(recovery.Wishes{}), fed)
 	}
 }
+
+// No chain waits yet, and storage owes nothing. The chains need those batches only once they have gone back.
+func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t *testing.T) {
+	for _, c := range []struct {
+		lost []wire.LostSpan
+		cuts []int
+		kept int
+	}{
+		{[]wire.LostSpan{{First: 601, Last: 700}, {First: 750, Last: 900}}, []int{600}, 600},
+		{[]wire.LostSpan{{First: 11, Last: 20}, {First: 601, Last: 900}}, []int{10, 600}, 600},
+		{[]wire.LostSpan{{First: 11, Last: 20}}, []int{10}, 800}, // the chains may well have later states
+		{[]wire.LostSpan{{First: 801, Last: 900}}, nil, 800},
+	} {
+		s := newStage(t)
+		amended := s.network.Amended(wire.Amendment{Slot: lastSlot, Change: wire.Change{Revision: 1, Loss: &wire.Loss{Spans: c.lost}}})
+		header := s.header(lastSlot)
+		header.Registry = amended.Registry()
+		require.NoError(t, s.network.Learn(&wire.ProvenRegistry{
+			Header: header, Finality: s.votes(wire.Finalize, &header), Amendments: amended.Amendments(),
+		}))
+		s.restore(800)
+		require.Equal(t, c.kept, s.kept(recovery.Wishes{}))
+		require.Len(t, s.survey().Cuts, len(c.cuts))
+		for _, end := range append(c.cuts, 800) {
+			require.Equal(t, end, s.kept(recovery.Wishes{LoseAfter: wire.Slot(end)}))
+		}
+		require.NoError(t, s.survey().Fits(s.plan(recovery.Wishes{}).Recovery))
+
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete = 800, 800 })
+		require.Equal(t, 800, s.kept(recovery.Wishes{}), "restored executors have come that far, and need not go back")
+	}
+}
