@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/harborline/internal/audit"
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/layout"
@@ -74,6 +75,9 @@ func (m *nomination) carryOutFor(in *Invocation, dir string) error {
 			return err
 		}
 	}
+	if err := in.checkForfeitHelps(c); err != nil {
+		return err
+	}
 	if err := in.noteLaterReports(c); err != nil {
 		return err
 	}
@@ -126,6 +130,20 @@ func (in *Invocation) checkAgainstPeers(c *wire.Checkpoint) error {
 		}
 	}
 	return err
+}
+
+// checkForfeitHelps refuses one that comes before the give-up of the chain's lost batches, since it frees the chain only of those
+// that are given up by then. A search that fails does not hold up this last resort.
+func (in *Invocation) checkForfeitHelps(c *wire.Checkpoint) error {
+	if !c.Forfeit {
+		return nil
+	}
+	found, n, err := in.findLoss()
+	if err == nil && found.Last > c.Slot &&
+		slices.ContainsFunc(found.Chains, func(l audit.ChainLoss) bool { return l.Chain == n.Chain(c.Chain).Name && l.Run > 0 }) {
+		return refusedChange("%s\nA forfeit mends only what has been given up, so first run \"harborline loss give-up\".", describeFinding(found))
+	}
+	return nil
 }
 
 func (in *Invocation) noteLaterReports(c *wire.Checkpoint) error {

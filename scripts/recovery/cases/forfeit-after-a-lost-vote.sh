@@ -16,10 +16,15 @@ once 15 ana ben || die "the first bundle: $(brief < said)"
 stop KILL $STORAGE; [ -n "$CONTROL" ] || put_back before $STORAGE; start $STORAGE
 once 35 ben cy && both ana dan || die "the later bundles: $(brief < said)"
 stop KILL $own; empty $own; rm -rf net/nodes/executor-payments-*/checkpoints; start $own
+forfeits() { "$H" chain checkpoint net/nodes/executor-payments-0 --from-genesis --forfeit --key ana > said 2>&1; }
+shows_loss() { "$H" loss show 2>&1 | grep -q '^Lost batches'; }
+if [ -z "$CONTROL" ]; then
+	within 60 shows_loss || die "no loss is found"
+	! forfeits && grep -q 'loss give-up' said || wrong "a forfeit before the give-up is not refused: $(brief < said)"
+fi
 gives_up() { "$H" loss give-up --key ana > said 2>&1; }
 [ -n "$CONTROL" ] || { within 120 gives_up; say "$(brief 900 < said)"; }
 stop KILL $own
-forfeits() { "$H" chain checkpoint net/nodes/executor-payments-0 --from-genesis --forfeit --key ana > said 2>&1; }
 within 120 forfeits || wrong "the forfeit is refused"
 say "$(brief 600 < said)"
 
