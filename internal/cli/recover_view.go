@@ -155,10 +155,10 @@ func (v *surveyView) checkBatches(plan *recovery.Plan) {
 		}
 		switch slot := cut.Last().Slot; {
 		case slot == last && len(stuck) == 0:
-			v.warn("The sequencers have slots up to %d, but batches after %d were given up, and a chain that has run one may need it "+
+			v.warn("The sequencers have slots up to %d, but batches after %d are lost, and a chain that has run one may need it "+
 				"again. So the plan ends there. To keep them all the same, use --lose-after %[1]d.", s.End.Last().Slot, slot)
 		case slot < last && len(stuck) == 0:
-			v.warn("A batch after slot %d was given up. If you go back at all, a chain that has run it may need it again. "+
+			v.warn("A batch after slot %d is lost. A chain that has run it, and has to go back, may need it again. "+
 				"To be safe from that, go back to before it with --lose-after %[1]d.", slot)
 		case slot == last:
 			v.warn("The sequencers have slots up to %d, but those after %d have lost batches that are needed by %s. So the plan ends "+

@@ -12,7 +12,7 @@ import (
 // Cut is an end of the log before a lost batch.
 type Cut struct {
 	*End
-	// Chains can run all up to it, and not all of the log. There are none if it only lies before the batches that a later cut reopens.
+	// Chains can run all up to it, and not all of the log. There are none if they would need its lost batch only after going back.
 	Chains []wire.ChainID
 	// Reopens says that it keeps given-up batches, and loses the change that gave them up. A chain may need those to come back to it.
 	Reopens bool
@@ -21,8 +21,13 @@ type Cut struct {
 }
 
 func (s *Survey) findCuts(nodes Nodes) []Cut {
-	cuts := append(s.cutsForGoingBack(nodes), s.cutsForStuck(nodes)...)
+	cuts := append(s.cutsForStuck(nodes), s.cutsForGoingBack(nodes)...)
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Last().Slot, b.Last().Slot) })
+	for i := len(cuts) - 1; i > 0; i-- { // of two at one slot, the first stays, since it names its chains
+		if cuts[i-1].Last().Slot == cuts[i].Last().Slot {
+			cuts[i-1].undoesWork = cuts[i-1].undoesWork && cuts[i].undoesWork
+		}
+	}
 	return slices.CompactFunc(cuts, func(a, b Cut) bool { return a.Last().Slot == b.Last().Slot })
 }
 

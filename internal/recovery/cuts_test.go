@@ -121,7 +121,8 @@ func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t 
 	}{
 		{[]wire.LostSpan{{First: 601, Last: 700}, {First: 750, Last: 900}}, []int{600}, 600},
 		{[]wire.LostSpan{{First: 11, Last: 20}, {First: 601, Last: 900}}, []int{10, 600}, 600},
-		{[]wire.LostSpan{{First: 11, Last: 20}}, []int{10}, 800}, // the chains may well have later states
+		{[]wire.LostSpan{{First: 11, Last: 20}}, []int{10}, 800},  // the chains may well have later states
+		{[]wire.LostSpan{{First: 11, Last: 900}}, []int{10}, 800}, // a forfeit may lose far less
 		{[]wire.LostSpan{{First: 801, Last: 900}}, nil, 800},
 	} {
 		s := newStage(t)
@@ -141,5 +142,14 @@ func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t 
 
 		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete = 800, 800 })
 		require.Equal(t, 800, s.kept(recovery.Wishes{}), "restored executors have come that far, and need not go back")
+	}
+}
+
+func TestARestoreEndsBeforeTheLostBatchesThatChainsWillNeedOnceTheyGoBack(t *testing.T) {
+	for lacking, kept := range map[int]int{8: 800, 9: 600} {
+		s := newStage(t)
+		s.restore(800)
+		s.each(wire.RoleStorage, 0, lacking, func(l *wire.LogState) { l.Complete, l.Owed = 600, 300 })
+		require.Equal(t, kept, s.kept(recovery.Wishes{}))
 	}
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"slices"
 
 	"harborline.example/harborline/internal/wire"
@@ -34,32 +33,4 @@ func givenUpBy(amendments ...wire.Amendment) (spans []wire.LostSpan) {
 		}
 	}
 	return spans
-}
-
-// cutsForGoingBack is for the chains that have run past End, and so will need the batches that it reopens. None can be expected to
-// have a state from after those that lead up to End. Earlier ones may be far older than their states, so that cut is only offered.
-func (s *Survey) cutsForGoingBack(nodes Nodes) (cuts []Cut) {
-	if s.End == nil || s.Runs {
-		return nil
-	}
-	end := s.End.Last().Slot
-	if !slices.ContainsFunc(s.Survivors, func(v Survivor) bool { return v.ID.Role == wire.RoleExecutor && v.Slot > end }) {
-		return nil
-	}
-	needed, spans := end, givenUpBy(Undone(s.Network, end)...)
-	slices.SortFunc(spans, func(a, b wire.LostSpan) int { return cmp.Compare(b.Last, a.Last) })
-	for _, span := range spans {
-		if span.Last+s.Network.Params.Deadline >= needed {
-			needed = min(needed, span.First-1)
-		}
-	}
-	for _, slot := range slices.Compact([]wire.Slot{s.beforeReopened(end), needed}) {
-		if slot == 0 || slot == end {
-			continue
-		}
-		if at := s.endAt(nodes, slot); at != nil {
-			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot), undoesWork: slot < needed})
-		}
-	}
-	return cuts
 }

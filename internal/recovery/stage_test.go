@@ -124,6 +124,13 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 			if node.ID.Index == 0 && s.fed != 0 {
 				answers[i] = new(wire.LastBatch) // a lie
 			}
+		case *wire.AskDebts: // one in each slot past the complete ones, in short lists
+			state, list := s.nodes[node.Member], &wire.Debts{Through: q.From + 49}
+			last := state.Complete + wire.Slot(state.Owed)
+			for slot := max(q.From, state.Complete+1); slot <= min(last, list.Through); slot++ {
+				list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})
+			}
+			answers[i], list.More = list, state.Owed > 0 && last > list.Through
 		case *wire.AskBody:
 			if s.tail != nil {
 				answers[i] = s.tail

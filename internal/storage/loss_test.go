@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -73,8 +76,8 @@ func TestBatchesThatNobodyHasAreAskedForSeldom(t *testing.T) {
 	require.Less(t, asked/3, 15_000, "sections a second, of all its peers")
 }
 
-func TestAnEraThatLosesAGiveUpBringsItsDebtsBack(t *testing.T) {
-	t.Parallel()
+// rigWithAGiveUp returns the batches that its first nine nodes have lost.
+func rigWithAGiveUp(t *testing.T) (*rig, []wire.LostBatch) {
 	r := newRig(t, 1)
 	r.awaitReady(5*time.Second, span(0, 12)...)
 	r.load(time.Second)
@@ -94,11 +97,34 @@ func TestAnEraThatLosesAGiveUpBringsItsDebtsBack(t *testing.T) {
 	r.awaitReady(30*time.Second, span(0, 12)...)
 	r.Run(3 * flushEvery)
 	require.Empty(t, r.debts(0, 1).Batches)
+	return r, owed
+}
 
+func TestAnEraThatLosesAGiveUpBringsItsDebtsBack(t *testing.T) {
+	t.Parallel()
+	r, owed := rigWithAGiveUp(t)
 	r.recover()
 	r.Run(5 * time.Second)
 	for i := range 9 {
 		require.ElementsMatch(t, owed, r.debts(i, owed[0].Slot).Batches, "node %d", i)
 	}
 	require.Empty(t, r.debts(9, 1).Batches)
+}
+
+func TestAnEraBringsBackTheDebtsThatAnEarlierReleaseWroteOff(t *testing.T) {
+	t.Parallel()
+	r, owed := rigWithAGiveUp(t)
+	x := r.core(0).index
+	require.NoError(t, changeAll(x, waivedKeys, waivedKeys, func(u *update, key []byte, _ debt) bool {
+		u.writes.Delete(slices.Clone(key))
+		return true
+	}))
+	require.NoError(t, x.flush())
+	r.recover()
+	r.Run(5 * time.Second)
+	var broken error
+	if len(r.debts(0, owed[0].Slot).Batches) < len(owed) {
+		broken = errors.New("it does not owe what it lacks")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -18,6 +18,10 @@ A node that has just started also stores batches by that slot, where it had refu
 
 **Left.** Disks that lack only the log's last second or two can still pass. Closing that would take a sync on a quorum of storage before any outcome is told, for a case that is past the bound on faults.
 
+**An attempt at that rest failed.** Executors do sync a note before they tell anything. So we had them answer `AskHead` with it, and had the fence wait for a quorum of each chain too.
+`TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout` then held. But with one chain's executors down, an ordinary restart of the sequencers left the other chain without a commit for the 35 s that we watched.
+Waiting only for a while would not do either: anybody can own a chain, and its executors could name a false slot at each restart. Their notes would need the slot's proof, which they do not keep.
+
 **Cost.** One small synced file a second on each storage node, and while idle one proof to check.
 
 **Test.** `TestANodeTellsSequencersOfRecentSlotsAfterABlackout`. `TestAQuorumOnOldDisksWaitsAndSaysWhy` has the sequencers' side.
