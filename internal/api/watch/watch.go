@@ -33,6 +33,7 @@ type Watch struct {
 	// An account's history has shown that it has outcomes only in these slots before listedUntil.
 	listed      []wire.Slot
 	listedUntil wire.Slot
+	reach       wire.Slot // of a long span, if its slots are like those of the last one
 }
 
 // Stop ends the watch. It is called once.
@@ -141,13 +142,26 @@ func (w *Watch) catchUp(ctx context.Context) (*Piece, error) {
 		if skipped, err := w.skip(ctx); skipped || err != nil {
 			return nil, err
 		}
-		short = true
+		short = short || !w.dense()
 	}
 	reply, err := w.feed.source.Span(ctx, gateway.SpanRequest{Chain: w.feed.chain, From: w.next.slot, Page: w.next.page, Short: short})
 	if err != nil {
 		return nil, err
 	}
-	return w.cut(ctx, newSpan(reply), len(reply.Data))
+	s := newSpan(reply)
+	w.reach = (s.end().slot - w.next.slot) * wire.SpanBytes / wire.Slot(max(len(s.data), wire.ShortSpanBytes))
+	return w.cut(ctx, s, len(s.data))
+}
+
+// dense reports whether a long span would save at least two short ones. Each takes a round trip, so a busy account might never catch up by those.
+func (w *Watch) dense() bool {
+	short, shorts, covered := w.reach*wire.ShortSpanBytes/wire.SpanBytes, 0, wire.Slot(0)
+	for _, slot := range w.listed {
+		if slot >= covered && slot < w.next.slot+w.reach {
+			shorts, covered = shorts+1, slot+max(short, 1)
+		}
+	}
+	return shorts > 2
 }
 
 // skip moves to the next slot in which the account has an outcome, by the executors' index of accounts. So the cost of

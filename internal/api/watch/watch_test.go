@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -266,4 +267,56 @@ func TestNoWatcherKeepsWhatItsChainHasTakenBack(t *testing.T) {
 		require.Len(t, second.got, len(kept(wire.Filter{}, firstSlot, c.Newest())))
 		require.False(t, second.failed.Load())
 	})
+}
+
+// farChain has slots that each fill a short span, and takes longer than a slot to answer.
+type farChain struct {
+	*chain
+	every wire.Slot // slots have an outcome of the account
+	long  atomic.Int64
+}
+
+func (c *farChain) Span(ctx context.Context, req gateway.SpanRequest) (*gateway.SpanReply, error) {
+	time.Sleep(max(time.Until(c.timeOf(req.From)), 2*slotTime))
+	slots := wire.Slot(1)
+	if !req.Short {
+		slots = min(wire.SpanBytes/wire.ShortSpanBytes, c.Newest()+1-req.From)
+	}
+	if !req.Short && req.From < firstSlot {
+		c.long.Add(1)
+	}
+	span := wire.Span{Chain: 1, From: req.From, Until: req.From + slots - 1}
+	return &gateway.SpanReply{Span: wire.SignedSpan{Statement: span}, Data: bytes.Repeat([]byte{0xff}, int(slots)*wire.ShortSpanBytes)}, ctx.Err()
+}
+
+func (c *farChain) Listing(_ context.Context, _ string, _ wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
+	time.Sleep(2 * slotTime)
+	reply := new(gateway.ListingReply)
+	next := &reply.Listing.Statement.Next
+	for *next = wanted.Cursor; next.Slot <= min(c.Newest(), wanted.Cursor.Slot+100); next.Slot++ {
+		if next.Slot%c.every == 0 {
+			reply.Data = codec.Append(reply.Data, &wire.Listed{Position: *next})
+		}
+	}
+	return reply, nil
+}
+
+func TestABusyAccountCatchesUpOverALongRoundTrip(t *testing.T) {
+	for every, long := range map[wire.Slot]bool{1: true, 2: true, 20: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &farChain{chain: &chain{born: time.Now()}, every: every}
+			w := &watcher{t: t, chain: c.chain, next: 1, Request: watch.Request{Chain: 1, From: 1, Filter: wire.Filter{Account: account(1)}}}
+			started, err := watch.NewHub(network, c).Start(w.Request, w)
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			w.follow(ctx, started)
+			newest := c.Newest()
+			time.Sleep(time.Minute)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			require.Less(t, c.timeOf(newest).Sub(c.timeOf(w.next)), 2*frame.ProgressEvery, every)
+			require.Equal(t, long, c.long.Load() > 0, every)
+		})
+	}
 }
