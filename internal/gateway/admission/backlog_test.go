@@ -147,3 +147,22 @@ func TestNoMoreGoesAheadForAStoppedChainThanItWouldHaveRun(t *testing.T) {
 	m.run(40*slot, s)
 	require.InEpsilon(t, 20*int(m.params.ReportAge), m.gateways[0].chains[1].shortStopWork(), 0.25)
 }
+
+// A chain's first window is more than so slow a chain runs before the log flags it.
+func TestTheStartOfAFloodGetsNoNeighbourOfAStarvedChainRefused(t *testing.T) {
+	m, neighbour := newModel(1), &source{count: 1, caller: 1}
+	m.runs = 2
+	m.run(time.Second, neighbour)
+	flood := &source{count: 40, refused: map[refusal.Code]int{}}
+	for i := range 5 * perSecond {
+		if neighbour.count = 0; i%8 == 0 {
+			neighbour.count = 1
+		}
+		m.step(slot, flood, neighbour)
+	}
+	var broken error
+	if len(neighbour.refused) > 0 {
+		broken = fmt.Errorf("the neighbour got %v", neighbour.refused)
+	}
+	knownbug.Shows(t, broken)
+}
