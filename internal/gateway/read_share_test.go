@@ -89,3 +89,30 @@ func TestCancelledReadsOfAComingSlotAreNotKeptUntilASlotComes(t *testing.T) {
 	}
 	runtime.KeepAlive(w)
 }
+
+// The executors' disks are as slow as an archive.
+func TestOneCallersLookupsLeaveAnotherItsAnswer(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.commits(time.Second, w.send(add(2)))
+	w.Run(time.Second)
+	for _, executor := range w.Network.Executors(2).Nodes {
+		w.Node(executor).WorkTime = 100 * time.Millisecond
+	}
+	ends := map[string]map[refusal.Code]int{"greedy": {}, "modest": {}}
+	lookUp := func(caller string, count int) {
+		w.on(0, func(g *gateway.Gateway) {
+			for i := range count {
+				g.Lookup(caller, wire.ID{caller[0], byte(i), byte(i >> 8)}, 2, func(_ *gateway.LookupReply, no *refusal.Error) { ends[caller][no.Code]++ })
+			}
+		})
+	}
+	lookUp("greedy", 4096)
+	for range 3 {
+		w.Run(time.Second)
+		lookUp("modest", 1)
+	}
+	w.Run(4 * time.Second)
+	require.Equal(t, map[refusal.Code]int{refusal.NotFound: 3}, ends["modest"])
+	require.Zero(t, ends["greedy"][refusal.Unavailable], "the chain is not to blame")
+	require.Zero(t, w.metric("lookups"))
+}

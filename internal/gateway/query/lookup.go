@@ -1,6 +1,7 @@
 package query
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 	"time"
@@ -39,6 +40,10 @@ type lookup struct {
 	lacking   wire.MemberSet        // executors whose history has a gap
 	// due says that it is about to be asked again, and hastened that this was once done for executors that were behind.
 	due, hastened bool
+
+	line   *lookupLine   // nil unless its id is bare
+	place  *list.Element // while it waits there
+	waited bool
 }
 
 type lookupCaller struct {
@@ -60,10 +65,12 @@ type lookups struct {
 	budget  *ask.Budget[string]
 	asked   *ask.Table[lookupKey, *lookup]
 	outbox  map[wire.ChainID][]wire.Wanted
+	lines   map[lineKey]*lookupLine
 }
 
 func newLookups(b *base, barrier *barrier) *lookups {
 	s := &lookups{base: b, barrier: barrier, budget: ask.NewBudget[string](maxLookups), outbox: map[wire.ChainID][]wire.Wanted{}}
+	s.lines = map[lineKey]*lookupLine{}
 	s.asked = ask.NewTable(ask.Policy[lookupKey, *lookup]{
 		Send: s.send, Pause: b.pause(historyPause), GiveUp: s.giveUp, Life: questionLife,
 	})
@@ -101,7 +108,11 @@ func (s *lookups) start(w wire.Wanted, chain wire.ChainID, c *lookupCaller) ask.
 	l := s.asked.Get(key)
 	if c.since = s.cfg.Now(); l == nil {
 		l = &lookup{lookupKey: key, expiry: w.Expiry, standings: map[uint8]LookupReply{}}
-		s.asked.Open(key, l, c.since)
+		if s.asked.Open(key, l, c.since); w.Expiry == 0 {
+			s.line(l, c.name)
+		}
+	} else if l.place != nil && (w.Expiry != 0 || c.name != l.line.caller) {
+		s.release(l)
 	}
 	l.callers = append(l.callers, c)
 	s.barrier.hold(func(_ wire.View, ok bool) {
@@ -115,8 +126,9 @@ func (s *lookups) start(w wire.Wanted, chain wire.ChainID, c *lookupCaller) ask.
 }
 
 func (s *lookups) send(_ lookupKey, l *lookup, _ int) {
-	l.due = false
-	s.outbox[l.chain] = append(s.outbox[l.chain], wire.Wanted{ID: l.id, Expiry: l.expiry})
+	if l.due = false; l.place == nil {
+		s.outbox[l.chain] = append(s.outbox[l.chain], wire.Wanted{ID: l.id, Expiry: l.expiry})
+	}
 }
 
 // EndTurn asks each chain once.
@@ -144,6 +156,8 @@ func (s *lookups) giveUp(key lookupKey, l *lookup) {
 		no = errNoSequencers
 	case heard:
 		no = s.on(l.chain, errExecutorsBehind)
+	case l.waited && l.line.answered.After(l.callers[0].since):
+		no = s.on(l.chain, errOverloaded)
 	}
 	if next := slices.IndexFunc(l.callers, func(c *lookupCaller) bool { return !over(c) }); next >= 0 {
 		s.asked.Open(key, l, l.callers[next].since)
@@ -221,7 +235,11 @@ func (s *lookups) finish(l *lookup, reply *LookupReply, no *refusal.Error) {
 func (s *lookups) answer(l *lookup, reply *LookupReply, no *refusal.Error, due func(*lookupCaller) bool) {
 	answered := slices.DeleteFunc(slices.Clone(l.callers), func(c *lookupCaller) bool { return !due(c) })
 	if l.callers = slices.DeleteFunc(l.callers, due); len(l.callers) == 0 {
+		if l.line != nil && (no == nil || no.Code == refusal.NotFound) {
+			l.line.answered = s.cfg.Now()
+		}
 		s.asked.Close(l.lookupKey)
+		s.leaveLine(l)
 	}
 	for _, c := range answered {
 		if s.budget.Free(l.chain, c.name); c.done != nil {
