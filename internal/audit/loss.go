@@ -37,6 +37,8 @@ type Witnesses interface {
 	Ran(ctx context.Context, executor wire.NodeID) *wire.Slot
 	// Debts asks a storage node itself. It returns nil if the node gives no answer.
 	Debts(ctx context.Context, node wire.NodeID, from wire.Slot) *wire.Debts
+	// Kept asks a storage node itself for the indexes of its shards. It returns nil if the node gives no answer.
+	Kept(ctx context.Context, node wire.NodeID, sections []wire.SectionName) []wire.ShardAnswer
 }
 
 // Finding is the batches that cannot be rebuilt, and have not been given up.
@@ -185,9 +187,13 @@ func (s *search) weigh(ctx context.Context, lacking debtors) error {
 	if err := reading.Wait(); err != nil {
 		return err
 	}
+	held, err := s.takeStock(ctx, slices.Concat(stretches...), lacking)
+	if err != nil {
+		return err
+	}
 	for _, stretch := range stretches {
 		for _, o := range slices.Backward(stretch) {
-			if err := s.take(ctx, o, lacking); err != nil {
+			if err := s.take(ctx, o, held); err != nil {
 				return err
 			}
 		}
@@ -212,7 +218,7 @@ func (s *search) readBack(ctx context.Context, slot, after wire.Slot) (stretch [
 	return stretch, ctx.Err()
 }
 
-func (s *search) take(ctx context.Context, o *client.Overview, lacking debtors) error {
+func (s *search) take(ctx context.Context, o *client.Overview, held stock) error {
 	if o.Slice.Prev > s.read { // the slots in between may have batches
 		clear(s.open)
 	}
@@ -222,7 +228,7 @@ func (s *search) take(ctx context.Context, o *client.Overview, lacking debtors) 
 	mixed := map[uint8]bool{} // the groups with a batch that is not lost
 	for i := range o.Slice.Batches {
 		b := &o.Slice.Batches[i]
-		if group := b.Header.Coding.Group; s.isLost(b, lacking[wire.LostBatch{Slot: slot, Root: b.Root}]) && s.n.GivenUp(slot, group, b.Root) == 0 {
+		if group := b.Header.Coding.Group; held.isLost(slot, b) && s.n.GivenUp(slot, group, b.Root) == 0 {
 			lost = append(lost, b)
 		} else {
 			mixed[group] = true
@@ -247,16 +253,6 @@ func (s *search) take(ctx context.Context, o *client.Overview, lacking debtors) 
 		}
 	}
 	return nil
-}
-
-func (s *search) isLost(b *wire.OrderedBatch, lacking []uint8) bool {
-	coding, holders := b.Header.Coding, 0
-	for _, id := range s.n.Group(coding.Group).Nodes[:coding.Shards] {
-		if !slices.Contains(lacking, id.Index) && !slices.Contains(s.gone, id) {
-			holders++
-		}
-	}
-	return holders < int(coding.Needed)
 }
 
 // charge counts a chain's lost section.

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,6 +23,8 @@ type ruin struct {
 	slots     []client.Overview
 	lacking   map[wire.LostBatch]int // how many of the group's first nodes lack it
 	silent    wire.NodeID
+	twoFrom   wire.Slot // the first slot of which nodes keep two shards, or zero
+	reads     int       // how many sections of a question a node is not too busy for
 	reported  wire.Slot
 	lostSlots map[wire.Slot]bool
 	heads     []*wire.Slot
@@ -32,7 +35,7 @@ func newRuin() *ruin { return newRuinOf(1) }
 func newRuinOf(chains int) *ruin {
 	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 8, Gateways: 2, Chains: chains, Executors: 3},
 		func(g *wire.Genesis) { g.Params.StorageGroups = 2 })
-	return &ruin{n: n, slots: make([]client.Overview, 1), lacking: map[wire.LostBatch]int{}, heads: heads(0, 0, 0)}
+	return &ruin{n: n, slots: make([]client.Overview, 1), lacking: map[wire.LostBatch]int{}, heads: heads(0, 0, 0), reads: 20}
 }
 
 type ruined struct{ group, lacking int }
@@ -87,6 +90,18 @@ func (r *ruin) Debts(_ context.Context, node wire.NodeID, from wire.Slot) *wire.
 	return list
 }
 
+func (r *ruin) Kept(_ context.Context, node wire.NodeID, sections []wire.SectionName) []wire.ShardAnswer {
+	_, position := r.n.Position(node.Index)
+	answers := slices.Repeat([]wire.ShardAnswer{{Cause: wire.StorageBusy}}, len(sections))
+	for i, name := range sections[:min(len(sections), r.reads)] {
+		answers[i] = wire.ShardAnswer{Shards: []wire.IndexedShard{{Index: position}, {Index: (position + 1) % 4}}}
+		if r.twoFrom == 0 || name.Slot < r.twoFrom {
+			answers[i].Shards = answers[i].Shards[:1]
+		}
+	}
+	return answers
+}
+
 func (r *ruin) find(t *testing.T, gone ...wire.NodeID) (*Finding, error) {
 	return FindLoss(t.Context(), r, r.n, wire.Slot(len(r.slots)-1), gone)
 }
@@ -135,6 +150,26 @@ func TestASilentNodeHasItsShardsUnlessItIsGone(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, all.Spans, found.Spans)
 	require.True(t, found.Covers(all))
+}
+
+func TestTheLastHolderOfFourSavesABatchOnlyWithTwoShards(t *testing.T) {
+	r := newRuin()
+	for range 300 {
+		r.order(ruined{0, 3})
+	}
+	r.twoFrom = 201
+	found, err := r.find(t)
+	require.NoError(t, err)
+	require.Equal(t, []wire.LostSpan{{First: 1, Last: 200}}, found.Spans)
+
+	r.reads = 0
+	_, err = r.find(t)
+	require.ErrorIs(t, err, ErrUnsure)
+
+	r.silent = r.n.Group(0).Nodes[3]
+	found, err = r.find(t)
+	require.NoError(t, err)
+	require.Zero(t, found.Count)
 }
 
 func TestNoBatchIsEmptiedWhileACopyOfItsBundlesCanCommit(t *testing.T) {

@@ -21,6 +21,9 @@ import (
 // A storage node has debtsPatience for each list of what it lacks. While it is busy, it is asked again after debtsPause.
 const debtsPatience, debtsPause = 5 * time.Second, 200 * time.Millisecond
 
+// keptPatience is for a list of the shards that it has, which it may have to read from its archive.
+const keptPatience = 30 * time.Second
+
 func lossCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "loss",
@@ -133,6 +136,19 @@ func (w witnesses) Debts(ctx context.Context, node wire.NodeID, from wire.Slot) 
 		answer, _ := transport.Ask(ctx, n, n.Member(node), &wire.AskDebts{From: from})
 		if debts, _ := answer.(*wire.Debts); debts == nil || debts.Through != 0 {
 			return debts
+		}
+	}
+}
+
+func (w witnesses) Kept(ctx context.Context, node wire.NodeID, sections []wire.SectionName) []wire.ShardAnswer {
+	ctx, cancel := context.WithTimeout(ctx, keptPatience)
+	defer cancel()
+	for n := w.Network(); ; time.Sleep(debtsPause) {
+		answer, _ := transport.Ask(ctx, n, n.Member(node), &wire.AskShards{Sections: sections})
+		if list, _ := answer.(*wire.Shards); list == nil {
+			return nil
+		} else if len(list.Answers) > 0 {
+			return list.Answers
 		}
 	}
 }

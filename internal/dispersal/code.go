@@ -84,6 +84,17 @@ func (c codeword) shard(index int) wire.Shard {
 	return wire.Shard{Data: c.shards[index], Proof: c.tree.Proof(index)}
 }
 
+// kept copies what the node at an index keeps.
+func (c codeword) kept(coding wire.Coding, node uint8) []wire.IndexedShard {
+	kept := make([]wire.IndexedShard, Kept(coding))
+	for nth := range kept {
+		index := keptIndex(coding, node, nth)
+		kept[nth] = wire.IndexedShard{Index: index, Shard: c.shard(int(index))}
+		kept[nth].Data = slices.Clone(kept[nth].Data)
+	}
+	return kept
+}
+
 // coder is the memory for coding one section after another.
 type coder struct {
 	spare  []byte
@@ -199,11 +210,12 @@ func SpareBytes(coding wire.Coding, length int) int {
 func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
 	header.Sections = make([]wire.SectionRef, len(sections))
 	stores := make([]wire.Store, header.Coding.Shards)
-	shards := make([]wire.Shard, len(stores)*len(sections))
+	each := Kept(header.Coding) * len(sections)
+	shards := make([]wire.Shard, len(stores)*each)
 	for node := range stores {
-		stores[node] = wire.Store{Header: *header, Shards: shards[node*len(sections):][:len(sections):len(sections)]}
+		stores[node] = wire.Store{Header: *header, Shards: shards[node*each:][:each:each]}
 	}
-	proofs := make([]sig.Hash, 0, len(shards)*bits.Len8(header.Coding.Shards-1))
+	proofs := make([]sig.Hash, 0, len(stores)*len(sections)*bits.Len8(header.Coding.Shards-1))
 	c := coders.Get().(*coder)
 	defer c.release()
 	for i, section := range sections {
@@ -215,6 +227,9 @@ func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
 			proofs = word.tree.AppendProof(proofs, node)
 			stores[node].Shards[i] = wire.Shard{Data: word.shards[node], Proof: slices.Clip(proofs[start:])}
 		}
+	}
+	for node := range stores {
+		copy(stores[node].Shards[len(sections):], stores[keptIndex(header.Coding, uint8(node), 1)].Shards)
 	}
 	return stores
 }

@@ -58,7 +58,7 @@ func TestAnyEnoughShardsRebuildTheSectionAndEveryShard(t *testing.T) {
 		chosen := rapid.Permutation(all).Draw(t, "order")[:coding.Needed]
 		rebuilt, hold := RebuildShard(coding, ref, chosen, uint8(own))
 		require.Equal(t, Rebuilt{Settled: true, Data: data}, rebuilt)
-		require.Equal(t, all[own:own+1], hold)
+		require.Equal(t, slices.Concat(all, all)[own:own+Kept(coding)], hold)
 		require.False(t, Rebuild(coding, ref, append(chosen[1:], chosen[1:]...)).Settled)
 	})
 }

@@ -29,15 +29,11 @@ func Rebuild(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard
 }
 
 // RebuildShard is Rebuild for a storage node. It also returns what the node at an index should hold of a settled
-// section: its shard, or the proof that the section is invalid.
+// section: its shards, or the proof that the section is invalid.
 func RebuildShard(
 	coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard, index uint8,
 ) (r Rebuilt, hold []wire.IndexedShard) {
-	r = rebuild(coding, ref, shards, func(word codeword) {
-		own := word.shard(int(index))
-		own.Data = bytes.Clone(own.Data)
-		hold = []wire.IndexedShard{{Index: index, Shard: own}}
-	})
+	r = rebuild(coding, ref, shards, func(word codeword) { hold = word.kept(coding, index) })
 	if r.Settled && r.Data == nil {
 		hold = r.Sound
 	}

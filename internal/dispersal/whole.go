@@ -2,7 +2,6 @@ package dispersal
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,7 +10,8 @@ import (
 )
 
 // The proofs of a small section's shards are larger than the section, and only an invalid section needs them. So a small one may go to
-// storage whole. Each node then codes it, sees that it is valid, and keeps a bare shard: one without a proof.
+// storage whole. Each node then codes it, sees that it is valid, and keeps a bare shard: one without a proof. Two shards
+// are never bare, since a reader takes such a one only from the node that it was made for.
 
 const (
 	maxWholeBytes = 4 << 10
@@ -53,43 +53,62 @@ func SendSmallWhole(sections []Section, stores []wire.Store) {
 			return
 		}
 		for node := range stores {
-			stores[node].Shards[i] = wire.Shard{Data: sections[i].Data}
+			shards := stores[node].Shards
+			if shards[i] = (wire.Shard{Data: sections[i].Data}); len(shards) > len(sections) {
+				shards[len(sections)+i] = wire.Shard{}
+			}
 		}
 		excess -= proofBytes
 	}
 }
 
-// CheckStore holds a Store for the storage node at an index to its header, and the header to the registry. It returns the node's
-// shard of each section.
-func CheckStore(n *wire.Network, index uint8, store *wire.Store) ([]wire.IndexedShard, error) {
+// CheckStore holds a Store for the storage node at an index to its header, and the header to the registry. It returns what the node
+// keeps of each section, one after the other.
+func CheckStore(n *wire.Network, index uint8, store *wire.Store) (own []wire.IndexedShard, _ error) {
 	if err := store.Header.Check(n); err != nil {
 		return nil, err
 	}
-	if len(store.Shards) != len(store.Header.Sections) {
-		return nil, errors.New("the batch needs one shard for each section")
-	}
-	own := make([]wire.IndexedShard, len(store.Shards))
+	own = make([]wire.IndexedShard, 0, len(store.Shards))
 	for i, ref := range store.Header.Sections {
 		var sound bool
-		if own[i], sound = OwnShard(store.Header.Coding, ref, index, store.Shards[i]); !sound {
-			return nil, fmt.Errorf("the shard for chain %d is not the one that the header commits to", ref.Chain)
+		if own, sound = AppendOwn(own, store, i, index); !sound {
+			return nil, fmt.Errorf("the shards for chain %d are not those that the header commits to", ref.Chain)
 		}
 	}
 	return own, nil
 }
 
-// OwnShard checks what a Store has of one section, and returns what the node at an index keeps.
-func OwnShard(coding wire.Coding, ref wire.SectionRef, index uint8, sent wire.Shard) (_ wire.IndexedShard, sound bool) {
-	own := wire.IndexedShard{Index: index, Shard: sent}
-	if !IsBare(coding, ref, sent) {
-		return own, CheckShard(coding, ref, index, sent)
+// AppendOwn checks what a Store has of one section, and appends what the node at an index keeps.
+func AppendOwn(own []wire.IndexedShard, store *wire.Store, section int, index uint8) (_ []wire.IndexedShard, sound bool) {
+	coding, refs := store.Header.Coding, store.Header.Sections
+	if len(store.Shards) != Kept(coding)*len(refs) || index >= coding.Shards {
+		return nil, false
 	}
-	if len(sent.Data) != int(ref.Length) || ref.Length == 0 || index >= coding.Shards {
-		return own, false
+	ref := refs[section]
+	if sent := store.Shards[section]; IsBare(coding, ref, sent) {
+		return appendCoded(own, coding, ref, index, sent.Data)
+	}
+	for nth := range Kept(coding) {
+		shard := wire.IndexedShard{Index: keptIndex(coding, index, nth), Shard: store.Shards[nth*len(refs)+section]}
+		if own = append(own, shard); !CheckShard(coding, ref, shard.Index, shard.Shard) {
+			return nil, false
+		}
+	}
+	return own, true
+}
+
+// appendCoded is AppendOwn for a section that has come whole.
+func appendCoded(own []wire.IndexedShard, coding wire.Coding, ref wire.SectionRef, index uint8, section []byte) (_ []wire.IndexedShard, sound bool) {
+	if len(section) != int(ref.Length) || ref.Length == 0 {
+		return nil, false
 	}
 	c := coders.Get().(*coder)
 	defer c.release()
-	word := c.encode(coding, sent.Data, &c.spare)
-	own.Data = slices.Clone(word.shards[index])
+	word := c.encode(coding, section, &c.spare)
+	if Kept(coding) > 1 {
+		own = append(own, word.kept(coding, index)...)
+	} else {
+		own = append(own, wire.IndexedShard{Index: index, Shard: wire.Shard{Data: slices.Clone(word.shards[index])}})
+	}
 	return own, word.tree.Root() == ref.Root
 }

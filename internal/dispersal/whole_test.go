@@ -66,11 +66,14 @@ func TestAnInvalidSectionIsNeitherTakenWholeNorSettledByBareShards(t *testing.T)
 	shards := new(coder).encode(coding, slices.Clone(data), new([]byte)).shards
 	shards[11][3] ^= 1
 	ref, all := commit(len(data), shards)
-	_, sound := OwnShard(coding, ref, 0, wire.Shard{Data: data})
+	storeOf := func(shard wire.Shard) *wire.Store {
+		return &wire.Store{Header: wire.BatchHeader{Coding: coding, Sections: []wire.SectionRef{ref}}, Shards: []wire.Shard{shard}}
+	}
+	_, sound := AppendOwn(nil, storeOf(wire.Shard{Data: data}), 0, 0)
 	require.False(t, sound)
 	for i := range 8 {
 		all[i].Proof = nil
-		_, sound = OwnShard(coding, ref, uint8(i), all[i].Shard)
+		_, sound = AppendOwn(nil, storeOf(all[i].Shard), 0, uint8(i))
 		require.False(t, sound)
 	}
 	require.False(t, Rebuild(coding, ref, all[:11]).Settled)

@@ -173,8 +173,12 @@ func (w *world) serveShards(cfg node.Config, to wire.NodeID, ask *wire.AskShards
 			answer.Answers = append(answer.Answers, wire.ShardAnswer{Cause: wire.StorageCatchingUp})
 			continue
 		}
-		shard := wire.IndexedShard{Index: cfg.Self.Index, Shard: w.shards[name][cfg.Self.Index]}
-		answer.Answers = append(answer.Answers, wire.ShardAnswer{Shards: []wire.IndexedShard{shard}})
+		var kept []wire.IndexedShard
+		for nth := range dispersal.Kept(w.Network.CodingFor(0)) {
+			index := (int(cfg.Self.Index) + nth) % len(w.shards[name])
+			kept = append(kept, wire.IndexedShard{Index: uint8(index), Shard: w.shards[name][index]})
+		}
+		answer.Answers = append(answer.Answers, wire.ShardAnswer{Shards: kept})
 	}
 	cfg.Send(answer, to)
 }

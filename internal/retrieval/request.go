@@ -39,11 +39,11 @@ type ask struct {
 func (f *Fetcher) ask(wants []*Want) {
 	now := f.cfg.Now()
 	if sources := f.sources[wants[0].coding.Group]; len(sources) > 0 {
-		f.turn += int(wants[0].coding.Needed)
+		f.turn += askedFirst(wants[0].coding)
 		for _, s := range sources.ranked(f.turn) {
 			r := &request{source: s, relied: true}
 			for _, w := range wants {
-				if a := w.attempt; len(a.shards)+a.awaited < a.needed+a.spare || (w.everyShard && s.strikes == 0) {
+				if a := w.attempt; w.expected() < a.needed+a.spare*dispersal.Kept(w.coding) || (w.everyShard && s.strikes == 0) {
 					r.add(w)
 				}
 			}
@@ -66,6 +66,11 @@ func (f *Fetcher) ask(wants []*Want) {
 			f.restAndRetry(w)
 		}
 	}
+}
+
+// askedFirst is how many nodes have enough shards of a section.
+func askedFirst(coding wire.Coding) int {
+	return (int(coding.Needed) + dispersal.Kept(coding) - 1) / dispersal.Kept(coding)
 }
 
 // add includes a want, unless its attempt has asked this node already, or the node was added after its batch.

@@ -137,6 +137,9 @@ func (c *crook) miscode(s *submission) {
 		for i := range stores {
 			ref.Root, stores[i].Shards[at].Proof = tree.Root(), tree.Proof(i)
 		}
+		for i := range stores {
+			copy(stores[i].Shards[len(list):], stores[(i+1)%len(stores)].Shards)
+		}
 	})
 }
 

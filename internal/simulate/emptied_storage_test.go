@@ -70,22 +70,21 @@ func (r *run) liarsBeside(m *machine) int {
 	return len(r.where(func(other *machine) bool { return other.liar != nil && r.fellows(other.ID, m.ID) }))
 }
 
-// emptiable returns the storage nodes whose groups can bear a lost disk. A batch that was just saved may have only its certificate's
-// shards, so a group of four bears a liar or a lost disk, and not both.
+// emptiable returns the storage nodes whose groups could bear a lost disk with one shard at each node.
 func (r *run) emptiable() []*machine {
 	return slices.DeleteFunc(r.honest(wire.RoleStorage), func(m *machine) bool {
 		return r.liarsBeside(m) >= r.bearableStorageLosses(r.groupOf(m.ID))
 	})
 }
 
-// atTheBound returns the other honest storage nodes. Their groups bear a lost disk only once each node has made up what it missed.
+// atTheBound returns the other honest storage nodes. Their groups bear a lost disk only by their second shards.
 func (r *run) atTheBound() []*machine {
 	return slices.DeleteFunc(r.honest(wire.RoleStorage), func(m *machine) bool {
 		return r.liarsBeside(m) == 0 || slices.Contains(r.emptiable(), m)
 	})
 }
 
-// Every other run has a liar among its storage nodes. Further runs have groups at their bound, and so wait for the traffic to end.
+// Every other run has a liar among its storage nodes. Further runs have groups at their bound.
 // The operator empties the next node as soon as all are ready, and every third time its archive too. Half of the nodes crash on
 // their way back.
 func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
@@ -97,9 +96,9 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 	t.Cleanup(func() { require.Positive(t, pages.Load(), "no emptied node has adopted a page") })
 	for seed, chosen := uint64(1), uint64(0); chosen < seeds+seeds/3; seed++ {
 		r, _ := newArchivingRun(seed, nil)
-		victims, beginAt := (*run).emptiable, r.calmAt/2
+		victims := (*run).emptiable
 		if chosen >= seeds {
-			victims, beginAt = (*run).atTheBound, r.calmAt+5*time.Second
+			victims = (*run).atTheBound
 		}
 		if r.drops.alone || !slices.ContainsFunc(victims(r), func(m *machine) bool { return chosen%2 == 1 || r.liarsBeside(m) > 0 }) {
 			continue
@@ -117,7 +116,7 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 				m.Archiving.SegmentBytes = 1 << 10
 			}
 			r.supervise()
-			r.Run(beginAt)
+			r.Run(r.calmAt / 2)
 			for i, m := range nodes[:min(len(nodes), 5)] {
 				head := r.witness.head
 				if m.Wipe(); i%3 == 2 {

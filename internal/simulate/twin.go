@@ -51,11 +51,11 @@ func newFinalLog(r *run) *finalLog {
 
 // overhear takes a message as its receiver would get it.
 func (l *finalLog) overhear(to wire.NodeID, m wire.Message) {
-	if store, ok := m.(*wire.Store); ok && len(store.Shards) == len(store.Header.Sections) {
+	if store, ok := m.(*wire.Store); ok {
 		_, index := l.registry.Position(to.Index)
 		for i, section := range store.Header.Sections {
-			if own, sound := dispersal.OwnShard(store.Header.Coding, section, index, store.Shards[i]); sound {
-				l.shards[section.Root] = append(l.shards[section.Root], own)
+			if own, sound := dispersal.AppendOwn(nil, store, i, index); sound {
+				l.shards[section.Root] = append(l.shards[section.Root], own...)
 			}
 		}
 	}

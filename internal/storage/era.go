@@ -113,6 +113,10 @@ func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
 		n.listUnheld(ask, answer)
 		return
 	}
+	if ask, ok := question.(*wire.AskShards); ok {
+		n.listKept(ask, answer)
+		return
+	}
 	if _, ok := question.(*wire.AskLogState); !ok {
 		answer(nil)
 		return

@@ -137,9 +137,9 @@ func (n *Node) recordOf(m *wire.Store, l *label) []byte {
 	if err != nil || m.Header.Coding.Group != n.group {
 		return nil
 	}
-	pieces := make([]piece, len(shards))
-	for i := range shards {
-		pieces[i] = shards[i : i+1]
+	pieces, kept := make([]piece, len(m.Header.Sections)), dispersal.Kept(m.Header.Coding)
+	for i := range pieces {
+		pieces[i] = shards[i*kept:][:kept]
 	}
 	return encodeRecord(l, m.Header.Sections, pieces)
 }

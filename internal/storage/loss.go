@@ -162,3 +162,23 @@ func (x *index) listDebts(first debt, list *wire.Debts) error {
 		return true
 	})
 }
+
+// listKept tells a search for lost batches which shards the node can read. It too reads one list at a time.
+func (n *Node) listKept(ask *wire.AskShards, answer func(wire.Message)) {
+	if n.listingDebts {
+		answer(new(wire.Shards))
+		return
+	}
+	n.listingDebts = true
+	n.serve(&read{from: n.cfg.Self, ask: ask, respond: func(read *wire.Shards) {
+		list := &wire.Shards{Answers: make([]wire.ShardAnswer, len(read.Answers))}
+		for i, a := range read.Answers {
+			list.Answers[i].Cause = a.Cause
+			for _, shard := range a.Shards {
+				list.Answers[i].Shards = append(list.Answers[i].Shards, wire.IndexedShard{Index: shard.Index})
+			}
+		}
+		n.listingDebts = false
+		answer(list)
+	}})
+}

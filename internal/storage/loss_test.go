@@ -128,3 +128,17 @@ func TestAnEraBringsBackTheDebtsThatAnEarlierReleaseWroteOff(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+func TestAStrangerIsToldWhichShardsANodeHasAndGetsNone(t *testing.T) {
+	r, _ := newOldRig(t)
+	b := r.sent[0]
+	var list *wire.Shards
+	ask := &wire.AskShards{Sections: []wire.SectionName{{Slot: b.slot, Batch: b.root, Chain: 1}, {Slot: b.slot, Chain: 1}}}
+	r.nodes[5].Ask(ask, func(m wire.Message) { list = m.(*wire.Shards) })
+	require.True(t, r.RunUntil(time.Second, func() bool { return list != nil }))
+	require.Len(t, list.Answers[0].Shards, 1)
+	require.EqualValues(t, 5, list.Answers[0].Shards[0].Index)
+	require.Empty(t, list.Answers[0].Shards[0].Data)
+	require.Equal(t, wire.StorageNotFound, list.Answers[1].Cause)
+	require.Positive(t, r.debts(5, 1).Through)
+}

@@ -30,9 +30,10 @@ type server struct {
 type read struct {
 	from     wire.NodeID
 	ask      *wire.AskShards
-	known    []location  // by section: from a page or the intake, or zero
-	paged    []askedPage // answered as busy, until they are recalled
-	located  bool        // its pages have been recalled
+	respond  func(*wire.Shards) // nil unless a stranger asks
+	known    []location         // by section: from a page or the intake, or zero
+	paged    []askedPage        // answered as busy, until they are recalled
+	located  bool               // its pages have been recalled
 	answers  []wire.ShardAnswer
 	bytes    int
 	damages  []damage
@@ -51,13 +52,14 @@ type askedPage struct {
 	pageAt
 }
 
-func (n *Node) serve(from wire.NodeID, m *wire.AskShards) {
-	s := &n.server
-	if n.books.broken || len(s.queue) >= maxQueued || s.queued[from] >= maxQueuedPerSender {
-		n.shed(from, m)
+func (n *Node) serve(r *read) {
+	s, count := &n.server, len(r.ask.Sections)
+	if n.books.broken || len(s.queue) >= maxQueued || s.queued[r.from] >= maxQueuedPerSender {
+		n.shed(r)
 		return
 	}
-	n.queueRead(&read{from: from, ask: m, known: make([]location, len(m.Sections)), answers: make([]wire.ShardAnswer, len(m.Sections))})
+	r.known, r.answers = make([]location, count), make([]wire.ShardAnswer, count)
+	n.queueRead(r)
 }
 
 func (n *Node) queueRead(r *read) {
@@ -66,9 +68,16 @@ func (n *Node) queueRead(r *read) {
 	n.startReads()
 }
 
-func (n *Node) shed(from wire.NodeID, m *wire.AskShards) {
-	busy := slices.Repeat([]wire.ShardAnswer{{Cause: wire.StorageBusy}}, len(m.Sections))
-	n.cfg.Send(&wire.Shards{Request: m.Request, Answers: busy}, from)
+func (n *Node) sendShards(r *read, answers []wire.ShardAnswer) {
+	if m := (&wire.Shards{Request: r.ask.Request, Answers: answers}); r.respond != nil {
+		r.respond(m)
+	} else {
+		n.cfg.Send(m, r.from)
+	}
+}
+
+func (n *Node) shed(r *read) {
+	n.sendShards(r, slices.Repeat([]wire.ShardAnswer{{Cause: wire.StorageBusy}}, len(r.ask.Sections)))
 	n.metrics.shedReads.Inc()
 }
 
@@ -188,7 +197,7 @@ func (r *read) answer(p askedPiece, shards piece, err error) wire.ShardAnswer {
 
 func (n *Node) finishRead(r *read, err error) {
 	if n.server.reading--; err != nil {
-		n.shed(r.from, r.ask)
+		n.shed(r)
 	} else if len(r.paged) > 0 {
 		n.recallPages(r)
 	} else {
@@ -204,7 +213,7 @@ func (n *Node) reply(r *read) {
 			a.Cause = n.lacking() // the batch may have turned into a debt meanwhile
 		}
 	}
-	n.cfg.Send(&wire.Shards{Request: r.ask.Request, Answers: r.answers}, r.from)
+	n.sendShards(r, r.answers)
 	n.metrics.servedBytes.Add(float64(r.bytes))
 }
 

@@ -25,7 +25,9 @@ func (n *Node) newStep(at, end disklog.Position, budget int) *step {
 }
 
 // owns tells this seat's piece from another's, whose files may have been copied here. It may run in a Work.
-func (n *Node) owns(p piece) bool { return n.anyShard || len(p) != 1 || p[0].Index == n.position }
+func (n *Node) owns(p piece) bool {
+	return len(p) == 0 || len(p) >= n.enoughShards || p[0].Index == n.position
+}
 
 // ownLabel returns a record's label, and whether the record is sound and this seat's.
 func ownLabel(record []byte, owns func(piece) bool) (label, bool) {

@@ -1,4 +1,4 @@
-// Package storage is the storage node: it keeps one shard of every section of its group, and signs for it.
+// Package storage is the storage node: it keeps one or two shards of every section of its group, and signs for them.
 //
 // A receipt is released only by the sync that covers the batch's record. An ordered batch is kept for good; one
 // that was never ordered is dropped once its last slot has passed.
@@ -64,7 +64,7 @@ type Node struct {
 	pairs    *sig.Pairs
 
 	group, position uint8 // its storage group, and its index there
-	anyShard        bool  // one shard rebuilds a batch, so another node's is as good as its own
+	enoughShards    int   // to settle a section of the group's first size, so that another node's are as good as its own
 	trustsArchive   bool  // also with what earlier holders of the seat have put there
 	successor       bool  // its key and disk are new, so it has put nothing in its archive
 
@@ -100,7 +100,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		cfg: cfg, pairs: cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key)), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
 	}
 	n.group, n.position = cfg.Network.Position(cfg.Self.Index)
-	n.anyShard = wire.QuorumOf(cfg.Network.FirstSize(n.group)) == cfg.Network.FirstSize(n.group)
+	n.enoughShards = cfg.Network.FirstSize(n.group) - wire.QuorumOf(cfg.Network.FirstSize(n.group)) + 1
 	n.intake, n.repairs.gained, n.repairs.paid = newIntake(), cfg.Now(), cfg.Now()
 	n.server.queued = map[wire.NodeID]int{}
 	n.repairs.byRoot, n.repairs.headers.open = map[sig.Hash]*repair{}, map[wire.Slot]headerAsk{}
@@ -198,7 +198,7 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Store:
 		n.store(from, m)
 	case *wire.AskShards:
-		n.serve(from, m)
+		n.serve(&read{from: from, ask: m})
 	case *wire.Shards:
 		n.fetcher.Receive(from, m)
 	case *wire.ProvenSlice:

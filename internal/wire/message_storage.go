@@ -17,8 +17,8 @@ type IndexedShard struct {
 	Shard
 }
 
-// Store hands a storage node its shards of a batch, one for each section. A Shard without a proof is a small section itself. A Store
-// may be sent again.
+// Store hands a storage node its shards of a batch, one for each section, and then any second ones. A Shard without a proof is a small
+// section itself, whose second is empty. A Store may be sent again.
 type Store struct {
 	Header BatchHeader
 	Shards []Shard
@@ -75,7 +75,7 @@ type SectionName struct {
 	Chain ChainID
 }
 
-// AskShards asks a storage node for its shards of some sections.
+// AskShards asks a storage node for its shards of some sections. Anyone may put it as a question, and then gets only their indexes.
 type AskShards struct {
 	Request  uint64
 	Sections []SectionName
@@ -87,7 +87,7 @@ type Shards struct {
 	Answers []ShardAnswer
 }
 
-// ShardAnswer holds a cause, or else the node's own shard. A node cannot rebuild its own shard of an invalid
+// ShardAnswer holds a cause, or else the node's own shards. A node cannot rebuild those of an invalid
 // section, so it holds and sends enough of the others' to show that the section is invalid.
 type ShardAnswer struct {
 	Cause  StorageCause
@@ -197,7 +197,7 @@ func (s *IndexedShard) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (s *Store) Code(c *codec.Coder) {
 	s.Header.Code(c)
-	codec.List(c, &s.Shards, MaxChains)
+	codec.List(c, &s.Shards, 2*MaxChains)
 }
 
 // Code implements codec.Value.

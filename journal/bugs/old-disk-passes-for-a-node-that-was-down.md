@@ -16,15 +16,5 @@ Emptying nodes in turn under traffic, beside one liar of four, failed in 13 of 2
 Its certificate had the liar, which kept nothing, and two honest nodes. The third honest node had refused the batch, since a lying gateway sent it a false shard, or since it had not yet seen a recent slot. One of the two
 was emptied 0.2 to 1.7 s later, before the third had rebuilt its shard. That left one shard of the two that are needed.
 
-No rule for the returning node can help, since the batch is lost at the moment of the wipe. "Saved" would have to wait for all four receipts, and then one dead node would stop the group. So the test empties such groups only once the traffic has ended.
-
-Three more ways were weighed, and none was built:
-
-| way | why not |
-|---|---|
-| The gateway goes on sending to the fourth node | In the traced seeds the gateway lied too, and the wipe can come at once |
-| A node drains when it is stopped | A lost disk gives no notice, and the liar could hold a stop up for good |
-| One shard rebuilds a batch in a group of four | It closes the gap, but doubles what such groups store, and installed clients take the quorum from the coding |
-
-A planned wipe can be made safe with what there is. While the node is stopped, an honest node that lacks a batch counts itself among the lacking. The manual now has the operator ask every other node before the wipe.
-`TestTheManualsStepsEmptyANodeBesideALiarOfFourWithoutALoss` follows those steps. A wipe without them still loses the batch.
+No rule for the returning node can help, since the batch is lost at the moment of the wipe. "Saved" would have to wait for all four receipts, and then one dead node would stop the group.
+Such groups now [keep second shards](liar-and-an-emptied-node.md).
