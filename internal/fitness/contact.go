@@ -15,7 +15,8 @@ const (
 )
 
 // ContactPoll asks the gateways whether they hear a storage node. One that none of them hears signs no batch, so it is
-// part of no quorum, however fit it looks to a sequencer. All must say so, since only one need be honest.
+// part of no quorum, however fit it looks to a sequencer. All that answer must say so, since only one need be honest. One that
+// is silent for as long gets no batch ordered, so it has no quorum to lose.
 type ContactPoll struct {
 	cfg           node.Config
 	ask           wire.AskContact
@@ -42,17 +43,19 @@ func (p *ContactPoll) Hear(from wire.NodeID, answer *wire.Fitness) {
 	}
 }
 
-// CutOff asks the gateways again, and reports whether each has tried in vain.
+// CutOff asks the gateways again, and reports whether each that answers has tried in vain.
 func (p *ContactPoll) CutOff() bool {
 	if p.cfg.Now().Sub(p.began) < contactDelay {
 		return false
 	}
-	all := true
+	some, all := false, true
 	for _, id := range p.cfg.Network.Gateways().Nodes {
 		if seat := p.cfg.Network.Entry(id); !seat.Vacant() {
 			p.cfg.Send(&p.ask, id)
-			all = all && p.tried.Has(id.Index) && !p.hearer.Has(id.Index)
+			_, answers := p.firstAnswer[id.Index]
+			tried := p.tried.Has(id.Index)
+			some, all = some || tried, all && (tried || !answers) && !p.hearer.Has(id.Index)
 		}
 	}
-	return all
+	return some && all
 }

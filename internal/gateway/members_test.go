@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
@@ -206,11 +204,7 @@ func TestANeededStorageNodeMovesOnlyIfNoGatewayHearsIt(t *testing.T) {
 }
 
 func TestAStorageAddressIsUndoneWhileAGatewayIsDown(t *testing.T) {
-	var broken error
-	if !movesNeededStorage(t, "is silent") {
-		broken = errors.New("the move waits for the gateway that is down")
-	}
-	knownbug.Shows(t, broken)
+	require.True(t, movesNeededStorage(t, "is silent"))
 }
 
 func TestAddedStorageDoesNotStandInForThatOfOlderBatches(t *testing.T) {
