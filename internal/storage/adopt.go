@@ -130,8 +130,7 @@ func (n *Node) checkPages(b *backfill, w *adoption) {
 // mayAdopt belongs in a Work. A segment on the disk may be in the middle of a compaction.
 func (n *Node) mayAdopt(o *offer) (bool, error) {
 	onDisk := firstOnDisk(n.log)
-	if slices.ContainsFunc(o.Batches, func(f located) bool { return f.At.Segment() >= onDisk }) ||
-		(!n.trustsArchive && !n.cfg.Key.Public().Verify(o.digest(), o.Signature)) {
+	if slices.ContainsFunc(o.Batches, func(f located) bool { return f.At.Segment() >= onDisk }) || !n.trusts(&o.page) {
 		return false, nil
 	}
 	return n.findsAll(&o.page)

@@ -53,9 +53,6 @@ type backfill struct {
 // newOverArchive reports whether the index is new, and has yet to learn what the archive holds.
 func (p *checkpoint) newOverArchive() bool { return p.Head == 0 && len(p.Unscanned) > 0 }
 
-// foreign reports whether an earlier holder of the seat may have written what the archive has of a slot. It may have been replaced for lying.
-func (n *Node) foreign(slot wire.Slot) bool { return !n.trustsArchive && !n.heldSeatAt(slot-1) }
-
 // leap skips to the newest slot if the node is far behind it. It first lets the follower see that the log is the same.
 func (n *Node) leap() {
 	s, k, head := &n.standing, &n.books, n.follower.Head()

@@ -17,7 +17,7 @@ import (
 const forgetAtOnce = 1 << 14
 
 // enterEra can be repeated after a crash, since the checkpoint changes last. It is given the end of the node's log.
-func (x *index) enterEra(n *wire.Network, end disklog.Position) error {
+func (x *index) enterEra(n *wire.Network, seatAdded wire.Slot, end disklog.Position) error {
 	switch x.checkpoint.Era.Compare(n.EraRank()) {
 	case 0:
 		return nil
@@ -42,6 +42,7 @@ func (x *index) enterEra(n *wire.Network, end disklog.Position) error {
 		p.Head, p.HeadTime, p.HeadBlock, p.LastSlice = kept, 0, sig.Hash{}, 0
 		p.Unclaimed = max(p.Unclaimed, n.EraBegan())
 	}
+	u.doubtGiveUps(seatAdded, kept)
 	p.Era, p.EraAt = n.EraRank(), end
 	return errors.Join(u.commit(), x.flush())
 }

@@ -49,6 +49,9 @@ func (n *Node) foldIfDue() {
 		n.doubtsLocations() || n.diskFull() {
 		return
 	}
+	if k.checkpoint.Head < n.cfg.Network.LastLoss() { // a page that leaves a batch out must be lost with the give-up
+		return
+	}
 	f := &fold{checkpoint: k.checkpoint, onDisk: onDisk, open: onDisk, until: k.complete}
 	for _, lost := range n.cfg.LostSlots { // a page would claim to list all their batches
 		f.checkpoint.Paged = f.checkpoint.Paged.With(lost)

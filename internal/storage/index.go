@@ -25,6 +25,7 @@ const (
 	missedKeys    = 'm' // the same
 	pageKeys      = 'p' // last slot: pageRef
 	segmentKeys   = 's' // segment: usage
+	giveUpsKey    = 'v' // giveUps
 	waivedKeys    = 'w' // the key of a debt that is given up: no header
 )
 
@@ -33,6 +34,8 @@ const (
 type index struct {
 	store      kv.Store
 	checkpoint checkpoint
+	network    *wire.Network
+	noted      *wire.Slot // the newest of the giveUps, or nil until this start has written those
 	givenUp    func(debt) bool
 	archived   func(disklog.Segment) bool
 	dropped    func(disklog.Segment) bool
@@ -188,7 +191,7 @@ func openIndex(cfg node.Config, log *disklog.Log, first checkpoint) (*index, err
 		return nil, ofIndex(err)
 	}
 	x := &index{
-		store: store, givenUp: givenUpFor(cfg), archived: log.Archived, dropped: log.Dropped, lostSlots: cfg.LostSlots,
+		store: store, network: cfg.Network, givenUp: givenUpFor(cfg), archived: log.Archived, dropped: log.Dropped, lostSlots: cfg.LostSlots,
 		undecided: map[disklog.Segment]slots{},
 	}
 	switch value, getErr := store.Get([]byte{checkpointKey}); {

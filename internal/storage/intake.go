@@ -234,7 +234,7 @@ func (n *Node) restore(m marks) (err error) {
 }
 
 func (n *Node) replay() error {
-	if err := n.index.enterEra(n.cfg.Network, n.log.End()); err != nil {
+	if err := n.index.enterEra(n.cfg.Network, n.seatAdded(), n.log.End()); err != nil {
 		return err
 	}
 	lost, err := n.index.reconcile(n.log)

@@ -1,14 +1,12 @@
 package storage
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -122,11 +120,7 @@ func TestAnEraBringsBackTheDebtsThatAnEarlierReleaseWroteOff(t *testing.T) {
 	require.NoError(t, x.flush())
 	r.recover()
 	r.Run(5 * time.Second)
-	var broken error
-	if len(r.debts(0, owed[0].Slot).Batches) < len(owed) {
-		broken = errors.New("it does not owe what it lacks")
-	}
-	knownbug.Shows(t, broken)
+	require.ElementsMatch(t, owed, r.debts(0, owed[0].Slot).Batches)
 }
 
 func TestAStrangerIsToldWhichShardsANodeHasAndGetsNone(t *testing.T) {

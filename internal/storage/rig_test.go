@@ -325,3 +325,15 @@ func (r *rig) diskBytes(i int) (total int) {
 	}
 	return total
 }
+
+// amend has the last slot admit a change, of which all nodes learn at once.
+func (r *rig) amend(change wire.Change) {
+	r.known = r.known.Amended(wire.Amendment{Slot: wire.Slot(len(r.slots)), Change: change})
+	for i, n := range r.nodes {
+		r.core(i).cfg.Network.Adopt(r.known)
+		n.Network = r.known
+	}
+	for _, n := range r.Nodes() {
+		n.Teach(r.known)
+	}
+}

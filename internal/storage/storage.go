@@ -67,6 +67,7 @@ type Node struct {
 	enoughShards    int   // to settle a section of the group's first size, so that another node's are as good as its own
 	trustsArchive   bool  // also with what earlier holders of the seat have put there
 	successor       bool  // its key and disk are new, so it has put nothing in its archive
+	keys            ownKeys
 
 	intake      intake
 	gathering   gathering
@@ -114,6 +115,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	}
 	_, err = cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, restoredMark))
 	n.trustsArchive, err = err == nil, nil
+	n.recallKeys()
 	n.standing.start = cfg.Rand().Uint64()
 	starting := true
 	disklog.TakeUp(cfg, n.log, func() {

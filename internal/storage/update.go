@@ -200,10 +200,11 @@ func (u *update) commit() error {
 		u.writes.Set(segmentKey(segment), codec.Encode(u.usages[segment]))
 	}
 	u.writes.Set([]byte{checkpointKey}, codec.Encode(&u.checkpoint))
+	noted := u.noteGiveUps()
 	if err := u.writes.Commit(); err != nil {
 		return ofIndex(err)
 	}
-	u.index.checkpoint = u.checkpoint
+	u.index.checkpoint, u.noted = u.checkpoint, noted
 	return nil
 }
 

@@ -16,6 +16,8 @@ much confirmed work where every chain has a state to go on from.
 
 **Cost.** An index entry of some 43 bytes for each given-up batch that a node lacks.
 
-**Left.** An index has no such entry for what an earlier release wrote off, nor for slots that it has adopted from the archive's pages, which list only what is held.
+**A second fix.** An index has no such entry for what an earlier release wrote off, nor for slots that it has adopted from the archive's pages, which list only what is held. `loss show` missed those.
+So the index also notes the slots of each give-up that it knows of, under one new key, and an era that loses one has those slots read again in the background. An index without that note reads all its slots again,
+if the era cuts it back. No page is written before the node has read the newest give-up's slot, so a new index adopts none that rests on a lost one.
 
-**Tests.** `TestAnEraThatLosesAGiveUpBringsItsDebtsBack` in `internal/storage`, and `TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches` in `internal/recovery`.
+**Tests.** `TestAnEraThatLosesAGiveUpBringsItsDebtsBack` and `giveups_test.go` in `internal/storage`, and `TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches` in `internal/recovery`.
