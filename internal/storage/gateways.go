@@ -1,6 +1,10 @@
 package storage
 
-import "harborline.example/harborline/internal/wire"
+import (
+	"cmp"
+
+	"harborline.example/harborline/internal/wire"
+)
 
 // A gateway may hold a receipt for a batch that no other node has taken yet, and that this one has lost with its disk.
 // An old disk need not show any loss. So after every start the node asks each gateway for its open batches, and waits
@@ -17,6 +21,7 @@ type gateway struct {
 	heard, decided bool
 	latest         wire.Slot // the last slot of its newest open batch when it was first heard
 	until          wire.Slot // no later slot orders a batch that it had then
+	past           wire.Slot // by its latest answer, no batch of its own that is open or yet to come has a last slot up to here
 }
 
 // awaitedGateways returns those that may still have a receipt from before the start ordered.
@@ -60,4 +65,6 @@ func (n *Node) hearGateway(from wire.NodeID, m *wire.OpenBatches) {
 	if m.Earliest == 0 || m.Earliest > g.latest {
 		g.decided, g.until = true, min(g.until, m.Head)
 	}
+	g.past = cmp.Or(m.Earliest, m.Head+wire.GrantedLife(n.cfg.Network.Params)) - 1
+	n.closeWished()
 }

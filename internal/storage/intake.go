@@ -123,7 +123,7 @@ func (n *Node) admit(h *wire.BatchHeader) wire.StorageCause {
 		return wire.StorageDiskFull
 	case ahead && !n.standing.signing:
 		return wire.StorageCatchingUp
-	case ahead || h.LastSlot <= newest:
+	case ahead || h.LastSlot <= max(newest, n.closing.through):
 		return wire.StorageOutOfWindow
 	case share.batches >= maxUnsettledBatches, share.bytes >= maxUnsettledBytes, share.unwritten >= maxUnwrittenBytes:
 		return wire.StorageBusy
@@ -176,7 +176,9 @@ func (n *Node) answer(b *batch) {
 		}
 	case !n.standing.signing:
 		n.refuse(gateway, b.Root, wire.StorageCatchingUp)
-	case !n.standing.introduced: // that takes a round trip, after which the batch is answered
+	case b.LastSlot <= n.closing.through:
+		n.refuse(gateway, b.Root, wire.StorageOutOfWindow)
+	case !n.standing.introduced, n.mayBeClosed(b): // that takes a round trip, after which the batch is answered
 	case b.LastSlot > n.horizonAt(n.newest()):
 		n.postpone(b)
 	default:

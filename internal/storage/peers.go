@@ -12,7 +12,7 @@ import (
 // standing.oldReceiptsUntil. It is so much sooner if the batches that enough of the others held at that time are decided,
 // since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
 // way to the others, and of which only its gateway can tell (gateways.go). A gateway may lie, so a node is
-// ready only once all that it may have signed for has expired (horizon.go), except at its first start (first.go).
+// ready only once all that it may have signed for has expired (horizon.go) or is closed (closing.go), except at its first start (first.go).
 // One that knows of a loss does not vouch before standing.oldReceiptsUntil.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
@@ -41,7 +41,8 @@ type peer struct {
 	taken            uint64
 	decidedBy        wire.Slot
 
-	starts starts
+	starts  starts
+	closing closingPeer
 }
 
 // accounted reports whether the node has read the slot of any batch that it signed for before its start.
@@ -62,7 +63,9 @@ func (n *Node) enoughPeers() int {
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
 
 // cleared reports whether the log can no longer order a receipt that the node may have lost.
-func (n *Node) cleared() bool { return n.outlived() || n.neverSigned() }
+func (n *Node) cleared() bool {
+	return n.outlived() || n.neverSigned() || (n.standing.placed && n.closing.byAll >= n.oldHorizon())
+}
 
 // neverSigned reports whether the node is known to have given no receipt before this start.
 func (n *Node) neverSigned() bool { return n.firstConfirmed() && !n.standing.emptied }
@@ -112,6 +115,7 @@ func (n *Node) seekAccount() {
 // reviewStanding is a tick's work toward being accounted, and its note of what the others should hold.
 func (n *Node) reviewStanding() {
 	p, now := &n.peers, n.cfg.Now()
+	n.reviewClosing()
 	n.seekAccount()
 	if hung := n.diskHung(); hung != p.hung {
 		if p.hung = hung; hung {
@@ -137,7 +141,10 @@ func (n *Node) holdings() *wire.Holdings {
 		Witness: s.placed && (!s.emptied || n.accounted()) && (s.rebuildTo == 0 || s.founding) && !k.broken &&
 			!k.checkpoint.reindexing(),
 		Taken: uint64(k.written), Decided: uint64(k.written), Head: n.follower.Head(),
-		Key: n.cfg.Key.Public(), Start: s.start,
+		Key: n.cfg.Key.Public(), Start: s.start, Closed: n.closing.through, WishesClosed: n.closingWish(),
+	}
+	if h.Witness && (!s.emptied || n.cleared()) {
+		h.ClosedAndDecided = n.closedAndDecided()
 	}
 	if i := slices.IndexFunc(n.intake.inLog, func(b *batch) bool {
 		return b.at != 0 && b.Slot == 0 && b.LastSlot > h.Head
@@ -167,6 +174,7 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 	}
 	p := &n.peers.all[index]
 	p.vouches, p.complete, p.heard = m.Vouches, m.Complete, n.cfg.Now()
+	n.hearClosing(p, m)
 	current := n.hearStarts(from, p, m)
 	if m.Witness && !p.decided {
 		if !p.witness {

@@ -74,7 +74,7 @@ type round struct {
 	oldReceiptsExpired bool // no batch that was signed before the start can still be ordered
 	head               wire.Slot
 	headMark           follower.Mark
-	reach              wire.Slot // for reachFile, if not zero
+	reach, closed      wire.Slot // for reachFile and closedFile, if not zero
 	from, scrubAt      disklog.Position
 	emptied            disklog.Segment // to be deleted, if not zero
 	flush              bool
@@ -181,7 +181,10 @@ func (n *Node) settle() {
 	if n.newest() > n.reach && n.ticks >= k.reachAt {
 		r.reach, k.reachAt = n.newest(), n.ticks+ticksPerSecond-(n.ticks+1)%ticksPerSecond
 	}
-	if !changes && !r.flush && r.reach == 0 && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From {
+	if c := &n.closing; c.through > max(c.durable, n.newest()) {
+		r.closed = c.through
+	}
+	if !changes && !r.flush && r.reach+r.closed == 0 && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From {
 		return
 	}
 	k.running, k.waited = r, 0
@@ -268,7 +271,7 @@ func (n *Node) plan() *round {
 
 // run is a round's Work.
 func (n *Node) run(r *round) (err error) {
-	n.writeReach(r)
+	r.reach, r.closed = n.writeSlot(reachFile, r.reach), n.writeSlot(closedFile, r.closed)
 	x := n.index
 	if len(r.damages) > 0 {
 		u := x.begin()
@@ -371,6 +374,7 @@ func (n *Node) conclude(r *round) {
 	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost
 	k.checkpoint, k.complete = n.index.checkpoint, r.complete
 	k.doubts, n.reach = k.doubts-r.doubts, max(n.reach, r.reach)
+	n.closing.durable = max(n.closing.durable, r.closed)
 	for _, c := range r.changes {
 		if c.applied != nil {
 			c.applied()

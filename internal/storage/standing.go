@@ -130,6 +130,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 		}
 		life := n.cfg.Network.Params.BatchLife
 		s.first = s.first && (s.newest <= life || !n.heldSeatAt(s.newest-life))
+		n.reviewClosing()
 		n.leap()
 		n.follower.Wake(s.target)
 		n.judge()
@@ -204,10 +205,14 @@ func (n *Node) judge() {
 	n.follower.SetLazy(s.signing) // a node that signs needs no slot promptly
 	n.follower.Expect(behind)
 	if s.signing && s.introduced && !was {
-		for _, b := range n.intake.inLog {
-			if b.Slot == 0 {
-				n.answer(b)
-			}
+		n.answerHeldBack()
+	}
+}
+
+func (n *Node) answerHeldBack() {
+	for _, b := range n.intake.inLog {
+		if b.Slot == 0 {
+			n.answer(b)
 		}
 	}
 }

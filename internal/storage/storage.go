@@ -14,7 +14,7 @@
 // rebuilt everything up to there. Serving never waits for any of this, so all nodes can restart at once.
 //
 // Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go,
-// gateways.go, horizon.go and first.go.
+// gateways.go, horizon.go, closing.go and first.go.
 //
 // The checkpoint also names the era and the block that the index has come to. In a new era the node forgets the slots that
 // were given up (era.go). At a second log in its own era it stops, before it drops or settles anything by that log.
@@ -82,6 +82,7 @@ type Node struct {
 	salvage     salvage
 	peers       peers
 	gateways    gateways
+	closing     closing
 	archiveNeed archiveNeed
 	writeOff    writeOff
 	backfill    *backfill
@@ -144,7 +145,8 @@ func (n *Node) begin() error {
 	n.peers.loaded = max(n.books.checkpoint.Head, n.seatAdded())
 	n.books.awaitsLeap = n.books.checkpoint.newOverArchive()
 	n.recallMarks()
-	n.recallReach()
+	n.reach, n.closing.durable = n.readSlot(reachFile), n.readSlot(closedFile)
+	n.closing.through = n.closing.durable
 	n.follower = follower.New(cfg, follower.Options{
 		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Mark: n.books.checkpoint.mark(),
 		Deliver: n.deliver, Remedy: remedy,
@@ -268,6 +270,7 @@ func (n *Node) tick() {
 	}
 	if n.ticks%ticksPerSecond == 0 {
 		n.tellHoldings()
+		n.askToClose()
 		if n.diskFull() { // so that gateways refuse a submission before it has to wait
 			n.cfg.Send(&wire.StoreRefused{Cause: wire.StorageDiskFull}, n.cfg.Network.Gateways().Nodes...)
 		}

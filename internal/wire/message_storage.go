@@ -113,6 +113,9 @@ type Holdings struct {
 	// got its seat, and has heard of no other start.
 	Answers uint64
 	First   bool
+	// The sender signs for no batch whose last slot is up to Closed, and asks the same of the receiver up to WishesClosed. Up to
+	// ClosedAndDecided that is on its disk, and all that it has taken were ordered or had expired by the slot Head.
+	Closed, WishesClosed, ClosedAndDecided Slot
 }
 
 // Rush is a Hurry that allows the beat of a light load. A storage node sends it while it waits out its old receipts.
@@ -257,4 +260,7 @@ func (h *Holdings) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Start)
 	codec.Uint(c, &h.Answers)
 	c.Bool(&h.First)
+	codec.Uint(c, &h.Closed)
+	codec.Uint(c, &h.WishesClosed)
+	codec.Uint(c, &h.ClosedAndDecided)
 }
