@@ -22,7 +22,8 @@ To say that an id has no outcome, an executor must consult something that covers
 **What failed.** A rewind into an archived table first gave that table up, and then looked for its place again. That place lay before the new gap, and so in the table before, and so on
 until nothing was left. It now keeps its first cut.
 
-This has run in tests and on simulated executors with small segments. No real disk has been filled with it.
+This has run in tests and on simulated executors with small segments. We also moved a table of 5 MB on a real tmpfs with 0 to 5.2 MB free, at nine sizes. Eight moves failed for lack of room.
+Every lookup stayed right, and each move went through once there was room, also across a restart. That was the store alone, without an executor around it.
 
 ## What an executor's start depends on
 

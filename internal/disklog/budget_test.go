@@ -1,6 +1,7 @@
 package disklog_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -117,4 +119,37 @@ func TestTheScrubKeepsPaceWithALargeArchive(t *testing.T) {
 		k.Run(4 * time.Minute)
 	}
 	require.Equal(t, []disklog.Segment{1501}, k.suspected())
+}
+
+// rotsAt returns a keeper of 60 archived files, too large for the budget to read many. Some have just had a bit flipped.
+func rotsAt(t *testing.T, segments ...disklog.Segment) *keeper {
+	k := addKeeper(t, sim.NewWorld(1, network), wire.NodeID{Role: wire.RoleStorage})
+	k.node.Archiving.SegmentBytes = 200 * 4096
+	k.start()
+	k.write(strings.Repeat("a", 60*200+1))
+	k.Run(6 * time.Hour) // the budget that it started with is spent
+	names := slices.Sorted(maps.Keys(k.archive.Files))
+	for _, segment := range segments {
+		file := k.archive.Files[names[segment-1]]
+		file[len(file)/2] ^= 1
+	}
+	return k
+}
+
+func TestTheFirstRotThatIsFoundHasAllOtherFilesRead(t *testing.T) {
+	rotten := []disklog.Segment{6, 18, 30, 42, 54}
+	k := rotsAt(t, rotten...)
+	require.True(t, k.RunUntil(24*time.Hour, func() bool { return len(k.suspects) > 0 }))
+	k.Run(90 * time.Minute)
+	require.ElementsMatch(t, rotten, k.suspected())
+}
+
+func TestRotInAnArchiveDoesNotCountAsHeldForAnHour(t *testing.T) {
+	k := rotsAt(t, 30)
+	k.Run(time.Hour)
+	var broken error
+	if k.archiver.Vouches() && len(k.suspected()) == 0 {
+		broken = errors.New("the node still vouches for a file that rotted an hour ago")
+	}
+	knownbug.Shows(t, broken)
 }

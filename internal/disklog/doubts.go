@@ -284,7 +284,9 @@ func (s *scrub) report(damage []Stretch, away bool) (news bool) {
 		s.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes",
 			"segment", damage[0].From.Segment(), "segments", alarms)
 		s.damaged.Add(float64(alarms))
-		s.owedLists = s.lists()
+		if s.owedLists = s.lists(); !away && s.unread == 0 && s.readsAll() {
+			s.unread, s.sinceRot = s.last(), damage[0].From.Segment()
+		}
 	}
 	s.reviewing = s.reviewing || news || alarms > 0
 	s.reported.save()

@@ -51,7 +51,9 @@ type scrub struct {
 	credit    int64     // bytes that may be read so
 	readAfter time.Time // when the next may be
 	passed    Segment   // the last whose turn in readAllWithin has come
-	reading   bool
+	// unread files follow the one that was last read since rot was found.
+	unread, sinceRot Segment
+	reading          bool
 
 	sampled    bool // since the start, or the last outage
 	reviewing  bool
@@ -209,6 +211,7 @@ func (s *scrub) pause() time.Duration {
 func (s *scrub) routine() {
 	now := s.cfg.Now()
 	s.readInTurn()
+	s.readAfterRot()
 	if (s.last() == 0 && len(s.unlisted) == 0) || s.budget.wait(now) > 0 {
 		s.ask()
 		return
@@ -232,7 +235,7 @@ func (s *scrub) turn() Segment {
 // readInTurn bounds how long rot can go unnoticed, which a fixed budget cannot as the archive grows.
 func (s *scrub) readInTurn() {
 	turn, segment := s.turn(), s.passed%max(s.last(), 1)+1
-	if s.reading || turn == s.passed || s.cfg.Archiving.ScrubBytes != 0 || s.cfg.Self.Role == wire.RoleExecutor {
+	if s.reading || turn == s.passed || !s.readsAll() {
 		return
 	} else if turn < s.passed && s.passed-turn < s.last()/2 { // the clock has been set back
 		return
@@ -241,6 +244,25 @@ func (s *scrub) readInTurn() {
 	s.readFile(segment, func(err error) {
 		if s.reading = false; err == nil {
 			s.passed = segment
+		}
+	})
+}
+
+// readsAll reports whether the scrub reads every file, whatever that costs.
+func (s *scrub) readsAll() bool {
+	return s.cfg.Archiving.ScrubBytes == 0 && s.cfg.Self.Role != wire.RoleExecutor
+}
+
+// readAfterRot makes one quick round, since an archive that has let one file rot may have more.
+func (s *scrub) readAfterRot() {
+	if s.reading || s.unread == 0 || s.cfg.Now().Before(s.readAfter) {
+		return
+	}
+	segment := s.sinceRot%max(s.last(), 1) + 1
+	s.reading = true
+	s.readFile(segment, func(err error) {
+		if s.reading, s.readAfter = false, s.cfg.Now().Add(readEvery); err == nil {
+			s.sinceRot, s.unread = segment, s.unread-1
 		}
 	})
 }
