@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ func StartServer(t testing.TB, port int) (Settings, *os.Process) {
 	}
 	server := exec.Command(program, args...)
 	server.Dir, server.Env = dir, []string{"HOME=" + dir}
+	// A test may freeze it, and the kernel thaws all of a process group whose shell has ended.
+	server.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Process.Kill()

@@ -38,4 +38,6 @@ With a gateway or a peer down, the wait is still 562 slots.
 
 **`TestANetworkOnAFolder`** failed where it required nodes to be ready on a spoilt archive, which it no longer does. It passed 6 of 6 runs, three at a time on one core.
 
-**`TestANetworkOnABucket`** saw a restarted sequencer ready beside a frozen bucket. That did not recur in 6 such runs. By reading, the scrub cannot vouch after a start before a read has been answered. The cause is unknown.
+**`TestANetworkOnABucket`** saw a restarted sequencer ready beside a frozen bucket. The bucket's server shared the test's process group. If the shell that began a run under `nohup` ends,
+that group is orphaned, and the kernel thaws its stopped members. Ending the shell during the freeze gave the same failure at the first try, and nine starved runs gave none. We cannot tell that the
+first failure came about so. The server now has a process group of its own, as the nodes do.
