@@ -178,6 +178,9 @@ func (w *world) serveShards(cfg node.Config, to wire.NodeID, ask *wire.AskShards
 			index := (int(cfg.Self.Index) + nth) % len(w.shards[name])
 			kept = append(kept, wire.IndexedShard{Index: uint8(index), Shard: w.shards[name][index]})
 		}
+		if ask.One {
+			kept = kept[:1]
+		}
 		answer.Answers = append(answer.Answers, wire.ShardAnswer{Shards: kept})
 	}
 	cfg.Send(answer, to)

@@ -174,11 +174,6 @@ func (f *Fetcher) Pause(paused bool) {
 // Fetched is the bytes of all the sections that it has handed over.
 func (f *Fetcher) Fetched() uint64 { return f.fetched }
 
-// expected is the shards that the attempt has, or relies on getting.
-func (w *Want) expected() int {
-	return len(w.attempt.shards) + w.attempt.awaited*dispersal.Kept(w.coding)
-}
-
 func (w *Want) cost() int { return int(w.ref.Length) + wantOverhead }
 
 func (f *Fetcher) enqueue(w *Want) {
@@ -238,7 +233,7 @@ func (f *Fetcher) step() {
 		case a.rebuilding, w.everyShard && a.awaited > 0:
 		case len(a.shards) >= a.needed:
 			enough = append(enough, w)
-		case w.expected() < a.needed && !a.resting:
+		case len(a.shards)+a.awaited < a.needed && !a.resting:
 			short = append(short, w)
 		}
 	}
@@ -257,7 +252,7 @@ func (f *Fetcher) mayStart() bool {
 		return false
 	}
 	coding := f.waiting[0].coding
-	if f.gathered || groupOf(f.waiting) < len(f.waiting) || !f.sources[coding.Group].full(askedFirst(coding)) {
+	if f.gathered || groupOf(f.waiting) < len(f.waiting) || !f.sources[coding.Group].full(int(coding.Needed)) {
 		if f.gather != nil {
 			f.gather.Cancel()
 		}

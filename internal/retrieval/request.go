@@ -39,11 +39,11 @@ type ask struct {
 func (f *Fetcher) ask(wants []*Want) {
 	now := f.cfg.Now()
 	if sources := f.sources[wants[0].coding.Group]; len(sources) > 0 {
-		f.turn += askedFirst(wants[0].coding)
+		f.turn += int(wants[0].coding.Needed)
 		for _, s := range sources.ranked(f.turn) {
 			r := &request{source: s, relied: true}
 			for _, w := range wants {
-				if a := w.attempt; w.expected() < a.needed+a.spare*dispersal.Kept(w.coding) || (w.everyShard && s.strikes == 0) {
+				if a := w.attempt; len(a.shards)+a.awaited < a.needed+a.spare || (w.everyShard && s.strikes == 0) {
 					r.add(w)
 				}
 			}
@@ -68,11 +68,6 @@ func (f *Fetcher) ask(wants []*Want) {
 	}
 }
 
-// askedFirst is how many nodes have enough shards of a section.
-func askedFirst(coding wire.Coding) int {
-	return (int(coding.Needed) + dispersal.Kept(coding) - 1) / dispersal.Kept(coding)
-}
-
 // add includes a want, unless its attempt has asked this node already, or the node was added after its batch.
 func (r *request) add(w *Want) {
 	a, index := w.attempt, r.source.index
@@ -91,8 +86,9 @@ func (f *Fetcher) send(r *request) {
 		return
 	}
 	f.next++
-	m := &wire.AskShards{Request: f.next, Sections: make([]wire.SectionName, len(r.asks))}
+	m := &wire.AskShards{Request: f.next, Sections: make([]wire.SectionName, len(r.asks)), One: true}
 	for i, a := range r.asks {
+		m.One = m.One && a.want.rests == 0 && dispersal.Kept(a.want.coding) > 1 // second shards are the last resort
 		m.Sections[i] = wire.SectionName{Slot: a.want.slot, Batch: a.want.batch, Chain: a.want.ref.Chain}
 	}
 	f.requests[m.Request] = r

@@ -211,6 +211,8 @@ func (n *Node) reply(r *read) {
 	for i := range r.answers {
 		if a := &r.answers[i]; a.Cause == wire.StorageNotFound {
 			a.Cause = n.lacking() // the batch may have turned into a debt meanwhile
+		} else if r.ask.One && len(a.Shards) > 1 {
+			a.Shards = a.Shards[:1]
 		}
 	}
 	n.sendShards(r, r.answers)

@@ -79,6 +79,8 @@ type SectionName struct {
 type AskShards struct {
 	Request  uint64
 	Sections []SectionName
+	// One asks for only one shard of each, in a group whose nodes keep two.
+	One bool
 }
 
 // Shards answers AskShards, section by section.
@@ -233,6 +235,7 @@ func (s *SectionName) Code(c *codec.Coder) {
 func (a *AskShards) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Request)
 	codec.List(c, &a.Sections, MaxAskedSections)
+	c.Bool(&a.One)
 }
 
 // Code implements codec.Value.
