@@ -166,7 +166,7 @@ func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
 			damage = appendStretch(damage, segment.Whole())
 		}
 	}
-	silence, s.witness = findings[0].silence, s.anySegment()
+	silence, s.witness = findings[0].silence, s.nextWitness()
 	for i, d := range asked {
 		f := findings[i]
 		if f.silence == nil {
@@ -196,6 +196,12 @@ func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
 	}
 	s.report(damage, true)
 	return silence
+}
+
+// nextWitness strides by the golden ratio, which soon leaves any run of bad files. A random choice can stay in one for long.
+func (s *scrub) nextWitness() Segment {
+	s.spread += 0x9e3779b9
+	return Segment(uint64(s.spread)*uint64(s.last())>>32) + 1
 }
 
 // fileOf returns ErrGone unless the catalog names a file for a segment that has left the disk.

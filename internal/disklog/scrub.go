@@ -64,6 +64,7 @@ type scrub struct {
 
 	doubts      []*doubt
 	witness     Segment   // the first file from here on shows whether the archive answers
+	spread      uint32    // where in the archive the last new witness lay, in parts of 2^32
 	silentSince time.Time // zero while it does
 	warned      bool      // of the present silence
 }
