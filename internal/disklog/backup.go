@@ -96,6 +96,9 @@ type Extension struct {
 	Fetch bool
 	// Twins also takes the files whose numbers other disks of the seat have used again, by copies under new numbers in the archive.
 	Twins bool
+	// Seal is for an owner that drops segments, so that the archive may rightly lack the rest of the backup's last one. That one is
+	// then ended where it is. Otherwise it would end in damage.
+	Seal bool
 	// Before is called ahead of the first change.
 	Before func() error
 }
@@ -114,6 +117,9 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 	if err == nil && len(later) > 0 && how.Before != nil {
 		err = how.Before()
 	}
+	if last := Segment(s.newest.Load()); err == nil && how.Seal && len(later) > 0 && s.has(last) && later[last].size == 0 {
+		err = s.sealAsItIs(last)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -128,6 +134,18 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 		}
 	}
 	return len(later), nil
+}
+
+// sealAsItIs leaves a segment alone if its end cannot be read.
+func (s *segments) sealAsItIs(segment Segment) error {
+	l := &Log{segments: s}
+	l.Reader = Reader{log: l}
+	if _, err := l.findEnd(segment); l.sealed || errors.Is(err, ErrUnreadable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return l.seal()
 }
 
 // later finds the archive's files past the log's end: a longer copy of its last segment, and those that follow it.

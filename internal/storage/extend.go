@@ -20,7 +20,7 @@ const restoredMark = "restored-from-archive"
 // Extend gives the data of a storage node that is not running the shards that its archive has past their end, and
 // returns the number of those segments. They stay in the archive, and the next start makes a new index.
 func Extend(cfg node.Config) (int, error) {
-	return disklog.Extend(cfg, "shards", disklog.Extension{Twins: true, Before: func() error {
+	return disklog.Extend(cfg, "shards", disklog.Extension{Twins: true, Seal: true, Before: func() error {
 		mark := cfg.FS.PathJoin(cfg.Dir, restoredMark)
 		return cmp.Or(durable.Replace(cfg.FS, mark, func(vfs.File) error { return nil }), removeIndex(cfg))
 	}})

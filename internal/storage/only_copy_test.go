@@ -12,10 +12,11 @@ import (
 
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
-func (r *rig) startWithoutIndex(i int) {
-	n := r.nodes[i]
+func (r *rig) startWithoutIndex() {
+	n := r.nodes[0]
 	n.Kill()
 	files := n.Disk.FS
 	n.Wipe()
@@ -30,7 +31,7 @@ func TestANewIndexKeepsTheShardsOfLostSlots(t *testing.T) {
 	n := r.nodes[0]
 	n.LostSlots = []slots{{After: 64, Until: 128}}
 	r.withhold(n.LostSlots[0])
-	r.startWithoutIndex(0)
+	r.startWithoutIndex()
 	r.awaitReady(10*time.Second, 0)
 	r.load(4 * flushEvery)
 	n.Kill()
@@ -53,7 +54,7 @@ func TestANewIndexKeepsTheRepairOfArchivedRot(t *testing.T) {
 	}
 	r.Run(20 * time.Second)
 	require.Positive(t, r.metric(0, "repaired_batches_total"))
-	r.startWithoutIndex(0)
+	r.startWithoutIndex()
 	r.awaitReady(10*time.Second, 0)
 	r.load(3 * flushEvery)
 	r.requireHoldsAll(0)
@@ -156,4 +157,40 @@ func TestAnEmptiedNodeFindsWhatOnlyAnEarlierDiskOfTheSeatHasArchived(t *testing.
 	r.Run(40 * time.Second)
 	r.sent = archived
 	r.requireHoldsAll(0)
+}
+
+func TestARestoreRaisesNoAlarmForALastSegmentThatWasRewrittenAfterTheBackup(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	require.NoError(t, r.core(0).log.Roll())
+	r.send(r.seal(8))
+	r.Run(time.Second)
+	n, open := r.nodes[0], r.core(0).log.End().Segment()
+	backup, cfg := n.Backup(), r.core(0).cfg
+	r.send(r.seal(60_000), 0) // never ordered, so that its segment is rewritten
+	r.age(3 * time.Second)
+	r.Run(3 * flushEvery)
+	require.True(t, r.core(0).log.Dropped(open))
+
+	n.Rewind(backup)
+	cfg.FS, cfg.Archiving.Archive = n.Disk.FS, all[0]
+	count, err := Extend(cfg)
+	require.NoError(t, err)
+	require.Positive(t, count)
+	r.cutOff(0, wire.RoleSequencer) // as while the sequencers await their recovery
+	r.startWithoutIndex()
+	require.NoError(t, r.core(0).log.Roll()) // as at its next batch
+	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.core(0).log.Archived(open) }))
+	r.Filter = nil
+	r.awaitReady(20*time.Second, 0)
+	r.Run(3 * flushEvery)
+	r.requireHoldsAll(0)
+	families, err := n.Metrics.Gather()
+	require.NoError(t, err)
+	alarms := -1.0
+	for _, family := range families {
+		if family.GetName() == "harborline_archive_damaged_segments_total" {
+			alarms = family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	require.Zero(t, alarms)
 }
