@@ -25,8 +25,7 @@ import (
 type bundlesAPI struct {
 	chain    *chain
 	failures *failures
-	// Gateways take all callers' dry runs for the server's, so only the server can share them out.
-	dryRuns *jsonrpc.Turns
+	dryRuns  *dryRuns
 }
 
 type chainView struct {
@@ -75,7 +74,11 @@ type preparedBundle struct {
 
 // PrepareBundle completes a bundle by a dry run, which finds its messages and the gas of the calls that state none.
 func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (prepared *preparedBundle, err error) {
-	err = a.dryRuns.Run(ctx, func() error {
+	var chains []string
+	for _, leg := range args.Legs {
+		chains = append(chains, leg.Chain)
+	}
+	err = a.dryRuns.run(ctx, chains, func() error {
 		prepared, err = a.prepare(ctx, args)
 		return err
 	})

@@ -14,24 +14,18 @@ import (
 	"harborline.example/harborline/evm/server/jsonrpc"
 )
 
-// So many may run at once: of all callers, and of one.
-const (
-	diskReaders, diskReadersOfOne = 256, 8
-	dryRuns, dryRunsOfOne         = 64, 16
-)
-
 func newMethods(c *chain, p *pool, in intake) *jsonrpc.Server {
 	s, filters, transactions := jsonrpc.NewServer(), newFilterSet(), transactionsAPI{c, p, new(arrivals)}
 	s.Register("eth", jsonrpc.Quick, chainAPI{c}, headersAPI{c}, stateAPI{c}, transactions)
 	s.Register("eth", jsonrpc.Quick, filtersAPI{c.store, filters, transactions.arrivals})
-	s.Register("eth", jsonrpc.Quick, subscriptionsAPI{c, transactions, jsonrpc.NewTurns(diskReaders, diskReadersOfOne)})
+	s.Register("eth", jsonrpc.Quick, subscriptionsAPI{c, transactions, newDiskReaders()})
 	s.Register("eth", jsonrpc.Costly, blocksAPI{c}, logsAPI{c, filters}, callsAPI{c, p})
 	s.Register("eth", jsonrpc.Deferred, sendAPI{transactions, in})
 	s.Register("debug", jsonrpc.Costly, rawAPI{c, p}, tracesAPI{c})
 	s.Register("txpool", jsonrpc.Costly, poolAPI{p})
 	s.Register("net", jsonrpc.Quick, netAPI{c})
 	s.Register("web3", jsonrpc.Quick, web3API{})
-	s.Register("harborline", jsonrpc.Waiting, bundlesAPI{c, newFailures(), jsonrpc.NewTurns(dryRuns, dryRunsOfOne)})
+	s.Register("harborline", jsonrpc.Waiting, bundlesAPI{c, newFailures(), newDryRuns()})
 
 	s.Refuse("the server holds no keys, so sign in the client, and use eth_sendRawTransaction",
 		"eth_sendTransaction", "eth_sign", "eth_signTransaction", "eth_signTypedData_v4", "personal_sign")

@@ -15,8 +15,21 @@ import (
 type subscriptionsAPI struct {
 	chain        *chain
 	transactions transactionsAPI
-	// Blocks in memory are shared, but a stream that reads the disk holds a copy of its own.
-	diskReaders *jsonrpc.Turns
+	diskReaders  diskReaders
+}
+
+// diskReaders bounds the streams that read the disk, since each holds a copy while it writes. Blocks in memory are shared.
+type diskReaders struct {
+	bySocket *jsonrpc.Places[any] // so that a slow one takes only one turn
+	turns    *jsonrpc.Turns
+}
+
+func newDiskReaders() diskReaders {
+	return diskReaders{jsonrpc.NewPlaces[any](1), jsonrpc.NewTurns(512, 64)}
+}
+
+func (d diskReaders) run(ctx context.Context, work func() error) error {
+	return d.bySocket.Run(ctx, jsonrpc.SocketOf(ctx), func() error { return d.turns.Run(ctx, work) })
 }
 
 type notifier = func(any) error
@@ -53,7 +66,7 @@ func (a subscriptionsAPI) eachBlock(tell func(context.Context, *block, notifier)
 		for ; ; next++ {
 			b, err := a.chain.store.await(ctx, next)
 			if err == nil && b.stored {
-				err = a.diskReaders.Run(ctx, func() error { return tell(ctx, b, notify) })
+				err = a.diskReaders.run(ctx, func() error { return tell(ctx, b, notify) })
 			} else if err == nil {
 				err = tell(ctx, b, notify)
 			}

@@ -43,6 +43,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`bundle --account` paid from another account](bundle-pays-from-another-account.md)
 - [A burst from many keys filled a slow chain's window, and shut its callers out](burst-from-many-keys-fills-a-window.md)
 - [A burst of calls of `Roots` made sound executors look silent](burst-of-roots.md)
+- [The follower of a busy account never caught up](busy-account-never-catches-up.md)
 - [A transaction passed its sender's bundle in the gateway](call-passes-a-bundle-in-the-gateway.md)
 - [A sender's later submission passed an early, large or over-quota one in the gateway](call-passes-a-parked-or-large-one.md)
 - [In TypeScript, a call passed one that waited for the registry](call-passes-one-that-waits-for-the-registry.md)
@@ -128,6 +129,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After one failed sync an executor never saved again](executor-never-saves-again.md)
 - [An executor would not start once another chain had listed its key](executor-takes-another-chains-seat.md)
 - [Executors went on from a state that was not of a restored log](executors-ahead-of-the-log.md)
+- [Executors answer while the sequencers are on old disks](executors-talk-beside-old-disks.md)
 - [One caller's expired submissions made others' reads fail](expired-calls-starve-reads.md)
 - [An expiry of 0 was never answered, and enough of them closed a gateway](expiry-of-zero.md)
 - [The explorer showed an aborted payment as committed](explorer-believes-one-chain.md)
@@ -172,6 +174,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Followers of one large slot ended an observer](followers-kill-an-observer.md)
 - [Followers misjudged a refused upgrade](followers-misjudge-a-refused-upgrade.md)
 - [Followers of a suspended chain never got its last outcomes](followers-of-a-suspended-chain.md)
+- [A forfeit before the give-up does not mend its chain](forfeit-before-the-give-up.md)
 - [A forfeited leg was shown as committed](forfeited-leg-shown-as-committed.md)
 - [A forgotten flag made a drill real](forgotten-flag-makes-a-drill-real.md)
 - [A final slot that all sequencers had forgotten could be missed by a read](forgotten-slot-passes-the-barrier.md)
@@ -192,6 +195,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The Go client stayed at a gateway that saved, and gave no outcomes](gateway-that-only-saves.md)
 - [TypeScript signed arguments without a class's getters](getters-left-out.md)
 - [Giving up a batch can void an outcome that was told](give-up-voids-a-told-outcome.md)
+- [One declined call hindered its signer for eleven minutes](given-up-call-binds-too-long.md)
 - [Cancelled reads grew a gateway while no slot came](given-up-reads-grow-a-gateway.md)
 - [A Go draft of a submission with a zero salt built to another id](go-draft-with-a-zero-salt.md)
 - [Going back after lost slots deleted a chain's only state](going-back-wipes-the-only-state.md)
@@ -234,6 +238,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A leg's call passed for the wallet's own transaction](leg-passes-for-a-transaction.md)
 - [Transactions of types 0 and 1 came back with another hash and sender](legacy-transaction-is-altered.md)
 - [In the lending example one user took another's supply and fees](lend-takes-suppliers-money.md)
+- [Emptying a storage node beside a liar lost a saved batch](liar-and-an-emptied-node.md)
 - [A folder archive took nothing beneath a link](linked-folder-takes-nothing.md)
 - [A node died once the reader of its log had gone](log-reader-ends-a-node.md)
 - [Both clients gave up a read's answer that was still arriving](long-answer-is-given-up.md)
@@ -247,6 +252,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`harborline lookup` called a scheduled call malformed](lookup-fails-on-a-scheduled-call.md)
 - [The API's `Lookup` gave an abort no reason](lookup-gives-an-abort-no-reason.md)
 - [A lookup could return neither an outcome nor an error](lookup-with-no-outcome-and-no-error.md)
+- [One caller's lookups took all of an executor's searches](lookups-fill-an-executor.md)
 - [Lookups of a large outcome took all of a gateway's cores](lookups-take-all-cores.md)
 - [A query that looped kept a shared executor's seat from starting again](looping-query-keeps-a-seat-down.md)
 - [Lost batches next to lost slots cannot be given up](loss-stalls-at-lost-slots.md)
@@ -276,6 +282,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A new index deleted the shards of lost slots](new-index-deletes-shards-of-lost-slots.md)
 - [A new index forgot batches, and the node was ready](new-index-forgets-batches.md)
 - [A new index undid the repair of archived rot](new-index-undoes-a-repair.md)
+- [After a change of its key, a storage node fetched and archived its past again](new-key-refetches-the-archive.md)
 - [A sequencer with a new key waits in the era that seats it](new-key-waits-in-its-own-era.md)
 - [A release with a newer client format would have refused its own log](newer-format-refuses-earlier-switches.md)
 - [A sequencer with the lost log stopped a restored one for good (partly open)](newer-sequencer-stops-a-restored-log.md)
@@ -388,8 +395,10 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lone survivor forgot its fetched slots in a restart](restarted-survivor-forgets-slots.md)
 - [A restore took a sequencer's archive for one log in order](restore-after-a-leap.md)
 - [A restore succeeds beside an empty archive](restore-beside-an-empty-archive.md)
+- [A restore from before a give-up keeps slots that no chain can run](restore-loses-a-give-up.md)
 - [A restore stops at a running gateway](restore-stops-at-a-running-gateway.md)
 - [A restored log ordered a batch whose shards were gone](restored-log-orders-lost-shards.md)
+- [A plain restore made storage report a damaged segment](restored-segment-called-damaged.md)
 - [Retired sequencer keys could pass a dropped block for final](retired-keys-and-outcomes-signed-ahead.md)
 - [A sender's retries overshot a full gateway](retries-overshoot-a-full-gateway.md)
 - [TypeScript said `refused` of a payment that a retrying transport had sent](retrying-transport-says-refused.md)
@@ -404,6 +413,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [TypeScript built one id twice from a draft with only a salt](salted-draft-builds-one-id-twice.md)
 - [A caller that waited only for `saved` overfilled a hot key](saved-bundle-gives-up-its-turn.md)
 - [TypeScript's `save` gave up its proof after one failed read](saved-is-not-checked-again.md)
+- [A call that a liar had called saved ran after a later one](saved-on-a-liars-word-runs-late.md)
 - ["Saved" was one gateway's word, and checking it accused honest ones](saved-on-one-gateways-word.md)
 - [The resend of a saved bundle was refused for want of a turn at a hot key](saved-resend-is-paced.md)
 - [The archive's scrub vouched for files that it had reason to doubt](scrub-leaves-out-known-damage.md)
@@ -438,6 +448,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After an upgrade, a waiting call overwrote its sender's later one](stale-claims.md)
 - [A stale plan retired storage nodes that had come back](stale-plan-retires-survivors.md)
 - [A call that a timer wakes runs at an old time](stale-time.md)
+- [`start` leaves out a node with a new key](start-misses-a-new-key.md)
 - [`start` did not run a new executor](start-skips-a-new-executor.md)
 - [`start` stopped all its nodes for one of them](start-stops-all-nodes.md)
 - [A starting executor entered an era that it had refused](starting-executor-leaves-its-era.md)
@@ -528,4 +539,5 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [On starved cores, watchers made their gateway unavailable](watchers-starve-the-gateway.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)
+- [The scrub could take long to find an archived file that answers](witness-stays-among-bad-files.md)
 - [One caller could take all of a gateway's time for changes and searches](work-without-shares-by-caller.md)

@@ -38,6 +38,11 @@ func NewID() string {
 	return fmt.Sprintf("%#x", new(big.Int).SetBytes(id[:]))
 }
 
+type socketKey struct{}
+
+// SocketOf gives one value for the contexts of all streams of a socket.
+func SocketOf(ctx context.Context) any { return ctx.Value(socketKey{}) }
+
 type socket struct {
 	ctx       context.Context
 	conn      *websocket.Conn
@@ -57,7 +62,7 @@ func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http
 	if err != nil {
 		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, socketKey{}, conn))
 	k := &socket{ctx: ctx, conn: conn, line: l, streams: map[string]context.CancelFunc{}}
 	context.AfterFunc(ctx, func() { _ = conn.CloseNow() })
 	defer func() {

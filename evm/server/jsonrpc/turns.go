@@ -10,50 +10,61 @@ import (
 // Turns bounds how much work of one kind runs at once. Work takes a place of its caller's, and then one of all. So no caller has more
 // than one round in the queue.
 type Turns struct {
-	all  *semaphore.Weighted
-	each int64
-
-	mu       sync.Mutex
-	byCaller map[Caller]*places
-}
-
-type places struct {
-	*semaphore.Weighted
-	users int // that have one or wait
+	all      *semaphore.Weighted
+	byCaller *Places[Caller]
 }
 
 // NewTurns takes the number of all places, and of each caller's.
 func NewTurns(all, each int) *Turns {
-	return &Turns{all: semaphore.NewWeighted(int64(all)), each: int64(each), byCaller: map[Caller]*places{}}
+	return &Turns{semaphore.NewWeighted(int64(all)), NewPlaces[Caller](each)}
 }
 
 // Run does work in the turn of the context's caller. It gives ErrBusy if the context ends before.
 func (t *Turns) Run(ctx context.Context, work func() error) error {
-	own, leave := t.join(CallerOf(ctx))
-	defer leave()
-	for _, turn := range []*semaphore.Weighted{own, t.all} {
-		if turn.Acquire(ctx, 1) != nil {
-			return ErrBusy
-		}
-		defer turn.Release(1)
+	return t.byCaller.Run(ctx, CallerOf(ctx), func() error { return holding(ctx, t.all, work) })
+}
+
+func holding(ctx context.Context, place *semaphore.Weighted, work func() error) error {
+	if place.Acquire(ctx, 1) != nil {
+		return ErrBusy
 	}
+	defer place.Release(1)
 	return work()
 }
 
-func (t *Turns) join(caller Caller) (_ *semaphore.Weighted, leave func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	own := t.byCaller[caller]
+// Places bounds the work that runs at once for each key.
+type Places[K comparable] struct {
+	each  int64
+	mu    sync.Mutex
+	byKey map[K]*placesOfOne
+}
+
+type placesOfOne struct {
+	*semaphore.Weighted
+	users int // that have one or wait
+}
+
+// NewPlaces takes how many each key has.
+func NewPlaces[K comparable](each int) *Places[K] {
+	return &Places[K]{each: int64(each), byKey: map[K]*placesOfOne{}}
+}
+
+// Run does work in one of a key's places. It gives ErrBusy if the context ends before.
+func (p *Places[K]) Run(ctx context.Context, key K, work func() error) error {
+	p.mu.Lock()
+	own := p.byKey[key]
 	if own == nil {
-		own = &places{Weighted: semaphore.NewWeighted(t.each)}
-		t.byCaller[caller] = own
+		own = &placesOfOne{Weighted: semaphore.NewWeighted(p.each)}
+		p.byKey[key] = own
 	}
 	own.users++
-	return own.Weighted, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
+	p.mu.Unlock()
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		if own.users--; own.users == 0 {
-			delete(t.byCaller, caller)
+			delete(p.byKey, key)
 		}
-	}
+	}()
+	return holding(ctx, own.Weighted, work)
 }
