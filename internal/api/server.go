@@ -187,7 +187,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 			Handler:           handler,
 			TLSConfig:         secure.Clone(),
 			BaseContext:       func(net.Listener) context.Context { return ctx },
-			ConnContext:       access.ConnContext,
+			ConnContext:       connContext,
 			ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 			ReadHeaderTimeout: transferTimeout,
 			IdleTimeout:       2 * time.Minute,

@@ -1,11 +1,16 @@
 package api
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
@@ -17,8 +22,15 @@ import (
 func limitTransfers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
-		stream := r.ProtoMajor > 1 && r.URL.Path == harborlinev1connect.GatewayServiceStreamProcedure
-		if !stream && r.ContentLength != 0 {
+		if r.ProtoMajor > 1 && r.ContentLength != 0 {
+			body := &sharingBody{ReadCloser: r.Body, arrived: r.Context().Value(arrivedKey{}).(*atomic.Int64)}
+			if r.URL.Path != harborlinev1connect.GatewayServiceStreamProcedure {
+				body.watch(control)
+				defer body.unwatch()
+			}
+			r = r.WithContext(r.Context())
+			r.Body = body
+		} else if r.ContentLength != 0 {
 			body := &timedBody{ReadCloser: r.Body, control: control, due: time.Now().Add(transferTimeout)}
 			_ = control.SetReadDeadline(body.due)
 			r = r.WithContext(r.Context()) // a copy, since the server tells by its own body's type what is left to read
@@ -41,6 +53,54 @@ func (b *timedBody) Read(p []byte) (int, error) {
 	if n > 0 && err == nil {
 		b.due = frame.Extend(b.due, n)
 		_ = b.control.SetReadDeadline(b.due)
+	}
+	return n, err
+}
+
+type arrivedKey struct{}
+
+func connContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(access.ConnContext(ctx, conn), arrivedKey{}, new(atomic.Int64))
+}
+
+// sharingBody is timedBody for HTTP/2, where a request may wait for its connection's others. So their bytes move its deadline too.
+type sharingBody struct {
+	io.ReadCloser
+	arrived *atomic.Int64 // of all the connection's requests
+
+	mu    sync.Mutex
+	timer *time.Timer // nil once the request has come, or its call has ended
+}
+
+func (b *sharingBody) watch(control *http.ResponseController) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	seen := b.arrived.Load()
+	b.timer = time.AfterFunc(transferTimeout, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		now, more := time.Now(), b.arrived.Load()-seen
+		if seen += more; b.timer != nil && more == 0 {
+			_ = control.SetReadDeadline(now)
+		} else if b.timer != nil {
+			b.timer.Reset(frame.Extend(now, int(min(more, maxRequestBytes))).Sub(now))
+		}
+	})
+}
+
+func (b *sharingBody) unwatch() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.timer != nil {
+		b.timer.Stop()
+		b.timer = nil
+	}
+}
+
+func (b *sharingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.arrived.Add(int64(n)); err != nil {
+		b.unwatch()
 	}
 	return n, err
 }

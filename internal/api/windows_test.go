@@ -70,3 +70,43 @@ func TestTheWindowsOfAllConnectionsFitInMemory(t *testing.T) {
 		require.Equal(t, wideWindow+wideFrame, offered(t, dial()), "neither closed connections nor those of HTTP/1 keep one")
 	})
 }
+
+func TestARequestMayWaitForTheOthersOfItsConnection(t *testing.T) {
+	for rate, passes := range map[int]bool{4000: true, 500: false, 0: false} {
+		synctest.Test(t, func(t *testing.T) {
+			l := line{1 << 20, make(chan net.Conn), t.Context()}
+			protocols := new(http.Protocols)
+			protocols.SetUnencryptedHTTP2(true)
+			ended := make(chan error, 1)
+			server := &http.Server{Protocols: protocols, ConnContext: connContext}
+			server.Handler = limitTransfers(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if _, err := io.ReadAll(r.Body); r.URL.Path == "/waits" {
+					ended <- err
+				}
+			}))
+			go func() { _ = server.Serve(l) }() // until the test ends
+			t.Cleanup(func() { time.Sleep(time.Minute) })
+			client := &http.Client{Transport: &http.Transport{Protocols: protocols, DialContext: pipes{conns: l.accepted}.dial}}
+			defer client.CloseIdleConnections()
+			begin := func(path string) *io.PipeWriter {
+				body, w := io.Pipe()
+				go func() {
+					if reply, err := client.Post("http://gateway"+path, "", body); err == nil {
+						reply.Body.Close()
+					}
+				}()
+				time.Sleep(time.Second)
+				return w
+			}
+			sending, waiting := begin("/sends"), begin("/waits")
+			for range 30 {
+				_, _ = sending.Write(make([]byte, rate)) // it fails once it is too slow
+				time.Sleep(time.Second)
+			}
+			sending.Close()
+			waiting.Close()
+			require.Equal(t, passes, <-ended == nil, rate)
+			time.Sleep(time.Second)
+		})
+	}
+}

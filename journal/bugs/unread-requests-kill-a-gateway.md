@@ -13,4 +13,7 @@ streams that are now slowed.
 
 **Cost.** Further connections send 64 KiB in a round trip, and idle ones can hold the large windows. Both clients submit over the WebSocket, which is not bound so.
 
-**Test.** `TestTheWindowsOfAllConnectionsFitInMemory`.
+**A fault of that fix,** found on real processes: of 300 large submissions at once on a small window with a round trip of 80 ms, 36 and 82 timed out, since they got no byte through in their first 10 s.
+Now the bytes of all requests on an HTTP/2 connection move each one's deadline. They still took 23 s in one run, against 0.5 with a large window.
+
+**Tests.** `TestTheWindowsOfAllConnectionsFitInMemory` and `TestARequestMayWaitForTheOthersOfItsConnection`.
