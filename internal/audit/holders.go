@@ -57,8 +57,8 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 			}
 		}
 	}
-	for id, sections := range asked {
-		if err := s.askKept(ctx, id, sections, k); err != nil {
+	for _, id := range s.n.Storage().Nodes {
+		if err := s.askKept(ctx, id, asked[id], k); err != nil {
 			return nil, err
 		}
 	}

@@ -41,6 +41,15 @@ type Witnesses interface {
 	Kept(ctx context.Context, node wire.NodeID, sections []wire.SectionName) []wire.ShardAnswer
 }
 
+// LastRun reads an executor's answer for Witnesses.Ran. It is nil until that has loaded a state of the present era.
+func LastRun(n *wire.Network, executor wire.NodeID, state *wire.LogState) *wire.Slot {
+	state = state.OfSeat(executor.Chain)
+	if loaded := state.Slot+state.Complete > 0 || state.Owed > 0; loaded && state.Era == n.Era() {
+		return new(max(state.Slot, state.Complete))
+	}
+	return nil
+}
+
 // Finding is the batches that cannot be rebuilt, and have not been given up.
 type Finding struct {
 	wire.Loss

@@ -159,10 +159,7 @@ func (w witnesses) Ran(ctx context.Context, executor wire.NodeID) *wire.Slot {
 	n := w.Network()
 	answer, _ := transport.Ask(ctx, n, n.Member(executor), &wire.AskLogState{Slot: 1})
 	if state, ok := answer.(*wire.LogState); ok {
-		state = state.OfSeat(executor.Chain)
-		if loaded := state.Slot+state.Complete > 0 || state.Owed > 0; loaded && state.Era == n.Era() {
-			return new(max(state.Slot, state.Complete))
-		}
+		return audit.LastRun(n, executor, state)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/recovery"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
@@ -185,6 +187,35 @@ func TestEveryReplicaTakesAnUnrunBatchAsEmpty(t *testing.T) {
 	})
 	w.requireWell()
 	require.False(t, w.newcomerHas(1, 1))
+}
+
+// One replica has run both lost batches, one the first, and one neither. The chain keeps the first, which a quorum has run.
+func TestAChainGoesOnAfterAGiveUpThoughItsReplicasStoodApart(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	var slots [2]wire.Slot
+	for i := range slots {
+		w.executor(1, uint8(2-i)).Isolated = true
+		slots[i] = w.log.head() + 1
+		w.submit(0, w.sign("pay", payment{1, newcomer, 5}, 1))
+		clear(w.shards)
+		w.Run(100 * time.Millisecond)
+	}
+	loss := &wire.Loss{Spans: []wire.LostSpan{{First: slots[0], Last: w.log.head()}}, Unrun: []wire.Unrun{{Chain: 1, From: slots[1]}}}
+	w.executor(1, 1).Isolated = false
+	w.Run(20 * time.Second)
+	w.executor(1, 2).Isolated = false
+	w.act(wire.Change{Loss: loss})
+	w.Run(time.Minute)
+	var broken error
+	if !w.executor(1, 0).Core.Ready() && !w.executor(1, 2).Core.Ready() {
+		broken = errors.New("the chain stood until its owner named a checkpoint")
+		w.act(wire.Change{Checkpoint: w.nominate(1, "")})
+		w.Run(20 * time.Second)
+	}
+	w.requireWell()
+	require.True(t, w.newcomerHas(1, 5))
+	require.False(t, w.newcomerHas(1, 6))
+	knownbug.Shows(t, broken)
 }
 
 func TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun(t *testing.T) {

@@ -26,7 +26,7 @@ type call struct {
 	over            bool
 	shed            bool // its last try was refused because the lying chain lags
 	awaitsLiar      bool // by an honest chain's answer during that try, which can come before the refusal or after it
-	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired.
+	// excused is the last time when no answer could exist: it had not expired, and one of its chains had no copy to show.
 	excused time.Duration
 }
 
@@ -106,7 +106,8 @@ func (r *run) try(s *submission, c *call) {
 }
 
 func (r *run) excuse(s *submission, c *call) {
-	if c.shed && c.awaitsLiar && wire.TimeOf(r.Now()) < s.Header.Expiry {
+	keptOut := c.shed && c.awaitsLiar && !r.log.reachedAll(s)
+	if (keptOut || r.log.isGivenUp(r.log.placesOnLiar[s.id])) && wire.TimeOf(r.Now()) < s.Header.Expiry {
 		c.excused = r.Elapsed()
 	}
 }

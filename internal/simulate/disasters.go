@@ -34,12 +34,17 @@ type disaster struct {
 	away []*machine
 	// vouched says that more honest sequencers have their own disks than may lie, so that nothing may be lost.
 	vouched bool
+	// harmsStorage says that batches may be lost.
+	harmsStorage   bool
+	ranLostBatches []wire.ChainID
 }
 
-var disasters = []struct {
+type disasterKind struct {
 	name  string
 	stage func(*disaster)
-}{
+}
+
+var disasters = []disasterKind{
 	{"lost sequencers", (*disaster).loseSequencers}, {"lost sequencers", (*disaster).loseSequencers},
 	{"lost storage nodes", (*disaster).loseStorage}, {"old disks by mistake", (*disaster).bootOldDisks},
 	{"restore from backups", (*disaster).restoreBackups}, {"restore from backups", (*disaster).restoreBackups},
@@ -51,8 +56,12 @@ func hasDisasters(seed uint64) bool {
 
 // sufferDisasters has one or two of them, each in a storm of its own. It ends as a last storm begins.
 func (r *run) sufferDisasters() {
-	for range pick(r, 1, 1, 2) {
-		kind, d := pick(r, disasters...), &disaster{run: r}
+	kinds, count := disasters, pick(r, 1, 1, 2)
+	if hasLostBatches(r.result.Seed) {
+		kinds, count = []disasterKind{{"lost batches", (*disaster).loseBatches}}, 1
+	}
+	for range count {
+		kind, d := pick(r, kinds...), &disaster{run: r}
 		r.note("disaster: %s", kind.name)
 		reconnect := r.weather.add(&link{name: "cut off by a disaster", drops: true, hits: func(from, to *sim.Node, _ wire.Message) bool {
 			return among(d.away, from) != among(d.away, to)
@@ -67,7 +76,7 @@ func (r *run) sufferDisasters() {
 		d.away = nil
 		reconnect()
 		r.RunUntil(max(r.registry.OrdersFrom().Std().Sub(r.Now()), 0), r.broken)
-		if !r.await(r.unreadyNode) {
+		if !d.ends() {
 			return
 		}
 		r.disaster = nil
@@ -76,6 +85,15 @@ func (r *run) sufferDisasters() {
 		r.scheduleFaults()
 		r.calmAt += r.Elapsed()
 	}
+}
+
+// ends waits until all nodes are ready. Only a loss that the admins find and give up earns them more time.
+func (d *disaster) ends() bool {
+	unready := d.lacksInTheEnd(new(d.Elapsed()), d.unreadyNode)
+	if unready != "" && d.giveUpLostBatches() {
+		return d.await(d.unreadyNode) && d.await(d.unsavedState)
+	}
+	return d.lacksNothing(unready)
 }
 
 func (r *run) runTo(moment time.Duration) { r.RunUntil(max(moment-r.Elapsed(), 0), r.broken) }
@@ -133,15 +151,19 @@ func (d *disaster) loseStorage() {
 	if !d.awaitMoment() {
 		return
 	}
-	group := d.registry.Group(0)
-	seats := shuffled(d.run, group.Nodes)
-	for _, m := range d.where(func(m *machine) bool { return m.ID.Role == wire.RoleStorage && m.liar != nil }) {
-		seats = slices.Insert(slices.DeleteFunc(seats, func(id wire.NodeID) bool { return id == m.ID }), 0, m.ID)
-	}
-	d.lose(seats[:group.Faults()+1])
+	d.lose(d.storageSeats()[:d.registry.Group(0).Faults()+1])
 	if d.vouched = true; d.Chance(0.5) {
 		d.strike("power cut", d.machines, (*machine).Crash, d.start)()
 	}
+}
+
+// storageSeats are in a random order, but with the liars' first.
+func (d *disaster) storageSeats() []wire.NodeID {
+	seats := shuffled(d.run, d.registry.Group(0).Nodes)
+	for _, m := range d.where(func(m *machine) bool { return m.ID.Role == wire.RoleStorage && m.liar != nil }) {
+		seats = slices.Insert(slices.DeleteFunc(seats, func(id wire.NodeID) bool { return id == m.ID }), 0, m.ID)
+	}
+	return seats
 }
 
 // backup is a machine's folder at one moment.
@@ -189,7 +211,7 @@ func (d *disaster) restoreBackups() {
 	}
 	d.note("  %v are restored, but for %v", roles, d.away)
 	restored := d.where(func(m *machine) bool { return slices.Contains(roles, m.ID.Role) && !among(d.away, m.Node) })
-	if slices.Contains(roles, wire.RoleStorage) { // or the storm's late messages would bring back slots whose batches are gone
+	if d.harmsStorage = slices.Contains(roles, wire.RoleStorage); d.harmsStorage { // or the storm's late messages would bring back slots whose batches are gone
 		for _, m := range restored {
 			m.Isolated = true
 		}

@@ -23,9 +23,37 @@ func TestDisasters(t *testing.T) {
 	if testing.Short() {
 		unseen = []string{"checked/" + exactIndex}
 	}
+	sweepUntilSeen(t, FirstDisaster, unseen...)
+}
+
+// Some of these seeds miss progressReturns, for the reasons in docs/simulator.md. All other checks must hold in each.
+func TestLostBatchesAreGivenUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed outwaits a submission's lifetime")
+	}
+	t.Parallel()
+	const emptied, atOnce, mostSeeds = "disaster/a chain takes batches as empty", 4, 40
+	for first, whole := uint64(1), 0; whole == 0; first += atOnce {
+		require.Less(t, first, uint64(mostSeeds), "no run went on after a chain took batches as empty")
+		stuck := 0
+		summary := Sweep(t.Context(), FirstLoss+first, atOnce, time.Hour, func(r *Result) {
+			if stuck += r.Seen[emptied]; len(r.Violations) > 1 || r.Violations[0].Check != progressReturns {
+				t.Error(r)
+			}
+		})
+		whole = summary.Seen[emptied] - stuck
+	}
+}
+
+func TestASharedExecutorLies(t *testing.T) {
+	t.Parallel()
+	sweepUntilSeen(t, firstSharedLiar+1, "lie/a shared executor", "lie/one false report among true ones")
+}
+
+func sweepUntilSeen(t *testing.T, from uint64, unseen ...string) {
 	const atOnce, mostSeeds = 4, 200
 	for first := uint64(0); first < mostSeeds && len(unseen) > 0; first += atOnce {
-		summary := Sweep(t.Context(), FirstDisaster+first, atOnce, time.Hour, func(r *Result) { t.Error(r) })
+		summary := Sweep(t.Context(), from+first, atOnce, time.Hour, func(r *Result) { t.Error(r) })
 		unseen = slices.DeleteFunc(unseen, func(what string) bool { return summary.Seen[what] > 0 })
 	}
 	require.Empty(t, unseen)

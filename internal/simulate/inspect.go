@@ -123,7 +123,7 @@ func (in *inspection) askBatches() {
 	asked := map[wire.Place]bool{}
 	for _, s := range in.traffic.submissions {
 		for _, c := range s.calls {
-			if c.Saved == record.Never || asked[c.Place] {
+			if c.Saved == record.Never || asked[c.Place] || in.log.isGivenUp(c.Place) {
 				continue
 			}
 			asked[c.Place] = true
@@ -275,7 +275,10 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 		if a.Fate == record.Refused && s.replayed {
 			a.Fate = record.Unknown
 		}
-		if add(record.Purpose(i), a, in.wordsOf(s, c)); c.Saved != record.Never {
+		if in.log.isGivenUp(c.Place) {
+			a.Saved, a.Provisional, a.Place = record.Never, record.Never, wire.Place{}
+		}
+		if add(record.Purpose(i), a, in.wordsOf(s, c)); a.Saved != record.Never {
 			row.Stored = max(row.Stored, stored(s, in.batches[c.Place]))
 		}
 	}

@@ -52,9 +52,10 @@ func (r *run) castLiars() {
 		r.forged = pick(r, r.traffic.chains()...)
 		r.cast(character{"forger", (*run).forger}, n.Executors(r.forged).Nodes[0])
 	}
-	for _, chain := range r.traffic.chains() {
-		if chain != r.forged {
-			r.honestChains = append(r.honestChains, chain)
+	r.honestChains = slices.DeleteFunc(r.traffic.chains(), func(chain wire.ChainID) bool { return chain == r.forged })
+	// An executor that lacks a lost batch needs a quorum of its peers, or its owner.
+	if !r.castSharedLiar() && !hasLostBatches(r.result.Seed) {
+		for _, chain := range r.honestChains {
 			r.castAmong(n.Executors(chain), executorLiars, 0.25)
 		}
 	}
@@ -267,7 +268,7 @@ func (r *run) garbler(seat wire.NodeID) {
 
 // perjurer is an executor that signs the opposite of what happened, and calls every pushed section well formed.
 func (r *run) perjurer(seat wire.NodeID) {
-	n, key, rate := r.registry, sim.Key(seat), pick(r, 0.3, 1)
+	n, key, rate := r.registry, r.firstKey(seat), pick(r, 0.3, 1)
 	approve := func(from *sim.Node, m wire.Message) bool {
 		if push, ok := m.(*wire.Push); ok && r.lie("perjurer approves a section", 1) {
 			section := dispersal.Digests(n.CodingFor(from.ID.Index), push.Section)
@@ -288,6 +289,9 @@ func (r *run) perjurer(seat wire.NodeID) {
 			}
 			m.Endorsement.Signature = key.Sign(m.Digest(n))
 		case *wire.ReportShares:
+			if len(m.Reports) > 1 {
+				r.saw("lie/one false report among true ones")
+			}
 			for i := range m.Reports[0].Verdicts { // the first is the sending seat's
 				flip(&m.Reports[0].Verdicts[i].Reason)
 			}
@@ -343,7 +347,7 @@ func (r *run) perjureResults(seat wire.NodeID, m *wire.Results) {
 	if m.Outcomes = codec.Encode(&outcomes); r.Chance(0.5) {
 		tree := outcomes.Tree()
 		m.Excerpt, m.Attestation.Outcomes, m.Attestation.Count = outcomes.Excerpt(tree, all), tree.Root(), uint32(len(all))
-		m.Signature = r.registry.Sign(seat.Index, sim.Key(seat), &m.Attestation)
+		m.Signature = r.registry.Sign(seat.Index, r.firstKey(seat), &m.Attestation)
 	}
 }
 

@@ -67,7 +67,9 @@ func newRun(seed uint64, log io.Writer) *run {
 		Gateways: pick(r, 1, 2, 2, 3), Chains: pick(r, 2, 3, 3, 4), Executors: pick(r, 1, 3, 3, 3, 3, 3, 3, 5),
 	}
 	groups := 1
-	if hasDisasters(seed) { // with other sizes, losing the quorum can lose a batch
+	if hasLostBatches(seed) {
+		shape.Storage = pick(r, 4, 4, 5, 6, 7, 7, 10, 12)
+	} else if hasDisasters(seed) { // with other sizes, losing the quorum can lose a batch
 		shape.Storage = pick(r, 5, 5, 5, 12)
 	} else if seed%groupsEvery == 0 && shape.Gateways > 1 {
 		groups, shape.Storage = 2, 2*min(shape.Storage, 7)+int(seed%2)

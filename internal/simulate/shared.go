@@ -20,6 +20,31 @@ import (
 // runs starts under the legacy rules.
 const sharedEvery, sharedAt = 6, 4
 
+// In a range of seeds, all runs that can have shared executors do, and one of those lies on every chain.
+const firstSharedLiar, lastSharedLiar = 300_000_000, 399_999_999
+
+func hasSharedLiar(seed uint64) bool { return seed >= firstSharedLiar && seed <= lastSharedLiar }
+
+// castSharedLiar reports whether it has taken a seat of each chain.
+func (r *run) castSharedLiar() bool {
+	if !hasSharedLiar(r.result.Seed) || len(r.shared) == 0 || r.Network.Executors(1).Faults() == 0 {
+		return false
+	}
+	r.saw("lie/a shared executor")
+	for _, seat := range r.Network.Seats(pick(r, r.shared...).Key) {
+		r.cast(pick(r, executorLiars...), seat)
+	}
+	return true
+}
+
+// firstKey is that of an executor's seat in the genesis.
+func (r *run) firstKey(seat wire.NodeID) *sig.Key {
+	if key := r.Network.Member(seat).Key; r.isShared(key) {
+		return r.successors[key]
+	}
+	return sim.Key(seat)
+}
+
 // process is a shared executor. Each of its seats stays a machine, with that chain's part of the disk and its messages, so that
 // faults and checks meet it as any other. But their cores run on this node, and they crash and pause together.
 type process struct {
@@ -33,7 +58,7 @@ type process struct {
 // drawShared has all seats shared, or all but one of each chain. A process has another seat in each chain.
 func (r *run) drawShared(g *wire.Genesis) {
 	seed, seats := r.result.Seed, len(g.Chains[0].Executors)
-	if seed%sharedEvery != sharedAt || seed%absencesAt == 0 {
+	if shares := seed%sharedEvery == sharedAt || (hasSharedLiar(seed) && seed%legacyEvery != 0); !shares || seed%absencesAt == 0 {
 		return
 	}
 	for i := range max(seats-r.Rand.IntN(2), 1) {

@@ -128,7 +128,8 @@ type run struct {
 	disaster     *disaster // the one that is under way
 	hoarder      *hoarder
 	indexer      *indexer
-	registryFile []byte // that the operators have given to clients
+	registryFile []byte    // that the operators have given to clients
+	lastLoss     wire.Slot // that made a chain take batches as empty
 }
 
 // Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
@@ -199,17 +200,24 @@ func (r *run) await(lacking func() string) bool {
 }
 
 func (r *run) awaitSince(start *time.Duration, lacking func() string) bool {
+	return r.lacksNothing(r.lacksInTheEnd(start, lacking))
+}
+
+func (r *run) lacksNothing(what string) bool {
+	if what != "" {
+		r.fail(progressReturns, "%s, %v after the last fault, at slot %d", what, r.Elapsed()-r.calmAt, r.witness.head)
+	}
+	return !r.broken()
+}
+
+// lacksInTheEnd runs until lacking says nothing, or a check fails. If the patience ends first, it returns what is still lacking.
+func (r *run) lacksInTheEnd(start *time.Duration, lacking func() string) string {
 	for ; !r.broken(); r.RunUntil(5*time.Millisecond, r.broken) {
-		what := lacking()
-		if what == "" {
-			return true
-		}
-		if r.Elapsed() > max(*start, r.clocksBehind)+patience {
-			r.fail(progressReturns, "%s, %v after the last fault, at slot %d",
-				what, r.Elapsed()-r.calmAt, r.witness.head)
+		if what := lacking(); what == "" || r.Elapsed() > max(*start, r.clocksBehind)+patience {
+			return what
 		}
 	}
-	return false
+	return ""
 }
 
 func (r *run) broken() bool {

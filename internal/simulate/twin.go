@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/frozen"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
@@ -27,11 +29,13 @@ type finalLog struct {
 	state        *ledger.State // after the newest final block
 	proposed     map[sig.Hash]*wire.Proposal
 	everProposed map[sig.Hash]*wire.Proposal      // only in a run with disasters
+	overviews    map[wire.Slot]*wire.ProvenSlice  // likewise
 	finalAt      []time.Duration                  // when each slot, from the first, became final
 	undecided    map[wire.Slot][]sig.Hash         // the proposed blocks past state
 	shards       map[sig.Hash][]wire.IndexedShard // that storage nodes were sent, by their section's root
 	twins        map[wire.ChainID]*twin
-	values       map[ballot][]uint64 // in the first verdict that counts
+	values       map[ballot][]uint64    // in the first verdict that counts
+	placesOnLiar map[wire.ID]wire.Place // of the first well-formed entries of the lying chain
 }
 
 // ballot is one chain's say on one copy of a bundle.
@@ -45,7 +49,8 @@ func newFinalLog(r *run) *finalLog {
 	return &finalLog{
 		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Proposal{},
 		undecided: map[wire.Slot][]sig.Hash{}, shards: map[sig.Hash][]wire.IndexedShard{}, twins: map[wire.ChainID]*twin{},
-		values: map[ballot][]uint64{}, everProposed: map[sig.Hash]*wire.Proposal{},
+		values: map[ballot][]uint64{}, everProposed: map[sig.Hash]*wire.Proposal{}, overviews: map[wire.Slot]*wire.ProvenSlice{},
+		placesOnLiar: map[wire.ID]wire.Place{},
 	}
 }
 
@@ -103,10 +108,50 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 		delete(l.proposed, rival)
 	}
 	delete(l.undecided, slot)
+	if l.followLoss(block) {
+		return
+	} else if hasDisasters(l.result.Seed) {
+		l.overviews[slot] = entry.Prove(wire.Overview)
+	}
+	if l.forged != 0 && entry.Touches(l.forged) {
+		for _, batch := range l.inputOf(entry, l.forged).Batches {
+			for _, e := range batch.Entries {
+				l.placesOnLiar[e.ID] = cmp.Or(l.placesOnLiar[e.ID], wire.Place{Slot: slot, Batch: batch.Index})
+			}
+		}
+	}
 	for _, chain := range l.honestChains {
 		l.twin(chain).follow(entry, proposal.Evidence.Bases)
 		l.twin(chain).checkEarly()
 	}
+}
+
+// inputOf rebuilds a chain's part of the newest slot from the shards.
+func (l *finalLog) inputOf(entry *ledger.Entry, chain wire.ChainID) resolve.Input {
+	slot, registry := entry.Slot(), l.state.Registry()
+	rules, _ := program.Require(registry, chain, slot) // it has every version
+	var sections [][]byte
+	in := ingest.InputOf(entry.Prove(chain), chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
+		var data []byte
+		if !l.registry.TakesAsEmpty(chain, slot, batch) {
+			data = dispersal.Rebuild(batch.Header.Coding, ref, slices.Clone(l.shards[ref.Root])).Data
+		}
+		sections = append(sections, data)
+	})
+	for i, entries := range ingest.Entries(registry, chain, slot, rules.App, sections) {
+		in.Batches[i].Entries = entries
+	}
+	return in
+}
+
+// reachedAll reports whether the log has given each of a submission's chains a well-formed entry of it.
+func (l *finalLog) reachedAll(s *submission) bool {
+	return !slices.ContainsFunc(s.Header.Chains(), func(chain wire.ChainID) bool {
+		if chain == l.forged {
+			return l.placesOnLiar[s.id].Slot == 0
+		}
+		return len(l.twin(chain).places[s.id]) == 0
+	})
 }
 
 func (l *finalLog) noteValues(block *wire.Block) {
@@ -199,13 +244,9 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	}
 	rules, _ := program.Require(registry, t.chain, slot) // it has every version
 	t.replica.Chain.Configure(rules)
-	var sections [][]byte
-	in := ingest.InputOf(entry.Prove(t.chain), t.chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
-		sections = append(sections, dispersal.Rebuild(batch.Header.Coding, ref, slices.Clone(t.shards[ref.Root])).Data)
-	})
-	for i, entries := range ingest.Entries(registry, t.chain, slot, rules.App, sections) {
-		in.Batches[i].Entries = entries
-		for _, e := range entries {
+	in := t.inputOf(entry, t.chain)
+	for i := range in.Batches {
+		for _, e := range in.Batches[i].Entries {
 			place := wire.Place{Slot: slot, Batch: in.Batches[i].Index}
 			t.places[e.ID] = append(t.places[e.ID], place)
 			t.rank(e.ID, place)

@@ -100,7 +100,7 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 	case *wire.Proposal:
 		w.log.propose(m)
 	}
-	if sender.liar != nil {
+	if sender.liar != nil || w.lacksLoss(sender) {
 		return
 	}
 	if from.ID.Role == wire.RoleExecutor {

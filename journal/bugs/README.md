@@ -434,6 +434,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
 - [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)
 - [Silent connections used up a full gateway's files](silent-connections.md)
+- [The simulator avoided or excused some cases](simulator-avoided-cases.md)
 - [A slow archive never got a segment, and a dead connection was kept](slow-archive-takes-nothing.md)
 - [One slow clock could bring the log to a near stop](slow-clock-stops-the-log.md)
 - [New callers at a hot key abort where its executors are slow (open)](slow-executors-overfill-a-hot-key.md)
