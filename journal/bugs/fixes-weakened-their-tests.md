@@ -10,7 +10,7 @@
 | `TestAMarkOutlastsTheCallsThatItOvertakesThoughTheLogIsBehind` | its number was always lasting | it goes by the same function, with expiries on both sides of the bound |
 | `TestFewLegsQueueForOneKey` | nothing held version 4 to its limit | both versions, and the queue's length. Version 5 applies the limit a round later [by design](false-claims-fill-a-queue.md) |
 | three tests of contended chains | they ran only under version 4 | each has a twin under the newest rules |
-| the checker's users | their bytes had no position | they have one until the library first sends for their signer. It gives calls up at the lying gateway, and later bytes then share that lane: without the exception, some were overtaken |
+| the checker's users | their bytes had no position | all have one again. They are signed by a second copy of the library, as another program would. The first gives calls up at the lying gateway, and its later bytes then share that lane, where some were overtaken |
 | far expiries | TypeScript tested only the client's own refusal, and the command line's failing output only the gateway's | both test both |
 | `appjson` against the library | only the old way of writing was compared | the new one is too, with the library's output for a value that has an address |
 

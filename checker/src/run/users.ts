@@ -1,11 +1,12 @@
 // The load: users who submit, resend, send rubbish and read.
 import { setTimeout as sleep } from "node:timers/promises";
-import { HarborlineError, type Key, Network, Submission } from "@harborline/client";
+import { HarborlineError, type Key, type Network, Submission } from "@harborline/client";
 import { signaturesIn } from "../liar/canonical.js";
 import type { Attempt, Draft, Sent } from "../record.js";
 import { now } from "../record.js";
 import { must, Random, sha256 } from "../util.js";
 import { type Gateway, type RawProgress, stageOf } from "./gateway.js";
+import { copyOfLibrary } from "./library-copy.js";
 import { CHAINS } from "./plan.js";
 import type { Session } from "./session.js";
 import { SCARCE, Sponsor } from "./sponsor.js";
@@ -15,14 +16,17 @@ import { Workload } from "./workload.js";
 /** Beyond this many unfinished tasks the load waits. */
 const MOST_TASKS = 1500;
 
+/** Signs what the users send by hand. */
+const byHand = await copyOfLibrary();
+
 export class Users {
   readonly workload: Workload;
   readonly #random: Random;
   readonly #keys: Map<string, Key>;
   readonly #sponsor: Sponsor;
+  readonly #keysByHand: Map<string, Key>;
+  readonly #network: Network;
   readonly #otherNetwork: Network;
-  /** The signers for which the library has sent anything. */
-  readonly #inLibrary = new Set<string>();
   readonly #streams = new Map<Gateway, TagStream>();
   #state: "running" | "finishing" | "ended" = "running";
   tasks = 0;
@@ -37,7 +41,11 @@ export class Users {
     this.#keys = new Map(keys.map((key) => [key.account, key]));
     this.workload = new Workload(this.#random, [...this.#keys.keys()], (chain) => session.idOf(chain));
     this.#sponsor = new Sponsor(session, this.workload.rider);
-    this.#otherNetwork = Network.parse(JSON.stringify({ ...(JSON.parse(session.genesis) as object), name: "other" }));
+    this.#keysByHand = new Map(keys.map((key) => [key.account, byHand.Key.fromSeed(key.exportSeed())]));
+    this.#network = byHand.Network.parse(session.genesis);
+    this.#otherNetwork = byHand.Network.parse(
+      JSON.stringify({ ...(JSON.parse(session.genesis) as object), name: "other" }),
+    );
   }
 
   /** Offers about rate submissions a second, in lulls and bursts. */
@@ -80,7 +88,6 @@ export class Users {
 
   /** Hands a submission to someone who may or may not pass it on, and then finds out its ending. */
   async sendElsewhere<T>(draft: Draft, lifeMs: number, send: (submission: Submission) => Promise<T>) {
-    for (const { signer } of draft.legs) this.#inLibrary.add(signer);
     const signed = this.#sign(draft, lifeMs, {});
     const [start, submission] = [now(), Submission.parse(this.session.network, signed.bytes)];
     const content = await this.#start(send(submission));
@@ -91,7 +98,6 @@ export class Users {
   /** Has a client library sign and send some calls of one user in turn, and give back their bytes. Then it finds their endings. */
   async sendSeries(sender: string, send: (unsigned: Submission[], key: Key) => Promise<Buffer[]>): Promise<void> {
     const [drafts, start] = [this.workload.series(), now()];
-    for (const { signer } of drafts.flatMap(({ legs }) => legs)) this.#inLibrary.add(signer);
     const unsigned = drafts.map((draft) =>
       Submission.build(this.session.network, {
         ...draft,
@@ -141,22 +147,15 @@ export class Users {
     void this.#start(this.session.read(this.workload.queries(), want));
   }
 
-  #build(
-    draft: Draft,
-    lifeMs: number,
-    network = this.session.network,
-    passes = this.#sponsor.passesFor(draft),
-  ): Submission {
-    const keys = [...new Set(draft.legs.map(({ signer }) => must(this.#keys.get(signer))))];
-    return Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs), passes }, ...keys);
+  #build(draft: Draft, lifeMs: number, network = this.#network, passes = this.#sponsor.passesFor(draft)): Submission {
+    const keys = [...new Set(draft.legs.map(({ signer }) => must(this.#keysByHand.get(signer))))];
+    return byHand.Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs), passes }, ...keys);
   }
 
   #sign(draft: Draft, lifeMs: number, marks: Partial<Sent>, memo?: Uint8Array): { id: string; bytes: Buffer } {
     const expiry = now() + lifeMs;
     const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
     const submission = this.#build(padded, lifeMs);
-    // Its bytes go to gateways in any order, so they must not share a lane with a call that the library may give up.
-    if (draft.legs.some(({ signer }) => this.#inLibrary.has(signer))) submission.forOthers();
     return this.#record(draft, submission.id, Buffer.from(submission.toBytes()), { expiry, ...marks }, memo?.length);
   }
 
@@ -197,7 +196,7 @@ export class Users {
   async #ride(draft: Draft, random: Random): Promise<void> {
     const gateway = random.skewed(this.session.gateways);
     if (random.chance(0.2)) {
-      const submission = this.#build(draft, 300_000, this.session.network, []);
+      const submission = this.#build(draft, 300_000, this.#network, []);
       await this.#attempt(submission.id, Buffer.from(submission.toBytes()), gateway, "Submit", "no_pass");
     } else {
       const { id, bytes } = this.#sign(draft, 3000, { pass: SCARCE });
@@ -277,7 +276,6 @@ export class Users {
   async #verifyEnding(bytes: Buffer): Promise<void> {
     const submission = Submission.parse(this.session.network, bytes);
     const of = `an ending by the log: ${submission.id}`;
-    for (const signer of submission.signers) this.#inLibrary.add(signer);
     try {
       await this.session.library().submit(submission);
       this.session.recorder.add("proof", { of });
@@ -300,7 +298,8 @@ export class Users {
   async #try(draft: Draft): Promise<void> {
     const { recorder } = this.session;
     try {
-      const { slot, legs } = await this.session.library().try(this.#build(draft, 60_000));
+      const submission = Submission.parse(this.session.network, this.#build(draft, 60_000).toBytes());
+      const { slot, legs } = await this.session.library().try(submission);
       recorder.add("trial", { ...draft, slot, codes: legs.map(({ code }) => code) });
       recorder.add("proof", { of: `a dry run at slot ${slot}` });
     } catch (error) {
