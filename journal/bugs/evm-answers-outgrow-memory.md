@@ -13,3 +13,6 @@
 **Cost.** Each call takes two more semaphores. Not measured. The scripts peaked at 801 and 690 MiB.
 
 **Test.** `TestFewAnswersOfAnyClassAreMadeAtOnce` and `TestASubscriberGetsLargeReceiptsAFewAtATime`.
+
+**Wrong at first.** All light work shared one queue. A socket's answers, its notices and a batch's calls come in series, so each waited behind all of its address's open reads: 3 to 21 of 2,000 answers came in 20 s. Each kind now has
+its own queue. See `TestWorkInSeriesDoesNotQueueBehindItsCallersReads`.

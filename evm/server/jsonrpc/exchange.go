@@ -17,6 +17,7 @@ type exchange struct {
 	*Server
 	caller Caller
 	socket *socket // nil over HTTP
+	batch  bool
 
 	heldCalls              int
 	heldLarge, answerBytes atomic.Int64
@@ -64,7 +65,7 @@ func (x *exchange) answer(ctx context.Context, request []byte) []byte {
 		return failure(idOf(request), err)
 	}
 	calls, batch := []json.RawMessage{request}, bytes.HasPrefix(request, []byte("["))
-	if batch {
+	if x.batch = batch; batch {
 		var err error
 		if calls, err = splitBatch(request); err != nil {
 			return failure(nil, err)
@@ -184,7 +185,9 @@ func (x *exchange) inTurn(ctx context.Context, class Class, work func() error) e
 	if class == Costly {
 		return x.costly.Run(ctx, work)
 	} else if class.waits() { // it has been carried out, so it must not be told that the server was busy
-		ctx = context.WithoutCancel(ctx)
+		return x.awaited.Run(context.WithoutCancel(ctx), work)
+	} else if x.batch {
+		return x.batched.Run(ctx, work)
 	}
 	return x.quick.Run(ctx, work)
 }

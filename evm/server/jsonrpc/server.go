@@ -55,7 +55,9 @@ type Server struct {
 	calls, large, streams *Budget
 	// An answer's size is known only once it is made, so every answer is made in a turn.
 	quick, costly *Turns
-	seed          maphash.Seed
+	// These come one after another, so each would wait behind all single calls if they shared a queue.
+	batched, awaited, notices *Turns
+	seed                      maphash.Seed
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -65,9 +67,11 @@ type Server struct {
 // NewServer returns one without methods.
 func NewServer() *Server {
 	workers := max(runtime.GOMAXPROCS(0)/2, 2)
+	light := func() *Turns { return NewTurns(4*workers, 2*workers) }
 	s := &Server{
 		methods: map[string]*method{}, calls: NewBudget(callsBudget), large: NewBudget(largeBudget),
-		streams: NewBudget(maxStreams), quick: NewTurns(4*workers, 2*workers), costly: NewTurns(workers, workers), seed: maphash.MakeSeed(),
+		streams: NewBudget(maxStreams), costly: NewTurns(workers, workers), seed: maphash.MakeSeed(),
+		quick: light(), batched: light(), awaited: light(), notices: light(),
 		Proxies: access.Proxies{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("::1/128")},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())

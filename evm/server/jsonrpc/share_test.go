@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 )
 
@@ -98,5 +100,53 @@ func TestFewAnswersOfAnyClassAreMadeAtOnce(t *testing.T) {
 			}
 			require.LessOrEqual(t, atOnce, max(runtime.GOMAXPROCS(0), 4), "class %d", class)
 		})
+	}
+}
+
+func TestWorkInSeriesDoesNotQueueBehindItsCallersReads(t *testing.T) {
+	s, gate := newTestServer(), gateAPI{make(chan struct{}), make(chan struct{}, 1<<16)}
+	s.Register("t", Quick, gate)
+	s.Register("t", Deferred, laterAPI{make(chan func(), 1)})
+	web := httptest.NewServer(s)
+	defer web.Close()
+	defer close(gate.open)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	conn, _, err := websocket.Dial(ctx, web.URL, nil)
+	require.NoError(t, err)
+	expect := func(want string) {
+		_, text, err := conn.Read(ctx)
+		require.NoError(t, err)
+		require.Contains(t, string(text), want)
+	}
+	notice := make(chan struct{})
+	s.Register("t", Quick, noticeAPI{notice})
+	require.NoError(t, conn.Write(ctx, websocket.MessageText, []byte(callOf("t_notice", ""))))
+	expect(`"result":"0x`)
+	for range s.quick.byCaller.each {
+		go post(s, "127.0.0.1", callOf("t_pass", ""))
+		<-gate.entered
+	}
+	require.Contains(t, post(s, "127.0.0.1", batchOf(callOf("t_add", "1,2"), 2)), `"result":3`)
+	require.NoError(t, conn.Write(ctx, websocket.MessageText, []byte(callOf("t_echo", "0"))))
+	expect(`"result":0}`)
+	close(notice)
+	expect(`"result":7}`)
+}
+
+type gateAPI struct{ open, entered chan struct{} }
+
+func (a gateAPI) Pass() bool {
+	a.entered <- struct{}{}
+	<-a.open
+	return true
+}
+
+type noticeAPI struct{ due chan struct{} }
+
+func (a noticeAPI) Notice() Stream {
+	return func(_ context.Context, notify func(any) error) error {
+		<-a.due
+		return notify(7)
 	}
 }

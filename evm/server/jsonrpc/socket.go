@@ -223,7 +223,7 @@ func (x *exchange) notify(ctx context.Context, namespace, id string, value any) 
 		text = fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"%s_subscription","params":{"subscription":%q,"result":%s}}`, namespace, id, text)
 		return err
 	}
-	if err := x.quick.Run(ctx, encode); err != nil {
+	if err := x.notices.Run(ctx, encode); err != nil {
 		return err
 	}
 	if size := len(text); size > smallBytes {
@@ -236,7 +236,7 @@ func (x *exchange) notify(ctx context.Context, namespace, id string, value any) 
 		defer x.large.Free(x.caller, size)
 	}
 	if text == nil {
-		if err := x.quick.Run(ctx, encode); err != nil {
+		if err := x.notices.Run(ctx, encode); err != nil {
 			return err
 		}
 	}
