@@ -26,3 +26,5 @@ Other sizes pay nothing. `Store` may have twice the shards, and `AskShards` has 
 
 **Tests.** `TestEmptyingANodeBesideALiarOfFourLosesNoSavedBatch` in `internal/gateway`; `TestStorageNodesThatAreEmptiedInTurnLoseNothing`, again under traffic; `internal/dispersal/second_test.go`;
 `TestTheLastHolderOfFourSavesABatchOnlyWithTwoShards`.
+
+With only groups at their bound, under traffic, all of 240 seeds pass. Without second shards, one of the first 60 fails.
