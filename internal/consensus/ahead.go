@@ -23,20 +23,25 @@ func (e *Engine) runAhead(now time.Time) {
 			return
 		}
 		parent := e.resolve(vote.Ballot.Block)
-		if parent == nil {
+		if parent == nil || (view == e.view && !e.extendsLog(parent.block.Header.Parent)) {
 			return
 		}
 		e.attend(view+1, parent, now)
 	}
 }
 
-// orphaned reports whether this node voted ahead in the current view, on a parent that has since been nullified.
+// orphaned reports whether this node voted ahead in the current view, on a parent that has since been nullified. If the
+// parent has lost to a rival, the others may still notarize a block, unless it falls to this node to propose that.
 func (e *Engine) orphaned(r *round) bool {
 	vote := r.polls[wire.Notarize].own
-	if vote == nil || e.decided(e.view-1, wire.Nullify) == nil {
+	if vote == nil {
 		return false
 	}
 	c := e.blocks[vote.Ballot.Block] // nil if the vote came back from a peer
+	if e.decided(e.view-1, wire.Nullify) == nil {
+		parent := e.parent()
+		return c != nil && parent != nil && !e.extendsLog(c.block.Header.Parent) && e.pace.leaderAfter(parent, e.view) == e.cfg.Self.Index
+	}
 	return c == nil || !e.extendsLog(c.block.Header.Parent)
 }
 

@@ -134,6 +134,8 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 		e.onProposal(from, m)
 	case *wire.Vote:
 		e.onVote(from, m)
+	case *wire.DoubleVote:
+		e.convict(m)
 	case *wire.HeldBack:
 		e.onHeldBack(m)
 	case *wire.AskViews:
@@ -152,7 +154,7 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 	for e.again = true; e.again; {
 		now := e.cfg.Now()
 		e.again, e.deadline = false, time.Time{}
-		e.fetch.lacking = false
+		e.fetch.lacking, e.pace.grace.running = false, false
 		e.takeHandover()
 		e.commitFinalized()
 		if e.pace.clock.tick(now, e.Final().Slot, e.Final().Time) {

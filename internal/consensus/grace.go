@@ -27,6 +27,7 @@ type grace struct {
 	finalAt  time.Time
 	calledAt time.Time // for the reports that a lost leader had
 	gateways []supply  // by index
+	running  bool      // this node's block is due, and waits
 }
 
 // supply is how a gateway's batches have lately come.
@@ -84,8 +85,12 @@ func (p *pacemaker) graceOver(r *round, parent *candidate, due, now time.Time) b
 	case parent.state.Slot == p.grace.slot:
 		end = earliest(end, latest(p.grace.finalAt.Add(reportShare*sixteenth), p.grace.calledAt.Add(recallShare*sixteenth)))
 	}
-	return p.reached(now, end)
+	p.grace.running = !p.reached(now, end)
+	return !p.grace.running
 }
+
+// InGrace reports whether this node's block is due, and waits for a batch or a report.
+func (e *Engine) InGrace() bool { return e.pace.grace.running }
 
 // awaitsBatch reports whether a steady gateway has yet to offer the batch that it has sealed for this block. What it offered before a
 // moment was meant for an earlier one.

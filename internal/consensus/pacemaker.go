@@ -78,7 +78,7 @@ func (p *pacemaker) joined() {
 
 // replaced forgets a member whose key has changed. It is then silent, so its views are skipped until it votes.
 func (p *pacemaker) replaced(member int) {
-	p.terms.blame[member], p.leaders.members[member] = 0, standing{}
+	p.terms.blame[member], p.terms.exposedUntil[member], p.leaders.members[member] = 0, time.Time{}, standing{}
 }
 
 func (p *pacemaker) heard(member uint8, b wire.Ballot) {
@@ -107,7 +107,7 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 		reason, blamed = "invalid", true
 	case r.proposal == nil && (p.skips(r.leader, now) || p.skipsAbsent(r.leader, now)):
 		reason = "skipped"
-	case orphaned:
+	case orphaned || (p.wide() && r.polls[wire.Nullify].has(r.leader)): // a leader whose vote is spent gives its view up
 		reason = "orphaned"
 	case len(r.polls[wire.Nullify].votes) > p.committee.Faults():
 		// Too few are left to finalize the view.

@@ -27,11 +27,16 @@ const (
 type terms struct {
 	blame    [wire.MaxMembers]int
 	blamedAt time.Time
+	// exposedUntil is when the proof that a member has voted for two blocks stops counting.
+	exposedUntil [wire.MaxMembers]time.Time
+	exposedIn    wire.View // in which the last such proof came
 	// backed is the last view in which each voted for a block. One that lacks a few slots casts only other votes.
 	backed [wire.MaxMembers]wire.View
 	leader uint8         // of the last view that was notarized
 	behind time.Duration // how much longer than due its run has taken
 }
+
+func (t *terms) exposed(member uint8, now time.Time) bool { return now.Before(t.exposedUntil[member]) }
 
 func (t *terms) incident(now time.Time, member uint8) {
 	for i := range t.blame {
@@ -102,6 +107,10 @@ func (p *pacemaker) succession(view wire.View) wire.Succession {
 			return 0
 		case p.leaders.silent(member, p.view, now) || p.absent(member, now) || p.terms.backed[member]+2*p.term() < p.view:
 			return 8 * fullBlame // more than incidents add up to
+		case p.terms.exposed(member, now) && p.lastNullified > p.terms.exposedIn+2*p.term():
+			return 6 * fullBlame // views still fail, whoever seems to cause that
+		case p.terms.exposed(member, now):
+			return max(fullBlame, p.terms.blame[member]) // it may still do better than leaders in turn
 		}
 		return p.terms.blame[member]
 	}

@@ -107,6 +107,16 @@ func (p *poll) has(member uint8) bool {
 	return slices.ContainsFunc(p.votes, func(v heardVote) bool { return v.Endorsement.Index == member })
 }
 
+// split reports whether the votes heard here differ so much that no ballot can get a quorum of them.
+func (p *poll) split(c *wire.Committee) bool {
+	counts, most := map[sig.Hash]int{}, 0
+	for _, v := range p.votes {
+		counts[v.Ballot.Block]++
+		most = max(most, counts[v.Ballot.Block])
+	}
+	return most+c.Size()-len(p.votes) < c.Quorum
+}
+
 // cast is the only place that signs. It refuses a second vote of a kind, and nullify together with finalize.
 func (e *Engine) cast(b wire.Ballot) {
 	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor || e.farBehind() || e.Halted() ||
@@ -246,6 +256,7 @@ func (e *Engine) decide(d *wire.Decision) {
 	if b.Kind == wire.Notarize {
 		e.timeStep(e.metrics.steps.notarized, e.blocks[b.Block])
 		e.pace.notarized(e.round(b.View), e.cfg.Now())
+		e.expose(d)
 	}
 	e.note(d)
 	if b.Kind == wire.Notarize {

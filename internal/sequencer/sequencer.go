@@ -328,7 +328,7 @@ func (s *sequencer) admitted(refusal error) {
 	}
 }
 
-// checkPool verifies pending signatures. What arrives meanwhile makes the next batch.
+// checkPool verifies pending signatures. What arrives meanwhile makes the next batch, unless a block waits for it.
 func (s *sequencer) checkPool() {
 	_, leader, tip := s.engine.Coming()
 	leads := leader == s.cfg.Self || s.engine.Wide()
@@ -336,7 +336,7 @@ func (s *sequencer) checkPool() {
 		s.pool.Lead(tip)
 	}
 	s.pool.PutOffShares(!leads && tip.Busy(s.cfg.Network)) // in an idle log, a valid report tells a voter that a block is due
-	for s.checks == 0 || (s.checks < maxChecks && s.pool.Backlogged()) {
+	for s.checks == 0 || (s.checks < maxChecks && (s.pool.Backlogged() || s.engine.InGrace())) {
 		check := s.pool.NextCheck()
 		if check == nil {
 			return

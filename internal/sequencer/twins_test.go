@@ -1,14 +1,13 @@
 package sequencer_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -56,11 +55,40 @@ func TestSlowVotesAreNotHeldAgainstHonestLeaders(t *testing.T) {
 
 func TestTwoLiarsThatSplitTheOthersAreSoonPassedOver(t *testing.T) {
 	t.Parallel()
-	slots := slotsBesideTwins(t, 219, splitLiar{2, 0b1010000}, splitLiar{5, 0b1010})
-	require.Positive(t, slots)
-	var broken error
-	if slots <= 400 {
-		broken = fmt.Errorf("%d slots in 8 s", slots)
+	require.Greater(t, slotsBesideTwins(t, 219, splitLiar{2, 0b1010000}, splitLiar{5, 0b1010}), 400)
+}
+
+// Seat 1 gets its blocks notarized, so only the two members that it misleads can tell that it lies.
+func TestALiarWhoseBlocksAreNotarizedIsExposedByThoseItMisleads(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, slotsBesideTwins(t, 22, splitLiar{5, 0b10001}, splitLiar{1, 0b1100}), 400)
+}
+
+func TestOnlyTwoVotesOfOneMemberInOneViewCostItItsTerms(t *testing.T) {
+	c := loaded(t)
+	c.spreadOut()
+	vote := func(signer int, kind wire.VoteKind, view wire.View, block byte) wire.Vote {
+		b := wire.Ballot{Kind: kind, View: view, Block: sig.Hash{block}}
+		return wire.Vote{Ballot: b, Endorsement: wire.Endorsement{Index: 1, Signature: sim.Key(c.sequencers[signer].ID).Sign(b.Digest(c.Network))}}
 	}
-	knownbug.Shows(t, broken)
+	blocksAfter := func(seconds ...wire.Vote) (blocks int) {
+		for _, second := range seconds {
+			for i, n := range c.sequencers {
+				n.Deliver(c.sequencers[(i+1)%7].ID, &wire.DoubleVote{First: vote(1, wire.Notarize, 5, 1), Second: second})
+			}
+		}
+		c.Run(time.Second)
+		c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+			if _, proposes := m.(*wire.Proposal); proposes && from == c.sequencers[1] && to == c.sequencers[0] {
+				blocks++
+			}
+			return m
+		}
+		c.Run(2 * time.Second)
+		return blocks
+	}
+	require.GreaterOrEqual(t, blocksAfter(
+		vote(1, wire.Notarize, 5, 1), vote(1, wire.Notarize, 6, 2), vote(1, wire.Finalize, 5, 2), vote(0, wire.Notarize, 5, 2),
+	), 10)
+	require.Zero(t, blocksAfter(vote(1, wire.Notarize, 5, 2)))
 }

@@ -28,6 +28,9 @@ type Vote struct {
 	Endorsement Endorsement
 }
 
+// DoubleVote proves that a sequencer has voted to notarize two blocks in one view.
+type DoubleVote struct{ First, Second Vote }
+
 // HeldBack tells a leader that a vote waits for its block's time.
 type HeldBack struct{ View View }
 
@@ -134,6 +137,12 @@ func (p *Proposal) Code(c *codec.Coder) {
 func (v *Vote) Code(c *codec.Coder) {
 	v.Ballot.Code(c)
 	v.Endorsement.Code(c)
+}
+
+// Code implements codec.Value.
+func (d *DoubleVote) Code(c *codec.Coder) {
+	d.First.Code(c)
+	d.Second.Code(c)
 }
 
 // Code implements codec.Value.

@@ -30,7 +30,7 @@ var constructors, kindOf = index(
 	conversation{60, 79, kinds{
 		60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
 		66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts], 72: of[HeldBack], 73: of[AskHead], 74: of[Head],
-		75: of[AskClock], 76: of[ClockReading],
+		75: of[AskClock], 76: of[ClockReading], 77: of[DoubleVote],
 	}},
 	// The executors of one chain.
 	conversation{80, 99, kinds{
