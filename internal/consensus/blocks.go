@@ -165,8 +165,7 @@ func (e *Engine) commit(c *candidate, by *wire.Decision) {
 			e.nonces[nonce.Sequencer] = 0
 		}
 		if !e.join.signing && nonce == (wire.Nonce{Sequencer: e.cfg.Self.Index, Value: e.join.nonce}) {
-			e.join.abstains = e.floor + e.pace.depth()
-			e.startSigning()
+			e.joinByNonce()
 		}
 	}
 	if handedOver(c.state, c.block.Header.View) {

@@ -25,8 +25,9 @@ type joining struct {
 	// securing and secured say that all that was missing has been written, and that it is on disk.
 	securing, secured bool
 	nonce             uint64
-	trusted           bool // the journal is neither empty, damaged nor shown to be old
-	restored          bool // from a backup, so the node must not fall back
+	nonceIn           wire.Slot // a final slot that has it, and that the node is about to leap over
+	trusted           bool      // the journal is neither empty, damaged nor shown to be old
+	restored          bool      // from a backup, so the node must not fall back
 	damaged           bool
 	unread            bool     // some of the damage is bytes that the disk has refused, and may yet give
 	explained         []string // the reasons to wait that have been logged
@@ -202,6 +203,11 @@ func (e *Engine) recallTip() {
 			e.tip = max(e.tip, view)
 		}
 	}
+}
+
+func (e *Engine) joinByNonce() {
+	e.join.abstains = e.floor + e.pace.depth()
+	e.startSigning()
 }
 
 func (e *Engine) startSigning() {

@@ -28,7 +28,22 @@ func (e *Engine) Skippable() wire.Slot {
 	return 0
 }
 
-// Leap continues after a final slot that the host has verified and stored, and that is not past Skippable. The host is given
+// Joining reports whether the node is yet to sign.
+func (e *Engine) Joining() bool { return !e.join.signing }
+
+// JoinsBy takes verified final slots that lie ahead, and reports whether one has this start's nonce. The node may then leap past
+// Skippable, since it signs after that slot however old its disk is.
+func (e *Engine) JoinsBy(entries []*ledger.Entry) bool {
+	own := wire.Nonce{Sequencer: e.cfg.Self.Index, Value: e.join.nonce}
+	at := slices.IndexFunc(entries, func(entry *ledger.Entry) bool { return slices.Contains(entry.Block.Body.Nonces, own) })
+	if at < 0 || e.join.signing {
+		return false
+	}
+	e.join.nonceIn = entries[at].Block.Header.Slot
+	return true
+}
+
+// Leap continues after a final slot that the host has verified and stored, and that Skippable or JoinsBy allows. The host is given
 // none of the slots up to there. The rule for joining is not touched, so the node signs no sooner than it would after reading them.
 func (e *Engine) Leap(last *ledger.Entry, after *ledger.State) {
 	old, epoch := e.committee, e.epoch()
@@ -39,4 +54,7 @@ func (e *Engine) Leap(last *ledger.Entry, after *ledger.State) {
 		e.replaceCommittee(old)
 	}
 	e.Adopt(nil)
+	if !e.join.signing && e.join.nonceIn != 0 && e.join.nonceIn <= after.Slot {
+		e.joinByNonce()
+	}
 }

@@ -34,6 +34,7 @@ type history struct {
 	adopting     time.Time
 	stayingSince time.Time // with the peer that supplies new slots
 	rereading    bool
+	reported     wire.Slot // the last slot of the peer that has last supplied new ones, by its word
 }
 
 func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
@@ -140,7 +141,7 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 		h.verify(from, slots, func() {
 			h.metrics.fetchedSlots.Add(float64(len(slots)))
 			h.engine.Adopt(slots)
-			if h.adopting = (time.Time{}); m.Last > h.store.state.Slot {
+			if h.adopting, h.reported = (time.Time{}), m.Last; m.Last > h.store.state.Slot {
 				h.behind(h.nextSource(from))
 			}
 		})

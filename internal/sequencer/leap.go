@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
@@ -11,14 +12,21 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// leastLeap is the fewest slots that are worth a gap.
-const leastLeap = 2 * pageSlots
+const (
+	// leastLeap is the fewest slots that are worth a gap.
+	leastLeap = 2 * pageSlots
+	// leastNonceLeap is that for a node that was only down. It reads so many in about two seconds.
+	leastNonceLeap = 64 * pageSlots
+)
 
 // basePause lies between two requests for a base, and grows with each round of the peers. An answer may have a page of the registry.
 var basePause = timing.Backoff{Least: 250 * time.Millisecond, Most: 8 * time.Second}
 
 // leaper takes a joining node to the present without the slots in between. One peer proves the registry and a recent page's base,
 // so none is trusted. The node then fetches that page, and goes on after it once it is on disk, just as a start would.
+//
+// A node that was only down needs the slots in between if the log stands, since they show whether its disk is old. So it reads on
+// meanwhile, and takes only a page with its nonce. While the log runs, every page after its start has that.
 type leaper struct {
 	*history
 	fetch *pageFetch
@@ -28,14 +36,27 @@ type leaper struct {
 	inVain  int // requests since one brought anything
 	owing   [wire.MaxMembers]bool
 	seen    *page // what the fetch had at askedAt
+
+	needsNonce bool      // the fetched page does
+	searched   wire.Slot // the end of the last page that lacked it
 }
 
 func newLeaper(h *history) *leaper {
-	return &leaper{history: h, fetch: h.newFetch(h.store.leap)}
+	l := &leaper{history: h}
+	l.fetch = h.newFetch(l.take)
+	return l
+}
+
+func (l *leaper) take(p *page) {
+	if !l.needsNonce || l.engine.JoinsBy(p.entries) {
+		l.store.leap(p)
+	} else {
+		l.searched = p.state.Slot
+	}
 }
 
 // underWay reports whether the slots that follow the node's last are no longer wanted.
-func (l *leaper) underWay() bool { return l.fetch.active() || l.store.leaping() }
+func (l *leaper) underWay() bool { return (l.fetch.active() && !l.needsNonce) || l.store.leaping() }
 
 // after is the first base that is worth having.
 func (l *leaper) after() wire.Slot {
@@ -46,10 +67,20 @@ func (l *leaper) after() wire.Slot {
 	return max(reached+leastLeap, l.store.file.gap.get().to.before())
 }
 
+// wanted returns the first base and the last slot of a page to leap to, and whether that must have the node's nonce.
+func (l *leaper) wanted() (after, until wire.Slot, needsNonce bool) {
+	after, until = l.after(), l.engine.Skippable()
+	if far := l.store.state.Slot + leastNonceLeap; until < after+pageSlots && l.reported > far && l.engine.Joining() {
+		return max(after, far, l.searched), math.MaxInt64, true
+	}
+	return after, until, false
+}
+
 // ask is given a peer that is likely to be up. It goes on while a fetch stands still, since a liar may have named a page that only it has.
 func (l *leaper) ask(peer wire.NodeID) {
-	now, until := l.cfg.Now(), l.engine.Skippable()
-	if until < l.after()+pageSlots || l.store.leaping() ||
+	now := l.cfg.Now()
+	after, until, _ := l.wanted()
+	if until < after+pageSlots || l.store.leaping() ||
 		now.Sub(l.askedAt).Abs() < basePause.Pause(l.inVain/l.cfg.Network.Sequencers().Size()) {
 		return
 	}
@@ -61,7 +92,7 @@ func (l *leaper) ask(peer wire.NodeID) {
 		peer = l.peerAfter(l.asked)
 	}
 	l.asked, l.owing[peer.Index], l.inVain = peer, true, l.inVain+1
-	l.cfg.Send(&wire.AskBase{After: l.after(), Until: until, Changes: l.cfg.Network.Registry().Changes}, peer)
+	l.cfg.Send(&wire.AskBase{After: after, Until: until, Changes: l.cfg.Network.Registry().Changes}, peer)
 }
 
 func (l *leaper) serve(to wire.NodeID, ask *wire.AskBase) {
@@ -89,7 +120,7 @@ func (l *leaper) receive(from wire.NodeID, m *wire.Base) {
 		}
 		learnt := n.Newer(l.cfg.Network)
 		l.cfg.Network.Adopt(n)
-		switch {
+		switch after, until, needsNonce := l.wanted(); {
 		case errors.Is(err, wire.ErrNewerRules):
 			l.cfg.Stop(err)
 		case err != nil && learnt: // the registry has further pages
@@ -97,8 +128,8 @@ func (l *leaper) receive(from wire.NodeID, m *wire.Base) {
 			l.ask(from)
 		case err != nil:
 			l.metrics.refused.WithLabelValues("forged base").Inc()
-		case base.Slot >= l.after() && base.Slot+pageSlots <= l.engine.Skippable() && !l.store.leaping():
-			l.inVain = 0
+		case base.Slot >= after && base.Slot+pageSlots <= until && !l.store.leaping():
+			l.inVain, l.needsNonce = 0, needsNonce
 			l.fetch.start(base, pageOf(base.Slot+1)+1)
 		}
 	})

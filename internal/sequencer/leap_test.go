@@ -209,6 +209,48 @@ func TestADiskThatMayHaveAllItsVotesPassesOverNoSlot(t *testing.T) {
 	require.Greater(t, c.metric(c.sequencers[0], "fetched_slots_total"), 3*64.0)
 }
 
+func TestASequencerThatWasLongDownLeapsOnlyToItsOwnNonce(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it runs for thousands of slots")
+	}
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	victim.Kill()
+	left := c.gateway.follower.Head()
+	c.await(2*time.Minute, "many pages", func() bool { return c.gateway.follower.Head() > left+76*64 })
+	recent := c.gateway.follower.Head() - 2*64
+	var askedAt time.Duration
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskHistory); ok && ask.From < recent { // the past comes so slowly that it stands for a long one
+			if c.Elapsed() < askedAt+200*ms {
+				return nil
+			}
+			askedAt, ask.Bytes = c.Elapsed(), 1
+		}
+		return m
+	}
+
+	c.sequencers[1].Pause()
+	c.start(victim)
+	c.Run(5 * time.Second)
+	require.Zero(t, c.metric(victim, "leaps_total"), "while the log stands, only the slots that it missed can show an old disk")
+	require.Zero(t, c.signers(victim))
+
+	victim.Kill()
+	c.sequencers[1].Resume()
+	c.awaitProgress(5 * time.Second)
+	c.start(victim)
+	c.awaitSigning(3*time.Second, victim)
+	require.Zero(t, c.metric(victim, "fallback_joins_total"))
+	require.True(t, hasGap(victim))
+	c.sequencers[1].Kill()
+	c.awaitProgress(2 * time.Second)
+
+	c.tamper = nil
+	c.awaitReady()
+	c.requireWholeAlone(victim)
+}
+
 func TestAnEmptiedSequencerTakesUpItsOwnArchive(t *testing.T) {
 	c, all := archiving(t)
 	victim := c.sequencers[0]
