@@ -97,6 +97,8 @@ type Engine struct {
 	gap       gap
 	laggards  laggards
 
+	storageClocks storageClocks
+
 	renounced   bool
 	pausedUntil time.Time
 
