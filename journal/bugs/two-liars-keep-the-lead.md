@@ -1,4 +1,4 @@
-# Two lying sequencers kept the log slow for over 20 s (partly open)
+# Two lying sequencers kept the log slow for over 20 s
 
 **Found by** the simulator, in 2 of 18,341 forced seeds ([slow-liars.md](../slow-liars.md)). The cause was a guess.
 
@@ -18,4 +18,4 @@ blame faded, and the liars got the lead again.
 232 slots in the 20 s. Members that are shown different blocks blame different leaders for one view: we saw one view put down to a liar by some, and
 to an honest member by others. They would have to share their evidence, and a liar who shows a block to too few signs nothing wrong. The log never stopped.
 
-**Tests.** `TestSlowVotesAreNotHeldAgainstHonestLeaders`. `TestTwoLiarsThatSplitTheOthersAreSoonPassedOver` is expected to fail.
+**Tests.** `TestSlowVotesAreNotHeldAgainstHonestLeaders`. What was left has [a fix of its own](liars-that-split-the-voters.md).
