@@ -80,7 +80,8 @@ type Filter struct {
 
 // FollowMatching is Follow for the outcomes that a filter keeps. While there are none, an empty span comes now and then.
 //
-// To prove that none is left out, it reads a page of the account's History for each span. Without an account, it gets the whole chain.
+// To prove that none is left out, it reads a page of the account's History for each span. Without an account, it gets the whole chain,
+// as it does while an account is too busy for its history.
 // An account's empty spans thin out from one in 5 s to one a minute, and a Client gives about five a second in all.
 func (c *Client) FollowMatching(ctx context.Context, chain, cursor string, filter Filter) iter.Seq2[*Span, error] {
 	filter.Events = slices.Clone(filter.Events)
@@ -134,6 +135,7 @@ type follower struct {
 	wanted     Filter
 	filter     wire.Filter // that the gateway is given
 	idler      idler
+	pace       pace
 	yield      func(*Span, error) bool
 
 	told wire.Cursor // after all that the caller has got
@@ -177,7 +179,28 @@ func (f *follower) judgeUpgrade(ctx context.Context, l *link, e *Error) *Error {
 
 // passOn gives the caller one gateway's spans.
 func (f *follower) passOn(ctx context.Context, l *link) *Error {
-	n := f.verifier.network
+	var race catchUp
+	for f.pace = (pace{}); ; f.pace.restart() {
+		if e := f.passOnWatch(ctx, l, &race); e != errOtherWatch {
+			return e
+		}
+	}
+}
+
+// catchUp outlasts a watch, or a gateway could hold a follower back by making it change its pace.
+type catchUp struct {
+	goal  Slot          // was the newest when the follower had last caught up
+	spent time.Duration // on waiting for this gateway since then
+}
+
+// errOtherWatch ends a watch whose filter no longer suits the follower's pace. Nothing is gathered at that point.
+var errOtherWatch = new(Error)
+
+func (f *follower) passOnWatch(ctx context.Context, l *link, race *catchUp) *Error {
+	n, whole := f.verifier.network, f.pace.whole
+	if f.filter = f.wanted.asked(); whole {
+		f.filter = wire.Filter{}
+	}
 	if n.RollbackOn(f.chain, f.reached()) != nil {
 		f.dropGathered()
 	}
@@ -189,8 +212,6 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 	wait := spanWait{limit: limit, longest: downloadPatience << min(f.cuts, 2*maxDoublings)}
 	watch := f.dispatcher.subscribe(l, frame.Watch{Chain: f.chain, Cursor: forGateway(f.next), Page: f.page, Filter: f.filter})
 	defer watch.close()
-	var goal Slot           // was the newest when the follower had last caught up
-	var spent time.Duration // on waiting for this gateway since then
 	var ahead readAhead
 	for ctx.Err() == nil {
 		began := time.Now()
@@ -206,7 +227,7 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 			return e
 		}
 		waited := time.Since(began)
-		spent += waited
+		race.spent += waited
 		span, err := f.take(ctx, l, piece, finalHeader, watch.hasNext())
 		if _, stale := errors.AsType[*proof.StaleError](err); stale {
 			return unreachable(err) // the log stands, or the gateway is cut off
@@ -227,10 +248,12 @@ func (f *follower) passOn(ctx context.Context, l *link) *Error {
 		f.stalls = 0
 		if span != nil && !f.yield(span, nil) {
 			return nil
+		} else if f.pace.whole != whole {
+			return errOtherWatch
 		}
-		if f.next.Slot > goal {
-			goal, spent = f.verifier.Newest(), 0
-		} else if spent > catchUpPatience && len(f.dispatcher.fleet().links) > 1 {
+		if f.next.Slot > race.goal {
+			race.goal, race.spent = f.verifier.Newest(), 0
+		} else if race.spent > catchUpPatience && len(f.dispatcher.fleet().links) > 1 {
 			return unreachable(errors.New("its spans do not catch up"))
 		}
 		wait.limit = min(limit, max(usual, 2*waited)) // what earlier stalls have added lasts only while spans need it

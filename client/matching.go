@@ -38,16 +38,22 @@ type readAhead struct {
 	next     wire.Cursor
 }
 
-func (f Filter) goesByHistory() bool { return f.Account != (PublicKey{}) && !f.Unproven }
+func (f *follower) goesByHistory() bool {
+	return f.filter.Account != (PublicKey{}) && !f.wanted.Unproven
+}
 
 // holdsBack reports whether a span is not worth its proof yet. It then becomes the start of the next.
 func (f *follower) holdsBack(span *Span, ahead *readAhead) bool {
-	return f.wanted.goesByHistory() && len(span.Outcomes)+len(ahead.outcomes) == 0 && ahead.next.Slot <= span.Until && !f.idler.mayProve()
+	return f.goesByHistory() && len(span.Outcomes)+len(ahead.outcomes) == 0 && ahead.next.Slot <= span.Until && !f.idler.mayProve()
 }
 
 // complete gives a span all that the account's history has of its slots.
 func (f *follower) complete(ctx context.Context, span *Span, ahead *readAhead) error {
-	if !f.wanted.goesByHistory() {
+	if !f.goesByHistory() {
+		if f.pace.whole {
+			span.Outcomes = Filter{Account: f.wanted.Account}.keep(span.Outcomes)
+			f.pace.readSpan(len(span.Outcomes))
+		}
 		return nil
 	}
 	f.idler.rest()
@@ -63,6 +69,7 @@ func (f *follower) complete(ctx context.Context, span *Span, ahead *readAhead) e
 		}
 		ahead.outcomes = append(ahead.outcomes, f.wanted.keep(page.Outcomes)...)
 		ahead.next, _ = wire.ParseCursor(page.Next) // the client has made it
+		f.pace.readPage(page, ahead.next.Slot)
 	}
 	end := sort.Search(len(ahead.outcomes), func(i int) bool { return ahead.outcomes[i].Slot > span.Until })
 	span.Outcomes, ahead.outcomes = ahead.outcomes[:end:end], ahead.outcomes[end:]

@@ -21,6 +21,9 @@ import (
 // watchServer answers one watch of a fake gateway. It returns a call's error to refuse the watch, or nil to hang up.
 type watchServer func(ctx context.Context, from wire.Slot, page uint32, send func(*pb.WatchResponse) error) error
 
+// filterKey finds a watch's wire.Filter in its context.
+type filterKey struct{}
+
 // ServeHTTP serves a stream that takes only pings and watches.
 func (serve watchServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	socket, err := frame.Accept(w, r, 0)
@@ -49,7 +52,7 @@ func (serve watchServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithCancel(ctx)
 			cancels[watch.Tag] = cancel
 			running.Go(func() {
-				if serve.answer(ctx, watch, send) == nil && ctx.Err() == nil {
+				if serve.answer(context.WithValue(ctx, filterKey{}, watch.Filter), watch, send) == nil && ctx.Err() == nil {
 					hangUp()
 				}
 			})

@@ -96,7 +96,7 @@ func (f *follower) renewSpan(ctx context.Context, span *Span) error {
 		if from > until {
 			continue
 		}
-		listed, err := f.verifier.outcomesNow(ctx, f.chain, f.filter.Account, from, until)
+		listed, err := f.verifier.outcomesNow(ctx, f.chain, f.wanted.Account, from, until)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,6 @@
 
 **Cost.** Such a watch reads up to five times as many bytes. No watch gets more than 256 KiB in a round trip.
 
-**Afterwards,** in one run, an `Unproven` follower caught up within 8 s. One that proves its spans got about 225 a second, and so gained slowly. It also reads the account's history, one page after another.
+**Afterwards,** in one run, an `Unproven` follower caught up within 8 s. One that proves its spans got about 225 a second, and so gained slowly. That had [another cause](account-outruns-its-history.md).
 
 **Test.** `TestABusyAccountCatchesUpOverALongRoundTrip`.

@@ -251,7 +251,8 @@ export class Client {
    * earlier by as many slots as may have passed.
    *
    * With an account or events, it gives only the outcomes that meet both, and an empty span now and then. To prove
-   * that none is left out, it reads a page of the account's history for each span. Without an account, it gets the whole chain.
+   * that none is left out, it reads a page of the account's history for each span. Without an account, it gets the whole chain,
+   * as it does while an account is too busy for its history.
    * An account's empty spans thin out from one in 5 s to one a minute, and a client gives about five a second in all.
    */
   async *watch(chain: string, options: WatchOptions = {}): AsyncGenerator<Span, void> {

@@ -23,6 +23,9 @@ const catchUpPatienceMs = 10_000;
 /** How long a follower tries for a stream that is refused, while the gateway takes calls. */
 const upgradePatienceMs = 10_000;
 
+/** Ends a watch whose filter no longer suits the follower's pace. */
+const otherWatch = Symbol();
+
 /** How many slots may come in one slot_micros. */
 const maxHaste = 4;
 
@@ -115,7 +118,7 @@ export class Follower {
   async #finish(span: Span, start: Cursor): Promise<void> {
     try {
       await this.matching.complete(span, this.signal);
-      await this.takebacks.renew(span, this.matching.asked, this.signal);
+      await this.takebacks.renew(span, this.matching.wanted, this.signal);
       span.outcomes = this.matching.keep(span.outcomes);
     } catch (error) {
       this.#joiner = new Joiner(start);
@@ -138,23 +141,31 @@ export class Follower {
 
   /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
   async *#spansOf(gateway: Gateway): AsyncGenerator<Span, unknown> {
-    const [{ caller, chain, signal }, joiner, filter] = [this, this.#joiner, this.matching.asked];
     this.matching.forget();
+    // The newest slot when the follower had last caught up, and its wait for this gateway since, over all its watches.
+    const race = { goal: 0, spentMs: 0 };
+    for (;;) {
+      const end = yield* this.#spansOfWatch(gateway, race);
+      if (end !== otherWatch) return end;
+      this.signal?.throwIfAborted();
+    }
+  }
+
+  async *#spansOfWatch(gateway: Gateway, race: { goal: number; spentMs: number }): AsyncGenerator<Span, unknown> {
+    const [{ caller, chain, signal }, joiner, filter] = [this, this.#joiner, this.matching.asked];
     const usualMs = spanPatienceMs + (keepsAll(filter) ? 0 : progressEveryMs);
     const wait = new ReplyWait(usualMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
     signal?.addEventListener("abort", wait.hangUp);
     try {
       const source = { gateway, known: caller.network.revision, began: -Infinity }; // a span may wait behind a slow loop
       const wanted = () => ({ chain: chain.id, from: joiner.next, filter });
-      // The newest slot when the follower had last caught up, and its wait for this gateway since.
-      let [goal, spentMs] = [0, 0];
       for await (const arrival of gateway.carrier.watch(wanted(), wait)) {
         const waitedMs = wait.stop();
-        spentMs += waitedMs;
+        race.spentMs += waitedMs;
         const { told } = joiner;
         let span = await caller.judged(source, arrival.finalHeader, async (judge) => {
           const piece = await (keepsAll(filter)
-            ? verifySpan(judge, chain.id, arrival.signedSpan, arrival.data)
+            ? verifySpan(judge, chain.id, arrival.signedSpan, arrival.data, this.matching.wanted.account)
             : verifyMatches(judge, wanted(), arrival));
           checkFollows(caller.network, chain.id, joiner.next);
           return joiner.take(piece, arrival.hasNext);
@@ -168,8 +179,9 @@ export class Follower {
         this.#stalls = 0;
         if (span) yield span;
         if (wait.signal.aborted) break;
-        if (joiner.next.slot > goal) [goal, spentMs] = [caller.newestSlot, 0];
-        else if (spentMs > catchUpPatienceMs && caller.gatewaysFor({ chain: 0 }).length > 1) {
+        if (this.matching.turns()) return otherWatch;
+        if (joiner.next.slot > race.goal) [race.goal, race.spentMs] = [caller.newestSlot, 0];
+        else if (race.spentMs > catchUpPatienceMs && caller.gatewaysFor({ chain: 0 }).length > 1) {
           return new Error("its spans do not catch up");
         }
         wait.start(Math.max(usualMs, 2 * waitedMs)); // what earlier stalls have added lasts only while spans need it

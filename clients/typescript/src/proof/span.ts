@@ -39,10 +39,17 @@ async function verifyStatement(judge: Judge, chain: number, encoded: Uint8Array)
   return signed.statement;
 }
 
-export async function verifySpan(judge: Judge, chain: number, encoded: Uint8Array, data: Uint8Array): Promise<Piece> {
+/** With an account, it keeps only that one's outcomes. */
+export async function verifySpan(
+  judge: Judge,
+  chain: number,
+  encoded: Uint8Array,
+  data: Uint8Array,
+  account = wire.zeroHash,
+): Promise<Piece> {
   const got = await verifyStatement(judge, chain, encoded);
   must(got.outcomes === wire.spanDigest(data), "the outcomes are not those of the span");
-  const outcomes = spanOutcomes(judge.network, got, data);
+  const outcomes = spanOutcomes(judge.network, got, data, account);
   return {
     ...got,
     chain: judge.network.chain(chain).name,
@@ -56,6 +63,7 @@ export function spanOutcomes(
   names: Names,
   got: { chain: number; from: number; first: number },
   data: Uint8Array,
+  account = wire.zeroHash,
 ): PastOutcome[] {
   const outcomes = [];
   let [slot, index] = [got.from, got.first];
@@ -63,7 +71,10 @@ export function spanOutcomes(
     const page = wire.slotOutcomes.read(input);
     if (page.slot !== slot) [slot, index] = [page.slot, 0];
     for (const [i, outcome] of page.outcomes.entries()) {
-      outcomes.push({ ...showPastOutcome(names, outcome, got.chain, page, page.calls[i]), index: index++ });
+      if (keeps({ account, events: [] }, page.calls[i]?.signer ?? wire.zeroHash, outcome)) {
+        outcomes.push({ ...showPastOutcome(names, outcome, got.chain, page, page.calls[i]), index });
+      }
+      index++;
     }
   }
   return outcomes;
