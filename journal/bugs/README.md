@@ -56,6 +56,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A block that was bad in both copies of the catalog stopped the archiving for good](catalog-bad-in-both-copies.md)
 - [A sequencer behind a slow line never caught up](catch-up-on-a-slow-line.md)
 - [Catching up needed about twice the line that keeping up takes](catch-up-takes-slots-twice.md)
+- [A certificate spent the leader's grace behind the check of another](certificate-waits-out-the-grace.md)
 - [A lying chain pushed other chains' outcomes off an account's pages](chain-crowds-others-off-an-accounts-pages.md)
 - [Precompiles within the budget of gas stalled a chain](cheap-gas-stalls-an-evm-chain.md)
 - [The checker failed sound runs](checker-behind-the-manual.md)
@@ -239,9 +240,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Transactions of types 0 and 1 came back with another hash and sender](legacy-transaction-is-altered.md)
 - [In the lending example one user took another's supply and fees](lend-takes-suppliers-money.md)
 - [Emptying a storage node beside a liar lost a saved batch](liar-and-an-emptied-node.md)
+- [Two liars that showed the others different blocks kept the log slow](liars-that-split-the-voters.md)
 - [A folder archive took nothing beneath a link](linked-folder-takes-nothing.md)
 - [A node died once the reader of its log had gone](log-reader-ends-a-node.md)
 - [Both clients gave up a read's answer that was still arriving](long-answer-is-given-up.md)
+- [A sequencer that was long down read every missed slot before it voted](long-down-sequencer-reads-every-slot.md)
 - [One long error text made a chain's reports unreadable](long-error-text.md)
 - [TypeScript never finished a long reading of the log](long-inquest-is-begun-again.md)
 - [A user's long key stopped the manual's own migration](long-key-stops-a-migration.md)
@@ -469,6 +472,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node set up again from its first folder was ready with an empty disk](storage-from-its-first-folder.md)
 - [A storage group in use had no gateway](storage-group-without-a-gateway.md)
 - [A storage node on a hung disk, or with no inodes, was ready](storage-on-a-hung-disk.md)
+- [A needed slow clock kept the log behind, and a boot gave it a lost lead back (partly open)](storage-settles-whose-clock-is-right.md)
 - [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
 - [Strangers' keys broke the registration of a chain](strangers-break-a-registration.md)
