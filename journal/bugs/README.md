@@ -15,6 +15,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A busy chain that had stopped took calls for 80 slots, not 26](a-stopped-busy-chain-refuses-late.md)
 - [A test of links waited for ever](a-test-of-links-hung.md)
 - [An abandoned era in the archive spoils a later restore](abandoned-era-spoils-a-restore.md)
+- [A busy account outran the history that its follower proves spans with](account-outruns-its-history.md)
 - [After a storage node was added, the warning on redundancy never ended](added-storage-never-whole.md)
 - [A node that had been down refused an address that another seat had left](address-that-was-left.md)
 - [A well storage group hid a failing one from the alerts](alerts-with-storage-groups.md)
