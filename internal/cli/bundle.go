@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -196,22 +197,44 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 	return in.save(s, b.out)
 }
 
-// send has each signer sign in its own lane.
+// send has each signer sign in its own lane, and waits for its turn there.
 func (b *building) send(in *Invocation, s *client.Submission, keys []signer, expiry time.Time) (err error) {
-	var lanes []*commandLane
+	n, calls := in.client.Network(), map[client.PublicKey]laneCall{}
+	givesUp := time.Now().Add(2 * min(in.timeout, expiry.Sub(client.Now(n))/2)) // one timeout for its turn, and one for its outcome
+	for _, leg := range s.Draft().Legs {
+		calls[leg.Signer] = laneCall{Chains: append(calls[leg.Signer].Chains, n.ID.String()+"/"+leg.Chain), Expiry: expiry, GivesUp: givesUp}
+	}
+	turn, stop := context.WithTimeoutCause(in.ctx, in.timeout, &failure{
+		Code: string(client.CodeOutOfOrder), exit: exitRefused, Retryable: true,
+		Message: "earlier commands of its signer still run\nNothing was sent, so running it again is safe.",
+	})
+	defer stop()
+	lanes, err := takeLanes(turn, calls, client.Now(n))
+	if err != nil {
+		return err
+	}
 	defer func() {
+		ctx, stop := context.WithTimeout(in.ctx, in.timeout)
+		defer stop()
 		for _, lane := range lanes {
-			lane.release(err != nil && slices.Contains([]int{exitUnknown, exitDeclined}, failureOf(err).exit))
+			lane.release(ctx, err != nil && slices.Contains([]int{exitUnknown, exitDeclined}, failureOf(err).exit))
 		}
 	}()
 	for _, key := range keys {
-		lane := takeLane(key.account, client.Now(in.client.Network()), expiry)
-		lanes = append(lanes, lane)
-		if err := s.SignAt(lane.kept.Last, key.account, key.sign); err != nil {
+		if err := s.SignAt(lanes[key.account].At, key.account, key.sign); err != nil {
 			return err
 		}
 	}
-	return in.submit(s, b.tried...)
+	for _, lane := range lanes {
+		if err := lane.awaitTurn(turn); err != nil {
+			return err
+		}
+	}
+	return in.submitAndTell(s, b.tried, func(client.Place) {
+		for _, lane := range lanes {
+			lane.endTurn()
+		}
+	})
 }
 
 // ownOf keeps the one signer who is making an offer, if their key is here.

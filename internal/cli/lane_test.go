@@ -1,16 +1,17 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"os"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/wire"
 )
@@ -19,16 +20,20 @@ func useOwnCache(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 }
 
+func takeLane(t *testing.T, signer client.PublicKey, now, expiry time.Time, chains ...string) *commandLane {
+	lanes, err := takeLanes(t.Context(), map[client.PublicKey]laneCall{signer: {Chains: chains, Expiry: expiry, GivesUp: expiry}}, now)
+	require.NoError(t, err)
+	t.Cleanup(lanes[signer].endTurn)
+	return lanes[signer]
+}
+
 func TestCommandsShareALaneOnlyWhileAnEarlierOneIsOpen(t *testing.T) {
 	useOwnCache(t)
 	account, now := client.GenerateKey().Public(), time.Now()
 	command := func(at time.Duration, open bool) client.Position {
-		l := takeLane(account, now.Add(at), now.Add(at+time.Minute))
-		defer l.release(open)
-		beside := takeLane(account, now.Add(at), now.Add(at+time.Minute))
-		defer beside.release(true)
-		require.NotEqual(t, l.kept.Last.Lane, beside.kept.Last.Lane)
-		return l.kept.Last
+		l := takeLane(t, account, now.Add(at), now.Add(at+time.Minute))
+		defer l.release(t.Context(), open)
+		return l.At
 	}
 	ended, open := command(0, false), command(time.Second, true)
 	require.NotEqual(t, ended.Lane, open.Lane)
@@ -71,23 +76,79 @@ func requireOvertakenBy(t *testing.T, next string) {
 func TestACommandsNumberOutlastsAnEarlierCommandThatIsOpen(t *testing.T) {
 	useOwnCache(t)
 	account, now := client.GenerateKey().Public(), time.Now()
-	long := takeLane(account, now, now.Add(5*time.Minute))
-	long.release(true)
-	next := takeLane(account, now, now.Add(time.Minute))
-	next.release(false)
-	require.Equal(t, long.kept.Last.Next().Lasting(), next.kept.Last)
+	long := takeLane(t, account, now, now.Add(5*time.Minute))
+	long.release(t.Context(), true)
+	next := takeLane(t, account, now, now.Add(time.Minute))
+	next.release(t.Context(), false)
+	require.Equal(t, long.At.Next().Lasting(), next.At)
 }
 
 func TestACommandFollowsOneThatStillRuns(t *testing.T) {
-	useOwnCache(t)
-	account, now := client.GenerateKey().Public(), time.Now()
-	first := takeLane(account, now, now.Add(time.Minute))
-	defer first.release(false)
-	second := takeLane(account, now.Add(time.Second), now.Add(time.Minute))
-	defer second.release(false)
-	var broken error
-	if first.kept.Last.Lane != second.kept.Last.Lane {
-		broken = errors.New("the two commands have different lanes, so the first can run last")
+	for name, end := range map[string]func(*commandLane){
+		"is saved":     (*commandLane).endTurn,
+		"gives up":     func(l *commandLane) { l.release(context.Background(), true) },
+		"is refused":   func(l *commandLane) { l.release(context.Background(), false) },
+		"is killed":    func(l *commandLane) { _ = l.unsaved.Unlock() },
+		"is suspended": func(*commandLane) { time.Sleep(time.Minute) },
+	} {
+		t.Run("until that "+name, func(t *testing.T) {
+			useOwnCache(t)
+			synctest.Test(t, func(t *testing.T) {
+				signer := client.GenerateKey().Public()
+				command := func(chains ...string) *commandLane {
+					return takeLane(t, signer, time.Now(), time.Now().Add(time.Minute), chains...)
+				}
+				leaves := func(l *commandLane) bool {
+					ctx, stop := context.WithTimeout(t.Context(), time.Second)
+					defer stop()
+					return l.awaitTurn(ctx) == nil
+				}
+				first, interrupted, third := command("a", "b"), command("a"), command("a")
+				require.Equal(t, first.At.Next().Next(), third.At)
+				interrupted.release(t.Context(), false)
+				require.True(t, leaves(first))
+				require.False(t, leaves(third))
+				require.True(t, leaves(command("c")))
+				end(first)
+				require.True(t, leaves(third))
+			})
+		})
 	}
-	knownbug.Shows(t, broken)
+}
+
+func TestACommandFollowsOneThatRelease040LeftOpen(t *testing.T) {
+	useOwnCache(t)
+	signer, now := client.GenerateKey().Public(), time.Now()
+	old := takeLane(t, signer, now, now.Add(time.Minute))
+	text, err := json.Marshal(map[string]any{"Last": old.At, "OpenUntil": old.Expiry})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(old.path, text, 0o600))
+	takeLane(t, signer, now, old.Expiry).release(t.Context(), false)
+	require.Equal(t, old.At.Next().Next(), takeLane(t, signer, now, old.Expiry).At)
+}
+
+func TestCommandsAtOnceLeaveInTheOrderOfTheirPositions(t *testing.T) {
+	useOwnCache(t)
+	alice, bob, now := client.GenerateKey().Public(), client.GenerateKey().Public(), time.Now()
+	call := laneCall{Chains: []string{"a"}, Expiry: now.Add(time.Hour), GivesUp: now.Add(time.Hour)}
+	last := takeLane(t, alice, now, call.Expiry).At
+	left := make(chan client.Position, 20)
+	var commands sync.WaitGroup
+	for range cap(left) {
+		commands.Go(func() {
+			lanes, err := takeLanes(t.Context(), map[client.PublicKey]laneCall{alice: call, bob: call}, now)
+			if err == nil && lanes[alice].awaitTurn(t.Context()) == nil && lanes[bob].awaitTurn(t.Context()) == nil {
+				left <- lanes[alice].At
+			}
+			for _, l := range lanes {
+				l.release(t.Context(), false)
+			}
+		})
+	}
+	commands.Wait()
+	require.Len(t, left, cap(left))
+	for range cap(left) {
+		last = last.Next()
+		require.Equal(t, last, <-left)
+	}
 }

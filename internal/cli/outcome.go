@@ -133,20 +133,41 @@ func viewOutcome(o *client.Outcome) outcomeView {
 	return v
 }
 
-// submit sends s, and prints its outcome. tried is the dry run that found its messages, if one did.
-func (in *Invocation) submit(s *client.Submission, tried ...app.Tried) error {
+// submit sends s, and prints its outcome.
+func (in *Invocation) submit(s *client.Submission) error { return in.submitAndTell(s, nil, nil) }
+
+// submitAndTell also passes on a gateway's word that s is saved. tried is the dry run that found its messages, if one did.
+func (in *Invocation) submitAndTell(s *client.Submission, tried []app.Tried, saved func(client.Place)) error {
 	if err := in.addPasses(s); err != nil {
 		return err
 	}
 	defer in.outlastHangUp()()
 	sent := time.Now()
-	outcome, err := in.client.Submit(in.ctx, s)
+	outcome, err := in.awaitOutcome(s, saved)
 	if err != nil {
 		return sendFailure(s, err)
 	}
 	v := viewOutcome(outcome)
 	v.traceBlame(s.Draft().Legs, tried)
 	return in.printOutcome(v, fmt.Sprintf(", after %d ms", time.Since(sent).Milliseconds()))
+}
+
+func (in *Invocation) awaitOutcome(s *client.Submission, saved func(client.Place)) (*client.Outcome, error) {
+	if err := in.ctx.Err(); err != nil {
+		return nil, err
+	}
+	var outcome *client.Outcome
+	ended := make(chan error, 1)
+	final := func(o *client.Outcome, err error) { outcome = o; ended <- err }
+	if err := in.client.Send(s, client.Watch{Saved: saved, Unproven: true, Final: final}); err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-ended:
+		return outcome, err
+	case <-in.ctx.Done():
+		return nil, in.ctx.Err()
+	}
 }
 
 func (in *Invocation) printOutcome(v outcomeView, took string) error {

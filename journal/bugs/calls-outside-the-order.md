@@ -17,7 +17,7 @@ call waits until that one is saved. If that one has timed out or was cancelled, 
 |---|---|
 | A liar declines a call, or calls it saved, and keeps it | Only a position or the expiry makes signed bytes harmless. Stopping the signer after a decline would turn each honest refusal under load into minutes. Proving each save first is possible, and was not built |
 | A co-signer's leg | Built and taken out: an offer has no position so that it is not overtaken, so each blocked the next. Three tests of 0.4.0 on bundles with two signers failed |
-| Commands at once | Two processes have no order of sending. Waiting for the lane's file would choose one, but a stopped command would hold up all others. Not built |
+| Commands at once | Two processes have no order of sending. Waiting for the lane's file would choose one, but a stopped command would hold up all others. [Built later](commands-at-once.md) |
 | Prompts that were all signed first need a new signature once one is given up | They may be sent in any order without being overtaken, so none can keep another out |
 
 **Tests.** The end of `client/order_test.go`, of which six cases were expected to fail, and `line.test.ts`. Its cases on the order now run both with calls that are given up and with calls on their way.
