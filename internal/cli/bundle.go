@@ -186,7 +186,7 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 		return err
 	}
 	if b.out == "" {
-		return b.send(in, s, keys, draft.Expiry)
+		return b.send(in, s, keys, draft.Legs, draft.Expiry)
 	}
 	// Nobody knows when a file will be sent, so it has no place in its signers' order.
 	for _, key := range keys {
@@ -198,10 +198,10 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 }
 
 // send has each signer sign in its own lane, and waits for its turn there.
-func (b *building) send(in *Invocation, s *client.Submission, keys []signer, expiry time.Time) (err error) {
+func (b *building) send(in *Invocation, s *client.Submission, keys []signer, legs []client.Leg, expiry time.Time) (err error) {
 	n, calls := in.client.Network(), map[client.PublicKey]laneCall{}
 	givesUp := time.Now().Add(2 * min(in.timeout, expiry.Sub(client.Now(n))/2)) // one timeout for its turn, and one for its outcome
-	for _, leg := range s.Draft().Legs {
+	for _, leg := range legs {
 		calls[leg.Signer] = laneCall{Chains: append(calls[leg.Signer].Chains, n.ID.String()+"/"+leg.Chain), Expiry: expiry, GivesUp: givesUp}
 	}
 	turn, stop := context.WithTimeoutCause(in.ctx, in.timeout, &failure{

@@ -31,6 +31,10 @@ A record of clients found further triggers: a pause of the gateways or the seque
 The overload had 223 in one run. Afterwards two runs of about 180,000 submissions had 33 and 3. We traced the second: a slow gateway had ordered each late. The first also had 33 transactions, which
 were not traced. The two that we looked at were told their outcome only after 40 s, which was their timeout.
 
+**Transactions under heavier overload.** With 6,000 padded submissions a second on three starved cores, gateways took 10 s and more to answer, and up to 1,066 transactions were overtaken in a run.
+The code before this fix had 257 in its one run. In two runs that traced each attempt, all 51 had ended as `timeout`, after 40 s. In those that we read, the later call had then gone through another gateway.
+With a timeout beyond the expiry, no transaction was overtaken among 274,000 submissions. So these are calls that were given up, and the abort is what keeps them from running late. Four bundles were, in the way that is left.
+
 **Left.** A frozen or slow gateway that has already batched the bundle, or reads it before the cancel, orders it late. That cannot be prevented unless the later call waits.
 
 **Tests.** `client/passed_test.go`, the same cases in `line.test.ts`, and `TestASubmissionInLineThatIsCancelledWhileItWaitsIsNotOrdered`. The tests that took `overtaken` for right now forbid it.
