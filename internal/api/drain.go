@@ -32,7 +32,7 @@ func (s *Server) Drain() {
 		time.Sleep(drainCheck)
 	}
 	var both sync.WaitGroup
-	for _, server := range []*http.Server{s.narrow, s.wide} {
+	for _, server := range []*http.Server{s.secure, s.plain} {
 		both.Go(func() { _ = server.Shutdown(ctx) }) // Close ends what is left
 	}
 	both.Wait()

@@ -22,9 +22,6 @@ func nameOf(ctx context.Context) string { return meterOf(ctx).lease.Caller() }
 // limitCallers holds each call to its caller's quota and to the gateway's room, before its body is read.
 func (s *service) limitCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor == 1 {
-			access.NeedsNoWindow(r.Context())
-		}
 		if offered, _ := frame.Offer(r); offered && r.URL.Path == frame.Path && !s.observes() {
 			s.serveSocket(w, r)
 			return

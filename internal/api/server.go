@@ -8,6 +8,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -107,7 +108,8 @@ type Config struct {
 
 // Server is a gateway's API.
 type Server struct {
-	wide, narrow     *http.Server
+	plain, secure    *http.Server // the second serves only with a certificate
+	handover         *handover
 	guard            *access.Guard
 	service          *service
 	stop, beginDrain context.CancelFunc
@@ -117,18 +119,14 @@ type Server struct {
 func NewServer(core *gateway.Gateway, cfg Config) (*Server, error) { return newServer(core, cfg) }
 
 // Serve serves the connections for which there is room, over TLS if there is a certificate.
-func (s *Server) Serve(listener net.Listener) error {
-	wide, narrow := byWindow(s.guard.Listen(listener))
-	defer context.AfterFunc(s.service.draining, func() { narrow.Close() })()
-	serve := func(server *http.Server, on net.Listener) error {
-		defer on.Close()
-		if server.Protocols.HTTP2() {
-			return server.ServeTLS(on, "", "")
-		}
-		return server.Serve(on)
+func (s *Server) Serve(listener net.Listener) (err error) {
+	defer context.AfterFunc(s.service.draining, func() { listener.Close() })()
+	if s.secure.Protocols.HTTP2() {
+		go func() { _ = s.plain.Serve(s.handover) }() // until Drain or Close
+		err = s.secure.ServeTLS(s.guard.Listen(listener), "", "")
+	} else {
+		err = s.plain.Serve(backlogListener{s.guard.Listen(listener)})
 	}
-	go func() { _ = serve(s.wide, wide) }() // it ends with the other
-	err := serve(s.narrow, narrow)
 	if s.service.draining.Err() != nil {
 		return http.ErrServerClosed
 	}
@@ -139,7 +137,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) Close() error {
 	// The HTTP server has let go of the WebSockets. They end last, or other calls would have time to answer "canceled".
 	defer s.stop()
-	return errors.Join(s.narrow.Close(), s.wide.Close())
+	return errors.Join(s.secure.Close(), s.plain.Close())
 }
 
 func newServer(c core, cfg Config) (*Server, error) {
@@ -182,10 +180,9 @@ func newServer(c core, cfg Config) (*Server, error) {
 		go guard.FollowKeys(ctx, cfg.ReadKeys, log)
 	}
 	handler := limitTransfers(s.allowBrowsers(s.noteCalls(s.limitCallers(s.limitMemory(s.routes(mux, options))))))
-	serverWith := func(http2 *http.HTTP2Config) *http.Server {
+	newHTTP := func() *http.Server {
 		server := &http.Server{
 			Handler:           handler,
-			TLSConfig:         secure.Clone(),
 			BaseContext:       func(net.Listener) context.Context { return ctx },
 			ConnContext:       connContext,
 			ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
@@ -193,14 +190,16 @@ func newServer(c core, cfg Config) (*Server, error) {
 			IdleTimeout:       2 * time.Minute,
 			MaxHeaderBytes:    16 << 10,
 			Protocols:         new(http.Protocols),
-			HTTP2:             http2,
 		}
 		server.Protocols.SetHTTP1(true)
-		server.Protocols.SetHTTP2(secure != nil)
-		server.Protocols.SetUnencryptedHTTP2(secure == nil)
 		return server
 	}
-	return &Server{serverWith(http2With(wideWindow, wideFrame)), serverWith(http2With(narrowWindow, narrowFrame)), guard, s, stop, beginDrain}, nil
+	server := &Server{newHTTP(), newHTTP(), newHandover(), guard, s, stop, beginDrain}
+	server.plain.HTTP2, server.secure.TLSConfig = http2Config(), secure
+	server.plain.Protocols.SetUnencryptedHTTP2(true)
+	server.secure.Protocols.SetHTTP2(secure != nil)
+	server.secure.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": server.handover.pass}
+	return server, nil
 }
 
 // start runs an event that starts something in the core. It returns the function that ends the caller's interest.

@@ -1,16 +1,22 @@
 package api
 
 import (
-	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/api/access"
@@ -35,40 +41,101 @@ func offered(t *testing.T, conn net.Conn) (bytes int) {
 	return bytes
 }
 
-func TestTheWindowsOfAllConnectionsFitInMemory(t *testing.T) {
+func TestIdleConnectionsTakeNoWindowFromAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const count = 200
 		p := servePipes(t)
-		var conns []net.Conn
-		dial := func() net.Conn {
+		defer time.Sleep(time.Minute)
+		for range 100 {
 			conn, _ := p.dial(t.Context(), "", "")
-			conns = append(conns, conn)
-			return conn
+			defer conn.Close()
+			require.Greater(t, offered(t, conn), 4<<20)
 		}
-		closeAll := func() {
-			for _, conn := range conns {
-				conn.Close()
-			}
-			time.Sleep(time.Minute)
-		}
-		defer closeAll()
-		total := 0
-		for range count {
-			total += offered(t, dial())
-		}
-		require.LessOrEqual(t, total, count*2*clientBytes+access.MaxWide/2*(wideWindow+wideFrame))
-
-		closeAll()
-		for range count {
-			conn := dial()
-			_, err := io.WriteString(conn, "GET /nothing HTTP/1.1\r\nHost: gateway\r\n\r\n")
-			require.NoError(t, err)
-			reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
-			require.NoError(t, err)
-			require.NoError(t, reply.Body.Close())
-		}
-		require.Equal(t, wideWindow+wideFrame, offered(t, dial()), "neither closed connections nor those of HTTP/1 keep one")
 	})
+}
+
+// takenConn counts what the other end of a pipe has read.
+type takenConn struct {
+	net.Conn
+	taken *atomic.Int64
+}
+
+func (c takenConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.taken.Add(int64(n))
+	return n, err
+}
+
+func TestTheWindowsOfAllConnectionsFitInMemory(t *testing.T) {
+	const count, size = 50, 512 << 10
+	body := make([]byte, size)
+	for _, secure := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			settings, trusting, url := access.Settings{}, new(tls.Config), "http://127.0.0.1/"
+			if dir := t.TempDir(); secure {
+				settings = access.Settings{TLSCertificate: filepath.Join(dir, "api.crt"), TLSKey: filepath.Join(dir, "api.key")}
+				trusting, url = certify(t, settings), "https://127.0.0.1/"
+			}
+			conns, mayRead := make(chan net.Conn), make(chan struct{})
+			p := pipes{conns: conns, close: sync.OnceFunc(func() { close(conns) })}
+			var taken, read atomic.Int64
+			serveOn(t, settings, p).server.plain.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				<-mayRead
+				n, _ := io.Copy(io.Discard, r.Body) // the sum tells
+				read.Add(n)
+			})
+			defer time.Sleep(time.Minute)
+			clients := make([]http.Client, 2*count)
+			for i := range clients {
+				transport := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: trusting.Clone()}
+				transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+					conn, err := p.dial(ctx, "", "")
+					return takenConn{conn, &taken}, err
+				}
+				transport.Protocols.SetHTTP2(secure)
+				transport.Protocols.SetUnencryptedHTTP2(!secure)
+				clients[i].Transport = transport
+				defer transport.CloseIdleConnections()
+			}
+			for some := range slices.Chunk(clients, count) { // the first stay open, and must keep no place
+				taken.Store(0)
+				read.Store(0)
+				var calls sync.WaitGroup
+				for _, c := range some {
+					calls.Go(func() {
+						if reply, err := c.Post(url, "", bytes.NewReader(body)); assert.NoError(t, err) {
+							reply.Body.Close()
+						}
+					})
+				}
+				synctest.Wait()
+				const large = access.MaxBacklogs / 2
+				assert.Greater(t, int(taken.Load()), large*size)
+				assert.Less(t, int(taken.Load()), large*size+(count-large)*2*clientBytes)
+				for range count {
+					mayRead <- struct{}{}
+				}
+				calls.Wait()
+				require.EqualValues(t, count*size, read.Load())
+			}
+		})
+	}
+}
+
+func TestFramesAreCountedInPiecesOfAnySize(t *testing.T) {
+	frameOf := func(kind, stream byte, payload ...byte) []byte {
+		return append([]byte{0, byte(len(payload) >> 8), byte(len(payload)), kind, 0, 0, 0, 0, stream}, payload...)
+	}
+	frames := slices.Concat(frameOf(4, 0), frameOf(dataFrame, 1, make([]byte, 300)...), frameOf(windowUpdateFrame, 0, 0, 0, 1, 2),
+		frameOf(dataFrame, 1), frameOf(windowUpdateFrame, 1, 0, 0, 0, 9), frameOf(1, 3, 8, 8), frameOf(dataFrame, 3, 8))
+	for size := range frames {
+		var s frameScanner
+		var sums [2]int
+		for piece := range slices.Chunk(frames, size+1) {
+			data, granted := s.scan(piece)
+			sums[0], sums[1] = sums[0]+data, sums[1]+granted
+		}
+		require.Equal(t, [2]int{301, 258}, sums, size)
+	}
 }
 
 func TestARequestMayWaitForTheOthersOfItsConnection(t *testing.T) {

@@ -16,4 +16,6 @@ streams that are now slowed.
 **A fault of that fix,** found on real processes: of 300 large submissions at once on a small window with a round trip of 80 ms, 36 and 82 timed out, since they got no byte through in their first 10 s.
 Now the bytes of all requests on an HTTP/2 connection move each one's deadline. They still took 23 s in one run, against 0.5 with a large window.
 
+The small windows [have since been replaced](idle-connections-hold-windows.md).
+
 **Tests.** `TestTheWindowsOfAllConnectionsFitInMemory` and `TestARequestMayWaitForTheOthersOfItsConnection`.

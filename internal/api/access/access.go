@@ -48,15 +48,15 @@ type Guard struct {
 
 	mu          sync.Mutex
 	connections int
-	wide        int // of those
+	backlogs    int // of those
 	addresses   map[netip.Addr]*address
 	swept       time.Time
 }
 
 type address struct {
 	*Caller
-	connections, wide, calls int
-	idleSince                time.Time
+	connections, backlogs, calls int
+	idleSince                    time.Time
 }
 
 // New returns a guard for settings that have passed Check. It counts what it refuses in limited, by the limit's name.

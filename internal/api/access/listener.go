@@ -3,7 +3,6 @@ package access
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -51,7 +50,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	socket.LimitUnsent(conn, unsentBytes)
 	return &countedConn{
 		Conn: socket.Quiet(conn), closed: sync.OnceFunc(func() { l.guard.disconnect(a) }),
-		ofProxy: l.guard.trusts(ipOf(conn.RemoteAddr().String())), narrow: l.guard.widen(a),
+		ofProxy: l.guard.trusts(ipOf(conn.RemoteAddr().String())), guard: l.guard, address: a,
 	}, nil
 }
 
@@ -82,7 +81,9 @@ type countedConn struct {
 	refusal *refusal.Error // if it has no place
 	served  atomic.Bool    // all the same
 	ofProxy bool
-	narrow  func() // nil unless it is Wide
+	guard   *Guard
+	address *address
+	onClose atomic.Pointer[func()]
 	delay   readDelay
 }
 
@@ -95,8 +96,8 @@ func (c *countedConn) Read(p []byte) (int, error) {
 func (c *countedConn) NetConn() net.Conn { return c.Conn }
 
 func (c *countedConn) Close() error {
-	if c.narrow != nil {
-		defer c.narrow()
+	if tell := c.onClose.Load(); tell != nil {
+		(*tell)()
 	}
 	defer c.closed() // its descriptor is free by then
 	return c.Conn.Close()
@@ -110,13 +111,24 @@ func (c *countedConn) CloseWrite() error {
 	return nil
 }
 
+// OnClose has a connection from Listen call tell each time that it is closed, which the guard does beneath any wrapper.
+func OnClose(conn net.Conn, tell func()) { beneath(conn).(*countedConn).onClose.Store(&tell) }
+
+// beneath takes off what wraps a connection from Listen, such as TLS.
+func beneath(conn net.Conn) net.Conn {
+	switch c := conn.(type) {
+	case *countedConn:
+	case interface{ NetConn() net.Conn }:
+		return beneath(c.NetConn())
+	}
+	return conn
+}
+
 type refusalKey struct{}
 
 // ConnContext is that of an http.Server whose connections come from Listen.
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
+	conn = beneath(conn)
 	ctx = context.WithValue(ctx, connKey{}, conn)
 	switch c, ok := conn.(*countedConn); {
 	case ok && c.refusal != nil:
