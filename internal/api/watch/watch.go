@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/gateway/view"
@@ -13,6 +15,9 @@ import (
 // A watch of all outcomes that is more than mostSingleSpans behind has many slots read as one span. A feed's spans have one
 // slot each, and a slow watcher might never get through their signatures.
 const mostSingleSpans = 32
+
+// abandonedLife is how long a stopped watch waits for a span that it has asked for.
+const abandonedLife = 3 * time.Second
 
 // Watch is one watcher's way through a chain.
 type Watch struct {
@@ -144,13 +149,25 @@ func (w *Watch) catchUp(ctx context.Context) (*Piece, error) {
 		}
 		short = short || !w.dense()
 	}
-	reply, err := w.feed.source.Span(ctx, gateway.SpanRequest{Chain: w.feed.chain, From: w.next.slot, Page: w.next.page, Short: short})
+	reply, err := w.read(ctx, gateway.SpanRequest{Chain: w.feed.chain, From: w.next.slot, Page: w.next.page, Short: short})
 	if err != nil {
 		return nil, err
 	}
 	s := newSpan(reply)
 	w.reach = (s.end().slot - w.next.slot) * wire.SpanBytes / wire.Slot(max(len(s.data), wire.ShortSpanBytes))
 	return w.cut(ctx, s, len(s.data))
+}
+
+// read outlasts the watch, which so keeps its places while executors do the work. Otherwise one caller could fill their queues.
+func (w *Watch) read(ctx context.Context, req gateway.SpanRequest) (*gateway.SpanReply, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	asking, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(abandonedLife, giveUp) })()
+	reply, err := w.feed.source.Span(asking, req)
+	return reply, cmp.Or(ctx.Err(), err)
 }
 
 // dense reports whether a long span would save at least two short ones. Each takes a round trip, so a busy account might never catch up by those.

@@ -320,3 +320,54 @@ func TestABusyAccountCatchesUpOverALongRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+// slowChain's executors take a second over an old span, also if nobody waits for it any longer.
+type slowChain struct {
+	*chain
+	asked atomic.Int64
+}
+
+func (c *slowChain) Span(ctx context.Context, req gateway.SpanRequest) (*gateway.SpanReply, error) {
+	if req.From < firstSlot {
+		c.asked.Add(1)
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
+	return c.chain.Span(ctx, req)
+}
+
+// oneAtATime is the watcher of a caller who has one turn.
+type oneAtATime struct {
+	*watcher
+	turn chan struct{}
+}
+
+func (w oneAtATime) Turn(ctx context.Context, _ wire.ChainID) (bool, func(), error) {
+	select {
+	case w.turn <- struct{}{}:
+		return false, func() { <-w.turn }, nil
+	case <-ctx.Done():
+		return false, nil, ctx.Err()
+	}
+}
+
+func TestAStoppedWatchKeepsItsTurnUntilTheExecutorsAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &slowChain{chain: &chain{born: time.Now()}}
+		hub, w := watch.NewHub(network, c), oneAtATime{&watcher{t: t, chain: c.chain}, make(chan struct{}, 1)}
+		for round := range int64(2) {
+			for slot := range wire.Slot(100) {
+				started, err := hub.Start(watch.Request{Chain: 1, From: 1 + slot}, w)
+				require.NoError(t, err)
+				synctest.Wait()
+				started.Stop()
+				synctest.Wait()
+			}
+			time.Sleep(2 * time.Second)
+			require.Equal(t, round+1, c.asked.Load())
+		}
+		require.Zero(t, w.pieces)
+	})
+}
