@@ -127,6 +127,7 @@ func TestWatchersThatDoNotReadKeepNoOthersSpanFromBeingShown(t *testing.T) {
 	require.NoError(t, err)
 	body := append([]byte{0, 0, 0, 0, byte(len(request))}, request...)
 	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // stopped watches wait for their spans
 		const watchers = 10
 		s, caller := serviceOf(t, longPast{})
 		_, handler := harborlinev1connect.NewGatewayServiceHandler(s)
@@ -154,6 +155,7 @@ func (c firstChainDown) Span(req gateway.SpanRequest, done func(*gateway.SpanRep
 
 func TestWatchesOfAChainThatIsDownHoldUpNoneOfAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // stopped watches wait for their spans
 		s, caller := serviceOf(t, firstChainDown{})
 		start := func(chain wire.ChainID) <-chan *watch.Piece {
 			w := &callWatcher{payer: payer{service: s, caller: caller}, fail: func(err error) { t.Error(err) }, pieces: make(chan *watch.Piece)}

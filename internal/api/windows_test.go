@@ -79,7 +79,9 @@ func TestTheWindowsOfAllConnectionsFitInMemory(t *testing.T) {
 			p := pipes{conns: conns, close: sync.OnceFunc(func() { close(conns) })}
 			var taken, read atomic.Int64
 			serveOn(t, settings, p).server.plain.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-				<-mayRead
+				if r.Method == http.MethodPost {
+					<-mayRead
+				}
 				n, _ := io.Copy(io.Discard, r.Body) // the sum tells
 				read.Add(n)
 			})
@@ -95,7 +97,12 @@ func TestTheWindowsOfAllConnectionsFitInMemory(t *testing.T) {
 				transport.Protocols.SetUnencryptedHTTP2(!secure)
 				clients[i].Transport = transport
 				defer transport.CloseIdleConnections()
+				// Settings that came during a blocked write would wait for a mutex, which stops a bubble.
+				reply, err := clients[i].Get(url)
+				require.NoError(t, err)
+				require.NoError(t, reply.Body.Close())
 			}
+			synctest.Wait()
 			for some := range slices.Chunk(clients, count) { // the first stay open, and must keep no place
 				taken.Store(0)
 				read.Store(0)
