@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/layout"
@@ -19,8 +17,6 @@ const (
 	copyTimeout = time.Second
 	// A node looks for itself at its address every addressCheckEvery until it is found, and warns after addressWarnAfter.
 	addressCheckEvery, addressWarnAfter = 2 * time.Second, 10 * time.Second
-	// It also has a peer look there about every peerLookEvery, and sooner if that one has found nobody.
-	peerLookEvery, peerLookAgain = time.Minute, 15 * time.Second
 )
 
 // misplacedError says that a node would take another's address, as far as its folder's registry tells.
@@ -91,28 +87,6 @@ func watchAddress(ctx context.Context, f *layout.Folder, log *slog.Logger) error
 			log.Warn("this node cannot reach itself at its address in the registry, so its peers may not either: "+
 				"check listen in node.toml, and the firewall",
 				"address", addressOf(f), "listen", f.Settings.Listen, "error", err)
-		}
-	}
-}
-
-// watchThroughPeers returns an error once a peer finds a copy at the node's address. That copy may be out of this node's reach, or
-// have taken over the address since the start.
-func watchThroughPeers(ctx context.Context, f *layout.Folder, known *wire.Network) error {
-	for pause := 2 * addressCheckEvery; ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(pause/2 + rand.N(pause)):
-		}
-		n := known.Clone()
-		peers := slices.DeleteFunc(slices.Concat(n.Sequencers().Nodes, n.Storage().Nodes), func(id wire.NodeID) bool { return id == f.Self })
-		limited, cancel := context.WithTimeout(ctx, askTimeout)
-		err := transport.LookThrough(limited, n, n.Member(peers[rand.N(len(peers))]), f.Key)
-		cancel()
-		if pause = peerLookEvery; errors.Is(err, transport.ErrCopy) {
-			return errCopy(f)
-		} else if err != nil {
-			pause = peerLookAgain
 		}
 	}
 }

@@ -106,12 +106,7 @@ func (w *seatWatch) run(ctx context.Context) error {
 		w.lodgers.tend(ctx, w.known.Clone())
 	}
 	defer w.save()
-	copied := make(chan error, 2)
-	go func() {
-		if err := watchThroughPeers(ctx, w.folder, w.known); err != nil {
-			copied <- err
-		}
-	}()
+	copied := make(chan error, 1)
 	go func() {
 		if err := watchAddress(ctx, w.folder, w.log); err != nil {
 			copied <- err

@@ -157,7 +157,7 @@ func (t *Transport) greet(c *conn) {
 		}
 		return errors.New("its role has no business with this node")
 	})
-	config.NextProtos = append(config.NextProtos, openProtocols(t.Network)...)
+	config.NextProtos = append(config.NextProtos, introduction(t.Network), questioning(t.Network))
 	c.tls = tls.Server(c, config)
 	began := time.Now()
 	c.stranger = io.LimitReader(c.Conn, maxHandshakeBytes)
@@ -167,8 +167,6 @@ func (t *Transport) greet(c *conn) {
 		err = t.hearIntroduction(c)
 	} else if err == nil && c.tls.ConnectionState().NegotiatedProtocol == questioning(t.Network) {
 		err = t.hearQuestion(c)
-	} else if err == nil && c.tls.ConnectionState().NegotiatedProtocol == looking(t.Network) {
-		_ = t.hearLook(c) // an address that does not answer is no refusal
 	} else if err == nil {
 		var class Class
 		if class, err = answerGreeting(c); err == nil {

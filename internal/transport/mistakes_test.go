@@ -5,14 +5,12 @@ import (
 	"io"
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
@@ -45,23 +43,4 @@ func TestAPeerOfAnotherNetworkIsNamedInTheLog(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, line, "has another genesis file")
 	require.Contains(t, line, "sequencer:1")
-}
-
-func TestOnlyANodesOwnKeyCanTellItWhoRunsAtItsAddress(t *testing.T) {
-	own, peers := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
-	network := sim.NewNetwork(sim.SmallShape, sim.Unique, func(g *wire.Genesis) {
-		g.Sequencers[0].Address, g.Sequencers[1].Address = own.Addr().String(), peers.Addr().String()
-	})
-	running := open(t, network, sim.Key(sender), own)
-	open(t, network, sim.Key(receiver), peers)
-	look := func(key *sig.Key) error {
-		return transport.LookThrough(t.Context(), network, network.Member(receiver), key)
-	}
-	require.Eventually(t, func() bool { return look(sim.Key(sender)) == nil }, patience, 10*time.Millisecond)
-	stranger := look(sig.GenerateKey())
-	running.close()
-	for _, err := range []error{stranger, look(sim.Key(sender))} {
-		require.Error(t, err)
-		require.NotErrorIs(t, err, transport.ErrCopy)
-	}
 }

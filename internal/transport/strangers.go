@@ -58,11 +58,7 @@ func visit(ctx context.Context, node wire.Member, protocol string, talk func(*tl
 	if err != nil {
 		return err
 	}
-	return visitAs(ctx, (*sig.Key)(key), node, protocol, talk)
-}
-
-func visitAs(ctx context.Context, key *sig.Key, node wire.Member, protocol string, talk func(*tls.Conn) error) error {
-	identity, err := newIdentity(key)
+	identity, err := newIdentity((*sig.Key)(key))
 	if err != nil {
 		return err
 	}
@@ -82,9 +78,4 @@ func visitAs(ctx context.Context, key *sig.Key, node wire.Member, protocol strin
 		return fmt.Errorf("%s does not answer: %w", node.Address, ctx.Err())
 	}
 	return err
-}
-
-// openProtocols are those that any key may speak.
-func openProtocols(n *wire.Network) []string {
-	return []string{introduction(n), questioning(n), looking(n)}
 }

@@ -49,7 +49,7 @@ func (l *listing) stands() bool {
 // handshake then proves that the peer holds it.
 func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Config {
 	return newTLSConfig(t.identity, t.protocol(), func(state tls.ConnectionState) error {
-		if slices.Contains(openProtocols(t.Network), state.NegotiatedProtocol) {
+		if state.NegotiatedProtocol == introduction(t.Network) || state.NegotiatedProtocol == questioning(t.Network) {
 			return nil
 		} else if slices.Contains(t.olderProtocols(), state.NegotiatedProtocol) {
 			return errOutdated

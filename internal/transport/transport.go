@@ -108,7 +108,6 @@ type Transport struct {
 
 	introductions strangers
 	questions     strangers
-	looks         strangers
 	outdated      outdatedPeers
 	warned        time.Time // of a mistake
 

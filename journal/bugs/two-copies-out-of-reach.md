@@ -1,15 +1,21 @@
-# Two copies of a folder ran if they could not reach each other
+# Two copies of a folder can run if they cannot reach each other (open)
 
-**Found by** reading, and shown in simulated time.
+**Found by** reading, and shown in simulated time: two sequencers with one key both sign. That uses up one of the liars that the network bears.
 
-**How it showed.** Two sequencers with one key both signed. That uses up one of the liars that the network bears.
+**Cause.** A node finds its copy only by dialling its own registered address.
 
-**Cause.** A node looked for its copy only by dialling its own registered address, and only until it had found itself.
+**Why it is not fixed.** Only their peers see both, and a node must not stop on what peers say, or liars could stop it. It would need proof.
 
-**Fix.** A few seconds after its start, and then about once a minute, a node gives a nonce to a random sequencer or storage node. That peer takes it to the node's address, where the process signs it with its own serial. A signature of the node's key with another serial proves a live copy, and the node stops. No liar can make that up, or replay an earlier one. The copy at the address runs on.
+| proof (reasoned, not built) | why not |
+|---|---|
+| a nonce for its seat in a slot, other than its own | nonces are not signed, so a lying leader can make one up |
+| a signed nonce | it changes the blocks, and a leader can replay one of an earlier start, unless starts are counted on a disk that may be old |
+| a vote of its key that it did not cast | it comes after the harm, and each copy would find one, so both would stop. Other roles cast no votes |
 
-**What lost.** Nonces in slots are not signed, so a lying leader could make one up. Signed ones would change the blocks. A vote of the node's key that it has not cast comes after the harm, stops both copies, and serves no other role.
+**Built and undone (3f2c6fb6).** A peer took a nonce to the node's address, where the process signed it with its serial. We thought that no liar could then stop a node. But any holder of the key
+can answer, and a drill has all keys. In a test on real processes, one peer that reached a drill stopped three real nodes within 200 s. By the code, a peer with a stale address could also stop the right
+copy after a move. That is worse than the bug.
 
-**Cost.** Two TLS handshakes a minute for each node. Both copies can sign until then. Copies that share no peer cannot be found by any means.
+Copies that share no peer cannot be found by any means.
 
-**Test.** `TestOneOfTwoCopiesStopsThoughOnlyAPeerReachesBoth` in `internal/localnet`, on real processes. It replaces a simulated one, since the simulator has no addresses.
+**Test.** `TestOneOfTwoCopiesOfASequencerStops` is expected to fail.
