@@ -15,15 +15,14 @@ const bearingSlack = 2 * time.Second
 type bearings [wire.MaxMembers]time.Time
 
 // hearStorage keeps each node's earliest bearing, so one whose own clock has jumped ahead since the start confirms nothing.
-func (c *steadyClock) hearStorage(seat uint8, clock wire.Time) (counts bool) {
+func (c *steadyClock) hearStorage(seat uint8, clock wire.Time) {
 	m := c.cfg.Clocks()
 	if c.booted.IsZero() || m.Wall.Sub(c.booted.Add(m.Uptime)).Abs() > smallStep {
-		return false
+		return
 	}
 	if booted := clock.Std().Add(-m.Uptime); c.bearings[seat].IsZero() || booted.Before(c.bearings[seat]) {
 		c.bearings[seat] = booted
 	}
-	return true
 }
 
 // corrects reports whether a step ahead leads to the time that a quorum of a storage group has had all along.

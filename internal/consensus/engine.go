@@ -97,8 +97,6 @@ type Engine struct {
 	gap       gap
 	laggards  laggards
 
-	storageClocks storageClocks
-
 	renounced   bool
 	pausedUntil time.Time
 

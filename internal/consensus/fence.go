@@ -35,7 +35,7 @@ func (e *Engine) askHeads() {
 func (e *Engine) HearHead(from wire.NodeID, m *wire.Head) {
 	e.gap.hear(from, m)
 	if f := &e.fence; from.Role == wire.RoleStorage {
-		e.hearStorageClock(from.Index, m.Clock)
+		e.pace.clock.hearStorage(from.Index, m.Clock)
 		f.answered.Add(from.Index)
 		f.heads[from.Index] = max(f.heads[from.Index], m.Slot)
 	}

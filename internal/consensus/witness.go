@@ -27,8 +27,6 @@ const (
 // quorum all have. One of them is correct, and its ceiling owes nothing to its wall clock. But it may be that of a lead
 // which the log has just lost, so a node that has seen such a loss goes by its own ceiling alone.
 //
-// Where storage answers, it settles which side is right (umpire.go).
-//
 // What is lost stays lost, so a peer's silence alone must lose nothing: its clock is taken to go on as it last read. That
 // holds only while the log keeps up with this node, or it would keep the ceiling of a lead that the log goes on without.
 type witnesses struct {
@@ -100,13 +98,12 @@ func (e *Engine) askClocks(now time.Time) {
 		// If they are nearer to this machine's clock than to the floor or ceiling, the log is ahead, and the lead that it has
 		// lost stays lost. That is judged once all have had time to answer, so that a liar gains nothing by being first.
 		t, _, ok := w.agreed(e.committee)
-		theirs, ahead := max(t, e.upheld(now)).Std().Add(now.Sub(w.askedAt)), latest(clock.reading, clock.ceilingAt(clock.uptime).Std())
+		theirs, ahead := t.Std().Add(now.Sub(w.askedAt)), latest(clock.reading, clock.ceilingAt(clock.uptime).Std())
 		if ok && theirs.Sub(clock.own) < ahead.Sub(theirs) {
 			clock.loseLead()
 		}
 		*w, e.again = witnesses{clocks: w.clocks, askedAt: now, readings: map[uint8]wire.ClockReading{}}, true
 		e.cfg.Send(&wire.AskClock{Time: clock.time(now)}, e.committee.Nodes...)
-		e.cfg.Send(&wire.AskHead{}, e.cfg.Network.Storage().Nodes...)
 	}
 }
 
@@ -129,17 +126,9 @@ func (e *Engine) onClockReading(from wire.NodeID, m *wire.ClockReading) {
 	}
 	w.readings[from.Index], w.clocks[from.Index] = *m, heardClock{m.Time, e.cfg.Now()}
 	if t, ceiling, ok := w.agreed(e.committee); ok {
-		now, uptime := e.cfg.Now(), e.cfg.Clocks().Uptime
-		if _, most, known := e.storageTime(now); known {
-			ceiling = min(ceiling, most)
-		}
 		if !clock.lostLead {
-			clock.raiseCeiling(ceiling, uptime)
+			clock.raiseCeiling(ceiling, e.cfg.Clocks().Uptime)
 		}
-		if upheld := e.upheld(now); upheld != 0 {
-			clock.raiseCeiling(upheld.Add(-ClockMargin), uptime)
-			t = max(t, upheld)
-		}
-		clock.told, clock.toldAt = t, now
+		clock.told, clock.toldAt = t, e.cfg.Now()
 	}
 }

@@ -54,6 +54,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
 - [Cancelled reads took all of a gateway's places at the executors](cancelled-reads-fill-an-executor.md)
 - [Cancelled reads took all of an observer's places](cancelled-reads-fill-an-observer.md)
+- [A caller could ask executors for any number of spans by cancelling watches](cancelled-watches-free-their-turns.md)
 - [A block that was bad in both copies of the catalog stopped the archiving for good](catalog-bad-in-both-copies.md)
 - [A sequencer behind a slow line never caught up](catch-up-on-a-slow-line.md)
 - [Catching up needed about twice the line that keeping up takes](catch-up-takes-slots-twice.md)
@@ -72,6 +73,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A clock that was set back while its sequencer was down kept the log behind](clock-set-back-while-down.md)
 - [A command failed without an id, and its payment committed](command-hides-a-payment.md)
 - [The command line signed other values than it was given](command-line-signs-other-values.md)
+- [A command ran after a later one that was started beside it](commands-at-once.md)
 - [A bundle that committed got no answer while one of its chains was down](commit-without-an-answer.md)
 - [A committed payment's resend got `no_pass` while its chain was down](committed-call-gets-no-pass.md)
 - [Compacting could take the room that the index needs](compacting-ignores-the-reserve.md)
@@ -212,6 +214,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
 - [An idle chain's "not found" took 150 ms, so a test held only for its seed](idle-chain-answers-a-lookup-late.md)
 - [One idle chain makes a plan keep slots without batches](idle-chain-spoils-a-restore.md)
+- [Idle HTTP/2 connections held all large windows](idle-connections-hold-windows.md)
 - [Idle followers of accounts overloaded history](idle-followers-overload-history.md)
 - [One flipped bit in the index hung a storage node](index-rot-hangs-a-node.md)
 - [Large values took gigabytes of the indexer's memory](indexer-batches-without-a-size.md)
