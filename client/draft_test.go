@@ -37,3 +37,15 @@ func TestTheDraftOfAnotherClientsSubmissionBuildsToItsID(t *testing.T) {
 		})
 	}
 }
+
+func TestADrillsClientGetsNoRealSubmissionToSign(t *testing.T) {
+	drill, genesis := network.Clone(), *network.Genesis
+	genesis.Drill, drill.Genesis = true, &genesis
+	signed := build(t, "chain-1")
+	unsigned, err := client.Build(network, signed.Draft())
+	require.NoError(t, err)
+	_, err = client.ParseSubmission(drill, unsigned.Bytes())
+	require.Equal(t, client.CodeWrongNetwork, client.CodeOf(err))
+	_, err = client.ParseSubmission(drill, signed.Bytes())
+	require.NoError(t, err)
+}

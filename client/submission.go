@@ -43,6 +43,9 @@ func ParseSubmission(n *Network, data []byte) (*Submission, error) {
 	if err := s.body.Check(n); err != nil {
 		return nil, badSubmission(err)
 	}
+	if s.body.Header.Network != n.SigningID() && len(s.Unsigned()) > 0 {
+		return nil, newError(CodeWrongNetwork, "the submission is for the real network, so it cannot be signed in a drill")
+	}
 	s.id = s.body.Header.ID()
 	s.abroad.Store(true)
 	return s, nil

@@ -21,3 +21,6 @@ It takes its own only in an entry that cannot be valid in any real slot. A lying
 
 **Tests.** `TestADrillsGenesisSignsOnlyADrillsRecovery`, `TestAChangeThatIsSignedInADrillCountsOnlyThere`, `TestASubmissionThatIsSignedInADrillCountsOnlyThere`,
 `TestADrillRunsItsOwnEntriesOnlyAfterTheRealSlots`, and TypeScript's "a submission that is built for a drill counts only there". The recovery case `drill-misleads-a-client` pays in its drill.
+
+**Missed at first.** A test of the fix built a file with the real genesis, and signed it with the drill's. That committed on the real network. Both clients now refuse to parse a real submission in a drill
+while it lacks a signature. See `TestADrillsClientGetsNoRealSubmissionToSign` and `draft.test.ts`.

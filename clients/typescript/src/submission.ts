@@ -158,6 +158,10 @@ export class Submission {
       const { header, legs } = submission.#body;
       if (legs.length !== header.legs.length) throw new Error("the legs differ from their digests in the header");
       legs.forEach((leg, at) => checkLeg(network, header, at, leg));
+      if (header.network !== network.signingId && submission.unsigned.length > 0) {
+        const why = "the submission is for the real network, so it cannot be signed in a drill";
+        throw new HarborlineError("wrong_network", why);
+      }
       submission.copies++;
       return submission;
     });

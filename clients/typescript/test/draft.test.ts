@@ -125,4 +125,6 @@ test("a submission that is built for a drill counts only there", () => {
   assert.equal(rehearsed.header.network, named);
   const real = withArgs("{}");
   assert.equal(Submission.parse(drill, encode(wire.submission, real.body)).id, real.id);
+  const unsigned = Submission.build(network, real.toDraft());
+  assert.throws(() => Submission.parse(drill, unsigned.toBytes()), { code: "wrong_network" });
 });
