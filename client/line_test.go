@@ -519,6 +519,9 @@ func TestBundlesWithALaggingChainHoldUpNoCallOnTheirOtherChain(t *testing.T) {
 				if err := s.errs[sent.ID()]; err != nil {
 					require.Equal(t, client.CodeChainLagging, client.CodeOf(err))
 					require.True(t, client.IsDeclined(err) || client.IsRefused(err) || (before > 0 && i < 20))
+					if before > 0 && i == 0 { // which may have been ordered
+						require.False(t, client.IsDeclined(err) || client.IsRefused(err))
+					}
 				}
 			}
 		})

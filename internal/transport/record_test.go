@@ -15,10 +15,12 @@ func TestADamagedLengthStallsALinkOnlyForSeconds(t *testing.T) {
 	_, err := c.send([]byte{23, 3, 3, 0x40, 0}) // begins a record of 16 KiB
 	require.NoError(t, err)
 	p.from.Send(Prompt, &wire.Hurry{}, p.to.Self)
-	p.runUntil(func() bool {
-		p.now = p.now.Add(time.Second)
-		return c.closed
-	})
+	far := p.to.link(p.from.Self, Prompt).newest
+	p.runUntil(func() bool { return far.arrival.got > 0 })
+	p.now = p.now.Add(5 * time.Second)
+	p.to.Poll(p.now)
+	require.True(t, far.closed)
+	p.runUntil(func() bool { return c.closed })
 	require.Len(t, p.exchange(&wire.Hurry{}), 1)
 }
 

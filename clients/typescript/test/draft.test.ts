@@ -124,7 +124,7 @@ test("a submission that is built for a drill counts only there", () => {
   const named = createHash("sha256").update("harborline/drill/1\0").update(network.id, "hex").digest("hex");
   assert.equal(rehearsed.header.network, named);
   const real = withArgs("{}");
-  assert.equal(Submission.parse(drill, encode(wire.submission, real.body)).id, real.id);
+  assert.equal(Submission.parse(drill, real.toBytes()).id, real.id);
   const unsigned = Submission.build(network, real.toDraft());
   assert.throws(() => Submission.parse(drill, unsigned.toBytes()), { code: "wrong_network" });
 });
