@@ -33,19 +33,25 @@ type Witnesses interface {
 	Overview(ctx context.Context, slot wire.Slot) (*client.Overview, error)
 	// LastReport returns the slot that the chain's newest report covers, among those admitted up to a slot.
 	LastReport(ctx context.Context, chain string, upTo wire.Slot) (wire.Slot, error)
-	// Ran asks an executor itself for the last slot that it has run, also before a crash. It returns nil without an answer.
-	Ran(ctx context.Context, executor wire.NodeID) *wire.Slot
+	// Ran asks an executor itself how far it has come. It returns nil without an answer.
+	Ran(ctx context.Context, executor wire.NodeID) *Head
 	// Debts asks a storage node itself. It returns nil if the node gives no answer.
 	Debts(ctx context.Context, node wire.NodeID, from wire.Slot) *wire.Debts
 	// Kept asks a storage node itself for the indexes of its shards. It returns nil if the node gives no answer.
 	Kept(ctx context.Context, node wire.NodeID, sections []wire.SectionName) []wire.ShardAnswer
 }
 
+// Head is how far an executor has come.
+type Head struct {
+	Ran   wire.Slot // also before a crash
+	Holds wire.Slot // in its present state
+}
+
 // LastRun reads an executor's answer for Witnesses.Ran. It is nil until that has loaded a state of the present era.
-func LastRun(n *wire.Network, executor wire.NodeID, state *wire.LogState) *wire.Slot {
+func LastRun(n *wire.Network, executor wire.NodeID, state *wire.LogState) *Head {
 	state = state.OfSeat(executor.Chain)
 	if loaded := state.Slot+state.Complete > 0 || state.Owed > 0; loaded && state.Era == n.Era() {
-		return new(max(state.Slot, state.Complete))
+		return &Head{Ran: max(state.Slot, state.Complete), Holds: state.Complete}
 	}
 	return nil
 }
@@ -69,10 +75,12 @@ type ChainLoss struct {
 	Chain string `json:"chain"`
 	Run   uint64 `json:"run"`
 	Unrun uint64 `json:"unrun"`
+	Keepers
 
 	reported wire.Slot
-	heads    []*wire.Slot // nil until a lost section turns out to be past the last report
-	from     wire.Slot    // of the first that it has not run
+	heads    []*Head   // by seat
+	kept     wire.Slot // of the last that it has run
+	from     wire.Slot // of the first that it has not run
 }
 
 type search struct {
@@ -105,6 +113,7 @@ func FindLoss(ctx context.Context, w Witnesses, n *wire.Network, newest wire.Slo
 		from = through + 1
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.chains)) {
+		s.chains[id].Keepers = s.keepersOf(id)
 		if s.Chains = append(s.Chains, *s.chains[id]); s.chains[id].from != 0 {
 			s.Unrun = append(s.Unrun, wire.Unrun{Chain: id, From: s.chains[id].from})
 		}
@@ -272,17 +281,17 @@ func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot) (e
 		if c.reported, err = s.LastReport(ctx, c.Chain, s.newest); err != nil {
 			return err
 		}
-		s.chains[id] = c
+		s.chains[id], c.heads = c, s.askHeads(ctx, id)
 	}
 	if slot > c.reported && c.from == 0 {
-		if ran, err := s.quorumRan(ctx, id, slot); err != nil {
+		if ran, err := s.quorumRan(id, slot); err != nil {
 			return err
 		} else if !ran {
 			c.from = slot
 		}
 	}
 	if c.from == 0 {
-		c.Run++
+		c.Run, c.kept = c.Run+1, slot
 	} else {
 		c.Unrun++
 	}
@@ -290,23 +299,15 @@ func (s *search) charge(ctx context.Context, id wire.ChainID, slot wire.Slot) (e
 }
 
 // quorumRan reports whether clients may have been told outcomes of a slot that no report covers, as on a suspended chain.
-func (s *search) quorumRan(ctx context.Context, id wire.ChainID, slot wire.Slot) (bool, error) {
+func (s *search) quorumRan(id wire.ChainID, slot wire.Slot) (bool, error) {
 	c, executors := s.chains[id], s.n.Executors(id)
-	if c.heads == nil {
-		c.heads = make([]*wire.Slot, executors.Size())
-		var asking sync.WaitGroup
-		for i, seat := range executors.Nodes {
-			asking.Go(func() { c.heads[i] = s.Ran(ctx, seat) })
-		}
-		asking.Wait()
-	}
 	var ran int
 	var silent []string
 	for i, seat := range executors.Nodes {
 		switch answers, gone := c.heads[i] != nil, slices.Contains(s.gone, seat); {
 		case answers && gone:
 			return false, s.notGone(seat)
-		case answers && *c.heads[i] >= slot:
+		case answers && c.heads[i].Ran >= slot:
 			ran++
 		case !answers && !gone:
 			silent = append(silent, s.n.Name(seat))
@@ -319,6 +320,11 @@ func (s *search) quorumRan(ctx context.Context, id wire.ChainID, slot wire.Slot)
 	return ran >= executors.Quorum, nil
 }
 
+// Early reports whether the loss cannot be given up yet.
+func (f *Finding) Early() bool {
+	return f.LiveUntil != 0 || slices.ContainsFunc(f.Chains, func(c ChainLoss) bool { return len(c.Awaited) > 0 })
+}
+
 // Covers reports whether a loss gives up only what the finding has, empties only what it says was not run, and is not early.
 func (f *Finding) Covers(l *wire.Loss) bool {
 	inSpan := func(s wire.LostSpan) bool {
@@ -326,7 +332,7 @@ func (f *Finding) Covers(l *wire.Loss) bool {
 			return own.Group == s.Group && own.First <= s.First && s.Last <= own.Last
 		})
 	}
-	return f.LiveUntil == 0 && !slices.ContainsFunc(l.Spans, func(s wire.LostSpan) bool { return !inSpan(s) }) &&
+	return !f.Early() && !slices.ContainsFunc(l.Spans, func(s wire.LostSpan) bool { return !inSpan(s) }) &&
 		!slices.ContainsFunc(l.Batches, func(b wire.LostBatch) bool { return !slices.Contains(f.Batches, b) }) &&
 		!slices.ContainsFunc(l.Unrun, func(u wire.Unrun) bool { return !slices.Contains(f.Unrun, u) })
 }

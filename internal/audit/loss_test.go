@@ -28,6 +28,7 @@ type ruin struct {
 	reported  wire.Slot
 	lostSlots map[wire.Slot]bool
 	heads     []*wire.Slot
+	unsaved   wire.Slot // how many of its slots each executor has lost in a crash
 }
 
 func newRuin() *ruin { return newRuinOf(1) }
@@ -68,8 +69,12 @@ func (r *ruin) LastReport(context.Context, string, wire.Slot) (wire.Slot, error)
 
 func heads(a, b, c wire.Slot) []*wire.Slot { return []*wire.Slot{&a, &b, &c} }
 
-func (r *ruin) Ran(_ context.Context, executor wire.NodeID) *wire.Slot {
-	return r.heads[executor.Index]
+func (r *ruin) Ran(_ context.Context, executor wire.NodeID) *Head {
+	ran := r.heads[executor.Index]
+	if ran == nil {
+		return nil
+	}
+	return &Head{Ran: *ran, Holds: *ran - r.unsaved}
 }
 
 // Debts has short lists, whose length differs from node to node.
@@ -212,6 +217,37 @@ func TestAChainEmptiesOnlyWhatNoClientCanHaveBeenToldOf(t *testing.T) {
 	_, err := r.find(t)
 	require.ErrorIs(t, err, ErrUnsure)
 	emptiesFrom(6, r.n.Executors(1).Nodes[2])
+}
+
+func TestAFindingSaysWhoKeepsTheEffects(t *testing.T) {
+	r := newRuin()
+	for range 9 {
+		r.order(ruined{0, 4})
+	}
+	seats := r.n.Executors(1).Nodes
+	names := []string{r.n.Name(seats[0]), r.n.Name(seats[1]), r.n.Name(seats[2])}
+	finds := func(want Keepers, gone ...wire.NodeID) {
+		t.Helper()
+		found, err := r.find(t, gone...)
+		require.NoError(t, err)
+		require.Equal(t, want.Awaited == nil, found.Covers(&found.Loss))
+		require.Equal(t, want, found.Chains[0].Keepers)
+	}
+	r.heads = heads(7, 5, 0)
+	finds(Keepers{KeptBy: names[1:2], TooFew: true, Awaited: names[2:]})
+	r.heads[2] = nil
+	finds(Keepers{KeptBy: names[1:2], TooFew: true}, seats[2])
+	r.heads = heads(7, 5, 5)
+	finds(Keepers{KeptBy: names[1:]})
+
+	r.reported, r.heads = 9, heads(0, 0, 0)
+	finds(Keepers{TooFew: true})
+	r.heads[0] = nil
+	finds(Keepers{TooFew: true, Unheard: names[:1]})
+	r.heads = heads(9, 9, 9)
+	finds(Keepers{KeptBy: names})
+	r.unsaved = 1
+	finds(Keepers{TooFew: true})
 }
 
 func TestALongLossIsGivenUpInParts(t *testing.T) {

@@ -65,7 +65,7 @@ func lossGiveUpCommand() *cobra.Command {
 		Use:   "give-up",
 		Short: `Give up the batches that "loss show" finds, for good; the admins sign`,
 		Long: `Give up the batches that "loss show" finds, for good. Storage nodes stop waiting for them. A chain that has` + "\n" +
-			"run one keeps its effects, and a chain that has not takes it as empty, even if the batch turns up again.",
+			"run one keeps its effects if its executors still have them. One that has not takes it as empty, even if the batch turns up again.",
 		Example: "  harborline loss give-up --key ann --key ben\n  harborline loss give-up --key ann --out loss.change",
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
@@ -75,7 +75,7 @@ func lossGiveUpCommand() *cobra.Command {
 		found, n, err := in.findLoss()
 		if err != nil {
 			return err
-		} else if found.Count == 0 || found.LiveUntil != 0 {
+		} else if found.Count == 0 || found.Early() {
 			return refusedChange("%s", describeFinding(found))
 		}
 		in.note("%s", describeFinding(found))
@@ -153,7 +153,7 @@ func (w witnesses) Kept(ctx context.Context, node wire.NodeID, sections []wire.S
 	}
 }
 
-func (w witnesses) Ran(ctx context.Context, executor wire.NodeID) *wire.Slot {
+func (w witnesses) Ran(ctx context.Context, executor wire.NodeID) *audit.Head {
 	ctx, cancel := context.WithTimeout(ctx, debtsPatience)
 	defer cancel()
 	n := w.Network()
@@ -171,7 +171,7 @@ func describeFinding(f *audit.Finding) string {
 	}
 	for _, c := range f.Chains {
 		if c.Run > 0 {
-			lines = append(lines, fmt.Sprintf("%s has run %d of them, and keeps their effects. Keep its executors' folders.", c.Chain, c.Run))
+			lines = append(lines, fmt.Sprintf("%s has run %d of them, %s", c.Chain, c.Run, describeKeepers(c.Keepers)))
 		}
 		if c.Unrun > 0 {
 			lines = append(lines, fmt.Sprintf("%s has not run %d of them, and takes them as empty once they are given up.", c.Chain, c.Unrun))
@@ -185,6 +185,27 @@ func describeFinding(f *audit.Finding) string {
 		lines = append(lines, "These did not answer, and count as having their shards unless --gone names them: "+strings.Join(f.Silent, ", "))
 	}
 	return strings.Join(lines, "\n")
+}
+
+func describeKeepers(k audit.Keepers) string {
+	if !k.TooFew {
+		return "and keeps their effects. Keep its executors' folders."
+	}
+	text := "but no executor is known to have a state with their effects that outlasts a give-up."
+	remedy := `with --new-results, or else --forfeit, and those effects are lost.`
+	if len(k.KeptBy) > 0 {
+		text = fmt.Sprintf("but only %s would keep their effects, which is no quorum.", strings.Join(k.KeptBy, ", "))
+		remedy = "of " + k.KeptBy[0] + ". Keep its folder."
+	}
+	if len(k.Awaited) > 0 {
+		return fmt.Sprintf("%s\n  They can be given up once a peer's snapshot has reached %s. Keep all its executors running, and try again.",
+			text, strings.Join(k.Awaited, ", "))
+	}
+	if len(k.Unheard) > 0 {
+		text += " There is no answer from " + strings.Join(k.Unheard, ", ") + "."
+	}
+	return text + "\n  First start all its executors, each on the newest folder that you have.\n" +
+		`  If this stays so, the chain stands after a give-up until its owner makes a "harborline chain checkpoint" ` + remedy
 }
 
 func describeLoss(n *wire.Network, l *wire.Loss) string {

@@ -189,9 +189,9 @@ func TestEveryReplicaTakesAnUnrunBatchAsEmpty(t *testing.T) {
 	require.False(t, w.newcomerHas(1, 1))
 }
 
-// One replica has run both lost batches, one the first, and one neither. The chain keeps the first, which a quorum has run.
-func TestAChainGoesOnAfterAGiveUpThoughItsReplicasStoodApart(t *testing.T) {
-	w := newWorld(t, 1, 2)
+// standApart has one replica run two lost batches, one the first, and one, which stays cut off, neither.
+// The chain keeps the first, which a quorum has run.
+func (w *world) standApart() *wire.Loss {
 	var slots [2]wire.Slot
 	for i := range slots {
 		w.executor(1, uint8(2-i)).Isolated = true
@@ -203,6 +203,13 @@ func TestAChainGoesOnAfterAGiveUpThoughItsReplicasStoodApart(t *testing.T) {
 	loss := &wire.Loss{Spans: []wire.LostSpan{{First: slots[0], Last: w.log.head()}}, Unrun: []wire.Unrun{{Chain: 1, From: slots[1]}}}
 	w.executor(1, 1).Isolated = false
 	w.Run(20 * time.Second)
+	return loss
+}
+
+// The admins have named the last replica as gone.
+func TestAChainGoesOnAfterAGiveUpThoughItsReplicasStoodApart(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	loss := w.standApart()
 	w.executor(1, 2).Isolated = false
 	w.act(wire.Change{Loss: loss})
 	w.Run(time.Minute)
@@ -216,6 +223,48 @@ func TestAChainGoesOnAfterAGiveUpThoughItsReplicasStoodApart(t *testing.T) {
 	require.True(t, w.newcomerHas(1, 5))
 	require.False(t, w.newcomerHas(1, 6))
 	knownbug.Shows(t, broken)
+}
+
+// As above, but the last replica is connected while the admins wait for it, as "loss give-up" does.
+func TestAReplicaPassesALostBatchBeforeItIsGivenUp(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		w := newWorld(t, 1, 2)
+		loss := w.standApart()
+		if restarted { // the first then has the second's root only in its history
+			w.changeProgram(coins(0), func() {})
+		}
+		w.executor(1, 2).Isolated = false
+		w.Run(20 * time.Second)
+		require.GreaterOrEqual(t, w.roots(w.executor(1, 2)).Head, loss.Spans[0].First)
+		w.act(wire.Change{Loss: loss})
+		w.Run(15 * time.Second)
+		w.requireWell()
+		require.True(t, w.newcomerHas(1, 5))
+		require.False(t, w.newcomerHas(1, 6))
+	}
+}
+
+// A give-up restarts all executors at about one time.
+func TestASnapshotWhosePeerHasRestartedIsNotWaitedFor(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	loss, _ := w.loseBatchOf(w.sign("pay", payment{1, newcomer, 5}, 1), 0, 1, 2)
+	w.act(wire.Change{Loss: loss})
+	var source *sim.Node
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.AskSnapshotPart); ok {
+			source = to
+			return nil
+		}
+		return m
+	}
+	w.executor(1, 0).Wipe()
+	require.NoError(t, w.executor(1, 0).Start())
+	require.True(t, w.RunUntil(20*time.Second, func() bool { return source != nil }))
+	w.Filter = nil
+	source.Kill()
+	require.NoError(t, source.Start())
+	require.True(t, w.RunUntil(10*time.Second, w.executor(1, 0).Core.Ready))
+	w.requireWell()
 }
 
 func TestAnEmptiedReplicaGetsPastALostBatchThatItsChainHasRun(t *testing.T) {

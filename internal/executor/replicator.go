@@ -181,7 +181,7 @@ func (r *replicator) install(loaded *replica.Replica) {
 
 func (r *replicator) chores() {
 	r.runner.WhenFree(func() {
-		r.checkpointer.NeedSnapshot(r.inbox.GivenUp())
+		r.checkpointer.LacksBatch(r.inbox.Lacking())
 		r.checkpointer.Chores()
 	})
 	r.signer.chores()
@@ -298,6 +298,9 @@ func (r *replicator) Respond(question wire.Message, answer func(wire.Message)) {
 		}
 		if ask.Slot != 0 {
 			state.Slot = max(r.worked, r.answeredEarlier)
+			if r.checkpointer.DetourUnsaved() { // the restart at a give-up would lose it
+				state.Complete = 0
+			}
 		}
 	}
 	answer(state)

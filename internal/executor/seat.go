@@ -63,7 +63,7 @@ func (s *seat) follow(options follower.Options) *follower.Follower {
 	r := s.of
 	f := follower.New(r.Config, options)
 	f.Require(s.journal.Mark())
-	s.reporter, s.roots = run.NewReporter(r.Config, f), recovery.NewRootSigner(r.Config, r.runner)
+	s.reporter, s.roots = run.NewReporter(r.Config, f), recovery.NewRootSigner(r.Config, r.runner, r.checkpointer)
 	s.ahead = ahead.New(r.Config, r.program, r.inbox, r.runner, s.reporter, s.results, s.guard)
 	return f
 }

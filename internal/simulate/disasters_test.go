@@ -26,23 +26,12 @@ func TestDisasters(t *testing.T) {
 	sweepUntilSeen(t, FirstDisaster, unseen...)
 }
 
-// Some of these seeds miss progressReturns, for the reasons in docs/simulator.md. All other checks must hold in each.
 func TestLostBatchesAreGivenUp(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed outwaits a submission's lifetime")
 	}
 	t.Parallel()
-	const emptied, atOnce, mostSeeds = "disaster/a chain takes batches as empty", 4, 40
-	for first, whole := uint64(1), 0; whole == 0; first += atOnce {
-		require.Less(t, first, uint64(mostSeeds), "no run went on after a chain took batches as empty")
-		stuck := 0
-		summary := Sweep(t.Context(), FirstLoss+first, atOnce, time.Hour, func(r *Result) {
-			if stuck += r.Seen[emptied]; len(r.Violations) > 1 || r.Violations[0].Check != progressReturns {
-				t.Error(r)
-			}
-		})
-		whole = summary.Seen[emptied] - stuck
-	}
+	sweepUntilSeen(t, FirstLoss+1, "disaster/a chain takes batches as empty")
 }
 
 func TestASharedExecutorLies(t *testing.T) {

@@ -59,7 +59,10 @@ func (d *disaster) giveUpLostBatches() bool {
 		})
 		found = d.findLoss()
 	}
-	if found.Count == 0 {
+	for until := d.Elapsed() + patience; found.Early() && d.Elapsed() < until && !d.broken(); found = d.findLoss() {
+		d.RunUntil(time.Second, d.broken)
+	}
+	if d.holds(progressReturns, !found.Early(), "the admins still cannot give up %+v", *found); found.Count == 0 || found.Early() {
 		return false
 	}
 	d.saw("disaster/batches are given up")
@@ -121,7 +124,7 @@ func (d *disaster) unsavedState() string {
 type testimony struct {
 	*disaster
 	debts map[wire.NodeID]*wire.Debts
-	ran   map[wire.NodeID]*wire.Slot
+	ran   map[wire.NodeID]*audit.Head
 }
 
 func (t *testimony) Overview(_ context.Context, slot wire.Slot) (*wire.ProvenSlice, error) {
@@ -133,7 +136,7 @@ func (t *testimony) LastReport(_ context.Context, chain string, _ wire.Slot) (wi
 	return t.log.state.LastReport(id), nil
 }
 
-func (t *testimony) Ran(_ context.Context, executor wire.NodeID) *wire.Slot { return t.ran[executor] }
+func (t *testimony) Ran(_ context.Context, executor wire.NodeID) *audit.Head { return t.ran[executor] }
 
 func (t *testimony) Debts(_ context.Context, node wire.NodeID, _ wire.Slot) *wire.Debts {
 	return t.debts[node]
@@ -148,7 +151,7 @@ func (t *testimony) Kept(_ context.Context, node wire.NodeID, sections []wire.Se
 }
 
 func (d *disaster) findLoss() *audit.Finding {
-	t := &testimony{d, map[wire.NodeID]*wire.Debts{}, map[wire.NodeID]*wire.Slot{}}
+	t := &testimony{d, map[wire.NodeID]*wire.Debts{}, map[wire.NodeID]*audit.Head{}}
 	var gone []wire.NodeID // the liars that do not answer
 	for _, m := range d.machines {
 		switch m.ID.Role {

@@ -18,8 +18,7 @@ No run lost a told outcome or gave a wrong answer. Of 220 seeds from 2,000,000,1
 | in five seeds a bundle with a lying chain got none even so | by reading, the search for its first copy needs the lost sections too | the seed fails |
 | in seven, executors stayed unready | Of six that were read, four had no quorum with a state past the batches that their chain keeps. In two, peers offered snapshots from before the give-up, whose roots are not believed. In a scripted case that ended by itself after 50 s | the seed fails |
 
-The last row has an open bug: a give-up voids the state of an executor that had run further, which can be one of only two that had run a batch. `TestAChainGoesOnAfterAGiveUpThoughItsReplicasStoodApart`
-in `internal/executor` is expected to fail. Signing old roots from the history, for a peer's snapshot, might end it.
+The last row led to [two fixes](give-up-stops-a-chain.md).
 
 **Cost.** Some ten further seeds in CI.
 

@@ -285,6 +285,15 @@ func (v *View) Since() (since Mark, err error) {
 	return since, err
 }
 
+// RootAt returns the root after a slot, as the next record states it. It returns false if that record is not here.
+func (v *View) RootAt(slot wire.Slot) (root wire.SlotRoot, found bool, err error) {
+	err = v.scan(keyOfPage(slot+1, 0), ^wire.Slot(0), func(p *piece) bool {
+		root, found = wire.SlotRoot{Slot: slot, Root: p.before.Root}, v.Has(slot, p.Slot)
+		return false
+	})
+	return root, found && err == nil, err
+}
+
 // Roots lists up to limit changes of the root, from a slot on. The root at Since counts as the first change.
 func (v *View) Roots(from wire.Slot, limit int) (roots []wire.SlotRoot, err error) {
 	if from <= v.NewestGap().Until {

@@ -159,18 +159,18 @@ func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
 	in.queued.Set(float64(len(in.queue)))
 }
 
-// GivenUp returns the oldest queued slot if it waits for a batch that the admins have given up, or else zero.
-func (in *Inbox) GivenUp() wire.Slot {
+// Lacking returns the oldest queued slot if it waits for a batch, or else zero, and whether the admins have given up such a batch.
+func (in *Inbox) Lacking() (slot wire.Slot, givenUp bool) {
 	if len(in.queue) == 0 {
-		return 0
+		return 0, false
 	}
 	s := in.queue[0]
 	for i := range s.sections {
-		if lacking := &s.sections[i]; lacking.body == nil && in.cfg.Network.GivenUp(s.Slot, lacking.coding.Group, lacking.batch) != 0 {
-			return s.Slot
+		if lacking := &s.sections[i]; lacking.body == nil {
+			slot, givenUp = s.Slot, givenUp || in.cfg.Network.GivenUp(s.Slot, lacking.coding.Group, lacking.batch) != 0
 		}
 	}
-	return 0
+	return slot, givenUp
 }
 
 // Len is the number of queued slots.

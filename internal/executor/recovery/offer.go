@@ -45,10 +45,14 @@ func (o *offer) offerSnapshot() {
 }
 
 func (o *offer) servePart(m *wire.AskSnapshotPart) {
-	if o.series == nil || o.series.End().Slot != m.Slot || o.reading >= partsInFlight {
+	d, answer := o.disk, &wire.SnapshotPart{AskSnapshotPart: *m}
+	offered := o.series != nil && o.series.End().Slot == m.Slot
+	if !offered && o.to.Role == wire.RoleExecutor { // an empty part ends its download, where silence would pass for a slow link
+		d.cfg.Send(answer, o.to)
+	}
+	if !offered || o.reading >= partsInFlight {
 		return
 	}
-	d, answer := o.disk, &wire.SnapshotPart{AskSnapshotPart: *m}
 	o.usedAt, d.keepUntil = d.cfg.Now(), d.cfg.Now().Add(offerLife)
 	if int(m.Index) >= len(o.parts) {
 		if o.reading == 0 {

@@ -107,7 +107,7 @@ func (c *Checkpointer) Receive(from wire.NodeID, m wire.Message) {
 	c.transfer.receive(from, m)
 	switch m := m.(type) {
 	case *wire.SignedRoot:
-		if stands(c.cfg, m) {
+		if stands(c.cfg, m.Slot) {
 			c.comparer.hearRoot(from.Index, m)
 		}
 	case *wire.AskSnapshot:
@@ -122,9 +122,9 @@ func (c *Checkpointer) Receive(from wire.NodeID, m wire.Message) {
 	}
 }
 
-// stands is false for the root of a slot that is to be redone. Its peer may not know of that yet.
-func stands(cfg node.Config, m *wire.SignedRoot) bool {
-	return !cfg.Network.Redos(cfg.Self.Chain, m.Slot).Voids(m.Slot)
+// stands is false for the root or snapshot of a slot that is to be redone. Its peer may not know of that yet.
+func stands(cfg node.Config, slot wire.Slot) bool {
+	return !cfg.Network.Redos(cfg.Self.Chain, slot).Voids(slot)
 }
 
 // TakeSlice reports whether a FoundSlice was for the checkpointer.
@@ -139,8 +139,12 @@ func (c *Checkpointer) Keep(changes state.Changes, ids []resolve.IDChunk, record
 
 // Holds reports whether no slot may run for now: too much is unsaved or in memory, or a snapshot waits for the stages to drain.
 func (c *Checkpointer) Holds() bool {
-	return c.disk.full() || c.disk.chain.Pressed() || c.transfer.loaded != nil
+	return c.disk.full() || c.disk.chain.Pressed() || c.transfer.loaded != nil || (c.DetourUnsaved() && !c.disk.saving)
 }
+
+// DetourUnsaved reports whether only memory has the state past a lacking batch. It is captured before further slots run, since
+// those do not become final if the next batch is lacking too.
+func (c *Checkpointer) DetourUnsaved() bool { return c.transfer.detoured && c.disk.broken }
 
 // Snapshot returns a verified snapshot that the caller must go on from, or nil. Nothing may be using the replica.
 func (c *Checkpointer) Snapshot() *replica.Replica {
@@ -161,9 +165,12 @@ func (c *Checkpointer) Snapshot() *replica.Replica {
 // SeekSnapshot asks the peers for one, if the chain is behind.
 func (c *Checkpointer) SeekSnapshot() { c.transfer.look() }
 
-// NeedSnapshot says that the chain waits for a batch of this slot that was given up, or with zero that it does not. The
-// chain has run that batch, so any state from that slot on is worth fetching.
-func (c *Checkpointer) NeedSnapshot(slot wire.Slot) {
+// LacksBatch says that the chain waits for a batch of this slot, or with zero that it does not. If that was given up, the
+// chain has run it, so any state from that slot on is worth fetching at once.
+func (c *Checkpointer) LacksBatch(slot wire.Slot, givenUp bool) {
+	if c.transfer.lacking = slot; !givenUp {
+		slot = 0
+	}
 	if slot > c.transfer.needed {
 		c.cfg.Log.Warn("a batch that this chain has run was given up, so this executor needs the state of a quorum of its peers, "+
 			`or a "harborline chain checkpoint"`, "slot", slot)

@@ -35,6 +35,7 @@ const (
 	// usualPartBytes is how much may have crossed the link without showing as a part.
 	usualPartBytes = 1 << 20
 	// An observer that has been offered snapshots for stuckFor, and has run no slot meanwhile, takes one whatever it costs.
+	// An executor that lacks a batch first waits as long again as the snapshot would take.
 	stuckFor = 8 * time.Second
 	// shunFor is how long a peer's offers are passed over after one failed, and four times what that took.
 	shunFor = 10 * time.Second
@@ -56,10 +57,13 @@ type transfer struct {
 	// bytesPerMicro is the rate of the last download, or zero.
 	bytesPerMicro float64
 
-	needed  wire.Slot // as in NeedSnapshot
+	needed  wire.Slot // a slot that only a snapshot leads past
+	lacking wire.Slot // as in LacksBatch
 	askedAt time.Time
 	active  *download
 	loaded  *replica.Replica // verified, and waiting for the stages to drain
+	// detoured says that the last one loaded was a detour's.
+	detoured bool
 	// stoodAt is the slot that the chain had run at the last offer, and stoodSince the time of the first offer at that slot.
 	stoodAt    wire.Slot
 	stoodSince time.Time
@@ -82,8 +86,8 @@ func newTransfer(cfg node.Config, origin replica.Origin, m *metrics) transfer {
 func (t *transfer) receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.SignedRoot:
-		if stands(t.cfg, m) {
-			t.vouch(from.Index, m)
+		if stands(t.cfg, m.Slot) {
+			t.hearRoot(from.Index, m)
 		}
 	case *wire.Snapshot:
 		t.consider(from, m)
@@ -103,6 +107,8 @@ func (t *transfer) sweepThrough() uint64 {
 type source struct {
 	shunnedUntil time.Time
 	bytes        uint64 // of the snapshot that it last offered
+	// detour is its offer that leads past a lacking batch. It begins once a quorum signs its root, which the furthest peer's may never get.
+	detour *download
 }
 
 type download struct {
@@ -110,6 +116,8 @@ type download struct {
 	offer  wire.Snapshot
 	claims []*wire.SignedRoot // by executor, with their signatures checked
 	root   *wire.SlotRoot     // once a quorum signed it
+	// around is the slot of a detour's lacking batch. That may yet come, so the log keeps the link.
+	around wire.Slot
 
 	image        *checkpoint.Image // belongs to the Work, while loading
 	loading      bool
@@ -146,19 +154,32 @@ func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 	if ran := t.chain.Ran(); ran != t.stoodAt || t.stoodSince.IsZero() {
 		t.stoodAt, t.stoodSince = ran, t.cfg.Now()
 	}
-	if t.active != nil || t.loaded != nil || !t.quicker(m) || !t.chain.Behind() ||
-		!t.plausible(m.Bytes) || m.Parts == 0 ||
-		t.cfg.Now().Before(t.sources[from.Index].shunnedUntil) {
+	if m.Parts == 0 || !stands(t.cfg, m.Slot) || !t.mayBegin(from, m) {
 		return
 	}
-	saved := t.disk.series
-	t.firstBatch = saved.PagesBatch() + 1
-	t.active = &download{
-		from: from, offer: *m, claims: make([]*wire.SignedRoot, committee(t.cfg).Size()),
-		image: checkpoint.NewImage(saved.Pages(run.StateMemory(t.cfg)).Load(nil), t.origin.Genesis),
-		parts: map[uint32][]byte{}, window: leastPartsInFlight, began: t.cfg.Now(),
+	d := &download{from: from, offer: *m, claims: make([]*wire.SignedRoot, committee(t.cfg).Size())}
+	overdue := t.cfg.Now().Sub(t.stoodSince) - stuckFor
+	if t.quicker(m) {
+		t.begin(d)
+	} else if t.stoodAt < t.lacking && t.lacking <= m.Slot && float64(overdue.Microseconds()) >= t.cost(m) {
+		d.around, t.sources[from.Index].detour = t.lacking, d
+		t.cfg.Send(&wire.AskSignedRoot{Slot: m.Slot}, committee(t.cfg).Nodes...)
 	}
-	t.tick(t.active)
+}
+
+func (t *transfer) mayBegin(from wire.NodeID, m *wire.Snapshot) bool {
+	return t.active == nil && t.loaded == nil && t.chain.Behind() && t.plausible(m.Bytes) &&
+		!t.cfg.Now().Before(t.sources[from.Index].shunnedUntil)
+}
+
+func (t *transfer) begin(d *download) {
+	saved := t.disk.series
+	t.active, t.firstBatch = d, saved.PagesBatch()+1
+	d.image = checkpoint.NewImage(saved.Pages(run.StateMemory(t.cfg)).Load(nil), t.origin.Genesis)
+	d.parts, d.window, d.began = map[uint32][]byte{}, leastPartsInFlight, t.cfg.Now()
+	if t.tick(d); t.active == d && d.root != nil {
+		t.askParts(d)
+	}
 }
 
 // quicker reports whether a snapshot would save time. It counts the link as it was in the last download. A snapshot
@@ -171,18 +192,23 @@ func (t *transfer) quicker(m *wire.Snapshot) bool {
 	if t.cfg.Observes() && !t.stoodSince.IsZero() && m.Slot > t.stoodAt && t.cfg.Now().Sub(t.stoodSince) >= stuckFor { // nobody tells it of lost slots
 		return true
 	}
-	cost := float64(m.LoadEffort)
-	if t.bytesPerMicro > 0 {
-		cost = max(cost, float64(m.Bytes)/t.bytesPerMicro)
-	}
+	cost := t.cost(m)
 	return m.Slot > t.chain.Ran() && float64(t.chain.Lag().Microseconds()) > 2*cost &&
 		float64(m.Effort) > float64(t.chain.Summary().Effort)+minSaving+cost
+}
+
+// cost is in microseconds.
+func (t *transfer) cost(m *wire.Snapshot) float64 {
+	if t.bytesPerMicro > 0 {
+		return max(float64(m.LoadEffort), float64(m.Bytes)/t.bytesPerMicro)
+	}
+	return float64(m.LoadEffort)
 }
 
 // needsLink reports whether the log's sections should wait.
 func (t *transfer) needsLink() bool {
 	d := t.active
-	if d == nil {
+	if d == nil || d.around != 0 {
 		return t.loaded != nil
 	}
 	logsTurn := d.ticks == d.turn.tick && !d.loading
@@ -219,7 +245,7 @@ func (t *transfer) tick(d *download) {
 	if t.active != d {
 		return
 	}
-	if d.offer.Slot <= t.chain.Ran() {
+	if cmp.Or(d.around, d.offer.Slot) <= t.chain.Ran() {
 		t.active = nil
 		return
 	}
@@ -259,11 +285,23 @@ func (t *transfer) abandon(d *download, why error) {
 	t.active, t.sources[d.from.Index].shunnedUntil = nil, now.Add(shunFor+4*now.Sub(d.began))
 }
 
-// vouch counts a peer's root toward the one that the download must have.
-func (t *transfer) vouch(index uint8, m *wire.SignedRoot) {
-	d := t.active
+func (t *transfer) hearRoot(index uint8, m *wire.SignedRoot) {
+	if t.vouch(t.active, index, m) {
+		t.askParts(t.active)
+	}
+	for i := range t.sources {
+		if d := t.sources[i].detour; t.vouch(d, index, m) {
+			if t.sources[i].detour = nil; t.mayBegin(d.from, &d.offer) {
+				t.begin(d)
+			}
+		}
+	}
+}
+
+// vouch counts a peer's root toward the one that a download must have, and reports whether it completes the quorum.
+func (t *transfer) vouch(d *download, index uint8, m *wire.SignedRoot) bool {
 	if d == nil || d.root != nil || m.Slot != d.offer.Slot || !signedBy(t.cfg, index, m) {
-		return
+		return false
 	}
 	d.claims[index] = m
 	agreeing := 0
@@ -274,8 +312,8 @@ func (t *transfer) vouch(index uint8, m *wire.SignedRoot) {
 	}
 	if agreeing >= committee(t.cfg).Quorum {
 		d.root, d.silences = &m.SlotRoot, 0
-		t.askParts(d)
 	}
+	return d.root != nil
 }
 
 func (t *transfer) askParts(d *download) {
@@ -344,7 +382,7 @@ func (t *transfer) loadParts(d *download) {
 		case err != nil:
 			t.abandon(d, err)
 		case loaded != nil:
-			t.active, t.loaded = nil, loaded
+			t.active, t.loaded, t.detoured = nil, loaded, d.around != 0
 			t.bytesPerMicro = float64(d.bytes) / float64(max(t.cfg.Now().Sub(d.began).Microseconds(), 1))
 		default:
 			t.askParts(d)

@@ -20,6 +20,7 @@ forfeits() { "$H" chain checkpoint net/nodes/executor-payments-0 --from-genesis 
 shows_loss() { "$H" loss show 2>&1 | grep -q '^Lost batches'; }
 if [ -z "$CONTROL" ]; then
 	within 60 shows_loss || die "no loss is found"
+	"$H" loss show 2>&1 | grep -q '^payments .*keeps their effects' && wrong "emptied executors are said to keep the effects"
 	! forfeits && grep -q 'loss give-up' said || wrong "a forfeit before the give-up is not refused: $(brief < said)"
 fi
 gives_up() { "$H" loss give-up --key ana > said 2>&1; }
