@@ -11,4 +11,7 @@ replaces that executor, the upgrade passes.
 Going by a quorum would let the common mistake through: that executor stops at the upgrade's slot, and the chain is left with no margin. If a liar is
 in that quorum, it can then stop the chain, which is worse than holding up a change. An option to overrule the check would do only what stopping the executor does.
 
-**Test.** `TestOneLyingExecutorCannotHoldUpAnUpgrade` is expected to fail.
+**Attempt.** A check that goes by a majority was built, in the commit "Try letting a majority of executors pass an upgrade", and taken out in the next.
+The liar no longer held anything up. But an honest executor with the old program then stopped at the upgrade's slot, which left a liar among the other two able to stop the chain.
+
+**Test.** `TestAnUpgradeStopsNoExecutorThatHasSaidItLacksTheVersion` fails under that attempt. `TestOneLyingExecutorCannotHoldUpAnUpgrade` is expected to fail.

@@ -65,7 +65,6 @@ func (v *versionCheck) check() (bool, error) {
 	n := v.cfg.Network
 	executors := n.Executors(v.chain)
 	var silent []string
-	var objections []error
 	for _, id := range executors.Nodes {
 		has, answered := v.answers[id]
 		if !answered {
@@ -73,32 +72,22 @@ func (v *versionCheck) check() (bool, error) {
 			silent = append(silent, n.Name(id))
 			continue
 		}
-		if err := v.objection(n.Name(id), has); err != nil {
-			objections = append(objections, err)
+		for _, version := range v.wanted {
+			if !slices.Contains(has.Versions, version) {
+				return false, fmt.Errorf("the program of %s lacks version %d, and has only %v: "+
+					"first restart every executor with a program that has it", n.Name(id), version, has.Versions)
+			}
+		}
+		if err := v.checkMigrations(has); err != nil {
+			return false, fmt.Errorf("by the program of %s, %w", n.Name(id), err) // which its owner can stop, if it lies
 		}
 	}
 	late := v.cfg.Now().Sub(v.began) >= versionsPatience
-	if (late || len(silent) == 0) && len(objections) > 0 && len(v.answers)-len(objections) < executors.Quorum {
-		return false, objections[0]
-	}
 	if late && len(v.answers) < executors.Quorum {
 		return false, fmt.Errorf("%d of the chain's executors must be running and have version %d, but %s did not answer",
 			executors.Quorum, v.wanted[0], strings.Join(silent, ", "))
 	}
 	return late || len(silent) == 0, nil
-}
-
-func (v *versionCheck) objection(name string, has *wire.Versions) error {
-	for _, version := range v.wanted {
-		if !slices.Contains(has.Versions, version) {
-			return fmt.Errorf("the program of %s lacks version %d, and has only %v: "+
-				"first restart every executor with a program that has it", name, version, has.Versions)
-		}
-	}
-	if err := v.checkMigrations(has); err != nil {
-		return fmt.Errorf("by the program of %s, %w", name, err)
-	}
-	return nil
 }
 
 func (v *versionCheck) checkMigrations(has *wire.Versions) error {
