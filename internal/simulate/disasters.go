@@ -90,7 +90,7 @@ func (r *run) sufferDisasters() {
 // ends waits until all nodes are ready. Only a loss that the admins find and give up earns them more time.
 func (d *disaster) ends() bool {
 	unready := d.lacksInTheEnd(new(d.Elapsed()), d.unreadyNode)
-	if unready != "" && d.giveUpLostBatches() {
+	if unready != "" && hasLostBatches(d.result.Seed) && d.giveUpLostBatches() {
 		return d.await(d.unreadyNode) && d.await(d.unsavedState)
 	}
 	return d.lacksNothing(unready)

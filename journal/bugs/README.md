@@ -198,6 +198,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway served outcomes that were taken back](gateway-serves-what-was-taken-back.md)
 - [The Go client stayed at a gateway that saved, and gave no outcomes](gateway-that-only-saves.md)
 - [TypeScript signed arguments without a class's getters](getters-left-out.md)
+- [A give-up stopped a chain whose executors stood apart](give-up-stops-a-chain.md)
 - [Giving up a batch can void an outcome that was told](give-up-voids-a-told-outcome.md)
 - [One declined call hindered its signer for eleven minutes](given-up-call-binds-too-long.md)
 - [Cancelled reads grew a gateway while no slot came](given-up-reads-grow-a-gateway.md)
@@ -262,6 +263,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One caller's lookups took all of an executor's searches](lookups-fill-an-executor.md)
 - [Lookups of a large outcome took all of a gateway's cores](lookups-take-all-cores.md)
 - [A query that looped kept a shared executor's seat from starting again](looping-query-keeps-a-seat-down.md)
+- [`loss show` said that a chain keeps effects which no executor had](loss-claims-effects-are-kept.md)
 - [Lost batches next to lost slots cannot be given up](loss-stalls-at-lost-slots.md)
 - [A storage node counted as holding an archive that it had lost](lost-archive-counts-as-held.md)
 - [One lost batch stopped every chain for good](lost-batch-stops-every-chain.md)
