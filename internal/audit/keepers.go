@@ -17,6 +17,8 @@ type Keepers struct {
 	// Awaited names those that would make up that quorum. They can get such a state only before the give-up, since that
 	// voids the state of a peer that has to vouch for it.
 	Awaited []string `json:"awaited,omitempty"`
+	// Ahead names those that have them all in a state that a give-up voids, if no other has them.
+	Ahead []string `json:"ahead,omitempty"`
 	// Unheard names those that gave no answer, and are not gone.
 	Unheard []string `json:"unheard,omitempty"`
 }
@@ -37,8 +39,8 @@ func (s *search) keepersOf(id wire.ChainID) (k Keepers) {
 	if c.Run == 0 {
 		return k
 	}
-	var behind []string
-	ahead, offered := 0, false
+	var behind, ahead []string
+	offered := false
 	for i, seat := range executors.Nodes {
 		switch head, name := c.heads[i], s.n.Name(seat); {
 		case head == nil && slices.Contains(s.gone, seat):
@@ -47,14 +49,17 @@ func (s *search) keepersOf(id wire.ChainID) (k Keepers) {
 		case head.Holds < c.kept:
 			behind = append(behind, name)
 		case c.from != 0 && head.Holds >= c.from:
-			ahead++
+			ahead = append(ahead, name)
 		default:
 			k.KeptBy = append(k.KeptBy, name)
 			offered = offered || !s.n.Redos(id, 0).Voids(c.kept) // or else no peer believes its snapshot
 		}
 	}
+	if len(k.KeptBy) == 0 {
+		k.Ahead = ahead
+	}
 	missing := executors.Quorum - len(k.KeptBy)
-	if k.TooFew = missing > 0; k.TooFew && offered && min(ahead, len(behind)) >= missing {
+	if k.TooFew = missing > 0; k.TooFew && offered && min(len(ahead), len(behind)) >= missing {
 		k.Awaited = behind
 	}
 	return k

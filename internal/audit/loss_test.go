@@ -237,6 +237,9 @@ func TestAFindingSaysWhoKeepsTheEffects(t *testing.T) {
 	finds(Keepers{KeptBy: names[1:2], TooFew: true, Awaited: names[2:]})
 	r.heads[2] = nil
 	finds(Keepers{KeptBy: names[1:2], TooFew: true}, seats[2])
+	r.heads = heads(7, 0, 0)
+	r.reported = 5
+	finds(Keepers{TooFew: true, Ahead: names[:1]})
 	r.heads = heads(7, 5, 5)
 	finds(Keepers{KeptBy: names[1:]})
 

@@ -191,6 +191,10 @@ func describeKeepers(k audit.Keepers) string {
 	if !k.TooFew {
 		return "and keeps their effects. Keep its executors' folders."
 	}
+	if len(k.Ahead) > 0 {
+		return fmt.Sprintf("but their effects are only in the state of %s, which a give-up would void.\n"+
+			`  To keep them, have the chain's owner make a "harborline chain checkpoint" of %s before any give-up.`, strings.Join(k.Ahead, ", "), k.Ahead[0])
+	}
 	text := "but no executor is known to have a state with their effects that outlasts a give-up."
 	remedy := `with --new-results, or else --forfeit, and those effects are lost.`
 	if len(k.KeptBy) > 0 {

@@ -263,6 +263,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One caller's lookups took all of an executor's searches](lookups-fill-an-executor.md)
 - [Lookups of a large outcome took all of a gateway's cores](lookups-take-all-cores.md)
 - [A query that looped kept a shared executor's seat from starting again](looping-query-keeps-a-seat-down.md)
+- [`loss` advised a step that lost payments which an executor still had](loss-advises-a-needless-forfeit.md)
 - [`loss show` said that a chain keeps effects which no executor had](loss-claims-effects-are-kept.md)
 - [Lost batches next to lost slots cannot be given up](loss-stalls-at-lost-slots.md)
 - [A storage node counted as holding an archive that it had lost](lost-archive-counts-as-held.md)
