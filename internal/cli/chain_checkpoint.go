@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -133,17 +135,30 @@ func (in *Invocation) checkAgainstPeers(c *wire.Checkpoint) error {
 }
 
 // checkForfeitHelps refuses one that comes before the give-up of the chain's lost batches, since it frees the chain only of those
-// that are given up by then. A search that fails does not hold up this last resort.
+// that are given up by then. A search that may fail for good, as on lost slots, does not hold up this last resort.
 func (in *Invocation) checkForfeitHelps(c *wire.Checkpoint) error {
 	if !c.Forfeit {
 		return nil
 	}
-	found, n, err := in.findLoss()
-	if err == nil && found.Last > c.Slot &&
-		slices.ContainsFunc(found.Chains, func(l audit.ChainLoss) bool { return l.Chain == n.Chain(c.Chain).Name && l.Run > 0 }) {
-		return refusedChange("%s\nA forfeit mends only what has been given up, so first run \"harborline loss give-up\".", describeFinding(found))
+	found, n, err := in.findLossBy(silentHaveRun{witnesses{in.client}})
+	switch {
+	case errors.Is(err, audit.ErrUnsure):
+		return refusedChange("%v\nRun this again in a while.", err)
+	case err != nil:
+		in.note("The search for lost batches has failed: %v. If you give any up later, repeat this forfeit.", err)
+	case found.Last > c.Slot &&
+		slices.ContainsFunc(found.Chains, func(l audit.ChainLoss) bool { return l.Chain == n.Chain(c.Chain).Name && l.Run > 0 }):
+		return refusedChange("the chain may have run lost batches of the slots %d to %d\n"+
+			"A forfeit mends only what has been given up, so first run \"harborline loss give-up\".", found.First, found.Last)
 	}
 	return nil
+}
+
+// silentHaveRun counts an executor that does not answer as having run every slot, since they are stopped for a checkpoint.
+type silentHaveRun struct{ audit.Witnesses }
+
+func (w silentHaveRun) Ran(ctx context.Context, executor wire.NodeID) *audit.Head {
+	return cmp.Or(w.Witnesses.Ran(ctx, executor), &audit.Head{Ran: math.MaxUint64, Holds: math.MaxUint64})
 }
 
 func (in *Invocation) noteLaterReports(c *wire.Checkpoint) error {

@@ -6,10 +6,10 @@
 
 **Cause.** A checkpoint empties only the batches that were given up before it, since a later give-up must not change results that the chain has told meanwhile.
 
-**Fix.** `chain checkpoint --forfeit` looks for lost batches that the chain has run, and refuses until those are given up. It cannot tell if storage is out of its reach, or has yet to find the loss.
+**Fix.** `chain checkpoint --forfeit` looks for lost batches that the chain has run, and refuses until those are given up. A stopped executor counts as having run them: at first its silence failed the search, and the forfeit passed without a word. It cannot tell if storage is out of its reach, or has yet to find the loss.
 
 **What lost.** Letting a forfeit cover later give-ups: a replica that had run such a batch would then differ from one that replays.
 
 **Cost.** One search of storage for each forfeit.
 
-**Test.** The recovery case `forfeit-after-a-lost-vote`.
+**Test.** The recovery case `forfeit-after-a-lost-vote`, and `TestAForfeitFindsLostBatchesWhileTheExecutorsAreStopped`.
