@@ -145,11 +145,13 @@ func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t 
 	}
 }
 
-func TestARestoreEndsBeforeTheLostBatchesThatChainsWillNeedOnceTheyGoBack(t *testing.T) {
-	for lacking, kept := range map[int]int{8: 800, 9: 600} {
+// Executors may have saved a state at the very end, as after a backup of a stopped network.
+func TestARestoreOnlyOffersAnEndBeforeLostBatchesThatChainsMayNotNeed(t *testing.T) {
+	for lacking, offered := range map[int]int{8: 800, 9: 600} {
 		s := newStage(t)
 		s.restore(800)
 		s.each(wire.RoleStorage, 0, lacking, func(l *wire.LogState) { l.Complete, l.Owed = 600, 300 })
-		require.Equal(t, kept, s.kept(recovery.Wishes{}))
+		require.Equal(t, 800, s.kept(recovery.Wishes{}))
+		require.Equal(t, offered, s.kept(recovery.Wishes{LoseAfter: 600}))
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// cutsForGoingBack is for the chains that have run past End, and so will need its lost batches again. None can be expected to
-// have a state from after those that lead up to End. Earlier ones may be far older than their states, so that cut is only offered.
-// So is a deep one, since a forfeit may lose less.
+// cutsForGoingBack is for the chains that have run past End, and so need its lost batches again unless they have a saved state
+// from after those. A cut cannot be undone, so it is only offered, unless the batches that lead up to End were given up: executors
+// have run on long after those, and keep only their last states. Even then a deep one is only offered, since a forfeit may lose less.
 func (s *Survey) cutsForGoingBack(nodes Nodes) (cuts []Cut) {
 	if s.End == nil || s.Runs {
 		return nil
@@ -18,7 +18,8 @@ func (s *Survey) cutsForGoingBack(nodes Nodes) (cuts []Cut) {
 	if !slices.ContainsFunc(s.Survivors, func(v Survivor) bool { return v.ID.Role == wire.RoleExecutor && v.Slot > end.Slot }) {
 		return nil
 	}
-	safe, spans := end.Slot, givenUpBy(Undone(s.Network, end.Slot)...)
+	givenUp := givenUpBy(Undone(s.Network, end.Slot)...)
+	safe, spans := end.Slot, slices.Clone(givenUp)
 	for _, gap := range s.Gaps() {
 		if gap.Lacking {
 			safe, spans = min(safe, gap.After), append(spans, s.lostAfter(nodes, gap)...)
@@ -31,13 +32,14 @@ func (s *Survey) cutsForGoingBack(nodes Nodes) (cuts []Cut) {
 			needed = min(needed, span.First-1)
 		}
 	}
+	inDoubt := !slices.ContainsFunc(givenUp, func(span wire.LostSpan) bool { return needed < span.First && span.First <= end.Slot })
 	for _, slot := range slices.Compact([]wire.Slot{s.beforeReopened(safe), needed}) {
 		if slot == 0 || slot == end.Slot {
 			continue
 		}
 		if at := s.endAt(nodes, slot); at != nil {
 			deep := at.Last().Time.Add(params.Lifetime()) < end.Time
-			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot), undoesWork: slot < needed || deep})
+			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot), undoesWork: inDoubt || slot < needed || deep})
 		}
 	}
 	return cuts

@@ -6,7 +6,7 @@
 
 **Cause.** A plan looked only for chains that waited already, and for batches that storage owed. Both begin only in the new era.
 
-**Fix.** If executors are past the end, the plan also looks at the give-ups that it loses, and at storage's debts. It ends before the lost batches that lead up to the end with no pause over a deadline, if that costs at most a submission's lifetime. It names the slot before any older ones, and warns.
+**Fix.** If executors are past the end, the plan also looks at the give-ups that it loses, and at storage's debts. It ends before the lost batches that lead up to the end with no pause over a deadline, if some were given up and that costs at most a submission's lifetime. It names the slot before any older ones, and warns.
 
 **What lost.** Always ending before all of them: one rotten batch of last year would cost a year's work, which cannot be undone. Keeping too much can.
 
