@@ -359,6 +359,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lookup said `pending` of a bundle that had committed](pending-after-a-commit.md)
 - [One chain made `lookup` say pending of any id, and a gateway wrote to the terminal](pending-on-one-chains-word.md)
 - [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
+- [A plan drops confirmed work that every executor could keep](plan-drops-work-that-chains-could-keep.md)
 - [A plan keeps slots that no chain can run](plan-keeps-a-dropped-block.md)
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
 - [A plan names the wrong chain](plan-names-the-wrong-chain.md)
