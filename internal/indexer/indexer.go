@@ -87,6 +87,8 @@ type feed struct {
 	conn   *pgx.Conn
 	stored position    // as this indexer has last read or written it
 	redone client.Slot // of the next position
+
+	sessionsEnded int // of other indexers, since this one last wrote
 }
 
 func (f *feed) connect(ctx context.Context) (err error) {
@@ -128,6 +130,9 @@ func (f feed) keep(ctx context.Context, name string, follow func(*feed, context.
 		if err == nil {
 			if err = f.claim(ctx); err == nil {
 				err = follow(&f, ctx)
+			}
+			if errors.Is(err, errTaken) {
+				f.endStalledHolder(ctx, f.feedLock())
 			}
 			f.conn.Close(ctx)
 		}

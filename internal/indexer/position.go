@@ -90,7 +90,7 @@ func (f *feed) advance(ctx context.Context, tx pgx.Tx, cursor string, slot clien
 	// An indexer of an earlier release compares no position, and holds this lock for as long as it writes.
 	moved, err := tx.Exec(ctx, `UPDATE positions SET cursor = $1, slot = $2, redone = $3
 		WHERE (feed, network, chain, cursor, redone) = ($4, $5, $6, $7, $8) AND pg_try_advisory_xact_lock(hashtextextended($9, 0))`,
-		cursor, int64(slot), int64(f.redone), f.name, f.network, f.chain, f.stored.cursor, int64(f.stored.redone), "harborline "+f.Schema+" "+f.name)
+		cursor, int64(slot), int64(f.redone), f.name, f.network, f.chain, f.stored.cursor, int64(f.stored.redone), f.feedLock())
 	if err != nil {
 		return err
 	} else if moved.RowsAffected() == 0 {
@@ -100,7 +100,7 @@ func (f *feed) advance(ctx context.Context, tx pgx.Tx, cursor string, slot clien
 		err = tx.Commit(ctx)
 	}
 	if err == nil {
-		f.stored = position{cursor, f.redone}
+		f.stored, f.sessionsEnded = position{cursor, f.redone}, 0
 	}
 	return err
 }

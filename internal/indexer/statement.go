@@ -40,16 +40,6 @@ func (f *feed) transact(ctx context.Context, do func(pgx.Tx) error) error {
 	return tx.Commit(ctx)
 }
 
-// withSchema is transact for one of a schema's indexers at a time.
-func (f *feed) withSchema(ctx context.Context, do func(pgx.Tx) error) error {
-	return f.transact(ctx, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", "harborline "+f.Schema); err != nil {
-			return err
-		}
-		return do(tx)
-	})
-}
-
 // write runs statements. If PostgreSQL cannot take some JSON, such as a number of a million digits, it
 // runs them again in a slower way that leaves that value null. So no user's data can stop the indexer.
 func write(ctx context.Context, tx pgx.Tx, statements ...statement) error {

@@ -1,12 +1,9 @@
 package observer_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"testing"
 	"time"
 
@@ -34,58 +31,4 @@ func TestAnObserverOfAChainWithOneExecutorGetsHistoryPastLostSlots(t *testing.T)
 			require.NoError(t, broken)
 		})
 	}
-}
-
-// stallingAt returns a URL whose connections fall silent just before the end of a statement that has some text.
-func (d *database) stallingAt(text string) string {
-	listener, err := new(net.ListenConfig).Listen(d.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(d, err)
-	d.Cleanup(func() { listener.Close() })
-	relay := func(indexer net.Conn) {
-		defer indexer.Close()
-		server, err := new(net.Dialer).DialContext(d.Context(), "tcp", "127.0.0.1:"+d.port)
-		if err != nil {
-			return
-		}
-		defer server.Close()
-		go func() { _, _ = io.Copy(indexer, server) }()
-		for buffer := make([]byte, 1<<20); ; {
-			n, err := indexer.Read(buffer)
-			if err != nil {
-				return
-			} else if bytes.Contains(buffer[:n], []byte(text)) {
-				const syncMessage = "S\x00\x00\x00\x04"
-				_, _ = server.Write(bytes.TrimSuffix(buffer[:n], []byte(syncMessage)))
-				<-d.Context().Done()
-				return
-			}
-			_, _ = server.Write(buffer[:n])
-		}
-	}
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go relay(conn)
-		}
-	}()
-	return fmt.Sprintf("postgres://tester@%s/postgres", listener.Addr())
-}
-
-// PostgreSQL calls such a session active, so the indexer's timeout for idle transactions does not end it.
-func TestAStandbyIndexerTakesOverFromOneThatIsFrozenWithinAStatement(t *testing.T) {
-	w := newWorld(t)
-	d := newDatabase(t)
-	line := "index --observer " + w.observe("").url + " --database "
-	w.start(line + d.stallingAt("last words"))
-	w.call("put", note{"0", "one"})
-	w.requireExact(d)
-	slot := w.call("put", note{"0", "last words"}).Slot
-	const frozen = "SELECT pid FROM pg_stat_activity WHERE state = 'active' AND wait_event = 'ClientRead' AND query_start < now() - interval '3s'"
-	d.await("SELECT EXISTS ("+frozen+")::text", "true")
-	w.start(line + d.url)
-	time.Sleep(8 * time.Second) // a takeover takes 3 s
-	var broken error
-	if feeds := d.must(fmt.Sprint("SELECT feed FROM notes.positions WHERE slot < ", uint64(slot))); len(feeds) > 0 {
-		broken = fmt.Errorf("the standby has not taken over %v", feeds)
-	}
-	knownbug.Shows(t, broken)
 }

@@ -1,7 +1,10 @@
 package observer_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -76,3 +79,66 @@ func TestIndexersShareAPoolersSession(t *testing.T) {
 	const everything = "SELECT md5(string_agg(e::text, '' ORDER BY raw_key)) || (SELECT count(*) FROM %[1]s.outcomes) FROM %[1]s.entries e"
 	d.await(fmt.Sprintf(everything, "other"), d.must(fmt.Sprintf(everything, "notes"))[0])
 }
+
+// stallingAt returns a URL whose connections fall silent just before the end of a statement that has some text.
+func (d *database) stallingAt(text string) string {
+	listener, err := new(net.ListenConfig).Listen(d.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(d, err)
+	d.Cleanup(func() { listener.Close() })
+	relay := func(indexer net.Conn) {
+		defer indexer.Close()
+		server, err := new(net.Dialer).DialContext(d.Context(), "tcp", "127.0.0.1:"+d.port)
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		go func() { _, _ = io.Copy(indexer, server) }()
+		for buffer := make([]byte, 1<<20); ; {
+			n, err := indexer.Read(buffer)
+			if err != nil {
+				return
+			} else if bytes.Contains(buffer[:n], []byte(text)) {
+				const syncMessage = "S\x00\x00\x00\x04"
+				_, _ = server.Write(bytes.TrimSuffix(buffer[:n], []byte(syncMessage)))
+				<-d.Context().Done()
+				return
+			}
+			_, _ = server.Write(buffer[:n])
+		}
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go relay(conn)
+		}
+	}()
+	return fmt.Sprintf("postgres://tester@%s/postgres", listener.Addr())
+}
+
+// PostgreSQL calls such a session active, so the indexer's timeout for idle transactions does not end it.
+func TestAStandbyIndexerTakesOverFromOneThatIsFrozenWithinAStatement(t *testing.T) {
+	w := newWorld(t)
+	d := newDatabase(t)
+	line := "index --observer " + w.observe("").url + " --database "
+	w.start(line + d.stallingAt("last words"))
+	w.call("put", note{"0", "one"})
+	w.requireExact(d)
+	w.call("put", note{"0", "last words"})
+	d.await("SELECT EXISTS ("+stalled+")::text", "true")
+	w.start(line + d.url)
+	w.requireExact(d)
+}
+
+func TestAnIndexerStartsBesideOneThatIsFrozenWhileItCreatesTheTables(t *testing.T) {
+	w := newWorld(t)
+	d := newDatabase(t)
+	line := "index --observer " + w.observe("").url + " --database "
+	w.start(line + d.stallingAt("pg_namespace") + " --schema other")
+	w.start(line + d.stallingAt("pg_namespace"))
+	d.await("SELECT count(*)::text FROM ("+stalled+") s", "2")
+	w.start(line + d.url)
+	w.call("put", note{"0", "one"})
+	w.requireExact(d)
+	require.Len(t, d.must(stalled+" AND query ~ 'pg_namespace'"), 1, "the other schema's session must stay")
+}
+
+const stalled = "SELECT pid::text FROM pg_stat_activity WHERE state = 'active' AND wait_event = 'ClientRead' AND query_start < now() - interval '3s'"
