@@ -82,8 +82,19 @@ func (a blocksAPI) GetBlockByHash(hash common.Hash, full bool) (object, error) {
 	return a.chain.viewBlock(a.chain.store.hashed(hash), full)
 }
 
-func (a blocksAPI) GetBlockReceipts(at rpc.BlockNumberOrHash) ([]*receiptView, error) {
-	return viewEach(a.chain.store, a.chain.blockAt(&at), a.chain.viewReceipt)
+func (a blocksAPI) GetBlockReceipts(at rpc.BlockNumberOrHash) any {
+	s, b := a.chain.store, a.chain.blockAt(&at)
+	if b == nil {
+		return nil
+	}
+	receipts, size := []*receiptView{}, 0
+	for m := range s.transactions(b) {
+		if size += len(m.record.Tx) + m.receiptSize(); size > maxLogsBytes {
+			return viewInPages(s, b, func(m *minedTx) []*receiptView { return []*receiptView{a.chain.viewReceipt(m)} })
+		}
+		receipts = append(receipts, a.chain.viewReceipt(m))
+	}
+	return receipts
 }
 
 // FeeHistory shows no tips, since none buys an earlier place.

@@ -158,7 +158,7 @@ func (a logsAPI) GetFilterChanges(ctx context.Context, id string) (any, error) {
 	return f.poll(ctx)
 }
 
-func (a logsAPI) GetFilterLogs(ctx context.Context, id string) ([]logView, error) {
+func (a logsAPI) GetFilterLogs(ctx context.Context, id string) (any, error) {
 	f := a.filters.use(id)
 	if f == nil || f.query == nil {
 		return nil, errNoFilter

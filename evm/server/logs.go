@@ -16,7 +16,7 @@ import (
 
 const (
 	maxQueryTerms = 1024
-	// maxLogsBytes is room for some 50,000 transfers. One block's logs may fill a whole answer, since no query could split them.
+	// maxLogsBytes is room for some 50,000 transfers. One block's logs may be more, since no query could split them.
 	maxLogsBytes, bytesPerLog = 32 << 20, 600
 )
 
@@ -92,23 +92,37 @@ func (s *store) eachLog(ctx context.Context, q *logQuery, from, to uint64, visit
 	return ctx.Err()
 }
 
-// logs returns those of as many whole blocks as an answer has room for, and the last of those blocks.
-func (s *store) logs(ctx context.Context, q *logQuery, from, to uint64) (logs []logView, last uint64, err error) {
+// logs returns those of as many whole blocks as an answer has room for, and the last of those blocks. That is one block with logs at least.
+func (s *store) logs(ctx context.Context, q *logQuery, from, to uint64) (answer any, last uint64, err error) {
 	logs, size := []logView{}, 0
 	err = s.eachLog(ctx, q, from, to, func(l logView) error {
-		logs, size = append(logs, l), size+l.size()
-		if size > jsonrpc.MaxAnswerBytes || (size > maxLogsBytes && l.BlockNumber != logs[0].BlockNumber) {
+		if logs, size = append(logs, l), size+logSize(l.Data); size > maxLogsBytes {
 			return jsonrpc.ErrTooLarge
 		}
 		return nil
 	})
-	if errors.Is(err, jsonrpc.ErrTooLarge) {
-		cut := logs[len(logs)-1].BlockNumber
-		if whole := slices.IndexFunc(logs, func(l logView) bool { return l.BlockNumber == cut }); whole > 0 {
-			return logs[:whole], uint64(cut) - 1, nil
-		}
+	if !errors.Is(err, jsonrpc.ErrTooLarge) {
+		return logs, to, err
 	}
-	return logs, to, err
+	cut := logs[len(logs)-1].BlockNumber
+	if whole := slices.IndexFunc(logs, func(l logView) bool { return l.BlockNumber == cut }); whole > 0 {
+		return logs[:whole], uint64(cut) - 1, nil
+	}
+	last = to
+	if err = s.eachLog(ctx, q, uint64(cut)+1, to, func(l logView) error {
+		last = uint64(l.BlockNumber) - 1
+		return jsonrpc.ErrTooLarge
+	}); last < to {
+		err = nil
+	}
+	return viewInPages(s, s.numbered(uint64(cut)), func(m *minedTx) (matching []logView) {
+		for i, l := range m.record.Logs {
+			if q.matches(l) {
+				matching = append(matching, viewLog(m, i))
+			}
+		}
+		return matching
+	}), last, err
 }
 
 // logsFrom returns as many as one poll gives, which may end within a block, and the place after them.
@@ -118,7 +132,7 @@ func (s *store) logsFrom(ctx context.Context, q *logQuery, from filterPlace, to 
 		at := filterPlace{uint64(l.BlockNumber), uint64(l.LogIndex)}
 		if at.number == from.number && at.log < from.log {
 			return nil
-		} else if size += l.size(); size > maxLogsBytes && len(logs) > 0 {
+		} else if size += logSize(l.Data); size > maxLogsBytes && len(logs) > 0 {
 			next = at
 			return jsonrpc.ErrTooLarge
 		}
@@ -131,8 +145,8 @@ func (s *store) logsFrom(ctx context.Context, q *logQuery, from filterPlace, to 
 	return logs, next, err
 }
 
-// size is about that of its JSON.
-func (l *logView) size() int { return bytesPerLog + 2*len(l.Data) }
+// logSize is about that of the JSON of a log with this data.
+func logSize(data []byte) int { return bytesPerLog + 2*len(data) }
 
 var errRange = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
 
@@ -142,7 +156,7 @@ type logsAPI struct {
 	filters *filterSet
 }
 
-func (a logsAPI) GetLogs(ctx context.Context, q logQuery) ([]logView, error) {
+func (a logsAPI) GetLogs(ctx context.Context, q logQuery) (any, error) {
 	s := a.chain.store
 	newest := s.head().number()
 	from, to := boundOf(q.FromBlock, newest), boundOf(q.ToBlock, newest)
@@ -161,9 +175,6 @@ func (a logsAPI) GetLogs(ctx context.Context, q logQuery) ([]logView, error) {
 	logs, last, err := s.logs(ctx, &q, from, to)
 	if last < to { // indexers look for these words
 		return nil, jsonrpc.Errorf(jsonrpc.CodeLimit, "Log response size exceeded: this block range should work: [%#x, %#x]", from, last)
-	} else if errors.Is(err, jsonrpc.ErrTooLarge) {
-		return nil, jsonrpc.Errorf(jsonrpc.CodeLimit,
-			"the logs of block %s alone are too many for one answer: name fewer addresses or topics, or read its receipts one by one", logs[0].BlockNumber)
 	}
 	return logs, err
 }

@@ -19,7 +19,6 @@ import (
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/knownbug"
 )
 
 func noteCall(slot, value int) object {
@@ -234,19 +233,38 @@ func TestAPrestateOfTooMuchCodeIsNotBuilt(t *testing.T) {
 
 func TestASearchGivesAllLogsOfAFullBlock(t *testing.T) {
 	l, s := newTestLog(t), newTestServer(t)
-	outcomes := make([]client.ChainOutcome, 33)
-	for i := range outcomes {
-		r := l.run(notepads[0], nil, false)
-		r.Logs[0].Data = make([]byte, 1<<20)
-		outcomes[i] = client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{r})}
+	web := httptest.NewServer(newMethods(s.chain, newPool(s.chain, 0), newIntake()))
+	defer web.Close()
+	reader, err := rpc.Dial(web.URL)
+	require.NoError(t, err)
+	defer reader.Close()
+	addBlock := func(logs, bytes int) {
+		outcomes := make([]client.ChainOutcome, logs)
+		for i := range outcomes {
+			r := l.run(notepads[0], nil, false)
+			r.Logs[0].Data, r.Logs[0].Topics = make([]byte, bytes), []common.Hash{word(i % 2)}
+			outcomes[i] = client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{r})}
+		}
+		l.slot(time.Second, outcomes...)
+		s.follow(l)
 	}
-	l.slot(time.Second, outcomes...)
-	s.follow(l)
-	broken := s.Call(nil, "eth_getLogs", object{})
-	if broken != nil {
-		require.ErrorContains(t, broken, "too many for one answer")
+	requireAll := func(count, step int, method string, arg any) {
+		var all []struct{ TransactionIndex quantity }
+		require.NoError(t, reader.Call(&all, method, arg))
+		require.Len(t, all, count)
+		for i, each := range all {
+			require.EqualValues(t, i*step, each.TransactionIndex)
+		}
 	}
-	knownbug.Shows(t, broken)
+	addBlock(33, 1<<20)
+	requireAll(33, 1, "eth_getLogs", object{})
+	for range maxUnwritten + 2*keptWritten {
+		addBlock(1, 0)
+	}
+	require.True(t, s.store.numbered(1).stored)
+	require.ErrorContains(t, reader.Call(nil, "eth_getLogs", object{"fromBlock": "0x0"}), "should work: [0x0, 0x1]")
+	requireAll(17, 2, "eth_getLogs", object{"fromBlock": "0x0", "toBlock": "0x1", "topics": []any{word(0)}})
+	requireAll(33, 1, "eth_getBlockReceipts", "0x1")
 }
 
 func TestNoOverrideOfCodeIsIgnored(t *testing.T) {

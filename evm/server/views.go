@@ -208,3 +208,25 @@ func viewEach[V any](s *store, b *block, view func(*minedTx) V) ([]V, error) {
 	}
 	return views, nil
 }
+
+// receiptSize is about that of its JSON.
+func (m *minedTx) receiptSize() int {
+	size := 2 * bytesPerLog
+	for _, l := range m.record.Logs {
+		size += logSize(l.Data)
+	}
+	return size
+}
+
+// viewInPages takes views that are no larger than a receipt. Gas keeps one of those within the rest of a page.
+func viewInPages[V any](s *store, b *block, view func(*minedTx) []V) jsonrpc.Pages {
+	var next uint64
+	return func() (any, bool) {
+		var views []V
+		for size := 0; next < b.count && size < jsonrpc.MaxPageBytes/8; next++ {
+			m := s.transactionAt(b, uint(next))
+			views, size = append(views, view(m)...), size+len(m.record.Tx)+m.receiptSize()
+		}
+		return views, next < b.count
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ type exchange struct {
 	heldCalls              int
 	heldLarge, answerBytes atomic.Int64
 	begun                  []func() // streams, which must follow the answer
+	paged                  []Pages  // one for each gap in the answer
 }
 
 func (x *exchange) release() {
@@ -154,6 +156,7 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 			return err
 		}
 		var text []byte
+		var pages Pages
 		settle := func(bool) {}
 		defer func() { settle(failed == nil && noRoom == nil) }()
 		failed = Guarded(func() error {
@@ -161,16 +164,23 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 			if t, is := value.(Tentative); is {
 				value, settle = t.Value, t.Settle
 			}
-			if err == nil {
-				text, err = x.encode(c, value)
+			if err != nil {
+				return err
+			} else if pages, _ = value.(Pages); pages != nil {
+				text = slices.Concat([]byte("["), gap, []byte("]"))
+				return nil
 			}
+			text, err = x.encode(c, value)
 			return err
 		})
 		if failed != nil && x.ctx.Err() != nil { // Close may be the only cause
 			failed = errCutShort
 		}
 		answer = c.answer(text, failed)
-		return x.holdAnswer(len(answer))
+		if err := x.holdAnswer(len(answer)); err != nil || pages == nil || answer == nil {
+			return err
+		}
+		return x.holdPages(pages)
 	})
 	if x.Observe != nil {
 		x.Observe(c.Method, time.Since(began), cmp.Or(refused, failed))

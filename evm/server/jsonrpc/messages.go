@@ -36,10 +36,11 @@ func Errorf(code int, format string, args ...any) *Error {
 
 // Refusals.
 var (
-	ErrBusy     = Errorf(CodeLimit, "the server is busy: try again")
-	ErrTooLarge = Errorf(CodeLimit, "the answer would be too large: ask for less")
-	errTimeout  = Errorf(CodeLimit, "the request timed out: ask for less")
-	errCutShort = Errorf(CodeLimit, "the server is restarting: send the same request again")
+	ErrBusy      = Errorf(CodeLimit, "the server is busy: try again")
+	ErrTooLarge  = Errorf(CodeLimit, "the answer would be too large: ask for less")
+	errTimeout   = Errorf(CodeLimit, "the request timed out: ask for less")
+	errCutShort  = Errorf(CodeLimit, "the server is restarting: send the same request again")
+	errBrokenOff = Errorf(CodeInternal, "the answer has broken off: send the same request again")
 )
 
 type call struct {

@@ -122,9 +122,20 @@ func (s *Server) servePost(ctx context.Context, w http.ResponseWriter, r *http.R
 		_, _ = w.Write(failure(nil, err))
 		return
 	}
-	answer := x.answer(ctx, request)
-	if ctx.Err() == nil {
-		_ = control.SetWriteDeadline(time.Now().Add(transferTime))
+	if x.write(ctx, timedResponse{ctx, w}, x.answer(ctx, request)) != nil && len(x.paged) > 0 {
+		panic(http.ErrAbortHandler)
 	}
-	_, _ = w.Write(answer)
+}
+
+// timedResponse gives each write transferTime, until the context ends.
+type timedResponse struct {
+	ctx context.Context
+	w   http.ResponseWriter
+}
+
+func (t timedResponse) Write(p []byte) (int, error) {
+	if t.ctx.Err() == nil {
+		_ = http.NewResponseController(t.w).SetWriteDeadline(time.Now().Add(transferTime))
+	}
+	return t.w.Write(p)
 }

@@ -86,7 +86,9 @@ func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http
 			return
 		}
 		k.serve(x, request, func(answer []byte) {
-			if answer != nil {
+			if len(x.paged) > 0 {
+				k.writePaged(x, answer)
+			} else if answer != nil {
 				_ = k.write(answer) // a failure closes the socket
 			}
 			x.release()
@@ -151,6 +153,13 @@ func (k *socket) write(message []byte) error {
 		_ = k.conn.CloseNow()
 	}
 	return err
+}
+
+func (k *socket) writePaged(x *exchange, answer []byte) {
+	message, err := k.conn.Writer(context.Background(), websocket.MessageText)
+	if err != nil || x.write(k.ctx, message, answer) != nil || message.Close() != nil {
+		k.close(websocket.StatusTryAgainLater, errBrokenOff)
+	}
 }
 
 func (k *socket) close(status websocket.StatusCode, why error) {
