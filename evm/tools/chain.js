@@ -23,7 +23,7 @@ await network.start();
 const served = await network.addChain("tools");
 export const { url } = served;
 export const socketUrl = url.replace("http", "ws");
-export const chain = await harborlineChain(url);
+export const chain = await harborlineChain(url, network.id);
 
 function connect(key, options) {
   const account = privateKeyToAccount(key, options);

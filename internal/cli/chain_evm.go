@@ -12,6 +12,7 @@ import (
 const evmApp = "evm"
 
 // defaultEVMID differs between networks, so that no transaction counts on two. It has 31 bits, as some tools need.
+// The package for viem checks ids by the same rule.
 func defaultEVMID(network sig.Hash, chain int) uint64 {
 	const first, count = 100_000_000, 2_000_000_000
 	return first + binary.BigEndian.Uint64(network[:])%count + uint64(chain)

@@ -35,7 +35,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	if best == nil {
 		return nil
 	}
-	v := &Report{Network: n.Genesis.Name, Era: EraOf(n), Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
+	v := &Report{Network: n.Genesis.Name, ID: n.ID.String(), Era: EraOf(n), Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
 	if names := outdatedNodes(n, statuses); len(names) > 0 {
 		v.Warn("An older release runs on %s. Nodes of different releases have no link, so restart all of them with "+
 			"the new one, without waiting for any to be ready.", display.SomeOf(names))

@@ -22,6 +22,7 @@ type Group struct {
 // Report says whether a network is well, and what is wrong if it is not.
 type Report struct {
 	Network  string      `json:"network"`
+	ID       string      `json:"network_id"`
 	Era      Era         `json:"era"`
 	Serving  bool        `json:"serving"` // every chain that is not suspended can take submissions
 	Slot     client.Slot `json:"slot"`

@@ -19,7 +19,7 @@ import {
   type Transport,
 } from "viem";
 import { signTypedData } from "viem/actions";
-import { request } from "./chains.js";
+import { networkId, request } from "./chains.js";
 import { checkedTypedData, type EncodedLeg, type Prepared } from "./prepared.js";
 
 /** A call from the signer's address. Its gas is estimated if it states none. */
@@ -56,7 +56,7 @@ export interface Bundle {
   amounts?: Amount[];
   /** The chain whose leg runs last and holds nothing. By default it sets the first amount, or else has the last leg. */
   decider?: string;
-  /** The network's id, with or without `0x`. If it is left out, the server says which network the signature is for. */
+  /** The network's id, with or without `0x`. By default it is the one that harborlineChain got for the wallet, or the server. */
   network?: string;
 }
 
@@ -134,6 +134,7 @@ export async function sendBundle(wallet: Wallet, bundle: Bundle, server: Client 
 
 /** Is the first half of sendBundle. It throws, before the wallet is asked, if the bundle fails in a dry run. */
 export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client = wallet): Promise<SignedBundle> {
+  const network = networkId(bundle.network ?? wallet.chain?.custom?.network ?? server.chain?.custom?.network);
   const asked = {
     from: wallet.account.address,
     legs: bundle.legs.map(encodeLeg),
@@ -141,7 +142,7 @@ export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client 
     decider: bundle.decider,
   };
   const { submission, typedData } = await request<Prepared>(server, "harborline_prepareBundle", asked);
-  if (bundle.network && bundle.network.toLowerCase().replace(/^(0x)?/, "0x") !== typedData.domain.salt) {
+  if (typedData.domain.salt !== network) {
     throw new Error("The server has prepared the bundle for another network.");
   }
   const checked = checkedTypedData(asked, typedData);

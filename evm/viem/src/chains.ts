@@ -22,12 +22,37 @@ export async function registeredChain(client: Client): Promise<RegisteredChain> 
   return found;
 }
 
-/** Returns viem's definition of the chain that a server has. Without its block time, viem would poll every 4 s. */
-export async function harborlineChain(url: string): Promise<Chain> {
-  const { name, evmId } = await registeredChain(createClient({ transport: http(url) }));
+/** Returns a network's id as typed data has it. */
+export function networkId(text: unknown): Hex {
+  if (typeof text === "string" && /^(0x)?[0-9a-f]{64}$/i.test(text)) return `0x${text.slice(-64).toLowerCase()}`;
+  throw new Error(
+    'Give the network\'s id to harborlineChain, or as a bundle\'s "network". It is the network_id of "harborline status --json".',
+  );
+}
+
+/** Reports whether "chain register" could have given a chain of the network this id by default. */
+function isDefaultId(id: number, network: Hex): boolean {
+  const number = id - 100_000_000 - Number(BigInt(network.slice(0, 18)) % 2_000_000_000n);
+  return Number.isInteger(number) && number >= 1 && number <= 4096;
+}
+
+/**
+ * Returns viem's definition of the chain that a server has. Without its block time, viem would poll every 4 s.
+ *
+ * The ids say where signatures count, so take neither from the server. `evmId` is for a chain whose owner chose one.
+ */
+export async function harborlineChain(url: string, network: string, evmId?: number): Promise<Chain> {
+  const custom = { network: networkId(network) };
+  const { name, evmId: id = 0 } = await registeredChain(createClient({ transport: http(url) }));
+  if (evmId === undefined ? !isDefaultId(id, custom.network) : id !== evmId) {
+    throw new Error(
+      `The server's chain has the id ${id}, which may be another network's. If its owner chose that id, give it as evmId.`,
+    );
+  }
   return defineChain({
-    id: evmId!,
+    id,
     name,
+    custom,
     blockTime: 250,
     nativeCurrency: { name: "Coin", symbol: "COIN", decimals: 18 },
     rpcUrls: { default: { http: [url], webSocket: [url.replace(/^http/, "ws")] } },

@@ -42,8 +42,8 @@ const maxLifeMillis = 15 * 60_000;
 
 /**
  * Builds what the wallet signs from what was asked, and throws if the server has prepared anything else. The server
- * gives only the network, the chains' numbers, the messages, unstated gas, the times, the position and the id. A leg
- * with a wrong number is valid on no chain.
+ * gives only the chains' numbers, the messages, unstated gas, the times, the position and the id. A leg
+ * with a wrong number is valid on no chain. The caller has checked the network.
  */
 export function checkedTypedData(asked: Asked, { domain, message }: Prepared["typedData"]): TypedDataDefinition {
   const numberOf = (chain?: string) =>

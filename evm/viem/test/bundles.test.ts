@@ -29,7 +29,7 @@ const Factory: Artifact = require("@uniswap/v2-core/build/UniswapV2Factory.json"
 const Router: Artifact = require("@uniswap/v2-periphery/build/UniswapV2Router02.json");
 
 async function connect(url: string, key: Hex) {
-  const [chain, account] = [await harborline.harborlineChain(url), privateKeyToAccount(key)];
+  const [chain, account] = [await harborline.harborlineChain(url, network.id), privateKeyToAccount(key)];
   const client = createWalletClient({ chain, account, transport: http(), pollingInterval: 50 }).extend(publicActions);
   return client.extend(() => ({
     async deploy({ abi, bytecode }: Artifact, ...args: unknown[]) {
@@ -185,8 +185,21 @@ test("a server cannot change the network of a bundle that names none", async (t)
   const request = async (call: never): Promise<unknown> =>
     JSON.parse(JSON.stringify(await home.request(call)).replace(/"salt":"0x.{8}/, '"salt":"0x00000000'));
   const liar = createClient({ transport: custom({ request }) });
-  await assert.doesNotReject(harborline.signBundle(home, await harborline.depositBundle(home, 7n), liar));
-  t.todo("expected failure: the wallet signed for another network");
+  const bundle = await harborline.depositBundle(home, 7n);
+  await assert.rejects(harborline.signBundle(home, bundle, liar), /for another network/);
+
+  const bare = createWalletClient({ account: home.account, transport: custom(home) });
+  await assert.rejects(harborline.signBundle(bare, bundle, liar), /Give the network's id/);
+  await harborline.signBundle(bare, bundle, home);
+  await harborline.signBundle(bare, { ...bundle, network: network.id });
+});
+
+test("a server cannot choose the network of a wallet's transactions", async () => {
+  const [url, other] = [home.chain.rpcUrls.default.http[0]!, (network.id[0] === "0" ? "1" : "0") + network.id.slice(1)];
+  await assert.rejects(harborline.harborlineChain(url, other), /another network's/);
+  await assert.rejects(harborline.harborlineChain(url, network.id, 7777), /another network's/);
+  await assert.rejects(harborline.harborlineChain(url, undefined as never), /Give the network's id/);
+  assert.equal((await harborline.harborlineChain(url, other, home.chain.id)).id, home.chain.id);
 });
 
 test("a flood of dry runs waits in the server, so that gateways refuse none", async () => {

@@ -14,11 +14,13 @@ export class Network {
   private readonly folder = fs.mkdtempSync(path.join(os.tmpdir(), "harborline-viem-"));
   private readonly env = { ...process.env, HARBORLINE_DIR: path.join(this.folder, "net") };
   private readonly running: ChildProcess[] = [];
+  id = "";
 
   async start(): Promise<void> {
     execFileSync("go", ["build", "-o", this.folder, "./cmd/harborline"], { cwd: path.dirname(evmModule) });
     execFileSync("go", ["build", "-o", this.folder, "./cmd/harborline-evm"], { cwd: evmModule });
     await this.run("harborline", "up", "--port", process.env.HARBORLINE_PORT ?? "8600");
+    this.id = ((await this.run("harborline", "status")) as { network_id: string }).network_id;
   }
 
   addChain(name: string) {
