@@ -12,6 +12,7 @@ That works in batches and on sockets. If a read fails or the server takes blocks
 **What lost.** A higher limit: a block at the default budget can have over 500 MB of logs. Smaller blocks: the chain's rules close them, and the old ones stay.
 To wait for room page by page: a socket's other answers hold room while they wait for this one, which is a deadlock.
 
-**Cost.** The first 32 MiB are read twice. A socket's other answers wait until the long one has been written. A block with its full transactions, and the raw forms of `debug_`, still have the limit of 64 MiB.
+**Cost.** A real server gave 619,776 logs of one block, or 224 MB, in about 4 s. viem took them, with `maxResponseBodySize: false`. ethers in Node had not after minutes: it copies the whole body for each piece that arrives.
+The first 32 MiB are read twice. A socket's other answers wait until the long one has been written. A block with its full transactions, and the raw forms of `debug_`, still have the limit of 64 MiB.
 
 **Tests.** `TestASearchGivesAllLogsOfAFullBlock` and `TestPagesComeAsOneArrayOrBreakTheConnection`.
