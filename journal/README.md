@@ -130,6 +130,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [An EVM chain's server](evm-server.md)
 - [One signer's bundles on EVM chains](evm-hot-signers.md)
 - [The speed of an EVM chain](evm-speed.md)
+- [Floods of EVM chains that are still open](evm-floods.md)
 
 ## Recovery
 

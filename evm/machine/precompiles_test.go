@@ -126,3 +126,16 @@ func TestWorkAroundARefusedPrecompileIsBounded(t *testing.T) {
 	n.Advance(100 * time.Millisecond)
 	c.transact(c.sign(bob, &ann.address, nil))
 }
+
+func TestCallsPassAFloodThatWastesItsGas(t *testing.T) {
+	code := program.New().Push(213).Push(0).Push(0).Op(vm.CALLDATACOPY).StaticCall(nil, 9, 0, 213, 0, 0).Op(vm.POP)
+	code, loop := code.Jumpdest()
+	c := newNetwork(t).evm("a", withCode(somewhere, code.Jump(loop).Bytes()))
+	usd := c.newToken("USD")
+	floodWithBLAKE2(t, c, somewhere, 20)
+	broken := c.submit(c.sign(bob, &usd.address, usd.call("transfer", ann.address, ether(1)).Data)).Err
+	if broken != nil {
+		require.ErrorContains(t, broken, "budget of gas")
+	}
+	knownbug.Shows(t, broken)
+}

@@ -51,6 +51,9 @@ type allowance struct {
 	perSecond uint64
 	open      time.Duration    // the debt that its open bundles could add
 	lanes     map[string]*lane // by route
+	// These are only a caller's.
+	claimed time.Duration       // is like open, but includes the bundles that wait only for the server's room
+	turn    *semaphore.Weighted // is held by the first that waits to claim
 }
 
 // lane has an allowance's bundles of one route. Those that wait for a stopped chain are thus in no others' way.
@@ -74,7 +77,7 @@ func (f *failures) of(caller jsonrpc.Caller) *allowance {
 		maps.DeleteFunc(f.byCaller, func(_ jsonrpc.Caller, a *allowance) bool { return len(a.lanes) == 0 && a.Debt(now) == 0 })
 	}
 	if f.byCaller[caller] == nil {
-		f.byCaller[caller] = &allowance{perSecond: failuresPerSecond, lanes: map[string]*lane{}}
+		f.byCaller[caller] = &allowance{perSecond: failuresPerSecond, lanes: map[string]*lane{}, turn: semaphore.NewWeighted(1)}
 	}
 	return f.byCaller[caller]
 }
@@ -143,6 +146,36 @@ func (f *failures) admit(ctx context.Context, own *allowance, ownLane, sharedLan
 	} else if refused {
 		return errFailures
 	}
+	debt := admission.DebtOf(s.gas, own.perSecond)
+	if err := f.claim(ctx, own, debt); err != nil {
+		return err
+	}
+	err := f.takeRoom(ctx, own, sharedLane, s)
+	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		own.claimed -= debt
+	}
+	return err
+}
+
+// claim has a caller's routes together leave a quarter of the server's room, as one route does. Two full lanes always pass.
+func (f *failures) claim(ctx context.Context, own *allowance, debt time.Duration) error {
+	if err := takeTurn(ctx, own.turn); err != nil {
+		return err
+	}
+	defer own.turn.Release(1)
+	return f.await(ctx, func() bool {
+		left := f.room()*allFailuresPerSecond/failuresPerSecond - (own.claimed - own.open)
+		if own.claimed > max(2*admission.FailureBurst, 3*left) {
+			return false
+		}
+		own.claimed += debt
+		return true
+	})
+}
+
+func (f *failures) takeRoom(ctx context.Context, own *allowance, sharedLane *lane, s stake) error {
 	if err := takeTurn(ctx, sharedLane.turn); err != nil {
 		return err
 	}
@@ -198,6 +231,7 @@ func (f *failures) await(ctx context.Context, done func() bool) error {
 func (f *failures) settle(own *allowance, s stake, o *client.Outcome) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	own.claimed -= admission.DebtOf(s.gas, own.perSecond)
 	counts := o != nil
 	if counts && o.Committed() { // it can be sent again for nothing
 		counts = !f.credited.Contains(o.ID)

@@ -161,21 +161,37 @@ func TestCallersWithFailuresLeaveRoomForAnothersBurst(t *testing.T) {
 	})
 }
 
-func TestAStoppedChainsBundlesOnManyRoutesHoldUpNoOthers(t *testing.T) {
-	var broken error
+// besideManyStuckRoutes returns how long a bundle on a healthy chain takes.
+func besideManyStuckRoutes(t *testing.T, callers int) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFailures()
+		ctx, hangUp := context.WithTimeout(t.Context(), 4*time.Second)
+		defer hangUp()
 		var stuck sync.WaitGroup
-		defer stuck.Wait()
 		for i := range 50 {
 			stuck.Go(func() {
-				_, _ = f.limit(t.Context(), 1, stake{strconv.Itoa(i), record.MaxLegGas}, endsAfter(5*time.Second, client.Conflict))
+				_, _ = f.limit(ctx, jsonrpc.Caller(1+i%callers), stake{strconv.Itoa(i), record.MaxLegGas}, endsAfter(5*time.Second, client.Conflict))
 			})
 		}
 		time.Sleep(time.Second)
-		if took := timeToCommit(t, f, 1); took > time.Second {
-			broken = fmt.Errorf("a healthy chain's bundle took %v", took)
+		took = timeToCommit(t, f, 1)
+		stuck.Wait()
+		for _, own := range f.byCaller {
+			require.Zero(t, own.open)
+			require.Zero(t, own.claimed)
 		}
 	})
+	return took
+}
+
+func TestOneCallersBundlesOnManyRoutesHoldUpNoOthers(t *testing.T) {
+	require.Equal(t, 50*time.Millisecond, besideManyStuckRoutes(t, 1))
+}
+
+func TestAStoppedChainsBundlesOnManyRoutesHoldUpNoOthers(t *testing.T) {
+	var broken error
+	if took := besideManyStuckRoutes(t, 10); took > time.Second {
+		broken = fmt.Errorf("a healthy chain's bundle took %v", took)
+	}
 	knownbug.Shows(t, broken)
 }
