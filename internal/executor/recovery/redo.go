@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
@@ -131,8 +132,9 @@ func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replic
 	if path, _, err := s.newestOwn(redos); err != nil {
 		return nil, err
 	} else if path != "" {
+		// The whole file has just been read, so an error of the system passes, or is that of the pages.
 		r, err := s.load(o, pages, path)
-		if err == nil || refused(err) {
+		if _, system := errors.AsType[syscall.Errno](err); err == nil || system {
 			return r, err
 		}
 		cfg.Log.Warn("the executor's own checkpoint is damaged, and is passed over", "error", err)

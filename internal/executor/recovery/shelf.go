@@ -171,7 +171,9 @@ func (s shelf) newestOwn(redos wire.Redos) (newest string, slot wire.Slot, _ err
 		}
 		path := s.fs.PathJoin(s.dir, name)
 		kept, _ := s.network.KeptOf(eras[at])
-		if c, err := s.describe(path); err == nil && c.Slot > slot && c.Slot <= kept && !redos.Voids(c.Slot) {
+		if c, err := s.describe(path); refused(err) {
+			return "", 0, err
+		} else if err == nil && c.Slot > slot && c.Slot <= kept && !redos.Voids(c.Slot) {
 			newest, slot = path, c.Slot
 		}
 	}
