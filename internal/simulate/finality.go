@@ -145,7 +145,8 @@ func (r *run) hasEnteredEra(m *machine) bool {
 func (r *run) auditCheckpoint(m *machine, dir string) {
 	series, err := checkpoint.Open(m.Disk.FS.CrashClone(vfs.CrashCloneCfg{}), dir, recovery.OwnerOf(r.Network, m.ID.Chain))
 	if series != nil {
-		t, end := r.log.twin(m.ID.Chain), series.End()
+		end := series.End()
+		t := r.twinOfCheckpoint(m, end.Slot)
 		parts, _ := series.Parts()
 		t.checkRoot(m, "a checkpoint", end.Slot, end.Root)
 		_, err = t.origin.FromParts(nil, end.SlotRoot, len(parts), func(i int) ([]byte, error) { return series.Read(parts[i]) })

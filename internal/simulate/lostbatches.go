@@ -8,8 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"harborline.example/harborline/internal/audit"
+	executorrecovery "harborline.example/harborline/internal/executor/recovery"
+	executorrun "harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/recovery"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
@@ -219,7 +224,7 @@ func (l *finalLog) followLoss(block *wire.Block) (replayed bool) {
 				return f.chain == u.Chain && f.what != outcomeOfSubmission && f.number >= uint64(u.From)
 			})
 		}
-		l.lastLoss = block.Header.Slot
+		l.lastLoss, l.twinsBefore = block.Header.Slot, l.twins
 		l.registry.Adopt(l.state.Registry())
 		open, undecided := l.proposed, l.undecided
 		l.replayUpTo(&block.Header)
@@ -227,6 +232,20 @@ func (l *finalLog) followLoss(block *wire.Block) (replayed bool) {
 		return true
 	}
 	return false
+}
+
+// twinOfCheckpoint is the twin from before a loss for a checkpoint that the loss has made void, as long as the executor's next
+// start would discard it. Any other must be the present twin's.
+func (r *run) twinOfCheckpoint(m *machine, slot wire.Slot) *twin {
+	if slot < r.lastLoss {
+		cfg := node.Config{FS: m.Disk.FS.CrashClone(vfs.CrashCloneCfg{}), Dir: sim.Dir, Network: r.registry, Self: m.ID}
+		redo, err := executorrecovery.PlanRedo(cfg, r.registry.Takebacks(m.ID.Chain), executorrun.AllKept)
+		if err == nil && slot > redo.Kept {
+			r.saw("disaster/a checkpoint is void")
+			return r.twinsBefore[m.ID.Chain]
+		}
+	}
+	return r.log.twin(m.ID.Chain)
 }
 
 // lacksLoss reports whether an executor has yet to hear that its chain takes batches as empty.

@@ -128,8 +128,9 @@ type run struct {
 	disaster     *disaster // the one that is under way
 	hoarder      *hoarder
 	indexer      *indexer
-	registryFile []byte    // that the operators have given to clients
-	lastLoss     wire.Slot // that made a chain take batches as empty
+	registryFile []byte                 // that the operators have given to clients
+	lastLoss     wire.Slot              // that made a chain take batches as empty
+	twinsBefore  map[wire.ChainID]*twin // as they were until that slot
 }
 
 // Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
