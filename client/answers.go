@@ -14,6 +14,7 @@ type Outcome struct {
 	Reason Reason
 	// Culprit is the chain that an abort is due to. No chain is believed about another: if they disagree, the reason
 	// is the log's, or that of a chain that blames itself. Failing both, the cause is Disputed, with no culprit.
+	// Place and Slot are then zero if a lost batch hides them.
 	Culprit string
 	// Legs has each chain's word, in the submission's order. A commit has them all, though some may be FromLog. An abort
 	// lacks those of the chains that never got the bundle, or for which the log spoke.

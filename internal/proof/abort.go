@@ -17,8 +17,10 @@ type Abort struct {
 // Word shows that a submission did not commit on one chain, and no longer can. It says nothing of any other chain.
 type Word struct {
 	Chain   wire.ChainID
-	Abort   *Abort // nil if the word rests on the expiry
+	Abort   *Abort // nil if the word rests on the expiry, or is Unplaced
 	FromLog bool   // or else the chain's executors signed it
+	// Unplaced says that the chain's first copy, if it had any, may be in a batch that was given up.
+	Unplaced bool
 }
 
 // WordOf is the word in a chain's outcome, which must be an abort.
@@ -29,10 +31,12 @@ func WordOf(a *wire.Attestation, o *wire.Outcome) Word {
 // AbortOf sums up the words of all a submission's chains, in its header's order. It returns nil if it simply expired.
 //
 // No chain is believed about another. So if they differ, the place and reason are the log's, or else those of a chain
-// that blames itself, or else it is wire.Disputed.
+// that blames itself, or else it is wire.Disputed. That has no place or slot if no word has one, and one is Unplaced.
 func AbortOf(words []Word) *Abort {
 	at := slices.IndexFunc(words, func(w Word) bool { return w.Abort != nil })
-	if at < 0 {
+	if at < 0 && slices.ContainsFunc(words, func(w Word) bool { return w.Unplaced }) {
+		return &Abort{Reason: wire.Reason{Cause: wire.Disputed}}
+	} else if at < 0 {
 		return nil
 	}
 	first := words[at].Abort

@@ -29,7 +29,7 @@ func (q *Inquest) run(log Log) (Word, error) {
 		return Word{}, err
 	}
 	var section []byte
-	if q.atCopy != nil {
+	if q.atCopy != nil && !q.atCopy.GivenUp(q.n) {
 		sections, err := log.Sections(q.proof.Chain, []Batch{*q.atCopy})
 		if err != nil {
 			return Word{}, err
@@ -41,7 +41,7 @@ func (q *Inquest) run(log Log) (Word, error) {
 		err = q.searchOldest(log)
 	}
 	if q.first != nil {
-		word.Abort = q.AbortAt(*q.first)
+		word = q.WordAt(*q.first)
 	}
 	return word, err
 }
@@ -51,16 +51,22 @@ func (q *Inquest) run(log Log) (Word, error) {
 func ReadAhead(n *wire.Network, s Subject, chain wire.ChainID, at wire.Place, log Log) {
 	q := &Inquest{n: n, subject: s, proof: wire.LogProof{Chain: chain, Copy: at}, next: at.Slot, searches: true}
 	if q.readAll(log) == nil && q.atCopy != nil {
-		all := append([]Batch{*q.atCopy}, q.earlier...)
+		all := slices.DeleteFunc(append([]Batch{*q.atCopy}, q.earlier...), func(b Batch) bool { return b.GivenUp(n) })
 		_, _ = log.Sections(chain, all[:FitAtOnce(all)]) // the proof asks again
 	}
 }
 
-// searchOldest takes some of the oldest batches out of earlier, or all if one of them has a copy.
+// searchOldest takes some of the oldest batches out of earlier, or all if one of them has a copy or was given up.
 func (q *Inquest) searchOldest(log Log) error {
 	oldest := slices.Clone(q.earlier[max(len(q.earlier)-sectionsAtOnce, 0):])
 	slices.Reverse(oldest)
 	oldest = oldest[:FitAtOnce(oldest)]
+	if lost := slices.IndexFunc(oldest, func(b Batch) bool { return b.GivenUp(q.n) }); lost == 0 {
+		q.first, q.earlier = &oldest[0], nil
+		return nil
+	} else if lost > 0 {
+		oldest = oldest[:lost]
+	}
 	sections, err := log.Sections(q.proof.Chain, oldest)
 	if err != nil {
 		return err

@@ -43,7 +43,8 @@ func SubjectOf(n *wire.Network, id wire.ID, h *wire.Header) Subject {
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
 //
 // That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
-// the chain's earlier sections show. Gateways and clients both look for it.
+// the chain's earlier sections show. Gateways and clients both look for it. If a batch that was given up comes before it, nobody
+// can tell any more, and the word has neither.
 type Inquest struct {
 	n       *wire.Network
 	subject Subject
@@ -58,7 +59,7 @@ type Inquest struct {
 
 	searches bool    // for an earlier copy
 	earlier  []Batch // in the period of validity, before the proof's copy and not searched yet, newest first
-	first    *Batch  // the earlier copy that was found
+	first    *Batch  // the earlier one that was found to have a copy, or to be given up
 }
 
 // NewInquest fails if the proof cannot hold, whatever the log has.
@@ -131,12 +132,20 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 		if q.last.Time <= q.subject.Expiry || (q.lastWork != 0 && q.proof.Until < q.lastWork+q.n.Params.Deadline) {
 			return word, ErrEarly
 		}
-	case q.atCopy == nil || !HasCopy(q.n, q.subject, q.proof.Chain, &q.atCopy.Slice.Header, section):
+	case q.atCopy == nil || q.atCopy.GivenUp(q.n) || !HasCopy(q.n, q.subject, q.proof.Chain, &q.atCopy.Slice.Header, section):
 		return word, ErrNoCopy
 	default:
-		word.Abort = q.AbortAt(*q.atCopy)
+		word = q.WordAt(*q.atCopy)
 	}
 	return word, nil
+}
+
+// WordAt is the word of a proof that holds, given the chain's first batch that has a copy or was given up.
+func (q *Inquest) WordAt(first Batch) Word {
+	if first.GivenUp(q.n) {
+		return Word{Chain: q.proof.Chain, FromLog: true, Unplaced: true}
+	}
+	return Word{Chain: q.proof.Chain, FromLog: true, Abort: q.AbortAt(first)}
 }
 
 // ComparePlaces gives the log's order.

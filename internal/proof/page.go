@@ -69,6 +69,11 @@ type Batch struct {
 // Place is the batch's in the log.
 func (b Batch) Place() wire.Place { return wire.Place{Slot: b.Slice.Header.Slot, Batch: b.Index} }
 
+// GivenUp reports whether the admins have given the batch up. No proof then reads it, whether or not anybody still has it.
+func (b Batch) GivenUp(n *wire.Network) bool {
+	return n.GivenUp(b.Slice.Header.Slot, b.Header.Coding.Group, b.Root) != 0
+}
+
 // Bytes is the length of the chain's section.
 func (b Batch) Bytes() (bytes int) {
 	for _, ref := range b.Header.Sections {

@@ -28,20 +28,32 @@ export interface OrderedBatch {
   root: string;
 }
 
+type Amendments = readonly { slot: number; change: Change }[];
+
+const after = (amendments: Amendments, slot: number) =>
+  amendments.slice(amendments.findLastIndex((a) => a.slot <= slot) + 1);
+
+function givesUp({ sized }: Change, { slot, group, root }: OrderedBatch): boolean {
+  if (sized?.kind !== lossKind) return false;
+  const { spans, batches } = decode(loss, sized.body);
+  return (
+    spans.some((s) => s.group === group && s.first <= slot && slot <= s.last) ||
+    batches.some((b) => b.slot === slot && b.root === root)
+  );
+}
+
+/** Reports whether the admins have given a batch up. */
+export const isGivenUp = (amendments: Amendments, batch: OrderedBatch): boolean =>
+  after(amendments, batch.slot).some(({ change }) => givesUp(change, batch));
+
 /** Reports whether a chain takes its section of a batch as empty. Only the amendments of later slots are read. */
-export function takesAsEmpty(
-  amendments: readonly { slot: number; change: Change }[],
-  chain: number,
-  batch: OrderedBatch,
-): boolean {
-  const { slot, group, root } = batch;
+export function takesAsEmpty(amendments: Amendments, chain: number, batch: OrderedBatch): boolean {
+  const { slot } = batch;
   let givenUp = false;
-  for (const { change } of amendments.slice(amendments.findLastIndex((a) => a.slot <= slot) + 1)) {
+  for (const { change } of after(amendments, slot)) {
     if (change.sized?.kind === lossKind) {
-      const { spans, batches, unrun } = decode(loss, change.sized.body);
-      givenUp ||=
-        spans.some((s) => s.group === group && s.first <= slot && slot <= s.last) ||
-        batches.some((b) => b.slot === slot && b.root === root);
+      const { unrun } = decode(loss, change.sized.body);
+      givenUp ||= givesUp(change, batch);
       if (givenUp && unrun.some((u) => u.chain === chain && u.from <= slot)) return true;
     } else if (givenUp && change.sized?.kind === checkpointKind) {
       const named = decode(checkpoint, change.sized.body);

@@ -271,6 +271,27 @@ test("proofs from the log", async () => {
   }
 });
 
+test("a proof from the log reads no batch that was given up, and names no reason that it may hide", async () => {
+  const amended = Object.assign(newNetwork(), { isGivenUp: () => true });
+  const withoutSections: Log = { ...log, sections: () => Promise.reject(new Error("it is lost")) };
+  let ended = 0;
+  for (const vector of vectors.log_proofs.cases) {
+    const copy = vector.copy_slot > 0 ? { slot: vector.copy_slot, batch: vector.copy_batch } : undefined;
+    const logProofs = [{ chain: 2, copy, until: vector.until_slot }];
+    const claim = { outcomes: [], signedAbsences: [hexToBytes(vector.absence_of_chain_3)], logProofs };
+    const subject = Submission.parse(amended, hexToBytes(vector.submission));
+    const check = async () => (await verifyEnding(await judgeOf(amended), subject, claim))(withoutSections);
+    if (copy || vector.want === "invalid") {
+      await assert.rejects(check, /a yes from each|not given the bundle|copy's deadline/);
+    } else {
+      const { committed, reason, culprit, place } = (await check()) ?? assert.fail();
+      assert.deepEqual([committed, reason.cause, culprit, place.slot], [false, "disputed", undefined, 0]);
+      ended++;
+    }
+  }
+  assert.ok(ended > 0);
+});
+
 test("a reading", async () => {
   const reading = hexToBytes(vectors.reading);
   const check = (...asked: Parameters<typeof expectation>) => verifyReadings(judge, expectation(...asked), [reading]);

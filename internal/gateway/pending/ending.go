@@ -222,7 +222,7 @@ func (f *flight) denial() update.Update {
 
 func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.Slot, now time.Time) {
 	// The executors may be ahead of our own sequencer. But one chain alone can name any place.
-	if !slices.ContainsFunc(f.legs, func(l leg) bool { return !l.shows(place) }) {
+	if place.Slot != 0 && !slices.ContainsFunc(f.legs, func(l leg) bool { return !l.shows(place) }) {
 		t.saved(f, place, now)
 	}
 	f.place, f.timing.Final = place, now.Sub(f.arrived)

@@ -40,6 +40,7 @@ type fetch struct {
 	chains     []wire.ChainID
 	slotOnly   bool
 	everyShard bool
+	forProof   bool // so a batch that was given up is not tried
 	done       func(*FetchReply, *refusal.Error)
 
 	reply   FetchReply // its Slice may be set from the start, to one of the only chain's
@@ -68,11 +69,16 @@ func newFetches(b *base, past *pastSlices) *fetches {
 func (s *fetches) giveUp(f *fetch, _ struct{}) {
 	if f.reply.Slice == nil && f.place.Slot > s.newest() && bool(s.view.Currency.At(s.cfg.Now())) {
 		s.finish(f, s.notReached(f.place.Slot))
-	} else if b := f.reply.Batch; b != nil && s.net.GivenUp(f.place.Slot, b.Header.Coding.Group, b.Root) != 0 {
+	} else if s.isGivenUp(f) {
 		s.finish(f, errGivenUp)
 	} else {
 		s.finish(f, errNoData)
 	}
+}
+
+func (s *fetches) isGivenUp(f *fetch) bool {
+	b := f.reply.Batch
+	return b != nil && s.net.GivenUp(f.place.Slot, b.Header.Coding.Group, b.Root) != 0
 }
 
 // Fetch rebuilds the batch at a place from storage alone: the sections of these chains, or all if there are none.
@@ -144,7 +150,10 @@ func (s *fetches) rebuild(f *fetch) {
 		s.finish(f, refusal.New(refusal.NotFound, "slot %d has no batch %d", f.place.Slot, f.place.Batch))
 		return
 	}
-	f.reply.Batch = &batches[at]
+	if f.reply.Batch = &batches[at]; f.forProof && s.isGivenUp(f) {
+		s.finish(f, errGivenUp)
+		return
+	}
 	for _, ref := range f.reply.Batch.Header.Sections {
 		if len(f.chains) > 0 && !slices.Contains(f.chains, ref.Chain) {
 			continue

@@ -53,7 +53,7 @@ type proofRequest struct {
 	Case
 	early   bool
 	inquest *proof.Inquest
-	first   *proof.Batch // the earliest copy so far that the proof passes over
+	first   *proof.Batch // of those that the proof passes over, the earliest so far that has a copy or was given up
 	done    func(Proven, error)
 }
 
@@ -152,7 +152,11 @@ func (t *proofRequest) seek(slot wire.Slot, batches []proof.Batch, proven Proven
 	case slot != 0:
 		t.page(slot, func(page *proof.Page) {
 			for b := range page.Batches(t.Subject) {
-				if t.inquest.PassesOver(b.Place()) && t.sections.skims.mayHold(sectionKey{t.Proof.Chain, b.Place()}, t.Subject.ID) {
+				switch {
+				case !t.inquest.PassesOver(b.Place()):
+				case b.GivenUp(t.net):
+					t.noteFirst(b)
+				case t.sections.skims.mayHold(sectionKey{t.Proof.Chain, b.Place()}, t.Subject.ID):
 					batches = append(batches, b)
 				}
 			}
@@ -162,10 +166,18 @@ func (t *proofRequest) seek(slot wire.Slot, batches []proof.Batch, proven Proven
 		t.sections.get(t.Proof.Chain, t.Proof.Copy, func(*section) { t.done(Proven{}, proof.ErrEarly) })
 	default:
 		if t.first != nil {
-			proven.Proof.Copy, proven.Word.Abort = t.first.Place(), t.inquest.AbortAt(*t.first)
-			proven.Proof.Until = proven.Proof.Copy.Slot + t.net.Params.Deadline
+			if proven.Word = t.inquest.WordAt(*t.first); !proven.Word.Unplaced {
+				proven.Proof.Copy = t.first.Place()
+				proven.Proof.Until = proven.Proof.Copy.Slot + t.net.Params.Deadline
+			}
 		}
 		t.done(proven, nil)
+	}
+}
+
+func (t *proofRequest) noteFirst(b proof.Batch) {
+	if t.first == nil || proof.ComparePlaces(b.Place(), t.first.Place()) < 0 {
+		t.first = &b
 	}
 }
 
@@ -174,11 +186,10 @@ func (t *proofRequest) lookAt(batches []proof.Batch, next func()) {
 	missing, unread := len(batches), false
 	for _, b := range batches {
 		t.sections.getListed(b, func(found *section) {
-			if found == nil {
+			if found == nil || found == givenUp { // if it was given up meanwhile, the next trial knows
 				unread = true
-			} else if found.has(t.net, t.Proof.Chain, t.Subject) &&
-				(t.first == nil || proof.ComparePlaces(b.Place(), t.first.Place()) < 0) {
-				t.first = &b
+			} else if found.has(t.net, t.Proof.Chain, t.Subject) {
+				t.noteFirst(b)
 			}
 			switch missing--; {
 			case missing > 0:

@@ -97,7 +97,7 @@ func (f *search) check(place wire.Place, chains []wire.ChainID) {
 	}
 	f.sections.get(chains[0], place, func(found *section) {
 		switch {
-		case found == nil:
+		case found == nil || found == givenUp:
 			f.unread = ErrLater
 			f.step()
 		case !found.has(f.pages.net, chains[0], f.subject):

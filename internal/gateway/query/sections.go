@@ -27,6 +27,9 @@ type section struct {
 	ids  map[wire.ID]bool // of its entries, whether or not they count
 }
 
+// givenUp stands for the section of a batch that the admins have given up.
+var givenUp = new(section)
+
 // has reports whether the section gives its chain a bundle.
 func (p *section) has(n *wire.Network, chain wire.ChainID, s proof.Subject) bool {
 	return p.ids[s.ID] && proof.HasCopy(n, s, chain, p.slot, p.data)
@@ -55,7 +58,7 @@ func newSections(f *fetches) *sections {
 	return &sections{fetches: f, kept: map[sectionKey]*section{}, callers: map[sectionKey][]func(*section){}}
 }
 
-// get calls done with a section, or with nil if it cannot be had now.
+// get calls done with a section, with givenUp, or with nil if it cannot be had now.
 func (s *sections) get(chain wire.ChainID, place wire.Place, done func(*section)) {
 	s.want(wanted{sectionKey{chain, place}, nil, wire.MaxBatchBytes}, done)
 }
@@ -81,12 +84,14 @@ func (s *sections) advance() {
 	for len(s.waiting) > 0 && len(s.callers)-len(s.waiting) < sectionsAtOnce && s.coming < sectionBytesAtOnce {
 		w, key := s.waiting[0], s.waiting[0].sectionKey
 		s.waiting, s.coming = slices.Delete(s.waiting, 0, 1), s.coming+w.bytes
-		f := &fetch{place: key.place, chains: []wire.ChainID{key.chain}, reply: FetchReply{Slice: w.slice}}
+		f := &fetch{place: key.place, chains: []wire.ChainID{key.chain}, forProof: true, reply: FetchReply{Slice: w.slice}}
 		f.done = func(reply *FetchReply, no *refusal.Error) {
 			s.coming -= w.bytes
 			var found *section
 			if no == nil || no.Code == refusal.NotFound {
 				found = s.keep(key, reply)
+			} else if s.fetches.isGivenUp(f) {
+				found = givenUp
 			}
 			callers := s.callers[key]
 			delete(s.callers, key)

@@ -34,8 +34,10 @@ export interface Claim {
 /** Shows that a submission did not commit on one chain, and no longer can. */
 interface Word {
   chain: string;
-  /** Missing if the word rests on the expiry. */
+  /** Missing if the word rests on the expiry, or is unplaced. */
   abort?: Abort | undefined;
+  /** The chain's first copy, if it had any, may be in a batch that was given up. */
+  unplaced?: boolean;
   fromLog?: boolean;
 }
 
@@ -71,8 +73,8 @@ export async function verifyEnding(judge: Judge, { id, header }: Subject, claim:
   return async (log) => {
     const words = [...signed];
     for (const proof of logProofs) {
-      const abort = await inquest(network, header, proof, log);
-      words.push({ chain: network.chain(proof.chain).name, abort, fromLog: true });
+      const word = await inquest(network, header, proof, log);
+      words.push({ chain: network.chain(proof.chain).name, ...word, fromLog: true });
     }
     const abort = abortOf(words.sort(inOrder));
     if (!abort) return undefined;
@@ -160,15 +162,19 @@ async function verifyAbsence(judge: Judge, id: string, expiry: bigint, encoded: 
 
 /**
  * Sums up the words of all a submission's chains. It gives undefined if the submission simply expired. If they differ,
- * the place and reason are the log's, or else those of a chain that blames itself, or else it is disputed.
+ * the place and reason are the log's, or else those of a chain that blames itself, or else it is disputed. That has no
+ * place or slot if no word has one, and one is unplaced.
  */
 function abortOf(words: Word[]): Abort | undefined {
   const first = words.find(({ abort }) => abort)?.abort;
-  if (!first) return undefined;
+  const disputed = { reason: { cause: "disputed", code: "", detail: "" }, culprit: undefined };
+  if (!first) {
+    return words.some(({ unplaced }) => unplaced) ? { place: { slot: 0, batch: 0 }, slot: 0, ...disputed } : undefined;
+  }
   const byLog = words.find(({ abort, fromLog }) => abort && fromLog)?.abort;
   if (byLog && (byLog.place.slot !== first.place.slot || byLog.place.batch !== first.place.batch)) return byLog;
   const gist = (abort?: Abort) => JSON.stringify([abort?.reason, abort?.culprit]);
   if (words.every(({ abort }) => gist(abort) === gist(first))) return first;
   const believed = byLog ?? words.find(({ abort, chain }) => abort?.culprit === chain)?.abort;
-  return believed ?? { ...first, reason: { cause: "disputed", code: "", detail: "" }, culprit: undefined };
+  return believed ?? { ...first, ...disputed };
 }

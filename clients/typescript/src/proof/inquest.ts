@@ -8,7 +8,8 @@
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
 //
 // That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
-// the chain's earlier sections show. No other chain's word spares that search, since it may lie with the gateway.
+// the chain's earlier sections show. No other chain's word spares that search, since it may lie with the gateway. If a
+// batch that was given up comes before that copy, nobody can tell any more.
 
 import type { Ending, Place } from "../answers.js";
 import { toUtf8 } from "../codec.js";
@@ -44,14 +45,20 @@ export interface Reading {
   next: number;
   seen: Vote[];
   newest?: wire.BlockHeader;
-  atCopy?: Batch;
+  atCopy?: Listed;
   /** The last slot in the period of validity with a section for the chain. */
   lastWork: number;
   /** In the period of validity, before the proof's copy, and not searched yet. */
-  earlier: Batch[];
-  /** The earlier copy that was found. */
-  first?: Batch;
+  earlier: Listed[];
+  /** The earlier one that was found to have a copy, or to be given up. */
+  first?: Listed;
 }
+
+type Listed = Batch & { root: string };
+
+/** No proof reads such a batch, whether or not anybody still has it. */
+const isGivenUp = (network: Network, { place, root, header }: Listed) =>
+  network.isGivenUp({ slot: place.slot, group: header.storageGroup, root });
 
 export type Abort = Pick<Ending, "place" | "slot" | "reason" | "culprit">;
 
@@ -97,11 +104,11 @@ async function readBack(network: Network, header: wire.Header, { chain, copy, un
       if (block.time <= from) reading.next = 0;
       if (batches.length === 0 || block.time < from || block.time > header.expiry) continue;
       reading.lastWork = Math.max(reading.lastWork, block.slot);
-      for (const { index, header } of batches) {
+      for (const { index, root, header } of batches) {
         const place = { slot: block.slot, batch: index };
         const order = copy ? comparePlaces(place, copy) : -1;
-        if (order === 0) reading.atCopy = { place, block, header };
-        if (order < 0 && block.slot <= unread) earlier.push({ place, block, header });
+        if (order === 0) reading.atCopy = { place, block, root, header };
+        if (order < 0 && block.slot <= unread) earlier.push({ place, block, root, header });
       }
     }
     for (const vote of page.votes.get(id) ?? []) {
@@ -137,14 +144,15 @@ export async function commitSlot(network: Network, header: wire.Header, proof: L
 
 /**
  * Throws unless the log bears out a checked proof that there was no commit. It returns how the chain's first copy ended,
- * whichever the proof names. A proof that holds reaches past the deadline of each copy that it passes over.
+ * whichever the proof names. A proof that holds reaches past the deadline of each copy that it passes over. The bundle
+ * is unplaced if its first copy may be in a batch that was given up.
  */
 export async function inquest(
   network: Network,
   header: wire.Header,
   proof: LogProof,
   log: Log,
-): Promise<Abort | undefined> {
+): Promise<{ abort?: Abort | undefined; unplaced?: boolean }> {
   const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => chain)];
   const deadline = network.genesis.params.deadline_slots;
   const { chain, copy } = proof;
@@ -156,22 +164,27 @@ export async function inquest(
     must(agreed.size < chains.length, "the log has a yes from each of the bundle's chains");
     yeses.set(keyOf(verdict), agreed);
   }
-  const firstOf = (batches: Batch[]) => firstCopy(network, log, chain, id, batches);
+  const firstOf = (batches: Listed[]) => firstCopy(network, log, chain, id, batches);
   if (copy) {
-    must(atCopy && (await firstOf([atCopy])), "the chain was not given the bundle at the place of the proof");
+    must(
+      atCopy && !isGivenUp(network, atCopy) && (await firstOf([atCopy])),
+      "the chain was not given the bundle at the place of the proof",
+    );
   } else {
     must(newest && newest.time > header.expiry && (lastWork === 0 || proof.until >= lastWork + deadline), early);
   }
   earlier.sort((a, b) => comparePlaces(a.place, b.place));
   while (earlier.length > 0) {
     const [oldest = []] = runsOf(earlier, sectionsAtOnce, sectionBytesAtOnce);
-    const found = await firstOf(oldest);
+    const lost = oldest.findIndex((batch) => isGivenUp(network, batch));
+    const found = lost < 0 ? await firstOf(oldest) : ((await firstOf(oldest.slice(0, lost))) ?? oldest[lost]);
     if (earlier[0] !== oldest[0]) continue;
     reading.first = found;
     earlier.splice(0, found ? earlier.length : oldest.length);
   }
   const first = reading.first ?? atCopy;
-  return first && abortAt(network, header, first, votes);
+  if (first && isGivenUp(network, first)) return { unplaced: true };
+  return { abort: first && abortAt(network, header, first, votes) };
 }
 
 /**
@@ -186,12 +199,14 @@ export async function readPast(
   log: Log,
 ): Promise<void> {
   const { atCopy, earlier } = (await readBack(network, header, { chain, copy, until: copy.slot }, log)).reading;
-  const [first] = runsOf(atCopy ? [atCopy, ...earlier] : [], sectionsAtOnce, sectionBytesAtOnce);
+  const kept = (atCopy ? [atCopy, ...earlier] : []).filter((batch) => !isGivenUp(network, batch));
+  const [first] = runsOf(kept, sectionsAtOnce, sectionBytesAtOnce);
   if (first) await log.sections(chain, first);
 }
 
 /** Returns the first of the batches that has a copy. */
-async function firstCopy(network: Network, log: Log, chain: number, id: string, batches: Batch[]) {
+async function firstCopy(network: Network, log: Log, chain: number, id: string, batches: Listed[]) {
+  if (batches.length === 0) return undefined;
   for (const [i, sections] of (await log.sections(chain, batches)).entries()) {
     if (await gives(network, sections, id)) return batches[i];
   }

@@ -17,8 +17,8 @@ export interface Batch {
 }
 
 /** Splits batches into runs that stay within a count and, unless they have just one, within so many bytes of sections. */
-export function* runsOf(batches: Batch[], count: number, bytes: number): Generator<[Batch, ...Batch[]]> {
-  let run: [Batch, ...Batch[]] | undefined;
+export function* runsOf<B extends Batch>(batches: B[], count: number, bytes: number): Generator<[B, ...B[]]> {
+  let run: [B, ...B[]] | undefined;
   let used = 0;
   for (const batch of batches) {
     const length = batch.header.sections[0]?.length ?? 0;
