@@ -160,7 +160,8 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 			return "broke same_roots: an executor stopped, since " + divergence.Error(), nil
 		}
 	}
-	return "", fmt.Errorf("the run broke none of %v", b.Checks)
+	return "", fmt.Errorf("the run broke none of %v, but had %d other violations and the failures %.300q",
+		b.Checks, len(result.Violations), result.Failures)
 }
 
 // run builds a command with some edits, and returns its output. The command may fail, if it prints something.
