@@ -31,7 +31,7 @@ func chainCommand() *cobra.Command {
 		chainSetCommand(), chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
 		chainSuspendCommand(), chainResumeCommand(), chainAppointCommand(), chainObjectCommand(), chainTakeOverCommand(),
 		chainCheckpointCommand(),
-		signChangeCommand("chain", "tickets"), submitChangeCommand("chain", "tickets"),
+		signChangeCommand("chain", "tickets"), withStaleKeysFlag(submitChangeCommand("chain", "tickets")),
 	)
 	return cmd
 }

@@ -31,6 +31,8 @@ type approval struct {
 	names []string
 	out   string
 	keys  []signer
+
+	inherited inheritance // goes into a registration's file
 }
 
 func (a *approval) addKeyFlag(cmd *cobra.Command) {
@@ -110,7 +112,7 @@ func (a *approval) carryOut(in *Invocation, change wire.Change) error {
 		return err
 	}
 	if a.out != "" {
-		return writeChange(in, a.out, signed)
+		return writeChange(in, a.out, signed, a.inherited)
 	}
 	return sendChange(in, signed)
 }
@@ -185,12 +187,13 @@ type changeFile struct {
 	Network   sig.Hash                 `json:"network"`
 	Change    wire.Change              `json:"change"`
 	Approvals map[sig.PublicKey]string `json:"approvals"` // signatures, in hex
+	Inherited inheritance              `json:"inherited_keys,omitzero"`
 }
 
 const changeFileVersion = 1
 
-func writeChange(in *Invocation, path string, change *wire.SignedChange) error {
-	file := changeFile{changeFileVersion, in.client.Network().ID, change.Change, map[sig.PublicKey]string{}}
+func writeChange(in *Invocation, path string, change *wire.SignedChange, inherited inheritance) error {
+	file := changeFile{changeFileVersion, in.client.Network().ID, change.Change, map[sig.PublicKey]string{}, inherited}
 	for _, a := range change.Approvals {
 		file.Approvals[a.Key] = hex.EncodeToString(a.Signature[:])
 	}
@@ -207,19 +210,19 @@ func writeChange(in *Invocation, path string, change *wire.SignedChange) error {
 	})
 }
 
-func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
+func readChange(in *Invocation, path string) (_ *wire.SignedChange, none inheritance, _ error) {
 	n := in.client.Network()
 	text, err := in.readText(path)
 	if err != nil {
-		return nil, err
+		return nil, none, err
 	}
 	var file changeFile
 	if err := decodeJSON(path, text, &file); err != nil { // which refuses a repeated key, so a signer reads what counts
-		return nil, err
+		return nil, none, err
 	} else if file.Version != changeFileVersion {
-		return nil, badInput("%s is not a change of version %d", path, changeFileVersion)
+		return nil, none, badInput("%s is not a change of version %d", path, changeFileVersion)
 	} else if file.Network != n.ID {
-		return nil, badInput("%s is for another network, %s", path, file.Network)
+		return nil, none, badInput("%s is for another network, %s", path, file.Network)
 	}
 	c := &file.Change
 	parts := []bool{
@@ -227,10 +230,10 @@ func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 		c.Loss != nil, c.Appointment != nil, c.Checkpoint != nil,
 	}
 	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.Rules != 0 { // only one would be signed
-		return nil, badInput("%s: a change has just one of chain, seat, storage_groups, admins, suspension, loss, appointment and checkpoint", path)
+		return nil, none, badInput("%s: a change has just one of chain, seat, storage_groups, admins, suspension, loss, appointment and checkpoint", path)
 	}
 	if predatesALoss(n, c) {
-		return nil, badInput("%s was written before a recovery that has given up its checkpoint's slot: make the change again", path)
+		return nil, none, badInput("%s was written before a recovery that has given up its checkpoint's slot: make the change again", path)
 	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {
@@ -240,9 +243,9 @@ func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 		change.Approvals = append(change.Approvals, a)
 	}
 	if err := errors.Join(codec.Decode(codec.Encode(change), new(wire.SignedChange)), change.Verify(n)); err != nil {
-		return nil, badInput("%s: %w", path, err)
+		return nil, none, badInput("%s: %w", path, err)
 	}
-	return change, nil
+	return change, file.Inherited, nil
 }
 
 // signChangeCommand and submitChangeCommand serve under a parent command, whose example is of a subject.
@@ -254,7 +257,7 @@ func signChangeCommand(parent, subject string) *cobra.Command {
 		Example: fmt.Sprintf("  harborline %s sign %s.change --key second-admin", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
-		change, err := readChange(in, args[0])
+		change, inherited, err := readChange(in, args[0])
 		if err == nil {
 			err = a.unlock(in)
 		}
@@ -264,7 +267,7 @@ func signChangeCommand(parent, subject string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return writeChange(in, args[0], change)
+		return writeChange(in, args[0], change, inherited)
 	})
 	a.addKeyFlag(cmd)
 	return cmd
@@ -277,9 +280,12 @@ func submitChangeCommand(parent, subject string) *cobra.Command {
 		Example: fmt.Sprintf("  harborline %s submit %s.change", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
-		change, err := readChange(in, args[0])
+		change, inherited, err := readChange(in, args[0])
 		if err == nil {
 			err = in.checkStillLost(&change.Change)
+		}
+		if err == nil {
+			err = in.checkStillInherited(&change.Change, inherited)
 		}
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
@@ -71,6 +72,9 @@ func (r *registration) inheritKeys(in *Invocation, name string, given []byte) ([
 	if err != nil {
 		return nil, err
 	}
+	if r.inherited = (inheritance{From: r.keysFrom, None: r.noKeys}); len(heirs) > 0 {
+		r.inherited = inheritance{From: source, Digest: digestOfHeirs(heirs)}
+	}
 	data := authority.WithHeirs(own, heirs)
 	if len(own) < len(given) && !bytes.Equal(data, given) {
 		return nil, badInput("the genesis data begins with inherited keys that are not those which %s would inherit now: remove its first line", name)
@@ -89,6 +93,42 @@ func (r *registration) inheritKeys(in *Invocation, name string, given []byte) ([
 	}
 	in.note("They are part of the genesis data. Copy %s over each executor's %s before it starts.", path, layout.ChainGenesisFile)
 	return data, durable.WriteFile(path, data, 0o644)
+}
+
+// inheritance is what a registration's file says of the keys in its genesis data. The zero value says that the default source had none.
+// So a file of release 0.4.0 is checked too, and that release can sign such a file.
+type inheritance struct {
+	From   string      `json:"from,omitempty"`
+	None   bool        `json:"none,omitempty"`
+	Digest client.Hash `json:"digest,omitzero"`
+}
+
+func digestOfHeirs(heirs []authority.Heirs) client.Hash {
+	if len(heirs) == 0 {
+		return client.Hash{}
+	}
+	return wire.ChainGenesisDigest(authority.WithHeirs(nil, heirs))
+}
+
+// withStaleKeysFlag keeps strangers from stopping every registration that takes time to sign, by replacing free accounts' keys.
+func withStaleKeysFlag(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool("stale-keys", false, "register a chain though keys that were replaced since --out still own their accounts there")
+	return cmd
+}
+
+// checkStillInherited guards a registration that was written a while ago. Its signatures cover the keys, so it cannot be mended.
+func (in *Invocation) checkStillInherited(c *wire.Change, written inheritance) error {
+	stale, _ := in.cmd.Flags().GetBool("stale-keys") // not every "submit" has the flag
+	if stale || !c.OfChain() || c.Revision != 0 || c.Chain.App == evmApp || in.client.Network().Admitted(c) != 0 {
+		return nil
+	}
+	heirs, source, err := (&settings{keysFrom: written.From, noKeys: written.None}).heirsFor(in, c.Chain.Name)
+	if err == nil && digestOfHeirs(heirs) != written.Digest {
+		return refusedChange("the keys that %q inherits have changed on %s since this file was written, so it is not sent\n"+
+			`Run "chain register" again. With --stale-keys, the keys that were replaced since then own their accounts on the new chain.`,
+			c.Chain.Name, source)
+	}
+	return err
 }
 
 // makeRoomForHeirs raises a stated limit by the keys that genesis data inherits, since anyone can add to those. The default limit
@@ -115,7 +155,7 @@ func (in *Invocation) heirsOn(chain string) (heirs []authority.Heirs, _ error) {
 		return nil, err
 	}
 	in.note("Reading the history of %s for its changes of keys.", chain)
-	changed, err := in.accountsWithChangedKeys(chain, counted.Slot)
+	changed, through, err := in.accountsWithChangedKeys(chain, counted.Slot)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +165,7 @@ func (in *Invocation) heirsOn(chain string) (heirs []authority.Heirs, _ error) {
 		for _, account := range accounts {
 			queries = append(queries, client.Query{Chain: chain, Name: app.KeysQuery, Args: app.KeyHolder{Account: account}})
 		}
-		listed, err := in.client.Read(in.ctx, client.ReadOptions{AtLeast: counted.Slot}, queries...)
+		listed, err := in.client.Read(in.ctx, client.ReadOptions{AtLeast: max(counted.Slot, through)}, queries...)
 		if err != nil {
 			return nil, err
 		}
@@ -159,35 +199,42 @@ func (in *Invocation) accountsInGenesis(chain string) (map[app.Account]bool, err
 	return found, err
 }
 
-// accountsWithChangedKeys searches a chain's genesis data, and its history up to a slot, since it cannot list its accounts.
+// accountsWithChangedKeys searches a chain's genesis data, and its history past a slot, since it cannot list its accounts.
 // The timeout counts for each span.
-func (in *Invocation) accountsWithChangedKeys(chain string, until client.Slot) ([]app.Account, error) {
+func (in *Invocation) accountsWithChangedKeys(chain string, until client.Slot) (_ []app.Account, through client.Slot, _ error) {
 	found, err := in.accountsInGenesis(chain)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	ctx, cancel := context.WithCancel(in.ctx)
 	defer cancel()
 	stalled := time.AfterFunc(in.timeout, cancel)
 	defer stalled.Stop()
+	again := false
 	for span, err := range in.client.Follow(ctx, chain, "1") {
 		if ctx.Err() != nil {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		for i := range span.Outcomes {
 			if o := &span.Outcomes[i]; o.Method == app.SetKeysCall && o.Reason.Cause == client.Committed {
 				found[o.Signer] = true
 			}
 		}
+		if span.Until >= until && !again { // that can have taken hours, so a short pass follows
+			again = true
+			if until, err = in.client.Refresh(in.ctx); err != nil {
+				return nil, 0, err
+			}
+		}
 		if span.Until >= until {
-			return slices.Collect(maps.Keys(found)), nil
+			return slices.Collect(maps.Keys(found)), until, nil
 		}
 		stalled.Reset(in.timeout)
 	}
 	if err := in.ctx.Err(); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return nil, &client.Error{Code: client.CodeUnavailable, Message: "no gateway gives the history of " + chain}
+	return nil, 0, &client.Error{Code: client.CodeUnavailable, Message: "no gateway gives the history of " + chain}
 }

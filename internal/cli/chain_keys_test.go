@@ -1,18 +1,23 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
+	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps/payments"
+	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
@@ -46,12 +51,10 @@ func TestANewChainInheritsReplacedKeys(t *testing.T) {
 	require.NoError(t, err)
 	u.write("data.json", `{"version": 1}`)
 	source, own := " --data data.json --program "+program, "executor-*/"+layout.ChainGenesisFile
-	u.run(0, "chain register early --out early.change"+source)
 	u.run(0, "account add carol --role recovery --from alice")
 	u.run(0, "account replace bob --account alice --from carol")
 	heirs := []string{"owner bob", "recovery carol"}
 
-	u.run(0, "chain submit early.change")
 	u.run(0, "chain register later"+source)
 	require.Equal(t, heirs, u.firstKeys("later", own))
 	u.run(0, "chain register apart --inherit-no-keys"+source)
@@ -77,14 +80,97 @@ func TestANewChainInheritsReplacedKeys(t *testing.T) {
 		const inherited = 1122 // Alice's entry with three keys, and two counters
 		u.run(0, "chain list --json", fmt.Sprint(1<<10+inherited))
 	})
+}
 
-	t.Run("also those that are replaced while its registration is being signed", func(t *testing.T) {
+func TestARegistrationIsNotSentOnceItsInheritedKeysHaveChanged(t *testing.T) {
+	u := newUser(t)
+	u.startNetwork()
+	program, err := os.Executable()
+	require.NoError(t, err)
+	u.write("data.json", `{"version": 1}`)
+	write := func(name, flags string) {
+		u.run(0, fmt.Sprintf("chain register %s --out %[1]s.change --data data.json --program %s %s", name, program, flags))
+		u.run(0, "chain sign "+name+".change")
+	}
+	write("early", "")
+	write("sent", "")
+	write("apart", "--inherit-no-keys")
+	write("aside", "--keys-from cards")
+	u.run(0, "chain submit sent.change")
+	u.run(0, "account replace bob --from alice --chains payments")
+
+	u.run(exitRefused, "chain submit early.change", "have changed on payments")
+	require.NotContains(t, u.run(0, "chain list"), "early")
+	for _, name := range []string{"sent", "apart", "aside"} {
+		u.run(0, "chain submit "+name+".change", "registered "+name)
+	}
+	require.NoError(t, os.RemoveAll(layout.ChainDir(LocalDir, "early")))
+	write("early", "")
+	write("late", "")
+	u.run(0, "account session carol --methods send --account alice --from bob --chains payments")
+	u.run(0, "account add carol --role recovery --from bob --chains payments")
+	u.run(0, "chain submit early.change") // neither is inherited
+	require.Equal(t, []string{"owner bob"}, u.firstKeys("early", "executor-*/"+layout.ChainGenesisFile))
+
+	u.run(0, "account replace carol --account alice --from bob --chains payments")
+	u.run(exitRefused, "chain submit late.change", "have changed on payments")
+	u.run(exitRefused, "member submit late.change", "have changed on payments")
+	t.Run("but nobody can hold it up in that way", func(t *testing.T) {
 		var broken error
-		if has := (&user{T: t}).firstKeys("early", own); !slices.Equal(has, heirs) {
-			broken = fmt.Errorf("the account's keys are %q", has)
+		if code, _, _ := (&user{T: t}).try("chain submit late.change"); code != 0 {
+			broken = errors.New("one account's change of keys has had a registration refused")
 		}
 		knownbug.Shows(t, broken)
 	})
+	u.run(0, "chain submit late.change --stale-keys")
+}
+
+// listener acts on a command's notes while that waits.
+type listener func(note string)
+
+func (l listener) Write(note []byte) (int, error) {
+	l(string(note))
+	return len(note), nil
+}
+
+// fillASpan adds more to the history of payments than a follower gets at once.
+func fillASpan(t *testing.T, c *client.Client) {
+	const leastOutcomeBytes = 100
+	var calls errgroup.Group
+	calls.SetLimit(200)
+	for i := range wire.SpanBytes / leastOutcomeBytes {
+		calls.Go(func() error {
+			draft := client.Draft{Legs: []client.Leg{{Chain: "payments", Method: "unknown"}}}
+			call, err := client.Build(c.Network(), draft, client.NewKey([32]byte{1, byte(i), byte(i >> 8)}))
+			if err == nil {
+				_, err = c.Submit(t.Context(), call)
+			}
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
+}
+
+func TestANewChainInheritsKeysThatAreReplacedWhileTheHistoryIsRead(t *testing.T) {
+	u := newUser(t)
+	c, err := client.Open(u.startNetwork().GenesisPath, client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	program, err := os.Executable()
+	require.NoError(t, err)
+	u.write("data.json", `{"version": 1}`)
+	u.run(0, "account replace bob --from carol --chains payments")
+	root := &cobra.Command{Use: "harborline"}
+	root.AddCommand(Commands()...)
+	root.SetOut(io.Discard)
+	root.SetErr(listener(func(note string) {
+		if strings.Contains(note, "Reading the history") {
+			fillASpan(t, c)
+			u.run(0, "account replace bob --from alice --chains payments")
+		}
+	}))
+	require.Zero(t, Execute(t.Context(), root, strings.Fields("chain register later --data data.json --program "+program)))
+	require.Equal(t, []string{"owner bob"}, u.firstKeys("later", "executor-*/"+layout.ChainGenesisFile))
 }
 
 func TestAChainPassesOnTheKeysThatItHasInherited(t *testing.T) {

@@ -36,7 +36,6 @@ Executors that made their own folders then need a further copy of the genesis da
 
 The tests are in `internal/cli/chain_keys_test.go`.
 
-**Still open.** A key that is replaced after the command has read the lists, and before the registration is in the log, is missed. That is a moment, or with `--out` up to a week.
-Refusing such a registration would let anyone stop all of them, by replacing a free account's key every second.
+Keys that were replaced later in a registration [were still missed](key-replaced-during-a-registration.md).
 
-**Tests.** `TestAReplacedKeyOwnsNothingOnALaterChain` in `apps`, and `TestANewChainInheritsReplacedKeys` in `internal/cli`, whose last part is expected to fail.
+**Tests.** `TestAReplacedKeyOwnsNothingOnALaterChain` in `apps`, and `TestANewChainInheritsReplacedKeys` in `internal/cli`.
