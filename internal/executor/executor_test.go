@@ -261,6 +261,36 @@ func TestReads(t *testing.T) {
 	require.Equal(t, wire.ReadTooOld, read(final.Slot, false).Status)
 }
 
+func TestASlotThatIsBeingReadOutlastsTheRecentRoots(t *testing.T) {
+	t.Parallel()
+	const roots, rootsPerRead = 8800, 200
+	w := newWorld(t, 9, 1)
+	n := w.executor(1, 1)
+	tx := w.pay(1)
+	w.submit(0, tx)
+	audited := w.outcome(0, tx).attestation
+	read := func(slot wire.Slot) wire.Answer {
+		question := wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}
+		return ask[*wire.Answers](w, n, &wire.AskReads{Reads: []wire.Read{{Slot: slot, Question: question}}}).Answers[0]
+	}
+	change := func(times int) {
+		for i := range uint32(times) {
+			head := w.log.head()
+			w.submit(0, w.sign("pay", payment{i % 2, 1 - i%2, 1}, 1))
+			require.True(t, w.RunUntil(time.Second, func() bool { return w.log.head() > head }))
+		}
+	}
+	first := read(audited.Slot)
+	require.Equal(t, audited.Root, first.Reading.Root)
+	for range roots / rootsPerRead {
+		change(rootsPerRead)
+		require.Equal(t, first.Reading, read(audited.Slot).Reading, "in slot %d", w.log.head())
+	}
+	require.Equal(t, wire.ReadTooOld, read(audited.Slot+100).Status)
+	change(3 * rootsPerRead)
+	require.Equal(t, wire.ReadTooOld, read(audited.Slot).Status)
+}
+
 func TestOutcomesAndAbsencesAreToldLongAfterTheExpiry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10, 1)

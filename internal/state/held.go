@@ -11,17 +11,38 @@ import (
 const (
 	heldSlots    = ViewSlots / 2 // after its last read
 	maxHeldViews = 4
-	maxHeldBytes = maxUndoBytes / maxHeldViews // of each
-	heldKeyBytes = 64
+	// leastHeldBytes is the room of each, whatever the others take.
+	leastHeldBytes = maxUndoBytes / maxHeldViews
 )
 
 // heldView is the state after each slot from first to before end.
 type heldView struct {
 	first, end uint64
 	size       Size
-	olds       map[string][]byte
-	bytes      int
+	olds       *Table // the values that have been overwritten since
+	added      *Table // the keys that it lacks
 	readIn     atomic.Uint64
+}
+
+func (h *heldView) bytes() int64 { return h.olds.size().plus(h.added.size()).counted() }
+
+// find returns bytes that are valid until the next gather.
+func (h *heldView) find(key []byte) (value []byte, found bool) {
+	value = h.olds.Get(key)
+	return value, value != nil || h.added.Get(key) != nil
+}
+
+// heldRoom is what the held views may take together. A larger state takes longer to read, so more of it changes meanwhile.
+// They get only memory that the state is allowed and does not use.
+func (s *State) heldRoom() int64 {
+	size := s.size()
+	room, used := 2*size.counted(), size.counted()
+	if s.folder == nil {
+		return room
+	} else if s.OnDisk() {
+		used = int64(s.folder.changesBytes(size))
+	}
+	return min(room, s.folder.allowed()-used)
 }
 
 func (s *State) heldViews() []*heldView {
@@ -47,23 +68,33 @@ func (s *State) handOn(u *undo) {
 		return
 	}
 	if views = slices.Clone(views); readIn != 0 && len(views) < maxHeldViews {
-		h := &heldView{first: s.oldest.Load(), end: u.slot, size: u.was, olds: map[string][]byte{}}
+		h := &heldView{first: s.oldest.Load(), end: u.slot, size: u.was, olds: NewTable(), added: NewTable()}
 		h.readIn.Store(readIn)
 		views = append(views, h)
 	}
-	s.held.Store(new(slices.DeleteFunc(views, func(h *heldView) bool { return h.readIn.Load()+heldSlots <= s.applied || !h.gather(u) })))
+	room := s.heldRoom() // the oldest has the first claim
+	s.held.Store(new(slices.DeleteFunc(views, func(h *heldView) bool {
+		if h.readIn.Load()+heldSlots <= s.applied || !h.gather(u, max(room, leastHeldBytes)) {
+			return true
+		}
+		room -= h.bytes()
+		return false
+	})))
 }
 
 // gather reports whether the view has had room for all that it needs of an undo.
-func (h *heldView) gather(u *undo) bool {
+func (h *heldView) gather(u *undo, room int64) bool {
 	for key, old := range u.before.All() {
-		if _, has := h.olds[string(key)]; has {
-			continue
+		switch _, has := h.find(key); {
+		case has:
+		case len(old) == 0:
+			h.added.Set(key, []byte{1})
+		default:
+			h.olds.Set(key, old)
 		}
-		if h.bytes += heldKeyBytes + len(key) + len(old); h.bytes > maxHeldBytes {
+		if h.bytes() > room {
 			return false
 		}
-		h.olds[string(key)] = bytes.Clone(old)
 	}
 	return !u.partial
 }
@@ -73,9 +104,9 @@ func (v View) findHeld(later []undo, key []byte) (value []byte, found bool) {
 	s := v.state
 	if h := s.heldAt(v.slot); h != nil {
 		h.readIn.Store(s.applied)
-		value, found = h.olds[string(key)]
+		value, found = h.find(key)
 	} else if len(later) > 0 && v.slot+heldSlots <= s.applied {
 		atomic.StoreUint64(&later[0].readIn, s.applied)
 	}
-	return value, found
+	return bytes.Clone(value), found
 }

@@ -1,12 +1,11 @@
 package state
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/harborline/internal/knownbug"
 )
 
 func TestAViewLastsWhileItIsRead(t *testing.T) {
@@ -56,19 +55,62 @@ func TestAViewThatIsReadEndsOnceItHoldsTooMuch(t *testing.T) {
 func TestAViewLastsWhileItIsReadThoughManyKeysChange(t *testing.T) {
 	const keysPerSlot = 150
 	s := New(NewTable(), 0)
-	var broken error
-	for slot := uint64(1); slot < 3*ViewSlots && broken == nil; slot++ {
+	for slot := uint64(1); slot < 3*ViewSlots; slot++ {
 		var changes Changes
 		for i := range uint64(keysPerSlot) {
 			changes = changes.Add(numbered(slot*keysPerSlot+i), numbered(slot))
 		}
 		check(s.Apply(slot, changes))
-		if view, kept := s.At(1); kept {
-			require.Equal(t, numbered(1), must(view.Read(numbered(keysPerSlot))))
-		} else {
-			require.Greater(t, slot, uint64(2*ViewSlots), "it was held")
-			broken = fmt.Errorf("the view ended after %d keys had changed", slot*keysPerSlot)
+		view, kept := s.At(1)
+		require.True(t, kept, "the view ended after %d keys had changed", slot*keysPerSlot)
+		require.Equal(t, numbered(1), must(view.Read(numbered(keysPerSlot))))
+		require.Nil(t, must(view.Read(numbered((slot/2+2)*keysPerSlot))))
+	}
+}
+
+func TestViewsOfAStateThatIsAllRewrittenShareTheMemoryThatItSpares(t *testing.T) {
+	const keys, valueBytes = 400, 50 << 10
+	for spare, lasting := range map[int]int{0: 0, 30 << 20: 1, 50 << 20: 2} {
+		s := New(NewTable(), 0)
+		s.folder = must(OpenFolder(vfs.NewMem(), "pages")).Within(keys*valueBytes + spare)
+		valueIn := func(slot uint64) []byte { return append(numbered(slot), make([]byte, valueBytes)...) }
+		var left int
+		for slot := uint64(1); slot < 2*keys+ViewSlots+heldSlots; slot++ {
+			var changes Changes
+			if slot < 2*keys {
+				changes = changes.Add(numbered(slot%keys), valueIn(slot))
+			}
+			check(s.Apply(slot, changes))
+			left = 0
+			for audited := uint64(keys); audited <= min(slot, keys+1); audited++ {
+				if view, kept := s.At(audited); kept {
+					written := audited - slot%keys
+					require.Equal(t, valueIn(written), must(view.Read(numbered(written%keys))))
+					left++
+				}
+			}
+		}
+		require.Equal(t, lasting, left, "with %d bytes to spare", spare)
+	}
+}
+
+func TestAHeldViewGivesNoFalseProof(t *testing.T) {
+	const audited = 1
+	s, tree, err := (*Folder)(nil).Load(nil).Finish(0)
+	require.NoError(t, err)
+	var top Top
+	for slot := uint64(1); slot < 2*ViewSlots; slot += 100 {
+		changes := Changes{}.Add(numbered(slot), numbered(slot))
+		check(s.Apply(slot, changes))
+		if check(tree.Apply(changes)); slot == audited {
+			top = tree.Top()
+		}
+		view, kept := s.At(audited)
+		require.True(t, kept)
+		key := numbered(audited)
+		then := twin{string(key): must(view.Read(key))}
+		if _, _, _, err := tree.Prove(key, view, &top, slot); slot < ViewSlots || !errors.Is(err, ErrTooOld) {
+			then.requireProven(t, tree, view, &top, int(slot), string(key))
 		}
 	}
-	knownbug.Shows(t, broken)
 }

@@ -41,8 +41,11 @@ type Undoing struct {
 // undo returns the changes that take a subtree from a later slot back to this view.
 func (v View) undo(later uint64, part prefix) (changes Changes, work Undoing, _ error) {
 	v.state.writing.RLock()
-	undos := slices.Clone(v.laterUndos())
+	undos, forgotten := slices.Clone(v.laterUndos()), v.slot < v.state.oldest.Load()
 	v.state.writing.RUnlock()
+	if forgotten { // At still gives a view that is held
+		return nil, work, ErrTooOld
+	}
 	undos = slices.DeleteFunc(undos, func(u undo) bool { return u.slot > later })
 	cells := 0
 	for i := range undos {

@@ -20,6 +20,8 @@ const (
 	slotCost, writeCost, outcomeCost = 10 * time.Microsecond, 4 * time.Microsecond, time.Microsecond
 	// maxMarks is how many changes of the root stay in memory, for reads and for peers: over a minute's.
 	maxMarks = 8192
+	// maxHeldMarks older ones stay for as long as their states do. A state has several if calls have left it as it was.
+	maxHeldMarks = 64
 )
 
 // roots are computed beside the events, one piece at a time and in the order of the slots. The journal is synced
@@ -31,6 +33,8 @@ type roots struct {
 	backlog int         // the effort of slots
 	marks   []timedMark // the final slots that changed the root, oldest first; never empty
 	link    sig.Hash    // of the newest mark
+
+	held [][2]timedMark // earlier marks, each with the next
 }
 
 // bounds are what is known of a slot's time: the times of the delivered slots around it, or twice its own if it was
@@ -74,11 +78,11 @@ func (r *Runner) Newest() (history.Mark, sig.Hash) {
 
 // MarkAt returns the last change of the root up to a slot, if that slot is final and recent.
 func (r *Runner) MarkAt(slot wire.Slot) (history.Mark, bool) {
-	count := r.roots.marksUpTo(slot)
+	marks, count := r.roots.marksUpTo(slot)
 	if count == 0 || slot > r.Final() {
 		return history.Mark{}, false
 	}
-	return r.roots.marks[count-1].Mark, true
+	return marks[count-1].Mark, true
 }
 
 // TimeOf returns the time of a recent slot that the chain has stepped, if that is known.
@@ -87,17 +91,17 @@ func (r *Runner) TimeOf(slot wire.Slot) (wire.Time, bool) {
 		s := r.roots.slots[count-1]
 		return s.latest, s.Slot == slot && s.earliest == s.latest
 	}
-	count := r.roots.marksUpTo(slot)
+	marks, count := r.roots.marksUpTo(slot)
 	if count == 0 {
 		return 0, false
 	}
-	mark := &r.roots.marks[count-1]
+	mark := &marks[count-1]
 	return mark.latest, mark.Slot == slot && mark.latest != 0 && mark.earliest == mark.latest
 }
 
 // HeldAt reports whether the state after a final and recent slot is known to have been the chain's at a time.
 func (r *Runner) HeldAt(slot wire.Slot, at wire.Time) bool {
-	marks, count := r.roots.marks, r.roots.marksUpTo(slot)
+	marks, count := r.roots.marksUpTo(slot)
 	if count == 0 || marks[count-1].latest == 0 || at < marks[count-1].latest {
 		return false
 	}
@@ -113,11 +117,29 @@ func (r *Runner) HeldAt(slot wire.Slot, at wire.Time) bool {
 	}
 }
 
-func (r *roots) marksUpTo(slot wire.Slot) int {
+// marksUpTo returns marks without a gap, and how many of them are not after a slot.
+func (r *roots) marksUpTo(slot wire.Slot) (marks []timedMark, count int) {
 	if r.marks[len(r.marks)-1].Slot <= slot {
-		return len(r.marks)
+		return r.marks, len(r.marks)
 	}
-	return sort.Search(len(r.marks), func(i int) bool { return r.marks[i].Slot > slot })
+	for i := range r.held {
+		if pair := r.held[i][:]; pair[0].Slot <= slot && slot < pair[1].Slot {
+			return pair, 1
+		}
+	}
+	return r.marks, sort.Search(len(r.marks), func(i int) bool { return r.marks[i].Slot > slot })
+}
+
+func (r *Runner) addMark(mark timedMark) {
+	roots := &r.roots
+	if roots.marks = append(roots.marks, mark); len(roots.marks) <= maxMarks {
+		return
+	}
+	held := slices.DeleteFunc(append(roots.held, [2]timedMark(roots.marks)), func(pair [2]timedMark) bool {
+		_, kept := r.ViewAt(pair[1].Slot - 1)
+		return !kept
+	})
+	roots.marks, roots.held = roots.marks[1:], held[max(len(held)-maxHeldMarks, 0):]
 }
 
 // trusted is how many of the slots that have run may become final.
@@ -195,8 +217,7 @@ func (r *Runner) finishReady() {
 func (r *Runner) finish(s *Slot) {
 	roots := &r.roots
 	if s.Record != nil {
-		kept := roots.marks[max(len(roots.marks)+1-maxMarks, 0):]
-		roots.marks = append(kept, timedMark{history.Mark{SlotRoot: s.Record.SlotRoot, Time: s.Time}, s.bounds})
+		r.addMark(timedMark{history.Mark{SlotRoot: s.Record.SlotRoot, Time: s.Time}, s.bounds})
 		roots.link = s.Record.Link
 	}
 	roots.slots[0] = nil
