@@ -197,6 +197,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Leads on applications and the resolution of bundles, and what came of them](leads-in-applications.md)
 - [Leads on sequencers and executors, and what came of them](leads-in-ordering-and-execution.md)
 - [Leads on storage, archives and operators' tools, and what came of them](leads-in-storage.md)
+- [Six known issues that no rule can mend](what-no-rule-can-mend.md)
 - [Seven failures in 9,500 new seeds](seeds-past-a-bound.md)
 - [Two failures of the simulator that we could not bring back](unexplained-seeds.md)
 - [A bundle once expired on a network that had just grown to 400 chains](unexplained-expiry.md)
