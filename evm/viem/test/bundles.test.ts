@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import fs from "node:fs";
 import { createRequire } from "node:module";
 import { after, before, test } from "node:test";
@@ -200,6 +201,24 @@ test("a server cannot choose the network of a wallet's transactions", async () =
   await assert.rejects(harborline.harborlineChain(url, network.id, 7777), /another network's/);
   await assert.rejects(harborline.harborlineChain(url, undefined as never), /Give the network's id/);
   assert.equal((await harborline.harborlineChain(url, other, home.chain.id)).id, home.chain.id);
+});
+
+test("no viem that the package accepts lets a server fill in another chain's id", async () => {
+  const manifest = JSON.parse(await readFile("package.json", "utf8")) as Record<string, { viem: string }>;
+  assert.equal(
+    manifest.peerDependencies?.viem,
+    `^${manifest.devDependencies?.viem}`,
+    "the oldest is the one under test",
+  );
+
+  const request = async (call: { method: string }): Promise<unknown> => {
+    assert.notEqual(call.method, "eth_sendRawTransaction", "the wallet has signed");
+    const answer: unknown = await home.request(call as never);
+    if (call.method === "eth_fillTransaction") (answer as { tx: { chainId: string } }).tx.chainId = "0x1";
+    return answer;
+  };
+  const misled = createWalletClient({ account: home.account, chain: home.chain, transport: custom({ request }) });
+  await assert.rejects(misled.sendTransaction({ to: me, value: 1n }), /does not match the target chain/);
 });
 
 test("a flood of dry runs waits in the server, so that gateways refuse none", async () => {
