@@ -32,6 +32,16 @@ func (o Options) WithClockAhead(by *atomic.Int64, asleep bool) Options {
 	return o
 }
 
+// WithoutBootClock follows WithClockAhead, for a system that has no clock which counts sleep.
+func (o Options) WithoutBootClock() Options {
+	read := o.clocks
+	o.clocks = func() clocks {
+		now := read()
+		return clocks{wall: now.wall, awake: now.awake}
+	}
+	return o
+}
+
 // HeaderOf leaves a submission in this process, unlike Bytes.
 func HeaderOf(s *Submission) *wire.Header { return &s.body.Header }
 

@@ -3,12 +3,14 @@ package client_test
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -40,4 +42,21 @@ func TestAnOutcomeVerifiesThoughTheClockJumpsWhileItIsAwaited(t *testing.T) {
 		require.Error(t, err)
 		require.False(t, client.IsRefused(err))
 	})
+}
+
+func TestAnOutcomeVerifiesAfterAJumpWithoutAClockThatCountsSleep(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		var ahead atomic.Int64
+		gateways := newFakes(t, func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			ahead.Store(int64(90 * time.Second))
+			commits(m, tag, s)
+		}, commits)
+		gateways[0].greeting, gateways[1].greeting = present, present
+		c := dial(t, gateways, client.Options{}.WithClockAhead(&ahead, false).WithoutBootClock())
+		if _, broken = c.Submit(t.Context(), build(t, "chain-1")); broken != nil {
+			require.False(t, client.IsRefused(broken))
+		}
+	})
+	knownbug.Shows(t, broken)
 }
