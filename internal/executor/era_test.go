@@ -19,10 +19,12 @@ import (
 func (w *world) recoverAt(restore func()) *wire.Network {
 	restore()
 	last := w.log.slots[w.log.head()-1][0]
+	return w.recoverWith(wire.LogEnd{Final: wire.FinalHeader{Header: last.Header, Finality: last.Finality}})
+}
+
+func (w *world) recoverWith(kept wire.LogEnd) *wire.Network {
 	now := wire.TimeOf(w.Now())
-	w.Network = sim.Recovered(w.Network, wire.Era{
-		Kept: wire.LogEnd{Final: wire.FinalHeader{Header: last.Header, Finality: last.Finality}}, Time: now, LostUntil: now,
-	})
+	w.Network = sim.Recovered(w.Network, wire.Era{Kept: kept, Time: now, LostUntil: now})
 	w.log.registry, w.log.amendments = w.Network.Registry(), w.Network.Amendments()
 	for _, n := range w.Nodes() {
 		if n.ID.Role != wire.RoleExecutor {

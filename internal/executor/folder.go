@@ -24,7 +24,7 @@ type folder struct {
 // The same goes for the slots that the chain has to redo.
 // The folder takes the era's name last, so that a crash only makes the next start do this again.
 func (f *folder) open(cfg node.Config, origin replica.Origin, program replica.Program, redos wire.Redos, signer signer) error {
-	kept, err := run.LastKept(cfg)
+	kept, err := recovery.LastKept(cfg)
 	if err != nil {
 		return err
 	}

@@ -370,7 +370,7 @@ func (r *replicator) noteRegistry(header *wire.BlockHeader) {
 
 // SlotRan implements run.Observer.
 func (r *replicator) SlotRan(s *run.Slot) {
-	s.Watchers = r.queries.TakeWatchers(s.Output)
+	s.Watchers, s.Block = r.queries.TakeWatchers(s.Output), r.inbox.BlockFrom(s.Slot)
 	r.queries.SlotRan(s.Output)
 	r.signer.SlotRan(s)
 }
@@ -380,7 +380,7 @@ func (r *replicator) SlotFinal(s *run.Slot) {
 	for len(r.fed) > 0 && r.fed[0] <= s.Slot {
 		r.worked, r.fed = max(r.worked, r.fed[0]), r.fed[1:]
 	}
-	r.checkpointer.Keep(s.Changes, s.NewIDs, s.Record)
+	r.checkpointer.Keep(s)
 	r.signer.SlotFinal(s)
 }
 

@@ -182,6 +182,11 @@ func (n *Network) EraBeginsAfter(block sig.Hash) bool {
 	return slices.ContainsFunc(n.lineup().eras, func(e begunEra) bool { return e.kept[len(e.kept)-1] == block })
 }
 
+// EraKeeps reports whether a block is among those that the eras' records name. The log then has it, and all before it.
+func (n *Network) EraKeeps(block sig.Hash) bool {
+	return slices.ContainsFunc(n.lineup().eras, func(e begunEra) bool { return slices.Contains(e.kept, block) })
+}
+
 // EraDigest is what a node signs for v, so that the signature counts only in the present era.
 func (n *Network) EraDigest(tag string, v codec.Value) sig.Hash {
 	return sig.Digest(tag, n.presentEra(), v)

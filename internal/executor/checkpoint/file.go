@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/sig"
 )
 
 // A file is written once, and holds values in the order of their kinds:
@@ -57,6 +58,7 @@ type file struct {
 	counts  [kindCount]uint32
 	bytes   [kindCount]uint64 // as parts of a snapshot
 	offsets uint64            // where they begin
+	block   sig.Hash          // as in Checkpoint; only a file of history has one
 }
 
 // name is a segment's number, and which of its two files is meant.
@@ -86,7 +88,10 @@ func (f *file) Code(c *codec.Coder) {
 	if f.counts[kindPages] > 0 {
 		version = pagedVersion
 	}
-	if c.VersionUpTo(&version, pagedVersion); version == pagedVersion {
+	if f.block != (sig.Hash{}) {
+		version = blockVersion
+	}
+	if c.VersionUpTo(&version, blockVersion); version >= pagedVersion {
 		kinds = kindCount
 	} else if version != formatVersion {
 		c.Fail("no release has written format version %d", version)
@@ -96,6 +101,9 @@ func (f *file) Code(c *codec.Coder) {
 	for k := range kinds {
 		codec.Uint(c, &f.counts[k])
 		codec.Uint(c, &f.bytes[k])
+	}
+	if version == blockVersion {
+		f.block.Code(c)
 	}
 }
 

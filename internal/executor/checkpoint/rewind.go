@@ -27,3 +27,27 @@ func Rewind(fs vfs.FS, dir string, owner sig.Hash, slot wire.Slot) error {
 		}
 	}
 }
+
+// LastShared returns the last slot up to which a folder's log is surely the same as another. That is the given one, unless a later
+// checkpoint names a block that the other log has. It changes nothing.
+func LastShared(fs vfs.FS, dir string, shared wire.Slot, has func(block sig.Hash) bool) (wire.Slot, error) {
+	s, err := folder{fs, dir}.newestWith(func(s *segment) bool { return s.end.Slot <= shared || has(s.block) })
+	return max(shared, s.end.Slot), err
+}
+
+// newestWith returns a zero segment if none that is left fits.
+func (d folder) newestWith(fits func(*segment) bool) (segment, error) {
+	_, number, err := d.list()
+	r := d.reader()
+	defer r.close()
+	for ; number > 0 && err == nil; number-- {
+		s := segment{file: file{name: name{number, historySuffix}}}
+		if err = r.label(&s.file, &s); err == nil && fits(&s) {
+			return s, nil
+		}
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
+	return segment{}, err
+}

@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 )
 
@@ -32,6 +33,8 @@ type Checkpoint struct {
 	Head    Head
 	Changes []state.Changes // of each slot, in order
 	IDs     []resolve.IDChunk
+	// Block is the hash of End's block, or of a later one of the log that was run. It is zero if none is known, as for a snapshot.
+	Block sig.Hash
 
 	// Walk is the next part of a walk over the state at End.
 	Walk                 state.Changes
@@ -124,7 +127,7 @@ func (a *Series) sweep() error {
 }
 
 func (a *Series) addHistory(number uint64, c *Checkpoint) (int, error) {
-	s := &segment{file: file{name: name{number, historySuffix}}, end: c.End}
+	s := &segment{file: file{name: name{number, historySuffix}, block: c.Block}, end: c.End}
 	a.segments = append(slices.Clip(a.segments), s)
 	return a.write(&s.file, s, func(w *writer) { s.idsUntil = w.ids(c.IDs) })
 }

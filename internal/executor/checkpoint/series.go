@@ -30,8 +30,8 @@ import (
 	"harborline.example/harborline/internal/state"
 )
 
-// The label of a file that names pages has pagedVersion.
-const formatVersion, pagedVersion = 3, 4
+// The label of a file that names pages has pagedVersion, and one that names a block has blockVersion.
+const formatVersion, pagedVersion, blockVersion = 3, 4, 5
 
 // ErrForeign says that a store is sound, but not this chain's.
 var ErrForeign = errors.New("the store belongs to another chain or network; give this executor a folder of its own")
@@ -224,3 +224,11 @@ func (a *Series) End() history.Mark {
 
 // Effort is that of the newest checkpoint's Head.
 func (a *Series) Effort() uint64 { return a.effort }
+
+// Block is that of the newest checkpoint.
+func (a *Series) Block() sig.Hash {
+	if len(a.segments) == 0 {
+		return sig.Hash{}
+	}
+	return a.segments[len(a.segments)-1].block
+}

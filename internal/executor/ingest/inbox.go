@@ -78,6 +78,7 @@ type Inbox struct {
 
 type slot struct {
 	resolve.Input // its batches get their entries when it is taken
+	block         sig.Hash
 	sections      []section
 	bytes         int
 	filled        bool
@@ -129,6 +130,16 @@ func InputOf(p *wire.ProvenSlice, chain wire.ChainID, visit func(*wire.OrderedBa
 	return in
 }
 
+// BlockFrom returns the hash of the first queued block from a slot on, or zero.
+func (in *Inbox) BlockFrom(first wire.Slot) sig.Hash {
+	for _, s := range in.queue {
+		if s.Slot >= first {
+			return s.block
+		}
+	}
+	return sig.Hash{}
+}
+
 // Push keeps a gateway's push for its slot.
 func (in *Inbox) Push(gateway uint8, m *wire.Push) {
 	in.pushes.add(gateway, in.cfg.Network.CodingFor(gateway), m, in.cfg.Now())
@@ -144,7 +155,7 @@ func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
 	if now.Sub(in.pushes.last) < recent && now.Sub(happened) < recent {
 		fetchAt = now.Add(pushWait)
 	}
-	s := &slot{happened: happened, sections: make([]section, 0, len(p.Slice.Batches))}
+	s := &slot{block: p.Header.Hash(), happened: happened, sections: make([]section, 0, len(p.Slice.Batches))}
 	s.Input = InputOf(p, in.cfg.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
 		s.bytes += int(ref.Length)
 		s.sections = append(s.sections, section{

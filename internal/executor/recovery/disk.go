@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 )
 
@@ -44,6 +45,7 @@ type disk struct {
 	series  *checkpoint.Series
 
 	// Of final slots:
+	block        sig.Hash // as in a checkpoint of the last
 	changes      []state.Changes
 	changedBytes int
 	ids          []resolve.IDChunk
@@ -67,7 +69,8 @@ type disk struct {
 }
 
 // note takes a final slot.
-func (d *disk) note(changes state.Changes, ids []resolve.IDChunk, record *history.Record) {
+func (d *disk) note(block sig.Hash, changes state.Changes, ids []resolve.IDChunk, record *history.Record) {
+	d.block = block
 	if len(changes) > 0 {
 		d.changes = append(d.changes, changes)
 	}
@@ -84,7 +87,7 @@ func (d *disk) note(changes state.Changes, ids []resolve.IDChunk, record *histor
 // restart drops what is unsaved, since the replica has been replaced.
 func (d *disk) restart(after history.Mark) {
 	d.changes, d.changedBytes = nil, 0
-	d.ids, d.records = nil, nil
+	d.ids, d.records, d.block = nil, nil, sig.Hash{}
 	d.after, d.unsavedBytes = after, 0
 	d.broken, d.due = true, true
 }
@@ -254,7 +257,7 @@ func (d *disk) capture() *checkpoint.Checkpoint {
 func (d *disk) complete(c *checkpoint.Checkpoint) {
 	mark, link := d.chain.Newest()
 	c.End.Root, c.End.Time = mark.Root, mark.Time
-	c.Head.Link, c.Changes = link, d.changes
+	c.Head.Link, c.Changes, c.Block = link, d.changes, d.block
 	if !c.Replaces {
 		c.IDs = d.ids
 	}

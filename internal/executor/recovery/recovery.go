@@ -16,10 +16,8 @@ import (
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -70,7 +68,7 @@ func (o *Opening) Open(origin replica.Origin, program replica.Program, kept wire
 	seats := committee(cfg).Nodes
 	c := &Checkpointer{
 		cfg:      cfg,
-		disk:     disk{cfg: cfg, past: past, metrics: m, series: saved, after: loaded.Last},
+		disk:     disk{cfg: cfg, past: past, metrics: m, series: saved, after: loaded.Last, block: saved.Block()},
 		transfer: newTransfer(cfg, origin, m),
 		backfill: backfill{
 			cfg: cfg, past: past, origin: origin, program: program, metrics: m,
@@ -132,10 +130,8 @@ func (c *Checkpointer) TakeSlice(from wire.NodeID, p *wire.ProvenSlice) bool {
 	return c.backfill.takeSlice(from, p)
 }
 
-// Keep takes a final slot. Its record is nil if it changed nothing.
-func (c *Checkpointer) Keep(changes state.Changes, ids []resolve.IDChunk, record *history.Record) {
-	c.disk.note(changes, ids, record)
-}
+// Keep takes a final slot.
+func (c *Checkpointer) Keep(s *run.Slot) { c.disk.note(s.Block, s.Changes, s.NewIDs, s.Record) }
 
 // Holds reports whether no slot may run for now: too much is unsaved or in memory, or a snapshot waits for the stages to drain.
 func (c *Checkpointer) Holds() bool {

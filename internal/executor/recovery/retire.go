@@ -14,6 +14,26 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// LastKept returns the last of the data folder's slots that the present era has. An era's record cannot tell whether the lost log went
+// on to finalize the notarized blocks that it keeps, but a checkpoint that names one of them can. It belongs in a Work.
+func LastKept(cfg node.Config) (wire.Slot, error) {
+	kept, err := run.LastKept(cfg)
+	if err != nil || kept == run.AllKept {
+		return kept, err
+	}
+	return lastShared(cfg, kept, cfg.Network.EraKeeps)
+}
+
+// lastShared is checkpoint.LastShared for the chain's stores. A damaged one shows nothing, and is left to retire.
+func lastShared(cfg node.Config, shared wire.Slot, has func(block sig.Hash) bool) (_ wire.Slot, err error) {
+	for _, name := range []string{asideName, storeName} {
+		if shared, err = checkpoint.LastShared(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), shared, has); refused(err) {
+			return 0, err
+		}
+	}
+	return shared, nil
+}
+
 // retire comes before a recovery or a change of the registry does away with the chain's state. Either may be a mistake, and no
 // replay may give that state again. So it goes on the shelf if it is void, and a store that cannot be read is moved out of the way.
 func retire(cfg node.Config, void func(wire.Slot) bool, path func(era sig.Hash) string) error {

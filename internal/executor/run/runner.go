@@ -47,6 +47,8 @@ type Slot struct {
 	Fresh bool
 	// Watchers are the gateways that have asked for its outcomes, by the index of an outcome.
 	Watchers map[uint32]wire.MemberSet
+	// Block is the hash of its block, or for a timer's slot that of the next one that was delivered.
+	Block sig.Hash
 	// Record is set once the slot is final, unless it changed nothing.
 	Record *history.Record
 

@@ -1,0 +1,74 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// notarizedEnd is the log's end as sequencers have it that do not know its last block as final.
+func (w *world) notarizedEnd() wire.LogEnd {
+	final, last := w.log.slots[w.log.head()-2][0], w.log.slots[w.log.head()-1][0].Header
+	end := wire.LogEnd{Final: wire.FinalHeader{Header: final.Header, Finality: final.Finality}, Tail: []wire.BlockHeader{last}}
+	ballot := wire.Ballot{Kind: wire.Notarize, View: last.View, Block: last.Hash()}.Digest(w.Network)
+	for _, id := range w.Network.Sequencers().Nodes[:w.Network.Sequencers().Quorum] {
+		end.Notarization.Votes = append(end.Notarization.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(ballot)})
+	}
+	return end
+}
+
+// payInOneSlot is for a log that is halted.
+func (w *world) payInOneSlot() {
+	w.submit(0, w.sign("pay", payment{1, newcomer, 5}, 1))
+	w.Run(10 * time.Millisecond)
+	w.log.cut()
+}
+
+func TestAStateOfANotarizedBlockIsKeptOnlyIfTheEraHasThatBlock(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ ranOn, otherBlock bool }{
+		"the log ended there":            {},
+		"the lost log went on":           {ranOn: true},
+		"the lost log had another block": {otherBlock: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 1, sim.WithAdmin)
+			w.Run(time.Second)
+			w.log.halted = true
+			restore := w.log.backup()
+			if w.payInOneSlot(); !c.otherBlock {
+				restore = w.log.backup()
+			}
+			if w.Run(16 * time.Second); c.ranOn {
+				w.payInOneSlot()
+				w.Run(16 * time.Second)
+			}
+			for _, n := range w.executors() {
+				require.EqualValues(t, w.log.head(), w.metric(n, "saved_slot"))
+				n.Kill()
+			}
+			clear(w.shards)
+			if restore(); c.otherBlock {
+				w.log.cut()
+			}
+			era := w.recoverWith(w.notarizedEnd())
+			for _, n := range w.executors() {
+				n.Network = era
+				require.NoError(t, n.Start())
+			}
+			w.log.halted = false
+			w.Run(3 * time.Second)
+			w.payInOneSlot()
+			w.Run(time.Second)
+			w.requireSameRoots(1)
+			require.True(t, w.newcomerHas(1, 5))
+			require.Equal(t, !c.otherBlock, w.newcomerHas(1, 10))
+			require.False(t, w.newcomerHas(1, 11))
+		})
+	}
+}
