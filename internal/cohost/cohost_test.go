@@ -307,3 +307,24 @@ func TestASeatThatDoesNotRunCountsForANewEra(t *testing.T) {
 	r.shared.Respond(new(wire.AskLogState), func(m wire.Message) { state = m.(*wire.LogState) })
 	require.EqualValues(t, 7, state.Time)
 }
+
+func TestEachSeatIsAskedForItsOwnSavedState(t *testing.T) {
+	r := newRig(t)
+	for chain := wire.ChainID(1); chain <= 2; chain++ {
+		r.shared.Do(func() {
+			r.core.Add(cohost.Guest{Chain: chain, Ended: func(error) {}, Start: func(node.Config) (node.Core, error) {
+				return teller{reached: wire.Time(chain)}, nil
+			}})
+		})
+	}
+	ask := func(chain wire.ChainID) wire.Message {
+		answers := make(chan wire.Message, 1)
+		r.shared.Respond(&wire.AskSavedState{Chain: chain}, func(m wire.Message) { answers <- m })
+		return await(t, answers)
+	}
+	require.Eventually(t, func() bool { return ask(1) != nil && ask(2) != nil }, patience, time.Millisecond)
+	require.Equal(t, &wire.LogState{Time: 1}, ask(1))
+	require.Equal(t, &wire.LogState{Time: 2}, ask(2))
+	require.Nil(t, ask(3))
+	require.Nil(t, ask(60000))
+}

@@ -3,6 +3,7 @@ package cohost
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -45,6 +46,12 @@ func (c *Core) Loading() bool {
 
 // Respond implements node.Respondent. The node has come as far as its furthest seat.
 func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
+	if ask, ok := question.(*wire.AskSavedState); ok {
+		if s := c.byChain[ask.Chain]; s != nil && !s.closing && !s.known.loading && !s.asked {
+			s.ask(ask, answer)
+			return
+		}
+	}
 	ask, ok := question.(*wire.AskLogState)
 	if !ok {
 		answer(nil)
@@ -66,4 +73,17 @@ func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
 		}
 	}
 	answer(state)
+}
+
+// ask passes a stranger's question to the seat's core. One at a time waits, since the seat may hang.
+func (s *seat) ask(question wire.Message, answer func(wire.Message)) {
+	s.asked = true
+	s.post(func() {
+		node.Respond(s.core, s.network, question, func(m wire.Message) {
+			s.starts = append(s.starts, func() {
+				s.asked = false
+				answer(m)
+			})
+		})
+	})
 }

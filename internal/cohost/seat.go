@@ -46,6 +46,7 @@ type seat struct {
 	leftAt       time.Time
 	works        int // but for queries
 	closing      bool
+	asked        bool // by a stranger, and it has yet to answer
 	known        condition
 
 	// The rest is the worker's while the seat is away, and otherwise the loop's.

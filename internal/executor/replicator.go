@@ -284,6 +284,10 @@ func (r *replicator) Loading() bool { return r.loading && !r.opening.FoundEmpty(
 
 // Respond implements node.Respondent.
 func (r *replicator) Respond(question wire.Message, answer func(wire.Message)) {
+	if ask, ok := question.(*wire.AskSavedState); ok && r.running() && ask.Chain == r.Self.Chain {
+		r.checkpointer.TellSaved(ask, answer)
+		return
+	}
 	ask, ok := question.(*wire.AskLogState)
 	if !ok || r.Loading() {
 		answer(nil)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -50,14 +51,18 @@ func TestAStateOfANotarizedBlockIsKeptOnlyIfTheEraHasThatBlock(t *testing.T) {
 			}
 			for _, n := range w.executors() {
 				require.EqualValues(t, w.log.head(), w.metric(n, "saved_slot"))
-				n.Kill()
 			}
 			clear(w.shards)
+			w.Filter = func(*sim.Node, *sim.Node, wire.Message) wire.Message { return nil }
 			if restore(); c.otherBlock {
 				w.log.cut()
 			}
-			era := w.recoverWith(w.notarizedEnd())
+			end := w.notarizedEnd()
+			require.Equal(t, !c.otherBlock, w.savedFor(end.Final.Header.Slot, end.Last().Hash()).Slot == w.log.head())
+			era := w.recoverWith(end)
+			w.Filter = nil
 			for _, n := range w.executors() {
+				n.Kill()
 				n.Network = era
 				require.NoError(t, n.Start())
 			}
@@ -71,4 +76,37 @@ func TestAStateOfANotarizedBlockIsKeptOnlyIfTheEraHasThatBlock(t *testing.T) {
 			require.False(t, w.newcomerHas(1, 11))
 		})
 	}
+}
+
+func (w *world) savedFor(final wire.Slot, tail ...sig.Hash) (told *wire.SavedState) {
+	w.executor(1, 0).Ask(&wire.AskSavedState{Chain: 1, Final: final, Tail: tail}, func(m wire.Message) { told = m.(*wire.SavedState) })
+	require.True(w.t, w.RunUntil(time.Second, func() bool { return told != nil }))
+	return told
+}
+
+func TestAnExecutorGoesOnFromTheStateThatItHasNamed(t *testing.T) {
+	t.Parallel()
+	var named []wire.Slot
+	for _, lostSeconds := range []int{1, 120} {
+		w := newWorld(t, 1, 1, sim.WithAdmin)
+		w.loadAndSave()
+		restore, end, n := w.log.backup(), w.log.head(), w.executor(1, 0)
+		for range lostSeconds {
+			w.Run(time.Second)
+			w.load(100*time.Millisecond, 1)
+		}
+		require.True(t, w.savedFor(end).Later)
+		w.Run(16 * time.Second)
+		told := w.savedFor(end)
+		require.False(t, told.Later)
+
+		w.Filter = func(*sim.Node, *sim.Node, wire.Message) wire.Message { return nil }
+		n.Teach(w.recoverAt(restore))
+		w.Run(2 * time.Second)
+		n.Ask(new(wire.AskLogState), func(m wire.Message) { named = append(named, m.(*wire.LogState).Slot) })
+		w.Run(100 * time.Millisecond)
+		require.Equal(t, told.Slot, named[len(named)-1])
+	}
+	require.NotZero(t, named[0])
+	require.Zero(t, named[1], "later checkpoints have deleted its files")
 }

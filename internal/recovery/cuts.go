@@ -20,8 +20,8 @@ type Cut struct {
 	undoesWork bool // of a chain that has run further
 }
 
-func (s *Survey) findCuts(nodes Nodes) []Cut {
-	cuts := append(s.cutsForStuck(nodes), s.cutsForGoingBack(nodes)...)
+func (s *Survey) findCuts(nodes Nodes, saved *savedStates) []Cut {
+	cuts := append(s.cutsForStuck(nodes, saved), s.cutsForGoingBack(nodes, saved)...)
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Last().Slot, b.Last().Slot) })
 	for i := len(cuts) - 1; i > 0; i-- { // of two at one slot, the first stays, since it names its chains
 		if cuts[i-1].Last().Slot == cuts[i].Last().Slot {
@@ -33,19 +33,19 @@ func (s *Survey) findCuts(nodes Nodes) []Cut {
 
 // cutsForStuck returns the end that every chain can reach. If that undoes work, it also returns the first at which a chain is stuck and
 // which undoes none. If the earliest of those reopens a loss, an end before that loss comes first.
-func (s *Survey) cutsForStuck(nodes Nodes) (cuts []Cut) {
+func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 	stuck, gaps := s.Stuck(), s.Gaps()
 	for i, c := range stuck {
 		if !s.hasGivenUp(c.After + 1) { // it will come as far as storage is complete
 			stuck[i].After = max(c.After, slices.MinFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.After, b.After) }).After)
 		}
 	}
-	stuck = slices.DeleteFunc(append(stuck, s.stuckInTail(nodes)...), func(c Stuck) bool { return c.After == 0 })
+	stuck = slices.DeleteFunc(append(stuck, s.stuckInTail(nodes, saved)...), func(c Stuck) bool { return c.After == 0 })
 	if len(stuck) == 0 {
 		return nil
 	}
 	slices.SortStableFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
-	worked := s.lastWork(nodes, stuck[0].After)
+	worked := s.lastWork(nodes, stuck[0].After, nil)
 	// The bundles from before a cut are still decided in the slots after it.
 	undoes := func(slot wire.Slot) bool { return worked > slot+s.End.Network.Params.Deadline }
 	spared := max(slices.IndexFunc(stuck, func(c Stuck) bool { return !undoes(c.After) }), 0)
@@ -55,7 +55,7 @@ func (s *Survey) cutsForStuck(nodes Nodes) (cuts []Cut) {
 			return nil
 		}
 		last := end.Last().Slot
-		return []Cut{{end, chains, s.Reopens(last), undoes(last)}}
+		return []Cut{{end, chains, s.Reopens(last), undoes(last) || saved.dropsAny(end)}}
 	}
 	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
 		if len(some) > 0 {
@@ -85,8 +85,8 @@ func (s *Survey) endAt(nodes Nodes, slot wire.Slot) *End {
 	}))
 }
 
-// lastWork is the last of the log's final slots in which an executor may have had work. It is given the first cut.
-func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
+// lastWork is the last of the log's final slots in which an executor may have had work. It is given the first cut, and chains to leave out.
+func (s *Survey) lastWork(nodes Nodes, cut wire.Slot, but []wire.ChainID) (last wire.Slot) {
 	told := map[wire.ChainID]wire.Slot{}
 	for _, v := range askLogStates(nodes, s.running(wire.RoleExecutor), cut) {
 		if v.Era == (sig.Hash{}) { // it has not answered this time, so any slot that it has run may have had work
@@ -95,7 +95,9 @@ func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
 		told[v.ID.Chain] = max(told[v.ID.Chain], min(v.Slot, v.Complete, s.FinalSlot()))
 	}
 	for _, chain := range slices.Sorted(maps.Keys(told)) {
-		last = max(last, s.lastBatch(nodes, chain, max(last, cut), told[chain]))
+		if !slices.Contains(but, chain) {
+			last = max(last, s.lastBatch(nodes, chain, max(last, cut), told[chain]))
+		}
 	}
 	return last
 }

@@ -1,7 +1,9 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,8 +13,8 @@ import (
 
 func (s *stage) kept(w recovery.Wishes) int { return int(s.plan(w).Era.Kept.Last().Slot) }
 
-func TestAPlanKeepsNoUnfinishedBlockWhoseBatchStorageHasDeleted(t *testing.T) {
-	s := newStage(t)
+// restoreWithTail has the log end with the notarized slot 501, whose body it returns.
+func (s *stage) restoreWithTail() wire.Body {
 	s.restore(500)
 	body := wire.Body{Batches: []wire.CertifiedBatch{{Header: wire.BatchHeader{
 		Coding: s.network.CodingFor(0), Sections: []wire.SectionRef{{Chain: 1}},
@@ -21,7 +23,12 @@ func TestAPlanKeepsNoUnfinishedBlockWhoseBatchStorageHasDeleted(t *testing.T) {
 	block.Parent, block.Body = end.Final.Header.Hash(), body.Digest()
 	end.Tail, end.Notarization = []wire.BlockHeader{block}, s.votes(wire.Notarize, &block)
 	s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { l.Tip = end })
+	return body
+}
 
+func TestAPlanKeepsNoUnfinishedBlockWhoseBatchStorageHasDeleted(t *testing.T) {
+	s := newStage(t)
+	body := s.restoreWithTail()
 	s.tail, s.unheld = &body, 8
 	require.Equal(t, 501, s.kept(recovery.Wishes{}), "four shards rebuild it")
 	s.tail, s.unheld = &wire.Body{Batches: body.Batches, Nonces: []wire.Nonce{{Value: 1}}}, 9
@@ -115,15 +122,19 @@ func TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork(t *testing.T) {
 // No chain waits yet, and storage owes nothing. The chains need those batches only once they have gone back.
 func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t *testing.T) {
 	for _, c := range []struct {
-		lost []wire.LostSpan
-		cuts []int
-		kept int
+		lost  []wire.LostSpan
+		cuts  []int
+		kept  int
+		saved wire.Slot
 	}{
-		{[]wire.LostSpan{{First: 601, Last: 700}, {First: 750, Last: 900}}, []int{600}, 600},
-		{[]wire.LostSpan{{First: 11, Last: 20}, {First: 601, Last: 900}}, []int{10, 600}, 600},
-		{[]wire.LostSpan{{First: 11, Last: 20}}, []int{10}, 800},  // the chains may well have later states
-		{[]wire.LostSpan{{First: 11, Last: 900}}, []int{10}, 800}, // a forfeit may lose far less
-		{[]wire.LostSpan{{First: 801, Last: 900}}, nil, 800},
+		{[]wire.LostSpan{{First: 601, Last: 700}, {First: 750, Last: 900}}, []int{600}, 600, 500},
+		{[]wire.LostSpan{{First: 601, Last: 700}, {First: 750, Last: 900}}, []int{600, 749}, 749, 720},
+		{[]wire.LostSpan{{First: 601, Last: 700}, {First: 750, Last: 900}}, []int{600, 770}, 770, 770},
+		{[]wire.LostSpan{{First: 601, Last: 700}}, []int{600}, 800, 700},
+		{[]wire.LostSpan{{First: 11, Last: 20}, {First: 601, Last: 900}}, []int{10, 600}, 600, 500},
+		{[]wire.LostSpan{{First: 11, Last: 20}}, []int{10}, 800, 500},
+		{[]wire.LostSpan{{First: 11, Last: 900}}, []int{10}, 800, 0}, // a forfeit may lose far less
+		{[]wire.LostSpan{{First: 801, Last: 900}}, nil, 800, 0},
 	} {
 		s := newStage(t)
 		amended := s.network.Amended(wire.Amendment{Slot: lastSlot, Change: wire.Change{Revision: 1, Loss: &wire.Loss{Spans: c.lost}}})
@@ -133,6 +144,7 @@ func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t 
 			Header: header, Finality: s.votes(wire.Finalize, &header), Amendments: amended.Amendments(),
 		}))
 		s.restore(800)
+		s.save(1, c.saved)
 		require.Equal(t, c.kept, s.kept(recovery.Wishes{}))
 		require.Len(t, s.survey().Cuts, len(c.cuts))
 		for _, end := range append(c.cuts, 800) {
@@ -153,5 +165,69 @@ func TestARestoreOnlyOffersAnEndBeforeLostBatchesThatChainsMayNotNeed(t *testing
 		s.each(wire.RoleStorage, 0, lacking, func(l *wire.LogState) { l.Complete, l.Owed = 600, 300 })
 		require.Equal(t, 800, s.kept(recovery.Wishes{}))
 		require.Equal(t, offered, s.kept(recovery.Wishes{LoseAfter: 600}))
+	}
+}
+
+func TestAPlanKeepsAnUnfinishedBlockWhoseStateTheChainHasSaved(t *testing.T) {
+	s := newStage(t)
+	s.tail, s.unheld = new(s.restoreWithTail()), 12
+	s.save(1, 400, 501)
+	require.Equal(t, 501, s.kept(recovery.Wishes{}))
+	s.save(1, 400, 502)
+	require.Equal(t, 500, s.kept(recovery.Wishes{}))
+}
+
+// So it is if executors were stopped under load, each at another slot, and all storage is lost.
+func TestAPlanDropsNoStateThatCannotBeMadeAgain(t *testing.T) {
+	for name, ahead := range map[string]int{"one executor": 1, "another chain": 3} {
+		s := newStageOf(t, 2)
+		s.restore(510)
+		s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 510, 100, 410 })
+		seats := slices.Concat(s.network.Executors(1).Nodes, s.network.Executors(2).Nodes)
+		for i, id := range seats {
+			l, slot := s.nodes[s.network.Member(id)], wire.Slot(500)
+			if i < ahead {
+				slot = 505
+			}
+			l.Slot, l.Complete, l.Owed, s.saved[id] = slot, slot, 1, []wire.Slot{300, slot}
+		}
+		require.Equal(t, 510, s.kept(recovery.Wishes{}), name)
+		require.Equal(t, 500, s.kept(recovery.Wishes{LoseAfter: 500}), name)
+		s.save(1, 500, 505)
+		require.Equal(t, 500, s.kept(recovery.Wishes{}), name)
+		for _, id := range seats[:3] {
+			delete(s.nodes, s.network.Member(id))
+		}
+		require.Equal(t, 510, s.kept(recovery.Wishes{}), "stopped executors may have any state")
+	}
+}
+
+func TestAPlanEndsWhereTheSavedStatesLetEveryChainComeBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second []wire.Slot
+		fed           wire.Slot
+		kept          int
+	}{
+		"both have the end":                  {first: []wire.Slot{800}, second: []wire.Slot{800}, kept: 800},
+		"neither has a late state":           {first: []wire.Slot{300, 900}, kept: 500},
+		"the second needs no lost batch":     {first: []wire.Slot{700}, fed: 400, kept: 700},
+		"the first takes the second back":    {first: []wire.Slot{650, 700}, second: []wire.Slot{650, 750}, kept: 650},
+		"the second could keep far more":     {second: []wire.Slot{800}, kept: 800},
+		"a quiet chain's old state will do ": {first: []wire.Slot{800}, second: []wire.Slot{400}, fed: 400, kept: 800},
+	} {
+		s := newStageOf(t, 2)
+		s.restore(800)
+		s.each(wire.RoleStorage, 0, 9, func(l *wire.LogState) { l.Complete, l.Owed = 500, 400 })
+		s.save(1, c.first...)
+		s.save(2, c.second...)
+		s.fed, s.busy = c.fed, s.now.Add(15*time.Second)
+		plan := s.plan(recovery.Wishes{})
+		require.EqualValues(t, c.kept, plan.Era.Kept.Last().Slot, name)
+		require.Equal(t, s.now, plan.Era.Time, name)
+		require.NoError(t, s.survey().Fits(plan.Recovery), name)
+		require.Equal(t, 800, s.kept(recovery.Wishes{LoseAfter: 800}), name)
+
+		delete(s.saved, s.seats(wire.RoleExecutor)[0])
+		require.Equal(t, 800, s.kept(recovery.Wishes{}), "%s, but a silent executor may have a later state", name)
 	}
 }

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,12 +30,16 @@ type stage struct {
 	asked   int                  // to renounce
 	tail    *wire.Body           // of the block past the last final one
 	unheld  int                  // so many of the first storage nodes lack its batches
+
+	saved map[wire.NodeID][]wire.Slot // the states of the executors that tell of theirs
+	busy  wire.Time                   // until when they are about to save another
 }
 
 func newStage(t *testing.T) *stage { return newStageOf(t, 1) }
 
 func newStageOf(t *testing.T, chains int) *stage {
 	s := &stage{T: t, nodes: map[wire.Member]*wire.LogState{}, now: timeOf(2 * lastSlot), onWait: func() {}, refuses: map[wire.NodeID]bool{}}
+	s.saved = map[wire.NodeID][]wire.Slot{}
 	s.network = sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 2, Chains: chains, Executors: 3}, sim.WithAdmin)
 	for _, id := range s.network.Nodes() {
 		s.nodes[s.network.Member(id)] = &wire.LogState{Era: s.network.ID, Slot: lastSlot, Complete: lastSlot}
@@ -93,6 +98,13 @@ func (s *stage) hold(l *wire.LogState, slot wire.Slot) {
 	l.Slot, l.Notarized, l.Tip = slot, wire.View(slot), s.end(slot)
 }
 
+// save gives all of a chain's executors states of these slots.
+func (s *stage) save(chain wire.ChainID, slots ...wire.Slot) {
+	for _, id := range s.network.Executors(chain).Nodes {
+		s.saved[id] = slots
+	}
+}
+
 // restore puts all sequencers back at a slot.
 func (s *stage) restore(slot wire.Slot) {
 	s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, slot); l.Whole, l.Restored = false, true })
@@ -121,7 +133,7 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				before := (q.UpTo - 1) / 64 * 64
 				answers[i] = &wire.LastBatch{Slot: max(before, s.fed), Found: s.fed > before}
 			}
-			if node.ID.Index == 0 && s.fed != 0 {
+			if node.ID.Index == 0 && s.fed != 0 && q.Chain == 2 {
 				answers[i] = new(wire.LastBatch) // a lie
 			}
 		case *wire.AskDebts: // one in each slot past the complete ones, in short lists
@@ -131,6 +143,11 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})
 			}
 			answers[i], list.More = list, state.Owed > 0 && last > list.Through
+		case *wire.AskSavedState:
+			if slots, tells := s.saved[node.ID]; tells {
+				kept := slices.DeleteFunc(append([]wire.Slot{0}, slots...), func(slot wire.Slot) bool { return slot > q.Final+wire.Slot(len(q.Tail)) })
+				answers[i] = &wire.SavedState{Slot: slices.Max(kept), Later: s.now < s.busy}
+			}
 		case *wire.AskBody:
 			if s.tail != nil {
 				answers[i] = s.tail

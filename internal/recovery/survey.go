@@ -128,9 +128,21 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		s.Runs, s.Unsettled = grown >= growingLooks && quiet < standingLooks, s.catchingUp(before)
 	}
 	if !s.Unsettled {
-		s.Cuts = s.findCuts(nodes)
+		saved := newSavedStates(s, nodes)
+		if s.Cuts = s.findCuts(nodes, saved); len(saved.told) > 0 {
+			s.readClocks(nodes, asked)
+		}
 	}
 	return s, nodes.Wait(0)
+}
+
+// readClocks follows questions that may have taken longer than clocks may differ.
+func (s *Survey) readClocks(nodes Nodes, asked []Node) {
+	for _, v := range askLogStates(nodes, asked, 0) {
+		if at := slices.IndexFunc(s.Survivors, func(was Survivor) bool { return was.Node == v.Node }); at >= 0 {
+			s.Survivors[at].Clock = v.Clock
+		}
+	}
 }
 
 // orderedSince reports whether slots were ordered after an earlier look. Those of a sequencer that has just started, or that

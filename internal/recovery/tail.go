@@ -6,16 +6,16 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// stuckInTail lists the chains with a lost batch in the blocks past the last final one. No storage node or executor has read
-// those, so none misses it. The lost log may have dropped such a block, and storage has then deleted its batches.
-func (s *Survey) stuckInTail(nodes Nodes) (stuck []Stuck) {
+// stuckInTail lists the chains that need a lost batch in the blocks past the last final one. No storage node or executor is
+// given those, so none misses it. The lost log may have dropped such a block, and storage has then deleted its batches.
+func (s *Survey) stuckInTail(nodes Nodes, saved *savedStates) (stuck []Stuck) {
 	if s.End == nil || s.Runs || s.begunAfter(s.End) != nil { // an era has made them final
 		return nil
 	}
 	for i := range s.End.Tail {
 		for _, b := range s.lostBatches(nodes, &s.End.Tail[i]) {
 			for _, section := range b.Sections {
-				if s.End.Network.HasChain(section.Chain) {
+				if s.End.Network.HasChain(section.Chain) && saved.ofQuorum(s.End, section.Chain) < s.End.Tail[i].Slot {
 					stuck = append(stuck, Stuck{section.Chain, s.FinalSlot()})
 				}
 			}

@@ -27,6 +27,20 @@ type AskUnheld struct {
 // Unheld answers AskUnheld with those of which the node has no shard. One that cannot tell gives no answer.
 type Unheld struct{ Roots []sig.Hash }
 
+// AskSavedState asks an executor which state it would go on from, if an era kept the log up to an end. Anyone may ask.
+type AskSavedState struct {
+	Chain ChainID
+	Final Slot
+	Tail  []sig.Hash // of the blocks after that
+}
+
+// SavedState answers AskSavedState. An executor that cannot read its disk gives no answer.
+type SavedState struct {
+	Slot Slot // zero for the genesis
+	// Later says to ask again, as when a checkpoint is about to be saved. That deletes older ones.
+	Later bool
+}
+
 // CheckpointPieceBytes is the length of every piece of a checkpoint's file but the last.
 const CheckpointPieceBytes = 256 << 10
 
@@ -64,6 +78,19 @@ func (a *AskUnheld) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (u *Unheld) Code(c *codec.Coder) { codec.List(c, &u.Roots, MaxBlockBatches) }
+
+// Code implements codec.Value.
+func (a *AskSavedState) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Chain)
+	codec.Uint(c, &a.Final)
+	codec.List(c, &a.Tail, MaxTail)
+}
+
+// Code implements codec.Value.
+func (s *SavedState) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Slot)
+	c.Bool(&s.Later)
+}
 
 // Code implements codec.Value.
 func (a *AskCheckpointPiece) Code(c *codec.Coder) {

@@ -28,6 +28,19 @@ func Rewind(fs vfs.FS, dir string, owner sig.Hash, slot wire.Slot) error {
 	}
 }
 
+// Rewound returns the slot of the checkpoint that Rewind would leave as the newest, or zero. It changes nothing.
+func Rewound(fs vfs.FS, dir string, owner sig.Hash, slot wire.Slot) (wire.Slot, error) {
+	d := folder{fs, dir}
+	s, err := d.newestWith(func(s *segment) bool { return s.end.Slot <= slot })
+	if s.name.number == 0 {
+		return 0, err
+	}
+	if _, err = d.seriesUpTo(s.name.number, owner); errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	}
+	return s.end.Slot, err
+}
+
 // LastShared returns the last slot up to which a folder's log is surely the same as another. That is the given one, unless a later
 // checkpoint names a block that the other log has. It changes nothing.
 func LastShared(fs vfs.FS, dir string, shared wire.Slot, has func(block sig.Hash) bool) (wire.Slot, error) {

@@ -139,7 +139,11 @@ func Peek(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
 	if err != nil || newest == 0 {
 		return nil, err
 	}
-	a, err := newSeries(fs, dir, manifest{})
+	return folder{fs, dir}.seriesUpTo(newest, owner)
+}
+
+func (d folder) seriesUpTo(newest uint64, owner sig.Hash) (*Series, error) {
+	a, err := newSeries(d.fs, d.dir, manifest{})
 	if err != nil {
 		return nil, err
 	}

@@ -99,6 +99,11 @@ func (d *disk) stuck() bool {
 	return d.full() || (!d.writingSince.IsZero() && d.cfg.Now().Sub(d.writingSince) >= stuckAfter)
 }
 
+// savesSoon reports whether a checkpoint will be written even if the log stands. One that waits for its slot to be final will not.
+func (d *disk) savesSoon() bool {
+	return !d.writingSince.IsZero() || (!d.saving && (d.broken || d.unsavedBytes > 0))
+}
+
 // unsaved is the final records that history may lack.
 func (d *disk) unsaved() history.Run {
 	return history.Run{After: d.after, Records: slices.Clip(d.records)}

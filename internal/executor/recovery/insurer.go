@@ -1,6 +1,9 @@
 package recovery
 
-import "harborline.example/harborline/internal/wire"
+import (
+	"harborline.example/harborline/internal/executor/run"
+	"harborline.example/harborline/internal/wire"
+)
 
 // insurer puts a checkpoint on the shelf after each loss of batches or slots, since a replay of the chain may need those.
 type insurer struct {
@@ -35,7 +38,7 @@ func (i *insurer) chores() {
 	d.cfg.Work(func() {
 		s := shelfOf(d.cfg)
 		var slot wire.Slot
-		if _, slot, err = s.newestOwn(redos); err == nil && slot < min(loss, saved.End().Slot) {
+		if _, slot, err = s.newestOwn(redos, run.AllKept); err == nil && slot < min(loss, saved.End().Slot) {
 			err = s.keep(s.own(n.Era(), saved.End().Slot), saved, n.Era())
 		}
 	}, func() {

@@ -49,6 +49,7 @@ type Checkpointer struct {
 	comparer comparer
 	insurer  insurer
 	offers   []offer // by seat
+	telling  bool    // a Work reads the disk for TellSaved
 }
 
 // Open reads the disk, so it belongs in a Work. It durably forgets the slots past kept, and returns the replica to go on from.

@@ -129,7 +129,7 @@ func (r *Redoing) Finish() error {
 // log names, or the genesis.
 func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replica.Replica, error) {
 	s, redos := shelfOf(cfg), cfg.Network.Redos(cfg.Self.Chain, 0)
-	if path, _, err := s.newestOwn(redos); err != nil {
+	if path, _, err := s.newestOwn(redos, run.AllKept); err != nil {
 		return nil, err
 	} else if path != "" {
 		// The whole file has just been read, so an error of the system passes, or is that of the pages.

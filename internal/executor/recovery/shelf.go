@@ -153,8 +153,8 @@ func (s shelf) holds(path string, c *wire.Checkpoint) bool {
 	return err == nil && found.File == c.File
 }
 
-// newestOwn returns no path if the shelf has none that still stands.
-func (s shelf) newestOwn(redos wire.Redos) (newest string, slot wire.Slot, _ error) {
+// newestOwn returns no path if the shelf has none up to a slot that still stands.
+func (s shelf) newestOwn(redos wire.Redos, upTo wire.Slot) (newest string, slot wire.Slot, _ error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", 0, err
@@ -173,7 +173,7 @@ func (s shelf) newestOwn(redos wire.Redos) (newest string, slot wire.Slot, _ err
 		kept, _ := s.network.KeptOf(eras[at])
 		if c, err := s.describe(path); refused(err) {
 			return "", 0, err
-		} else if err == nil && c.Slot > slot && c.Slot <= kept && !redos.Voids(c.Slot) {
+		} else if err == nil && c.Slot > slot && c.Slot <= min(kept, upTo) && !redos.Voids(c.Slot) {
 			newest, slot = path, c.Slot
 		}
 	}
