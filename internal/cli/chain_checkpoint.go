@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -140,18 +141,47 @@ func (in *Invocation) checkForfeitHelps(c *wire.Checkpoint) error {
 	if !c.Forfeit {
 		return nil
 	}
-	found, n, err := in.findLossBy(silentHaveRun{witnesses{in.client}})
-	switch {
-	case errors.Is(err, audit.ErrUnsure):
-		return refusedChange("%v\nRun this again in a while.", err)
-	case err != nil:
-		in.note("The search for lost batches has failed: %v. If you give any up later, repeat this forfeit.", err)
-	case found.Last > c.Slot &&
-		slices.ContainsFunc(found.Chains, func(l audit.ChainLoss) bool { return l.Chain == n.Chain(c.Chain).Name && l.Run > 0 }):
-		return refusedChange("the chain may have run lost batches of the slots %d to %d\n"+
-			"A forfeit mends only what has been given up, so first run \"harborline loss give-up\".", found.First, found.Last)
+	newest, err := in.refresh()
+	var refusal error
+	if err = cmp.Or(err, in.old); err == nil {
+		refusal, err = judgeForfeit(in.ctx, witnesses{in.client}, in.client.Network().Clone(), newest, c)
 	}
-	return nil
+	if errors.Is(err, audit.ErrUnsure) {
+		return refusedChange("%v\nRun this again in a while.", err)
+	} else if err != nil {
+		in.note("The search for lost batches has failed: %v. If you give any up later, repeat this forfeit.", err)
+	}
+	return refusal
+}
+
+// judgeForfeit counts a silent storage node as lacking its shards, since a later give-up may name it as gone.
+func judgeForfeit(ctx context.Context, w audit.Witnesses, n *wire.Network, newest wire.Slot, c *wire.Checkpoint) (refusal, _ error) {
+	found, err := audit.FindLoss(ctx, silentHaveRun{w}, n, newest, nil)
+	if err != nil {
+		return nil, err
+	}
+	remedy := `run "harborline loss give-up"`
+	if silent := found.Silent; len(silent) > 0 {
+		answers := func(id wire.NodeID) bool { return !slices.Contains(silent, n.Name(id)) }
+		for _, group := range n.GroupsInUse() {
+			if g := n.Group(group); g.Size()-len(slices.DeleteFunc(slices.Clone(g.Nodes), answers)) <= g.Faults() {
+				return nil, fmt.Errorf("%w: there is no answer at the own ports of %s", audit.ErrUnsure, someOf(silent))
+			}
+		}
+		gone := slices.DeleteFunc(slices.Clone(n.Storage().Nodes), answers)
+		if found, err = audit.FindLoss(ctx, silentHaveRun{w}, n, newest, gone); err != nil {
+			return nil, err
+		} else if len(found.Silent) > 0 {
+			return nil, fmt.Errorf("%w: there is no longer an answer from %s", audit.ErrUnsure, someOf(found.Silent))
+		}
+		remedy = fmt.Sprintf("start %s, and %s if they stay lost. Give it --gone for each node whose data is gone", someOf(silent), remedy)
+	}
+	if found.Last > c.Slot &&
+		slices.ContainsFunc(found.Chains, func(l audit.ChainLoss) bool { return l.Chain == n.Chain(c.Chain).Name && l.Run > 0 }) {
+		refusal = refusedChange("the chain may have run lost batches of the slots %d to %d\n"+
+			"A forfeit mends only what has been given up, so first %s.", found.First, found.Last, remedy)
+	}
+	return refusal, nil
 }
 
 // silentHaveRun counts an executor that does not answer as having run every slot, since they are stopped for a checkpoint.

@@ -91,14 +91,6 @@ func lossGiveUpCommand() *cobra.Command {
 
 // findLoss also returns the registry that it went by.
 func (in *Invocation) findLoss() (*audit.Finding, *wire.Network, error) {
-	found, n, err := in.findLossBy(witnesses{in.client})
-	if errors.Is(err, audit.ErrUnsure) {
-		err = refusedChange("%v\nStart each node that still has its data, and name only the others with --gone.", err)
-	}
-	return found, n, err
-}
-
-func (in *Invocation) findLossBy(w audit.Witnesses) (*audit.Finding, *wire.Network, error) {
 	newest, err := in.refresh()
 	if err != nil || in.old != nil {
 		return nil, nil, cmp.Or(err, in.old)
@@ -114,7 +106,10 @@ func (in *Invocation) findLossBy(w audit.Witnesses) (*audit.Finding, *wire.Netwo
 		}
 		gone = append(gone, nodes[at])
 	}
-	found, err := audit.FindLoss(in.ctx, w, n, newest, gone)
+	found, err := audit.FindLoss(in.ctx, witnesses{in.client}, n, newest, gone)
+	if errors.Is(err, audit.ErrUnsure) {
+		err = refusedChange("%v\nStart each node that still has its data, and name only the others with --gone.", err)
+	}
 	return found, n, err
 }
 
