@@ -148,7 +148,7 @@ func (r *replicator) open(origin replica.Origin) {
 			r.Stop(err)
 			return
 		}
-		r.answeredEarlier = f.journal.Earlier()
+		r.answeredEarlier = max(f.journal.Earlier(), r.checkpointer.HistoryEnd()) // going back erases the journal's only note
 		r.runner = run.NewRunner(r.Config, r.program, r.inbox, r.clock, f.journal, r)
 		r.follower = r.signer.follow(follower.Options{Topic: r.Self.Chain, After: f.loaded.Last.Slot, Deliver: r.deliver})
 		r.queries = query.New(r.Config, answerable{r.runner, r}, r.signer)

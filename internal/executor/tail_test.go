@@ -110,3 +110,26 @@ func TestAnExecutorGoesOnFromTheStateThatItHasNamed(t *testing.T) {
 	require.NotZero(t, named[0])
 	require.Zero(t, named[1], "later checkpoints have deleted its files")
 }
+
+// A give-up would otherwise empty the lost batches of those slots, though the recovery has kept what clients were told of them.
+func TestAnExecutorThatGoesBackStillTellsOfTheKeptSlotsThatItHadRun(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, sim.WithAdmin)
+	w.loadAndSave()
+	w.load(4*time.Second, 1)
+	restore, worked, n := w.log.backup(), w.log.head(), w.executor(1, 0)
+	w.loadAndSave()
+	clear(w.shards)
+	n.Network = w.recoverAt(restore)
+	w.Filter = func(*sim.Node, *sim.Node, wire.Message) wire.Message { return nil }
+	for range 2 {
+		n.Kill()
+		require.NoError(t, n.Start())
+		w.Run(2 * time.Second)
+		var told *wire.LogState
+		n.Ask(&wire.AskLogState{Slot: 1}, func(m wire.Message) { told = m.(*wire.LogState) })
+		w.Run(100 * time.Millisecond)
+		require.Less(t, told.Complete, worked)
+		require.Equal(t, worked, told.Slot)
+	}
+}

@@ -224,6 +224,9 @@ func (c *Checkpointer) HistorySince() wire.Slot {
 	return c.disk.past.store.Coverage().NewestGap().Until
 }
 
+// HistoryEnd is the last slot that the stored history covers. After going back, that can be later than the state.
+func (c *Checkpointer) HistoryEnd() wire.Slot { return c.disk.past.store.Coverage().End.Slot }
+
 // Unsaved is the final records that history may lack.
 func (c *Checkpointer) Unsaved() history.Run { return c.disk.unsaved() }
 
