@@ -27,5 +27,8 @@ Having the root of the first slot after the redo signed was built, and changed n
 `TestAChainGoesOnAfterAGiveUpThoughItsReplicasStoodApart` shows that, and is expected to fail. Of 220 seeds, four still miss `progress_returns`, each for a bundle
 with a lying chain. In one more, the simulator compares a void checkpoint with its twin before that executor has heard of the give-up.
 
+One more way was thought through, and not built. The keeper would save nothing after the give-up until a quorum has its root, and so go on offering the old state. But peers pass over roots from inside a redo,
+so after an ordinary give-up an idle chain would never save, nor shelve its `own-` file. The voided executor would also have to vouch to itself, from a history that no state of its own confirms.
+
 **Test.** `TestAReplicaPassesALostBatchBeforeItIsGivenUp` and `TestASnapshotWhosePeerHasRestartedIsNotWaitedFor` in `internal/executor`,
 and `TestAFindingSaysWhoKeepsTheEffects` in `internal/audit`. `TestLostBatchesAreGivenUp` no longer tolerates a miss of `progress_returns`.
