@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -63,6 +64,17 @@ func (s *Survey) Gaps() (gaps []Gap) {
 	return gaps
 }
 
+// isLost reports whether the seats that do not lack a batch surely have too few shards of it.
+func (s *Survey) isLost(coding wire.Coding, lacks func(seat uint8) bool) bool {
+	var shards wire.MemberSet
+	for index, id := range s.End.Network.Group(coding.Group).Nodes[:coding.Shards] {
+		for nth := 0; nth < dispersal.Kept(coding) && !lacks(id.Index); nth++ {
+			shards.Add(uint8((index + nth) % int(coding.Shards)))
+		}
+	}
+	return shards.Count() < int(coding.Needed)
+}
+
 // Stuck lists the chains that wait for a batch that storage lacks, or that has been given up.
 func (s *Survey) Stuck() (stuck []Stuck) {
 	end, lacking := s.End, slices.ContainsFunc(s.Gaps(), func(g Gap) bool { return g.Lacking })
@@ -85,11 +97,11 @@ func (s *Survey) hasGivenUp(slot wire.Slot) bool {
 	})
 }
 
-// catchingUp reports whether there is a gap that may yet close.
+// catchingUp reports whether a gap may yet close, or a chain that seems stuck still moves.
 func (s *Survey) catchingUp(before *Survey) bool {
 	gaps := s.Gaps()
 	if len(gaps) == 0 {
-		return false
+		return !slices.Equal(s.Stuck(), before.Stuck()) // given-up batches may have come back
 	}
 	for _, v := range s.Survivors {
 		if v.ID.Role != wire.RoleStorage {

@@ -145,6 +145,8 @@ func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t 
 		}))
 		s.restore(800)
 		s.save(1, c.saved)
+		require.Equal(t, 800, s.kept(recovery.Wishes{}), "restored storage has those batches again")
+		s.waived = c.lost
 		require.Equal(t, c.kept, s.kept(recovery.Wishes{}))
 		require.Len(t, s.survey().Cuts, len(c.cuts))
 		for _, end := range append(c.cuts, 800) {
@@ -230,4 +232,37 @@ func TestAPlanEndsWhereTheSavedStatesLetEveryChainComeBack(t *testing.T) {
 		delete(s.saved, s.seats(wire.RoleExecutor)[0])
 		require.Equal(t, 800, s.kept(recovery.Wishes{}), "%s, but a silent executor may have a later state", name)
 	}
+}
+
+func TestAPlanCountsBothShardsOfANodeInASmallGroup(t *testing.T) {
+	for _, c := range []struct{ size, lacking, lost int }{{4, 3, 0}, {4, 4, 1}, {7, 5, 0}, {7, 6, 1}} {
+		s := newStageWith(t, 1, c.size)
+		s.tail, s.unheld = new(s.restoreWithTail()), c.lacking
+		require.Equal(t, 501-c.lost, s.kept(recovery.Wishes{}), c)
+
+		s.restore(501)
+		s.save(1)
+		s.each(wire.RoleStorage, 0, c.lacking, func(l *wire.LogState) { l.Complete, l.Owed = 500, 1 })
+		require.Equal(t, 501-c.lost, s.kept(recovery.Wishes{}), c)
+	}
+}
+
+func TestAChainThatIsRunningGivenUpBatchesAgainIsNotStuck(t *testing.T) {
+	s := newStage(t)
+	loss := &wire.Loss{Spans: []wire.LostSpan{{First: 1, Last: 800}}}
+	amended := s.network.Amended(wire.Amendment{Slot: lastSlot, Change: wire.Change{Revision: 1, Loss: loss}})
+	header := s.header(lastSlot)
+	header.Registry = amended.Registry()
+	require.NoError(t, s.network.Learn(&wire.ProvenRegistry{
+		Header: header, Finality: s.votes(wire.Finalize, &header), Amendments: amended.Amendments(),
+	}))
+	s.restore(800)
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 0, 0, 800 })
+	s.onWait = func() {
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) {
+			l.Slot = min(l.Slot+50, 800)
+			l.Complete, l.Owed = l.Slot, uint64(800-l.Slot)
+		})
+	}
+	require.Equal(t, 800, s.kept(recovery.Wishes{}))
 }

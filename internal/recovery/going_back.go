@@ -15,7 +15,7 @@ func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates) (cuts []Cut) 
 		return nil
 	}
 	end := s.End.Last().Slot
-	safe, spans := end, append(givenUpBy(Undone(s.Network, end)...), s.lostSince(nodes, 0)...)
+	safe, spans := end, append(givenUpBy(Undone(s.Network, end)...), s.lostSince(nodes, 0, s.End)...)
 	for _, gap := range s.Gaps() {
 		if gap.Lacking {
 			safe = min(safe, gap.After)
@@ -85,7 +85,7 @@ func (s *Survey) stuckOnTheWayTo(nodes Nodes, saved *savedStates, end *End) (stu
 	if len(suspects) == 0 {
 		return nil
 	}
-	lost := slotsOf(append(givenUpBy(Undone(s.Network, end.Last().Slot)...), s.lostSince(nodes, since)...))
+	lost := slotsOf(s.lostSince(nodes, since, end))
 	for _, c := range suspects {
 		if s.hasBatchIn(nodes, c.Chain, lost, c.After, end) {
 			next := lost[slices.IndexFunc(lost, func(span wire.LostSpan) bool { return span.Last > c.After })]
@@ -145,11 +145,17 @@ func (s *Survey) hasBatchIn(nodes Nodes, chain wire.ChainID, slots []wire.LostSp
 	return false
 }
 
-// lostSince lists the slots of the first batches after a slot that storage cannot rebuild.
-func (s *Survey) lostSince(nodes Nodes, slot wire.Slot) (spans []wire.LostSpan) {
-	for _, gap := range s.Gaps() {
-		if gap.After = max(gap.After, slot); gap.Lacking {
-			spans = append(spans, s.lostAfter(nodes, gap)...)
+// lostSince lists the slots of the first batches after a slot that storage cannot rebuild, and that an end has not given up. A give-up
+// that the end undoes proves nothing, since its batches may have come back.
+func (s *Survey) lostSince(nodes Nodes, slot wire.Slot, end *End) (spans []wire.LostSpan) {
+	last, gaps := end.Last().Slot, s.Gaps()
+	for group := range end.Network.GroupCount() {
+		after := s.beforeReopened(last)
+		if at := slices.IndexFunc(gaps, func(g Gap) bool { return g.Group == group && g.Lacking }); at >= 0 {
+			after = min(after, gaps[at].After)
+		}
+		if after < last {
+			spans = append(spans, s.lostAfter(nodes, Gap{Group: group, After: max(after, slot)}, end)...)
 		}
 	}
 	return spans
@@ -157,13 +163,13 @@ func (s *Survey) lostSince(nodes Nodes, slot wire.Slot) (spans []wire.LostSpan) 
 
 // lostAfter lists the slots of the first batches in a gap that its group cannot rebuild. A node that does not answer counts as
 // having its shards.
-func (s *Survey) lostAfter(nodes Nodes, gap Gap) (spans []wire.LostSpan) {
+func (s *Survey) lostAfter(nodes Nodes, gap Gap, end *End) (spans []wire.LostSpan) {
 	const maxLists = 32
 	n, lacking := s.End.Network, map[wire.LostBatch]wire.MemberSet{}
 	group := n.Group(gap.Group)
 	for _, node := range s.running(wire.RoleStorage) {
 		for from, lists := gap.After+1, 0; lists < maxLists && slices.Contains(group.Nodes, node.ID); lists++ {
-			debts, ok := nodes.Ask([]Node{node}, &wire.AskDebts{From: from})[0].(*wire.Debts)
+			debts, ok := nodes.Ask([]Node{node}, &wire.AskLacked{AskDebts: wire.AskDebts{From: from}})[0].(*wire.Debts)
 			if !ok {
 				break
 			}
@@ -177,8 +183,9 @@ func (s *Survey) lostAfter(nodes Nodes, gap Gap) (spans []wire.LostSpan) {
 			}
 		}
 	}
+	coding := wire.Coding{Needed: uint8(group.Faults() + 1), Shards: uint8(group.Size()), Group: gap.Group}
 	for b, seats := range lacking {
-		if group.Size()-seats.Count() <= group.Faults() {
+		if s.isLost(coding, seats.Has) && end.Network.GivenUp(b.Slot, gap.Group, b.Root) == 0 {
 			spans = append(spans, wire.LostSpan{First: b.Slot, Last: b.Slot})
 		}
 	}

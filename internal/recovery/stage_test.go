@@ -30,6 +30,7 @@ type stage struct {
 	asked   int                  // to renounce
 	tail    *wire.Body           // of the block past the last final one
 	unheld  int                  // so many of the first storage nodes lack its batches
+	waived  []wire.LostSpan      // were given up, and storage still lacks them
 
 	saved map[wire.NodeID][]wire.Slot // the states of the executors that tell of theirs
 	busy  wire.Time                   // until when they are about to save another
@@ -37,10 +38,12 @@ type stage struct {
 
 func newStage(t *testing.T) *stage { return newStageOf(t, 1) }
 
-func newStageOf(t *testing.T, chains int) *stage {
+func newStageOf(t *testing.T, chains int) *stage { return newStageWith(t, chains, 12) }
+
+func newStageWith(t *testing.T, chains, storage int) *stage {
 	s := &stage{T: t, nodes: map[wire.Member]*wire.LogState{}, now: timeOf(2 * lastSlot), onWait: func() {}, refuses: map[wire.NodeID]bool{}}
 	s.saved = map[wire.NodeID][]wire.Slot{}
-	s.network = sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 2, Chains: chains, Executors: 3}, sim.WithAdmin)
+	s.network = sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: storage, Gateways: 2, Chains: chains, Executors: 3}, sim.WithAdmin)
 	for _, id := range s.network.Nodes() {
 		s.nodes[s.network.Member(id)] = &wire.LogState{Era: s.network.ID, Slot: lastSlot, Complete: lastSlot}
 	}
@@ -136,13 +139,19 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 			if node.ID.Index == 0 && s.fed != 0 && q.Chain == 2 {
 				answers[i] = new(wire.LastBatch) // a lie
 			}
-		case *wire.AskDebts: // one in each slot past the complete ones, in short lists
+		case *wire.AskLacked: // one in each slot past the complete ones and in each that was given up, in short lists
 			state, list := s.nodes[node.Member], &wire.Debts{Through: q.From + 49}
 			last := state.Complete + wire.Slot(state.Owed)
 			for slot := max(q.From, state.Complete+1); slot <= min(last, list.Through); slot++ {
 				list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})
 			}
 			answers[i], list.More = list, state.Owed > 0 && last > list.Through
+			for _, span := range s.waived {
+				for slot := max(q.From, span.First); slot <= min(span.Last, list.Through); slot++ {
+					list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})
+				}
+				list.More = list.More || span.Last > list.Through
+			}
 		case *wire.AskSavedState:
 			if slots, tells := s.saved[node.ID]; tells {
 				kept := slices.DeleteFunc(append([]wire.Slot{0}, slots...), func(slot wire.Slot) bool { return slot > q.Final+wire.Slot(len(q.Tail)) })

@@ -44,11 +44,7 @@ func (s *Survey) lostBatches(nodes Nodes, block *wire.BlockHeader) (lost []*wire
 				others.Add(asked[j].ID.Index)
 			}
 		}
-		coding := batches[i].Header.Coding
-		holders := slices.DeleteFunc(slices.Clone(s.End.Network.Group(coding.Group).Nodes[:coding.Shards]), func(id wire.NodeID) bool {
-			return lacking.Has(id.Index) && !others.Has(id.Index)
-		})
-		if len(holders) < int(coding.Needed) {
+		if s.isLost(batches[i].Header.Coding, func(seat uint8) bool { return lacking.Has(seat) && !others.Has(seat) }) {
 			lost = append(lost, &batches[i].Header)
 		}
 	}

@@ -107,7 +107,11 @@ func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
 		return
 	}
 	if ask, ok := question.(*wire.AskDebts); ok {
-		n.listDebts(ask.From, answer)
+		n.listDebts(ask.From, false, answer)
+		return
+	}
+	if ask, ok := question.(*wire.AskLacked); ok {
+		n.listDebts(ask.From, true, answer)
 		return
 	}
 	if ask, ok := question.(*wire.AskUnheld); ok {

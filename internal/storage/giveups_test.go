@@ -56,3 +56,15 @@ func TestAnEraThatLosesAGiveUpBringsBackDebtsThatTheIndexHasNoEntryFor(t *testin
 		require.Equal(t, owed, r.debts(i, 1).Batches, "node %d", i)
 	}
 }
+
+func TestANodeTellsARecoveryWhichGivenUpBatchesItLacks(t *testing.T) {
+	t.Parallel()
+	r, owed := rigWithAGiveUp(t)
+	for i, want := range map[int][]wire.LostBatch{0: owed, 9: nil} {
+		var list *wire.Debts
+		r.nodes[i].Ask(&wire.AskLacked{AskDebts: wire.AskDebts{From: 1}}, func(m wire.Message) { list = m.(*wire.Debts) })
+		require.True(t, r.RunUntil(time.Second, func() bool { return list != nil }))
+		require.ElementsMatch(t, want, list.Batches)
+		require.Empty(t, r.debts(i, 1).Batches)
+	}
+}

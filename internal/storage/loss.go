@@ -127,7 +127,7 @@ func (n *Node) dropGivenUpRepairs() {
 }
 
 // listDebts reads one list at a time, since anyone may ask.
-func (n *Node) listDebts(from wire.Slot, answer func(wire.Message)) {
+func (n *Node) listDebts(from wire.Slot, withWaived bool, answer func(wire.Message)) {
 	if n.listingDebts || n.damaged() {
 		answer(new(wire.Debts))
 		return
@@ -138,7 +138,13 @@ func (n *Node) listDebts(from wire.Slot, answer func(wire.Message)) {
 		list.Through = gaps[0].After
 	}
 	n.readIndex(func(x *index) error {
-		return errors.Join(x.listDebts(debt{slot: from, lost: true}, list), x.listDebts(debt{slot: from}, list))
+		var err error
+		for _, first := range []debt{{slot: from, lost: true}, {slot: from}} {
+			if err = errors.Join(err, addDebts(x.scanDebts, first, list)); withWaived {
+				err = errors.Join(err, addDebts(x.scanWaived, first, list))
+			}
+		}
+		return err
 	}, func(err error) {
 		if n.listingDebts = false; err != nil {
 			list = new(wire.Debts)
@@ -148,10 +154,18 @@ func (n *Node) listDebts(from wire.Slot, answer func(wire.Message)) {
 	})
 }
 
-// listDebts adds those of the same kind as first, and lowers the list's last slot if there are too many.
-func (x *index) listDebts(first debt, list *wire.Debts) error {
+// scanWaived is scanDebts for those that were given up.
+func (x *index) scanWaived(from []byte, visit func(debt) bool) error {
+	return scan(x, append([]byte{waivedKeys}, from...), waivedKeys, func(key []byte, d debt) bool {
+		d.readKey(key[1:])
+		return visit(d)
+	})
+}
+
+// addDebts adds those of the same kind as first, and lowers the list's last slot if there are too many.
+func addDebts(scanFrom func([]byte, func(debt) bool) error, first debt, list *wire.Debts) error {
 	count := 0
-	return x.scanDebts(first.key(), func(d debt) bool {
+	return scanFrom(first.key(), func(d debt) bool {
 		if d.lost != first.lost || d.slot > list.Through {
 			return false
 		}

@@ -50,7 +50,7 @@ var constructors, kindOf = index(
 	// What is lost, and the checkpoints that a chain goes on from.
 	conversation{150, 164, kinds{
 		150: of[AskDebts], 151: of[Debts], 152: of[AskCheckpointPiece], 153: of[CheckpointPiece], 154: of[SlotLost],
-		155: of[AskSavedState], 156: of[SavedState],
+		155: of[AskSavedState], 156: of[SavedState], 157: of[AskLacked],
 		160: of[AskBody], 161: of[Body], 162: of[AskUnheld], 163: of[Unheld],
 	}},
 	// Sequencers, before they order a change of members.

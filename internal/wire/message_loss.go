@@ -8,6 +8,9 @@ import (
 // AskDebts asks a storage node which ordered batches it lacks, from a slot on. Anyone may ask.
 type AskDebts struct{ From Slot }
 
+// AskLacked is an AskDebts that also covers the batches which were given up.
+type AskLacked struct{ AskDebts }
+
 // Debts answers AskDebts with all that the node knows it lacks up to the slot Through. It has no answer if that is zero.
 type Debts struct {
 	Through Slot
