@@ -37,6 +37,8 @@ type disaster struct {
 	// harmsStorage says that batches may be lost.
 	harmsStorage   bool
 	ranLostBatches []wire.ChainID
+	// restarted are the machines that crashed shortly before batches were lost, and so may have forgotten slots that they had run.
+	restarted []*machine
 }
 
 type disasterKind struct {

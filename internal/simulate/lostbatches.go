@@ -30,11 +30,12 @@ const FirstLoss = 2_000_000_000
 func hasLostBatches(seed uint64) bool { return seed >= FirstLoss && hasDisasters(seed) }
 
 // loseBatches takes the quorum of storage or more, while some executors hear nothing. It comes amid traffic alone, since an executor
-// that crashed could not replay what its chain has reported.
+// that crashed could not replay what its chain has reported. Only the faults of shared notes go on.
 func (d *disaster) loseBatches() {
 	if d.runTo(d.calmAt + ms); !d.recovers() {
 		return
 	}
+	began := d.Elapsed()
 	d.calmAt = time.Second + d.Upto(time.Second) // the schedule counts from now
 	d.scheduleTraffic()
 	d.calmAt += d.Elapsed()
@@ -53,6 +54,7 @@ func (d *disaster) loseBatches() {
 	reconnect()
 	const untilAllHaveSaved = 20 * time.Second // a simulated node, unlike a process, saves nothing as it stops for a new era
 	d.RunUntil(untilAllHaveSaved, d.broken)
+	d.restarted = d.where(func(m *machine) bool { return m.startedAt > began })
 }
 
 // giveUpLostBatches follows a recovery after which some node does not get ready. It reports whether it has found any.
@@ -85,6 +87,30 @@ func (d *disaster) giveUpLostBatches() bool {
 	if through := d.registry.NeedsLapse(&signed.Change); through != 0 {
 		signed.Lapse = &wire.Lapse{Ordered: d.finalHeader(through), Expired: d.finalHeader(d.witness.head - d.Network.Params.Deadline)}
 	}
+	return d.enact(signed) && !slices.ContainsFunc(found.Chains, func(c audit.ChainLoss) bool { return !d.nameLastState(c) })
+}
+
+// nameLastState is the owner's step after a give-up that has warned of too few keepers. Only a crash excuses the need for it.
+func (d *disaster) nameLastState(c audit.ChainLoss) bool {
+	id, _ := d.registry.ChainNamed(c.Chain)
+	if !c.TooFew || len(c.KeptBy) == 0 || !slices.ContainsFunc(d.restarted, func(m *machine) bool { return m.ID.Chain == id }) {
+		return true
+	}
+	d.saw("disaster/an owner names the last state")
+	keeper := d.where(func(m *machine) bool { return d.registry.Name(m.ID) == c.KeptBy[0] })[0]
+	state, _, err := executorrecovery.Nominate(node.Config{Network: d.registry, Self: keeper.ID, FS: keeper.Disk.FS, Dir: sim.Dir}, "", false)
+	if d.holds(progressReturns, err == nil, "%s has no state for its owner: %v", keeper, err); err != nil {
+		return false
+	}
+	signed := &wire.SignedChange{Change: wire.Change{
+		Revision: d.registry.Revision(id) + 1, Expiry: wire.TimeOf(d.clientTime().Add(time.Minute)), Checkpoint: state,
+	}}
+	signed.Approve(d.registry, keeper.Key)
+	signed.Approve(d.registry, operator)
+	return d.enact(signed)
+}
+
+func (d *disaster) enact(signed *wire.SignedChange) bool {
 	return d.await(func() string {
 		if d.registry.Admitted(&signed.Change) != 0 {
 			return ""
@@ -94,7 +120,7 @@ func (d *disaster) giveUpLostBatches() bool {
 			g.Change("", signed, func(_ wire.Slot, no *refusal.Error) { refused = no })
 		})
 		d.RunUntil(250*ms, d.broken)
-		return fmt.Sprintf("the log has not taken the loss (%v)", refused)
+		return fmt.Sprintf("the log has not taken the change (%v)", refused)
 	})
 }
 
