@@ -135,10 +135,10 @@ func (in *Invocation) checkAgainstPeers(c *wire.Checkpoint) error {
 	return err
 }
 
-// checkForfeitHelps refuses one that comes before the give-up of the chain's lost batches, since it frees the chain only of those
-// that are given up by then. A search that may fail for good, as on lost slots, does not hold up this last resort.
+// checkForfeitHelps refuses a forfeit, or mere new results, before the give-up of the chain's lost batches. Either frees the chain only
+// of those that are given up by then. A search that may fail for good, as on lost slots, does not hold up this last resort.
 func (in *Invocation) checkForfeitHelps(c *wire.Checkpoint) error {
-	if !c.Forfeit {
+	if !c.NewResults {
 		return nil
 	}
 	newest, err := in.refresh()
@@ -149,7 +149,7 @@ func (in *Invocation) checkForfeitHelps(c *wire.Checkpoint) error {
 	if errors.Is(err, audit.ErrUnsure) {
 		return refusedChange("%v\nRun this again in a while.", err)
 	} else if err != nil {
-		in.note("The search for lost batches has failed: %v. If you give any up later, repeat this forfeit.", err)
+		in.note("The search for lost batches has failed: %v. If you give any up later, repeat this checkpoint.", err)
 	}
 	return refusal
 }
@@ -179,7 +179,7 @@ func judgeForfeit(ctx context.Context, w audit.Witnesses, n *wire.Network, newes
 	if found.Last > c.Slot &&
 		slices.ContainsFunc(found.Chains, func(l audit.ChainLoss) bool { return l.Chain == n.Chain(c.Chain).Name && l.Run > 0 }) {
 		refusal = refusedChange("the chain may have run lost batches of the slots %d to %d\n"+
-			"A forfeit mends only what has been given up, so first %s.", found.First, found.Last, remedy)
+			"This checkpoint mends only what has been given up, so first %s.", found.First, found.Last, remedy)
 	}
 	return refusal, nil
 }

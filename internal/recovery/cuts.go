@@ -55,7 +55,8 @@ func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 			return nil
 		}
 		last := end.Last().Slot
-		return []Cut{{end, chains, s.Reopens(last), undoes(last) || saved.dropsAny(end)}}
+		inDoubt := slices.ContainsFunc(gaps, func(g Gap) bool { return g.Lacking && g.After <= last && s.silentMayClose(g) })
+		return []Cut{{end, chains, s.Reopens(last), undoes(last) || inDoubt || saved.dropsAny(end)}}
 	}
 	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
 		if len(some) > 0 {

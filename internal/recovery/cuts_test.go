@@ -266,3 +266,15 @@ func TestAChainThatIsRunningGivenUpBatchesAgainIsNotStuck(t *testing.T) {
 	}
 	require.Equal(t, 800, s.kept(recovery.Wishes{}))
 }
+
+func TestAPlanKeepsBatchesThatSilentStorageNodesMayHave(t *testing.T) {
+	for _, c := range []struct{ size, silent, kept int }{{4, 0, 300}, {4, 1, lastSlot}, {12, 3, 300}} {
+		s := newStageWith(t, 1, c.size)
+		s.restore(lastSlot)
+		s.each(wire.RoleStorage, 0, c.size, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 300, 300, 1 })
+		s.lose(wire.RoleStorage, 0, c.silent)
+		require.Equal(t, c.kept, s.kept(recovery.Wishes{}), c)
+		require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}), c)
+	}
+}

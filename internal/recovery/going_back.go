@@ -183,9 +183,8 @@ func (s *Survey) lostAfter(nodes Nodes, gap Gap, end *End) (spans []wire.LostSpa
 			}
 		}
 	}
-	coding := wire.Coding{Needed: uint8(group.Faults() + 1), Shards: uint8(group.Size()), Group: gap.Group}
 	for b, seats := range lacking {
-		if s.isLost(coding, seats.Has) && end.Network.GivenUp(b.Slot, gap.Group, b.Root) == 0 {
+		if s.isLost(s.codingOf(gap), seats.Has) && end.Network.GivenUp(b.Slot, gap.Group, b.Root) == 0 {
 			spans = append(spans, wire.LostSpan{First: b.Slot, Last: b.Slot})
 		}
 	}

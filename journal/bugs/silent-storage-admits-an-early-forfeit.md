@@ -7,6 +7,7 @@
 **Cause.** The search counted a silent node as having its shards. That is the careful side for a give-up, and the careless one for a forfeit.
 
 **Fix.** For a forfeit, silent nodes count as gone. It is also refused if too few of a group in use answer to rebuild any batch.
+`--new-results` has the same limit and had no guard at all, so it now gets this one.
 
 **Options that lost.** Refusing at any silence would let one dead node block a chain's last resort.
 

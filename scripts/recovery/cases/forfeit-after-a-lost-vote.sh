@@ -22,6 +22,8 @@ if [ -z "$CONTROL" ]; then
 	within 60 shows_loss || die "no loss is found"
 	"$H" loss show 2>&1 | grep -q '^payments .*keeps their effects' && wrong "emptied executors are said to keep the effects"
 	! forfeits && grep -q 'loss give-up' said || wrong "a forfeit before the give-up is not refused: $(brief < said)"
+	! "$H" chain checkpoint net/nodes/executor-payments-0 --from-genesis --new-results --key ana > said 2>&1 && grep -q 'loss give-up' said ||
+		wrong "new results before the give-up are not refused: $(brief < said)"
 	stop KILL storage-0
 	! forfeits && grep -q 'start storage:0' said || wrong "it is not refused while a storage node is down: $(brief < said)"
 	start storage-0
