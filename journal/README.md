@@ -199,6 +199,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Leads on storage, archives and operators' tools, and what came of them](leads-in-storage.md)
 - [Six known issues that no rule can mend](what-no-rule-can-mend.md)
 - [Seven failures in 9,500 new seeds](seeds-past-a-bound.md)
+- [Three tests at other seeds, and a check that failed once](tests-at-other-seeds.md)
 - [Two failures of the simulator that we could not bring back](unexplained-seeds.md)
 - [A bundle once expired on a network that had just grown to 400 chains](unexplained-expiry.md)
 - [Failures that da203992 left unexplained](failures-left-by-da203992.md)
