@@ -74,3 +74,21 @@ func TestAForgedBlockMayNameAnyGateway(t *testing.T) {
 	require.Empty(t, w.signedAhead())
 	w.follow()
 }
+
+// The executor learns of the amendment from a peer, before its sequencer has withdrawn the block.
+func TestABlockIsNotSignedAheadUnderAnAmendmentThatItLacks(t *testing.T) {
+	t.Parallel()
+	w := newShownWorld(t, node.AlwaysAhead)
+	w.forge(w.forge(w.head(), wire.Slice{}, w.Now()), w.slice(w.pay(1)), w.Now())
+	require.Len(t, w.signedAhead(), 1)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role == wire.RoleSequencer {
+			return nil
+		}
+		return m
+	}
+	w.act(wire.Change{Suspension: &wire.Suspension{Chain: 1, Suspended: true}})
+	w.Run(200 * time.Millisecond)
+	require.EqualValues(t, 2, w.metric(w.n, "ahead_forks_total"))
+	require.Len(t, w.signedAhead(), 1)
+}

@@ -2,7 +2,8 @@
 //
 // It runs them on a fork of the replica, which only reads the replica and can be thrown away. Nothing leaves the fork
 // but reports and outcomes. A report names its basis: the block of the chain's last non-empty slice, and the amendments
-// so far. Outcomes name their own block. Both are thus true on any branch. The log admits a report only on its own, and
+// so far. Outcomes name their own block, and leave only if it has just those amendments.
+// Both are thus true on any branch. The log admits a report only on its own, and
 // outcomes count only with the proof that their block is final. The replica runs each slot again once it is final, so
 // nothing that is stored or read ever depends on a proposal.
 //
@@ -80,9 +81,10 @@ type Runner struct {
 // hint is a proposed slice.
 type hint struct {
 	ingest.Proposed
-	block  sig.Hash      // zero if the slice is empty
-	took   time.Duration // to run on the present fork
-	failed bool
+	block    sig.Hash         // zero if the slice is empty
+	registry wire.RegistryRef // of that block
+	took     time.Duration    // to run on the present fork
+	failed   bool
 }
 
 // New returns a runner that has been shown nothing.
@@ -105,7 +107,7 @@ func New(
 func (r *Runner) Show(p *wire.ProvenSlice) {
 	h := &hint{Proposed: ingest.NewProposed(p, r.cfg.Self.Chain)}
 	if !p.Slice.Empty() {
-		h.block = p.Header.Hash()
+		h.block, h.registry = p.Header.Hash(), p.Header.Registry
 	}
 	r.hints = append(r.hints, h)
 }

@@ -51,7 +51,7 @@ func (r *Runner) runThrough(h *hint, by time.Time) error {
 		case slot == h.Slot && h.block != sig.Hash{}:
 			f.block = h.block
 			var out *resolve.Output
-			if out, err = r.step(r.inbox.Lend(&h.Proposed, rules.App), by); err == nil {
+			if out, err = r.step(r.inbox.Lend(&h.Proposed, rules.App), by); err == nil && r.runsUnder(h.registry) {
 				r.sendOutcomes(out, h.block)
 			}
 		case slot == timer: // a gateway may get no header of this slot, so its outcomes wait for the replica
@@ -63,6 +63,11 @@ func (r *Runner) runThrough(h *hint, by time.Time) error {
 		f.run = slot
 	}
 	return nil
+}
+
+// runsUnder reports whether the fork has just a block's amendments. The node may have learnt more since it was shown the block.
+func (r *Runner) runsUnder(registry wire.RegistryRef) bool {
+	return registry.Changes == r.fork.changes && registry.Digest == r.cfg.Network.Registry().Digest
 }
 
 func (r *Runner) step(in resolve.Input, by time.Time) (out *resolve.Output, err error) {
