@@ -53,7 +53,6 @@ type explorer struct {
 	searches     searchBudget
 	refreshes    pacer
 	survey       survey
-	aborts       aborts
 	listed       listedIDs
 	descriptions descriptions
 }
@@ -80,7 +79,7 @@ func Mount(mux *http.ServeMux, network *wire.Network, seat uint8, source Source,
 		e.serve(w, r, "directory", 0, func(context.Context) (any, error) { return e.directory(), nil })
 	})
 	handle("/explorer/aborts", func(w http.ResponseWriter, r *http.Request) {
-		e.serve(w, r, "aborts", 0, func(context.Context) (any, error) { return e.recentRows(e.aborts.collect(source)), nil })
+		e.serve(w, r, "aborts", 0, func(context.Context) (any, error) { return e.recentRows(lastAborts(source)), nil })
 	})
 	handle("/explorer/submissions/{subject}", e.searching(e.submissionSearch))
 	handle("/explorer/accounts/{subject}", e.searching(e.accountSearch))

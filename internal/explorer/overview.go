@@ -98,11 +98,10 @@ func (e *explorer) overview(ctx context.Context) (*overview, error) {
 		o.Chains = append(o.Chains,
 			chainRow{c.Name, entry.App, entry.Contended, uint64(c.LagSlots), c.Lagging, c.Shed, c.State, loads[i]})
 	}
-	e.aborts.collect(e.source)
 	o.addPulse(e.source.Pulse())
-	recent := e.source.Recent(recentRows, func(f *gateway.Finished) bool { return len(f.Chains()) > 1 })
+	recent := e.source.Recent(recentRows, func(f *gateway.Finished) bool { return !f.Old && len(f.Chains()) > 1 })
 	others := e.source.Recent(recentRows-min(len(recent), recentBundles),
-		func(f *gateway.Finished) bool { return len(f.Chains()) == 1 })
+		func(f *gateway.Finished) bool { return !f.Old && len(f.Chains()) == 1 })
 	o.Recent = e.recentRows(append(recent[:min(len(recent), recentRows-len(others))], others...))
 	return o, nil
 }

@@ -36,14 +36,14 @@ func TestAnAbortedBundleOutlastsTheGatewaysMemory(t *testing.T) {
 	bundle, twin := wire.ID{0xab, 0xcd, 0xef, 0x12, 0x34}, wire.ID{0xab, 0xcd, 0xef, 0x12, 0x44}
 	r.log.Finished(bundle, 1, wire.Failed, gateway.Timing{}, []wire.ChainID{1, 2}, time.Now())
 	for i := range 5000 {
-		if i%1000 == 0 {
-			e.aborts.collect(r)
-		}
 		r.log.Finished(wire.ID{1, byte(i), byte(i >> 8)}, 2, wire.Failed, gateway.Timing{}, []wire.ChainID{1}, time.Now())
 	}
-	rows := e.recentRows(e.aborts.collect(r))
-	require.Len(t, rows, keptAborts+1)
-	require.Equal(t, bundle, rows[keptAborts].ID)
+	for range 5000 {
+		r.log.Finished(wire.ID{2}, 2, wire.Committed, gateway.Timing{}, []wire.ChainID{1, 2}, time.Now())
+	}
+	rows := e.recentRows(lastAborts(r))
+	require.Len(t, rows, recent.KeptAborts+1)
+	require.Equal(t, bundle, rows[recent.KeptAborts].ID)
 
 	r.log.Finished(twin, 3, wire.Committed, gateway.Timing{}, []wire.ChainID{1}, time.Now())
 	require.Equal(t, []string{bundle.String(), twin.String()}, e.complete(t.Context(), "abcdef12"))

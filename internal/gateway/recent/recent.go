@@ -16,6 +16,8 @@ const (
 	pulseSlots    = 120
 	pulseSeconds  = 60
 	pulseFinished = 4096
+	// KeptAborts of bundles outlast those, and as many of transactions, so that neither kind crowds out the other.
+	KeptAborts = 100
 )
 
 // Pulse is the recent past as this gateway saw it, oldest first.
@@ -47,6 +49,7 @@ type Finished struct {
 	Slot   wire.Slot
 	Cause  wire.Cause
 	Timing update.Timing
+	Old    bool // it is kept only since it has aborted
 
 	legs   int
 	chains [wire.MaxLegs]wire.ChainID
@@ -118,12 +121,17 @@ type Log struct {
 	now      func() time.Time
 	slots    ring[SlotPulse]
 	finished ring[Finished]
-	seconds  [pulseSeconds]Second // by Unix, modulo their number
+	// These have the aborts that finished has lost.
+	oldBundles, oldTransactions ring[Finished]
+	seconds                     [pulseSeconds]Second // by Unix, modulo their number
 }
 
 // New returns an empty log.
 func New(now func() time.Time) *Log {
-	return &Log{now: now, slots: newRing[SlotPulse](pulseSlots), finished: newRing[Finished](pulseFinished)}
+	return &Log{
+		now: now, slots: newRing[SlotPulse](pulseSlots), finished: newRing[Finished](pulseFinished),
+		oldBundles: newRing[Finished](KeptAborts), oldTransactions: newRing[Finished](KeptAborts),
+	}
 }
 
 func (p *Log) second(now time.Time) *Second {
@@ -151,6 +159,13 @@ func (p *Log) Ordered(overview *wire.ProvenSlice, now time.Time) {
 // Finished takes a submission that has its outcome.
 func (p *Log) Finished(id wire.ID, slot wire.Slot, cause wire.Cause, timing update.Timing, chains []wire.ChainID, now time.Time) {
 	done := p.finished.next()
+	switch done.Old = true; {
+	case done.legs == 0 || done.Cause == wire.Committed:
+	case done.legs > 1:
+		*p.oldBundles.next() = *done
+	default:
+		*p.oldTransactions.next() = *done
+	}
 	*done = Finished{ID: id, Slot: slot, Cause: cause, Timing: timing, legs: len(chains)}
 	copy(done.chains[:], chains)
 	if second := p.second(now); len(chains) > 1 {
@@ -173,14 +188,16 @@ func (p *Log) Pulse() *Pulse {
 	return pulse
 }
 
-// Recent returns up to limit of the last finished submissions that match, newest first.
+// Recent returns up to limit of the last finished submissions that match. Those of each kind come newest first.
 func (p *Log) Recent(limit int, matches func(*Finished) bool) (found []Finished) {
-	for f := range p.finished.backward() {
-		if len(found) == limit {
-			break
-		}
-		if matches(f) {
-			found = append(found, *f)
+	for _, kept := range []*ring[Finished]{&p.finished, &p.oldBundles, &p.oldTransactions} {
+		for f := range kept.backward() {
+			if len(found) == limit {
+				return found
+			}
+			if matches(f) {
+				found = append(found, *f)
+			}
 		}
 	}
 	return found
