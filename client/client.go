@@ -113,7 +113,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
 	c.dispatcher.spares.forRead, c.dispatcher.readAhead = c.readAsSpare, c.readAhead
-	c.dispatcher.checkReceipt = c.checkReceipt
+	c.dispatcher.checkReceipt, c.dispatcher.checkClaim = c.checkReceipt, c.checkClaim
 	c.dispatcher.inquire, c.inquiries = c.inquire, make(chan struct{}, maxInquiries)
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}

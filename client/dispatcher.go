@@ -37,6 +37,7 @@ type dispatcher struct {
 
 	// These begin work that needs input and output.
 	checkReceipt func(*request, *link, Place)
+	checkClaim   func(*savedClaim)
 	readAhead    func(*Submission, Place)
 	inquire      func(r *request, first ChainID, keptOut bool) context.CancelFunc
 
@@ -360,7 +361,7 @@ func (d *dispatcher) fail(r *request, e *Error, now time.Duration) {
 }
 
 func (d *dispatcher) finish(r *request, err error, now time.Duration) {
-	if r.submission != nil && err != nil && !IsRefused(err) && (!r.blocks || !isPassed(err)) {
+	if r.submission != nil && err != nil && !IsRefused(err) && !r.goesAgain(err) {
 		r.submission.noteGivenUp() // before those behind it may leave
 	}
 	if r.abandon(); r.submission != nil {

@@ -1,7 +1,7 @@
 package client_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,20 +31,6 @@ func TestABundleIsNotOvertakenThoughAFrozenGatewayOrdersItLate(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
-func TestACallWithoutAPositionThatALiarHasDeclinedDoesNotRunLate(t *testing.T) {
-	var broken error
-	synctest.Test(t, func(t *testing.T) {
-		q := newQuitter(t)
-		q.gateway.set(hoarding(q.hoard, refuses(client.CodeSenderOverload, time.Hour)))
-		requireDeclined(t, q.try(q.sign("salted and stored", client.Draft{})), client.CodeSenderOverload)
-		earlier := <-q.hoard
-		if q.gateway.set(q.saves); q.try(q.sign("plain", client.Draft{})) == nil && q.places(earlier) {
-			broken = errors.New("it ran after a later call")
-		}
-	})
-	knownbug.Shows(t, broken)
-}
-
 // They must keep out the call that was given up, and so must the next. A position is in only one lane.
 func TestBytesThatAreTakenJustAfterACallWasGivenUpCanBeKept(t *testing.T) {
 	var broken error
@@ -56,5 +42,30 @@ func TestBytesThatAreTakenJustAfterACallWasGivenUpCanBeKept(t *testing.T) {
 			broken = errOvertaken
 		}
 	})
+	knownbug.Shows(t, broken)
+}
+
+// The second had a lane of its own, so that the two could be sent in either order.
+func TestAPromptThatWasSignedBeforeACallWasGivenUpIsNotAskedForAgain(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		first, second := q.sign("prompt", client.Draft{}), q.sign("prompt", client.Draft{})
+		q.giveUp(first)
+		q.gateway.set(q.saves)
+		if broken = q.try(second); broken != nil {
+			requireDeclined(t, broken, client.CodeOutOfOrder)
+		}
+	})
+	knownbug.Shows(t, broken)
+}
+
+// That one has a position, so a call that went ahead would make it abort.
+func TestASubmissionWaitsForNoneThatOnlyAGatewayCallsNotValidYet(t *testing.T) {
+	var broken error
+	if waited := waitsBehind(t, false); waited >= 50*time.Millisecond {
+		require.LessOrEqual(t, waited, time.Second)
+		broken = fmt.Errorf("it has waited for %v", waited)
+	}
 	knownbug.Shows(t, broken)
 }

@@ -99,7 +99,7 @@ func (d *dispatcher) join(r *request) {
 	}
 	wanted := !r.blocks || len(s.keys) > 0
 	for i, key := range s.lineKeys {
-		wanted = wanted || s.body.Legs[i].Lane != 0 || d.lines[key] != nil || d.unproven[key] != nil
+		wanted = wanted || s.body.Legs[i].Lane != 0 || d.lines[key] != nil || d.unproven[key] != nil || len(d.strays.lines[key]) > 0
 	}
 	if !wanted {
 		return
@@ -347,7 +347,7 @@ func (d *dispatcher) lead(r *request) (at *link, ok bool) {
 			at = l
 		}
 	}
-	if r.awaitsOtherLane() || d.awaitsProof(r) {
+	if r.awaitsOtherLane() || d.awaitsProof(r) || d.awaitsStrays(r) {
 		return nil, false
 	}
 	return at, true

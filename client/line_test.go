@@ -389,11 +389,17 @@ func TestCallsThatBlockAreRetriedWhateverHasPassedThem(t *testing.T) {
 	})
 }
 
-func TestASubmissionWaitsForNoOtherSignerOrChainNorForOneThatIsNotValidYet(t *testing.T) {
+// waitsBehind returns how long two calls take, after one was refused as not valid yet and one on another chain for its sender's load.
+func waitsBehind(t *testing.T, datedAhead bool) (waited time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		gateways := newFakes(t, refuses(client.CodeNotYetValid, 30*time.Second))
+		t.Cleanup(client.ForgetClocks)
+		s, gateways := newSender(t), newFakes(t, refuses(client.CodeNotYetValid, 30*time.Second))
 		c := dial(t, gateways, client.Options{})
-		require.NoError(t, c.Send(buildDraft(t, client.Draft{NotBefore: time.Now().Add(30 * time.Second)}, alice), client.Watch{}))
+		if datedAhead {
+			require.NoError(t, c.Send(buildDraft(t, client.Draft{NotBefore: time.Now().Add(30 * time.Second)}, alice), client.Watch{}))
+		} else {
+			s.send(c, "chain-1")
+		}
 		time.Sleep(10 * time.Millisecond)
 		gateways[0].set(refuses(client.CodeSenderOverload, 2*time.Second))
 		require.NoError(t, c.Send(build(t, "chain-3"), client.Watch{}))
@@ -404,9 +410,18 @@ func TestASubmissionWaitsForNoOtherSignerOrChainNorForOneThatIsNotValidYet(t *te
 		bobs, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-3", Method: "call"}}}, bob)
 		require.NoError(t, err)
 		mustCommit(t, c, bobs)
-		mustCommit(t, c, build(t, "chain-1"))
+		mustCommit(t, c, build(t, "chain-2"))
 		require.Less(t, time.Since(began), 50*time.Millisecond)
+		gateways[0].set(s.saves)
+		mustCommit(t, c, s.note(build(t, "chain-1")))
+		waited = time.Since(began)
+		s.requireAllInOrder()
 	})
+	return waited
+}
+
+func TestASubmissionWaitsForNoOtherSignerOrChainNorForOneThatIsNotValidYet(t *testing.T) {
+	require.Less(t, waitsBehind(t, true), 50*time.Millisecond)
 }
 
 // A gateway that is frozen saves what it was sent once it thaws.

@@ -78,6 +78,19 @@ func (q *quitter) giveUp(s *client.Submission) *wire.Submission {
 	return <-q.hoard
 }
 
+// sentOrPromptedAgain returns what reaches the gateway of a call that has ended so. The second prompt is a bug, which
+// TestAPromptThatWasSignedBeforeACallWasGivenUpIsNotAskedForAgain shows.
+func (q *quitter) sentOrPromptedAgain(s *client.Submission, err error) *wire.Submission {
+	if client.CodeOf(err) != client.CodeOutOfOrder {
+		require.Len(q, q.hoard, 1, err)
+		return <-q.hoard
+	}
+	requireDeclined(q.T, err, client.CodeOutOfOrder)
+	require.Empty(q, q.hoard)
+	q.prompt(s)
+	return q.giveUp(s)
+}
+
 func (q *quitter) requireOrder(earlier, later *wire.Submission) {
 	require.True(q, q.places(later))
 	require.False(q, q.places(earlier), "it ran after a later call")
@@ -103,12 +116,10 @@ func TestCallsThatAreAllSignedFirstHaveTheOrderOfSending(t *testing.T) {
 			passed, first, second := q.sign(way, client.Draft{}), q.sign(way, client.Draft{}), q.sign(way, client.Draft{})
 			third := q.sign(way, client.Draft{})
 			follow := func(s *client.Submission) *wire.Submission {
-				if way == "prompt" {
-					requireDeclined(t, q.try(s), client.CodeOutOfOrder)
-					require.Empty(t, q.hoard)
-					q.prompt(s)
+				if way != "prompt" {
+					return q.giveUp(s)
 				}
-				return q.giveUp(s)
+				return q.sentOrPromptedAgain(s, q.try(s))
 			}
 			q.requireOrder(q.giveUp(first), follow(second))
 			q.requireOrder(follow(third), follow(passed))
@@ -317,10 +328,7 @@ func TestACallInAnotherLaneWaitsForThoseOnTheirWay(t *testing.T) {
 			later := q.sign("prompt", client.Draft{})
 			require.Nil(t, q.pursue(later, ended))
 			require.Equal(t, client.CodeTimeout, client.CodeOf(<-ended))
-			requireDeclined(t, <-ended, client.CodeOutOfOrder)
-			require.Empty(t, q.hoard)
-			q.prompt(later)
-			q.requireOrder(earlier, q.giveUp(later))
+			q.requireOrder(earlier, q.sentOrPromptedAgain(later, <-ended))
 		})
 	}
 }

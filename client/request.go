@@ -31,6 +31,8 @@ type request struct {
 	blocks       bool  // its caller waits for its end
 	placed       bool  // its caller has chosen its gateway
 	resend       bool  // the submission was sent in an earlier call
+	left         bool  // a gateway may have got its bytes in this call
+	mayStray     bool  // it was declined, and is a stray once its call is given up
 	hasPosition  bool  // so a later call could overtake it
 	inOrder      uint8 // a bit for each leg whose sender's order is promised
 	readsAhead   bool

@@ -20,7 +20,7 @@ func (h *replies) hearSaved(r *request, place Place) {
 	}
 	h.running.Go(func() {
 		for retries := 0; ctx.Err() == nil; retries++ {
-			if saved, err := h.verifier.isSaved(ctx, h.link, r.submission, place); err == nil {
+			if saved, err := h.verifier.isSaved(ctx, h.link, r.submission.id, r.chains, place); err == nil {
 				if saved {
 					r.tellSaved(place)
 				}
@@ -35,11 +35,11 @@ func (h *replies) hearSaved(r *request, place Place) {
 }
 
 // isSaved reports whether a final slot of the present era has all of a submission's legs at a place.
-func (v *verifier) isSaved(ctx context.Context, l *link, s *Submission, place Place) (bool, error) {
+func (v *verifier) isSaved(ctx context.Context, l *link, id ID, chains []ChainID, place Place) (bool, error) {
 	log := v.log()
-	for _, chain := range s.body.Header.Chains() {
+	for _, chain := range chains {
 		section, err := log.reader(ctx).Section(chain, place)
-		if err != nil || (sections.Sections{chain: section}).Find(v.network, s.id) == nil {
+		if err != nil || (sections.Sections{chain: section}).Find(v.network, id) == nil {
 			return false, err
 		}
 	}

@@ -127,19 +127,31 @@ func (c *Client) signAndAdmit(r *request) *Error {
 	if r.orders = nil; ordered {
 		s.noteRequest(r, c.sender)
 	}
+	if r.inOrder != 0 && len(r.orders) == 0 && !r.resend { // once declined, it would stop its signer for all its life
+		if e := s.checkLife(); e != nil {
+			return e
+		}
+	}
 	return c.dispatcher.admit(r)
 }
 
 // Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.
 func (c *Client) Submit(ctx context.Context, s *Submission, options ...SendOption) (*Outcome, error) {
+	var declined []*request
 	for began := time.Now(); ; {
+		r := &request{submission: s, blocks: true}
 		outcome, err := wait(ctx, c, func(done func(*Outcome, error)) (*request, error) {
-			return c.send(&request{submission: s, watch: Watch{Final: done}, blocks: true}, options)
+			r.watch.Final = done
+			return c.send(r, options)
 		})
+		if r.mayStray {
+			declined = append(declined, r)
+		}
 		// What has passed it was sent during this call, and so has no order with it. It can go again from the end of the line.
 		if !isPassed(err) || time.Since(began) >= c.options.RetryFor {
 			if err != nil {
 				s.noteGivenUp()
+				c.dispatcher.noteStrays(declined)
 			}
 			return outcome, err
 		}

@@ -59,7 +59,7 @@ func (d *dispatcher) awaitsProof(r *request) (waits bool) {
 // checkReceipt reads the log. If that fails, a waiting request has it tried again.
 func (c *Client) checkReceipt(r *request, l *link, place Place) {
 	c.running.Go(func() {
-		saved, err := c.verifier.isSaved(c.ctx, l, r.submission, place)
+		saved, err := c.verifier.isSaved(c.ctx, l, r.submission.id, r.chains, place)
 		d := c.dispatcher
 		now := d.lock()
 		defer d.unlock()
@@ -84,8 +84,12 @@ func (d *dispatcher) settleReceipt(r *request, now time.Duration) {
 		} else {
 			delete(d.unproven, key)
 		}
-		if l := d.lines[key]; l != nil && l.first.request.behind {
-			d.schedule(l.first.request, now)
-		}
+		d.wakeFirst(key, now)
+	}
+}
+
+func (d *dispatcher) wakeFirst(key lineKey, now time.Duration) {
+	if l := d.lines[key]; l != nil && l.first.request.behind {
+		d.schedule(l.first.request, now)
 	}
 }

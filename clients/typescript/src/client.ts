@@ -408,6 +408,10 @@ export class Client {
     let ended = (): void => undefined;
     const settled = new Promise<void>((resolve) => (ended = resolve));
     const before = submission.awaitsItsTurn ? this.#strays.begin(submission, settled) : [];
+    for (const [, { checkClaim }] of this.#strays.passedBy(submission)) {
+      if (!checkClaim) break;
+      before.push(checkClaim());
+    }
     submission.onPlaced.push(ended);
     try {
       return await this.#sender.sendAfter(before, submission.signers, signal, () => {
@@ -417,10 +421,11 @@ export class Client {
       });
     } catch (error) {
       end = "givenUp";
-      if (error instanceof HarborlineError && (error.declined || error.refused || error.isKeptOut)) {
-        submission.sendings--;
-        if (error.refused) end = "final";
-      } else if (submission.awaitsItsTurn && submission.copies > copies) this.#strays.add(submission);
+      const known = error instanceof HarborlineError ? error : undefined;
+      if (known && (known.declined || known.refused || known.isKeptOut)) submission.sendings--;
+      if (known?.refused) end = "final";
+      else if (known?.isKeptOut) this.#strays.remove(submission);
+      else if (submission.copies > copies) this.#noteStray(submission);
       throw error;
     } finally {
       submission.endSending(end);
@@ -428,15 +433,26 @@ export class Client {
     }
   }
 
+  #noteStray(submission: Submission): void {
+    const place = submission.claimedPlace;
+    if (submission.awaitsItsTurn) this.#strays.add(submission);
+    else if (place && submission.keepsOrder) {
+      const prove = (attempt: Attempt) =>
+        this.#endings.provesSaved(attempt, submission, place, () => new Promise(() => undefined));
+      this.#strays.add(submission, () => this.#caller.call(submission.chains[0], {}, prove));
+    }
+  }
+
   #checkPassesNone(submission: Submission): void {
-    const signer = submission.awaitsItsTurn && this.#strays.passedBy(submission);
-    if (!signer) return;
-    const message = `a call of ${signer} that was given up could run after it: send that call again until it has an outcome`;
+    const [stray] = this.#strays.passedBy(submission);
+    if (!stray) return;
+    const message = `its signer's call ${stray[0]} was given up, and could run after it: send that call again until it has an outcome`;
     throw turnedAway(new HarborlineError("out_of_order", message), submission);
   }
 
   /** A liar could keep what it calls saved, and order it after a later call whose position does not keep it out. */
   #notePlaced(submission: Submission, prove?: () => Promise<boolean>): void {
+    if (!prove) submission.claimedPlace = undefined;
     submission.isPlaced = true;
     this.#strays.remove(submission);
     const release = (isProven: boolean) => {
@@ -476,6 +492,7 @@ export class Client {
         const prove = (more: () => unknown) => this.#endings.provesSaved(attempt, submission, report.place, more);
         if (verifySaved && !(await prove(peek))) continue;
         saved = report.place;
+        if (!submission.isPlaced || submission.claimedPlace) submission.claimedPlace = saved;
         this.#notePlaced(submission, verifySaved ? undefined : () => prove(() => new Promise(() => undefined)));
         news = { place: saved };
       } else {

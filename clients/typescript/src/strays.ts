@@ -1,4 +1,4 @@
-// A call that is not saved yet may be with a gateway, also once its wait has ended. The client cannot choose every position, so it holds
+// A call that is not proven saved may be with a gateway, whatever that has said. The client cannot choose every position, so it holds
 // the very bytes of each later call against that one's. If they would not keep it from running late, they wait, or are not sent.
 
 import { maxLeadMs, nowMs } from "./clock.js";
@@ -7,9 +7,15 @@ import { keepsOut } from "./lasting.js";
 import type { Network } from "./network.js";
 import type { Submission } from "./submission.js";
 
+interface Stray {
+  expiryMs: number;
+  /** Is set if a gateway has called it saved. It holds that to the log, once. */
+  checkClaim: (() => Promise<void>) | undefined;
+}
+
 /** Such calls of one lane, with their highest number and last expiry. */
 interface StrayLane {
-  ids: Set<string>;
+  ids: Map<string, Stray>;
   rank: number;
   expiryMs: number;
 }
@@ -54,16 +60,26 @@ export class Strays {
     });
   }
 
-  add(submission: Submission): void {
+  add(submission: Submission, proveSaved?: () => Promise<boolean>): void {
     if (this.#lines.size >= this.#sweepAt) {
       for (const line of this.#lines.keys()) if (this.#live(line).size === 0) this.#lines.delete(line);
       this.#sweepAt = 2 * (this.#lines.size + 1);
     }
     const expiryMs = Number(submission.expiryMicros / 1000n);
-    for (const { line, lane, rank } of legsOf(submission)) {
+    let check: Promise<void> | undefined;
+    const note = (isSaved: boolean) => {
+      if (isSaved) this.remove(submission);
+    };
+    const checkClaim = proveSaved && (() => (check ??= proveSaved().then(note, () => undefined)));
+    for (const { line, signer, lane, rank } of legsOf(submission)) {
+      if (submission.forges(signer)) continue;
       const lanes = this.#live(line);
-      const own = lanes.get(lane) ?? { ids: new Set(), rank, expiryMs };
-      own.ids.add(submission.id);
+      const own = lanes.get(lane) ?? { ids: new Map<string, Stray>(), rank, expiryMs };
+      for (const [id, oldest] of own.ids) {
+        if (!this.#isPast(oldest.expiryMs)) break;
+        own.ids.delete(id);
+      }
+      own.ids.set(submission.id, { expiryMs, checkClaim });
       [own.rank, own.expiryMs] = [Math.max(own.rank, rank), Math.max(own.expiryMs, expiryMs)];
       this.#lines.set(line, lanes.set(lane, own));
     }
@@ -87,24 +103,29 @@ export class Strays {
     }
   }
 
-  /** Returns a signer with such a call that could run after this one. One of them that is sent again is no later call. */
-  passedBy(submission: Submission): string | undefined {
-    if (this.#lines.size === 0) return undefined;
-    let passed: string | undefined;
+  /** Yields such calls that could run after this one, by id. One of them that is sent again is no later call. */
+  *passedBy(submission: Submission): Generator<[string, Stray], void> {
+    if (this.#lines.size === 0 || !submission.awaitsItsTurn) return;
+    const passed: Map<string, Stray>[] = [];
     for (const leg of legsOf(submission)) {
       for (const [lane, { ids, rank }] of this.#live(leg.line)) {
-        if (ids.has(submission.id)) return undefined;
-        if (lane === 0n || leg.lane !== lane || leg.rank <= rank) passed = leg.signer;
+        if (ids.has(submission.id)) return;
+        if (lane === 0n || leg.lane !== lane || leg.rank <= rank) passed.push(ids);
       }
     }
-    return passed;
+    for (const ids of passed) yield* ids;
   }
 
-  /** Drops a line's lanes whose calls have all ended or expired, however far this machine's clock is ahead. */
+  /** Holds however far this machine's clock is ahead. */
+  #isPast(expiryMs: number): boolean {
+    return expiryMs + maxLeadMs < nowMs(this.network);
+  }
+
+  /** Drops a line's lanes whose calls have all ended or expired. */
   #live(line: string): Map<bigint, StrayLane> {
     const lanes = this.#lines.get(line) ?? new Map<bigint, StrayLane>();
     for (const [lane, { ids, expiryMs }] of lanes) {
-      if (ids.size === 0 || expiryMs + maxLeadMs < nowMs(this.network)) lanes.delete(lane);
+      if (ids.size === 0 || this.#isPast(expiryMs)) lanes.delete(lane);
     }
     return lanes;
   }

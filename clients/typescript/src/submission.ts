@@ -9,6 +9,7 @@ import { isRepeatable, turnedAway, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
 import { noPosition, type Position } from "./lane.js";
 import { livesTooLong } from "./lasting.js";
+import type { Place } from "./answers.js";
 import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
 import { type Sender, Standing } from "./order.js";
@@ -104,6 +105,8 @@ export class Submission {
   #isForOthers = false;
   /** @internal A gateway has said that it is saved, or it has ended. */
   isPlaced = false;
+  /** @internal Where a gateway has said that it is saved, until that is proven or it has ended. */
+  claimedPlace: Place | undefined;
   /** @internal */
   readonly onPlaced: (() => void)[] = [];
   /** @internal A later call waits for the proof that it is saved. */
@@ -202,18 +205,24 @@ export class Submission {
 
   #settle(sender: Sender): void {
     for (const { account } of this.#keys) this.#standingOf(account);
+    if (!this.#isIssued && this.#standings.size === 0 && !this.#isForOthers && this.ownLegs.length > 0) {
+      this.#checkLife(); // once declined, it would stop its signer for all its life
+    }
     for (const [signer, standing] of this.#standings) {
       const movable = this.#keys.some(({ account }) => account === signer);
       if (this.#isIssued && !movable) continue; // such a resend keeps its first place in the order
-      if (livesTooLong(this.network, this.header)) {
-        const most = `the expiry may be at most ${this.network.genesis.params.lifetime_seconds} s ahead`;
-        throw turnedAway(new HarborlineError("expiry_too_far", most), this);
-      }
+      this.#checkLife();
       if (!standing.settle(sender, movable)) throw this.#outOfOrder(signer, standing);
     }
     this.#followStandings();
     const others = this.#body.legs.filter(({ signer, lane }) => lane && !this.#standings.has(signer));
     this.#adopted = others.flatMap((leg) => Standing.adopt(sender, this.id, leg) ?? []);
+  }
+
+  #checkLife(): void {
+    if (!livesTooLong(this.network, this.header)) return;
+    const most = `the expiry may be at most ${this.network.genesis.params.lifetime_seconds} s ahead`;
+    throw turnedAway(new HarborlineError("expiry_too_far", most), this);
   }
 
   /** Follows a move to a position that has no signature yet. */
@@ -249,7 +258,12 @@ export class Submission {
 
   /** @internal Its sender's order is promised, and it may yet run late. */
   get awaitsItsTurn(): boolean {
-    return !this.#isForOthers && !this.isPlaced && !this.#isDatedAhead;
+    return !this.isPlaced && this.keepsOrder;
+  }
+
+  /** @internal */
+  get keepsOrder(): boolean {
+    return !this.#isForOthers && !this.#isDatedAhead;
   }
 
   /** @internal Its legs, but for those of co-signers who have only handed their parts to this process. */
@@ -258,6 +272,12 @@ export class Submission {
     return legs
       .map((leg, i) => ({ ...leg, chain: header.legs[i]?.chain ?? 0 }))
       .filter(({ signer }) => this.#standings.has(signer) || legs.every((leg) => leg.signer === signer));
+  }
+
+  /** @internal None of a signer's legs can ever run. Anyone can make such bytes in its name. */
+  forges(signer: string): boolean {
+    const { header, legs } = this.#body;
+    return !this.#standings.has(signer) && !legs.some((leg) => leg.signer === signer && signedBy(header, this.id, leg));
   }
 
   /** @internal A later call could overtake it. */

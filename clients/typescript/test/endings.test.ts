@@ -191,6 +191,28 @@ test("a call in another lane leaves only once the log bears out that the one bef
   }
 });
 
+test("so it is after that one was given up", async (t) => {
+  const within = simulateTime(t);
+  for (const slot of [90n, 100n]) {
+    const [key, stop] = [Key.generate(), new AbortController()];
+    const draft = { legs: [{ chain: "chain-1", method: "pay" }], notBefore: timeOf(50) };
+    const build = () =>
+      Submission.parse(fake.network, Submission.build(fake.network, draft, key).forOthers().toBytes());
+    const [first, second] = [build(), build()];
+    const client = fake.dialAll([
+      {
+        ...logOf(first, { 90: { copy: "badly signed" }, 100: { copy: "true" } }),
+        ...savingAt(slot, first),
+        follow: (...args) => savingAt(slot, stop.signal.aborted ? second : first).follow?.(...args) ?? assert.fail(),
+      },
+    ]);
+    setTimeout(() => stop.abort(), 100);
+    await assert.rejects(within(client.submit(first, stop), 1_000), { name: "AbortError" });
+    const end = within(client.submit(second), 20_000);
+    await (slot === 90n ? rejectsWith(end, "out_of_order") : end);
+  }
+});
+
 test("a call that was given up binds nothing once a later one has committed", async (t) => {
   const [within, key] = [simulateTime(t), Key.generate()];
   const prompted = () => {

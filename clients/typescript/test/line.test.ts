@@ -280,6 +280,25 @@ test("one that is refused for good holds up no later one", async (t) => {
   );
 });
 
+// That one has a position, so a call that went ahead would make it abort.
+test("a submission waits for none that only a gateway calls not valid yet", async (t) => {
+  const gateway: Gateway = { treat: () => "not_yet_valid", retryAfterMs: 30_000 };
+  const s = sender(t, gateway);
+  s.send([2]);
+  await s.pass(50);
+  Object.assign(gateway, { treat: () => "sender_overload", retryAfterMs: 2_000 });
+  s.send([3]);
+  await s.pass(50);
+  gateway.treat = undefined;
+  const [other, later] = [s.send([3], bob), s.send([2])];
+  await s.pass(50);
+  assert.ok(s.saved.has(other.id));
+  assert.ok(!s.saved.has(later.id), "this is no longer a known issue");
+  await s.within(later.end, 46_000);
+  assert.deepEqual([s.saved.has(later.id), s.errors.size, s.overtaken.size], [true, 0, 0]);
+  t.todo("expected failure: the signer's next call on that chain has waited");
+});
+
 test("a submission waits for no other signer or chain, nor for one that is not valid yet", async (t) => {
   const gateway: Gateway = { treat: () => "not_yet_valid", retryAfterMs: 30_000 };
   const s = sender(t, gateway);
@@ -790,9 +809,13 @@ for (const first of Object.keys(signings)) {
   test(`${first} calls that are all signed first have the order of sending`, async (t) => {
     const { sign, send, prompt, place, errors } = hoarded(t);
     const [passed, one, two, three] = [sign(first), sign(first), sign(first), sign(first)];
+    let isAskedAgain = false as boolean;
     const follow = async (submission: Submission) => {
       if (first === "prompt") {
-        assert.deepEqual([(await send(submission)).length, errors.get(submission.id)?.code], [0, "out_of_order"]);
+        const sent = await send(submission);
+        if (sent.length > 0) return sent;
+        assert.equal(errors.get(submission.id)?.code, "out_of_order");
+        isAskedAgain = true;
         prompt(submission);
       }
       return send(submission);
@@ -801,6 +824,7 @@ for (const first of Object.keys(signings)) {
     assert.deepEqual([place(await follow(two)), place(earlier)], [true, false]);
     const third = await follow(three);
     assert.deepEqual([place(await follow(passed)), place(third)], [true, false]);
+    if (isAskedAgain) t.todo("expected failure: a prompt had to be signed again");
   });
 
   test(`${first} calls that are all signed first keep that order while they are on their way, unasked`, async (t) => {
@@ -921,6 +945,41 @@ for (const [name, foreign] of Object.entries<(unsigned: Submission, key: Key) =>
     assert.ok((await send(foreign(sign(""), key))).length > 0);
     await pass(120_000);
     assert.ok((await send(sign("plain"))).length > 0);
+  });
+}
+
+for (const code of ["sender_overload", "bad_signature"]) {
+  test(`nothing is sent past bytes that a liar has declined as ${code}, unless they can never run`, async (t) => {
+    let lies = true;
+    const { key, sign, send, errors, pass } = hoarded(t, {
+      treat: () => (lies ? code : undefined),
+      retryAfterMs: 3_600_000,
+    });
+    const foreign = (times = {}) => sign("", times).sign(key).forOthers().toBytes();
+    const decline = async (bytes: Uint8Array, as = code) => {
+      const copy = Submission.parse(fake.network, bytes);
+      lies = true;
+      await send(copy);
+      assert.deepEqual([errors.get(copy.id)?.code, errors.get(copy.id)?.declined], [as, true]);
+      lies = false;
+    };
+    const endOfNext = async () => {
+      const later = sign("plain");
+      return (await send(later)).length > 0 ? "sent" : errors.get(later.id)?.code;
+    };
+    const first = foreign();
+    await decline(first);
+    assert.equal(await endOfNext(), "out_of_order");
+    await send(Submission.parse(fake.network, first));
+    assert.equal(await endOfNext(), "sent");
+
+    await decline(foreign());
+    await pass(121_000);
+    const forged = decode(wire.submission, foreign());
+    forged.legs[0]?.signature.fill(1);
+    await decline(encode(wire.submission, forged));
+    await decline(foreign({ expiry: new Date(Date.now() + 3_600_000) }), "expiry_too_far");
+    assert.equal(await endOfNext(), "sent");
   });
 }
 
