@@ -188,3 +188,40 @@ func TestNothingPassesASubmissionByWayOfAnExpiredOne(t *testing.T) {
 	require.Equal(t, gateway.OutOfTurn, w.await(time.Second, l.attempts[last]).Stage)
 	w.commits(time.Second, l.attempts[l.resend(last, l.resend(expired))])
 }
+
+// A gateway that thaws reads a submission and its cancel together.
+func TestASubmissionInLineThatIsCancelledBeforeItsBatchIsNotOrdered(t *testing.T) {
+	w := newWorld(t)
+	w.sender = ann
+	l, signed := w.openLiner(), codec.Encode(w.sign(time.Minute, add(1), add(2)))
+	l.attempts, l.sent = append(l.attempts, new(attempt)), append(l.sent, signed)
+	w.on(0, func(*gateway.Gateway) {
+		submit, _ := l.session.Check(l.Now(), []gateway.Submission{{Bytes: signed, Line: new(gateway.Line)}})
+		submit()
+		l.session.Cancel([]uint64{0})
+	})
+	w.Run(time.Second)
+	w.requireTotal(0, 2, 0)
+	w.commits(time.Second, l.attempts[l.resend(0)])
+}
+
+// The large bundle is parked until the small call before it is saved.
+func TestAParkedSubmissionInLineThatIsCancelledIsNeitherOrderedNorPassed(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Storage(), true)
+	w.sender = ann
+	l := w.openLiner()
+	first := l.send(nil, []call{add(1)})
+	bundle := l.send(nil, []call{{chain: 1, method: "add", memo: 40 << 10}, add(2)}, first)
+	next := l.send(nil, []call{add(2)}, bundle)
+	w.Run(50 * time.Millisecond)
+	require.Empty(t, l.attempts[bundle].updates)
+	w.on(0, func(*gateway.Gateway) { l.session.Cancel([]uint64{bundle}) })
+	w.isolate(w.Network.Storage(), false)
+	require.Equal(t, []gateway.Stage{gateway.OutOfTurn}, l.stages(next))
+	w.commits(5*time.Second, l.attempts[first])
+	w.requireTotal(0, 2, 0)
+	again := l.resend(bundle)
+	last := l.resend(next, again)
+	w.commits(time.Second, l.attempts[again], l.attempts[last])
+}

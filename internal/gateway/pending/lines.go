@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/gateway/update"
@@ -76,9 +77,24 @@ func (t *Table) lostTurn(f *flight) bool {
 	return true
 }
 
+// forsaken reports whether a flight's client has left it, and no later one of its senders would be ordered without it.
+func (f *flight) forsaken() bool {
+	if !f.left || len(f.watchers) > 0 {
+		return false
+	}
+	for i := range f.legs {
+		if next := f.legs[i].after; next != nil && !slices.Contains(next.follows, f) {
+			return false
+		}
+	}
+	return true
+}
+
 // hasTurn reports whether a flight that is in no batch may go on toward one. If not, it has been dealt with.
 func (t *Table) hasTurn(f *flight) bool {
 	switch ahead := t.obstacle(f); {
+	case f.forsaken():
+		t.sendBack(f)
 	case ahead == nil:
 		return true
 	case ahead.over || len(ahead.heldUp) >= mostHeldUp || f.state == parked: // copies could join that one

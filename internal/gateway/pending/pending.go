@@ -431,9 +431,9 @@ func (t *Table) Abandoned(s *batching.Submission) bool {
 }
 
 // stillWanted is stillLive for a flight that is in no batch, and ends one that nobody watches, unless it has a place in its
-// senders' order. A resend must find it there.
+// senders' order. A resend must find it there, if its client keeps no lines.
 func (t *Table) stillWanted(f *flight) bool {
-	if len(f.watchers) > 0 || f.inOrder {
+	if len(f.watchers) > 0 || (f.inOrder && !f.forsaken()) {
 		return t.stillLive(f)
 	}
 	t.unbatch(f)

@@ -1,5 +1,5 @@
 // Burster has one signer send a burst of 800 payments each second, for SECONDS. They are spread over all chains, and a quarter are bundles.
-// It exits with 1 if a transaction aborts as overtaken.
+// It exits with 1 if a transaction aborts as overtaken, or over one bundle in 100.
 package main
 
 import (
@@ -21,11 +21,11 @@ func main() {
 	key, chains := client.NewKey(client.Seed{1}), c.Network().Genesis.Chains
 	var all sync.WaitGroup
 	var mu sync.Mutex
-	ends := map[string]int{}
+	ends, bundles := map[string]int{}, 0
 	for i := range burst * must.Get(strconv.Atoi(os.Args[1])) {
 		kind, legs := "transactions", 1
 		if rand.N(4) == 0 {
-			kind, legs = "bundles", 2
+			kind, legs, bundles = "bundles", 2, bundles+1
 		}
 		var draft client.Draft
 		for _, chain := range rand.Perm(len(chains))[:legs] {
@@ -52,7 +52,7 @@ func main() {
 	}
 	all.Wait()
 	fmt.Println(ends)
-	if ends["transactions overtaken"] > 0 {
+	if ends["transactions overtaken"] > 0 || ends["bundles overtaken"] > bundles/100 {
 		os.Exit(1)
 	}
 }
