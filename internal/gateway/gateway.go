@@ -202,7 +202,7 @@ func (g *Gateway) Respond(question wire.Message, answer func(wire.Message)) {
 }
 
 // Ready implements node.Core.
-func (g *Gateway) Ready() bool { return g.view.Ready(g.cfg.Now()) }
+func (g *Gateway) Ready() bool { return g.view.Ready(g.cfg.Now()) && g.batcher.ReachesStorage() }
 
 // Close implements node.Core.
 func (g *Gateway) Close() error { return nil }

@@ -260,3 +260,17 @@ func TestAHandoverThatIsNotFinalizedInItsViewEndsThroughAFiller(t *testing.T) {
 	}
 	w.commits(5*time.Second, w.send(add(1), add(2)))
 }
+
+func TestAGatewayIsNotReadyWithoutAQuorumOfStorage(t *testing.T) {
+	w := newChanging(t)
+	storage, g := w.Network.Storage(), w.gatewayNode(0)
+	down := w.nodesOf(storage)[storage.Quorum-1:]
+	for _, n := range down {
+		require.True(t, g.Core.Ready())
+		n.Kill()
+		w.Run(100 * time.Millisecond)
+	}
+	require.False(t, g.Core.Ready())
+	require.NoError(t, down[0].Start())
+	require.True(t, w.RunUntil(time.Second, g.Core.Ready))
+}

@@ -118,11 +118,14 @@ func (b *Batcher) refused(from wire.NodeID, r *wire.StoreRefused) {
 func (b *Batcher) CutOff(now time.Time) bool {
 	for _, l := range b.lanes {
 		if len(l.pending) > 0 && now.Sub(l.pending[0].sealed) > cutOffAfter {
-			return !b.linked(b.storage()) || !b.linked(b.cfg.Network.Sequencers())
+			return !b.ReachesStorage() || !b.linked(b.cfg.Network.Sequencers())
 		}
 	}
 	return false
 }
+
+// ReachesStorage reports whether a quorum of the gateway's storage group has a link.
+func (b *Batcher) ReachesStorage() bool { return b.linked(b.storage()) }
 
 func (b *Batcher) linked(c *wire.Committee) bool { return b.cfg.Reach(c) > 0 }
 
