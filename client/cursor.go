@@ -46,7 +46,7 @@ func cursorAt(judge *proof.Judge, chain ChainID, at wire.Position) (wire.Cursor,
 	if n.Era() != judge.Era { // the registry may have lost a takeback since
 		return wire.Cursor{}, wire.ErrOtherEra
 	}
-	return judge.CursorAt(at).Under(n.Takebacks(chain)), nil
+	return n.CursorOn(chain, judge.CursorAt(at)), nil
 }
 
 // forGateway leaves out the takebacks, which the client checks by itself and gateways of release 0.4.0 cannot read.

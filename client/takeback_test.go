@@ -2,7 +2,7 @@ package client_test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"iter"
 	"testing"
 	"testing/synctest"
@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -132,13 +132,25 @@ func TestTheCursorOfARollbackHasTheFormOfTheOneRolledBack(t *testing.T) {
 }
 
 func TestACursorOfRelease4IsRolledBackByALostTakeback(t *testing.T) {
-	r := newRecoveries()
-	recovered := r.next(wire.Era{})
-	old := wire.Cursor{Position: wire.Position{Slot: keptSlot}, Era: wire.Shorten(r.first.ID), Seen: finalSlot, Block: 1}
-	require.NotNil(t, recovered.RollbackOn(1, old.Under(wire.Redos{{From: keptSlot - 2, Through: finalSlot}})))
-	var broken error
-	if recovered.RollbackOn(1, old) == nil {
-		broken = errors.New("its follower keeps the void results")
-	}
-	knownbug.Shows(t, broken)
+	synctest.Test(t, func(t *testing.T) {
+		r := recoveries{sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 1, Executors: 3}, sim.WithAdmin)}
+		own, err := cursorAfter(new(eraGateway).dial(t, r.first, r.first).Events(t.Context(), "chain-1", keptSlot-1), keptSlot-1)
+		require.NoError(t, err)
+		sawUntil := func(seen client.Slot) string {
+			return fmt.Sprintf("%d-%016x-%d-%016x", keptSlot, wire.Shorten(r.first.ID), seen, 1)
+		}
+		for cursor, mayBeVoid := range map[string]bool{own: false, sawUntil(keptSlot): false, sawUntil(keptSlot + 1): true} {
+			c := new(eraGateway).dial(t, r.first, r.next(wire.Era{}))
+			_, followed := cursorAfter(c.Follow(t.Context(), "chain-1", cursor), finalSlot)
+			_, listed := c.History(t.Context(), "chain-1", client.HistoryOptions{Cursor: cursor, OldestFirst: true})
+			for _, err := range []error{followed, listed} {
+				if back := client.RollbackOf(err); mayBeVoid {
+					require.NotNil(t, back, "its follower keeps the void results")
+					require.Zero(t, back.Kept)
+					_, err = cursorAfter(c.Follow(t.Context(), "chain-1", back.Cursor), finalSlot)
+				}
+				require.NoError(t, err)
+			}
+		}
+	})
 }

@@ -43,6 +43,10 @@ func (s *service) checkCursor(ctx context.Context, chain wire.ChainID, c wire.Cu
 	return err
 }
 
+// makesOwnCursors reports whether a caller takes no rollback on a gateway's word. One of release 0.4.0 would only be stopped by
+// the rule for its cursors, which it does not know.
+func (s *service) makesOwnCursors(canonicalOnly bool) bool { return canonicalOnly && !s.observes() }
+
 // takebacks is what a chain had taken back before a watch's cursor was checked.
 type takebacks struct {
 	chain   wire.ChainID
@@ -63,5 +67,5 @@ func (t takebacks) check(n *wire.Network) error {
 
 // cursorAt names a position that follows from a final header.
 func (s *service) cursorAt(chain wire.ChainID, at wire.Position, final *wire.BlockHeader) string {
-	return proof.TipOf(s.network, final).CursorAt(at).Under(s.network.Takebacks(chain)).String()
+	return s.network.CursorOn(chain, proof.TipOf(s.network, final).CursorAt(at)).String()
 }

@@ -11,9 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
@@ -76,4 +78,21 @@ func TestRelease4ReadsAGatewaysCursorAfterATakeback(t *testing.T) {
 		broken = fmt.Errorf("release 0.4.0 reads only SLOT-ERA-SEEN-BLOCK, not %s", cursor)
 	}
 	knownbug.Shows(t, broken)
+}
+
+func TestACursorOfRelease4IsRolledBackUnlessItsClientWouldNotBelieveThat(t *testing.T) {
+	s, _ := serviceOf(t, longPast{})
+	first := sim.NewNetwork(sim.SmallShape, sim.WithAdmin)
+	final := wire.FinalHeader{Header: wire.BlockHeader{Slot: 5, View: 5, Time: 1, Registry: first.Registry()}}
+	digest := wire.Ballot{Kind: wire.Finalize, View: 5, Block: final.Header.Hash()}.Digest(first)
+	for _, id := range first.Sequencers().Nodes[:first.Sequencers().Quorum] {
+		final.Finality.Votes = append(final.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+	}
+	s.network = sim.Recovered(first, wire.Era{Time: 2, Kept: wire.LogEnd{Final: final}})
+	old := fmt.Sprintf("4-%016x-9-%016x", wire.Shorten(first.ID), 1)
+	require.ErrorContains(t, s.resume(t.Context(), &watch.Request{Chain: 1}, old, 0, false), "slots after 0")
+	require.NoError(t, s.resume(t.Context(), &watch.Request{Chain: 1}, old, 0, true))
+	s.core = observerCore{}
+	require.ErrorContains(t, s.resume(t.Context(), &watch.Request{Chain: 1}, old, 0, true), "slots after 0")
+	require.NoError(t, s.resume(t.Context(), &watch.Request{Chain: 1}, "4.0"+old[1:], 0, true))
 }

@@ -24,6 +24,7 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	if err != nil {
 		return nil, connectError(refusal.New(refusal.Malformed, "%v", err))
 	}
+	cursor.Whole = cursor.Whole || s.makesOwnCursors(req.GetCanonicalOnly())
 	wanted, no := parseSelection(req, cursor.Position)
 	if no != nil {
 		return nil, connectError(no)

@@ -104,7 +104,7 @@ func (w *streamWatcher) start(ctx context.Context, asked frame.Watch) error {
 		return s.confirm(ctx, refusal.New(refusal.UnknownChain, "there is no chain %d", asked.Chain), same)
 	}
 	w.taken = takebacksIn(s.network, asked.Chain)
-	err := s.resume(ctx, &wanted, asked.Cursor, 0)
+	err := s.resume(ctx, &wanted, asked.Cursor, 0, true)
 	if err == nil {
 		w.whileOpen(func() {
 			w.giveUp = nil

@@ -85,7 +85,7 @@ func (s *service) parseWatch(ctx context.Context, req *pb.WatchRequest) (wanted 
 		return wanted, connectError(no)
 	}
 	if wanted.Chain, err = s.findChain(ctx, req.GetChain()); err == nil {
-		err = s.resume(ctx, &wanted, req.GetCursor(), wire.Slot(req.GetFromSlot()))
+		err = s.resume(ctx, &wanted, req.GetCursor(), wire.Slot(req.GetFromSlot()), req.GetCanonicalOnly())
 	}
 	if err == nil && wanted.From == 0 && req.GetBeganMsAgo() > 0 {
 		wanted.Page = 0
@@ -121,7 +121,7 @@ func (s *service) firstSlotWithin(ctx context.Context, age time.Duration) (wire.
 }
 
 // resume checks a watch, and has it begin at a cursor, or else at a slot.
-func (s *service) resume(ctx context.Context, wanted *watch.Request, text string, slot wire.Slot) error {
+func (s *service) resume(ctx context.Context, wanted *watch.Request, text string, slot wire.Slot, canonicalOnly bool) error {
 	cursor, err := wire.ParseWatchCursor(text)
 	if err = cmp.Or(err, wanted.Filter.Check()); err != nil {
 		return connectError(refusal.New(refusal.Malformed, "%v", err))
@@ -134,6 +134,7 @@ func (s *service) resume(ctx context.Context, wanted *watch.Request, text string
 		}
 	}
 	cursor.Position = wire.Position{Slot: wanted.From, Index: wanted.Page} // a page counts only as being inside the slot
+	cursor.Whole = cursor.Whole || s.makesOwnCursors(canonicalOnly)
 	return s.checkCursor(ctx, wanted.Chain, cursor)
 }
 

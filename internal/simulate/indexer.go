@@ -65,6 +65,7 @@ func (x *indexer) take(from account, reply *gateway.SpanReply) {
 		x.rows[slot.Slot] = append(x.rows[slot.Slot], slot.Outcomes...)
 	}
 	x.cursor = judge.CursorAt(wire.Position{Slot: reply.Span.Statement.Until + 1})
+	x.cursor.Whole = true
 }
 
 // check waits until the indexer has caught up, and compares it with the twin.

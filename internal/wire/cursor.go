@@ -25,6 +25,8 @@ type Cursor struct {
 	// Taken spans the chain's takebacks under which the outcomes before the position were got. No registry tells of one that
 	// a recovery has lost, and the kept slots then have their former results again.
 	Taken struct{ From, Through Slot }
+	// Whole says that there were none, if Taken is empty. No cursor of release 0.4.0 or of its rules says that.
+	Whole bool
 }
 
 // Under returns the cursor of outcomes that were got after these takebacks, and no others.
@@ -34,6 +36,12 @@ func (c Cursor) Under(taken Redos) Cursor {
 		c.Taken.From = min(c.Taken.From, max(r.From, 1))
 	}
 	return c
+}
+
+// CursorOn completes the cursor of an answer that a chain has just given.
+func (n *Network) CursorOn(chain ChainID, c Cursor) Cursor {
+	c.Whole = n.Rules().Since5()
+	return c.Under(n.Takebacks(chain))
 }
 
 // ShortHash is the first eight bytes of a hash. That tells apart the logs of a network, which nobody chooses.
@@ -48,6 +56,8 @@ func (c Cursor) Bare() bool { return c.Era == 0 }
 // asOf is the newest slot that was known when the outcomes before the position were got, or zero.
 func (c Cursor) asOf() Slot { return cmp.Or(c.Seen, Slot(c.Block)) }
 
+func (c Cursor) namesNoTakeback() bool { return c.asOf() != 0 && c.Taken.From == 0 }
+
 func (c Cursor) origin() string {
 	text := fmt.Sprintf("%016x-%d-%016x", c.Era, c.Seen, c.Block)
 	if c.Taken.From != 0 {
@@ -57,11 +67,13 @@ func (c Cursor) origin() string {
 }
 
 // String writes "SLOT.INDEX-ERA-SEEN-BLOCK" without an index of zero, or only the position of a bare cursor.
-// After a takeback it adds "-FROM-THROUGH".
+// After a takeback it adds "-FROM-THROUGH". To say that there was none, the index begins with a zero, which release 0.4.0 reads and never writes.
 func (c Cursor) String() string {
 	position := strings.TrimSuffix(c.Position.String(), ".0")
 	if c.Bare() {
 		return position
+	} else if c.namesNoTakeback() && c.Whole {
+		position = fmt.Sprintf("%d.0%.0d", c.Slot, c.Index)
 	}
 	return position + "-" + c.origin()
 }
@@ -76,6 +88,7 @@ func ParseCursor(text string) (c Cursor, err error) {
 	if c.Slot == 0 || c.Bare() || origin != c.origin() {
 		return Cursor{}, fmt.Errorf("%.80q is neither a slot nor a whole cursor", text)
 	}
+	c.Whole = c.namesNoTakeback() && strings.Contains(position, ".0")
 	return c, nil
 }
 
@@ -99,7 +112,9 @@ type Rollback struct {
 // Explain says what to do about a rollback of a cursor.
 func (r *Rollback) Explain(n *Network, c Cursor) string {
 	what := "the network was recovered, and the slots after %d are not those that it had before"
-	if n.RollbackOf(c) == nil {
+	if n.mayHaveLostTakeback(c) {
+		what = "the network was recovered, and a cursor of release 0.4.0 cannot tell whether that has changed the results of the slots after %d"
+	} else if n.RollbackOf(c) == nil {
 		what = "the chain has taken back the results of the slots after %d"
 	}
 	text := fmt.Sprintf(what+": undo all that came from them, and go on from the cursor %s", r.Kept, r.Cursor)
@@ -143,6 +158,12 @@ func (n *Network) RollbackOf(c Cursor) *Rollback {
 	return &Rollback{Kept: kept, Cursor: n.CursorAt(kept + 1)}
 }
 
+func (n *Network) mayHaveLostTakeback(c Cursor) bool {
+	era, _ := n.EraOf(c)
+	kept, _ := n.KeptOf(era)
+	return n.Rules().Since5() && c.namesNoTakeback() && !c.Whole && c.asOf() > kept && n.LostSince(era)
+}
+
 // RollbackOn is RollbackOf that also heeds the takebacks that a chain has gained or lost since the cursor was made. One that does not
 // say when that was has nothing before it to undo. The rollback's cursor says it too, since more may change before it is used.
 func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
@@ -156,6 +177,8 @@ func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
 	taken := n.Takebacks(chain)
 	if seen = min(seen, kept); c.Taken.Through > kept {
 		taken = append(taken, Redo{From: c.Taken.From, Through: c.Taken.Through})
+	} else if n.mayHaveLostTakeback(c) {
+		taken = append(taken, Redo{From: 1, Through: c.asOf()})
 	}
 	for _, r := range taken {
 		from := max(r.From, 1)
@@ -168,7 +191,9 @@ func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
 		if c.Taken.From != 0 { // otherwise its holder may be of release 0.4.0, which cannot read them
 			taken = slices.DeleteFunc(n.Takebacks(chain), func(r Redo) bool { return max(r.From, 1) > back.Kept })
 		}
-		back.Cursor = Cursor{Position: Position{Slot: back.Kept + 1}, Era: Shorten(n.Era()), Block: ShortHash(seen)}.Under(taken).String()
+		next := Cursor{Position: Position{Slot: back.Kept + 1}, Era: Shorten(n.Era()), Block: ShortHash(seen)}.Under(taken)
+		next.Whole = c.Whole || (c.Taken.From != 0 && n.Rules().Since5())
+		back.Cursor = next.String()
 	}
 	return back
 }

@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,4 +25,16 @@ func FuzzCursor(f *testing.F) {
 		require.Equal(t, c, again)
 		require.Equal(t, !strings.Contains(text, "-"), c.Bare(), "a cursor that is cut short must not pass for a slot")
 	})
+}
+
+func TestACursorTellsWhetherRelease4HasMadeIt(t *testing.T) {
+	const origin = "-00000000000000ab-9-00000000000000cd"
+	readByRelease4 := regexp.MustCompile(`^([1-9]\d{0,14})(?:\.(\d{1,9}))?(-[\da-f]{16}-(?:0|[1-9]\d{0,14})-[\da-f]{16})?$`)
+	for position, old := range map[string]bool{"7": true, "7.20": true, "7.0": false, "7.020": false} {
+		c, err := wire.ParseCursor(position + origin)
+		require.NoError(t, err)
+		require.Equal(t, position+origin, c.String())
+		require.Equal(t, old, !c.Whole)
+		require.Regexp(t, readByRelease4, c.String())
+	}
 }

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { decode, encode } from "../src/codec.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import type { Network } from "../src/network.js";
-import { originOf, parseCursor, rollbackOn } from "../src/proof/cursor.js";
+import { originOf, originOn, parseCursor, rollbackOn, showCursor } from "../src/proof/cursor.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
 
@@ -106,4 +106,19 @@ test("the cursor of a rollback names takebacks only if the one rolled back does,
     const back = rollbackOn(twice, 1, parseCursor(resuming(13, 12) + ending));
     assert.deepEqual(back?.rollback, { kept: 10, cursor: resuming(11, 12) + ending });
   }
+});
+
+test("a cursor of release 0.4.0 goes back to the start if a recovery may have lost a takeback that it has seen", () => {
+  const recovered = {
+    era: fake.network.id,
+    since: () => ({ kept: 12, lost: true }),
+    takebacks: () => [],
+    rulesAt: () => 5,
+  } as unknown as Network;
+  const keptOf = (position: string, slot: number) =>
+    rollbackOn(recovered, 1, parseCursor(position + originOf({ era: fake.network.id, slot })))?.rollback?.kept;
+  assert.deepEqual([keptOf("10", 13), keptOf("20.3", 20), keptOf("10", 12)], [0, 0, undefined]);
+  assert.deepEqual([keptOf("10.0", 13), keptOf("20.03", 20)], [undefined, 12]);
+  const judge = { network: recovered, tip: { era: fake.network.id, slot: 13 } } as Parameters<typeof originOn>[0];
+  assert.match(showCursor({ slot: 10, index: 0, ...originOn(judge, 1) }), /^10\.0-/);
 });

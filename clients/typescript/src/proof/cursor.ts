@@ -15,21 +15,30 @@ export interface Cursor {
    * Then "-FROM-THROUGH" spans the chain's takebacks, if it had any. No registry tells of one that a recovery has lost.
    */
   origin: string;
+  /** There were no takebacks, if it names none. No cursor of release 0.4.0 or of its rules says that. */
+  isWhole?: boolean;
 }
 
 const short = (hash: string) => hash.slice(0, 16);
 
 /** The empty text gives slot zero. */
 export function parseCursor(text: string): Cursor {
-  const [whole, slot = "0", index = "0", origin = ""] =
+  const [whole, slot = "0", index = "", origin = ""] =
     /^([1-9]\d{0,14})(?:\.(\d{1,9}))?(-(?!0{16})[\da-f]{16}-(?:0|[1-9]\d{0,14})-[\da-f]{16}(?:(?:-[1-9]\d{0,14}){2})?)?$/.exec(
       text,
     ) ?? [""];
   must(whole === text, "a cursor is one that the client has given, or a slot from 1 on");
-  return { slot: Number(slot), index: Number(index), origin };
+  const cursor = { slot: Number(slot), index: Number(index), origin };
+  return namesNoTakeback(cursor) && index.startsWith("0") ? { ...cursor, isWhole: true } : cursor;
 }
 
-export const showCursor = ({ slot, index, origin }: Cursor): string => `${slot}${index ? `.${index}` : ""}${origin}`;
+const namesNoTakeback = (cursor: Cursor) => asOf(cursor) > 0 && cursor.origin.split("-").length === 4;
+
+/** To say that there was no takeback, the index begins with a zero, which release 0.4.0 reads and never writes. */
+export function showCursor(cursor: Cursor): string {
+  const index = `${namesNoTakeback(cursor) && cursor.isWhole ? "0" : ""}${cursor.index || ""}`;
+  return `${cursor.slot}${index && `.${index}`}${cursor.origin}`;
+}
 
 /** The origin of all that follows from a final block, or of an era alone. */
 export const originOf = ({ era, slot = 0, block = "0".repeat(16) }: Partial<Tip> & { era: string }): string =>
@@ -38,10 +47,14 @@ export const originOf = ({ era, slot = 0, block = "0".repeat(16) }: Partial<Tip>
 const spanning = (taken: readonly Takeback[]): string =>
   taken.length > 0 ? `-${Math.min(...taken.map((t) => t.from))}-${Math.max(...taken.map((t) => t.through))}` : "";
 
+const marksWhole = (network: Network) => network.rulesAt(Infinity) >= 5;
+
+export type Origin = Pick<Cursor, "origin" | "isWhole">;
+
 /** The origin of what follows from a chain's answer that a judge has passed. */
-export function originOn({ network, tip }: Judge, chain: number): string {
+export function originOn({ network, tip }: Judge, chain: number): Origin {
   must(network.era === tip.era, "the proof is of another era"); // the registry may have lost a takeback since
-  return originOf(tip) + spanning(network.takebacks(chain));
+  return { origin: originOf(tip) + spanning(network.takebacks(chain)), isWhole: marksWhole(network) };
 }
 
 /** Leaves out the takebacks, which the client checks by itself and gateways of release 0.4.0 cannot read. */
@@ -82,7 +95,9 @@ export function rollbackOn(network: Network, chain: number, cursor: Cursor): Har
   const [seen, shared] = [Math.min(asOf(cursor), since.kept), lost?.rollback?.kept ?? Infinity];
   const taken = network.takebacks(chain);
   const [first = 0, last = 0] = cursor.origin.split("-").slice(4).map(Number);
+  const mayHaveLostOne = since.lost && asOf(cursor) > since.kept && namesNoTakeback(cursor) && !cursor.isWhole && marksWhole(network);
   const passed = taken
+    .concat(mayHaveLostOne ? [{ from: 1, through: asOf(cursor) }] : [])
     .concat(last > since.kept ? [{ from: first, through: last }] : [])
     .filter(({ from, through }) => seen < through && cursor.slot + Math.sign(cursor.index) > from);
   const kept = Math.min(shared, ...passed.map(({ from }) => from - 1));
@@ -90,8 +105,11 @@ export function rollbackOn(network: Network, chain: number, cursor: Cursor): Har
   // The holder of a cursor that names no takebacks may be of release 0.4.0, which cannot read them.
   const ending = first > 0 ? spanning(taken.filter(({ from }) => from <= kept)) : "";
   const origin = originOf({ era: network.era, block: seen.toString(16).padStart(16, "0") }) + ending;
-  const what = kept < shared ? `the chain has taken back the results of the slots after ${kept}` : lostAfter(kept);
-  return rolledBack(what, kept, showCursor({ slot: kept + 1, index: 0, origin }));
+  let what = kept < shared ? `the chain has taken back the results of the slots after ${kept}` : lostAfter(kept);
+  if (mayHaveLostOne)
+    what = `the network was recovered, and a cursor of release 0.4.0 cannot tell whether that has changed the results of the slots after ${kept}`;
+  const isWhole = cursor.isWhole === true || (first > 0 && !ending && marksWhole(network));
+  return rolledBack(what, kept, showCursor({ slot: kept + 1, index: 0, origin, isWhole }));
 }
 
 /** Throws unless an answer of the network's present era can follow from a cursor. */

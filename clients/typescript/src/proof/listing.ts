@@ -70,7 +70,7 @@ export async function verifyListing(
   const outcomes = listedOutcomes(judge.network, got.chain, data);
   return {
     outcomes,
-    next: showCursor({ ...got.next, origin: originOn(judge, got.chain) }),
+    next: showCursor({ ...got.next, ...originOn(judge, got.chain) }),
     more: got.more,
     slot: got.newest,
   };

@@ -5,7 +5,7 @@ import { merkleClimbAll } from "../crypto.js";
 import { must } from "../errors.js";
 import type { WatchOptions } from "../options.js";
 import * as wire from "../wire.js";
-import { type Cursor, originOn, showCursor } from "./cursor.js";
+import { type Cursor, type Origin, originOn, showCursor } from "./cursor.js";
 import type { Judge } from "./judge.js";
 import { accountOrZeros } from "./listing.js";
 import { type Names, showPastOutcome } from "./show.js";
@@ -27,7 +27,7 @@ export interface Piece {
   nextPage: number;
   bytes: number;
   /** That of a cursor after it. */
-  origin: string;
+  origin: Origin;
   outcomes: PastOutcome[];
 }
 
@@ -157,7 +157,7 @@ export class Joiner {
       "the span does not start where the last one ended",
     );
     must(this.#bytes + piece.bytes <= maxSlotBytes, "one slot has over 1 GiB of outcomes");
-    this.next = { slot: until + 1, index: nextPage, origin: piece.origin };
+    this.next = { slot: until + 1, index: nextPage, ...piece.origin };
     const span = this.#gathered ?? { chain, from: slot, until, outcomes: [], next: "" };
     [span.until, span.next] = [until, showCursor(this.next)];
     const last = span.outcomes.at(-1);
