@@ -26,6 +26,6 @@ func (c *Client) withLapse(ctx context.Context, l *link, change *SignedChange) (
 		headers[i] = wire.FinalHeader{Header: o.Header, Finality: o.Finality}
 	}
 	proven := *change
-	proven.Lapse = &wire.Lapse{Ordered: headers[0], Expired: headers[1]}
+	proven.Lapse = wire.NewLapse(headers[0], headers[1])
 	return &proven, nil
 }

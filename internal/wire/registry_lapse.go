@@ -21,6 +21,17 @@ type Lapse struct {
 	Expired FinalHeader
 }
 
+// NewLapse replaces a header that is final only by too many descendants with the last of those, which only delays the change.
+func NewLapse(ordered, expired FinalHeader) *Lapse {
+	l := &Lapse{ordered, expired}
+	for _, h := range []*FinalHeader{&l.Ordered, &l.Expired} {
+		if later := h.Finality.Descendants; len(later) > 0 && len(codec.Encode(h)) > maxLapseBytes/2 {
+			h.Header, h.Finality.Descendants = later[len(later)-1], nil
+		}
+	}
+	return l
+}
+
 // NeedsLapse returns the slot that a change's Lapse must cover, or 0 if it needs none. A network of one chain has no bundles.
 func (n *Network) NeedsLapse(c *Change) (through Slot) {
 	var earlier Slot
