@@ -202,6 +202,7 @@ func (p *standing) count(n int) {
 // moveTo takes the next position of a series.
 func (p *standing) moveTo(r *series) {
 	p.sole = p.at.Lane == 0 && !p.of.abroad.Load() && !p.of.issued
+	p.of.sentHere.Store(false)
 	if p.at = r.lane.next(); r.open.mayOutlast(&p.of.body.Header) {
 		p.at = p.at.Lasting()
 	}
@@ -332,7 +333,7 @@ func (p *standing) noteSent(c *sender, r *series) {
 
 // lead has the signer's later calls follow a series, unless those of its client must stay in another.
 func (p *standing) lead(r *series) {
-	if own := p.find(r.sender); own == nil || (!own.exclusive && !own.binds()) {
+	if own := p.find(r.sender); own == nil || (!own.binds() && (!own.exclusive || r.binds())) {
 		p.publish(r.sender, r)
 	}
 	p.publish(nil, r)

@@ -67,7 +67,7 @@ func (p *pauses) extend(t traffic, e *Error, took, now time.Duration) {
 // earlier call is not for a lagging chain, since the gateway may have its outcome.
 func (p *pauses) stopping(r *request, now time.Duration) *Error {
 	e := p.find(r.read != nil, r.chains, now)
-	if e == nil || r.exposed() || (r.resend && e.Code == CodeChainLagging) {
+	if e == nil || r.exposed() || (r.wasSent && e.Code == CodeChainLagging) {
 		return nil
 	}
 	return e

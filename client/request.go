@@ -30,7 +30,8 @@ type request struct {
 	orders       []signerOrder
 	blocks       bool  // its caller waits for its end
 	placed       bool  // its caller has chosen its gateway
-	resend       bool  // the submission was sent in an earlier call
+	wasSent      bool  // in an earlier call
+	resend       bool  // and at the same positions
 	left         bool  // a gateway may have got its bytes in this call
 	mayStray     bool  // it was declined, and is a stray once its call is given up
 	hasPosition  bool  // so a later call could overtake it

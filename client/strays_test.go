@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,4 +102,34 @@ func TestADeclinedCallThatBlocksGetsNoneRefusedThatWasMadeMeanwhile(t *testing.T
 		mustCommit(t, q.client, q.sign("prompt", client.Draft{}))
 		q.open.Wait()
 	})
+}
+
+func TestASecondCallThatIsGivenUpDoesNotLockItsSignerOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		q.giveUp(q.sign("plain", client.Draft{}))
+		q.gateway.set(q.saves)
+		mustCommit(t, q.client, q.sign("plain", client.Draft{}))
+		q.gateway.set(hoarding(q.hoard, swallows))
+		earlier := q.giveUp(parsed(t, q.sign("stored", client.Draft{}).Bytes()))
+		q.requireOrder(earlier, q.giveUp(q.sign("plain", client.Draft{})))
+	})
+}
+
+func TestADeclinedCallThatIsSignedAgainIsALaterCall(t *testing.T) {
+	for way, want := range map[string]client.Code{"stored": "", "salted and stored": client.CodeOutOfOrder} {
+		run(t, way, func(t *testing.T) {
+			q := newQuitter(t)
+			declined := q.sign("plain", client.Draft{})
+			q.gateway.set(refuses(client.CodeSenderOverload, time.Hour))
+			requireDeclined(t, q.try(declined), client.CodeSenderOverload)
+			q.gateway.set(q.saves)
+			mustCommit(t, q.client, q.sign("plain", client.Draft{}))
+			q.gateway.set(hoarding(q.hoard, swallows))
+			earlier := q.giveUp(parsed(t, q.sign(way, client.Draft{}).Bytes()))
+			q.gateway.set(q.saves)
+			require.Equal(t, want, client.CodeOf(q.try(declined)))
+			require.NotEqual(t, slices.Contains(q.saved, declined.ID()), q.places(earlier))
+		})
+	}
 }

@@ -22,8 +22,8 @@ type Submission struct {
 	abroad atomic.Bool
 	// calls counts the calls of Send that have not been turned away.
 	calls atomic.Int32
-	// sent is set once a client has sent it.
-	sent atomic.Bool
+	// sent is set once a client has sent it, and sentHere until one of its positions changes.
+	sent, sentHere atomic.Bool
 	// ended is set once a call has had its outcome or expiry.
 	ended     atomic.Bool
 	forOthers atomic.Bool

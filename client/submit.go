@@ -88,7 +88,7 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 	if missing := s.Unsigned(); len(missing) > 0 {
 		return nil, newError(CodeBadSignature, "%s has not signed", missing[0])
 	}
-	r.route, r.resend = c.routeOf(s), s.sent.Load()
+	r.route, r.wasSent = c.routeOf(s), s.sent.Load()
 	chosen, err := c.via(options)
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (c *Client) signAndAdmit(r *request) *Error {
 		return e
 	}
 	r.signed, r.size, r.hasPosition = signed, len(signed), ordered && s.takesPosition()
-	if r.orders = nil; ordered {
+	if r.orders, r.resend = nil, s.sentHere.Load(); ordered {
 		s.noteRequest(r, c.sender)
 	}
 	if r.inOrder != 0 && len(r.orders) == 0 && !r.resend { // once declined, it would stop its signer for all its life

@@ -62,6 +62,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request, jumped *Error) (busy, more 
 		}
 		r.submission.abroad.Store(true)
 		r.submission.sent.Store(true)
+		r.submission.sentHere.Store(true)
 		r.left = true
 		ahead := r.tagsAhead()
 		r.follows = len(ahead) > 0

@@ -414,7 +414,8 @@ export class Client {
     }
     submission.onPlaced.push(ended);
     try {
-      return await this.#sender.sendAfter(before, submission.signers, signal, () => {
+      const lines = submission.signers.map((signer, i) => `${signer} ${submission.chains[i]}`);
+      return await this.#sender.sendAfter(before, lines, signal, () => {
         submission.checkMayLeave();
         this.#checkPassesNone(submission);
         return send();

@@ -86,25 +86,25 @@ export class Sender {
   readonly shelf = new Shelf();
   /** Serves all signers whose series the client begins, so that a chain has few lanes to remember. */
   readonly lane = new Lane();
-  /** For each signer, the end of its last call's wait. */
+  /** For each signer and chain, the end of its last call's wait. */
   readonly #held = new Map<string, Promise<unknown>>();
 
   constructor(readonly keepsLines: boolean) {}
 
-  /** Sends a call once some others have ended, or its signal has. Its signers' later calls wait too, or they would pass it. */
+  /** Sends a call once some others have ended, or its signal has. Later calls of its lines wait too, or they would pass it. */
   async sendAfter<T>(
     ends: Promise<unknown>[],
-    signers: string[],
+    lines: string[],
     signal: AbortSignal | undefined,
     send: () => Promise<T>,
   ): Promise<T> {
-    const before = [...ends, ...signers.flatMap((signer) => this.#held.get(signer) ?? [])];
+    const before = [...ends, ...lines.flatMap((line) => this.#held.get(line) ?? [])];
     if (before.length === 0 || signal?.aborted) return send();
     let [goOn, stop] = [(): void => undefined, (): void => undefined];
     const own = Promise.all([...before, new Promise<void>((resolve) => (goOn = resolve))]).then(() => {
-      for (const signer of signers) if (this.#held.get(signer) === own) this.#held.delete(signer);
+      for (const line of lines) if (this.#held.get(line) === own) this.#held.delete(line);
     });
-    for (const signer of signers) this.#held.set(signer, own);
+    for (const line of lines) this.#held.set(line, own);
     const stopped = new Promise<void>((resolve) => (stop = resolve));
     signal?.addEventListener("abort", stop);
     await Promise.race([Promise.all(before), stopped]);
@@ -218,7 +218,7 @@ export class Standing {
   /** Has the signer's later calls follow a series, unless those of its client must stay in another. */
   #lead(series: Series): void {
     const own = series.sender?.shelf.find(this.#name);
-    if (!own?.isExclusive && !own?.binds) series.sender?.shelf.publish(this.#name, series);
+    if (!own?.binds && (!own?.isExclusive || series.binds)) series.sender?.shelf.publish(this.#name, series);
     lastUsed.publish(this.#name, series);
   }
 

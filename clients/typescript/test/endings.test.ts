@@ -231,6 +231,26 @@ test("a call that was given up binds nothing once a later one has committed", as
   for (const s of [prompted(), prompted()].reverse()) assert.ok((await within(client.submit(s), 1_000)).committed);
 });
 
+test("a second call that is given up does not lock its signer out", async (t) => {
+  const [within, key] = [simulateTime(t), Key.generate()];
+  t.mock.method(key, "signAsync", (digest: string) => Promise.resolve(key.sign(digest)));
+  const build = () => Submission.build(fake.network, { legs: [{ chain: "chain-1", method: "pay" }] }, key);
+  const stops = new Map<string, AbortController>();
+  const client = fake.dial(
+    fake.answering((id) => {
+      stops.get(id)?.abort();
+      return { stage: Stage.FINAL, finalHeader: fake.finalHeader(present), outcomes: [fake.prove(1, 101, id)] };
+    }),
+  );
+  for (const isSignedEarly of [false, true]) {
+    const [lost, stop] = [build(), new AbortController()];
+    if (isSignedEarly) lost.toBytes();
+    stops.set(lost.id, stop);
+    await assert.rejects(within(client.submit(lost, stop), 1_000), { name: "AbortError" });
+    assert.ok((await within(client.submit(build()), 1_000)).committed);
+  }
+});
+
 test("a stopped chain's past is read before the deadline, and no other's", async (t) => {
   const [within, s] = [simulateTime(t), bundle()];
   for (const shed of [0, 1]) {

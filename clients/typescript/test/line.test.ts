@@ -983,6 +983,18 @@ for (const code of ["sender_overload", "bad_signature"]) {
   });
 }
 
+test("calls that wait for one in another lane hold up none on another chain", async (t) => {
+  const s = sender(t, { treat: ([chain]) => (chain === 2 ? "swallow" : undefined) });
+  const stop = new AbortController();
+  const stored = () =>
+    Submission.build(fake.network, { legs: [legOf(alice)] }, alice)
+      .forOthers()
+      .toBytes();
+  for (const bytes of [stored(), stored()]) s.sendBuilt(Submission.parse(fake.network, bytes), stop.signal);
+  await s.within(s.send([3]).end, 50);
+  stop.abort();
+});
+
 test("a burst from a fast clock is not overtaken", async (t) => {
   const treat: Gateway["treat"] = (_, { notBefore }) =>
     notBefore > fake.micros(Date.now() - 10_000) ? "not_yet_valid" : undefined;

@@ -8,7 +8,7 @@ watch() { HARBORLINE_GENESIS=$T/genesis.json "$H" watch payments --json "$@"; }
 HARBORLINE_GENESIS=$T/genesis.json "$H" watch payments --json --from-slot 1 > running 2> /dev/null & PID[indexer]=$!
 back_up; pay 50 8 lost; next=$(($(slot) + 1))
 watch --from-slot 1 --until-slot $((next - 1)) > index || die "watch"
-field() { tail -1 "$2" | grep -o "\"$1\":\"\?[0-9a-f-]*" | tr -d '"' | cut -d: -f2; }
+field() { tail -1 "$2" | grep -o "\"$1\":\"\?[0-9a-f.-]*" | tr -d '"' | cut -d: -f2; }
 cursor=$(field cursor index)
 stop TERM $NODES
 if [ -n "$CONTROL" ]; then boot; else restore $NODES; start $NODES; recover; fi

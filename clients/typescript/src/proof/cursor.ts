@@ -95,7 +95,8 @@ export function rollbackOn(network: Network, chain: number, cursor: Cursor): Har
   const [seen, shared] = [Math.min(asOf(cursor), since.kept), lost?.rollback?.kept ?? Infinity];
   const taken = network.takebacks(chain);
   const [first = 0, last = 0] = cursor.origin.split("-").slice(4).map(Number);
-  const mayHaveLostOne = since.lost && asOf(cursor) > since.kept && namesNoTakeback(cursor) && !cursor.isWhole && marksWhole(network);
+  const mayHaveLostOne =
+    since.lost && asOf(cursor) > since.kept && namesNoTakeback(cursor) && !cursor.isWhole && marksWhole(network);
   const passed = taken
     .concat(mayHaveLostOne ? [{ from: 1, through: asOf(cursor) }] : [])
     .concat(last > since.kept ? [{ from: first, through: last }] : [])
