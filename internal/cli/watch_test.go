@@ -61,7 +61,7 @@ func (u *user) requireWatchResumesAfter(chain string, slot client.Slot) {
 	for _, format := range []string{"--json=false", "--json"} {
 		exit, notes := watch(u.Context(), fullOutput{}, chain, "--from-slot", "1", format)
 		require.Equal(u, exitFailed, exit)
-		require.Contains(u, notes, fmt.Sprintf(resumeHint, fmt.Sprint(slot, "-")))
+		require.Contains(u, notes, fmt.Sprintf(resumeHint, fmt.Sprint(slot, ".0-")))
 	}
 }
 

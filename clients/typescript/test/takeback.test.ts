@@ -119,6 +119,8 @@ test("a cursor of release 0.4.0 goes back to the start if a recovery may have lo
     rollbackOn(recovered, 1, parseCursor(position + originOf({ era: fake.network.id, slot })))?.rollback?.kept;
   assert.deepEqual([keptOf("10", 13), keptOf("20.3", 20), keptOf("10", 12)], [0, 0, undefined]);
   assert.deepEqual([keptOf("10.0", 13), keptOf("20.03", 20)], [undefined, 12]);
-  const judge = { network: recovered, tip: { era: fake.network.id, slot: 13 } } as Parameters<typeof originOn>[0];
+  const judge = { network: recovered, tip: { era: fake.network.id, slot: 13 } } as unknown as Parameters<
+    typeof originOn
+  >[0];
   assert.match(showCursor({ slot: 10, index: 0, ...originOn(judge, 1) }), /^10\.0-/);
 });
