@@ -10,3 +10,12 @@ No test was changed. The gateway's tests take `-seed`. For the executor's we add
 
 The checker's `dead_chain_delays_no_answer` [had failed once](second-checker.md). We ran `checker/check --faults dead-chains --rounds 16` twice, on six cores beside the simulator, and the second time with
 `--shared --run-ahead --rate 600`. It held for all 365 and 1,565 bundles. The cause is still unknown.
+
+## Two open seeds
+
+Both are fast seeds at b09bac77, with lost batches and shared executors. They were the only failures of 179.
+
+| seed | what broke | as far as we know |
+|---|---|---|
+| 2,000,003,128 | `progress_returns` | The give-up voids the only state that has the lost batches, as it had warned. That is [a known issue](../docs/known-issues.md), and the simulated owner names no such state |
+| 2,000,003,152 | `same_as_twin`: a report of slot 2,229, just after slot 2,230 made its chain take batches as empty | Not traced. By reading, a shared executor sent a report that it had queued before it learnt of the loss, and the check held it to the new twin. The log refuses such a report |
