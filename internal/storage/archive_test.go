@@ -66,6 +66,42 @@ func TestArchivedShardsAreServedAfterCrashesAndToAWipedNode(t *testing.T) {
 	require.Zero(t, r.metric(0, "repaired_batches_total"))
 }
 
+// A restore ends before the first batch that the archives lack, so none may stay behind later ones.
+func TestFreeingPaddingLeavesNoHoleInTheArchive(t *testing.T) {
+	for name, large := range map[string]int{"light load": 0, "and then a burst": 8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
+				cfg.Archiving = node.Archiving{Archive: sim.NewArchive(), SegmentBytes: 64 << 10, KeepBytes: 64 << 10}
+				return Start(cfg)
+			})
+			n := r.core(0)
+			for n.log.End().Segment() < 2 {
+				r.send(r.seal(40))
+				r.Run(slotEvery)
+			}
+			for range large {
+				r.send(r.seal(140 << 10))
+				r.Run(slotEvery)
+			}
+			r.Run(3 * flushEvery)
+			stayed := 0
+			for i, b := range r.sent {
+				held, err := n.index.locate(b.root)
+				require.NoError(t, err)
+				if slices.Contains(n.log.Segments(), held.At.Segment()) {
+					stayed++
+				} else {
+					require.Zero(t, stayed, "batch %d is archived, and earlier ones are not", i)
+				}
+			}
+			require.Equal(t, large > 0, stayed < len(r.sent), "some are archived")
+			require.Equal(t, large == 0, r.metric(0, "freed_segments_total") > 0, "the padding is freed")
+			r.readBack(0, 1, 2, 3)
+		})
+	}
+}
+
 func TestTheNewestSegmentsStayUntilTheDiskIsTight(t *testing.T) {
 	r, all := newArchivingRig(t, 3*8<<10)
 	require.Len(t, r.core(0).log.Segments(), 4)

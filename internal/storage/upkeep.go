@@ -66,11 +66,18 @@ func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool, room uint64)
 		}
 		u := usages[segment]
 		due := u.Live <= room && (segment < settled || (segment == last && u.Dead >= minWasteBytes))
-		if due && segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, oldReceiptsExpired) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
+		if due && segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, oldReceiptsExpired) && u.worthCompacting(log, segment) {
 			return segment, err
 		}
 	}
 	return 0, err
+}
+
+// worthCompacting leaves padding where freeing it would make a hole in the archive, since a restore ends before the first batch
+// that the archives lack.
+func (u usage) worthCompacting(log *disklog.Log, segment disklog.Segment) bool {
+	return u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead ||
+		(log.KeepsOrder(segment, u.Live) && log.Sparse(segment, u.Live+copyPaddingBytes))
 }
 
 // spares reports whether a segment may go once what the index holds in it is copied. One that is damaged or unknown may
