@@ -109,6 +109,7 @@ func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeM
 	for group := range n.GroupCount() {
 		members := n.Group(group)
 		lacking, asked, told := members.Size(), false, false
+		least, critical := 0, true
 		for i, m := range all {
 			if m == nil || !slices.Contains(members.Nodes, ids[i]) {
 				continue
@@ -116,13 +117,22 @@ func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeM
 			asked = true
 			if figure, ok := m["storage_lacking_nodes"]; ok {
 				lacking, told = min(lacking, int(figure)), true // each is an upper bound
+				least, critical = max(least, int(m["storage_least_redundancy"])), critical && m["storage_redundancy_critical"] == 1
 			}
 		}
 		which := "storage nodes"
 		if n.GroupCount() > 1 {
 			which = fmt.Sprintf("storage nodes of group %d", group)
 		}
-		if told && lacking > 0 {
+		if first := n.FirstSize(group); told && lacking > 0 && first < members.Size() {
+			advice := ""
+			if critical {
+				advice = ` See "RedundancyCritical" in the runbooks.`
+			}
+			v.Warn("Only %d of the %d %s are known to hold all their shards. "+
+				"The oldest batches lie on the first %d alone: %d of those are known to hold them, and they need %d.%s",
+				members.Size()-lacking, members.Size(), which, first, least, first-wire.QuorumOf(first)+1, advice)
+		} else if told && lacking > 0 {
 			v.Warn("Only %d of the %d %s are known to hold every batch, and a batch needs %d.",
 				members.Size()-lacking, members.Size(), which, members.Faults()+1)
 		} else if asked && !told {

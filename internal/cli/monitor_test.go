@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/health"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestStatusJudgesRedundancyByTheNodesThatKnow(t *testing.T) {
@@ -27,4 +28,20 @@ func TestStatusJudgesRedundancyByTheNodesThatKnow(t *testing.T) {
 		require.Len(t, v.Problems, min(len(says), 1))
 		require.Contains(t, strings.Join(v.Problems, "\n"), says)
 	}
+}
+
+func TestStatusCountsOnlyTheSeatsThatAnOldBatchLiesOn(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 1}, sim.WithAdmin)
+	for seat := uint8(4); seat < 7; seat++ {
+		added := wire.SeatChange{Role: wire.RoleStorage, Index: seat}
+		added.Key = sim.Key(added.ID()).Public()
+		n = n.Amended(wire.Amendment{Slot: wire.Slot(seat), Change: wire.Change{Seat: &added}})
+	}
+	v := new(health.Report)
+	examine(v, n, n.Storage().Nodes[2:3], []nodeMetrics{
+		{"ready": 1, "storage_lacking_nodes": 2, "storage_least_redundancy": 2, "storage_redundancy_critical": 1},
+	})
+	require.Equal(t, []string{"Only 5 of the 7 storage nodes are known to hold all their shards. " +
+		"The oldest batches lie on the first 4 alone: 2 of those are known to hold them, and they need 2. " +
+		`See "RedundancyCritical" in the runbooks.`}, v.Problems)
 }
