@@ -85,6 +85,17 @@ func TestARealRestoreRefusesADrillsFolders(t *testing.T) {
 	ofDrill := filepath.Join(t.TempDir(), "backup")
 	_, err := backup.Take(t.Context(), drill, ofDrill)
 	require.NoError(t, err)
-	_, err = f.restore(ofDrill, f.net)
+	err = backup.Restore(t.Context(), ofDrill, f.net, backup.Options{Done: ignore})
 	require.ErrorContains(t, err, "belongs to the real network")
+	_, err = f.restore(ofDrill, f.net)
+	require.ErrorContains(t, err, "is the backup of a drill")
+
+	for _, part := range []string{".", "nodes/sequencer-0"} {
+		to := t.TempDir()
+		_, err = f.restore(filepath.Join(ofDrill, part), to)
+		require.ErrorContains(t, err, "is the backup of a drill")
+		written, _ := filepath.Glob(filepath.Join(to, "*"))
+		require.Empty(t, written)
+		require.NoError(t, backup.Restore(t.Context(), filepath.Join(ofDrill, part), to, backup.Options{Drill: true, Done: ignore}))
+	}
 }

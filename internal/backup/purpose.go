@@ -26,3 +26,13 @@ func (r *restore) refuseNoPurpose() error {
 	}
 	return fmt.Errorf("%w: %s is not known to be where %s ran", ErrNoPurpose, r.dir, r.Node)
 }
+
+// ErrOfDrill keeps a restore that is meant to be real from making another drill.
+var ErrOfDrill = errors.New("is the backup of a drill")
+
+func (r *restore) refuseDrillAsReal() error {
+	if r.Real && r.ofDrill() {
+		return fmt.Errorf("%s %w", r.from, ErrOfDrill)
+	}
+	return nil
+}

@@ -130,7 +130,7 @@ func Restore(ctx context.Context, from, dir string, o Options) error {
 		return err
 	}
 	for _, r := range restores {
-		if err := r.refuseNoPurpose(); err != nil {
+		if err := errors.Join(r.refuseNoPurpose(), r.refuseDrillAsReal()); err != nil {
 			return err
 		}
 	}

@@ -88,6 +88,8 @@ func restoreCommand() *cobra.Command {
 		} else if errors.Is(err, backup.ErrNoPurpose) {
 			err = badInput("%v\nNothing has been restored. To rehearse, add --drill. If the real nodes are lost, add --real: "+
 				"clients then follow a recovery of these", err)
+		} else if errors.Is(err, backup.ErrOfDrill) {
+			err = badInput("%v\nNothing has been restored. --real needs a backup of the real network. To go on rehearsing, use --drill", err)
 		} else if errors.Is(err, backup.ErrTwoLogs) {
 			err = fmt.Errorf("%w\nName the one to keep with --era, for every node. Restore anew any that is in the other by now", err)
 		} else if (errors.Is(err, disklog.ErrUnreachable) || errors.Is(err, disklog.ErrHollow)) && seat == "" {
