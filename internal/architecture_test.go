@@ -40,6 +40,7 @@ var layers = [][]string{
 	{
 		"proto", "internal/api", "internal/explorer", "internal/health", "client", "internal/transport", "internal/host", "internal/cohost",
 		"internal/agent", "internal/archive", "internal/audit", "internal/indexer", "internal/sim", "internal/sequencer/pool/pooltest",
+		"internal/stall",
 	},
 	{
 		"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor",

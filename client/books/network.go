@@ -7,12 +7,14 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/stall"
 )
 
 // Audit is Count on a running network, at a recent slot. It examines the named chains, or else all, and verifies all that it reads.
@@ -26,6 +28,8 @@ type Census struct {
 	Network client.Hash          `json:"network"`
 	Asset   bank.Asset           `json:"asset"`
 	Chains  map[string]*Accounts `json:"chains"`
+	// Patience, unless it is zero, bounds each wait for more of a chain's history. The audit then fails as unavailable.
+	Patience time.Duration `json:"-"`
 }
 
 // Accounts are those in a chain's history before a cursor.
@@ -37,7 +41,7 @@ type Accounts struct {
 // Audit is the function of that name. It brings the census up to date.
 func (known *Census) Audit(ctx context.Context, c *client.Client, asset bank.Asset, only ...string) (*Report, error) {
 	if known.Chains == nil {
-		*known = Census{c.Network().ID, asset, map[string]*Accounts{}}
+		known.Network, known.Asset, known.Chains = c.Network().ID, asset, map[string]*Accounts{}
 	} else if known.Network != c.Network().ID || known.Asset != asset {
 		return nil, app.ErrBadArguments.Withf("the census is of another network or asset")
 	}
@@ -45,7 +49,7 @@ func (known *Census) Audit(ctx context.Context, c *client.Client, asset bank.Ass
 	if asset != "" && err != nil {
 		return nil, err
 	}
-	a := auditor{client: c, asset: asset}
+	a := auditor{client: c, asset: asset, patience: known.Patience}
 	if a.slot, err = c.Refresh(ctx); err != nil {
 		return nil, err
 	}
@@ -87,6 +91,8 @@ type auditor struct {
 	asset  bank.Asset
 	slot   client.Slot
 	chains []*followed
+
+	patience time.Duration
 }
 
 const firstSlot = "1"
@@ -142,7 +148,7 @@ func (a *auditor) catchUp(ctx context.Context) error {
 var accountText = regexp.MustCompile(`"[0-9a-f]{64}"`)
 
 func (a *auditor) follow(ctx context.Context, chain *followed) error {
-	for span, err := range a.client.Follow(ctx, chain.Name, chain.known.Cursor) {
+	for span, err := range stall.Follow(ctx, a.client, chain.Name, chain.known.Cursor, a.patience) {
 		if client.CodeOf(err) == client.CodeRolledBack && chain.known.Cursor != firstSlot {
 			chain.known.Cursor = firstSlot // the accounts of lost slots hold nothing, and do no harm
 			return a.follow(ctx, chain)

@@ -3,13 +3,11 @@ package cli
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -21,6 +19,7 @@ import (
 	"harborline.example/harborline/internal/inherit"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/stall"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -206,13 +205,9 @@ func (in *Invocation) accountsWithChangedKeys(chain string, until client.Slot) (
 	if err != nil {
 		return nil, 0, err
 	}
-	ctx, cancel := context.WithCancel(in.ctx)
-	defer cancel()
-	stalled := time.AfterFunc(in.timeout, cancel)
-	defer stalled.Stop()
 	again := false
-	for span, err := range in.client.Follow(ctx, chain, "1") {
-		if ctx.Err() != nil {
+	for span, err := range stall.Follow(in.ctx, in.client, chain, "1", in.timeout) {
+		if in.ctx.Err() != nil {
 			break
 		} else if err != nil {
 			return nil, 0, err
@@ -231,10 +226,6 @@ func (in *Invocation) accountsWithChangedKeys(chain string, until client.Slot) (
 		if span.Until >= until {
 			return slices.Collect(maps.Keys(found)), until, nil
 		}
-		stalled.Reset(in.timeout)
 	}
-	if err := in.ctx.Err(); err != nil {
-		return nil, 0, err
-	}
-	return nil, 0, &client.Error{Code: client.CodeUnavailable, Message: "no gateway gives the history of " + chain}
+	return nil, 0, in.ctx.Err()
 }

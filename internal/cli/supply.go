@@ -66,10 +66,10 @@ func supplyCommand() *cobra.Command {
 }
 
 func (in *Invocation) auditBooks(censusPath string, asset bank.Asset, chains []string) (*books.Report, error) {
+	census := books.Census{Patience: in.timeout}
 	if censusPath == "" {
-		return books.Audit(in.ctx, in.client, asset, chains...)
+		return census.Audit(in.ctx, in.client, asset, chains...)
 	}
-	var census books.Census
 	if text, err := textfile.Read(censusPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	} else if err == nil && (json.Unmarshal(text, &census) != nil || census.Chains == nil) {

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"os"
+	"regexp"
+
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client/books"
@@ -14,6 +17,10 @@ func assetSteps(u *user) {
 	require.Equal(u, before.Found, runJSON[books.Report](u, 0, "supply").Found, "an account that is newer than the genesis counts too")
 	require.Equal(u, before.Found, runJSON[books.Report](u, 0, "supply --census unit.json").Found)
 	u.run(exitBadInput, "supply usd@2 --census unit.json", "another network or asset")
+	census, err := os.ReadFile("unit.json")
+	require.NoError(u, err)
+	u.write("ahead.json", regexp.MustCompile(`"cursor":"[^"]*"`).ReplaceAllString(string(census), `"cursor":"999999999"`))
+	u.run(exitUnavailable, "supply --census ahead.json --chains payments --timeout 5s", "no gateway gives the history of payments from slot 999999999")
 	u.write("notes.json", "{}")
 	u.run(exitBadInput, "supply --census notes.json", "not a census")
 

@@ -9,10 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/stall"
 	"harborline.example/harborline/internal/wire"
 )
 
 const resumeHint = "To go on from here, add: --from-slot %s"
+
+// filteredSilence is twice the longest pause between the empty spans of a filtered watch.
+const filteredSilence = 2 * time.Minute
 
 type watchedView struct {
 	ID        client.ID        `json:"id"`
@@ -67,8 +71,13 @@ func watchCommand() *cobra.Command {
 			}
 			from, _ = wire.ParseCursor(cursor) // the client has made it
 		}
-		shown := uint(0)
-		for span, err := range in.client.FollowMatching(in.ctx, args[0], from.String(), asked) {
+		shown, patience := uint(0), in.timeout
+		if !wholeChain && !filter.KeepsAll() {
+			patience = max(patience, filteredSilence)
+		}
+		for span, err := range stall.Notice(in.client.FollowMatching(in.ctx, args[0], from.String(), asked), patience, func() {
+			in.note("Still waiting for slot %d of %s. %s.", from.Slot, args[0], stall.Causes)
+		}) {
 			if code := client.CodeOf(err); code == client.CodeRolledBack || code == client.CodeOtherLog {
 				return err
 			} else if err != nil && in.ctx.Err() == nil {
