@@ -88,6 +88,7 @@ func (f *Follower) Mark() Mark { return f.mark }
 
 // Doubted reports whether the log has yet to show that it is the one that was read. Slices are delivered all the same,
 // but nothing may be told or stored that joins them to the earlier ones. A doubt ends about a second after a delivery, if not before.
+// If the marked slot is lost, there may be nothing to deliver, so any later slot that is found counts as one.
 func (f *Follower) Doubted() bool { return f.doubted }
 
 // Require doubts the log until a sequencer shows the marked block, which may lie past Head.
@@ -139,7 +140,10 @@ func (f *Follower) Found(from wire.NodeID, p *wire.ProvenSlice) (asked bool) {
 		f.shownAt = f.cfg.Now()
 	case slot == f.head && f.mark.Slot == 0 && f.proven(p):
 		f.mark, f.shownAt = MarkOf(p), f.cfg.Now()
+	case f.doubted && f.fitAt.IsZero() && slot > f.wanted.Slot && f.cfg.LostSlots.Has(f.wanted.Slot) && f.proven(p):
+		f.fitAt = f.cfg.Now()
 	}
+	f.noteUnsupplied(p)
 	return p.Header.Slot == f.asked
 }
 

@@ -87,6 +87,7 @@ type Follower struct {
 	shunned  shunning
 	left     left
 	currency currency
+	wait     wait
 
 	wake      wire.Slot // wanted by the caller
 	expecting bool

@@ -35,6 +35,7 @@ type history struct {
 	stayingSince time.Time // with the peer that supplies new slots
 	rereading    bool
 	reported     wire.Slot // the last slot of the peer that has last supplied new ones, by its word
+	withheld     wire.Slot // the latest that a peer has named while it supplied none
 }
 
 func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
@@ -134,6 +135,7 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 	}
 	if len(m.Slots) == 0 {
 		h.ahead.lacked(from)
+		h.withheld = max(h.withheld, m.Last)
 	} else if slots := slotsAfter(h.store.state, m.Slots); len(slots) > 0 {
 		if h.ahead.answered(&h.cfg, from) {
 			h.adopting = h.cfg.Now()

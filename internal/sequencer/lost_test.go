@@ -177,3 +177,79 @@ func TestASequencerThatHoldsSlotsWhichAreGivenUpIsNotReady(t *testing.T) {
 	c.restart(victim)
 	c.awaitReady()
 }
+
+// missSlots kills a sequencer for some pages. Its peers then lack all but the newest.
+func (c *cluster) missSlots(victim *sim.Node, pages wire.Slot) spans.Span[wire.Slot] {
+	left := wire.Slot(c.metric(victim, "slot")) / 64 * 64
+	victim.Kill()
+	c.await(2*time.Minute, "further pages", func() bool { return c.gateway.follower.Head() > left+(pages+1)*64 })
+	missed := spans.Of(left, left+pages*64)
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if h, ok := m.(*wire.History); ok && len(h.Slots) > 0 && h.Slots[0].Block.Header.Slot <= missed.Until {
+			return &wire.History{Last: h.Last}
+		}
+		return m
+	}
+	return missed
+}
+
+func TestASequencerThatMissedLostSlotsLeapsToItsNonce(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	victim.LostSlots = spans.Set[wire.Slot]{c.missSlots(victim, 4)}
+	c.start(victim)
+	c.awaitReady()
+	require.Zero(t, c.metric(victim, "fallback_joins_total"))
+	c.sequencers[1].Kill()
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestASequencerThatMissedLostSlotsLeapsOnceTheLogRuns(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 4)
+	var log bytes.Buffer
+	c.Log = &log
+	victim := c.sequencers[0]
+	victim.LostSlots = spans.Set[wire.Slot]{c.missSlots(victim, 4)}
+	c.sequencers[1].Pause()
+	c.start(victim)
+	c.Run(15 * time.Second)
+	require.Zero(t, c.metric(victim, "leaps_total"), "its disk may be old")
+	require.Zero(t, c.signers(victim))
+
+	c.sequencers[1].Resume() // all have now answered, so it signs before it has leapt
+	c.awaitSigning(10*time.Second, victim)
+	require.Contains(t, log.String(), "no peer has supplied this node's next slot")
+	c.awaitReady()
+	c.sequencers[1].Kill()
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestASequencerThatWasLongDownLeapsThoughNoPeerSuppliesItsNextSlot(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it runs for thousands of slots")
+	}
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	c.missSlots(victim, 66)
+	c.start(victim)
+	c.awaitSigning(5*time.Second, victim)
+	c.tamper = nil
+	c.awaitReady()
+	c.requireWholeAlone(victim)
+}
+
+func TestALeapOverLostSlotsWaitsUntilAnEarlierGapIsClosed(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	c.withholdThePast()
+	c.empty(victim)
+	c.awaitSigning(2*time.Second, victim)
+	c.Run(3 * time.Second)
+	victim.LostSlots = spans.Set[wire.Slot]{c.missSlots(victim, 4)}
+	c.start(victim)
+	c.Run(5 * time.Second)
+	require.Zero(t, c.metric(victim, "leaps_total"), "the pages after its gap may be the only copies")
+}

@@ -142,6 +142,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		}
 		s.scrubber.tick()
 		s.history.reread()
+		s.leaper.tick()
 		s.backfill.tick()
 		s.lostCheck.step()
 		if s.losses.tick(); s.serves() {

@@ -53,7 +53,7 @@ type backfill struct {
 // newOverArchive reports whether the index is new, and has yet to learn what the archive holds.
 func (p *checkpoint) newOverArchive() bool { return p.Head == 0 && len(p.Unscanned) > 0 }
 
-// leap skips to the newest slot if the node is far behind it. It first lets the follower see that the log is the same.
+// leap skips to the newest slot if the node is far behind it, or lost slots lie in between.
 func (n *Node) leap() {
 	s, k, head := &n.standing, &n.books, n.follower.Head()
 	if k.broken {
@@ -64,12 +64,25 @@ func (n *Node) leap() {
 	}
 	if k.awaitsLeap {
 		head = n.seatAdded()
-	} else if unseen := n.follower.Time() == 0 && n.follower.Mark().Slot != 0; unseen || n.follower.Doubted() ||
-		s.target <= head+windowLives*n.cfg.Network.Params.BatchLife {
+	} else if barred := n.cfg.LostSlots.Overlaps(spans.Of(head, s.target-1)); !n.checkLog(barred) ||
+		(!barred && s.target <= head+windowLives*n.cfg.Network.Params.BatchLife) {
 		return
 	}
 	n.passOver(spans.Of(head, max(head, s.target-1)))
 	n.follower.Wake(s.target)
+}
+
+// checkLog reports whether the follower has seen that the log is the one that the node has read. The first delivery starts that
+// check, unless lost slots bar the way.
+func (n *Node) checkLog(barred bool) bool {
+	if s, f := &n.standing, n.follower; f.Time() == 0 && f.Mark().Slot != 0 && !s.markRequired {
+		if !barred {
+			return false
+		}
+		s.markRequired = true
+		f.Require(f.Mark())
+	}
+	return !n.follower.Doubted()
 }
 
 // unplaceable reports whether the sequencers name no newest slot, as while they await a recovery. Its plan rests on what storage

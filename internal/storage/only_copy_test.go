@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -193,4 +194,78 @@ func TestARestoreRaisesNoAlarmForALastSegmentThatWasRewrittenAfterTheBackup(t *t
 		}
 	}
 	require.Zero(t, alarms)
+}
+
+func TestANodeThatMissedLostSlotsGetsReadyAndKeepsWhatItSignedFor(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		missed     int
+		markIsLost bool
+	}{
+		"a few slots":                     {missed: batchLife / 2},
+		"a few, and the last that it had": {missed: batchLife / 2, markIsLost: true},
+		"many, and the last that it had":  {missed: (windowLives + 1) * batchLife, markIsLost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			n := r.nodes[0]
+			r.load(time.Second)
+			r.stalled = true
+			r.Run(2 * flushEvery)
+			signed := r.send(r.seal(1234))
+			r.Run(slotEvery)
+			require.Len(t, signed.receipts, 12)
+			lost := slots{After: r.core(0).books.checkpoint.Head}
+			n.Kill()
+			had, until := len(r.sent), len(r.slots)+c.missed
+			for r.stalled = false; len(r.slots) < until; {
+				r.load(slotEvery)
+			}
+			if lost.Until = wire.Slot(len(r.slots)); c.markIsLost {
+				lost.After = 0
+			}
+			require.True(t, lost.Has(signed.slot))
+			r.load(4 * slotEvery)
+			n.LostSlots = []slots{lost}
+			r.withhold(lost)
+			require.NoError(t, n.Start())
+			r.awaitReady(10*time.Second, 0)
+			r.Run(3 * flushEvery)
+
+			n.Kill() // the slots turn up again, and no peer can help
+			for _, peer := range r.nodes[1:] {
+				peer.Kill()
+			}
+			n.LostSlots, r.Filter = nil, nil
+			require.NoError(t, n.Start())
+			r.Run(3 * time.Second)
+			for _, b := range r.sent[:had] {
+				require.NotEmpty(t, r.ask(0, b).Shards)
+			}
+		})
+	}
+}
+
+func TestANodeLeapsOverLostSlotsIntoNoSecondLog(t *testing.T) {
+	t.Parallel()
+	r, _ := newFrailRig(t)
+	n, restore := r.nodes[0], r.runPastABackup()
+	lost := slots{After: wire.Slot(len(r.slots)), Until: wire.Slot(len(r.slots)) + 8}
+	n.Kill()
+	restore()
+	r.stalled = false
+	require.True(t, r.RunUntil(time.Minute, func() bool { return len(r.slots) > int(lost.Until)+8 }))
+	r.lastFull = lost.Until // so that only the marked block tells the logs apart
+	r.Run(2 * slotEvery)
+	n.LostSlots = []slots{lost}
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, delivers := m.(*wire.ProvenSlice); delivers {
+			return nil
+		}
+		return m
+	}
+	require.NoError(t, n.Start())
+	r.Run(3 * time.Second)
+	require.ErrorIs(t, n.Err, follower.ErrSecondLog)
 }

@@ -17,6 +17,8 @@ type standing struct {
 	answered []uint8
 	target   wire.Slot
 	newest   wire.Slot // that any sequencer has proven when asked
+	// markRequired says that the sequencers were asked for the last block that the node has read, before any delivery.
+	markRequired bool
 	// oldReceiptsUntil is the last slot that could order a batch signed before the start.
 	oldReceiptsUntil wire.Slot
 	// rebuildTo is set once the disk turns out to be empty or old. Certificates leave out some receipts, so the
