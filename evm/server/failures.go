@@ -160,6 +160,7 @@ func (f *failures) admit(ctx context.Context, own *allowance, ownLane, sharedLan
 }
 
 // claim has a caller's routes together leave a quarter of the server's room, as one route does. Two full lanes always pass.
+// Its debt counts too, since a hang-up turns a claim into debt and frees no room.
 func (f *failures) claim(ctx context.Context, own *allowance, debt time.Duration) error {
 	if err := takeTurn(ctx, own.turn); err != nil {
 		return err
@@ -167,7 +168,7 @@ func (f *failures) claim(ctx context.Context, own *allowance, debt time.Duration
 	defer own.turn.Release(1)
 	return f.await(ctx, func() bool {
 		left := f.room()*allFailuresPerSecond/failuresPerSecond - (own.claimed - own.open)
-		if own.claimed > max(2*admission.FailureBurst, 3*left) {
+		if own.claimed+own.Debt(time.Now()) > max(2*admission.FailureBurst, 3*left) {
 			return false
 		}
 		own.claimed += debt

@@ -188,6 +188,29 @@ func TestOneCallersBundlesOnManyRoutesHoldUpNoOthers(t *testing.T) {
 	require.Equal(t, 50*time.Millisecond, besideManyStuckRoutes(t, 1))
 }
 
+func TestACallerThatHangsUpOnItsStuckBundlesHoldsUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFailures()
+		var stuck sync.WaitGroup
+		defer stuck.Wait()
+		for i := range 62 {
+			stuck.Go(func() {
+				ctx, hangUp := context.WithTimeout(t.Context(), time.Second+time.Duration(max(0, i-26))*350*time.Millisecond)
+				defer hangUp()
+				_, _ = f.limit(ctx, 1, stake{strconv.Itoa(i % 31), record.MaxLegGas * uint64(1+i%31/16)}, func() (*client.Outcome, error) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				})
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		for range 12 {
+			time.Sleep(700 * time.Millisecond)
+			assert.Equal(t, 50*time.Millisecond, timeToCommit(t, f, 1))
+		}
+	})
+}
+
 func TestAStoppedChainsBundlesOnManyRoutesHoldUpNoOthers(t *testing.T) {
 	var broken error
 	if took := besideManyStuckRoutes(t, 10); took > time.Second {
