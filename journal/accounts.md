@@ -21,6 +21,7 @@ do a balance. `_set_keys` judges its signer once more under a hold, or two owner
 ## What a thief could otherwise do
 
 - Fill the account's line, so that the removal is `busy`. Changes of keys stand in a line of their own key.
+  So a key's waiting payment aborts if that key then replaces itself. That stays: a thief can have the same key, and his waiting calls must not hold up its removal.
 - Hold his allowance, so that its deletion waits. A removal leaves the counter, and the account's next grant deletes it.
 - Claim an account to fill its line or history. A leg gets its account only once it is judged, and lanes always go by the key.
 - Hold his own entry on a contended chain, with a transaction behind it, to make the chain drain. Waits for these keys do not count for that.

@@ -29,6 +29,7 @@ Saved submissions are public, with their passes.
   remembers the ids that it has saved with a pass, and follows a copy without a batch.
 - At first it remembered only those with a pass. A sponsor's own leg has none, so a stranger who resent one of 100 KB 50 times stored 5 MB, and `usage` showed
   none of it as unsponsored. A gateway now remembers every id that it has saved for a chain with sponsors.
+- Another gateway does not know the id. It charges the copy, and [takes that back](bugs/replays-use-up-a-pass.md) when the chain names an older place.
 - A user can ask for a new pass after each burst. So the count goes by the pass's terms without the expiry.
 
 The first meter froze a used-up pass when the clock was set back, until the clock had returned. A count now moves back with the clock.

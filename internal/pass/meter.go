@@ -10,7 +10,7 @@ import (
 )
 
 // A Meter remembers at least the newest maxRemembered signers, and as many saved ids, in equal shares for the chains that have
-// any. Twice as many of both take about 150 MB.
+// any. Twice as many of both take about 180 MB.
 const maxRemembered = 1 << 19
 
 // longestRetry keeps a time to retry within the API's 32 bits of milliseconds.
@@ -32,6 +32,7 @@ type Charge struct {
 	pass  short // names all of the pass, with its signature
 	// The rates turn a call and its bytes into time. A pass may be spent up to a period ahead.
 	calls, bytes, period time.Duration
+	made                 count // the Meter's, just after it made this charge
 }
 
 // ChargeOf takes a leg that needs a pass, and that Check has accepted.
@@ -58,12 +59,16 @@ type count struct {
 	at           wire.Time
 	calls, bytes time.Duration
 	verified     short // the last Charge.pass
+	// Until these times it is spent by the executors' word, which no refund undoes.
+	callsHeard, bytesHeard wire.Time
 }
 
 // after returns the count with one more charge.
 func (c count) after(charge *Charge, now wire.Time) count {
 	passed := now.Std().Sub(c.at.Std())
-	return count{now, max(c.calls-passed, 0) + charge.calls, max(c.bytes-passed, 0) + charge.bytes, charge.pass}
+	c.at, c.verified = now, charge.pass
+	c.calls, c.bytes = max(c.calls-passed, 0)+charge.calls, max(c.bytes-passed, 0)+charge.bytes
+	return c
 }
 
 // Meter is one gateway's count of each pass. The zero value is ready for use.
@@ -73,6 +78,7 @@ type chainMeter struct {
 	counts newest[count]
 	saved  newest[wire.Place]       // by id
 	heard  []newest[wire.SpentPass] // by executor
+	copies copies
 }
 
 func (m *Meter) of(chain wire.ChainID) *chainMeter {
@@ -114,8 +120,8 @@ func (m *Meter) Refusal(charges []Charge, now wire.Time) *refusal.Error {
 	return nil
 }
 
-// Charge counts a submission whose signatures hold against all its passes, or else returns its Refusal. Nothing is ever given
-// back, so an abort costs as much as a commit.
+// Charge counts a submission whose signatures hold against all its passes, or else returns its Refusal. An abort costs as
+// much as a commit.
 func (m *Meter) Charge(charges []Charge, now wire.Time) *refusal.Error {
 	if no := m.Refusal(charges, now); no != nil {
 		return no
@@ -123,7 +129,8 @@ func (m *Meter) Charge(charges []Charge, now wire.Time) *refusal.Error {
 	for i := range charges {
 		c := &charges[i]
 		counts := &m.of(c.chain).counts
-		counts.set(c.count, counts.get(c.count).after(c, now), m.share())
+		c.made = counts.get(c.count).after(c, now)
+		counts.set(c.count, c.made, m.share())
 	}
 	return nil
 }

@@ -51,6 +51,7 @@ func (m *Meter) Hear(from wire.NodeID, spent *wire.SpentPasses, faults int, now 
 			own := m.countAt(&Charge{chain: from.Chain, count: p.Count}, now)
 			own = own.after(&Charge{pass: own.verified}, now)
 			own.calls, own.bytes = max(own.calls, calls), max(own.bytes, bytes)
+			own.callsHeard, own.bytesHeard = now.Add(calls), now.Add(bytes)
 			c.counts.set(p.Count, own, m.share())
 		}
 	}

@@ -130,6 +130,7 @@ func (t *Table) takeOutcomes(signed signedOutcomes, now time.Time) {
 			continue
 		}
 		l.outcome, l.signers, l.checked = o, signers, signed.checked
+		t.settlePass(f, chain, o.Outcome.Place, now)
 		if !f.bundle() && l.commits() { // the usual case needs no list of its own
 			t.commit(f, list[i:i+1:i+1], now)
 		} else {

@@ -21,9 +21,15 @@ func (t *Table) enterOrPark(f *flight) bool {
 		t.park(f)
 		return false
 	}
-	f.state = batched
-	f.followNone()
+	f.enterBatch()
 	return true
+}
+
+func (f *flight) enterBatch() {
+	if f.state = batched; f.passes != nil {
+		f.passes.batched = true
+	}
+	f.followNone()
 }
 
 // early reports whether the next slot may well be before a flight's time of validity.
@@ -47,8 +53,8 @@ func (t *Table) unpark(now time.Time) {
 		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
 			return false
 		}
-		f.state, f.admitted = batched, now.Sub(f.arrived)
-		f.followNone()
+		f.admitted = now.Sub(f.arrived)
+		f.enterBatch()
 		t.cfg.Batch(&f.Submission)
 		return true
 	})

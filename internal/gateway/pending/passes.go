@@ -14,12 +14,16 @@ import (
 
 var errNewSponsors = refusal.New(refusal.Unavailable, "the chain's sponsors changed while it waited").After(20 * time.Millisecond)
 
+var errCopy = refusal.New(refusal.Unavailable, "it has been saved before, at a place that could not be read").After(logRetry)
+
 // passes is what the options of a flight's chains make of it. Most flights have none.
 type passes struct {
 	sponsored []wire.ChainID
 	charges   []pass.Charge // none for a sponsor's own leg
 	no        *refusal.Error
-	current   func() bool // reports whether the registry is still the one that judged it
+	current   func() bool   // reports whether the registry is still the one that judged it
+	open      []pass.Charge // those that have been made, and may yet be given back
+	batched   bool          // it has entered a batch, so it may be stored
 }
 
 // passesOf judges a submission that has just been split.
@@ -63,8 +67,45 @@ func (t *Table) screenPasses(f *flight, now time.Time) bool {
 
 // chargePasses reports whether a flight whose signatures hold may go on to a batch. If not, it has been dealt with.
 func (t *Table) chargePasses(f *flight) bool {
-	return f.passes == nil || t.expired(f) || t.holdToPasses(f, t.cfg.Now(), t.meter.Charge)
+	if f.passes == nil || t.expired(f) {
+		return true
+	}
+	if !t.holdToPasses(f, t.cfg.Now(), t.meter.Charge) {
+		return false
+	}
+	f.passes.open = slices.Clone(f.passes.charges)
+	return true
 }
+
+// refundUnbatched gives back the charges of a flight that leaves batching without having been in a batch.
+func (t *Table) refundUnbatched(f *flight) {
+	if p := f.passes; p != nil && !p.batched {
+		for i := range p.open {
+			t.meter.Refund(&p.open[i], t.timeAt(t.cfg.Now()))
+		}
+		p.open = nil
+	}
+}
+
+// settlePass takes a chain's word on a flight's place. If the log had that before the flight came, it was a copy, which
+// anyone can send. No chain's word counts for another's pass.
+func (t *Table) settlePass(f *flight, chain wire.ChainID, place wire.Place, now time.Time) {
+	if !f.passes.unsettled() {
+		return
+	}
+	p := f.passes
+	i := slices.IndexFunc(p.open, func(c pass.Charge) bool { return f.legs[c.Leg].chain == chain })
+	if i < 0 {
+		return
+	}
+	if place.Slot != 0 && place.Slot <= f.cameAfter {
+		t.meter.RefundCopy(&p.open[i], wire.Wanted{ID: f.ID, Expiry: f.expiry}, t.timeAt(now), t.cfg.View.Header.Time)
+	}
+	p.open = slices.Delete(p.open, i, i+1)
+}
+
+// unsettled reports whether a pass awaits the flight's outcome, as a watcher does. Whoever sends a copy need not stay.
+func (p *passes) unsettled() bool { return p != nil && len(p.open) > 0 }
 
 func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge, wire.Time) *refusal.Error) bool {
 	p := f.passes
@@ -74,7 +115,9 @@ func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge,
 		return false
 	}
 	no := p.no
-	if no == nil {
+	if chain, copied := t.meter.Copied(p.charges, f.ID); copied {
+		no = errCopy.On(chain)
+	} else if no == nil {
 		no = meter(p.charges, t.timeAt(now))
 	}
 	if no != nil {

@@ -415,6 +415,7 @@ func (t *Table) unbatch(f *flight) {
 		t.cfg.Admission.Withdraw(f.claims)
 	}
 	f.state = loose
+	t.refundUnbatched(f)
 	t.order.remove(f)
 	f.dropBytes()
 }
@@ -529,7 +530,7 @@ func (t *Table) unwatch(w watch) {
 }
 
 func (t *Table) dropIfUnwatched(f *flight) {
-	if len(f.watchers) == 0 && f.state.needsWatcher() {
+	if len(f.watchers) == 0 && f.state.needsWatcher() && !f.passes.unsettled() {
 		if f.orderedIn != 0 && !f.over {
 			t.cfg.Admission.Ended(f.claims, wire.Failed, t.cfg.Now())
 		}
