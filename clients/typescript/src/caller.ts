@@ -40,6 +40,8 @@ interface Particulars {
   inquire?: Inquire;
   /** It serves a call that is pending, so the limits on those do not refuse it. */
   isExtra?: boolean;
+  /** When the program made the call, if it may since have waited for others. */
+  since?: number;
 }
 
 export class Caller {
@@ -147,7 +149,7 @@ export class Caller {
     chain: string | number | undefined,
     { signal }: CallOptions,
     ask: (attempt: Attempt) => Promise<T>,
-    { submission, traffic, bytes = 0, following, inquire, isExtra }: Particulars = {},
+    { submission, traffic, bytes = 0, following, inquire, isExtra, since }: Particulars = {},
   ): Promise<T> {
     if (this.registry.isOutdated) throw turnedAway(outdated(), submission);
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384, maxPendingBytes = 1 << 30 } = this.options;
@@ -159,6 +161,10 @@ export class Caller {
         new HarborlineError("buffer_full", "too many calls are pending", { retryAfterMs: 20 }),
         submission,
       );
+    }
+    if (since !== undefined && performance.now() >= since + timeoutMs) {
+      const message = `the calls before it have taken all its ${timeoutMs} ms`;
+      throw turnedAway(new HarborlineError("timeout", message, { retryAfterMs: 1 }), submission);
     }
     if (traffic) this.#home.noteRequest(gateways);
     const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
@@ -182,6 +188,7 @@ export class Caller {
         patienceMs,
         retryForMs,
         timeoutMs,
+        since,
         signal,
       });
       // An outage is no measure of a link, so a sample counts only up to the patience.

@@ -369,9 +369,10 @@ export class Client {
     // An expired one is never ordered, and its copy brings the proof.
     const inquire = (chain: string, stop: AbortSignal) =>
       header.expiry < BigInt(nowMs(this.network)) * 1000n ? undefined : this.#inquiries.make(submission, chain, stop);
+    const particulars = { submission, traffic, bytes, inquire, since: performance.now() };
     submission.calls++;
     try {
-      const send = () => this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes, inquire });
+      const send = () => this.#caller.call(lastRegistered, options, follow, particulars);
       const answer = await this.#onceKnown(lastRegistered, options, () => this.#inOrder(submission, options, send));
       if (answer === "expired") throw expired();
       return answer;

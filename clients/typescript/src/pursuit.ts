@@ -133,6 +133,8 @@ export interface Plan<T> {
   patienceMs: number;
   retryForMs: number;
   timeoutMs: number;
+  /** When that time began, if not now. */
+  since?: number | undefined;
   signal: AbortSignal | undefined;
 }
 
@@ -187,7 +189,7 @@ class Pursuit<T> implements Member {
   ) {
     this.#idle = [...plan.gateways];
     this.#isResend = (plan.submission?.copies ?? 0) > 0;
-    this.#endsAt = performance.now() + plan.timeoutMs;
+    this.#endsAt = (plan.since ?? performance.now()) + plan.timeoutMs;
   }
 
   start(): void {

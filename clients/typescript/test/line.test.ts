@@ -995,6 +995,27 @@ test("calls that wait for one in another lane hold up none on another chain", as
   stop.abort();
 });
 
+test("the timeout counts the wait for calls in other lanes", async (t) => {
+  const s = sender(t, { tripMs: 2_000 });
+  const ids = Array.from({ length: 60 }, () => {
+    const stored = Submission.build(fake.network, { legs: [legOf(alice)] }, alice).forOthers();
+    return s.sendBuilt(Submission.parse(fake.network, stored.toBytes())).id;
+  });
+  await s.disorder(90_100);
+  const [onItsWay, ...unsent] = ids.flatMap((id) => s.errors.get(id) ?? []);
+  assert.deepEqual([onItsWay?.code, onItsWay?.declined], ["timeout", false]);
+  assert.ok(unsent.length > 0 && unsent.every(({ declined }) => declined));
+});
+
+test("a call whose time is up is not sent", async (t) => {
+  const s = sender(t, {});
+  const client = new Client(Network.parse(fake.genesis), { gateways: ["http://gateway-0.test"], timeoutMs: 0 });
+  const end = client.save(client.build({ legs: [legOf(alice)] }, alice));
+  await assert.rejects(s.within(end, 50), { code: "timeout", refused: true });
+  await s.pass(50);
+  assert.deepEqual(s.received, [0]);
+});
+
 test("a burst from a fast clock is not overtaken", async (t) => {
   const treat: Gateway["treat"] = (_, { notBefore }) =>
     notBefore > fake.micros(Date.now() - 10_000) ? "not_yet_valid" : undefined;
