@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestStatusNamesTheCause(t *testing.T) {
@@ -74,5 +76,36 @@ func TestStatusNamesTheCause(t *testing.T) {
 		require.Equal(t, c.serving, v.Serving, c.says)
 		require.Equal(t, c.says == "", len(v.Problems) == 0, v.Problems)
 		require.Contains(t, strings.Join(v.Problems, "\n"), c.says)
+	}
+}
+
+func TestStatusSparesNoNodeThatAGrownGroupsOldBatchesNeed(t *testing.T) {
+	for _, c := range []struct {
+		size uint8
+		down []uint8
+		says string
+	}{
+		{4, []uint8{0}, "0 more may fail"},
+		{10, []uint8{9}, "2 more may fail"},
+		{10, []uint8{8, 9}, "1 more may fail"},
+		{10, []uint8{0}, "1 more may fail"},
+		{10, []uint8{0, 1}, "0 more may fail"},
+		{10, []uint8{0, 1, 2}, "too few are left to read batches from before the group grew"},
+		{16, []uint8{0, 4, 5, 6}, "0 more may fail"}, // for the batches of 7 seats
+	} {
+		n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 1}, sim.WithAdmin)
+		for seat := uint8(4); seat < c.size; seat++ {
+			added := wire.SeatChange{Role: wire.RoleStorage, Index: seat}
+			added.Key = sim.Key(added.ID()).Public()
+			n = n.Amended(wire.Amendment{Slot: wire.Slot(seat), Change: wire.Change{Seat: &added}})
+		}
+		s := &client.Status{Ready: true, Slot: 99, Time: sim.Epoch, Clock: sim.Epoch, Received: sim.Epoch}
+		for _, id := range n.Nodes() {
+			down := id.Role == wire.RoleStorage && slices.Contains(c.down, id.Index)
+			s.Nodes = append(s.Nodes, client.NodeStatus{Name: n.Name(id), Answering: !down})
+		}
+		v := DiagnoseAt(n, s)
+		require.True(t, v.Serving)
+		require.Contains(t, strings.Join(v.Problems, "\n"), c.says, "%d seats", c.size)
 	}
 }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"harborline.example/harborline/client"
@@ -71,6 +72,11 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 	}
 	g := Group{Name: name, Answering: len(members) - len(silent), Size: len(members), Needed: needed}
 	g.ready = g.Answering - len(unready) - len(byArchive) - len(backfilling)
+	spare := g.ready - needed
+	if len(causes) > 0 && members[0].Role == wire.RoleStorage {
+		group, _ := nodes.network.Position(members[0].Index)
+		spare = min(spare, spareForOldBatches(nodes.network, group, slices.Concat(silent, unready, byArchive, backfilling)))
+	}
 	switch {
 	case g.ready < needed:
 		if g.Answering >= needed && members[0].Role == wire.RoleStorage { // one that lacks shards may sign all the same
@@ -82,10 +88,28 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 	case len(causes) == 0:
 	case needed == 0:
 		v.Warn("%s Nothing needs them yet.", strings.Join(causes, " "))
+	case spare < 0:
+		v.Warn("%s Work goes on, but too few are left to read batches from before the group grew.", strings.Join(causes, " "))
 	default:
-		v.Warn("%s Work goes on, and %d more may fail.", strings.Join(causes, " "), g.ready-needed)
+		v.Warn("%s Work goes on, and %d more may fail.", strings.Join(causes, " "), spare)
 	}
 	return g
+}
+
+// spareForOldBatches is how many more of a storage group's nodes may fail, whichever they are, with the batches of each of its
+// earlier sizes still readable. Those lie only on the seats that it then had.
+func spareForOldBatches(n *client.Network, group uint8, failed []string) int {
+	seats := n.Group(group).Nodes
+	spare, ready := len(seats), 0
+	for size := 1; size < len(seats); size++ {
+		if !slices.Contains(failed, n.Name(seats[size-1])) {
+			ready++
+		}
+		if size >= n.FirstSize(group) {
+			spare = min(spare, ready-(size-wire.QuorumOf(size)+1))
+		}
+	}
+	return spare
 }
 
 // checkArchives names the nodes that have found too many of their committee in their archive.
