@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -156,21 +157,42 @@ func TestANewChainInheritsKeysThatAreReplacedWhileTheHistoryIsRead(t *testing.T)
 	c, err := client.Open(u.startNetwork().GenesisPath, client.Options{})
 	require.NoError(t, err)
 	defer c.Close()
+	u.registerAndAt("Reading the history", func() {
+		fillASpan(t, c)
+		u.run(0, "account replace bob --from alice --chains payments")
+	})
+	require.Equal(t, []string{"owner bob"}, u.firstKeys("later", "executor-*/"+layout.ChainGenesisFile))
+}
+
+func TestANewChainInheritsKeysThatAreReplacedAfterTheLastRead(t *testing.T) {
+	u := newUser(t)
+	u.startNetwork()
+	u.registerAndAt("Accounts that take their keys", func() { u.run(0, "account replace bob --from alice --chains payments") })
+	var broken error
+	if has := u.firstKeys("later", "executor-*/"+layout.ChainGenesisFile); !slices.Equal(has, []string{"owner bob"}) {
+		broken = fmt.Errorf("the account's keys are %q", has)
+	}
+	knownbug.Shows(t, broken)
+}
+
+// registerAndAt registers the chain "later", which inherits Carol's keys, and acts when the command makes a note.
+func (u *user) registerAndAt(words string, act func()) {
 	program, err := os.Executable()
-	require.NoError(t, err)
+	require.NoError(u, err)
 	u.write("data.json", `{"version": 1}`)
 	u.run(0, "account replace bob --from carol --chains payments")
+	acted := false
 	root := &cobra.Command{Use: "harborline"}
 	root.AddCommand(Commands()...)
 	root.SetOut(io.Discard)
 	root.SetErr(listener(func(note string) {
-		if strings.Contains(note, "Reading the history") {
-			fillASpan(t, c)
-			u.run(0, "account replace bob --from alice --chains payments")
+		if strings.Contains(note, words) {
+			act()
+			acted = true
 		}
 	}))
-	require.Zero(t, Execute(t.Context(), root, strings.Fields("chain register later --data data.json --program "+program)))
-	require.Equal(t, []string{"owner bob"}, u.firstKeys("later", "executor-*/"+layout.ChainGenesisFile))
+	require.Zero(u, Execute(u.Context(), root, strings.Fields("chain register later --data data.json --program "+program)))
+	require.True(u, acted)
 }
 
 func TestAChainPassesOnTheKeysThatItHasInherited(t *testing.T) {

@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -50,4 +52,42 @@ func TestASlotIsCalledLostOnAQuorumsWord(t *testing.T) {
 			require.Equal(t, want, relayed.Code)
 		})
 	}
+}
+
+func TestAGatewayThatWasCutOffDuringLostSlotsGoesOnByItself(t *testing.T) {
+	w := newWorld(t)
+	n := w.gatewayNode(0)
+	n.Isolated = true
+	w.commits(5*time.Second, w.submit(1, w.sign(time.Minute, add(1))))
+	require.True(t, w.RunUntil(time.Minute, func() bool { return !n.Core.Ready() }))
+	var lost wire.Slot // and all before it
+	w.on(1, func(g *gateway.Gateway) {
+		g.Respond(&wire.AskLogState{}, func(m wire.Message) { lost = m.(*wire.LogState).Slot })
+	})
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		var slot wire.Slot
+		switch m := m.(type) {
+		case *wire.ProvenSlice:
+			slot = m.Header.Slot
+		case *wire.FoundSlice:
+			slot = m.Header.Slot
+		default:
+			return m
+		}
+		if to == n && slot <= lost {
+			return &wire.SlotLost{Topic: wire.Overview, Slot: slot}
+		}
+		return m
+	}
+	n.Isolated = false
+
+	var broken error
+	if !w.RunUntil(15*time.Second, n.Core.Ready) {
+		broken = errors.New("the gateway got ready only after a restart")
+		n.Kill()
+		require.NoError(t, n.Start())
+		w.awaitReady()
+	}
+	w.commits(5*time.Second, w.send(add(1)))
+	knownbug.Shows(t, broken)
 }

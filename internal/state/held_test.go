@@ -2,10 +2,13 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/knownbug"
 )
 
 func TestAViewLastsWhileItIsRead(t *testing.T) {
@@ -92,6 +95,29 @@ func TestViewsOfAStateThatIsAllRewrittenShareTheMemoryThatItSpares(t *testing.T)
 		}
 		require.Equal(t, lasting, left, "with %d bytes to spare", spare)
 	}
+}
+
+func TestAViewLastsWhileItIsReadThoughNoMemoryIsSpare(t *testing.T) {
+	const keys, valueBytes = 400, 50 << 10
+	s := New(NewTable(), 0)
+	s.folder = must(OpenFolder(vfs.NewMem(), "pages")).Within(keys * valueBytes)
+	var broken error
+	for slot := uint64(1); slot < 2*keys+ViewSlots+heldSlots && broken == nil; slot++ {
+		var changes Changes
+		if slot < 2*keys {
+			changes = changes.Add(numbered(slot%keys), append(numbered(slot), make([]byte, valueBytes)...))
+		}
+		if check(s.Apply(slot, changes)); slot < keys {
+			continue
+		}
+		if view, kept := s.At(keys); kept {
+			require.NotNil(t, must(view.Read(numbered(slot%keys))))
+		} else {
+			require.Greater(t, slot, uint64(keys+ViewSlots+keys/2), "it was held")
+			broken = fmt.Errorf("the view ended in slot %d, while it was being read", slot)
+		}
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestAHeldViewGivesNoFalseProof(t *testing.T) {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -100,6 +103,45 @@ func TestFreeingPaddingLeavesNoHoleInTheArchive(t *testing.T) {
 			r.readBack(0, 1, 2, 3)
 		})
 	}
+}
+
+func TestFreeingBatchesThatWereNeverOrderedLeavesNoHoleInTheArchive(t *testing.T) {
+	t.Parallel()
+	const segmentBytes, kept = 64 << 10, 4
+	r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
+		cfg.Archiving = node.Archiving{Archive: sim.NewArchive(), SegmentBytes: segmentBytes, KeepBytes: kept * segmentBytes}
+		return Start(cfg)
+	})
+	n := r.core(0)
+	fill := func(segments disklog.Segment) {
+		for until := n.log.End().Segment() + segments; n.log.End().Segment() < until; r.Run(slotEvery) {
+			r.send(r.seal(140 << 10))
+		}
+		r.Run(3 * flushEvery)
+	}
+	archived := func(b *sent) bool {
+		held, err := n.index.locate(b.root)
+		require.NoError(t, err)
+		return n.log.Archived(held.At.Segment())
+	}
+	r.awaitReady(10*time.Second, span(0, 12)...)
+	first := r.send(r.seal(40))
+	r.send(r.seal(100<<10), 0) // one receipt does not get it ordered
+	r.Run(slotEvery)
+	fill(2)
+	later := r.sent[len(r.sent)-2] // the last before the open segment
+	require.Positive(t, r.metric(0, "freed_segments_total"))
+	require.Equal(t, 1, r.metric(0, "dropped_batches_total"))
+	for i := 0; !archived(later); i++ {
+		require.Less(t, i, 2*kept, "nothing is archived")
+		fill(1)
+	}
+
+	var broken error
+	if !archived(first) {
+		broken = fmt.Errorf("batch %v is on the disk alone, and a later one is archived", first.root)
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestTheNewestSegmentsStayUntilTheDiskIsTight(t *testing.T) {

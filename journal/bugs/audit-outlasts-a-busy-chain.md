@@ -19,3 +19,4 @@ An old root stays for as long as its state. The same count then passed, in 147 s
 and a reader can now hold those for as long as they fit.
 
 **Tests.** `TestAViewLastsWhileItIsReadThoughManyKeysChange` and `TestViewsOfAStateThatIsAllRewrittenShareTheMemoryThatItSpares` in `internal/state`, and `TestASlotThatIsBeingReadOutlastsTheRecentRoots` in `internal/executor`.
+`TestAViewLastsWhileItIsReadThoughNoMemoryIsSpare` in `internal/state` is expected to fail.

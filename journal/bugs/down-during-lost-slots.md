@@ -26,3 +26,4 @@ as it always has, since pages are kept or lost whole. A gateway has no `lost_slo
 **Tests.** `TestASequencerThatMissedLostSlotsLeapsToItsNonce`, `TestASequencerThatMissedLostSlotsLeapsOnceTheLogRuns`, `TestASequencerThatWasLongDownLeapsThoughNoPeerSuppliesItsNextSlot`,
 `TestANodeThatMissedLostSlotsGetsReadyAndKeepsWhatItSignedFor` and `TestAnExecutorThatMissedLostSlotsWaitsForASnapshotAndGoesOn`. The guards have
 `TestALeapOverLostSlotsWaitsUntilAnEarlierGapIsClosed` and `TestANodeLeapsOverLostSlotsIntoNoSecondLog`.
+`TestAGatewayThatWasCutOffDuringLostSlotsGoesOnByItself` is expected to fail.

@@ -17,3 +17,4 @@ push copies past the next segment. They are then on the disk alone until their s
 **Cost.** An archive keeps the padding of segments that fill within seconds.
 
 **Test.** `TestFreeingPaddingLeavesNoHoleInTheArchive` in `internal/storage`.
+`TestFreeingBatchesThatWereNeverOrderedLeavesNoHoleInTheArchive` is expected to fail.

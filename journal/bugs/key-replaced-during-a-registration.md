@@ -24,3 +24,4 @@ Release 0.4.0 cannot sign a file that has the new field.
 The field is not signed, so it guards against no one who holds the file.
 
 **Tests.** `TestARegistrationIsNotSentOnceItsInheritedKeysHaveChanged` and `TestANewChainInheritsKeysThatAreReplacedWhileTheHistoryIsRead` in `internal/cli`. A part of the first, on the refusal that anyone can cause, is expected to fail.
+So is `TestANewChainInheritsKeysThatAreReplacedAfterTheLastRead`.
