@@ -9,25 +9,19 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Cut is an end of the log before a lost batch.
+// Cut is an end of the log before a lost batch. Only the admins choose one.
 type Cut struct {
 	*End
-	// Chains can run all up to it, and not all of the log. There are none if they would need its lost batch only after going back.
+	// Chains can run all up to it, and not all of the log. There are none if no chain is known to need its lost batch.
 	Chains []wire.ChainID
 	// Reopens says that it keeps given-up batches, and loses the change that gave them up. A chain may need those to come back to it.
 	Reopens bool
-
-	undoesWork bool // of a chain that has run further
 }
 
 func (s *Survey) findCuts(nodes Nodes, saved *savedStates) []Cut {
 	cuts := append(s.cutsForStuck(nodes, saved), s.cutsForGoingBack(nodes, saved)...)
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Last().Slot, b.Last().Slot) })
-	for i := len(cuts) - 1; i > 0; i-- { // of two at one slot, the first stays, since it names its chains
-		if cuts[i-1].Last().Slot == cuts[i].Last().Slot {
-			cuts[i-1].undoesWork = cuts[i-1].undoesWork && cuts[i].undoesWork
-		}
-	}
+	// Of two at one slot, the first stays, since it names its chains.
 	return slices.CompactFunc(cuts, func(a, b Cut) bool { return a.Last().Slot == b.Last().Slot })
 }
 
@@ -45,7 +39,7 @@ func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 		return nil
 	}
 	slices.SortStableFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
-	worked := s.lastWork(nodes, stuck[0].After, nil)
+	worked := s.lastWork(nodes, stuck[0].After)
 	// The bundles from before a cut are still decided in the slots after it.
 	undoes := func(slot wire.Slot) bool { return worked > slot+s.End.Network.Params.Deadline }
 	spared := max(slices.IndexFunc(stuck, func(c Stuck) bool { return !undoes(c.After) }), 0)
@@ -54,9 +48,7 @@ func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 		if end == nil {
 			return nil
 		}
-		last := end.Last().Slot
-		inDoubt := slices.ContainsFunc(gaps, func(g Gap) bool { return g.Lacking && g.After <= last && s.silentMayClose(g) })
-		return []Cut{{end, chains, s.Reopens(last), undoes(last) || inDoubt || saved.dropsAny(end)}}
+		return []Cut{{end, chains, s.Reopens(end.Last().Slot)}}
 	}
 	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
 		if len(some) > 0 {
@@ -86,8 +78,8 @@ func (s *Survey) endAt(nodes Nodes, slot wire.Slot) *End {
 	}))
 }
 
-// lastWork is the last of the log's final slots in which an executor may have had work. It is given the first cut, and chains to leave out.
-func (s *Survey) lastWork(nodes Nodes, cut wire.Slot, but []wire.ChainID) (last wire.Slot) {
+// lastWork is the last of the log's final slots in which an executor may have had work. It is given the first cut.
+func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
 	told := map[wire.ChainID]wire.Slot{}
 	for _, v := range askLogStates(nodes, s.running(wire.RoleExecutor), cut) {
 		if v.Era == (sig.Hash{}) { // it has not answered this time, so any slot that it has run may have had work
@@ -96,9 +88,7 @@ func (s *Survey) lastWork(nodes Nodes, cut wire.Slot, but []wire.ChainID) (last 
 		told[v.ID.Chain] = max(told[v.ID.Chain], min(v.Slot, v.Complete, s.FinalSlot()))
 	}
 	for _, chain := range slices.Sorted(maps.Keys(told)) {
-		if !slices.Contains(but, chain) {
-			last = max(last, s.lastBatch(nodes, chain, max(last, cut), told[chain]))
-		}
+		last = max(last, s.lastBatch(nodes, chain, max(last, cut), told[chain]))
 	}
 	return last
 }

@@ -8,8 +8,8 @@ import (
 )
 
 // cutsForGoingBack is for the chains that have run past End, and so need its lost batches again unless they have a saved state
-// from after those. It offers an end before all lost batches, and one before the last run of them, since executors may be silent
-// or wrong. A cut cannot be undone, so a plan takes by itself only the one that their saved states call for.
+// from after those. It offers the end that their saved states call for. Since executors may be silent or wrong, it also offers one
+// before all lost batches, and one before the last run of them.
 func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates) (cuts []Cut) {
 	if s.End == nil || s.Runs || len(s.chainsPast(s.End)) == 0 {
 		return nil
@@ -36,17 +36,16 @@ func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates) (cuts []Cut) 
 			continue
 		}
 		if at := s.endAt(nodes, slot); at != nil {
-			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot), undoesWork: true})
+			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot)})
 		}
 	}
-	return append(cuts, s.cutForSaved(nodes, saved)...)
+	return append(s.cutForSaved(nodes, saved), cuts...)
 }
 
-// cutForSaved returns the last end to which each of those chains can come back, unless that is End. It is only offered if a silent
-// executor may have a later state, if another chain could keep work from well after it, or if it is deep, since a forfeit may lose less.
+// cutForSaved returns the last end to which each of those chains can come back, unless that is End.
 func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates) []Cut {
 	const maxSteps = 8 // each may take a further chain back to an earlier state
-	end, params, inDoubt := s.End, s.Network.Params, false
+	end := s.End
 	var needy []wire.ChainID // at End
 	for step := range maxSteps {
 		stuck := s.stuckOnTheWayTo(nodes, saved, end)
@@ -54,18 +53,14 @@ func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates) []Cut {
 		case len(stuck) == 0 && step == 0:
 			return nil
 		case len(stuck) == 0:
-			last := end.Last()
-			undoes := inDoubt || last.Time.Add(params.Lifetime()) < s.End.Last().Time ||
-				s.lastWork(nodes, last.Slot, needy) > last.Slot+params.Deadline || saved.dropsAny(end)
-			return []Cut{{End: end, Reopens: s.Reopens(last.Slot), undoesWork: undoes}}
-		case step == 0:
-			needy = chainsOf(stuck)
+			return []Cut{{end, needy, s.Reopens(end.Last().Slot)}}
+		case step == 0: // a silent executor may have a later state
+			needy = slices.DeleteFunc(chainsOf(stuck), func(c wire.ChainID) bool { return slices.Contains(saved.at(end, c), nil) })
 		}
 		first := slices.MinFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
 		if first.After == 0 {
 			return nil
 		}
-		inDoubt = inDoubt || slices.Contains(saved.at(end, first.Chain), nil)
 		if end = s.endAt(nodes, first.After); end == nil {
 			return nil
 		}
