@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/wire"
 )
@@ -37,9 +39,10 @@ func (i *insurer) chores() {
 	i.working, d.keepUntil = true, d.cfg.Now().Add(offerLife)
 	d.cfg.Work(func() {
 		s := shelfOf(d.cfg)
-		var slot wire.Slot
-		if _, slot, err = s.newestOwn(redos, run.AllKept); err == nil && slot < min(loss, saved.End().Slot) {
-			err = s.keep(s.own(n.Era(), saved.End().Slot), saved, n.Era())
+		insures := func(f ownFile) bool { return f.sound && f.slot >= min(loss, saved.End().Slot) }
+		var files []ownFile
+		if files, err = s.ownFiles(redos, run.AllKept); err == nil && !slices.ContainsFunc(files, insures) {
+			err = s.keepOwn(saved, n.Era())
 		}
 	}, func() {
 		if err == nil {

@@ -125,15 +125,20 @@ func (r *Redoing) Finish() error {
 	return disklog.WriteFile(r.cfg.FS, r.path(redoneName), codec.Encode(&newest))
 }
 
-// firstState is what an executor with an empty store goes on from: its own checkpoint on the shelf, or the newest that the
+// firstState is what an executor with an empty store goes on from: its newest own checkpoint that loads, or the newest that the
 // log names, or the genesis.
 func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replica.Replica, error) {
 	s, redos := shelfOf(cfg), cfg.Network.Redos(cfg.Self.Chain, 0)
-	if path, _, err := s.newestOwn(redos, run.AllKept); err != nil {
+	files, err := s.ownFiles(redos, run.AllKept)
+	if err != nil {
 		return nil, err
-	} else if path != "" {
+	}
+	for _, f := range files { // also a damaged one, which may still give its root
+		if f.refusal != nil {
+			return nil, f.refusal
+		}
 		// The whole file has just been read, so an error of the system passes, or is that of the pages.
-		r, err := s.load(o, pages, path)
+		r, err := s.load(o, pages, f.path)
 		if _, system := errors.AsType[syscall.Errno](err); err == nil || system {
 			return r, err
 		}

@@ -43,7 +43,11 @@ func savedFor(cfg node.Config, ask *wire.AskSavedState) (slot wire.Slot, _ error
 	}
 	s := shelfOf(cfg)
 	if slot, err = checkpoint.Rewound(cfg.FS, cfg.FS.PathJoin(cfg.Dir, storeName), s.owner, kept); slot == 0 && err == nil {
-		_, slot, err = s.newestOwn(redos, ask.Final)
+		var files []ownFile
+		files, err = s.ownFiles(redos, ask.Final)
+		if at := slices.IndexFunc(files, func(f ownFile) bool { return !f.damaged }); at >= 0 {
+			slot, err = files[at].slot, files[at].refusal
+		}
 	}
 	if named := redos.Checkpoint(); slot == 0 && named != nil {
 		slot = named.Slot

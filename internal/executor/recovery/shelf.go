@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -24,10 +25,10 @@ import (
 // shelf holds exported checkpoints: the states that a replay of the log may not give again. It lies outside the data
 // folder, so that emptying that folder never loses them. Its methods block.
 //
-//	SLOT-HASH     one that a change of the registry names, or is about to
-//	before-SLOT   the executor's own state, as it was when the change in that slot made it void
-//	lost-ERA      the executor's own state, as it was when a recovery gave up that era's last slots
-//	own-ERA-SLOT  the executor's own state after batches or slots that were given up
+//	SLOT-HASH          one that a change of the registry names, or is about to
+//	before-SLOT        the executor's own state, as it was when the change in that slot made it void
+//	lost-ERA           the executor's own state, as it was when a recovery gave up that era's last slots
+//	own-ERA-SLOT-HASH  the executor's own state after batches or slots that were given up
 type shelf struct {
 	fs      vfs.FS
 	dir     string
@@ -46,7 +47,6 @@ func (s shelf) path(format string, args ...any) string {
 func (s shelf) named(slot wire.Slot, file sig.Hash) string { return s.path("%d-%s", slot, file) }
 func (s shelf) before(slot wire.Slot) string               { return s.path("before-%d", slot) }
 func (s shelf) lost(era sig.Hash) string                   { return s.path("lost-%x", era[:8]) }
-func (s shelf) own(era sig.Hash, slot wire.Slot) string    { return s.path("%s-%d", ownPrefix(era), slot) }
 
 func ownPrefix(era sig.Hash) string { return fmt.Sprintf("own-%x", era[:8]) }
 
@@ -153,11 +153,28 @@ func (s shelf) holds(path string, c *wire.Checkpoint) bool {
 	return err == nil && found.File == c.File
 }
 
-// newestOwn returns no path if the shelf has none up to a slot that still stands.
-func (s shelf) newestOwn(redos wire.Redos, upTo wire.Slot) (newest string, slot wire.Slot, _ error) {
+// keepOwn exports a state under a name that has the file's hash. So it can only replace a file that was meant to have the same bytes.
+func (s shelf) keepOwn(saved *checkpoint.Series, era sig.Hash) error {
+	draft, sum := s.path("draft-%x", s.owner[:8]), sha256.New()
+	if err := s.put(draft, func(to io.Writer) error { return saved.Export(io.MultiWriter(to, sum), era) }); err != nil {
+		return fmt.Errorf("keeping the chain's state in %s: %w", s.dir, err)
+	}
+	return durable.Rename(s.fs, draft, s.path("%s-%d-%s", ownPrefix(era), saved.End().Slot, sig.Hash(sum.Sum(nil))))
+}
+
+// ownFile is one of the executor's own checkpoints. One whose name has no hash, as in release 0.4.0, is neither sound nor damaged.
+type ownFile struct {
+	path           string
+	slot           wire.Slot
+	sound, damaged bool
+	refusal        error // of the system to read it
+}
+
+// ownFiles lists those up to a slot that still stand, newest first.
+func (s shelf) ownFiles(redos wire.Redos, upTo wire.Slot) (files []ownFile, _ error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", 0, err
+		return nil, err
 	}
 	slices.Sort(names)
 	eras := []sig.Hash{s.network.ID}
@@ -169,13 +186,24 @@ func (s shelf) newestOwn(redos wire.Redos, upTo wire.Slot) (newest string, slot 
 		if at < 0 || strings.Contains(name, ".") { // an unfinished file has a suffix
 			continue
 		}
-		path := s.fs.PathJoin(s.dir, name)
-		kept, _ := s.network.KeptOf(eras[at])
-		if c, err := s.describe(path); refused(err) {
-			return "", 0, err
-		} else if err == nil && c.Slot > slot && c.Slot <= min(kept, upTo) && !redos.Voids(c.Slot) {
-			newest, slot = path, c.Slot
+		f, sum := ownFile{path: s.fs.PathJoin(s.dir, name)}, ""
+		_, _ = fmt.Sscanf(name, ownPrefix(eras[at])+"-%d-%s", &f.slot, &sum)
+		switch c, err := s.describe(f.path); {
+		case refused(err):
+			f.refusal = err
+		case err != nil:
+			continue
+		case sum == "":
+			f.slot = c.Slot
+		case c.Slot != f.slot: // the heading is damaged
+			continue
+		default:
+			f.sound, f.damaged = sum == c.File.String(), sum != c.File.String()
+		}
+		if kept, _ := s.network.KeptOf(eras[at]); f.slot > 0 && f.slot <= min(kept, upTo) && !redos.Voids(f.slot) {
+			files = append(files, f)
 		}
 	}
-	return newest, slot, nil
+	slices.SortStableFunc(files, func(a, b ownFile) int { return cmp.Compare(b.slot, a.slot) })
+	return files, nil
 }
