@@ -78,13 +78,9 @@ func (q *quitter) giveUp(s *client.Submission) *wire.Submission {
 	return <-q.hoard
 }
 
-// sentOrPromptedAgain returns what reaches the gateway of a call that has ended so. The second prompt is a bug, which
+// promptedAgain returns what reaches the gateway of a call that was refused unsent. The second prompt is a bug, which
 // TestAPromptThatWasSignedBeforeACallWasGivenUpIsNotAskedForAgain shows.
-func (q *quitter) sentOrPromptedAgain(s *client.Submission, err error) *wire.Submission {
-	if client.CodeOf(err) != client.CodeOutOfOrder {
-		require.Len(q, q.hoard, 1, err)
-		return <-q.hoard
-	}
+func (q *quitter) promptedAgain(s *client.Submission, err error) *wire.Submission {
 	requireDeclined(q.T, err, client.CodeOutOfOrder)
 	require.Empty(q, q.hoard)
 	q.prompt(s)
@@ -119,7 +115,7 @@ func TestCallsThatAreAllSignedFirstHaveTheOrderOfSending(t *testing.T) {
 				if way != "prompt" {
 					return q.giveUp(s)
 				}
-				return q.sentOrPromptedAgain(s, q.try(s))
+				return q.promptedAgain(s, q.try(s))
 			}
 			q.requireOrder(q.giveUp(first), follow(second))
 			q.requireOrder(follow(third), follow(passed))
@@ -328,7 +324,7 @@ func TestACallInAnotherLaneWaitsForThoseOnTheirWay(t *testing.T) {
 			later := q.sign("prompt", client.Draft{})
 			require.Nil(t, q.pursue(later, ended))
 			require.Equal(t, client.CodeTimeout, client.CodeOf(<-ended))
-			q.requireOrder(earlier, q.sentOrPromptedAgain(later, <-ended))
+			q.requireOrder(earlier, q.promptedAgain(later, <-ended))
 		})
 	}
 }

@@ -809,13 +809,9 @@ for (const first of Object.keys(signings)) {
   test(`${first} calls that are all signed first have the order of sending`, async (t) => {
     const { sign, send, prompt, place, errors } = hoarded(t);
     const [passed, one, two, three] = [sign(first), sign(first), sign(first), sign(first)];
-    let isAskedAgain = false as boolean;
     const follow = async (submission: Submission) => {
       if (first === "prompt") {
-        const sent = await send(submission);
-        if (sent.length > 0) return sent;
-        assert.equal(errors.get(submission.id)?.code, "out_of_order");
-        isAskedAgain = true;
+        assert.deepEqual([(await send(submission)).length, errors.get(submission.id)?.code], [0, "out_of_order"]);
         prompt(submission);
       }
       return send(submission);
@@ -824,7 +820,7 @@ for (const first of Object.keys(signings)) {
     assert.deepEqual([place(await follow(two)), place(earlier)], [true, false]);
     const third = await follow(three);
     assert.deepEqual([place(await follow(passed)), place(third)], [true, false]);
-    if (isAskedAgain) t.todo("expected failure: a prompt had to be signed again");
+    if (first === "prompt") t.todo("expected failure: a prompt had to be signed again");
   });
 
   test(`${first} calls that are all signed first keep that order while they are on their way, unasked`, async (t) => {
