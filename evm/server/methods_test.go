@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"net/http/httptest"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -238,6 +239,9 @@ func TestASearchGivesAllLogsOfAFullBlock(t *testing.T) {
 	reader, err := rpc.Dial(web.URL)
 	require.NoError(t, err)
 	defer reader.Close()
+	socket, err := rpc.DialOptions(t.Context(), strings.Replace(web.URL, "http", "ws", 1), rpc.WithWebsocketMessageSizeLimit(0))
+	require.NoError(t, err)
+	defer socket.Close()
 	addBlock := func(logs, bytes int) {
 		outcomes := make([]client.ChainOutcome, logs)
 		for i := range outcomes {
@@ -248,23 +252,24 @@ func TestASearchGivesAllLogsOfAFullBlock(t *testing.T) {
 		l.slot(time.Second, outcomes...)
 		s.follow(l)
 	}
-	requireAll := func(count, step int, method string, arg any) {
+	requireAll := func(over *rpc.Client, count, step int, method string, arg any) {
 		var all []struct{ TransactionIndex quantity }
-		require.NoError(t, reader.Call(&all, method, arg))
+		require.NoError(t, over.Call(&all, method, arg))
 		require.Len(t, all, count)
 		for i, each := range all {
 			require.EqualValues(t, i*step, each.TransactionIndex)
 		}
 	}
 	addBlock(33, 1<<20)
-	requireAll(33, 1, "eth_getLogs", object{})
+	requireAll(reader, 33, 1, "eth_getLogs", object{})
+	requireAll(socket, 33, 1, "eth_getLogs", object{})
 	for range maxUnwritten + 2*keptWritten {
 		addBlock(1, 0)
 	}
 	require.True(t, s.store.numbered(1).stored)
 	require.ErrorContains(t, reader.Call(nil, "eth_getLogs", object{"fromBlock": "0x0"}), "should work: [0x0, 0x1]")
-	requireAll(17, 2, "eth_getLogs", object{"fromBlock": "0x0", "toBlock": "0x1", "topics": []any{word(0)}})
-	requireAll(33, 1, "eth_getBlockReceipts", "0x1")
+	requireAll(reader, 17, 2, "eth_getLogs", object{"fromBlock": "0x0", "toBlock": "0x1", "topics": []any{word(0)}})
+	requireAll(reader, 33, 1, "eth_getBlockReceipts", "0x1")
 }
 
 func TestNoOverrideOfCodeIsIgnored(t *testing.T) {
