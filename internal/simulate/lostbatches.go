@@ -90,10 +90,14 @@ func (d *disaster) giveUpLostBatches() bool {
 	return d.enact(signed) && !slices.ContainsFunc(found.Chains, func(c audit.ChainLoss) bool { return !d.nameLastState(c) })
 }
 
-// nameLastState is the owner's step after a give-up that has warned of too few keepers. Only a crash excuses the need for it.
+// nameLastState is the owner's step after a give-up that has warned of too few keepers. Only crashes excuse the need for it:
+// those of executors that would have made up the quorum.
 func (d *disaster) nameLastState(c audit.ChainLoss) bool {
 	id, _ := d.registry.ChainNamed(c.Chain)
-	if !c.TooFew || len(c.KeptBy) == 0 || !slices.ContainsFunc(d.restarted, func(m *machine) bool { return m.ID.Chain == id }) {
+	forgetful := d.where(func(m *machine) bool {
+		return m.ID.Chain == id && slices.Contains(d.restarted, m) && !slices.Contains(c.KeptBy, d.registry.Name(m.ID))
+	})
+	if !c.TooFew || len(c.KeptBy) == 0 || len(c.KeptBy)+len(forgetful) < d.registry.Executors(id).Quorum {
 		return true
 	}
 	d.saw("disaster/an owner names the last state")
