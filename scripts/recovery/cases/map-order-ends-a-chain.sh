@@ -8,9 +8,12 @@ call() { "$H" call shop "$1" --from ana --timeout 4s > /dev/null 2>&1; }
 # The runbook's step for RootsDiverged.
 rebuild() { local n; for n in $(ended $own); do empty $n; start $n; rebuilt=$n; done; sleep 0.5; all_ready $own; }
 call count || die "the first call"
-awards=0 rebuilt= killed=
+awards=0 rebuilt= agreed=$(slot)
 if [ -n "${THREE:-}" ]; then call stamp; else
-	while [ $awards -lt 6 ] && call award; do awards=$((awards + 1)); sleep 2; within 20 rebuild || { killed=$rebuilt; signal KILL $killed; break; }; done
+	while [ $awards -lt 6 ] && call award; do
+		awards=$((awards + 1)); sleep 2; within 20 rebuild || { signal KILL $rebuilt; break; }
+		agreed=${mended:-$agreed} mended=$(slot)
+	done
 	while [ $awards -lt 8 ] && call award; do awards=$((awards + 1)); done
 fi
 say "$awards awards have committed. $(status)"
@@ -19,11 +22,11 @@ reported=$(($(slot) + 100)); judged() { ! alive $1 || { is_ready $1 && [ "$(metr
 for n in $own; do within 20 judged $n || wrong "$n is neither ready nor stopped"; done
 chosen=$(basename "$(ls -t executor-shop-*.log | head -1)" .log)
 for n in $own; do alive $n && chosen=$n; done
-# All may stop only if no two agree. So of each pair, one must have seen the other sign another root.
-differ() { grep -q "a peer has another root.* peer=${2##*-} " $1.log || grep -q "a peer has another root.* peer=${1##*-} " $2.log; }
+# All may stop only if no two agree. So each must name a root of both peers, and none from a split that was mended before the last.
+differs() { [ "0$(tail -3 $1.log | sed -n "s/.*executor ${2##*-} signed [^ ]* for slot \([0-9]*\).*/\1/p" | tail -1)" -gt $agreed ]; }
 alive $chosen || for n in $own; do
-	[ $n = "$killed" ] || tail -3 $n.log | grep -q outvoted || wrong "no executor runs, and $n has not stopped as outvoted"
-	for peer in $own; do [ $n = $peer ] || differ $n $peer || wrong "no executor runs, though $n agrees with $peer"; done
+	tail -3 $n.log | grep -q outvoted || wrong "no executor runs, and $n has not stopped as outvoted"
+	for peer in $own; do [ $n = $peer ] || differs $n $peer || wrong "no executor runs, though $n agrees with $peer"; done
 done
 stop TERM $own
 "$H" chain checkpoint "net/nodes/${chosen:?}" --key ana > said 2>&1 || wrong "the checkpoint was refused"
