@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"syscall"
 
@@ -19,13 +20,33 @@ import (
 
 const redoneName = "redone"
 
-// redone is the newest wire.Redo that all in the data folder was computed under.
-type redone struct{ from, through wire.Slot }
+// redoneSlots are those of a wire.Redo.
+type redoneSlots struct{ from, through wire.Slot }
 
-func (r *redone) Code(c *codec.Coder) {
-	c.Version(1)
+func (r *redoneSlots) Code(c *codec.Coder) {
 	codec.Uint(c, &r.from)
 	codec.Uint(c, &r.through)
+}
+
+// redone lists the wire.Redos that all in the data folder was computed under, the oldest first. The registry forgets those that
+// a recovery loses. Version 1 has only the newest.
+type redone []redoneSlots
+
+func redoneOf(redos wire.Redos) (list redone) {
+	for _, redo := range redos {
+		list = append(list, redoneSlots{redo.From, redo.Through})
+	}
+	return list
+}
+
+func (r *redone) Code(c *codec.Coder) {
+	version := uint8(2)
+	if c.VersionUpTo(&version, 2); version == 1 {
+		*r = make(redone, 1)
+		(*r)[0].Code(c)
+		return
+	}
+	codec.List(c, (*[]redoneSlots)(r), math.MaxInt32)
 }
 
 // Redoing brings a data folder in line with the chain's wire.Redos, before an executor uses it. A process knows one list
@@ -51,9 +72,17 @@ func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, erro
 	if refused(err) && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	_ = codec.Decode(data, &r.noted)                                  // without the note, all are redone
-	if r.noted.through > kept && r.noted.through != redos.Through() { // the era has lost that change
-		r.Kept = min(kept, r.noted.from-1)
+	if codec.Decode(data, &r.noted) != nil {
+		r.noted = nil // without the note, all are redone
+	}
+	var done wire.Slot // the folder is in line with the present era's changes up to it
+	present := redoneOf(redos)
+	for _, was := range r.noted {
+		if was.through > kept && !slices.Contains(present, was) { // the era has lost that change
+			r.Kept, done = min(r.Kept, was.from-1), max(done, kept)
+		} else {
+			done = was.through
+		}
 	}
 	if len(redos) == 0 {
 		return r, nil
@@ -69,7 +98,7 @@ func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, erro
 	if c := ahead.Checkpoint(); c != nil && c.Slot != 0 && !s.holds(s.named(c.Slot, c.File), c) {
 		r.Missing = c
 	}
-	r.pending = slices.DeleteFunc(ahead, func(redo wire.Redo) bool { return redo.Through <= r.noted.through })
+	r.pending = slices.DeleteFunc(ahead, func(redo wire.Redo) bool { return redo.Through <= done })
 	for _, redo := range r.pending {
 		r.Kept = min(r.Kept, redo.From-1)
 	}
@@ -115,14 +144,11 @@ func (r *Redoing) Begin() error {
 // Finish comes once all past Kept is forgotten, and before any slot runs. It also lowers the note, for a process that
 // knows less of the registry than the last one did.
 func (r *Redoing) Finish() error {
-	var newest redone
-	for _, redo := range r.redos {
-		newest = redone{redo.From, redo.Through}
-	}
-	if newest == r.noted {
+	present := redoneOf(r.redos)
+	if slices.Equal(present, r.noted) {
 		return nil
 	}
-	return disklog.WriteFile(r.cfg.FS, r.path(redoneName), codec.Encode(&newest))
+	return disklog.WriteFile(r.cfg.FS, r.path(redoneName), codec.Encode(&present))
 }
 
 // firstState is what an executor with an empty store goes on from: its newest own checkpoint that loads, or the newest that the
