@@ -199,6 +199,24 @@ func TestASeatThatIsReplacedEndsAndIsHeardNoMore(t *testing.T) {
 	r.requireEcho(2)
 }
 
+// The seat makes both reports in one turn, and the node hears of the loss before that round ends.
+func TestNoReportIsSignedOfASlotThatIsKnownToRunAgain(t *testing.T) {
+	r := newRig(t)
+	loss := &wire.Loss{Spans: []wire.LostSpan{{First: 2, Last: 3}}, Unrun: []wire.Unrun{{Chain: 1, From: 2}}}
+	informed := r.network.Amended(wire.Amendment{Slot: 5, Change: wire.Change{Revision: 1, Loss: loss}})
+	r.add(1, func(cfg node.Config, _ *wire.Push) {
+		for _, slot := range []wire.Slot{5, 6} {
+			share := &wire.ReportShare{Report: wire.Report{Chain: 1, Slot: slot}}
+			cfg.Commons.SendShare(share, share.Digest(cfg.Network), gateway)
+		}
+		cfg.Network.Adopt(informed)
+	})
+	r.push(1, []byte("report"))
+	signed := await(t, r.heard).message.(*wire.ReportShares)
+	require.Len(t, signed.Reports, 1)
+	require.EqualValues(t, 6, signed.Reports[0].Slot)
+}
+
 func TestARoundHasOneSignatureAndEachSeatItsOwnVerdicts(t *testing.T) {
 	r := newRig(t)
 	user := sig.GenerateKey()

@@ -24,6 +24,10 @@ func (s *seat) SendShare(share *wire.ReportShare, digest sig.Hash, to ...wire.No
 
 // sendShares puts the shares that go the same way under one signature, in one message.
 func (c *commons) sendShares() {
+	// The node may have learnt since a seat's turn that the slot is to run again. The log refuses such a report.
+	c.shares = slices.DeleteFunc(c.shares, func(r shareRequest) bool {
+		return len(c.cfg.Network.Redos(r.share.Report.Chain, r.share.Report.Slot)) > 0
+	})
 	for len(c.shares) > 0 {
 		var shares []*wire.ReportShare
 		var digests []sig.Hash
