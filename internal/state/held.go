@@ -99,13 +99,13 @@ func (h *heldView) gather(u *undo, room int64) bool {
 	return !u.partial
 }
 
-// findHeld also notes that an old view is being read. The caller has the lock for reading.
+// findHeld also notes that a view is being read, once it is halfway to being forgotten. The caller has the lock for reading.
 func (v View) findHeld(later []undo, key []byte) (value []byte, found bool) {
 	s := v.state
 	if h := s.heldAt(v.slot); h != nil {
 		h.readIn.Store(s.applied)
 		value, found = h.find(key)
-	} else if len(later) > 0 && v.slot+heldSlots <= s.applied {
+	} else if len(later) > 0 && (v.slot+heldSlots <= s.applied || s.undoTotal-later[0].total >= maxUndoBytes/2) {
 		atomic.StoreUint64(&later[0].readIn, s.applied)
 	}
 	return bytes.Clone(value), found

@@ -140,3 +140,17 @@ func TestAHeldViewGivesNoFalseProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewLastsWhileItIsReadThoughLargeValuesAreRewritten(t *testing.T) {
+	s := New(NewTable(), 0)
+	check(s.Apply(1, Changes{}.Add(numbered(0), numbered(1))))
+	for slot := uint64(2); slot < 100; slot++ {
+		check(s.Apply(slot, Changes{}.Add(numbered(0), make([]byte, 1<<20))))
+		view, kept := s.At(1)
+		require.True(t, kept, slot)
+		require.Equal(t, numbered(1), must(view.Read(numbered(0))))
+		recent, _ := s.At(slot - 1)
+		must(recent.Read(numbered(0)))
+	}
+	require.Len(t, s.heldViews(), 1, "reads of recent slots hold nothing")
+}

@@ -44,6 +44,7 @@ type State struct {
 	cells     slab.Of[cell]
 	undos     []undo // by ascending slot
 	undoBytes int
+	undoTotal int64         // the bytes of all undos ever
 	oldest    atomic.Uint64 // the first slot that can be viewed, unless it is held
 	applied   uint64        // the last slot
 	held      atomic.Pointer[[]*heldView]
@@ -64,6 +65,7 @@ type undo struct {
 	readIn  uint64 // the last slot in which the view before it was read, once that was old; atomic
 	partial bool   // it lacks values, since deletes can make an undo of the whole state
 	was     Size   // the state, before the slot
+	total   int64  // undoTotal, likewise
 }
 
 func (u *undo) size() int { return len(u.before) + 8*len(u.cells) }
@@ -184,7 +186,7 @@ func (s *State) Apply(slot uint64, changes Changes) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if count := changes.count(); count > 0 {
-		u := undo{slot: slot, before: s.scratch[:0], cells: s.cells.Make(cellsFor(count)), was: s.size()}
+		u := undo{slot: slot, before: s.scratch[:0], cells: s.cells.Make(cellsFor(count)), was: s.size(), total: s.undoTotal}
 		if s.table != nil {
 			s.applyInMemory(&u, changes, count)
 		} else {
@@ -192,6 +194,7 @@ func (s *State) Apply(slot uint64, changes Changes) error {
 		}
 		u.before, s.scratch = s.befores.Clone(u.before), u.before
 		s.undos, s.undoBytes = append(s.undos, u), s.undoBytes+u.size()
+		s.undoTotal += int64(u.size())
 	}
 	s.applied = slot
 	s.forgetUndos(slot)
