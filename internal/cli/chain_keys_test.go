@@ -95,6 +95,7 @@ func TestARegistrationIsNotSentOnceItsInheritedKeysHaveChanged(t *testing.T) {
 	}
 	write("early", "")
 	write("sent", "")
+	write("pooled", "--shared pool")
 	write("apart", "--inherit-no-keys")
 	write("aside", "--keys-from cards")
 	u.run(0, "chain submit sent.change")
@@ -105,6 +106,14 @@ func TestARegistrationIsNotSentOnceItsInheritedKeysHaveChanged(t *testing.T) {
 	for _, name := range []string{"sent", "apart", "aside"} {
 		u.run(0, "chain submit "+name+".change", "registered "+name)
 	}
+	t.Run("and it can be written again for shared executors", func(t *testing.T) {
+		var broken error
+		if code, _, said := (&user{T: t}).try("chain register pooled --out again.change --data data.json --shared pool --program " + program); code != 0 {
+			require.Contains(t, said, "has other genesis data")
+			broken = errors.New("the first registration's seats are in the way")
+		}
+		knownbug.Shows(t, broken)
+	})
 	require.NoError(t, os.RemoveAll(layout.ChainDir(LocalDir, "early")))
 	write("early", "")
 	write("late", "")
