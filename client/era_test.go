@@ -56,6 +56,7 @@ type eraGateway struct {
 	network   atomic.Pointer[wire.Network]
 	kept      *wire.Network // if set, the era of the outcomes and slices that it shows
 	stoppedAt time.Time     // if set, the time of its last slot
+	reason    wire.Reason   // of the outcome that a lookup gets
 }
 
 func (g *eraGateway) signers() *wire.Network { return cmp.Or(g.kept, g.network.Load()) }
@@ -91,7 +92,7 @@ func (g *eraGateway) History(_ context.Context, req *pb.HistoryRequest) (*pb.His
 }
 
 func (g *eraGateway) Lookup(context.Context, *pb.LookupRequest) (*pb.LookupResponse, error) {
-	p := prove(1, place.Slot, wire.Outcome{Place: place})
+	p := prove(1, place.Slot, wire.Outcome{Place: place, Reason: g.reason, Culprit: wire.ChainID(min(g.reason.Cause, 1))})
 	p.attestation.Signatures = vouch(g.signers(), &p.attestation.Statement)
 	return &pb.LookupResponse{Progress: &pb.Progress{FinalHeader: g.header(), Outcomes: []*pb.Outcome{{
 		ProvenOutcome: codec.Encode(&p.ProvenOutcome), SignedAttestation: codec.Encode(&p.attestation),
@@ -100,6 +101,7 @@ func (g *eraGateway) Lookup(context.Context, *pb.LookupRequest) (*pb.LookupRespo
 
 func (g *eraGateway) Fetch(_ context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
 	p := &wire.ProvenSlice{Slice: wire.Slice{Batches: []wire.OrderedBatch{{Header: wire.BatchHeader{Coding: network.CodingFor(0)}}}}}
+	p.Slice.Batches = append(p.Slice.Batches, wire.OrderedBatch{Index: place.Batch, Header: p.Slice.Batches[0].Header})
 	tree := merkle.New([]sig.Hash{p.Slice.Digest()})
 	final := finalize(g.signers(), wire.BlockHeader{Slot: wire.Slot(req.GetPlace().GetSlot()), Topics: 1, Slices: tree.Root()})
 	p.Header, p.Finality = final.Header, final.Finality

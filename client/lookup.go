@@ -14,7 +14,7 @@ import (
 
 // Lookup returns the verified outcome of an id. The chains named must be among the submission's. A commit is their word
 // alone, so name all that matter. If some of them are down, the log speaks for those, and their legs are FromLog. An
-// abort is proven for all the submission's chains, which are read from storage.
+// abort is proven for all the submission's chains, which are read from storage. Either gives CodeOutcomeUnknown if the batch was given up.
 // Without an outcome, the error has CodePending if the id has a place, and otherwise CodeNotFound. The legs have no
 // Signer or Method, which Fetch gives.
 func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome, error) {
@@ -111,6 +111,9 @@ func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, e
 	timeout := c.dispatcher.options.Timeout
 	reading, cancel := context.WithTimeoutCause(ctx, timeout, errReadTooLong)
 	defer cancel()
+	if proof.GivenUpAt(reading, c.network, own.Place, c.Overview) {
+		return nil, errBatchGivenUp(said)
+	}
 	section, err := c.verifier.log().reader(reading).Section(chain, own.Place)
 	if err != nil && errors.Is(context.Cause(reading), errReadTooLong) {
 		return nil, c.verifier.log().tooLong(timeout)
@@ -131,6 +134,16 @@ func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, e
 		return nil, err
 	}
 	return c.ending(ctx, id, &found.Header)
+}
+
+// errBatchGivenUp is for a word that cannot be confirmed: only the lost header says which chains the submission has.
+func errBatchGivenUp(said *Outcome) *Error {
+	word, advice := "aborted", "send the same bytes again to get the proof"
+	if said.Committed() {
+		word, advice = "committed", "name only chains that are up, or "+advice
+	}
+	return newError(CodeOutcomeUnknown, "%s says that it %s, but its batch was given up, so the id proves nothing of other chains: %s",
+		said.Legs[0].Chain, word, advice)
 }
 
 var errReadTooLong = errors.New("the time for reading the log is up")

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -152,5 +153,23 @@ func TestACursorOfRelease4IsRolledBackByALostTakeback(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
+	})
+}
+
+func TestALookupInAGivenUpBatchEndsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newRecoveries().first
+		lookUp := func(lost wire.LostBatch) error {
+			loss := wire.Amendment{Slot: finalSlot, Change: wire.Change{Revision: 1, Loss: &wire.Loss{Batches: []wire.LostBatch{lost}}}}
+			g := &eraGateway{reason: wire.Reason{Cause: wire.TimedOut}}
+			_, err := g.dial(t, first, first.Amended(loss)).Lookup(t.Context(), client.ID{}, "chain-1")
+			return err
+		}
+		began := time.Now()
+		err := lookUp(wire.LostBatch{Slot: place.Slot})
+		require.Equal(t, client.CodeOutcomeUnknown, client.CodeOf(err), err)
+		require.ErrorContains(t, err, "chain-1 says that it aborted, but its batch was given up")
+		require.Less(t, time.Since(began), time.Second)
+		require.Equal(t, client.CodeUnverified, client.CodeOf(lookUp(wire.LostBatch{Slot: place.Slot, Root: client.Hash{1}})), "another batch is read")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -127,6 +128,11 @@ func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*clie
 	if chain, _ := in.chainID(said.Legs[0].Chain); wire.IsScheduled(said.ID, chain, said.Legs[0].Place) {
 		return said, nil // it has no submission, and no other chain
 	}
+	if proof.GivenUpAt(in.ctx, in.client.Network(), said.Place, in.client.Overview) {
+		return nil, takeWord(said, &client.Error{
+			Code: client.CodeOutcomeUnknown, Message: "its batch was given up, so the id no longer tells which chains it has",
+		})
+	}
 	s, err := in.client.Fetch(in.ctx, said.ID, said.Place, said.Legs[0].Chain)
 	if err == nil {
 		legs := slices.DeleteFunc(s.Draft().Legs, func(leg client.Leg) bool {
@@ -147,7 +153,11 @@ func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*clie
 	if client.CodeOf(err) == client.CodeNotFound { // which must not pass for "never ordered"
 		err = &client.Error{Code: client.CodeOutcomeUnknown, Message: "the chains and storage do not agree on it: " + err.Error()}
 	}
-	return nil, fmt.Errorf("%w\n%s says that it committed. To take that chain's word: harborline lookup %s %[2]s",
+	return nil, takeWord(said, err)
+}
+
+func takeWord(said *client.Outcome, err error) error {
+	return fmt.Errorf("%w\n%s says that it committed. To take that chain's word: harborline lookup %s %[2]s",
 		err, said.Legs[0].Chain, said.ID)
 }
 

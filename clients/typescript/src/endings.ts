@@ -142,6 +142,7 @@ export class Endings {
     const { committed, place, slot, reason, culprit } = said;
     const alone = () => namedLegs({ id, committed, place, slot, reason, culprit, legs: [said] }, chains);
     if (wire.isScheduled(id, network.chain(said.chain).id, place)) return alone();
+    if (network.hasLossAfter(place.slot)) await untilAborted(this.#checkNotGivenUp(said), options);
     const section = await untilAborted(this.#read.reader.section(network.chain(said.chain).id, place), options);
     const header = (await gather(network, section, id)).get(id)?.header;
     if (!header) {
@@ -161,6 +162,20 @@ export class Endings {
     if (!outcome) throw expired();
     checkNotForfeited(outcome);
     return namedLegs(outcome, chains);
+  }
+
+  /** Only the header says which chains a submission has. A log that cannot be read shows no loss. */
+  async #checkNotGivenUp({ chain, committed, place: { slot, batch } }: Leg): Promise<void> {
+    const { network } = this.caller;
+    const page = await this.#read.reader.page(network.chain(chain).id, slot).catch(() => undefined);
+    const found = page?.slots.find(({ header }) => header.slot === slot)?.batches.find(({ index }) => index === batch);
+    if (!found || !network.isGivenUp({ slot, group: found.header.storageGroup, root: found.root })) return;
+    const [word, advice] = committed ? ["committed", "name only chains that are up, or "] : ["aborted", ""];
+    throw new HarborlineError(
+      "outcome_unknown",
+      `${chain} says that it ${word}, but its batch was given up, so the id proves nothing of other chains: ` +
+        `${advice}send the same bytes again to get the proof`,
+    );
   }
 
   /** Asks each chain in turn. It returns their commit, or else one chain's word: an abort, or any if others are down. */

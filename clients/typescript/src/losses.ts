@@ -46,6 +46,9 @@ function givesUp({ sized }: Change, { slot, group, root }: OrderedBatch): boolea
 export const isGivenUp = (amendments: Amendments, batch: OrderedBatch): boolean =>
   after(amendments, batch.slot).some(({ change }) => givesUp(change, batch));
 
+export const hasLossAfter = (amendments: Amendments, slot: number): boolean =>
+  after(amendments, slot).some(({ change }) => change.sized?.kind === lossKind);
+
 /** Reports whether a chain takes its section of a batch as empty. Only the amendments of later slots are read. */
 export function takesAsEmpty(amendments: Amendments, chain: number, batch: OrderedBatch): boolean {
   const { slot } = batch;

@@ -3,7 +3,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { decode, type Decoded, encode } from "./codec.js";
 import { digest } from "./crypto.js";
 import { checkingInput, HarborlineError, messageOf, must } from "./errors.js";
-import { isGivenUp, type OrderedBatch, type Takeback, takebacksIn, takesAsEmpty } from "./losses.js";
+import { hasLossAfter, isGivenUp, type OrderedBatch, type Takeback, takebacksIn, takesAsEmpty } from "./losses.js";
 import { parseJson } from "./json.js";
 import { type Chain, epochOf, type Genesis, lastOf, Roster } from "./roster.js";
 import * as wire from "./wire.js";
@@ -215,6 +215,11 @@ export class Network {
   /** Reports whether no sequencer has been replaced since a block. */
   isOfNewestEpoch({ view }: wire.BlockHeader): boolean {
     return epochOf(view) === this.#roster.epochs.length - 1;
+  }
+
+  /** @internal */
+  hasLossAfter(slot: number): boolean {
+    return hasLossAfter(this.#roster.amendments, slot);
   }
 
   /** @internal */

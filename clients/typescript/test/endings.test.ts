@@ -745,6 +745,22 @@ test("a lookup does not take one chain's word for an abort", async () => {
   await assert.rejects(lookup(both, 110), { code: "unverified", chain: "chain-1" });
 });
 
+test("a lookup in a batch that was given up ends at once", async (t) => {
+  const [within, s] = [simulateTime(t), bundle()];
+  const change = decode(wire.change, Buffer.from("09010006" + "01006464" + "0000", "hex")); // the loss of slot 100
+  const { registry, provenRegistry } = fake.amending({ slot: 120, change });
+  const lookup = (slot: number) => {
+    const progress = { finalHeader: fake.finalHeader(present, { registry }), outcomes: [abortOn(1, s, busy, 1, slot)] };
+    const log = logOf(s, { 100: { copy: "true" }, 110: { copy: "badly signed" } });
+    return within(
+      fake.dial({ ...log, lookup: () => ({ progress }) }, () => provenRegistry).lookup(s.id, ["chain-1"]),
+      1_000,
+    );
+  };
+  await assert.rejects(lookup(100), { code: "outcome_unknown", retryable: false, message: /batch was given up/ });
+  await assert.rejects(lookup(110), { code: "unverified", chain: "chain-1" });
+});
+
 test("a lookup blames no gateway for a chain outside the client's option", async () => {
   const s = bundle();
   const network = Network.parse(fake.genesis).limitedTo(["chain-1"]);

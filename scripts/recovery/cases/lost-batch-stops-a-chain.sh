@@ -26,6 +26,7 @@ holds() {
 	done
 }
 holds "after the loss"
+[ -n "$CONTROL" ] || { "$H" lookup "$(head -1 record | cut -d' ' -f1)" > said 2>&1; grep -q "batch was given up" said; } || wrong "a lookup: $(brief < said)"
 ready 60 $STORAGE || wrong "not ready: $(unready $STORAGE)"
 stop KILL executor-payments-0; empty executor-payments-0; rm -rf net/nodes/executor-payments-0/checkpoints; start executor-payments-0
 holds "with one executor on a new disk"
