@@ -19,7 +19,14 @@ type Cut struct {
 }
 
 func (s *Survey) findCuts(nodes Nodes, saved *savedStates) []Cut {
-	cuts := append(s.cutsForStuck(nodes, saved), s.cutsForGoingBack(nodes, saved)...)
+	forStuck := s.cutsForStuck(nodes, saved)
+	cuts := slices.Clone(forStuck)
+	if s.End != nil && !s.Runs {
+		cuts = append(cuts, s.cutsForGoingBack(nodes, saved, s.End)...)
+	}
+	for _, cut := range forStuck { // it takes the other chains back
+		cuts = append(cuts, s.cutsForGoingBack(nodes, saved, cut.End)...)
+	}
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Last().Slot, b.Last().Slot) })
 	// Of two at one slot, the first stays, since it names its chains.
 	return slices.CompactFunc(cuts, func(a, b Cut) bool { return a.Last().Slot == b.Last().Slot })

@@ -322,3 +322,23 @@ func TestAPlanUndoesNoChainsSavedWorkForAnotherChainsSake(t *testing.T) {
 		})
 	}
 }
+
+// Batches are lost from slot 101 on. The first chain waits after slot 500, and the second has no state between 300 and 510.
+func TestAPlanNamesAnEndForTheChainsThatAnotherEndTakesBack(t *testing.T) {
+	s := newStageOf(t, 2)
+	s.restore(510)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 510, 100, 410 })
+	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 500, 500, 1 })
+	for _, id := range s.network.Executors(2).Nodes {
+		l := s.nodes[s.network.Member(id)]
+		l.Slot, l.Complete = 510, 510
+	}
+	s.save(1, 300, 500)
+	s.save(2, 300, 510)
+	require.Equal(t, 500, s.advised())
+	require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}))
+	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}))
+
+	s.onWait = func() { s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, l.Slot+1) }) }
+	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}), "the log runs")
+}

@@ -7,15 +7,15 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// cutsForGoingBack is for the chains that have run past End, and so need its lost batches again unless they have a saved state
+// cutsForGoingBack is for the chains that have run past an end, and so need its lost batches again unless they have a saved state
 // from after those. It offers the end that their saved states call for. Since executors may be silent or wrong, it also offers one
 // before all lost batches, and one before the last run of them.
-func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates) (cuts []Cut) {
-	if s.End == nil || s.Runs || len(s.chainsPast(s.End)) == 0 {
+func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates, to *End) (cuts []Cut) {
+	if len(s.chainsPast(to)) == 0 {
 		return nil
 	}
-	end := s.End.Last().Slot
-	safe, spans := end, append(givenUpBy(Undone(s.Network, end)...), s.lostSince(nodes, 0, s.End)...)
+	end := to.Last().Slot
+	safe, spans := end, append(givenUpBy(Undone(s.Network, end)...), s.lostSince(nodes, 0, to)...)
 	for _, gap := range s.Gaps() {
 		if gap.Lacking {
 			safe = min(safe, gap.After)
@@ -39,13 +39,15 @@ func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates) (cuts []Cut) 
 			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot)})
 		}
 	}
-	return append(s.cutForSaved(nodes, saved), cuts...)
+	if s.Runs { // the saved states will be others once it is paused
+		return cuts
+	}
+	return append(s.cutForSaved(nodes, saved, to), cuts...)
 }
 
-// cutForSaved returns the last end to which each of those chains can come back, unless that is End.
-func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates) []Cut {
-	const maxSteps = 8 // each may take a further chain back to an earlier state
-	end := s.End
+// cutForSaved returns the last end to which each of those chains can come back, unless that is the given one.
+func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates, end *End) []Cut {
+	const maxSteps = 8       // each may take a further chain back to an earlier state
 	var needy []wire.ChainID // at End
 	for step := range maxSteps {
 		stuck := s.stuckOnTheWayTo(nodes, saved, end)
@@ -54,7 +56,7 @@ func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates) []Cut {
 			return nil
 		case len(stuck) == 0:
 			return []Cut{{end, needy, s.Reopens(end.Last().Slot)}}
-		case step == 0: // a silent executor may have a later state
+		case end == s.End: // a silent executor may have a later state
 			needy = slices.DeleteFunc(chainsOf(stuck), func(c wire.ChainID) bool { return slices.Contains(saved.at(end, c), nil) })
 		}
 		first := slices.MinFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
