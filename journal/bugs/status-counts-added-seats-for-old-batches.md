@@ -8,6 +8,8 @@
 
 **Fix.** For a grown group it also gives the figures of the first seats, and names the runbook if the nodes call the redundancy critical.
 
+**What failed.** The first fix gave only what the oldest batches need. With seats 3 to 6 down, that showed a node to spare, while the newest batches had none. It now gives both.
+
 **Cost.** None.
 
 **Test.** `TestStatusCountsOnlyTheSeatsThatAnOldBatchLiesOn` in `internal/cli`.
