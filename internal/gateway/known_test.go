@@ -54,3 +54,20 @@ func TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+// A link counts until a dial fails, however long its peer is silent.
+func TestAGatewayIsNotReadyBesideFrozenStorage(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t)
+	storage, g := w.Network.Storage(), w.gatewayNode(0)
+	require.True(t, g.Core.Ready())
+	for _, id := range storage.Nodes[storage.Quorum-1:] {
+		w.Node(id).Pause()
+	}
+	w.send(add(1))
+	var broken error
+	if !w.RunUntil(20*time.Second, func() bool { return !g.Core.Ready() }) {
+		broken = errors.New("it is ready, and can save no call")
+	}
+	knownbug.Shows(t, broken)
+}
