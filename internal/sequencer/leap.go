@@ -27,8 +27,6 @@ var basePause = timing.Backoff{Least: 250 * time.Millisecond, Most: 8 * time.Sec
 //
 // A node that was only down needs the slots in between if the log stands, since they show whether its disk is old. So it reads on
 // meanwhile, and takes only a page with its nonce. While the log runs, every page after its start has that.
-//
-// One whose next slots are given up leaps however few they are, and also if it has joined without them, and so needs no nonce.
 type leaper struct {
 	*history
 	fetch *pageFetch
@@ -75,35 +73,22 @@ func (l *leaper) after() wire.Slot {
 // wanted returns the first base and the last slot of a page to leap to, and whether that must have the node's nonce.
 func (l *leaper) wanted() (after, until wire.Slot, needsNonce bool) {
 	after, until = l.after(), l.engine.Skippable()
-	far, newest, may := l.store.state.Slot+leastNonceLeap, l.reported, l.engine.Joining()
-	if !l.wouldHidePages() {
-		if newest = max(newest, l.withheld); l.nextIsLost() {
-			far, may = l.store.state.Slot, true
-		}
-	}
-	if until < after+pageSlots && newest > far && may {
-		return max(after, far, l.searched), math.MaxInt64, l.engine.Joining()
+	if far := l.store.state.Slot + leastNonceLeap; until < after+pageSlots && l.reported > far && l.engine.Joining() {
+		return max(after, far, l.searched), math.MaxInt64, true
 	}
 	return after, until, false
 }
 
-func (l *leaper) nextIsLost() bool { return l.store.file.givenUp(pageOf(l.store.state.Slot + 1)) }
-
-// wouldHidePages reports whether a leap would take pages of the node's own into its gap: those after an earlier gap, or those
-// that its start could not read. If peers lack the next slots, these may be the only copies.
-func (l *leaper) wouldHidePages() bool {
-	return l.store.gapPages() > 0 || (l.store.pages < l.store.listed && !l.nextIsLost())
-}
-
-// tick tells the operator if the node can neither read on nor leap.
+// tick tells the operator if no peer supplies the next slot. That is no reason to leap: the peers' log may be another, or the open
+// page the only copy. See journal/bugs/down-during-lost-slots.md.
 func (l *leaper) tick() {
 	last := l.store.state.Slot
 	if l.stood++; last != l.stoodAt || l.withheld <= last {
 		l.stoodAt, l.stood = last, 0
 	}
 	if l.stood == missingTicks {
-		l.cfg.Log.Warn(`no peer has supplied this node's next slot; still trying. If none has it, see "Lost slots" in docs/recovery.md; `+
-			`the other sequencers must then keep the log running until this one is ready`, "slot", last+1)
+		l.cfg.Log.Warn(`no peer has supplied this node's next slot; still trying. If none has it, see "Lost slots" in docs/recovery.md`,
+			"slot", last+1)
 	}
 }
 

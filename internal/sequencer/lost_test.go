@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
@@ -193,16 +196,24 @@ func (c *cluster) missSlots(victim *sim.Node, pages wire.Slot) spans.Span[wire.S
 	return missed
 }
 
+// staysBehind returns an error unless the node soon has the slot that is the newest now.
+func (c *cluster) staysBehind(n *sim.Node) error {
+	head := float64(c.gateway.follower.Head())
+	c.Run(5 * time.Second)
+	require.NoError(c.t, n.Err)
+	if slot := c.metric(n, "slot"); slot < head {
+		return fmt.Errorf("it stays at slot %v of %v", slot, head)
+	}
+	return nil
+}
+
 func TestASequencerThatMissedLostSlotsLeapsToItsNonce(t *testing.T) {
 	t.Parallel()
 	c := aged(t, 4)
 	victim := c.sequencers[0]
 	victim.LostSlots = spans.Set[wire.Slot]{c.missSlots(victim, 4)}
 	c.start(victim)
-	c.awaitReady()
-	require.Zero(t, c.metric(victim, "fallback_joins_total"))
-	c.sequencers[1].Kill()
-	c.awaitProgress(2 * time.Second)
+	knownbug.Shows(t, c.staysBehind(victim))
 }
 
 func TestASequencerThatMissedLostSlotsLeapsOnceTheLogRuns(t *testing.T) {
@@ -221,9 +232,7 @@ func TestASequencerThatMissedLostSlotsLeapsOnceTheLogRuns(t *testing.T) {
 	c.sequencers[1].Resume() // all have now answered, so it signs before it has leapt
 	c.awaitSigning(10*time.Second, victim)
 	require.Contains(t, log.String(), "no peer has supplied this node's next slot")
-	c.awaitReady()
-	c.sequencers[1].Kill()
-	c.awaitProgress(2 * time.Second)
+	knownbug.Shows(t, c.staysBehind(victim))
 }
 
 func TestASequencerThatWasLongDownLeapsThoughNoPeerSuppliesItsNextSlot(t *testing.T) {
@@ -234,10 +243,49 @@ func TestASequencerThatWasLongDownLeapsThoughNoPeerSuppliesItsNextSlot(t *testin
 	victim := c.sequencers[0]
 	c.missSlots(victim, 66)
 	c.start(victim)
-	c.awaitSigning(5*time.Second, victim)
+	broken := c.staysBehind(victim)
 	c.tamper = nil
 	c.awaitReady()
 	c.requireWholeAlone(victim)
+	knownbug.Shows(t, broken)
+}
+
+func TestASequencerLeapsIntoNoSecondLogWhileNoPeerSuppliesItsNextSlot(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it runs for thousands of slots")
+	}
+	other := newCluster(t, 2, 4, governed) // with the same genesis and keys
+	other.order(2 * time.Second)
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	c.missSlots(victim, 66)
+	victim.Rewind(other.sequencers[0].Backup())
+	c.liars[victim.ID] = true
+	c.start(victim)
+	c.Run(5 * time.Second)
+	require.False(t, hasGap(victim), "nothing has shown that its peers have its log")
+	c.tamper = nil
+	c.await(10*time.Second, "it to stop", func() bool { return !victim.Up() })
+	require.ErrorIs(t, victim.Err, follower.ErrSecondLog)
+}
+
+func TestASequencerKeepsTheOnlyCopyOfItsLastPage(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	c.await(5*time.Second, "half a page", func() bool { return c.gateway.follower.Head()%64 > 32 })
+	missed := c.missSlots(victim, 4)
+	victim.LostSlots = spans.Set[wire.Slot]{missed}
+	c.start(victim)
+	c.Run(5 * time.Second)
+	require.NotNil(t, ask[*wire.LogState](c, victim, &wire.AskLogState{Slot: missed.After + 1}).Tip)
+
+	victim.LostSlots = spans.Set[wire.Slot]{{Until: missed.Until}} // its peers lack the earlier ones too
+
+	c.empty(victim) // as the manual says, once no executor needs those slots
+	c.awaitReady()
+	c.sequencers[1].Kill()
+	c.awaitProgress(2 * time.Second)
 }
 
 func TestALeapOverLostSlotsWaitsUntilAnEarlierGapIsClosed(t *testing.T) {
