@@ -213,7 +213,7 @@ func TestAPlanDropsNoStateThatCannotBeMadeAgain(t *testing.T) {
 		require.Equal(t, 510, s.kept(recovery.Wishes{}), name)
 		require.Equal(t, 500, s.kept(recovery.Wishes{LoseAfter: 500}), name)
 		s.save(1, 500, 505)
-		require.Equal(t, 510, s.kept(recovery.Wishes{}), name)
+		require.Equal(t, 500, s.advised(), name)
 		for _, id := range seats[:3] {
 			delete(s.nodes, s.network.Member(id))
 		}
