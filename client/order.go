@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/wire"
 )
@@ -117,6 +118,7 @@ type earlyKey struct {
 type stake struct {
 	series *series // in which the call counts as open, if any
 	phase  phase
+	ended  atomic.Bool // its id has an outcome or has expired, through whatever client. This needs no lock
 }
 
 type phase int
@@ -432,13 +434,25 @@ func (s *Submission) noteCommit(t *strays) {
 	}
 }
 
+// stakes returns what the submission shares with its copies.
+func (s *Submission) stakes() (all []*stake) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range slices.Concat(s.standings, s.adopted) {
+		all = append(all, p.stake)
+	}
+	return all
+}
+
 // leaveOrder is for a submission that cannot run late: it has ended, or has never left this process.
 func (s *Submission) leaveOrder() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range slices.Concat(s.standings, s.adopted) {
 		p.shelf().Lock()
-		p.countIn(nil, phaseUnsent)
+		if p.countIn(nil, phaseUnsent); s.ended.Load() {
+			p.ended.Store(true)
+		}
 		if p.chosen != nil {
 			p.chosen.open.add(s.body.Header.Expiry, -1)
 			p.chosen = nil

@@ -26,13 +26,15 @@ type strayLane struct {
 
 type stray struct {
 	expiry wire.Time
+	stakes []*stake
 	claim  *savedClaim // nil unless a gateway has called it saved
 	// during is the last number that a line had given out when it ended, if its caller waited. Those have no order with it.
 	during uint64
 }
 
 func (s *stray) precedes(r *request) bool {
-	return (r.number == 0 || r.number > s.during) && !surelyPast(r.submission.network, s.expiry)
+	return (r.number == 0 || r.number > s.during) && !surelyPast(r.submission.network, s.expiry) &&
+		!slices.ContainsFunc(s.stakes, func(k *stake) bool { return k.ended.Load() })
 }
 
 // savedClaim is held to the log once, when a call first has to wait for it.
@@ -93,7 +95,7 @@ func (t *strays) add(r *request) {
 		maps.DeleteFunc(t.lines, func(key lineKey, _ map[uint64]*strayLane) bool { return len(t.live(s.network, key)) == 0 })
 		t.sweepAt = 2 * (len(t.lines) + 1)
 	}
-	own := stray{expiry: s.body.Header.Expiry}
+	own := stray{expiry: s.body.Header.Expiry, stakes: s.stakes()}
 	if r.blocks && !r.resend {
 		own.during = lineNumbers.Load()
 	}

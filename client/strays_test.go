@@ -133,3 +133,18 @@ func TestADeclinedCallThatIsSignedAgainIsALaterCall(t *testing.T) {
 		})
 	}
 }
+
+func TestACallThatHasCommittedThroughAnotherClientHoldsUpNoOther(t *testing.T) {
+	for _, copied := range []bool{true, false} {
+		run(t, fmt.Sprint("copied: ", copied), func(t *testing.T) {
+			q := newQuitter(t)
+			s := q.sign("stored", client.Draft{})
+			if q.giveUp(s); copied {
+				s = parsed(t, s.Bytes())
+			}
+			q.gateway.set(q.saves)
+			mustCommit(t, dial(t, []*fakeGateway{q.gateway}, client.Options{}), s)
+			mustCommit(t, q.client, q.sign("plain", client.Draft{}))
+		})
+	}
+}
