@@ -83,3 +83,57 @@ func TestACursorOfRelease4IsRolledBackByALostTakebackUnderItsRules(t *testing.T)
 	}
 	knownbug.Shows(t, broken)
 }
+
+// A liar may have kept the declined bytes, and no one position keeps them all out.
+func TestDeclinedCallsThatWereSignedEarlyHoldUpNoOther(t *testing.T) {
+	for name, calls := range map[string]func(*quitter) []*client.Submission{
+		"two at once from a device": func(q *quitter) []*client.Submission {
+			return []*client.Submission{q.sign("agent", client.Draft{}), q.sign("agent", client.Draft{})}
+		},
+		"salted and stored": func(q *quitter) []*client.Submission {
+			return []*client.Submission{q.sign("salted and stored", client.Draft{})}
+		},
+		"parsed without a position": func(q *quitter) []*client.Submission {
+			return []*client.Submission{parsed(q.T, q.sign("salted and stored", client.Draft{}).Bytes())}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var broken error
+			synctest.Test(t, func(t *testing.T) {
+				q := newQuitter(t)
+				q.gateway.set(refuses(client.CodeSenderOverload, 30*time.Millisecond))
+				for _, s := range calls(q) {
+					q.open.Go(func() { requireDeclined(t, q.try(s), client.CodeSenderOverload) })
+				}
+				time.Sleep(10 * time.Millisecond)
+				q.gateway.set(refuses(client.CodeSenderOverload, time.Hour))
+				q.open.Wait()
+				broken = q.nextIsLockedOut()
+			})
+			knownbug.Shows(t, broken)
+		})
+	}
+}
+
+// Copies learn of each other's outcome only if this process gave out their position.
+func TestForeignBytesThatHaveCommittedThroughAnotherClientHoldUpNoOther(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		stored := q.sign("salted and stored", client.Draft{}).Bytes()
+		q.giveUp(parsed(t, stored))
+		q.gateway.set(q.saves)
+		mustCommit(t, dial(t, []*fakeGateway{q.gateway}, client.Options{}), parsed(t, stored))
+		broken = q.nextIsLockedOut()
+	})
+	knownbug.Shows(t, broken)
+}
+
+func (q *quitter) nextIsLockedOut() error {
+	q.gateway.set(q.saves)
+	err := q.try(q.sign("plain", client.Draft{}))
+	if err != nil {
+		require.Equal(q, client.CodeOutOfOrder, client.CodeOf(err))
+	}
+	return err
+}

@@ -1012,6 +1012,26 @@ test("a call whose time is up is not sent", async (t) => {
   assert.deepEqual(s.received, [0]);
 });
 
+// A liar may have kept the declined bytes, and the client cannot move a parsed copy to their lane.
+test("a declined call holds up no copy of bytes that were taken before it was sent", async (t) => {
+  let declines = true;
+  const { sign, send, errors } = hoarded(t, {
+    treat: () => (declines ? "sender_overload" : undefined),
+    retryAfterMs: 3_600_000,
+  });
+  const copy = () => Submission.parse(fake.network, sign("plain").toBytes());
+  const [first, second] = [copy(), copy()];
+  await send(first);
+  assert.equal(errors.get(first.id)?.code, "sender_overload");
+  declines = false;
+  await send(second);
+  assert.equal(errors.get(second.id)?.code, "out_of_order", "this is no longer a known issue");
+  const third = copy();
+  await send(third);
+  assert.equal(errors.get(third.id)?.code, "out_of_order", "new bytes are no longer a known issue");
+  t.todo("expected failure: the copy was not sent, nor was one of bytes that were taken afterwards");
+});
+
 test("a burst from a fast clock is not overtaken", async (t) => {
   const treat: Gateway["treat"] = (_, { notBefore }) =>
     notBefore > fake.micros(Date.now() - 10_000) ? "not_yet_valid" : undefined;
