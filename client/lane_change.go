@@ -46,26 +46,19 @@ func (r *request) awaitsOtherLane() bool {
 		for s := r.spots[i].prev; s != nil && r.keepsOrder(i); s = s.prev {
 			before := s.request
 			leg := slices.Index(before.chains, r.chains[i])
-			if !before.keepsOrder(leg) || r.meetsCopy(before) || before.submission.ended.Load() {
+			if !before.keepsOrder(leg) || before.submission.id == r.submission.id || before.submission.ended.Load() {
 				continue
 			}
 			if !r.positions[i].keepsOut(before.positions[leg]) {
 				if !before.blocks {
 					return true
 				}
-			} else if !before.resend && !before.followsCopy { // which leaves only as those before it allow
+			} else if !before.resend { // which leaves only as those before it allow
 				break
 			}
 		}
 	}
 	return false
-}
-
-// meetsCopy reports whether an earlier request has the same id, and notes that.
-func (r *request) meetsCopy(before *request) bool {
-	same := before.submission.id == r.submission.id
-	r.followsCopy = r.followsCopy || same
-	return same
 }
 
 func (r *request) keepsOrder(leg int) bool { return r.inOrder&(1<<leg) != 0 }

@@ -298,10 +298,7 @@ func (p *standing) settle(c *sender, movable bool) bool {
 	p.shelf().Lock()
 	defer p.shelf().Unlock()
 	r := p.seriesFor(c, movable)
-	if own := p.find(c); p.sign != nil && own != nil && own.awaited > 0 {
-		r = own
-	}
-	if p.follows(r) || (!movable && !r.binds() && p.sign == nil) {
+	if p.follows(r) || (!movable && !r.binds()) {
 		r.lane.skipTo(p.at)
 	} else if p.moveTo(r); movable {
 		r.exclusive = true

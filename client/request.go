@@ -32,7 +32,6 @@ type request struct {
 	placed       bool  // its caller has chosen its gateway
 	wasSent      bool  // in an earlier call
 	resend       bool  // and at the same positions
-	followsCopy  bool  // it has not waited for one with its id, whose position may differ
 	left         bool  // a gateway may have got its bytes in this call
 	mayStray     bool  // it was declined, and is a stray once its call is given up
 	hasPosition  bool  // so a later call could overtake it

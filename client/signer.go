@@ -171,7 +171,7 @@ func (s *Submission) ForOthers() *Submission {
 }
 
 // Bytes is the canonical encoding, which the caller must not change. Once they have all signatures, these are the bytes that Send
-// sends, unless they lack a position that follows all that the client has sent by then. Send may then sign the same id at one that does.
+// sends, unless their position would not follow all that the client has sent by then. Send then signs the same id at one that does.
 func (s *Submission) Bytes() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -226,8 +226,7 @@ func (s *Submission) settle(c *sender) *Error {
 		if !movable && (before.Lane == 0 || (s.issued && p.sign == nil)) { // such a resend keeps its first place in the order
 			continue
 		}
-		// All who have the id come to these bytes. But no later call could keep them out, so they do not serve for one that is in order.
-		if s.taken && p.signedBare && !p.isBound(c) && (s.issued || s.forOthers.Load() || s.isCosigner(p.signer)) {
+		if s.taken && p.signedBare && !p.isBound(c) { // all who have the id come to these bytes
 			continue
 		}
 		if e := s.checkLife(); e != nil {

@@ -134,35 +134,6 @@ func TestADeclinedCallThatIsSignedAgainIsALaterCall(t *testing.T) {
 	}
 }
 
-func TestADeclinedCallWhoseBytesHadNoPositionHoldsUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := newQuitter(t)
-		q.gateway.set(hoarding(q.hoard, refuses(client.CodeSenderOverload, time.Hour)))
-		requireDeclined(t, q.try(q.sign("salted and stored", client.Draft{})), client.CodeSenderOverload)
-		q.gateway.set(q.saves)
-		mustCommit(t, q.client, q.sign("plain", client.Draft{}))
-		require.False(t, q.places(<-q.hoard), "it ran after a later call")
-	})
-}
-
-func TestACopyWithoutAPositionIsWaitedForThoughItsOriginalHasOne(t *testing.T) {
-	for name, word := range map[string]behaviour{"silent": swallows, "called saved": callsSaved(place)} {
-		run(t, name, func(t *testing.T) {
-			q, hoard := newQuitter(t), make(chan *wire.Submission, 16)
-			q.gateway.set(hoarding(hoard, word))
-			original, later := q.sign("salted and stored", client.Draft{}), q.sign("plain", client.Draft{})
-			for _, s := range []*client.Submission{parsed(t, original.Bytes()), original, later} {
-				require.NoError(t, q.client.Send(s, client.Watch{}))
-				time.Sleep(20 * time.Millisecond)
-			}
-			require.NotEmpty(t, hoard)
-			for len(hoard) > 0 {
-				require.NotEqual(t, later.ID(), (<-hoard).Header.ID())
-			}
-		})
-	}
-}
-
 func TestACallThatHasCommittedThroughAnotherClientHoldsUpNoOther(t *testing.T) {
 	for _, copied := range []bool{true, false} {
 		run(t, fmt.Sprint("copied: ", copied), func(t *testing.T) {

@@ -40,7 +40,7 @@ func (d *dispatcher) awaitsProof(r *request) (waits bool) {
 			continue
 		}
 		for _, before := range slices.Backward(d.unproven[lineKey{r.submission.body.Legs[i].Signer, r.chains[i]}]) {
-			if before.isSettled() || r.meetsCopy(before) {
+			if before.isSettled() || before.submission.id == r.submission.id {
 				continue
 			}
 			if !r.positions[i].keepsOut(before.positions[slices.Index(before.chains, r.chains[i])]) {
@@ -48,7 +48,7 @@ func (d *dispatcher) awaitsProof(r *request) (waits bool) {
 					before.checked = true
 					d.checkReceipt(before, before.savedBy, before.place)
 				}
-			} else if !before.resend && !before.followsCopy {
+			} else if !before.resend {
 				break
 			}
 		}
