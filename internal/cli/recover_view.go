@@ -159,15 +159,14 @@ func (v *surveyView) checkBatches(plan *recovery.Plan) {
 				"again. So the plan ends there. To keep them all the same, use --lose-after %[1]d.", s.End.Last().Slot, slot)
 		case slot < last && len(stuck) == 0:
 			v.warn("A batch after slot %d is lost. A chain that has run it, and has to go back, may need it again. "+
-				"To be safe from that, go back to before it with --lose-after %[1]d. That undoes the work of all chains after that slot.", slot)
+				"To be safe from that, go back to before it with --lose-after %[1]d.", slot)
 		case slot == last:
 			v.warn("The sequencers have slots up to %d, but those after %d have lost batches that are needed by %s. So the plan ends "+
 				"there. To keep them all the same, and give up only those batches later, use --lose-after %[1]d.",
 				s.End.Last().Slot, slot, someOf(stuck))
 		case slot < last:
 			v.warn(`A lost batch after slot %d holds up %s. If "harborline loss give-up" cannot mend that, `+
-				"go back to before it with --lose-after %[1]d, now or later. That undoes the work of all chains after that slot.",
-				slot, someOf(stuck))
+				"go back to before it with --lose-after %[1]d.", slot, someOf(stuck))
 		}
 		if cut.Reopens && cut.Last().Slot <= last {
 			v.warnOfReopening(cut.Last().Slot)

@@ -80,6 +80,15 @@ func (s *Survey) codingOf(g Gap) wire.Coding {
 	return wire.Coding{Needed: uint8(group.Faults() + 1), Shards: uint8(group.Size()), Group: g.Group}
 }
 
+// silentMayClose reports whether the nodes that do not answer may have the shards that a gap's first batch lacks.
+func (s *Survey) silentMayClose(g Gap) bool {
+	n := s.End.Network
+	return len(s.silent(n, n.Group(g.Group).Nodes, new(wire.Era))) > 0 && !s.isLost(s.codingOf(g), func(seat uint8) bool {
+		v := s.Of(n, wire.NodeID{Role: wire.RoleStorage, Index: seat})
+		return v != nil && v.Complete <= g.After
+	})
+}
+
 // Stuck lists the chains that wait for a batch that storage lacks, or that has been given up.
 func (s *Survey) Stuck() (stuck []Stuck) {
 	end, lacking := s.End, slices.ContainsFunc(s.Gaps(), func(g Gap) bool { return g.Lacking })

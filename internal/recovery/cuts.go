@@ -9,31 +9,31 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Cut is an end of the log before a lost batch. Only the admins choose one.
+// Cut is an end of the log before a lost batch.
 type Cut struct {
 	*End
-	// Chains can run all up to it, and not all of the log. There are none if no chain is known to need its lost batch.
+	// Chains can run all up to it, and not all of the log. There are none if they would need its lost batch only after going back.
 	Chains []wire.ChainID
 	// Reopens says that it keeps given-up batches, and loses the change that gave them up. A chain may need those to come back to it.
 	Reopens bool
+
+	undoesWork bool // of a chain that has run further
 }
 
 func (s *Survey) findCuts(nodes Nodes, saved *savedStates) []Cut {
-	forStuck := s.cutsForStuck(nodes, saved)
-	cuts := slices.Clone(forStuck)
-	if s.End != nil && !s.Runs {
-		cuts = append(cuts, s.cutsForGoingBack(nodes, saved, s.End)...)
-	}
-	for _, cut := range forStuck { // it takes the other chains back
-		cuts = append(cuts, s.cutsForGoingBack(nodes, saved, cut.End)...)
-	}
+	cuts := append(s.cutsForStuck(nodes, saved), s.cutsForGoingBack(nodes, saved)...)
 	slices.SortStableFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Last().Slot, b.Last().Slot) })
-	// Of two at one slot, the first stays, since it names its chains.
+	for i := len(cuts) - 1; i > 0; i-- { // of two at one slot, the first stays, since it names its chains
+		if cuts[i-1].Last().Slot == cuts[i].Last().Slot {
+			cuts[i-1].undoesWork = cuts[i-1].undoesWork && cuts[i].undoesWork
+		}
+	}
 	return slices.CompactFunc(cuts, func(a, b Cut) bool { return a.Last().Slot == b.Last().Slot })
 }
 
 // cutsForStuck returns the end that every chain can reach. If that undoes work, it also returns the first at which a chain is stuck and
-// which undoes none. If the earliest of those reopens a loss, an end before that loss comes first.
+// which undoes none. If the earliest of those reopens a loss, an end before that loss comes first. If another chain cannot come back
+// to it, an end to which all can is offered too.
 func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 	stuck, gaps := s.Stuck(), s.Gaps()
 	for i, c := range stuck {
@@ -46,7 +46,7 @@ func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 		return nil
 	}
 	slices.SortStableFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
-	worked := s.lastWork(nodes, stuck[0].After)
+	worked := s.lastWork(nodes, stuck[0].After, s.reached(nodes, saved, stuck[0].After))
 	// The bundles from before a cut are still decided in the slots after it.
 	undoes := func(slot wire.Slot) bool { return worked > slot+s.End.Network.Params.Deadline }
 	spared := max(slices.IndexFunc(stuck, func(c Stuck) bool { return !undoes(c.After) }), 0)
@@ -55,11 +55,20 @@ func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 		if end == nil {
 			return nil
 		}
-		return []Cut{{end, chains, s.Reopens(end.Last().Slot)}}
+		last := end.Last().Slot
+		inDoubt := slices.ContainsFunc(gaps, func(g Gap) bool { return g.Lacking && g.After <= last && s.silentMayClose(g) })
+		return []Cut{{end, chains, s.Reopens(last), undoes(last) || inDoubt || saved.dropsAny(end)}}
 	}
 	for _, some := range [][]Stuck{stuck[:spared], stuck[spared:]} {
 		if len(some) > 0 {
 			cuts = append(cuts, cutAt(some[0].After, chainsOf(some))...)
+		}
+	}
+	var earlier []Cut
+	if len(cuts) > 0 && saved.dropsAny(cuts[0].End) {
+		for _, cut := range s.cutForSaved(nodes, saved, cuts[0].End) {
+			cut.undoesWork = true
+			earlier = append(earlier, cut)
 		}
 	}
 	if len(cuts) > 0 && cuts[0].Reopens {
@@ -67,7 +76,7 @@ func (s *Survey) cutsForStuck(nodes Nodes, saved *savedStates) (cuts []Cut) {
 			cuts = append(cutAt(slot, nil), cuts...)
 		}
 	}
-	return cuts
+	return append(cuts, earlier...)
 }
 
 func chainsOf(stuck []Stuck) (chains []wire.ChainID) {
@@ -85,8 +94,8 @@ func (s *Survey) endAt(nodes Nodes, slot wire.Slot) *End {
 	}))
 }
 
-// lastWork is the last of the log's final slots in which an executor may have had work. It is given the first cut.
-func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
+// reached returns, for each chain, a final slot after which it has run no work. It is given the first cut.
+func (s *Survey) reached(nodes Nodes, saved *savedStates, cut wire.Slot) map[wire.ChainID]wire.Slot {
 	told := map[wire.ChainID]wire.Slot{}
 	for _, v := range askLogStates(nodes, s.running(wire.RoleExecutor), cut) {
 		if v.Era == (sig.Hash{}) { // it has not answered this time, so any slot that it has run may have had work
@@ -94,8 +103,19 @@ func (s *Survey) lastWork(nodes Nodes, cut wire.Slot) (last wire.Slot) {
 		}
 		told[v.ID.Chain] = max(told[v.ID.Chain], min(v.Slot, v.Complete, s.FinalSlot()))
 	}
-	for _, chain := range slices.Sorted(maps.Keys(told)) {
-		last = max(last, s.lastBatch(nodes, chain, max(last, cut), told[chain]))
+	for chain := wire.ChainID(1); s.End.Network.HasChain(chain); chain++ {
+		running := slices.DeleteFunc(saved.executors(chain), func(v *Survivor) bool { return v == nil })
+		if len(running) < s.End.Network.Executors(chain).Quorum { // the others may have confirmed more
+			told[chain] = s.FinalSlot()
+		}
+	}
+	return told
+}
+
+// lastWork is the last slot with a batch for a chain that has reached it. It looks no further back than a cut.
+func (s *Survey) lastWork(nodes Nodes, cut wire.Slot, reached map[wire.ChainID]wire.Slot) (last wire.Slot) {
+	for _, chain := range slices.Sorted(maps.Keys(reached)) {
+		last = max(last, s.lastBatch(nodes, chain, max(last, cut), reached[chain]))
 	}
 	return last
 }

@@ -13,19 +13,6 @@ import (
 
 func (s *stage) kept(w recovery.Wishes) int { return int(s.plan(w).Era.Kept.Last().Slot) }
 
-// advised returns the last end that the survey names for some chain's sake, or else the log's. Unasked, a plan must keep all.
-func (s *stage) advised() int {
-	survey := s.survey()
-	end := survey.End.Last().Slot
-	require.EqualValues(s, end, s.kept(recovery.Wishes{}))
-	for _, cut := range survey.Cuts {
-		if len(cut.Chains) > 0 {
-			end = cut.Last().Slot
-		}
-	}
-	return s.kept(recovery.Wishes{LoseAfter: end})
-}
-
 // restoreWithTail has the log end with the notarized slot 501, whose body it returns.
 func (s *stage) restoreWithTail() wire.Body {
 	s.restore(500)
@@ -39,21 +26,21 @@ func (s *stage) restoreWithTail() wire.Body {
 	return body
 }
 
-func TestAPlanOffersToDropAnUnfinishedBlockWhoseBatchStorageHasDeleted(t *testing.T) {
+func TestAPlanKeepsNoUnfinishedBlockWhoseBatchStorageHasDeleted(t *testing.T) {
 	s := newStage(t)
 	body := s.restoreWithTail()
 	s.tail, s.unheld = &body, 8
-	require.Equal(t, 501, s.advised(), "four shards rebuild it")
+	require.Equal(t, 501, s.kept(recovery.Wishes{}), "four shards rebuild it")
 	s.tail, s.unheld = &wire.Body{Batches: body.Batches, Nonces: []wire.Nonce{{Value: 1}}}, 9
-	require.Equal(t, 501, s.advised(), "that is not the block's body")
+	require.Equal(t, 501, s.kept(recovery.Wishes{}), "that is not the block's body")
 	s.tail = &body
 	require.Equal(t, 501, s.kept(recovery.Wishes{LoseAfter: 501}))
-	require.Equal(t, 500, s.advised())
-	require.NoError(t, s.begin(s.plan(recovery.Wishes{LoseAfter: 500})))
+	require.Equal(t, 500, s.kept(recovery.Wishes{}))
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{})))
 }
 
 // So it is if the archives of two storage groups end far apart.
-func TestAPlanOffersToDropTheSlotsThatNoChainCanRun(t *testing.T) {
+func TestAPlanKeepsNoSlotsThatNoChainCanRun(t *testing.T) {
 	s := newStageOf(t, 2)
 	s.restore(lastSlot)
 	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 100, 40 })
@@ -63,10 +50,10 @@ func TestAPlanOffersToDropTheSlotsThatNoChainCanRun(t *testing.T) {
 			l.Slot, l.Complete, l.Owed = slot, slot, 1
 		}
 	}
-	require.Equal(t, 600, s.advised())
+	require.Equal(t, 600, s.kept(recovery.Wishes{}))
 	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}))
 	require.Equal(t, lastSlot, s.kept(recovery.Wishes{LoseAfter: lastSlot}))
-	require.NoError(t, s.begin(s.plan(recovery.Wishes{LoseAfter: 600})))
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{})))
 }
 
 func TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds(t *testing.T) {
@@ -126,18 +113,14 @@ func TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork(t *testing.T) {
 	s.restore(lastSlot)
 	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 100, 40 })
 	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 100, 100, 1 })
-	for _, id := range s.network.Executors(2).Nodes {
-		l := s.nodes[s.network.Member(id)]
-		l.Slot, l.Complete, l.Owed = 950, 950, 1
-	}
-	for fed, kept := range map[wire.Slot]int{50: 100, 300: 100, 301: 950, 900: 950} {
+	for fed, kept := range map[wire.Slot]int{50: 100, 300: 100, 301: lastSlot, 900: lastSlot} {
 		s.fed = fed
-		require.Equal(t, kept, s.advised(), fed)
+		require.Equal(t, kept, s.kept(recovery.Wishes{}), fed)
 	}
 }
 
 // No chain waits yet, and storage owes nothing. The chains need those batches only once they have gone back.
-func TestARestoreThatLosesAGiveUpOffersAnEndBeforeTheBatchesThatNoChainCouldRunAgain(t *testing.T) {
+func TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain(t *testing.T) {
 	for _, c := range []struct {
 		lost  []wire.LostSpan
 		cuts  []int
@@ -150,7 +133,7 @@ func TestARestoreThatLosesAGiveUpOffersAnEndBeforeTheBatchesThatNoChainCouldRunA
 		{[]wire.LostSpan{{First: 601, Last: 700}}, []int{600}, 800, 700},
 		{[]wire.LostSpan{{First: 11, Last: 20}, {First: 601, Last: 900}}, []int{10, 600}, 600, 500},
 		{[]wire.LostSpan{{First: 11, Last: 20}}, []int{10}, 800, 500},
-		{[]wire.LostSpan{{First: 11, Last: 900}}, []int{10}, 10, 0},
+		{[]wire.LostSpan{{First: 11, Last: 900}}, []int{10}, 800, 0}, // a forfeit may lose far less
 		{[]wire.LostSpan{{First: 801, Last: 900}}, nil, 800, 0},
 	} {
 		s := newStage(t)
@@ -162,17 +145,17 @@ func TestARestoreThatLosesAGiveUpOffersAnEndBeforeTheBatchesThatNoChainCouldRunA
 		}))
 		s.restore(800)
 		s.save(1, c.saved)
-		require.Equal(t, 800, s.advised(), "restored storage has those batches again")
+		require.Equal(t, 800, s.kept(recovery.Wishes{}), "restored storage has those batches again")
 		s.waived = c.lost
-		require.Equal(t, c.kept, s.advised())
+		require.Equal(t, c.kept, s.kept(recovery.Wishes{}))
 		require.Len(t, s.survey().Cuts, len(c.cuts))
 		for _, end := range append(c.cuts, 800) {
 			require.Equal(t, end, s.kept(recovery.Wishes{LoseAfter: wire.Slot(end)}))
 		}
-		require.NoError(t, s.survey().Fits(s.plan(recovery.Wishes{LoseAfter: wire.Slot(c.kept)}).Recovery))
+		require.NoError(t, s.survey().Fits(s.plan(recovery.Wishes{}).Recovery))
 
 		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete = 800, 800 })
-		require.Equal(t, 800, s.advised(), "restored executors have come that far, and need not go back")
+		require.Equal(t, 800, s.kept(recovery.Wishes{}), "restored executors have come that far, and need not go back")
 	}
 }
 
@@ -182,7 +165,7 @@ func TestARestoreOnlyOffersAnEndBeforeLostBatchesThatChainsMayNotNeed(t *testing
 		s := newStage(t)
 		s.restore(800)
 		s.each(wire.RoleStorage, 0, lacking, func(l *wire.LogState) { l.Complete, l.Owed = 600, 300 })
-		require.Equal(t, 800, s.advised())
+		require.Equal(t, 800, s.kept(recovery.Wishes{}))
 		require.Equal(t, offered, s.kept(recovery.Wishes{LoseAfter: 600}))
 	}
 }
@@ -191,9 +174,9 @@ func TestAPlanKeepsAnUnfinishedBlockWhoseStateTheChainHasSaved(t *testing.T) {
 	s := newStage(t)
 	s.tail, s.unheld = new(s.restoreWithTail()), 12
 	s.save(1, 400, 501)
-	require.Equal(t, 501, s.advised())
+	require.Equal(t, 501, s.kept(recovery.Wishes{}))
 	s.save(1, 400, 502)
-	require.Equal(t, 500, s.advised())
+	require.Equal(t, 500, s.kept(recovery.Wishes{}))
 }
 
 // So it is if executors were stopped under load, each at another slot, and all storage is lost.
@@ -213,7 +196,7 @@ func TestAPlanDropsNoStateThatCannotBeMadeAgain(t *testing.T) {
 		require.Equal(t, 510, s.kept(recovery.Wishes{}), name)
 		require.Equal(t, 500, s.kept(recovery.Wishes{LoseAfter: 500}), name)
 		s.save(1, 500, 505)
-		require.Equal(t, 500, s.advised(), name)
+		require.Equal(t, 500, s.kept(recovery.Wishes{}), name)
 		for _, id := range seats[:3] {
 			delete(s.nodes, s.network.Member(id))
 		}
@@ -221,7 +204,7 @@ func TestAPlanDropsNoStateThatCannotBeMadeAgain(t *testing.T) {
 	}
 }
 
-func TestAPlanOffersTheEndWhereTheSavedStatesLetEveryChainComeBack(t *testing.T) {
+func TestAPlanEndsWhereTheSavedStatesLetEveryChainComeBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, second []wire.Slot
 		fed           wire.Slot
@@ -231,7 +214,7 @@ func TestAPlanOffersTheEndWhereTheSavedStatesLetEveryChainComeBack(t *testing.T)
 		"neither has a late state":           {first: []wire.Slot{300, 900}, kept: 500},
 		"the second needs no lost batch":     {first: []wire.Slot{700}, fed: 400, kept: 700},
 		"the first takes the second back":    {first: []wire.Slot{650, 700}, second: []wire.Slot{650, 750}, kept: 650},
-		"the second could keep far more":     {second: []wire.Slot{800}, kept: 500},
+		"the second could keep far more":     {second: []wire.Slot{800}, kept: 800},
 		"a quiet chain's old state will do ": {first: []wire.Slot{800}, second: []wire.Slot{400}, fed: 400, kept: 800},
 	} {
 		s := newStageOf(t, 2)
@@ -240,18 +223,14 @@ func TestAPlanOffersTheEndWhereTheSavedStatesLetEveryChainComeBack(t *testing.T)
 		s.save(1, c.first...)
 		s.save(2, c.second...)
 		s.fed, s.busy = c.fed, s.now.Add(15*time.Second)
-		plan := s.plan(recovery.Wishes{LoseAfter: wire.Slot(c.kept)})
+		plan := s.plan(recovery.Wishes{})
 		require.EqualValues(t, c.kept, plan.Era.Kept.Last().Slot, name)
 		require.Equal(t, s.now, plan.Era.Time, name)
 		require.NoError(t, s.survey().Fits(plan.Recovery), name)
-		require.Equal(t, c.kept, s.advised(), name)
 		require.Equal(t, 800, s.kept(recovery.Wishes{LoseAfter: 800}), name)
 
 		delete(s.saved, s.seats(wire.RoleExecutor)[0])
-		require.Equal(t, 800, s.kept(recovery.Wishes{}), name)
-		for _, cut := range s.survey().Cuts {
-			require.NotContains(t, cut.Chains, wire.ChainID(1), "%s, but a silent executor may have a later state", name)
-		}
+		require.Equal(t, 800, s.kept(recovery.Wishes{}), "%s, but a silent executor may have a later state", name)
 	}
 }
 
@@ -259,12 +238,12 @@ func TestAPlanCountsBothShardsOfANodeInASmallGroup(t *testing.T) {
 	for _, c := range []struct{ size, lacking, lost int }{{4, 3, 0}, {4, 4, 1}, {7, 5, 0}, {7, 6, 1}} {
 		s := newStageWith(t, 1, c.size)
 		s.tail, s.unheld = new(s.restoreWithTail()), c.lacking
-		require.Equal(t, 501-c.lost, s.advised(), c)
+		require.Equal(t, 501-c.lost, s.kept(recovery.Wishes{}), c)
 
 		s.restore(501)
 		s.save(1)
 		s.each(wire.RoleStorage, 0, c.lacking, func(l *wire.LogState) { l.Complete, l.Owed = 500, 1 })
-		require.Equal(t, 501-c.lost, s.advised(), c)
+		require.Equal(t, 501-c.lost, s.kept(recovery.Wishes{}), c)
 	}
 }
 
@@ -285,60 +264,72 @@ func TestAChainThatIsRunningGivenUpBatchesAgainIsNotStuck(t *testing.T) {
 			l.Complete, l.Owed = l.Slot, uint64(800-l.Slot)
 		})
 	}
-	require.Equal(t, 800, s.advised())
+	require.Equal(t, 800, s.kept(recovery.Wishes{}))
 }
 
 func TestAPlanKeepsBatchesThatSilentStorageNodesMayHave(t *testing.T) {
-	for _, c := range []struct{ size, silent int }{{4, 0}, {4, 1}, {12, 3}} {
+	for _, c := range []struct{ size, silent, kept int }{{4, 0, 300}, {4, 1, lastSlot}, {12, 3, 300}} {
 		s := newStageWith(t, 1, c.size)
 		s.restore(lastSlot)
 		s.each(wire.RoleStorage, 0, c.size, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
 		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 300, 300, 1 })
 		s.lose(wire.RoleStorage, 0, c.silent)
-		require.Equal(t, lastSlot, s.kept(recovery.Wishes{}), c)
+		require.Equal(t, c.kept, s.kept(recovery.Wishes{}), c)
 		require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}), c)
 	}
 }
 
-// The first chain needs the lost batch of slot 501. The second has saved its work up to slot 790.
-func TestAPlanUndoesNoChainsSavedWorkForAnotherChainsSake(t *testing.T) {
-	for name, harm := range map[string]func(*stage){
-		"its executors are down": func(s *stage) {
-			for _, id := range s.network.Executors(2).Nodes {
-				delete(s.nodes, s.network.Member(id))
-			}
-		},
-		"it needs a later lost batch": func(*stage) {},
+// The first chain can come back to slot 300 at best. The second has its last batch in the slot fed.
+func TestAPlanUndoesNoLaterWorkThatAnotherChainMayHaveSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent          int
+		ran, saved, fed wire.Slot
+		waiting         bool // the first chain has not run past the lost batches
+		kept            int
+	}{
+		"its executors are down":              {silent: 3, fed: 700, kept: 800},
+		"they are down, and the first waits":  {silent: 3, fed: 700, waiting: true, kept: 800},
+		"one is down, and two were restored":  {silent: 1, ran: 300, fed: 700, kept: 800},
+		"it needs a later lost batch":         {ran: lastSlot, saved: 700, fed: 750, kept: 800},
+		"they are down, but it had no work":   {silent: 3, fed: 200, kept: 300},
+		"it needs one, and keeps little more": {ran: lastSlot, saved: 400, fed: 750, kept: 300},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStageOf(t, 2)
 			s.restore(800)
-			s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 500, 300 })
-			s.save(1, 500)
-			s.save(2, 790)
-			harm(s)
-			require.Equal(t, 800, s.kept(recovery.Wishes{}))
-			require.Equal(t, 500, s.kept(recovery.Wishes{LoseAfter: 500}))
+			s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 500 })
+			if c.waiting {
+				s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 300, 300, 1 })
+			}
+			s.save(1, 250)
+			s.save(2, c.saved)
+			s.fed = c.fed
+			for seat, id := range s.network.Executors(2).Nodes {
+				l := s.nodes[s.network.Member(id)]
+				if l.Slot, l.Complete = c.ran, c.ran; seat < c.silent {
+					delete(s.nodes, s.network.Member(id))
+				}
+			}
+			require.Equal(t, c.kept, s.kept(recovery.Wishes{}))
+			require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}))
 		})
 	}
 }
 
-// Batches are lost from slot 101 on. The first chain waits after slot 500, and the second has no state between 300 and 510.
-func TestAPlanNamesAnEndForTheChainsThatAnotherEndTakesBack(t *testing.T) {
+// The second chain waits after slot 500. The first has no state between the first lost batch and that slot.
+func TestAPlanNamesAnEndThatTheChainsPastAStuckOneCanComeBackTo(t *testing.T) {
 	s := newStageOf(t, 2)
-	s.restore(510)
-	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 510, 100, 410 })
-	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 500, 500, 1 })
-	for _, id := range s.network.Executors(2).Nodes {
-		l := s.nodes[s.network.Member(id)]
-		l.Slot, l.Complete = 510, 510
+	s.restore(800)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 500 })
+	for chain, slot := range map[wire.ChainID]wire.Slot{1: 800, 2: 500} {
+		for _, id := range s.network.Executors(chain).Nodes {
+			l := s.nodes[s.network.Member(id)]
+			l.Slot, l.Complete, l.Owed = slot, slot, uint64(800-slot)
+		}
+		s.save(chain, 250, slot)
 	}
-	s.save(1, 300, 500)
-	s.save(2, 300, 510)
-	require.Equal(t, 500, s.advised())
+	require.Equal(t, 800, s.kept(recovery.Wishes{}))
+	require.Equal(t, 500, s.kept(recovery.Wishes{LoseAfter: 500}))
 	require.Equal(t, 300, s.kept(recovery.Wishes{LoseAfter: 300}))
-	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}))
-
-	s.onWait = func() { s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, l.Slot+1) }) }
-	require.Equal(t, 100, s.kept(recovery.Wishes{LoseAfter: 100}), "the log runs")
+	require.NoError(t, s.begin(s.plan(recovery.Wishes{LoseAfter: 300})))
 }

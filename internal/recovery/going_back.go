@@ -7,15 +7,15 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// cutsForGoingBack is for the chains that have run past an end, and so need its lost batches again unless they have a saved state
-// from after those. It offers the end that their saved states call for. Since executors may be silent or wrong, it also offers one
-// before all lost batches, and one before the last run of them.
-func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates, to *End) (cuts []Cut) {
-	if len(s.chainsPast(to)) == 0 {
+// cutsForGoingBack is for the chains that have run past End, and so need its lost batches again unless they have a saved state
+// from after those. It offers an end before all lost batches, and one before the last run of them, since executors may be silent
+// or wrong. A cut cannot be undone, so a plan takes by itself only the one that their saved states call for.
+func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates) (cuts []Cut) {
+	if s.End == nil || s.Runs || len(s.chainsPast(s.End)) == 0 {
 		return nil
 	}
-	end := to.Last().Slot
-	safe, spans := end, append(givenUpBy(Undone(s.Network, end)...), s.lostSince(nodes, 0, to)...)
+	end := s.End.Last().Slot
+	safe, spans := end, append(givenUpBy(Undone(s.Network, end)...), s.lostSince(nodes, 0, s.End)...)
 	for _, gap := range s.Gaps() {
 		if gap.Lacking {
 			safe = min(safe, gap.After)
@@ -36,38 +36,58 @@ func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates, to *End) (cut
 			continue
 		}
 		if at := s.endAt(nodes, slot); at != nil {
-			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot)})
+			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot), undoesWork: true})
 		}
 	}
-	if s.Runs { // the saved states will be others once it is paused
-		return cuts
-	}
-	return append(s.cutForSaved(nodes, saved, to), cuts...)
+	return append(cuts, s.cutForSaved(nodes, saved, s.End)...)
 }
 
-// cutForSaved returns the last end to which each of those chains can come back, unless that is the given one.
-func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates, end *End) []Cut {
-	const maxSteps = 8       // each may take a further chain back to an earlier state
-	var needy []wire.ChainID // at End
+// cutForSaved returns the last end to which each chain can come back, unless that is the latest. It is only offered if a silent
+// executor may have a later state, if another chain could keep work from well after it, or if it is deep, since a forfeit may lose less.
+func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates, latest *End) []Cut {
+	const maxSteps = 8 // each may take a further chain back to an earlier state
+	end, params, inDoubt := latest, s.Network.Params, false
+	var needy []Stuck // at the latest end
 	for step := range maxSteps {
 		stuck := s.stuckOnTheWayTo(nodes, saved, end)
 		switch {
 		case len(stuck) == 0 && step == 0:
 			return nil
 		case len(stuck) == 0:
-			return []Cut{{end, needy, s.Reopens(end.Last().Slot)}}
-		case end == s.End: // a silent executor may have a later state
-			needy = slices.DeleteFunc(chainsOf(stuck), func(c wire.ChainID) bool { return slices.Contains(saved.at(end, c), nil) })
+			last := end.Last()
+			undoes := inDoubt || last.Time.Add(params.Lifetime()) < s.End.Last().Time ||
+				s.lastKeptWork(nodes, saved, last.Slot, needy) > last.Slot+params.Deadline || saved.dropsAny(end)
+			return []Cut{{End: end, Reopens: s.Reopens(last.Slot), undoesWork: undoes}}
+		case step == 0:
+			needy = stuck
 		}
 		first := slices.MinFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
 		if first.After == 0 {
 			return nil
 		}
+		inDoubt = inDoubt || slices.Contains(saved.at(end, first.Chain), nil)
 		if end = s.endAt(nodes, first.After); end == nil {
 			return nil
 		}
 	}
 	return nil
+}
+
+// lastKeptWork is lastWork for what the chains may keep without a cut. The needy ones come back only as far as their next lost batch,
+// but a silent executor may have any state.
+func (s *Survey) lastKeptWork(nodes Nodes, saved *savedStates, cut wire.Slot, needy []Stuck) wire.Slot {
+	reached := s.reached(nodes, saved, cut)
+	for _, c := range needy {
+		if !slices.Contains(saved.at(s.End, c.Chain), nil) {
+			reached[c.Chain] = min(reached[c.Chain], c.After)
+		}
+	}
+	for chain := wire.ChainID(1); s.End.Network.HasChain(chain); chain++ {
+		if slices.Contains(saved.executors(chain), nil) {
+			reached[chain] = s.FinalSlot()
+		}
+	}
+	return s.lastWork(nodes, cut, reached)
 }
 
 // stuckOnTheWayTo lists the chains that go back for an end, and need a lost batch after the best state that they then have.

@@ -50,8 +50,8 @@ type Shortage struct {
 	Of     []wire.NodeID
 }
 
-// Plan keeps all that any survivor proves, unless the wishes name one of the Cuts. No survey can show that the slots after a cut
-// hold nothing that some state or storage still has, and only a cut cannot be taken back.
+// Plan keeps all that any survivor proves. If slots are lost in any case, and a chain could not run the last ones, it ends
+// before those, as far as that undoes no other chain's state, and unless the wishes say otherwise.
 func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	end := s.End
 	if s.inVain() {
@@ -66,7 +66,11 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 		return nil, err
 	}
 	lossless := s.Runs || s.lossless(end) // a running log is paused, and planned again, before anything is signed
-	if at := slices.IndexFunc(s.Cuts, func(c Cut) bool { return c.Last().Slot == w.LoseAfter }); at >= 0 && w.LoseAfter != 0 {
+	at := slices.IndexFunc(s.Cuts, func(c Cut) bool { return c.Last().Slot == w.LoseAfter })
+	if at < 0 && w.LoseAfter != end.Last().Slot && !lossless {
+		at = slices.IndexFunc(s.Cuts, func(c Cut) bool { return !c.undoesWork })
+	}
+	if at >= 0 {
 		end, lossless = s.Cuts[at].End, false
 	}
 	era := wire.Era{Kept: *end.LogEnd, Time: s.Now(), Lossless: lossless, Nonce: w.Nonce}

@@ -178,7 +178,7 @@ func TestALogRunsThoughOnlyRestoredSequencersShowIt(t *testing.T) {
 	require.True(t, s.survey().Runs)
 }
 
-func TestAPlanThatLosesSlotsCanEndBeforeABatchThatAChainNeedsAndNobodyHas(t *testing.T) {
+func TestAPlanThatLosesSlotsEndsBeforeABatchThatAChainNeedsAndNobodyHas(t *testing.T) {
 	s := newStage(t)
 	s.each(wire.RoleStorage, 0, 9, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
 	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete, l.Owed = 100, 1 })
@@ -190,9 +190,8 @@ func TestAPlanThatLosesSlotsCanEndBeforeABatchThatAChainNeedsAndNobodyHas(t *tes
 
 	s.restore(lastSlot)
 	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{LoseAfter: lastSlot}).Era.Kept.Last().Slot)
-	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{LoseAfter: 40}).Era.Kept.Last().Slot, "a mistyped slot changes no plan")
-	require.Equal(t, 400, s.advised())
-	p := s.plan(recovery.Wishes{LoseAfter: 400})
+	require.EqualValues(t, 400, s.plan(recovery.Wishes{LoseAfter: 40}).Era.Kept.Last().Slot, "a mistyped slot changes no plan")
+	p := s.plan(recovery.Wishes{})
 	require.EqualValues(t, 400, p.Era.Kept.Last().Slot)
 	require.NoError(t, s.begin(p))
 }
@@ -208,7 +207,7 @@ func TestNoPlanUndoesAChainsSurvivingStateUnasked(t *testing.T) {
 	for _, id := range s.network.Executors(2).Nodes {
 		s.nodes[s.network.Member(id)].Slot = 4 // its last with work
 	}
-	require.EqualValues(t, 5, s.advised())
+	require.EqualValues(t, 5, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
 }
 
 func TestAnIdleChainKeepsNoSlotsThatTheOthersCannotRun(t *testing.T) {
@@ -217,7 +216,7 @@ func TestAnIdleChainKeepsNoSlotsThatTheOthersCannotRun(t *testing.T) {
 	s.restore(lastSlot)
 	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
 	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 300, 300, 1 })
-	require.EqualValues(t, 300, s.advised())
+	require.EqualValues(t, 300, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
 }
 
 func TestALostBatchShortensAPlanOnlyIfAChainWaitsForIt(t *testing.T) {
@@ -225,9 +224,9 @@ func TestALostBatchShortensAPlanOnlyIfAChainWaitsForIt(t *testing.T) {
 	s.restore(lastSlot)
 	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = lastSlot-1, 1 })
 	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete = 0 }) // it has never had work
-	require.EqualValues(t, lastSlot, s.advised())
+	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
 	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Owed = 1 })
-	require.EqualValues(t, lastSlot-1, s.advised())
+	require.EqualValues(t, lastSlot-1, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
 }
 
 func TestNoSequencerIsAskedToRenounceForAStaleOrUnsignedPlan(t *testing.T) {

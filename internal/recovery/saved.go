@@ -90,3 +90,34 @@ func (k *savedStates) nthBest(end *End, chain wire.ChainID, nth int) wire.Slot {
 func (k *savedStates) ofQuorum(end *End, chain wire.ChainID) wire.Slot {
 	return k.nthBest(end, chain, end.Network.Executors(chain).Quorum)
 }
+
+// dropsAny reports whether a cut may take from an executor a state that the survey's End leaves it, while it may lack a batch to come
+// back to the cut. That state may be the only one with the effects of the lost batches.
+func (k *savedStates) dropsAny(cut *End) bool {
+	s := k.survey
+	lost, last := s.mayBeLost(), cut.Last().Slot
+	if s.Runs || len(lost) == 0 || lost[0].First > last {
+		return false
+	}
+	for chain := wire.ChainID(1); cut.Network.HasChain(chain); chain++ {
+		from, running := last, 0
+		for seat, v := range k.executors(chain) {
+			if v == nil {
+				continue
+			}
+			if running++; min(v.Slot, v.Complete) <= last {
+				continue
+			}
+			if kept := k.at(s.End, chain)[seat]; kept == nil || kept.Slot > last {
+				from = min(from, slotOf(k.at(cut, chain)[seat], cut))
+			}
+		}
+		if running < cut.Network.Executors(chain).Quorum { // the others may have confirmed more
+			from = 0
+		}
+		if s.hasBatchIn(k.nodes, chain, lost, from, cut) {
+			return true
+		}
+	}
+	return false
+}

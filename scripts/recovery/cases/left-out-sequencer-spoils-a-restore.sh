@@ -1,14 +1,12 @@
 # All nodes are restored but one sequencer of seven, whose machine starts with the others. It has slots whose batches are gone.
-# Right: after the end that the plan names for the chain, the network commits, and has all that the backup has. LATE=1 starts that sequencer only after the recovery.
+# Right: the recovered network commits, and has all that the backup has. LATE=1 starts that sequencer only after the recovery.
 # CONTROL=1 empties it first.
 LIFETIME=60
 make_net 7 4; boot; pay 50 1 record
 back_up; pay 50 3 lost
 stop TERM $NODES; restore $(but sequencer-6); [ -z "$CONTROL" ] || empty sequencer-6
 [ -n "${LATE:-}" ] || start sequencer-6
-sleep 1; start $(but sequencer-6)
-"$H" recover > offer 2>&1 || wrong "$(cat offer)"
-recover $(grep 'holds up payments' offer | grep -om1 -- '--lose-after [0-9]*')
+sleep 1; start $(but sequencer-6); recover
 [ -z "${LATE:-}" ] || start sequencer-6
 if within 100 pays; then payer check record && "$H" audit || wrong "the record does not hold"
 else wrong "nothing commits: $(status)"; fi
