@@ -15,17 +15,19 @@ import (
 )
 
 func TestFourthRulesKeepTheirDigests(t *testing.T) {
-	for _, name := range []string{"payments", "exchange", "cards", "library", "shelves"} {
-		t.Run(name, func(t *testing.T) {
-			sum := pinned.Sum(t)
-			for seed, phases := range [][]wire.Rules{{4}, {3, 4}, {1, 4}} {
-				r := &recording{t: t, Rand: rand.New(rand.NewPCG(uint64(seed), 4)), digest: sum}
-				if r.run(name, phases, funds); name == "shelves" {
-					require.Len(t, r.committed, 14, "every call, and a leg of several")
+	pinned.Each(t, func(t *testing.T, rules wire.Rules) {
+		for _, name := range []string{"payments", "exchange", "cards", "library", "shelves"} {
+			t.Run(name, func(t *testing.T) {
+				sum := pinned.Sum(t, rules)
+				for seed, phases := range [][]wire.Rules{{rules}, {rules - 1, rules}, {1, rules}} {
+					r := &recording{t: t, Rand: rand.New(rand.NewPCG(uint64(seed), 4)), digest: sum}
+					if r.run(name, phases, funds); name == "shelves" {
+						require.Len(t, r.committed, 14, "every call, and a leg of several")
+					}
 				}
-			}
-		})
-	}
+			})
+		}
+	})
 }
 
 var shelf = app.NewOrdered[struct{ Row, Place int32 }, string]("shelf")

@@ -18,7 +18,7 @@ func TestFourthRulesKeepTheirVectors(t *testing.T) {
 		var parts map[string]json.RawMessage
 		require.NoError(t, json.Unmarshal(text, &parts))
 		for name, part := range parts {
-			t.Run(file+"/"+name, func(t *testing.T) { pinned.Sum(t).Write(part) })
+			t.Run(file+"/"+name, func(t *testing.T) { pinned.Sum(t, 4).Write(part) })
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package pinned holds tests to the sums that were recorded when version 4 of the rules was frozen.
+// Package pinned holds tests to the sums that were recorded when a version of the rules was frozen, from version 4 on.
 //
 // Its slots must replay to the same roots for ever, so a recorded sum never changes. A test that fails here has found a change of a
 // result, a root or a signed byte, which needs a further version of the rules. To record the sum of a new test, run it with
@@ -17,32 +17,42 @@ import (
 	"testing"
 )
 
-// path is in the folder of each package that has such tests. It has a line for each.
-const path = "testdata/version-4.sums"
+// pathOf is in the folder of each package that has such tests. It has a line for each.
+func pathOf(version int) string { return fmt.Sprintf("testdata/version-%d.sums", version) }
 
 var (
 	file sync.Mutex
-	sums sync.Map // of the running tests
+	sums sync.Map // by running test and version
 )
 
-// Sum returns a test's hash, whose sum at the end must be the one that was recorded for the test's name.
-func Sum(t testing.TB) hash.Hash {
-	sum := sha256.New()
-	if earlier, has := sums.LoadOrStore(t, sum); has {
+// Rules is a version of the rules, whose type this package lies below.
+type Rules interface{ ~uint8 | ~int }
+
+// Each runs a test under each version that has such sums. The first run has the test's own name, which its recorded sum goes by.
+func Each[R Rules](t *testing.T, test func(*testing.T, R)) {
+	test(t, 4)
+	t.Run("5", func(t *testing.T) { test(t, 5) })
+}
+
+// Sum returns a test's hash, whose sum at the end must be the one that was recorded for the test's name under that version.
+func Sum[R Rules](t testing.TB, rules R) hash.Hash {
+	sum, key := sha256.New(), [2]any{t, int(rules)}
+	if earlier, has := sums.LoadOrStore(key, sum); has {
 		return earlier.(hash.Hash)
 	}
 	t.Cleanup(func() {
-		if sums.Delete(t); t.Failed() || t.Skipped() {
+		if sums.Delete(key); t.Failed() || t.Skipped() {
 			return
 		}
-		if err := check(t.Name(), fmt.Sprintf("%x", sum.Sum(nil)[:16])); err != nil {
+		if err := check(int(rules), t.Name(), fmt.Sprintf("%x", sum.Sum(nil)[:16])); err != nil {
 			t.Error(err)
 		}
 	})
 	return sum
 }
 
-func check(name, sum string) error {
+func check(version int, name, sum string) error {
+	path := pathOf(version)
 	file.Lock()
 	defer file.Unlock()
 	text, err := os.ReadFile(path)
@@ -52,7 +62,7 @@ func check(name, sum string) error {
 	lines, line := slices.Collect(strings.Lines(string(text))), name+" "+sum+"\n"
 	switch at := slices.IndexFunc(lines, func(l string) bool { return strings.HasPrefix(l, name+" ") }); {
 	case at >= 0 && lines[at] != line:
-		return fmt.Errorf("version 4 of the rules is frozen, but this gives %s, which is not the sum in %s", sum, path)
+		return fmt.Errorf("version %d of the rules is frozen, but this gives %s, which is not the sum in %s", version, sum, path)
 	case at >= 0:
 		return nil
 	case os.Getenv("HARBORLINE_PIN") == "":

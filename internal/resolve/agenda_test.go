@@ -33,8 +33,8 @@ func newRivals(t *testing.T, rules wire.Rules, by time.Duration) *planning {
 	})
 	app.Scheduled(a, "rest", "", func(*app.Context, app.None) error { return nil })
 	w := &planning{world: newWorld(wire.DefaultParams(), func(c *resolve.Config) { c.App = a }), t: t}
-	if w.under(rules); rules == fourthRules && by != 0 {
-		w.digests = pinned.Sum(t)
+	if w.under(rules); rules != fourthRules || by != 0 {
+		w.digests = pinned.Sum(t, rules)
 	}
 	for w.next(w.submit(1, "begin", app.None{})); w.slot < 600; {
 		w.next()

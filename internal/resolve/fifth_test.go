@@ -12,15 +12,14 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// mendedSinceFourth plays a story that reports whether a promise held. It must under the newest rules. Under the fourth it must not,
-// and the digests must be the recorded ones.
+// mendedSinceFourth plays a story that reports whether a promise held. It must under the newest rules. Under the fourth it must not.
+// Under each, the digests must be the recorded ones.
 func mendedSinceFourth(t *testing.T, held func(*story) bool, edits ...func(*resolve.Config)) {
 	for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
 		t.Run(fmt.Sprint(rules), func(t *testing.T) {
 			s := newStory(t, edits...)
-			if s.under(rules); rules == fourthRules {
-				s.digests = pinned.Sum(t)
-			}
+			s.under(rules)
+			s.digests = pinned.Sum(t, rules)
 			require.Equal(t, rules != fourthRules, held(s))
 		})
 	}

@@ -18,10 +18,10 @@ import (
 
 const fourthRules wire.Rules = 4
 
-func pinFourth(t *testing.T, name string, seeds uint64, run func(t *testing.T, seed uint64, sum hash.Hash)) {
+func pinSeeds(t *testing.T, rules wire.Rules, name string, seeds uint64, run func(t *testing.T, seed uint64, sum hash.Hash)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		sum := pinned.Sum(t)
+		sum := pinned.Sum(t, rules)
 		for seed := range seeds {
 			run(t, seed, sum)
 		}
@@ -30,49 +30,53 @@ func pinFourth(t *testing.T, name string, seeds uint64, run func(t *testing.T, s
 
 func TestFourthRulesKeepTheirDigests(t *testing.T) {
 	t.Parallel()
-	pinFourth(t, "rich", 12, func(t *testing.T, seed uint64, sum hash.Hash) {
-		w := newRich(seed, fourthRules)
-		w.digests = sum
-		require.NoError(t, w.run(map[string]uint64{}))
-	})
-	pinFourth(t, "plain", 15, func(t *testing.T, seed uint64, sum hash.Hash) {
-		s := newSchedule(seed)
-		s.under(fourthRules)
-		s.digests = sum
-		require.NoError(t, s.play())
-	})
-	pinFourth(t, "harsh", 8, func(t *testing.T, seed uint64, sum hash.Hash) {
-		s := newHarsh(seed, func(slot wire.Slot) wire.Rules {
-			if slot < 40 {
-				return wire.Rules(1 + seed%4)
-			}
-			return fourthRules
+	pinned.Each(t, func(t *testing.T, rules wire.Rules) {
+		pinSeeds(t, rules, "rich", 12, func(t *testing.T, seed uint64, sum hash.Hash) {
+			w := newRich(seed, rules)
+			w.digests = sum
+			require.NoError(t, w.run(map[string]uint64{}))
 		})
-		s.digests = sum
-		require.NoError(t, s.play())
-	})
-	pinFourth(t, "keys, lanes and scheduled calls", 6, playWhatTheFourthRulesAdd)
-	pinFourth(t, "limits", 1, func(_ *testing.T, _ uint64, sum hash.Hash) {
-		_, _ = fmt.Fprintln(sum, resolve.DefaultLimits(), app.MaxFuel, app.MaxKeysPerCall, app.LargeStateBytes, app.MaxValueBytes,
-			app.MaxDecodedBytes, app.MaxScheduledArgsBytes, app.StateReserveBytes, wire.DefaultStateLimit, wire.MaxScaledState)
-	})
-	for name, play := range map[string]func(*story) []*submission{
-		"group": twoLegsOnOneKey, "decider": aDecidingLegAndATransaction, "rollback": aNoThatMissesTheLog, "credit": aTakeAndALaterCredit,
-		"blame": aYesTooLateForTheDecider, "events": manyEventsAtOnce, "heavy": heavyCallsThatFail, "paced": heavyCallsThatSucceed,
-		"trial": aGroupWithLongArguments, "waiting": longCallsThatWaitForManyHolders, "amounts": openAmountsAtTheStatesLimit,
-		"back": versions(2, 3, 2, 1, 2), "skip": versions(3),
-	} {
-		pinFourth(t, name, 1, func(t *testing.T, _ uint64, sum hash.Hash) {
-			s := newHarshStory(t, fourthRules)
+		pinSeeds(t, rules, "plain", 15, func(t *testing.T, seed uint64, sum hash.Hash) {
+			s := newSchedule(seed)
+			s.under(rules)
 			s.digests = sum
-			play(s)
+			require.NoError(t, s.play())
 		})
-	}
+		pinSeeds(t, rules, "harsh", 8, func(t *testing.T, seed uint64, sum hash.Hash) {
+			s := newHarsh(seed, func(slot wire.Slot) wire.Rules {
+				if slot < 40 {
+					return wire.Rules(1 + seed%4)
+				}
+				return rules
+			})
+			s.digests = sum
+			require.NoError(t, s.play())
+		})
+		pinSeeds(t, rules, "keys, lanes and scheduled calls", 6, func(t *testing.T, seed uint64, sum hash.Hash) {
+			playWhatTheFourthRulesAdd(t, rules, seed, sum)
+		})
+		pinSeeds(t, rules, "limits", 1, func(_ *testing.T, _ uint64, sum hash.Hash) {
+			_, _ = fmt.Fprintln(sum, resolve.DefaultLimits(), app.MaxFuel, app.MaxKeysPerCall, app.LargeStateBytes, app.MaxValueBytes,
+				app.MaxDecodedBytes, app.MaxScheduledArgsBytes, app.StateReserveBytes, wire.DefaultStateLimit, wire.MaxScaledState)
+		})
+		for name, play := range map[string]func(*story) []*submission{
+			"group": twoLegsOnOneKey, "decider": aDecidingLegAndATransaction, "rollback": aNoThatMissesTheLog, "credit": aTakeAndALaterCredit,
+			"blame": aYesTooLateForTheDecider, "events": manyEventsAtOnce, "heavy": heavyCallsThatFail, "paced": heavyCallsThatSucceed,
+			"trial": aGroupWithLongArguments, "waiting": longCallsThatWaitForManyHolders, "amounts": openAmountsAtTheStatesLimit,
+			"back": versions(2, 3, 2, 1, 2), "skip": versions(3),
+		} {
+			pinSeeds(t, rules, name, 1, func(t *testing.T, _ uint64, sum hash.Hash) {
+				s := newHarshStory(t, rules)
+				s.digests = sum
+				play(s)
+			})
+		}
+	})
 }
 
-func playWhatTheFourthRulesAdd(t *testing.T, seed uint64, sum hash.Hash) {
+func playWhatTheFourthRulesAdd(t *testing.T, rules wire.Rules, seed uint64, sum hash.Hash) {
 	w, r := newPlanning(t, 8), rand.New(rand.NewPCG(seed, 4))
-	w.under(fourthRules)
+	w.under(rules)
 	w.digests = sum
 	for w.slot < 260 {
 		var deliveries []delivery

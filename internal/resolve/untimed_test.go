@@ -90,9 +90,8 @@ func TestACallWhoseTurnComesAtItsDeadlineWaitsForTheTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
 				s := newStory(t, clocked)
-				if s.under(rules); rules == fourthRules {
-					s.digests = pinned.Sum(t)
-				}
+				s.under(rules)
+				s.digests = pinned.Sum(t, rules)
 				s.tx(1).changing(app.KeyChange{Add: []app.Grant{
 					{Key: furtherKey, Role: app.SessionKey, Methods: []string{"run"}, Expires: timeOf(900).Std().Unix()},
 				}})
