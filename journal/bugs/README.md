@@ -29,6 +29,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A start checked only a sample of the archive](archive-was-only-sampled.md)
 - [A type's own decoder could change a call's arguments](arguments-changed-by-their-decoder.md)
 - [A store that was set aside kept its successor from being saved](aside-store-takes-the-room.md)
+- [`supply` fails on a large busy chain](audit-outlasts-a-busy-chain.md)
 - [`supply` outlasts its slot](audit-outlasts-its-slot.md)
 - [An audit passed batches that were on no disk](audit-passes-from-memory.md)
 - [Filling a gap in history ran past the disk's reserve](backfill-overruns-the-reserve.md)
@@ -52,6 +53,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Go's unary calls outlasted their timeout](calls-outlast-their-timeout.md)
 - [Calls that the client could not sign ran after later ones](calls-outside-the-order.md)
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
+- [A gateway ordered a bundle whose cancel it had read](cancelled-bundle-is-ordered.md)
 - [Cancelled reads took all of a gateway's places at the executors](cancelled-reads-fill-an-executor.md)
 - [Cancelled reads took all of an observer's places](cancelled-reads-fill-an-observer.md)
 - [A caller could ask executors for any number of spans by cancelling watches](cancelled-watches-free-their-turns.md)
@@ -89,6 +91,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One damaged bit stalled a link for minutes](damaged-length-stalls-a-link.md)
 - [A dead chain's bundles hold a pool on another chain (open)](dead-chain-holds-a-pool.md)
 - [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
+- [A call that a liar had declined or called saved ran after a later one](declined-by-a-liar-runs-late.md)
 - [`account` said that keys stay as they are, after a change that could still commit](declined-key-change-called-undone.md)
 - [`account replace` said that keys stay as they are, and they then changed](declined-key-change-is-said-to-have-failed.md)
 - [Arguments within the limits ran executors out of memory](decoded-arguments.md)
@@ -97,9 +100,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A slot that deleted much of the state copied it twice](deletes-copy-the-state.md)
 - [Deletes load all their old values from a state on disk](deletes-load-a-state-on-disk.md)
 - [A description picks other embedded fields than answers have](description-picks-other-fields.md)
+- [Nodes that had missed lost slots never came back](down-during-lost-slots.md)
 - [A submission's own draft built to another id, in TypeScript](draft-builds-to-another-id.md)
 - [Signatures of a drill counted on the real network](drill-signatures-were-real.md)
 - [A drill writes to the real archive](drill-writes-to-the-real-archive.md)
+- [A dropped block's outcomes were signed again, under an amendment that it lacked](dropped-block-is-signed-under-a-later-amendment.md)
 - [A sound archive was reported as damaged](dropped-segments-called-damaged.md)
 - [A dry run in TypeScript took a leg that it could not decode for one that passed](dry-run-drops-a-leg.md)
 - [A dry run misjudges an open amount](dry-run-misjudges-an-open-amount.md)
@@ -129,6 +134,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Two legs of one signer swapped their logs](evm-legs-swap-their-logs.md)
 - [`eth_call` ignored an override of a precompile's code](evm-override-of-a-precompile.md)
 - [An EVM server said ready, and answered from the past](evm-server-answers-from-the-past.md)
+- [A lying EVM server chose the network that a wallet signed for](evm-server-chooses-the-network.md)
 - [An EVM server exited after a power cut](evm-server-exits-after-a-power-cut.md)
 - [After one failed sync an executor never saved again](executor-never-saves-again.md)
 - [An executor would not start once another chain had listed its key](executor-takes-another-chains-seat.md)
@@ -147,6 +153,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An account's page showed no assets](explorer-hides-assets.md)
 - [An account's page was green during an outage](explorer-is-green-in-an-outage.md)
 - [A memo could reorder the explorer's text](explorer-keeps-direction-overrides.md)
+- [The explorer missed aborts](explorer-misses-aborts.md)
 - [The explorer showed outcomes on several pages](explorer-repeats-outcomes.md)
 - [The explorer left out payments of assets](explorer-skips-asset-payments.md)
 - [A holder strayed to a key for which its sender's later call had failed](failed-call-passes-a-holder.md)
@@ -182,8 +189,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A forfeited leg was shown as committed](forfeited-leg-shown-as-committed.md)
 - [A forgotten flag made a drill real](forgotten-flag-makes-a-drill-real.md)
 - [A final slot that all sequencers had forgotten could be missed by a read](forgotten-slot-passes-the-barrier.md)
+- [A restore dropped archived payments, since earlier ones had stayed behind](freed-padding-leaves-a-hole-in-the-archive.md)
+- [An indexer that froze within a statement held up its standby](frozen-indexer-holds-up-its-standby.md)
 - [An account with a full balance blocked a market](full-balance-blocks-a-market.md)
 - [A block with very many logs stopped a filter for ever](full-block-stops-a-filter.md)
+- [A tool that pages by blocks stuck at a full one](full-block-stops-a-search-of-logs.md)
 - [A full disk ended an executor on a file system that copies on write](full-btrfs-ends-an-executor.md)
 - [A store panicked if only a sync found the disk full](full-disk-at-a-sync.md)
 - [A disk that was full to the last byte could move nothing to its archive](full-disk-cannot-write-the-catalog.md)
@@ -195,18 +205,23 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Bytes that were no submission got other callers refused](garbage-takes-the-intake.md)
 - [A gateway that was behind gave final refusals](gateway-behind-refuses-for-good.md)
 - [An emptied storage node was ready while a lying gateway hid its receipt](gateway-hides-a-receipt.md)
+- [A gateway was ready without a quorum of storage](gateway-ready-without-storage.md)
 - [A gateway served outcomes that were taken back](gateway-serves-what-was-taken-back.md)
 - [The Go client stayed at a gateway that saved, and gave no outcomes](gateway-that-only-saves.md)
 - [TypeScript signed arguments without a class's getters](getters-left-out.md)
 - [A give-up stopped a chain whose executors stood apart](give-up-stops-a-chain.md)
 - [Giving up a batch can void an outcome that was told](give-up-voids-a-told-outcome.md)
+- [A batch that was given up kept bundles from any answer](given-up-batch-keeps-a-bundle-open.md)
 - [One declined call hindered its signer for eleven minutes](given-up-call-binds-too-long.md)
 - [Cancelled reads grew a gateway while no slot came](given-up-reads-grow-a-gateway.md)
 - [A Go draft of a submission with a zero salt built to another id](go-draft-with-a-zero-salt.md)
+- [After a recovery, a give-up emptied a confirmed batch of a kept slot](going-back-forgets-what-was-answered.md)
 - [Going back after lost slots deleted a chain's only state](going-back-wipes-the-only-state.md)
 - [A hand-over that one sequencer saw final stopped the log](handover-seen-by-one.md)
 - [Calls that were given up left a debt that every watcher waited out](hang-ups-leave-a-debt.md)
 - [A healthy network said that too few nodes answer](healthy-nodes-called-silent.md)
+- [In TypeScript, calls for a stopped chain held up their signer's others](held-call-holds-other-chains.md)
+- [A held view gives a proof that does not verify](held-view-gives-a-false-proof.md)
 - [An executor deleted history that it could not read just then](history-deleted-after-a-failed-read.md)
 - [The history of the zero account listed everyone's](history-of-the-zero-account.md)
 - [A holder went back to a key of its old forecast, over a later call](holder-returns-to-its-forecast.md)
@@ -223,9 +238,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
 - [An interrupted watch looked complete](interrupted-watch-exits-0.md)
 - [Arguments arrived as other values than were signed](json-changes-values.md)
+- [A key that is replaced during a registration owns its account on the new chain](key-replaced-during-a-registration.md)
 - [Callers without a key shut out those with one](keyless-callers-shut-keys-out.md)
 - [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
 - [A command that was killed left an empty key file](killed-while-creating-a-key.md)
+- [A proof of expiry could pass its limit](lapse-too-large.md)
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
 - [One caller's large legs delayed all others'](large-legs-share-one-room.md)
 - [Small calls that emit much ran executors out of memory, and open amounts passed the state's limit](large-outcomes.md)
@@ -310,6 +327,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Observers answered too soon, and feeds stood still](observers-answer-too-soon.md)
 - [An old backup is restored into an abandoned era](old-backup-enters-an-abandoned-era.md)
 - [The abort of an older bundle was never told](old-bundles-abort-is-never-told.md)
+- [A cursor of 0.4.0 kept the results of a takeback that a recovery had lost](old-cursor-keeps-void-results.md)
 - [A disk from before a hand-over could pass for current](old-disk-across-a-handover.md)
 - [A storage node on an old disk was ready while a lying gateway hid its receipt](old-disk-hides-a-receipt.md)
 - [An old disk wrote a shorter segment over its archived one](old-disk-overwrites-the-archive.md)
@@ -318,8 +336,10 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One caller's reads of past slots held up all payments](old-reads-hold-up-payments.md)
 - [Commands took a cut-off gateway's registry for the present one](old-registry-passes-for-the-present.md)
 - [An older release ran on an upgraded folder](old-release-runs-on-new-data.md)
+- [With an older viem, a lying server still chose a transaction's network](old-viem-takes-a-servers-chain-id.md)
 - [An audit of an older slot was taken for a loop](old-view-taken-for-a-loop.md)
 - [One caller had all of an EVM server's bundles refused](one-caller-blocks-all-bundles.md)
+- [One caller's open bundles filled an EVM server's whole allowance](one-caller-fills-a-servers-allowance.md)
 - [One caller took all places for Fetch, or for changes of the registry](one-caller-takes-all-places.md)
 - [One chain took away every account's page, or hid other chains' ids](one-chain-breaks-the-explorer.md)
 - [One chain broke TypeScript clients on all chains](one-chain-breaks-typescript.md)
@@ -340,6 +360,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Overdrafts filled the pool of an EVM server](overdrafts-fill-the-pool.md)
 - [A scheduled call could be taken back after its time](overdue-call-taken-back.md)
 - [TypeScript called an oversized query malformed](oversized-query-is-malformed.md)
+- [An executor passed over its own checkpoint for an error that was not that file's](own-checkpoint-is-passed-over.md)
 - [A sender's earlier bundle overwrote her later calls](own-order.md)
 - [A node charged its own pause to an executor](own-pause-charged-to-an-executor.md)
 - [A chain's owner could keep every node from starting](owner-stops-starts.md)
@@ -358,11 +379,15 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Peers' ceilings gave a log back the lead that it had just lost (partly open)](peers-restore-a-lost-lead.md)
 - [A lookup said `pending` of a bundle that had committed](pending-after-a-commit.md)
 - [One chain made `lookup` say pending of any id, and a gateway wrote to the terminal](pending-on-one-chains-word.md)
+- [A plan dropped a block that one storage node held whole](plan-counts-one-shard-a-node.md)
 - [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
+- [A plan undid confirmed work whose given-up batches had come back](plan-drops-batches-that-came-back.md)
 - [A plan drops confirmed work that every executor could keep](plan-drops-work-that-chains-could-keep.md)
+- [A plan guessed which states the executors had saved](plan-guesses-at-saved-states.md)
 - [A plan keeps slots that no chain can run](plan-keeps-a-dropped-block.md)
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
 - [A plan names the wrong chain](plan-names-the-wrong-chain.md)
+- [A plan by itself undid another chain's saved work](plan-undoes-another-chains-work.md)
 - [`plant` called a bug missed that the benchmark had caught](plant-misses-executors-that-stop.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
@@ -381,10 +406,12 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node whose archive was gone stayed ready](ready-with-a-silent-archive.md)
 - [A storage node was ready with an empty archive](ready-with-an-empty-archive.md)
 - [A storage node was ready for some seconds with a segment that it could not read](ready-with-an-unreadable-segment.md)
+- [A real restore of a drill's backup made another drill](real-restore-of-a-drills-backup.md)
 - [A real restore into a drill's folders stays a drill](real-restore-stays-a-drill.md)
 - [A restart made a storage successor ready before it had rebuilt](rebuild-ended-by-a-restart.md)
 - [A storage node's rebuild, restore or new index never ended](rebuild-never-ends.md)
 - [An ordinary message passed for a payment](receipt-passes-for-payment.md)
+- [A recovery dropped the only state of slots that it could have kept](recovery-drops-the-state-of-a-kept-slot.md)
 - [A recovery lost an owner's objection](recovery-loses-an-objection.md)
 - [A recovery does not say that clients have lost all gateways](recovery-strands-clients.md)
 - [Beside a frozen gateway, a true refusal became a minute of waiting](refusal-beside-a-frozen-gateway.md)
@@ -400,6 +427,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A replaced key owns its account on a later chain](replaced-key-owns-a-later-chain.md)
 - [With a slow archive a replay of history never moved](replay-never-moves.md)
 - [A replay that found no room left its gap for ten minutes](replay-rests-after-a-full-disk.md)
+- [A stranger's replays used up a user's pass](replays-use-up-a-pass.md)
 - [A submission lost its place at the gateway when it was resent](resend-loses-its-place.md)
 - [A chain's program lost a SIGTERM at its start](restart-in-utc-loses-a-signal.md)
 - [A restart split a chain's replicas](restart-splits-replicas.md)
@@ -418,6 +446,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A revoked API key went on working](revoked-key-still-works.md)
 - [A rewrite deleted batches that a storage node had just signed for](rewrite-races-with-a-roll.md)
 - [Rot in an archive can add up unnoticed](rot-adds-up-in-an-archive.md)
+- [A damaged checkpoint of an executor's own counted as held](rotten-own-checkpoint-counts.md)
 - [A node with a rotten `owner.json` did not start](rotten-owner-file.md)
 - [The backup of running storage that has lost its archive is called whole](running-storage-stays-whole.md)
 - [One sender's runs past their forecasts stalled a chain](runs-past-their-forecasts-stall-a-chain.md)
@@ -431,6 +460,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An archive that has replaced a lost one is never taken up](second-archive-is-not-taken-up.md)
 - [A resend got another ending than its first copy](second-ending.md)
 - [A change is called refused, though a gateway may have passed it on](second-gateway-refuses-a-sent-change.md)
+- [A second call that was given up locked its signer out, or ran late](second-given-up-call.md)
 - [A draft with a salt and an expiry got a second id](second-id.md)
 - [The guard against a second log was skipped after a change of key](second-log-after-a-handover.md)
 - [Sequencers without their disks began a second log](second-log.md)
@@ -445,6 +475,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
 - [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)
 - [Silent connections used up a full gateway's files](silent-connections.md)
+- [With a storage node down, a forfeit came before the give-up](silent-storage-admits-an-early-forfeit.md)
+- [The simulated owner skipped a step of giving batches up](simulated-owner-skips-a-step.md)
 - [The simulator avoided or excused some cases](simulator-avoided-cases.md)
 - [A slow archive never got a segment, and a dead connection was kept](slow-archive-takes-nothing.md)
 - [One slow clock could bring the log to a near stop](slow-clock-stops-the-log.md)
@@ -468,7 +500,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Under `LimitDATA` an executor ran out of memory at half of its limit](state-mapped-twice.md)
 - [`status` said that a well network was not serving, after one late answer](status-calls-well-nodes-silent.md)
 - [`status` counted a gateway that had never run](status-counts-a-missing-gateway.md)
+- [Status overstated the redundancy of a grown group](status-counts-added-seats-for-old-batches.md)
 - [`status` blamed disks and links for a node that was unready because of its archive](status-hides-the-archive.md)
+- [Status spared nodes that a grown group's old batches need](status-spares-nodes-that-old-batches-need.md)
 - [A sequencer that steps in can panic on a new chain](stepping-in-panics-on-a-new-chain.md)
 - [`start` failed at Ctrl-C if a replaced node was just leaving](stop-fails-for-a-retiring-node.md)
 - [A clean stop often saved no state](stop-saves-no-state.md)
@@ -490,6 +524,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`harborline supply` found no fault while a part of the supply was missing](supply-passed-with-a-part-missing.md)
 - [`supply` passes a chain that it has not checked](supply-passes-an-old-chain.md)
 - [`supply` ran out of fuel on a sound exchange](supply-runs-out-of-fuel.md)
+- [Supply waited for ever for history that no executor had](supply-waits-for-lost-history.md)
 - [A payment committed on a suspended chain, and was told `chain_suspended`](suspended-chain-commits.md)
 - [A suspended chain raised `ChainLagging`](suspended-chain-raises-an-alert.md)
 - [A sweep took a rewritten segment for a lost one](sweep-races-a-compaction.md)
@@ -508,9 +543,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [On a thin line an abort beside a silent chain was never told](thin-line-never-carries-the-log.md)
 - [A restarted sequencer on a thin line stays behind (still open)](thin-line-stays-full.md)
 - [A sender's third Take used up the funds of her second](third-take.md)
+- [Three planted bugs no longer did what they say](three-planted-bugs-did-nothing.md)
 - [Three tests were eased where the product was at fault](three-tests-were-eased.md)
 - [A throttled archive had sound files reported as damaged](throttled-archive-counts-as-damaged.md)
 - [Executors in different time zones got different results](time-zone-splits-replicas.md)
+- [TypeScript's timeout left out the wait for other lanes](timeout-leaves-out-the-wait-for-other-lanes.md)
 - [A Submit that timed out got a refusal, and committed](timeout-looks-like-a-refusal.md)
 - [A scheduled call makes a plan keep slots without batches](timer-spoils-a-restore.md)
 - [A torn sector of the catalog made archived data unreadable](torn-catalog.md)
@@ -545,6 +582,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Both clients resent a request that was still leaving](upload-is-sent-again.md)
 - [`usage` said that honest gateways lie](usage-accuses-honest-gateways.md)
 - [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)
+- [The simulator held a void checkpoint to the twin from after a give-up](void-checkpoint-meets-the-new-twin.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
 - [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
 - [A lying gateway could leave outcomes out of a filtered watch](watch-leaves-outcomes-out.md)
