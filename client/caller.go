@@ -105,9 +105,8 @@ func (c *caller) pursue(ctx context.Context, r route, f *failover, try func(cont
 		case left <= wait:
 			return e
 		}
-		select {
-		case <-time.After(wait):
-		case <-limited.Done():
+		if wait > 0 { // in simulated time, a timer that is already due can crash the race detector
+			outlasts(limited, wait)
 		}
 	}
 }

@@ -161,19 +161,19 @@ func errClosed() *Error { return newError(CodeClosed, "the client is closed") }
 
 // keepTime runs the dispatcher's steps. It has no timer while nothing is pending.
 func (c *Client) keepTime() {
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(leastSleep)
 	defer timer.Stop()
 	for {
+		if sleep, busy := c.dispatcher.step(); busy {
+			timer.Reset(sleep)
+		} else {
+			timer.Stop()
+		}
 		select {
 		case <-timer.C:
 		case <-c.dispatcher.woken:
 		case <-c.ctx.Done():
 			return
-		}
-		if sleep, busy := c.dispatcher.step(); busy {
-			timer.Reset(sleep)
-		} else {
-			timer.Stop()
 		}
 	}
 }

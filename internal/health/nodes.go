@@ -89,7 +89,7 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 	case needed == 0:
 		v.Warn("%s Nothing needs them yet.", strings.Join(causes, " "))
 	case spare < 0:
-		v.Warn("%s Work goes on, but too few are left to read batches from before the group grew.", strings.Join(causes, " "))
+		v.Warn("%s Work goes on, but too few may be left to read batches from before the group grew.", strings.Join(causes, " "))
 	default:
 		v.Warn("%s Work goes on, and %d more may fail.", strings.Join(causes, " "), spare)
 	}
@@ -97,7 +97,7 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 }
 
 // spareForOldBatches is how many more of a storage group's nodes may fail, whichever they are, with the batches of each of its
-// earlier sizes still readable. Those lie only on the seats that it then had.
+// earlier sizes still readable. Those lie only on the seats that it then had. It counts one shard a node, as release 0.4.0 stored them.
 func spareForOldBatches(n *client.Network, group uint8, failed []string) int {
 	seats := n.Group(group).Nodes
 	spare, ready := len(seats), 0

@@ -8,6 +8,9 @@
 
 **Fix.** The fake makes no timer for a time that has come.
 
+It came back once, in a later run of CI on a crowded machine. A build of package `time` that printed each such timer counted 1,074 in the client's tests.
+The client itself made nearly all: at its start, for a call that goes to the next gateway at once, and for a frame whose pause is over. It now makes none of those. That these caused the crash is likely, but not proven.
+
 **Cost.** None.
 
 **Test.** The same test, under the race detector.

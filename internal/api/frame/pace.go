@@ -48,6 +48,10 @@ func (p *Pacer) Begin() time.Time {
 // Pause returns when the next frame may begin.
 func (p *Pacer) Pause(gateways int) {
 	pace, urged := pace(gateways), p.urged
+	left := pace - time.Since(p.began)
+	if left <= 0 {
+		return
+	}
 	owed := max(p.repaid.Sub(p.began), 0)
 	if owed > (urgentBurst-1)*pace {
 		urged = nil
@@ -55,6 +59,6 @@ func (p *Pacer) Pause(gateways int) {
 	select {
 	case <-urged:
 		p.repaid = p.began.Add(owed + pace)
-	case <-time.After(pace - time.Since(p.began)):
+	case <-time.After(left):
 	}
 }
