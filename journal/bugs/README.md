@@ -76,6 +76,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A command failed without an id, and its payment committed](command-hides-a-payment.md)
 - [The command line signed other values than it was given](command-line-signs-other-values.md)
 - [A command ran after a later one that was started beside it](commands-at-once.md)
+- [A call that had committed through another client still stopped its signer (partly open)](commit-through-another-client.md)
 - [A bundle that committed got no answer while one of its chains was down](commit-without-an-answer.md)
 - [A committed payment's resend got `no_pass` while its chain was down](committed-call-gets-no-pass.md)
 - [Compacting could take the room that the index needs](compacting-ignores-the-reserve.md)
@@ -226,6 +227,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The history of the zero account listed everyone's](history-of-the-zero-account.md)
 - [A holder went back to a key of its old forecast, over a later call](holder-returns-to-its-forecast.md)
 - [Backups without their node's past are called whole](hollow-backup-called-whole.md)
+- [An honest decline stops a signer on healthy chains (open)](honest-decline-stops-a-signer.md)
 - [No node started under `ulimit -v 2000000`](huge-pages-pass-a-limit-on-addresses.md)
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
 - [An idle chain's "not found" took 150 ms, so a test held only for its seed](idle-chain-answers-a-lookup-late.md)
@@ -246,6 +248,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
 - [One caller's large legs delayed all others'](large-legs-share-one-room.md)
 - [Small calls that emit much ran executors out of memory, and open amounts passed the state's limit](large-outcomes.md)
+- [Rewrites of large values dropped a slot that was being read](large-rewrites-drop-a-read-slot.md)
 - [The last repair of an idle storage node could crash it](last-repair-panics.md)
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)
 - [Scheduled calls are late or out of order](late-alarms.md)
@@ -257,6 +260,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A later disk's files hid the seat's earlier ones from a restore](later-disk-hides-archived-batches.md)
 - [A call failed for funds that its sender's later call had taken](later-take-and-a-stranger.md)
 - [A later Take used up the funds of a middle call, when the first took more than it had claimed](later-take-starves-the-middle-call.md)
+- [A leap dropped the only copy of a confirmed call](leap-drops-the-only-copy.md)
+- [A sequencer leapt into a second log](leap-into-a-second-log.md)
 - [A sequencer that a recovery had left out destroyed its later slots](left-out-sequencer-drops-its-slots.md)
 - [A leg's call passed for the wallet's own transaction](leg-passes-for-a-transaction.md)
 - [Transactions of types 0 and 1 came back with another hash and sender](legacy-transaction-is-altered.md)
@@ -276,6 +281,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`lookup` said of a committed payment that it was not ordered, or safe to build again](lookup-denies-a-payment.md)
 - [`harborline lookup` called a scheduled call malformed](lookup-fails-on-a-scheduled-call.md)
 - [The API's `Lookup` gave an abort no reason](lookup-gives-an-abort-no-reason.md)
+- [A lookup waited for a batch that was given up](lookup-waits-for-a-given-up-batch.md)
 - [A lookup could return neither an outcome nor an error](lookup-with-no-outcome-and-no-error.md)
 - [One caller's lookups took all of an executor's searches](lookups-fill-an-executor.md)
 - [Lookups of a large outcome took all of a gateway's cores](lookups-take-all-cores.md)
@@ -305,6 +311,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A migration sees the time move, and schedules calls that do not exist](migrations-time-and-schedules.md)
 - [After a missed report, a leg failed for funds that a later call had taken](missed-report-starves-the-middle-leg.md)
 - [Restored sequencers begin a second log by themselves](moved-backup-runs-by-itself.md)
+- [The earliest end that a plan named stalled a healthy chain](named-end-stalls-another-chain.md)
 - [A chain that joined a shared executor changed an older chain's time zone](neighbour-changes-a-chains-zone.md)
 - [A new index deleted the shards of lost slots](new-index-deletes-shards-of-lost-slots.md)
 - [A new index forgot batches, and the node was ready](new-index-forgets-batches.md)
@@ -387,7 +394,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A plan keeps slots that no chain can run](plan-keeps-a-dropped-block.md)
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
 - [A plan names the wrong chain](plan-names-the-wrong-chain.md)
-- [A plan by itself undid another chain's saved work](plan-undoes-another-chains-work.md)
+- [A plan by itself undid work that another chain had saved](plan-undoes-another-chains-saved-work.md)
 - [`plant` called a bug missed that the benchmark had caught](plant-misses-executors-that-stop.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
@@ -471,6 +478,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An EVM server could take over a leg, and the wallet signed](server-takes-over-a-leg.md)
 - [A session with a cap of 0 gives cards away](session-gives-cards-away.md)
 - [Tests whose set-up rested on chance](set-ups-that-rested-on-chance.md)
+- [A shared executor signed a report that it knew to be void](shared-executor-signs-a-void-report.md)
 - [With a short patience, a leg said yes too late for the deciding leg](short-patience-times-out-a-bundle.md)
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
 - [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)
@@ -561,6 +569,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [On starved cores a network answered `unavailable` for a minute (no fault found)](unavailable-on-starved-cores.md)
 - [An EVM chain's first balances could withdraw others' deposits](unbacked-evm-coins.md)
 - [Going back past a give-up stopped a healthy chain](undone-give-up-stops-a-chain.md)
+- [A recovery that undid two give-ups left the history of the first](undone-give-ups-leave-void-history.md)
 - [Events that nobody hears stop a migration](unheard-events-stop-a-migration.md)
 - [Calls were run thousands of times, and nothing counted it](unmetered-runs.md)
 - [A node that may not read the others' marks looks healthy](unread-marks-go-unnamed.md)

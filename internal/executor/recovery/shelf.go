@@ -156,7 +156,8 @@ func (s shelf) holds(path string, c *wire.Checkpoint) bool {
 // keepOwn exports a state under a name that has the file's hash. So it can only replace a file that was meant to have the same bytes.
 func (s shelf) keepOwn(saved *checkpoint.Series, era sig.Hash) error {
 	draft, sum := s.path("draft-%x", s.owner[:8]), sha256.New()
-	if err := s.put(draft, func(to io.Writer) error { return saved.Export(io.MultiWriter(to, sum), era) }); err != nil {
+	// The sum comes first, since a file may change the bytes that it is given.
+	if err := s.put(draft, func(to io.Writer) error { return saved.Export(io.MultiWriter(sum, to), era) }); err != nil {
 		return fmt.Errorf("keeping the chain's state in %s: %w", s.dir, err)
 	}
 	return durable.Rename(s.fs, draft, s.path("%s-%d-%s", ownPrefix(era), saved.End().Slot, sig.Hash(sum.Sum(nil))))
