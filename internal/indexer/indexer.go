@@ -131,10 +131,10 @@ func (f feed) keep(ctx context.Context, name string, follow func(*feed, context.
 			if err = f.claim(ctx); err == nil {
 				err = follow(&f, ctx)
 			}
-			if errors.Is(err, errTaken) {
-				f.endStalledHolder(ctx, f.feedLock())
+			freed := errors.Is(err, errTaken) && f.endStalledHolder(ctx, f.feedLock())
+			if f.conn.Close(ctx); freed {
+				continue // after a pause, the other could take the lock and stall again
 			}
-			f.conn.Close(ctx)
 		}
 		if ctx.Err() != nil || lasts(err) {
 			return fmt.Errorf("indexing %s: %w", name, cmp.Or(err, ctx.Err()))

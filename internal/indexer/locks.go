@@ -38,8 +38,7 @@ func (f *feed) withSchema(ctx context.Context, do func(pgx.Tx) error) error {
 
 // endStalledHolder ends the session that has a lock, if it waits for the rest of a statement. No timeout of PostgreSQL covers that wait.
 // The other indexer loses only its open transaction.
-func (f *feed) endStalledHolder(ctx context.Context, lock string) {
-	var ended bool
+func (f *feed) endStalledHolder(ctx context.Context, lock string) (ended bool) {
 	err := f.transact(ctx, func(tx pgx.Tx) error {
 		return tx.QueryRow(ctx, `SELECT coalesce(bool_or(pg_terminate_backend(pid)), false) FROM pg_locks l JOIN pg_stat_activity a USING (pid)
 			WHERE l.locktype = 'advisory' AND l.granted AND l.objsubid = 1 AND ((l.classid::bigint << 32) | l.objid::bigint) = hashtextextended($1, 0)
@@ -52,4 +51,5 @@ func (f *feed) endStalledHolder(ctx context.Context, lock string) {
 	} else if err != nil && ctx.Err() == nil { // a role that may not end it can still wait for it
 		f.Log.Warn("cannot end the sessions of stalled indexers", "lock", lock, "error", err)
 	}
+	return ended
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,9 +123,11 @@ func TestAStandbyIndexerTakesOverFromOneThatIsFrozenWithinAStatement(t *testing.
 	w.start(line + d.stallingAt("last words"))
 	w.call("put", note{"0", "one"})
 	w.requireExact(d)
-	w.call("put", note{"0", "last words"})
+	slot := w.call("put", note{"0", "last words"}).Slot
 	d.await("SELECT EXISTS ("+stalled+")::text", "true")
 	w.start(line + d.url)
+	time.Sleep(8 * time.Second) // a takeover takes 3 s, and a pause after it has ended the session
+	require.Empty(t, d.must(fmt.Sprint("SELECT feed FROM notes.positions WHERE slot < ", uint64(slot))), "the standby has not taken over")
 	w.requireExact(d)
 }
 

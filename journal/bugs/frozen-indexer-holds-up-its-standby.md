@@ -8,7 +8,8 @@
 A frozen process's kernel still answers keepalives.
 
 **Fix.** No indexer waits for another's advisory lock within PostgreSQL. If it finds one taken, by a session that has waited 5 s for the rest of a statement, it ends that session.
-That is always safe, since a transaction first compares the position. The wait doubles with each session that an indexer ends, until it has written, so two on slow lines cannot end each other for ever.
+It then tries again at once: after a pause, one whose line stalls took the lock back in 7 runs of 24.
+Ending a session is always safe, since a transaction first compares the position. The wait doubles with each session that an indexer ends, until it has written, so two on slow lines cannot end each other for ever.
 
 **What lost.** The simple protocol, where a statement is one message: a chain's text would be spliced into SQL. `transaction_timeout`: it needs PostgreSQL 17, and would end a long copy.
 
