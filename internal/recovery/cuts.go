@@ -104,8 +104,7 @@ func (s *Survey) reached(nodes Nodes, saved *savedStates, cut wire.Slot) map[wir
 		told[v.ID.Chain] = max(told[v.ID.Chain], min(v.Slot, v.Complete, s.FinalSlot()))
 	}
 	for chain := wire.ChainID(1); s.End.Network.HasChain(chain); chain++ {
-		running := slices.DeleteFunc(saved.executors(chain), func(v *Survivor) bool { return v == nil })
-		if len(running) < s.End.Network.Executors(chain).Quorum { // the others may have confirmed more
+		if slices.Contains(saved.executors(chain), nil) { // a silent executor may have saved what its peers have lost
 			told[chain] = s.FinalSlot()
 		}
 	}

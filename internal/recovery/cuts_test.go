@@ -290,6 +290,7 @@ func TestAPlanUndoesNoLaterWorkThatAnotherChainMayHaveSaved(t *testing.T) {
 		"its executors are down":              {silent: 3, fed: 700, kept: 800},
 		"they are down, and the first waits":  {silent: 3, fed: 700, waiting: true, kept: 800},
 		"one is down, and two were restored":  {silent: 1, ran: 300, fed: 700, kept: 800},
+		"one is down, and the first waits":    {silent: 1, ran: 300, fed: 700, waiting: true, kept: 800},
 		"it needs a later lost batch":         {ran: lastSlot, saved: 700, fed: 750, kept: 800},
 		"they are down, but it had no work":   {silent: 3, fed: 200, kept: 300},
 		"it needs one, and keeps little more": {ran: lastSlot, saved: 400, fed: 750, kept: 300},

@@ -82,11 +82,6 @@ func (s *Survey) lastKeptWork(nodes Nodes, saved *savedStates, cut wire.Slot, ne
 			reached[c.Chain] = min(reached[c.Chain], c.After)
 		}
 	}
-	for chain := wire.ChainID(1); s.End.Network.HasChain(chain); chain++ {
-		if slices.Contains(saved.executors(chain), nil) {
-			reached[chain] = s.FinalSlot()
-		}
-	}
 	return s.lastWork(nodes, cut, reached)
 }
 
