@@ -91,7 +91,7 @@ func (d *dispatcher) checkOrder(r *request) *Error {
 // that call's lane.
 func (r *request) checkOtherLanes() *Error {
 	for _, own := range r.orders {
-		if r.counts || len(own.after) == 0 {
+		if r.left || r.counts || len(own.after) == 0 {
 			continue
 		}
 		if e := own.standing.followGivenUp(own.after); e != nil {

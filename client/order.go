@@ -205,7 +205,8 @@ func (p *standing) count(n int) {
 func (p *standing) moveTo(r *series) {
 	p.sole = p.at.Lane == 0 && !p.of.abroad.Load() && !p.of.issued
 	p.of.sentHere.Store(false)
-	if p.at = r.lane.next(); r.open.mayOutlast(&p.of.body.Header) {
+	header, chosen := &p.of.body.Header, p.find(program)
+	if p.at = r.lane.next(); r.open.mayOutlast(header) || (chosen != nil && chosen.open.mayOutlast(header)) {
 		p.at = p.at.Lasting()
 	}
 	p.countIn(r, phaseUnsent)

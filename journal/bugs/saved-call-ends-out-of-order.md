@@ -1,0 +1,9 @@
+# A saved call ended as `out_of_order`, and committed
+
+**How it showed.** A device's payment was proven saved. An earlier call of its signer was then given up, and the gateway died. The payment ended with the error that means "not sent", so a program that paid again paid twice.
+
+**Cause.** The check for calls that have yet to leave went by a field that being saved had cleared.
+
+**Fix.** The check goes by whether the bytes have ever left.
+
+**Test.** `TestASavedCallGetsItsOutcomeThoughAnEarlierOneIsGivenUpAndItsGatewayDies`.
