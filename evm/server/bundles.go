@@ -55,16 +55,50 @@ func (a bundlesAPI) Coin() (object, error) {
 }
 
 type bundleArgs struct {
-	From common.Address
-	Legs []struct {
-		Chain, Method string
-		Args          string // JSON, which as a string keeps its large numbers
-	}
+	From    common.Address
+	Legs    []legArgs
 	Amounts []struct {
 		Name, Setter string
 		Min, Max     math.HexOrDecimal64
 	}
 	Decider string
+	Passes  []client.Pass
+}
+
+type legArgs struct {
+	Chain, Method string
+	Args          string // JSON, which as a string keeps its large numbers
+	Account       client.PublicKey
+	Memo          hexutil.Bytes
+	Then          []struct{ Method, Args string }
+}
+
+// UnmarshalJSON refuses an unknown field at any depth, since the bundle would commit without it.
+func (b *bundleArgs) UnmarshalJSON(text []byte) error {
+	type plain bundleArgs
+	return decodeStrictly(text, (*plain)(b))
+}
+
+func decodeStrictly(text []byte, into any) error {
+	if err := json.Unmarshal(text, new(json.RawMessage)); err != nil { // a decoder ignores what follows its value
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
+func (a bundlesAPI) legOf(given legArgs, signer client.PublicKey) (client.Leg, error) {
+	leg := client.Leg{
+		Chain: given.Chain, Method: given.Method, Args: []byte(given.Args), Signer: signer, Account: given.Account, Memo: given.Memo,
+	}
+	for _, call := range given.Then {
+		if a.hasCalls(leg.Chain, leg.Method) || a.hasCalls(leg.Chain, call.Method) {
+			return leg, fmt.Errorf("the leg on %s must have all its EVM calls in the arguments of its only call", leg.Chain)
+		}
+		leg.Then = append(leg.Then, client.Call{Method: call.Method, Args: []byte(call.Args)})
+	}
+	return leg, nil
 }
 
 type preparedBundle struct {
@@ -87,16 +121,20 @@ func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (prepare
 
 func (a bundlesAPI) prepare(ctx context.Context, args bundleArgs) (*preparedBundle, error) {
 	c, signer := a.chain.client, client.EthereumSigner(args.From)
-	draft := client.Draft{Decider: cmp.Or(args.Decider, defaultDecider(&args))}
+	draft := client.Draft{Decider: cmp.Or(args.Decider, defaultDecider(&args)), Passes: args.Passes}
 	for _, amount := range args.Amounts {
 		draft.Amounts = append(draft.Amounts,
 			client.Amount{Name: amount.Name, Setter: amount.Setter, Min: uint64(amount.Min), Max: uint64(amount.Max)})
 	}
 	var estimates []*estimate
-	for i, leg := range args.Legs {
-		draft.Legs = append(draft.Legs, client.Leg{Chain: leg.Chain, Method: leg.Method, Args: []byte(leg.Args), Signer: signer})
+	for i, given := range args.Legs {
+		leg, err := a.legOf(given, signer)
+		if err != nil {
+			return nil, err
+		}
+		draft.Legs = append(draft.Legs, leg)
 		if a.hasCalls(leg.Chain, leg.Method) {
-			e, err := newEstimate(i, leg.Args)
+			e, err := newEstimate(i, given.Args)
 			if err != nil {
 				return nil, fmt.Errorf("the leg on %s: %w", leg.Chain, err)
 			}
@@ -152,9 +190,7 @@ type estimate struct {
 
 func newEstimate(position int, args string) (*estimate, error) {
 	e := &estimate{position: position, open: map[int]*record.Call{}}
-	decoder := json.NewDecoder(bytes.NewReader([]byte(args)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&e.leg); err != nil {
+	if err := decodeStrictly([]byte(args), &e.leg); err != nil {
 		return nil, err
 	}
 	for i, call := range e.leg.AllCalls() {

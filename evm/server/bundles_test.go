@@ -31,3 +31,16 @@ func TestALegTellsOfItsLaterCallsThatFailed(t *testing.T) {
 	require.NoError(t, leg.takeCalls(result, client.ID{}, wire.NewestRules))
 	require.Equal(t, []int{0, 2}, leg.FailedThen)
 }
+
+func TestAFieldThatABundleWouldLoseIsRefused(t *testing.T) {
+	for _, text := range []string{
+		`{"expiry": 5}`,
+		`{"legs": [{"signer": "00"}]}`,
+		`{"legs": [{"then": [{"chain": "bank"}]}]}`,
+		`{"amounts": [{"unit": 10}]}`,
+	} {
+		require.ErrorContains(t, json.Unmarshal([]byte(text), new(bundleArgs)), "unknown field", text)
+	}
+	_, err := newEstimate(0, `{"deposit": true} {"calls": []}`)
+	require.Error(t, err)
+}

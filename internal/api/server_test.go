@@ -109,6 +109,19 @@ func TestBadRequests(t *testing.T) {
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 }
 
+func TestASubmissionWithAFieldThatWouldBeDroppedIsRefused(t *testing.T) {
+	f, rest := serve(t), submitJSON(transaction(t, "chain-2", 0))[1:]
+	for fields, code := range map[string]string{
+		`{"version": 1,`:                     "chain_lagging", // the chain's own answer
+		`{"passes": ["pass1_"],`:             "malformed",
+		`{"version": 1, "account": "00",`:    "malformed",
+		`{"version": 1, "submission": "AA",`: "malformed",
+	} {
+		resp, reply := f.post(t, "Submit", fields+rest)
+		require.Equal(t, code, resp.Header.Get(codeHeader), "%s: %s", fields, reply)
+	}
+}
+
 func TestARequestThatIsNotMarkedAsJSONIsToldSo(t *testing.T) {
 	url := serve(t).url + harborlinev1connect.GatewayServiceHistoryProcedure
 	told := func(resp *http.Response, err error) {

@@ -131,6 +131,14 @@ export function neverConnected(error: unknown): boolean {
   return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || neverConnected(error.cause));
 }
 
+/** Refuses any other field, which would be dropped. Types allow further fields wherever a value is no literal. */
+export function checkKnown(what: string, given: object, fields: string[]): void {
+  for (const [field, value] of Object.entries(given)) {
+    if (value !== undefined && !fields.includes(field))
+      throw new HarborlineError("malformed", `${what} cannot have its own "${field}"`);
+  }
+}
+
 export function must(holds: unknown, otherwise: string): asserts holds {
   if (!holds) throw new Error(otherwise);
 }

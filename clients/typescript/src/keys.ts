@@ -1,7 +1,7 @@
 // An account's further keys, through the call _set_keys and the query _keys that every chain has.
 
 import type { Snapshot } from "./answers.js";
-import { HarborlineError } from "./errors.js";
+import { checkKnown, HarborlineError } from "./errors.js";
 import type { Draft } from "./submission.js";
 
 interface Session<Time> {
@@ -38,7 +38,9 @@ export interface KeyChange {
 }
 
 /** Drafts a change of an account's keys. */
-export function changeKeys({ account, chains, signer, add, remove, removeAll }: KeyChange): Draft {
+export function changeKeys(change: KeyChange): Draft {
+  checkKnown("a change of keys", change, ["account", "chains", "signer", "add", "remove", "removeAll"]);
+  const { account, chains, signer, add, remove, removeAll } = change;
   const inSeconds = (grant: Grant) =>
     "expires" in grant ? { ...grant, expires: Math.floor(Number(grant.expires) / 1000) } : grant;
   const args = { add: add?.map(inSeconds), remove, remove_all: removeAll };

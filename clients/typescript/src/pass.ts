@@ -4,7 +4,7 @@ import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 
 import { decode, encode } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
-import { checkingInput, HarborlineError, must } from "./errors.js";
+import { checkingInput, checkKnown, HarborlineError, must } from "./errors.js";
 import type { Network } from "./network.js";
 import * as wire from "./wire.js";
 
@@ -28,6 +28,8 @@ const prefix = "pass1_";
 /** Signs a pass. It counts if the chain's entry in the registry lists the sponsor. */
 export function issuePass(network: Network, sponsor: Key, terms: PassTerms): string {
   return checkingInput(() => {
+    // What passTerms gave may be issued again, by any sponsor.
+    checkKnown("a pass", terms, ["chain", "signer", "expiry", "calls", "bytes", "periodSeconds", "sponsor"]);
     const { signer, expiry, calls, bytes, periodSeconds } = terms;
     must(signer !== wire.zeroHash && expiry.getTime() > 0, "a pass needs a signer and an expiry");
     const isCount = (n: number) => Number.isSafeInteger(n) && n > 0;

@@ -4,7 +4,7 @@ import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { defaultLifetimeMs, defaultNotBeforeMs, nowMs } from "./clock.js";
 import { decode, encode, fromUtf8, ownBytes, Reader, toUtf8 } from "./codec.js";
 import type { Key } from "./crypto.js";
-import { checkingInput, HarborlineError } from "./errors.js";
+import { checkingInput, checkKnown, HarborlineError } from "./errors.js";
 import { isRepeatable, turnedAway, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
 import { noPosition, type Position } from "./lane.js";
@@ -560,23 +560,22 @@ const callFields = ["method", "args", "signedArgs"];
 const legFields = [...callFields, "chain", "memo", "signer", "account", "then"];
 const draftFields = ["legs", "messages", "amounts", "decider", "expiry", "notBefore", "salt", "passes", "micros"];
 
-/** Refuses what a draft says and its submission would not. Types allow further fields wherever a value is no literal. */
+/** Refuses what a draft says and its submission would not. */
 function checkFields(draft: Draft, firstKey?: Key): void {
-  const check = (what: string, given: object, isKept: (field: string, value: unknown) => boolean) => {
-    for (const [field, value] of Object.entries(given)) {
-      if (value !== undefined && !isKept(field, value)) throw new Error(`${what} cannot have its own "${field}"`);
-    }
-  };
-  check("a draft", draft, (field) => draftFields.includes(field));
+  checkKnown("a draft", draft, draftFields);
+  for (const message of draft.messages ?? []) checkKnown("a message", message, ["from", "to", "data"]);
+  for (const amount of draft.amounts ?? []) checkKnown("an open amount", amount, ["name", "setter", "min", "max"]);
+  checkKnown("micros", draft.micros ?? {}, ["expiry", "notBefore"]);
   for (const leg of draft.legs) {
-    check(`the leg on ${leg.chain}`, leg, (field) => legFields.includes(field));
-    for (const call of leg.then ?? []) {
-      check(`a further call of the leg on ${leg.chain}`, call, (field, value) => {
-        const { chain, signer = firstKey?.account, account = signer } = leg;
-        if (field === "chain" || field === "signer" || field === "account")
-          return value === { chain, signer, account }[field];
-        return field === "then" ? Array.isArray(value) && value.length === 0 : callFields.includes(field);
-      });
+    checkKnown(`the leg on ${leg.chain}`, leg, legFields);
+    const { chain, signer = firstKey?.account, account = signer } = leg;
+    for (const call of (leg.then ?? []) as Partial<Leg>[]) {
+      // A further call may repeat what its leg says.
+      const repeated = Object.entries({ chain, signer, account }).flatMap(([field, value]) =>
+        call[field as keyof Leg] === value ? field : [],
+      );
+      if (call.then?.length === 0) repeated.push("then");
+      checkKnown(`a further call of the leg on ${chain}`, call, [...callFields, ...repeated]);
     }
   }
 }

@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { test } from "node:test";
 
 import { encode, toUtf8 } from "../src/codec.js";
-import { ethereumAccount, Key, Network, Submission } from "../src/index.js";
+import { changeKeys, ethereumAccount, issuePass, Key, Network, Submission } from "../src/index.js";
 import { fromJsonBytes } from "../src/json.js";
 import { dryRun, type Read } from "../src/try.js";
 import * as wire from "../src/wire.js";
@@ -98,6 +98,22 @@ test("a field that a draft does not have is refused", async () => {
   for (const draft of [{ legs: [leg], account }, { legs: [{ ...leg, from: account }] }]) {
     assert.throws(() => Submission.build(network, draft, key), { code: "malformed" });
     await assert.rejects(fake.dial({}).prepare(draft, key), { code: "malformed" });
+  }
+});
+
+test("a field that a part of a draft, a change of keys or a pass does not have is refused", () => {
+  const legs = ["chain-1", "chain-2"].map((chain) => ({ chain, method: "pay" }));
+  const terms = { chain: "chain-1", signer: key.account, expiry: new Date(), calls: 1, bytes: 1, periodSeconds: 1 };
+  const build = (parts: object) => Submission.build(network, { legs, ...parts }, key);
+  for (const make of [
+    (more: object) => build({ messages: [{ from: "chain-1", to: "chain-2", data: {}, ...more }] }),
+    (more: object) => build({ amounts: [{ name: "a", setter: "chain-1", min: 1, max: 2, ...more }] }),
+    (more: object) => build({ micros: { expiry: 1, notBefore: 1, ...more } }),
+    (more: object) => changeKeys({ account: key.account, chains: ["chain-1"], ...more }),
+    (more: object) => issuePass(network, key, { ...terms, ...more }),
+  ]) {
+    make({});
+    assert.throws(() => make({ remove_all: true }), { code: "malformed", message: /remove_all/ });
   }
 });
 

@@ -2,6 +2,7 @@ import { type Address, type Client, erc20Abi, parseAbi } from "viem";
 import { readContract } from "viem/actions";
 import type { Bundle, Call } from "./bundle.js";
 import { registeredChain } from "./chains.js";
+import { checkFields } from "./encode.js";
 
 export const bridgeAddress = "0x0000000000000000000000000000000000004843";
 
@@ -105,7 +106,10 @@ export async function introductionBundle(from: Client, to: Client, token: Addres
 }
 
 /** Returns the bundle of a crossing, with the approvals that the bridge needs. The second chain decides. */
-export async function bridgeBundle({ account, from, to, token, value, calls, bringBack }: Crossing): Promise<Bundle> {
+export async function bridgeBundle(crossing: Crossing): Promise<Bundle> {
+  const { account, from, to, token, value, calls, bringBack } = crossing;
+  checkFields("A crossing", crossing, "account", "from", "to", "token", "value", "calls", "bringBack");
+  if (bringBack) checkFields("bringBack", bringBack, "token", "min", "max");
   const [here, there] = await Promise.all([Side.of(from), Side.of(to)]);
   const { vaults } = await here.depart(account, token, value, there);
   here.calls.push(call("send", there.number, token, account, value));

@@ -1,46 +1,50 @@
 import {
   type Abi,
-  type AbiFunction,
   type Account,
   type Address,
   BaseError,
   type Chain,
   type Client,
-  decodeAbiParameters,
-  encodeFunctionData,
-  getAbiItem,
   type Hex,
-  parseAbiItem,
   RpcRequestError,
-  slice,
-  stringify,
-  toFunctionSignature,
   TransactionRejectedRpcError,
   type Transport,
 } from "viem";
 import { signTypedData } from "viem/actions";
 import { networkId, request } from "./chains.js";
-import { checkedTypedData, type EncodedLeg, type Prepared } from "./prepared.js";
+import { checkFields, encodeBundle } from "./encode.js";
+import { checkedTypedData, type Prepared } from "./prepared.js";
 
 /** A call from the signer's address. Its gas is estimated if it states none. */
 export type Call = { to: Address; value?: bigint; gas?: bigint } & (
   { data?: Hex } | { abi: Abi; functionName: string; args?: readonly unknown[] }
 );
 
-/** A leg on an EVM chain. docs/evm.md describes its fields. */
-export interface EvmLeg {
+interface AnyLeg {
   chain: string;
+  /** The account for which the wallet acts, as one of its further keys, with or without `0x`. The default is its own. */
+  account?: string;
+  /** Signed and stored, but not shown to the application. */
+  memo?: Hex | Uint8Array;
+}
+
+/** A leg on an EVM chain. docs/evm-bundles.md describes its fields. */
+export interface EvmLeg extends AnyLeg {
   deposit?: boolean;
   calls?: Call[];
   lateDeposit?: boolean;
   then?: Call[];
 }
 
-/** A leg on a chain that is written in Go. A bigint in its arguments is written as a number. */
-export interface GoLeg {
-  chain: string;
+/** A call on a chain that is written in Go. In its arguments a bigint is written as a number, and a Uint8Array in base64. */
+export interface GoCall {
   method: string;
   args?: unknown;
+}
+
+export interface GoLeg extends AnyLeg, GoCall {
+  /** Up to 63 further calls. They all take effect or none does, and the leg's result is a list of theirs. */
+  then?: GoCall[];
 }
 
 /** An amount that one leg sets as it runs, within these bounds. */
@@ -56,6 +60,8 @@ export interface Bundle {
   amounts?: Amount[];
   /** The chain whose leg runs last and holds nothing. By default it sets the first amount, or else has the last leg. */
   decider?: string;
+  /** For the chains that have sponsors. */
+  passes?: string[];
   /** The network's id, with or without `0x`. By default it is the one that harborlineChain got for the wallet, or the server. */
   network?: string;
 }
@@ -135,12 +141,7 @@ export async function sendBundle(wallet: Wallet, bundle: Bundle, server: Client 
 /** Is the first half of sendBundle. It throws, before the wallet is asked, if the bundle fails in a dry run. */
 export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client = wallet): Promise<SignedBundle> {
   const network = networkId(bundle.network ?? wallet.chain?.custom?.network ?? server.chain?.custom?.network);
-  const asked = {
-    from: wallet.account.address,
-    legs: bundle.legs.map(encodeLeg),
-    amounts: (bundle.amounts ?? []).map((a) => ({ ...a, min: `${a.min}`, max: `${a.max}` })),
-    decider: bundle.decider,
-  };
+  const asked = encodeBundle(wallet.account.address, bundle);
   const { submission, typedData } = await request<Prepared>(server, "harborline_prepareBundle", asked);
   if (typedData.domain.salt !== network) {
     throw new Error("The server has prepared the bundle for another network.");
@@ -151,6 +152,7 @@ export async function signBundle(wallet: Wallet, bundle: Bundle, server: Client 
 
 /** Is the second half of sendBundle. */
 export async function sendSignedBundle(server: Client, signed: SignedBundle): Promise<BundleOutcome> {
+  checkFields("A signed bundle", signed, "id", "submission", "signature");
   type Answer = Omit<BundleOutcome, "amounts"> & { amounts: Record<string, Hex>; reason?: Reason };
   const { id, legs, amounts, reason } = await request<Answer>(
     server,
@@ -170,45 +172,4 @@ export async function sendSignedBundle(server: Client, signed: SignedBundle): Pr
     legs,
     amounts: Object.fromEntries(Object.entries(amounts).map(([name, value]) => [name, BigInt(value)])),
   };
-}
-
-/** Writes an EVM leg as the server does: in this order, in lower case, and without what is empty. */
-function encodeLeg(leg: EvmLeg | GoLeg): EncodedLeg {
-  if ("method" in leg) return { chain: leg.chain, method: leg.method, args: withBigNumbers(leg.args ?? {}) };
-  const encode = (calls?: Call[]) => (calls?.length ? calls.map(encodeCall) : undefined);
-  const args = {
-    deposit: leg.deposit || undefined,
-    calls: encode(leg.calls),
-    lateDeposit: leg.lateDeposit || undefined,
-    then: encode(leg.then),
-  };
-  return { chain: leg.chain, method: "calls", args: JSON.stringify(args) };
-}
-
-function encodeCall(call: Call) {
-  const input =
-    "abi" in call
-      ? spellOut(call.abi, encodeFunctionData(call))
-      : { data: call.data === "0x" ? undefined : call.data?.toLowerCase() };
-  return {
-    to: call.to.toLowerCase(),
-    value: call.value?.toString(),
-    ...input,
-    gas: Number(call.gas ?? 0),
-  };
-}
-
-/** Gives a call's data as a function and its arguments, which a wallet's user can read. */
-function spellOut(abi: Abi, data: Hex) {
-  const item = getAbiItem({ abi, name: slice(data, 0, 4) }) as AbiFunction;
-  const signature = toFunctionSignature(item);
-  const { inputs } = parseAbiItem<string>(`function ${signature}`) as AbiFunction; // without names, so that tuples are lists
-  const asText = (value: unknown): unknown => (Array.isArray(value) ? value.map(asText) : String(value));
-  return { function: signature, args: inputs.length ? asText(decodeAbiParameters(inputs, slice(data, 4))) : undefined };
-}
-
-function withBigNumbers(value: unknown): string {
-  const mark = crypto.getRandomValues(new Uint32Array(4)).join("");
-  const text = JSON.stringify(value, (_, v: unknown) => (typeof v === "bigint" ? mark + v : v));
-  return text.replace(new RegExp(`"${mark}(-?\\d+)"`, "g"), "$1");
 }

@@ -8,6 +8,6 @@ export {
   sendSignedBundle,
   signBundle,
 } from "./bundle.js";
-export type { Amount, Bundle, BundleOutcome, Call, EvmLeg, GoLeg, SignedBundle } from "./bundle.js";
+export type { Amount, Bundle, BundleOutcome, Call, EvmLeg, GoCall, GoLeg, SignedBundle } from "./bundle.js";
 export { accountOf, harborlineChain, registeredChain, type RegisteredChain } from "./chains.js";
 export { depositBundle, systemAbi, systemAddress, withdrawalBundle } from "./coin.js";

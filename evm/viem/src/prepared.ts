@@ -1,21 +1,8 @@
-import { type Address, hashTypedData, type Hex, stringify, type TypedDataDefinition } from "viem";
+import { hashTypedData, type Hex, stringify, type TypedDataDefinition } from "viem";
 import { accountOf } from "./chains.js";
+import type { EncodedBundle, EncodedCall } from "./encode.js";
 
-export interface EncodedLeg {
-  chain: string;
-  method: string;
-  args: string;
-}
-
-/** The argument of harborline_prepareBundle. */
-interface Asked {
-  from: Address;
-  legs: EncodedLeg[];
-  amounts: { name: string; setter: string; min: string; max: string }[];
-  decider: string | undefined;
-}
-
-/** Its answer, as far as that is used. */
+/** The answer of harborline_prepareBundle, as far as that is used. */
 export interface Prepared {
   submission: Hex;
   typedData: {
@@ -45,7 +32,10 @@ const maxLifeMillis = 15 * 60_000;
  * gives only the chains' numbers, the messages, unstated gas, the times, the position and the id. A leg
  * with a wrong number is valid on no chain. The caller has checked the network.
  */
-export function checkedTypedData(asked: Asked, { domain, message }: Prepared["typedData"]): TypedDataDefinition {
+export function checkedTypedData(
+  asked: EncodedBundle,
+  { domain, message }: Prepared["typedData"],
+): TypedDataDefinition {
   const numberOf = (chain?: string) =>
     message.legs[asked.legs.findIndex((leg) => leg.chain === chain)]?.chainNumber ?? "0";
   const defaultDecider = asked.legs.length > 1 ? (asked.amounts[0]?.setter ?? asked.legs.at(-1)?.chain) : undefined;
@@ -55,9 +45,12 @@ export function checkedTypedData(asked: Asked, { domain, message }: Prepared["ty
       chain: leg.chain,
       chainNumber: numberOf(leg.chain),
       signer: accountOf(asked.from),
-      account: "0x", // the wallet may be a key of other accounts
-      calls: [{ method: leg.method, args: withEstimates(leg, message.legs[i]?.calls[0]?.args), data: "0x" }],
-      memo: "0x",
+      account: `0x${leg.account ?? ""}`,
+      calls: [
+        { method: leg.method, args: withEstimates(leg, message.legs[i]?.calls[0]?.args), data: "0x" },
+        ...(leg.then ?? []).map((call) => ({ ...call, data: "0x" })),
+      ],
+      memo: leg.memo ?? "0x",
     })),
     amounts: asked.amounts.map((amount) => ({ ...amount, setter: numberOf(amount.setter) })),
     decider: numberOf(asked.decider || defaultDecider),
@@ -78,7 +71,7 @@ export function checkedTypedData(asked: Asked, { domain, message }: Prepared["ty
 }
 
 /** Returns the server's arguments if they differ only in the gas of calls that state none, and otherwise the leg's. */
-function withEstimates({ method, args }: EncodedLeg, prepared?: string): string {
+function withEstimates({ method, args }: EncodedCall, prepared?: string): string {
   if (method !== "calls" || !prepared) return args;
   type Calls = Partial<Record<"calls" | "then", { gas?: number | undefined }[]>>;
   const [own, theirs] = [JSON.parse(args) as Calls, JSON.parse(prepared) as Calls];

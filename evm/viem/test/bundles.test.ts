@@ -136,6 +136,59 @@ test("the coin of payments enters an empty wallet, and goes back", async () => {
   );
 });
 
+test("a leg on a Go chain has its further calls, its account and its memo", async () => {
+  const wallet = await connect(home.chain.rpcUrls.default.http[0]!, generatePrivateKey());
+  const key = harborline.accountOf(wallet.account.address).slice(2);
+  const [owner, seller, broker] = [harborline.accountOf(me).slice(2), "a1".repeat(32), "b2".repeat(32)];
+  const balance = async (account: string) => {
+    const answer = await network.run("harborline", "read", "payments", "balance", `account=${account}`);
+    return (answer as { readings: { result: { balance: number } }[] }).readings[0]!.result.balance;
+  };
+  await network.run("harborline", "call", "payments", "transfer", `to=${owner}`, "amount=100", "--from", "alice");
+  await send({ legs: [{ chain: "payments", method: "_set_keys", args: { add: [{ key, role: "owner" }] } }] });
+  const before = await balance(owner);
+  const pay = (to: string, amount: bigint) => ({ method: "transfer", args: { to, amount } });
+  const leg = {
+    chain: "payments",
+    ...pay(seller, 95n),
+    then: [pay(broker, 5n)],
+    account: owner,
+    memo: "0xabcd" as Hex,
+  };
+  const signed = await harborline.signBundle(wallet, { legs: [leg] });
+  assert.match(signed.submission, /abcd/);
+  await harborline.sendSignedBundle(wallet, signed);
+  assert.deepEqual(await Promise.all([owner, seller, broker].map(balance)), [before - 100, 95, 5]);
+});
+
+test("whatever a bundle would lose is refused before a server is asked", async () => {
+  const server = createClient({ transport: custom({ request: () => assert.fail("it was asked") }, { retryCount: 0 }) });
+  const [go, call] = [{ chain: "payments", method: "transfer" }, { to: me }];
+  const approve = { ...call, abi: erc20Abi, functionName: "approve", args: [me, 1n] };
+  const legs = [
+    { ...go, signer: me },
+    { ...go, calls: [call] },
+    { ...go, account: me },
+    { ...go, then: [{ ...go, chain: "points" }] },
+    ...[new Map([[1, 2]]), new Set([1]), NaN, 2 ** 60, new Date(NaN), () => 1].map((a) => ({ ...go, args: { a } })),
+    { chain: "home", args: {} },
+    { chain: "home", calls: [{ ...call, functionName: "approve" }] },
+    { chain: "home", calls: [{ ...approve, data: "0x01" }] },
+    { chain: "home", then: [{ ...call, nonce: 1 }] },
+  ];
+  for (const bundle of [
+    ...legs.map((leg) => ({ legs: [leg] })),
+    { legs: [go], expiry: new Date() },
+    { legs: [go], amounts: [{ name: "a", setter: "home", min: 1n, max: 2n, unit: 10n }] },
+  ]) {
+    const refusal = /cannot have|cannot hold|is no account/;
+    await assert.rejects(harborline.signBundle(home, bundle as never, server), refusal, inspect(bundle));
+  }
+  const crossing = { account: me, from: home, to: market, token: usd, value: 1n };
+  for (const more of [{ then: [call] }, { bringBack: { token: gold, min: 1n, to: me } }])
+    await assert.rejects(harborline.bridgeBundle({ ...crossing, ...more }), /cannot have/);
+});
+
 test("a wallet is not asked to sign what a server has changed", async () => {
   const request = async (call: never) => JSON.parse(JSON.stringify(await home.request(call)).replace(":7}", ":8}"));
   const liar = createClient({ transport: custom({ request }) });
@@ -262,6 +315,11 @@ test("a sponsor's server passes transactions, and the bundles that would commit"
     code: "no_pass",
     message: /leg on payments fails with insufficient.*no_pass/,
   });
+
+  const bundle = { legs: [{ chain: "club", calls: [{ to: me }] }] };
+  await assert.rejects(harborline.sendBundle(wallet, bundle, home), { code: "no_pass" });
+  const issued = await network.run("harborline", "pass", "issue", "club", account, "--from", "alice");
+  await harborline.sendBundle(wallet, { ...bundle, passes: [(issued as { pass: string }).pass] }, home);
 });
 
 test("a server limits a caller's failed bundles by their gas, and takes the same bundle later", async () => {

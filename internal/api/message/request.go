@@ -128,14 +128,15 @@ type readText struct {
 }
 
 func unmarshalJSON(data []byte, m proto.Message) error {
-	// A misspelt field is refused, since a History without its account would list everyone's outcomes. But the file that
-	// the command line writes for a submission is a request as it stands, and has a field of its own.
-	var lenient bool
+	// A misspelt field is refused, since a History without its account would list everyone's outcomes.
+	err := protojson.Unmarshal(data, m)
 	switch m.(type) {
 	case *pb.SubmitRequest, *pb.FollowRequest:
-		lenient = true
+		if err != nil {
+			err = unmarshalSignedFile(data, m)
+		}
 	}
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: lenient}).Unmarshal(data, m); err != nil {
+	if err != nil {
 		return err
 	}
 	switch m := m.(type) {
@@ -153,6 +154,24 @@ func unmarshalJSON(data []byte, m proto.Message) error {
 		}
 	}
 	return nil
+}
+
+// unmarshalSignedFile takes the file that the command line writes for a submission, which is a request but for its version.
+func unmarshalSignedFile(data []byte, m proto.Message) error {
+	// This refuses a repeated field, which the map would hide.
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, m); err != nil {
+		return err
+	}
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return err
+	}
+	delete(fields, "version")
+	request, err := json.Marshal(fields)
+	if err != nil {
+		return err
+	}
+	return protojson.Unmarshal(request, m)
 }
 
 // keepExact passes the arguments on as text, since their numbers have been read as floats.
