@@ -48,16 +48,3 @@ func cursorAt(judge *proof.Judge, chain ChainID, at wire.Position) (wire.Cursor,
 	}
 	return n.CursorOn(chain, judge.CursorAt(at)), nil
 }
-
-// forGateway leaves out the takebacks, which the client checks by itself and gateways of release 0.4.0 cannot read.
-func forGateway(c wire.Cursor) string { return c.Under(nil).String() }
-
-// cursorText is what a gateway is sent. One that has yet to be upgraded reads only a position.
-func cursorText(n *Network, c wire.Cursor) string {
-	if c.Slot == 0 {
-		return ""
-	} else if !n.Rules().Since4() {
-		return c.Position.String()
-	}
-	return forGateway(c)
-}

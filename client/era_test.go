@@ -151,7 +151,7 @@ func TestAFollowerIsToldWhereToGoBackTo(t *testing.T) {
 				g.network.Store(era)
 			}
 		}
-		resume := wire.Cursor{Position: wire.Position{Slot: keptSlot + 1}, Era: wire.Shorten(era.Era()), Block: wire.ShortHash(keptSlot)}
+		resume := wire.Cursor{Position: wire.Position{Slot: keptSlot + 1}, Era: wire.Shorten(era.Era()), Block: wire.ShortHash(keptSlot), Whole: true}
 		want := &client.Rollback{Kept: keptSlot, Cursor: resume.String()}
 		require.Equal(t, want, client.RollbackOf(err), "%v", err)
 

@@ -210,7 +210,7 @@ func (f *follower) passOnWatch(ctx context.Context, l *link, race *catchUp) *Err
 	}
 	limit := usual << min(f.stalls, maxDoublings/2)
 	wait := spanWait{limit: limit, longest: downloadPatience << min(f.cuts, 2*maxDoublings)}
-	watch := f.dispatcher.subscribe(l, frame.Watch{Chain: f.chain, Cursor: forGateway(f.next), Page: f.page, Filter: f.filter})
+	watch := f.dispatcher.subscribe(l, frame.Watch{Chain: f.chain, Cursor: f.next.String(), Page: f.page, Filter: f.filter})
 	defer watch.close()
 	var ahead readAhead
 	for ctx.Err() == nil {

@@ -45,7 +45,7 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 	if err != nil {
 		return nil, err
 	}
-	req.Cursor = cursorText(c.network, cursor)
+	req.Cursor = options.Cursor
 	want := proof.WantedListing{Chain: id, AtLeast: c.verifier.Newest(), Selection: wire.Selection{
 		Account: options.Account, OldestFirst: options.OldestFirst, Cursor: cursor.Position,
 		Limit: req.GetLimit(),

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -67,19 +66,6 @@ func TestASubmissionWaitsForNoneThatOnlyAGatewayCallsNotValidYet(t *testing.T) {
 	if waited := waitsBehind(t, false); waited >= 50*time.Millisecond {
 		require.LessOrEqual(t, waited, time.Second)
 		broken = fmt.Errorf("it has waited for %v", waited)
-	}
-	knownbug.Shows(t, broken)
-}
-
-// A client of that release goes by the same rule under any version.
-func TestACursorOfRelease4IsRolledBackByALostTakebackUnderItsRules(t *testing.T) {
-	r := newRecoveries()
-	recovered := r.next(wire.Era{})
-	old := wire.Cursor{Position: wire.Position{Slot: keptSlot}, Era: wire.Shorten(r.first.ID), Seen: finalSlot, Block: 1}
-	require.NotNil(t, recovered.RollbackOn(1, old.Under(wire.Redos{{From: keptSlot - 2, Through: finalSlot}})))
-	var broken error
-	if recovered.RollbackOn(1, old) == nil {
-		broken = errors.New("its follower keeps the void results")
 	}
 	knownbug.Shows(t, broken)
 }

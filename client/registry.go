@@ -370,8 +370,7 @@ func (r *registry) head(ctx context.Context, l *link) (none proof.Tip, _ error) 
 	return *proof.TipOf(n, &final.Header), nil
 }
 
-// confirmEra fails unless a recent final header shows that the era lasts. A gateway that has yet to be upgraded gives none with
-// a slot, and is asked for one.
+// confirmEra fails unless a recent final header shows that the era lasts. Without one, it asks the gateway.
 func (r *registry) confirmEra(ctx context.Context, l *link, finalHeader []byte) error {
 	if r.verifier.Current(r.verifier.now()) {
 		return nil

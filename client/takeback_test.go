@@ -72,7 +72,7 @@ func TestACursorFromBeforeATakebackIsRolledBack(t *testing.T) {
 
 func TestTheCursorOfARollbackIsRolledBackByADeeperTakeback(t *testing.T) {
 	r := newRecoveries()
-	start := wire.Cursor{Position: wire.Position{Slot: finalSlot}, Era: wire.Shorten(r.first.ID), Seen: finalSlot - 1, Block: 1}
+	start := wire.Cursor{Position: wire.Position{Slot: finalSlot}, Era: wire.Shorten(r.first.ID), Seen: finalSlot - 1, Block: 1, Whole: true}
 	for _, n := range []*wire.Network{r.takenBack(), r.next(wire.Era{})} {
 		cursor := start
 		for kept := client.Slot(keptSlot); kept > keptSlot-3; kept-- {
@@ -120,15 +120,14 @@ func TestARecoveryThatLosesATakebackRollsItsSlotsBack(t *testing.T) {
 	})
 }
 
-// A follower of release 0.4.0 learns from a newer program where to go on, and reads no cursor that names takebacks.
-func TestTheCursorOfARollbackHasTheFormOfTheOneRolledBack(t *testing.T) {
+func TestTheCursorOfARollbackNamesTheTakebacksThatStand(t *testing.T) {
 	second := wire.Change{Revision: 2, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: finalSlot + 1, NewResults: true}}
 	once := newRecoveries().takenBack()
 	twice := once.Amended(wire.Amendment{Slot: finalSlot + 5, Change: second})
 	from := wire.Cursor{Position: wire.Position{Slot: finalSlot + 4}, Era: wire.Shorten(once.ID), Seen: finalSlot + 3, Block: 1}
 	want := wire.Cursor{Position: wire.Position{Slot: finalSlot + 2}, Era: from.Era, Block: wire.ShortHash(from.Seen)}
 	for _, taken := range []wire.Redos{once.Takebacks(1), nil} {
-		require.Equal(t, &wire.Rollback{Kept: finalSlot + 1, Cursor: want.Under(taken).String()}, twice.RollbackOn(1, from.Under(taken)))
+		require.Equal(t, &wire.Rollback{Kept: finalSlot + 1, Cursor: want.Under(once.Takebacks(1)).String()}, twice.RollbackOn(1, from.Under(taken)))
 	}
 }
 
@@ -154,6 +153,18 @@ func TestACursorOfRelease4IsRolledBackByALostTakeback(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACursorOfRelease4IsRolledBackByALostTakebackUnderItsRules(t *testing.T) {
+	r := newRecoveries()
+	recovered := r.next(wire.Era{})
+	require.False(t, recovered.Rules().Since5())
+	old := wire.Cursor{Position: wire.Position{Slot: keptSlot}, Era: wire.Shorten(r.first.ID), Seen: finalSlot, Block: 1}
+	require.NotNil(t, recovered.RollbackOn(1, old.Under(wire.Redos{{From: keptSlot - 2, Through: finalSlot}})))
+	back := recovered.RollbackOn(1, old)
+	require.NotNil(t, back, "its follower keeps the void results")
+	require.Zero(t, back.Kept)
+	require.Nil(t, recovered.RollbackOn(1, r.first.CursorOn(1, old)), "this release's cursor says that there was no takeback")
 }
 
 func TestALookupInAGivenUpBatchEndsAtOnce(t *testing.T) {

@@ -43,8 +43,8 @@ func (s *service) checkCursor(ctx context.Context, chain wire.ChainID, c wire.Cu
 	return err
 }
 
-// makesOwnCursors reports whether a caller takes no rollback on a gateway's word. One of release 0.4.0 would only be stopped by
-// the rule for its cursors, which it does not know.
+// makesOwnCursors reports whether a caller takes no rollback on a gateway's word. A client of release 0.5.0 sends its cursor without
+// the takebacks, so that it looks like an old one. A rollback for that would stop the client, which cannot derive it.
 func (s *service) makesOwnCursors(canonicalOnly bool) bool { return canonicalOnly && !s.observes() }
 
 // takebacks is what a chain had taken back before a watch's cursor was checked.

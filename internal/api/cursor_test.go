@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"harborline.example/harborline/internal/api/watch"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -67,17 +65,6 @@ func TestOnlyABlockThatIsGivenUpGoesUnchecked(t *testing.T) {
 		err := s.checkCursor(context.WithValue(t.Context(), meterKey{}, &meter{lease: caller.Lease()}), 1, cursor)
 		require.Equal(t, passes, err == nil, "%s: %v", code, err)
 	}
-}
-
-func TestRelease4ReadsAGatewaysCursorAfterATakeback(t *testing.T) {
-	s, _ := serviceOf(t, longPast{})
-	change := wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: 2, NewResults: true}}
-	s.network = network.Amended(wire.Amendment{Slot: 8, Change: change})
-	var broken error
-	if cursor := s.cursorAt(1, wire.Position{Slot: 5}, &wire.BlockHeader{Slot: present}); strings.Count(cursor, "-") != 3 {
-		broken = fmt.Errorf("release 0.4.0 reads only SLOT-ERA-SEEN-BLOCK, not %s", cursor)
-	}
-	knownbug.Shows(t, broken)
 }
 
 func TestACursorOfRelease4IsRolledBackUnlessItsClientWouldNotBelieveThat(t *testing.T) {

@@ -95,7 +95,7 @@ func (r *registration) inheritKeys(in *Invocation, name string, given []byte) ([
 }
 
 // inheritance is what a registration's file says of the keys in its genesis data. The zero value says that the default source had none.
-// So a file of release 0.4.0 is checked too, and that release can sign such a file.
+// So a file that release 0.4.0 wrote is checked too.
 type inheritance struct {
 	From   string      `json:"from,omitempty"`
 	None   bool        `json:"none,omitempty"`

@@ -9,9 +9,6 @@ import "harborline.example/harborline/internal/wire"
 
 // expose passes on the votes of those who have signed a notarization, and have sent this node a vote for another block.
 func (e *Engine) expose(d *wire.Decision) {
-	if !e.Final().Registry().Rules().Since5() { // an older release would close its link at the proof
-		return
-	}
 	for _, heard := range e.round(d.Ballot.View).polls[wire.Notarize].votes {
 		if heard.Ballot == d.Ballot {
 			continue

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
 )
 
 // followOutcomes returns nil once it has gone back, so that it starts again from there.
@@ -18,13 +19,11 @@ func (f *feed) followOutcomes(ctx context.Context) error {
 	spans := func(ctx context.Context) iter.Seq2[*client.Span, error] {
 		return f.Observer.Follow(ctx, f.chain, from)
 	}
-	var checked time.Time
 	err := inBatches(ctx, spans, spanBytes, func(spans []*client.Span) error {
-		if time.Since(checked) > time.Second {
+		if !namesTakebacks(f.stored.cursor) {
 			if err := f.checkRedos(ctx, spans[0].From); err != nil {
 				return err
 			}
-			checked = time.Now()
 		}
 		last := spans[len(spans)-1]
 		return f.commit(ctx, last.Next, last.Until, addOutcomes(spans)...)
@@ -50,8 +49,14 @@ func spanBytes(span *client.Span) (sum int) {
 	return sum
 }
 
+// namesTakebacks reports whether a cursor says enough for the observer to roll it back. One that an earlier release stored may not.
+func namesTakebacks(cursor string) bool {
+	c, _ := wire.ParseCursor(cursor) // the observer refuses a malformed one
+	return c.Whole || c.Taken.From != 0
+}
+
 // checkRedos returns a rollback if the chain has run slots again, whose outcomes may now be others.
-// An observer of release 0.4.0 rolls no cursor back for that.
+// It goes by the last redo that the position has noted.
 func (f *feed) checkRedos(ctx context.Context, next client.Slot) error {
 	at, err := f.Observer.Position(ctx)
 	if err != nil {

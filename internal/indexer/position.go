@@ -87,7 +87,7 @@ func (f *feed) commit(ctx context.Context, cursor string, slot client.Slot, stat
 // advance ends a transaction with some rows and the position after them. It fails with errTaken if the position has moved meanwhile.
 func (f *feed) advance(ctx context.Context, tx pgx.Tx, cursor string, slot client.Slot, statements ...statement) error {
 	defer func() { _ = tx.Rollback(ctx) }() // or else the connection is closed
-	// An indexer of an earlier release compares no position, and holds this lock for as long as it writes.
+	// The lock spares a wait for the row behind a stalled writer, and lets endStalledHolder find that one.
 	moved, err := tx.Exec(ctx, `UPDATE positions SET cursor = $1, slot = $2, redone = $3
 		WHERE (feed, network, chain, cursor, redone) = ($4, $5, $6, $7, $8) AND pg_try_advisory_xact_lock(hashtextextended($9, 0))`,
 		cursor, int64(slot), int64(f.redone), f.name, f.network, f.chain, f.stored.cursor, int64(f.stored.redone), f.feedLock())

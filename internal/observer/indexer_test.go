@@ -195,8 +195,9 @@ func TestNoValueStopsTheFeedOrTheIndexer(t *testing.T) {
 
 func TestObserversAndTheIndexerGoOnFromANamedCheckpoint(t *testing.T) {
 	w := newWorld(t)
-	d, o := newDatabase(t), w.observe("")
+	d, old, o := newDatabase(t), newDatabase(t), w.observe("")
 	w.start("index --observer " + o.url + " --database " + d.url)
+	stopped := w.start("index --observer " + o.url + " --database " + old.url)
 	before := w.call("put", note{"1", "before"}).Slot
 	require.Eventually(t, func() bool { // the other two may have signed it
 		roots, err := w.client.Roots(t.Context(), "notes", 0, before, 1)
@@ -206,11 +207,18 @@ func TestObserversAndTheIndexerGoOnFromANamedCheckpoint(t *testing.T) {
 	require.NoError(t, saver.Stop())
 	w.call("put", note{"2", "between"})
 	w.requireExact(d)
+	w.requireExact(old)
+	stopped.kill()
+	// An earlier release could leave a bare cursor, which no observer rolls back for a takeback.
+	old.must("UPDATE notes.positions SET cursor = (slot + 1)::text WHERE feed = 'outcomes' RETURNING cursor")
 	w.run(0, "chain checkpoint --new-results "+saver.Dir)
 	require.NoError(t, saver.Start())
 	last := w.call("put", note{"1", "after"})
-	d.await("SELECT (redone > 0)::text FROM notes.positions WHERE feed = 'outcomes'", "true")
+	d.await("SELECT (cursor ~ '(-[0-9a-f]+){5}$')::text FROM notes.positions WHERE feed = 'outcomes'", "true")
 	w.requireExact(d)
+	w.start("index --observer " + o.url + " --database " + old.url)
+	old.await("SELECT (redone > 0)::text FROM notes.positions WHERE feed = 'outcomes'", "true")
+	w.requireExact(old)
 	require.Equal(t, "after", w.read(w.observe("--folder "+t.TempDir()), client.ReadOptions{AtLeast: last.Slot}, "1"))
 	require.Contains(t, w.run(0, "replay "+last.ID.String()), `"before"} -> {"name":"1","text":"after"}`)
 }

@@ -25,7 +25,8 @@ type Cursor struct {
 	// Taken spans the chain's takebacks under which the outcomes before the position were got. No registry tells of one that
 	// a recovery has lost, and the kept slots then have their former results again.
 	Taken struct{ From, Through Slot }
-	// Whole says that there were none, if Taken is empty. No cursor of release 0.4.0 or of its rules says that.
+	// Whole says that there were none, if Taken is empty. No cursor that was stored under version 4 of the rules, or by
+	// release 0.4.0, says that.
 	Whole bool
 }
 
@@ -40,7 +41,7 @@ func (c Cursor) Under(taken Redos) Cursor {
 
 // CursorOn completes the cursor of an answer that a chain has just given.
 func (n *Network) CursorOn(chain ChainID, c Cursor) Cursor {
-	c.Whole = n.Rules().Since5()
+	c.Whole = true
 	return c.Under(n.Takebacks(chain))
 }
 
@@ -67,7 +68,7 @@ func (c Cursor) origin() string {
 }
 
 // String writes "SLOT.INDEX-ERA-SEEN-BLOCK" without an index of zero, or only the position of a bare cursor.
-// After a takeback it adds "-FROM-THROUGH". To say that there was none, the index begins with a zero, which release 0.4.0 reads and never writes.
+// After a takeback it adds "-FROM-THROUGH". To say that there was none, the index begins with a zero, which release 0.4.0 never wrote.
 func (c Cursor) String() string {
 	position := strings.TrimSuffix(c.Position.String(), ".0")
 	if c.Bare() {
@@ -158,10 +159,11 @@ func (n *Network) RollbackOf(c Cursor) *Rollback {
 	return &Rollback{Kept: kept, Cursor: n.CursorAt(kept + 1)}
 }
 
+// mayHaveLostTakeback holds for an old cursor that has seen a lost slot. That may have admitted a takeback, which nothing records.
 func (n *Network) mayHaveLostTakeback(c Cursor) bool {
 	era, _ := n.EraOf(c)
 	kept, _ := n.KeptOf(era)
-	return n.Rules().Since5() && c.namesNoTakeback() && !c.Whole && c.asOf() > kept && n.LostSince(era)
+	return c.namesNoTakeback() && !c.Whole && c.asOf() > kept && n.LostSince(era)
 }
 
 // RollbackOn is RollbackOf that also heeds the takebacks that a chain has gained or lost since the cursor was made. One that does not
@@ -187,12 +189,9 @@ func (n *Network) RollbackOn(chain ChainID, c Cursor) *Rollback {
 		}
 	}
 	if back != nil {
-		taken = nil
-		if c.Taken.From != 0 { // otherwise its holder may be of release 0.4.0, which cannot read them
-			taken = slices.DeleteFunc(n.Takebacks(chain), func(r Redo) bool { return max(r.From, 1) > back.Kept })
-		}
+		taken = slices.DeleteFunc(n.Takebacks(chain), func(r Redo) bool { return max(r.From, 1) > back.Kept })
 		next := Cursor{Position: Position{Slot: back.Kept + 1}, Era: Shorten(n.Era()), Block: ShortHash(seen)}.Under(taken)
-		next.Whole = c.Whole || (c.Taken.From != 0 && n.Rules().Since5())
+		next.Whole = c.Whole || c.Taken.From != 0
 		back.Cursor = next.String()
 	}
 	return back

@@ -24,3 +24,9 @@ func (h *Header) precedesDrill(n *Network) bool {
 	}
 	return true
 }
+
+// LacksDrillMark reports whether a drill is sent a new submission that is signed for the real network, where it would count too.
+// One that a real slot may hold is not new, and its sender may ask how it ended.
+func (h *Header) LacksDrillMark(n *Network) bool {
+	return h.Network != n.SigningID() && !h.precedesDrill(n)
+}

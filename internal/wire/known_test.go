@@ -23,13 +23,6 @@ func showsIfTaken(t *testing.T, n *wire.Network, id sig.Hash, how string) {
 	knownbug.Shows(t, broken)
 }
 
-// A client of release 0.4.0 names the ID, and not the SigningID.
-func TestWhatAnOldClientSignsInADrillDoesNotCountForReal(t *testing.T) {
-	drill := governed()
-	drill.Genesis.Drill = true
-	showsIfTaken(t, governed(), drill.ID, "the real network takes it")
-}
-
 func TestALegThatALyingGatewayStoresWithoutAPassDoesNotRun(t *testing.T) {
 	n := governed()
 	n.Chain(1).Options.Sponsors = []sig.PublicKey{firstAdmin.Public()}

@@ -15,7 +15,7 @@ It takes its own only in an entry that cannot be valid in any real slot. A lying
 
 **An option that lost.** The name of the drill's era as the mark: a client that signs before it has learnt the era would sign a real call.
 
-**Left.** An Ethereum transaction names only its chain's id, which contracts have in their state, so a drill cannot change it. Clients of release 0.4.0 sign as before.
+**Left.** An Ethereum transaction names only its chain's id, which contracts have in their state, so a drill cannot change it. Clients of release 0.4.0 sign as before, so a drill's gateways [refuse their calls](../old-programs.md).
 
 **Cost.** A drill needs passes of its own.
 

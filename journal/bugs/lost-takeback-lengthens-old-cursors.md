@@ -13,4 +13,4 @@
 **Rejected.** Giving the ending only to callers that ask for it: old indexers and followers by JSON would keep void results again, which is worse than a refusal.
 Packing it into SEEN and BLOCK: old clients admit 113 bits there, too few for three slots and the block's hash, so the check for `other_log` would be weaker.
 
-**Tests.** `TestTheCursorOfARollbackHasTheFormOfTheOneRolledBack` and its twin in `takeback.test.ts`. `TestRelease4ReadsAGatewaysCursorAfterATakeback` is expected to fail.
+**Later.** The fix and its tests went with [the support for those programs](../old-programs.md).

@@ -17,7 +17,7 @@ An old cursor differs only in the hash of a lost block, which nobody can open. S
 
 **Cost.** Such a follower reads the whole chain again, also if no takeback was lost. A program that took a watch's cursor to have no dot must change, as one of our scripts did.
 
-**Left.** An installed `Client` of 0.4.0, and an old cursor that is used while the recovered log has version 4.
+**Later.** The rule at first held only from version 5 of the rules on, so an old cursor kept void results while the recovered log had version 4. Since [0.4.0's programs are no longer served](../old-programs.md), it holds under any version, and every new cursor has the zero.
 
 **Tests.** `TestACursorOfRelease4IsRolledBackByALostTakeback`, its twin in `takeback.test.ts`, and `TestACursorOfRelease4IsRolledBackUnlessItsClientWouldNotBelieveThat`.
-`TestACursorOfRelease4IsRolledBackByALostTakebackUnderItsRules` is expected to fail.
+`TestACursorOfRelease4IsRolledBackByALostTakebackUnderItsRules` covers version 4.

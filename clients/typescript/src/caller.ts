@@ -218,10 +218,7 @@ export class Caller {
     });
   }
 
-  /**
-   * Throws unless a recent final header shows that the era lasts. A gateway that has yet to be upgraded gives none with a slot,
-   * and is asked for one.
-   */
+  /** Throws unless a recent final header shows that the era lasts. Without one, it asks the gateway. */
   async confirmEra(attempt: Attempt, given: Uint8Array): Promise<void> {
     if (this.#verifier.isCurrent(steadyNowMs())) return;
     const finalHeader = given.length > 0 ? given : await this.registry.learn(attempt.gateway, attempt.signal);

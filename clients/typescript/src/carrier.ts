@@ -10,7 +10,7 @@ import { type GatewayService, type Progress, type ReadRequest, Stage } from "./g
 import { jumpMs, noteSent } from "./jump.js";
 import type { Network } from "./network.js";
 import type { ReplyWait } from "./patience.js";
-import { type Cursor, forGateway } from "./proof/cursor.js";
+import { type Cursor, showCursor } from "./proof/cursor.js";
 import type { Claim } from "./proof/ending.js";
 import { modes, type Read } from "./stream/frames.js";
 import type { Submission } from "./submission.js";
@@ -152,7 +152,7 @@ export class Calls implements Carrier {
       chain: this.network.chain(chain).name,
       fromSlot: BigInt(from.slot),
       fromPage: from.index,
-      cursor: from.origin && forGateway({ ...from, index: 0 }),
+      cursor: from.origin && showCursor({ ...from, index: 0 }),
       account: filter.account === zeroHash ? "" : filter.account,
       events: filter.events,
       canonicalOnly: true,

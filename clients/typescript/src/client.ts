@@ -35,7 +35,7 @@ import type {
   WatchOptions,
 } from "./options.js";
 import { Sender } from "./order.js";
-import { forGateway, parseCursor, rollbackOn } from "./proof/cursor.js";
+import { parseCursor, rollbackOn } from "./proof/cursor.js";
 import type { Judge } from "./proof/judge.js";
 import { type KeyProof, keyQuery, verifyKeyProof } from "./proof/key.js";
 import { resumes, verifyListing, wantListing } from "./proof/listing.js";
@@ -287,10 +287,7 @@ export class Client {
     options = { signal, account, cursor, limit, oldestFirst };
     await this.#know([chain], options);
     const want = checkingInput(() => wantListing(this.network.chain(chain).id, options, this.#caller.newestSlot));
-    // A gateway that has yet to be upgraded reads only a position.
-    const sent =
-      cursor && forGateway(this.network.rulesAt(Infinity) < 4 ? { ...want.cursor, origin: "" } : want.cursor);
-    const request = { chain, account, cursor: sent, limit, oldestFirst, canonicalOnly: true };
+    const request = { chain, account, cursor, limit, oldestFirst, canonicalOnly: true };
     const ask = async (attempt: Attempt) => {
       const reply = await attempt.gateway.rpc.history(request, { signal: attempt.signal });
       // The newest slot falls in a new era.

@@ -15,7 +15,7 @@ import { parseCursor, rollbackOf } from "../src/proof/cursor.js";
 import { Verifier } from "../src/proof/judge.js";
 import { Joiner, verifySpan } from "../src/proof/span.js";
 import * as wire from "../src/wire.js";
-import { refusing } from "./support.js";
+import { marked, refusing } from "./support.js";
 
 interface Step {
   proven_registry?: string;
@@ -55,7 +55,7 @@ for (const { name, steps } of vectors.cases) {
     const verifier = new Verifier(network);
     for (const [i, step] of steps.entries()) {
       if (step.cursor) assert.deepEqual(rollbackOf(network, parseCursor(step.cursor))?.rollback, step.rollback);
-      else if (step.holds) assert.equal(await take(network, verifier, step), step.next);
+      else if (step.holds) assert.equal(await take(network, verifier, step), step.next && marked(step.next));
       else await assert.rejects(take(network, verifier, step), Error, `step ${i}`);
       assert.deepEqual([network.era, network.changes], [step.era, step.changes], `step ${i}`);
     }
@@ -103,14 +103,14 @@ test("a follower is told where to go back to, but only with a proof", async (t) 
   const cursor = (await spans.next()).value?.next;
   Object.assign(shown, { registry: steps.find((s) => s.proven_registry), span: steps.findLast((s) => s.signed_span) });
   const bare = { code: "rolled_back", rollback: steps.find((s) => s.rollback)?.rollback };
-  const want = { ...bare, rollback: { kept: 5, cursor: bare.rollback?.cursor.replace(/0$/, "5") } }; // it has seen slot 5
+  const want = { ...bare, rollback: { kept: 5, cursor: marked(bare.rollback?.cursor.replace(/0$/, "5")) } }; // it has seen slot 5
   await assert.rejects(spans.next(), want);
   await assert.rejects(idle.history("chain-1", { cursor, oldestFirst: true }), want);
   for (const from of [8, cursor])
     await assert.rejects((await connect(t, shown)).watch("chain-1", { from }).next(), from === 8 ? bare : want);
   assert.equal(
     (await client.watch("chain-1", { from: 1, signal: AbortSignal.timeout(1000) }).next()).value?.next,
-    shown.span?.next,
+    marked(shown.span?.next),
   );
 });
 

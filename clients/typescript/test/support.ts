@@ -149,3 +149,6 @@ export function serveMethods(t: TestContext, network: Network, methods: Partial<
   const rpc = createClient(GatewayService, createRouterTransport(routes));
   return serve(t, connectNodeAdapter({ routes }), (socket) => bridge(socket, network, rpc));
 }
+
+/** Adds the zero that says "no takeback" to a cursor of the frozen vectors, which were written before there was one. */
+export const marked = (cursor = ""): string => cursor.replace(/^(\d+)\.?/, "$1.0");

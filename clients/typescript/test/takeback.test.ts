@@ -93,7 +93,7 @@ test("a cursor names the takebacks under which it was reached", async () => {
   assert.match((await dial(true).watch("chain-1", { from: 1 }).next()).value?.next ?? "", /-6-9$/);
 });
 
-test("the cursor of a rollback names takebacks only if the one rolled back does, as none of release 0.4.0 does", () => {
+test("the cursor of a rollback names the takebacks that stand", () => {
   const twice = {
     era: fake.network.id,
     since: () => ({ kept: Infinity, lost: false }),
@@ -104,7 +104,7 @@ test("the cursor of a rollback names takebacks only if the one rolled back does,
   } as unknown as Network;
   for (const ending of ["-6-9", ""]) {
     const back = rollbackOn(twice, 1, parseCursor(resuming(13, 12) + ending));
-    assert.deepEqual(back?.rollback, { kept: 10, cursor: resuming(11, 12) + ending });
+    assert.deepEqual(back?.rollback, { kept: 10, cursor: resuming(11, 12) + "-6-9" });
   }
 });
 
@@ -113,7 +113,7 @@ test("a cursor of release 0.4.0 goes back to the start if a recovery may have lo
     era: fake.network.id,
     since: () => ({ kept: 12, lost: true }),
     takebacks: () => [],
-    rulesAt: () => 5,
+    rulesAt: () => 4,
   } as unknown as Network;
   const keptOf = (position: string, slot: number) =>
     rollbackOn(recovered, 1, parseCursor(position + originOf({ era: fake.network.id, slot })))?.rollback?.kept;

@@ -348,7 +348,7 @@ test("a listing", async () => {
   const check = (options = {}, chain = 2, atLeast = 400) =>
     verifyListing(judge, wantListing(chain, { ...asked, ...options }, atLeast), { signedListing, data, finalHeader });
   const { outcomes, ...page } = await check();
-  assert.deepEqual(page, { next: `300.14${originOf(judge.tip)}`, more: true, slot: 400 });
+  assert.deepEqual(page, { next: `300.014${originOf(judge.tip)}`, more: true, slot: 400 });
   assert.deepEqual(
     outcomes.map(({ id, index, signer, method, time }) => [id, index, signer, method, Number(time)]),
     [[bundle.id, 14, asked.account, "tüür", vectors.final_time_ms]],

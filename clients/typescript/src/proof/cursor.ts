@@ -15,7 +15,7 @@ export interface Cursor {
    * Then "-FROM-THROUGH" spans the chain's takebacks, if it had any. No registry tells of one that a recovery has lost.
    */
   origin: string;
-  /** There were no takebacks, if it names none. No cursor of release 0.4.0 or of its rules says that. */
+  /** There were no takebacks, if it names none. No cursor that was stored under version 4 of the rules says that. */
   isWhole?: boolean;
 }
 
@@ -34,7 +34,7 @@ export function parseCursor(text: string): Cursor {
 
 const namesNoTakeback = (cursor: Cursor) => asOf(cursor) > 0 && cursor.origin.split("-").length === 4;
 
-/** To say that there was no takeback, the index begins with a zero, which release 0.4.0 reads and never writes. */
+/** To say that there was no takeback, the index begins with a zero, which release 0.4.0 never wrote. */
 export function showCursor(cursor: Cursor): string {
   const index = `${namesNoTakeback(cursor) && cursor.isWhole ? "0" : ""}${cursor.index || ""}`;
   return `${cursor.slot}${index && `.${index}`}${cursor.origin}`;
@@ -47,18 +47,13 @@ export const originOf = ({ era, slot = 0, block = "0".repeat(16) }: Partial<Tip>
 const spanning = (taken: readonly Takeback[]): string =>
   taken.length > 0 ? `-${Math.min(...taken.map((t) => t.from))}-${Math.max(...taken.map((t) => t.through))}` : "";
 
-const marksWhole = (network: Network) => network.rulesAt(Infinity) >= 5;
-
 export type Origin = Pick<Cursor, "origin" | "isWhole">;
 
 /** The origin of what follows from a chain's answer that a judge has passed. */
 export function originOn({ network, tip }: Judge, chain: number): Origin {
   must(network.era === tip.era, "the proof is of another era"); // the registry may have lost a takeback since
-  return { origin: originOf(tip) + spanning(network.takebacks(chain)), isWhole: marksWhole(network) };
+  return { origin: originOf(tip) + spanning(network.takebacks(chain)), isWhole: true };
 }
-
-/** Leaves out the takebacks, which the client checks by itself and gateways of release 0.4.0 cannot read. */
-export const forGateway = (cursor: Cursor): string => showCursor(cursor).split("-", 4).join("-");
 
 const sinceCursor = (network: Network, { origin }: Cursor) => network.since(origin.slice(1, 17) || network.id);
 
@@ -95,21 +90,19 @@ export function rollbackOn(network: Network, chain: number, cursor: Cursor): Har
   const [seen, shared] = [Math.min(asOf(cursor), since.kept), lost?.rollback?.kept ?? Infinity];
   const taken = network.takebacks(chain);
   const [first = 0, last = 0] = cursor.origin.split("-").slice(4).map(Number);
-  const mayHaveLostOne =
-    since.lost && asOf(cursor) > since.kept && namesNoTakeback(cursor) && !cursor.isWhole && marksWhole(network);
+  const mayHaveLostOne = since.lost && asOf(cursor) > since.kept && namesNoTakeback(cursor) && !cursor.isWhole;
   const passed = taken
     .concat(mayHaveLostOne ? [{ from: 1, through: asOf(cursor) }] : [])
     .concat(last > since.kept ? [{ from: first, through: last }] : [])
     .filter(({ from, through }) => seen < through && cursor.slot + Math.sign(cursor.index) > from);
   const kept = Math.min(shared, ...passed.map(({ from }) => from - 1));
   if (kept === Infinity) return undefined;
-  // The holder of a cursor that names no takebacks may be of release 0.4.0, which cannot read them.
-  const ending = first > 0 ? spanning(taken.filter(({ from }) => from <= kept)) : "";
+  const ending = spanning(taken.filter(({ from }) => from <= kept));
   const origin = originOf({ era: network.era, block: seen.toString(16).padStart(16, "0") }) + ending;
   let what = kept < shared ? `the chain has taken back the results of the slots after ${kept}` : lostAfter(kept);
   if (mayHaveLostOne)
     what = `the network was recovered, and a cursor of release 0.4.0 cannot tell whether that has changed the results of the slots after ${kept}`;
-  const isWhole = cursor.isWhole === true || (first > 0 && !ending && marksWhole(network));
+  const isWhole = cursor.isWhole === true || (first > 0 && !ending);
   return rolledBack(what, kept, showCursor({ slot: kept + 1, index: 0, origin, isWhole }));
 }
 

@@ -7,7 +7,7 @@ import { fromJsonBytes } from "../json.js";
 import { backoffMs } from "../overload.js";
 import type { ReplyWait } from "../patience.js";
 import { maxReplyBytes } from "../platform/platform.js";
-import { forGateway } from "../proof/cursor.js";
+import { showCursor } from "../proof/cursor.js";
 import { showPlace, showReason } from "../proof/show.js";
 import type { Submission } from "../submission.js";
 import { isPrivate, keyInTheClear } from "../transport.js";
@@ -82,7 +82,7 @@ export class Stream implements Carrier {
     const credit = connection.received === undefined ? blindWatchWindow : watchWindow;
     const inbox = new Inbox<Omit<Arrival, "finalHeader">>();
     let [finalHeader, queuedBytes]: [Uint8Array, number] = [new Uint8Array(), 0];
-    const asked = { chain, cursor: forGateway({ ...from, index: 0 }), page: from.index, filter, credit };
+    const asked = { chain, cursor: showCursor({ ...from, index: 0 }), page: from.index, filter, credit };
     const tag = connection.watch(asked, (news) => {
       if (news.kind === "arriving") wait.arriving = true;
       else if (news.kind !== "span") inbox.fail(this.#errorOf(news));
