@@ -227,9 +227,14 @@ upgrade_from_c054976b() {
 	scripts/upgrade c054976b at-once 8400
 }
 
+upgrade_from_9e40df52() {
+	scripts/upgrade 9e40df52 rolling 8600
+	scripts/upgrade 9e40df52 at-once 8600
+}
+
 upgrades() {
 	side_by_side upgrade_from_0_1_0 upgrade_from_450da15 upgrade_from_da203992
-	side_by_side upgrade_from_c054976b
+	side_by_side upgrade_from_c054976b upgrade_from_9e40df52
 }
 
 # Each disaster on real processes, and the way back that the manual gives.

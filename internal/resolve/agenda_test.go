@@ -43,7 +43,7 @@ func newRivals(t *testing.T, rules wire.Rules, by time.Duration) *planning {
 }
 
 func TestAScheduledCallMayUnscheduleAnotherThatIsDue(t *testing.T) {
-	for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
+	for _, rules := range pinned.Versions[wire.Rules]() {
 		w := newRivals(t, rules, 0)
 		require.Len(t, w.rung(), 2, "the other is overdue, so it is made all the same")
 		require.Zero(t, w.chains[1].dense.NextTimer())
@@ -51,9 +51,11 @@ func TestAScheduledCallMayUnscheduleAnotherThatIsDue(t *testing.T) {
 }
 
 func TestACallThatIsPostponedInTheSlotOfItsTurnWaitsForItsNewTime(t *testing.T) {
-	rung := newRivals(t, wire.NewestRules, time.Second).rung()
-	require.Len(t, rung, 4, "both overdue calls, and the one that each schedules")
-	require.GreaterOrEqual(t, rung[2].time, rung[0].time.Add(time.Second))
+	for _, rules := range pinned.Versions[wire.Rules]()[1:] {
+		rung := newRivals(t, rules, time.Second).rung()
+		require.Len(t, rung, 4, "both overdue calls, and the one that each schedules")
+		require.GreaterOrEqual(t, rung[2].time, rung[0].time.Add(time.Second))
+	}
 }
 
 func TestFourthRulesMakeAPostponedCallAtOnce(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/pinned"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -82,7 +83,7 @@ func TestAnUpgradeOfTheRulesChangesNoTextOfAScheduledCall(t *testing.T) {
 	}
 	const text = "x\U0010fffd"
 	sent := reminder{text, app.Range[string]{From: new(text)}}
-	for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
+	for _, rules := range pinned.Versions[wire.Rules]() {
 		var got atomic.Value
 		s := newStory(t, func(c *resolve.Config) {
 			a := app.New("scripted", 1)

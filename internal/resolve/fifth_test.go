@@ -12,10 +12,10 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// mendedSinceFourth plays a story that reports whether a promise held. It must under the newest rules. Under the fourth it must not.
+// mendedSinceFourth plays a story that reports whether a promise held. Under the fourth rules it must not, and under later ones it must.
 // Under each, the digests must be the recorded ones.
 func mendedSinceFourth(t *testing.T, held func(*story) bool, edits ...func(*resolve.Config)) {
-	for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
+	for _, rules := range pinned.Versions[wire.Rules]() {
 		t.Run(fmt.Sprint(rules), func(t *testing.T) {
 			s := newStory(t, edits...)
 			s.under(rules)
@@ -23,12 +23,6 @@ func mendedSinceFourth(t *testing.T, held func(*story) bool, edits ...func(*reso
 			require.Equal(t, rules != fourthRules, held(s))
 		})
 	}
-}
-
-// sinceFourth runs a test under the fourth rules and the newest. The first run has the test's own name, which its recorded sum goes by.
-func sinceFourth(t *testing.T, test func(*testing.T, wire.Rules)) {
-	test(t, fourthRules)
-	t.Run("newest", func(t *testing.T) { test(t, wire.NewestRules) })
 }
 
 // rank is where chain 1's history has a submission.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/pinned"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -61,7 +62,7 @@ func TestALegJoinsNoGroupThatSomeOrderWouldBreak(t *testing.T) {
 }
 
 func TestFewLegsQueueForOneKey(t *testing.T) {
-	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+	pinned.Each(t, func(t *testing.T, rules wire.Rules) {
 		s := newStory(t)
 		s.under(rules)
 		var bundles []*submission

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/pinned"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -189,7 +190,7 @@ func TestALastingNumberOutlastsAnyEarlierCall(t *testing.T) {
 }
 
 func TestACallDoesNotRunWithoutRoomForItsLastingNumber(t *testing.T) {
-	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+	pinned.Each(t, func(t *testing.T, rules wire.Rules) {
 		s := newCrampedStory(t, rules)
 		var calls []*submission
 		for number := range uint32(mostFarIDs + 1) {

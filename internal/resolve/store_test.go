@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/pinned"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/resolve/versioned"
 	"harborline.example/harborline/internal/sig"
@@ -77,7 +78,7 @@ func TestAFailedReadEndsItsSlotAndIsNoOutcome(t *testing.T) {
 }
 
 func TestAFailedReadIsNoFailureOfAMigration(t *testing.T) {
-	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+	pinned.Each(t, func(t *testing.T, rules wire.Rules) {
 		l := newNotebook(t, rules, 5)
 		l.upgrade(notes(2))
 		require.Greater(t, failEachRead(t, newNotebook(t, rules, 5).replica.state, func(store resolve.Store) error {
@@ -111,7 +112,7 @@ func (s inParts) FirstKeys(prefix, after string) ([]string, uint64, error) {
 }
 
 func TestAMigrationIsTheSameIfItsKeysAreListedInParts(t *testing.T) {
-	sinceFourth(t, func(t *testing.T, rules wire.Rules) {
+	pinned.Each(t, func(t *testing.T, rules wire.Rules) {
 		migrate := func(store func(resolve.Map) resolve.Store) (digests []sig.Hash) {
 			l := newNotebook(t, rules, 1000)
 			l.upgrade(notes(2))

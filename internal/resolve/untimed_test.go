@@ -88,7 +88,7 @@ func TestACallWhoseTurnComesAtItsDeadlineWaitsForTheTime(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, rules := range []wire.Rules{fourthRules, wire.NewestRules} {
+			for _, rules := range pinned.Versions[wire.Rules]() {
 				s := newStory(t, clocked)
 				s.under(rules)
 				s.digests = pinned.Sum(t, rules)
