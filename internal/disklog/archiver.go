@@ -28,6 +28,13 @@ type Owner interface {
 	Suspect([]Stretch)
 }
 
+// Rewriter is an Owner that puts old records at the log's end, so that the segments' numbers do not say which is the oldest.
+type Rewriter interface {
+	// InTurn is given the segments on the disk, of which so many are due. It returns the sealed ones that should go now,
+	// oldest first. If that is urgent, none may wait for another.
+	InTurn(segments []Segment, due int, urgent bool) []Segment
+}
+
 // Archiver is the part of a core that moves a log's sealed segments to the archive, oldest first, and scrubs
 // them there. Nothing waits for it: while the archive fails, the segments stay on the disk.
 type Archiver struct {
@@ -74,6 +81,10 @@ func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
 	}
 	node.Every(cfg, moveEvery, a.startMoves)
 	a.scrub = startScrub(cfg, log, owner, damaged)
+	if a.scrub.readsAll() {
+		age := family.Gauge("oldest_read_age_seconds", "How long the archived segment that was read longest ago has gone unread. Only a read shows rot.")
+		node.Every(cfg, stepEvery, func() { age.Set(a.Unread().Seconds()) })
+	}
 	return a
 }
 
@@ -81,17 +92,28 @@ func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
 // until it has been checked after a start or after a loss, nor while it does not answer.
 func (a *Archiver) Vouches() bool { return a.scrub == nil || a.scrub.vouches() }
 
+// Unread is how long the archived segment that was read longest ago has gone unread.
+func (a *Archiver) Unread() time.Duration {
+	if a.scrub == nil || a.scrub.round == nil || a.scrub.last() == 0 {
+		return 0
+	}
+	return max(a.cfg.Now().Sub(a.scrub.round.oldestRead()), 0)
+}
+
 // Moving reports whether a segment is on its way to the archive.
 func (a *Archiver) Moving(segment Segment) bool { return slices.Contains(a.moving, segment) }
 
 func (a *Archiver) startMoves() {
-	due, keep := a.log.Segments(), 1 // the last is not sealed
+	all, keep := a.log.Segments(), 1 // the last is not sealed
 	if !a.room.tight {
 		keep += int(a.cfg.Archiving.KeepBytes / int64(a.log.opts.SegmentBytes))
 	}
-	due = due[:max(len(due)-keep, 0)]
+	due := all[:max(len(all)-keep, 0)]
 	a.backlog.Set(float64(len(due) * a.log.opts.SegmentBytes))
-	next, _ := slices.BinarySearch(due, a.failed+1)
+	if owner, rewrites := a.owner.(Rewriter); rewrites && len(all) > 0 {
+		due = owner.InTurn(all, len(due), a.room.tight || a.failed != 0)
+	}
+	next := slices.Index(due, a.failed) + 1
 	for _, segment := range slices.Concat(due[next:], due[:next]) {
 		if len(a.moving) == maxMoves || a.crowding == shutOut || a.cfg.Now().Before(a.restUntil) {
 			return

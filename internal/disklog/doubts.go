@@ -290,8 +290,8 @@ func (s *scrub) report(damage []Stretch, away bool) (news bool) {
 		s.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes",
 			"segment", damage[0].From.Segment(), "segments", alarms)
 		s.damaged.Add(float64(alarms))
-		if s.owedLists = s.lists(); !away && s.unread == 0 && s.readsAll() {
-			s.unread, s.sinceRot = s.last(), damage[0].From.Segment()
+		if s.owedLists = s.lists(); !away && s.round != nil && s.readsAll() {
+			s.round.hurry(s.last())
 		}
 	}
 	s.reviewing = s.reviewing || news || alarms > 0

@@ -149,14 +149,6 @@ func (l *Log) Sparse(segment Segment, bytes uint64) bool {
 	return err == nil && size >= int64(l.opts.SegmentBytes)
 }
 
-// KeepsOrder reports whether these many bytes of a segment, if copied to the log's end now, would reach the archive no later than
-// the records that followed them. For that they must fit in the very next segment.
-func (l *Log) KeepsOrder(segment Segment, bytes uint64) bool {
-	end := l.End()
-	return l.segments.archive == nil ||
-		(end.Segment() <= segment+1 && uint64(end.offset())+bytes <= uint64(l.opts.SegmentBytes))
-}
-
 // refuseOrFail is for errors of steps that can be tried again after a shortage.
 func (l *Log) refuseOrFail(err error) error {
 	switch {

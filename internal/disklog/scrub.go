@@ -17,10 +17,8 @@ import (
 const (
 	// The scrub takes a step every stepEvery, and every retryEvery while a read fails.
 	stepEvery, retryEvery = 5 * time.Second, time.Second
-	// readEvery lies at least between two files that it reads whole, unless the first had new damage.
+	// readEvery lies at least between two files that it reads whole, unless the first had new damage or the second is due.
 	readEvery = time.Minute
-	// Unless its operator sets a budget, a storage node or sequencer reads every file within readAllWithin.
-	readAllWithin = 90 * day
 	// After maxSilence without an answer, the archive's segments do not count as held.
 	maxSilence = 20 * time.Second
 	// A start asks for sampleFiles, and compares the archive's lists only if there are no more than startLists.
@@ -28,8 +26,8 @@ const (
 )
 
 // scrub looks for segments that the archive has lost or damaged. Its cursor goes round the archive's lists and compares
-// each with the catalog, as fast as a daily budget allows. Half of that budget goes to reading files whole,
-// beside a slow round of all files.
+// each with the catalog, as fast as a daily budget allows. A slower round reads each file whole (round.go),
+// and half of that budget hastens it.
 //
 // A list may be late, and a read may fail by chance, so either only puts a file in doubt (doubts.go). The archive is
 // reviewed before it counts: by a sample after a start or an outage, and by a whole round of the cursor after a loss.
@@ -47,13 +45,10 @@ type scrub struct {
 
 	budget    budget
 	cursor    Segment   // in the last list that was compared
-	read      Segment   // the last that was read whole
-	credit    int64     // bytes that may be read so
-	readAfter time.Time // when the next may be
-	passed    Segment   // the last whose turn in readAllWithin has come
-	// unread files follow the one that was last read since rot was found.
-	unread, sinceRot Segment
-	reading          bool
+	round     *round    // nil until the catalog is complete
+	credit    int64     // bytes that the round may read ahead of their turn
+	readAfter time.Time // when it may do so next
+	reading   bool
 
 	sampled    bool // since the start, or the last outage
 	reviewing  bool
@@ -73,7 +68,7 @@ func startScrub(cfg node.Config, log *Log, owner Owner, damaged prometheus.Count
 	s := &scrub{cfg: cfg, log: log, owner: owner, damaged: damaged, known: map[Segment]bool{}, reviewing: true}
 	s.reported, s.budget.daily = loadReported(cfg, log.segments.dir), cmp.Or(cfg.Archiving.ScrubBytes, DefaultScrubBytes)
 	// Starting anywhere, a node that often restarts still comes to every segment.
-	s.cursor, s.read, s.readAfter = s.anySegment(), s.anySegment(), cfg.Now().Add(readEvery)
+	s.cursor, s.readAfter = s.anySegment(), cfg.Now().Add(readEvery)
 	s.survey()
 	return s
 }
@@ -108,8 +103,8 @@ func (s *scrub) survey() {
 		case files.inheriting():
 			s.survey()
 		default:
-			if s.passed == 0 {
-				s.passed = s.turn()
+			if s.round == nil {
+				s.round = loadRound(s.cfg, files.dir, s.last())
 				s.recallRot()
 			}
 			s.noteUnlisted(unlisted)
@@ -133,18 +128,9 @@ func (s *scrub) recallRot() {
 	}
 }
 
-// readRotten finds out where the damage of the next such file is.
+// readRotten finds out where the damage of the next such file is. A file that keeps failing comes to count as damaged.
 func (s *scrub) readRotten() {
-	s.readFile(s.rotten[0], func(err error) {
-		if err == nil {
-			s.rotten = s.rotten[1:]
-		}
-		s.step(err)
-	})
-}
-
-// readFile reads one whole, and reports its damage. A file that keeps failing comes to count as damaged.
-func (s *scrub) readFile(segment Segment, done func(error)) {
+	segment := s.rotten[0]
 	var damage []Stretch
 	var away bool
 	var err error
@@ -153,8 +139,10 @@ func (s *scrub) readFile(segment Segment, done func(error)) {
 			damage, away, err = s.log.checkFile(segment, l)
 		}
 	}, func() {
-		s.report(damage, away)
-		done(err)
+		if s.report(damage, away); err == nil {
+			s.rotten = s.rotten[1:]
+		}
+		s.step(err)
 	})
 }
 
@@ -208,65 +196,32 @@ func (s *scrub) pause() time.Duration {
 	return pause
 }
 
-// routine does what the budget affords, and then asks for one byte at least.
+// routine takes the round's next file if it is due, does what the budget affords, and then asks for one byte at least.
 func (s *scrub) routine() {
 	now := s.cfg.Now()
-	s.readInTurn()
-	s.readAfterRot()
-	if (s.last() == 0 && len(s.unlisted) == 0) || s.budget.wait(now) > 0 {
+	affords := (s.last() > 0 || len(s.unlisted) > 0) && s.budget.wait(now) == 0
+	if affords {
+		s.budget.spend(now, 2*listBytes)
+		if s.credit += listBytes; len(s.doubts) == 0 {
+			s.witness++
+		}
+	}
+	switch rested := !now.Before(s.readAfter); {
+	case s.reading:
+	case s.readsAll() && (s.round.due(now, s.last()) || (rested && s.round.unread > 0)):
+		s.readNext(false)
+	case affords && rested:
+		s.readNext(true)
+	}
+	if affords {
+		s.compare(s.ask)
+	} else {
 		s.ask()
-		return
 	}
-	s.budget.spend(now, 2*listBytes)
-	if s.credit += listBytes; len(s.doubts) == 0 {
-		s.witness++
-	}
-	if !s.reading && !now.Before(s.readAfter) {
-		s.readNext(s.credit)
-	}
-	s.compare(s.ask)
 }
 
-// turn is the file that the round of readAllWithin has come to. It follows from the clock, so a restart does not set it back.
-func (s *scrub) turn() Segment {
-	round := uint64(readAllWithin / time.Second)
-	return Segment(uint64(s.cfg.Now().Unix())%round*uint64(s.last())/round) + 1
-}
-
-// readInTurn bounds how long rot can go unnoticed, which a fixed budget cannot as the archive grows.
-func (s *scrub) readInTurn() {
-	turn, segment := s.turn(), s.passed%max(s.last(), 1)+1
-	if s.reading || turn == s.passed || !s.readsAll() {
-		return
-	} else if turn < s.passed && s.passed-turn < s.last()/2 { // the clock has been set back
-		return
-	}
-	s.reading = true
-	s.readFile(segment, func(err error) {
-		if s.reading = false; err == nil {
-			s.passed = segment
-		}
-	})
-}
-
-// readsAll reports whether the scrub reads every file, whatever that costs.
-func (s *scrub) readsAll() bool {
-	return s.cfg.Archiving.ScrubBytes == 0 && s.cfg.Self.Role != wire.RoleExecutor
-}
-
-// readAfterRot makes one quick round, since an archive that has let one file rot may have more.
-func (s *scrub) readAfterRot() {
-	if s.reading || s.unread == 0 || s.cfg.Now().Before(s.readAfter) {
-		return
-	}
-	segment := s.sinceRot%max(s.last(), 1) + 1
-	s.reading = true
-	s.readFile(segment, func(err error) {
-		if s.reading, s.readAfter = false, s.cfg.Now().Add(readEvery); err == nil {
-			s.sinceRot, s.unread = segment, s.unread-1
-		}
-	})
-}
+// readsAll reports whether the scrub keeps to ReadAllWithin, whatever that costs. An executor can compute its history again.
+func (s *scrub) readsAll() bool { return s.cfg.Self.Role != wire.RoleExecutor }
 
 // sample begins the review that follows a start or an outage.
 func (s *scrub) sample() {
@@ -351,38 +306,43 @@ func (s *segments) absent(among Stretch) (map[Segment]bool, error) {
 	}
 	for segment := range among.Segments() {
 		l, err := s.catalog.get(segment)
-		absent[segment] = err != nil || sizes[fileName(segment, l.identity)] < l.size
+		absent[segment] = !s.has(segment) && (err != nil || sizes[fileName(segment, l.identity)] < l.size)
 	}
 	return absent, nil
 }
 
-// readNext reads the next file whole, unless it has more than so many bytes. It also looks after that part of the catalog.
-func (s *scrub) readNext(most int64) {
-	files, segment, relistAt := s.log.segments, s.read%max(s.last(), 1)+1, s.nextUnlisted()
+// readNext reads the round's next file whole. On credit, it does so only if that covers the file. It also looks after
+// that part of the catalog.
+func (s *scrub) readNext(onCredit bool) {
+	files, segment, relistAt, credit := s.log.segments, s.round.next(s.last()), s.nextUnlisted(), s.credit
 	var damage, unlisted []Stretch
 	var l listing
-	var away bool
-	var err error
+	var away, tooLarge bool
+	var unknown, err error
 	s.reading = true
 	s.cfg.Work(func() {
 		if files.forgetSearches(); relistAt != 0 {
 			_ = files.relist(relistAt) // the next round tries again
 		}
 		unlisted, _ = files.survey(segment, segment, false) // and so it does here
-		if l, err = files.fileOf(segment); err == nil && l.size <= most {
+		l, unknown = files.fileOf(segment)
+		if tooLarge = onCredit && l.size > credit; unknown == nil && !tooLarge {
 			damage, away, err = s.log.checkFile(segment, l)
 		}
 	}, func() {
 		s.reading, s.readAfter = false, s.cfg.Now().Add(readEvery)
-		if s.noteUnlisted(unlisted); l.size > most {
+		if s.noteUnlisted(unlisted); tooLarge {
 			return
 		}
-		if s.read = segment; err == nil && len(damage) == 0 {
+		if err == nil && s.last() > 0 { // a file that keeps failing comes to count as damaged, so none holds up the round
+			s.round.advance(s.cfg.Now(), segment, s.last())
+		}
+		if unknown == nil && err == nil && len(damage) == 0 {
 			s.clear(segment)
 		}
 		if s.report(damage, away) {
-			s.readNext(math.MaxInt64)
-		} else if err == nil {
+			s.readNext(false)
+		} else if onCredit && unknown == nil && err == nil {
 			s.credit -= l.size + (l.size/archiveStepBytes+1)*getBytes
 		}
 	})

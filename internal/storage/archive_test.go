@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -99,7 +97,7 @@ func TestFreeingPaddingLeavesNoHoleInTheArchive(t *testing.T) {
 				}
 			}
 			require.Equal(t, large > 0, stayed < len(r.sent), "some are archived")
-			require.Equal(t, large == 0, r.metric(0, "freed_segments_total") > 0, "the padding is freed")
+			require.Positive(t, r.metric(0, "freed_segments_total"), "the padding is freed")
 			r.readBack(0, 1, 2, 3)
 		})
 	}
@@ -136,12 +134,7 @@ func TestFreeingBatchesThatWereNeverOrderedLeavesNoHoleInTheArchive(t *testing.T
 		require.Less(t, i, 2*kept, "nothing is archived")
 		fill(1)
 	}
-
-	var broken error
-	if !archived(first) {
-		broken = fmt.Errorf("batch %v is on the disk alone, and a later one is archived", first.root)
-	}
-	knownbug.Shows(t, broken)
+	require.True(t, archived(first), "a batch is on the disk alone, and a later one is archived")
 }
 
 func TestTheNewestSegmentsStayUntilTheDiskIsTight(t *testing.T) {

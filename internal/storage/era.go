@@ -38,7 +38,7 @@ func (x *index) enterEra(n *wire.Network, seatAdded wire.Slot, end disklog.Posit
 	if p.Head > kept {
 		lost := slots{After: kept, Until: p.Head}
 		u.doubtPages(lost)
-		p.Gaps = p.Gaps.Without(lost)
+		p.Gaps, p.Passed = p.Gaps.Without(lost), min(p.Passed, kept)
 		p.Head, p.HeadTime, p.HeadBlock, p.LastSlice = kept, 0, sig.Hash{}, 0
 		p.Unclaimed = max(p.Unclaimed, n.EraBegan())
 	}
@@ -55,6 +55,9 @@ func (x *index) unclaimAfter(kept wire.Slot) error {
 		}
 		usage, size := u.usage(l.At), uint64(l.bytes())
 		usage.Live, usage.Dead = usage.Live-min(usage.Live, size), usage.Dead+size
+		if usage.Oldest > kept {
+			usage.Oldest = 0
+		}
 		l.Slot, l.Signed = 0, false
 		u.place(sig.Hash(key[1:]), l)
 		return true

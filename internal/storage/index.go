@@ -14,7 +14,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const indexVersion = 4
+const indexVersion = 5
 
 // The first byte of each key. Lost debts sort before missed ones, and so are repaired first.
 const (
@@ -59,6 +59,7 @@ type checkpoint struct {
 	Unclaimed       wire.Slot        // the last that could order a record which it entered
 
 	Archived disklog.Segment // one of the last to leave for the archive, which the catalog must list
+	Passed   wire.Slot       // the latest that was the oldest of such a segment
 	marks
 
 	Era   wire.EraRank     // that the slots are of
@@ -93,10 +94,11 @@ type debt struct {
 	foreign bool              // the archive may have a forged record of it, so only one on the disk is claimed
 }
 
-// usage decides when a segment is compacted. A crash can make it count a record twice.
+// usage decides when a segment is compacted, and archived. A crash can make it count a record twice.
 type usage struct {
 	Live, Dead uint64
 	Damaged    bool
+	Oldest     wire.Slot // of its ordered batches; zero if it has none, or an index before version 5 entered them
 }
 
 func (p *checkpoint) Code(c *codec.Coder) {
@@ -131,6 +133,9 @@ func (p *checkpoint) Code(c *codec.Coder) {
 		codec.Uint(c, &p.AdoptAt)
 		codec.Uint(c, &p.Folded)
 	}
+	if version > 4 {
+		codec.Uint(c, &p.Passed)
+	}
 }
 
 // mark tells the log that the index is of.
@@ -153,6 +158,10 @@ func (u *usage) Code(c *codec.Coder) {
 	codec.Uint(c, &u.Live)
 	codec.Uint(c, &u.Dead)
 	c.Bool(&u.Damaged)
+	known := u.Oldest != 0
+	if c.Mark('o', &known); known {
+		codec.Uint(c, &u.Oldest)
+	}
 }
 
 func batchKey(root sig.Hash) []byte { return append([]byte{batchKeys}, root[:]...) }

@@ -77,6 +77,7 @@ type round struct {
 	reach, closed      wire.Slot // for reachFile and closedFile, if not zero
 	from, scrubAt      disklog.Position
 	emptied            disklog.Segment // to be deleted, if not zero
+	seal               disklog.Segment // to be sealed, if it is the open one
 	flush              bool
 	roomToCompact      uint64
 	load               *debtLoad
@@ -90,7 +91,8 @@ type round struct {
 	freed        bool // the emptied segment
 	complete     wire.Slot
 	wasteful     disklog.Segment
-	sealed       bool     // the last segment, so that it can be compacted
+	turns        turns
+	sealed       bool     // the last segment, so that it can be compacted or archived
 	settlings    []*batch // the originals of held
 }
 
@@ -177,7 +179,8 @@ func (n *Node) settle() {
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
-	r.flush = r.emptied != 0 || (due && !n.writer.Full())
+	r.seal, n.upkeep.seal = n.upkeep.seal, 0
+	r.flush = r.emptied != 0 || r.seal != 0 || (due && !n.writer.Full())
 	if n.newest() > n.reach && n.ticks >= k.reachAt {
 		r.reach, k.reachAt = n.newest(), n.ticks+ticksPerSecond-(n.ticks+1)%ticksPerSecond
 	}
@@ -298,7 +301,12 @@ func (n *Node) run(r *round) (err error) {
 		if r.wasteful, err = x.wasteful(n.log, r.oldReceiptsExpired, r.roomToCompact); err != nil {
 			return err
 		}
-		if r.wasteful != 0 && r.wasteful == n.log.End().Segment() {
+		if n.cfg.Archiving.Archive != nil {
+			if r.turns, err = x.turns(); err != nil {
+				return err
+			}
+		}
+		if open := n.log.End().Segment(); open != 0 && (r.wasteful == open || r.seal == open) {
 			r.wasteful, r.sealed = 0, n.log.Roll() == nil // a failure comes up again at the next append
 		}
 	}
@@ -356,7 +364,9 @@ func (n *Node) conclude(r *round) {
 	k := &n.books
 	if r.flush {
 		k.flushed, k.unflushed = n.cfg.Now(), r.sealed
-		n.flushed(r)
+		if n.flushed(r); r.sealed && r.seal != 0 { // others wait for that segment, which the next flush settles
+			k.flushed = time.Time{}
+		}
 	}
 	if r.dropErr != nil {
 		n.cfg.Log.Warn("deleting a rewritten segment failed; trying again later", "error", r.dropErr)

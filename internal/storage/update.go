@@ -115,7 +115,8 @@ func (u *update) pay(d debt) {
 // hold enters an ordered batch, which pays its debt if it has one.
 func (u *update) hold(root sig.Hash, l location) {
 	u.place(root, l)
-	u.usage(l.At).Live += uint64(l.bytes())
+	usage := u.usage(l.At)
+	usage.Live, usage.Oldest = usage.Live+uint64(l.bytes()), min(cmp.Or(usage.Oldest, l.Slot), l.Slot)
 	u.checkpoint.End = max(u.checkpoint.End, l.At+1)
 	u.payAny(l.Slot, root)
 }

@@ -34,6 +34,9 @@ type upkeep struct {
 
 	compactAt disklog.Position // zero unless a segment is being copied
 	emptied   disklog.Segment  // copied, and waiting for a round to delete it
+
+	turns turns
+	seal  disklog.Segment // the open one, once its turn for the archive has come
 }
 
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
@@ -53,6 +56,7 @@ func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool, room uint64)
 		} else if log.Archived(segment) {
 			forget.forget(segment)
 			forget.checkpoint.Archived = max(forget.checkpoint.Archived, segment)
+			forget.checkpoint.Passed = max(forget.checkpoint.Passed, u.Oldest)
 		}
 		return true
 	})
@@ -73,11 +77,8 @@ func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool, room uint64)
 	return 0, err
 }
 
-// worthCompacting leaves padding where freeing it would make a hole in the archive, since a restore ends before the first batch
-// that the archives lack.
 func (u usage) worthCompacting(log *disklog.Log, segment disklog.Segment) bool {
-	return u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead ||
-		(log.KeepsOrder(segment, u.Live) && log.Sparse(segment, u.Live+copyPaddingBytes))
+	return u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)
 }
 
 // spares reports whether a segment may go once what the index holds in it is copied. One that is damaged or unknown may
@@ -88,7 +89,7 @@ func (x *index) spares(p *checkpoint, u usage, oldReceiptsExpired bool) bool {
 
 func (n *Node) flushed(r *round) {
 	u := &n.upkeep
-	if u.settled = r.from.Segment(); r.emptied != 0 {
+	if u.settled, u.turns = r.from.Segment(), r.turns; r.emptied != 0 {
 		u.emptied = 0
 	}
 	// Compacting copies only what is settled. It reads only the disk, and would take an archived segment for an empty one.
