@@ -90,6 +90,9 @@ func (f *recoverFlags) recover(in *Invocation) error {
 			return err
 		}
 	}
+	if plan.Undecided {
+		return refuse(errUndecided)
+	}
 	order := &adminsOrder{network: s.Network, recovery: plan.Recovery, warnings: viewSurvey(s, plan).Warnings}
 	if err := f.signOrder(order); err != nil {
 		return err

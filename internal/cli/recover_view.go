@@ -35,14 +35,17 @@ func seatNames(n *wire.Network, seats []wire.NodeID) []string {
 
 // surveyView is what has survived, and the plan for it.
 type surveyView struct {
-	Network  string         `json:"network"`
-	Era      sig.Hash       `json:"era"`
-	Runs     bool           `json:"log_runs"`
-	Slot     wire.Slot      `json:"slot"`
-	Nodes    []survivorView `json:"nodes"`
-	Silent   []string       `json:"silent"`
-	Plan     *planView      `json:"plan,omitempty"`
-	Warnings []string       `json:"warnings"`
+	Network string         `json:"network"`
+	Era     sig.Hash       `json:"era"`
+	Runs    bool           `json:"log_runs"`
+	Slot    wire.Slot      `json:"slot"`
+	Nodes   []survivorView `json:"nodes"`
+	Silent  []string       `json:"silent"`
+	Plan    *planView      `json:"plan,omitempty"`
+	Ends    []endView      `json:"ends,omitempty"`
+	// Undecided says that every end costs something, so that the admins have to choose. Plan is then that for the last.
+	Undecided bool     `json:"undecided,omitempty"`
+	Warnings  []string `json:"warnings"`
 
 	survey *recovery.Survey
 }
@@ -148,38 +151,7 @@ func (v *surveyView) checkBatches(plan *recovery.Plan) {
 			v.warn("Too few nodes of storage group %d answer to tell whether the batches after slot %d have survived.", gap.Group, gap.After)
 		}
 	}
-	for _, cut := range s.Cuts {
-		var stuck []string
-		for _, chain := range cut.Chains {
-			stuck = append(stuck, s.End.Network.Chain(chain).Name)
-		}
-		switch slot := cut.Last().Slot; {
-		case slot == last && len(stuck) == 0:
-			v.warn("The sequencers have slots up to %d, but batches after %d are lost, and a chain that has run one may need it "+
-				"again. So the plan ends there. To keep them all the same, use --lose-after %[1]d.", s.End.Last().Slot, slot)
-		case slot < last && len(stuck) == 0:
-			v.warn("A batch after slot %d is lost. A chain that has run it, and has to go back, may need it again. "+
-				"To be safe from that, go back to before it with --lose-after %[1]d.", slot)
-		case slot == last:
-			v.warn("The sequencers have slots up to %d, but those after %d have lost batches that are needed by %s. So the plan ends "+
-				"there. To keep them all the same, and give up only those batches later, use --lose-after %[1]d.",
-				s.End.Last().Slot, slot, someOf(stuck))
-		case slot < last:
-			v.warn(`A lost batch after slot %d holds up %s. If "harborline loss give-up" cannot mend that, `+
-				"go back to before it with --lose-after %[1]d.", slot, someOf(stuck))
-		}
-		if cut.Reopens && cut.Last().Slot <= last {
-			v.warnOfReopening(cut.Last().Slot)
-		}
-	}
-	if last == s.End.Last().Slot && !s.Runs && s.Reopens(last) {
-		v.warnOfReopening(last)
-	}
-}
-
-func (v *surveyView) warnOfReopening(end wire.Slot) {
-	v.warn("An end at slot %d keeps lost batches, and undoes their give-up. A chain that has run them stops, unless it has a saved "+
-		"state from between them and that slot. You must then go back further.", end)
+	v.checkEnds(plan)
 }
 
 func (v *surveyView) write(w io.Writer) {
@@ -360,6 +332,8 @@ func nextFlags(plan *recovery.Plan) string {
 	flags := "--key NAME for each admin who signs here, and --out FILE if others sign elsewhere"
 	if plan.Era.Lossless {
 		return flags
+	} else if plan.Undecided {
+		return "the flag of the end that you choose above, " + flags
 	}
 	return fmt.Sprintf("--lose-after %d, %s", plan.Era.Kept.Last().Slot, flags)
 }

@@ -11,6 +11,26 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+func TestAnUndecidedPlanListsEachEndAndSuggestsNone(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Executors: 1}, sim.WithAdmin)
+	endAt := func(slot wire.Slot) *recovery.End {
+		final := sim.Final(n, wire.BlockHeader{Slot: slot, View: wire.View(slot), Registry: n.Registry()})
+		return &recovery.End{LogEnd: &wire.LogEnd{Final: final}, Network: n}
+	}
+	s := &recovery.Survey{Network: n, End: endAt(80)}
+	s.Cuts = []recovery.Cut{
+		{End: endAt(30), Cost: recovery.Cost{Undoes: []wire.ChainID{2}}}, {End: s.End, Cost: recovery.Cost{Waits: []wire.ChainID{1}}},
+	}
+	plan := &recovery.Plan{Recovery: &wire.Recovery{Era: wire.Era{Kept: *s.End.LogEnd}}, Kept: n, Undecided: true}
+	view := viewSurvey(s, plan)
+	require.True(t, view.Undecided)
+	require.Subset(t, view.Warnings, []string{
+		"--lose-after 30 undoes the later work of " + n.Chain(2).Name + ", and leaves no chain waiting.",
+		"--lose-after 80 undoes no further work that a chain has run, and leaves " + n.Chain(1).Name + " waiting for a lost batch.",
+	})
+	require.NotContains(t, nextFlags(plan), "--lose-after")
+}
+
 func TestAPlanThatKeepsNoGatewaysURLSaysThatClientsNeedAFile(t *testing.T) {
 	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1}, sim.WithAdmin,
 		func(g *wire.Genesis) { g.Gateways[0].URL = "https://old.example" })

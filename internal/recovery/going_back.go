@@ -7,86 +7,43 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// cutsForGoingBack is for the chains that have run past End, and so need its lost batches again unless they have a saved state
-// from after those. It offers an end before all lost batches, and one before the last run of them, since executors may be silent
-// or wrong. A cut cannot be undone, so a plan takes by itself only the one that their saved states call for.
-func (s *Survey) cutsForGoingBack(nodes Nodes, saved *savedStates) (cuts []Cut) {
-	if s.End == nil || s.Runs || len(s.chainsPast(s.End)) == 0 {
+// endsForGoingBack is for the chains that have run past End, and so need its lost batches again unless they have a saved state
+// from after those. It returns the end that their saved states call for, and the one before all lost batches, since executors may be
+// silent or wrong. Either may be nil.
+func (s *Survey) endsForGoingBack(nodes Nodes, saved *savedStates) []*End {
+	if s.Runs || len(s.chainsPast(s.End)) == 0 {
 		return nil
 	}
-	end := s.End.Last().Slot
-	safe, spans := end, append(givenUpBy(Undone(s.Network, end)...), s.lostSince(nodes, 0, s.End)...)
+	safe := s.End.Last().Slot
 	for _, gap := range s.Gaps() {
 		if gap.Lacking {
 			safe = min(safe, gap.After)
 		}
 	}
-	if safe = s.beforeReopened(safe); safe == end {
+	if safe = s.beforeReopened(safe); safe == s.End.Last().Slot {
 		return nil
 	}
-	slices.SortFunc(spans, func(a, b wire.LostSpan) int { return cmp.Compare(b.Last, a.Last) })
-	likely := end
-	for _, span := range spans {
-		if span.Last+s.Network.Params.Deadline >= likely {
-			likely = min(likely, span.First-1)
-		}
-	}
-	for _, slot := range slices.Compact([]wire.Slot{safe, likely}) {
-		if slot == 0 || slot == end {
-			continue
-		}
-		if at := s.endAt(nodes, slot); at != nil {
-			cuts = append(cuts, Cut{End: at, Reopens: s.Reopens(at.Last().Slot), undoesWork: true})
-		}
-	}
-	return append(cuts, s.cutForSaved(nodes, saved, s.End)...)
+	return []*End{s.endAt(nodes, safe), s.endForSaved(nodes, saved, s.End)}
 }
 
-// cutForSaved returns the last end to which each chain can come back, unless that is the latest. It is only offered if a silent
-// executor may have a later state, if another chain could keep work from well after it, or if it is deep, since a forfeit may lose less.
-func (s *Survey) cutForSaved(nodes Nodes, saved *savedStates, latest *End) []Cut {
+// endForSaved returns the last end, up to this one, to which each chain that has run further can come back, or nil.
+func (s *Survey) endForSaved(nodes Nodes, saved *savedStates, end *End) *End {
 	const maxSteps = 8 // each may take a further chain back to an earlier state
-	end, params, inDoubt := latest, s.Network.Params, false
-	var needy []Stuck // at the latest end
-	for step := range maxSteps {
+	for step := 0; step < maxSteps && end != nil; step++ {
 		stuck := s.stuckOnTheWayTo(nodes, saved, end)
-		switch {
-		case len(stuck) == 0 && step == 0:
-			return nil
-		case len(stuck) == 0:
-			last := end.Last()
-			undoes := inDoubt || last.Time.Add(params.Lifetime()) < s.End.Last().Time ||
-				s.lastKeptWork(nodes, saved, last.Slot, needy) > last.Slot+params.Deadline || saved.dropsAny(end)
-			return []Cut{{End: end, Reopens: s.Reopens(last.Slot), undoesWork: undoes}}
-		case step == 0:
-			needy = stuck
+		if len(stuck) == 0 {
+			return end
 		}
-		first := slices.MinFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) })
-		if first.After == 0 {
-			return nil
-		}
-		inDoubt = inDoubt || slices.Contains(saved.at(end, first.Chain), nil)
-		if end = s.endAt(nodes, first.After); end == nil {
-			return nil
-		}
+		end = s.endAt(nodes, slices.MinFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.After, b.After) }).After)
 	}
 	return nil
 }
 
-// lastKeptWork is lastWork for what the chains may keep without a cut. The needy ones come back only as far as their next lost batch,
-// but a silent executor may have any state.
-func (s *Survey) lastKeptWork(nodes Nodes, saved *savedStates, cut wire.Slot, needy []Stuck) wire.Slot {
-	reached := s.reached(nodes, saved, cut)
-	for _, c := range needy {
-		if !slices.Contains(saved.at(s.End, c.Chain), nil) {
-			reached[c.Chain] = min(reached[c.Chain], c.After)
-		}
-	}
-	return s.lastWork(nodes, cut, reached)
-}
-
 // stuckOnTheWayTo lists the chains that go back for an end, and need a lost batch after the best state that they then have.
 func (s *Survey) stuckOnTheWayTo(nodes Nodes, saved *savedStates, end *End) (stuck []Stuck) {
+	if !s.mayHaveLostBy(end) {
+		return nil
+	}
 	var suspects []Stuck
 	since := end.Last().Slot
 	for _, chain := range s.chainsPast(end) {
@@ -127,6 +84,12 @@ func (s *Survey) mayBeLost() []wire.LostSpan {
 		}
 	}
 	return slotsOf(spans)
+}
+
+// mayHaveLostBy reports whether an end may keep a lost batch.
+func (s *Survey) mayHaveLostBy(end *End) bool {
+	lost := s.mayBeLost()
+	return len(lost) > 0 && lost[0].First <= end.Last().Slot
 }
 
 // slotsOf sorts spans, and joins those that touch, whatever their groups.

@@ -42,6 +42,9 @@ type Plan struct {
 	Ahead []Survivor
 	// Shortages keep the new era from working. A plan that has any must not be signed.
 	Shortages []Shortage
+	// Undecided says that each of the survey's Cuts costs something, and that the wishes name none. The plan is then that for the
+	// last, and must not be signed before the admins have chosen.
+	Undecided bool
 }
 
 // Shortage says that so many of these silent nodes must come back or be replaced.
@@ -50,8 +53,8 @@ type Shortage struct {
 	Of     []wire.NodeID
 }
 
-// Plan keeps all that any survivor proves. If slots are lost in any case, and a chain could not run the last ones, it ends
-// before those, as far as that undoes no other chain's state, and unless the wishes say otherwise.
+// Plan keeps all that any survivor proves, unless the wishes name another end. If slots are lost in any case, it has the last end
+// that is free.
 func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	end := s.End
 	if s.inVain() {
@@ -67,10 +70,10 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	}
 	lossless := s.Runs || s.lossless(end) // a running log is paused, and planned again, before anything is signed
 	at := slices.IndexFunc(s.Cuts, func(c Cut) bool { return c.Last().Slot == w.LoseAfter })
-	if at < 0 && w.LoseAfter != end.Last().Slot && !lossless {
-		at = slices.IndexFunc(s.Cuts, func(c Cut) bool { return !c.undoesWork })
+	if at < 0 && !lossless {
+		at = s.lastFree()
 	}
-	if at >= 0 {
+	if at >= 0 && s.Cuts[at].End != end {
 		end, lossless = s.Cuts[at].End, false
 	}
 	era := wire.Era{Kept: *end.LogEnd, Time: s.Now(), Lossless: lossless, Nonce: w.Nonce}
@@ -88,7 +91,7 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 			return nil, err
 		}
 	}
-	p := &Plan{Kept: end.Network}
+	p := &Plan{Kept: end.Network, Undecided: len(s.Cuts) > 0 && at < 0 && !lossless}
 	if p.Recovery, err = s.Network.PlanRecovery(era, end.Amendments); err != nil {
 		return nil, err
 	}
@@ -97,6 +100,16 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	}
 	s.assess(p)
 	return p, nil
+}
+
+// lastFree returns an index of Cuts, or -1.
+func (s *Survey) lastFree() int {
+	for i, cut := range slices.Backward(s.Cuts) {
+		if cut.Free() {
+			return i
+		}
+	}
+	return -1
 }
 
 // checkRetired refuses a plan that takes their seats from nodes which answer, and whose data the others may need.

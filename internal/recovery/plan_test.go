@@ -183,7 +183,10 @@ func TestAPlanThatLosesSlotsEndsBeforeABatchThatAChainNeedsAndNobodyHas(t *testi
 	s.each(wire.RoleStorage, 0, 9, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
 	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete, l.Owed = 100, 1 })
 	s.onWait = func() {
-		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Complete = min(l.Complete+20, 400) })
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) {
+			l.Complete = min(l.Complete+20, 400)
+			l.Slot = l.Complete
+		})
 	}
 	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot, "whole sequencers lose nothing unasked")
 	require.False(t, s.plan(recovery.Wishes{LoseAfter: 400}).Era.Lossless)
@@ -201,7 +204,7 @@ func TestNoPlanUndoesAChainsSurvivingStateUnasked(t *testing.T) {
 	s.restore(lastSlot)
 	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 5, 40 })
 	s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 0, 5, 1 })
-	require.EqualValues(t, lastSlot, s.plan(recovery.Wishes{}).Era.Kept.Last().Slot)
+	require.Equal(t, undecided, s.kept(recovery.Wishes{}))
 	require.EqualValues(t, 5, s.plan(recovery.Wishes{LoseAfter: 5}).Era.Kept.Last().Slot)
 
 	for _, id := range s.network.Executors(2).Nodes {

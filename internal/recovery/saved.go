@@ -43,6 +43,10 @@ func (k *savedStates) executors(chain wire.ChainID) (all []*Survivor) {
 	return all
 }
 
+func (k *savedStates) anySilent(chain wire.ChainID) bool {
+	return slices.Contains(k.executors(chain), nil)
+}
+
 // at returns the answers of a chain's executors by seat, with nil in place of none.
 func (k *savedStates) at(end *End, chain wire.ChainID) []*wire.SavedState {
 	key := chainAtEnd{chain, end.Last().Hash()}
@@ -91,13 +95,12 @@ func (k *savedStates) ofQuorum(end *End, chain wire.ChainID) wire.Slot {
 	return k.nthBest(end, chain, end.Network.Executors(chain).Quorum)
 }
 
-// dropsAny reports whether a cut may take from an executor a state that the survey's End leaves it, while it may lack a batch to come
-// back to the cut. That state may be the only one with the effects of the lost batches.
-func (k *savedStates) dropsAny(cut *End) bool {
-	s := k.survey
-	lost, last := s.mayBeLost(), cut.Last().Slot
-	if s.Runs || len(lost) == 0 || lost[0].First > last {
-		return false
+// dropped lists the chains of which a cut may take from an executor a state that the survey's End leaves it, while it may lack a batch
+// to come back to the cut. That state may be the only one with the effects of the lost batches.
+func (k *savedStates) dropped(cut *End) (chains []wire.ChainID) {
+	s, last := k.survey, cut.Last().Slot
+	if s.Runs || s.isNoCut(cut) || !s.mayHaveLostBy(cut) {
+		return nil
 	}
 	for chain := wire.ChainID(1); cut.Network.HasChain(chain); chain++ {
 		from, running := last, 0
@@ -115,9 +118,9 @@ func (k *savedStates) dropsAny(cut *End) bool {
 		if running < cut.Network.Executors(chain).Quorum { // the others may have confirmed more
 			from = 0
 		}
-		if s.hasBatchIn(k.nodes, chain, lost, from, cut) {
-			return true
+		if s.hasBatchIn(k.nodes, chain, s.mayBeLost(), from, cut) {
+			chains = append(chains, chain)
 		}
 	}
-	return false
+	return chains
 }

@@ -72,7 +72,7 @@ type Survey struct {
 	Runs      bool // new slots keep coming
 	// Unsettled says that storage nodes or executors were still catching up when the survey ended.
 	Unsettled bool
-	// Cuts are the earlier ends that lost batches call for. Every chain can run all up to the first.
+	// Cuts are the ends to choose from, the earliest first and End last. There are none unless lost batches call for an earlier one.
 	Cuts []Cut
 }
 
