@@ -23,7 +23,7 @@ func (w *world) takeAsEmpty(loss *wire.Loss) {
 // Only the first give-up has slots run again that the backup has. The chain pauses among those, for a slow batch.
 func TestARecoveryThatUndoesTwoGiveUpsKeepsNothingOfEither(t *testing.T) {
 	t.Parallel()
-	for name, upgraded := range map[string]bool{"a new note": false, "a note of release 0.4.0": true} {
+	for _, name := range []string{"a new note", "an old note", "an old note, read after the recovery", "a damaged note"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 1, 1, sim.WithAdmin)
@@ -45,17 +45,24 @@ func TestARecoveryThatUndoesTwoGiveUpsKeepsNothingOfEither(t *testing.T) {
 			w.Run(3 * time.Second)
 			second, _ := w.loseBatchOf(w.pay(1))
 			w.takeAsEmpty(second)
-			if upgraded {
-				note := codec.Encode(codec.Func(func(c *codec.Coder) {
-					c.Version(1)
-					codec.Uint(c, &second.Unrun[0].From)
-					codec.Uint(c, &w.log.amendments[1].Slot)
-				}))
-				w.changeProgram(coins(0), func() {
-					for _, n := range w.executors() {
-						require.NoError(t, disklog.WriteFile(n.Disk.FS, sim.Dir+"/redone", note))
-					}
-				})
+			note := codec.Encode(codec.Func(func(c *codec.Coder) { // as release 0.4.0 wrote it
+				c.Version(1)
+				codec.Uint(c, &second.Unrun[0].From)
+				codec.Uint(c, &w.log.amendments[1].Slot)
+			}))
+			writeNotes := func() {
+				for _, n := range w.executors() {
+					require.NoError(t, disklog.WriteFile(n.Disk.FS, sim.Dir+"/redone", note))
+				}
+			}
+			switch name {
+			case "an old note":
+				w.changeProgram(coins(0), writeNotes)
+			case "an old note, read after the recovery":
+				writeNotes()
+			case "a damaged note":
+				note = note[:1]
+				writeNotes()
 			}
 
 			w.shards = backup

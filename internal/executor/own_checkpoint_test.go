@@ -188,5 +188,19 @@ func tellsOfRottenCheckpoint(t *testing.T, rename func(*world, *sim.Node, string
 
 func TestARecoveryIsNotToldOfARottenCheckpointWithoutAHash(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, tellsOfRottenCheckpoint(t, (*world).dropHash))
+	require.NoError(t, tellsOfRottenCheckpoint(t, (*world).dropHash))
+}
+
+func TestAStartGivesACheckpointItsHashOnlyIfItLoads(t *testing.T) {
+	t.Parallel()
+	w, older, newer := afterTwoOwnCheckpoints(t)
+	w.restartEach(func(n *sim.Node) {
+		w.dropHash(n, older[n])
+		w.rot(n, newer[n])
+		w.dropHash(n, newer[n])
+	})
+	for _, n := range w.executors() {
+		require.Contains(t, ownCheckpoints(n), older[n])
+		require.Contains(t, ownCheckpoints(n), newer[n][:strings.LastIndex(newer[n], "-")])
+	}
 }

@@ -15,6 +15,9 @@ We never saw a void checkpoint survive, only void history. The same limit now re
 
 **Option that lost.** Going back to the genesis after any lost change needs no list, but would cost states that no replay gives again.
 
-**Cost.** The note has version 2. The first start completes one of version 1 from the registry, so an executor whose first start with this release comes after such a recovery still knows only the newest.
+**Cost.** The note has version 2. The first start completes one of version 1 from the registry.
+
+**A note that lacks some.** That start can come after such a recovery, and a note can be damaged. A test showed the same void history in both cases. The folder then keeps nothing past the state that it goes on from, since that state is sound.
+Making all history a gap lost: every executor would do so at once, and no replay gives the history of batches that were given up earlier.
 
 **Tests.** `TestARecoveryThatUndoesTwoGiveUpsKeepsNothingOfEither` and `TestAGiveUpThatWasUndoneHidesNoneOfTheNextEra`.

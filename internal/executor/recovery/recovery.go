@@ -58,6 +58,7 @@ func (o *Opening) Open(origin replica.Origin, program replica.Program, kept wire
 	if err := rewindStores(cfg, kept); err != nil {
 		return nil, nil, err
 	}
+	hashOwn(cfg, origin)
 	loaded, saved, err := load(o, origin)
 	if err != nil {
 		return nil, nil, err

@@ -5,16 +5,13 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"syscall"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/checkpoint"
-	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -29,7 +26,7 @@ func (r *redoneSlots) Code(c *codec.Coder) {
 }
 
 // redone lists the wire.Redos that all in the data folder was computed under, the oldest first. The registry forgets those that
-// a recovery loses. Version 1 has only the newest.
+// a recovery loses.
 type redone []redoneSlots
 
 func redoneOf(redos wire.Redos) (list redone) {
@@ -39,14 +36,21 @@ func redoneOf(redos wire.Redos) (list redone) {
 	return list
 }
 
-func (r *redone) Code(c *codec.Coder) {
+// redoneNote is the file that has them.
+type redoneNote struct {
+	list redone
+	// partial says that it may lack some. Version 1 has only the newest.
+	partial bool
+}
+
+func (r *redoneNote) Code(c *codec.Coder) {
 	version := uint8(2)
 	if c.VersionUpTo(&version, 2); version == 1 {
-		*r = make(redone, 1)
-		(*r)[0].Code(c)
+		r.list, r.partial = make(redone, 1), true
+		r.list[0].Code(c)
 		return
 	}
-	codec.List(c, (*[]redoneSlots)(r), math.MaxInt32)
+	codec.List(c, (*[]redoneSlots)(&r.list), math.MaxInt32)
 }
 
 // Redoing brings a data folder in line with the chain's wire.Redos, before an executor uses it. A process knows one list
@@ -60,7 +64,7 @@ type Redoing struct {
 	cfg     node.Config
 	ofEra   wire.Slot // the last of the folder's slots that the present era has
 	redos   wire.Redos
-	noted   redone
+	noted   redoneNote
 	pending wire.Redos
 	saved   *checkpoint.Series // nil if the store is empty or damaged
 }
@@ -73,15 +77,23 @@ func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, erro
 		return nil, err
 	}
 	if codec.Decode(data, &r.noted) != nil {
-		r.noted = nil // without the note, all are redone
+		r.noted = redoneNote{partial: !errors.Is(err, fs.ErrNotExist)} // without the note, all are redone
 	}
+	mayHaveLost := len(r.noted.list) == 0 && kept != run.AllKept
 	var done wire.Slot // the folder is in line with the present era's changes up to it
 	present := redoneOf(redos)
-	for _, was := range r.noted {
+	for _, was := range r.noted.list {
 		if was.through > kept && !slices.Contains(present, was) { // the era has lost that change
-			r.Kept, done = min(r.Kept, was.from-1), max(done, kept)
+			r.Kept, done, mayHaveLost = min(r.Kept, was.from-1), max(done, kept), true
 		} else {
 			done = was.through
+		}
+	}
+	// A lost change that the note lacks may have left void history. But a slot that runs again is saved only once the log is past
+	// that change. So a state of a kept slot is sound, and so is the history up to it.
+	if r.noted.partial && mayHaveLost {
+		if r.Kept, err = stateUpTo(cfg, redos, r.Kept); err != nil {
+			return nil, err
 		}
 	}
 	if len(redos) == 0 {
@@ -103,6 +115,26 @@ func PlanRedo(cfg node.Config, redos wire.Redos, kept wire.Slot) (*Redoing, erro
 		r.Kept = min(r.Kept, redo.From-1)
 	}
 	return r, nil
+}
+
+// stateUpTo returns the slot of the newest state up to a slot that the stores or the shelf have, or zero.
+func stateUpTo(cfg node.Config, redos wire.Redos, upTo wire.Slot) (newest wire.Slot, _ error) {
+	s := shelfOf(cfg)
+	for _, name := range []string{asideName, storeName} {
+		if slot, err := checkpoint.Rewound(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), s.owner, upTo); err == nil {
+			newest = max(newest, slot)
+		} else if refused(err) {
+			return 0, err
+		}
+	}
+	if named := redos.Checkpoint(); named != nil {
+		newest = max(newest, min(named.Slot, upTo))
+	}
+	files, err := s.ownFiles(redos, upTo)
+	if len(files) > 0 {
+		newest = max(newest, files[0].slot)
+	}
+	return newest, err
 }
 
 func (r *Redoing) path(name string) string { return r.cfg.FS.PathJoin(r.cfg.Dir, name) }
@@ -145,30 +177,8 @@ func (r *Redoing) Begin() error {
 // knows less of the registry than the last one did.
 func (r *Redoing) Finish() error {
 	present := redoneOf(r.redos)
-	if slices.Equal(present, r.noted) {
+	if slices.Equal(present, r.noted.list) && !r.noted.partial {
 		return nil
 	}
-	return disklog.WriteFile(r.cfg.FS, r.path(redoneName), codec.Encode(&present))
-}
-
-// firstState is what an executor with an empty store goes on from: its newest own checkpoint that loads, or the newest that the
-// log names, or the genesis.
-func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replica.Replica, error) {
-	s, redos := shelfOf(cfg), cfg.Network.Redos(cfg.Self.Chain, 0)
-	files, err := s.ownFiles(redos, run.AllKept)
-	if err != nil {
-		return nil, err
-	}
-	for _, f := range files { // also a damaged one, which may still give its root
-		if f.refusal != nil {
-			return nil, f.refusal
-		}
-		// The whole file has just been read, so an error of the system passes, or is that of the pages.
-		r, err := s.load(o, pages, f.path)
-		if _, system := errors.AsType[syscall.Errno](err); err == nil || system {
-			return r, err
-		}
-		cfg.Log.Warn("the executor's own checkpoint is damaged, and is passed over", "error", err)
-	}
-	return s.loadNamed(o, pages, redos.Checkpoint())
+	return disklog.WriteFile(r.cfg.FS, r.path(redoneName), codec.Encode(&redoneNote{list: present}))
 }

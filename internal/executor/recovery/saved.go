@@ -45,7 +45,7 @@ func savedFor(cfg node.Config, ask *wire.AskSavedState) (slot wire.Slot, _ error
 	if slot, err = checkpoint.Rewound(cfg.FS, cfg.FS.PathJoin(cfg.Dir, storeName), s.owner, kept); slot == 0 && err == nil {
 		var files []ownFile
 		files, err = s.ownFiles(redos, ask.Final)
-		if at := slices.IndexFunc(files, func(f ownFile) bool { return !f.damaged }); at >= 0 {
+		if at := slices.IndexFunc(files, func(f ownFile) bool { return f.sound || f.refusal != nil }); at >= 0 {
 			slot, err = files[at].slot, files[at].refusal
 		}
 	}

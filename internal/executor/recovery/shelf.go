@@ -2,14 +2,10 @@ package recovery
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
-	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,8 +43,6 @@ func (s shelf) path(format string, args ...any) string {
 func (s shelf) named(slot wire.Slot, file sig.Hash) string { return s.path("%d-%s", slot, file) }
 func (s shelf) before(slot wire.Slot) string               { return s.path("before-%d", slot) }
 func (s shelf) lost(era sig.Hash) string                   { return s.path("lost-%x", era[:8]) }
-
-func ownPrefix(era sig.Hash) string { return fmt.Sprintf("own-%x", era[:8]) }
 
 func (s shelf) has(path string) bool {
 	_, err := s.fs.Stat(path)
@@ -151,60 +145,4 @@ func (s shelf) loadNamed(o replica.Origin, pages *state.Folder, c *wire.Checkpoi
 func (s shelf) holds(path string, c *wire.Checkpoint) bool {
 	found, err := s.describe(path)
 	return err == nil && found.File == c.File
-}
-
-// keepOwn exports a state under a name that has the file's hash. So it can only replace a file that was meant to have the same bytes.
-func (s shelf) keepOwn(saved *checkpoint.Series, era sig.Hash) error {
-	draft, sum := s.path("draft-%x", s.owner[:8]), sha256.New()
-	// The sum comes first, since a file may change the bytes that it is given.
-	if err := s.put(draft, func(to io.Writer) error { return saved.Export(io.MultiWriter(sum, to), era) }); err != nil {
-		return fmt.Errorf("keeping the chain's state in %s: %w", s.dir, err)
-	}
-	return durable.Rename(s.fs, draft, s.path("%s-%d-%s", ownPrefix(era), saved.End().Slot, sig.Hash(sum.Sum(nil))))
-}
-
-// ownFile is one of the executor's own checkpoints. One whose name has no hash, as in release 0.4.0, is neither sound nor damaged.
-type ownFile struct {
-	path           string
-	slot           wire.Slot
-	sound, damaged bool
-	refusal        error // of the system to read it
-}
-
-// ownFiles lists those up to a slot that still stand, newest first.
-func (s shelf) ownFiles(redos wire.Redos, upTo wire.Slot) (files []ownFile, _ error) {
-	names, err := s.fs.List(s.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	slices.Sort(names)
-	eras := []sig.Hash{s.network.ID}
-	for _, era := range s.network.Eras() {
-		eras = append(eras, era.Name(s.network))
-	}
-	for _, name := range names {
-		at := slices.IndexFunc(eras, func(era sig.Hash) bool { return strings.HasPrefix(name, ownPrefix(era)) })
-		if at < 0 || strings.Contains(name, ".") { // an unfinished file has a suffix
-			continue
-		}
-		f, sum := ownFile{path: s.fs.PathJoin(s.dir, name)}, ""
-		_, _ = fmt.Sscanf(name, ownPrefix(eras[at])+"-%d-%s", &f.slot, &sum)
-		switch c, err := s.describe(f.path); {
-		case refused(err):
-			f.refusal = err
-		case err != nil:
-			continue
-		case sum == "":
-			f.slot = c.Slot
-		case c.Slot != f.slot: // the heading is damaged
-			continue
-		default:
-			f.sound, f.damaged = sum == c.File.String(), sum != c.File.String()
-		}
-		if kept, _ := s.network.KeptOf(eras[at]); f.slot > 0 && f.slot <= min(kept, upTo) && !redos.Voids(f.slot) {
-			files = append(files, f)
-		}
-	}
-	slices.SortStableFunc(files, func(a, b ownFile) int { return cmp.Compare(b.slot, a.slot) })
-	return files, nil
 }
