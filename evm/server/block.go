@@ -26,6 +26,7 @@ type chain struct {
 	options wire.EVMOptions
 	config  machine.Config
 	store   *store
+	catchUp *catchUp
 	sponsor *sponsor
 	// versionAt gives the application's.
 	versionAt func(client.Slot) uint32
@@ -96,10 +97,9 @@ func (c *chain) firstBlock(genesis *machine.Genesis, identity []byte) *block {
 	return b
 }
 
-// add takes the outcomes of the next slot of a block that is open, and applies them to the state.
-func (b *block) add(outcomes []client.ChainOutcome, rules wire.Rules, state *overlay) error {
+// decodeSlot gives the transactions and credits in a slot's outcomes.
+func decodeSlot(outcomes []client.ChainOutcome, rules wire.Rules) ([]*minedTx, error) {
 	const perWorker = 64 // take half a millisecond
-	b.header.Nonce = types.EncodeNonce(uint64(outcomes[0].Slot))
 	parts := slices.Collect(slices.Chunk(outcomes, perWorker))
 	decoded := make([][]*minedTx, len(parts))
 	var workers errgroup.Group
@@ -110,14 +110,7 @@ func (b *block) add(outcomes []client.ChainOutcome, rules wire.Rules, state *ove
 		})
 	}
 	err := workers.Wait()
-	for _, m := range slices.Concat(decoded...) {
-		if state.apply(m.record); m.tx == nil {
-			b.body.credits = append(b.body.credits, credit{b.count, *m.record})
-		} else {
-			b.addTx(m)
-		}
-	}
-	return err
+	return slices.Concat(decoded...), err
 }
 
 // decodeOutcomes does all that needs no earlier outcome, such as hashing. It gives a credit no transaction.

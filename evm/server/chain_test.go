@@ -126,20 +126,27 @@ type testServer struct {
 	stop     func() // leaves the disk open
 }
 
-func openTestServer(t testing.TB, fs vfs.FS) *testServer {
+func openTestChain(t testing.TB, fs vfs.FS) *chain {
 	c := &chain{options: wire.EVMOptions{ChainID: 1, BlockMillis: 250}, config: testGenesis().Config, versionAt: func(client.Slot) uint32 { return 1 }}
 	c.rulesAt = func(client.Slot) wire.Rules { return wire.NewestRules }
 	d, err := openDisk(fs, "store", nil, func() (*block, error) { return c.firstBlock(testGenesis(), nil), nil }, func(error) {})
 	require.NoError(t, err)
 	c.store = newStore(d)
+	return c
+}
+
+func openTestServer(t testing.TB, fs vfs.FS) *testServer {
+	c := openTestChain(t, fs)
+	c.catchUp = newCatchUp(func(context.Context) (client.Slot, error) { return 0, nil })
 	ctx, cancel := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
+	writer.Go(func() { assert.NoError(t, c.catchUp.run(ctx)) })
 	writer.Go(func() { assert.NoError(t, c.store.write(ctx)) })
 	methods := newMethods(c, newPool(c, 0), newIntake())
 	web := httptest.NewServer(methods)
 	cursor, err := wire.ParseCursor(cmp.Or(c.store.head().next.cursor, "1"))
 	require.NoError(t, err)
-	s := &testServer{chain: c, t: t, follower: newFollower(c, func(*block) {}), next: cursor.Slot}
+	s := &testServer{chain: c, t: t, follower: newFollower(c, func([]*minedTx) {}, func(*block) {}), next: cursor.Slot}
 	s.Client, err = rpc.Dial(strings.Replace(web.URL, "http", "ws", 1))
 	require.NoError(t, err)
 	s.stop = sync.OnceFunc(func() {

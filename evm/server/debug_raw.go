@@ -48,10 +48,8 @@ func (a rawAPI) GetRawReceipts(at rpc.BlockNumberOrHash) ([]hexutil.Bytes, error
 }
 
 func (a rawAPI) GetRawTransaction(hash common.Hash) (hexutil.Bytes, error) {
-	if t := a.pool.transaction(hash); t != nil {
-		return t.raw, nil
-	} else if m := a.chain.store.transaction(hash); m != nil {
-		return m.tx.MarshalBinary()
+	if tx, _, _ := a.pool.find(a.chain.store, hash); tx != nil {
+		return tx.MarshalBinary()
 	}
 	return nil, errNoTransaction
 }

@@ -8,6 +8,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/quirk"
@@ -20,20 +22,21 @@ const idleBlockInterval = time.Second
 // follower makes blocks of a chain's outcomes.
 type follower struct {
 	chain    *chain
+	onSlot   func([]*minedTx) // is told once the store has them
 	onBlock  func(*block)
 	presence *presence
 
 	blocks wire.EVMBlocks
 	cursor wire.Cursor // after the span that it is taking
-	open   *block
-	state  *overlay // with the open block's changes
+	open   *openBlock
 	// nextTick fires when only an outcome is lacking to close a block.
 	nextTick *time.Timer
 }
 
-func newFollower(c *chain, onBlock func(*block)) *follower {
+func newFollower(c *chain, onSlot func([]*minedTx), onBlock func(*block)) *follower {
 	return &follower{
-		chain: c, onBlock: onBlock, presence: newPresence(c.newestSlot), blocks: c.store.head().next.blocks, nextTick: time.NewTimer(0),
+		chain: c, onSlot: onSlot, onBlock: onBlock, presence: newPresence(c.newestSlot),
+		blocks: c.store.head().next.blocks, nextTick: time.NewTimer(0),
 	}
 }
 
@@ -78,6 +81,9 @@ func (f *follower) take(ctx context.Context, span *client.Span) (err error) {
 		count := sort.Search(len(rest), func(i int) bool { return rest[i].Slot > rest[0].Slot })
 		err, rest = f.takeSlot(ctx, rest[:count]), rest[count:]
 	}
+	if err == nil {
+		f.chain.catchUp.reach(span.Until)
+	}
 	return err
 }
 
@@ -96,7 +102,7 @@ func (c *chain) checkFormat() error {
 func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome) error {
 	slot, now, before := outcomes[0].Slot, outcomes[0].Time, f.blocks
 	number := f.blocks.Add(wire.TimeOf(now), f.chain.options)
-	if f.open != nil && f.open.number() < number {
+	if f.open != nil && f.open.block.number() < number {
 		if err := f.close(ctx, slot, slot, before); err != nil {
 			return err
 		}
@@ -105,11 +111,15 @@ func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome)
 		return &client.Error{Code: client.CodeRolledBack, Rollback: &client.Rollback{Kept: head.closedBy - 1}}
 	}
 	if f.open == nil {
-		f.open, f.state = f.chain.newBlock(number, uint64(now.Unix())), overlayOn(f.chain.store.latest())
+		f.open = f.chain.store.openNext(f.chain.newBlock(number, uint64(now.Unix())))
 	}
-	if err := f.open.add(outcomes, f.chain.rulesAt(slot), f.state); err != nil {
+	mined, err := decodeSlot(outcomes, f.chain.rulesAt(slot))
+	if err != nil {
 		return err
 	}
+	f.open.block.header.Nonce = types.EncodeNonce(uint64(slot))
+	f.open.add(mined)
+	f.onSlot(mined)
 	if f.blocks.Closed < number {
 		f.nextTick.Reset(f.blocks.DueAt(f.chain.options).Std().Sub(now))
 		return nil
@@ -120,9 +130,9 @@ func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome)
 
 // close takes the slot that closes the open block, the one with which to go on, and the count of blocks before that one.
 func (f *follower) close(ctx context.Context, by, next client.Slot, blocks wire.EVMBlocks) error {
-	b, cursor := f.open, f.cursor
+	b, changes, cursor := f.open.block, f.open.state.changes, f.cursor
 	cursor.Position = wire.Position{Slot: next}
-	f.open, b.closedBy, b.next, b.body.changes = nil, by, position{cursor.String(), blocks}, f.state.changes
+	f.open, b.closedBy, b.next, b.body.changes = nil, by, position{cursor.String(), blocks}, changes
 	b.seal(f.chain.store.head().hash)
 	defer f.onBlock(b)
 	return f.chain.store.add(ctx, b)

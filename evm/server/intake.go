@@ -34,7 +34,7 @@ func (in intake) run(ctx context.Context) {
 }
 
 const (
-	// The backlog may have what has reached a block in the last longestWait and one block's time, and at least leastRoom.
+	// The backlog may have what has run in the last longestWait and one block's time, and at least leastRoom.
 	longestWait, leastRoom = 500 * time.Millisecond, 1024
 	// A burst may pass that for burstTime, unless the backlog has been refusing within calmTime.
 	burstTime, calmTime = 2 * time.Second, 5 * time.Second
@@ -42,7 +42,7 @@ const (
 	callersRoom = 32
 )
 
-// backlog counts the transactions that wait to be checked, or are on their way to a block. It refuses those that would wait for long,
+// backlog counts the transactions that wait to be checked, or are on their way to the chain. It refuses those that would wait for long,
 // before anything is spent on them. Those that wait for an earlier nonce, or that the chain has refused, do not count, since they delay nobody.
 type backlog struct {
 	window time.Duration
@@ -68,7 +68,7 @@ func (b *backlog) add(caller jsonrpc.Caller, count int) {
 	b.total, b.byCaller = b.total+count, counted(b.byCaller, caller, count)
 }
 
-// serve is told how many of the pool's transactions a block has.
+// serve is told how many of the pool's transactions a slot has.
 func (b *backlog) serve(count int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -148,7 +148,11 @@ func (s *store) logsFrom(ctx context.Context, q *logQuery, from filterPlace, to 
 // logSize is about that of the JSON of a log with this data.
 func logSize(data []byte) int { return bytesPerLog + 2*len(data) }
 
-var errRange = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
+var (
+	errRange        = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
+	errBeyondHead   = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "block range extends beyond current head block")
+	errUnknownBlock = errors.New("unknown block")
+)
 
 // logsAPI has the methods that search logs.
 type logsAPI struct {
@@ -164,11 +168,11 @@ func (a logsAPI) GetLogs(ctx context.Context, q logQuery) (any, error) {
 	case q.BlockHash != nil:
 		b := s.hashed(*q.BlockHash)
 		if b == nil {
-			return nil, errors.New("unknown block")
+			return nil, errUnknownBlock
 		}
 		from, to = b.number(), b.number()
 	case to > newest: // an answer would tell an indexer that those blocks have no logs
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "block range extends beyond current head block")
+		return nil, errBeyondHead
 	case from > to:
 		return nil, errRange
 	}

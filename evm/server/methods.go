@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -27,11 +28,19 @@ func newMethods(c *chain, p *pool, in intake) *jsonrpc.Server {
 	s.Register("web3", jsonrpc.Quick, web3API{})
 	s.Register("harborline", jsonrpc.Waiting, bundlesAPI{c, newFailures(), newDryRuns()})
 
+	s.CatchUp, s.Lacks = c.catchUp.await, lacks
+	s.CatchUpFor("eth_getTransactionCount", "eth_fillTransaction", "eth_estimateGas")
+
 	s.Refuse("the server holds no keys, so sign in the client, and use eth_sendRawTransaction",
 		"eth_sendTransaction", "eth_sign", "eth_signTransaction", "eth_signTypedData_v4", "personal_sign")
 	s.Refuse("the state has no Patricia trie", "eth_getProof")
 	s.Refuse("blocks of the Osaka fork have no access list", "eth_getBlockAccessList", "debug_getRawBlockAccessList")
 	return s
+}
+
+// lacks reports whether an answer says that the server has no such block or transaction.
+func lacks(result []byte, err error) bool {
+	return string(result) == "null" || slices.Contains([]error{errNoBlock, errUnknownBlock, errBeyondHead, errNoTransaction}, err)
 }
 
 // chainAPI has the methods that describe the chain.

@@ -29,13 +29,14 @@ const (
 	bytesPerPooled               = 1024 // besides its own
 	maxNoncesAhead               = 1 << 14
 	maxIdleCarriers              = 1 << 15
-	maxWatchers                  = 64 // of one transaction
+	maxWatchers                  = 64  // of one transaction
+	maxUntakenSlots              = 256 // past which the follower waits for the pool
 	// pooledLife is how long a transaction waits behind a gap, or for a chain that does not take it.
 	pooledLife = 10 * time.Minute
-	// A sender's window is how many of its transactions may be sent and not yet in a block. One that is refused takes all later ones
-	// down with it. So the window halves at a refusal, and grows by one with each transaction that reaches a block.
+	// A sender's window is how many of its transactions may be sent and not yet have run. One that is refused takes all later ones
+	// down with it. So the window halves at a refusal, and grows by one with each transaction that runs.
 	firstWindow, leastWindow = 1024, 4
-	// A pause follows a refusal that may pass. It doubles until one of the sender's transactions is in a block.
+	// A pause follows a refusal that may pass. It doubles until one of the sender's transactions has run.
 	firstPause, longestPause = 50 * time.Millisecond, 800 * time.Millisecond
 )
 
@@ -46,12 +47,14 @@ var (
 	errReserved    = errors.New("authority already reserved: an authorization in the pool uses this nonce")
 	errPoolFull    = errors.New("txpool is full")
 	errReplaced    = errors.New("another transaction has taken its nonce")
+	errNonceUsed   = fmt.Errorf("%w: %w", core.ErrNonceTooLow, errReplaced)
 	errExpired     = errors.New("it waited too long, and was dropped")
 	errCrowdedOut  = errors.New("it fell behind a gap in nonces while the pool was crowded, and was dropped")
 	errAbandoned   = errors.New("the server has stopped following it, and it may still commit")
 )
 
-// pool carries transactions into the log, each sender's in the order of their nonces, until they are in a block.
+// pool carries transactions into the log, each sender's in the order of their nonces, until they have run. It goes by the newest
+// outcomes, which may be in no block yet.
 //
 // Every attempt is a submission with a new id, so no copy can use a transaction up. Only its nonce keeps it from running twice.
 type pool struct {
@@ -69,11 +72,11 @@ type pool struct {
 // destination is the chain, as the pool needs it.
 type destination interface {
 	checkTx(raw []byte) (*types.Transaction, common.Address, error)
-	latest() record.State
+	latest() record.State // after the newest outcome
 	send(method string, args any, carrier *client.Key, final func(*client.Outcome, error)) error
 }
 
-func (c *chain) latest() record.State { return c.store.latest() }
+func (c *chain) latest() record.State { return c.store.newestState() }
 
 // sender has transactions in the pool.
 type sender struct {
@@ -84,8 +87,8 @@ type sender struct {
 	authorized map[uint64]int // how many of txs use a nonce by an authorization
 	lowest     uint64         // txs has no lower nonce
 	next       uint64         // all lower nonces are used, or on their way
-	mined      uint64         // all lower nonces are in blocks
-	gapless    uint64         // all lower nonces are in blocks, in txs, or authorized
+	mined      uint64         // the chain has used all lower nonces
+	gapless    uint64         // all lower nonces are used, in txs, or authorized
 	cost       big.Int        // of txs
 	window     uint64
 	pausing    bool
@@ -100,6 +103,8 @@ type pooledTx struct {
 	added  time.Time
 	caller jsonrpc.Caller
 	sent   bool
+	// cameGapped says that an earlier nonce was missing when it came.
+	cameGapped bool
 	// authorized has the further nonces of its sender that it uses, and relayed those of other accounts.
 	authorized []uint64
 	relayed    []accountNonce
@@ -112,7 +117,7 @@ type pooledTx struct {
 	watchers []*watcher
 }
 
-// watcher is told once that a transaction has left the pool, and why, unless it is in a block. It must not block.
+// watcher is told once that a transaction has left the pool, and why, unless it has run. It must not block.
 type watcher func(why error)
 
 func newPool(c destination, blockTime time.Duration) *pool {
@@ -184,7 +189,7 @@ func (p *pool) send(s *sender, t *pooledTx) bool {
 	err := p.chain.send(record.MethodTx, t.raw, s.carrier, func(o *client.Outcome, err error) {
 		if err != nil {
 			go p.failed(t, client.Reason{}, !client.IsRefused(err))
-		} else if !o.Committed() && o.Reason.Name != machine.ErrNonceLow.Code { // for which a block is coming
+		} else if !o.Committed() && o.Reason.Name != machine.ErrNonceLow.Code { // the outcome that has used the nonce is coming
 			go p.failed(t, o.Reason, false)
 		}
 	})
@@ -293,8 +298,8 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 	}
 	t := &pooledTx{tx: tx, raw: raw, from: from, added: time.Now(), caller: caller}
 	t.authorized, t.relayed = authorizedBy(tx, from)
-	gapped := tx.Nonce() > p.firstUnused(from, s, nonce)
-	if err := p.enter(t, gapped || (tx.Nonce() > nonce && balance.CmpBig(owed) < 0)); err != nil {
+	t.cameGapped = tx.Nonce() > p.firstUnused(from, s, nonce)
+	if err := p.enter(t, t.cameGapped || (tx.Nonce() > nonce && balance.CmpBig(owed) < 0)); err != nil {
 		return nil, err
 	}
 	if old != nil {
@@ -303,7 +308,7 @@ func (p *pool) add(raw []byte, caller jsonrpc.Caller, w *watcher) (*pooledTx, er
 	s.txs[tx.Nonce()] = t
 	s.cost.Add(&s.cost, tx.Cost())
 	s.countAuthorized(t, 1)
-	p.relayed.set(t, !gapped)
+	p.relayed.set(t, !t.cameGapped)
 	t.watch(w)
 	return t, nil
 }
@@ -357,14 +362,36 @@ func (p *pool) remove(s *sender, t *pooledTx, why error) {
 	t.watchers = nil
 }
 
-// onBlock comes once the store has the block. It goes by the nonces that were written, since another server's transaction, an
+// follow gives the follower a function for each slot's transactions. The pool takes them in order, but on a goroutine of its own, since
+// it may then have many transactions to sign.
+func (p *pool) follow(ctx context.Context) func([]*minedTx) {
+	slots := make(chan []*minedTx, maxUntakenSlots)
+	go func() {
+		for {
+			select {
+			case mined := <-slots:
+				p.onSlot(mined)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return func(mined []*minedTx) {
+		select {
+		case slots <- mined:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// onSlot comes once the store has the slot. It goes by the nonces that were written, since another server's transaction, an
 // authorization or a creation may have used one.
-func (p *pool) onBlock(b *block) {
+func (p *pool) onSlot(mined []*minedTx) {
 	var served int
 	defer func() { p.backlog.serve(served) }()
-	for _, m := range b.txs {
+	for _, m := range mined {
 		for _, w := range m.record.Writes {
-			if address, nonce, ok := w.Nonce(); ok {
+			if address, nonce, ok := w.Nonce(); ok && m.tx != nil {
 				served += p.dropUsed(address, nonce, m.tx.Hash())
 			}
 		}
@@ -383,7 +410,7 @@ func (p *pool) dropUsed(address common.Address, nonce uint64, mined common.Hash)
 			p.remove(s, t, nil)
 			s.window, s.lastPause, served = s.window+1, 0, 1
 		} else if t != nil {
-			p.remove(s, t, errReplaced)
+			p.remove(s, t, errNonceUsed)
 		}
 	}
 	return served
@@ -441,7 +468,7 @@ func (p *pool) firstUnused(address common.Address, s *sender, nonce uint64) uint
 
 func (s *sender) uses(nonce uint64) bool { return s.txs[nonce] != nil || s.authorized[nonce] > 0 }
 
-// reach notes the sender's nonce after a block.
+// reach notes the sender's nonce after an outcome.
 func (s *sender) reach(nonce uint64) { s.mined, s.next = max(s.mined, nonce), max(s.next, nonce) }
 
 // firstMissing is the first nonce, from the chain's on, that the pool lacks.

@@ -20,7 +20,6 @@ import (
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
-	"harborline.example/harborline/internal/knownbug"
 )
 
 // fakeDestination has one rich sender, and ends attempts when it is told to.
@@ -98,7 +97,7 @@ func (d *fakeDestination) mine(shed func() bool) {
 		}
 	}
 	synctest.Wait()
-	d.onBlock(b)
+	d.onSlot(b.txs)
 	time.Sleep(250 * time.Millisecond)
 }
 
@@ -331,24 +330,4 @@ func TestAnothersTransactionUsesAnAuthorizedNonceOnlyWhileItIsOnItsWay(t *testin
 		require.Zero(t, p.pendingNonce(testSender))
 		require.NoError(t, offer(&types.DynamicFeeTx{}))
 	})
-}
-
-func TestAnAuthorizationInAnotherServersPoolUsesItsSendersNonce(t *testing.T) {
-	chain := signedDestination{new(fakeDestination)}
-	offer := func(p *pool, tx types.TxData) error {
-		raw, err := types.NewTx(tx).MarshalBinary()
-		require.NoError(t, err)
-		_, err = p.add(raw, 0, nil)
-		return err
-	}
-	own, err := types.SignSetCode(testKey, types.SetCodeAuthorization{Nonce: 1})
-	require.NoError(t, err)
-	one, other, payment := newPool(chain, 0), newPool(chain, 0), &types.DynamicFeeTx{Nonce: 1}
-	require.NoError(t, offer(one, &types.SetCodeTx{ChainID: uint256.NewInt(1), AuthList: []types.SetCodeAuthorization{own}}))
-	require.Error(t, offer(one, payment))
-	var broken error
-	if offer(other, payment) == nil {
-		broken = errors.New("the other server accepted a payment whose nonce the authorization will use")
-	}
-	knownbug.Shows(t, broken)
 }

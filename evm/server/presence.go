@@ -34,10 +34,7 @@ func newPresence(newest func(context.Context) client.Slot) *presence {
 // note takes each span once the follower has it.
 func (p *presence) note(span *client.Span) {
 	p.last.Store(&progress{span.Until, p.last.Load().outcomes + len(span.Outcomes), time.Now()})
-	select {
-	case p.moved <- struct{}{}:
-	default:
-	}
+	signal(p.moved)
 }
 
 // lap returns a time before which the follower lacks nothing, unless the context ends. It needs a recent span too, since a gateway

@@ -94,16 +94,14 @@ func serve(ctx context.Context, c *chain, d *disk, entry *door, meters *metrics)
 // serveUntilRollback leaves nothing that knows of a block but the disk: no cache, pool, filter or subscription.
 func serveUntilRollback(ctx context.Context, c chain, d *disk, entry *door, meters *metrics) (err error) {
 	defer catchReadFailure(&err)
-	c.store = newStore(d)
+	c.store, c.catchUp = newStore(d), newCatchUp(c.lastOutcome)
 	if c.config, err = machine.ConfigIn(c.store.latest()); err != nil {
 		return err
 	}
 	p, in := newPool(&c, time.Duration(c.options.BlockMillis)*time.Millisecond), newIntake()
-	f := newFollower(&c, func(b *block) {
-		go p.onBlock(b) // which may have many transactions to sign
-		meters.onBlock(b, p)
-	})
 	group, ctx := errgroup.WithContext(ctx)
+	f := newFollower(&c, p.follow(ctx), func(b *block) { meters.onBlock(b, p) })
+	group.Go(func() error { return c.catchUp.run(ctx) })
 	group.Go(func() error { return f.run(ctx) })
 	group.Go(func() error { return c.store.write(ctx) })
 	group.Go(func() error { in.run(ctx); return nil })

@@ -31,6 +31,7 @@ type store struct {
 	shown  atomic.Pointer[shown]
 	change sync.Mutex // of shown
 	newest stateCache
+	open   atomic.Pointer[openBlock] // nil while the newest block has all outcomes
 }
 
 // shown never changes.
@@ -54,6 +55,7 @@ func (s *store) add(ctx context.Context, b *block) error {
 	s.shown.Store(&shown{append(before.recent, b), make(chan struct{})})
 	s.change.Unlock()
 	close(before.grown)
+	s.endOpen()
 	select {
 	case s.unwritten <- b:
 		return nil

@@ -215,13 +215,16 @@ func BenchmarkBusyBlocks(b *testing.B) {
 		stages[stage] += time.Since(began)
 	}
 	for number := uint64(1); b.Loop(); number++ {
-		open, state := s.newBlock(number, 0), overlayOn(s.store.latest())
+		next := s.store.openNext(s.newBlock(number, 0))
 		timed("add", func() {
 			for _, outcomes := range l.slots {
-				require.NoError(b, open.add(outcomes, wire.NewestRules, state))
+				mined, err := decodeSlot(outcomes, wire.NewestRules)
+				require.NoError(b, err)
+				next.add(mined)
 			}
 		})
-		open.body.changes = state.changes
+		open := next.block
+		open.body.changes = next.state.changes
 		timed("seal", func() { open.seal(common.Hash{}) })
 		timed("write", func() { require.NoError(b, s.store.disk.write(open)) })
 		timed("receipts", func() {

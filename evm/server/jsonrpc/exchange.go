@@ -19,6 +19,8 @@ type exchange struct {
 	caller Caller
 	socket *socket // nil over HTTP
 	batch  bool
+	// caughtUp is only for the calls that do not wait, which are made one after another.
+	caughtUp bool
 
 	heldCalls              int
 	heldLarge, answerBytes atomic.Int64
@@ -113,6 +115,9 @@ func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) 
 	if waits {
 		return x.conclude(ctx, c, began, x.await(ctx, c))
 	}
+	if c.method.catchesUp {
+		x.catchUp(ctx)
+	}
 	return x.conclude(ctx, c, began, func() (any, error) {
 		if x.Refusal != nil {
 			if err := x.Refusal(); err != nil {
@@ -121,6 +126,14 @@ func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) 
 		}
 		return c.method.call(ctx, c.Params)
 	})
+}
+
+// catchUp takes no turn, so it holds up no other request.
+func (x *exchange) catchUp(ctx context.Context) {
+	if !x.caughtUp {
+		x.CatchUp(ctx)
+		x.caughtUp = true
+	}
 }
 
 // await makes a call that waits for the network, for which it needs no turn.
@@ -151,6 +164,7 @@ func (x *exchange) await(ctx context.Context, c *call) Result {
 // conclude gives the answer with a call's result.
 func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, result Result) (answer []byte) {
 	var failed error
+	var again bool
 	refused := x.inTurn(ctx, c.method.class, func() (noRoom error) {
 		if err := x.holdAnswer(0); err != nil { // so a batch whose answer is too large does no more work
 			return err
@@ -176,12 +190,19 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 		if failed != nil && x.ctx.Err() != nil { // Close may be the only cause
 			failed = errCutShort
 		}
+		if again = x.Lacks != nil && !c.method.class.waits() && !x.caughtUp && x.Lacks(text, failed); again {
+			return nil
+		}
 		answer = c.answer(text, failed)
 		if err := x.holdAnswer(len(answer)); err != nil || pages == nil || answer == nil {
 			return err
 		}
 		return x.holdPages(pages)
 	})
+	if again {
+		x.catchUp(ctx)
+		return x.conclude(ctx, c, began, result)
+	}
 	if x.Observe != nil {
 		x.Observe(c.Method, time.Since(began), cmp.Or(refused, failed))
 	}

@@ -46,6 +46,7 @@ type method struct {
 	hasContext bool
 	params     []reflect.Type
 	absence    error // why it cannot be called
+	catchesUp  bool
 }
 
 // Register offers each exported method of the receivers: GetLogs as namespace_getLogs.
@@ -67,6 +68,13 @@ func (s *Server) Register(namespace string, class Class, receivers ...any) {
 func (s *Server) Refuse(why string, names ...string) {
 	for _, name := range names {
 		s.methods[name] = &method{absence: Errorf(CodeNoMethod, "the method %s does not exist here: %s", name, why)}
+	}
+}
+
+// CatchUpFor names registered methods whose answers must not be out of date.
+func (s *Server) CatchUpFor(names ...string) {
+	for _, name := range names {
+		s.methods[name].catchesUp = true
 	}
 }
 

@@ -48,6 +48,10 @@ type Server struct {
 	Observe func(method string, took time.Duration, err error)
 	// Refusal, if not nil, may give an error in place of any call that does not wait for the network.
 	Refusal func() error
+	// CatchUp waits until the server knows all that another may have told a caller. It comes once for a request at most: before a method
+	// that CatchUpFor names, or after an answer of which Lacks holds, whose call is then made again. Both are set, or neither.
+	CatchUp func(context.Context)
+	Lacks   func(result []byte, err error) bool
 	// Proxies are believed about who calls. A new server believes those on its own machine.
 	Proxies access.Proxies
 
