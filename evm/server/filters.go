@@ -126,11 +126,16 @@ func (a filtersAPI) NewFilter(ctx context.Context, q logQuery) (string, error) {
 	}})
 }
 
+// hashesFor is how many a poll has room for.
+func hashesFor(ctx context.Context) int {
+	return max(jsonrpc.RoomOf(ctx)/(len(`"0x",`)+2*common.HashLength), 1)
+}
+
 func (a filtersAPI) NewBlockFilter(ctx context.Context) (string, error) {
 	const maxHashes = 1 << 14
-	return a.filters.add(ctx, a.store.head().number()+1, &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
-		hashes := []common.Hash{}
-		for last := a.store.head().number(); next.number <= last && len(hashes) < maxHashes; next.number++ {
+	return a.filters.add(ctx, a.store.head().number()+1, &filter{changes: func(ctx context.Context, next filterPlace) (any, filterPlace, error) {
+		hashes, most := []common.Hash{}, min(hashesFor(ctx), maxHashes)
+		for last := a.store.head().number(); next.number <= last && len(hashes) < most; next.number++ {
 			hashes = append(hashes, a.store.numbered(next.number).hash)
 		}
 		return hashes, next, nil
@@ -138,8 +143,8 @@ func (a filtersAPI) NewBlockFilter(ctx context.Context) (string, error) {
 }
 
 func (a filtersAPI) NewPendingTransactionFilter(ctx context.Context) (string, error) {
-	return a.filters.add(ctx, a.arrivals.next(), &filter{changes: func(_ context.Context, next filterPlace) (any, filterPlace, error) {
-		hashes, after := a.arrivals.from(next.number, keptArrivals)
+	return a.filters.add(ctx, a.arrivals.next(), &filter{changes: func(ctx context.Context, next filterPlace) (any, filterPlace, error) {
+		hashes, after := a.arrivals.from(next.number, hashesFor(ctx))
 		return hashes, filterPlace{number: after}, nil
 	}})
 }

@@ -16,8 +16,10 @@ import (
 
 const (
 	maxQueryTerms = 1024
-	// maxLogsBytes is room for some 50,000 transfers. One block's logs may be more, since no query could split them.
-	maxLogsBytes, bytesPerLog = 32 << 20, 600
+	// maxLogsBytes is room for some 13,000 transfers. One block's logs may be more, since no query could split them.
+	maxLogsBytes = jsonrpc.UsualAnswerBytes - 1<<10
+	// bytesPerLog is no less than the JSON of any log without data.
+	bytesPerLog = 720
 )
 
 // logQuery chooses logs.
@@ -125,14 +127,15 @@ func (s *store) logs(ctx context.Context, q *logQuery, from, to uint64) (answer 
 	}), last, err
 }
 
-// logsFrom returns as many as one poll gives, which may end within a block, and the place after them.
+// logsFrom returns as many as one poll gives, and the place after them. It ends within a block only if that is its first, since
+// a client whose filter is lost goes on with the block after its last log.
 func (s *store) logsFrom(ctx context.Context, q *logQuery, from filterPlace, to uint64) ([]logView, filterPlace, error) {
-	logs, size, next := []logView{}, 0, filterPlace{number: to + 1}
+	logs, room, next := []logView{}, jsonrpc.RoomOf(ctx), filterPlace{number: to + 1}
 	err := s.eachLog(ctx, q, from.number, to, func(l logView) error {
 		at := filterPlace{uint64(l.BlockNumber), uint64(l.LogIndex)}
 		if at.number == from.number && at.log < from.log {
 			return nil
-		} else if size += logSize(l.Data); size > maxLogsBytes && len(logs) > 0 {
+		} else if room -= logSize(l.Data); room < 0 && len(logs) > 0 {
 			next = at
 			return jsonrpc.ErrTooLarge
 		}
@@ -142,10 +145,13 @@ func (s *store) logsFrom(ctx context.Context, q *logQuery, from filterPlace, to 
 	if errors.Is(err, jsonrpc.ErrTooLarge) {
 		err = nil
 	}
+	if whole := slices.IndexFunc(logs, func(l logView) bool { return uint64(l.BlockNumber) == next.number }); whole > 0 {
+		logs, next.log = logs[:whole], 0
+	}
 	return logs, next, err
 }
 
-// logSize is about that of the JSON of a log with this data.
+// logSize is no less than that of the JSON of a log with this data.
 func logSize(data []byte) int { return bytesPerLog + 2*len(data) }
 
 var (

@@ -141,7 +141,7 @@ func TestTooManyLogsAreSplitAtABlock(t *testing.T) {
 		l.slot(time.Second, client.ChainOutcome{Method: record.MethodTx, Result: codec.Encode(&record.Records{r})})
 	}
 	s.follow(l)
-	require.ErrorContains(t, s.Call(nil, "eth_getLogs", object{"fromBlock": "0x2"}), "should work: [0x2, 0x10]")
+	require.ErrorContains(t, s.Call(nil, "eth_getLogs", object{"fromBlock": "0x2"}), "should work: [0x2, 0x5]")
 	require.ErrorContains(t, s.Call(nil, "eth_getLogs", object{"toBlock": "0x15"}), "beyond current head")
 }
 
@@ -196,7 +196,7 @@ func TestFiltersGiveAllLogsThatOneAnswerHasNoRoomFor(t *testing.T) {
 			l.slot(time.Second, outcomes...)
 			s.follow(l)
 			got := make([]int, c.filters)
-			for range 3 {
+			for range c.filters * c.logs {
 				clear(pages)
 				require.NoError(t, poller.BatchCall(polls))
 				for i, page := range pages {

@@ -96,21 +96,22 @@ func (a subscriptionsAPI) receipts(only struct{ TransactionHashes []common.Hash 
 		var mined []*minedTx
 		size := 0
 		for m := range a.chain.store.transactions(b) {
-			if len(only.TransactionHashes) == 0 || slices.Contains(only.TransactionHashes, m.tx.Hash()) {
-				mined = append(mined, m)
-				size += int(m.tx.Size())
-				for _, l := range m.record.Logs {
-					size += bytesPerLog + 2*len(l.Data)
-				}
+			if len(only.TransactionHashes) > 0 && !slices.Contains(only.TransactionHashes, m.tx.Hash()) {
+				continue
 			}
-			if len(mined) == perNotice || size > noticeBytes || (len(mined) > 0 && m.index+1 == b.count) {
+			more := len(m.record.Tx) + m.receiptSize()
+			if len(mined) == perNotice || (len(mined) > 0 && size+more > noticeBytes) {
 				if err := notify(a.receiptsOf(mined)); err != nil {
 					return err
 				}
 				mined, size = nil, 0
 			}
+			mined, size = append(mined, m), size+more
 		}
-		return nil
+		if len(mined) == 0 {
+			return nil
+		}
+		return notify(a.receiptsOf(mined))
 	}), nil
 }
 

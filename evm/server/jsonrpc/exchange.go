@@ -22,10 +22,14 @@ type exchange struct {
 	// caughtUp is only for the calls that do not wait, which are made one after another.
 	caughtUp bool
 
-	heldCalls              int
-	heldLarge, answerBytes atomic.Int64
-	begun                  []func() // streams, which must follow the answer
-	paged                  []Pages  // one for each gap in the answer
+	heldCalls int
+	heldLarge atomic.Int64
+	// several calls share the room of one answer, and are refused once one has found too little.
+	several bool
+	room    atomic.Int64
+	full    atomic.Bool
+	begun   []func() // streams, which must follow the answer
+	pages   Pages    // for the gap in the answer, or nil
 }
 
 func (x *exchange) release() {
@@ -76,12 +80,18 @@ func (x *exchange) answer(ctx context.Context, request []byte) []byte {
 		}
 	}
 	admitted := x.admit(len(calls))
+	if x.several = len(calls) > 1; x.several {
+		x.room.Store(int64(UsualAnswerBytes - len(calls)*bytesPerCall))
+		ctx = context.WithValue(ctx, roomKey{}, &x.room)
+	}
 	answers, deadline := make([][]byte, len(calls)), time.Now().Add(callTime)
 	var waiting sync.WaitGroup
 	for i, text := range calls {
 		switch c, err := x.parse(text); {
 		case err != nil:
-			answers[i] = c.answer(nil, err)
+			if answers[i] = c.answer(nil, err); !x.takeRoom(len(answers[i])) {
+				answers[i] = c.answer(nil, errBatchFull)
+			}
 		case !admitted:
 			answers[i] = c.answer(nil, ErrBusy)
 		case c.method.class.waits() && batch:
@@ -166,8 +176,8 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 	var failed error
 	var again bool
 	refused := x.inTurn(ctx, c.method.class, func() (noRoom error) {
-		if err := x.holdAnswer(0); err != nil { // so a batch whose answer is too large does no more work
-			return err
+		if x.full.Load() && !c.method.class.waits() { // so a batch whose answer is too large does no more work
+			return errBatchFull
 		}
 		var text []byte
 		var pages Pages
@@ -180,7 +190,11 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 			}
 			if err != nil {
 				return err
-			} else if pages, _ = value.(Pages); pages != nil {
+			} else if pages, _ = value.(Pages); pages != nil && x.several {
+				pages = nil
+				x.full.Store(true)
+				return errBatchFull
+			} else if pages != nil {
 				text = slices.Concat([]byte("["), gap, []byte("]"))
 				return nil
 			}
@@ -197,7 +211,10 @@ func (x *exchange) conclude(ctx context.Context, c *call, began time.Time, resul
 		if err := x.holdAnswer(len(answer)); err != nil || pages == nil || answer == nil {
 			return err
 		}
-		return x.holdPages(pages)
+		if noRoom = x.holdLarge(MaxPageBytes); noRoom == nil { // now, since to wait for it later could deadlock a socket
+			x.pages = pages
+		}
+		return noRoom
 	})
 	if again {
 		x.catchUp(ctx)
@@ -233,10 +250,33 @@ func (x *exchange) encode(c *call, result any) ([]byte, error) {
 
 // holdAnswer counts a call's answer against the limit of the whole, and against the budget.
 func (x *exchange) holdAnswer(size int) error {
-	if x.answerBytes.Add(int64(size)) > MaxAnswerBytes {
+	if !x.takeRoom(size) {
+		return errBatchFull
+	} else if size > MaxAnswerBytes {
 		return ErrTooLarge
 	}
 	return x.holdLarge(size)
+}
+
+func (x *exchange) takeRoom(size int) bool {
+	more := int64(size + len("[,]") - bytesPerCall)
+	if !x.several || more <= 0 || x.room.Add(-more) >= 0 {
+		return true
+	}
+	x.room.Add(more)
+	x.full.Store(true)
+	return false
+}
+
+type roomKey struct{}
+
+// RoomOf is how many bytes a result should have at most, if its method can leave the rest for a later call. In a batch that is half of
+// what is left, so that the calls after it have room too.
+func RoomOf(ctx context.Context) int {
+	if room, shared := ctx.Value(roomKey{}).(*atomic.Int64); shared {
+		return int(room.Load()) / 2
+	}
+	return UsualAnswerBytes - bytesPerCall
 }
 
 func (x *exchange) holdLarge(size int) error {

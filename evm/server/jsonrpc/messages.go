@@ -38,6 +38,7 @@ func Errorf(code int, format string, args ...any) *Error {
 var (
 	ErrBusy      = Errorf(CodeLimit, "the server is busy: try again")
 	ErrTooLarge  = Errorf(CodeLimit, "the answer would be too large: ask for less")
+	errBatchFull = Errorf(CodeLimit, "the batch's answer has no room for this one: send the call alone")
 	errTimeout   = Errorf(CodeLimit, "the request timed out: ask for less")
 	errCutShort  = Errorf(CodeLimit, "the server is restarting: send the same request again")
 	errBrokenOff = Errorf(CodeInternal, "the answer has broken off: send the same request again")

@@ -50,13 +50,17 @@ func TestPagesComeAsOneArrayOrBreakTheConnection(t *testing.T) {
 	web := httptest.NewServer(s)
 	defer web.Close()
 	for _, ask := range []func(*testing.T, string, string) ([]byte, error){askOverHTTP, askOverASocket} {
-		answer, err := ask(t, web.URL, "["+strings.Join([]string{
-			`{"jsonrpc":"2.0","method":"t_join","params":[[[9]]]}`,
-			callOf("t_join", "[null,[1,2],[],[3],null]"), callOf("t_add", "4"), callOf("t_join", "[[]]"), callOf("t_join", "[[5]]"),
-		}, ",")+"]")
-		require.NoError(t, err)
-		require.Equal(t, "[{[1,2,3]},{4},{[]},{[5]}]", strings.ReplaceAll(string(answer), `"jsonrpc":"2.0","id":1,"result":`, ""))
-		_, err = ask(t, web.URL, callOf("t_join", "[["+strings.Repeat("1,", 10_000)+"1],[0]]"))
+		join := func(pages string) string { return callOf("t_join", pages) }
+		refusal := string(failure([]byte("1"), errBatchFull))
+		for request, want := range map[string]string{
+			join("[null,[1,2],[],[3],null]"): "{[1,2,3]}", join("[[]]"): "{[]}", "[" + join("[[5]]") + "]": "[{[5]}]",
+			"[" + callOf("t_add", "4") + "," + join("[[5]]") + "]": "[{4}," + refusal + "]",
+		} {
+			answer, err := ask(t, web.URL, request)
+			require.NoError(t, err)
+			require.Equal(t, want, strings.ReplaceAll(string(answer), `"jsonrpc":"2.0","id":1,"result":`, ""))
+		}
+		_, err := ask(t, web.URL, callOf("t_join", "[["+strings.Repeat("1,", 10_000)+"1],[0]]"))
 		require.Error(t, err)
 	}
 	s.Close()

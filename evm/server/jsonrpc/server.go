@@ -22,8 +22,11 @@ import (
 // Limits of one request.
 const (
 	MaxRequestBytes = 5 << 20
-	MaxAnswerBytes  = 64 << 20
-	MaxBatchCalls   = 1000
+	// UsualAnswerBytes is the most that viem takes. Only a call that is alone in its request gets more, up to MaxAnswerBytes.
+	UsualAnswerBytes, MaxAnswerBytes = 10 << 20, 64 << 20
+	// bytesPerCall is kept for each call of a batch, so that a refusal or a hash always has room.
+	bytesPerCall  = 1 << 10
+	MaxBatchCalls = 1000
 	// Values are counted by commas. One as short as {} may be decoded into a struct of hundreds of bytes.
 	maxValues, smallValues, bytesPerValue = 100_000, 256, 512
 
@@ -126,7 +129,7 @@ func (s *Server) servePost(ctx context.Context, w http.ResponseWriter, r *http.R
 		_, _ = w.Write(failure(nil, err))
 		return
 	}
-	if x.write(ctx, timedResponse{ctx, w}, x.answer(ctx, request)) != nil && len(x.paged) > 0 {
+	if x.write(ctx, timedResponse{ctx, w}, x.answer(ctx, request)) != nil && x.pages != nil {
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -106,7 +106,7 @@ func TestAnswers(t *testing.T) {
 		require.Contains(t, post(s, "a", c[0]), c[1])
 	}
 	for _, method := range []string{"t_megabyte", "t_revert"} {
-		require.Equal(t, 100-63, strings.Count(post(s, "a", batchOf(callOf(method, ""), 100)), ErrTooLarge.Message))
+		require.Equal(t, 100-9, strings.Count(post(s, "a", batchOf(callOf(method, ""), 100)), errBatchFull.Message))
 	}
 	require.True(t, s.calls.fill() && s.large.fill(), "a budget has leaked")
 	require.Contains(t, post(s, "a", add), ErrBusy.Message)

@@ -86,7 +86,7 @@ func (s *Server) serveSocket(ctx context.Context, w http.ResponseWriter, r *http
 			return
 		}
 		k.serve(x, request, func(answer []byte) {
-			if len(x.paged) > 0 {
+			if x.pages != nil {
 				k.writePaged(x, answer)
 			} else if answer != nil {
 				_ = k.write(answer) // a failure closes the socket
