@@ -121,7 +121,7 @@ func (sim *simulation) addCall(ctx context.Context, b *block, call *callArgs) (*
 		return nil, core.ErrFeeCapTooLow
 	}
 	logs := &liveLogs{transfers: sim.TraceTransfers}
-	hooks := &tracing.Hooks{OnEnter: logs.enter, OnExit: logs.exit, OnLog: logs.add}
+	hooks := &tracing.Hooks{OnEnterV2: logs.enter, OnExitV2: logs.exit, OnLog: logs.add}
 	effect, err := call.run(s, gas, machine.Options{Until: ctx, Tracer: hooks})
 	if err == nil {
 		sim.gasLeft, effect.Record.Logs = sim.gasLeft-effect.UsedGas, logs.logs

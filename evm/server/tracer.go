@@ -73,7 +73,7 @@ func (c traceConfig) trace(
 	}}
 	hooks := watch.hooks()
 	if c.Tracer == "erc7562Tracer" {
-		hooks.OnOpcode = watch.countPreimage
+		hooks.OnOpcode, hooks.OnOpcodeV2 = nil, watch.countPreimage
 	} else if c.listsCode() {
 		hooks.OnTxStart = watch.countCode
 	}
@@ -89,10 +89,11 @@ func (c traceConfig) trace(
 
 // traceWatch stops a tracer that copies too much: gas does not pay for a call's input. It also numbers the logs.
 type traceWatch struct {
-	inner *tracing.Hooks
-	logs  liveLogs
-	bytes int
-	stop  func()
+	inner   *tracing.Hooks
+	logs    liveLogs
+	budgets []tracing.Gas // with which the open frames began
+	bytes   int
+	stop    func()
 }
 
 func (w *traceWatch) count(data []byte) {
@@ -106,14 +107,14 @@ func (w *traceWatch) add(bytes int) {
 	}
 }
 
-// countPreimage is OnOpcode for a tracer that keeps the input of each KECCAK256. One that fails has hashed nothing, and paid nothing.
-func (w *traceWatch) countPreimage(pc uint64, op byte, gas, cost uint64, scope tracing.OpContext, returned []byte, depth int, err error) {
+// countPreimage is OnOpcodeV2 for a tracer that keeps the input of each KECCAK256. One that fails has hashed nothing, and paid nothing.
+func (w *traceWatch) countPreimage(pc uint64, op byte, gas, cost tracing.Gas, scope tracing.OpContext, returned []byte, depth int, err error) {
 	if hashes := vm.OpCode(op) == vm.KECCAK256; hashes && err != nil {
 		scope = emptyInput{scope}
 	} else if stack := scope.StackData(); hashes {
 		w.add(int(stack[len(stack)-2].Uint64()))
 	}
-	w.inner.OnOpcode(pc, op, gas, cost, scope, returned, depth, err)
+	w.inner.EmitOpcode(pc, op, gas, cost, scope, returned, depth, err)
 }
 
 // countCode is OnTxStart for a tracer that lists each account's code, for which no gas pays.
@@ -143,20 +144,25 @@ type emptyInput struct{ tracing.OpContext }
 
 func (emptyInput) StackData() []uint256.Int { return make([]uint256.Int, 2) }
 
+// hooks wraps those of either version. go-ethereum calls only the second version of a hook that has both.
 func (w *traceWatch) hooks() *tracing.Hooks {
 	hooks := *w.inner
-	if hooks.OnEnter == nil || hooks.OnExit == nil {
+	if (hooks.OnEnter == nil && hooks.OnEnterV2 == nil) || (hooks.OnExit == nil && hooks.OnExitV2 == nil) {
 		return &hooks // it keeps no frames
 	}
-	hooks.OnEnter = func(depth int, kind byte, from, to common.Address, input []byte, gas uint64, value *big.Int) {
+	hooks.OnEnter, hooks.OnExit = nil, nil
+	hooks.OnEnterV2 = func(depth int, kind byte, from, to common.Address, input []byte, gas tracing.Gas, value *big.Int) {
 		w.count(input)
+		w.budgets = append(w.budgets, gas)
 		w.logs.enter(depth, kind, from, to, input, gas, value)
-		w.inner.OnEnter(depth, kind, from, to, input, gas, value)
+		w.inner.EmitEnter(depth, kind, from, to, input, gas, value)
 	}
-	hooks.OnExit = func(depth int, output []byte, gasUsed uint64, err error, reverted bool) {
+	hooks.OnExitV2 = func(depth int, output []byte, gasLeft tracing.Gas, err error, reverted bool) {
 		w.count(output)
-		w.logs.exit(depth, output, gasUsed, err, reverted)
-		w.inner.OnExit(depth, output, gasUsed, err, reverted)
+		w.logs.exit(depth, output, gasLeft, err, reverted)
+		last := len(w.budgets) - 1
+		w.inner.EmitExit(depth, output, w.budgets[last], gasLeft, err, reverted)
+		w.budgets = w.budgets[:last]
 	}
 	if hooks.OnLog != nil {
 		hooks.OnLog = func(l *types.Log) {
@@ -185,7 +191,7 @@ func (v *liveLogs) add(l *types.Log) {
 	v.logs = append(v.logs, l)
 }
 
-func (v *liveLogs) enter(_ int, kind byte, from, to common.Address, _ []byte, _ uint64, value *big.Int) {
+func (v *liveLogs) enter(_ int, kind byte, from, to common.Address, _ []byte, _ tracing.Gas, value *big.Int) {
 	v.frames = append(v.frames, len(v.logs))
 	if op := vm.OpCode(kind); v.transfers && op != vm.DELEGATECALL && op != vm.CALLCODE && value != nil && value.Sign() > 0 {
 		topics := []common.Hash{transferTopic, common.BytesToHash(from[:]), common.BytesToHash(to[:])}
@@ -193,7 +199,7 @@ func (v *liveLogs) enter(_ int, kind byte, from, to common.Address, _ []byte, _ 
 	}
 }
 
-func (v *liveLogs) exit(_ int, _ []byte, _ uint64, _ error, reverted bool) {
+func (v *liveLogs) exit(_ int, _ []byte, _ tracing.Gas, _ error, reverted bool) {
 	last := len(v.frames) - 1
 	if reverted {
 		v.logs = v.logs[:v.frames[last]]
