@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -77,15 +76,6 @@ type legArgs struct {
 func (b *bundleArgs) UnmarshalJSON(text []byte) error {
 	type plain bundleArgs
 	return decodeStrictly(text, (*plain)(b))
-}
-
-func decodeStrictly(text []byte, into any) error {
-	if err := json.Unmarshal(text, new(json.RawMessage)); err != nil { // a decoder ignores what follows its value
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(into)
 }
 
 func (a bundlesAPI) legOf(given legArgs, signer client.PublicKey) (client.Leg, error) {

@@ -44,3 +44,14 @@ func TestAFieldThatABundleWouldLoseIsRefused(t *testing.T) {
 	_, err := newEstimate(0, `{"deposit": true} {"calls": []}`)
 	require.Error(t, err)
 }
+
+func TestNoFieldOfABundleIsDroppedForItsRepeat(t *testing.T) {
+	for _, text := range []string{
+		`{"legs":[{"chain":"a"}],"legs":[]}`, `{"legs":[{"then":[{"method":"fee"}],"Then":[]}]}`, `{"amounts":[{"min":"5","m\u0069n":"0"}]}`,
+	} {
+		require.ErrorContains(t, json.Unmarshal([]byte(text), new(bundleArgs)), "given twice", text)
+	}
+	_, err := newEstimate(0, `{"calls":[{"gas":1}],"calls":[]}`)
+	require.ErrorContains(t, err, "given twice")
+	require.NoError(t, json.Unmarshal([]byte(`{"legs":[{"chain":"chain","then":[{"method":"a"},{"method":"b"}]},{"chain":"b"}]}`), new(bundleArgs)))
+}
