@@ -108,10 +108,9 @@ func (a sendAPI) SendRawTransaction(raw hexutil.Bytes) jsonrpc.Later {
 	c, p := a.transactions.chain, a.transactions.pool
 	return func(caller jsonrpc.Caller, reply func(jsonrpc.Result)) {
 		hash, out := crypto.Keccak256Hash(raw), &answer{reply: reply}
-		accepted := func() (any, error) { return hash, nil }
 		end := watcher(func(why error) {
 			if why == nil {
-				out.give(accepted)
+				out.give(func() (any, error) { return hash, nil })
 			} else {
 				out.give(jsonrpc.Failure(why))
 			}

@@ -23,7 +23,8 @@ import (
 const (
 	MaxRequestBytes = 5 << 20
 	// UsualAnswerBytes is the most that viem takes. Only a call that is alone in its request gets more, up to MaxAnswerBytes.
-	UsualAnswerBytes, MaxAnswerBytes = 10 << 20, 64 << 20
+	UsualAnswerBytes = 10 << 20
+	MaxAnswerBytes   = 64 << 20
 	// bytesPerCall is kept for each call of a batch, so that a refusal or a hash always has room.
 	bytesPerCall  = 1 << 10
 	MaxBatchCalls = 1000
