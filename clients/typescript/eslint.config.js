@@ -17,7 +17,7 @@ export default defineConfig(
   },
   {
     files: ["src/**"],
-    ignores: ["src/platform/node.ts"],
+    ignores: ["src/platform/node.ts", "src/platform/node/**"],
     rules: {
       "no-restricted-imports": [
         "error",

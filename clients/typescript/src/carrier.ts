@@ -75,6 +75,8 @@ export interface Arrival {
 export interface Carrier {
   /** It has a stream, which tells of each change to the registry. */
   readonly isOpen?: boolean;
+  /** As that stream has measured it. */
+  readonly roundTripMs?: number;
   /** Lasts until the wait hangs up, or the loop is left. */
   watch(watch: Watch, wait: ReplyWait): AsyncIterable<Arrival>;
   /** Sends a submission, and returns what waits for its next report. */

@@ -19,7 +19,7 @@ export interface ClientOptions {
   /** Goes to every gateway that is used, but only over TLS or loopback. A page's visitors can read its key. */
   apiKey?: string;
   /**
-   * Replaces the transport, which by default is Connect over fetch. It then has to add any API key itself. It also
+   * Replaces the transport, which by default is Connect over HTTP. It then has to add any API key itself. It also
    * takes the place of the stream, which is several times faster.
    */
   transport?: (url: string) => Transport;

@@ -19,6 +19,8 @@ const waitMs = 400;
 /** How long a gateway may take over its registry: without a byte, and in all. */
 const registryPatienceMs = 2_000;
 const downloadPatienceMs = 60_000;
+/** Those of TCP, TLS, a browser's preflight and the call itself, which come on top of that. */
+const tripsOfACall = 4;
 /** No page that another follows is shorter. */
 const leastPageBytes = 64 << 10;
 /** How near to this machine's time a gateway's newest slot must be, for it to speak for all. */
@@ -98,7 +100,7 @@ export class Registry {
 
   /** Is learn with a patience of its own. */
   async learnInTime(gateway: Gateway, patienceMs = registryPatienceMs): Promise<Uint8Array> {
-    const wait = new ReplyWait(patienceMs, downloadPatienceMs);
+    const wait = new ReplyWait(patienceMs + tripsOfACall * (gateway.carrier.roundTripMs ?? 0), downloadPatienceMs);
     return this.learn(gateway, wait.signal).finally(() => wait.stop());
   }
 

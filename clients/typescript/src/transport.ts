@@ -1,3 +1,4 @@
+import { platform } from "#platform";
 import { Code, ConnectError, type Interceptor, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
@@ -36,7 +37,7 @@ export function onBytes(signal: AbortSignal, listener: (bytes: number) => void):
   listeners.set(signal, listener);
 }
 
-/** Connect over fetch. It follows no redirect, so that a gateway cannot send the client, or its key, elsewhere. */
+/** Connect over HTTP. It follows no redirect, so that a gateway cannot send the client, or its key, elsewhere. */
 export function defaultTransport(baseUrl: string, apiKey?: string): Transport {
   const authorize: Interceptor = (next) => (request) => {
     if (!isPrivate(request.url)) {
@@ -51,7 +52,7 @@ export function defaultTransport(baseUrl: string, apiKey?: string): Transport {
       baseUrl,
       useBinaryFormat: true,
       interceptors: apiKey ? [authorize] : [],
-      fetch: (input, init) => reply.fetch(input, init),
+      fetch: (input, init) => reply.fetch(input as string, init),
     });
   return {
     unary: (method, signal, ...rest) => through(new Reply(signal)).unary(method, signal, ...rest),
@@ -70,16 +71,15 @@ class Reply {
 
   constructor(private readonly caller: AbortSignal | undefined) {}
 
-  async fetch(input: Parameters<typeof fetch>[0], init?: RequestInit): Promise<Response> {
-    // With redirect: "error", Node 20 lets the garbage collector take what passes an abort on to the connection.
-    const response = await fetch(input, { ...init, redirect: "manual" });
+  async fetch(url: string, init: RequestInit = {}): Promise<Response> {
+    const response = await platform.fetch(url, init);
     const reader = (response.body as ReadableStream<Uint8Array> | null)?.getReader();
     if (!reader) return response;
     const hangUp = () => void reader.cancel().catch(() => undefined);
-    init?.signal?.addEventListener("abort", hangUp, { once: true });
+    init.signal?.addEventListener("abort", hangUp, { once: true });
     const pull = async (out: ReadableStreamDefaultController<Uint8Array>) => {
       const { done, value } = await reader.read();
-      init?.signal?.throwIfAborted();
+      init.signal?.throwIfAborted();
       if (done) {
         out.close();
       } else if ((this.#bytes += value.length) > maxReplyBytes) {

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { platform } from "#platform";
 import { Code, ConnectError, createConnectRouter } from "@connectrpc/connect";
 import { createFetchHandler } from "@connectrpc/connect/protocol";
 
@@ -570,7 +571,7 @@ test("calls for the log that share a thin line are seldom asked of another gatew
       return fetch({ ...request, more: [] }, context);
     },
   });
-  t.mock.method(globalThis, "fetch", async (url: string, init: RequestInit) => {
+  t.mock.method(platform, "fetch", async (url: string, init: RequestInit) => {
     const handler = handlers.find(({ requestPath }) => url.endsWith(requestPath));
     if (!handler) return new Response(null, { status: 404 });
     const reply = await createFetchHandler(handler)(new Request(url, init));

@@ -149,7 +149,7 @@ test("an idle client keeps up with a log that is ahead", async (t) => {
 /** Makes a client whose fetch gives a body in pieces, for one method. A deaf one ignores aborts. */
 function overFetch(t: TestContext, method: string, pieces: () => AsyncGenerator<Uint8Array>, deaf = false) {
   const seen = { calls: 0, cancels: 0 };
-  t.mock.method(globalThis, "fetch", (url: string, { signal }: RequestInit) => {
+  t.mock.method(platform, "fetch", (url: string, { signal }: RequestInit) => {
     if (!url.endsWith(`/${method}`)) return Promise.resolve(new Response(null, { status: 404 }));
     seen.calls++;
     const source = pieces();
@@ -253,7 +253,7 @@ test("a follower ends at a refused upgrade only if calls have long passed meanwh
     return { send: () => undefined, backlog: () => 0, close: () => undefined };
   };
   t.mock.method(platform, "connect", connect);
-  t.mock.method(globalThis, "fetch", () => {
+  t.mock.method(platform, "fetch", () => {
     const status = Date.now() - born < 30_000 ? 404 : 200;
     return Promise.resolve(new Response("", { status, headers: { "Content-Type": "application/proto" } }));
   });

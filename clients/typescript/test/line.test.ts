@@ -115,7 +115,7 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     };
   };
   t.mock.method(platform, "connect", connect);
-  t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("it takes no calls")));
+  t.mock.method(platform, "fetch", () => Promise.reject(new Error("it takes no calls")));
   t.mock.method(Endings.prototype, "ask", async (attempt: Attempt, id: string) => {
     const gateway = gatewayAt(attempt.gateway.url);
     while (gateway.frozen && !attempt.isOver) await sleep(10);

@@ -41,7 +41,7 @@ function slowSockets(t: TestContext, answerMs: number, showsBytes: boolean): fra
     };
   };
   t.mock.method(platform, "connect", connect);
-  t.mock.method(globalThis, "fetch", () => Promise.reject(new Error("it takes no calls")));
+  t.mock.method(platform, "fetch", () => Promise.reject(new Error("it takes no calls")));
   return asked;
 }
 
@@ -77,7 +77,7 @@ test("a read does not wait behind an earlier answer", async (t) => {
   for (let sent = 0; sent < gateways.length; sent++) await read(300); // a gateway that seems silent is avoided
   asked.length = 0;
   let spares = 0;
-  t.mock.method(globalThis, "fetch", (url: string) => {
+  t.mock.method(platform, "fetch", (url: string) => {
     if (url.endsWith("/Read")) spares++;
     return Promise.reject(new Error("it takes no calls"));
   });
@@ -120,7 +120,7 @@ async function readTogether(t: TestContext, lines: (() => Promise<unknown>)[], r
     };
   };
   t.mock.method(platform, "connect", connect);
-  t.mock.method(globalThis, "fetch", (url: string) => {
+  t.mock.method(platform, "fetch", (url: string) => {
     const headers = { "content-type": "application/proto" };
     if (url.endsWith("/Registry")) {
       const news = create(RegistryResponseSchema, { finalHeader: fake.finalHeader(10) });

@@ -46,7 +46,7 @@ async function besidePauses(t: TestContext, ...pausing: number[]) {
     }, ms);
     return () => (stopped = true);
   });
-  t.mock.method(globalThis, "fetch", () => Promise.resolve(new Response(null, { status: 404 })));
+  t.mock.method(platform, "fetch", () => Promise.resolve(new Response(null, { status: 404 })));
   const client = new Client(Network.parse(fake.genesis), { gateways: [0, 1].map((i) => `http://gateway-${i}.test`) });
   const read = async (i: number) => {
     await sleep(i < 60 ? 0 : 10 * (i - 60)); // the first make it busy

@@ -1,11 +1,14 @@
 // Node's own WebSocket is missing before version 22, and cannot let the process end while it is open. So this uses ws.
 
 import { createPrivateKey, createPublicKey, hash, sign } from "node:crypto";
+import type { Socket } from "node:net";
 import { uptime } from "node:os";
 import { promisify } from "node:util";
 
 import { WebSocket } from "ws";
 
+import { call, connectBy } from "./node/calls.js";
+import { dial } from "./node/dial.js";
 import { maxReplyBytes, noUpgrade, pkcs8, type Platform } from "./platform.js";
 
 const signInPool = promisify(sign);
@@ -31,10 +34,25 @@ export const platform: Platform = {
 
   sinceBootMs: () => uptime() * 1000,
 
+  fetch: call,
+
   connect(url, protocols, events) {
-    const socket = new WebSocket(url, protocols, { perMessageDeflate: false, maxPayload: maxReplyBytes });
-    let line: { bytesRead: number } | undefined;
-    socket.on("upgrade", (response) => (line = response.socket.unref()));
+    const closing = new AbortController();
+    let line: Socket | undefined;
+    const createConnection = (_: unknown, done: Parameters<typeof connectBy>[1]) => {
+      const dialled = dial(new URL(url), { signal: closing.signal, stepped: () => events.stepped?.() });
+      connectBy(
+        dialled.then((made) => (line = made)),
+        done,
+      );
+    };
+    const options = {
+      perMessageDeflate: false,
+      maxPayload: maxReplyBytes,
+      createConnection: createConnection as never,
+    };
+    const socket = new WebSocket(url, protocols, options);
+    socket.on("upgrade", () => line?.unref());
     socket.on("unexpected-response", (_, { statusCode = 0 }) => {
       // A proxy whose gateway is down answers with a server's error.
       const why = statusCode < 500 && statusCode !== 429 ? noUpgrade : "the gateway is down or busy";
@@ -48,7 +66,10 @@ export const platform: Platform = {
       send: (message) => socket.send(message),
       backlog: () => socket.bufferedAmount,
       received: () => line?.bytesRead ?? 0,
-      close: () => socket.terminate(),
+      close() {
+        closing.abort();
+        socket.terminate();
+      },
     };
   },
 };

@@ -10,6 +10,8 @@ export interface Platform {
   every(ms: number, task: () => void): () => void;
   /** Reads a clock that nobody sets, and that counts sleep. A browser has none. */
   sinceBootMs?(): number;
+  /** Makes a plain call, and follows no redirect. */
+  fetch(url: string, init: RequestInit): Promise<Response>;
   /** Opens a WebSocket, and follows no redirect. Once it is open, it keeps no process alive. */
   connect(url: string, protocols: string[], events: SocketEvents): Socket;
 }
@@ -23,6 +25,8 @@ export interface Signer {
 }
 
 export interface SocketEvents {
+  /** Follows each round of the handshakes before it is open. A browser does not tell. */
+  stepped?(): void;
   opened(): void;
   received(message: Uint8Array): void;
   /** May be called more than once. */

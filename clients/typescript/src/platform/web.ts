@@ -39,6 +39,8 @@ export const platform: Platform = {
     return () => clearInterval(timer);
   },
 
+  fetch: (url, init) => fetch(url, { ...init, redirect: "manual" }),
+
   connect(url, protocols, events) {
     const socket = new WebSocket(url, protocols);
     let why = `the gateway is down, or ${noUpgrade}`; // a browser does not tell a page which

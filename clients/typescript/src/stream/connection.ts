@@ -7,11 +7,12 @@ import { Greeting } from "../clock.js";
 import { decode, encode, toUtf8 } from "../codec.js";
 import { messageOf, must } from "../errors.js";
 import { jumpMs, noteSent } from "../jump.js";
-import type { Socket } from "../platform/platform.js";
+import type { Socket, SocketEvents } from "../platform/platform.js";
 import type { Claim } from "../proof/ending.js";
 import { showPlace } from "../proof/show.js";
 import * as wire from "../wire.js";
 import { absolute } from "../transport.js";
+import { doubt } from "./doubt.js";
 import * as frames from "./frames.js";
 
 /** A frame leaves once it has this much, so that the gateway works on a burst while the rest is being signed. */
@@ -25,9 +26,10 @@ export const maxAskBytes = frames.maxRequestBytes - (64 << 10);
 const maxBacklogBytes = 8 << 20;
 /** Past this, the gateway is left to answer in vain. */
 const maxCancels = frames.maxItems;
-/** A connection is closed after so many checks without a request, or with requests but no byte of a reply. */
+/** A connection is closed after so long without a request. */
+const idleMs = 10_000;
+/** It is broken after so many checks with requests, but with no byte of a reply and no step of a handshake. */
 const checkEveryMs = 1_000;
-const idleChecks = 10;
 const silentChecks = 10;
 /** A gateway with work is reported silent after three of its heartbeats, and two round trips more. */
 export const leastSilenceMs = 120;
@@ -44,7 +46,7 @@ export type Ask = { submission: Uint8Array; provisional: boolean; resent: boolea
 
 /** A request ends with any of these but the first four. */
 export type News =
-  | { kind: "arriving" } // a long reply, which may be this request's or hold it up
+  | { kind: "arriving" } // a step of a handshake, or a long reply, which may be this request's or hold it up
   | { kind: "waiting" } // in the gateway's queues
   | { kind: "saved"; place: frames.Reply["saved"][number]["place"] }
   | { kind: "provisional"; leg: frames.Reply["provisional"][number] }
@@ -70,6 +72,7 @@ export interface ConnectionEvents {
 }
 
 export class Connection {
+  readonly #connect: (events: SocketEvents) => Socket;
   readonly #socket: Socket;
   readonly #stopChecks: () => void;
   readonly #listeners = new Map<number, (news: News) => void>();
@@ -94,7 +97,12 @@ export class Connection {
   #state: "greeting" | "open" | "closed" = "greeting";
   #finalHeader: Uint8Array = new Uint8Array();
   #greeting: Greeting | undefined;
-  #idle = 0;
+  /** These go by the wall's clock, which runs on while the process is frozen or the machine sleeps. */
+  #checkedAt = Date.now();
+  #heardAt = Date.now();
+  #usedAt = Date.now();
+  #messages = 0;
+  #endDoubt: (() => void) | undefined;
   #silent = 0;
   /** By the socket, at the last whole message or check. */
   #received: number | undefined;
@@ -120,8 +128,11 @@ export class Connection {
   ) {
     this.#lastTag = formerTag;
     const protocols = apiKey ? [frames.protocol, `key.${bytesToHex(toUtf8(apiKey))}`] : [frames.protocol];
-    this.#socket = platform.connect(streamUrl(url), protocols, {
+    this.#connect = (events) => platform.connect(streamUrl(url), protocols, events);
+    this.#socket = this.#connect({
+      stepped: () => this.#noteProgress(),
       opened: () => {
+        this.#noteProgress();
         this.#pingedAt = performance.now();
         this.#socket.send(
           encode(frames.request, { ping: this.#ping, submits: [], reads: [], cancels: [], wantsRegistry: {} }),
@@ -133,13 +144,49 @@ export class Connection {
     this.#stopChecks = platform.every(checkEveryMs, () => this.#check());
   }
 
+  /** Comes before each request or watch. It closes a connection that is too old to trust, and tests one that has been quiet. */
+  refresh(): void {
+    this.#noteTime();
+    this.#usedAt = Date.now();
+    // In a browser, a watch's long span would pass for silence.
+    if (this.#listeners.size === 0 && (this.#watchers.size === 0 || this.#socket.received)) this.#doubtIfQuiet();
+  }
+
+  #noteTime(): void {
+    const wasPaused = msSince(this.#checkedAt) > 2 * checkEveryMs;
+    this.#checkedAt = Date.now();
+    const isUsed = this.#listeners.size + this.#watchers.size > 0;
+    if (isUsed) this.#usedAt = Date.now();
+    if (msSince(this.#usedAt) > idleMs) this.#close();
+    else if (wasPaused && isUsed) this.#doubt();
+  }
+
+  #doubtIfQuiet(): void {
+    if (msSince(this.#heardAt) > checkEveryMs) this.#doubt();
+  }
+
+  #doubt(): void {
+    if (this.#state !== "open" || this.#endDoubt) return;
+    this.#socket.send(encode(frames.request, { ping: this.#pong, submits: [], reads: [], cancels: [] }));
+    this.#endDoubt = doubt({
+      quietMs: this.#mostQuietMs,
+      progress: () => this.#messages + (this.received ?? 0),
+      connect: this.#connect,
+      isDead: () => this.break("it is silent, while a new connection opens"),
+    });
+  }
+
+  #stopDoubting(): void {
+    this.#endDoubt?.();
+    this.#endDoubt = undefined;
+  }
+
   /** Sends a request soon, and returns its tag. A lone one leaves at once. */
   ask(ask: Ask, listener: (news: News) => void): number {
     const tag = ++this.#lastTag;
     this.#listeners.set(tag, listener);
     this.#unsent.set(tag, ask);
     this.#unsentBytes += sizeOf(ask);
-    this.#idle = 0;
     this.#stopListening ??= platform.every(listenEveryMs, () => this.#listen());
     if (this.#listeners.size === 1 || this.#unsent.size >= frameItems || this.#unsentBytes >= frameBytes) this.#flush();
     else this.#flushSoon();
@@ -151,7 +198,7 @@ export class Connection {
     const tag = ++this.#lastTag;
     this.#watchers.set(tag, listener);
     this.#watching.watches.push({ tag, ...watch });
-    [this.#idle, this.#probed] = [0, true];
+    this.#probed = true;
     this.#flushSoon();
     return tag;
   }
@@ -163,6 +210,11 @@ export class Connection {
 
   get lastTag(): number {
     return this.#lastTag;
+  }
+
+  /** It is 0 until the gateway has greeted. */
+  get roundTripMs(): number {
+    return this.#twoTripsMs / 2;
   }
 
   get isOpen(): boolean {
@@ -184,7 +236,9 @@ export class Connection {
       this.#flushSoon();
     }
     // An upgrade that hangs would keep the process alive.
-    if (this.#state === "greeting" && this.#listeners.size + this.#watchers.size === 0) this.#close();
+    if (this.#listeners.size + this.#watchers.size > 0) return;
+    if (this.#state === "greeting") this.#close();
+    this.#stopDoubting();
   }
 
   #drop(tag: number): void {
@@ -304,6 +358,8 @@ export class Connection {
     this.#mostQuietMs = Math.max(this.#mostQuietMs, Math.min(this.#quietMs, checkEveryMs));
     [this.#state, this.#probed] = ["open", false];
     this.#silent = this.#quietMs = 0;
+    this.#heardAt = Date.now();
+    this.#messages++;
     this.#received = this.#receivedWhole = this.#socket.received?.();
     this.events.heard();
     this.#flush();
@@ -312,6 +368,7 @@ export class Connection {
   #deliver(reply: frames.Reply): void {
     if (reply.finalHeader.length > 0) this.#finalHeader = reply.finalHeader;
     this.#pong = Math.max(this.#pong, reply.pong);
+    if (reply.pong > 0) this.#stopDoubting();
     const finalHeader = this.#finalHeader;
     if (reply.changes > this.#changes) this.events.changed((this.#changes = reply.changes), reply.registry);
     for (const span of reply.spans ?? []) this.#watchers.get(span.tag)?.({ kind: "span", span, finalHeader });
@@ -358,14 +415,18 @@ export class Connection {
   #check(): void {
     const received = this.#socket.received?.();
     if (this.#state === "open" && received !== this.#received) {
-      [this.#received, this.#silent] = [received, 0];
-      for (const listener of this.#listeners.values()) listener({ kind: "arriving" });
-      for (const listener of this.#watchers.values()) listener({ kind: "arriving" });
+      this.#received = received;
+      this.#noteProgress();
     }
     if (this.#listeners.size > 0 || this.#probed) this.#silent++;
-    else if (this.#watchers.size === 0) this.#idle++;
     if (this.#silent > silentChecks) this.break("it is silent");
-    else if (this.#idle > idleChecks) this.#close();
+    else this.#noteTime();
+  }
+
+  #noteProgress(): void {
+    this.#silent = 0;
+    for (const listener of this.#listeners.values()) listener({ kind: "arriving" });
+    for (const listener of this.#watchers.values()) listener({ kind: "arriving" });
   }
 
   break(why: string): void {
@@ -377,6 +438,7 @@ export class Connection {
     const unseen = this.#state === "open" && this.#silent > silentChecks && !this.#socket.received;
     this.#state = "closed";
     this.#stopChecks();
+    this.#stopDoubting();
     this.#stopListening?.();
     this.#socket.close();
     this.events.closed(refusal);
@@ -388,6 +450,8 @@ export class Connection {
     this.#watchers.clear();
   }
 }
+
+const msSince = (wallMs: number) => Math.abs(Date.now() - wallMs);
 
 export function unreachable(url: string, why: string): frames.Refusal {
   return { code: "unavailable", message: `no gateway answers: ${url}: ${why}`, chain: "", retryAfterMs: 20 };

@@ -53,6 +53,7 @@ export class Stream implements Carrier {
         inbox.put({ kind: "provisional", legs: [...legs].sort(([a], [b]) => a - b).map(([, leg]) => leg) });
         legs = undefined;
       } else if (news.kind !== "arriving") inbox.fail(this.#errorOf(news));
+      else if (!this.isOpen) life.progress?.();
     });
     return () => inbox.take();
   }
@@ -76,8 +77,12 @@ export class Stream implements Carrier {
     return this.#connection?.isOpen ?? false;
   }
 
+  get roundTripMs(): number {
+    return this.#connection?.roundTripMs ?? 0;
+  }
+
   async *watch({ chain, from, filter }: Watch, wait: ReplyWait): AsyncGenerator<Arrival, never> {
-    const connection = this.#connection ?? this.#connect();
+    const connection = this.#current();
     if (!(connection instanceof Connection)) throw this.#errorOf({ kind: "lost", refusal: connection, sent: false });
     const credit = connection.received === undefined ? blindWatchWindow : watchWindow;
     const inbox = new Inbox<Omit<Arrival, "finalHeader">>();
@@ -123,7 +128,7 @@ export class Stream implements Carrier {
   }
 
   #ask(ask: Ask, life: Life, inbox: { fail(error: Error): void }, listener: (news: News) => void): void {
-    const connection = this.#connection ?? this.#connect();
+    const connection = this.#current();
     if (!(connection instanceof Connection)) {
       listener({ kind: "lost", refusal: connection, sent: false });
       return;
@@ -139,6 +144,11 @@ export class Stream implements Carrier {
       connection.cancel(tag);
       inbox.fail(over);
     });
+  }
+
+  #current(): Connection | Refusal {
+    this.#connection?.refresh();
+    return this.#connection ?? this.#connect();
   }
 
   #connect(): Connection | Refusal {
