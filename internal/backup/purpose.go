@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/sig"
 )
 
 // ErrNoPurpose keeps a restore from making a real copy unasked. A site that is cut off for a drill looks just like one after a
@@ -21,7 +20,7 @@ func (r *restore) refuseNoPurpose() error {
 		if f, err := layout.ReadAs(r.dir, r.Node); err != nil || f.Network.Genesis.Drill || f.Network.Member(f.Self).Key == f.Key.Public() {
 			return err
 		}
-	} else if r.ofDrill() || (r.Place != sig.Hash{} && r.Place == layout.PlaceOf(r.dir)) {
+	} else if r.ofDrill() || layout.IsPlaceOf(r.Place, r.dir) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s is not known to be where %s ran", ErrNoPurpose, r.dir, r.Node)
