@@ -21,6 +21,8 @@ const (
 	accountRows     = 20
 	// chainWait is how long a chain may take before the page goes without it.
 	chainWait = 3 * time.Second
+	// extraWait bounds a search whose findings are kept, so that the page's next refresh goes on with it.
+	extraWait = time.Second
 )
 
 type account struct {
@@ -28,7 +30,17 @@ type account struct {
 	Readings []readingRow `json:"readings"`
 	// Skipped lists the chains that are behind or down, or did not answer.
 	Skipped []string `json:"skipped,omitempty"`
+	// Searching lists the chains whose history has yet to be searched whole for the account's assets.
+	Searching []string `json:"searching,omitempty"`
+	// TooMany lists the chains on which it has had more than maxChainAssets.
+	TooMany []string `json:"too_many,omitempty"`
 	History history  `json:"history"`
+}
+
+// chainReadings is one chain's part of an account.
+type chainReadings struct {
+	rows               []readingRow
+	searching, tooMany bool
 }
 
 type readingRow struct {
@@ -42,7 +54,7 @@ type readingRow struct {
 
 // account asks each chain those of its queries that take just an account or also an asset, and for a page of its history.
 // That is of all chains, unless only names one.
-func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, before mark) (*account, error) {
+func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, before bookmark) (*account, error) {
 	status, err := e.source.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return nil, err
@@ -51,21 +63,24 @@ func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, 
 	ctx, cancel := context.WithTimeout(ctx, chainWait)
 	defer cancel()
 	shown := &account{Slot: status.GetSlot(), Skipped: skipped}
-	rows, errs := make([][]readingRow, len(chains)), make([]error, len(chains))
+	parts, errs := make([]chainReadings, len(chains)), make([]error, len(chains))
 	var asking sync.WaitGroup
 	for i, chain := range chains { // each apart, so that one that fails takes nothing from the others
-		asking.Go(func() { rows[i], errs[i] = e.readings(ctx, key, chain, shown.Slot) })
+		asking.Go(func() { parts[i], errs[i] = e.readings(ctx, key, chain, shown.Slot) })
 	}
 	if only != "" {
 		shown.History = e.history(ctx, key, []chainVersion{{name: only}}, before)
 	} else {
-		shown.History = e.history(ctx, key, chains, before)
-		shown.History.Silent = append(shown.History.Silent, skipped...)
+		shown.History = e.history(ctx, key, chains, before, skipped...)
 	}
 	asking.Wait()
 	for i, chain := range chains {
-		if shown.Readings = append(shown.Readings, rows[i]...); errs[i] != nil {
+		if shown.Readings = append(shown.Readings, parts[i].rows...); errs[i] != nil {
 			shown.Skipped = append(shown.Skipped, chain.name)
+		} else if parts[i].tooMany {
+			shown.TooMany = append(shown.TooMany, chain.name)
+		} else if parts[i].searching {
+			shown.Searching = append(shown.Searching, chain.name)
 		}
 	}
 	return shown, nil
@@ -73,30 +88,30 @@ func (e *explorer) account(ctx context.Context, key sig.PublicKey, only string, 
 
 func (e *explorer) readings(
 	ctx context.Context, key sig.PublicKey, chain chainVersion, slot uint64,
-) ([]readingRow, error) {
-	rows, queries, err := e.questions(ctx, key, chain)
+) (chainReadings, error) {
+	shown, queries, err := e.questions(ctx, key, chain)
 	if err != nil || len(queries) == 0 {
-		return nil, err
+		return shown, err
 	}
 	final, err := read(ctx, e.source, &pb.ReadRequest{Queries: queries, State: &pb.ReadRequest_ExactlySlot{ExactlySlot: slot}})
 	if err != nil {
-		return nil, err
+		return chainReadings{}, err
 	}
 	provisional, err := read(ctx, e.source, &pb.ReadRequest{Queries: queries, State: &pb.ReadRequest_Provisional{Provisional: true}})
 	if err != nil {
-		return nil, err
+		return chainReadings{}, err
 	}
-	for i := range rows {
-		rows[i].Final = textOf(&final[i])
-		if text := textOf(&provisional[i]); text != rows[i].Final {
-			rows[i].Provisional = text
+	for i := range shown.rows {
+		shown.rows[i].Final = textOf(&final[i])
+		if text := textOf(&provisional[i]); text != shown.rows[i].Final {
+			shown.rows[i].Provisional = text
 		}
 	}
-	return rows, nil
+	return shown, nil
 }
 
 // questions returns a chain's queries about an account, each with a row for its answer.
-func (e *explorer) questions(ctx context.Context, key sig.PublicKey, chain chainVersion) (rows []readingRow, queries []*pb.Query, _ error) {
+func (e *explorer) questions(ctx context.Context, key sig.PublicKey, chain chainVersion) (shown chainReadings, queries []*pb.Query, _ error) {
 	ask := func(q accountQuery, asset string) {
 		fields := map[string]any{q.argument: key}
 		if asset != "" {
@@ -104,20 +119,20 @@ func (e *explorer) questions(ctx context.Context, key sig.PublicKey, chain chain
 		}
 		args, _ := json.Marshal(fields) // keys and strings always encode
 		queries = append(queries, &pb.Query{Chain: chain.name, Name: q.name, Arguments: &pb.Query_RawArgs{RawArgs: args}})
-		rows = append(rows, readingRow{Chain: chain.name, Query: q.name, Asset: asset})
+		shown.rows = append(shown.rows, readingRow{Chain: chain.name, Query: q.name, Asset: asset})
 	}
 	known, err := e.descriptions.of(ctx, e.source, chain)
 	for _, q := range known.queries {
 		ask(q, "")
 	}
-	var assets []string
 	if known.hasAssets {
-		assets, err = e.assetsOf(ctx, key, chain.name)
+		found, whole := e.assetsOf(ctx, key, chain.name)
+		shown.searching, shown.tooMany = !whole, found.tooMany
+		for _, asset := range found.assets {
+			ask(assetBalance, asset)
+		}
 	}
-	for _, asset := range assets {
-		ask(assetBalance, asset)
-	}
-	return rows, queries, err
+	return shown, queries, err
 }
 
 func (e *explorer) readable(status *pb.StatusResponse) (chains []chainVersion, skipped []string) {

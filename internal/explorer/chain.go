@@ -69,7 +69,7 @@ type methodRow struct {
 	Doc       string `json:"doc"`
 }
 
-func (e *explorer) chain(ctx context.Context, id wire.ChainID, before mark) (*chain, error) {
+func (e *explorer) chain(ctx context.Context, id wire.ChainID, before bookmark) (*chain, error) {
 	status, err := e.source.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return nil, err

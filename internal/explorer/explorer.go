@@ -53,7 +53,9 @@ type explorer struct {
 	searches     searchBudget
 	refreshes    pacer
 	survey       survey
-	listed       listedIDs
+	listed       kept[wire.ID, bool] // the ids that pages have shown cut short, since no node has an index of their first digits
+	assets       kept[holder, assetSearch]
+	refusals     kept[abortedBundle, []refusal]
 	descriptions descriptions
 }
 

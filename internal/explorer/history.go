@@ -3,12 +3,11 @@ package explorer
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -19,7 +18,7 @@ const maxShownEvents = 8
 // history is a page of the outcomes of an account or of a chain, newest first.
 type history struct {
 	Rows []historyRow `json:"rows"`
-	// Older is the mark from which the next page goes on, if there may be one.
+	// Older is the bookmark from which the next page goes on, if there may be one.
 	Older string `json:"older,omitempty"`
 	// Further has the next outcome of each chain that has none in Rows, so that no chain can keep another's out of sight.
 	Further []historyRow `json:"further,omitempty"`
@@ -27,18 +26,20 @@ type history struct {
 	Chains []string `json:"chains,omitempty"`
 	// Silent lists the chains that did not answer.
 	Silent []string `json:"silent,omitempty"`
+	// Late lists the chains with rows that belong on an earlier page, for which they did not answer.
+	Late []string `json:"late,omitempty"`
 }
 
 type historyRow struct {
 	mark       mark
+	refused    abortedBundle // zero unless the log may have a better reason than the outcome
 	ID         wire.ID       `json:"id"`
 	Chain      string        `json:"chain"`
 	Slot       wire.Slot     `json:"slot"`
 	Millis     int64         `json:"time_ms,omitzero"` // since 1970
 	Signer     sig.PublicKey `json:"signer,omitzero"`
 	Method     string        `json:"method"`
-	Abort      string        `json:"abort,omitempty"`
-	Culprit    string        `json:"culprit,omitempty"` // if the abort is due to another chain
+	Refusals   []refusal     `json:"refusals,omitempty"` // why it aborted
 	Events     []eventRow    `json:"events"`
 	MoreEvents int           `json:"more_events,omitzero"`
 }
@@ -48,52 +49,18 @@ type eventRow struct {
 	Data string `json:"data"`
 }
 
-// mark orders the outcomes of all chains: by slot, chain and index. The zero mark is past them all.
-type mark struct {
-	wire.Position
-	chain wire.ChainID
-}
-
-func (m mark) compare(other mark) int {
-	return cmp.Or(cmp.Compare(m.Slot, other.Slot), cmp.Compare(m.chain, other.chain), cmp.Compare(m.Index, other.Index))
-}
-
-func (m mark) String() string { return fmt.Sprintf("%s-%d", m.Position, m.chain) }
-
-func parseMark(text string) (m mark, err error) {
-	if text == "" {
-		return m, nil
-	}
-	position, chain, _ := strings.Cut(text, "-")
-	number, err := strconv.ParseUint(chain, 10, 32)
-	if m.chain = wire.ChainID(number); err == nil {
-		m.Position, err = wire.ParsePosition(position)
-	}
-	return m, err
-}
-
-// cursorOn gives a chain's outcomes that come before the mark.
-func (m mark) cursorOn(chain wire.ChainID) wire.Position {
-	switch {
-	case m.Slot == 0 || chain == m.chain:
-		return m.Position
-	case chain < m.chain:
-		return wire.Position{Slot: m.Slot + 1}
-	}
-	return wire.Position{Slot: m.Slot}
-}
-
-func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []chainVersion, before mark) history {
+func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []chainVersion, before bookmark, skipped ...string) history {
 	if account == (sig.PublicKey{}) { // which would select all outcomes
 		return history{}
 	}
-	return e.outcomes(ctx, account, chains, before)
+	return e.outcomes(ctx, account, chains, before, skipped...)
 }
 
 // outcomes merges a page of each chain. It ends where the first of those does, so that it leaves nothing out.
-// The zero account selects all outcomes.
-func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains []chainVersion, before mark) history {
-	var shown history
+// The zero account selects all outcomes. The skipped chains are not asked, and count as silent.
+func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains []chainVersion, before bookmark, skipped ...string) history {
+	shown := history{Silent: slices.Clone(skipped)}
+	var answered []wire.ChainID
 	var end mark
 	var mu sync.Mutex
 	var asking sync.WaitGroup
@@ -101,7 +68,7 @@ func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains [
 		chain, _ := e.network.ChainNamed(c.name)
 		asking.Go(func() {
 			reply, err := e.source.Listing(ctx, chain,
-				wire.Selection{Account: account, Cursor: before.cursorOn(chain), Limit: accountRows})
+				wire.Selection{Account: account, Cursor: before.markOf(chain).cursorOn(chain), Limit: accountRows})
 			mu.Lock()
 			defer mu.Unlock()
 			var outcomes []wire.Listed
@@ -112,6 +79,7 @@ func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains [
 				shown.Silent = append(shown.Silent, c.name)
 				return
 			}
+			answered = append(answered, chain)
 			if l := &reply.Listing.Statement; l.More && (mark{l.Next, chain}).compare(end) > 0 {
 				end = mark{l.Next, chain}
 			}
@@ -147,11 +115,21 @@ func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains [
 		seen[row.Chain] = true
 	}
 	for _, row := range slices.Concat(shown.Rows, shown.Further) {
-		e.listed.add(row.ID)
+		e.listed.put(row.ID, true, keptIDs)
+	}
+	for _, row := range shown.Rows {
+		if before.Slot != 0 && row.mark.compare(before.mark) >= 0 && !slices.Contains(shown.Late, row.Chain) {
+			shown.Late = append(shown.Late, row.Chain)
+		}
 	}
 	if end != (mark{}) {
-		shown.Older = end.String()
+		silent := make([]wire.ChainID, len(shown.Silent))
+		for i, name := range shown.Silent {
+			silent[i], _ = e.network.ChainNamed(name)
+		}
+		shown.Older = before.next(end, answered, silent).String()
 	}
+	e.explainAborts(ctx, shown.Rows)
 	return shown
 }
 
@@ -178,9 +156,10 @@ func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire
 		Millis: l.Time.Std().UnixMilli(), Signer: l.Signer, Method: l.Method,
 	}
 	if reason := l.Outcome.Reason; reason.Cause != wire.Committed {
-		row.Abort = cmp.Or(reason.Name, reason.Cause.String())
-		if culprit := l.Outcome.Culprit; culprit != 0 && culprit != chain {
-			row.Culprit = e.chainName(culprit)
+		culprit := cmp.Or(l.Outcome.Culprit, chain)
+		row.Refusals = []refusal{e.refusalOf(culprit, reason)}
+		if reason.Cause == wire.Failed && (culprit != chain || reason.Name == app.ErrMessages.Code) {
+			row.refused = abortedBundle{l.Outcome.ID, l.Outcome.Place, l.Slot, chain, culprit}
 		}
 	}
 	for _, event := range l.Outcome.Events {

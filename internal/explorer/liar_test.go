@@ -169,7 +169,7 @@ func TestOneChainTakesNothingOfAnothersFromAnAccountsPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), computeLife)
 		defer cancel()
-		shown, err := newBesideALiar().explorer().account(ctx, sig.PublicKey{1}, "", mark{})
+		shown, err := newBesideALiar().explorer().account(ctx, sig.PublicKey{1}, "", bookmark{})
 		require.NoError(t, err)
 		require.Equal(t, []readingRow{{Chain: "chain-2", Query: "balance", Final: "7"}}, shown.Readings)
 		require.Equal(t, []string{"chain-1"}, shown.Skipped)
@@ -192,11 +192,11 @@ func TestAnAccountsHistoryNamesTheChainsThatWereNotAsked(t *testing.T) {
 		b := newBesideALiar()
 		b.stretchEnd = 9
 		e := &explorer{network: network, source: behind{b}}
-		shown, err := e.account(t.Context(), sig.PublicKey{1}, "", mark{})
+		shown, err := e.account(t.Context(), sig.PublicKey{1}, "", bookmark{})
 		require.NoError(t, err)
 		require.Equal(t, []string{"chain-2"}, shown.History.Silent)
 
-		shown, err = e.account(t.Context(), sig.PublicKey{1}, "chain-1", mark{})
+		shown, err = e.account(t.Context(), sig.PublicKey{1}, "chain-1", bookmark{})
 		require.NoError(t, err)
 		require.Empty(t, shown.History.Silent)
 	})
@@ -221,13 +221,13 @@ func TestAChainThatEndsEachPageHidesNoOthersOutcomes(t *testing.T) {
 	for name, source := range map[string]Source{"with empty stretches": b, "with invented outcomes": inventing{b}} {
 		synctest.Test(t, func(t *testing.T) {
 			e := &explorer{network: network, source: source}
-			shown, err := e.account(t.Context(), sig.PublicKey{1}, "", mark{})
+			shown, err := e.account(t.Context(), sig.PublicKey{1}, "", bookmark{})
 			require.NoError(t, err)
 			require.Len(t, shown.History.Further, 1, name)
 			require.Equal(t, "chain-2", shown.History.Further[0].Chain, name)
 			require.Equal(t, []string{"chain-1", "chain-2"}, shown.History.Chains, name)
 
-			alone, err := e.account(t.Context(), sig.PublicKey{1}, "chain-2", mark{})
+			alone, err := e.account(t.Context(), sig.PublicKey{1}, "chain-2", bookmark{})
 			require.NoError(t, err)
 			require.Equal(t, history{Rows: shown.History.Further, Chains: []string{"chain-2"}}, alone.History, name)
 		})

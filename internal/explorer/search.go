@@ -60,7 +60,7 @@ func (e *explorer) accountSearch(r *http.Request) (search, error) {
 		return search{}, errNoChain
 	}
 	var key sig.Hash
-	before, err := parseMark(r.URL.Query().Get("before"))
+	before, err := e.parseBookmark(r.URL.Query().Get("before"))
 	err = errors.Join(err, key.UnmarshalText([]byte(r.PathValue("subject"))))
 	return search{
 		key: fmt.Sprintf("account %s %s %s", key, only, before), chains: e.network.ChainCount(), repeated: true,
@@ -73,7 +73,7 @@ func (e *explorer) chainSearch(r *http.Request) (search, error) {
 	if !known {
 		return search{}, errNoChain
 	}
-	before, err := parseMark(r.URL.Query().Get("before"))
+	before, err := e.parseBookmark(r.URL.Query().Get("before"))
 	return search{
 		key: fmt.Sprintf("chain %d %s", id, before), chains: 1, repeated: true,
 		find: func(ctx context.Context) (any, error) { return e.chain(ctx, id, before) },

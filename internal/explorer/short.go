@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
-	"maps"
 	"regexp"
 	"slices"
 	"sync"
@@ -23,27 +22,6 @@ const (
 
 var shortID = regexp.MustCompile(`^[0-9a-f]{8,63}$`)
 
-// listedIDs remembers the ids that pages have shown cut short. No node has an index of ids by their first digits.
-type listedIDs struct {
-	mu           sync.Mutex
-	newer, older map[wire.ID]bool
-}
-
-func (l *listedIDs) add(id wire.ID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.newer == nil || len(l.newer) == keptIDs {
-		l.newer, l.older = map[wire.ID]bool{}, l.newer
-	}
-	l.newer[id] = true
-}
-
-func (l *listedIDs) all() []wire.ID {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.AppendSeq(slices.Collect(maps.Keys(l.newer)), maps.Keys(l.older))
-}
-
 // complete returns the ids that begin with some hex digits, of those that are recent or were lately listed.
 func (e *explorer) complete(ctx context.Context, digits string) []string {
 	prefix, found := []byte(digits), []string{}
@@ -52,7 +30,7 @@ func (e *explorer) complete(ctx context.Context, digits string) []string {
 		hex.Encode(text[:], id[:(len(prefix)+1)/2])
 		return bytes.HasPrefix(text[:], prefix)
 	}
-	ids := slices.Concat(e.listed.all(), e.newestIDs(ctx))
+	ids := slices.Concat(e.listed.keys(), e.newestIDs(ctx))
 	for _, f := range e.source.Recent(maxCompletions, func(f *gateway.Finished) bool { return matches(&f.ID) }) {
 		ids = append(ids, f.ID)
 	}

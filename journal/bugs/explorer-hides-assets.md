@@ -1,12 +1,14 @@
-# An account's page showed no assets
+# An account's page left out assets
 
-**Found by** a test of the explorer in a browser.
+**Found by** two tests of the explorer in a browser.
 
-**How it showed.** An account that had been paid in an asset showed a balance of 0 on every chain.
+**How it showed.** An account that had been paid in an asset showed a balance of 0 on every chain. After the first fix, the asset's row vanished once the
+account had 100 later outcomes, or 16 later assets.
 
-**Cause.** The page asked only the queries that take just an account.
+**Cause.** No chain lists an account's assets. The page first asked only the queries that take just an account, and then looked at one page of history.
 
-**Fix.** It reads `asset_balance` for the assets that the account's newest 100 outcomes on a chain name, and says that older ones are left out.
-A complete list would need an index in every chain's state. The cost is one more page of history for each chain.
+**Fix.** The gateway searches the account's whole history, which executors index by account, and keeps two cursors so that it reads each outcome once. A refresh
+reads at most 8 listings each way, and the page warns until the search has ended. An index in each chain's state was rejected: it would add a write to
+payments, and would lack all holdings from before it.
 
-**Test.** The browser test "shows an account's assets, and their payments beside those of cash".
+**Test.** `TestAnAssetIsFoundHoweverLongTheHistory`, and the browser test "shows every asset of an account with many, and with a long history".

@@ -42,7 +42,7 @@ export function undecidedPage(hex, { silent }, account) {
   );
 }
 
-function readingsPanel(title, { slot, readings, skipped }) {
+function readingsPanel(title, { slot, readings, skipped, searching, too_many }) {
   const rows = (readings ?? []).map(({ chain, query, asset, final, provisional }) => [
     chainLink(chain),
     h("code", query, asset && ` ${asset}`),
@@ -54,7 +54,9 @@ function readingsPanel(title, { slot, readings, skipped }) {
     rows.length > 0
       ? table(["Chain", "Query", "Answer"], rows)
       : empty(`No ${skipped ? "chain that answers" : "chain"} has a query that takes just an account.`),
-    rows.length > 0 && empty("Of assets, only the last 16 in its newest 100 outcomes on each chain are listed."),
+    searching &&
+      h("p.banner.warn", `It may hold more assets. Its history is still being searched on: ${searching.join(", ")}.`),
+    too_many && h("p.banner.warn", `It has had more assets than can be listed on: ${too_many.join(", ")}.`),
     skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
   );
 }

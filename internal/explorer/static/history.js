@@ -1,3 +1,4 @@
+import { isMismatch, mismatchNote } from "./blame.js";
 import { h } from "./dom.js";
 import { chainLink, chainLinks, date, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
 import { announcedPayment, joinPayments, pairUp, paymentText } from "./payments.js";
@@ -18,8 +19,15 @@ function joinOutcomes(outcomes) {
   return [...new Set(groups.values())].map((parts) => ({ parts, events: joinPayments(eventsOf(parts)) }));
 }
 
+function abortText(own, refusals) {
+  const causes = refusals.filter((refusal) => !isMismatch(refusal));
+  if (causes.length === 0) return h("span.dim", mismatchNote);
+  const where = (chain) => (chain !== own || refusals.length > 1) && [" on ", chainLink(chain)];
+  return causes.map(({ chain, code }, i) => [i > 0 && ", and ", h("code", code), where(chain)]);
+}
+
 function row(account, { parts, events }) {
-  const [{ id, slot, time_ms, abort, culprit }] = parts;
+  const [{ id, slot, time_ms, chain, refusals }] = parts;
   const who = (hex, kind = "account") => (hex === account ? h("b", "this account") : hexLink(kind, hex));
   const withLinks = (text) =>
     text.split(/"([0-9a-f]{64})"/).map((piece, i) => (i % 2 ? who(piece, "search") : json(piece)));
@@ -33,7 +41,7 @@ function row(account, { parts, events }) {
     h("code.clip", { title: methods }, methods),
     h(
       "div.events",
-      abort && h("div", tag("bad", "aborted"), " ", h("code", abort), culprit && [" on ", chainLink(culprit)]),
+      refusals && h("div", tag("bad", "aborted"), " ", abortText(chain, refusals)),
       events.map(({ name, data, payment, part }) =>
         h(
           "div",
@@ -65,7 +73,7 @@ export const pageLinks = (path, before, older) =>
   );
 
 /** Only names the page's one chain, if it has not all. Before is the mark at which it starts, unless it is the newest. */
-export function historyPanel(account, { only, before }, { rows, older, further, chains, silent }) {
+export function historyPanel(account, { only, before }, { rows, older, further, chains, silent, late }) {
   const pathOf = (chain) => `#/account/${account}${chain ? `@${chain}` : ""}`;
   const nothing = `It has signed no leg${only ? " there" : ""}, and no event names it.`;
   return panel(
@@ -84,7 +92,11 @@ export function historyPanel(account, { only, before }, { rows, older, further, 
           time_ms ? `, last on ${date(time_ms)}` : `, last in slot ${number(slot)}`,
         ]),
       ),
-    silent && empty(`Left out, since they did not answer: ${silent.join(", ")}.`),
+    silent &&
+      empty(
+        `Left out, since they did not answer: ${silent.join(", ")}.${older ? " Older pages make up for that." : ""}`,
+      ),
+    late && empty(`This page makes up for earlier ones, which lacked: ${late.join(", ")}.`),
     only
       ? h("p.empty", h("a", { href: pathOf() }, "All chains"))
       : older &&

@@ -10,7 +10,7 @@ import { chainLinks, panel } from "./parts.js";
 import { walletAccount } from "./signers.js";
 import { isSettled, submissionPage } from "./submission.js";
 
-const mark = String.raw`(?:/(\d+(?:\.\d+)*-\d+))?`;
+const mark = String.raw`(?:/(\d+(?:\.\d+)*-\d+(?:~[\d_.-]+)*))?`;
 const routes = [
   ["", overview],
   ["aborts", () => async (get) => live(abortsPage(await get("aborts")), await get("overview"))],

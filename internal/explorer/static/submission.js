@@ -1,3 +1,4 @@
+import { isMismatch, mismatchNote } from "./blame.js";
 import { h } from "./dom.js";
 import {
   bytes,
@@ -135,11 +136,15 @@ function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
   const others = legs
     .map(({ chain, verdict, late_refusal }) => [chain, verdict?.reason ?? late_refusal])
     .filter(([chain, why]) => chain !== blamed && why && why.cause !== "committed");
+  const refusals = [[blamed, reason], ...others].sort(([, a], [, b]) => isMismatch(a) - isMismatch(b));
   return h(
     "p.banner.bad",
     reason.cause === "disputed"
       ? [h("b", "Its chains give different reasons, so none is believed"), ". "]
-      : [refusal(blamed, reason), others.map(([chain, why]) => refusal(chain, why))],
+      : [
+          isMismatch(refusals[0][1]) && [h("b", mismatchNote), " "],
+          refusals.map(([chain, why]) => refusal(chain, why)),
+        ],
     `It aborted${when}, with no effect on any chain.`,
   );
 }

@@ -214,6 +214,57 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     assert.equal(await page.locator(".history tbody tr").count(), 2);
   });
 
+  browse("shows every asset of an account with many, and with a long history", async (page, shows) => {
+    const operator = Key.fromSeed(readFileSync(join(dir, "keys/operator.key"), "utf8").trim());
+    const [chain, to] = ["payments", Key.generate().account];
+    const submit = async (key: Key, method: string, args: object) =>
+      assert.ok((await client.submit(client.build({ legs: [{ chain, method, args }] }, key))).committed);
+    const symbols = Array.from({ length: 20 }, (_, i) => `coin${i}`);
+    await Promise.all(symbols.map((symbol) => submit(operator, "asset_create", { symbol, issuer: alice.account })));
+    const assets = symbols.map((symbol) => `${symbol}@${numberOf(chain)}`);
+    await Promise.all(assets.map((asset) => submit(alice, "asset_mint", { asset, to, amount: 500 })));
+    await Promise.all(Array.from({ length: 120 }, () => submit(alice, "transfer", { to, amount: 1 })));
+    await search(page, to);
+    await shows("tr", /^paymentsasset_balance coin0@\d{"balance": 500}/);
+    assert.equal(await page.locator("tr", { hasText: "asset_balance" }).count(), assets.length);
+  });
+
+  browse("makes up for the pages that a silent chain was left out of", async (page, shows) => {
+    const shop = Key.generate();
+    for (let amount = 1; amount <= 25; amount++) await client.submit(client.build(payTwice(shop, amount, 1), alice));
+    const pageOf = async (query: string) =>
+      (await (await fetch(`${url}/explorer/accounts/${shop.account}${query}`)).json()) as {
+        history: { rows: { chain: string }[]; older: string };
+      };
+    let older = "";
+    await whilePaused(pidsOf("payments"), async () => {
+      const { history } = await pageOf("");
+      assert.deepEqual([...new Set(history.rows.map((row) => row.chain))], ["points"]);
+      older = history.older;
+    });
+    await page.goto(`${url}/#/account/${shop.account}/${older}`);
+    await shows(".history", /makes up for earlier ones, which lacked: payments/);
+    await shows(".history tr", /payments.*25 to this account/);
+  });
+
+  browse("blames no receiver for the message that a failed leg did not send", async (page, shows) => {
+    for (const decider of [null, "payments"]) {
+      const payer = Key.generate();
+      const terms = { to: alice.account, amount: 5 };
+      const legs = [
+        { chain: "payments", method: "send", args: { send: [{ chain: numberOf("cards"), ...terms }] } },
+        { chain: "cards", method: "receive", args: { receive: [{ chain: numberOf("payments"), ...terms }] } },
+      ];
+      await Promise.all(Array.from({ length: 4 }, () => client.submit(client.build({ legs, decider }, payer))));
+      await search(page, payer.account);
+      await shows(
+        ".history tr",
+        decider ? /aborted Its messages did not fit its legs/ : /aborted (insufficient|Its messages)/,
+      );
+      assert.equal(await page.locator(".history tr", { hasText: /message_mismatch/ }).count(), 0);
+    }
+  });
+
   browse("gives each refusal to the chain that made it", async (page, shows) => {
     const payer = Key.generate();
     const legs = [
