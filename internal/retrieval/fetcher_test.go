@@ -251,3 +251,30 @@ func TestBareShardsAreRebuiltAmongLiars(t *testing.T) {
 		}
 	}
 }
+
+// A small request is overdue before its ping is, so nothing has shown that the link is down.
+func TestLostAnswersDoNotMakeALinkCountAsSlow(t *testing.T) {
+	r := newRig(t)
+	n := r.Node(network.Executors(1).Nodes[0])
+	r.Conditions.Delay = 100 * time.Millisecond
+	r.want(10, 1<<20)
+	r.drain()
+	n.Isolated = true
+	r.want(1, 2000)
+	r.Run(time.Minute)
+	n.Isolated = false
+	r.drain()
+
+	// Nodes now answer pings, but the first shards of each are lost.
+	for index := range coding.Shards {
+		r.conduct[index] = func(m *wire.Shards) *wire.Shards {
+			if len(m.Answers) == 0 {
+				return m
+			}
+			delete(r.conduct, index)
+			return nil
+		}
+	}
+	r.want(1, 1<<20)
+	require.Less(t, r.drain(), 5*time.Second)
+}

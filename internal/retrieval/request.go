@@ -115,7 +115,7 @@ func (f *Fetcher) await(id uint64, r *request) {
 		r.timer = f.cfg.After(min(left, patience), func() { f.await(id, r) })
 		return
 	}
-	if !r.pingedAt.IsZero() && !dead {
+	if !r.pingedAt.IsZero() && s.heardAt.After(r.sent) && !dead { // a link that has carried nothing may be down, and not slow
 		s.perMiB = min(4*cmp.Or(s.perMiB, firstPerMiB), maxPerMiB)
 	}
 	r.overdue = true

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
@@ -26,7 +27,8 @@ const (
 	// tickEvery is the pace at which a download is looked after.
 	tickEvery = 500 * time.Millisecond
 	// A download ends after firstPatience ticks without a part, or four times the most that a part has taken. That
-	// doubles each time, and counts eight times over while the link may be what is slow.
+	// counts eight times over while the link may be what is slow, and doubles if a part then comes after all. Silence
+	// alone leaves it as it is, since that shows nothing of the link's speed.
 	firstPatience, maxPatience = 12, 1200
 	// The log has the link for one tick after firstTurn of them, and then at doubling intervals of up to maxTurnGap.
 	firstTurn, maxTurnGap = 4, 64
@@ -61,6 +63,7 @@ type transfer struct {
 	lacking wire.Slot // as in LacksBatch
 	askedAt time.Time
 	active  *download
+	overdue *download        // the last that ended for want of a part, until one comes
 	loaded  *replica.Replica // verified, and waiting for the stages to drain
 	// detoured says that the last one loaded was a detour's.
 	detoured bool
@@ -128,6 +131,7 @@ type download struct {
 	// marker numbers the markers. The parts before marked were asked for ahead of the first with this number.
 	marker, marked uint32
 	markerPassed   bool // one was answered since the last part
+	lost           bool // and has shown that parts were lost
 
 	began    time.Time
 	ticks    int // that were spent waiting for the peer
@@ -251,7 +255,11 @@ func (t *transfer) tick(d *download) {
 	}
 	linkHasRoom := d.root == nil || d.markerPassed || t.outpaced(d)
 	if d.silences >= 8*t.patience || (d.silences >= t.patience && linkHasRoom) {
-		t.patience = min(2*t.patience, maxPatience)
+		if d.root != nil {
+			t.overdue = &download{from: d.from, offer: d.offer}
+		} else if slices.ContainsFunc(d.claims, func(claim *wire.SignedRoot) bool { return claim != nil }) {
+			t.patience = min(2*t.patience, maxPatience) // peers answer, and some may be slow to reach that slot
+		}
 		t.abandon(d, errors.New("its parts, or a quorum's signatures of its root, did not come"))
 		return
 	}
@@ -272,6 +280,7 @@ func (t *transfer) askAgain(d *download) {
 	for i := d.loaded; i < d.marked; i++ {
 		if d.parts[i] == nil {
 			t.cfg.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: i}, d.from)
+			d.lost = true
 		}
 	}
 	d.marker, d.marked = d.marker+1, 0
@@ -323,6 +332,9 @@ func (t *transfer) askParts(d *download) {
 }
 
 func (t *transfer) takePart(from wire.NodeID, m *wire.SnapshotPart) {
+	if d := t.overdue; d != nil && from == d.from && m.Slot == d.offer.Slot && m.Index < d.offer.Parts && len(m.Data) > 0 {
+		t.overdue, t.patience = nil, min(2*t.patience, maxPatience)
+	}
 	d := t.active
 	if d == nil || from != d.from || m.Slot != d.offer.Slot {
 		return
@@ -344,9 +356,11 @@ func (t *transfer) takePart(from wire.NodeID, m *wire.SnapshotPart) {
 	} else if d.silences > 1 {
 		d.window = leastPartsInFlight
 	}
-	t.patience = min(max(t.patience, 4*d.silences), maxPatience)
+	if !d.lost { // or the wait was for a link that was down
+		t.patience = min(max(t.patience, 4*d.silences), maxPatience)
+	}
 	d.parts[m.Index] = m.Data
-	d.silences, d.markerPassed = 0, false
+	d.silences, d.markerPassed, d.lost = 0, false, false
 	t.loadParts(d)
 }
 

@@ -14,8 +14,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -81,7 +83,7 @@ type habit struct {
 	raced time.Time
 	// loyal is for answers that are judged only later, where a quick liar would win every race.
 	loyal bool
-	// stretches is for a download of unknown length. Each time that it runs out of time, it gets twice as much.
+	// stretches is for a download of unknown length. Each time that it runs out of time after it has begun, it gets twice as much.
 	stretches bool
 	doublings int
 }
@@ -169,6 +171,10 @@ func once[T any](ctx context.Context, g *Gateways, h *habit, try call[T]) (none 
 	}
 	ctx, cancel := context.WithTimeout(ctx, callLife<<h.doublings)
 	defer cancel()
+	var begun atomic.Bool // some gateway's answer has, so the line is slow and not down
+	if h.stretches {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { begun.Store(true) }})
+	}
 	all, took := g.inTurn(h)
 	results := make(chan result, len(all))
 	for asked, open := 0, 0; asked < len(all) || open > 0; {
@@ -199,7 +205,7 @@ func once[T any](ctx context.Context, g *Gateways, h *habit, try call[T]) (none 
 			}
 		}
 	}
-	if h.stretches && ctx.Err() != nil {
+	if begun.Load() && ctx.Err() != nil {
 		h.doublings++
 	}
 	return none, errors.Join(errors.New("no gateway has answered"), failure)

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A download is broken off if it has taken rateAfter and is slower than the least rate, in bytes a second. That is halved
-	// each time, in case the line is what is slow.
+	// each time, in case the line is what is slow, unless a failed call explains the wait.
 	rateAfter, firstLeastRate = 30 * time.Second, 1 << 20
 )
 
@@ -35,6 +35,7 @@ type download struct {
 	waited time.Duration // while some were
 	since  time.Time
 	bytes  int
+	failed bool // a call has
 }
 
 func (l *Links) seekSnapshots(executors []wire.NodeID) {
@@ -83,14 +84,26 @@ func (l *Links) fetchPart(executor wire.NodeID, question wire.AskSnapshotPart) {
 		d.count(-1)
 		part, ok := answer.(*wire.SnapshotPart)
 		if !ok {
+			d.failed = true
 			return
 		}
-		if d.bytes += len(part.Data); d.waited > rateAfter && float64(d.bytes) < l.snapshots.leastRate*d.waited.Seconds() {
+		if l.snapshots.tooSlow(d, len(part.Data)) {
 			l.chain.shun(d.via, errors.New("its snapshot comes too slowly"))
-			l.snapshots.leastRate, d.waited, part.Data = l.snapshots.leastRate/2, 0, nil // which ends the download
+			part.Data = nil // which ends the download
 		}
 		l.Core.Receive(executor, part)
 	})
+}
+
+// tooSlow counts a part, and reports whether the download should be broken off.
+func (s *snapshots) tooSlow(d *download, bytes int) bool {
+	if d.bytes += bytes; d.waited <= rateAfter || float64(d.bytes) >= s.leastRate*d.waited.Seconds() {
+		return false
+	}
+	if d.waited = 0; !d.failed {
+		s.leastRate /= 2
+	}
+	return true
 }
 
 func (d *download) count(calls int) {
