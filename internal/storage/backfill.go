@@ -200,6 +200,7 @@ func (n *Node) scanArchive() {
 	b, due := n.backfill, n.books.checkpoint.Unscanned[0]
 	b.busy = true
 	var found []located
+	var copies []archived // of batches that were ordered before they were written
 	var err error
 	done := spans.Of(due.After, due.After)
 	n.cfg.LongWork(func() {
@@ -208,6 +209,9 @@ func (n *Node) scanArchive() {
 			s.at, s.end, s.budget = (done.Until + 1).Start(), (done.Until + 2).Start(), wholeSegment
 			if err = s.read(n.log.WithArchive(), func(e disklog.Entry, l label) error {
 				found = append(found, unclaimed(e.At, l))
+				if l.Slot != 0 {
+					copies = append(copies, archived{l.Root, e.At, l.Slot})
+				}
 				return nil
 			}); err == nil {
 				done.Until, s.budget = done.Until+1, left-(wholeSegment-s.budget)-damageBytes
@@ -218,6 +222,9 @@ func (n *Node) scanArchive() {
 		n.endStep(b, change{apply: func(u *update) {
 			for _, f := range found {
 				u.recover(f)
+			}
+			for _, a := range copies {
+				u.doubtOutdated(a)
 			}
 			u.checkpoint.Unscanned = u.checkpoint.Unscanned.Without(done)
 		}})

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
@@ -59,6 +60,30 @@ func TestANewIndexKeepsTheRepairOfArchivedRot(t *testing.T) {
 	r.awaitReady(10*time.Second, 0)
 	r.load(3 * flushEvery)
 	r.requireHoldsAll(0)
+}
+
+// The mended copies go back to the archive at once, so the disk does not show that the old page is out of date.
+func TestANewIndexKeepsARepairThatHasGoneToTheArchive(t *testing.T) {
+	for name, loseIndex := range map[string]func(*rig){
+		"at a start":    (*rig).startWithoutIndex,
+		"with its disk": func(r *rig) { r.empty(0) },
+		"while it runs": func(r *rig) { r.core(0).indexFailed(ofIndex(disklog.ErrCorrupt)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, all := newOldRig(t)
+			all[0].Files[namesIn(all[0], "shards")[2]][100] ^= 1
+			for _, b := range r.sent {
+				r.ask(0, b)
+			}
+			r.Run(20 * time.Second)
+			require.Positive(t, r.metric(0, "repaired_batches_total"))
+			require.Len(t, r.core(0).log.Segments(), 1)
+			loseIndex(r)
+			r.awaitReady(10*time.Second, 0)
+			r.age(6 * time.Second) // until a fold has forgotten the records that no slot claims
+			r.requireHoldsAll(0)
+		})
+	}
 }
 
 func TestAnEmptiedNodeWaitsForNoMarkInALostSlot(t *testing.T) {

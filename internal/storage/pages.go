@@ -128,6 +128,20 @@ func (u *update) doubtPages(s slots) (refs []pageRef, last wire.Slot) {
 	return refs, last
 }
 
+// doubtOutdated doubts the page of a batch if this copy was written after all that the page points to. The copy may be a repair
+// that only a lost index knew of.
+func (u *update) doubtOutdated(a archived) {
+	if !u.checkpoint.Paged.Has(a.slot) {
+		return
+	}
+	own := slots{After: a.slot - 1, Until: a.slot}
+	refs, err := u.pagesOf(own)
+	u.err = cmp.Or(u.err, err)
+	if len(refs) > 0 && !slices.ContainsFunc(refs[0].Segments, func(in segments) bool { return in.Until >= a.at.Segment() }) {
+		u.doubtPages(own)
+	}
+}
+
 // pageLog is the owner of that log. Its fields are nil without an archive, and until it can be opened.
 type pageLog struct {
 	log      *disklog.Log
