@@ -58,6 +58,16 @@ func (b *bounded) List(prefix string) ([]node.ArchivedFile, error) {
 	})
 }
 
+// Peek implements node.Peeker.
+func (b *bounded) Peek(name string) int64 {
+	bucket, is := b.place.(*bucket)
+	if !is || !bucket.tiered.Load() {
+		return 0
+	}
+	size, _ := call(b, 0, func(ctx context.Context) (int64, error) { return bucket.peek(ctx, path.Join(b.prefix, name)), nil })
+	return size
+}
+
 func call[T any](b *bounded, bytes int64, do func(context.Context) (T, error)) (none T, _ error) {
 	select {
 	case b.calls <- struct{}{}:

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -32,6 +33,7 @@ type bucket struct {
 	client    *s3.Client
 	name      string
 	transport *http.Transport
+	tiered    atomic.Bool // some object has been seen in Intelligent-Tiering
 }
 
 func readCredentials(file string) (key aws.Credentials, err error) {
@@ -113,6 +115,9 @@ func (b *bucket) get(ctx context.Context, name string, offset int64, length int)
 		return nil, err
 	}
 	defer reply.Body.Close()
+	if reply.StorageClass == types.StorageClassIntelligentTiering {
+		b.tiered.Store(true)
+	}
 	if offset > 0 && !strings.HasPrefix(aws.ToString(reply.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
 		return nil, errors.New("the server does not honour ranges") // which HTTP allows it
 	}
@@ -135,6 +140,16 @@ func (b *bucket) get(ctx context.Context, name string, offset int64, length int)
 	return append(data, rest...), err
 }
 
+// peek is for Intelligent-Tiering, where GetObject moves an object back to the dearest tier, and HeadObject does not.
+func (b *bucket) peek(ctx context.Context, name string) int64 {
+	defer b.hangUpIfStuck(ctx)
+	reply, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &name})
+	if err != nil || reply.StorageClass != types.StorageClassIntelligentTiering || reply.ArchiveStatus != "" {
+		return 0
+	}
+	return aws.ToInt64(reply.ContentLength)
+}
+
 // coldClasses may need a restore before a read. A list does not show the tier that Intelligent-Tiering has put an object in.
 var coldClasses = []types.ObjectStorageClass{
 	types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive, types.ObjectStorageClassIntelligentTiering,
@@ -152,6 +167,9 @@ func (b *bucket) list(ctx context.Context, prefix string) (files []node.Archived
 			return nil, err
 		}
 		for _, object := range page.Contents {
+			if object.StorageClass == types.ObjectStorageClassIntelligentTiering {
+				b.tiered.Store(true)
+			}
 			files = append(files, node.ArchivedFile{
 				Name: path.Base(aws.ToString(object.Key)), Size: aws.ToInt64(object.Size), Stored: aws.ToTime(object.LastModified),
 				Locked: slices.Contains(coldClasses, object.StorageClass),

@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/layout"
@@ -26,14 +26,24 @@ func withArchive(ctx context.Context, folder *layout.Folder, log *slog.Logger, s
 	}, nil
 }
 
-// archiveEra keeps trying, since a node starts while its archive is down.
+// archiveEra keeps trying, since a node starts while its archive is down. It never repeats a step that has worked, since a
+// bucket with versions keeps every upload.
 func archiveEra(ctx context.Context, archive node.Archive, network *wire.Network, dir string, log *slog.Logger) {
+	steps := []func() error{
+		func() error { return layout.ArchiveEra(archive, network) },
+		func() error { return layout.NoteEntry(archive, network.Era(), layout.PlaceOf(dir)) },
+	}
 	for try := 0; ctx.Err() == nil; try++ {
-		err := errors.Join(layout.ArchiveEra(archive, network), layout.NoteEntry(archive, network.Era(), layout.PlaceOf(dir)))
-		if err == nil {
+		steps = slices.DeleteFunc(steps, func(step func() error) bool {
+			err := step()
+			if err != nil {
+				log.Debug("cannot note the era in the archive", "error", err)
+			}
+			return err == nil
+		})
+		if len(steps) == 0 {
 			return
 		}
-		log.Debug("cannot put the era's registry in the archive", "error", err)
 		time.Sleep(askPause.Pause(try))
 	}
 }

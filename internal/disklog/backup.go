@@ -80,8 +80,8 @@ func ReadLastArchived(cfg node.Config, name string, read func(*Log) error) error
 	}
 	defer s.close()
 	found := s.likeliest(slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
-		n, _ := parseName(file.Name)
-		return n.era != opts.eras.present()
+		n, ok := parseName(file.Name)
+		return ok && n.era != opts.eras.present()
 	}))
 	if len(found) == 0 {
 		return nil
@@ -170,8 +170,8 @@ func (s *segments) later(twins bool) (map[Segment]listing, error) {
 		}
 	}
 	files = slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
-		n, _ := parseName(file.Name)
-		return n.segment < last || (n.segment == last && (!s.has(last) || n.salt != own.salt || file.Size <= ownSize))
+		n, ok := parseName(file.Name)
+		return ok && (n.segment < last || (n.segment == last && (!s.has(last) || n.salt != own.salt || file.Size <= ownSize)))
 	})
 	found := map[Segment]listing{}
 	for segment, m := range s.likeliest(files) {

@@ -152,3 +152,52 @@ func TestRotCountsAsHeldUntilItsFileIsRead(t *testing.T) {
 	k.passDays(90)
 	require.Equal(t, []disklog.Segment{30}, k.suspected())
 }
+
+// tiered is a bucket under Intelligent-Tiering. It counts the reads of one byte, with which files are asked for.
+type tiered struct {
+	*sim.Archive
+	probes int
+}
+
+func (a *tiered) List(prefix string) ([]node.ArchivedFile, error) {
+	files, err := a.Archive.List(prefix)
+	for i := range files {
+		files[i].Locked = true
+	}
+	return files, err
+}
+
+func (a *tiered) Get(name string, offset int64, length int) ([]byte, error) {
+	if length == 1 && strings.HasSuffix(name, ".log") {
+		a.probes++
+	}
+	return a.Archive.Get(name, offset, length)
+}
+
+func (a *tiered) Peek(name string) int64 {
+	if _, frozen := a.BadByte[name]; frozen || a.Down {
+		return 0
+	}
+	return int64(len(a.Files[name]))
+}
+
+func TestAFileThatAReadWouldMakeDearerIsOnlyPeekedAt(t *testing.T) {
+	k := addKeeper(t, sim.NewWorld(1, network), wire.NodeID{Role: wire.RoleStorage})
+	a := &tiered{Archive: k.archive}
+	k.node.Archiving.Archive = a
+	k.start()
+	k.write(strings.Repeat("abc", 20) + "d")
+	k.restart()
+	k.Run(10 * time.Minute)
+	require.True(t, k.archiver.Vouches())
+	require.Zero(t, a.probes)
+
+	names := slices.Sorted(maps.Keys(a.Files))
+	delete(a.Files, names[3])
+	a.BadByte = map[string]int{names[7]: len(a.Files[names[7]]) - 1}
+	k.Run(time.Minute)
+	require.Equal(t, []disklog.Segment{4, 8}, k.suspected(), "a lost file, and one that must be restored before a read")
+	a.Down = true
+	k.Run(30 * time.Second)
+	require.False(t, k.archiver.Vouches())
+}

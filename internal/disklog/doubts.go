@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"harborline.example/harborline/internal/node"
 )
 
 // A read that fails says nothing of its file, since the archive may be down or refuse some of all reads. So it counts as a
@@ -114,6 +116,9 @@ func (s *segments) try(d *doubt, witnessFrom Segment, lost map[Segment]bool) (f 
 	for range strikesPerStep {
 		read := cmp.Or(d.failed, lastByte(l))
 		if f.own = err; err == nil {
+			if d.failed.length == 0 && s.peeks(d.segment, l) {
+				return finding{asked: d.segment}
+			}
 			if f.own = s.probe(d.segment, l, read); isAnswer(f.own) {
 				return finding{own: f.own, asked: d.segment}
 			}
@@ -128,7 +133,7 @@ func (s *segments) try(d *doubt, witnessFrom Segment, lost map[Segment]bool) (f 
 				like.offset = 0
 			}
 		}
-		if f.asked != 0 {
+		if f.asked != 0 && (err == nil || !s.peeks(f.asked, witness)) { // after a read that has failed, only a read will do
 			f.silence = s.probe(f.asked, witness, like)
 		}
 		f.lost = errors.Is(f.silence, ErrCorrupt)
@@ -238,6 +243,12 @@ func (s *segments) fileExcept(from Segment, except map[Segment]bool) (Segment, l
 		}
 	}
 	return 0, listing{}, nil
+}
+
+// peeks reports whether the archive shows, without a read, that it has all of a file ready.
+func (s *segments) peeks(segment Segment, l listing) bool {
+	archive, can := s.archive.Archive.(node.Peeker)
+	return can && archive.Peek(s.copyOf(segment, l.identity).name) >= l.size
 }
 
 // probe reads from the archive. The error wraps ErrCorrupt if the file is missing or too short.

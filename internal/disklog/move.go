@@ -35,6 +35,9 @@ func (l *Log) move(segment Segment) (size int64, damage []Stretch, err error) {
 	name := s.copyOf(segment, id).name
 	// A bucket with versions keeps every upload, so a file goes again only if the archive says that it lacks it.
 	if _, sent := l.uploaded.Load(name); !sent {
+		if err := s.noteSuccession(segmentName{segment, id}); err != nil {
+			return 0, nil, err
+		}
 		if err := s.archive.Put(name, io.NewSectionReader(r, 0, size)); err != nil {
 			return 0, nil, err
 		}

@@ -31,7 +31,7 @@ type searches struct {
 }
 
 // match is the file that is taken for a segment. Each disk that a seat has had numbers its segments from 1, so an
-// archive may have several. The last one of the latest era is then the likeliest. Of one segment's copies, the longest has all
+// archive may have several. The last one of the latest era is then the likeliest (succession.go). Of one segment's copies, the longest has all
 // that the others have.
 type match struct {
 	listing
@@ -73,8 +73,8 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 		return nil, err
 	}
 	found = s.likeliest(slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
-		n, _ := parseName(file.Name)
-		return s.searches.keptErasOnly && !s.catalog.eras.kept(n.era)
+		n, ok := parseName(file.Name)
+		return ok && s.searches.keptErasOnly && !s.catalog.eras.kept(n.era)
 	}))
 	maps.DeleteFunc(found, func(_ Segment, m match) bool { return m.ambiguous && s.searches.noGuessing })
 	s.searches.mu.Lock()
@@ -89,13 +89,13 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 // likeliest picks one file for each number.
 func (s *segments) likeliest(files []node.ArchivedFile) map[Segment]match {
 	found := map[Segment]match{}
-	rank := make(map[string]int, len(files))
+	rank, place, places := make(map[string]int, len(files)), make(map[string]int, len(files)), placesIn(files)
 	for _, file := range files {
 		n, _ := parseName(file.Name)
-		rank[file.Name] = s.catalog.eras.rank(n.era)
+		rank[file.Name], place[file.Name] = s.catalog.eras.rank(n.era), places[twinName{n.segment, n.salt}]
 	}
 	slices.SortStableFunc(files, func(a, b node.ArchivedFile) int {
-		return cmp.Or(cmp.Compare(rank[a.Name], rank[b.Name]), a.Stored.Compare(b.Stored))
+		return cmp.Or(cmp.Compare(rank[a.Name], rank[b.Name]), cmp.Compare(place[a.Name], place[b.Name]), a.Stored.Compare(b.Stored))
 	})
 	for _, file := range files {
 		n, ok := parseName(file.Name)

@@ -32,6 +32,7 @@ type segments struct {
 	badFiles    sync.Map // has the segments whose files in the archive the scrub has found unreadable
 	awayFiles   sync.Map // the segments that were reported as missing, short or bad
 	failed      failedReads
+	succession  succession
 	newest      atomic.Uint32 // the highest segment, wherever it is
 	removing    sync.Mutex    // held while a segment leaves the disk
 

@@ -47,6 +47,7 @@ func TakeUp(cfg node.Config, log *Log, done func()) {
 				cfg.After(retryEvery, search)
 				return
 			}
+			files.succession.known, files.succession.highest = true, last // nothing moves yet
 			if timer.Cancel(); last > 0 {
 				files.inheritance.next.Store(1)
 				files.inheritance.last.Store(uint32(last))

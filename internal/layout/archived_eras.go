@@ -22,12 +22,19 @@ const erasFolder, eraFiles, reachFiles, entryFiles = "eras/", "eras/registry-", 
 // ArchiveEra puts n's registry in an archive, unless that has one of n's era.
 func ArchiveEra(archive node.Archive, n *wire.Network) error {
 	prefix := eraFiles + n.Era().String()
-	if files, _ := archive.List(prefix); len(files) > 0 {
+	files, unlisted := archive.List(prefix)
+	if len(files) > 0 {
 		return nil
 	}
 	saved := n.Saved()
 	digest := sha256.Sum256(saved) // since a name must always stand for the same bytes
-	return archive.Put(fmt.Sprintf("%s-%x", prefix, digest[:8]), io.NewSectionReader(bytes.NewReader(saved), 0, int64(len(saved))))
+	name := fmt.Sprintf("%s-%x", prefix, digest[:8])
+	if unlisted != nil { // or each start would upload it again
+		if _, err := archive.Get(name, 0, 1); err == nil {
+			return nil
+		}
+	}
+	return archive.Put(name, io.NewSectionReader(bytes.NewReader(saved), 0, int64(len(saved))))
 }
 
 // ArchivedEras returns the registries of n's network that an archive proves, from the earliest era to the latest.

@@ -21,6 +21,13 @@ type Archive interface {
 	List(prefix string) ([]ArchivedFile, error)
 }
 
+// Peeker is an Archive in which a read may make a file dearer to keep.
+type Peeker interface {
+	// Peek returns the size of such a file if it is ready to be read, without reading it. It returns zero for any other file, and
+	// after any failure, of which only a read can tell.
+	Peek(name string) int64
+}
+
 // ArchivedFile is a file as List finds it.
 type ArchivedFile struct {
 	Name   string // without its folder
