@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -67,7 +66,26 @@ func TestAnErrorThatIsNotItsOwnPassesOverNoCheckpoint(t *testing.T) {
 
 func TestAnOwnCheckpointThatWasUnreadableOnceIsTriedAgain(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, startFromShelves(t, atOwnCheckpoint, syscall.EIO))
+	require.NoError(t, startFromShelves(t, atOwnCheckpoint, syscall.EIO))
+}
+
+func TestAnOwnCheckpointThatStaysUnreadableKeepsNoExecutorFromASnapshot(t *testing.T) {
+	t.Parallel()
+	w := afterAGiveUp(t)
+	n := w.executor(1, 0)
+	n.Kill()
+	require.NoError(t, n.Disk.FS.RemoveAll(sim.Dir+"/chain"))
+	old := ownCheckpoints(n)[0]
+	n.DiskFault = func(op errorfs.Op) error {
+		if op.Path == old && op.Kind == errorfs.OpOpen {
+			return syscall.EIO
+		}
+		return nil
+	}
+	require.NoError(t, n.Start())
+	w.Run(20 * time.Second)
+	require.True(t, n.Up() && n.Core.Ready(), n.Err)
+	w.requireSameRoots(1)
 }
 
 func afterAGiveUp(t *testing.T) *world {

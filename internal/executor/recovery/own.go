@@ -129,6 +129,14 @@ func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replic
 	if err != nil {
 		return nil, err
 	}
+	if r, err := s.loadFirst(cfg, o, pages, files); r != nil || err != nil {
+		return r, err
+	}
+	return s.loadNamed(o, pages, redos.Checkpoint())
+}
+
+// loadFirst returns the state of the first file that loads, or nil.
+func (s shelf) loadFirst(cfg node.Config, o replica.Origin, pages *state.Folder, files []ownFile) (*replica.Replica, error) {
 	for _, f := range files { // also a damaged one, which may still give its root
 		if f.refusal != nil {
 			return nil, f.refusal
@@ -140,5 +148,46 @@ func firstState(cfg node.Config, o replica.Origin, pages *state.Folder) (*replic
 		}
 		cfg.Log.Warn("the executor's own checkpoint is damaged, and is passed over", "error", err)
 	}
-	return s.loadNamed(o, pages, redos.Checkpoint())
+	return nil, nil
+}
+
+// lookOnShelf takes an own checkpoint in place of a peer's snapshot, while the chain waits for what was given up. The start passes over
+// a file that it cannot read, since that may last and the peers may have the state. But the file may also be the only one.
+func (t *transfer) lookOnShelf() {
+	if !t.mayLoadOwn() || !t.passesLoss(run.AllKept) {
+		return
+	}
+	var names []ownName
+	t.cfg.Work(func() { names, _ = shelfOf(t.cfg).ownNames() }, func() {
+		if t.mayLoadOwn() && slices.ContainsFunc(names, func(n ownName) bool { return t.passesLoss(n.slot) }) {
+			t.loadOwn()
+		}
+	})
+}
+
+func (t *transfer) mayLoadOwn() bool {
+	return t.active == nil && t.loaded == nil && t.chain.Behind() && !t.cfg.Now().Before(t.shelved.shunnedUntil)
+}
+
+// loadOwn counts as a download, so that no other begins and no checkpoint sweeps its pages away.
+func (t *transfer) loadOwn() {
+	cfg, saved, ran, began := t.cfg, t.disk.series, t.chain.Ran(), t.cfg.Now()
+	t.active, t.firstBatch = &download{root: new(wire.SlotRoot), loading: true}, saved.PagesBatch()+1
+	pages, redos := saved.Pages(run.StateMemory(cfg)), cfg.Network.Redos(cfg.Self.Chain, 0)
+	var loaded *replica.Replica
+	var err error
+	cfg.Work(func() {
+		s := shelfOf(cfg)
+		var files []ownFile
+		if files, err = s.ownFiles(redos, run.AllKept); err == nil {
+			loaded, err = s.loadFirst(cfg, t.origin, pages, slices.DeleteFunc(files, func(f ownFile) bool { return f.slot <= ran }))
+		}
+	}, func() {
+		if t.active = nil; loaded != nil && err == nil {
+			t.loaded, t.detoured = loaded, false
+			return
+		}
+		cfg.Log.Warn("no own checkpoint leads past what was given up; trying again later", "error", err)
+		t.shelved.shun(began, cfg.Now())
+	})
 }

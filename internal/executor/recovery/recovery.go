@@ -154,7 +154,7 @@ func (c *Checkpointer) Snapshot() *replica.Replica {
 	if r.Last.Slot <= chain.Ran() {
 		return nil
 	}
-	c.cfg.Log.Info("continuing from a peer's snapshot", "from", chain.Ran(), "to", r.Last.Slot)
+	c.cfg.Log.Info("continuing from a peer's snapshot or an own checkpoint", "from", chain.Ran(), "to", r.Last.Slot)
 	c.disk.metrics.snapshots.Inc()
 	c.disk.restart(r.Last)
 	return r
@@ -185,6 +185,7 @@ func (c *Checkpointer) Chores() {
 	c.disk.review()
 	c.insurer.chores()
 	c.transfer.look()
+	c.transfer.lookOnShelf()
 	c.tendHistory()
 	for i := range c.offers {
 		c.offers[i].forgetUnused()

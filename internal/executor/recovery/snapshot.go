@@ -54,6 +54,8 @@ type transfer struct {
 	fetcher *retrieval.Fetcher
 	metrics *metrics
 	sources []source // by seat
+	// shelved stands for the executor's own checkpoints, which are one more source.
+	shelved source
 
 	patience int // ticks
 	// bytesPerMicro is the rate of the last download, or zero.
@@ -190,7 +192,7 @@ func (t *transfer) begin(d *download) {
 // leaves its replica as far behind as it has taken, so one that is not twice as far behind runs the log. Otherwise a busy chain's
 // replica would follow each snapshot with another, for the slots that passed meanwhile.
 func (t *transfer) quicker(m *wire.Snapshot) bool {
-	if ran := t.chain.Ran(); (t.needed > ran && m.Slot >= t.needed) || t.cfg.LostSlots.Overlaps(spans.Of(ran, m.Slot)) {
+	if t.passesLoss(m.Slot) {
 		return true
 	}
 	if t.cfg.Observes() && !t.stoodSince.IsZero() && m.Slot > t.stoodAt && t.cfg.Now().Sub(t.stoodSince) >= stuckFor { // nobody tells it of lost slots
@@ -199,6 +201,12 @@ func (t *transfer) quicker(m *wire.Snapshot) bool {
 	cost := t.cost(m)
 	return m.Slot > t.chain.Ran() && float64(t.chain.Lag().Microseconds()) > 2*cost &&
 		float64(m.Effort) > float64(t.chain.Summary().Effort)+minSaving+cost
+}
+
+// passesLoss reports whether a state of this slot is past a batch or slot that the chain needs, and that was given up.
+func (t *transfer) passesLoss(slot wire.Slot) bool {
+	ran := t.chain.Ran()
+	return slot > ran && ((t.needed > ran && slot >= t.needed) || t.cfg.LostSlots.Overlaps(spans.Of(ran, slot)))
 }
 
 // cost is in microseconds.
@@ -290,9 +298,11 @@ func (t *transfer) askAgain(d *download) {
 func (t *transfer) abandon(d *download, why error) {
 	t.cfg.Log.Warn("a peer's snapshot is of no use", "peer", d.from.Index, "slot", d.offer.Slot, "error", why)
 	t.metrics.snapshotsFailed.Inc()
-	now := t.cfg.Now()
-	t.active, t.sources[d.from.Index].shunnedUntil = nil, now.Add(shunFor+4*now.Sub(d.began))
+	t.active = nil
+	t.sources[d.from.Index].shun(d.began, t.cfg.Now())
 }
+
+func (s *source) shun(began, now time.Time) { s.shunnedUntil = now.Add(shunFor + 4*now.Sub(began)) }
 
 func (t *transfer) hearRoot(index uint8, m *wire.SignedRoot) {
 	if t.vouch(t.active, index, m) {
