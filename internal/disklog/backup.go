@@ -113,7 +113,7 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 		return 0, err
 	}
 	defer s.close()
-	later, err := s.later(how.Twins)
+	later, err := s.later(how.Twins, loadReported(cfg, s.dir))
 	if err == nil && len(later) > 0 && how.Before != nil {
 		err = how.Before()
 	}
@@ -149,7 +149,7 @@ func (s *segments) sealAsItIs(segment Segment) error {
 }
 
 // later finds the archive's files past the log's end: a longer copy of its last segment, and those that follow it.
-func (s *segments) later(twins bool) (map[Segment]listing, error) {
+func (s *segments) later(twins bool, damaged *reported) (map[Segment]listing, error) {
 	files, err := s.archive.List(s.fs.PathBase(s.dir) + "/0")
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
@@ -159,7 +159,7 @@ func (s *segments) later(twins bool) (map[Segment]listing, error) {
 			return nil, fmt.Errorf("%w, such as %s", ErrUnknownEra, file.Name)
 		}
 	}
-	if err := s.refuseHollow(files); err != nil {
+	if err := s.refuseHollow(files, damaged); err != nil {
 		return nil, err
 	}
 	last := Segment(s.newest.Load())
@@ -184,9 +184,13 @@ func (s *segments) later(twins bool) (map[Segment]listing, error) {
 }
 
 // refuseHollow fails if an archive's files end before those that the log has moved there, or the seat has left no trace in it.
-func (s *segments) refuseHollow(files []node.ArchivedFile) error {
-	highest := highestOf(files)
-	if moved := s.lastListed(); moved > highest {
+// A backup does not count on the files that were away already when it was taken.
+func (s *segments) refuseHollow(files []node.ArchivedFile, damaged *reported) error {
+	highest, moved := highestOf(files), s.lastListed()
+	for moved > highest && damaged.segments[moved] == fileAway {
+		moved = s.lastListedUpTo(moved - 1)
+	}
+	if moved > highest {
 		return fmt.Errorf("%w: it lacks segment %d, which the backup counts on", ErrHollow, moved)
 	} else if highest > 0 {
 		return nil

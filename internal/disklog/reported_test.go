@@ -2,6 +2,7 @@ package disklog_test
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
 )
 
 func (k *keeper) restart() {
@@ -17,6 +20,28 @@ func (k *keeper) restart() {
 	k.suspects = nil
 	k.start()
 	k.Run(time.Second)
+}
+
+func TestABackupDoesNotCountOnFilesThatWereLostBeforeIt(t *testing.T) {
+	k := restartedWithout(t, 5, -1)
+	extend := func() error {
+		cfg := node.Config{Network: k.node.Network, FS: k.node.Disk.FS, Dir: sim.Dir, Archiving: k.node.Archiving}
+		_, err := disklog.Extend(cfg, "log", disklog.Extension{})
+		return err
+	}
+	loseLastFile := func() {
+		k.node.Kill()
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(k.archive.Files)), func(name string) bool { return !disklog.IsSegment(path.Base(name)) })
+		delete(k.archive.Files, names[len(names)-1])
+	}
+	loseLastFile()
+	require.ErrorIs(t, extend(), disklog.ErrHollow)
+	k.start()
+	k.Run(time.Second)
+	k.node.Kill()
+	require.NoError(t, extend(), "the node had found that loss")
+	loseLastFile()
+	require.ErrorIs(t, extend(), disklog.ErrHollow)
 }
 
 func TestALostFileRaisesOneAlarmHoweverOftenTheNodeStarts(t *testing.T) {

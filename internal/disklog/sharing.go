@@ -142,8 +142,10 @@ func (s *sharing) mark(mark string) error {
 func (l *Log) dependsOnArchive() bool { return l.segments.lastListed() > 0 }
 
 // lastListed is the last segment that the catalog has in the archive, or zero.
-func (s *segments) lastListed() Segment {
-	for segment := Segment(s.catalog.last.Load()); segment > 0; segment-- {
+func (s *segments) lastListed() Segment { return s.lastListedUpTo(Segment(s.catalog.last.Load())) }
+
+func (s *segments) lastListedUpTo(last Segment) Segment {
+	for segment := last; segment > 0; segment-- {
 		if listed, err := s.catalog.get(segment); err == nil && listed.size > 0 {
 			return segment
 		}
