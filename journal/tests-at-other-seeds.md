@@ -17,5 +17,5 @@ Both are fast seeds at b09bac77, with lost batches and shared executors. They we
 
 | seed | what broke | as far as we know |
 |---|---|---|
-| 2,000,003,128 | `progress_returns` | The give-up voids the only state that has the lost batches, as it had warned. That is [a known issue](../docs/known-issues.md), and the simulated owner names no such state |
+| 2,000,003,128 | `progress_returns` | The give-up voids the only state that has the lost batches, as it had warned. [Since fixed](bugs/give-up-stops-a-chain.md) |
 | 2,000,003,152 | `same_as_twin`: a report of slot 2,229, just after slot 2,230 made its chain take batches as empty | [Since fixed](bugs/shared-executor-signs-a-void-report.md) |

@@ -12,7 +12,8 @@ import (
 type Keepers struct {
 	// KeptBy names those with a state that has them all, and that a give-up leaves standing.
 	KeptBy []string `json:"kept_by,omitempty"`
-	// TooFew says that those are no quorum, without which the others get no snapshot after a give-up.
+	// TooFew says that those are no quorum, without which the others get no snapshot after a give-up, and that the log names
+	// no checkpoint with those effects.
 	TooFew bool `json:"too_few,omitempty"`
 	// Awaited names those that would make up that quorum. They can get such a state only before the give-up, since that
 	// voids the state of a peer that has to vouch for it.
@@ -21,6 +22,15 @@ type Keepers struct {
 	Ahead []string `json:"ahead,omitempty"`
 	// Unheard names those that gave no answer, and are not gone.
 	Unheard []string `json:"unheard,omitempty"`
+}
+
+// Nominee names the executor whose state the chain's owner has to make a checkpoint before the give-up, or is empty. No other
+// executor takes that state on one peer's word, since it may be a lie.
+func (k Keepers) Nominee() string {
+	if holders := slices.Concat(k.KeptBy, k.Ahead); k.TooFew && len(k.Awaited) == 0 && len(holders) > 0 {
+		return holders[0]
+	}
+	return ""
 }
 
 func (s *search) askHeads(ctx context.Context, id wire.ChainID) []*Head {
@@ -57,6 +67,8 @@ func (s *search) keepersOf(id wire.ChainID) (k Keepers) {
 	}
 	if len(k.KeptBy) == 0 {
 		k.Ahead = ahead
+	} else if named := s.n.Redos(id, 0).Checkpoint(); named != nil && named.Slot >= c.kept && (c.from == 0 || named.Slot < c.from) {
+		return k // the others fetch it from a keeper
 	}
 	missing := executors.Quorum - len(k.KeptBy)
 	if k.TooFew = missing > 0; k.TooFew && offered && min(len(ahead), len(behind)) >= missing {

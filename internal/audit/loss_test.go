@@ -237,6 +237,12 @@ func TestAFindingSaysWhoKeepsTheEffects(t *testing.T) {
 	finds(Keepers{KeptBy: names[1:2], TooFew: true, Awaited: names[2:]})
 	r.heads[2] = nil
 	finds(Keepers{KeptBy: names[1:2], TooFew: true}, seats[2])
+	before := r.n
+	for slot, tooFew := range map[wire.Slot]bool{4: true, 5: false, 7: true} { // too early, right, and void
+		r.n = before.Amended(wire.Amendment{Slot: 9, Change: wire.Change{Revision: 1, Checkpoint: &wire.Checkpoint{Chain: 1, Slot: slot}}})
+		finds(Keepers{KeptBy: names[1:2], TooFew: tooFew}, seats[2])
+	}
+	r.n = before
 	r.heads = heads(7, 0, 0)
 	r.reported = 5
 	finds(Keepers{TooFew: true, Ahead: names[:1]})

@@ -31,8 +31,8 @@ func lossCommand() *cobra.Command {
 		Example: "  harborline loss show\n  harborline loss give-up --key ann --key ben",
 	}
 	cmd.AddCommand(
-		withGoneFlag(lossShowCommand()), withGoneFlag(lossGiveUpCommand()),
-		signChangeCommand("loss", "loss"), withGoneFlag(submitChangeCommand("loss", "loss")),
+		withGoneFlag(lossShowCommand()), withGiveUpFlags(lossGiveUpCommand()),
+		signChangeCommand("loss", "loss"), withGiveUpFlags(submitChangeCommand("loss", "loss")),
 	)
 	return cmd
 }
@@ -40,6 +40,28 @@ func lossCommand() *cobra.Command {
 func withGoneFlag(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringSlice("gone", nil, "storage nodes and executors whose data is gone for good, such as storage:3; repeatable")
 	return cmd
+}
+
+func withGiveUpFlags(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().StringSlice("leave-waiting", nil, "go on without the checkpoint that these `chains` need; each stands until its owner makes it")
+	return withGoneFlag(cmd)
+}
+
+// checkOwners refuses a give-up that would stop a chain, while its owner can still prevent that. The admins can overrule it, since
+// one absent owner must not hold up the other chains.
+func (in *Invocation) checkOwners(found *audit.Finding) error {
+	left, _ := in.cmd.Flags().GetStringSlice("leave-waiting") // not every "submit" has the flag
+	var stopped []string
+	for _, c := range found.Chains {
+		if c.Nominee() != "" && !slices.Contains(left, c.Chain) {
+			stopped = append(stopped, c.Chain)
+		}
+	}
+	if len(stopped) == 0 {
+		return nil
+	}
+	return refusedChange("a give-up would stop %s\n%s\nIf an owner cannot make that checkpoint now, add --leave-waiting %s.",
+		someOf(stopped), describeFinding(found), strings.Join(stopped, ","))
 }
 
 func lossShowCommand() *cobra.Command {
@@ -77,6 +99,8 @@ func lossGiveUpCommand() *cobra.Command {
 			return err
 		} else if found.Count == 0 || found.Early() {
 			return refusedChange("%s", describeFinding(found))
+		} else if err := in.checkOwners(found); err != nil {
+			return err
 		}
 		in.note("%s", describeFinding(found))
 		part, whole := found.FirstPart()
@@ -119,11 +143,13 @@ func (in *Invocation) checkStillLost(c *wire.Change) error {
 		return nil
 	}
 	found, _, err := in.findLoss()
-	if err == nil && !found.Covers(c.Loss) {
+	if err != nil {
+		return err
+	} else if !found.Covers(c.Loss) {
 		return refusedChange("the change comes too early, gives up a batch that can be rebuilt, or empties one that its chain has run\n%s",
 			describeFinding(found))
 	}
-	return err
+	return in.checkOwners(found)
 }
 
 // witnesses asks storage nodes and executors on their own ports, so that no gateway can make a batch seem lost, or not run.
@@ -191,15 +217,11 @@ func describeKeepers(k audit.Keepers) string {
 	if !k.TooFew {
 		return "and keeps their effects. Keep its executors' folders."
 	}
-	if len(k.Ahead) > 0 {
-		return fmt.Sprintf("but their effects are only in the state of %s, which a give-up would void.\n"+
-			`  To keep them, have the chain's owner make a "harborline chain checkpoint" of %s before any give-up.`, strings.Join(k.Ahead, ", "), k.Ahead[0])
-	}
 	text := "but no executor is known to have a state with their effects that outlasts a give-up."
-	remedy := `with --new-results, or else --forfeit, and those effects are lost.`
-	if len(k.KeptBy) > 0 {
+	if len(k.Ahead) > 0 {
+		text = fmt.Sprintf("but their effects are only in the state of %s, which a give-up would void.", strings.Join(k.Ahead, ", "))
+	} else if len(k.KeptBy) > 0 {
 		text = fmt.Sprintf("but only %s would keep their effects, which is no quorum.", strings.Join(k.KeptBy, ", "))
-		remedy = "of " + k.KeptBy[0] + ". Keep its folder."
 	}
 	if len(k.Awaited) > 0 {
 		return fmt.Sprintf("%s\n  They can be given up once a peer's snapshot has reached %s. Keep all its executors running, and try again.",
@@ -208,8 +230,12 @@ func describeKeepers(k audit.Keepers) string {
 	if len(k.Unheard) > 0 {
 		text += " There is no answer from " + strings.Join(k.Unheard, ", ") + "."
 	}
-	return text + "\n  First start all its executors, each on the newest folder that you have.\n" +
-		`  If this stays so, the chain stands after a give-up until its owner makes a "harborline chain checkpoint" ` + remedy
+	text += "\n  First start all its executors, each on the newest folder that you have.\n  If this stays so, "
+	if nominee := k.Nominee(); nominee != "" {
+		return text + `have its owner make a "harborline chain checkpoint" of ` + nominee + " before the give-up. Keep that folder."
+	}
+	return text + `the chain stands after a give-up until its owner makes a "harborline chain checkpoint" ` +
+		"with --new-results, or else --forfeit, and those effects are lost."
 }
 
 func describeLoss(n *wire.Network, l *wire.Loss) string {

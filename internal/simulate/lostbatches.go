@@ -66,10 +66,17 @@ func (d *disaster) giveUpLostBatches() bool {
 		})
 		found = d.findLoss()
 	}
-	for until := d.Elapsed() + patience; found.Early() && d.Elapsed() < until && !d.broken(); found = d.findLoss() {
+	named := map[string]bool{}
+	for until := d.Elapsed() + patience; (found.Early() || needsOwner(found)) && d.Elapsed() < until && !d.broken(); found = d.findLoss() {
+		for _, c := range found.Chains {
+			if c.Nominee() != "" && !named[c.Chain] {
+				named[c.Chain] = d.nameLastState(c)
+			}
+		}
 		d.RunUntil(time.Second, d.broken)
 	}
-	if d.holds(progressReturns, !found.Early(), "the admins still cannot give up %+v", *found); found.Count == 0 || found.Early() {
+	refused := found.Early() || needsOwner(found)
+	if d.holds(progressReturns, !refused, "the admins still cannot give up %+v", *found); found.Count == 0 || refused {
 		return false
 	}
 	d.saw("disaster/batches are given up")
@@ -87,21 +94,26 @@ func (d *disaster) giveUpLostBatches() bool {
 	if through := d.registry.NeedsLapse(&signed.Change); through != 0 {
 		signed.Lapse = &wire.Lapse{Ordered: d.finalHeader(through), Expired: d.finalHeader(d.witness.head - d.Network.Params.Deadline)}
 	}
-	return d.enact(signed) && !slices.ContainsFunc(found.Chains, func(c audit.ChainLoss) bool { return !d.nameLastState(c) })
+	return d.enact(signed)
 }
 
-// nameLastState is the owner's step after a give-up that has warned of too few keepers. Only crashes excuse the need for it:
+func needsOwner(f *audit.Finding) bool {
+	return slices.ContainsFunc(f.Chains, func(c audit.ChainLoss) bool { return c.Nominee() != "" })
+}
+
+// nameLastState is the owner's step that a give-up asks for, and reports whether it was taken. Only crashes excuse the need for it:
 // those of executors that would have made up the quorum.
 func (d *disaster) nameLastState(c audit.ChainLoss) bool {
 	id, _ := d.registry.ChainNamed(c.Chain)
+	holders := slices.Concat(c.KeptBy, c.Ahead)
 	forgetful := d.where(func(m *machine) bool {
-		return m.ID.Chain == id && slices.Contains(d.restarted, m) && !slices.Contains(c.KeptBy, d.registry.Name(m.ID))
+		return m.ID.Chain == id && slices.Contains(d.restarted, m) && !slices.Contains(holders, d.registry.Name(m.ID))
 	})
-	if !c.TooFew || len(c.KeptBy) == 0 || len(c.KeptBy)+len(forgetful) < d.registry.Executors(id).Quorum {
-		return true
+	if len(holders)+len(forgetful) < d.registry.Executors(id).Quorum {
+		return false
 	}
 	d.saw("disaster/an owner names the last state")
-	keeper := d.where(func(m *machine) bool { return d.registry.Name(m.ID) == c.KeptBy[0] })[0]
+	keeper := d.where(func(m *machine) bool { return d.registry.Name(m.ID) == c.Nominee() })[0]
 	state, _, err := executorrecovery.Nominate(node.Config{Network: d.registry, Self: keeper.ID, FS: keeper.Disk.FS, Dir: sim.Dir}, "", false)
 	if d.holds(progressReturns, err == nil, "%s has no state for its owner: %v", keeper, err); err != nil {
 		return false
