@@ -37,6 +37,8 @@ type NodeStatus struct {
 	ArchiveCrowded bool
 	// Backfilling says that it takes part in new work, and is unready only since it is still getting the past back.
 	Backfilling bool
+	// ArchiveUnreadDays is how long the archived file that it read longest ago has gone unread. Only a read shows rot.
+	ArchiveUnreadDays int
 }
 
 // ChainStatus is how well a chain keeps up.
@@ -85,6 +87,7 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 		s.Nodes = append(s.Nodes, NodeStatus{
 			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
 			ArchiveFault: node.GetArchiveFault(), ArchiveCrowded: node.GetArchiveCrowded(), Backfilling: node.GetBackfilling(),
+			ArchiveUnreadDays: int(node.GetArchiveUnreadDays()),
 		})
 	}
 	return s

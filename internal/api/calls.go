@@ -269,6 +269,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
 			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready, ArchiveFault: node.ArchiveFault,
 			ArchiveCrowded: node.ArchiveCrowded, Backfilling: node.Backfilling, Outdated: s.outdated(node.Node),
+			ArchiveUnreadDays: node.ArchiveUnreadDays,
 		})
 	}
 	return reply, nil

@@ -100,6 +100,14 @@ func (a *Archiver) Unread() time.Duration {
 	return max(a.cfg.Now().Sub(a.scrub.round.oldestRead()), 0)
 }
 
+// UnreadDays is Unread in whole days. The Archiver may be nil.
+func (a *Archiver) UnreadDays() uint32 {
+	if a == nil {
+		return 0
+	}
+	return uint32(a.Unread() / day)
+}
+
 // Moving reports whether a segment is on its way to the archive.
 func (a *Archiver) Moving(segment Segment) bool { return slices.Contains(a.moving, segment) }
 

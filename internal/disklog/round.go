@@ -7,11 +7,12 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
-	// ReadAllWithin is how long a storage node or sequencer may leave an archived file unread. Only a read shows rot.
-	ReadAllWithin = 90 * day
+	// ReadAllWithin bounds how long rot goes unnoticed at a storage node or sequencer.
+	ReadAllWithin = wire.MaxUnreadDays * day
 	// roundTime is shorter, so that an outage of some days does not break that bound.
 	roundTime = 84 * day
 

@@ -51,6 +51,7 @@ func TestStatusNamesTheCause(t *testing.T) {
 			"No answer from storage:1. Not ready: storage:0.",
 		},
 		{func(all statuses) { all[1].Nodes[5].ArchiveCrowded = true }, true, "The archive of storage:1 is shared by more nodes"},
+		{func(all statuses) { all[1].Nodes[4].ArchiveUnreadDays, all[1].Nodes[5].ArchiveUnreadDays = 89, 95 }, true, "files of storage:1 have gone unread for up to 95 days"},
 		{
 			each(func(s *client.Status) {
 				s.Chains = []client.ChainStatus{{Name: "chain-1", Migration: &client.Migration{Since: 5, Step: 2, Visited: 30, Left: 70}}}

@@ -21,10 +21,11 @@ type standings struct {
 	network *client.Network
 
 	answering, ready, archiveFault, archiveCrowded, backfilling map[string]bool
+	unreadDays                                                  map[string]int // the most that a gateway gives
 }
 
 func standingsOf(n *client.Network, statuses []*client.Status) *standings {
-	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]int{}}
 	for i, s := range statuses {
 		if s == nil {
 			continue
@@ -37,6 +38,7 @@ func standingsOf(n *client.Network, statuses []*client.Status) *standings {
 			all.archiveFault[node.Name] = all.archiveFault[node.Name] || node.ArchiveFault
 			all.archiveCrowded[node.Name] = all.archiveCrowded[node.Name] || node.ArchiveCrowded
 			all.backfilling[node.Name] = all.backfilling[node.Name] || node.Backfilling
+			all.unreadDays[node.Name] = max(all.unreadDays[node.Name], node.ArchiveUnreadDays)
 		}
 	}
 	return all
@@ -112,13 +114,22 @@ func spareForOldBatches(n *client.Network, group uint8, failed []string) int {
 	return spare
 }
 
-// checkArchives names the nodes that have found too many of their committee in their archive.
+// checkArchives names the nodes that have found too many of their committee in their archive, and those that are behind with reading it.
 func (v *Report) checkArchives(nodes *standings) {
-	var names []string
+	var names, behind []string
+	longest := 0
 	for _, id := range nodes.network.Nodes() {
-		if name := nodes.network.Name(id); nodes.archiveCrowded[name] {
+		name := nodes.network.Name(id)
+		if nodes.archiveCrowded[name] {
 			names = append(names, name)
 		}
+		if days := nodes.unreadDays[name]; days >= wire.MaxUnreadDays {
+			behind, longest = append(behind, name), max(longest, days)
+		}
+	}
+	if len(behind) > 0 {
+		v.Warn("Archived files of %s have gone unread for up to %d days, so rot may hide there. "+
+			"Nodes catch up by themselves while their archives answer.", display.SomeOf(behind), longest)
 	}
 	if len(names) > 0 {
 		v.Warn("The archive of %s is shared by more nodes than may fail together, or hides who shares it. "+

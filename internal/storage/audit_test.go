@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/retrieval"
+
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive(t *testing.T) {
@@ -29,4 +31,15 @@ func TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive(t *testing.T) {
 	for i := range r.nodes {
 		r.requireHoldsAll(i)
 	}
+}
+
+func TestANodeSaysHowLongItsArchiveHasGoneUnread(t *testing.T) {
+	r, _ := newArchivingRig(t, 0)
+	days := func() uint32 { return r.core(0).fitness(new(wire.AskFitness)).ArchiveUnreadDays }
+	require.Zero(t, days())
+	r.nodes[0].Kill()
+	r.nodes[0].Skew += 100 * 24 * time.Hour
+	require.NoError(t, r.nodes[0].Start())
+	require.True(t, r.RunUntil(time.Second, func() bool { return days() == 100 }))
+	require.True(t, r.RunUntil(time.Minute, func() bool { return days() == 0 }), "it catches up")
 }

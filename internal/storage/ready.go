@@ -48,6 +48,7 @@ func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
 	return &wire.Fitness{
 		Request: m.Request, Fit: able && heard, Unheard: able && !heard,
 		ArchiveFault: n.archiveFault(), ArchiveCrowded: n.archiver.Crowded(),
-		Backfilling: heard && n.takesPart() && (!n.rebuilt() || n.owesMissed()),
+		ArchiveUnreadDays: max(n.archiver.UnreadDays(), n.pages.archiver.UnreadDays()),
+		Backfilling:       heard && n.takesPart() && (!n.rebuilt() || n.owesMissed()),
 	}
 }

@@ -143,6 +143,9 @@ type AskFitness struct {
 	Slot    Slot
 }
 
+// MaxUnreadDays is how long a storage node or sequencer may leave an archived file unread. Only a read shows rot.
+const MaxUnreadDays = 90
+
 // Fitness answers AskFitness.
 type Fitness struct {
 	Request uint64
@@ -153,6 +156,8 @@ type Fitness struct {
 	Unheard bool
 	// ArchiveCrowded says that more nodes of its committee use its archive than may fail together.
 	ArchiveCrowded bool
+	// ArchiveUnreadDays is how long the archived file that the node read longest ago has gone unread.
+	ArchiveUnreadDays uint32
 	// Backfilling says that the node takes part in new work, and is unfit only for its gap.
 	Backfilling bool
 	// Migration is that of an executor which keeps up. It is not fit until the migration has ended.
@@ -183,6 +188,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	c.Bool(&f.ArchiveFault)
 	c.Bool(&f.Unheard)
 	c.Bool(&f.ArchiveCrowded)
+	codec.Uint(c, &f.ArchiveUnreadDays)
 	c.Bool(&f.Backfilling)
 	f.Migration.Code(c)
 }

@@ -51,12 +51,13 @@ type ChainStatus struct {
 
 // NodeStatus says whether a node answers.
 type NodeStatus struct {
-	Node           wire.NodeID
-	Answering      bool
-	Unready        bool // it answers, but says that it does not do its job
-	ArchiveFault   bool // it gives its archive as a cause of that
-	ArchiveCrowded bool // as in wire.Fitness
-	Backfilling    bool // likewise
+	Node              wire.NodeID
+	Answering         bool
+	Unready           bool   // it answers, but says that it does not do its job
+	ArchiveFault      bool   // it gives its archive as a cause of that
+	ArchiveCrowded    bool   // as in wire.Fitness
+	Backfilling       bool   // likewise
+	ArchiveUnreadDays uint32 // likewise, in its last answer
 }
 
 // probe knows which nodes answer.
@@ -243,6 +244,7 @@ func (p *probe) status() *Status {
 		status.Nodes = append(status.Nodes, NodeStatus{
 			Node: id, Answering: answering, Unready: unready, ArchiveFault: unready && answer.ArchiveFault,
 			ArchiveCrowded: answering && answer.ArchiveCrowded, Backfilling: unready && answer.Backfilling,
+			ArchiveUnreadDays: answer.ArchiveUnreadDays,
 		})
 	}
 	return status

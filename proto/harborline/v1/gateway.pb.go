@@ -2745,9 +2745,11 @@ type NodeStatus struct {
 	// More nodes of its committee use its archive than may fail together.
 	ArchiveCrowded bool `protobuf:"varint,6,opt,name=archive_crowded,json=archiveCrowded,proto3" json:"archive_crowded,omitempty"`
 	// It takes part in new work, and is unready only since it is still getting the past back.
-	Backfilling   bool `protobuf:"varint,7,opt,name=backfilling,proto3" json:"backfilling,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backfilling bool `protobuf:"varint,7,opt,name=backfilling,proto3" json:"backfilling,omitempty"`
+	// How long the archived file that it read longest ago has gone unread. Only a read shows rot.
+	ArchiveUnreadDays uint32 `protobuf:"varint,8,opt,name=archive_unread_days,json=archiveUnreadDays,proto3" json:"archive_unread_days,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2827,6 +2829,13 @@ func (x *NodeStatus) GetBackfilling() bool {
 		return x.Backfilling
 	}
 	return false
+}
+
+func (x *NodeStatus) GetArchiveUnreadDays() uint32 {
+	if x != nil {
+		return x.ArchiveUnreadDays
+	}
+	return 0
 }
 
 type StatusResponse struct {
@@ -4000,7 +4009,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"since_slot\x18\x01 \x01(\x04R\tsinceSlot\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x18\n" +
 	"\avisited\x18\x03 \x01(\x04R\avisited\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\x04R\x04left\"\xe4\x01\n" +
+	"\x04left\x18\x04 \x01(\x04R\x04left\"\x94\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -4009,7 +4018,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\aunready\x18\x04 \x01(\bR\aunready\x12#\n" +
 	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\x12'\n" +
 	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\x12 \n" +
-	"\vbackfilling\x18\a \x01(\bR\vbackfilling\"\xab\x04\n" +
+	"\vbackfilling\x18\a \x01(\bR\vbackfilling\x12.\n" +
+	"\x13archive_unread_days\x18\b \x01(\rR\x11archiveUnreadDays\"\xab\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
