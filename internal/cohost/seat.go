@@ -30,11 +30,12 @@ var lazyDelay = node.LazyDelay(wire.RoleExecutor) / 2
 
 // seat is one chain's executor, and the node.Env and node.Commons of its core.
 type seat struct {
-	of          *Core
-	self        wire.NodeID
-	ended       func(error)
-	earlierNote []byte
-	strays      []node.Queries // that its earlier lives had left running when it started
+	of                  *Core
+	self                wire.NodeID
+	ended               func(error)
+	earlierNote         []byte
+	earlierFinalization *wire.Decision
+	strays              []node.Queries // that its earlier lives had left running when it started
 
 	// These are the loop's.
 	waiting      []event

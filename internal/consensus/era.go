@@ -140,7 +140,7 @@ func (c *Carryover) Add(r *Record) {
 
 // AddSlot takes one from the store that may be kept.
 func (c *Carryover) AddSlot(f *wire.FinalBlock) {
-	c.finalizations = append(c.finalizations, *finalizationBy(&f.Block.Header, &f.Finality))
+	c.finalizations = append(c.finalizations, *f.Finality.Decision(&f.Block.Header))
 	c.addBlock(&f.Block)
 	for _, header := range f.Finality.Descendants {
 		if header.Slot == 0 { // a filler, whose body is empty
@@ -153,7 +153,7 @@ func (c *Carryover) addBlock(block *wire.Block) {
 	if c.blocks == nil {
 		c.blocks = map[sig.Hash]*wire.Block{}
 	}
-	named := finalizationBy(&block.Header, new(wire.Finality)) // it holds if an era's record names the block
+	named := new(wire.Finality).Decision(&block.Header) // it holds if an era's record names the block
 	c.blocks[named.Ballot.Block], c.finalizations = block, append(c.finalizations, *named)
 }
 

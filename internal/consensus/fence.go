@@ -28,6 +28,7 @@ func (e *Engine) blank() bool { return e.unbegun() && !e.join.trusted && !e.join
 func (e *Engine) askHeads() {
 	if !e.join.signing {
 		e.cfg.Send(&wire.AskHead{}, e.cfg.Network.Storage().Nodes...)
+		e.askFinalizations()
 	}
 }
 

@@ -75,7 +75,7 @@ func (e *Engine) takeHandover() {
 	for _, header := range proof.Finality.Descendants { // fillers, whose bodies are empty
 		e.hold(&wire.Block{Header: header})
 	}
-	if d := finalizationBy(&proof.Header, &proof.Finality); e.isNews(d) {
+	if d := proof.Finality.Decision(&proof.Header); e.isNews(d) {
 		e.decide(d)
 	}
 }
@@ -106,6 +106,7 @@ func (e *Engine) replaceCommittee(old *wire.Committee) {
 	}
 	if !e.join.signing {
 		clear(e.join.answers)
+		e.rollCall = rollCall{}
 		e.join.answers[e.cfg.Self.Index], e.nonces[e.cfg.Self.Index] = answeredJoining, e.join.nonce
 	}
 	e.metrics.epoch.Set(float64(e.epoch()))

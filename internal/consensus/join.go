@@ -19,7 +19,7 @@ func (e *Engine) stall() time.Duration {
 //
 // If too few sign for that to happen, it falls back on what its disk and its peers know of its votes: all but f of
 // the committee must have answered, or all if the disk is not trusted. An old disk that goes unnoticed then counts
-// as one of the f faults. Storage must agree too (fence.go).
+// as one of the f faults. Storage must agree too (fence.go), and nobody may prove a later slot (rollcall.go).
 type joining struct {
 	signing bool
 	// securing and secured say that all that was missing has been written, and that it is on disk.
@@ -181,6 +181,9 @@ func (e *Engine) tryFallback(now time.Time) {
 		}
 	}
 	if !e.passesFence(counts[answeredBlank], now) || !e.seated { // a key that is seated later also says why the log stands
+		return
+	}
+	if !e.passesRollCall(counts[answeredSigning], counts[unanswered], now) {
 		return
 	}
 	joining := counts[answeredJoining] + counts[answeredBlank]

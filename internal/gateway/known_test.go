@@ -48,11 +48,7 @@ func TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout(t *testing.T) {
 		return no == nil && w.await(time.Second, w.send(add(2))).Stage == gateway.Final
 	}
 	require.False(t, forgets(3*time.Second))
-	var broken error
-	if forgets(0) {
-		broken = errors.New("the log went on from before a call that had committed")
-	}
-	knownbug.Shows(t, broken)
+	require.False(t, forgets(0))
 }
 
 // A link counts until a dial fails, however long its peer is silent.

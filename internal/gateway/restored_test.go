@@ -41,7 +41,7 @@ func TestAGatewayThatIsLeftRunningThroughARestoreStops(t *testing.T) {
 			w.commits(time.Second, w.stream(500*time.Millisecond, 20*time.Millisecond, add(1))...)
 			w.isolate(w.Network.Gateways(), true)
 			restore(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor)
-			w.Run(cutOff + time.Second)
+			w.Run(cutOff + 3*time.Second) // or the sequencers would hear its proof, and wait
 			w.isolate(w.Network.Gateways(), false)
 			w.Run(2 * time.Second)
 			for i := range 2 {

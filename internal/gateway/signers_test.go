@@ -83,7 +83,12 @@ func TestACallersForgeriesAreNotCheckedForEver(t *testing.T) {
 		flood = append(flood, forge())
 	}
 	require.Equal(t, refusal.BadSignature, w.await(time.Second, flood[900]).Refusal.Code)
-	require.Equal(t, refusal.OverQuota, w.await(time.Second, flood[2000]).Refusal.Code)
+	codes := map[refusal.Code]int{}
+	for _, a := range flood {
+		codes[w.await(time.Second, a).Refusal.Code]++
+	}
+	require.Less(t, codes[refusal.BadSignature], 1400, "a second's allowance, and that of the flood's 0.3 s")
+	require.Equal(t, len(flood), codes[refusal.BadSignature]+codes[refusal.OverQuota])
 	w.caller = "another"
 	w.commits(time.Second, w.send(add(1)))
 	w.Run(2 * time.Second)

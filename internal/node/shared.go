@@ -44,8 +44,11 @@ type Commons interface {
 	NoteProven(slot wire.Slot, block sig.Hash)
 	// FirstSource notes that a sequencer has brought a final slot, and returns the one that first brought any seat the newest.
 	FirstSource(sequencer uint8, slot wire.Slot) uint8
-	// Note durably replaces the seat's note, of up to MaxNoteBytes. After an error either note may be kept.
-	Note(note []byte, done func(error))
+	// Note durably replaces the seat's note, of up to MaxNoteBytes. After an error either note may be kept. The newest
+	// finalization that any seat has given is kept too.
+	Note(note []byte, finalization *wire.Decision, done func(error))
+	// EarlierFinalization returns the one that was kept when the seat started, or nil. It may be called in a Work.
+	EarlierFinalization() *wire.Decision
 	// EarlierNote returns what the seat had last noted when it started, or nil. It may be called in a Work.
 	EarlierNote() []byte
 	// RunQueries is Env.Work for queries, which may never return. So a seat that stops does not wait for them.

@@ -24,9 +24,10 @@ func (Receiver) Ready() bool { return true }
 // Close implements node.Core.
 func (Receiver) Close() error { return nil }
 
-// AddEmptyStorage starts a stand-in on each storage seat that only tells the time, and that it knows no slot. Sequencers
-// wait for that before their first, so a world without storage nodes needs it.
+// AddEmptyStorage starts a stand-in on each storage seat that only tells the time, and that it knows no slot. The world says the
+// latter for every gateway and executor too. Sequencers wait for all that before their first slot, so a world without those roles needs it.
 func (w *World) AddEmptyStorage() {
+	w.answersRollCall = true
 	for _, id := range w.Network.Storage().Nodes {
 		_ = w.Add(id, func(cfg node.Config) (node.Core, error) { // which cannot fail
 			return Receiver(func(from wire.NodeID, m wire.Message) {

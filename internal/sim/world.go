@@ -45,6 +45,8 @@ type World struct {
 	// Apart adds to the delay of a link for good, so that nodes measure it. Distance adds to it for a while.
 	Apart    func(a, b wire.NodeID) time.Duration
 	Distance func(from, to *Node) time.Duration
+	// answersRollCall has each wire.AskFinalization answered with none, in place of its receivers.
+	answersRollCall bool
 	// Log takes the nodes' logs, if it is set before they start.
 	Log io.Writer
 	// Harm counts what the faults have done.
@@ -133,6 +135,10 @@ func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID, lazy bool)
 	w.trace.Write(data)
 	for _, seat := range seats {
 		if seat == from.ID {
+			continue
+		}
+		if _, asked := m.(*wire.AskFinalization); asked && w.answersRollCall {
+			w.After(0, func() { from.Deliver(seat, new(wire.Finalization)) })
 			continue
 		}
 		for _, to := range w.seats[seat] {

@@ -53,8 +53,9 @@ type AnswerJournal struct {
 	// tag starts its notes in the Commons. It is zero if it writes only its own file.
 	tag uint64
 	// What an earlier process had come to. Until the replay is there too, no report is sent.
-	earlier answered
-	newest  follower.Mark // of the last block that was delivered
+	earlier      answered
+	newest       follower.Mark  // of the last block that was delivered
+	finalization *wire.Decision // likewise
 
 	noted  wire.Slot // by this process
 	noting bool
@@ -125,7 +126,7 @@ func (j *AnswerJournal) settle(kept wire.Slot) error {
 		}
 		return err
 	}
-	return errors.Join(j.write(j.earlier), j.write(j.earlier), durable.SyncDir(j.cfg.FS, j.cfg.Dir), j.requirePlainName())
+	return errors.Join(j.write(j.earlier, nil), j.write(j.earlier, nil), durable.SyncDir(j.cfg.FS, j.cfg.Dir), j.requirePlainName())
 }
 
 func (j *AnswerJournal) requirePlainName() error {
@@ -159,9 +160,9 @@ func (j *AnswerJournal) recall(b []byte) bool {
 }
 
 // write must have succeeded before anything of a slot, or of those before it, is told. It belongs in a Work.
-func (j *AnswerJournal) write(a answered) error {
+func (j *AnswerJournal) write(a answered, d *wire.Decision) error {
 	b := a.encode()
-	err := j.notes.Write(j.next*NoteBlock, b)
+	err := j.notes.writeSealed(j.next*NoteBlock, seal(b, d))
 	if err == nil {
 		err = j.notes.Sync()
 	}
@@ -199,7 +200,7 @@ func (j *AnswerJournal) Note(slot wire.Slot, digest sig.Hash, noted func()) {
 	if j.noting {
 		return
 	}
-	note := answered{slot, digest, j.newest}
+	note, finalization := answered{slot, digest, j.newest}, j.finalization
 	j.noting = true
 	j.stall.Begin(j.cfg)
 	done := func(err error) {
@@ -216,12 +217,12 @@ func (j *AnswerJournal) Note(slot wire.Slot, digest sig.Hash, noted func()) {
 		noted()
 	}
 	if j.tag == 0 {
-		j.noteAlone(note, done)
+		j.noteAlone(note, finalization, done)
 		return
 	}
-	j.cfg.Commons.Note(append(binary.BigEndian.AppendUint64(nil, j.tag), note.encode()...), func(err error) {
+	j.cfg.Commons.Note(append(binary.BigEndian.AppendUint64(nil, j.tag), note.encode()...), finalization, func(err error) {
 		if err != nil {
-			j.noteAlone(note, done)
+			j.noteAlone(note, finalization, done)
 		} else {
 			done(nil)
 		}
@@ -229,7 +230,7 @@ func (j *AnswerJournal) Note(slot wire.Slot, digest sig.Hash, noted func()) {
 }
 
 // noteAlone writes the journal's own file.
-func (j *AnswerJournal) noteAlone(note answered, done func(error)) {
+func (j *AnswerJournal) noteAlone(note answered, d *wire.Decision, done func(error)) {
 	place := j.next
 	written := func(err error) {
 		if err == nil && j.name == journalName {
@@ -238,11 +239,11 @@ func (j *AnswerJournal) noteAlone(note answered, done func(error)) {
 		done(err)
 	}
 	if j.name == journalName {
-		j.notes.Commit(j.cfg, place*NoteBlock, note.encode(), func() error { return j.write(note) }, written)
+		j.notes.commitSealed(j.cfg, place*NoteBlock, seal(note.encode(), d), func() error { return j.write(note, d) }, written)
 		return
 	}
 	var err error // the file has yet to get its plain name back
-	j.cfg.Work(func() { err = j.write(note) }, func() { written(err) })
+	j.cfg.Work(func() { err = j.write(note, d) }, func() { written(err) })
 }
 
 // Noted implements Journal.
@@ -266,8 +267,8 @@ func (j *AnswerJournal) Confirm(digest sig.Hash) error {
 // Mark names a block of the log that an earlier process had answered by. It is zero if that is not known.
 func (j *AnswerJournal) Mark() follower.Mark { return j.earlier.Mark }
 
-// Delivered takes the mark of each block that is to run.
-func (j *AnswerJournal) Delivered(m follower.Mark) { j.newest = m }
+// Delivered takes the mark and the finalization of each block that is to run.
+func (j *AnswerJournal) Delivered(m follower.Mark, d *wire.Decision) { j.newest, j.finalization = m, d }
 
 // Close closes the file.
 func (j *AnswerJournal) Close() error { return j.notes.Close() }

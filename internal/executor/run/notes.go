@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 // NoteBlock is how far apart notes must lie, so that a power cut during the write of one cannot harm another.
@@ -76,22 +77,35 @@ func (n *Notes) Read(offset, size int) ([]byte, error) {
 }
 
 // Write may append to the note. On a file system that copies on write, even replacing one needs room.
-func (n *Notes) Write(offset int, note []byte) error {
+func (n *Notes) Write(offset int, note []byte) error { return n.writeSealed(offset, seal(note, nil)) }
+
+func (n *Notes) writeSealed(offset int, sealed []byte) error {
 	if !n.exists() {
 		if err := n.open(); err != nil {
 			return err
 		}
 	}
-	_, err := n.file.WriteAt(withChecksum(note), int64(offset))
+	_, err := n.file.WriteAt(sealed, int64(offset))
 	return err
 }
 
-func withChecksum(note []byte) []byte { return binary.BigEndian.AppendUint64(note, xxhash.Sum64(note)) }
+// seal returns what is stored of a note, and of the finalization that may follow it.
+func seal(note []byte, d *wire.Decision) []byte {
+	return appendFinalization(appendChecksum(note, 0), d)
+}
+
+func appendChecksum(b []byte, from int) []byte {
+	return binary.BigEndian.AppendUint64(b, xxhash.Sum64(b[from:]))
+}
 
 // Commit is Write and Sync for an event, of a note that is alone in its block. If a direct write cannot do that, it has
 // slowly do it in a Work. It runs done as a later event, and nothing else may use the file until then.
 func (n *Notes) Commit(env node.Env, offset int, note []byte, slowly func() error, done func(error)) {
-	n.direct.Write(env, withChecksum(note), int64(offset), func(err error) {
+	n.commitSealed(env, offset, seal(note, nil), slowly, done)
+}
+
+func (n *Notes) commitSealed(env node.Env, offset int, sealed []byte, slowly func() error, done func(error)) {
+	n.direct.Write(env, sealed, int64(offset), func(err error) {
 		if errors.Is(err, node.ErrWouldBlock) || disklog.IsFull(err) {
 			env.Work(func() { err = slowly() }, func() { done(err) })
 		} else {

@@ -36,6 +36,8 @@ type SharedNotes struct {
 	writing bool
 	waiting []func(error)
 	encoded []byte
+	// earlier is the newest finalization that was read, and finalization the newest that is to be written.
+	earlier, finalization *wire.Decision
 }
 
 type noteTable struct {
@@ -90,6 +92,7 @@ func (s *SharedNotes) read(place int) error {
 		return nil
 	}
 	b, err := file.Read(0, tableHeadBytes+int(size))
+	s.earlier = wire.LaterDecision(s.earlier, file.finalizationAfter(0, tableHeadBytes+int(size)))
 	var table noteTable
 	if b != nil && codec.Decode(b[tableHeadBytes:], &table) == nil && table.number > s.table.number {
 		s.table, s.next = table, 1-place
@@ -118,6 +121,14 @@ func (s *SharedNotes) Put(chain wire.ChainID, note []byte, done func(error)) {
 	s.table.notes[at].note, s.waiting = note, append(s.waiting, done)
 }
 
+// PutFinalization has later tables stored with a finalization, unless they have a newer one.
+func (s *SharedNotes) PutFinalization(d *wire.Decision) {
+	s.finalization = wire.LaterDecision(s.finalization, d)
+}
+
+// Finalization returns the newest that was put, also by an earlier process, or nil.
+func (s *SharedNotes) Finalization() *wire.Decision { return cmp.Or(s.finalization, s.earlier) }
+
 // Forget leaves a chain out of later tables.
 func (s *SharedNotes) Forget(chain wire.ChainID) {
 	if at, found := s.find(chain); found {
@@ -133,10 +144,11 @@ func (s *SharedNotes) Flush() {
 	s.table.number++
 	b := codec.Append(append(s.encoded[:0], sharedNotesVersion, 0, 0, 0, 0), &s.table)
 	binary.BigEndian.PutUint32(b[1:], uint32(len(b)-tableHeadBytes))
+	b = seal(b, s.finalization)
 	waiting, file := s.waiting, s.files[s.next]
 	s.waiting, s.writing, s.encoded = nil, true, b
-	file.Commit(s.env, 0, b, func() error {
-		if err := file.Write(0, b); err != nil {
+	file.commitSealed(s.env, 0, b, func() error {
+		if err := file.writeSealed(0, b); err != nil {
 			return err
 		}
 		return file.Sync()
@@ -173,7 +185,7 @@ func (j *AnswerJournal) recallShared(names []string) error {
 		}
 	}
 	if tag, note := j.sharedNote(); j.tag != 0 && tag == j.tag && j.recall(note) {
-		if err := j.write(j.earlier); !disklog.IsFull(err) {
+		if err := j.write(j.earlier, nil); !disklog.IsFull(err) {
 			return err
 		}
 	}

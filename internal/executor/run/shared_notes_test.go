@@ -67,7 +67,7 @@ type commons struct {
 
 func (c commons) EarlierNote() []byte { return c.notes.Of(1) }
 
-func (c commons) Note(note []byte, done func(error)) {
+func (c commons) Note(note []byte, _ *wire.Decision, done func(error)) {
 	c.notes.Put(1, note, done)
 	c.notes.Flush()
 }
