@@ -89,6 +89,9 @@ func (h *history) catchUp(peer wire.NodeID) {
 // sequencers at once, and then no peer has them.
 func (h *history) reread() {
 	store, number := h.store, pageOf(h.store.state.Slot+1)
+	if p := store.remnants[number]; p != nil && p.state.Slot > store.state.Slot { // a recovery has taken the log back to it
+		h.engine.Adopt(p.finalBlocks())
+	}
 	if h.rereading || number >= store.listed || !h.diskKeepsUp() {
 		return
 	}
@@ -98,11 +101,7 @@ func (h *history) reread() {
 		if h.rereading = false; p == nil { // the next tick tries again
 			return
 		}
-		slots := make([]wire.FinalBlock, len(p.entries))
-		for i, entry := range p.entries {
-			slots[i] = entry.FinalBlock
-		}
-		if h.engine.Adopt(slots); store.state.Slot >= p.state.Slot {
+		if h.engine.Adopt(p.finalBlocks()); store.state.Slot >= p.state.Slot {
 			h.reread()
 		}
 	})

@@ -26,7 +26,8 @@ var basePause = timing.Backoff{Least: 250 * time.Millisecond, Most: 8 * time.Sec
 // so none is trusted. The node then fetches that page, and goes on after it once it is on disk, just as a start would.
 //
 // A node that was only down needs the slots in between if the log stands, since they show whether its disk is old. So it reads on
-// meanwhile, and takes only a page with its nonce. While the log runs, every page after its start has that.
+// meanwhile, and takes only a page with its nonce. While the log runs, every page after its start has that. If its next slot is given
+// up, it leaps over any distance, and keeps the slots that it has (remnant.go).
 type leaper struct {
 	*history
 	fetch *pageFetch
@@ -73,14 +74,23 @@ func (l *leaper) after() wire.Slot {
 // wanted returns the first base and the last slot of a page to leap to, and whether that must have the node's nonce.
 func (l *leaper) wanted() (after, until wire.Slot, needsNonce bool) {
 	after, until = l.after(), l.engine.Skippable()
+	if until < after+pageSlots && l.stuckAtLoss() {
+		return max(l.store.file.pastLost(l.store.open.number()).before(), l.searched), math.MaxInt64, l.engine.Joining()
+	}
 	if far := l.store.state.Slot + leastNonceLeap; until < after+pageSlots && l.reported > far && l.engine.Joining() {
 		return max(after, far, l.searched), math.MaxInt64, true
 	}
 	return after, until, false
 }
 
-// tick tells the operator if no peer supplies the next slot. That is no reason to leap: the peers' log may be another, or the open
-// page the only copy. See journal/bugs/down-during-lost-slots.md.
+// stuckAtLoss reports whether the operator has given up the next slot, and peers do not supply it. An earlier gap must close first,
+// since a wider one would hide the pages after it, which may be the only copies.
+func (l *leaper) stuckAtLoss() bool {
+	return l.stood > 0 && l.stoodAt == l.store.state.Slot && l.store.file.givenUp(l.store.open.number()) && l.store.gapPages() == 0
+}
+
+// tick tells the operator if no peer supplies the next slot. That alone is no reason to leap: only that slot could show that the
+// peers' log is another. See journal/bugs/down-during-lost-slots.md.
 func (l *leaper) tick() {
 	last := l.store.state.Slot
 	if l.stood++; last != l.stoodAt || l.withheld <= last {

@@ -7,13 +7,14 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/wire"
@@ -213,7 +214,8 @@ func TestASequencerThatMissedLostSlotsLeapsToItsNonce(t *testing.T) {
 	victim := c.sequencers[0]
 	victim.LostSlots = spans.Set[wire.Slot]{c.missSlots(victim, 4)}
 	c.start(victim)
-	knownbug.Shows(t, c.staysBehind(victim))
+	require.NoError(t, c.staysBehind(victim))
+	c.awaitReady()
 }
 
 func TestASequencerThatMissedLostSlotsLeapsOnceTheLogRuns(t *testing.T) {
@@ -232,10 +234,12 @@ func TestASequencerThatMissedLostSlotsLeapsOnceTheLogRuns(t *testing.T) {
 	c.sequencers[1].Resume() // all have now answered, so it signs before it has leapt
 	c.awaitSigning(10*time.Second, victim)
 	require.Contains(t, log.String(), "no peer has supplied this node's next slot")
-	knownbug.Shows(t, c.staysBehind(victim))
+	require.NoError(t, c.staysBehind(victim))
+	c.awaitReady()
 }
 
-func TestASequencerThatWasLongDownLeapsThoughNoPeerSuppliesItsNextSlot(t *testing.T) {
+// Its peers' archives may only be away, and their log may be another.
+func TestASequencerThatWasLongDownWaitsForANextSlotThatIsNotGivenUp(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it runs for thousands of slots")
 	}
@@ -243,11 +247,11 @@ func TestASequencerThatWasLongDownLeapsThoughNoPeerSuppliesItsNextSlot(t *testin
 	victim := c.sequencers[0]
 	c.missSlots(victim, 66)
 	c.start(victim)
-	broken := c.staysBehind(victim)
+	require.Error(t, c.staysBehind(victim))
+	require.Zero(t, c.metric(victim, "leaps_total"))
 	c.tamper = nil
 	c.awaitReady()
 	c.requireWholeAlone(victim)
-	knownbug.Shows(t, broken)
 }
 
 func TestASequencerLeapsIntoNoSecondLogWhileNoPeerSuppliesItsNextSlot(t *testing.T) {
@@ -279,6 +283,12 @@ func TestASequencerKeepsTheOnlyCopyOfItsLastPage(t *testing.T) {
 	c.start(victim)
 	c.Run(5 * time.Second)
 	require.NotNil(t, ask[*wire.LogState](c, victim, &wire.AskLogState{Slot: missed.After + 1}).Tip)
+	require.EqualValues(t, 1, c.metric(victim, "leaps_total"))
+	c.Run(3 * time.Second)
+	victim.Crash()
+	c.start(victim)
+	c.awaitReady()
+	c.requireFeeds(victim, missed.After+30)
 
 	victim.LostSlots = spans.Set[wire.Slot]{{Until: missed.Until}} // its peers lack the earlier ones too
 
@@ -300,4 +310,44 @@ func TestALeapOverLostSlotsWaitsUntilAnEarlierGapIsClosed(t *testing.T) {
 	c.start(victim)
 	c.Run(5 * time.Second)
 	require.Zero(t, c.metric(victim, "leaps_total"), "the pages after its gap may be the only copies")
+}
+
+// requireFeeds requires that a sequencer gives a follower slices of the 20 slots up to one.
+func (c *cluster) requireFeeds(n *sim.Node, last wire.Slot) {
+	reader, fed := c.Network.Gateways().Nodes[1], wire.Slot(0)
+	c.Watch = func(from *sim.Node, m wire.Message) {
+		if p, ok := m.(*wire.ProvenSlice); ok && from == n && p.Header.Slot > last-20 && p.Header.Slot <= last {
+			require.NoError(c.t, p.Verify(c.Network))
+			fed++
+		}
+	}
+	n.Deliver(reader, &wire.Follow{After: last - 20, Restart: true})
+	c.Run(100 * ms)
+	c.Watch = nil
+	require.Positive(c.t, fed)
+}
+
+func TestAPowerCutDuringALeapOverLostSlotsKeepsTheLastPage(t *testing.T) {
+	t.Parallel()
+	c := aged(t, 4)
+	victim := c.sequencers[0]
+	c.await(5*time.Second, "half a page", func() bool { return c.gateway.follower.Head()%64 > 32 })
+	missed := c.missSlots(victim, 1)
+	victim.LostSlots = spans.Set[wire.Slot]{missed}
+	disk := victim.Backup()
+	for syncs := range 8 {
+		victim.Rewind(disk)
+		c.start(victim)
+		victim.DiskFault = func(op errorfs.Op) error {
+			if strings.Contains(op.Path, "slots-before-loss") {
+				victim.DiskFault = nil
+				victim.CrashAtLaterSync(syncs)
+			}
+			return nil
+		}
+		c.await(10*time.Second, "the power cut", func() bool { return !victim.Up() })
+		c.start(victim)
+		c.awaitReady()
+		c.requireFeeds(victim, missed.After+30)
+	}
 }

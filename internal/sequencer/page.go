@@ -38,8 +38,9 @@ func (n pageNumber) before() wire.Slot { return wire.Slot(n) * pageSlots }
 type page struct {
 	base, state *ledger.State
 	entries     []*ledger.Entry
-	skips       gap  // what lies between the stored pages and this one, if the node leaps to it
-	backfilled  bool // it follows the gap's checked pages
+	skips       gap   // what lies between the stored pages and this one, if the node leaps to it
+	remnant     *page // what the node leaves behind by that leap, if no peer may have it
+	backfilled  bool  // it follows the gap's checked pages
 }
 
 func newPage(base *ledger.State) *page { return &page{base: base, state: base} }
@@ -50,6 +51,14 @@ func (p *page) full() bool { return len(p.entries) == pageSlots }
 
 // from returns the entries from a slot of this page on.
 func (p *page) from(slot wire.Slot) []*ledger.Entry { return p.entries[slot-p.base.Slot-1:] }
+
+func (p *page) finalBlocks() []wire.FinalBlock {
+	slots := make([]wire.FinalBlock, len(p.entries))
+	for i, entry := range p.entries {
+		slots[i] = entry.FinalBlock
+	}
+	return slots
+}
 
 // lastBatch looks back from a slot of this page.
 func (p *page) lastBatch(chain wire.ChainID, upTo wire.Slot) *wire.LastBatch {
@@ -132,6 +141,11 @@ func (f *pageFile) write(pages []*page) (positions []disklog.Position, err error
 	for i, p := range pages {
 		if err := f.registry.save(f.n); err != nil {
 			return nil, err
+		}
+		if p.remnant != nil {
+			if err := writeRemnant(f.gap.cfg, p.remnant); err != nil {
+				return nil, err
+			}
 		}
 		if !p.skips.empty() {
 			if err := f.gap.widen(p.skips); err != nil {

@@ -49,6 +49,7 @@ type store struct {
 	listed    pageNumber       // how many the index had at the start, which is more if the last could not be read
 	newest    disklog.Position // of the last of those, which a start reads
 	cache     []*page          // the most recently used last
+	remnants  map[pageNumber]*page
 	// lacking are the pages that were found damaged, and have been neither read nor written since.
 	lacking       map[pageNumber]bool
 	lacksArchived bool // one was in the archive, since none last lacked
@@ -90,7 +91,10 @@ func openStore(cfg node.Config, m *metrics, registry *registryFile, kept pageNum
 	s.search.store, s.lacking = s, map[pageNumber]bool{}
 	s.disk = queue{from: file.log.Reader, limit: maxReads, waits: map[wire.NodeID]int{}}
 	s.archive = queue{from: file.log.WithArchive(), limit: maxArchiveReads, waits: map[wire.NodeID]int{}}
-	if err := s.resume(pages); err != nil {
+	if err = s.resume(pages); err == nil {
+		s.remnants, err = readRemnants(cfg)
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.close())
 	}
 	s.open = newPage(s.state)
@@ -179,6 +183,9 @@ func (s *store) append(entry *ledger.Entry, after *ledger.State) {
 func (s *store) leap(p *page) {
 	if p.number() > s.open.number() {
 		p.skips = gap{from: s.pages, to: p.number()}
+		if open := *s.open; len(open.entries) > 0 && s.file.givenUp(open.number()) {
+			p.remnant, s.remnants[open.number()] = &open, &open
+		}
 		s.put(p)
 	}
 }
@@ -256,6 +263,9 @@ func (s *store) remember(p *page) {
 func (s *store) held(slot wire.Slot) *page {
 	if slot > s.open.base.Slot {
 		return s.open
+	}
+	if p := s.remnants[pageOf(slot)]; p != nil && slot <= p.state.Slot {
+		return p
 	}
 	match := func(p *page) bool { return p.number() == pageOf(slot) }
 	if at := slices.IndexFunc(s.unwritten, match); at >= 0 {
