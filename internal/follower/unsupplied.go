@@ -25,7 +25,10 @@ func (f *Follower) noteUnsupplied(p *wire.ProvenSlice) {
 	case w.next != f.head+1:
 		*w = wait{next: f.head + 1, since: now}
 	case !w.told && now.Sub(w.since) >= unsuppliedAfter && f.proven(p):
-		w.told = true
+		if w.told = true; f.opts.Unsupplied != nil {
+			f.opts.Unsupplied()
+			return
+		}
 		f.cfg.Log.Warn(`no sequencer has supplied this node's next slots; still trying. If none has them, see "Lost slots" in docs/recovery.md`,
 			"slot", w.next)
 	}

@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -81,13 +79,7 @@ func TestAGatewayThatWasCutOffDuringLostSlotsGoesOnByItself(t *testing.T) {
 	}
 	n.Isolated = false
 
-	var broken error
-	if !w.RunUntil(15*time.Second, n.Core.Ready) {
-		broken = errors.New("the gateway got ready only after a restart")
-		n.Kill()
-		require.NoError(t, n.Start())
-		w.awaitReady()
-	}
+	require.True(t, w.RunUntil(15*time.Second, func() bool { return n.Up() && n.Core.Ready() }))
 	w.commits(5*time.Second, w.send(add(1)))
-	knownbug.Shows(t, broken)
+	w.requireTotal(0, 1, 2)
 }

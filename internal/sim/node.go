@@ -350,6 +350,8 @@ func (l *life) Stop(err error) {
 		l.node.enter(era.Network)
 	} else if redo, ok := errors.AsType[*wire.RedoError](err); ok {
 		l.node.enter(redo.Network)
+	} else if errors.Is(err, node.ErrStartAgain) {
+		l.node.enter(l.network.Clone())
 	} else {
 		l.node.Err = fmt.Errorf("%s stopped: %w", l.node, err)
 	}

@@ -215,7 +215,7 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.books.awaited = n.books.awaited || n.books.complete < m.Slot
 		n.cfg.Send(n.fitness(m), from)
 	case *wire.AskHead:
-		n.cfg.Send(&wire.Head{Slot: n.reached(), Clock: wire.TimeOf(n.cfg.Clocks().Wall)}, from)
+		n.cfg.Send(&wire.Head{Slot: n.reached(), Clock: wire.TimeOf(n.cfg.Clocks().Wall), Signs: n.standing.signing && !n.diskHung()}, from)
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
 	case *wire.OpenBatches:

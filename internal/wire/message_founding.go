@@ -9,6 +9,7 @@ type AskHead struct{}
 type Head struct {
 	Slot  Slot // zero if the sender knows of none
 	Clock Time // what the clock of its machine reads
+	Signs bool // it would sign for a batch, given the room
 }
 
 // AskFinalization asks a gateway or an executor for proof of how far the log has gone. It answers whether or not it is ready.
@@ -48,4 +49,5 @@ func (*AskHead) Code(*codec.Coder) {}
 func (h *Head) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Slot)
 	codec.Uint(c, &h.Clock)
+	c.Bool(&h.Signs)
 }

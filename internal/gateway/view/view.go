@@ -37,12 +37,15 @@ type View struct {
 	Chains []Chain
 }
 
-// readyWithin is how old the newest slot may be for the gateway to count as caught up.
-const readyWithin = 3 * time.Second
+// ReadyWithin is how old the newest slot may be, and a batch without a certificate, for the gateway to count as ready.
+const ReadyWithin = 3 * time.Second
+
+// Stale reports whether a slot's time is too far behind a clock.
+func Stale(slot wire.Time, clock time.Time) bool { return clock.Sub(slot.Std()) >= ReadyWithin }
 
 // Ready reports whether the gateway has caught up with the log, and that goes on.
 func (v *View) Ready(now time.Time) bool {
-	return v.Joined && now.Sub(v.Arrived) < readyWithin && now.Sub(v.Header.Time.Std()) < readyWithin
+	return v.Joined && now.Sub(v.Arrived) < ReadyWithin && !Stale(v.Header.Time, now)
 }
 
 // Waiting returns the refusal of new submissions before OrdersFrom, and nil from then on.
