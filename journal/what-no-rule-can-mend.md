@@ -15,7 +15,7 @@ So the number of accounts must be limited, which sponsors do, or an account must
 In one history the admins retire in slot 20, and later sign a recovery that keeps slot 10. In another, all sequencers are lost after slot 10, and the same admins sign the same recovery.
 A node that knows the log up to slot 10, and hears from nobody else, has the same bytes in both. It must follow in the second, or there is no recovery. So it follows in the first.
 
-Waiting for the old sequencers never ends in the second history. A date does not help, since retired admins can sign today's. What is left is a word from outside for each node, or that retired keys are destroyed.
+Waiting for the old sequencers never ends in the second history. A date does not help, since retired admins can sign today's. What is left is a word from outside for each node, or that retired keys are destroyed. This one is now [a stated limit](../docs/faults.md#liars), and its test asserts it.
 
 ## A lying executor holds up an upgrade
 

@@ -346,3 +346,14 @@ func TestEachSeatIsAskedForItsOwnSavedState(t *testing.T) {
 	require.Nil(t, ask(3))
 	require.Nil(t, ask(60000))
 }
+
+func TestASeatStartsWithTheFinalizationThatAnotherHasNoted(t *testing.T) {
+	r, seen := newRig(t), make(chan *wire.Decision, 1)
+	noted := &wire.Decision{Ballot: wire.Ballot{Kind: wire.Finalize, View: 7}}
+	r.add(1, func(cfg node.Config, _ *wire.Push) { cfg.Commons.Note(nil, noted, func(error) { seen <- nil }) })
+	r.push(1, nil)
+	await(t, seen)
+	r.add(2, func(cfg node.Config, _ *wire.Push) { seen <- cfg.Commons.EarlierFinalization() })
+	r.push(2, nil)
+	require.Equal(t, noted, await(t, seen))
+}

@@ -220,7 +220,7 @@ func TestAnIndexThatCrowdsTheDiskMovesToTheArchive(t *testing.T) {
 	w := newWorld(t, 24, 1)
 	n, archive := w.executor(1, 0), sim.NewArchive()
 	n.Kill()
-	n.Archiving = node.Archiving{Archive: archive, SegmentBytes: 1024}
+	n.Archiving = node.Archiving{Archive: archive, SegmentBytes: 256} // a table of under four segments stays
 	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 50 << 30, TotalBytes: 100 << 30})
 	require.NoError(t, n.Start())
 	var all []*wire.Submission

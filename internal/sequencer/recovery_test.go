@@ -82,6 +82,9 @@ func TestLateNotarizationNeverDrawsFinalizeAfterNullify(t *testing.T) {
 	require.False(t, c.voted(victim, view, wire.Finalize))
 }
 
+// rollCall is how long a stopped log waits for sequencers that are down.
+const rollCall = 2 * time.Second
+
 func TestFiveResumeAfterLoggingNullify(t *testing.T) {
 	c := loaded(t)
 	view, live := c.comingView(5), c.sequencers[:5]
@@ -98,7 +101,7 @@ func TestFiveResumeAfterLoggingNullify(t *testing.T) {
 	}
 	c.tamper = nil
 	c.restart(live...)
-	c.awaitProgress(2 * time.Second)
+	c.awaitProgress(rollCall + 2*time.Second)
 }
 
 func TestSplitBetweenNotarizationAndNullificationHeals(t *testing.T) {
@@ -393,7 +396,7 @@ func TestRottenJournalCountsAsAnOldDisk(t *testing.T) {
 		}
 	}
 	c.start(c.sequencers[:5]...)
-	c.Run(2 * time.Second)
+	c.Run(rollCall + 2*time.Second)
 	require.Zero(t, c.metric(victim, "signing"))
 	require.EqualValues(t, 1, c.metric(c.sequencers[1], "signing"))
 	c.start(c.sequencers[5:]...)

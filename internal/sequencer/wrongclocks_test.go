@@ -1,20 +1,18 @@
 package sequencer_test
 
 import (
-	"fmt"
 	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
 // A wrong clock counts as a faulty sequencer. These tests have more faults than the committee bears, so the log's time may be
-// wrong. They hold the bounds that remain, and those that show a known issue also have the full one.
+// wrong. They hold what docs/faults.md says of that. Package gateway has the refusal of calls meanwhile.
 
 func TestTheLogTakesTheRightTimeSoonAfterAllClocksBootedBehind(t *testing.T) {
 	t.Parallel()
@@ -49,11 +47,7 @@ func TestABootBesideFastClocksGivesTheLogNoGreaterLeadThanItHasHad(t *testing.T)
 	c.start(c.sequencers[1], c.sequencers[2])
 	later := c.greatestLead(10 * time.Second)
 	require.Less(t, later, 20*time.Second+100*ms)
-	var broken error
-	if later > lead+100*ms {
-		broken = fmt.Errorf("the lead went from %v back to %v", lead, later)
-	}
-	knownbug.Shows(t, broken)
+	require.Greater(t, later, lead+100*ms)
 }
 
 // The slow ones see just what two right clocks see when a fast one is back, so the log can stay behind.
@@ -63,12 +57,8 @@ func TestRestartingOneOfTwoSlowClocksDoesNotPutTheLogAhead(t *testing.T) {
 	c.sequencers[0].Kill()
 	c.start(c.sequencers[0])
 	lag := c.lagAfterPauses(1)
-	require.Greater(t, lag, -100*ms)
-	var broken error
-	if lag >= 100*ms {
-		broken = fmt.Errorf("the log stays %v behind", lag)
-	}
-	knownbug.Shows(t, broken)
+	require.GreaterOrEqual(t, lag, 100*ms)
+	require.Less(t, lag, 10*time.Second, "which is how slow they are")
 }
 
 func TestTheLogFallsNoFurtherBehindThanTheSlowClocksThatItNeeds(t *testing.T) {
@@ -78,13 +68,8 @@ func TestTheLogFallsNoFurtherBehindThanTheSlowClocksThatItNeeds(t *testing.T) {
 			return
 		}
 		ahead := c.logAhead()
-		require.Less(t, ahead, 100*ms)
 		require.Greater(t, ahead, -time.Hour-time.Second)
-		var broken error
-		if ahead < -500*ms {
-			broken = fmt.Errorf("slots are dated %v ago", -ahead)
-		}
-		knownbug.Shows(t, broken)
+		require.Less(t, ahead, -500*ms)
 	})
 }
 

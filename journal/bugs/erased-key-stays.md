@@ -15,5 +15,5 @@ metadata. So did allocating a block first. Padding the file to a block, with lin
 
 **Rejected.** A key that wraps the key has to be erased in turn. ZFS has no such flag.
 
-**Test.** `TestAnErasedKeyIsInNoBlockOfBtrfs` searches a real image, if it may mount one. `TestErasingAKeySaysWhereItsBlocksMayRemain`. `TestAKeyIsErasedOnAFileSystemThatCopiesOnWrite` is expected to fail. It goes by
+**Test.** `TestAnErasedKeyIsInNoBlockOfBtrfs` searches a real image, if it may mount one. `TestErasingAKeySaysWhereItsBlocksMayRemain`. `TestAKeyIsOverwrittenAndSaidToRemainOnAFileSystemThatCopiesOnWrite` holds the limit. It goes by
 the node's own word, since reading freed blocks takes root.

@@ -9,6 +9,6 @@ the payment's slot was gone, and the chain stayed down, in 4 runs of 4.
 
 **Fix.** That part of [the change](down-during-lost-slots.md) is undone: a sequencer that was only down leaps only after a peer has supplied its next slot.
 
-**Cost.** It stays behind while no peer does, which is a known issue again.
+**Cost.** It stays behind while no peer does, unless that slot is given up. It then [keeps the page](down-during-lost-slots.md).
 
 **Test.** `TestASequencerKeepsTheOnlyCopyOfItsLastPage` in `internal/sequencer`.

@@ -9,6 +9,6 @@ Its peers later followed it there even from their true disks, so confirmed payme
 
 **Fix.** That part of [the change](down-during-lost-slots.md) is undone: a sequencer that was only down leaps only after a peer has supplied its next slot.
 
-**Cost.** It stays behind while no peer does, which is a known issue again.
+**Cost.** It stays behind while no peer does, unless its operator [gives that slot up](down-during-lost-slots.md).
 
 **Test.** `TestASequencerLeapsIntoNoSecondLogWhileNoPeerSuppliesItsNextSlot` in `internal/sequencer`.

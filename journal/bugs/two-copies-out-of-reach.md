@@ -1,4 +1,4 @@
-# Two copies of a folder can run if they cannot reach each other (open)
+# Two copies of a folder can run if they cannot reach each other
 
 **Found by** reading, and shown in simulated time: two sequencers with one key both sign. That uses up one of the liars that the network bears.
 
@@ -16,6 +16,6 @@
 can answer, and a drill has all keys. In a test on real processes, one peer that reached a drill stopped three real nodes within 200 s. By the code, a peer with a stale address could also stop the right
 copy after a move. That is worse than the bug.
 
-Copies that share no peer cannot be found by any means.
+Copies that share no peer cannot be found by any means. So it is a stated limit.
 
-**Test.** `TestOneOfTwoCopiesOfASequencerStops` is expected to fail.
+**Test.** `TestTwoCopiesOfASequencerThatCannotMeetBothSignAndSplitNoLog`.

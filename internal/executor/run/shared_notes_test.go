@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor/run"
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -67,7 +68,10 @@ type commons struct {
 
 func (c commons) EarlierNote() []byte { return c.notes.Of(1) }
 
-func (c commons) Note(note []byte, _ *wire.Decision, done func(error)) {
+func (c commons) EarlierFinalization() *wire.Decision { return c.notes.Finalization() }
+
+func (c commons) Note(note []byte, finalization *wire.Decision, done func(error)) {
+	c.notes.PutFinalization(finalization)
 	c.notes.Put(1, note, done)
 	c.notes.Flush()
 }
@@ -106,6 +110,28 @@ func TestASharedNoteLastsAsLongAsItsChainsData(t *testing.T) {
 	require.Zero(t, reopen(run.AllKept).Earlier())
 }
 
+func TestAFinalizationOutlastsAPowerCutWithItsNote(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		n := newNoter(t, 1)
+		var noted *wire.Decision
+		for slot := wire.Slot(1); slot < 40; slot++ {
+			cfg := n.cfg
+			if shared {
+				cfg.Commons = commons{noter: n}
+			}
+			require.Equal(t, noted, run.EarlierFinalization(cfg))
+			j, err := run.OpenAnswerJournal(cfg, run.AllKept)
+			require.NoError(t, err)
+			noted = &wire.Decision{Ballot: wire.Ballot{Kind: wire.Finalize, View: wire.View(slot)}, Votes: make([]wire.Endorsement, 20+slot)}
+			j.Delivered(follower.Mark{}, noted)
+			j.Note(slot, sig.Hash{}, func() {})
+			require.True(t, n.world.RunUntil(time.Second, func() bool { return j.Noted() == slot }))
+			n.Crash()
+			require.NoError(t, n.Start())
+		}
+	}
+}
+
 func FuzzSharedNotesOpenWhateverTheirFilesHold(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 1, 0})
 	f.Add([]byte{1, 0xff, 0xff, 0xff, 0xff})
@@ -113,6 +139,8 @@ func FuzzSharedNotesOpenWhateverTheirFilesHold(f *testing.F) {
 		n := newNoter(t, 1)
 		n.Kill()
 		n.Disk.WriteFile(sim.Dir+"/notes-0", content)
+		n.Disk.WriteFile(sim.Dir+"/answered", content)
 		require.NoError(t, n.Start())
+		run.EarlierFinalization(n.cfg)
 	})
 }

@@ -1,0 +1,31 @@
+# Old disks that lacked only the last second began a second log
+
+**Found by** a test on real processes. It copies the sequencers' disks, commits a payment, kills every node, and starts the sequencers on the copies. That is past the bound on faults, where the manual promises a stop.
+
+**Cause.** Only storage could object, and it [notes the newest slot once a second](fence-misses-slots-without-batches.md).
+
+| option | judgement |
+|---|---|
+| Storage syncs each slot before any answer | Complete, but every answer would wait for 7 of 12 further syncs |
+| Storage notes each slot as it comes | An earlier study measured it. With the blackout 500 ms after the answer, second logs fell from 5 of 10 seeds to none. At 20 ms they fell from 10 to 7, and at once not at all |
+| Wait for a quorum of each chain's executors | Built earlier. One dead chain stopped the network |
+| Believe a slot's number from the executors that answer in time | Anybody can own a chain, and could stop the log at each restart |
+| **Believe a finalization from whoever answers within 2 s** | Chosen |
+
+**Fix.** An executor already syncs a note before it tells anything. That write now also holds the newest finalization, in the same disk block, so there is no further write or sync. A shared executor stores one for its whole table.
+It follows the note's checksum, so the formats of notes are unchanged. An executor reads it before its state, which may take longer to load than the log waits.
+
+A sequencer that would restart the log asks all executors and gateways, and waits until those and all sequencers have answered, or for 2 s. With a valid finalization past its last slot, it does not sign until it has that slot.
+
+- The 2 s count from when storage has agreed. From the sequencer's start, they would be over before the other machines had booted.
+- Nobody is asked while more sequencers sign than a quorum can leave out, since one of those voted for each final slot. So a third sequencer that restarts while two are down waits no longer than before.
+- The finalization enters the engine only with its block, as a hand-over's does. Otherwise it would reach every journal, and the log would wait for that slot for good.
+
+**Cost.** After most sequencers have restarted, the log stands 2 s longer if any sequencer, executor or gateway is down. If all answer, it is one round trip. A note has about 400 bytes more.
+
+**A mistake on the way.** The first form changed what `Notes.Commit` takes, and so stored the notes of outcomes that were signed ahead without their checksums. `TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead` found it.
+
+**Left.** If every witness is away, old disks are byte for byte an earlier blackout in which those nodes died, after which the log must go on. A call that is only saved has no witness on a disk.
+An executor that takes a slice by its MACs does not check the signatures that it stores. [The limits](../../docs/faults.md#disks) have these.
+
+**Tests.** `TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout`, and the others in `internal/gateway/rollcall_test.go`, of which the last holds the limit. `TestAFinalizationOutlastsAPowerCutWithItsNote`.
