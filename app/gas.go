@@ -69,6 +69,7 @@ type GasContext struct{ *Context }
 // EVMSetting is what a run on an EVM chain knows besides the time. It is zero on any other chain.
 type EVMSetting struct {
 	ChainID uint64 // as in EIP-155
+	DrillID uint64 // the id that transactions may have instead in a drill, or zero
 	Block   uint64 // the one that the run would be in if it were final at once
 }
 

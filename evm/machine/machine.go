@@ -88,8 +88,12 @@ func (t *signedTx) Run(ctx app.GasContext) ([]byte, uint64, error) {
 	if err != nil {
 		return nil, gasOfInvalid, err
 	}
-	if t.tx.Protected() && t.tx.ChainId().Uint64() != s.ChainID {
-		return nil, gasOfInvalid, ErrInvalid.Withf("it was signed for another chain")
+	if t.tx.Protected() {
+		id := t.tx.ChainId().Uint64() // which is not zero
+		if id != s.ChainID && id != ctx.EVM().DrillID {
+			return nil, gasOfInvalid, ErrInvalid.Withf("it was signed for another chain")
+		}
+		s.ChainID = id // so that its authorizations and permits can have a drill's id too
 	}
 	effect, err := s.Run(s.Message(t.tx, t.from), Options{reserve: ctx.Reserve, countSlow: ctx.CountSlowGas})
 	if err != nil {

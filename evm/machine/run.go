@@ -133,6 +133,9 @@ func (s *Setting) effect(db *stateDB, msg *core.Message, result *core.ExecutionR
 // Replay runs a record's transaction again, in the block and at the time that it saw. State must be the one before it.
 func (s Setting) Replay(r *record.Record, tx *types.Transaction, leg bool, o Options) (*Effect, error) {
 	s.Block, s.Time, o.Traced = r.Block, r.Time, tx
+	if tx.Protected() {
+		s.ChainID = tx.ChainId().Uint64() // which may be a drill's
+	}
 	msg := s.Message(tx, r.From)
 	if leg {
 		o.bundle = &recordedBundle{r.Answers}

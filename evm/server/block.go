@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -24,6 +25,7 @@ type chain struct {
 	name    string
 	id      client.ChainID
 	options wire.EVMOptions
+	drillID uint64 // zero on a real network
 	config  machine.Config
 	store   *store
 	catchUp *catchUp
@@ -32,6 +34,9 @@ type chain struct {
 	versionAt func(client.Slot) uint32
 	rulesAt   func(client.Slot) wire.Rules
 }
+
+// evmID is the one that the server announces, and for which transactions must be signed.
+func (c *chain) evmID() uint64 { return cmp.Or(c.drillID, c.options.ChainID) }
 
 // block never changes once it is sealed. Its header's nonce is its last slot, and it has no state root.
 type block struct {
@@ -192,7 +197,7 @@ func (c *chain) settingAfter(b *block) (*machine.Setting, error) {
 		return nil, fmt.Errorf("this server lacks version %d of the EVM", number)
 	}
 	return &machine.Setting{
-		Version: version, Config: c.config, ChainID: c.options.ChainID, Block: b.number(), Time: b.header.Time,
+		Version: version, Config: c.config, ChainID: c.evmID(), Block: b.number(), Time: b.header.Time,
 		State: c.store.stateAfter(b.number()),
 	}, nil
 }

@@ -39,7 +39,7 @@ func (a bundlesAPI) Chains() (chains []chainView) {
 	n := a.chain.client.Network()
 	for id := client.ChainID(1); n.HasChain(id); id++ {
 		c := n.Chain(id)
-		chains = append(chains, chainView{c.Name, id, c.App, c.Options.EVM.ChainID})
+		chains = append(chains, chainView{c.Name, id, c.App, n.EVMID(id)})
 	}
 	return chains
 }

@@ -25,8 +25,10 @@ func (c *chain) checkTx(raw []byte) (*types.Transaction, common.Address, error) 
 	if err != nil {
 		return nil, from, err
 	}
-	if tx.Protected() && tx.ChainId().Uint64() != c.options.ChainID {
-		return nil, from, fmt.Errorf("%w: have %s want %d", types.ErrInvalidChainId, tx.ChainId(), c.options.ChainID)
+	if tx.Protected() && tx.ChainId().Uint64() != c.evmID() {
+		return nil, from, fmt.Errorf("%w: have %s want %d", types.ErrInvalidChainId, tx.ChainId(), c.evmID())
+	} else if !tx.Protected() && c.drillID != 0 {
+		return nil, from, errors.New("only replay-protected (EIP-155) transactions are allowed in a drill, since others are valid on the real network")
 	}
 	setting, err := c.settingAfter(c.store.head())
 	if err != nil {

@@ -61,7 +61,7 @@ func (a tracesAPI) traceRange(ctx context.Context, b *block, from, end uint64, c
 		return nil, err
 	}
 	state, credits, size := overlayOn(a.chain.store.stateAfter(b.number()-1)), a.chain.store.credits(b), 0
-	s.State = state.get
+	s.State, s.ChainID = state.get, a.chain.options.ChainID // which a transaction without an id has seen
 	for m := range a.chain.store.transactions(b) {
 		if m.index == end {
 			break

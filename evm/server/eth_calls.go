@@ -106,7 +106,7 @@ func (a callsAPI) CreateAccessList(ctx context.Context, call callArgs, at *rpc.B
 		warm[address] = struct{}{}
 	}
 	for _, authorization := range call.AuthorizationList {
-		if authority, valid := authorityOf(authorization, new(big.Int).SetUint64(a.chain.options.ChainID)); valid {
+		if authority, valid := authorityOf(authorization, new(big.Int).SetUint64(a.chain.evmID())); valid {
 			warm[authority] = struct{}{}
 		}
 	}

@@ -47,7 +47,7 @@ func lacks(result []byte, err error) bool {
 type chainAPI struct{ chain *chain }
 
 //nolint:revive // the name is that of the method
-func (a chainAPI) ChainId() hexutil.Uint64 { return hexutil.Uint64(a.chain.options.ChainID) }
+func (a chainAPI) ChainId() hexutil.Uint64 { return hexutil.Uint64(a.chain.evmID()) }
 
 func (a chainAPI) BlockNumber() hexutil.Uint64        { return hexutil.Uint64(a.chain.store.head().number()) }
 func (a chainAPI) Coinbase() common.Address           { return a.chain.config.Coinbase }
@@ -85,7 +85,7 @@ func (a chainAPI) Config() (object, error) {
 
 type netAPI struct{ chain *chain }
 
-func (a netAPI) Version() string       { return fmt.Sprint(a.chain.options.ChainID) }
+func (a netAPI) Version() string       { return fmt.Sprint(a.chain.evmID()) }
 func (netAPI) Listening() bool         { return true }
 func (netAPI) PeerCount() hexutil.Uint { return 0 }
 

@@ -295,3 +295,17 @@ func TestAnAccessListLeavesOutWhatAnAuthorizationWarms(t *testing.T) {
 	require.Len(t, listed(object{"to": notepads[0]}), 1)
 	require.Empty(t, listed(object{"to": notepads[0], "authorizationList": []any{authorization}}))
 }
+
+func TestADrillsServerTakesOnlyWhatIsSignedForTheDrill(t *testing.T) {
+	s := newTestServer(t)
+	s.drillID = 5
+	require.Equal(t, `"0x5"`, s.ask("eth_chainId"))
+	require.Equal(t, `"5"`, s.ask("net_version"))
+	require.Contains(t, s.ask("eth_fillTransaction", noteCall(1, 1)), `"chainId":"0x5"`)
+	for i, signer := range []types.Signer{types.NewPragueSigner(big.NewInt(5)), types.NewPragueSigner(common.Big1), types.HomesteadSigner{}} {
+		raw, err := types.MustSignNewTx(testKey, signer, &types.LegacyTx{To: &testSender, Gas: 21_000, GasPrice: big.NewInt(1e9)}).MarshalBinary()
+		require.NoError(t, err)
+		_, _, err = s.checkTx(raw)
+		require.Equal(t, i == 0, err == nil, err)
+	}
+}

@@ -129,6 +129,9 @@ func openChain(cfg Config) (_ *chain, identity []byte, _ error) {
 		return nil, nil, fmt.Errorf("that is not the genesis data that %s was registered with", cfg.Chain)
 	}
 	c := &chain{client: cfg.Client, name: cfg.Chain, id: id, options: n.Chain(id).Options.EVM}
+	if n.Genesis.Drill {
+		c.drillID = n.EVMID(id)
+	}
 	c.sponsor, c.rulesAt = &sponsor{key: cfg.Sponsor}, n.RulesAt
 	c.versionAt = func(slot client.Slot) uint32 { return n.Chain(id).VersionAt(slot) }
 	return c, crypto.Keccak256(n.ID[:], n.Chain(id).Genesis[:], []byte(c.name)), nil

@@ -66,7 +66,7 @@ func (s *settings) applyEVM(in *Invocation, chain *wire.Chain) error {
 		return badInput("--evm-id, --block-ms and --gas-per-second are for EVM chains, and %s is none", chain.Name)
 	case chain.App == evmApp && s.flags.Lookup("evm-id") != nil:
 		if *evm = s.evm; !s.flags.Changed("evm-id") {
-			evm.ChainID = defaultEVMID(in.client.Network().ID, in.client.Network().ChainCount()+1)
+			evm.ChainID = wire.DefaultEVMID(in.client.Network().ID, wire.ChainID(in.client.Network().ChainCount()+1))
 		}
 	case s.flags.Changed("gas-per-second"):
 		evm.GasPerSecond = s.evm.GasPerSecond

@@ -2,20 +2,30 @@ package cli
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
-
-	"harborline.example/harborline/internal/sig"
 )
 
 // evmApp is the application of EVM chains.
 const evmApp = "evm"
 
-// defaultEVMID differs between networks, so that no transaction counts on two. It has 31 bits, as some tools need.
-// The package for viem checks ids by the same rule.
-func defaultEVMID(network sig.Hash, chain int) uint64 {
-	const first, count = 100_000_000, 2_000_000_000
-	return first + binary.BigEndian.Uint64(network[:])%count + uint64(chain)
+func (in *Invocation) runsEVM(chain string) bool {
+	if in.client == nil { // since only an observer is asked, which has no registry to show
+		return false
+	}
+	id, listed := in.client.Network().ChainNamed(chain)
+	return listed && in.client.Network().RunsEVM(id)
+}
+
+// readableEVMResult leaves out the records, which are for the chain's servers.
+func (in *Invocation) readableEVMResult(result []byte) string {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(result, &fields) != nil {
+		return "an Ethereum transaction, whose receipt the chain's server has"
+	} else if delete(fields, "records"); len(fields) == 0 {
+		return "ok"
+	}
+	text, _ := json.Marshal(fields) // which were JSON
+	return in.readable(text)
 }
 
 // checkBacking refuses an EVM chain whose first coins could withdraw others' deposits. Its program has accepted the data.

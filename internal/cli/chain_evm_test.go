@@ -1,24 +1,15 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
-
-func TestDefaultEVMIDsDifferBetweenNetworksAndChains(t *testing.T) {
-	seen := map[uint64]bool{}
-	for network := range byte(20) {
-		for chain := range 20 {
-			id := defaultEVMID(sig.Hash{network}, chain)
-			require.False(t, seen[id])
-			require.Less(t, id, uint64(1<<31))
-			seen[id] = true
-		}
-	}
-}
 
 func TestUnbackedCoinsAreRefused(t *testing.T) {
 	const coin = `"coin":{"chain":1,"weiPerUnit":1},`
@@ -30,4 +21,23 @@ func TestUnbackedCoinsAreRefused(t *testing.T) {
 	} {
 		require.Equal(t, refused, checkBacking([]byte("\ufeff{"+data+"}")) != nil, data)
 	}
+}
+
+func TestAnEVMChainsRecordsAreNotPrinted(t *testing.T) {
+	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+		g.Chains[0].Options.EVM = wire.EVMOptions{ChainID: 7, GasPerSecond: wire.DefaultGasPerSecond}
+	})
+	c, err := client.New(n, client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	printed := func(chain client.ChainID, result string) string {
+		var text strings.Builder
+		(&Invocation{client: c, keys: new(keyring)}).writeEffect(&text, viewEffect(n.Chain(chain).Name, []byte(result), nil))
+		return strings.TrimSpace(strings.TrimPrefix(text.String(), "  "+n.Chain(chain).Name))
+	}
+	const leg = `{"calls":[{"gas":21000}],"records":"AQE="}`
+	require.Equal(t, `{"calls":[{"gas":21000}]}`, printed(1, leg))
+	require.Equal(t, "ok", printed(1, `{"records":"AQE="}`))
+	require.Contains(t, printed(1, "\x01\x01"), "an Ethereum transaction")
+	require.Equal(t, leg, printed(2, leg))
 }

@@ -70,6 +70,8 @@ func (in *Invocation) writeEffect(w io.Writer, v effectView) {
 	result := "ok"
 	if v.FromLog {
 		result = "committed, as the log proves. The chain gives no result yet"
+	} else if len(v.Result) > 0 && in.runsEVM(v.Chain) {
+		result = in.readableEVMResult(v.Result)
 	} else if len(v.Result) > 0 {
 		result = in.readable(v.Result)
 	}

@@ -36,6 +36,9 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 		return nil
 	}
 	v := &Report{Network: n.Genesis.Name, ID: n.ID.String(), Era: EraOf(n), Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
+	if n.Genesis.Drill {
+		v.DrillID = n.SigningID().String()
+	}
 	if names := outdatedNodes(n, statuses); len(names) > 0 {
 		v.Warn("An older release runs on %s. Nodes of different releases have no link, so restart all of them with "+
 			"the new one, without waiting for any to be ready.", display.SomeOf(names))
@@ -78,6 +81,10 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 			}, v.LogStands || !stores || !open)
 			if a := n.Appointed(id); a != nil {
 				v.Warn("The admins have appointed %s.", a.Describe(c.Name))
+			}
+			if n.HasSharedEVMID(id) && !n.Suspended(id) {
+				v.Warn("%s has the EVM id %d, which releases before 0.5.0 gave out on every network. A transaction for another chain with that "+
+					"id is valid here too, so use its accounts nowhere else, or move to a new chain.", c.Name, n.Chain(id).Options.EVM.ChainID)
 			}
 		}
 	}

@@ -110,3 +110,14 @@ func TestStatusSparesNoNodeThatAGrownGroupsOldBatchesNeed(t *testing.T) {
 		require.Contains(t, strings.Join(v.Problems, "\n"), c.says, "%d seats", c.size)
 	}
 }
+
+func TestStatusWarnsOfAnEVMIDThatOtherNetworksShare(t *testing.T) {
+	for id, warns := range map[uint64]bool{484201: true, 484205: true, 7777: false, 1_234_567_890: false} {
+		n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+			g.Chains[0].Options.EVM = wire.EVMOptions{ChainID: id, GasPerSecond: wire.DefaultGasPerSecond}
+		})
+		s := &client.Status{Ready: true, Slot: 9, Time: sim.Epoch, Clock: sim.Epoch, Received: sim.Epoch}
+		s.Chains = []client.ChainStatus{{Name: n.Chain(1).Name}}
+		require.Equal(t, warns, strings.Contains(strings.Join(DiagnoseAt(n, s).Problems, " "), "has the EVM id"), id)
+	}
+}

@@ -23,6 +23,7 @@ type Group struct {
 type Report struct {
 	Network  string      `json:"network"`
 	ID       string      `json:"network_id"`
+	DrillID  string      `json:"drill_id,omitempty"` // for which a drill's wallets sign
 	Era      Era         `json:"era"`
 	Serving  bool        `json:"serving"` // every chain that is not suspended can take submissions
 	Slot     client.Slot `json:"slot"`

@@ -44,7 +44,7 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	if a := it.agent; a != nil {
 		run.Signer, run.Key, run.Session = a.account, a.key, a.role == authority.Session
 	}
-	run.EVM = app.EVMSetting{ChainID: c.cfg.EVM.ChainID, Block: in.block}
+	run.EVM = app.EVMSetting{ChainID: c.cfg.EVM.ChainID, DrillID: c.cfg.DrillEVMID, Block: in.block}
 	if sees != finalState { // a leg that has said yes must not fail for a version or a size that came since
 		run.Earlier, run.CapsKeys = c.cfg.Earlier, c.cfg.KeyCap.binds(c.keys.stateBytes)
 	}

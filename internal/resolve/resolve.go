@@ -40,7 +40,8 @@ type Config struct {
 	HoldsFor   []wire.ChainID // as in wire.Chain
 	StateLimit uint64         // as in wire.Chain
 	EVM        wire.EVMOptions
-	Suspended  bool // every call that the slot orders aborts
+	DrillEVMID uint64 // as wire.Network gives it
+	Suspended  bool   // every call that the slot orders aborts
 	Limits     Limits
 	KeyCap     KeyCap
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.

@@ -76,7 +76,7 @@ func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _
 	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
 	if cfg.runsEVM() {
 		blocks := blocksIn(state)
-		in.EVM = app.EVMSetting{ChainID: cfg.EVM.ChainID, Block: blocks.NumberAt(now)}
+		in.EVM = app.EVMSetting{ChainID: cfg.EVM.ChainID, DrillID: cfg.DrillEVMID, Block: blocks.NumberAt(now)}
 	}
 	var usage wire.StateUsage
 	if bounded, ok := store.(Bounded); ok && q.Query == app.TryQuery {

@@ -17,12 +17,18 @@ func (h *Header) isFor(n *Network) bool { return h.Network == n.ID || h.Network 
 // precedesDrill reports whether a drill's submission may be valid in a real slot. The real chains have passed over it there, so a
 // drill's replay must too.
 func (h *Header) precedesDrill(n *Network) bool {
+	last, known := n.lastRealSlot()
+	return !known || h.ValidFrom(n.Params) <= last.Time
+}
+
+// lastRealSlot is known once a drill has begun an era.
+func (n *Network) lastRealSlot() (_ *BlockHeader, known bool) {
 	for _, e := range n.lineup().eras {
 		if e.Drill {
-			return h.ValidFrom(n.Params) <= e.Kept.Last().Time
+			return e.Kept.Last(), true
 		}
 	}
-	return true
+	return nil, false
 }
 
 // LacksDrillMark reports whether a drill is sent a new submission that is signed for the real network, where it would count too.

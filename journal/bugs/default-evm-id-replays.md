@@ -8,6 +8,6 @@
 
 **Fix.** It is derived from the network's id, within 31 bits.
 
-**Cost.** Each new local network has another id, so a wallet must be told it, or `--evm-id` given. Registered chains keep theirs.
+**Cost.** Each new local network has another id, so a wallet must be told it, or `--evm-id` given. Registered chains keep theirs, and `status` warns of those.
 
-**Tests.** `TestDefaultEVMIDsDifferBetweenNetworksAndChains`.
+**Tests.** `TestDefaultEVMIDsDifferBetweenNetworksAndChains`, `TestStatusWarnsOfAnEVMIDThatOtherNetworksShare`.
