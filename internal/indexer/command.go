@@ -1,10 +1,8 @@
 package indexer
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
@@ -12,8 +10,6 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/keyed"
 )
-
-const connectPatience = 10 * time.Second
 
 // Command is the whole of the indexer's program.
 func Command() *cobra.Command {
@@ -36,7 +32,6 @@ func Command() *cobra.Command {
 		if cfg.Database, err = pgx.ParseConfig(database); err != nil {
 			return fmt.Errorf("--database: %w", err)
 		}
-		cfg.Database.ConnectTimeout = cmp.Or(cfg.Database.ConnectTimeout, connectPatience)
 		cfg.Outcomes, cfg.Log = !onlyState, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		return Run(cmd.Context(), cfg)
 	}

@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -46,7 +47,8 @@ func changedBytes(part *client.StateChanges) (sum int) {
 
 type entryWriter struct {
 	*feed
-	copying pgx.Tx // or nil; it ends with the connection at the latest
+	copying   pgx.Tx // or nil; it ends with the connection at the latest
+	copyBegan time.Time
 }
 
 func (w *entryWriter) take(ctx context.Context, parts []*client.StateChanges) error {
@@ -69,7 +71,8 @@ func (w *entryWriter) take(ctx context.Context, parts []*client.StateChanges) er
 	if err := send(ctx, tx, "$1", setEntries(staged, latest)); err != nil || last.Cursor == "" {
 		return err
 	}
-	w.copying = nil
+	w.copying, w.deadlines.extra = nil, copyFactor*time.Since(w.copyBegan)
+	defer func() { w.deadlines.extra = 0 }()
 	return w.advance(ctx, tx, last.Cursor, last.Slot, endCopy...)
 }
 
@@ -86,6 +89,7 @@ func (w *entryWriter) beginCopy(ctx context.Context, lost bool) (err error) {
 		}
 	}
 	w.Log.Info("copying the whole state")
+	w.copyBegan = time.Now()
 	if w.copying, err = w.begin(ctx); err == nil {
 		_, err = w.copying.Exec(ctx, createCopy)
 	}

@@ -84,15 +84,17 @@ type feed struct {
 	Config
 	network, chain, name string
 
-	conn   *pgx.Conn
-	stored position    // as this indexer has last read or written it
-	redone client.Slot // of the next position
+	conn      *pgx.Conn
+	deadlines deadlines
+	stored    position    // as this indexer has last read or written it
+	redone    client.Slot // of the next position
 
 	sessionsEnded int // of other indexers, since this one last wrote
 }
 
 func (f *feed) connect(ctx context.Context) (err error) {
 	cfg := f.Database.Copy()
+	cfg.ConnectTimeout, cfg.Tracer = cmp.Or(cfg.ConnectTimeout, connectPatience), &f.deadlines
 	cfg.RuntimeParams["client_encoding"] = "UTF8"
 	if cfg.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
 		cfg.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec

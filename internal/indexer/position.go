@@ -100,7 +100,7 @@ func (f *feed) advance(ctx context.Context, tx pgx.Tx, cursor string, slot clien
 		err = tx.Commit(ctx)
 	}
 	if err == nil {
-		f.stored, f.sessionsEnded = position{cursor, f.redone}, 0
+		f.stored, f.sessionsEnded, f.deadlines.missed = position{cursor, f.redone}, 0, 0
 	}
 	return err
 }
