@@ -1,7 +1,9 @@
 # From the repository's root:
 #
 #   docker build -f deploy/Dockerfile --build-arg COMMIT="$(git rev-parse --short=12 HEAD)" -t harborline .
-#   docker run --restart always --network host --user "$(id -u)" -v "$PWD/net/nodes/storage-4:/node" harborline
+#   docker run --restart always --stop-timeout 60 --network host --user "$(id -u)" -v "$PWD/net/nodes/storage-4:/node" harborline
+#
+# A node may take over 30 s to save its work and stop. Without --stop-timeout, Docker kills it after 10 s.
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
