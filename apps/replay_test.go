@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"hash"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/unicode/rangetable"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
@@ -107,15 +110,30 @@ func (r *recording) run(name string, phases []wire.Rules, balance uint64) {
 			}
 			host := resolve.NewOverlay(state)
 			result := application.Under(rules).DecodeCall(method, []byte(text)).Run(host, r.in)
-			_, _ = fmt.Fprintf(r.digest, "%v %q %q %d %t\n", result.Err, result.Value, result.Events, result.Fuel, result.ReadTime)
+			_, _ = fmt.Fprintf(r.digest, "%v %s %s %d %t\n", result.Err, quoted(result.Value), quoted(result.Events), result.Fuel, result.ReadTime)
 			if result.Err == nil {
-				_, _ = fmt.Fprintf(r.digest, "%q\n", host.Writes())
+				_, _ = fmt.Fprintf(r.digest, "%s\n", quoted(host.Writes()))
 				state.Apply(host.Writes())
 				committed, r.committed[method] = committed+1, true
 			}
 		}
 	}
 	require.Greater(r.t, committed, 100, name)
+}
+
+var unicode15 = rangetable.Assigned("15.0.0")
+
+// quoted is %q as it was when the digests were recorded. From Go 1.27 on, that verb no longer escapes what Unicode has added since 15.
+func quoted(value any) string {
+	var text strings.Builder
+	for _, r := range fmt.Sprintf("%q", value) {
+		if unicode.Is(unicode15, r) {
+			text.WriteRune(r)
+		} else {
+			text.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
+		}
+	}
+	return text.String()
 }
 
 func (r *recording) player() app.Account { return r.players[r.IntN(len(r.players))] }
