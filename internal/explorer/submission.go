@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -21,7 +22,7 @@ import (
 const (
 	// endingWait is how long a page waits for the word of all of a bundle's chains, or the log's in their place.
 	endingWait = 2 * time.Second
-	// maxShownBytes of any one thing that a user wrote are shown.
+	// maxShownBytes of any one thing that a user wrote are shown, but for arguments and memos, which their submission's size bounds.
 	maxShownBytes = 2 << 10
 )
 
@@ -87,11 +88,11 @@ const ethereumMethod = "tx"
 func (e *explorer) callOf(chain wire.ChainID, leg *wire.Leg) *call {
 	var calls []invocation
 	for _, c := range leg.Calls() {
-		calls = append(calls, invocation{c.Method, excerpt(c.Args), len(c.Args)})
+		calls = append(calls, invocation{c.Method, textIn(c.Args), len(c.Args)})
 	}
 	c := &call{
 		invocation: calls[0], Then: calls[1:], Signer: leg.Signer, Account: leg.Account,
-		Memo: excerpt(leg.Memo), MemoBytes: len(leg.Memo),
+		Memo: textIn(leg.Memo), MemoBytes: len(leg.Memo),
 	}
 	if e.isEVM(chain) && leg.Method == ethereumMethod {
 		c.EthereumHash = sig.Keccak(leg.Args)
@@ -246,15 +247,21 @@ func (e *explorer) describe(shown *submission, found *sections.Found, progress m
 	}
 }
 
-// excerpt returns the start of a user's bytes, or nothing if they are not text.
-func excerpt(data []byte) string {
-	switch {
-	case !utf8.Valid(data):
+// textIn returns a user's bytes, or nothing if they are not text.
+func textIn(data []byte) string {
+	if !utf8.Valid(data) {
 		return ""
-	case len(data) > maxShownBytes:
-		return string(data[:maxShownBytes]) + "…" // encoding/json mends a rune that is cut
 	}
 	return string(data)
+}
+
+// excerpt returns the start of textIn.
+func excerpt(data []byte) string {
+	text := textIn(data)
+	if len(text) > maxShownBytes {
+		return strings.ToValidUTF8(text[:maxShownBytes], "") + "…"
+	}
+	return text
 }
 
 func stageTimes(t gateway.Timing) []stageTime {

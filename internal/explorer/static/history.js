@@ -3,9 +3,22 @@ import { h } from "./dom.js";
 import { chainLink, chainLinks, date, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
 import { announcedPayment, joinPayments, pairUp, paymentText } from "./payments.js";
 
-/** Joins the outcomes at the two ends of a payment across chains. Each result has the `parts` that it stands for. */
+const abortOf = ({ id, slot, refusals }) =>
+  refusals && `${id} ${slot} ${refusals.map(({ chain, code }) => `${chain} ${code}`).sort()}`;
+
+/**
+ * Joins the outcomes at the two ends of a payment across chains, and the legs of a bundle that tell of the same abort.
+ * Each result has the `parts` that it stands for.
+ */
 function joinOutcomes(outcomes) {
-  const groups = new Map(outcomes.map((outcome) => [outcome, [outcome]]));
+  const alike = new Map();
+  const groups = new Map();
+  for (const outcome of outcomes) {
+    const key = abortOf(outcome) ?? outcome;
+    if (!alike.has(key)) alike.set(key, []);
+    alike.get(key).unshift(outcome);
+    groups.set(outcome, alike.get(key));
+  }
   const eventsOf = (parts) =>
     parts.flatMap((part) =>
       (part.events ?? []).map((event) => ({ ...event, part, payment: announcedPayment(part.chain, event) })),
@@ -19,15 +32,16 @@ function joinOutcomes(outcomes) {
   return [...new Set(groups.values())].map((parts) => ({ parts, events: joinPayments(eventsOf(parts)) }));
 }
 
-function abortText(own, refusals) {
+function abortText(parts, refusals) {
   const causes = refusals.filter((refusal) => !isMismatch(refusal));
   if (causes.length === 0) return h("span.dim", mismatchNote);
-  const where = (chain) => (chain !== own || refusals.length > 1) && [" on ", chainLink(chain)];
+  const where = (chain) =>
+    (chain !== parts[0].chain || parts.length > 1 || refusals.length > 1) && [" on ", chainLink(chain)];
   return causes.map(({ chain, code }, i) => [i > 0 && ", and ", h("code", code), where(chain)]);
 }
 
 function row(account, { parts, events }) {
-  const [{ id, slot, time_ms, chain, refusals }] = parts;
+  const [{ id, slot, time_ms, refusals }] = parts;
   const who = (hex, kind = "account") => (hex === account ? h("b", "this account") : hexLink(kind, hex));
   const withLinks = (text) =>
     text.split(/"([0-9a-f]{64})"/).map((piece, i) => (i % 2 ? who(piece, "search") : json(piece)));
@@ -41,7 +55,7 @@ function row(account, { parts, events }) {
     h("code.clip", { title: methods }, methods),
     h(
       "div.events",
-      refusals && h("div", tag("bad", "aborted"), " ", abortText(chain, refusals)),
+      refusals && h("div", tag("bad", "aborted"), " ", abortText(parts, refusals)),
       events.map(({ name, data, payment, part }) =>
         h(
           "div",

@@ -6,6 +6,7 @@ import { empty, tag } from "./parts.js";
 import { badLink, route } from "./routes.js";
 
 const retryMs = 3000;
+const promptMs = 2000;
 const requestLifeMs = 10_000;
 const [page, connection, network, search] = ["page", "connection", "network", "search"].map((id) =>
   document.getElementById(id),
@@ -47,12 +48,16 @@ async function follow() {
       if (!response.ok) throw new Error(data.error ?? data.message);
       return data;
     };
+    const slow = setTimeout(() => {
+      if (mine === visit && connection.querySelector(".good")) connection.replaceChildren(tag("warn", "waiting"));
+    }, promptMs);
     try {
       if (!show) Object.assign(directory, await get("directory"));
       show ??= route(location.hash);
       const view = await show(get);
       if (view.goTo) return location.replace(view.goTo);
       draw(view);
+      if (!drawn) scrollTo(0, history.state?.scrollY ?? 0);
       if (!view.again) return;
       drawn = true;
     } catch (error) {
@@ -63,6 +68,8 @@ async function follow() {
       if (drawn) page.classList.add("stale");
       else
         page.replaceChildren(h("p.empty", "The gateway cannot answer yet. Trying again. ", h("code", error.message)));
+    } finally {
+      clearTimeout(slow);
     }
     await sleep(waitMs);
   }
@@ -76,5 +83,8 @@ search.addEventListener("submit", (event) => {
   else if (subject) location.hash = fragment;
   search.reset();
 });
+// A page is drawn too late for the browser to restore its place after "Back".
+history.scrollRestoration = "manual";
+addEventListener("click", () => history.replaceState({ scrollY }, ""), { capture: true });
 addEventListener("hashchange", follow);
 follow();

@@ -22,7 +22,7 @@ export function overviewPage(data) {
   const recent = data.recent ? recentTable(data.recent) : empty("Nothing has come through this gateway yet.");
   return h(
     "div.stack",
-    verdict(data),
+    data.problems.length > 0 ? verdict(data) : h("div.banner.good", h("b", data.verdict)),
     tiles(data),
     panel("Slots", "bytes ordered in each, newest on the right", strip(data.slots ?? [])),
     h(

@@ -81,9 +81,13 @@ export function recentTable(recent) {
   );
 }
 
+// Go writes &, < and > in JSON as escapes.
+const withoutHTMLEscapes = (string) =>
+  string.replace(/\\(?:u00(26|3c|3e)|.)/g, (all, code) => (code ? String.fromCharCode(parseInt(code, 16)) : all));
+
 /** Shows JSON text with spaces after its colons and commas. It is not parsed, so no number is rounded. */
 export const json = (text) =>
   h(
     "code",
-    text.replace(/"(?:[^"\\]|\\.)*"|([:,])/g, (all, mark) => (mark ? `${mark} ` : all)),
+    text.replace(/"(?:[^"\\]|\\.)*"|([:,])/g, (all, mark) => (mark ? `${mark} ` : withoutHTMLEscapes(all))),
   );

@@ -17,18 +17,20 @@ function parse(text) {
 
 const fits = (pattern, value) => typeof value === "string" && pattern.test(value);
 
-/** Returns the payment that a chain's "transfer", "send" or "receive" states, or their twins for an asset, or null. */
+/** Returns the payment that a chain's "transfer", "send", "receive", their twins for an asset or a mint states, or null. */
 function paymentOf(name, chain, fields) {
   const kind = name.replace(/^asset_/, "");
   const { to, amount, open, asset, chain: number, ...rest } = fields ?? {};
   if (kind === name ? asset !== undefined : !fits(/^\w+@\d+$/, asset)) return null;
   const from = name === "asset_transfer" && fits(/^[0-9a-f]{64}$/, rest.from) && rest.from;
   if (from) delete rest.from;
+  const reference = name === "asset_mint" && fits(/^/, rest.reference) && rest.reference;
+  if (reference) delete rest.reference;
   const sized = open === undefined ? fits(/^\d+$/, amount) : amount === undefined && fits(/./, open);
   if (!fits(/^[0-9a-f]{64}$/, to) || !sized || Object.keys(rest).length > 0) return null;
   const other = fits(/^\d+$/, number) && directory.chains[number - 1]?.name;
-  const between = (source, target) => ({ kind, source, target, from, to, amount, open, asset });
-  if (kind === "transfer" && number === undefined) return between(chain, chain);
+  const between = (source, target) => ({ kind, source, target, from, to, amount, open, asset, reference });
+  if ((kind === "transfer" || name === "asset_mint") && number === undefined) return between(chain, chain);
   if (kind === "send" && other) return between(chain, other);
   return kind === "receive" && other ? between(other, chain) : null;
 }
@@ -43,7 +45,7 @@ export function requestedPayments(chain, payer, { method, args }) {
   const send = ({ all, ...terms }) =>
     paymentOf(asset === undefined ? "send" : "asset_send", chain, { to: payer, ...terms, asset });
   return [
-    /^(asset_)?transfer$/.test(method) && paymentOf(method, chain, fields),
+    /^(transfer|asset_transfer|asset_mint)$/.test(method) && paymentOf(method, chain, fields),
     ...sends.filter(Boolean).map(send),
   ].filter(Boolean);
 }
@@ -75,10 +77,11 @@ export function joinPayments(events) {
 }
 
 /** Says a payment in words. `who` shows an account. */
-export function paymentText({ kind, source, target, from, to, amount, open, asset }, who) {
+export function paymentText({ kind, source, target, from, to, amount, open, asset, reference }, who) {
   const way = {
     payment: [", from ", chainLink(source), " to ", chainLink(target)],
     transfer: from && [", from ", who(from)],
+    mint: [", newly minted", reference && [" for ", h("code", reference)]],
     send: [", bound for ", chainLink(target)],
     receive: [", out of ", chainLink(source)],
   };

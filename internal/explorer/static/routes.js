@@ -97,7 +97,7 @@ function submission(hex) {
 
 function search(text) {
   const subject = text.trim().toLowerCase();
-  const hex = /^(?:0x)?([0-9a-f]{8,64})(?:…|\.{3})?$/.exec(subject)?.[1];
+  const hex = /^(?:id\s+)?(?:0x)?([0-9a-f]{8,64})(?:…|\.{3})?$/.exec(subject)?.[1];
   if (chainNamed(subject)) return () => ({ goTo: `#/chain/${subject}` });
   if (!hex)
     return () => notFound("Nothing found", [h("code", text), " is no chain's name, and no id, account or address."]);

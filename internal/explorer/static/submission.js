@@ -200,7 +200,7 @@ function legPanel({ chain, decides, call, outcome }, committed) {
       call.memo_bytes > 0 &&
         fact(
           "Memo",
-          textOrSize(call.memo, call.memo_bytes, (memo) => h("code", memo)),
+          textOrSize(call.memo, call.memo_bytes, (memo) => h("code.memo", memo)),
         ),
       hasResult && fact("Result", json(outcome.result)),
       outcome?.events?.map(({ name, data }) => fact("Event", [h("code", name), " ", json(data)])),

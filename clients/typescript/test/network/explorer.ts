@@ -195,6 +195,10 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     const chain = "payments";
     await submit(operator, { chain, method: "asset_create", args: { symbol: "gold", issuer: alice.account } });
     await submit(alice, { chain, method: "asset_mint", args: { asset, to: alice.account, amount: 100 } });
+    const mint = { asset, to: alice.account, amount: 1000, reference: "R&D" };
+    await search(page, await submit(alice, { chain, method: "asset_mint", args: mint }));
+    await shows(".payments", /1,000 gold@\d to \w+, newly minted for R&D/);
+    await shows("dd", /^asset_mint .*"R&D"/);
     const then = [{ method: "asset_transfer", args: { asset, to, amount: 7 } }];
     await search(page, await submit(alice, { chain, method: "transfer", args: { to, amount: 3 }, then }));
     await shows(".payments", new RegExp(`3 to.*7 ${asset} to`));
@@ -285,6 +289,52 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     Object.assign(second, { verdict: null, late_refusal: { cause: "failed", code: "claim_limit" } });
     await page.reload();
     await shows(".banner.bad", /points refused the call with claim_limit/);
+  });
+
+  browse("shows long arguments and memos whole, and an aborted bundle in one row", async (page, shows) => {
+    const [payer, memo] = [Key.generate(), `Dear  shop,\n${"thanks. ".repeat(400)}\nThe end`];
+    const send = Array.from({ length: 25 }, (_, i) => ({
+      chain: numberOf("points"),
+      to: alice.account,
+      amount: i + 1,
+    }));
+    const legs = [
+      { chain: "payments", method: "send", args: { send }, memo: new TextEncoder().encode(memo) },
+      { chain: "points", method: "send" },
+    ];
+    const { id } = await client.submit(client.build({ legs }, payer));
+    await search(page, `id ${short(id)}…`);
+    await shows(".payments", /asked for, and not made/);
+    assert.equal(await page.locator(".payments tbody tr").count(), send.length);
+    assert.equal(await page.locator(".memo").innerText(), memo);
+    await fitsAPhone(page);
+    await page.locator(".memo").scrollIntoViewIfNeeded();
+    await shows("dd", /Dear +shop/);
+    await search(page, payer.account);
+    await shows(".history tr", /payments \+ points.*aborted \w+ on payments/);
+    assert.equal(await page.locator(".history tbody tr").count(), 1);
+  });
+
+  browse("goes back to its place in a list, whose links a finger can hit", async (page, shows) => {
+    await Promise.all(Array.from({ length: 25 }, (_, i) => client.submit(client.build(payTwice(alice, i, 1), alice))));
+    await search(page, "payments");
+    await shows("a", /Older/);
+    await fitsAPhone(page);
+    const older = page.getByRole("link", { name: "Older" });
+    assert.ok(((await older.boundingBox())?.height ?? 0) >= 44);
+    await older.scrollIntoViewIfNeeded();
+    await shows(".pages", /Older →/);
+    const place = await page.evaluate(() => scrollY);
+    await older.click();
+    await shows("a", /Newest/);
+    await page.goBack();
+    await page.waitForFunction((y) => scrollY === y && !document.body.innerText.includes("Newest"), place);
+  });
+
+  browse("says that the network is healthy, and that it waits for a gateway", async (page, shows) => {
+    await shows(".banner.good", /healthy/);
+    await page.route("**/explorer/overview", () => undefined);
+    await shows("#connection", /waiting/);
   });
 
   browse("calls no deciding leg late that never had to run", async (page, shows) => {
