@@ -142,6 +142,9 @@ func (f feed) keep(ctx context.Context, name string, follow func(*feed, context.
 			return fmt.Errorf("indexing %s: %w", name, cmp.Or(err, ctx.Err()))
 		} else if errors.Is(err, errTaken) {
 			time.Sleep(retryPause)
+		} else if pgconn.Timeout(err) {
+			f.Log.Warn("the database did not answer in time, so trying again", "feed", name, "error", err)
+			time.Sleep(retryPause)
 		} else if err != nil {
 			f.Log.Warn("trying again", "feed", name, "error", err)
 			time.Sleep(retryPause)
