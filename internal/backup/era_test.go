@@ -72,6 +72,7 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 	for _, from := range []string{before, after} {
 		_, err := restore(from, "")
 		require.ErrorIs(t, err, backup.ErrTwoLogs)
+		require.ErrorContains(t, err, "went on until", "it is more than a doubt")
 		for _, name := range []string{n.Network.ID.String(), abandoned.Era().String()} {
 			era, err := restore(from, name[:8])
 			require.NoError(t, err)
@@ -83,6 +84,7 @@ func TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed(t *testing.T) 
 
 	err = backup.Restore(t.Context(), filepath.Join(before, "nodes", "storage-0"), t.TempDir(), backup.Options{Real: true, Done: ignore})
 	require.ErrorIs(t, err, backup.ErrTwoLogs, "neither that backup nor a segment shows how far the log went")
+	require.ErrorContains(t, err, "went on until")
 
 	agreed := n.archiveEra(time.Now().Add(time.Second), tip)
 	n.Network.Genesis.Drill = true
