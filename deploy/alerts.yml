@@ -208,6 +208,14 @@ groups:
           summary: "{{ $labels.instance }} shares its archive with more nodes than may fail together."
           runbook: docs/runbooks.md#archivecrowded
 
+      - alert: ArchiveUnread
+        expr: harborline_archive_oldest_read_age_seconds > 90 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not read some of its archive for 90 days."
+          runbook: docs/runbooks.md#archiveunread
+
       - alert: GatewayRefusing
         expr: >
           sum by (instance) (rate(harborline_gateway_refusals_total{code=~"overloaded|unavailable|storage_full"}[2m])) > 1

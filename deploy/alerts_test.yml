@@ -198,6 +198,12 @@ tests:
       - {eval_time: 180m, expr: 'ALERTS{alertname=~"DataDamaged|RootsDiverged"}'}
   - interval: 1m
     input_series:
+      - {series: 'harborline_archive_oldest_read_age_seconds{instance="storage:3"}', values: 7775000+60x120}
+    promql_expr_test:
+      - {eval_time: 70m, expr: 'ALERTS{alertname="ArchiveUnread",alertstate="firing"}'}
+      - {eval_time: 90m, expr: 'count(ALERTS{alertname="ArchiveUnread",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_archive_crowded{instance="storage:3"}', values: 0x20 1x20}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="ArchiveCrowded"}'}
