@@ -18,7 +18,8 @@ The pool knew only closed blocks and itself. So another server's transaction sta
 **The result,** on four cores that also ran the network: all 30 payments were mined, and the 100 took 2.2 s.
 
 **The cost.** A sender that awaits each hash now makes one payment for each trip through the log, on one server too. The same 100 payments took 2.1 s there, where the earlier
-study measured 0.3 s. Batches, and senders that do not await each answer, wait for one trip in all. A nonce costs a question to the chain.
+study measured 0.3 s. A batch of 1,000 waits for few trips, and took 0.44 s. A nonce, an estimate or a "not found" costs a question to the chain, which took 16 ms on that busy machine.
+To read just the nonce from the chain took as long.
 
 **What stays.** A transaction behind a gap must get its hash at once, [or its sender may never fill the gap](bugs/payment-after-a-delegation-vanishes.md). One that the chain does not take gets it after 5 s,
 since the pool goes on trying, and an error would be false. Those hashes promise nothing at other servers, which `TestAHashOfATransactionThatWaitsPromisesNothingAtOtherServers` asserts.
