@@ -9,11 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/timing"
 )
-
-// greetingPatience bounds the wait for a new connection's first reply. It doubles for a gateway that has missed it.
-var greetingPatience = timing.Backoff{Least: reconnectAfter, Most: 16 * time.Second}
 
 // connection keeps a stream to one gateway open while it is needed. One goroutine connects and receives, and another sends.
 type connection struct {
@@ -32,8 +28,10 @@ func (c *connection) run() {
 		case <-l.ctx.Done():
 		}
 		began := time.Now()
-		err := c.serve(greetingPatience.Pause(missed)+l.slack, tried)
-		if greeted := l.socket.Swap(nil) != nil; greeted && time.Since(began) > reconnectAfter {
+		err := c.serve(missed, tried)
+		greeted := l.socket.Swap(nil) != nil
+		worked := greeted && time.Since(began) > reconnectAfter
+		if worked {
 			failures = 0
 		} else if !greeted && errors.Is(err, errSilent) {
 			missed++
@@ -47,6 +45,10 @@ func (c *connection) run() {
 		if tried(); !answersCalls {
 			l.closeIdleConnections()
 		}
+		if worked && !answersCalls {
+			c.dispatcher.reopening(l)
+			continue
+		}
 		select {
 		case <-time.After(backoff(failures, 0) / 2):
 			c.dispatcher.giveUpOn(l)
@@ -58,13 +60,13 @@ func (c *connection) run() {
 
 // serve runs one stream, and returns why it ended. It holds requests back until the gateway has answered a ping, so
 // that those meant for a dead gateway are known not to have been sent.
-func (c *connection) serve(patience time.Duration, greeted func()) error {
+func (c *connection) serve(missed int, greeted func()) error {
 	l := c.link
 	ctx, hangUp := context.WithCancelCause(l.ctx)
 	defer hangUp(nil)
-	greeting := time.AfterFunc(patience, func() { hangUp(errSilent) })
-	defer greeting.Stop()
-	socket, err := l.openStream(ctx)
+	greeting := awaitGreeting(l, missed, func() { hangUp(errSilent) })
+	defer greeting.end()
+	socket, err := l.openStream(ctx, greeting.dial)
 	if err != nil {
 		hangUp(err)
 		return context.Cause(ctx)
@@ -83,7 +85,7 @@ func (c *connection) serve(patience time.Duration, greeted func()) error {
 			err = fromFrame(reply.End)
 		}
 		if err == nil {
-			greeting.Stop()
+			greeting.end()
 			err = c.handle(ctx, &reply)
 		}
 		if err == nil && first {
@@ -168,5 +170,16 @@ func (c *connection) awaitWork(ctx context.Context, look <-chan time.Time) error
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// reopening has requests wait for the stream that replaces one which has worked, unless another gateway is in a better condition.
+// A broken connection says nothing of the gateway, and on a slow line the next takes longer than a request's retries last.
+func (d *dispatcher) reopening(l *link) {
+	now := d.lock()
+	defer d.unlock()
+	if l.connected = true; !l.resting { // it may have failed as it was being closed
+		l.isSilent, l.quiet = true, max(l.quiet, reconnectAfter)
+		d.expectSpeech(now)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harborline.example/harborline/internal/api/egress"
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/api/keyed"
 	"harborline.example/harborline/internal/socket"
@@ -31,6 +32,7 @@ const assumedTrip = 50 * time.Millisecond
 type endpoint struct {
 	url     string
 	options *Options
+	route   egress.Route
 
 	unary    harborlinev1connect.GatewayServiceClient
 	registry harborlinev1connect.RegistryServiceClient
@@ -41,6 +43,9 @@ type endpoint struct {
 
 func newEndpoint(url string, options *Options) *endpoint {
 	e := &endpoint{url: url, options: options}
+	if options.dial == nil {
+		e.route = egress.To(url, options.TLS)
+	}
 	e.transport = &http.Transport{
 		DialContext: e.dial, TLSClientConfig: options.TLS.Clone(), ForceAttemptHTTP2: true, DisableCompression: true,
 		MaxConnsPerHost: maxCallConnections, MaxIdleConnsPerHost: maxCallConnections, IdleConnTimeout: idleCallsFor,
@@ -60,7 +65,7 @@ func newEndpoint(url string, options *Options) *endpoint {
 func (e *endpoint) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	dial, began := e.options.dial, time.Now()
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = e.route.DialContext
 	}
 	conn, err := dial(ctx, network, address)
 	if err != nil {
@@ -79,11 +84,11 @@ func (e *endpoint) timeToOpen() time.Duration {
 }
 
 // openStream returns a socket that breaks when ctx ends.
-func (e *endpoint) openStream(ctx context.Context) (*frame.Socket, error) {
+func (e *endpoint) openStream(ctx context.Context, dial frame.Dialer) (*frame.Socket, error) {
 	if err := e.checkSecrecy(); err != nil {
 		return nil, err
 	}
-	return frame.Dial(ctx, e.dial, e.options.TLS, e.url, e.options.APIKey)
+	return frame.Dial(ctx, dial, e.options.TLS, e.url, e.options.APIKey)
 }
 
 // checkSecrecy refuses to send an API key where others could read it.

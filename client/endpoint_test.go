@@ -21,7 +21,7 @@ func TestAnAPIKeyIsNotSentInTheClear(t *testing.T) {
 	} {
 		e := newEndpoint(url, options)
 		_, ofCall := e.unary.Status(t.Context(), new(pb.StatusRequest))
-		_, ofStream := e.openStream(t.Context())
+		_, ofStream := e.openStream(t.Context(), e.dial)
 		for _, err := range []error{ofCall, ofStream} {
 			require.Equal(t, sent, errors.Is(err, dialled), url)
 			require.Equal(t, !sent, CodeOf(err) == CodeUnauthorized, url)

@@ -43,6 +43,7 @@ type link struct {
 	arrivedAt     time.Duration // when more last came of a reply that takes a while
 	readUpTo      time.Duration // the gateway has read all that was sent by then, as its last pong shows
 	opening       time.Duration // how long its stream has been waited for
+	doubt         doubt
 	hangUp        context.CancelCauseFunc
 	attempts      map[uint64]*request       // by tag
 	earlier       map[uint64]*request       // by the tags of their earlier attempts
@@ -71,6 +72,7 @@ func newLink(ctx context.Context, index int, e *endpoint) *link {
 		attempts: map[uint64]*request{}, earlier: map[uint64]*request{}, calls: map[uint64]openCall{},
 		outrun: map[uint64]time.Duration{}, nextProbe: map[ChainID]time.Duration{}, subscriptions: map[uint64]*subscription{},
 	}
+	l.doubt.checked = time.Now()
 	l.ctx, l.retire = context.WithCancel(ctx)
 	l.rest() // it counts as connected until a connection fails, so that the first requests go to their usual gateways
 	return l
@@ -125,7 +127,7 @@ func (l *link) expected() bool {
 // judgeSilence is one check of whether the gateway speaks. A reply that is still arriving counts.
 func (l *link) judgeSilence(now time.Duration) {
 	socket, longest := l.socket.Load(), reconnectAfter
-	if l.arrivingSince != 0 {
+	if l.checkDoubt(socket, now); l.arrivingSince != 0 {
 		longest = reconnectMidway
 	}
 	switch {

@@ -23,6 +23,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/api/amend"
+	"harborline.example/harborline/internal/api/egress"
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/api/keyed"
 	"harborline.example/harborline/internal/timing"
@@ -62,7 +63,6 @@ type Gateways struct {
 	Network *wire.Network
 
 	options Options
-	http    keyed.Client
 
 	mu         sync.Mutex
 	byURL      map[string]*gateway
@@ -73,6 +73,7 @@ type gateway struct {
 	url      string
 	relay    harborlinev1connect.RelayServiceClient
 	registry harborlinev1connect.RegistryServiceClient
+	calls    *http.Transport
 	failed   time.Time
 }
 
@@ -90,15 +91,30 @@ type habit struct {
 
 // NewGateways makes no call yet.
 func NewGateways(n *wire.Network, options Options) *Gateways {
+	return &Gateways{Network: n, options: options, byURL: map[string]*gateway{}}
+}
+
+func (g *Gateways) newGateway(url string) *gateway {
 	transport := &http.Transport{
-		TLSClientConfig: options.TLS, ForceAttemptHTTP2: true, DisableCompression: true, MaxIdleConnsPerHost: 32, IdleConnTimeout: 2 * time.Second,
+		DialContext: egress.To(url, g.options.TLS).DialContext, TLSClientConfig: g.options.TLS.Clone(), ForceAttemptHTTP2: true,
+		DisableCompression: true, MaxIdleConnsPerHost: 32, IdleConnTimeout: 2 * time.Second,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second},
 	}
-	return &Gateways{Network: n, options: options, http: keyed.Client{Transport: transport, Key: options.APIKey}, byURL: map[string]*gateway{}}
+	calls, limit := keyed.Client{Transport: transport, Key: g.options.APIKey}, connect.WithReadMaxBytes(frame.MaxReplyBytes)
+	return &gateway{
+		url: url, calls: transport, relay: harborlinev1connect.NewRelayServiceClient(calls, url, limit),
+		registry: harborlinev1connect.NewRegistryServiceClient(calls, url, limit),
+	}
 }
 
 // Close ends the idle connections.
-func (g *Gateways) Close() { g.http.Transport.CloseIdleConnections() }
+func (g *Gateways) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, to := range g.byURL {
+		to.calls.CloseIdleConnections()
+	}
+}
 
 // inTurn lists the gateways in a random order, but with a habit's first and with those that have lately failed last.
 func (g *Gateways) inTurn(h *habit) (all []*gateway, took timing.Estimate) {
@@ -112,11 +128,8 @@ func (g *Gateways) inTurn(h *habit) (all []*gateway, took timing.Estimate) {
 	defer g.mu.Unlock()
 	for _, i := range rand.Perm(len(urls)) {
 		url := urls[i]
-		if limit := connect.WithReadMaxBytes(frame.MaxReplyBytes); g.byURL[url] == nil {
-			g.byURL[url] = &gateway{
-				url: url, relay: harborlinev1connect.NewRelayServiceClient(g.http, url, limit),
-				registry: harborlinev1connect.NewRegistryServiceClient(g.http, url, limit),
-			}
+		if g.byURL[url] == nil {
+			g.byURL[url] = g.newGateway(url)
 		}
 		all = append(all, g.byURL[url])
 	}

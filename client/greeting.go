@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/harborline/internal/timing"
+)
+
+// greetingPatience bounds a silence before a new stream's first reply. It doubles for a gateway that has missed it.
+var greetingPatience = timing.Backoff{Least: reconnectAfter, Most: 16 * time.Second}
+
+// greeting is the wait for that reply. It takes several round trips, so it lasts while anything arrives, up to Timeout.
+type greeting struct {
+	link     *link
+	patience time.Duration
+	latest   time.Time
+	timer    *time.Timer
+	ended    atomic.Bool
+}
+
+func awaitGreeting(l *link, missed int, hangUp func()) *greeting {
+	g := &greeting{link: l, patience: greetingPatience.Pause(missed) + l.slack}
+	if l.route.HasProxy() { // which shows nothing of its own progress, and says so if it fails
+		g.patience = greetingPatience.Most + l.slack
+	}
+	g.latest = time.Now().Add(max(g.patience, l.options.Timeout))
+	g.timer = time.AfterFunc(g.patience, func() {
+		if !g.ended.Load() {
+			hangUp()
+		}
+	})
+	return g
+}
+
+// dial makes the stream's connection, whose progress it notes.
+func (g *greeting) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := g.link.dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	g.noteProgress()
+	return greetedConn{conn, g}, nil
+}
+
+// noteProgress also allows for a lost packet, which TCP first repeats after three round trips.
+func (g *greeting) noteProgress() {
+	if g.ended.Load() {
+		return
+	}
+	if wait := min(g.patience+g.link.timeToOpen(), time.Until(g.latest)); wait > 0 {
+		g.timer.Reset(wait)
+	}
+}
+
+func (g *greeting) end() {
+	if !g.ended.Swap(true) {
+		g.timer.Stop()
+	}
+}
+
+type greetedConn struct {
+	net.Conn
+	greeting *greeting
+}
+
+func (c greetedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.greeting.noteProgress()
+	}
+	return n, err
+}
