@@ -25,7 +25,7 @@ var layers = [][]string{
 		"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric", "internal/timing", "internal/socket",
 		"internal/cputime", "internal/durable", "internal/textfile", "internal/slab", "internal/spans", "internal/parallel", "internal/knownbug",
 		"internal/pinned", "internal/release",
-		"internal/display",
+		"internal/display", "internal/system",
 	},
 	{"internal/wire", "internal/proof", "internal/refusal", "internal/authority"},
 	{"internal/node", "internal/quirk", "internal/speculate", "app"},

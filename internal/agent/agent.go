@@ -16,10 +16,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/system"
 )
 
 // An agent greets each connection with the end of its time, and then takes one request.
@@ -60,7 +60,7 @@ func (a Agent) checkFolder() error {
 	if err != nil {
 		return err
 	}
-	if !info.IsDir() || info.Mode().Perm()&0o077 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+	if owner, _ := system.Owner(info); !info.IsDir() || info.Mode().Perm()&0o077 != 0 || owner != os.Getuid() {
 		return fmt.Errorf("%s must be a folder that only you can enter: remove it, or set XDG_RUNTIME_DIR to one", folder)
 	}
 	return nil
@@ -87,7 +87,7 @@ func Start(command *exec.Cmd, key *sig.Key, until time.Time) error {
 	seed := key.Seed()
 	command.Stdin = bytes.NewReader(binary.BigEndian.AppendUint64(seed[:], uint64(until.UnixMilli())))
 	command.ExtraFiles, command.Dir = []*os.File{socket}, "/"
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	command.SysProcAttr = system.OwnSession()
 	if err := errors.Join(command.Start(), socket.Close()); err != nil {
 		return err
 	}

@@ -6,15 +6,15 @@ import (
 	"io"
 	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/system"
 )
 
 // Serve is the process that Start starts. The process must exit when it returns.
 func Serve() error {
-	if err := errors.Join(syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}), hideMemory()); err != nil {
+	if err := errors.Join(system.ForbidDumps(), hideMemory()); err != nil {
 		return err
 	}
 	listener, err := net.FileListener(os.NewFile(3, "socket")) // the first of ExtraFiles

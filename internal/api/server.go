@@ -27,7 +27,7 @@ import (
 	"harborline.example/harborline/internal/explorer"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/socket"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/wire"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
@@ -147,7 +147,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	}
 	s.watchers, s.heavyCalls, s.newcomers = newBudget(watchCores), newBudget(callCores), newBudget(newcomerCores)
 	s.showing = newShowing()
-	descriptors := socket.OpenFiles()
+	descriptors := system.OpenFiles()
 	s.room = func() access.Room { return roomFor(n, cfg.Memory, descriptors) }
 	guard := access.New(cfg.Clients, s.room(), cfg.Metrics, s.metrics.limited)
 	s.guard, s.hub = guard, watch.NewHub(n, watchSource{s})

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/system"
 )
 
 // syncBytes are written between two syncs, so that a copy never holds up a log on the same disk for long.
@@ -32,7 +33,8 @@ type writer struct {
 
 // ownerOf names a file's user, since a number may be another user's on another machine.
 func ownerOf(info fs.FileInfo) string {
-	id := strconv.Itoa(int(info.Sys().(*syscall.Stat_t).Uid))
+	uid, _ := system.Owner(info)
+	id := strconv.Itoa(uid)
 	if u, err := user.LookupId(id); err == nil {
 		return u.Username
 	}

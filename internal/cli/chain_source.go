@@ -21,6 +21,7 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/scaffold"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func (s *source) folder(name string) string {
 
 // build returns the path of the chain's program, which it puts into a folder unless one was named.
 func (s *source) build(in *Invocation, name, into string) (string, error) {
-	program, err := filepath.Abs(cmp.Or(s.program, filepath.Join(into, name)))
+	program, err := filepath.Abs(cmp.Or(s.program, filepath.Join(into, system.Program(name))))
 	if err != nil || s.program != "" {
 		return program, err
 	}

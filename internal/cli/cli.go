@@ -10,8 +10,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/internal/system"
 )
 
 // Commands returns every command but that of a node.
@@ -58,7 +61,9 @@ func prepare(cmd *cobra.Command, ran *bool) {
 			if err := refuseEmpty(cmd.Flags()); err != nil {
 				return err
 			}
-			*ran = true
+			if *ran = true; system.IsWindows && needsNodes(cmd) {
+				return badInput("%s: %w", cmd.CommandPath(), system.CheckNodes())
+			}
 			return run(cmd, args)
 		}
 	} else if cmd.HasParent() && !cmd.Runnable() { // left alone, a group would take a mistyped command for success
@@ -67,4 +72,12 @@ func prepare(cmd *cobra.Command, ran *bool) {
 	for _, child := range cmd.Commands() {
 		prepare(child, ran)
 	}
+}
+
+// needsNodes reports whether a command runs a node or an observer, or works on the folder of one.
+func needsNodes(cmd *cobra.Command) bool {
+	_, path, _ := strings.Cut(cmd.CommandPath(), " ")
+	return slices.Contains([]string{
+		"up", "start", "node", "observe", "backup", "restore", "chain run", "chain checkpoint", "member new-key",
+	}, path)
 }

@@ -14,6 +14,7 @@ import (
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/system"
 )
 
 func initCommand() *cobra.Command {
@@ -112,7 +113,7 @@ func apiKeyCommand() *cobra.Command {
 		if err := (&access.Settings{Keys: []access.Key{key}}).Check(); err != nil {
 			return err
 		}
-		file, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		file, err := system.Create(args[1], 0o600)
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/system"
 )
 
 // createFile never replaces a file, and returns once this one is on disk.
@@ -114,18 +115,27 @@ var errNoTerminal = errors.New("there is no terminal")
 
 // ask reads a line from the terminal, even while standard input carries a file. In raw mode Ctrl-C ends the line.
 func ask(ctx context.Context, prompt string, echo bool) (string, error) {
-	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+	tty, err := os.OpenFile(system.TerminalIn, os.O_RDWR, 0)
 	if err != nil {
 		return "", errNoTerminal
 	}
 	defer tty.Close()
+	screen, err := os.OpenFile(system.TerminalOut, os.O_RDWR, 0)
+	if err != nil {
+		return "", errNoTerminal
+	}
+	defer screen.Close()
 	fd := int(tty.Fd())
 	state, err := term.MakeRaw(fd)
 	if err != nil {
 		return "", errNoTerminal
 	}
 	defer func() { _ = term.Restore(fd, state) }()
-	terminal, answer := term.NewTerminal(tty, prompt), make(chan string, 1)
+	both := struct {
+		io.Reader
+		io.Writer
+	}{tty, screen}
+	terminal, answer := term.NewTerminal(both, prompt), make(chan string, 1)
 	go func() {
 		defer close(answer)
 		read := func() (string, error) { return terminal.ReadPassword(prompt) }

@@ -16,6 +16,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/agent"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/system"
 )
 
 const defaultUnlock, longestUnlock = 15 * time.Minute, 24 * time.Hour
@@ -61,6 +62,8 @@ func unlockCommand() *cobra.Command {
 	}, func(in *Invocation, args []string) error {
 		e, err := in.keys.named(args[0])
 		switch {
+		case system.IsWindows:
+			return badInput("Windows has no agent for keys: type the passphrase for each command, or set %s", envPassphrase)
 		case err != nil:
 			return err
 		case e.Kind != kindKey:

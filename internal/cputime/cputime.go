@@ -2,13 +2,10 @@
 package cputime
 
 import (
-	"syscall"
 	"time"
+
+	"harborline.example/harborline/internal/system"
 )
 
 // Used is the processor time of all threads so far. It stands still while the process is paused.
-func Used() time.Duration {
-	var own syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // it cannot fail with these arguments
-	return time.Duration(own.Utime.Nano() + own.Stime.Nano())
-}
+func Used() time.Duration { return system.ProcessorTime() }

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/system"
 )
 
 const (
@@ -111,7 +113,7 @@ func (t *tail) sync(end int64) error {
 // trim gives back the room that was prepared past a file's length.
 func trim(file vfs.File, length int64) {
 	if !inMemory(file) {
-		_ = syscall.Ftruncate(int(file.Fd()), length) // if it fails, only room is lost
+		_ = system.Truncate(file.Fd(), length) // if it fails, only room is lost
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/system"
 )
 
 // OS is the real file system. The functions of this file use it directly, since a vfs.FS cannot give a file a mode.
@@ -45,7 +47,7 @@ func WriteFile(path string, data []byte, mode os.FileMode) error {
 // WriteFileWith is WriteFile for content that fill writes.
 func WriteFileWith(path string, mode os.FileMode, fill func(*os.File) error) error {
 	draft := draftOf(path)
-	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := system.Create(draft, mode)
 	if err != nil {
 		return err
 	}
@@ -56,7 +58,7 @@ func WriteFileWith(path string, mode os.FileMode, fill func(*os.File) error) err
 }
 
 func writeNew(path string, data []byte, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := system.Create(path, mode)
 	if err != nil {
 		return err
 	}

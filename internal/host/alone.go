@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
@@ -27,6 +28,9 @@ type links interface {
 
 // StartAlone is Start for a core that has no key, and so no links. All that it sends through the host is lost.
 func StartAlone(cfg transport.Config, dir string, start node.Start) (*Host, error) {
+	if err := system.CheckNodes(); err != nil {
+		return nil, err
+	}
 	return startWith(cfg, dir, start, func(*Host) (links, error) { return noLinks{}, nil })
 }
 

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/system"
 )
 
 // Slate is a few bytes that outlive the process, but perhaps not the machine: they are never synced, and may be torn.
@@ -33,7 +35,7 @@ func OpenSlate(fs vfs.FS, path string, size int) (_ *Slate, content []byte, _ er
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	if fd := file.Fd(); fd != vfs.InvalidFd { // if it cannot be mapped, it is written
-		s.mapped, _ = syscall.Mmap(int(fd), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+		s.mapped, _ = system.Map(fd, size)
 	}
 	return s, content, nil
 }
@@ -57,7 +59,7 @@ func (s *Slate) copyIn(content []byte) (ok bool) {
 // Close must not run beside a Write.
 func (s *Slate) Close() (err error) {
 	if s.mapped != nil {
-		err = syscall.Munmap(s.mapped)
+		err = system.Unmap(s.mapped)
 	}
 	return errors.Join(err, s.file.Close())
 }

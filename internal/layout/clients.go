@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/textfile"
 	"harborline.example/harborline/internal/tomlfile"
 )
@@ -34,7 +35,7 @@ func checkClients(dir string, c *access.Settings) error {
 		return nil
 	}
 	c.TLSCertificate, c.TLSKey = beside(dir, c.TLSCertificate), beside(dir, c.TLSKey)
-	if err := checkPrivate(c.TLSKey, 0o640); err != nil { // certificates are often shared through a group
+	if err := system.CheckPrivate(c.TLSKey, 0o640); err != nil { // certificates are often shared through a group
 		return fmt.Errorf("[clients] tls_key: %w", err)
 	}
 	return nil

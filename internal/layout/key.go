@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/textfile"
 	"harborline.example/harborline/internal/wire"
 )
@@ -43,7 +43,7 @@ func FillKeyFile(file *os.File, text []byte) error {
 
 // ReadKey reads what WriteKey stored. It refuses a file that others can get at.
 func ReadKey(path string) (*sig.Key, error) {
-	if err := checkPrivate(path, 0o600); err != nil {
+	if err := system.CheckPrivate(path, 0o600); err != nil {
 		return nil, err
 	}
 	text, err := textfile.Read(path)
@@ -78,13 +78,4 @@ func EraseKey(dir string) error {
 		return fmt.Errorf("%s is on %s: %w", dir, name, ErrKeyMayRemain)
 	}
 	return nil
-}
-
-// checkPrivate refuses a file that gives its group or others more than widest does.
-func checkPrivate(path string, widest fs.FileMode) error {
-	info, err := os.Stat(path)
-	if err == nil && info.Mode().Perm()&0o077&^widest != 0 {
-		return fmt.Errorf("%s is a private key that other users can get at: run chmod %o on it", path, widest)
-	}
-	return err
 }

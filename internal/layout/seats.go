@@ -7,9 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -45,11 +44,20 @@ func NextKey(dir string) (seat string, next wire.Member, err error) {
 
 // ownLike gives a file the owner of another, so that a node can read what root has made for it.
 func ownLike(path, model string) error {
-	var have, want unix.Stat_t
-	if err := errors.Join(unix.Lstat(path, &have), unix.Stat(model, &want)); err != nil || have.Uid == want.Uid {
+	have, err := os.Lstat(path)
+	if err != nil {
 		return err
 	}
-	if err := os.Lchown(path, int(want.Uid), int(want.Gid)); err != nil {
+	want, err := os.Stat(model)
+	if err != nil {
+		return err
+	}
+	owner, _ := system.Owner(have)
+	uid, gid := system.Owner(want)
+	if owner == uid {
+		return nil
+	}
+	if err := os.Lchown(path, uid, gid); err != nil {
 		return fmt.Errorf("the node could not read %s, so run this as the owner of %s: %w", path, model, err)
 	}
 	return nil

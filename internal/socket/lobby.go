@@ -2,18 +2,9 @@ package socket
 
 import (
 	"io"
-	"math"
 	"slices"
 	"sync"
-	"syscall"
 )
-
-// OpenFiles is how many files the process may have open. Go has raised that as far as it can.
-func OpenFiles() int {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only for an unknown resource
-	return int(min(limit.Cur, math.MaxInt32))
-}
 
 // Lobby bounds the connections that have yet to say who they are, or what they want. It makes room by closing the oldest, so
 // silent ones can neither use up the process's files nor keep others out. It is safe for concurrent use.

@@ -10,12 +10,14 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"harborline.example/harborline/internal/system"
 )
 
-// Quiet returns a connection that uses Read and Write, if conn is a TCP connection, and otherwise conn itself.
+// Quiet returns a connection that uses Read and Write, if conn is a TCP connection on Unix, and otherwise conn itself.
 func Quiet(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
+	if !ok || system.IsWindows {
 		return conn
 	}
 	raw, _ := tcp.SyscallConn() // it fails only for a nil connection

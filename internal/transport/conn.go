@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/socket"
+	"harborline.example/harborline/internal/system"
 )
 
 // recordBytes is the most that one TLS record holds. Smaller frames are joined, so that they share records.
@@ -129,7 +130,7 @@ func (c *conn) sendRecords() (err error) {
 func (c *conn) close() {
 	c.link.transport.droppedBytes.Add(float64(len(c.backlog)))
 	c.backlog = nil
-	_ = syscall.Close(c.fd) // the descriptor is gone whatever it returns
+	_ = system.Close(c.fd) // the descriptor is gone whatever it returns
 }
 
 // sendBacklog is called when the socket may have room.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/socket"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
 )
@@ -130,7 +131,7 @@ func (t *Transport) accept() {
 	for t.ctx.Err() == nil {
 		stranger, err := t.Listener.Accept()
 		if err == nil {
-			strangers.Enter(stranger, min(max(t.Network.ProcessCount(), socket.OpenFiles()/strangerShare), maxStrangers))
+			strangers.Enter(stranger, min(max(t.Network.ProcessCount(), system.OpenFiles()/strangerShare), maxStrangers))
 			go func() {
 				t.greet(t.newConn(stranger))
 				strangers.Leave(stranger)

@@ -6,7 +6,7 @@ import (
 	"os"
 	"sync"
 
-	"golang.org/x/sys/unix"
+	"harborline.example/harborline/internal/system"
 )
 
 // poller watches each socket with goroutines, and treats none as lazy. The build tag "portable" picks it on Linux
@@ -26,7 +26,7 @@ func newPoller() (*poller, error) {
 func (p *poller) start(wake func()) { p.wake = wake }
 
 func (p *poller) add(fd int, _ bool) error {
-	copied, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	copied, err := system.Dup(uintptr(fd))
 	if err != nil {
 		return err
 	}

@@ -19,11 +19,11 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/system"
 )
 
 const workload = `name = "observed"
@@ -114,10 +114,10 @@ func (o *observer) keepUp(ctx context.Context, what string, length time.Duration
 
 func (o *observer) catchUp(ctx context.Context) {
 	calls := o.calls(ctx)
-	must(o, o.process.Signal(syscall.SIGSTOP))
+	must(o, o.process.Signal(system.Pause))
 	time.Sleep(pause)
 	began := time.Now()
-	must(o, o.process.Signal(syscall.SIGCONT)).awaitPresent(ctx)
+	must(o, o.process.Signal(system.Continue)).awaitPresent(ctx)
 	took := time.Since(began)
 	fmt.Printf("after a pause of %v: caught up in %.2f s, at %.0f calls/s\n", pause, took.Seconds(), (o.calls(ctx)-calls)/took.Seconds())
 }

@@ -14,12 +14,12 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -57,12 +57,11 @@ type child struct {
 // Gather returns once each client watches its account from a cursor on, or has had its time. The program must call RunIfChild.
 func Gather(ctx context.Context, n *client.Network, cursor string, clients []traffic.Watched) (*Crowd, error) {
 	c := new(Crowd)
-	var limit syscall.Rlimit
 	genesis, err := json.Marshal(n.Genesis)
-	if err = errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	each := int(min(limit.Cur/4*3, mostPerChild))
+	each := min(system.OpenFiles()/4*3, mostPerChild)
 	for first := 0; first < len(clients) && err == nil; first += each {
 		err = c.start(ctx, &orders{genesis, n.Saved(), cursor, first, clients[first:min(first+each, len(clients))]})
 	}

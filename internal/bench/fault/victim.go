@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"harborline.example/harborline/internal/bench/proc"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/system"
 )
 
 // victim is a node with the count of the faults on it.
@@ -48,18 +48,18 @@ func (v *victim) revive(ctx context.Context) error {
 	if err := v.Start(); err != nil || v.holds == 0 {
 		return err
 	}
-	return v.Signal(syscall.SIGSTOP)
+	return v.Signal(system.Pause)
 }
 
 // hold adds or removes one reason for the node to be stopped.
 func (v *victim) hold(on bool) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	var signal os.Signal = syscall.SIGSTOP
+	var signal os.Signal = system.Pause
 	if on {
 		v.holds++
 	} else if v.holds--; v.holds == 0 {
-		signal = syscall.SIGCONT
+		signal = system.Continue
 	}
 	if v.kills > 0 {
 		return nil

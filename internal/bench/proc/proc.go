@@ -12,8 +12,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
+
+	"harborline.example/harborline/internal/system"
 )
 
 // CPUMeter measures the CPU time of a process and of those that replace it.
@@ -40,11 +41,10 @@ func (m *CPUMeter) Lap() (used, elapsed time.Duration) {
 
 // DiskBytes is the space allocated to everything under a folder. Files that vanish meanwhile count as empty.
 func DiskBytes(dir string) (total int64) {
-	const blockBytes = 512
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {
 			if info, err := entry.Info(); err == nil {
-				total += info.Sys().(*syscall.Stat_t).Blocks * blockBytes
+				total += system.Allocated(info)
 			}
 		}
 		return nil
