@@ -13,6 +13,8 @@ a cursor of 0.4.0 was not rolled back while the recovered log had version 4 of t
 | The versions of the rules in the rules for cursors. Every new cursor says which takebacks it has seen, and one that does not is [rolled back](bugs/old-cursor-keeps-void-results.md) under any version | followers of 0.4.0 |
 | The indexer's look at the observer's redos in every second | observers of 0.4.0 |
 
+A new network's genesis has version 5. Both clients of 0.5.0 paid and read history on one, and the command line of 0.4.0 said that it reads only versions 1 to 4.
+
 A drill's gateways refuse a new submission without the drill's mark. One that may lie in a real slot is still answered, since "wrong network" would read as "not sent".
 
 **Wrong guesses.** An earlier review listed these too, by their comments. Each has another user.

@@ -19,8 +19,8 @@ import (
 
 func setProxy(t *testing.T, variables map[string]string) {
 	for _, name := range []string{"HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY"} {
-		t.Setenv(name, variables[name])
 		t.Setenv(strings.ToLower(name), "")
+		t.Setenv(name, variables[name])
 	}
 }
 
