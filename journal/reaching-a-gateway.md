@@ -22,7 +22,7 @@ One gateway, a round trip of 20 ms, and a process that is frozen for 6 s before 
 | Replace every stream that has been idle | not built | Each occasional request would pay four more round trips |
 | Replace one that is silent after a gap | not measured | Lost: a gateway that had only paused lost its refusal with the stream, and the submission ended as `timeout` after 90 s. An existing test showed that |
 | Race it, unless it has brought bytes since the gap | 0.3 to 0.8 s, but 3.5 to 4.2 s in 3 of 9 | Bytes from before the freeze wait in the socket |
-| Race it, unless a later ping was answered | THAW | Kept |
+| Race it, unless a later ping was answered | 0.4 s; 0.4 to 1.3 s beside a watch, on a busy machine | Kept |
 
 The rival only shows that the gateway opens streams, and is then closed. Using it would save three round trips, but a stream would have two ways to begin.
 
