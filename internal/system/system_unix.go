@@ -14,10 +14,16 @@ import (
 )
 
 // These are the files of the user's terminal.
-const TerminalIn, TerminalOut = "/dev/tty", "/dev/tty"
+const (
+	TerminalIn  = "/dev/tty"
+	TerminalOut = "/dev/tty"
+)
 
 // These signals pause a process, and wake it.
-const Pause, Continue = syscall.SIGSTOP, syscall.SIGCONT
+const (
+	Pause    = syscall.SIGSTOP
+	Continue = syscall.SIGCONT
+)
 
 // Create opens a new file for writing. Nobody but its owner can get at one whose mode says so.
 func Create(path string, mode fs.FileMode) (*os.File, error) {
