@@ -19,6 +19,7 @@ fi
 say "$awards awards have committed. $(status)"
 # An executor that runs on past the last report agrees with all that the log has admitted. If all differ and stop, the last to stop does.
 reported=$(($(slot) + 100)); judged() { ! alive $1 || { is_ready $1 && [ "$(metric $1 executor_slot)" -gt $reported ]; }; }
+payer send 50 4 > /dev/null 2>&1 & PID[payer]=$! # an idle log would not come that far in time
 for n in $own; do within 20 judged $n || wrong "$n is neither ready nor stopped"; done
 chosen=$(basename "$(ls -t executor-shop-*.log | head -1)" .log)
 for n in $own; do alive $n && chosen=$n; done
