@@ -104,6 +104,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [One paced stream to each gateway](client-stream.md)
 - [When the client leaves a gateway](client-failover.md) (partly replaced by [one way to try again](spares.md))
 - [One kind of spare, and gateways that stutter](spares.md)
+- [Reaching a gateway from ordinary places](reaching-a-gateway.md)
 - [Observers](observers.md)
 - [Judging statements by current keys](current-keys.md)
 - [Proving that a bundle did not commit](proven-aborts.md)
@@ -128,6 +129,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Dealing cards on a chain without secrets](card-deal.md)
 - [EVM chains](evm.md)
 - [An EVM chain's server](evm-server.md)
+- [Several servers for one EVM chain](evm-several-servers.md)
 - [One signer's bundles on EVM chains](evm-hot-signers.md)
 - [The speed of an EVM chain](evm-speed.md)
 - [Floods of EVM chains that are still open](evm-floods.md)
@@ -148,6 +150,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Old rules leave the live code, and execution gets three seams](frozen-rules.md)
 - [The formats of version 4](formats-of-version-4.md)
 - [Version 5 of the rules](version-5.md)
+- [Version 6 of the rules](version-6.md)
+- [Programs of 0.4.0 and earlier are no longer served](old-programs.md)
 - [Clients that outlive a version of the rules](clients-that-outlive-rules.md)
 
 ## Processes, links and regions

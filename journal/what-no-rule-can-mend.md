@@ -1,6 +1,6 @@
 # Six known issues that no rule can mend
 
-These are arguments. Nothing was built for them, beyond the attempts that they link to. Each says what would have to be given up, and each issue keeps its expected failure.
+These are arguments. Nothing was built for them, beyond the attempts that they link to. Each says what would have to be given up, and each issue has a test: an expected failure, or one that asserts what happens at a stated limit.
 
 ## Strangers use up the room for first changes of keys
 

@@ -27,6 +27,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A sequencer served a lost log's slots from its archive](archive-serves-a-lost-log.md)
 - [A node created its archive under a bare mount point](archive-under-a-bare-mount-point.md)
 - [A start checked only a sample of the archive](archive-was-only-sampled.md)
+- [Three wrong assumptions about buckets](archives-meet-real-buckets.md)
 - [A type's own decoder could change a call's arguments](arguments-changed-by-their-decoder.md)
 - [A store that was set aside kept its successor from being saved](aside-store-takes-the-room.md)
 - [`supply` fails on a large busy chain](audit-outlasts-a-busy-chain.md)
@@ -82,7 +83,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Compacting could take the room that the index needs](compacting-ignores-the-reserve.md)
 - [The Go client spent its whole timeout at a congested gateway](congested-gateway-takes-the-timeout.md)
 - [On a contended chain, a later Take used up the funds of a transaction that waited](contended-take-passes-a-waiting-transaction.md)
-- [Putting all sequencers' clocks right takes up to a minute to count (open)](corrected-clocks-are-doubted.md)
+- [Putting all sequencers' clocks right takes up to a minute to count](corrected-clocks-are-doubted.md)
 - [A sequencer that crashed just after its change of key never came back](crash-after-a-new-key.md)
 - [A cursor from slots that were given up never worked again](cursor-in-lost-slots.md)
 - [A gateway that had missed a takeback served the new results](cursor-misses-a-takeback.md)
@@ -105,6 +106,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A submission's own draft built to another id, in TypeScript](draft-builds-to-another-id.md)
 - [Signatures of a drill counted on the real network](drill-signatures-were-real.md)
 - [A drill writes to the real archive](drill-writes-to-the-real-archive.md)
+- [An Ethereum transaction of a drill was valid on the real network](drills-transaction-counts-for-real.md)
 - [A dropped block's outcomes were signed again, under an amendment that it lacked](dropped-block-is-signed-under-a-later-amendment.md)
 - [A sound archive was reported as damaged](dropped-segments-called-damaged.md)
 - [A dry run in TypeScript took a leg that it could not decode for one that passed](dry-run-drops-a-leg.md)
@@ -114,6 +116,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A dry run passed a call on a suspended chain](dry-run-passes-on-a-suspended-chain.md)
 - [A test's timers crashed the race detector](due-timers-crash-the-race-detector.md)
 - [Positions that were taken early failed payments on a healthy network](early-positions-fail-payments.md)
+- [A call that was signed early ran after a higher number](early-signed-call-runs-late.md)
 - [One submission was stored 50 times, past all quotas](early-submission-is-stored-again.md)
 - [Three edges of the clients' input](edges-of-client-options.md)
 - [An edited plan looked unchanged](edited-plan-looks-unchanged.md)
@@ -146,16 +149,18 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The explorer showed an aborted payment as committed](explorer-believes-one-chain.md)
 - [The explorer named the first chain for a disputed abort](explorer-blames-a-chain-for-a-dispute.md)
 - [The explorer gave one leg's refusal to all](explorer-blames-one-leg.md)
+- [A history's row blamed the receiver for the payer's overdraft](explorer-blames-the-receiver.md)
 - [The explorer called a deciding leg late that never had to run](explorer-calls-a-decider-late.md)
 - [The explorer said that an account had signed nothing while its chain was down](explorer-denies-a-down-chains-history.md)
 - [The explorer denied a committed payment while storage was down](explorer-denies-an-id-without-storage.md)
 - [One visit to an account's page ended the gateway](explorer-ends-the-gateway.md)
 - [A tap froze the explorer's list](explorer-freezes-after-a-tap.md)
-- [An account's page showed no assets](explorer-hides-assets.md)
+- [An account's page left out assets](explorer-hides-assets.md)
 - [An account's page was green during an outage](explorer-is-green-in-an-outage.md)
 - [A memo could reorder the explorer's text](explorer-keeps-direction-overrides.md)
 - [The explorer missed aborts](explorer-misses-aborts.md)
 - [The explorer showed outcomes on several pages](explorer-repeats-outcomes.md)
+- ["Older" skipped a silent chain's outcomes](explorer-skips-a-silent-chain.md)
 - [The explorer left out payments of assets](explorer-skips-asset-payments.md)
 - [A holder strayed to a key for which its sender's later call had failed](failed-call-passes-a-holder.md)
 - [One failed login ended the indexer](failed-login-ends-the-indexer.md)
@@ -173,6 +178,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`Fetch` counted entries that executors skip](fetch-counts-skipped-entries.md)
 - [Archived files that were put back raised no second alarm, and a file of zeros raised one at each start](files-put-back-raise-no-second-alarm.md)
 - [A filter's refused poll lost its logs](filter-loses-logs.md)
+- [The Go client called `Final` twice](final-is-called-twice.md)
 - [A shared executor's first chain kept all its memory](first-chain-keeps-all-memory.md)
 - [A storage node on a copy of its first folder was ready while a lying gateway hid its receipt](first-folder-hides-a-receipt.md)
 - [The first KZG call stopped a chain for seconds](first-kzg-call-stops-a-chain.md)
@@ -210,7 +216,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway served outcomes that were taken back](gateway-serves-what-was-taken-back.md)
 - [The Go client stayed at a gateway that saved, and gave no outcomes](gateway-that-only-saves.md)
 - [TypeScript signed arguments without a class's getters](getters-left-out.md)
-- [A give-up stopped a chain whose executors stood apart](give-up-stops-a-chain.md)
+- [A give-up stopped a chain whose late state only one executor had](give-up-stops-a-chain.md)
 - [Giving up a batch can void an outcome that was told](give-up-voids-a-told-outcome.md)
 - [A batch that was given up kept bundles from any answer](given-up-batch-keeps-a-bundle-open.md)
 - [One declined call hindered its signer for eleven minutes](given-up-call-binds-too-long.md)
@@ -236,6 +242,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Idle followers of accounts overloaded history](idle-followers-overload-history.md)
 - [One flipped bit in the index hung a storage node](index-rot-hangs-a-node.md)
 - [Large values took gigabytes of the indexer's memory](indexer-batches-without-a-size.md)
+- [The indexer hung for 16 minutes when its database's address vanished](indexer-hangs-on-a-vanished-database.md)
 - [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
 - [An interrupted watch looked complete](interrupted-watch-exits-0.md)
@@ -353,6 +360,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One lying executor can hold up its chain's upgrade (open)](one-executor-holds-up-an-upgrade.md)
 - [One gateway's word ended a call, beside a good gateway](one-gateway-ends-a-call.md)
 - [One executor could stop the log](one-peer-stops-the-log.md)
+- [In containers, a restore made a real copy unasked](one-place-for-all-containers.md)
 - [One chain's refusal made `harborline account` revoke nowhere](one-refusal-revokes-nowhere.md)
 - [One sender's flood got its chain's other senders refused](one-sender-crowds-out-its-chain.md)
 - [What one sender had admitted to a slow chain could take over a second](one-senders-wait-passes-a-second.md)
@@ -378,7 +386,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A passing error deleted a storage node's index](passing-error-drops-the-index.md)
 - [A passing read error erased the archive's catalog](passing-read-error-erases-the-catalog.md)
 - [A read error during the sequencers' start stopped the log](passing-read-error-stops-the-log.md)
-- [A passkey that could never sign got no reason](passkey-with-sorted-client-data.md)
+- [A passkey whose manager sorts its client data could be paid, and could not spend](passkey-with-sorted-client-data.md)
 - [A lost archive was noticed at one segment a minute](patrol-finds-one-loss-a-minute.md)
 - [Beside two slow clocks, each pause of a right sequencer set the log back (partly open)](pauses-sink-the-log.md)
 - [A payment after a delegation was accepted, and vanished](payment-after-a-delegation-vanishes.md)
@@ -386,6 +394,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Peers' ceilings gave a log back the lead that it had just lost (partly open)](peers-restore-a-lost-lead.md)
 - [A lookup said `pending` of a bundle that had committed](pending-after-a-commit.md)
 - [One chain made `lookup` say pending of any id, and a gateway wrote to the terminal](pending-on-one-chains-word.md)
+- [A plan counted on a damaged checkpoint of release 0.4.0](plan-counts-on-an-unchecked-file.md)
 - [A plan dropped a block that one storage node held whole](plan-counts-one-shard-a-node.md)
 - [The offered plan goes back to one chain's old lost batch](plan-cuts-back-to-an-old-batch.md)
 - [A plan undid confirmed work whose given-up batches had come back](plan-drops-batches-that-came-back.md)
@@ -395,6 +404,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After a restore with archives, the plan keeps slots without batches](plan-keeps-slots-without-batches.md)
 - [A plan names the wrong chain](plan-names-the-wrong-chain.md)
 - [A plan by itself undid work that another chain had saved](plan-undoes-another-chains-saved-work.md)
+- [A plan undid work that another chain had saved](plan-undoes-saved-work.md)
 - [`plant` called a bug missed that the benchmark had caught](plant-misses-executors-that-stop.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
@@ -409,6 +419,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A read was held to a slot that a recovery had lost](read-held-to-a-lost-slot.md)
 - [An emptied storage node was ready while a batch with few receipts was open](ready-before-a-half-signed-batch.md)
 - [An emptied storage node was ready while its old receipts could still be ordered](ready-before-old-receipts-are-decided.md)
+- [A gateway was ready beside frozen storage](ready-beside-frozen-storage.md)
 - [A storage node was ready while a gateway held a receipt that it had lost](ready-while-a-gateway-holds-an-old-receipt.md)
 - [A storage node whose archive was gone stayed ready](ready-with-a-silent-archive.md)
 - [A storage node was ready with an empty archive](ready-with-an-empty-archive.md)
@@ -443,6 +454,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A restore succeeds beside an empty archive](restore-beside-an-empty-archive.md)
 - [A restore from before a give-up keeps slots that no chain can run](restore-loses-a-give-up.md)
 - [A restore stops at a running gateway](restore-stops-at-a-running-gateway.md)
+- [A restore waited for archived files that were lost before its backup](restore-waits-for-files-that-were-lost.md)
 - [A restored log ordered a batch whose shards were gone](restored-log-orders-lost-shards.md)
 - [A plain restore made storage report a damaged segment](restored-segment-called-damaged.md)
 - [Retired sequencer keys could pass a dropped block for final](retired-keys-and-outcomes-signed-ahead.md)
@@ -459,6 +471,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One sender's runs past their forecasts stalled a chain](runs-past-their-forecasts-stall-a-chain.md)
 - [TypeScript built one id twice from a draft with only a salt](salted-draft-builds-one-id-twice.md)
 - [A caller that waited only for `saved` overfilled a hot key](saved-bundle-gives-up-its-turn.md)
+- [A saved call ended as `out_of_order`, and committed](saved-call-ends-out-of-order.md)
 - [TypeScript's `save` gave up its proof after one failed read](saved-is-not-checked-again.md)
 - [A call that a liar had called saved ran after a later one](saved-on-a-liars-word-runs-late.md)
 - ["Saved" was one gateway's word, and checking it accused honest ones](saved-on-one-gateways-word.md)
@@ -469,6 +482,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A change is called refused, though a gateway may have passed it on](second-gateway-refuses-a-sent-change.md)
 - [A second call that was given up locked its signer out, or ran late](second-given-up-call.md)
 - [A draft with a salt and an expiry got a second id](second-id.md)
+- [Old disks that lacked only the last second began a second log](second-log-after-a-blackout.md)
 - [The guard against a second log was skipped after a change of key](second-log-after-a-handover.md)
 - [Sequencers without their disks began a second log](second-log.md)
 - [A good gateway that was far, paused or down lost its say](second-opinion-cut-short.md)
@@ -482,6 +496,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [With a short patience, a leg said yes too late for the deciding leg](short-patience-times-out-a-bundle.md)
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
 - [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)
+- [A silent link was taken for a slow one](silence-counts-as-slowness.md)
 - [Silent connections used up a full gateway's files](silent-connections.md)
 - [With a storage node down, a forfeit came before the give-up](silent-storage-admits-an-early-forfeit.md)
 - [The simulated owner skipped a step of giving batches up](simulated-owner-skips-a-step.md)
@@ -504,7 +519,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`start` did not run a new executor](start-skips-a-new-executor.md)
 - [`start` stopped all its nodes for one of them](start-stops-all-nodes.md)
 - [A starting executor entered an era that it had refused](starting-executor-leaves-its-era.md)
-- [On starved cores, storage takes over a minute to get ready (still open)](starved-storage-is-ready-late.md)
+- [On starved cores, storage took over a minute to get ready](starved-storage-is-ready-late.md)
 - [Under `LimitDATA` an executor ran out of memory at half of its limit](state-mapped-twice.md)
 - [`status` said that a well network was not serving, after one late answer](status-calls-well-nodes-silent.md)
 - [`status` counted a gateway that had never run](status-counts-a-missing-gateway.md)
@@ -522,7 +537,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node set up again from its first folder was ready with an empty disk](storage-from-its-first-folder.md)
 - [A storage group in use had no gateway](storage-group-without-a-gateway.md)
 - [A storage node on a hung disk, or with no inodes, was ready](storage-on-a-hung-disk.md)
-- [A needed slow clock kept the log behind, and a boot gave it a lost lead back (partly open)](storage-settles-whose-clock-is-right.md)
+- [A needed slow clock kept the log behind, and a boot gave it a lost lead back](storage-settles-whose-clock-is-right.md)
 - [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
 - [Strangers' keys broke the registration of a chain](strangers-break-a-registration.md)
@@ -561,10 +576,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A torn sector of the catalog made archived data unreadable](torn-catalog.md)
 - [A torn sector of the index of slots lost slots that were intact](torn-index-of-slots.md)
 - [Two checks asked for what the fixes had ended](two-checks-asked-for-old-behaviour.md)
-- [Two copies of a folder can run if they cannot reach each other (open)](two-copies-out-of-reach.md)
+- [Two copies of a folder can run if they cannot reach each other](two-copies-out-of-reach.md)
 - [A restore mixed the files of two disks](two-files-of-one-number.md)
-- [Two lying sequencers kept the log slow for over 20 s (partly open)](two-liars-keep-the-lead.md)
+- [Two lying sequencers kept the log slow for over 20 s](two-liars-keep-the-lead.md)
 - [A wallet could be made to show a call backwards](typed-data-with-direction-overrides.md)
+- [The TypeScript client failed or waited in ordinary places](typescript-client-in-awkward-places.md)
 - [TypeScript could not hang up on a reply, bound it, or wait for it](typescript-replies.md)
 - [On starved cores a network answered `unavailable` for a minute (no fault found)](unavailable-on-starved-cores.md)
 - [An EVM chain's first balances could withdraw others' deposits](unbacked-evm-coins.md)
@@ -573,6 +589,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Events that nobody hears stop a migration](unheard-events-stop-a-migration.md)
 - [Calls were run thousands of times, and nothing counted it](unmetered-runs.md)
 - [A node that may not read the others' marks looks healthy](unread-marks-go-unnamed.md)
+- [One failed read of an own checkpoint stopped a chain](unread-own-checkpoint-stops-a-chain.md)
 - [Unread refusals ran a gateway out of memory](unread-refusals-kill-a-gateway.md)
 - [A test of unread refusals failed on a busy machine](unread-refusals-test-on-a-slow-machine.md)
 - [One address ended a gateway by sending on many gRPC connections](unread-requests-kill-a-gateway.md)
@@ -590,6 +607,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After the upgrade from 0.1.0, healthy new positions were closed out](upgraded-market-closes-out.md)
 - [Both clients resent a request that was still leaving](upload-is-sent-again.md)
 - [`usage` said that honest gateways lie](usage-accuses-honest-gateways.md)
+- [Fields of a bundle were dropped, and the rest committed](viem-drops-fields-of-a-leg.md)
+- [viem lost the logs of a large poll](viem-loses-a-large-poll.md)
 - [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)
 - [The simulator held a void checkpoint to the twin from after a give-up](void-checkpoint-meets-the-new-twin.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
